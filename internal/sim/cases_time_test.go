@@ -100,3 +100,26 @@ func TestDelayedHeartbeatsShortenNoTTL(t *testing.T) {
 		}
 	}, disableController)
 }
+
+// A partition holds back a heartbeat's response, so the first reading after it is as old as the
+// partition. The leader's other peer is down, so that reading decides the time of the next write.
+func TestHeldHeartbeatDelaysNoExpiry(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		const ttl, heldFor, nextDelay = 200 * time.Millisecond, 700 * time.Millisecond, 100 * time.Millisecond
+		s.TransferLeadership(1, "s0")
+		s.Network.Isolate("s2")
+		time.Sleep(time.Second)
+		key := s.getUnusedKey()
+		if _, _, err := s.kv.Increment(t.Context(), key, 1, client.WithTTL(ttl)); err != nil {
+			t.Fatal(err)
+		}
+		s.Network.Block("s1", "s0")
+		time.Sleep(heldFor)
+		s.Network.SetLinkLatency("s0", "s1", nextDelay, 0)
+		s.Network.Unblock("s1", "s0")
+		time.Sleep(nextDelay / 10)
+		if value, _, err := s.kv.Increment(t.Context(), key, 1); err != nil || value != 1 {
+			t.Fatalf("Increment %s after a write with ttl=%s returned value=%d error=%v, expected 1", heldFor, ttl, value, err)
+		}
+	}, disableController)
+}

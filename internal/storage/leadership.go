@@ -3,7 +3,6 @@ package storage
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -79,60 +78,4 @@ func (l *leadership) hasLiveQuorum() bool {
 
 func (l *leadership) hasQuorumWithDiskSpace() bool {
 	return l.hasQuorum(func(state *peerState) bool { return !state.diskFull })
-}
-
-// maxClockDifference is how far a clock may be ahead of replicated time and still start a TTL.
-const maxClockDifference = 500 * time.Millisecond
-
-// clockReading is this node's wall clock and uptime at one moment.
-type clockReading struct {
-	wallMs, uptimeMs int64
-}
-
-func (n *Node) readClock() clockReading {
-	return clockReading{n.config.WallClock().UnixMilli(), n.getUptime().Milliseconds()}
-}
-
-// hasAmbiguousTime reports whether only two clocks are known and they disagree. getTimeMs then returns
-// the earlier one, which is safe for expiring rows, but a TTL that started there could end early.
-func (l *leadership) hasAmbiguousTime(now clockReading) bool {
-	var liveCount int
-	var differenceMs int64
-	for _, voter := range l.voters {
-		if state := voter.peer.state.Load(); state.live {
-			liveCount++
-			differenceMs = now.uptimeMs + state.clockOffsetMs - now.wallMs
-		}
-	}
-	return liveCount == 1 && max(differenceMs, -differenceMs) > maxClockDifference.Milliseconds()
-}
-
-// getTimeMs returns the second-highest clock among the live voters, so that one clock that jumps
-// forward expires nothing. It returns 0 if only the leader's own clock is known.
-func (l *leadership) getTimeMs(now clockReading) uint64 {
-	timeMs, _ := l.getTimesMs(now)
-	return timeMs
-}
-
-// getTimesMs returns the result of getTimeMs, and the time at which a TTL starts: the highest clock,
-// unless it is over maxClockDifference plus a round trip ahead. A peer's clock is known only as of its last heartbeat's
-// departure, so a TTL that started at timeMs would end early once the heartbeats became faster.
-func (l *leadership) getTimesMs(now clockReading) (timeMs, ttlStartMs uint64) {
-	clocks := append(make([]int64, 0, 1+maxRemoteVoters), now.wallMs)
-	var maxLagMs int64
-	for _, voter := range l.voters {
-		if state := voter.peer.state.Load(); state.live {
-			clocks = append(clocks, now.uptimeMs+state.clockOffsetMs)
-			maxLagMs = max(maxLagMs, state.clockLagMs)
-		}
-	}
-	if len(clocks) < 2 {
-		return 0, 0
-	}
-	slices.SortFunc(clocks, cmp.Compare)
-	timeMs, ttlStartMs = uint64(max(clocks[len(clocks)-2], 0)), uint64(max(clocks[len(clocks)-1], 0))
-	if ttlStartMs > timeMs+uint64(maxClockDifference.Milliseconds()+maxLagMs) {
-		return timeMs, timeMs
-	}
-	return timeMs, ttlStartMs
 }

@@ -44,10 +44,7 @@ type peerState struct {
 	slowSyncPercent                 uint32
 	// peakRoundTrip is a decaying maximum over the heartbeats that were answered while the peer was live.
 	peakRoundTrip time.Duration
-	// clockOffsetMs is the peer's wall clock minus this node's uptime.
-	clockOffsetMs int64
-	// clockLagMs is the round trip of that reading, which bounds how far it is behind the peer's clock.
-	clockLagMs int64
+	clock         peerClock
 	// liveAt is the uptime at the last heartbeat that showed the peer live.
 	liveAt time.Duration
 }
@@ -234,8 +231,7 @@ func (p *peer) recordHeartbeat(heartbeat *wire.Heartbeat, sentAt time.Duration) 
 		state.diskFull, state.writePressure = heartbeat.DiskFull, heartbeat.WritePressure
 		state.diskSlow, state.congested, state.overloaded = heartbeat.DiskSlow, heartbeat.Congested, heartbeat.Overloaded
 		state.slowSyncPercent = heartbeat.SlowSyncPercent
-		state.clockOffsetMs = int64(heartbeat.TimeMs) - now.Milliseconds()
-		state.clockLagMs = (now - sentAt).Milliseconds()
+		state.clock = state.clock.addReading(int64(heartbeat.TimeMs), sentAt, now)
 		if state.live {
 			state.liveAt = now
 		}

@@ -49,7 +49,7 @@ var (
 			"internal/kv/request.go", "err = b.addRecord(key, stored)", "",
 		}}},
 		{"expire_by_leader_clock", []history.Promise{history.PromiseTTL}, []substitution{{
-			"internal/storage/leadership.go", "clocks[len(clocks)-2]", "now.wallMs",
+			"internal/storage/clock.go", "clocks[len(clocks)-2]", "now.wallMs",
 		}}},
 		{"read_before_write_of_same_batch", []history.Promise{history.PromiseBatchOrder}, []substitution{{
 			"internal/storage/ordering.go", "if writeCount == 0 || writeCount == len(operations) {", "if true {",
