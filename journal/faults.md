@@ -98,15 +98,17 @@ with a wrong answer:
   without end, so the drain never finished. An I/O error there now stops the node. The first diagnosis, from truncated log lines, blamed
   the harness and relaxed it (9312e16); the failure returned in the next campaign, and that change is reverted.
 
-## Open after the last campaign
+## The third campaign
 
-At commit 4d3a0d6, two of 10,010 runs failed. Neither is fixed or fully explained.
+At commit 4d3a0d6, two of 10,010 runs failed.
 
-- **Simulation seed 405043, promise `ttl`.** An increment with a TTL of 40 ms was acknowledged at 12.322 s. The shard lost its quorum
-  at about 12.33 s and had a leader again at 13.69 s. Increments of 2 (first sent at 12.369 s) and 5 (12.644 s) then both built on the
-  old value. No read had seen the key expired. A write is judged at its proposal's time, and the checker may place it later, past the
-  1 s of slack. What remains to explain is how a write sent 280 ms after the expiry got a time before it; a heartbeat that a
-  partition held back would do that. Goroutine scheduling is not seeded, so the seed may not repeat it.
-- **`faults` seed 508, `corrupt-log`.** A byte at offset 205 of the first of two segments was inverted, and the restarted node
-  reported no damage. The history had no violation. Either the byte was in a part that recovery does not need, or recovery skips a
-  checksum there.
+- **Simulation seed 405043, promise `ttl`: a wrong answer.** Two increments built on a value 1.25 s after its TTL had ended. The
+  leader had one live peer, and a partition had held back that peer's heartbeat response for 1.5 s. When the partition healed, the old
+  reading set the estimate of the peer's clock back by 1.5 s, and requests that the same partition had held were proposed with that
+  time. A reading only bounds the clock, between its request and its response, so the estimate now moves only as far as those bounds
+  require. `TestHeldHeartbeatDelaysNoExpiry` failed on every run before that change. The first guess, that a write is judged at its
+  proposal and the checker places it later, was wrong: the checker allows any instant of the write.
+- **`faults` seed 508, `corrupt-log`: the fault had no effect.** The byte at offset 205 of a sealed segment was inverted, and the node
+  reported no damage. Recovery skips no checksum: a test flips every byte of three segments. But a node that restarts with few replicas
+  seals a segment that ends before offset 256, and the harness assumed records up to there. That run's disk is gone, so this is the only
+  cause that the code allows, not an observed one. The harness now reads where the records end, and still requires the report.

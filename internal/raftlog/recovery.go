@@ -142,6 +142,24 @@ func replayRecords(logs replayer, header segmentHeader, data []byte) int64 {
 	}
 }
 
+// FindLastRecord returns the offset of the last record in the content of a segment file, or the end of
+// its header if it has none. Open reports damage to any byte before that offset; damage from there on
+// can pass as a torn write or lie in unused space.
+func FindLastRecord(data []byte) (int64, error) {
+	header, err := parseSegmentHeader(data)
+	if err != nil {
+		return 0, err
+	}
+	lastOffset := int64(segmentHeaderBytes)
+	for offset := lastOffset; ; {
+		body, ok := parseFrame(data[offset:], header.salt, offset)
+		if !ok {
+			return lastOffset, nil
+		}
+		lastOffset, offset = offset, offset+frameHeaderBytes+int64(len(body))
+	}
+}
+
 // containsFrame reports whether a valid frame starts at or after offset.
 func containsFrame(data []byte, salt uint32, offset int64) bool {
 	marker := binary.LittleEndian.AppendUint32(nil, salt)

@@ -139,3 +139,32 @@ func TestUnknownVersionIsAnErrorAndRemovesNothing(t *testing.T) {
 		f.requireEntries(f.store.Logs()[0], 60)
 	})
 }
+
+// TestDamageBeforeTheLastRecordIsReported covers sealed segments with no record and with a few.
+func TestDamageBeforeTheLastRecordIsReported(t *testing.T) {
+	for _, entryCount := range []int{0, 3} {
+		runWithFixture(t, func(f *fixture) {
+			if entryCount > 0 {
+				f.appendEntries(f.store.Create(1, 1), entryCount, false)
+			}
+			f.reopenStore()
+			requireNoError(f, f.store.Close())
+			original := f.memFS
+			var lastRecordOffset int64
+			f.editSegment(1, func(data []byte) {
+				var err error
+				lastRecordOffset, err = FindLastRecord(data)
+				requireNoError(f, err)
+			})
+			requireEqual(f, "has_records", lastRecordOffset > segmentHeaderBytes, entryCount > 0)
+			for offset := range lastRecordOffset {
+				f.memFS = original.CrashClone(vfs.CrashCloneCfg{})
+				f.editSegment(1, func(data []byte) { data[offset] ^= 0xff })
+				f.warnings.Reset()
+				f.openStore()
+				requireEqual(f, "has_warning", f.warnings.Len() > 0, true)
+				requireNoError(f, f.store.Close())
+			}
+		})
+	}
+}

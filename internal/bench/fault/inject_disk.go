@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/localcluster"
+	"github.com/kiwave/kvgate/internal/raftlog"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -28,7 +29,7 @@ const (
 	// tableCorruptionStride is below the size of a block, so that the first read of a table finds the
 	// damage. Damage found later could coincide with the loss of another disk.
 	tableCorruptionStride = 512
-	// maxLogCorruptionOffset keeps the damage inside the records of a segment, ahead of its zero fill.
+	// maxLogCorruptionOffset keeps the damage near the start of a segment, so that most of it is lost.
 	maxLogCorruptionOffset = 256
 )
 
@@ -180,7 +181,17 @@ func (i *injection) corruptLog(context.Context) error {
 			return err
 		}
 		index, offset := i.random.IntN(max(len(paths)-1, 1)), i.random.IntN(maxLogCorruptionOffset)
-		i.describeChoice("segment %d of %d, offset %d", index+1, len(paths), offset)
+		content, err := os.ReadFile(paths[index])
+		if err != nil {
+			return err
+		}
+		// A node that restarted before it had a replica leaves a segment with few records or none.
+		lastRecordOffset, err := raftlog.FindLastRecord(content)
+		if err != nil {
+			return err
+		}
+		offset %= int(lastRecordOffset)
+		i.describeChoice("segment %d of %d, offset %d, last record at %d", index+1, len(paths), offset, lastRecordOffset)
 		return invertByte(paths[index], offset)
 	})
 }
