@@ -25,6 +25,8 @@ type Batch struct {
 	cacheUpdate cacheUpdate
 	// ttlStartMs is the time at which the TTLs of the current command start.
 	ttlStartMs uint64
+	// discardsEntries makes the commit delete every stored row and record of the shard.
+	discardsEntries bool
 }
 
 // NewBatch returns an empty batch. A shard has at most one batch at a time.
@@ -37,6 +39,7 @@ func (sh *Shard) NewBatch() *Batch {
 		LastVersion:        current.LastVersion,
 		TimeMs:             current.TimeMs,
 		RequestWatermarkMs: current.RequestWatermarkMs,
+		Restore:            current.Restore,
 	}}
 }
 
@@ -159,6 +162,9 @@ func (b *Batch) Commit() error {
 }
 
 func (b *Batch) writeTo(batch *pebble.Batch) error {
+	if err := b.writeDiscard(batch); err != nil {
+		return err
+	}
 	err := b.view.pendingRows.replay(
 		func(prefix []byte) error { return b.writePrefixDeletion(batch, prefix) },
 		func(key []byte, pending row) error { return b.writeRow(batch, key, pending) })

@@ -106,6 +106,7 @@ func (r *reader) executeSteps(namespaceID uint32, budget *responseBudget) error 
 		if err := r.view.executeRead(namespaceID, step, budget); err != nil {
 			return err
 		}
+		refuseIfRestoreStarted(step)
 	}
 	// The iterator is more recent than the hits. If a commit came in between, a hit could be older than
 	// an earlier read of its key in the request, so it is read again from the iterator.
@@ -136,7 +137,7 @@ func (b *responseBudget) charge(result *wire.Result) {
 func (v *view) executeCachedGet(namespaceID uint32, step *readStep, budget *responseBudget) bool {
 	call := step.call
 	// Hits never use up the budget, so the first call is served even if it is a miss.
-	if call.Operation.Type != wire.OpGet || !step.state.Shard.HashRange.Contains(call.Hash) ||
+	if call.Operation.Type != wire.OpGet || !step.state.Shard.HashRange.Contains(call.Hash) || step.state.Restore.GetLocked() ||
 		budget.remainingBytes <= maxCachedValueBytes+resultOverheadBytes {
 		return false
 	}
@@ -206,10 +207,10 @@ func (v *view) setGetResult(step *readStep, stored row) {
 	}
 }
 
-// checkOwnership returns nil if hash is in the shard's range, and otherwise the operation's result.
+// checkOwnership returns nil if the shard serves hash to clients, and otherwise the operation's result.
 func checkOwnership(state *wire.ShardState, hash uint64) *wire.Result {
 	if state.Shard.HashRange.Contains(hash) {
-		return nil
+		return checkRestoreLock(state)
 	}
 	return wire.NewFailure(wire.CodeNotLeader, "hash=%#x is outside the range of shard_id=%d", hash, state.Shard.ShardId)
 }

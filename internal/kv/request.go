@@ -8,7 +8,10 @@ import (
 
 // applyWrite executes a write or a resolve, at most once per request ID and partition.
 func (b *Batch) applyWrite(namespaceID uint32, operation *wire.Operation) (*wire.Result, error) {
-	target := partition{hash: wire.PartitionHash(operation.PartitionKey), namespaceID: namespaceID, key: operation.PartitionKey}
+	if operation.Type == wire.OpRestore {
+		return b.applyRestoreStep(operation)
+	}
+	target := newPartition(namespaceID, operation.PartitionKey)
 	if failure := checkOwnership(b.state, target.hash); failure != nil {
 		return failure, nil
 	}
@@ -45,17 +48,22 @@ func (b *Batch) applyWrite(namespaceID uint32, operation *wire.Operation) (*wire
 
 // findRecord returns the record of id at key, or nil, in which case the caller may add one.
 func (b *Batch) findRecord(id requestID, key []byte) (*record, error) {
-	if b.shard.recentIDs == nil {
-		segments, err := listSegments(b.view.db, b.state.Shard.HashRange)
-		if err != nil {
-			return nil, err
-		}
-		b.shard.recentIDs = newRecentIDs(segments)
-	}
-	if b.shard.recentIDs.add(id) {
-		return nil, nil
+	if err := b.loadRecentIDs(); err != nil || b.shard.recentIDs.add(id) {
+		return nil, err
 	}
 	return b.view.getRecord(key)
+}
+
+// loadRecentIDs creates the shard's recentIDs on first use.
+func (b *Batch) loadRecentIDs() error {
+	if b.shard.recentIDs != nil {
+		return nil
+	}
+	segments, err := listSegments(b.view.db, b.state.Shard.HashRange)
+	if err == nil {
+		b.shard.recentIDs = newRecentIDs(segments)
+	}
+	return err
 }
 
 // checkRequestTime returns nil unless id is expired, or so far ahead that its record would outlive

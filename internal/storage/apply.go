@@ -56,7 +56,7 @@ func (r *replica) applyCommands(entries []*raftpb.Entry) (int, error) {
 	previousTerm := r.getState().AppliedTerm
 	batch := r.shard.Load().NewBatch()
 	count, computeChecksum := 0, false
-	for ; count < len(entries) && entries[count].GetType() == raftpb.EntryNormal && !computeChecksum; count++ {
+	for ; count < len(entries) && entries[count].GetType() == raftpb.EntryNormal && !computeChecksum && !batch.MustCommit(); count++ {
 		entry := entries[count]
 		var command *wire.Command
 		own := r.proposals.takeInFlight(entry)

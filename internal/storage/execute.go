@@ -221,7 +221,8 @@ func (r *replica) admitWrites(request *wire.Request) *wire.Result {
 
 func addsData(operations []*wire.Operation) bool {
 	for _, operation := range operations {
-		if operation.Type == wire.OpPut || operation.Type == wire.OpIncrement || addsData(operation.GetOptions().GetOperations()) {
+		if operation.Type == wire.OpPut || operation.Type == wire.OpIncrement || operation.Type == wire.OpRestore ||
+			addsData(operation.GetOptions().GetOperations()) {
 			return true
 		}
 	}

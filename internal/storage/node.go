@@ -49,6 +49,7 @@ type Node struct {
 	peers     peerSet
 	scheduler scheduler
 	snapshots *snapshotTransfers
+	ranges    *rangeSessions
 	// pool carries the traffic that has no connection of its own: joins and snapshots.
 	pool *transport.Pool
 
@@ -94,6 +95,7 @@ func openNode(config Config) (*Node, error) {
 		membershipLock:    make(chan struct{}, 1),
 		leadershipChanged: make(chan struct{}, 1),
 		snapshots:         newSnapshotTransfers(config.SnapshotBytesPerSecond),
+		ranges:            newRangeSessions(config.SnapshotBytesPerSecond),
 		pool:              transport.NewPool(transport.ChannelOptions{Network: config.Network}),
 		admission:         admission.New(config.Admission),
 		requests:          make(chan *execution, maxQueuedRequests),
@@ -157,7 +159,7 @@ func (n *Node) start() {
 // Handle serves one call. It does not block.
 func (n *Node) Handle(call *transport.Call) {
 	switch call.Method {
-	case wire.Method_METHOD_EXECUTE:
+	case wire.Method_METHOD_EXECUTE, wire.Method_METHOD_RESTORE:
 		n.handleExecute(call)
 	case wire.Method_METHOD_PEER_BATCH:
 		serveInline(call, n.handlePeerBatch)
@@ -181,6 +183,10 @@ func (n *Node) Handle(call *transport.Call) {
 		serveAsync(n, call, n.handlePushClusterState)
 	case wire.Method_METHOD_SHARD_ADMIN:
 		serveAsync(n, call, n.handleShardAdmin)
+	case wire.Method_METHOD_OPEN_RANGE:
+		serveAsync(n, call, n.handleOpenRange)
+	case wire.Method_METHOD_READ_RANGE:
+		serveAsync(n, call, n.handleReadRange)
 	default:
 		call.Fail(fmt.Errorf("a storage node does not serve method=%s", call.Method))
 	}

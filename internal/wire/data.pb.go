@@ -60,6 +60,12 @@ const (
 	Method_METHOD_CLUSTER_ADMIN Method = 49
 	// ClusterStatusRequest, ClusterStatus. Served by the controller package on every storage node.
 	Method_METHOD_CLUSTER_STATUS Method = 50
+	// OpenRangeRequest, OpenRangeResponse. Served by storage nodes, for backup and export.
+	Method_METHOD_OPEN_RANGE Method = 64
+	// ReadRangeRequest, ReadRangeResponse. Served by storage nodes, for backup and export.
+	Method_METHOD_READ_RANGE Method = 65
+	// Request, Response, with operations of OPERATION_TYPE_RESTORE. Served by storage nodes.
+	Method_METHOD_RESTORE Method = 66
 )
 
 // Enum value maps for Method.
@@ -82,6 +88,9 @@ var (
 		48: "METHOD_JOIN",
 		49: "METHOD_CLUSTER_ADMIN",
 		50: "METHOD_CLUSTER_STATUS",
+		64: "METHOD_OPEN_RANGE",
+		65: "METHOD_READ_RANGE",
+		66: "METHOD_RESTORE",
 	}
 	Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED":         0,
@@ -101,6 +110,9 @@ var (
 		"METHOD_JOIN":                48,
 		"METHOD_CLUSTER_ADMIN":       49,
 		"METHOD_CLUSTER_STATUS":      50,
+		"METHOD_OPEN_RANGE":          64,
+		"METHOD_READ_RANGE":          65,
+		"METHOD_RESTORE":             66,
 	}
 )
 
@@ -253,21 +265,24 @@ const (
 	OperationType_OPERATION_TYPE_LOOKUP OperationType = 8
 	// Returns the record of request_id, or commits a fence if there is none.
 	OperationType_OPERATION_TYPE_RESOLVE OperationType = 9
+	// value is a RestoreStep for options.hash_range. Gateways reject it.
+	OperationType_OPERATION_TYPE_RESTORE OperationType = 100
 )
 
 // Enum value maps for OperationType.
 var (
 	OperationType_name = map[int32]string{
-		0: "OPERATION_TYPE_UNSPECIFIED",
-		1: "OPERATION_TYPE_GET",
-		2: "OPERATION_TYPE_PUT",
-		3: "OPERATION_TYPE_DELETE",
-		4: "OPERATION_TYPE_INCREMENT",
-		5: "OPERATION_TYPE_SCAN",
-		6: "OPERATION_TYPE_DELETE_RANGE",
-		7: "OPERATION_TYPE_ATOMIC_BATCH",
-		8: "OPERATION_TYPE_LOOKUP",
-		9: "OPERATION_TYPE_RESOLVE",
+		0:   "OPERATION_TYPE_UNSPECIFIED",
+		1:   "OPERATION_TYPE_GET",
+		2:   "OPERATION_TYPE_PUT",
+		3:   "OPERATION_TYPE_DELETE",
+		4:   "OPERATION_TYPE_INCREMENT",
+		5:   "OPERATION_TYPE_SCAN",
+		6:   "OPERATION_TYPE_DELETE_RANGE",
+		7:   "OPERATION_TYPE_ATOMIC_BATCH",
+		8:   "OPERATION_TYPE_LOOKUP",
+		9:   "OPERATION_TYPE_RESOLVE",
+		100: "OPERATION_TYPE_RESTORE",
 	}
 	OperationType_value = map[string]int32{
 		"OPERATION_TYPE_UNSPECIFIED":  0,
@@ -280,6 +295,7 @@ var (
 		"OPERATION_TYPE_ATOMIC_BATCH": 7,
 		"OPERATION_TYPE_LOOKUP":       8,
 		"OPERATION_TYPE_RESOLVE":      9,
+		"OPERATION_TYPE_RESTORE":      100,
 	}
 )
 
@@ -1528,7 +1544,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\"C\n" +
 	"\vGatewayList\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\tR\taddresses*\xa5\x03\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses*\xe7\x03\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eMETHOD_EXECUTE\x10\x01\x12\x10\n" +
@@ -1546,7 +1562,10 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x12METHOD_SHARD_ADMIN\x10#\x12\x0f\n" +
 	"\vMETHOD_JOIN\x100\x12\x18\n" +
 	"\x14METHOD_CLUSTER_ADMIN\x101\x12\x19\n" +
-	"\x15METHOD_CLUSTER_STATUS\x102*\xdb\x03\n" +
+	"\x15METHOD_CLUSTER_STATUS\x102\x12\x15\n" +
+	"\x11METHOD_OPEN_RANGE\x10@\x12\x15\n" +
+	"\x11METHOD_READ_RANGE\x10A\x12\x12\n" +
+	"\x0eMETHOD_RESTORE\x10B*\xdb\x03\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x01\x12\x19\n" +
@@ -1567,7 +1586,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x16CODE_DEADLINE_EXCEEDED\x10\x0f\x12\x18\n" +
 	"\x14CODE_OUTCOME_UNKNOWN\x10\x10\x12\x16\n" +
 	"\x12CODE_RESPONSE_FULL\x10\x11\x12\x13\n" +
-	"\x0fCODE_NOT_LEADER\x10\x12*\xaa\x02\n" +
+	"\x0fCODE_NOT_LEADER\x10\x12*\xc6\x02\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_GET\x10\x01\x12\x16\n" +
@@ -1578,7 +1597,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x1bOPERATION_TYPE_DELETE_RANGE\x10\x06\x12\x1f\n" +
 	"\x1bOPERATION_TYPE_ATOMIC_BATCH\x10\a\x12\x19\n" +
 	"\x15OPERATION_TYPE_LOOKUP\x10\b\x12\x1a\n" +
-	"\x16OPERATION_TYPE_RESOLVE\x10\tB(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
+	"\x16OPERATION_TYPE_RESOLVE\x10\t\x12\x1a\n" +
+	"\x16OPERATION_TYPE_RESTORE\x10dB(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_data_proto_rawDescOnce sync.Once

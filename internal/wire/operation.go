@@ -13,6 +13,7 @@ const (
 	OpAtomicBatch = OperationType_OPERATION_TYPE_ATOMIC_BATCH
 	OpLookup      = OperationType_OPERATION_TYPE_LOOKUP
 	OpResolve     = OperationType_OPERATION_TYPE_RESOLVE
+	OpRestore     = OperationType_OPERATION_TYPE_RESTORE
 )
 
 // The metadata shard owns hash 0, which only the empty partition key has. Clients cannot use that

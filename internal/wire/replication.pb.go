@@ -98,8 +98,10 @@ type ShardState struct {
 	TimeMs uint64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// Request IDs created before this Unix millisecond are expired. It never decreases.
 	RequestWatermarkMs uint64 `protobuf:"varint,6,opt,name=request_watermark_ms,json=requestWatermarkMs,proto3" json:"request_watermark_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Absent unless a backup has been or is being restored. Both halves of a split inherit it.
+	Restore       *RestoreState `protobuf:"bytes,15,opt,name=restore,proto3" json:"restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -174,6 +176,76 @@ func (x *ShardState) GetRequestWatermarkMs() uint64 {
 	return 0
 }
 
+func (x *ShardState) GetRestore() *RestoreState {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+// RestoreState is a shard's progress in a restore.
+type RestoreState struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BackupId uint64                 `protobuf:"fixed64,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	// The shard refuses every operation of a client.
+	Locked bool `protobuf:"varint,2,opt,name=locked,proto3" json:"locked,omitempty"`
+	// While locked: the hashes that have all their entries. Sorted, disjoint and not adjacent.
+	LoadedRanges  []*HashRange `protobuf:"bytes,3,rep,name=loaded_ranges,json=loadedRanges,proto3" json:"loaded_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreState) Reset() {
+	*x = RestoreState{}
+	mi := &file_internal_wire_replication_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreState) ProtoMessage() {}
+
+func (x *RestoreState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replication_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
+func (*RestoreState) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RestoreState) GetBackupId() uint64 {
+	if x != nil {
+		return x.BackupId
+	}
+	return 0
+}
+
+func (x *RestoreState) GetLocked() bool {
+	if x != nil {
+		return x.Locked
+	}
+	return false
+}
+
+func (x *RestoreState) GetLoadedRanges() []*HashRange {
+	if x != nil {
+		return x.LoadedRanges
+	}
+	return nil
+}
+
 // Tombstone is what remains of a removed replica.
 type Tombstone struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -189,7 +261,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_wire_replication_proto_msgTypes[2]
+	mi := &file_internal_wire_replication_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +273,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[2]
+	mi := &file_internal_wire_replication_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +286,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Tombstone) GetShardId() uint64 {
@@ -261,7 +333,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_wire_replication_proto_msgTypes[3]
+	mi := &file_internal_wire_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -273,7 +345,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[3]
+	mi := &file_internal_wire_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -286,7 +358,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Command) GetTimeMs() uint64 {
@@ -330,7 +402,7 @@ type ConfigurationChange struct {
 
 func (x *ConfigurationChange) Reset() {
 	*x = ConfigurationChange{}
-	mi := &file_internal_wire_replication_proto_msgTypes[4]
+	mi := &file_internal_wire_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +414,7 @@ func (x *ConfigurationChange) String() string {
 func (*ConfigurationChange) ProtoMessage() {}
 
 func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[4]
+	mi := &file_internal_wire_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +427,7 @@ func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationChange.ProtoReflect.Descriptor instead.
 func (*ConfigurationChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ConfigurationChange) GetExpectedConfigIndex() uint64 {
@@ -385,7 +457,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_internal_wire_replication_proto_msgTypes[5]
+	mi := &file_internal_wire_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +469,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[5]
+	mi := &file_internal_wire_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +482,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Envelope) GetClusterId() uint64 {
@@ -465,7 +537,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_wire_replication_proto_msgTypes[6]
+	mi := &file_internal_wire_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +549,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[6]
+	mi := &file_internal_wire_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +562,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Heartbeat) GetEnvelope() *Envelope {
@@ -575,7 +647,7 @@ type PeerBatch struct {
 
 func (x *PeerBatch) Reset() {
 	*x = PeerBatch{}
-	mi := &file_internal_wire_replication_proto_msgTypes[7]
+	mi := &file_internal_wire_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +659,7 @@ func (x *PeerBatch) String() string {
 func (*PeerBatch) ProtoMessage() {}
 
 func (x *PeerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[7]
+	mi := &file_internal_wire_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +672,7 @@ func (x *PeerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerBatch.ProtoReflect.Descriptor instead.
 func (*PeerBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PeerBatch) GetEnvelope() *Envelope {
@@ -641,7 +713,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_wire_replication_proto_msgTypes[8]
+	mi := &file_internal_wire_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +725,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[8]
+	mi := &file_internal_wire_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +738,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerMessage) GetShardId() uint64 {
@@ -737,7 +809,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_wire_replication_proto_msgTypes[9]
+	mi := &file_internal_wire_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +821,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[9]
+	mi := &file_internal_wire_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +834,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -841,7 +913,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_internal_wire_replication_proto_msgTypes[10]
+	mi := &file_internal_wire_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +925,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[10]
+	mi := &file_internal_wire_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +938,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -909,7 +981,7 @@ type Floor struct {
 
 func (x *Floor) Reset() {
 	*x = Floor{}
-	mi := &file_internal_wire_replication_proto_msgTypes[11]
+	mi := &file_internal_wire_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +993,7 @@ func (x *Floor) String() string {
 func (*Floor) ProtoMessage() {}
 
 func (x *Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[11]
+	mi := &file_internal_wire_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1006,7 @@ func (x *Floor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Floor.ProtoReflect.Descriptor instead.
 func (*Floor) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Floor) GetTerm() uint64 {
@@ -967,7 +1039,7 @@ type FloorQuery struct {
 
 func (x *FloorQuery) Reset() {
 	*x = FloorQuery{}
-	mi := &file_internal_wire_replication_proto_msgTypes[12]
+	mi := &file_internal_wire_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1051,7 @@ func (x *FloorQuery) String() string {
 func (*FloorQuery) ProtoMessage() {}
 
 func (x *FloorQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[12]
+	mi := &file_internal_wire_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1064,7 @@ func (x *FloorQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorQuery.ProtoReflect.Descriptor instead.
 func (*FloorQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FloorQuery) GetNonce() uint64 {
@@ -1020,7 +1092,7 @@ type FloorAnswer struct {
 
 func (x *FloorAnswer) Reset() {
 	*x = FloorAnswer{}
-	mi := &file_internal_wire_replication_proto_msgTypes[13]
+	mi := &file_internal_wire_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1104,7 @@ func (x *FloorAnswer) String() string {
 func (*FloorAnswer) ProtoMessage() {}
 
 func (x *FloorAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[13]
+	mi := &file_internal_wire_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1117,7 @@ func (x *FloorAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorAnswer.ProtoReflect.Descriptor instead.
 func (*FloorAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FloorAnswer) GetNonce() uint64 {
@@ -1104,7 +1176,7 @@ type ConfirmTermsRequest struct {
 
 func (x *ConfirmTermsRequest) Reset() {
 	*x = ConfirmTermsRequest{}
-	mi := &file_internal_wire_replication_proto_msgTypes[14]
+	mi := &file_internal_wire_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1188,7 @@ func (x *ConfirmTermsRequest) String() string {
 func (*ConfirmTermsRequest) ProtoMessage() {}
 
 func (x *ConfirmTermsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[14]
+	mi := &file_internal_wire_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1201,7 @@ func (x *ConfirmTermsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTermsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmTermsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ConfirmTermsRequest) GetEnvelope() *Envelope {
@@ -1170,7 +1242,7 @@ type ConfirmTermsResponse struct {
 
 func (x *ConfirmTermsResponse) Reset() {
 	*x = ConfirmTermsResponse{}
-	mi := &file_internal_wire_replication_proto_msgTypes[15]
+	mi := &file_internal_wire_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1254,7 @@ func (x *ConfirmTermsResponse) String() string {
 func (*ConfirmTermsResponse) ProtoMessage() {}
 
 func (x *ConfirmTermsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[15]
+	mi := &file_internal_wire_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1267,7 @@ func (x *ConfirmTermsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTermsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmTermsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConfirmTermsResponse) GetConfirmed() []bool {
@@ -1223,7 +1295,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_wire_replication_proto_msgTypes[16]
+	mi := &file_internal_wire_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1307,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[16]
+	mi := &file_internal_wire_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1320,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotChunk) GetEnvelope() *Envelope {
@@ -1308,7 +1380,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12<\n" +
-	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\xf4\x01\n" +
+	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\xa7\x02\n" +
 	"\n" +
 	"ShardState\x120\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -1316,7 +1388,12 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12!\n" +
 	"\flast_version\x18\x04 \x01(\x04R\vlastVersion\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs\x120\n" +
-	"\x14request_watermark_ms\x18\x06 \x01(\x04R\x12requestWatermarkMs\"\x9f\x01\n" +
+	"\x14request_watermark_ms\x18\x06 \x01(\x04R\x12requestWatermarkMs\x121\n" +
+	"\arestore\x18\x0f \x01(\v2\x17.kvgate.v1.RestoreStateR\arestore\"~\n" +
+	"\fRestoreState\x12\x1b\n" +
+	"\tbackup_id\x18\x01 \x01(\x06R\bbackupId\x12\x16\n" +
+	"\x06locked\x18\x02 \x01(\bR\x06locked\x129\n" +
+	"\rloaded_ranges\x18\x03 \x03(\v2\x14.kvgate.v1.HashRangeR\floadedRanges\"\x9f\x01\n" +
 	"\tTombstone\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -1426,57 +1503,61 @@ func file_internal_wire_replication_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replication_proto_rawDescData
 }
 
-var file_internal_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_wire_replication_proto_goTypes = []any{
 	(*NodeIdentity)(nil),         // 0: kvgate.v1.NodeIdentity
 	(*ShardState)(nil),           // 1: kvgate.v1.ShardState
-	(*Tombstone)(nil),            // 2: kvgate.v1.Tombstone
-	(*Command)(nil),              // 3: kvgate.v1.Command
-	(*ConfigurationChange)(nil),  // 4: kvgate.v1.ConfigurationChange
-	(*Envelope)(nil),             // 5: kvgate.v1.Envelope
-	(*Heartbeat)(nil),            // 6: kvgate.v1.Heartbeat
-	(*PeerBatch)(nil),            // 7: kvgate.v1.PeerBatch
-	(*PeerMessage)(nil),          // 8: kvgate.v1.PeerMessage
-	(*RaftMessage)(nil),          // 9: kvgate.v1.RaftMessage
-	(*LogEntry)(nil),             // 10: kvgate.v1.LogEntry
-	(*Floor)(nil),                // 11: kvgate.v1.Floor
-	(*FloorQuery)(nil),           // 12: kvgate.v1.FloorQuery
-	(*FloorAnswer)(nil),          // 13: kvgate.v1.FloorAnswer
-	(*ConfirmTermsRequest)(nil),  // 14: kvgate.v1.ConfirmTermsRequest
-	(*ConfirmTermsResponse)(nil), // 15: kvgate.v1.ConfirmTermsResponse
-	(*SnapshotChunk)(nil),        // 16: kvgate.v1.SnapshotChunk
-	(*ClusterState)(nil),         // 17: kvgate.v1.ClusterState
-	(*ShardDescriptor)(nil),      // 18: kvgate.v1.ShardDescriptor
-	(*Request)(nil),              // 19: kvgate.v1.Request
+	(*RestoreState)(nil),         // 2: kvgate.v1.RestoreState
+	(*Tombstone)(nil),            // 3: kvgate.v1.Tombstone
+	(*Command)(nil),              // 4: kvgate.v1.Command
+	(*ConfigurationChange)(nil),  // 5: kvgate.v1.ConfigurationChange
+	(*Envelope)(nil),             // 6: kvgate.v1.Envelope
+	(*Heartbeat)(nil),            // 7: kvgate.v1.Heartbeat
+	(*PeerBatch)(nil),            // 8: kvgate.v1.PeerBatch
+	(*PeerMessage)(nil),          // 9: kvgate.v1.PeerMessage
+	(*RaftMessage)(nil),          // 10: kvgate.v1.RaftMessage
+	(*LogEntry)(nil),             // 11: kvgate.v1.LogEntry
+	(*Floor)(nil),                // 12: kvgate.v1.Floor
+	(*FloorQuery)(nil),           // 13: kvgate.v1.FloorQuery
+	(*FloorAnswer)(nil),          // 14: kvgate.v1.FloorAnswer
+	(*ConfirmTermsRequest)(nil),  // 15: kvgate.v1.ConfirmTermsRequest
+	(*ConfirmTermsResponse)(nil), // 16: kvgate.v1.ConfirmTermsResponse
+	(*SnapshotChunk)(nil),        // 17: kvgate.v1.SnapshotChunk
+	(*ClusterState)(nil),         // 18: kvgate.v1.ClusterState
+	(*ShardDescriptor)(nil),      // 19: kvgate.v1.ShardDescriptor
+	(*HashRange)(nil),            // 20: kvgate.v1.HashRange
+	(*Request)(nil),              // 21: kvgate.v1.Request
 }
 var file_internal_wire_replication_proto_depIdxs = []int32{
-	17, // 0: kvgate.v1.NodeIdentity.cluster_state:type_name -> kvgate.v1.ClusterState
-	18, // 1: kvgate.v1.ShardState.shard:type_name -> kvgate.v1.ShardDescriptor
-	18, // 2: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
-	11, // 3: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.Floor
-	19, // 4: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
-	18, // 5: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
-	5,  // 6: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
-	5,  // 7: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
-	8,  // 8: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
-	9,  // 9: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
-	12, // 10: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
-	13, // 11: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
-	18, // 12: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
-	10, // 13: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
-	11, // 14: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.Floor
-	18, // 15: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
-	18, // 16: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
-	11, // 17: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.Floor
-	11, // 18: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.Floor
-	5,  // 19: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
-	5,  // 20: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
-	1,  // 21: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	18, // 0: kvgate.v1.NodeIdentity.cluster_state:type_name -> kvgate.v1.ClusterState
+	19, // 1: kvgate.v1.ShardState.shard:type_name -> kvgate.v1.ShardDescriptor
+	2,  // 2: kvgate.v1.ShardState.restore:type_name -> kvgate.v1.RestoreState
+	20, // 3: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
+	19, // 4: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
+	12, // 5: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.Floor
+	21, // 6: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
+	19, // 7: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
+	6,  // 8: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
+	6,  // 9: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
+	9,  // 10: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
+	10, // 11: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
+	13, // 12: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
+	14, // 13: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
+	19, // 14: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
+	11, // 15: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
+	12, // 16: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.Floor
+	19, // 17: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
+	19, // 18: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
+	12, // 19: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.Floor
+	12, // 20: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.Floor
+	6,  // 21: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
+	6,  // 22: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
+	1,  // 23: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replication_proto_init() }
@@ -1492,7 +1573,7 @@ func file_internal_wire_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replication_proto_rawDesc), len(file_internal_wire_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

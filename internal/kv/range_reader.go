@@ -1,0 +1,125 @@
+package kv
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// The field numbers of wire.BackupEntries.
+const (
+	rowsFieldNumber    protowire.Number = 1
+	recordsFieldNumber protowire.Number = 2
+)
+
+// A RangeReader reads the rows and request records of some partitions of a Snapshot as
+// wire.BackupEntries. One goroutine at a time may use it.
+type RangeReader struct {
+	// snapshot shares the Pebble snapshot, and its state has the positions to traverse as its hash range.
+	snapshot  Snapshot
+	segments  []segment
+	hashRange *wire.HashRange
+}
+
+// NewRangeReader returns a reader, valid until the snapshot closes, of a prefix of request.HashRange.
+// The shard must contain the first hash. The prefix ends at the end of a bucket, of the shard or of the request.
+func (s *Snapshot) NewRangeReader(request *wire.OpenRangeRequest) (*RangeReader, error) {
+	if s.err != nil {
+		return nil, s.err
+	}
+	if err := s.store.acquire(); err != nil {
+		return nil, err
+	}
+	defer s.store.release()
+	shardRange := s.state.Shard.HashRange
+	hashRange := &wire.HashRange{First: request.HashRange.First, Last: min(request.HashRange.Last, shardRange.Last)}
+	if request.TargetBytes != 0 {
+		sizeBytes, err := s.store.db.EstimateDiskUsage(rowSegment.getBounds(hashRange))
+		if err != nil {
+			return nil, err
+		}
+		partCount := sizeBytes/request.TargetBytes + 1
+		hashRange.Last = min(hashRange.Last, (hashRange.First+(hashRange.Last-hashRange.First)/partCount)|bucketMask)
+	}
+	// A timed or opaque record is positioned at the start of its bucket.
+	positions := &wire.HashRange{First: max(hashRange.First&^bucketMask, shardRange.First), Last: hashRange.Last}
+	reader := &RangeReader{snapshot: *s, segments: []segment{rowSegment}, hashRange: hashRange}
+	reader.snapshot.state = &wire.ShardState{Shard: &wire.ShardDescriptor{HashRange: positions}, TimeMs: s.state.TimeMs}
+	var err error
+	if !request.RowsOnly {
+		reader.segments, err = listSegments(s.snapshot, positions)
+	}
+	return reader, err
+}
+
+// HashRange returns the partition hashes that the reader covers.
+func (r *RangeReader) HashRange() *wire.HashRange { return r.hashRange }
+
+// ReadEntries returns about maxBytes of entries from cursor on. A cursor is the least key that has not been read.
+func (r *RangeReader) ReadEntries(cursor []byte, maxBytes int) (*wire.ReadRangeResponse, error) {
+	positions := r.snapshot.state.Shard.HashRange
+	position := snapshotPosition{isStarted: true, segments: r.segments}
+	for ; len(position.segments) > 0; position.segments = position.segments[1:] {
+		if lower, upper := position.segments[0].getBounds(positions); bytes.Compare(cursor, upper) < 0 {
+			if bytes.Compare(cursor, lower) > 0 {
+				position.nextKey = cursor
+			}
+			break
+		}
+	}
+	response := &wire.ReadRangeResponse{}
+	var scratch wire.BackupRow
+	err := r.snapshot.visitEntries(&position, maxBytes, func(key, value []byte) error {
+		if response.Entries == nil {
+			response.Entries = make([]byte, 0, maxBytes+maxBytes/16)
+		}
+		if err := r.appendEntry(response, &scratch, key, value); err != nil {
+			return markCorruption(fmt.Errorf("key=%x: %w", key, err))
+		}
+		return nil
+	})
+	if response.NextCursor = position.nextKey; len(position.segments) > 0 && position.nextKey == nil {
+		response.NextCursor, _ = position.segments[0].getBounds(positions)
+	}
+	return response, err
+}
+
+func (r *RangeReader) appendEntry(response *wire.ReadRangeResponse, scratch *wire.BackupRow, key, value []byte) error {
+	decoded, err := decodeDataKey(key)
+	switch {
+	case err != nil:
+		return err
+	case decoded.segment == rowSegment && r.hashRange.Contains(decoded.position):
+		stored, err := decodeRow(value)
+		if err != nil {
+			return err
+		}
+		scratch.NamespaceId, scratch.PartitionKey, scratch.SortKey = decoded.namespaceID, decoded.name, decoded.suffix
+		scratch.Value, scratch.Version, scratch.ExpiresAtMs = stored.value, stored.version, stored.expiresAtMs
+		response.RowCount++
+		return appendEntryField(response, rowsFieldNumber, scratch)
+	case decoded.segment != rowSegment && r.hashRange.Contains(wire.PartitionHash(decoded.suffix)):
+		stored, err := decodeRecord(value)
+		if err != nil {
+			return err
+		}
+		response.RecordCount++
+		return appendEntryField(response, recordsFieldNumber, &wire.BackupRecord{
+			NamespaceId: decoded.namespaceID, PartitionKey: decoded.suffix, RequestId: decoded.name,
+			Fence: stored.isFence, OperationType: stored.operationType, Digest: stored.digest, Result: stored.result,
+		})
+	}
+	return nil
+}
+
+func appendEntryField(response *wire.ReadRangeResponse, number protowire.Number, entry marshaler) error {
+	size := entry.SizeVT()
+	header := protowire.AppendVarint(protowire.AppendTag(response.Entries, number, protowire.BytesType), uint64(size))
+	response.Entries = slices.Grow(header, size)[:len(header)+size]
+	_, err := entry.MarshalToSizedBufferVT(response.Entries[len(header):])
+	return err
+}

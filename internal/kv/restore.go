@@ -1,0 +1,156 @@
+package kv
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const restoreRetryAfter = time.Second
+
+// checkRestoreLock returns nil unless the shard holds part of a backup, which no client may see.
+func checkRestoreLock(state *wire.ShardState) *wire.Result {
+	if !state.Restore.GetLocked() {
+		return nil
+	}
+	return newRestoreRefusal(state.Restore)
+}
+
+func newRestoreRefusal(restore *wire.RestoreState) *wire.Result {
+	return wire.NewRefusal(wire.CodeUnavailable, restoreRetryAfter, fmt.Sprintf("the restore of backup_id=%016x has not finished", restore.GetBackupId()))
+}
+
+// refuseIfRestoreStarted withdraws a read whose iterator may be more recent than a lock that its state
+// does not show yet.
+func refuseIfRestoreStarted(step readStep) {
+	if current := step.call.Shard.State().Restore; current != step.state.Restore {
+		step.call.resetResult()
+		setResult(step.call.Result, newRestoreRefusal(current))
+	}
+}
+
+// applyRestoreStep changes nothing unless its result is CODE_OK. It replaces state.Restore and never
+// modifies it, because published states share it.
+func (b *Batch) applyRestoreStep(operation *wire.Operation) (*wire.Result, error) {
+	hashRange, current := operation.GetOptions().GetHashRange(), b.state.Restore
+	if !b.state.Shard.HashRange.Covers(hashRange) {
+		return wire.NewFailure(wire.CodeNotLeader, "shard_id=%d does not contain the hash range of the restore step", b.state.Shard.ShardId), nil
+	}
+	step := &wire.RestoreStep{}
+	if step.UnmarshalVTUnsafe(operation.Value) != nil || step.BackupId == 0 || hashRange.Contains(wire.MetadataHash) {
+		return wire.NewFailure(wire.CodeInvalidArgument, "the restore step is malformed"), nil
+	}
+	isOwnBackup := current.GetBackupId() == step.BackupId
+	switch {
+	case step.GetLock() != nil:
+		return b.lockForRestore(step.BackupId, step.GetLock()), nil
+	case step.GetUnlock() && isOwnBackup:
+		b.state.Restore = &wire.RestoreState{BackupId: step.BackupId}
+	case step.GetCancel():
+		if isOwnBackup && current.Locked && len(current.LoadedRanges) == 0 {
+			b.state.Restore = nil
+		}
+	case !isOwnBackup || !current.Locked:
+		return wire.NewFailure(wire.CodeConditionFailed, "shard_id=%d is not locked for backup_id=%016x", b.state.Shard.ShardId, step.BackupId), nil
+	case step.GetMarkLoaded():
+		loaded := wire.MergeHashRanges(append(slices.Clone(current.LoadedRanges), hashRange))
+		b.state.Restore = &wire.RestoreState{BackupId: step.BackupId, Locked: true, LoadedRanges: loaded}
+	default:
+		return b.loadEntries(step.GetLoad(), hashRange)
+	}
+	return &wire.Result{}, nil
+}
+
+// lockForRestore raises the version counter, so a delayed copy of the step cannot lock the shard again
+// after the restore.
+func (b *Batch) lockForRestore(backupID uint64, lock *wire.RestoreLock) *wire.Result {
+	state := b.state
+	switch current := state.Restore; {
+	case current.GetLocked() && current.BackupId == backupID:
+		return &wire.Result{}
+	case current.GetLocked() && current.BackupId == lock.DiscardedBackupId:
+		b.discardsEntries, b.view.pendingRows, b.view.pendingRecords = true, nil, nil
+	case current.GetLocked():
+		return wire.NewFailure(wire.CodeConditionFailed, "shard_id=%d is locked for backup_id=%016x", state.Shard.ShardId, current.BackupId)
+	case state.LastVersion > lock.ExpectedLastVersion:
+		return wire.NewFailure(wire.CodeConditionFailed, "a client has written to shard_id=%d since it was found empty", state.Shard.ShardId)
+	}
+	state.Restore = &wire.RestoreState{BackupId: backupID, Locked: true}
+	state.LastVersion = max(state.LastVersion+1, lock.MinLastVersion)
+	state.RequestWatermarkMs = max(state.RequestWatermarkMs, lock.MinRequestWatermarkMs)
+	return &wire.Result{}
+}
+
+// MustCommit reports whether the batch can take no further entry, because it would read rows that
+// the commit deletes.
+func (b *Batch) MustCommit() bool {
+	return b.discardsEntries
+}
+
+func (b *Batch) writeDiscard(batch *pebble.Batch) error {
+	if !b.discardsEntries {
+		return nil
+	}
+	for stripeIndex := range uint64(cacheStripeCount) {
+		b.cacheUpdate.dropPrefix(rowSegment.appendPosition(nil, stripeIndex))
+	}
+	return b.shard.store.deleteSegments(batch, b.state.Shard.HashRange, func(segment) bool { return true })
+}
+
+// loadEntries stores the entries that have not expired, with their original versions.
+func (b *Batch) loadEntries(entries *wire.BackupEntries, hashRange *wire.HashRange) (*wire.Result, error) {
+	if failure := b.checkEntries(entries, hashRange); failure != nil {
+		return failure, nil
+	}
+	if b.view.pendingRows == nil {
+		b.view.pendingRows = newOverlay(nil)
+	}
+	for _, entry := range entries.GetRows() {
+		if loaded := (row{version: entry.Version, expiresAtMs: entry.ExpiresAtMs, value: entry.Value}); loaded.isLive(b.state.TimeMs) {
+			b.view.pendingRows.setRow(newPartition(entry.NamespaceId, entry.PartitionKey).encodeRowKey(entry.SortKey), loaded)
+		}
+	}
+	for _, entry := range entries.GetRecords() {
+		id := parseRequestID(entry.RequestId)
+		if id.getSegment().isExpired(b.state.RequestWatermarkMs) {
+			continue
+		}
+		b.view.keyBuffer = id.appendRecordKey(b.view.keyBuffer[:0], newPartition(entry.NamespaceId, entry.PartitionKey), b.state.Shard.HashRange)
+		loaded := &record{isFence: entry.Fence, operationType: entry.OperationType, digest: entry.Digest, result: entry.Result}
+		if err := b.addRecord(b.view.keyBuffer, loaded); err != nil {
+			return nil, err
+		}
+		if err := b.loadRecentIDs(); err != nil {
+			return nil, err
+		}
+		b.shard.recentIDs.add(id)
+	}
+	return &wire.Result{}, nil
+}
+
+func (b *Batch) checkEntries(entries *wire.BackupEntries, hashRange *wire.HashRange) *wire.Result {
+	isValidPartition := func(namespaceID uint32, key []byte) bool {
+		return namespaceID != wire.MetadataNamespaceID && len(key) <= wire.MaxKeyBytes && hashRange.Contains(wire.PartitionHash(key))
+	}
+	for _, entry := range entries.GetRows() {
+		if !isValidPartition(entry.NamespaceId, entry.PartitionKey) || len(entry.SortKey) > wire.MaxKeyBytes || len(entry.Value) > wire.MaxValueBytes ||
+			entry.Version == 0 || entry.Version > b.state.LastVersion {
+			return wire.NewFailure(wire.CodeInvalidArgument, "the row with partition_key=%.100q, sort_key=%.100q and version=%d is invalid",
+				entry.PartitionKey, entry.SortKey, entry.Version)
+		}
+	}
+	for _, entry := range entries.GetRecords() {
+		if !isValidPartition(entry.NamespaceId, entry.PartitionKey) || len(entry.RequestId) == 0 || len(entry.RequestId) > wire.MaxRequestIDBytes {
+			return wire.NewFailure(wire.CodeInvalidArgument, "the record with partition_key=%.100q and request_id=%.100q is invalid", entry.PartitionKey, entry.RequestId)
+		}
+	}
+	return nil
+}
+
+func newPartition(namespaceID uint32, key []byte) partition {
+	return partition{hash: wire.PartitionHash(key), namespaceID: namespaceID, key: key}
+}

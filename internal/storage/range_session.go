@@ -1,0 +1,196 @@
+package storage
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	// maxRangeSessions bounds the Pebble snapshots, and the cores, that backups and exports use on a node.
+	maxRangeSessions = 16
+	// rangeIdleTimeout releases the snapshot of a client that has exited, because it keeps overwritten rows on disk.
+	rangeIdleTimeout    = time.Minute
+	rangeConfirmTimeout = 2 * time.Second
+	maxRangeReadBytes   = 4 << 20
+)
+
+// rangeSessions holds the snapshots that backups and exports are reading. A snapshot stays readable
+// after its replica has lost the leadership, split or moved.
+type rangeSessions struct {
+	slots chan struct{}
+	// yieldLimiter paces all sessions together while foreground traffic is congested.
+	yieldLimiter *rate.Limiter
+
+	mutex sync.Mutex
+	byID  map[uint64]*rangeSession
+}
+
+// rangeSession is owned by one goroutine, which alone uses its snapshot.
+type rangeSession struct {
+	reads  chan rangeRead
+	closed chan struct{}
+}
+
+type rangeRead struct {
+	request  *wire.ReadRangeRequest
+	response chan *wire.ReadRangeResponse
+}
+
+func newRangeSessions(snapshotBytesPerSecond int) *rangeSessions {
+	return &rangeSessions{
+		slots:        make(chan struct{}, maxRangeSessions),
+		yieldLimiter: newByteLimiter(snapshotBytesPerSecond / yieldDivisor),
+		byID:         make(map[uint64]*rangeSession),
+	}
+}
+
+func (n *Node) handleOpenRange(_ *transport.Call, request *wire.OpenRangeRequest) *wire.OpenRangeResponse {
+	if hashRange := request.HashRange; hashRange.GetFirst() == wire.MetadataHash || hashRange.First > hashRange.Last {
+		return &wire.OpenRangeResponse{Failure: wire.NewFailure(wire.CodeInvalidArgument, "hash_range=%v is empty or starts at 0", hashRange)}
+	}
+	select {
+	case n.ranges.slots <- struct{}{}:
+	default:
+		return &wire.OpenRangeResponse{Failure: wire.NewRefusal(wire.CodeOverloaded, overloadRetryAfter, "the node has reached its limit of backup snapshots")}
+	}
+	opened := make(chan *wire.OpenRangeResponse, 1)
+	started := n.spawn(func() {
+		defer func() { <-n.ranges.slots }()
+		n.runRangeSession(request, opened)
+	})
+	if !started {
+		return &wire.OpenRangeResponse{Failure: &wire.Result{Code: wire.CodeNotLeader}}
+	}
+	return <-opened
+}
+
+// runRangeSession sends exactly one response to opened.
+func (n *Node) runRangeSession(request *wire.OpenRangeRequest, opened chan<- *wire.OpenRangeResponse) {
+	notLeader := &wire.OpenRangeResponse{Failure: &wire.Result{Code: wire.CodeNotLeader}}
+	snapshot, current := n.takeLeaderSnapshot(request.HashRange.First)
+	if snapshot == nil {
+		opened <- notLeader
+		return
+	}
+	defer snapshot.Close()
+	reader, err := snapshot.NewRangeReader(request)
+	if err != nil {
+		n.fail(err)
+	}
+	if err != nil || !n.confirmLeadership(current) {
+		opened <- notLeader
+		return
+	}
+	snapshotID, session := newRandomID(), &rangeSession{reads: make(chan rangeRead), closed: make(chan struct{})}
+	n.ranges.mutex.Lock()
+	n.ranges.byID[snapshotID] = session
+	n.ranges.mutex.Unlock()
+	opened <- &wire.OpenRangeResponse{SnapshotId: snapshotID, HashRange: reader.HashRange(), State: snapshot.State(), NowMs: current.getTimeMs(n.readClock())}
+	n.serveRangeReads(session, reader)
+	close(session.closed)
+	n.ranges.mutex.Lock()
+	delete(n.ranges.byID, snapshotID)
+	n.ranges.mutex.Unlock()
+}
+
+// takeLeaderSnapshot returns nil unless this node leads the shard of hash.
+func (n *Node) takeLeaderSnapshot(hash uint64) (snapshot *kv.Snapshot, current *leadership) {
+	table := n.replicas.load()
+	position := table.findByHash(hash)
+	if position < 0 {
+		return nil, nil
+	}
+	member := table.byHash[position]
+	// If the node stops, the task does not run.
+	_ = member.runTask(func() {
+		if current = member.leadership.Load(); current != nil && member.getDescriptor().HashRange.Contains(hash) {
+			snapshot = member.shard.Load().NewSnapshot()
+		}
+	})
+	return snapshot, current
+}
+
+// confirmLeadership reports whether a quorum has seen no term above that of current. If so, an earlier
+// snapshot under current has every write that was acknowledged before it.
+func (n *Node) confirmLeadership(current *leadership) bool {
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithTimeout(n.context, rangeConfirmTimeout)
+	defer cancel()
+	answers := make(chan voterMask, len(current.voters))
+	for index, voter := range current.voters {
+		group.Go(func() {
+			request := &wire.ConfirmTermsRequest{
+				Envelope: n.buildEnvelope(voter.peer.id),
+				ShardIds: []uint64{current.descriptor.ShardId}, ReplicaIds: []uint64{voter.replicaID}, Terms: []uint64{current.term},
+			}
+			var answer voterMask
+			response, links := &wire.ConfirmTermsResponse{}, voter.peer.links.Load()
+			if links != nil && links.control.Call(ctx, wire.Method_METHOD_CONFIRM_TERMS, request, response) == nil &&
+				len(response.Confirmed) == 1 && response.Confirmed[0] {
+				answer = 1 << index
+			}
+			answers <- answer
+		})
+	}
+	var confirmed voterMask
+	for range current.voters {
+		if confirmed |= <-answers; current.isQuorum(confirmed) {
+			return true
+		}
+	}
+	return false
+}
+
+func (n *Node) serveRangeReads(session *rangeSession, reader *kv.RangeReader) {
+	for {
+		var read rangeRead
+		select {
+		case read = <-session.reads:
+		case <-time.After(rangeIdleTimeout):
+			return
+		case <-n.context.Done():
+			return
+		}
+		if read.request.MaxBytes == 0 {
+			read.response <- &wire.ReadRangeResponse{}
+			return
+		}
+		response, err := reader.ReadEntries(read.request.Cursor, int(min(read.request.MaxBytes, maxRangeReadBytes)))
+		if err != nil {
+			n.fail(err)
+			return
+		}
+		if n.pressure.congested.Load() && waitForBytes(n.context, n.ranges.yieldLimiter, len(response.Entries)) != nil {
+			return
+		}
+		read.response <- response
+	}
+}
+
+func (n *Node) handleReadRange(_ *transport.Call, request *wire.ReadRangeRequest) *wire.ReadRangeResponse {
+	n.ranges.mutex.Lock()
+	session := n.ranges.byID[request.SnapshotId]
+	n.ranges.mutex.Unlock()
+	if session != nil {
+		// The channel is unbuffered, so the session cannot close before its last response is received.
+		read := rangeRead{request: request, response: make(chan *wire.ReadRangeResponse)}
+		select {
+		case session.reads <- read:
+			select {
+			case response := <-read.response:
+				return response
+			case <-session.closed:
+			}
+		case <-session.closed:
+		}
+	}
+	return &wire.ReadRangeResponse{Failure: wire.NewFailure(wire.CodeNotFound, "snapshot_id=%016x is closed", request.SnapshotId)}
+}
