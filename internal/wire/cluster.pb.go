@@ -303,6 +303,7 @@ type ClusterConfig struct {
 	// Namespace IDs are never reused.
 	NextNamespaceId uint32          `protobuf:"varint,4,opt,name=next_namespace_id,json=nextNamespaceId,proto3" json:"next_namespace_id,omitempty"`
 	Connections     *ConnectionCaps `protobuf:"bytes,5,opt,name=connections,proto3" json:"connections,omitempty"`
+	Shards          *ShardLimits    `protobuf:"bytes,12,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -372,6 +373,13 @@ func (x *ClusterConfig) GetConnections() *ConnectionCaps {
 	return nil
 }
 
+func (x *ClusterConfig) GetShards() *ShardLimits {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 // ConnectionCaps bounds the reuse of client connections to gateways. 0 selects the gateway's default.
 type ConnectionCaps struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -433,6 +441,77 @@ func (x *ConnectionCaps) GetHttpMaxRequests() uint32 {
 	return 0
 }
 
+// ShardLimits has the thresholds of automatic splits and of balancing by load. 0 selects the default.
+type ShardLimits struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	MaxSizeMib        uint32                 `protobuf:"varint,1,opt,name=max_size_mib,json=maxSizeMib,proto3" json:"max_size_mib,omitempty"`
+	MaxCallsPerSecond uint32                 `protobuf:"varint,2,opt,name=max_calls_per_second,json=maxCallsPerSecond,proto3" json:"max_calls_per_second,omitempty"`
+	// How long a load must last before it counts.
+	LoadWindowMs uint32 `protobuf:"varint,3,opt,name=load_window_ms,json=loadWindowMs,proto3" json:"load_window_ms,omitempty"`
+	// The number of data shards at which automatic splits stop.
+	MaxCount      uint32 `protobuf:"varint,4,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardLimits) Reset() {
+	*x = ShardLimits{}
+	mi := &file_internal_wire_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardLimits) ProtoMessage() {}
+
+func (x *ShardLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardLimits.ProtoReflect.Descriptor instead.
+func (*ShardLimits) Descriptor() ([]byte, []int) {
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ShardLimits) GetMaxSizeMib() uint32 {
+	if x != nil {
+		return x.MaxSizeMib
+	}
+	return 0
+}
+
+func (x *ShardLimits) GetMaxCallsPerSecond() uint32 {
+	if x != nil {
+		return x.MaxCallsPerSecond
+	}
+	return 0
+}
+
+func (x *ShardLimits) GetLoadWindowMs() uint32 {
+	if x != nil {
+		return x.LoadWindowMs
+	}
+	return 0
+}
+
+func (x *ShardLimits) GetMaxCount() uint32 {
+	if x != nil {
+		return x.MaxCount
+	}
+	return 0
+}
+
 type Namespace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -444,7 +523,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[4]
+	mi := &file_internal_wire_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +535,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[4]
+	mi := &file_internal_wire_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +548,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Namespace) GetName() string {
@@ -500,7 +579,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[5]
+	mi := &file_internal_wire_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +591,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[5]
+	mi := &file_internal_wire_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +604,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tenant) GetName() string {
@@ -559,16 +638,19 @@ func (x *Tenant) GetMaxOutstandingCalls() uint32 {
 type Replica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Raft ID. Never reused within a shard.
-	Id            uint64      `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	NodeId        uint64      `protobuf:"fixed64,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Role          ReplicaRole `protobuf:"varint,3,opt,name=role,proto3,enum=kvgate.v1.ReplicaRole" json:"role,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Id     uint64      `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	NodeId uint64      `protobuf:"fixed64,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Role   ReplicaRole `protobuf:"varint,3,opt,name=role,proto3,enum=kvgate.v1.ReplicaRole" json:"role,omitempty"`
+	// For a replica that a split created: a process of the node that started before the split was
+	// proposed, or 0. In that process the replica has no earlier promises, so it needs no floor.
+	FirstIncarnation uint64 `protobuf:"fixed64,4,opt,name=first_incarnation,json=firstIncarnation,proto3" json:"first_incarnation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[6]
+	mi := &file_internal_wire_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +662,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[6]
+	mi := &file_internal_wire_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +675,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -617,6 +699,13 @@ func (x *Replica) GetRole() ReplicaRole {
 	return ReplicaRole_REPLICA_ROLE_VOTER
 }
 
+func (x *Replica) GetFirstIncarnation() uint64 {
+	if x != nil {
+		return x.FirstIncarnation
+	}
+	return 0
+}
+
 type ShardDescriptor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
@@ -624,14 +713,16 @@ type ShardDescriptor struct {
 	Replicas      []*Replica             `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	NextReplicaId uint64                 `protobuf:"varint,4,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
 	// The log index of the change that produced this descriptor.
-	ConfigIndex   uint64 `protobuf:"varint,5,opt,name=config_index,json=configIndex,proto3" json:"config_index,omitempty"`
+	ConfigIndex uint64 `protobuf:"varint,5,opt,name=config_index,json=configIndex,proto3" json:"config_index,omitempty"`
+	// The shard's own splits, in log order.
+	Splits        []*Split `protobuf:"bytes,6,rep,name=splits,proto3" json:"splits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardDescriptor) Reset() {
 	*x = ShardDescriptor{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[7]
+	mi := &file_internal_wire_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +734,7 @@ func (x *ShardDescriptor) String() string {
 func (*ShardDescriptor) ProtoMessage() {}
 
 func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[7]
+	mi := &file_internal_wire_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +747,7 @@ func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDescriptor.ProtoReflect.Descriptor instead.
 func (*ShardDescriptor) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardDescriptor) GetShardId() uint64 {
@@ -694,6 +785,68 @@ func (x *ShardDescriptor) GetConfigIndex() uint64 {
 	return 0
 }
 
+func (x *ShardDescriptor) GetSplits() []*Split {
+	if x != nil {
+		return x.Splits
+	}
+	return nil
+}
+
+// Split gave the upper part of a shard's hash range to a new shard.
+type Split struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The new shard's first descriptor. Its config_index is the index of the split's log entry.
+	Child *ShardDescriptor `protobuf:"bytes,1,opt,name=child,proto3" json:"child,omitempty"`
+	// The term of that entry.
+	LogTerm       uint64 `protobuf:"varint,2,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Split) Reset() {
+	*x = Split{}
+	mi := &file_internal_wire_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Split) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Split) ProtoMessage() {}
+
+func (x *Split) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Split.ProtoReflect.Descriptor instead.
+func (*Split) Descriptor() ([]byte, []int) {
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Split) GetChild() *ShardDescriptor {
+	if x != nil {
+		return x.Child
+	}
+	return nil
+}
+
+func (x *Split) GetLogTerm() uint64 {
+	if x != nil {
+		return x.LogTerm
+	}
+	return 0
+}
+
 type WatchClusterStateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node answers when it has a higher version, or after max_wait_ms.
@@ -705,7 +858,7 @@ type WatchClusterStateRequest struct {
 
 func (x *WatchClusterStateRequest) Reset() {
 	*x = WatchClusterStateRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[8]
+	mi := &file_internal_wire_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +870,7 @@ func (x *WatchClusterStateRequest) String() string {
 func (*WatchClusterStateRequest) ProtoMessage() {}
 
 func (x *WatchClusterStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[8]
+	mi := &file_internal_wire_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +883,7 @@ func (x *WatchClusterStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchClusterStateRequest.ProtoReflect.Descriptor instead.
 func (*WatchClusterStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchClusterStateRequest) GetKnownVersion() uint64 {
@@ -759,7 +912,7 @@ type WatchClusterStateResponse struct {
 
 func (x *WatchClusterStateResponse) Reset() {
 	*x = WatchClusterStateResponse{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[9]
+	mi := &file_internal_wire_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +924,7 @@ func (x *WatchClusterStateResponse) String() string {
 func (*WatchClusterStateResponse) ProtoMessage() {}
 
 func (x *WatchClusterStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[9]
+	mi := &file_internal_wire_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +937,7 @@ func (x *WatchClusterStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchClusterStateResponse.ProtoReflect.Descriptor instead.
 func (*WatchClusterStateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchClusterStateResponse) GetState() *ClusterState {
@@ -818,7 +971,7 @@ type WatchLeadershipRequest struct {
 
 func (x *WatchLeadershipRequest) Reset() {
 	*x = WatchLeadershipRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[10]
+	mi := &file_internal_wire_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +983,7 @@ func (x *WatchLeadershipRequest) String() string {
 func (*WatchLeadershipRequest) ProtoMessage() {}
 
 func (x *WatchLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[10]
+	mi := &file_internal_wire_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +996,7 @@ func (x *WatchLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*WatchLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WatchLeadershipRequest) GetKnownDigest() uint64 {
@@ -885,7 +1038,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[11]
+	mi := &file_internal_wire_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +1050,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[11]
+	mi := &file_internal_wire_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1063,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Leadership) GetDigest() uint64 {
@@ -935,7 +1088,7 @@ type NodeReportRequest struct {
 
 func (x *NodeReportRequest) Reset() {
 	*x = NodeReportRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[12]
+	mi := &file_internal_wire_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1100,7 @@ func (x *NodeReportRequest) String() string {
 func (*NodeReportRequest) ProtoMessage() {}
 
 func (x *NodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[12]
+	mi := &file_internal_wire_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1113,7 @@ func (x *NodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportRequest.ProtoReflect.Descriptor instead.
 func (*NodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 type NodeReport struct {
@@ -986,7 +1139,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[13]
+	mi := &file_internal_wire_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1151,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[13]
+	mi := &file_internal_wire_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1164,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -1105,7 +1258,7 @@ type PeerReport struct {
 
 func (x *PeerReport) Reset() {
 	*x = PeerReport{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[14]
+	mi := &file_internal_wire_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1270,7 @@ func (x *PeerReport) String() string {
 func (*PeerReport) ProtoMessage() {}
 
 func (x *PeerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[14]
+	mi := &file_internal_wire_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1283,7 @@ func (x *PeerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerReport.ProtoReflect.Descriptor instead.
 func (*PeerReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PeerReport) GetNodeId() uint64 {
@@ -1183,15 +1336,17 @@ type ReplicaReport struct {
 	// Leader: the replicas that need a snapshot, or lack an entry that was committed over 1 s ago.
 	LaggingReplicaIds []uint64 `protobuf:"varint,15,rep,packed,name=lagging_replica_ids,json=laggingReplicaIds,proto3" json:"lagging_replica_ids,omitempty"`
 	// The position of the last log entry.
-	LastLogTerm   uint64 `protobuf:"varint,16,opt,name=last_log_term,json=lastLogTerm,proto3" json:"last_log_term,omitempty"`
-	LastLogIndex  uint64 `protobuf:"varint,17,opt,name=last_log_index,json=lastLogIndex,proto3" json:"last_log_index,omitempty"`
+	LastLogTerm  uint64 `protobuf:"varint,16,opt,name=last_log_term,json=lastLogTerm,proto3" json:"last_log_term,omitempty"`
+	LastLogIndex uint64 `protobuf:"varint,17,opt,name=last_log_index,json=lastLogIndex,proto3" json:"last_log_index,omitempty"`
+	// Absent until the replica has measured its current hash range.
+	Usage         *ShardUsage `protobuf:"bytes,25,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[15]
+	mi := &file_internal_wire_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1358,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[15]
+	mi := &file_internal_wire_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1371,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplicaReport) GetShardId() uint64 {
@@ -1338,6 +1493,94 @@ func (x *ReplicaReport) GetLastLogIndex() uint64 {
 	return 0
 }
 
+func (x *ReplicaReport) GetUsage() *ShardUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+// ShardUsage is one replica's estimate of its size and of its load in about the last second.
+type ShardUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The compressed size on disk.
+	SizeBytes uint64 `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// Both rates count only what the replica served as the leader. Calls include writes.
+	CallsPerSecond  uint32 `protobuf:"varint,2,opt,name=calls_per_second,json=callsPerSecond,proto3" json:"calls_per_second,omitempty"`
+	WritesPerSecond uint32 `protobuf:"varint,3,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
+	// The split points that divide the size and the load most evenly. Each is 0 if no point leaves a
+	// substantial part on both sides. size_split_hash is computed only above ShardLimits.max_size_mib.
+	SizeSplitHash uint64 `protobuf:"fixed64,4,opt,name=size_split_hash,json=sizeSplitHash,proto3" json:"size_split_hash,omitempty"`
+	LoadSplitHash uint64 `protobuf:"fixed64,5,opt,name=load_split_hash,json=loadSplitHash,proto3" json:"load_split_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardUsage) Reset() {
+	*x = ShardUsage{}
+	mi := &file_internal_wire_cluster_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardUsage) ProtoMessage() {}
+
+func (x *ShardUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_cluster_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardUsage.ProtoReflect.Descriptor instead.
+func (*ShardUsage) Descriptor() ([]byte, []int) {
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ShardUsage) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *ShardUsage) GetCallsPerSecond() uint32 {
+	if x != nil {
+		return x.CallsPerSecond
+	}
+	return 0
+}
+
+func (x *ShardUsage) GetWritesPerSecond() uint32 {
+	if x != nil {
+		return x.WritesPerSecond
+	}
+	return 0
+}
+
+func (x *ShardUsage) GetSizeSplitHash() uint64 {
+	if x != nil {
+		return x.SizeSplitHash
+	}
+	return 0
+}
+
+func (x *ShardUsage) GetLoadSplitHash() uint64 {
+	if x != nil {
+		return x.LoadSplitHash
+	}
+	return 0
+}
+
 // BootstrapRequest creates the replicas that state assigns to the node. It is idempotent.
 type BootstrapRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1350,7 +1593,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[16]
+	mi := &file_internal_wire_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1605,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[16]
+	mi := &file_internal_wire_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1618,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BootstrapRequest) GetState() *ClusterState {
@@ -1404,6 +1647,7 @@ type ShardAdminRequest struct {
 	//	*ShardAdminRequest_DestroyRemovedReplica
 	//	*ShardAdminRequest_TrustSurvivors
 	//	*ShardAdminRequest_ForceReconfiguration
+	//	*ShardAdminRequest_SplitShard
 	Action        isShardAdminRequest_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1411,7 +1655,7 @@ type ShardAdminRequest struct {
 
 func (x *ShardAdminRequest) Reset() {
 	*x = ShardAdminRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[17]
+	mi := &file_internal_wire_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1667,7 @@ func (x *ShardAdminRequest) String() string {
 func (*ShardAdminRequest) ProtoMessage() {}
 
 func (x *ShardAdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[17]
+	mi := &file_internal_wire_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1680,7 @@ func (x *ShardAdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAdminRequest.ProtoReflect.Descriptor instead.
 func (*ShardAdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardAdminRequest) GetNodeId() uint64 {
@@ -1514,6 +1758,15 @@ func (x *ShardAdminRequest) GetForceReconfiguration() *ForceReconfiguration {
 	return nil
 }
 
+func (x *ShardAdminRequest) GetSplitShard() *SplitShard {
+	if x != nil {
+		if x, ok := x.Action.(*ShardAdminRequest_SplitShard); ok {
+			return x.SplitShard
+		}
+	}
+	return nil
+}
+
 type isShardAdminRequest_Action interface {
 	isShardAdminRequest_Action()
 }
@@ -1549,6 +1802,11 @@ type ShardAdminRequest_ForceReconfiguration struct {
 	ForceReconfiguration *ForceReconfiguration `protobuf:"bytes,8,opt,name=force_reconfiguration,json=forceReconfiguration,proto3,oneof"`
 }
 
+type ShardAdminRequest_SplitShard struct {
+	// To the leader.
+	SplitShard *SplitShard `protobuf:"bytes,12,opt,name=split_shard,json=splitShard,proto3,oneof"`
+}
+
 func (*ShardAdminRequest_ChangeReplicas) isShardAdminRequest_Action() {}
 
 func (*ShardAdminRequest_TransferLeadershipTo) isShardAdminRequest_Action() {}
@@ -1560,6 +1818,63 @@ func (*ShardAdminRequest_DestroyRemovedReplica) isShardAdminRequest_Action() {}
 func (*ShardAdminRequest_TrustSurvivors) isShardAdminRequest_Action() {}
 
 func (*ShardAdminRequest_ForceReconfiguration) isShardAdminRequest_Action() {}
+
+func (*ShardAdminRequest_SplitShard) isShardAdminRequest_Action() {}
+
+// SplitShard gives the hashes from split_hash on to a new shard with the same replicas. It fails unless
+// config_index is the shard's current one and every voter is replicating.
+type SplitShard struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ConfigIndex uint64                 `protobuf:"varint,1,opt,name=config_index,json=configIndex,proto3" json:"config_index,omitempty"`
+	// A multiple of 2^50 above the shard's first hash.
+	SplitHash     uint64 `protobuf:"fixed64,2,opt,name=split_hash,json=splitHash,proto3" json:"split_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitShard) Reset() {
+	*x = SplitShard{}
+	mi := &file_internal_wire_cluster_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitShard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitShard) ProtoMessage() {}
+
+func (x *SplitShard) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_cluster_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitShard.ProtoReflect.Descriptor instead.
+func (*SplitShard) Descriptor() ([]byte, []int) {
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SplitShard) GetConfigIndex() uint64 {
+	if x != nil {
+		return x.ConfigIndex
+	}
+	return 0
+}
+
+func (x *SplitShard) GetSplitHash() uint64 {
+	if x != nil {
+		return x.SplitHash
+	}
+	return 0
+}
 
 // ChangeReplicas takes one step. It fails unless config_index is the shard's current one, at least
 // two voters remain, and the leader stays a voter. The leader leaves a joint configuration itself.
@@ -1580,7 +1895,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[18]
+	mi := &file_internal_wire_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1907,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[18]
+	mi := &file_internal_wire_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1920,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangeReplicas) GetConfigIndex() uint64 {
@@ -1652,7 +1967,7 @@ type TrustSurvivors struct {
 
 func (x *TrustSurvivors) Reset() {
 	*x = TrustSurvivors{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[19]
+	mi := &file_internal_wire_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1979,7 @@ func (x *TrustSurvivors) String() string {
 func (*TrustSurvivors) ProtoMessage() {}
 
 func (x *TrustSurvivors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[19]
+	mi := &file_internal_wire_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1992,7 @@ func (x *TrustSurvivors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustSurvivors.ProtoReflect.Descriptor instead.
 func (*TrustSurvivors) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TrustSurvivors) GetLostNodeIds() []uint64 {
@@ -1701,7 +2016,7 @@ type ForceReconfiguration struct {
 
 func (x *ForceReconfiguration) Reset() {
 	*x = ForceReconfiguration{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[20]
+	mi := &file_internal_wire_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +2028,7 @@ func (x *ForceReconfiguration) String() string {
 func (*ForceReconfiguration) ProtoMessage() {}
 
 func (x *ForceReconfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[20]
+	mi := &file_internal_wire_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +2041,7 @@ func (x *ForceReconfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceReconfiguration.ProtoReflect.Descriptor instead.
 func (*ForceReconfiguration) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ForceReconfiguration) GetLostNodeIds() []uint64 {
@@ -1762,7 +2077,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[21]
+	mi := &file_internal_wire_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +2089,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[21]
+	mi := &file_internal_wire_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +2102,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AdminResponse) GetCode() Code {
@@ -1824,7 +2139,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[22]
+	mi := &file_internal_wire_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +2151,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[22]
+	mi := &file_internal_wire_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +2164,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *JoinRequest) GetNode() *Node {
@@ -1884,7 +2199,7 @@ type ClusterAdminRequest struct {
 
 func (x *ClusterAdminRequest) Reset() {
 	*x = ClusterAdminRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[23]
+	mi := &file_internal_wire_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2211,7 @@ func (x *ClusterAdminRequest) String() string {
 func (*ClusterAdminRequest) ProtoMessage() {}
 
 func (x *ClusterAdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[23]
+	mi := &file_internal_wire_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2224,7 @@ func (x *ClusterAdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterAdminRequest.ProtoReflect.Descriptor instead.
 func (*ClusterAdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ClusterAdminRequest) GetAction() isClusterAdminRequest_Action {
@@ -2015,7 +2330,7 @@ type ClusterStatusRequest struct {
 
 func (x *ClusterStatusRequest) Reset() {
 	*x = ClusterStatusRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[24]
+	mi := &file_internal_wire_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2342,7 @@ func (x *ClusterStatusRequest) String() string {
 func (*ClusterStatusRequest) ProtoMessage() {}
 
 func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[24]
+	mi := &file_internal_wire_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2355,7 @@ func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*ClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 type ClusterStatus struct {
@@ -2062,7 +2377,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[25]
+	mi := &file_internal_wire_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2389,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[25]
+	mi := &file_internal_wire_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2402,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClusterStatus) GetError() string {
@@ -2159,7 +2474,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[26]
+	mi := &file_internal_wire_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2486,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[26]
+	mi := &file_internal_wire_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2499,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2233,7 +2548,7 @@ type ShardProblem struct {
 
 func (x *ShardProblem) Reset() {
 	*x = ShardProblem{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[27]
+	mi := &file_internal_wire_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2560,7 @@ func (x *ShardProblem) String() string {
 func (*ShardProblem) ProtoMessage() {}
 
 func (x *ShardProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[27]
+	mi := &file_internal_wire_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2573,7 @@ func (x *ShardProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProblem.ProtoReflect.Descriptor instead.
 func (*ShardProblem) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardProblem) GetShardId() uint64 {
@@ -2300,7 +2615,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12*\n" +
-	"\x05state\x18\x05 \x01(\x0e2\x14.kvgate.v1.NodeStateR\x05state\"\xf7\x01\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x14.kvgate.v1.NodeStateR\x05state\"\xa7\x02\n" +
 	"\rClusterConfig\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x124\n" +
 	"\n" +
@@ -2308,12 +2623,19 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"namespaces\x12+\n" +
 	"\atenants\x18\x03 \x03(\v2\x11.kvgate.v1.TenantR\atenants\x12*\n" +
 	"\x11next_namespace_id\x18\x04 \x01(\rR\x0fnextNamespaceId\x12;\n" +
-	"\vconnections\x18\x05 \x01(\v2\x19.kvgate.v1.ConnectionCapsR\vconnections\"\x81\x01\n" +
+	"\vconnections\x18\x05 \x01(\v2\x19.kvgate.v1.ConnectionCapsR\vconnections\x12.\n" +
+	"\x06shards\x18\f \x01(\v2\x16.kvgate.v1.ShardLimitsR\x06shards\"\x81\x01\n" +
 	"\x0eConnectionCaps\x12\x1c\n" +
 	"\n" +
 	"max_age_ms\x18\x01 \x01(\rR\bmaxAgeMs\x12%\n" +
 	"\x0fhttp_max_age_ms\x18\x02 \x01(\rR\fhttpMaxAgeMs\x12*\n" +
-	"\x11http_max_requests\x18\x03 \x01(\rR\x0fhttpMaxRequests\"/\n" +
+	"\x11http_max_requests\x18\x03 \x01(\rR\x0fhttpMaxRequests\"\xa3\x01\n" +
+	"\vShardLimits\x12 \n" +
+	"\fmax_size_mib\x18\x01 \x01(\rR\n" +
+	"maxSizeMib\x12/\n" +
+	"\x14max_calls_per_second\x18\x02 \x01(\rR\x11maxCallsPerSecond\x12$\n" +
+	"\x0eload_window_ms\x18\x03 \x01(\rR\floadWindowMs\x12\x1b\n" +
+	"\tmax_count\x18\x04 \x01(\rR\bmaxCount\"/\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\"\x99\x01\n" +
@@ -2321,18 +2643,23 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12/\n" +
 	"\x14max_calls_per_second\x18\x03 \x01(\rR\x11maxCallsPerSecond\x122\n" +
-	"\x15max_outstanding_calls\x18\x04 \x01(\rR\x13maxOutstandingCalls\"^\n" +
+	"\x15max_outstanding_calls\x18\x04 \x01(\rR\x13maxOutstandingCalls\"\x8b\x01\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12*\n" +
-	"\x04role\x18\x03 \x01(\x0e2\x16.kvgate.v1.ReplicaRoleR\x04role\"\xdc\x01\n" +
+	"\x04role\x18\x03 \x01(\x0e2\x16.kvgate.v1.ReplicaRoleR\x04role\x12+\n" +
+	"\x11first_incarnation\x18\x04 \x01(\x06R\x10firstIncarnation\"\x86\x02\n" +
 	"\x0fShardDescriptor\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x123\n" +
 	"\n" +
 	"hash_range\x18\x02 \x01(\v2\x14.kvgate.v1.HashRangeR\thashRange\x12.\n" +
 	"\breplicas\x18\x03 \x03(\v2\x12.kvgate.v1.ReplicaR\breplicas\x12&\n" +
 	"\x0fnext_replica_id\x18\x04 \x01(\x04R\rnextReplicaId\x12!\n" +
-	"\fconfig_index\x18\x05 \x01(\x04R\vconfigIndex\"_\n" +
+	"\fconfig_index\x18\x05 \x01(\x04R\vconfigIndex\x12(\n" +
+	"\x06splits\x18\x06 \x03(\v2\x10.kvgate.v1.SplitR\x06splits\"T\n" +
+	"\x05Split\x120\n" +
+	"\x05child\x18\x01 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05child\x12\x19\n" +
+	"\blog_term\x18\x02 \x01(\x04R\alogTerm\"_\n" +
 	"\x18WatchClusterStateRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12\x1e\n" +
 	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\"y\n" +
@@ -2369,7 +2696,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"PeerReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12%\n" +
 	"\x0eunreachable_ms\x18\x02 \x01(\x04R\runreachableMs\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\bR\arefused\"\xf3\x04\n" +
+	"\arefused\x18\x03 \x01(\bR\arefused\"\xa0\x05\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -2391,10 +2718,19 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\bchecksum\x18\x0e \x01(\x06R\bchecksum\x12.\n" +
 	"\x13lagging_replica_ids\x18\x0f \x03(\x04R\x11laggingReplicaIds\x12\"\n" +
 	"\rlast_log_term\x18\x10 \x01(\x04R\vlastLogTerm\x12$\n" +
-	"\x0elast_log_index\x18\x11 \x01(\x04R\flastLogIndex\"c\n" +
+	"\x0elast_log_index\x18\x11 \x01(\x04R\flastLogIndex\x12+\n" +
+	"\x05usage\x18\x19 \x01(\v2\x15.kvgate.v1.ShardUsageR\x05usage\"\xd1\x01\n" +
+	"\n" +
+	"ShardUsage\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x01 \x01(\x04R\tsizeBytes\x12(\n" +
+	"\x10calls_per_second\x18\x02 \x01(\rR\x0ecallsPerSecond\x12*\n" +
+	"\x11writes_per_second\x18\x03 \x01(\rR\x0fwritesPerSecond\x12&\n" +
+	"\x0fsize_split_hash\x18\x04 \x01(\x06R\rsizeSplitHash\x12&\n" +
+	"\x0fload_split_hash\x18\x05 \x01(\x06R\rloadSplitHash\"c\n" +
 	"\x10BootstrapRequest\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.kvgate.v1.ClusterStateR\x05state\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xf0\x03\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xaa\x04\n" +
 	"\x11ShardAdminRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12D\n" +
@@ -2403,8 +2739,15 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x10compute_checksum\x18\x05 \x01(\bH\x00R\x0fcomputeChecksum\x12T\n" +
 	"\x17destroy_removed_replica\x18\x06 \x01(\v2\x1a.kvgate.v1.ShardDescriptorH\x00R\x15destroyRemovedReplica\x12D\n" +
 	"\x0ftrust_survivors\x18\a \x01(\v2\x19.kvgate.v1.TrustSurvivorsH\x00R\x0etrustSurvivors\x12V\n" +
-	"\x15force_reconfiguration\x18\b \x01(\v2\x1f.kvgate.v1.ForceReconfigurationH\x00R\x14forceReconfigurationB\b\n" +
-	"\x06action\"\xe8\x01\n" +
+	"\x15force_reconfiguration\x18\b \x01(\v2\x1f.kvgate.v1.ForceReconfigurationH\x00R\x14forceReconfiguration\x128\n" +
+	"\vsplit_shard\x18\f \x01(\v2\x15.kvgate.v1.SplitShardH\x00R\n" +
+	"splitShardB\b\n" +
+	"\x06action\"N\n" +
+	"\n" +
+	"SplitShard\x12!\n" +
+	"\fconfig_index\x18\x01 \x01(\x04R\vconfigIndex\x12\x1d\n" +
+	"\n" +
+	"split_hash\x18\x02 \x01(\x06R\tsplitHash\"\xe8\x01\n" +
 	"\x0eChangeReplicas\x12!\n" +
 	"\fconfig_index\x18\x01 \x01(\x04R\vconfigIndex\x12-\n" +
 	"\x13add_learner_node_id\x18\x02 \x01(\x06R\x10addLearnerNodeId\x12,\n" +
@@ -2481,7 +2824,7 @@ func file_internal_wire_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_wire_cluster_proto_goTypes = []any{
 	(NodeState)(0),                    // 0: kvgate.v1.NodeState
 	(ReplicaRole)(0),                  // 1: kvgate.v1.ReplicaRole
@@ -2489,69 +2832,78 @@ var file_internal_wire_cluster_proto_goTypes = []any{
 	(*Node)(nil),                      // 3: kvgate.v1.Node
 	(*ClusterConfig)(nil),             // 4: kvgate.v1.ClusterConfig
 	(*ConnectionCaps)(nil),            // 5: kvgate.v1.ConnectionCaps
-	(*Namespace)(nil),                 // 6: kvgate.v1.Namespace
-	(*Tenant)(nil),                    // 7: kvgate.v1.Tenant
-	(*Replica)(nil),                   // 8: kvgate.v1.Replica
-	(*ShardDescriptor)(nil),           // 9: kvgate.v1.ShardDescriptor
-	(*WatchClusterStateRequest)(nil),  // 10: kvgate.v1.WatchClusterStateRequest
-	(*WatchClusterStateResponse)(nil), // 11: kvgate.v1.WatchClusterStateResponse
-	(*WatchLeadershipRequest)(nil),    // 12: kvgate.v1.WatchLeadershipRequest
-	(*Leadership)(nil),                // 13: kvgate.v1.Leadership
-	(*NodeReportRequest)(nil),         // 14: kvgate.v1.NodeReportRequest
-	(*NodeReport)(nil),                // 15: kvgate.v1.NodeReport
-	(*PeerReport)(nil),                // 16: kvgate.v1.PeerReport
-	(*ReplicaReport)(nil),             // 17: kvgate.v1.ReplicaReport
-	(*BootstrapRequest)(nil),          // 18: kvgate.v1.BootstrapRequest
-	(*ShardAdminRequest)(nil),         // 19: kvgate.v1.ShardAdminRequest
-	(*ChangeReplicas)(nil),            // 20: kvgate.v1.ChangeReplicas
-	(*TrustSurvivors)(nil),            // 21: kvgate.v1.TrustSurvivors
-	(*ForceReconfiguration)(nil),      // 22: kvgate.v1.ForceReconfiguration
-	(*AdminResponse)(nil),             // 23: kvgate.v1.AdminResponse
-	(*JoinRequest)(nil),               // 24: kvgate.v1.JoinRequest
-	(*ClusterAdminRequest)(nil),       // 25: kvgate.v1.ClusterAdminRequest
-	(*ClusterStatusRequest)(nil),      // 26: kvgate.v1.ClusterStatusRequest
-	(*ClusterStatus)(nil),             // 27: kvgate.v1.ClusterStatus
-	(*NodeStatus)(nil),                // 28: kvgate.v1.NodeStatus
-	(*ShardProblem)(nil),              // 29: kvgate.v1.ShardProblem
-	(*HashRange)(nil),                 // 30: kvgate.v1.HashRange
-	(*ShardLeader)(nil),               // 31: kvgate.v1.ShardLeader
-	(Code)(0),                         // 32: kvgate.v1.Code
+	(*ShardLimits)(nil),               // 6: kvgate.v1.ShardLimits
+	(*Namespace)(nil),                 // 7: kvgate.v1.Namespace
+	(*Tenant)(nil),                    // 8: kvgate.v1.Tenant
+	(*Replica)(nil),                   // 9: kvgate.v1.Replica
+	(*ShardDescriptor)(nil),           // 10: kvgate.v1.ShardDescriptor
+	(*Split)(nil),                     // 11: kvgate.v1.Split
+	(*WatchClusterStateRequest)(nil),  // 12: kvgate.v1.WatchClusterStateRequest
+	(*WatchClusterStateResponse)(nil), // 13: kvgate.v1.WatchClusterStateResponse
+	(*WatchLeadershipRequest)(nil),    // 14: kvgate.v1.WatchLeadershipRequest
+	(*Leadership)(nil),                // 15: kvgate.v1.Leadership
+	(*NodeReportRequest)(nil),         // 16: kvgate.v1.NodeReportRequest
+	(*NodeReport)(nil),                // 17: kvgate.v1.NodeReport
+	(*PeerReport)(nil),                // 18: kvgate.v1.PeerReport
+	(*ReplicaReport)(nil),             // 19: kvgate.v1.ReplicaReport
+	(*ShardUsage)(nil),                // 20: kvgate.v1.ShardUsage
+	(*BootstrapRequest)(nil),          // 21: kvgate.v1.BootstrapRequest
+	(*ShardAdminRequest)(nil),         // 22: kvgate.v1.ShardAdminRequest
+	(*SplitShard)(nil),                // 23: kvgate.v1.SplitShard
+	(*ChangeReplicas)(nil),            // 24: kvgate.v1.ChangeReplicas
+	(*TrustSurvivors)(nil),            // 25: kvgate.v1.TrustSurvivors
+	(*ForceReconfiguration)(nil),      // 26: kvgate.v1.ForceReconfiguration
+	(*AdminResponse)(nil),             // 27: kvgate.v1.AdminResponse
+	(*JoinRequest)(nil),               // 28: kvgate.v1.JoinRequest
+	(*ClusterAdminRequest)(nil),       // 29: kvgate.v1.ClusterAdminRequest
+	(*ClusterStatusRequest)(nil),      // 30: kvgate.v1.ClusterStatusRequest
+	(*ClusterStatus)(nil),             // 31: kvgate.v1.ClusterStatus
+	(*NodeStatus)(nil),                // 32: kvgate.v1.NodeStatus
+	(*ShardProblem)(nil),              // 33: kvgate.v1.ShardProblem
+	(*HashRange)(nil),                 // 34: kvgate.v1.HashRange
+	(*ShardLeader)(nil),               // 35: kvgate.v1.ShardLeader
+	(Code)(0),                         // 36: kvgate.v1.Code
 }
 var file_internal_wire_cluster_proto_depIdxs = []int32{
 	3,  // 0: kvgate.v1.ClusterState.nodes:type_name -> kvgate.v1.Node
-	9,  // 1: kvgate.v1.ClusterState.shards:type_name -> kvgate.v1.ShardDescriptor
+	10, // 1: kvgate.v1.ClusterState.shards:type_name -> kvgate.v1.ShardDescriptor
 	4,  // 2: kvgate.v1.ClusterState.config:type_name -> kvgate.v1.ClusterConfig
 	0,  // 3: kvgate.v1.Node.state:type_name -> kvgate.v1.NodeState
-	6,  // 4: kvgate.v1.ClusterConfig.namespaces:type_name -> kvgate.v1.Namespace
-	7,  // 5: kvgate.v1.ClusterConfig.tenants:type_name -> kvgate.v1.Tenant
+	7,  // 4: kvgate.v1.ClusterConfig.namespaces:type_name -> kvgate.v1.Namespace
+	8,  // 5: kvgate.v1.ClusterConfig.tenants:type_name -> kvgate.v1.Tenant
 	5,  // 6: kvgate.v1.ClusterConfig.connections:type_name -> kvgate.v1.ConnectionCaps
-	1,  // 7: kvgate.v1.Replica.role:type_name -> kvgate.v1.ReplicaRole
-	30, // 8: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
-	8,  // 9: kvgate.v1.ShardDescriptor.replicas:type_name -> kvgate.v1.Replica
-	2,  // 10: kvgate.v1.WatchClusterStateResponse.state:type_name -> kvgate.v1.ClusterState
-	31, // 11: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
-	3,  // 12: kvgate.v1.NodeReport.node:type_name -> kvgate.v1.Node
-	17, // 13: kvgate.v1.NodeReport.replicas:type_name -> kvgate.v1.ReplicaReport
-	16, // 14: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
-	9,  // 15: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
-	2,  // 16: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
-	20, // 17: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
-	9,  // 18: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
-	21, // 19: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
-	22, // 20: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
-	9,  // 21: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
-	32, // 22: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
-	2,  // 23: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
-	3,  // 24: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
-	4,  // 25: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
-	28, // 26: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
-	29, // 27: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
-	3,  // 28: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	6,  // 7: kvgate.v1.ClusterConfig.shards:type_name -> kvgate.v1.ShardLimits
+	1,  // 8: kvgate.v1.Replica.role:type_name -> kvgate.v1.ReplicaRole
+	34, // 9: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
+	9,  // 10: kvgate.v1.ShardDescriptor.replicas:type_name -> kvgate.v1.Replica
+	11, // 11: kvgate.v1.ShardDescriptor.splits:type_name -> kvgate.v1.Split
+	10, // 12: kvgate.v1.Split.child:type_name -> kvgate.v1.ShardDescriptor
+	2,  // 13: kvgate.v1.WatchClusterStateResponse.state:type_name -> kvgate.v1.ClusterState
+	35, // 14: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
+	3,  // 15: kvgate.v1.NodeReport.node:type_name -> kvgate.v1.Node
+	19, // 16: kvgate.v1.NodeReport.replicas:type_name -> kvgate.v1.ReplicaReport
+	18, // 17: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
+	10, // 18: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
+	20, // 19: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
+	2,  // 20: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
+	24, // 21: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
+	10, // 22: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
+	25, // 23: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
+	26, // 24: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
+	23, // 25: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
+	10, // 26: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
+	36, // 27: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
+	2,  // 28: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
+	3,  // 29: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
+	4,  // 30: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
+	32, // 31: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
+	33, // 32: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
+	3,  // 33: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_cluster_proto_init() }
@@ -2560,15 +2912,16 @@ func file_internal_wire_cluster_proto_init() {
 		return
 	}
 	file_internal_wire_data_proto_init()
-	file_internal_wire_cluster_proto_msgTypes[17].OneofWrappers = []any{
+	file_internal_wire_cluster_proto_msgTypes[20].OneofWrappers = []any{
 		(*ShardAdminRequest_ChangeReplicas)(nil),
 		(*ShardAdminRequest_TransferLeadershipTo)(nil),
 		(*ShardAdminRequest_ComputeChecksum)(nil),
 		(*ShardAdminRequest_DestroyRemovedReplica)(nil),
 		(*ShardAdminRequest_TrustSurvivors)(nil),
 		(*ShardAdminRequest_ForceReconfiguration)(nil),
+		(*ShardAdminRequest_SplitShard)(nil),
 	}
-	file_internal_wire_cluster_proto_msgTypes[23].OneofWrappers = []any{
+	file_internal_wire_cluster_proto_msgTypes[27].OneofWrappers = []any{
 		(*ClusterAdminRequest_DrainNode)(nil),
 		(*ClusterAdminRequest_UndrainNode)(nil),
 		(*ClusterAdminRequest_RemoveNode)(nil),
@@ -2581,7 +2934,7 @@ func file_internal_wire_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_cluster_proto_rawDesc), len(file_internal_wire_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -395,7 +395,9 @@ type ConfigurationChange struct {
 	// The entry applies as a no-op unless this is the current config_index.
 	ExpectedConfigIndex uint64 `protobuf:"varint,2,opt,name=expected_config_index,json=expectedConfigIndex,proto3" json:"expected_config_index,omitempty"`
 	// The resulting descriptor. Its config_index is the entry's index.
-	Shard         *ShardDescriptor `protobuf:"bytes,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shard *ShardDescriptor `protobuf:"bytes,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Set for a split: the first descriptor of the shard that receives the rest of the hash range.
+	Child         *ShardDescriptor `protobuf:"bytes,4,opt,name=child,proto3" json:"child,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +442,13 @@ func (x *ConfigurationChange) GetExpectedConfigIndex() uint64 {
 func (x *ConfigurationChange) GetShard() *ShardDescriptor {
 	if x != nil {
 		return x.Shard
+	}
+	return nil
+}
+
+func (x *ConfigurationChange) GetChild() *ShardDescriptor {
+	if x != nil {
+		return x.Child
 	}
 	return nil
 }
@@ -1405,10 +1414,11 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\brequests\x18\x03 \x03(\v2\x12.kvgate.v1.RequestR\brequests\x12)\n" +
 	"\x10compute_checksum\x18\x04 \x01(\bR\x0fcomputeChecksum\x12 \n" +
 	"\fttl_start_ms\x18\x05 \x01(\x04R\n" +
-	"ttlStartMs\"{\n" +
+	"ttlStartMs\"\xad\x01\n" +
 	"\x13ConfigurationChange\x122\n" +
 	"\x15expected_config_index\x18\x02 \x01(\x04R\x13expectedConfigIndex\x120\n" +
-	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\"\x94\x01\n" +
+	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x120\n" +
+	"\x05child\x18\x04 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05child\"\x94\x01\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12 \n" +
@@ -1537,27 +1547,28 @@ var file_internal_wire_replication_proto_depIdxs = []int32{
 	12, // 5: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.Floor
 	21, // 6: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
 	19, // 7: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
-	6,  // 8: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
-	6,  // 9: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
-	9,  // 10: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
-	10, // 11: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
-	13, // 12: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
-	14, // 13: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
-	19, // 14: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
-	11, // 15: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
-	12, // 16: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.Floor
-	19, // 17: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
-	19, // 18: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
-	12, // 19: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.Floor
-	12, // 20: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.Floor
-	6,  // 21: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
-	6,  // 22: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
-	1,  // 23: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	19, // 8: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
+	6,  // 9: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
+	6,  // 10: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
+	9,  // 11: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
+	10, // 12: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
+	13, // 13: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
+	14, // 14: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
+	19, // 15: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
+	11, // 16: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
+	12, // 17: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.Floor
+	19, // 18: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
+	19, // 19: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
+	12, // 20: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.Floor
+	12, // 21: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.Floor
+	6,  // 22: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
+	6,  // 23: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
+	1,  // 24: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replication_proto_init() }
