@@ -36,6 +36,7 @@ linters:
           list-mode: strict
           allow:
             - $gostd
+            - go.opentelemetry.io/otel/trace
             - github.com/kiwave/kvgate/internal/admission
             - github.com/kiwave/kvgate/internal/balancer
             - github.com/kiwave/kvgate/internal/transport
@@ -47,7 +48,9 @@ linters:
             - github.com/kiwave/kvgate/internal/admission
             - github.com/kiwave/kvgate/internal/balancer
             - github.com/kiwave/kvgate/internal/membudget
+            - github.com/kiwave/kvgate/internal/telemetry
             - github.com/kiwave/kvgate/internal/topology
+            - github.com/kiwave/kvgate/internal/tracing
             - github.com/kiwave/kvgate/internal/transport
             - github.com/kiwave/kvgate/internal/wire
           deny:
@@ -61,6 +64,7 @@ linters:
             - github.com/kiwave/kvgate/internal/kv
             - github.com/kiwave/kvgate/internal/raftlog
             - github.com/kiwave/kvgate/internal/topology
+            - github.com/kiwave/kvgate/internal/tracing
             - github.com/kiwave/kvgate/internal/transport
             - github.com/kiwave/kvgate/internal/wire
           deny:

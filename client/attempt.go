@@ -57,6 +57,7 @@ func (e *execution) transmitLocked(now time.Time, next *attempt) {
 	}
 	request := &wire.Request{Namespace: e.namespace, Tenant: e.tenant, Operations: make([]*wire.Operation, len(next.states))}
 	request.SetTimeout(e.deadline.Sub(now))
+	request.TraceParent = e.traceParent
 	request.ActionId, request.Priority, request.ActionInProgress = e.ticket.ActionID, e.ticket.Priority, e.ticket.InProgress
 	for index, state := range next.states {
 		request.Operations[index] = state.operation

@@ -45,6 +45,8 @@ type laneKey struct {
 	namespace string
 	action    *action
 	isWrite   bool
+	// traceParent is empty unless the call is sampled.
+	traceParent string
 }
 
 type lane struct {
@@ -70,7 +72,7 @@ func (c *core) submit(now time.Time, key laneKey, deadline time.Time, state *ope
 	payloadBytes := state.operation.PayloadBytes()
 	// A frame is answered as a whole, so an operation that can take long is not merged.
 	if !hasSingleKey(state.operation) || payloadBytes > maxMergedCallBytes {
-		run := c.newExecution(key.namespace, key.action, deadline)
+		run := c.newExecution(key.namespace, key.action, key.traceParent, deadline)
 		run.states = []*operationState{state}
 		run.start(nil)
 		return run
@@ -79,7 +81,7 @@ func (c *core) submit(now time.Time, key laneKey, deadline time.Time, state *ope
 	joined := target.findGroupLocked(now, deadline)
 	isOpener := joined == nil
 	if isOpener {
-		joined = &group{execution: c.newExecution(key.namespace, key.action, deadline), firstDeadline: deadline}
+		joined = &group{execution: c.newExecution(key.namespace, key.action, key.traceParent, deadline), firstDeadline: deadline}
 		target.openGroups = append(target.openGroups, joined)
 	}
 	isFull := joined.addLocked(state, deadline, payloadBytes)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -49,9 +50,9 @@ func (c *core) close() {
 // Execute sends request with the client's balancing and retries, and returns one result per
 // operation. It serves kvgate's own protocol adapters; applications use the typed methods.
 //
-// The request's namespace and tenant default to the client's, and its action to that of ctx. The
-// earlier of its timeout and the deadline of ctx applies. A write without a request ID gets one in
-// place. Reads are fetched until all are served, whatever MaxResponseBytes says.
+// The request's namespace and tenant default to the client's, and its action and trace parent to
+// those of ctx. The earlier of its timeout and the deadline of ctx applies. A write without a request
+// ID gets one in place. Reads are fetched until all are served, whatever MaxResponseBytes says.
 func (c *Client) Execute(ctx context.Context, request *wire.Request) *wire.Response {
 	if failure := wire.ValidateRequest(request); failure != nil {
 		return &wire.Response{Failure: failure}
@@ -75,7 +76,8 @@ func (c *Client) Execute(ctx context.Context, request *wire.Request) *wire.Respo
 func (c *core) executeBatch(ctx context.Context, request *wire.Request, argumentFailures []*wire.Result) []operationState {
 	now := time.Now()
 	states := make([]operationState, len(request.Operations))
-	run := c.newExecution(request.Namespace, findRequestAction(ctx, request), computeDeadline(ctx, now, request.TimeoutUs))
+	traceParent := cmp.Or(request.TraceParent, findTraceParent(ctx))
+	run := c.newExecution(request.Namespace, findRequestAction(ctx, request), traceParent, computeDeadline(ctx, now, request.TimeoutUs))
 	run.tenant, run.isOrdered, run.done = request.Tenant, true, make(chan struct{})
 	run.states = make([]*operationState, 0, len(states))
 	for index, operation := range request.Operations {
@@ -121,7 +123,7 @@ func (c *core) executeSingle(ctx context.Context, namespace string, call *single
 		return
 	}
 	state.done = make(chan struct{})
-	run := c.submit(now, laneKey{namespace, findAction(ctx), call.operation.IsWrite()}, computeDeadline(ctx, now, 0), state)
+	run := c.submit(now, laneKey{namespace, findAction(ctx), call.operation.IsWrite(), findTraceParent(ctx)}, computeDeadline(ctx, now, 0), state)
 	select {
 	case <-state.done:
 	case <-ctx.Done():

@@ -23,10 +23,11 @@ const maxSpeculativeBytes = 512 << 10
 // Every attempt carries all unfinished operations, in order. Operations are read only under the
 // mutex and only while unfinished, so a caller that has finished its own may reuse their memory.
 type execution struct {
-	core      *core
-	namespace string
-	tenant    string
-	action    *action
+	core        *core
+	namespace   string
+	tenant      string
+	action      *action
+	traceParent string
 	// isOrdered is true if operations on one key must take effect in order.
 	isOrdered bool
 	// done, if set, is closed when every operation is finished.
@@ -58,8 +59,8 @@ type execution struct {
 	hasHedged                          bool
 }
 
-func (c *core) newExecution(namespace string, action *action, deadline time.Time) *execution {
-	return &execution{core: c, namespace: namespace, tenant: c.config.Tenant, action: action, deadline: deadline}
+func (c *core) newExecution(namespace string, action *action, traceParent string, deadline time.Time) *execution {
+	return &execution{core: c, namespace: namespace, tenant: c.config.Tenant, action: action, traceParent: traceParent, deadline: deadline}
 }
 
 // start sends the first frame. onFirstEvent, if not nil, runs without the mutex after the first

@@ -20,6 +20,7 @@ func TestEndpoints(t *testing.T) {
 	registry.MustRegister(prometheus.NewCounter(prometheus.CounterOpts{Name: "example_total"}))
 	degraded := &wire.ClusterStatus{
 		UnderReplicatedShardCount: 1,
+		Shards:                    []*wire.ShardSummary{{ShardId: 6}, {ShardId: 7, SharedZone: "zone-0"}},
 		Nodes:                     []*wire.NodeStatus{{Node: &wire.Node{Id: 255, State: wire.NodeState_NODE_STATE_DRAINING}}},
 	}
 	for _, test := range []struct {
@@ -35,7 +36,9 @@ func TestEndpoints(t *testing.T) {
 		{path: "/readyz", err: errors.New("recovering"), expectedStatus: 503, expectedText: "recovering"},
 		{path: "/metrics", expectedStatus: 200, expectedText: "example_total 0"},
 		{path: "/v1/status", status: &wire.ClusterStatus{ShardCount: 48}, expectedStatus: 200, expectedText: `{"shard_count":48,` +
-			`"unavailable_shard_count":0,"under_replicated_shard_count":0,"config_revision":0,"nodes":[],"problems":[],"gateways":[]}`},
+			`"unavailable_shard_count":0,"under_replicated_shard_count":0,"shared_zone_shard_count":0,"config_revision":0,` +
+			`"nodes":[],"problems":[],"shared_zone_shards":[],"gateways":[]}`},
+		{path: "/v1/status", status: degraded, expectedStatus: 200, expectedText: `"shared_zone_shards":[{"shard_id":7,"zone":"zone-0"}]`},
 		{path: "/v1/status", status: degraded, expectedStatus: 200, expectedText: `"id":"00000000000000ff","name":"","zone":"","address":"","state":"draining"`},
 		{path: "/v1/status", err: errors.New("no answer"), expectedStatus: 503, expectedText: "no answer"},
 		{path: "/v1/status", status: &wire.ClusterStatus{Error: "no state"}, expectedStatus: 503, expectedText: "no state"},

@@ -9,13 +9,16 @@ import (
 
 // Status is the JSON form of the cluster status. Zero counts and empty lists are always present.
 type Status struct {
-	ShardCount                uint32         `json:"shard_count"`
-	UnavailableShardCount     uint32         `json:"unavailable_shard_count"`
-	UnderReplicatedShardCount uint32         `json:"under_replicated_shard_count"`
-	ConfigRevision            uint64         `json:"config_revision"`
-	Nodes                     []NodeStatus   `json:"nodes"`
-	Problems                  []ShardProblem `json:"problems"`
-	Gateways                  []string       `json:"gateways"`
+	ShardCount                uint32 `json:"shard_count"`
+	UnavailableShardCount     uint32 `json:"unavailable_shard_count"`
+	UnderReplicatedShardCount uint32 `json:"under_replicated_shard_count"`
+	// SharedZoneShardCount is the length of SharedZoneShards.
+	SharedZoneShardCount int               `json:"shared_zone_shard_count"`
+	ConfigRevision       uint64            `json:"config_revision"`
+	Nodes                []NodeStatus      `json:"nodes"`
+	Problems             []ShardProblem    `json:"problems"`
+	SharedZoneShards     []SharedZoneShard `json:"shared_zone_shards"`
+	Gateways             []string          `json:"gateways"`
 }
 
 // NodeStatus describes one storage node.
@@ -38,6 +41,12 @@ type ShardProblem struct {
 	Cause       string `json:"cause"`
 }
 
+// SharedZoneShard is a shard with two voters in one zone. It would not survive the failure of that zone.
+type SharedZoneShard struct {
+	ShardID uint64 `json:"shard_id"`
+	Zone    string `json:"zone"`
+}
+
 // NewStatus converts status to its JSON form.
 func NewStatus(status *wire.ClusterStatus) Status {
 	converted := Status{
@@ -47,6 +56,7 @@ func NewStatus(status *wire.ClusterStatus) Status {
 		ConfigRevision:            status.ConfigRevision,
 		Nodes:                     []NodeStatus{},
 		Problems:                  []ShardProblem{},
+		SharedZoneShards:          []SharedZoneShard{},
 		Gateways:                  append([]string{}, status.GatewayAddresses...),
 	}
 	for _, entry := range status.Nodes {
@@ -65,5 +75,11 @@ func NewStatus(status *wire.ClusterStatus) Status {
 	for _, problem := range status.Problems {
 		converted.Problems = append(converted.Problems, ShardProblem{ShardID: problem.ShardId, Unavailable: problem.Unavailable, Cause: problem.Cause})
 	}
+	for _, shard := range status.Shards {
+		if shard.SharedZone != "" {
+			converted.SharedZoneShards = append(converted.SharedZoneShards, SharedZoneShard{ShardID: shard.ShardId, Zone: shard.SharedZone})
+		}
+	}
+	converted.SharedZoneShardCount = len(converted.SharedZoneShards)
 	return converted
 }

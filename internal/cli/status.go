@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 
@@ -88,5 +91,21 @@ func formatStatus(status admin.Status) string {
 		}
 		fmt.Fprintf(&text, "\nShard %d is %s: %s", problem.ShardID, kind, problem.Cause)
 	}
+	formatSharedZones(&text, status.SharedZoneShards)
 	return strings.TrimRight(text.String(), "\n")
+}
+
+func formatSharedZones(text *strings.Builder, shards []admin.SharedZoneShard) {
+	shardIDsByZone := map[string][]string{}
+	for _, shard := range shards {
+		shardIDsByZone[shard.Zone] = append(shardIDsByZone[shard.Zone], strconv.FormatUint(shard.ShardID, 10))
+	}
+	for _, zone := range slices.Sorted(maps.Keys(shardIDsByZone)) {
+		shardIDs := shardIDsByZone[zone]
+		list := strings.Join(shardIDs[:min(len(shardIDs), maxPrintedProblemCount)], ", ")
+		if len(shardIDs) > maxPrintedProblemCount {
+			list += fmt.Sprintf(" and %d more", len(shardIDs)-maxPrintedProblemCount)
+		}
+		fmt.Fprintf(text, "\nShards with two voters in zone %s, which stop if it fails: %s", quoteIfNeeded(zone), list)
+	}
 }

@@ -13,3 +13,15 @@ func TestStatusShowsNoFreeSpaceFigureForAnUnreachableNode(t *testing.T) {
 		t.Errorf("expected 3.0 GiB for one node and unknown for the other:\n%s", text)
 	}
 }
+
+func TestStatusListsShardsWithTwoVotersInOneZone(t *testing.T) {
+	status := admin.Status{SharedZoneShards: []admin.SharedZoneShard{{ShardID: 99, Zone: "b"}}}
+	for shardID := range uint64(12) {
+		status.SharedZoneShards = append(status.SharedZoneShards, admin.SharedZoneShard{ShardID: shardID, Zone: "a"})
+	}
+	const expected = "Shards with two voters in zone a, which stop if it fails: 0, 1, 2, 3, 4, 5, 6, 7, 8, 9 and 2 more\n" +
+		"Shards with two voters in zone b, which stop if it fails: 99"
+	if text := formatStatus(status); !strings.HasSuffix(text, expected) {
+		t.Errorf("got\n%s\nexpected the suffix\n%s", text, expected)
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -21,6 +23,8 @@ type Config struct {
 	Node    LocalNode
 	Network transport.Network
 	Logger  *slog.Logger
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
 
 	// PollInterval separates the rounds of the control loop in a stable cluster. Default: 1 s.
 	PollInterval time.Duration

@@ -35,6 +35,7 @@ func (s *Service) runControlLoop() {
 		state := s.config.Node.ClusterState()
 		if state == nil || !s.config.Node.IsMetadataLeader() {
 			loop = nil
+			s.metrics.view.Store(nil)
 			continue
 		}
 		if loop == nil {
@@ -53,6 +54,7 @@ func (l *controlLoop) runRound() {
 		return
 	}
 	l.stateVersion = view.state.Version
+	l.metrics.view.Store(view)
 	// A leader must know a node's address before it can add a learner there.
 	l.pushState(l.ctx, view.state, listOutdatedAddresses(view))
 
@@ -101,6 +103,7 @@ func listOutdatedAddresses(view *clusterView) []string {
 
 func (l *controlLoop) logMismatches(mismatches []checksumMismatch) {
 	for _, mismatch := range mismatches {
+		l.metrics.checksumMismatches.Inc()
 		logger := l.config.Logger.With("shard_id", mismatch.shardID, "checksum_index", mismatch.checksumIndex)
 		if mismatch.corruptNodeName == "" {
 			logger.Error("replica checksums differ and no two replicas outvote a third")
@@ -136,6 +139,7 @@ func (l *controlLoop) executeSteps(steps []step) int {
 	}
 	firstErr := nodeGroup.Wait()
 	failedCount := len(slices.DeleteFunc(failures, func(err error) bool { return err == nil }))
+	l.metrics.countSteps(len(steps), failedCount)
 	if firstErr != nil && l.ctx.Err() == nil {
 		l.config.Logger.Warn("controller steps failed", "failed_count", failedCount, "step_count", len(steps), "first_error", firstErr)
 	}

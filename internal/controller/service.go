@@ -25,6 +25,7 @@ type Service struct {
 	config   Config
 	pool     *transport.Pool
 	metadata *metadataStore
+	metrics  *metrics
 
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -44,10 +45,14 @@ func Start(config Config) *Service {
 		config:      config,
 		pool:        pool,
 		metadata:    newMetadataStore(config.Node, pool),
+		metrics:     newMetrics(),
 		updateSlots: make(chan struct{}, maxConcurrentUpdates),
 		statusCalls: make(chan *transport.Call, maxQueuedStatusCalls),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	if config.Registerer != nil {
+		config.Registerer.MustRegister(s.metrics)
+	}
 	s.goroutines.Go(s.serveStatusCalls)
 	s.goroutines.Go(s.runControlLoop)
 	return s
@@ -60,6 +65,9 @@ func (s *Service) Close() {
 	s.mutex.Unlock()
 	s.goroutines.Wait()
 	s.pool.Close()
+	if s.config.Registerer != nil {
+		s.config.Registerer.Unregister(s.metrics)
+	}
 }
 
 // Handle serves METHOD_JOIN, METHOD_CLUSTER_ADMIN and METHOD_CLUSTER_STATUS. It does not block.

@@ -60,6 +60,7 @@ func summarizeStatus(view *clusterView) *wire.ClusterStatus {
 		if shard.leader != nil {
 			status.Nodes[shard.leader.node.index].LeaderCount++
 		}
+		status.Shards = append(status.Shards, summarizeShard(shard))
 		unavailable := !shard.isAvailable()
 		if !unavailable && isFullyReplicated(shard) {
 			continue
@@ -78,6 +79,35 @@ func summarizeStatus(view *clusterView) *wire.ClusterStatus {
 		return node.Node.IsRetired() && node.ReplicaCount == 0 && !isAwaited[node.Node.Id]
 	})
 	return status
+}
+
+func summarizeShard(shard *shardView) *wire.ShardSummary {
+	summary := &wire.ShardSummary{ShardId: shard.descriptor.ShardId, LastHash: shard.descriptor.HashRange.GetLast(), SharedZone: findSharedZone(shard)}
+	if shard.leader != nil {
+		summary.LeaderNodeId = shard.leader.node.Id
+	}
+	for _, learner := range shard.learners {
+		if learner.node.isLive() {
+			summary.LearnerNodeIds = append(summary.LearnerNodeIds, learner.node.Id)
+		}
+	}
+	return summary
+}
+
+// findSharedZone returns a zone with two voters, whose failure stops the shard, or "". An incoming and
+// an outgoing voter are in different halves of a joint configuration, so a move within a zone has none.
+func findSharedZone(shard *shardView) string {
+	for index, voter := range shard.voters {
+		role := shard.descriptor.FindReplica(voter.id).Role
+		for _, other := range shard.voters[:index] {
+			otherRole := shard.descriptor.FindReplica(other.id).Role
+			isSameHalf := role == otherRole || role == wire.RoleVoter || otherRole == wire.RoleVoter
+			if isSameHalf && voter.node.Zone != "" && voter.node.Zone == other.node.Zone {
+				return voter.node.Zone
+			}
+		}
+	}
+	return ""
 }
 
 // isFullyReplicated reports whether each half of the configuration has three caught-up voters and no

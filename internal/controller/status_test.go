@@ -79,3 +79,26 @@ func TestStatusIgnoresReportsOfOtherClusters(t *testing.T) {
 	requireEqual(t, "under_replicated_shard_count", summarizeStatus(newClusterView(m.state, reports)).UnderReplicatedShardCount, 2)
 	requireEqual(t, "has an error", summarizeStatus(newClusterView(m.state, reports[2:])).Error != "", true)
 }
+
+func TestStatusFindsTwoVotersInOneZone(t *testing.T) {
+	for name, test := range map[string]struct {
+		roles      [2]wire.ReplicaRole
+		isReported bool
+	}{
+		"two voters":            {[2]wire.ReplicaRole{wire.RoleVoter, wire.RoleVoter}, true},
+		"voter and learner":     {[2]wire.ReplicaRole{wire.RoleVoter, wire.RoleLearner}, false},
+		"voter and incoming":    {[2]wire.ReplicaRole{wire.RoleVoter, wire.RoleVoterIncoming}, true},
+		"outgoing and incoming": {[2]wire.ReplicaRole{wire.RoleVoterOutgoing, wire.RoleVoterIncoming}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			state := &wire.ClusterState{Shards: []*wire.ShardDescriptor{{ShardId: 1}}}
+			for index, role := range append(test.roles[:], wire.RoleVoter) {
+				id := uint64(index + 1)
+				state.Nodes = append(state.Nodes, &wire.Node{Id: id, Zone: []string{"a", "a", "b"}[index]})
+				state.Shards[0].Replicas = append(state.Shards[0].Replicas, &wire.Replica{Id: id, NodeId: id, Role: role})
+			}
+			status := summarizeStatus(newClusterView(state, []*wire.NodeReport{{Node: state.Nodes[0]}}))
+			requireEqual(t, "shared_zone is a", status.Shards[0].SharedZone == "a", test.isReported)
+		})
+	}
+}

@@ -123,7 +123,7 @@ func (e *execution) parkUnsentLocked(now time.Time) {
 			refusedCount++
 		}
 	}
-	e.gateway.metrics.countRefusals(causeNoLeader, refusedCount)
+	e.countRefusals(causeNoLeader, refusedCount)
 	if !needsRetry {
 		e.retryAt = time.Time{}
 		e.releaseParkedQuotaLocked()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/topology"
+	"github.com/kiwave/kvgate/internal/tracing"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -23,6 +24,7 @@ type execution struct {
 	schedulerDelay time.Duration
 	deadline       time.Time
 	reply          func(*wire.Response)
+	span           *tracing.Span
 
 	mutex     sync.Mutex
 	startedAt time.Time
@@ -81,6 +83,11 @@ func (e *execution) start(now time.Time) {
 	e.unlockAndContinue(now)
 }
 
+// getQueueDelay returns how long the request had waited when the work on it began at startedAt.
+func (e *execution) getQueueDelay(startedAt time.Time) time.Duration {
+	return startedAt.Sub(e.receivedAt) + e.schedulerDelay
+}
+
 func (e *execution) prepareTaskLocked(now time.Time, index int, operation *wire.Operation) {
 	task := &e.tasks[index]
 	task.operation = operation
@@ -133,7 +140,7 @@ func (e *execution) abortLocked(reason string) {
 			refusedCount++
 		}
 	}
-	e.gateway.metrics.countRefusals(causeNoLeader, refusedCount)
+	e.countRefusals(causeNoLeader, refusedCount)
 }
 
 func (e *execution) appendLastFailureLocked(message string) string {
@@ -211,10 +218,12 @@ func (e *execution) finish(now time.Time) {
 	e.releaseResources(true)
 	g.admission.Release(now, e.ticket, now.Sub(e.startedAt))
 	g.concurrency.recordCompletion(e.ticket.Calls, now.Sub(e.receivedAt)+e.schedulerDelay)
-	g.metrics.observeCompletion(e.ticket.Calls, now.Sub(e.receivedAt))
 	results := e.results[:len(e.request.Operations)]
+	g.countCompletion(e.ticket.Calls, now.Sub(e.receivedAt), results)
 	g.unavailable.RecordFrame(now, countUnavailable(results), len(results))
-	e.reply(&wire.Response{Results: results, Load: e.buildLoad(now)})
+	response := &wire.Response{Results: results, Load: e.buildLoad(now)}
+	e.span.End(response, e.getQueueDelay(e.startedAt))
+	e.reply(response)
 	// The runtime keeps a stopped timer, and with it e, for a while. Nothing reads these once e is finished.
 	e.request, e.reply, e.tasks, e.results = nil, nil, nil, nil
 }

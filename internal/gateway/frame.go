@@ -77,6 +77,7 @@ func (e *execution) newStorageRequest(now time.Time) *wire.Request {
 		ActionId:         e.request.ActionId,
 		Priority:         e.request.Priority,
 		ActionInProgress: e.request.ActionInProgress,
+		TraceParent:      e.span.TraceParent(),
 	}
 	remaining := e.deadline.Sub(now)
 	request.SetTimeout(remaining - min(remaining/10, maxTimeoutMargin))
@@ -90,7 +91,7 @@ func (e *execution) sendFrameLocked(now time.Time, node *storageNode, request *w
 		for _, index := range taskIndexes {
 			e.settleLocked(int(index), refusal)
 		}
-		g.metrics.countRefusals(causeNodeLimit, len(taskIndexes))
+		e.countRefusals(causeNodeLimit, len(taskIndexes))
 		return
 	}
 	frame := &frame{node: node, taskIndexes: taskIndexes, taskCount: len(taskIndexes), sentAt: now, expiresAt: now.Add(request.Timeout())}
@@ -195,7 +196,7 @@ func (e *execution) applyResponseLocked(now time.Time, frame *frame, response *w
 		}
 		e.settleLocked(int(index), e.chargeResponseBudgetLocked(task.operation, result))
 	}
-	e.gateway.metrics.countRefusals(causeStorage, refusedCount)
+	e.countRefusals(causeStorage, refusedCount)
 	if lastFailure == nil {
 		return false
 	}

@@ -14,11 +14,13 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"go.opentelemetry.io/otel/trace"
 	"golang.org/x/time/rate"
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/balancer"
 	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/telemetry"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -34,6 +36,8 @@ type Config struct {
 	Network    transport.Network
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// Tracer records the spans of sampled requests. If it is nil, their trace parent is only passed on.
+	Tracer trace.Tracer
 	// Admission bounds the whole gateway. Requests that wait for one storage node may use half of
 	// its MaxCalls and MaxBytes, and so may requests that wait for a leader.
 	Admission admission.Config
@@ -51,6 +55,7 @@ type Gateway struct {
 	admission     *admission.Controller
 	unavailable   balancer.UnavailabilityMeter
 	metrics       *metrics
+	telemetry     telemetry.Recorder
 	scheduler     schedulerMonitor
 	fanOutLimiter *rate.Limiter
 	directory     *directory
@@ -146,6 +151,8 @@ func (g *Gateway) Handle(call *transport.Call) {
 		call.Reply(load)
 	case wire.Method_METHOD_WATCH_GATEWAYS:
 		g.handleWatchGateways(call)
+	case wire.Method_METHOD_TELEMETRY:
+		g.handleTelemetry(call)
 	default:
 		call.Fail(fmt.Errorf("method=%s is not served by a gateway", call.Method))
 	}

@@ -34,7 +34,7 @@ func (e *execution) prepareLookupLocked(now time.Time, index int) {
 		return
 	}
 	if !g.fanOutLimiter.AllowN(now, 1) {
-		g.metrics.countRefusals(causeLookupRate, 1)
+		e.countRefusals(causeLookupRate, 1)
 		e.setResultLocked(index, wire.NewRefusal(wire.CodeOverloaded, time.Second/fanOutsPerSecond,
 			fmt.Sprintf("lookups without partition_key are limited to %d per second", fanOutsPerSecond)))
 		return

@@ -2,11 +2,15 @@ package gateway
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/telemetry"
+	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // The causes of refusals, besides the reasons of the admission package.
@@ -23,12 +27,14 @@ const (
 
 // metrics are updated once per frame, never per call.
 type metrics struct {
-	calls       prometheus.Counter
-	callSeconds prometheus.Counter
-	resends     prometheus.Counter
-	latency     prometheus.Histogram
-	refusals    map[string]prometheus.Counter
-	collectors  []prometheus.Collector
+	calls                             prometheus.Counter
+	callSeconds                       prometheus.Counter
+	resends                           prometheus.Counter
+	latency, queueWait                prometheus.Histogram
+	unansweredReads, unansweredWrites prometheus.Counter
+	tenantRefusals                    *prometheus.CounterVec
+	refusals                          map[string]prometheus.Counter
+	collectors                        []prometheus.Collector
 }
 
 func newMetrics(g *Gateway) *metrics {
@@ -50,6 +56,20 @@ func newMetrics(g *Gateway) *metrics {
 		Help:    "Time from the arrival of an admitted request to its response.",
 		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 18),
 	})
+	m.queueWait = prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name:    prefix + "queue_wait_seconds",
+		Help:    "Time from the arrival of a request until the gateway began to work on it.",
+		Buckets: []float64{0.0002, 0.001, 0.005, 0.025, 0.1, 0.3, 1, 5},
+	})
+	unanswered := prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: prefix + "unanswered_calls_total", Help: "Admitted calls that storage did not answer in time, by result code.",
+	}, []string{"code"})
+	m.unansweredReads = unanswered.WithLabelValues(wire.CodeDeadlineExceeded.Name())
+	m.unansweredWrites = unanswered.WithLabelValues(wire.CodeOutcomeUnknown.Name())
+	m.tenantRefusals = prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: prefix + "tenant_refused_calls_total", Help: "Calls refused, by configured tenant. The label is empty for every other tenant.",
+	}, []string{"tenant"})
+	m.tenantRefusals.WithLabelValues("")
 	refusals := prometheus.NewCounterVec(prometheus.CounterOpts{Name: prefix + "refused_calls_total", Help: "Calls refused, by cause."}, []string{"cause"})
 	for _, cause := range []string{
 		admission.ReasonCallLimit, admission.ReasonByteLimit, admission.ReasonDeadline, admission.ReasonOverload,
@@ -57,7 +77,7 @@ func newMetrics(g *Gateway) *metrics {
 	} {
 		m.refusals[cause] = refusals.WithLabelValues(cause)
 	}
-	m.collectors = append(m.collectors, m.latency, refusals)
+	m.collectors = append(m.collectors, m.latency, m.queueWait, unanswered, m.tenantRefusals, refusals)
 	addGauge("outstanding_calls", "Calls admitted and not yet answered.", func() float64 { return float64(g.admission.OutstandingCalls()) })
 	addGauge("queue_delay_seconds", "Recent wait of a request before the gateway began to work on it.", func() float64 {
 		return g.admission.QueueDelay(time.Now()).Seconds()
@@ -91,13 +111,58 @@ func (m *metrics) unregister(registerer prometheus.Registerer) {
 	}
 }
 
-func (m *metrics) countRefusals(cause string, callCount int) {
-	if callCount > 0 {
-		m.refusals[cause].Add(float64(callCount))
+func (g *Gateway) countArrival(now time.Time, request *wire.Request, callCount int, queueDelay time.Duration) {
+	g.metrics.calls.Add(float64(callCount))
+	g.metrics.queueWait.Observe(queueDelay.Seconds())
+	g.telemetry.RecordArrival(now, request, callCount, queueDelay)
+}
+
+func (g *Gateway) countCompletion(callCount int, latency time.Duration, results []*wire.Result) {
+	g.metrics.callSeconds.Add(float64(callCount) * latency.Seconds())
+	g.metrics.latency.Observe(latency.Seconds())
+	g.telemetry.RecordCompletion(callCount, latency)
+	var readCount, writeCount float64
+	for _, result := range results {
+		switch result.Code {
+		case wire.CodeDeadlineExceeded:
+			readCount++
+		case wire.CodeOutcomeUnknown:
+			writeCount++
+		}
+	}
+	if readCount+writeCount > 0 {
+		g.metrics.unansweredReads.Add(readCount)
+		g.metrics.unansweredWrites.Add(writeCount)
 	}
 }
 
-func (m *metrics) observeCompletion(callCount int, latency time.Duration) {
-	m.callSeconds.Add(float64(callCount) * latency.Seconds())
-	m.latency.Observe(latency.Seconds())
+func (e *execution) countRefusals(cause string, callCount int) {
+	e.gateway.countRefusals(e.request.Tenant, cause, callCount)
+}
+
+// countRefusals labels only configured tenants by name, because clients choose the other names.
+func (g *Gateway) countRefusals(tenant, cause string, callCount int) {
+	if callCount == 0 {
+		return
+	}
+	g.metrics.refusals[cause].Add(float64(callCount))
+	g.telemetry.RecordRefusal(tenant, cause, callCount)
+	if _, isConfigured := g.view.Load().settings.tenantWeights[tenant]; !isConfigured {
+		tenant = ""
+	}
+	// The label would otherwise retain the request's payload. An error means that it is not UTF-8.
+	if counter, err := g.metrics.tenantRefusals.GetMetricWithLabelValues(strings.Clone(tenant)); err == nil {
+		counter.Add(float64(callCount))
+	}
+}
+
+func (g *Gateway) handleTelemetry(call *transport.Call) {
+	request := &wire.TelemetryRequest{}
+	if err := request.UnmarshalVT(call.Payload); err != nil {
+		call.CloseConnection()
+		return
+	}
+	report := g.telemetry.Report(time.Now(), int(min(request.MaxSampleCount, telemetry.MaxSampleCount)))
+	report.OutstandingCalls = uint32(g.admission.OutstandingCalls())
+	call.Reply(report)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/tracing"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -17,6 +18,7 @@ const (
 	maxExecuteResponseBytes = 32 << 20
 	// unavailableRetryAfter is the hint of a refusal whose end the gateway cannot estimate.
 	unavailableRetryAfter = 100 * time.Millisecond
+	spanName              = "kvgate.gateway/Execute"
 )
 
 func (g *Gateway) handleExecute(call *transport.Call) {
@@ -93,6 +95,7 @@ func newRemainderRequest(request *wire.Request, indexes []int, budgetBytes int) 
 		ActionId:         request.ActionId,
 		Priority:         request.Priority,
 		ActionInProgress: true,
+		TraceParent:      request.TraceParent,
 		MaxResponseBytes: uint32(budgetBytes),
 	}
 	for _, index := range indexes {
@@ -103,7 +106,7 @@ func newRemainderRequest(request *wire.Request, indexes []int, budgetBytes int) 
 
 func (g *Gateway) executeOnce(ctx context.Context, request *wire.Request, receivedAt, deadline time.Time, results *membudget.Charge) *wire.Response {
 	if ctx.Err() != nil {
-		return g.refuseAsUnavailable(time.Now(), causeCancelled, len(request.Operations), "the request was cancelled before it was sent")
+		return g.refuseAsUnavailable(time.Now(), request.Tenant, causeCancelled, len(request.Operations), "the request was cancelled before it was sent")
 	}
 	responses := make(chan *wire.Response, 1)
 	execution := g.startRequest(request, receivedAt, deadline, request.SizeVT(), resources{resultCharge: results}, func(response *wire.Response) { responses <- response })
@@ -122,7 +125,9 @@ func (g *Gateway) executeOnce(ctx context.Context, request *wire.Request, receiv
 func (g *Gateway) startRequest(request *wire.Request, receivedAt, deadline time.Time, sizeBytes int, held resources, reply func(*wire.Response)) *execution {
 	now := time.Now()
 	e := &execution{gateway: g, request: request, receivedAt: receivedAt, deadline: deadline, resources: held, reply: reply}
+	e.span = tracing.StartSpan(g.config.Tracer, spanName, request, receivedAt)
 	if response := g.admit(now, e, sizeBytes); response != nil {
+		e.span.End(response, e.getQueueDelay(now))
 		reply(response)
 		return nil
 	}
@@ -138,16 +143,16 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 	for _, operation := range request.Operations {
 		callCount += operation.CallCount()
 	}
-	g.metrics.calls.Add(float64(callCount))
 	e.schedulerDelay = g.scheduler.recordCalls(callCount)
-	g.admission.ObserveQueueDelay(now, now.Sub(e.receivedAt)+e.schedulerDelay)
+	g.admission.ObserveQueueDelay(now, e.getQueueDelay(now))
+	g.countArrival(now, request, callCount, e.getQueueDelay(now))
 
 	if failure := wire.ValidateRequest(request); failure != nil {
 		return g.newFailureResponse(now, failure)
 	}
 	members := g.view.Load().membership
 	if members.version == 0 {
-		return g.refuseAsUnavailable(now, causeNotReady, callCount, "the gateway has not reached the cluster yet")
+		return g.refuseAsUnavailable(now, request.Tenant, causeNotReady, callCount, "the gateway has not reached the cluster yet")
 	}
 	namespaceID, found := members.settings.namespaceIDs[request.Namespace]
 	if !found {
@@ -183,8 +188,8 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 	return e.refuseAsOverloaded(now, decision.Reason, decision.RetryAfter, "the gateway is overloaded: reason="+decision.Reason)
 }
 
-func (g *Gateway) refuseAsUnavailable(now time.Time, cause string, callCount int, message string) *wire.Response {
-	g.metrics.countRefusals(cause, callCount)
+func (g *Gateway) refuseAsUnavailable(now time.Time, tenant, cause string, callCount int, message string) *wire.Response {
+	g.countRefusals(tenant, cause, callCount)
 	if cause != causeCancelled {
 		g.unavailable.RecordFrame(now, 1, 1)
 	}

@@ -34,12 +34,12 @@ type resources struct {
 // acquireResources returns a refusal, or nil if the caller must call releaseResources.
 func (g *Gateway) acquireResources(now time.Time, e *execution, limit *tenantLimit) *wire.Result {
 	if !e.resources.requestCharge.TryAdd(e.ticket.Bytes + max(e.ticket.Calls-unchargedCallCount, 0)*callOverheadBytes) {
-		return g.refuseForMemory("requests", e.ticket.Calls)
+		return g.refuseForMemory(e.request.Tenant, "requests", e.ticket.Calls)
 	}
 	if limit != nil {
 		if refusal := limit.acquire(now, &e.ticket); refusal != nil {
 			e.resources.requestCharge.Release()
-			g.metrics.countRefusals(causeTenantLimit, e.ticket.Calls)
+			e.countRefusals(causeTenantLimit, e.ticket.Calls)
 			return refusal
 		}
 	}
@@ -54,8 +54,8 @@ func (e *execution) releaseResources(isServed bool) {
 	}
 }
 
-func (g *Gateway) refuseForMemory(transferKind string, callCount int) *wire.Result {
-	g.metrics.countRefusals(causeMemory, callCount)
+func (g *Gateway) refuseForMemory(tenant, transferKind string, callCount int) *wire.Result {
+	g.countRefusals(tenant, causeMemory, callCount)
 	return wire.NewRefusal(wire.CodeOverloaded, unavailableRetryAfter, "the gateway's memory for "+transferKind+" is in use")
 }
 
@@ -66,11 +66,11 @@ func (g *Gateway) refuseForMemory(transferKind string, callCount int) *wire.Resu
 func (g *Gateway) reserveDecoding(call *transport.Call, charge *membudget.Charge) *wire.Result {
 	if call.IsBacklogged() && g.config.ResponseBudget.IsExceeded() {
 		g.config.ResponseBudget.RecordRefusal()
-		return g.refuseForMemory("responses", 1)
+		return g.refuseForMemory("", "responses", 1)
 	}
 	maxCallCount := min(len(call.Payload)/minCallBytes, wire.MaxBatchOperations)
 	if call.IsDiscarded || len(call.Payload) > maxUnreservedPayloadBytes && !charge.TryAdd(len(call.Payload)+maxCallCount*callOverheadBytes) {
-		return g.refuseForMemory("requests", 1)
+		return g.refuseForMemory("", "requests", 1)
 	}
 	return nil
 }
@@ -84,7 +84,7 @@ func (e *execution) retainResponseLocked(frame *frame, response *wire.Response, 
 	}
 	replacement, replacedCount := &wire.Result{Code: wire.CodeResponseFull}, 0
 	if !isFull {
-		replacement = e.gateway.refuseForMemory("responses", 0)
+		replacement = e.gateway.refuseForMemory(e.request.Tenant, "responses", 0)
 	}
 	for position, result := range response.Results {
 		if returnsData(e.tasks[frame.taskIndexes[position]].operation, result) {
@@ -95,7 +95,7 @@ func (e *execution) retainResponseLocked(frame *frame, response *wire.Response, 
 		}
 	}
 	if !isFull {
-		e.gateway.metrics.countRefusals(causeMemory, replacedCount)
+		e.countRefusals(causeMemory, replacedCount)
 	}
 }
 
@@ -106,7 +106,7 @@ func returnsData(operation *wire.Operation, result *wire.Result) bool {
 // refuseDiscardedLocked ends the tasks of a frame whose response the transport discarded. Sending
 // them again would add to the overload. The node has executed them, so a write's outcome is unknown.
 func (e *execution) refuseDiscardedLocked(frame *frame) {
-	refusal := e.gateway.refuseForMemory("responses", frame.taskCount)
+	refusal := e.gateway.refuseForMemory(e.request.Tenant, "responses", frame.taskCount)
 	for _, index := range frame.taskIndexes {
 		if task := &e.tasks[index]; task.frame == frame {
 			e.detachLocked(task)

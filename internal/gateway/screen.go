@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/tracing"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -18,10 +19,12 @@ func (g *Gateway) Screen(receivedAt time.Time, header *wire.Request, callCount i
 	}
 	cause, refusal := g.findEarlyRefusal(now, &ticket)
 	if refusal != nil {
-		g.metrics.calls.Add(float64(callCount))
-		g.metrics.countRefusals(cause, callCount)
 		// Refusals use the CPU too, so the queue delay must stay measured.
-		g.admission.ObserveQueueDelay(now, now.Sub(receivedAt)+g.scheduler.recordCalls(callCount))
+		queueDelay := now.Sub(receivedAt) + g.scheduler.recordCalls(callCount)
+		g.admission.ObserveQueueDelay(now, queueDelay)
+		g.countArrival(now, header, callCount, queueDelay)
+		g.countRefusals(header.Tenant, cause, callCount)
+		tracing.StartSpan(g.config.Tracer, spanName, header, receivedAt).End(&wire.Response{Failure: refusal}, queueDelay)
 	}
 	return refusal
 }

@@ -9,6 +9,8 @@ import (
 type settings struct {
 	revision     uint64
 	namespaceIDs map[string]uint32
+	// tenantWeights has every configured tenant.
+	tenantWeights map[string]uint32
 	// tenantLimits has only the tenants with a limit.
 	tenantLimits map[string]*tenantLimit
 	connections  *wire.ConnectionCaps
@@ -49,6 +51,7 @@ func (g *Gateway) parseSettings(config *wire.ClusterConfig, previous settings) s
 			parsed.tenantLimits[tenant.Name] = newTenantLimit(tenant, previous.tenantLimits[tenant.Name])
 		}
 	}
+	parsed.tenantWeights = weights
 	g.admission.SetTenantWeights(weights)
 	return parsed
 }

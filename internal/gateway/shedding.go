@@ -43,6 +43,6 @@ func (e *execution) buildLoad(now time.Time) *wire.Load {
 }
 
 func (e *execution) refuseAsOverloaded(now time.Time, cause string, retryAfter time.Duration, message string) *wire.Response {
-	e.gateway.metrics.countRefusals(cause, e.ticket.Calls)
+	e.countRefusals(cause, e.ticket.Calls)
 	return &wire.Response{Failure: wire.NewRefusal(wire.CodeOverloaded, retryAfter, message), Load: e.buildLoad(now)}
 }

@@ -6,6 +6,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // Header names, in the canonical form that net/http uses for map keys.
@@ -19,6 +21,7 @@ const (
 	headerActionID    = "Kvgate-Action-Id"
 	headerInProgress  = "Kvgate-Action-In-Progress"
 	headerPriority    = "Kvgate-Priority"
+	headerTraceParent = "Traceparent"
 	headerPrefix      = "Kvgate-"
 )
 
@@ -31,6 +34,12 @@ func (e *exchange) parseHeaders(endpoint *endpoint) *problem {
 	for name, values := range e.request.Header {
 		switch name {
 		case headerRequestID, headerIfMatch, headerIfNoneMatch, headerEncoding, headerRange:
+		case headerTraceParent:
+			// W3C Trace Context says to ignore an invalid header, and a repeated one is invalid.
+			if len(values) == 1 {
+				e.call.TraceParent = wire.NormalizeTraceParent(values[0])
+			}
+			continue
 		default:
 			if !strings.HasPrefix(name, headerPrefix) {
 				continue

@@ -31,11 +31,13 @@ type pressureMonitor struct {
 	// unsampledBytes counts the bytes committed since the last sample.
 	unsampledBytes  atomic.Int64
 	sampleRequested chan struct{}
+	statistics      atomic.Pointer[Statistics]
 }
 
 func newPressureMonitor(memTableBytes int64) *pressureMonitor {
 	monitor := &pressureMonitor{memTableBytes: memTableBytes, sampleRequested: make(chan struct{}, 1)}
 	monitor.status.Store(&pressureStatus{})
+	monitor.statistics.Store(&Statistics{})
 	return monitor
 }
 
@@ -61,6 +63,7 @@ func (m *pressureMonitor) takeSample(db *pebble.DB) {
 	m.unsampledBytes.Store(0)
 	// Events fire under Pebble's mutex, which Metrics acquires, so a sample includes its event.
 	metrics := db.Metrics()
+	m.statistics.Store(newStatistics(metrics))
 	m.publishStatus(int64(metrics.MemTable.Size)/m.memTableBytes, int64(metrics.Levels[0].Sublevels))
 }
 

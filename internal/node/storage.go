@@ -145,6 +145,7 @@ func (s *Storage) openInstance() error {
 	}
 	controllerConfig := s.config.Controller
 	controllerConfig.Node, controllerConfig.Network, controllerConfig.Logger = instance.node, s.network, s.logger
+	controllerConfig.Registerer = s.config.Registerer
 	instance.controller = controller.Start(controllerConfig)
 	instance.server = transport.NewServer(instance.handleCall, transport.ServerOptions{Logger: s.logger})
 	s.current.Store(instance)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -36,6 +37,8 @@ type Options struct {
 	OnFailure func(error)
 	// AfterCallbacks runs on the writer goroutine after the callbacks of each group that has any.
 	AfterCallbacks func()
+	// ObserveSync, if set, gets the time that each group took to become durable. It must not block.
+	ObserveSync func(time.Duration)
 }
 
 func (o Options) withDefaults() Options {

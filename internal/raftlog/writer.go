@@ -85,6 +85,9 @@ func (w *writer) writeGroup() error {
 		w.uncheckedBytes += int64(len(data))
 		s.durableBytes.Add(int64(len(data)))
 	}
+	if s.options.ObserveSync != nil {
+		s.options.ObserveSync(s.SyncAge())
+	}
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"go.opentelemetry.io/otel/trace"
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/transport"
@@ -55,6 +56,8 @@ type Config struct {
 	WallClock  func() time.Time
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// Tracer records the spans of sampled requests. It may be nil.
+	Tracer trace.Tracer
 }
 
 func (c Config) withDefaults() (Config, error) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/tracing"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -25,6 +26,7 @@ type execution struct {
 	admitted bool
 	shedding admission.Shedding
 	deadline time.Time
+	span     *tracing.Span
 	// queueDelay is the time from the request's arrival until a worker took it.
 	queueDelay time.Duration
 	results    []*wire.Result
@@ -71,6 +73,7 @@ func (n *Node) handleExecute(call *transport.Call) {
 		return
 	}
 	e := &execution{node: n, call: call, request: request, deadline: call.ReceivedAt.Add(request.Timeout())}
+	e.span = tracing.StartSpan(n.config.Tracer, "kvgate.storage/Execute", request, call.ReceivedAt)
 	// The controller must keep working during an overload.
 	if request.NamespaceId != wire.MetadataNamespaceID {
 		now := time.Now()
@@ -153,7 +156,9 @@ func (e *execution) reply(response *wire.Response) {
 	controller := e.node.admission
 	if e.admitted {
 		controller.Release(now, e.ticket, now.Sub(e.call.ReceivedAt)-e.queueDelay)
+		e.node.metrics.latency.Observe(now.Sub(e.call.ReceivedAt).Seconds())
 	}
+	e.span.End(response, e.queueDelay)
 	response.Load = &wire.Load{
 		OutstandingCalls: uint32(controller.OutstandingCalls()),
 		QueueDelayUs:     uint32(controller.QueueDelay(now).Microseconds()),
@@ -188,6 +193,7 @@ func (w writeRouter) submit() {
 		writes.request.MaxResponseBytes = uint32(max(e.request.ResponseBudget()/len(w), 1))
 		e.unfinished.Add(1)
 		if refusal := member.admitWrites(writes.request); refusal != nil {
+			e.node.metrics.countRefusedWrites(refusal.Code, len(writes.indexes))
 			writes.fail(refusal)
 		} else {
 			member.enqueueWrites(writes)

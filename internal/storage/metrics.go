@@ -1,12 +1,21 @@
 package storage
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
 
 type metrics struct {
 	calls, refusedCalls               prometheus.Counter
 	proposals, appliedEntries         prometheus.Counter
 	confirmRounds, elections          prometheus.Counter
 	snapshotsSent, snapshotsInstalled prometheus.Counter
+	snapshotBytes                     prometheus.Counter
+	diskFullWrites, pressureWrites    prometheus.Counter
+	latency, syncDuration             prometheus.Histogram
 
 	collectors []prometheus.Collector
 	registerer prometheus.Registerer
@@ -27,9 +36,37 @@ func newMetrics() *metrics {
 	m.elections = newCounter("elections_won", "Leaderships that this node's replicas have started.")
 	m.snapshotsSent = newCounter("snapshots_sent", "Snapshots sent completely.")
 	m.snapshotsInstalled = newCounter("snapshots_installed", "Snapshots installed.")
+	m.snapshotBytes = newCounter("snapshot_sent_bytes", "Snapshot data sent to repair or move replicas.")
+	refusedWrites := prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "kvgate_storage_refused_writes_total", Help: "Admitted writes that a leader refused because of its replicas' disks, by cause.",
+	}, []string{"cause"})
+	m.diskFullWrites, m.pressureWrites = refusedWrites.WithLabelValues("disk_full"), refusedWrites.WithLabelValues("write_pressure")
+	newHistogram := func(name, help string) prometheus.Histogram {
+		return prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: "kvgate_storage_" + name + "_seconds", Help: help, Buckets: prometheus.ExponentialBuckets(0.000125, 2, 16),
+		})
+	}
+	m.latency = newHistogram("request_duration", "Time from the arrival of an admitted request to its response.")
+	m.syncDuration = newHistogram("log_sync_duration", "Time to write and fsync one group of Raft log records.")
+	m.collectors = append(m.collectors, refusedWrites, m.latency, m.syncDuration)
 	return m
 }
 
+func (m *metrics) observeSync(duration time.Duration) {
+	m.syncDuration.Observe(duration.Seconds())
+}
+
+// countRefusedWrites takes the code of a refusal from admitWrites. A redirect is not counted.
+func (m *metrics) countRefusedWrites(code wire.Code, writeCount int) {
+	switch code {
+	case wire.CodeUnavailable:
+		m.diskFullWrites.Add(float64(writeCount))
+	case wire.CodeOverloaded:
+		m.pressureWrites.Add(float64(writeCount))
+	}
+}
+
+// register adds gauges that never wait for the disk, so that a scrape succeeds while it is stalled.
 func (m *metrics) register(n *Node) {
 	if m.registerer = n.config.Registerer; m.registerer == nil {
 		return
@@ -43,7 +80,45 @@ func (m *metrics) register(n *Node) {
 	addGauge("outstanding_calls", "Operations admitted and not answered.", func() int64 { return int64(n.admission.OutstandingCalls()) })
 	addGauge("disk_free_bytes", "Free space in the data directory.", func() int64 { return int64(n.disk.freeBytes.Load()) })
 	addGauge("log_pending_bytes", "Log records that wait for the disk.", n.log.PendingBytes)
+	addGauge("recovering_replicas", "Replicas that have restarted and wait for answers from the other voters.", n.countRecoveringReplicas)
+	addGauge("unreachable_peers", "Nodes that share a shard with this one and do not answer its heartbeats.", n.countUnreachablePeers)
+	addGauge("outgoing_snapshots", "Snapshots that are being sent.", func() int64 { return int64(len(n.snapshots.outgoingSlots)) })
+	addGauge("state_bytes", "Disk space of the stored data, without the Raft log.", func() int64 { return int64(n.store.Statistics().DiskBytes) })
+	addGauge("compaction_debt_bytes", "Estimate of the data that waits for compaction.", func() int64 { return int64(n.store.Statistics().CompactionDebtBytes) })
+	addGauge("level0_sublevels", "Sublevels of the LSM tree's level 0.", func() int64 { return int64(n.store.Statistics().Level0SublevelCount) })
+	addFlag := func(name, help string, isSet func() bool) {
+		addGauge(name, help, func() int64 {
+			if isSet() {
+				return 1
+			}
+			return 0
+		})
+	}
+	addFlag("disk_full", "1 if only the reserve of the disk is free.", n.disk.full.Load)
+	addFlag("disk_stalled", "1 if the disk is blocked, so that peers treat the node as failed.", n.disk.stalled.Load)
+	addFlag("disk_slow", "1 if the node hands its shards to other voters because its disk is slow.", n.pressure.slow.Load)
+	m.collectors = append(m.collectors, prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "kvgate_storage_queue_delay_seconds", Help: "Recent wait of a request for a worker."},
+		func() float64 { return n.admission.QueueDelay(time.Now()).Seconds() }))
 	m.registerer.MustRegister(m.collectors...)
+}
+
+func (n *Node) countRecoveringReplicas() (count int64) {
+	for _, member := range n.replicas.load().byShard {
+		if member.report.Load().GetRecovering() {
+			count++
+		}
+	}
+	return count
+}
+
+func (n *Node) countUnreachablePeers() (count int64) {
+	for _, remote := range n.peers.load() {
+		if !remote.isIdle() && !remote.isLive() {
+			count++
+		}
+	}
+	return count
 }
 
 // unregister lets a node that is opened again in the same process register its metrics.

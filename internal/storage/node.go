@@ -131,6 +131,7 @@ func (n *Node) load() error {
 		FlushState:     n.store.Flush,
 		OnFailure:      n.fail,
 		AfterCallbacks: n.peers.flush,
+		ObserveSync:    n.metrics.observeSync,
 	})
 	if err != nil {
 		return err

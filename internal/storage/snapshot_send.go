@@ -119,6 +119,7 @@ func (r *replica) sendSnapshot(remote *peer, followerID, term uint64) error {
 		if err := remote.sendSnapshotChunk(chunk); err != nil {
 			return err
 		}
+		node.metrics.snapshotBytes.Add(float64(len(data)))
 		chunk.State, chunk.ToReplicaId = nil, 0
 	}
 	node.metrics.snapshotsSent.Inc()

@@ -2371,8 +2371,10 @@ type ClusterStatus struct {
 	Problems                  []*ShardProblem `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
 	GatewayAddresses          []string        `protobuf:"bytes,7,rep,name=gateway_addresses,json=gatewayAddresses,proto3" json:"gateway_addresses,omitempty"`
 	ConfigRevision            uint64          `protobuf:"varint,8,opt,name=config_revision,json=configRevision,proto3" json:"config_revision,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// In hash order, the metadata shard first.
+	Shards        []*ShardSummary `protobuf:"bytes,20,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -2461,6 +2463,92 @@ func (x *ClusterStatus) GetConfigRevision() uint64 {
 	return 0
 }
 
+func (x *ClusterStatus) GetShards() []*ShardSummary {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type ShardSummary struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ShardId  uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	LastHash uint64                 `protobuf:"fixed64,2,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
+	// 0 if no leader serves.
+	LeaderNodeId uint64 `protobuf:"fixed64,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	// The live nodes with a learner, which receives a copy of the shard or waits for its promotion.
+	LearnerNodeIds []uint64 `protobuf:"fixed64,4,rep,packed,name=learner_node_ids,json=learnerNodeIds,proto3" json:"learner_node_ids,omitempty"`
+	// The zone that has two voters of one half of the configuration, if there is one.
+	SharedZone    string `protobuf:"bytes,5,opt,name=shared_zone,json=sharedZone,proto3" json:"shared_zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardSummary) Reset() {
+	*x = ShardSummary{}
+	mi := &file_internal_wire_cluster_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardSummary) ProtoMessage() {}
+
+func (x *ShardSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_cluster_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
+func (*ShardSummary) Descriptor() ([]byte, []int) {
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ShardSummary) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *ShardSummary) GetLastHash() uint64 {
+	if x != nil {
+		return x.LastHash
+	}
+	return 0
+}
+
+func (x *ShardSummary) GetLeaderNodeId() uint64 {
+	if x != nil {
+		return x.LeaderNodeId
+	}
+	return 0
+}
+
+func (x *ShardSummary) GetLearnerNodeIds() []uint64 {
+	if x != nil {
+		return x.LearnerNodeIds
+	}
+	return nil
+}
+
+func (x *ShardSummary) GetSharedZone() string {
+	if x != nil {
+		return x.SharedZone
+	}
+	return ""
+}
+
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -2474,7 +2562,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[30]
+	mi := &file_internal_wire_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2574,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[30]
+	mi := &file_internal_wire_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2587,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2548,7 +2636,7 @@ type ShardProblem struct {
 
 func (x *ShardProblem) Reset() {
 	*x = ShardProblem{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[31]
+	mi := &file_internal_wire_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2648,7 @@ func (x *ShardProblem) String() string {
 func (*ShardProblem) ProtoMessage() {}
 
 func (x *ShardProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[31]
+	mi := &file_internal_wire_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2661,7 @@ func (x *ShardProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProblem.ProtoReflect.Descriptor instead.
 func (*ShardProblem) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShardProblem) GetShardId() uint64 {
@@ -2779,7 +2867,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"read_state\x18\x05 \x01(\bH\x00R\treadState\x12+\n" +
 	"\x11expected_revision\x18\b \x01(\x04R\x10expectedRevisionB\b\n" +
 	"\x06action\"\x16\n" +
-	"\x14ClusterStatusRequest\"\xf7\x02\n" +
+	"\x14ClusterStatusRequest\"\xa8\x03\n" +
 	"\rClusterStatus\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -2789,7 +2877,15 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x05nodes\x18\x05 \x03(\v2\x15.kvgate.v1.NodeStatusR\x05nodes\x123\n" +
 	"\bproblems\x18\x06 \x03(\v2\x17.kvgate.v1.ShardProblemR\bproblems\x12+\n" +
 	"\x11gateway_addresses\x18\a \x03(\tR\x10gatewayAddresses\x12'\n" +
-	"\x0fconfig_revision\x18\b \x01(\x04R\x0econfigRevision\"\xb5\x01\n" +
+	"\x0fconfig_revision\x18\b \x01(\x04R\x0econfigRevision\x12/\n" +
+	"\x06shards\x18\x14 \x03(\v2\x17.kvgate.v1.ShardSummaryR\x06shards\"\xb7\x01\n" +
+	"\fShardSummary\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1b\n" +
+	"\tlast_hash\x18\x02 \x01(\x06R\blastHash\x12$\n" +
+	"\x0eleader_node_id\x18\x03 \x01(\x06R\fleaderNodeId\x12(\n" +
+	"\x10learner_node_ids\x18\x04 \x03(\x06R\x0elearnerNodeIds\x12\x1f\n" +
+	"\vshared_zone\x18\x05 \x01(\tR\n" +
+	"sharedZone\"\xb5\x01\n" +
 	"\n" +
 	"NodeStatus\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12\x12\n" +
@@ -2824,7 +2920,7 @@ func file_internal_wire_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_wire_cluster_proto_goTypes = []any{
 	(NodeState)(0),                    // 0: kvgate.v1.NodeState
 	(ReplicaRole)(0),                  // 1: kvgate.v1.ReplicaRole
@@ -2858,11 +2954,12 @@ var file_internal_wire_cluster_proto_goTypes = []any{
 	(*ClusterAdminRequest)(nil),       // 29: kvgate.v1.ClusterAdminRequest
 	(*ClusterStatusRequest)(nil),      // 30: kvgate.v1.ClusterStatusRequest
 	(*ClusterStatus)(nil),             // 31: kvgate.v1.ClusterStatus
-	(*NodeStatus)(nil),                // 32: kvgate.v1.NodeStatus
-	(*ShardProblem)(nil),              // 33: kvgate.v1.ShardProblem
-	(*HashRange)(nil),                 // 34: kvgate.v1.HashRange
-	(*ShardLeader)(nil),               // 35: kvgate.v1.ShardLeader
-	(Code)(0),                         // 36: kvgate.v1.Code
+	(*ShardSummary)(nil),              // 32: kvgate.v1.ShardSummary
+	(*NodeStatus)(nil),                // 33: kvgate.v1.NodeStatus
+	(*ShardProblem)(nil),              // 34: kvgate.v1.ShardProblem
+	(*HashRange)(nil),                 // 35: kvgate.v1.HashRange
+	(*ShardLeader)(nil),               // 36: kvgate.v1.ShardLeader
+	(Code)(0),                         // 37: kvgate.v1.Code
 }
 var file_internal_wire_cluster_proto_depIdxs = []int32{
 	3,  // 0: kvgate.v1.ClusterState.nodes:type_name -> kvgate.v1.Node
@@ -2874,12 +2971,12 @@ var file_internal_wire_cluster_proto_depIdxs = []int32{
 	5,  // 6: kvgate.v1.ClusterConfig.connections:type_name -> kvgate.v1.ConnectionCaps
 	6,  // 7: kvgate.v1.ClusterConfig.shards:type_name -> kvgate.v1.ShardLimits
 	1,  // 8: kvgate.v1.Replica.role:type_name -> kvgate.v1.ReplicaRole
-	34, // 9: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
+	35, // 9: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
 	9,  // 10: kvgate.v1.ShardDescriptor.replicas:type_name -> kvgate.v1.Replica
 	11, // 11: kvgate.v1.ShardDescriptor.splits:type_name -> kvgate.v1.Split
 	10, // 12: kvgate.v1.Split.child:type_name -> kvgate.v1.ShardDescriptor
 	2,  // 13: kvgate.v1.WatchClusterStateResponse.state:type_name -> kvgate.v1.ClusterState
-	35, // 14: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
+	36, // 14: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
 	3,  // 15: kvgate.v1.NodeReport.node:type_name -> kvgate.v1.Node
 	19, // 16: kvgate.v1.NodeReport.replicas:type_name -> kvgate.v1.ReplicaReport
 	18, // 17: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
@@ -2892,18 +2989,19 @@ var file_internal_wire_cluster_proto_depIdxs = []int32{
 	26, // 24: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
 	23, // 25: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
 	10, // 26: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
-	36, // 27: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
+	37, // 27: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
 	2,  // 28: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
 	3,  // 29: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
 	4,  // 30: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
-	32, // 31: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
-	33, // 32: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
-	3,  // 33: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	33, // 31: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
+	34, // 32: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
+	32, // 33: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
+	3,  // 34: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_cluster_proto_init() }
@@ -2934,7 +3032,7 @@ func file_internal_wire_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_cluster_proto_rawDesc), len(file_internal_wire_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -66,6 +66,8 @@ const (
 	Method_METHOD_READ_RANGE Method = 65
 	// Request, Response, with operations of OPERATION_TYPE_RESTORE. Served by storage nodes.
 	Method_METHOD_RESTORE Method = 66
+	// TelemetryRequest, Telemetry. Served by gateways.
+	Method_METHOD_TELEMETRY Method = 96
 )
 
 // Enum value maps for Method.
@@ -91,6 +93,7 @@ var (
 		64: "METHOD_OPEN_RANGE",
 		65: "METHOD_READ_RANGE",
 		66: "METHOD_RESTORE",
+		96: "METHOD_TELEMETRY",
 	}
 	Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED":         0,
@@ -113,6 +116,7 @@ var (
 		"METHOD_OPEN_RANGE":          64,
 		"METHOD_READ_RANGE":          65,
 		"METHOD_RESTORE":             66,
+		"METHOD_TELEMETRY":           96,
 	}
 )
 
@@ -916,8 +920,10 @@ type Request struct {
 	Operations       []*Operation `protobuf:"bytes,9,rep,name=operations,proto3" json:"operations,omitempty"`
 	// Set by a gateway a few times per second and storage node.
 	ConcurrencyReport *ConcurrencyReport `protobuf:"bytes,15,opt,name=concurrency_report,json=concurrencyReport,proto3" json:"concurrency_report,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The W3C traceparent of the sender's span, only if that is sampled. An invalid one is ignored.
+	TraceParent   string `protobuf:"bytes,20,opt,name=trace_parent,json=traceParent,proto3" json:"trace_parent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -1018,6 +1024,13 @@ func (x *Request) GetConcurrencyReport() *ConcurrencyReport {
 		return x.ConcurrencyReport
 	}
 	return nil
+}
+
+func (x *Request) GetTraceParent() string {
+	if x != nil {
+		return x.TraceParent
+	}
+	return ""
 }
 
 type Response struct {
@@ -1500,7 +1513,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x14\n" +
 	"\x05final\x18\x02 \x01(\bR\x05final\x12)\n" +
 	"\x06result\x18\x03 \x01(\v2\x11.kvgate.v1.ResultR\x06result\x12?\n" +
-	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\"\x99\x03\n" +
+	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\"\xbc\x03\n" +
 	"\aRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12!\n" +
 	"\fnamespace_id\x18\x02 \x01(\rR\vnamespaceId\x12\x1d\n" +
@@ -1514,7 +1527,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\t \x03(\v2\x14.kvgate.v1.OperationR\n" +
 	"operations\x12K\n" +
-	"\x12concurrency_report\x18\x0f \x01(\v2\x1c.kvgate.v1.ConcurrencyReportR\x11concurrencyReport\"\x89\x01\n" +
+	"\x12concurrency_report\x18\x0f \x01(\v2\x1c.kvgate.v1.ConcurrencyReportR\x11concurrencyReport\x12!\n" +
+	"\ftrace_parent\x18\x14 \x01(\tR\vtraceParent\"\x89\x01\n" +
 	"\bResponse\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.kvgate.v1.ResultR\aresults\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.kvgate.v1.ResultR\afailure\x12#\n" +
@@ -1544,7 +1558,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\"C\n" +
 	"\vGatewayList\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\tR\taddresses*\xe7\x03\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses*\xfd\x03\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eMETHOD_EXECUTE\x10\x01\x12\x10\n" +
@@ -1565,7 +1579,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x15METHOD_CLUSTER_STATUS\x102\x12\x15\n" +
 	"\x11METHOD_OPEN_RANGE\x10@\x12\x15\n" +
 	"\x11METHOD_READ_RANGE\x10A\x12\x12\n" +
-	"\x0eMETHOD_RESTORE\x10B*\xdb\x03\n" +
+	"\x0eMETHOD_RESTORE\x10B\x12\x14\n" +
+	"\x10METHOD_TELEMETRY\x10`*\xdb\x03\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x01\x12\x19\n" +

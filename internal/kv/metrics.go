@@ -1,0 +1,23 @@
+package kv
+
+import "github.com/cockroachdb/pebble/v2"
+
+// Statistics describes the LSM tree.
+type Statistics struct {
+	DiskBytes, CompactionDebtBytes uint64
+	Level0SublevelCount            int
+}
+
+// Statistics returns the sample of the most recent flush or compaction. Unlike Pebble's own metrics
+// it takes no lock, so it also answers while the disk is stalled.
+func (s *Store) Statistics() Statistics {
+	return *s.pressure.statistics.Load()
+}
+
+func newStatistics(metrics *pebble.Metrics) *Statistics {
+	return &Statistics{
+		DiskBytes:           metrics.DiskSpaceUsage(),
+		CompactionDebtBytes: metrics.Compact.EstimatedDebt,
+		Level0SublevelCount: int(metrics.Levels[0].Sublevels),
+	}
+}

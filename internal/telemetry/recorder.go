@@ -1,0 +1,179 @@
+// Package telemetry summarizes a gateway's traffic for the dashboard, in windows of about a second.
+//
+// Invariants:
+//   - A Recorder records only for recordingLease after a Report. At other times each method costs one
+//     atomic load.
+//   - Its memory and its reports are bounded, whatever the number of tenants and partitions.
+//   - Reading a window does not consume it, so several dashboards can watch one gateway.
+//   - It does no I/O and has no goroutine or timer.
+package telemetry
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	// ReportInterval is the period at which a dashboard asks for reports.
+	ReportInterval = time.Second
+	// minWindow tolerates the jitter of ReportInterval.
+	minWindow      = ReportInterval * 3 / 4
+	recordingLease = 5 * ReportInterval
+
+	maxRecordedRefusals = 1024
+	maxReportedRefusals = 32
+)
+
+// Recorder is safe for concurrent use. Its zero value is ready and does not record.
+type Recorder struct {
+	isRecording atomic.Bool
+
+	mutex     sync.Mutex
+	expiresAt time.Time
+	// current and previous are nil unless isRecording is set.
+	current  *window
+	previous *wire.Telemetry
+}
+
+type window struct {
+	startedAt               time.Time
+	requestCount, callCount int
+	queueDelay, callTime    time.Duration
+	latencies               Histogram
+	refusals                map[refusalKey]*wire.RefusalCount
+	partitions              reservoir
+}
+
+type refusalKey struct {
+	tenant, cause string
+	isRemainder   bool
+}
+
+// RecordArrival counts a request of callCount calls. request has no operations if it was refused
+// before they were decoded.
+func (r *Recorder) RecordArrival(now time.Time, request *wire.Request, callCount int, queueDelay time.Duration) {
+	if !r.isRecording.Load() {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.expireLocked(now); r.current != nil {
+		r.current.requestCount++
+		r.current.callCount += callCount
+		r.current.queueDelay += queueDelay
+		r.current.partitions.sampleOperations(request)
+	}
+}
+
+// RecordCompletion counts the end of an admitted request.
+func (r *Recorder) RecordCompletion(callCount int, latency time.Duration) {
+	if !r.isRecording.Load() {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.current != nil {
+		r.current.callTime += time.Duration(callCount) * latency
+		r.current.latencies.observe(latency)
+	}
+}
+
+// RecordRefusal counts refused calls. cause must be one of a fixed set.
+func (r *Recorder) RecordRefusal(tenant, cause string, callCount int) {
+	if !r.isRecording.Load() {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.current == nil {
+		return
+	}
+	key := refusalKey{tenant: truncateName(tenant), cause: cause}
+	if len(r.current.refusals) >= maxRecordedRefusals && r.current.refusals[key] == nil {
+		key = refusalKey{cause: cause, isRemainder: true}
+	}
+	addRefusals(r.current.refusals, key, uint64(callCount))
+}
+
+// Report returns the most recent complete window, with at most maxSampleCount partition samples, and
+// extends the recording. The caller may set the result's fields but not modify what they refer to.
+func (r *Recorder) Report(now time.Time, maxSampleCount int) *wire.Telemetry {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.expireLocked(now)
+	r.expiresAt = now.Add(recordingLease)
+	if r.current == nil {
+		r.current, r.previous = newWindow(now), &wire.Telemetry{}
+		r.isRecording.Store(true)
+	} else if now.Sub(r.current.startedAt) >= minWindow {
+		r.current, r.previous = newWindow(now), r.current.summarize(now)
+	}
+	previous := r.previous
+	return &wire.Telemetry{
+		DurationUs: previous.DurationUs, CallCount: previous.CallCount, CallTimeUs: previous.CallTimeUs,
+		QueueDelayUs: previous.QueueDelayUs, LatencyCounts: previous.LatencyCounts, Refusals: previous.Refusals,
+		PartitionSamples: previous.PartitionSamples[:min(len(previous.PartitionSamples), maxSampleCount)],
+		SampledCallCount: previous.SampledCallCount,
+	}
+}
+
+func (r *Recorder) expireLocked(now time.Time) {
+	if now.After(r.expiresAt) {
+		r.isRecording.Store(false)
+		r.current, r.previous = nil, nil
+	}
+}
+
+func newWindow(now time.Time) *window {
+	return &window{startedAt: now, refusals: map[refusalKey]*wire.RefusalCount{}}
+}
+
+func (w *window) summarize(now time.Time) *wire.Telemetry {
+	return &wire.Telemetry{
+		DurationUs:       uint64(now.Sub(w.startedAt).Microseconds()),
+		CallCount:        uint64(w.callCount),
+		CallTimeUs:       uint64(w.callTime.Microseconds()),
+		QueueDelayUs:     uint32(min(w.queueDelay/time.Duration(max(w.requestCount, 1)), wire.MaxTimeout).Microseconds()),
+		LatencyCounts:    w.latencies.listCounts(),
+		Refusals:         listLargestRefusals(w.refusals),
+		PartitionSamples: w.partitions.shuffleSamples(),
+		SampledCallCount: uint64(w.partitions.callCount),
+	}
+}
+
+// listLargestRefusals preserves the sum of each cause.
+func listLargestRefusals(refusals map[refusalKey]*wire.RefusalCount) []*wire.RefusalCount {
+	var largest []*wire.RefusalCount
+	remainders := map[refusalKey]*wire.RefusalCount{}
+	for _, refusal := range slices.SortedFunc(maps.Values(refusals), func(a, b *wire.RefusalCount) int { return cmp.Compare(b.CallCount, a.CallCount) }) {
+		if len(largest) < maxReportedRefusals && !refusal.IsRemainder {
+			largest = append(largest, refusal)
+		} else {
+			addRefusals(remainders, refusalKey{cause: refusal.Cause, isRemainder: true}, refusal.CallCount)
+		}
+	}
+	return slices.AppendSeq(largest, maps.Values(remainders))
+}
+
+func addRefusals(refusals map[refusalKey]*wire.RefusalCount, key refusalKey, callCount uint64) {
+	refusal := refusals[key]
+	if refusal == nil {
+		// The name aliases a request's payload, which the map must not retain.
+		key.tenant = strings.Clone(key.tenant)
+		refusal = &wire.RefusalCount{Tenant: []byte(key.tenant), Cause: key.cause, IsRemainder: key.isRemainder}
+		refusals[key] = refusal
+	}
+	refusal.CallCount += callCount
+}
+
+// truncateName bounds a name from a request that has not been validated.
+func truncateName(name string) string {
+	return name[:min(len(name), wire.MaxNameBytes)]
+}
