@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"net"
 	"time"
 
@@ -20,8 +21,19 @@ type Config struct {
 	Seeds []string
 	// Namespace is the namespace of every key. The default is "default".
 	Namespace string
-	// Tenant names the calling service, for fair sharing under overload.
+	// Tenant names the calling service, for fair sharing under overload. A secure cluster ignores it
+	// and uses the token's tenant.
 	Tenant string
+	// TLS enables TLS. An empty ServerName selects the name that every gateway's certificate has,
+	// "gateway.kvgate.internal". Sessions are resumed per gateway, in a cache of the client's own.
+	TLS *tls.Config
+	// CAFile is a PEM file of trusted authorities. It enables TLS and replaces TLS.RootCAs.
+	// It is read for each new connection, so it can be rotated while the client runs.
+	CAFile string
+	// Token is a tenant token from "kvgate token create". It requires TLS or CAFile.
+	Token string
+	// TokenFile is an alternative to Token. It is read for each new connection, like CAFile.
+	TokenFile string
 	// Network opens connections. The default is TCP.
 	Network Network
 	// MaxAttempts limits how often a refused or timed-out operation is tried. The default is 3.
@@ -51,6 +63,10 @@ func (c Config) validate() error {
 	switch {
 	case len(c.Seeds) == 0:
 		return newInvalidArgument("Seeds is empty, expected at least one gateway address")
+	case c.Token != "" && c.TokenFile != "":
+		return newInvalidArgument("Token and TokenFile=%q are both set, expected at most one", c.TokenFile)
+	case (c.Token != "" || c.TokenFile != "") && !c.usesTLS():
+		return newInvalidArgument("a token requires TLS or CAFile, because it must not be sent unencrypted")
 	case c.MaxAttempts < 0:
 		return newInvalidArgument("MaxAttempts=%d is negative", c.MaxAttempts)
 	case c.SubsetSize < 0:
@@ -68,5 +84,12 @@ func (c Config) validate() error {
 	if failure := wire.ValidateRequest(&wire.Request{Namespace: c.Namespace, Tenant: c.Tenant}); failure != nil {
 		return newError(failure, nil, nil)
 	}
+	if c.usesTLS() {
+		if _, _, err := newCredentialSource(c).loadCredentials(); err != nil {
+			return newInvalidArgument("%v", err)
+		}
+	}
 	return nil
 }
+
+func (c Config) usesTLS() bool { return c.TLS != nil || c.CAFile != "" }

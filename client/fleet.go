@@ -94,6 +94,11 @@ func newFleet(config Config) *fleet {
 	if config.Network != nil {
 		f.channelOptions.Network = dialOnlyNetwork{config.Network}
 	}
+	if config.usesTLS() {
+		f.channelOptions.Network = transport.NewTLSNetwork(f.channelOptions.Network, transport.TLSOptions{
+			GetClientCredentials: newCredentialSource(config).loadCredentials,
+		})
+	}
 	f.balancer = balancer.New(balancer.Options{
 		Random:     rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		SubsetSize: config.SubsetSize,

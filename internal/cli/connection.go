@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -14,8 +15,13 @@ import (
 
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/localcluster"
+	"github.com/kiwave/kvgate/internal/security"
+	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
+
+// tokenVariable has no flag, because every user of a machine can read a command line.
+const tokenVariable = "KVGATE_TOKEN"
 
 var defaultManifestPath = filepath.Join(defaultDevDirectory, localcluster.ManifestFileName)
 
@@ -26,6 +32,7 @@ type clientFlags struct {
 	namespace    string
 	timeout      time.Duration
 	output       *choice
+	files        security.Files
 }
 
 func (f *clientFlags) register(command *cobra.Command) {
@@ -34,10 +41,11 @@ func (f *clientFlags) register(command *cobra.Command) {
 	flags.StringSliceVar(&f.addresses, "address", nil, "comma-separated host:port of gateways (or KVGATE_ADDRESS)")
 	flags.StringVar(&f.manifestPath, "cluster", "", "cluster.json of a local cluster (or KVGATE_CLUSTER; default "+defaultManifestPath+")")
 	flags.DurationVar(&f.timeout, "timeout", wire.DefaultTimeout, "timeout of each request")
+	registerCredentialsFlag(command, &f.files.Credentials, "admin")
 	flags.VarP(f.output, "output", "o", "output format")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		// Options of a write, such as --ttl, never come from the environment.
-		flagNames := []string{"namespace", "timeout", "output"}
+		flagNames := []string{"namespace", "timeout", "output", "credentials", "ca-file", "token-file"}
 		if !flags.Changed("address") && !flags.Changed("cluster") {
 			flagNames = append(flagNames, "address", "cluster")
 		}
@@ -52,6 +60,12 @@ func (f *clientFlags) register(command *cobra.Command) {
 func (f *clientFlags) registerWithNamespace(command *cobra.Command) {
 	f.register(command)
 	command.Flags().StringVarP(&f.namespace, "namespace", "n", "default", "namespace of the keys (or KVGATE_NAMESPACE)")
+	command.Flags().StringVar(&f.files.CAFile, "ca-file", "", "PEM file of a secure cluster's authorities (or KVGATE_CA_FILE)")
+	command.Flags().StringVar(&f.files.TokenFile, "token-file", "", "file with a tenant token (or KVGATE_TOKEN_FILE, or the token in "+tokenVariable+")")
+}
+
+func registerCredentialsFlag(command *cobra.Command, directory *string, role security.Role) {
+	command.Flags().StringVar(directory, "credentials", "", "`directory` with the "+string(role)+" certificate, for a secure cluster (or KVGATE_CREDENTIALS)")
 }
 
 func (f *clientFlags) validate(command *cobra.Command) error {
@@ -74,7 +88,8 @@ func (f *clientFlags) isJSON() bool {
 	return f.output.value == "json"
 }
 
-// findAddresses returns --address, or else the manifest's nodes with role.
+// findAddresses returns --address, or else the manifest's nodes with role. A manifest also supplies
+// its credentials, unless the caller has given some.
 func (f *clientFlags) findAddresses(role string) ([]string, error) {
 	if len(f.addresses) > 0 {
 		return f.addresses, nil
@@ -86,7 +101,39 @@ func (f *clientFlags) findAddresses(role string) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	if f.files.Credentials == "" && f.files.TokenFile == "" {
+		f.files.Credentials = manifest.Security.Credentials
+	}
+	f.files.CAFile = cmp.Or(f.files.CAFile, manifest.Security.CAFile)
 	return manifest.Addresses(role), nil
+}
+
+// openAdminPool returns a pool that presents the admin credential, and the addresses of findAddresses.
+// The caller must close the pool. Commands get their connections only here and from buildClientConfig.
+func (f *clientFlags) openAdminPool(role string) (*transport.Pool, []string, error) {
+	addresses, err := f.findAddresses(role)
+	if err != nil {
+		return nil, nil, err
+	}
+	credentials, err := f.files.LoadCredentials()
+	if err != nil {
+		return nil, nil, usageError{err}
+	}
+	return transport.NewPool(transport.ChannelOptions{Network: credentials.SecureNetwork(transport.TCP)}), addresses, nil
+}
+
+// buildClientConfig returns the SDK configuration for the gateways, with the token or the admin credential.
+func (f *clientFlags) buildClientConfig() (config client.Config, err error) {
+	if config.Seeds, err = f.findAddresses(localcluster.RoleGateway); err != nil {
+		return config, err
+	}
+	if config.Namespace = f.namespace; f.files.TokenFile == "" {
+		config.Token = os.Getenv(tokenVariable)
+	}
+	if err := f.files.ConfigureClient(&config); err != nil {
+		return config, usageError{err}
+	}
+	return config, nil
 }
 
 func newUnreachableError(cause error) error {
@@ -94,13 +141,13 @@ func newUnreachableError(cause error) error {
 }
 
 func (f *clientFlags) dialCluster(ctx context.Context) (*client.Client, error) {
-	addresses, err := f.findAddresses(localcluster.RoleGateway)
+	config, err := f.buildClientConfig()
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
-	store, err := client.Dial(ctx, client.Config{Seeds: addresses, Namespace: f.namespace})
+	store, err := client.Dial(ctx, config)
 	if err != nil && !errors.Is(err, client.ErrInvalidArgument) && !errors.Is(err, client.ErrTooLarge) {
 		return nil, newUnreachableError(err)
 	}

@@ -22,11 +22,10 @@ const maxPrintedProblemCount = 10
 
 // runAdminRequest calls request, under the timeout, with addresses that can tell the cluster status.
 func (f *clientFlags) runAdminRequest(command *cobra.Command, request func(context.Context, *transport.Pool, []string) error) error {
-	addresses, err := f.findAddresses(localcluster.RoleStorage)
+	pool, addresses, err := f.openAdminPool(localcluster.RoleStorage)
 	if err != nil {
 		return err
 	}
-	pool := transport.NewPool(transport.ChannelOptions{Network: transport.TCP})
 	defer pool.Close()
 	ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
 	defer cancel()

@@ -8,6 +8,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"github.com/kiwave/kvgate/internal/security"
 )
 
 // ManifestFileName is the name of the manifest inside a cluster's data directory.
@@ -23,6 +25,8 @@ const (
 // Manifest describes a running cluster. Its JSON form is a public interface.
 type Manifest struct {
 	Nodes []NodeInfo `json:"nodes"`
+	// Security has the paths of a secure cluster's admin credential and token, never their content.
+	Security security.Files `json:"security,omitzero"`
 }
 
 // NodeInfo describes one process.

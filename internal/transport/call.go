@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
@@ -20,6 +21,8 @@ type Call struct {
 	ReceivedAt time.Time
 	// IsDiscarded means that Payload is missing, because ServerOptions.RequestBudget did not cover it.
 	IsDiscarded bool
+	// Grant is what the caller may do. It is nil without TLS. The server has checked Method against it.
+	Grant *wire.Grant
 
 	connection *serverConnection
 	callID     uint64
@@ -48,13 +51,26 @@ func (c *Call) Reply(response Marshaler) {
 // Fail gives the caller a *RemoteError with the first 4 KiB of the text of err. It does nothing for
 // a one-way message.
 func (c *Call) Fail(err error) {
-	if c.oneWay {
-		return
+	if !c.oneWay {
+		c.sendError(header{kind: kindError, callID: c.callID}, err.Error())
 	}
-	text := err.Error()
+}
+
+// deny answers a call that Grant does not allow. Its error closes the connection, which is the only
+// way to tell the sender of a one-way message.
+func (c *Call) deny() error {
+	text := fmt.Sprintf("%s may not call method=%s", c.Grant.Principal, c.Method)
+	if c.oneWay {
+		return fmt.Errorf("%w: %s", errDeniedOneWay, text)
+	}
+	c.sendError(header{kind: kindError, method: c.Method, callID: c.callID}, text)
+	return nil
+}
+
+func (c *Call) sendError(h header, text string) {
 	encoded := []byte(text[:min(len(text), maxErrorBytes)])
 	// This fails only on a closed connection, where the caller gets ErrConnectionLost.
-	_ = c.connection.output.send(&message{header: header{kind: kindError, callID: c.callID}, size: len(encoded), encoded: encoded})
+	_ = c.connection.output.send(&message{header: h, size: len(encoded), encoded: encoded})
 }
 
 // CloseConnection breaks the call's connection, because the payload is malformed.

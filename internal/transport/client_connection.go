@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // clientConnection is one established connection of a Channel. It is current until finishLocked,
@@ -135,7 +137,11 @@ func (c *clientConnection) handleMessage(h header, payload []byte) error {
 	case kindResponse:
 		c.completeCall(h.callID, payload, nil)
 	case kindError:
-		c.completeCall(h.callID, nil, &RemoteError{Message: string(payload)})
+		var err error = &RemoteError{Message: string(payload)}
+		if h.method != wire.Method_METHOD_UNSPECIFIED { // Only a denial names its method.
+			err = newNotSentError(c.channel.address, &RejectionError{Code: wire.CodePermissionDenied, Message: string(payload)})
+		}
+		c.completeCall(h.callID, nil, err)
 	case kindDropped:
 		c.completeCall(h.callID, nil, fmt.Errorf("%w: address=%s dropped the response: %w", ErrConnectionLost, c.channel.address, errBacklogFull))
 	case kindGoAway, kindShutdown:

@@ -49,6 +49,7 @@ func (c *Channel) runConnection(ctx context.Context) {
 	}
 	connection := newClientConnection(c, conn, limits)
 	c.installConnection(connection).runCallbacks()
+	connection.output.socket.tls.setRotation(connection.expire)
 	connection.readResponses()
 }
 
@@ -61,8 +62,10 @@ func (c *Channel) openConnection(ctx context.Context) (net.Conn, preface, error)
 	}
 	stopWatching := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	var limits preface
-	if _, err = conn.Write(preface{maxMessageBytes: MaxMessageBytes}.encode()); err == nil {
-		limits, err = readPreface(conn)
+	if secured, ok := conn.(*TLSConn); ok {
+		limits, err = secured.greetServer()
+	} else {
+		limits, err = exchangePrefaces(conn, "")
 	}
 	if !stopWatching() {
 		err = fmt.Errorf("no preface from the server within dial_timeout=%s", c.options.DialTimeout)

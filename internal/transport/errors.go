@@ -3,6 +3,8 @@ package transport
 import (
 	"errors"
 	"fmt"
+
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 var (
@@ -23,6 +25,7 @@ var (
 	errBacklogFull    = errors.New("output backlog is full")
 	errWriteStalled   = errors.New("peer stopped reading")
 	errEvicted        = errors.New("slow peer holds memory that other connections need")
+	errDeniedOneWay   = errors.New("denied a one-way message")
 	errDrained        = errors.New("drained")
 	errDrainTimeout   = errors.New("drain timed out")
 )
@@ -33,6 +36,23 @@ type RemoteError struct {
 }
 
 func (e *RemoteError) Error() string { return e.Message }
+
+// RejectionError accompanies ErrNotSent when a server did not admit a connection or a call.
+type RejectionError struct {
+	// Code is CodeUnauthenticated, CodePermissionDenied, or CodeUnavailable if the server cannot tell yet.
+	Code    wire.Code
+	Message string
+}
+
+func (e *RejectionError) Error() string { return e.Code.Name() + ": " + e.Message }
+
+// FindDenial returns the rejection in err if a retry with the same credential would get it again.
+func FindDenial(err error) *RejectionError {
+	if rejection, ok := errors.AsType[*RejectionError](err); ok && !rejection.Code.IsRefusal() {
+		return rejection
+	}
+	return nil
+}
 
 func newNotSentError(address string, cause error) error {
 	return fmt.Errorf("%w: address=%s: %w", ErrNotSent, address, cause)

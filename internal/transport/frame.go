@@ -2,8 +2,6 @@ package transport
 
 import (
 	"encoding/binary"
-	"fmt"
-	"io"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -15,6 +13,10 @@ const (
 	protocolMagic   = "KVGT"
 	protocolVersion = 1
 	prefaceBytes    = 16
+	// rejectionMagic replaces protocolMagic in the answer of a server that does not admit the client.
+	rejectionMagic = "KVNO"
+	// MaxTokenBytes is the size limit of a client's token.
+	MaxTokenBytes = 256
 
 	headerBytes = 16
 	// maxFramePayloadBytes bounds how long one frame can delay the others on its connection.
@@ -68,35 +70,4 @@ func parseHeader(encoded []byte) (h header, flags uint8, payloadBytes uint32) {
 		callID: binary.BigEndian.Uint64(encoded[8:]),
 	}
 	return h, encoded[5], binary.BigEndian.Uint32(encoded)
-}
-
-// preface is what each end sends first. It announces the limits of what that end will receive.
-type preface struct {
-	maxMessageBytes uint32
-	// maxRequests is 0 for no cap.
-	maxRequests uint32
-}
-
-func (p preface) encode() []byte {
-	encoded := append(make([]byte, 0, prefaceBytes), protocolMagic...)
-	encoded = binary.BigEndian.AppendUint32(encoded, protocolVersion)
-	encoded = binary.BigEndian.AppendUint32(encoded, p.maxMessageBytes)
-	return binary.BigEndian.AppendUint32(encoded, p.maxRequests)
-}
-
-func readPreface(reader io.Reader) (preface, error) {
-	var encoded [prefaceBytes]byte
-	if _, err := io.ReadFull(reader, encoded[:]); err != nil {
-		return preface{}, fmt.Errorf("read preface: %w", err)
-	}
-	if magic := string(encoded[:4]); magic != protocolMagic {
-		return preface{}, newMalformedError("preface has magic=%q, expected %q", magic, protocolMagic)
-	}
-	if version := binary.BigEndian.Uint32(encoded[4:]); version != protocolVersion {
-		return preface{}, newMalformedError("preface has version=%d, expected %d", version, protocolVersion)
-	}
-	return preface{
-		maxMessageBytes: binary.BigEndian.Uint32(encoded[8:]),
-		maxRequests:     binary.BigEndian.Uint32(encoded[12:]),
-	}, nil
 }

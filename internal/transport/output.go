@@ -65,12 +65,20 @@ func (o *output) addBacklogLocked(deltaBytes int) int64 {
 	return o.backlogBytes.Add(int64(deltaBytes))
 }
 
-// enqueuePreface must precede every other use of the output.
+// enqueuePreface must precede every other use of the output. Nothing is written until resumeWriting.
 func (o *output) enqueuePreface(p preface) {
+	o.writing = true
 	buffer := acquireBuffer(prefaceBytes)
 	buffer.size = copy(buffer.bytes, p.encode())
 	o.queue = append(o.queue, buffer)
 	o.addBacklogLocked(prefaceBytes)
+}
+
+func (o *output) resumeWriting() {
+	o.mutex.Lock()
+	o.writing = false
+	o.mutex.Unlock()
+	o.flush()
 }
 
 // send is enqueue followed by flush.
@@ -157,7 +165,7 @@ func (o *output) flush() {
 }
 
 func (o *output) writeInline(buffer *frameBuffer) {
-	if written := o.socket.tryWrite(buffer.bytes[:buffer.size]); written < buffer.size {
+	if written, isComplete := o.socket.tryWrite(buffer.bytes[:buffer.size]); !isComplete {
 		go func() {
 			o.writeBuffer(buffer, written)
 			o.runWriter()
@@ -235,7 +243,7 @@ func (o *output) moveBulkFrameLocked() int {
 }
 
 func (o *output) writeBuffer(buffer *frameBuffer, offset int) {
-	if _, err := o.socket.conn.Write(buffer.bytes[offset:buffer.size]); err != nil {
+	if err := o.socket.write(buffer.bytes[offset:buffer.size]); err != nil {
 		o.close(err)
 	}
 	o.mutex.Lock()

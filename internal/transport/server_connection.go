@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // prefaceTimeout is how long the server waits for a client's preface.
@@ -27,6 +29,7 @@ type serverConnection struct {
 
 	// Only the reader goroutine uses these fields.
 	receivedAt   time.Time
+	grant        *wire.Grant
 	requestCount int
 	finished     bool
 	decoder      decoder
@@ -63,14 +66,26 @@ func newServerConnection(server *Server, conn net.Conn) *serverConnection {
 	return c
 }
 
-func (c *serverConnection) readRequests() error {
-	c.output.flush()
+// greetClient exchanges the prefaces. With TLS, the server's preface waits until the client is admitted.
+func (c *serverConnection) greetClient() (err error) {
 	socket := c.output.socket
 	_ = socket.conn.SetReadDeadline(time.Now().Add(prefaceTimeout))
-	if _, err := readPreface(socket.conn); err != nil {
-		return err
+	if socket.tls == nil {
+		c.output.resumeWriting()
+		_, err = readPreface(socket.conn)
+	} else if c.grant, err = socket.tls.greetClient(); err == nil {
+		c.output.resumeWriting()
+		socket.tls.setRotation(func() { c.startDrain(kindGoAway) })
 	}
 	_ = socket.conn.SetReadDeadline(time.Time{})
+	return err
+}
+
+func (c *serverConnection) readRequests() error {
+	if err := c.greetClient(); err != nil {
+		return err
+	}
+	socket := c.output.socket
 	defer c.decoder.release()
 	return socket.readLoop(func(data []byte, receivedAt time.Time) error {
 		c.receivedAt = receivedAt
@@ -95,10 +110,14 @@ func (c *serverConnection) handleMessage(h header, payload []byte, isDiscarded b
 	if c.requestCount++; c.requestCount == c.server.options.MaxRequests {
 		c.startDrain(kindGoAway)
 	}
-	c.server.handler(&Call{
-		Method: h.method, Payload: payload, ReceivedAt: c.receivedAt, IsDiscarded: isDiscarded,
+	call := &Call{
+		Method: h.method, Payload: payload, ReceivedAt: c.receivedAt, IsDiscarded: isDiscarded, Grant: c.grant,
 		connection: c, callID: h.callID, oneWay: h.kind == kindOneWay,
-	})
+	}
+	if !c.grant.AllowsMethod(h.method) {
+		return call.deny()
+	}
+	c.server.handler(call)
 	return nil
 }
 
@@ -127,7 +146,8 @@ func (c *serverConnection) release(cause error) {
 	c.isDraining = true // No later call of startDrain starts a timer.
 	stopTimer(c.timer)
 	c.mutex.Unlock()
-	if errors.Is(cause, errMalformedFrame) || errors.Is(cause, errWriteStalled) || errors.Is(cause, errEvicted) || errors.Is(cause, errDrainTimeout) {
+	if errors.Is(cause, errMalformedFrame) || errors.Is(cause, errWriteStalled) || errors.Is(cause, errEvicted) || errors.Is(cause, errDrainTimeout) ||
+		errors.Is(cause, errDeniedOneWay) {
 		c.server.options.Logger.Warn("closed a connection", "peer", c.output.socket.conn.RemoteAddr().String(), "error", cause)
 	}
 }

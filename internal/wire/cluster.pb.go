@@ -304,8 +304,10 @@ type ClusterConfig struct {
 	NextNamespaceId uint32          `protobuf:"varint,4,opt,name=next_namespace_id,json=nextNamespaceId,proto3" json:"next_namespace_id,omitempty"`
 	Connections     *ConnectionCaps `protobuf:"bytes,5,opt,name=connections,proto3" json:"connections,omitempty"`
 	Shards          *ShardLimits    `protobuf:"bytes,12,opt,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Changed only by ClusterAdminRequest.change_access.
+	Access        *AccessPolicy `protobuf:"bytes,16,opt,name=access,proto3" json:"access,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterConfig) Reset() {
@@ -376,6 +378,13 @@ func (x *ClusterConfig) GetConnections() *ConnectionCaps {
 func (x *ClusterConfig) GetShards() *ShardLimits {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *ClusterConfig) GetAccess() *AccessPolicy {
+	if x != nil {
+		return x.Access
 	}
 	return nil
 }
@@ -512,6 +521,191 @@ func (x *ShardLimits) GetMaxCount() uint32 {
 	return 0
 }
 
+// AccessPolicy lists the tenant tokens and the revoked certificates. It contains no secret.
+type AccessPolicy struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Tokens              []*Token               `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	RevokedCertificates []*RevokedCertificate  `protobuf:"bytes,2,rep,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *AccessPolicy) Reset() {
+	*x = AccessPolicy{}
+	mi := &file_internal_wire_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessPolicy) ProtoMessage() {}
+
+func (x *AccessPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessPolicy.ProtoReflect.Descriptor instead.
+func (*AccessPolicy) Descriptor() ([]byte, []int) {
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AccessPolicy) GetTokens() []*Token {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+func (x *AccessPolicy) GetRevokedCertificates() []*RevokedCertificate {
+	if x != nil {
+		return x.RevokedCertificates
+	}
+	return nil
+}
+
+// Token is immutable, except for revoked.
+type Token struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The SHA-256 hash of the token's text.
+	Hash          []byte   `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Tenant        string   `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Namespaces    []string `protobuf:"bytes,3,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
+	ExpiresUnixMs int64    `protobuf:"varint,4,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"`
+	Revoked       bool     `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Token) Reset() {
+	*x = Token{}
+	mi := &file_internal_wire_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Token) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Token) ProtoMessage() {}
+
+func (x *Token) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Token.ProtoReflect.Descriptor instead.
+func (*Token) Descriptor() ([]byte, []int) {
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Token) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *Token) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Token) GetNamespaces() []string {
+	if x != nil {
+		return x.Namespaces
+	}
+	return nil
+}
+
+func (x *Token) GetExpiresUnixMs() int64 {
+	if x != nil {
+		return x.ExpiresUnixMs
+	}
+	return 0
+}
+
+func (x *Token) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
+type RevokedCertificate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Lowercase hexadecimal, without leading zeros.
+	Serial string `protobuf:"bytes,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	// When the certificate expires, or 0 if that is unknown.
+	ExpiresUnixMs int64 `protobuf:"varint,2,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokedCertificate) Reset() {
+	*x = RevokedCertificate{}
+	mi := &file_internal_wire_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokedCertificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokedCertificate) ProtoMessage() {}
+
+func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokedCertificate.ProtoReflect.Descriptor instead.
+func (*RevokedCertificate) Descriptor() ([]byte, []int) {
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RevokedCertificate) GetSerial() string {
+	if x != nil {
+		return x.Serial
+	}
+	return ""
+}
+
+func (x *RevokedCertificate) GetExpiresUnixMs() int64 {
+	if x != nil {
+		return x.ExpiresUnixMs
+	}
+	return 0
+}
+
 type Namespace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -523,7 +717,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[5]
+	mi := &file_internal_wire_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +729,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[5]
+	mi := &file_internal_wire_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +742,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Namespace) GetName() string {
@@ -579,7 +773,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[6]
+	mi := &file_internal_wire_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +785,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[6]
+	mi := &file_internal_wire_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +798,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Tenant) GetName() string {
@@ -650,7 +844,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[7]
+	mi := &file_internal_wire_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +856,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[7]
+	mi := &file_internal_wire_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +869,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -722,7 +916,7 @@ type ShardDescriptor struct {
 
 func (x *ShardDescriptor) Reset() {
 	*x = ShardDescriptor{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[8]
+	mi := &file_internal_wire_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +928,7 @@ func (x *ShardDescriptor) String() string {
 func (*ShardDescriptor) ProtoMessage() {}
 
 func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[8]
+	mi := &file_internal_wire_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +941,7 @@ func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDescriptor.ProtoReflect.Descriptor instead.
 func (*ShardDescriptor) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardDescriptor) GetShardId() uint64 {
@@ -805,7 +999,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[9]
+	mi := &file_internal_wire_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +1011,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[9]
+	mi := &file_internal_wire_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +1024,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Split) GetChild() *ShardDescriptor {
@@ -858,7 +1052,7 @@ type WatchClusterStateRequest struct {
 
 func (x *WatchClusterStateRequest) Reset() {
 	*x = WatchClusterStateRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[10]
+	mi := &file_internal_wire_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1064,7 @@ func (x *WatchClusterStateRequest) String() string {
 func (*WatchClusterStateRequest) ProtoMessage() {}
 
 func (x *WatchClusterStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[10]
+	mi := &file_internal_wire_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1077,7 @@ func (x *WatchClusterStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchClusterStateRequest.ProtoReflect.Descriptor instead.
 func (*WatchClusterStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WatchClusterStateRequest) GetKnownVersion() uint64 {
@@ -912,7 +1106,7 @@ type WatchClusterStateResponse struct {
 
 func (x *WatchClusterStateResponse) Reset() {
 	*x = WatchClusterStateResponse{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[11]
+	mi := &file_internal_wire_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1118,7 @@ func (x *WatchClusterStateResponse) String() string {
 func (*WatchClusterStateResponse) ProtoMessage() {}
 
 func (x *WatchClusterStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[11]
+	mi := &file_internal_wire_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1131,7 @@ func (x *WatchClusterStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchClusterStateResponse.ProtoReflect.Descriptor instead.
 func (*WatchClusterStateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchClusterStateResponse) GetState() *ClusterState {
@@ -971,7 +1165,7 @@ type WatchLeadershipRequest struct {
 
 func (x *WatchLeadershipRequest) Reset() {
 	*x = WatchLeadershipRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[12]
+	mi := &file_internal_wire_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1177,7 @@ func (x *WatchLeadershipRequest) String() string {
 func (*WatchLeadershipRequest) ProtoMessage() {}
 
 func (x *WatchLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[12]
+	mi := &file_internal_wire_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1190,7 @@ func (x *WatchLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*WatchLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchLeadershipRequest) GetKnownDigest() uint64 {
@@ -1038,7 +1232,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[13]
+	mi := &file_internal_wire_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1244,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[13]
+	mi := &file_internal_wire_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1257,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Leadership) GetDigest() uint64 {
@@ -1088,7 +1282,7 @@ type NodeReportRequest struct {
 
 func (x *NodeReportRequest) Reset() {
 	*x = NodeReportRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[14]
+	mi := &file_internal_wire_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1294,7 @@ func (x *NodeReportRequest) String() string {
 func (*NodeReportRequest) ProtoMessage() {}
 
 func (x *NodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[14]
+	mi := &file_internal_wire_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1307,7 @@ func (x *NodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportRequest.ProtoReflect.Descriptor instead.
 func (*NodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 type NodeReport struct {
@@ -1139,7 +1333,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[15]
+	mi := &file_internal_wire_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1345,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[15]
+	mi := &file_internal_wire_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1358,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -1258,7 +1452,7 @@ type PeerReport struct {
 
 func (x *PeerReport) Reset() {
 	*x = PeerReport{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[16]
+	mi := &file_internal_wire_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1464,7 @@ func (x *PeerReport) String() string {
 func (*PeerReport) ProtoMessage() {}
 
 func (x *PeerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[16]
+	mi := &file_internal_wire_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1477,7 @@ func (x *PeerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerReport.ProtoReflect.Descriptor instead.
 func (*PeerReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PeerReport) GetNodeId() uint64 {
@@ -1346,7 +1540,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[17]
+	mi := &file_internal_wire_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1552,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[17]
+	mi := &file_internal_wire_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1565,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplicaReport) GetShardId() uint64 {
@@ -1518,7 +1712,7 @@ type ShardUsage struct {
 
 func (x *ShardUsage) Reset() {
 	*x = ShardUsage{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[18]
+	mi := &file_internal_wire_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1724,7 @@ func (x *ShardUsage) String() string {
 func (*ShardUsage) ProtoMessage() {}
 
 func (x *ShardUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[18]
+	mi := &file_internal_wire_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1737,7 @@ func (x *ShardUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUsage.ProtoReflect.Descriptor instead.
 func (*ShardUsage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardUsage) GetSizeBytes() uint64 {
@@ -1593,7 +1787,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[19]
+	mi := &file_internal_wire_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1799,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[19]
+	mi := &file_internal_wire_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1812,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BootstrapRequest) GetState() *ClusterState {
@@ -1655,7 +1849,7 @@ type ShardAdminRequest struct {
 
 func (x *ShardAdminRequest) Reset() {
 	*x = ShardAdminRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[20]
+	mi := &file_internal_wire_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1861,7 @@ func (x *ShardAdminRequest) String() string {
 func (*ShardAdminRequest) ProtoMessage() {}
 
 func (x *ShardAdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[20]
+	mi := &file_internal_wire_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1874,7 @@ func (x *ShardAdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAdminRequest.ProtoReflect.Descriptor instead.
 func (*ShardAdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardAdminRequest) GetNodeId() uint64 {
@@ -1834,7 +2028,7 @@ type SplitShard struct {
 
 func (x *SplitShard) Reset() {
 	*x = SplitShard{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[21]
+	mi := &file_internal_wire_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +2040,7 @@ func (x *SplitShard) String() string {
 func (*SplitShard) ProtoMessage() {}
 
 func (x *SplitShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[21]
+	mi := &file_internal_wire_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +2053,7 @@ func (x *SplitShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitShard.ProtoReflect.Descriptor instead.
 func (*SplitShard) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SplitShard) GetConfigIndex() uint64 {
@@ -1895,7 +2089,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[22]
+	mi := &file_internal_wire_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +2101,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[22]
+	mi := &file_internal_wire_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +2114,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangeReplicas) GetConfigIndex() uint64 {
@@ -1967,7 +2161,7 @@ type TrustSurvivors struct {
 
 func (x *TrustSurvivors) Reset() {
 	*x = TrustSurvivors{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[23]
+	mi := &file_internal_wire_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2173,7 @@ func (x *TrustSurvivors) String() string {
 func (*TrustSurvivors) ProtoMessage() {}
 
 func (x *TrustSurvivors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[23]
+	mi := &file_internal_wire_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2186,7 @@ func (x *TrustSurvivors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustSurvivors.ProtoReflect.Descriptor instead.
 func (*TrustSurvivors) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TrustSurvivors) GetLostNodeIds() []uint64 {
@@ -2016,7 +2210,7 @@ type ForceReconfiguration struct {
 
 func (x *ForceReconfiguration) Reset() {
 	*x = ForceReconfiguration{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[24]
+	mi := &file_internal_wire_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2222,7 @@ func (x *ForceReconfiguration) String() string {
 func (*ForceReconfiguration) ProtoMessage() {}
 
 func (x *ForceReconfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[24]
+	mi := &file_internal_wire_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2235,7 @@ func (x *ForceReconfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceReconfiguration.ProtoReflect.Descriptor instead.
 func (*ForceReconfiguration) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ForceReconfiguration) GetLostNodeIds() []uint64 {
@@ -2077,7 +2271,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[25]
+	mi := &file_internal_wire_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2283,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[25]
+	mi := &file_internal_wire_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2296,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AdminResponse) GetCode() Code {
@@ -2139,7 +2333,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[26]
+	mi := &file_internal_wire_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2345,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[26]
+	mi := &file_internal_wire_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2358,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *JoinRequest) GetNode() *Node {
@@ -2190,6 +2384,7 @@ type ClusterAdminRequest struct {
 	//	*ClusterAdminRequest_RemoveNode
 	//	*ClusterAdminRequest_ApplyConfig
 	//	*ClusterAdminRequest_ReadState
+	//	*ClusterAdminRequest_ChangeAccess
 	Action isClusterAdminRequest_Action `protobuf_oneof:"action"`
 	// With apply_config: the revision that the change replaces. 0 means any.
 	ExpectedRevision uint64 `protobuf:"varint,8,opt,name=expected_revision,json=expectedRevision,proto3" json:"expected_revision,omitempty"`
@@ -2199,7 +2394,7 @@ type ClusterAdminRequest struct {
 
 func (x *ClusterAdminRequest) Reset() {
 	*x = ClusterAdminRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[27]
+	mi := &file_internal_wire_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2406,7 @@ func (x *ClusterAdminRequest) String() string {
 func (*ClusterAdminRequest) ProtoMessage() {}
 
 func (x *ClusterAdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[27]
+	mi := &file_internal_wire_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2419,7 @@ func (x *ClusterAdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterAdminRequest.ProtoReflect.Descriptor instead.
 func (*ClusterAdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ClusterAdminRequest) GetAction() isClusterAdminRequest_Action {
@@ -2279,6 +2474,15 @@ func (x *ClusterAdminRequest) GetReadState() bool {
 	return false
 }
 
+func (x *ClusterAdminRequest) GetChangeAccess() *AccessPolicy {
+	if x != nil {
+		if x, ok := x.Action.(*ClusterAdminRequest_ChangeAccess); ok {
+			return x.ChangeAccess
+		}
+	}
+	return nil
+}
+
 func (x *ClusterAdminRequest) GetExpectedRevision() uint64 {
 	if x != nil {
 		return x.ExpectedRevision
@@ -2312,6 +2516,11 @@ type ClusterAdminRequest_ReadState struct {
 	ReadState bool `protobuf:"varint,5,opt,name=read_state,json=readState,proto3,oneof"`
 }
 
+type ClusterAdminRequest_ChangeAccess struct {
+	// Merged into the access policy. A revocation is never undone.
+	ChangeAccess *AccessPolicy `protobuf:"bytes,16,opt,name=change_access,json=changeAccess,proto3,oneof"`
+}
+
 func (*ClusterAdminRequest_DrainNode) isClusterAdminRequest_Action() {}
 
 func (*ClusterAdminRequest_UndrainNode) isClusterAdminRequest_Action() {}
@@ -2322,6 +2531,8 @@ func (*ClusterAdminRequest_ApplyConfig) isClusterAdminRequest_Action() {}
 
 func (*ClusterAdminRequest_ReadState) isClusterAdminRequest_Action() {}
 
+func (*ClusterAdminRequest_ChangeAccess) isClusterAdminRequest_Action() {}
+
 type ClusterStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2330,7 +2541,7 @@ type ClusterStatusRequest struct {
 
 func (x *ClusterStatusRequest) Reset() {
 	*x = ClusterStatusRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[28]
+	mi := &file_internal_wire_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2553,7 @@ func (x *ClusterStatusRequest) String() string {
 func (*ClusterStatusRequest) ProtoMessage() {}
 
 func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[28]
+	mi := &file_internal_wire_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2566,7 @@ func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*ClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 type ClusterStatus struct {
@@ -2379,7 +2590,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[29]
+	mi := &file_internal_wire_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2602,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[29]
+	mi := &file_internal_wire_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2615,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ClusterStatus) GetError() string {
@@ -2486,7 +2697,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[30]
+	mi := &file_internal_wire_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2709,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[30]
+	mi := &file_internal_wire_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2722,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ShardSummary) GetShardId() uint64 {
@@ -2562,7 +2773,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[31]
+	mi := &file_internal_wire_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2785,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[31]
+	mi := &file_internal_wire_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2798,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2636,7 +2847,7 @@ type ShardProblem struct {
 
 func (x *ShardProblem) Reset() {
 	*x = ShardProblem{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[32]
+	mi := &file_internal_wire_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2859,7 @@ func (x *ShardProblem) String() string {
 func (*ShardProblem) ProtoMessage() {}
 
 func (x *ShardProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[32]
+	mi := &file_internal_wire_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2872,7 @@ func (x *ShardProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProblem.ProtoReflect.Descriptor instead.
 func (*ShardProblem) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ShardProblem) GetShardId() uint64 {
@@ -2703,7 +2914,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12*\n" +
-	"\x05state\x18\x05 \x01(\x0e2\x14.kvgate.v1.NodeStateR\x05state\"\xa7\x02\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x14.kvgate.v1.NodeStateR\x05state\"\xd8\x02\n" +
 	"\rClusterConfig\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x124\n" +
 	"\n" +
@@ -2712,7 +2923,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\atenants\x18\x03 \x03(\v2\x11.kvgate.v1.TenantR\atenants\x12*\n" +
 	"\x11next_namespace_id\x18\x04 \x01(\rR\x0fnextNamespaceId\x12;\n" +
 	"\vconnections\x18\x05 \x01(\v2\x19.kvgate.v1.ConnectionCapsR\vconnections\x12.\n" +
-	"\x06shards\x18\f \x01(\v2\x16.kvgate.v1.ShardLimitsR\x06shards\"\x81\x01\n" +
+	"\x06shards\x18\f \x01(\v2\x16.kvgate.v1.ShardLimitsR\x06shards\x12/\n" +
+	"\x06access\x18\x10 \x01(\v2\x17.kvgate.v1.AccessPolicyR\x06access\"\x81\x01\n" +
 	"\x0eConnectionCaps\x12\x1c\n" +
 	"\n" +
 	"max_age_ms\x18\x01 \x01(\rR\bmaxAgeMs\x12%\n" +
@@ -2723,7 +2935,21 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"maxSizeMib\x12/\n" +
 	"\x14max_calls_per_second\x18\x02 \x01(\rR\x11maxCallsPerSecond\x12$\n" +
 	"\x0eload_window_ms\x18\x03 \x01(\rR\floadWindowMs\x12\x1b\n" +
-	"\tmax_count\x18\x04 \x01(\rR\bmaxCount\"/\n" +
+	"\tmax_count\x18\x04 \x01(\rR\bmaxCount\"\x8a\x01\n" +
+	"\fAccessPolicy\x12(\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x10.kvgate.v1.TokenR\x06tokens\x12P\n" +
+	"\x14revoked_certificates\x18\x02 \x03(\v2\x1d.kvgate.v1.RevokedCertificateR\x13revokedCertificates\"\x95\x01\n" +
+	"\x05Token\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1e\n" +
+	"\n" +
+	"namespaces\x18\x03 \x03(\tR\n" +
+	"namespaces\x12&\n" +
+	"\x0fexpires_unix_ms\x18\x04 \x01(\x03R\rexpiresUnixMs\x12\x18\n" +
+	"\arevoked\x18\x05 \x01(\bR\arevoked\"T\n" +
+	"\x12RevokedCertificate\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\tR\x06serial\x12&\n" +
+	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs\"/\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\"\x99\x01\n" +
@@ -2855,7 +3081,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\vJoinRequest\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\x06R\tclusterId\"\x95\x02\n" +
+	"cluster_id\x18\x02 \x01(\x06R\tclusterId\"\xd5\x02\n" +
 	"\x13ClusterAdminRequest\x12\x1f\n" +
 	"\n" +
 	"drain_node\x18\x01 \x01(\tH\x00R\tdrainNode\x12#\n" +
@@ -2864,7 +3090,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"removeNode\x12=\n" +
 	"\fapply_config\x18\x04 \x01(\v2\x18.kvgate.v1.ClusterConfigH\x00R\vapplyConfig\x12\x1f\n" +
 	"\n" +
-	"read_state\x18\x05 \x01(\bH\x00R\treadState\x12+\n" +
+	"read_state\x18\x05 \x01(\bH\x00R\treadState\x12>\n" +
+	"\rchange_access\x18\x10 \x01(\v2\x17.kvgate.v1.AccessPolicyH\x00R\fchangeAccess\x12+\n" +
 	"\x11expected_revision\x18\b \x01(\x04R\x10expectedRevisionB\b\n" +
 	"\x06action\"\x16\n" +
 	"\x14ClusterStatusRequest\"\xa8\x03\n" +
@@ -2920,7 +3147,7 @@ func file_internal_wire_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_wire_cluster_proto_goTypes = []any{
 	(NodeState)(0),                    // 0: kvgate.v1.NodeState
 	(ReplicaRole)(0),                  // 1: kvgate.v1.ReplicaRole
@@ -2929,79 +3156,86 @@ var file_internal_wire_cluster_proto_goTypes = []any{
 	(*ClusterConfig)(nil),             // 4: kvgate.v1.ClusterConfig
 	(*ConnectionCaps)(nil),            // 5: kvgate.v1.ConnectionCaps
 	(*ShardLimits)(nil),               // 6: kvgate.v1.ShardLimits
-	(*Namespace)(nil),                 // 7: kvgate.v1.Namespace
-	(*Tenant)(nil),                    // 8: kvgate.v1.Tenant
-	(*Replica)(nil),                   // 9: kvgate.v1.Replica
-	(*ShardDescriptor)(nil),           // 10: kvgate.v1.ShardDescriptor
-	(*Split)(nil),                     // 11: kvgate.v1.Split
-	(*WatchClusterStateRequest)(nil),  // 12: kvgate.v1.WatchClusterStateRequest
-	(*WatchClusterStateResponse)(nil), // 13: kvgate.v1.WatchClusterStateResponse
-	(*WatchLeadershipRequest)(nil),    // 14: kvgate.v1.WatchLeadershipRequest
-	(*Leadership)(nil),                // 15: kvgate.v1.Leadership
-	(*NodeReportRequest)(nil),         // 16: kvgate.v1.NodeReportRequest
-	(*NodeReport)(nil),                // 17: kvgate.v1.NodeReport
-	(*PeerReport)(nil),                // 18: kvgate.v1.PeerReport
-	(*ReplicaReport)(nil),             // 19: kvgate.v1.ReplicaReport
-	(*ShardUsage)(nil),                // 20: kvgate.v1.ShardUsage
-	(*BootstrapRequest)(nil),          // 21: kvgate.v1.BootstrapRequest
-	(*ShardAdminRequest)(nil),         // 22: kvgate.v1.ShardAdminRequest
-	(*SplitShard)(nil),                // 23: kvgate.v1.SplitShard
-	(*ChangeReplicas)(nil),            // 24: kvgate.v1.ChangeReplicas
-	(*TrustSurvivors)(nil),            // 25: kvgate.v1.TrustSurvivors
-	(*ForceReconfiguration)(nil),      // 26: kvgate.v1.ForceReconfiguration
-	(*AdminResponse)(nil),             // 27: kvgate.v1.AdminResponse
-	(*JoinRequest)(nil),               // 28: kvgate.v1.JoinRequest
-	(*ClusterAdminRequest)(nil),       // 29: kvgate.v1.ClusterAdminRequest
-	(*ClusterStatusRequest)(nil),      // 30: kvgate.v1.ClusterStatusRequest
-	(*ClusterStatus)(nil),             // 31: kvgate.v1.ClusterStatus
-	(*ShardSummary)(nil),              // 32: kvgate.v1.ShardSummary
-	(*NodeStatus)(nil),                // 33: kvgate.v1.NodeStatus
-	(*ShardProblem)(nil),              // 34: kvgate.v1.ShardProblem
-	(*HashRange)(nil),                 // 35: kvgate.v1.HashRange
-	(*ShardLeader)(nil),               // 36: kvgate.v1.ShardLeader
-	(Code)(0),                         // 37: kvgate.v1.Code
+	(*AccessPolicy)(nil),              // 7: kvgate.v1.AccessPolicy
+	(*Token)(nil),                     // 8: kvgate.v1.Token
+	(*RevokedCertificate)(nil),        // 9: kvgate.v1.RevokedCertificate
+	(*Namespace)(nil),                 // 10: kvgate.v1.Namespace
+	(*Tenant)(nil),                    // 11: kvgate.v1.Tenant
+	(*Replica)(nil),                   // 12: kvgate.v1.Replica
+	(*ShardDescriptor)(nil),           // 13: kvgate.v1.ShardDescriptor
+	(*Split)(nil),                     // 14: kvgate.v1.Split
+	(*WatchClusterStateRequest)(nil),  // 15: kvgate.v1.WatchClusterStateRequest
+	(*WatchClusterStateResponse)(nil), // 16: kvgate.v1.WatchClusterStateResponse
+	(*WatchLeadershipRequest)(nil),    // 17: kvgate.v1.WatchLeadershipRequest
+	(*Leadership)(nil),                // 18: kvgate.v1.Leadership
+	(*NodeReportRequest)(nil),         // 19: kvgate.v1.NodeReportRequest
+	(*NodeReport)(nil),                // 20: kvgate.v1.NodeReport
+	(*PeerReport)(nil),                // 21: kvgate.v1.PeerReport
+	(*ReplicaReport)(nil),             // 22: kvgate.v1.ReplicaReport
+	(*ShardUsage)(nil),                // 23: kvgate.v1.ShardUsage
+	(*BootstrapRequest)(nil),          // 24: kvgate.v1.BootstrapRequest
+	(*ShardAdminRequest)(nil),         // 25: kvgate.v1.ShardAdminRequest
+	(*SplitShard)(nil),                // 26: kvgate.v1.SplitShard
+	(*ChangeReplicas)(nil),            // 27: kvgate.v1.ChangeReplicas
+	(*TrustSurvivors)(nil),            // 28: kvgate.v1.TrustSurvivors
+	(*ForceReconfiguration)(nil),      // 29: kvgate.v1.ForceReconfiguration
+	(*AdminResponse)(nil),             // 30: kvgate.v1.AdminResponse
+	(*JoinRequest)(nil),               // 31: kvgate.v1.JoinRequest
+	(*ClusterAdminRequest)(nil),       // 32: kvgate.v1.ClusterAdminRequest
+	(*ClusterStatusRequest)(nil),      // 33: kvgate.v1.ClusterStatusRequest
+	(*ClusterStatus)(nil),             // 34: kvgate.v1.ClusterStatus
+	(*ShardSummary)(nil),              // 35: kvgate.v1.ShardSummary
+	(*NodeStatus)(nil),                // 36: kvgate.v1.NodeStatus
+	(*ShardProblem)(nil),              // 37: kvgate.v1.ShardProblem
+	(*HashRange)(nil),                 // 38: kvgate.v1.HashRange
+	(*ShardLeader)(nil),               // 39: kvgate.v1.ShardLeader
+	(Code)(0),                         // 40: kvgate.v1.Code
 }
 var file_internal_wire_cluster_proto_depIdxs = []int32{
 	3,  // 0: kvgate.v1.ClusterState.nodes:type_name -> kvgate.v1.Node
-	10, // 1: kvgate.v1.ClusterState.shards:type_name -> kvgate.v1.ShardDescriptor
+	13, // 1: kvgate.v1.ClusterState.shards:type_name -> kvgate.v1.ShardDescriptor
 	4,  // 2: kvgate.v1.ClusterState.config:type_name -> kvgate.v1.ClusterConfig
 	0,  // 3: kvgate.v1.Node.state:type_name -> kvgate.v1.NodeState
-	7,  // 4: kvgate.v1.ClusterConfig.namespaces:type_name -> kvgate.v1.Namespace
-	8,  // 5: kvgate.v1.ClusterConfig.tenants:type_name -> kvgate.v1.Tenant
+	10, // 4: kvgate.v1.ClusterConfig.namespaces:type_name -> kvgate.v1.Namespace
+	11, // 5: kvgate.v1.ClusterConfig.tenants:type_name -> kvgate.v1.Tenant
 	5,  // 6: kvgate.v1.ClusterConfig.connections:type_name -> kvgate.v1.ConnectionCaps
 	6,  // 7: kvgate.v1.ClusterConfig.shards:type_name -> kvgate.v1.ShardLimits
-	1,  // 8: kvgate.v1.Replica.role:type_name -> kvgate.v1.ReplicaRole
-	35, // 9: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
-	9,  // 10: kvgate.v1.ShardDescriptor.replicas:type_name -> kvgate.v1.Replica
-	11, // 11: kvgate.v1.ShardDescriptor.splits:type_name -> kvgate.v1.Split
-	10, // 12: kvgate.v1.Split.child:type_name -> kvgate.v1.ShardDescriptor
-	2,  // 13: kvgate.v1.WatchClusterStateResponse.state:type_name -> kvgate.v1.ClusterState
-	36, // 14: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
-	3,  // 15: kvgate.v1.NodeReport.node:type_name -> kvgate.v1.Node
-	19, // 16: kvgate.v1.NodeReport.replicas:type_name -> kvgate.v1.ReplicaReport
-	18, // 17: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
-	10, // 18: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
-	20, // 19: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
-	2,  // 20: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
-	24, // 21: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
-	10, // 22: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
-	25, // 23: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
-	26, // 24: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
-	23, // 25: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
-	10, // 26: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
-	37, // 27: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
-	2,  // 28: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
-	3,  // 29: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
-	4,  // 30: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
-	33, // 31: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
-	34, // 32: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
-	32, // 33: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
-	3,  // 34: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	7,  // 8: kvgate.v1.ClusterConfig.access:type_name -> kvgate.v1.AccessPolicy
+	8,  // 9: kvgate.v1.AccessPolicy.tokens:type_name -> kvgate.v1.Token
+	9,  // 10: kvgate.v1.AccessPolicy.revoked_certificates:type_name -> kvgate.v1.RevokedCertificate
+	1,  // 11: kvgate.v1.Replica.role:type_name -> kvgate.v1.ReplicaRole
+	38, // 12: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
+	12, // 13: kvgate.v1.ShardDescriptor.replicas:type_name -> kvgate.v1.Replica
+	14, // 14: kvgate.v1.ShardDescriptor.splits:type_name -> kvgate.v1.Split
+	13, // 15: kvgate.v1.Split.child:type_name -> kvgate.v1.ShardDescriptor
+	2,  // 16: kvgate.v1.WatchClusterStateResponse.state:type_name -> kvgate.v1.ClusterState
+	39, // 17: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
+	3,  // 18: kvgate.v1.NodeReport.node:type_name -> kvgate.v1.Node
+	22, // 19: kvgate.v1.NodeReport.replicas:type_name -> kvgate.v1.ReplicaReport
+	21, // 20: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
+	13, // 21: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
+	23, // 22: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
+	2,  // 23: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
+	27, // 24: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
+	13, // 25: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
+	28, // 26: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
+	29, // 27: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
+	26, // 28: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
+	13, // 29: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
+	40, // 30: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
+	2,  // 31: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
+	3,  // 32: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
+	4,  // 33: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
+	7,  // 34: kvgate.v1.ClusterAdminRequest.change_access:type_name -> kvgate.v1.AccessPolicy
+	36, // 35: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
+	37, // 36: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
+	35, // 37: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
+	3,  // 38: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_cluster_proto_init() }
@@ -3010,7 +3244,7 @@ func file_internal_wire_cluster_proto_init() {
 		return
 	}
 	file_internal_wire_data_proto_init()
-	file_internal_wire_cluster_proto_msgTypes[20].OneofWrappers = []any{
+	file_internal_wire_cluster_proto_msgTypes[23].OneofWrappers = []any{
 		(*ShardAdminRequest_ChangeReplicas)(nil),
 		(*ShardAdminRequest_TransferLeadershipTo)(nil),
 		(*ShardAdminRequest_ComputeChecksum)(nil),
@@ -3019,12 +3253,13 @@ func file_internal_wire_cluster_proto_init() {
 		(*ShardAdminRequest_ForceReconfiguration)(nil),
 		(*ShardAdminRequest_SplitShard)(nil),
 	}
-	file_internal_wire_cluster_proto_msgTypes[27].OneofWrappers = []any{
+	file_internal_wire_cluster_proto_msgTypes[30].OneofWrappers = []any{
 		(*ClusterAdminRequest_DrainNode)(nil),
 		(*ClusterAdminRequest_UndrainNode)(nil),
 		(*ClusterAdminRequest_RemoveNode)(nil),
 		(*ClusterAdminRequest_ApplyConfig)(nil),
 		(*ClusterAdminRequest_ReadState)(nil),
+		(*ClusterAdminRequest_ChangeAccess)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3032,7 +3267,7 @@ func file_internal_wire_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_cluster_proto_rawDesc), len(file_internal_wire_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

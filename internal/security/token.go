@@ -1,0 +1,109 @@
+package security
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	// tokenPrefix lets secret scanners recognize a token.
+	tokenPrefix  = "kvg_"
+	tokenIDBytes = 8
+)
+
+// tokenHash needs no salt and no key stretching, because a token has 130 random bits.
+type tokenHash [sha256.Size]byte
+
+func hashToken(secret string) tokenHash { return sha256.Sum256([]byte(secret)) }
+
+// NewToken returns a secret for a client, and the record of it that the cluster stores.
+func NewToken(tenant string, namespaces []string, expiresAt time.Time) (secret string, record *wire.Token) {
+	secret = tokenPrefix + rand.Text()
+	hash := hashToken(secret)
+	return secret, &wire.Token{Hash: hash[:], Tenant: tenant, Namespaces: sortUnique(namespaces), ExpiresUnixMs: expiresAt.UnixMilli()}
+}
+
+// FormatTokenID returns the public name of a token.
+func FormatTokenID(token *wire.Token) string {
+	return hex.EncodeToString(token.Hash[:min(len(token.Hash), tokenIDBytes)])
+}
+
+func sortUnique(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
+
+// policy is the parsed form of a wire.AccessPolicy. It is immutable.
+type policy struct {
+	tokens         map[tokenHash]*wire.Token
+	revokedSerials map[string]bool
+	// grants has an entry for each token that is not revoked.
+	grants map[*wire.Token]*wire.Grant
+}
+
+// SetPolicy applies the access policy in config, and closes the connections that it revokes. Until
+// the first call, no token is accepted.
+func (c *Credentials) SetPolicy(config *wire.ClusterConfig) {
+	if c == nil {
+		return
+	}
+	if c.revision.Swap(config.GetRevision()) == config.GetRevision() && c.policy.Load() != nil {
+		return
+	}
+	parsed := &policy{tokens: map[tokenHash]*wire.Token{}, revokedSerials: map[string]bool{}, grants: map[*wire.Token]*wire.Grant{}}
+	for _, revoked := range config.GetAccess().GetRevokedCertificates() {
+		parsed.revokedSerials[revoked.Serial] = true
+	}
+	for _, token := range config.GetAccess().GetTokens() {
+		// An empty tenant would make the grant unrestricted.
+		if c.role != RoleGateway || len(token.Hash) != sha256.Size || token.Tenant == "" {
+			continue
+		}
+		parsed.tokens[tokenHash(token.Hash)] = token
+		if !token.Revoked {
+			parsed.grants[token] = &wire.Grant{
+				Principal: fmt.Sprintf("token %s of tenant=%q", FormatTokenID(token), token.Tenant),
+				Methods:   tokenMethods, Tenant: token.Tenant, Namespaces: sortUnique(token.Namespaces),
+			}
+		}
+	}
+	c.policy.Store(parsed)
+	c.enforce()
+}
+
+// AuthenticateToken returns the grant of a tenant token, or else a failure.
+func (c *Credentials) AuthenticateToken(secret string, now time.Time) (grant *wire.Grant, failure *wire.Result) {
+	if secret == "" {
+		failure = newUnauthenticated("the request has no token")
+	} else {
+		grant, failure = c.findGrant(hashToken(secret), now)
+	}
+	if failure != nil {
+		c.counters.rejections.Add(1)
+	}
+	return grant, failure
+}
+
+func (c *Credentials) findGrant(hash tokenHash, now time.Time) (*wire.Grant, *wire.Result) {
+	current := c.policy.Load()
+	if current == nil {
+		return nil, wire.NewRefusal(wire.CodeUnavailable, 100*time.Millisecond, "the gateway has not reached the cluster yet")
+	}
+	switch token := current.tokens[hash]; {
+	case token == nil:
+		return nil, newUnauthenticated("the token is unknown")
+	case token.Revoked:
+		return nil, newUnauthenticated("token %s is revoked", FormatTokenID(token))
+	case now.UnixMilli() >= token.ExpiresUnixMs:
+		return nil, newUnauthenticated("token %s expired at %s", FormatTokenID(token), time.UnixMilli(token.ExpiresUnixMs).UTC().Format(time.RFC3339))
+	default:
+		return current.grants[token], nil
+	}
+}
+
+func newUnauthenticated(format string, arguments ...any) *wire.Result {
+	return wire.NewFailure(wire.CodeUnauthenticated, format, arguments...)
+}

@@ -1,0 +1,57 @@
+package wire
+
+import "slices"
+
+// The DNS names in certificates. A client verifies one of these instead of the server's address,
+// which discovery supplies and which changes.
+const (
+	ServerNameSuffix  = ".kvgate.internal"
+	StorageServerName = "storage" + ServerNameSuffix
+	GatewayServerName = "gateway" + ServerNameSuffix
+	// NodeServerName is in the certificate of every server.
+	NodeServerName = "node" + ServerNameSuffix
+)
+
+// Grant is what an authenticated caller may do. It is immutable. A nil Grant allows everything; it
+// belongs to the callers of a server without credentials.
+type Grant struct {
+	// Principal names the caller in messages. It contains no secret.
+	Principal string
+	Methods   []Method
+	// Tenant, if not empty, replaces the tenant of every request and restricts it to Namespaces.
+	Tenant string
+	// Namespaces is sorted.
+	Namespaces []string
+	// MayAccessMetadata allows operations on the metadata shard.
+	MayAccessMetadata bool
+}
+
+// AllowsMethod reports whether the caller may call method.
+func (g *Grant) AllowsMethod(method Method) bool {
+	return g == nil || slices.Contains(g.Methods, method)
+}
+
+// AllowsMetadata reports whether the caller may read and write the metadata shard.
+func (g *Grant) AllowsMetadata() bool {
+	return g == nil || g.MayAccessMetadata
+}
+
+// AssignTenant replaces the tenant that request claims with the caller's.
+func (g *Grant) AssignTenant(request *Request) {
+	if g != nil && g.Tenant != "" {
+		request.Tenant = g.Tenant
+	}
+}
+
+// AuthorizeRequest assigns the tenant of a client's request, and returns a failure if the caller may
+// not use its namespace. The failure does not reveal whether the namespace exists.
+func (g *Grant) AuthorizeRequest(request *Request) *Result {
+	if g == nil || g.Tenant == "" {
+		return nil
+	}
+	g.AssignTenant(request)
+	if _, found := slices.BinarySearch(g.Namespaces, request.Namespace); !found {
+		return NewFailure(CodePermissionDenied, "%s may not use namespace=%.100q", g.Principal, request.Namespace)
+	}
+	return nil
+}
