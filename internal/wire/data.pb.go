@@ -172,7 +172,8 @@ const (
 	Code_CODE_DEADLINE_EXCEEDED Code = 15
 	// A write may or may not apply.
 	Code_CODE_OUTCOME_UNKNOWN Code = 16
-	// A read was skipped because the response reached Request.max_response_bytes. Send it again.
+	// A read or a Redis write was skipped because the response reached Request.max_response_bytes.
+	// Send it again.
 	Code_CODE_RESPONSE_FULL Code = 17
 	// A refusal from a storage node that does not lead the shard. Gateways never pass it on.
 	Code_CODE_NOT_LEADER Code = 18
@@ -269,6 +270,9 @@ const (
 	OperationType_OPERATION_TYPE_LOOKUP OperationType = 8
 	// Returns the record of request_id, or commits a fence if there is none.
 	OperationType_OPERATION_TYPE_RESOLVE OperationType = 9
+	// value is a program of Redis commands on the partition; see redis.go. Result.value has their replies.
+	OperationType_OPERATION_TYPE_REDIS_READ  OperationType = 10
+	OperationType_OPERATION_TYPE_REDIS_WRITE OperationType = 11
 	// value is a RestoreStep for options.hash_range. Gateways reject it.
 	OperationType_OPERATION_TYPE_RESTORE OperationType = 100
 )
@@ -286,6 +290,8 @@ var (
 		7:   "OPERATION_TYPE_ATOMIC_BATCH",
 		8:   "OPERATION_TYPE_LOOKUP",
 		9:   "OPERATION_TYPE_RESOLVE",
+		10:  "OPERATION_TYPE_REDIS_READ",
+		11:  "OPERATION_TYPE_REDIS_WRITE",
 		100: "OPERATION_TYPE_RESTORE",
 	}
 	OperationType_value = map[string]int32{
@@ -299,6 +305,8 @@ var (
 		"OPERATION_TYPE_ATOMIC_BATCH": 7,
 		"OPERATION_TYPE_LOOKUP":       8,
 		"OPERATION_TYPE_RESOLVE":      9,
+		"OPERATION_TYPE_REDIS_READ":   10,
+		"OPERATION_TYPE_REDIS_WRITE":  11,
 		"OPERATION_TYPE_RESTORE":      100,
 	}
 )
@@ -1601,7 +1609,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x16CODE_DEADLINE_EXCEEDED\x10\x0f\x12\x18\n" +
 	"\x14CODE_OUTCOME_UNKNOWN\x10\x10\x12\x16\n" +
 	"\x12CODE_RESPONSE_FULL\x10\x11\x12\x13\n" +
-	"\x0fCODE_NOT_LEADER\x10\x12*\xc6\x02\n" +
+	"\x0fCODE_NOT_LEADER\x10\x12*\x85\x03\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_GET\x10\x01\x12\x16\n" +
@@ -1612,7 +1620,10 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x1bOPERATION_TYPE_DELETE_RANGE\x10\x06\x12\x1f\n" +
 	"\x1bOPERATION_TYPE_ATOMIC_BATCH\x10\a\x12\x19\n" +
 	"\x15OPERATION_TYPE_LOOKUP\x10\b\x12\x1a\n" +
-	"\x16OPERATION_TYPE_RESOLVE\x10\t\x12\x1a\n" +
+	"\x16OPERATION_TYPE_RESOLVE\x10\t\x12\x1d\n" +
+	"\x19OPERATION_TYPE_REDIS_READ\x10\n" +
+	"\x12\x1e\n" +
+	"\x1aOPERATION_TYPE_REDIS_WRITE\x10\v\x12\x1a\n" +
 	"\x16OPERATION_TYPE_RESTORE\x10dB(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
 
 var (

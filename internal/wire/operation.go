@@ -42,7 +42,7 @@ func (x *Operation) RoutingHash() uint64 {
 
 // IsWrite reports whether the operation goes through the Raft log and can have an unknown outcome.
 func (x *Operation) IsWrite() bool {
-	return x.Type != OpGet && x.Type != OpScan && x.Type != OpLookup
+	return x.Type != OpGet && x.Type != OpScan && x.Type != OpLookup && x.Type != OpRedisRead
 }
 
 // PayloadBytes returns the size that counts toward MaxBatchBytes.

@@ -70,6 +70,9 @@ func validateRequestID(operation *Operation) *Result {
 }
 
 func validateFields(operation *Operation) *Result {
+	if operation.IsRedis() {
+		return validateRedisProgram(operation)
+	}
 	if operation.Type < OpGet || operation.Type > OpResolve {
 		return NewFailure(CodeInvalidArgument, "operation type=%d is unknown", operation.Type)
 	}
