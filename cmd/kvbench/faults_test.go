@@ -31,10 +31,11 @@ faults:
   replication_timeout: 2m
 `
 
-// TestMain lets the faults scenario run its nodes from the test executable.
+// TestMain lets scenarios run their nodes and generators from the test executable.
 func TestMain(m *testing.M) {
-	if fault.IsNodeCommand(os.Args[1:]) {
+	if fault.IsNodeCommand(os.Args[1:]) || (len(os.Args) > 1 && os.Args[1] == "generate") {
 		main()
+		return
 	}
 	os.Exit(m.Run())
 }

@@ -20,16 +20,21 @@ type specFlags struct {
 	peers                             []string
 }
 
-func (f *specFlags) registerFlags(flags *pflag.FlagSet) {
+// registerLoadFlags registers the flags that also apply to a generator of a distributed run.
+func (f *specFlags) registerLoadFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.workload, "workload", "", "workload: "+strings.Join(workload.Catalog.ListNames(), ", ")+" or a YAML file")
 	flags.Float64Var(&f.rate, "rate", 0, "actions per second, not scaled to the machine; a search starts here; for a burst, the capacity")
+	flags.IntVar(&f.users, "users", 0, "number of users, not scaled to the machine")
+	flags.IntVar(&f.clients, "clients", 0, "number of SDK client instances")
+}
+
+func (f *specFlags) registerFlags(flags *pflag.FlagSet) {
+	f.registerLoadFlags(flags)
 	flags.DurationVar(&f.duration, "duration", 0, "length of the measured period")
 	flags.DurationVar(&f.warmup, "warmup", 0, "length of the warm-up")
-	flags.IntVar(&f.users, "users", 0, "number of users, not scaled to the machine")
 	flags.IntVar(&f.storage, "storage", 0, "number of storage nodes")
 	flags.IntVar(&f.gateways, "gateways", 0, "number of gateways")
 	flags.StringSliceVar(&f.peers, "peers", nil, "stores that a peers scenario compares with kvgate: etcd, valkey, valkey_best (default all)")
-	flags.IntVar(&f.clients, "clients", 0, "number of SDK client instances")
 }
 
 // loadSpec returns the validated scenario at source, with the flags that were given applied.

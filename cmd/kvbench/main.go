@@ -51,7 +51,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors:     true,
 		CompletionOptions: cobra.CompletionOptions{HiddenDefaultCmd: true},
 	}
-	root.AddCommand(newRunCommand(), newShowCommand(), newReportCommand())
+	root.AddCommand(newRunCommand(), newShowCommand(), newReportCommand(), newGenerateCommand(), newMergeCommand())
 	return root
 }
 

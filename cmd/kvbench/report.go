@@ -15,6 +15,32 @@ import (
 	"github.com/kiwave/kvgate/internal/bench/report"
 )
 
+// reportFlags are the files that receive the report of a run.
+type reportFlags struct {
+	outputPath string
+	plots      plotFlags
+}
+
+func (f *reportFlags) registerFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&f.outputPath, "output", "", "file for the JSON report")
+	f.plots.registerFlags(flags)
+}
+
+func (f *reportFlags) checkPaths() error {
+	return errors.Join(checkWritable("--output", f.outputPath), f.plots.checkPaths(f.outputPath))
+}
+
+// writeReport does nothing if result is nil.
+func (f *reportFlags) writeReport(summary io.Writer, result report.Report) (err error) {
+	if result == nil {
+		return nil
+	}
+	if f.outputPath != "" {
+		err = report.WriteJSON(f.outputPath, result)
+	}
+	return errors.Join(err, f.plots.plotResult(result), report.WriteSummary(summary, result))
+}
+
 // plotFlags are the files that receive the plots of one or more reports.
 type plotFlags struct{ htmlPath, svgPath string }
 

@@ -9,15 +9,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kiwave/kvgate/internal/bench/report"
 	"github.com/kiwave/kvgate/internal/bench/scenario"
 )
 
 type runCommand struct {
 	specFlags
-	options    scenario.Options
-	outputPath string
-	plots      plotFlags
+	options scenario.Options
+	output  reportFlags
 }
 
 func newRunCommand() *cobra.Command {
@@ -33,10 +31,9 @@ func newRunCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	run.registerFlags(flags)
-	run.plots.registerFlags(flags)
+	run.output.registerFlags(flags)
 	flags.Uint64Var(&run.options.Seed, "seed", 0, "seed of the traffic (default random)")
 	flags.StringVar(&run.options.ManifestPath, "cluster", "", "cluster.json of a running cluster (default: start one)")
-	flags.StringVar(&run.outputPath, "output", "", "file for the JSON report")
 	flags.StringVar(&run.options.DataDir, "data-dir", "", "directory in which to create the cluster's temporary data (default $TMPDIR)")
 	flags.StringVar(&run.options.Binary, "binary", "", "kvgate executable (default: built from source, or found beside kvbench or on PATH)")
 	flags.StringVar(&run.options.CPUProfilePath, "cpu-profile", "", "file for the generator's CPU profile of the measured period")
@@ -54,7 +51,7 @@ func (r *runCommand) runScenario(command *cobra.Command, arguments []string) err
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(checkWritable("--output", r.outputPath), r.plots.checkPaths(r.outputPath), checkWritable("--cpu-profile", r.options.CPUProfilePath)); err != nil {
+	if err := errors.Join(r.output.checkPaths(), checkWritable("--cpu-profile", r.options.CPUProfilePath)); err != nil {
 		return err
 	}
 	if !flags.Changed("seed") {
@@ -64,13 +61,7 @@ func (r *runCommand) runScenario(command *cobra.Command, arguments []string) err
 	r.options.Name, r.options.Progress = arguments[0], command.ErrOrStderr()
 
 	result, err := scenario.Run(command.Context(), spec, r.options)
-	if result == nil {
-		return err
-	}
-	if r.outputPath != "" {
-		err = errors.Join(err, report.WriteJSON(r.outputPath, result))
-	}
-	return errors.Join(err, r.plots.plotResult(result), report.WriteSummary(command.OutOrStdout(), result))
+	return errors.Join(err, r.output.writeReport(command.OutOrStdout(), result))
 }
 
 // checkWritable fails before a long run rather than after it, and leaves path unchanged.

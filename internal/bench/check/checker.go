@@ -6,8 +6,8 @@
 // correct store raises no violation under any mix of concurrent writers, refusals and unknown
 // outcomes. The converse does not hold: this is not a search for a linearization of the history.
 //
-// Every write to a checked key must pass through one Checker, and all puts of a key must have the
-// same TTL.
+// Every write to a checked key must pass through one Checker, unless the key is Constant, and all
+// puts of a key must have the same TTL.
 package check
 
 import (
@@ -34,6 +34,9 @@ const (
 	Log
 	// Absent keys take gets and are never written.
 	Absent
+	// Constant keys take gets, and puts that all have the same content. They are present before the
+	// first get, so checkers with one Seed can share them.
+	Constant
 )
 
 // Condition selects the IfVersion of a put to a register.
@@ -75,6 +78,8 @@ type Config struct {
 	// ExpiryTolerance is how far from its TTL a key may expire, in either direction.
 	ExpiryTolerance time.Duration
 	Seed            uint64
+	// Owner distinguishes the values of checkers that have one Seed, except those of Constant keys.
+	Owner uint64
 }
 
 // Violation is a wrong answer.
@@ -112,6 +117,7 @@ func newViolation(rule Rule, format string, arguments ...any) *Violation {
 // Checker holds what is known about every key. It is safe for concurrent use.
 type Checker struct {
 	codec           codec
+	constantCodec   codec
 	expiryTolerance time.Duration
 	registers       []register
 	counters        []counter
@@ -127,8 +133,10 @@ type Checker struct {
 
 // New returns a checker for keys that are all absent.
 func New(config Config) *Checker {
+	constantCodec := newCodec(config.Seed, config.MaxValueBytes)
 	return &Checker{
-		codec:           newCodec(config.Seed, config.MaxValueBytes),
+		codec:           codec{seed: config.Seed + config.Owner, corpus: constantCodec.corpus},
+		constantCodec:   constantCodec,
 		expiryTolerance: config.ExpiryTolerance,
 		registers:       make([]register, config.RegisterCount),
 		counters:        make([]counter, config.CounterCount),
@@ -150,6 +158,8 @@ func (c *Checker) Begin(call *target.Call, ticket *Ticket, now time.Duration) {
 		c.beginCounterCall(call, ticket)
 	case Log:
 		c.beginLogCall(call, ticket)
+	case Constant:
+		c.beginConstantCall(call, ticket)
 	}
 }
 
@@ -163,6 +173,8 @@ func (c *Checker) Finish(call *target.Call, ticket *Ticket, now time.Duration) {
 		violation = c.finishCounterCall(call, ticket)
 	case Log:
 		violation = c.finishLogCall(call, ticket)
+	case Constant:
+		violation = c.finishConstantCall(call, ticket)
 	case Absent:
 		if call.Result.Status == target.OK {
 			violation = newViolation(RuleWrongKey, "found %d bytes under a key that was never written", len(call.Result.Value))

@@ -154,15 +154,16 @@ func (c *partitionCheck) run() {
 // to the same key. The operations of a batch share their start, and are recorded in batch order.
 func (c *partitionCheck) checkBatchOrder() {
 	type batchKey struct {
-		start time.Duration
-		key   string
+		client int
+		start  time.Duration
+		key    string
 	}
 	lastWrites := map[batchKey]*Operation{}
 	for _, operation := range c.operations {
 		if operation.Result.Version == 0 {
 			continue
 		}
-		key := batchKey{operation.Start, operation.Request.Key}
+		key := batchKey{operation.Client, operation.Start, operation.Request.Key}
 		if earlier := lastWrites[key]; earlier != nil && operation.Result.Version < earlier.Result.Version {
 			c.addViolation(PromiseBatchOrder, "%s took effect before %s", operation, earlier)
 		}

@@ -6,8 +6,10 @@
 // examines each partition on its own: first the answers about each request ID, and then, with
 // porcupine, the reads and the executed writes against a sequential model.
 //
+// Recorders on several machines can share partitions; see Sharing and Merge.
+//
 // Invariants:
-//   - Timestamps are unique, and ordered like the events, also when the clock does not advance.
+//   - A recorder's timestamps are unique, and ordered like the events, also when the clock does not advance.
 //   - Every write has its own request ID, and every put its own value.
 //   - The operations per partition are bounded, in total and in flight, which bounds the search.
 //   - A check that cannot be completed is a violation.

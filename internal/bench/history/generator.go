@@ -158,7 +158,8 @@ func (g generator) buildQuery(write *Request, resolvePercent int) *Request {
 		return newQuery(KindResolve, write)
 	}
 	lookup := newQuery(KindLookup, write)
-	lookup.ByIDAlone = g.drawPercent(15)
+	// A lookup by ID alone can ask every shard, which would dominate the load of a large cluster.
+	lookup.ByIDAlone = g.drawPercent(15) && g.recorder.options.Sharing == nil
 	return lookup
 }
 

@@ -28,6 +28,8 @@ var (
 // moves the hot keys from shard to shard.
 type keyspace struct {
 	prefix string
+	// shared is nil unless other recorders use the partitions too. Time then replaces them.
+	shared *sharedPartitions
 
 	mutex        sync.Mutex
 	active       []*partition
@@ -59,6 +61,9 @@ func (k *keyspace) createPartition() *partition {
 func (k *keyspace) acquirePartition(random *rand.Rand) *partition {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
+	if k.shared != nil {
+		k.shared.rotatePartitions(k.prefix, k.active)
+	}
 	firstIndex := random.IntN(len(k.active))
 	if random.IntN(100) < hotPercent {
 		firstIndex %= hotPartitionCount
@@ -70,7 +75,7 @@ func (k *keyspace) acquirePartition(random *rand.Rand) *partition {
 			continue
 		}
 		selected.inFlightCount++
-		if selected.operationCount++; selected.operationCount == maxPartitionOperations {
+		if selected.operationCount++; selected.operationCount == maxPartitionOperations && k.shared == nil {
 			k.active[index] = k.createPartition()
 		}
 		return selected

@@ -34,6 +34,8 @@ type Options struct {
 	AccurateClocks bool
 	// LargeValueBytes is the maximum size of the occasional large value. The default is 256 KiB.
 	LargeValueBytes int
+	// Sharing, if set, makes this one of several recorders whose histories Merge combines.
+	Sharing *Sharing
 }
 
 func (o Options) withDefaults(now time.Time) Options {
@@ -67,7 +69,11 @@ type Recorder struct {
 func NewRecorder(options Options) *Recorder {
 	now := time.Now()
 	options = options.withDefaults(now)
-	return &Recorder{options: options, startedAt: now, keyspace: newKeyspace(options.Prefix, options.KeyCount)}
+	recorder := &Recorder{options: options, startedAt: now, keyspace: newKeyspace(options.Prefix, options.KeyCount)}
+	if options.Sharing != nil {
+		recorder.applySharing(now)
+	}
+	return recorder
 }
 
 // Note adds an event, such as a fault, to the history.

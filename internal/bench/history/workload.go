@@ -39,7 +39,7 @@ func (r *Recorder) RunClient(ctx context.Context, kv *client.Client, clientIndex
 	for ctx.Err() == nil {
 		switch {
 		case !w.runStep(ctx):
-			sleep(ctx, w.drawDuration(maxFailureBackoff))
+			sleep(ctx, w.drawDuration(max(maxFailureBackoff, 2*r.options.ThinkTime)))
 		case r.options.ThinkTime > 0:
 			sleep(ctx, w.drawDuration(2*r.options.ThinkTime))
 		}

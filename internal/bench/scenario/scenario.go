@@ -24,6 +24,7 @@ var kinds = map[string]func(context.Context, *environment) (report.Report, error
 	"burst":       onKvgate(runBurst),
 	"model":       runModel,
 	"config-push": onKvgate(runConfigPush),
+	"distributed": runDistributed,
 	"peers":       runPeers,
 	"faults":      runFaults,
 	"width":       runWidth,

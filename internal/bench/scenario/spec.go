@@ -55,6 +55,8 @@ type Spec struct {
 	Peers *PeersSpec `yaml:"peers,omitempty"`
 	// Width is nil unless the kind is width.
 	Width *width.Spec `yaml:"width,omitempty"`
+	// Distributed is nil unless the kind is distributed.
+	Distributed *DistributedSpec `yaml:"distributed,omitempty"`
 	// Burst is nil unless the kind is burst.
 	Burst      *BurstSpec      `yaml:"burst,omitempty"`
 	Model      fleetmodel.Spec `yaml:"model"`
@@ -137,7 +139,7 @@ func (s *Spec) Validate() error {
 	if err := yamlfile.CheckRanges(s); err != nil {
 		return err
 	}
-	errs := []error{s.Workload.Validate(), s.validateBurst(), s.validatePeers(), s.Width.Validate(), s.Model.Validate(), s.Faults.validateKinds()}
+	errs := []error{s.Workload.Validate(), s.validateBurst(), s.validatePeers(), s.validateDistributed(), s.Width.Validate(), s.Model.Validate(), s.Faults.validateKinds()}
 	if _, exists := kinds[s.Kind]; !exists {
 		errs = append(errs, fmt.Errorf("kind=%q must be one of %s", s.Kind, strings.Join(slices.Sorted(maps.Keys(kinds)), ", ")))
 	}

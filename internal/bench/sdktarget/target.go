@@ -32,7 +32,9 @@ type Config struct {
 	ClientCount int
 	// TenantCount is the number of tenants, which are assigned to the clients in rotation.
 	TenantCount int
-	Submission  Submission
+	// FirstIndex is the number of clients in other processes that precede these in the rotation.
+	FirstIndex int
+	Submission Submission
 }
 
 // Target is a set of SDK clients.
@@ -46,7 +48,7 @@ func Dial(ctx context.Context, config Config) (*Target, error) {
 	t := &Target{submission: config.Submission}
 	for index := range config.ClientCount {
 		clientConfig := config.Client
-		clientConfig.Tenant += strconv.Itoa(index % config.TenantCount)
+		clientConfig.Tenant += strconv.Itoa((config.FirstIndex + index) % config.TenantCount)
 		instance, err := client.Dial(ctx, clientConfig)
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("connect to gateways %v: %w", clientConfig.Seeds, err), t.Close())

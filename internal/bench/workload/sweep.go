@@ -113,6 +113,9 @@ func (w *Workload) produceBatches(plan sweepPlan, yield func([]sweepCall) bool) 
 			callBytes *= w.spec.Action.ScanLimit
 		}
 		for index := range userCount * keyCount {
+			if t.id == sharedTable && index%w.part.Count != w.part.Index {
+				continue
+			}
 			batch = append(batch, sweepCall{operation{table: t.id, kind: kind}, index / keyCount, index % keyCount})
 			if batchBytes += callBytes; len(batch) < sweepBatchCalls && batchBytes < sweepBatchBytes {
 				continue

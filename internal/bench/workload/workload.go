@@ -5,7 +5,9 @@
 package workload
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/bench/check"
@@ -21,14 +23,31 @@ type Workload struct {
 	sharedKeys distribution
 	checker    *check.Checker
 	origin     time.Time
+	part       Part
 }
+
+// Part is one of Count workloads that run in different processes. Each has users of its own, and
+// all read the same shared keys.
+type Part struct{ Index, Count int }
 
 // New returns a workload whose partition keys start with keyPrefix. The store must hold no such key.
 func New(spec Spec, keyPrefix string, seed uint64) (*Workload, error) {
+	return NewPart(spec, keyPrefix, seed, Part{Count: 1})
+}
+
+// NewPart returns a workload with part's share of the users. All parts need the same spec, keyPrefix
+// and seed, and all must finish Preload before any runs an action.
+func NewPart(spec Spec, keyPrefix string, seed uint64, part Part) (*Workload, error) {
 	if err := spec.Validate(); err != nil {
 		return nil, err
 	}
+	if part.Count > 1 && spec.WriteMix.SharedPut > 0 {
+		return nil, fmt.Errorf("write_mix.shared_put=%v must be 0 with %d generators: no single checker would see every write", spec.WriteMix.SharedPut, part.Count)
+	}
+	spec.Users = (spec.Users + part.Count - 1) / part.Count
+	spec.ActiveSessions = (spec.ActiveSessions + part.Count - 1) / part.Count
 	w := &Workload{
+		part:       part,
 		spec:       spec,
 		seed:       seed,
 		tables:     spec.describeTables(),
@@ -39,7 +58,13 @@ func New(spec Spec, keyPrefix string, seed uint64) (*Workload, error) {
 	}
 	largestValueBytes := 0
 	for index := range w.tables {
-		w.tables[index].formatKeys(keyPrefix, spec.Users)
+		tablePrefix := keyPrefix
+		if part.Count > 1 && w.tables[index].id == sharedTable {
+			w.tables[index].class = check.Constant
+		} else if part.Count > 1 {
+			tablePrefix += "-" + strconv.Itoa(part.Index)
+		}
+		w.tables[index].formatKeys(tablePrefix, spec.Users)
 		largestValueBytes = max(largestValueBytes, w.tables[index].size.getMaxSize())
 	}
 	w.checker = check.New(check.Config{
@@ -49,6 +74,7 @@ func New(spec Spec, keyPrefix string, seed uint64) (*Workload, error) {
 		MaxValueBytes:   largestValueBytes,
 		ExpiryTolerance: spec.Sessions.ExpiryTolerance,
 		Seed:            seed,
+		Owner:           uint64(part.Index),
 	})
 	return w, nil
 }
