@@ -1,0 +1,101 @@
+// Follows the event stream and redraws the page.
+
+import { getElement } from "./dom.js";
+import { formatTime } from "./format.js";
+import { drawHeatMaps } from "./heat_map.js";
+import { appendSample, HISTORY_SECONDS } from "./snapshot.js";
+import { renderStorage } from "./storage.js";
+import { renderTotals } from "./totals.js";
+import { renderTraffic } from "./traffic.js";
+
+/** @import { Sample, Snapshot } from "./snapshot.js" */
+/** @typedef {{snapshot: Snapshot, history: Sample[]}} View */
+
+/** A paused server closes no connection, so only silence shows that the page is outdated. */
+const SILENCE_TIMEOUT_MS = 6000;
+
+/** @type {View | undefined} */
+let latestView;
+/** @type {View | undefined} */
+let pausedView;
+/** @type {EventSource | undefined} */
+let stream;
+let silenceTimer = 0;
+let hiddenTimer = 0;
+
+function openStream() {
+  closeStream();
+  stream = new EventSource("events");
+  stream.onmessage = (event) => {
+    /** @type {Snapshot} */
+    const snapshot = JSON.parse(event.data);
+    latestView = { snapshot, history: appendSample(latestView?.history ?? [], snapshot) };
+    showConnection(true);
+    restartSilenceTimer();
+    if (!pausedView) renderPage();
+  };
+  restartSilenceTimer();
+}
+
+function closeStream() {
+  stream?.close();
+  stream = undefined;
+  clearTimeout(silenceTimer);
+}
+
+function restartSilenceTimer() {
+  clearTimeout(silenceTimer);
+  silenceTimer = setTimeout(() => {
+    showConnection(false);
+    openStream();
+  }, SILENCE_TIMEOUT_MS);
+}
+
+/** @param {boolean} isConnected */
+function showConnection(isConnected) {
+  const [element, text] = [getElement("connection"), isConnected ? "Live" : "No data from this address; reconnecting"];
+  // A screen reader announces every assignment.
+  if (element.textContent !== text) element.textContent = text;
+  element.className = isConnected ? "good" : "critical";
+  document.body.classList.toggle("is-disconnected", !isConnected);
+}
+
+function renderPage() {
+  const view = pausedView ?? latestView;
+  if (!view || document.hidden) return;
+  const { snapshot, history } = view;
+  getElement("time").textContent = formatTime(snapshot.time_ms);
+  Object.assign(getElement("status-error"), {
+    hidden: !snapshot.status_error,
+    textContent: `The cluster status is unknown, so shards, nodes and the list of gateways are outdated: ${snapshot.status_error}`,
+  });
+  document.body.classList.toggle("has-outdated-status", Boolean(snapshot.status_error));
+  renderTotals(snapshot, history[history.length - 1]);
+  drawHeatMaps(history);
+  renderTraffic(snapshot, history);
+  if (snapshot.cluster) renderStorage(snapshot.cluster, history);
+}
+
+function togglePause() {
+  pausedView = pausedView ? undefined : latestView;
+  getElement("pause").textContent = pausedView ? "Resume" : "Pause";
+  renderPage();
+}
+
+/** A forgotten tab must not keep the fleet recording. */
+function handleVisibilityChange() {
+  clearTimeout(hiddenTimer);
+  if (document.hidden) {
+    hiddenTimer = setTimeout(closeStream, HISTORY_SECONDS * 1000);
+    return;
+  }
+  if (!stream) openStream();
+  renderPage();
+}
+
+getElement("pause").addEventListener("click", togglePause);
+document.addEventListener("visibilitychange", handleVisibilityChange);
+addEventListener("resize", renderPage);
+matchMedia("(prefers-color-scheme: dark)").addEventListener("change", renderPage);
+openStream();
+handleVisibilityChange();

@@ -1,0 +1,101 @@
+// The events of the stream, as snapshot.go encodes them, and the history that the page keeps of them.
+
+/**
+ * @typedef {object} Snapshot
+ * @property {number} time_ms
+ * @property {{addresses: string[], concurrency: number[], queue_delay_ms: number[]}} gateways
+ * @property {number} calls_per_second
+ * @property {number} refused_per_second
+ * @property {number} p50_ms
+ * @property {number} p99_ms
+ * @property {number} p999_ms
+ * @property {TenantRefusals[]} refusals
+ * @property {HotPartition[]} partitions
+ * @property {Cluster | null} cluster
+ * @property {string} status_error
+ *
+ * @typedef {{tenant: string, is_remainder: boolean, per_second: number, causes: Record<string, number>}} TenantRefusals
+ * @typedef {{namespace: string, key: string, is_truncated: boolean, calls_per_second: number, share: number,
+ *   shard_id: number, leader: string}} HotPartition
+ * @typedef {{name: string, zone: string, address: string, state: string, live: boolean, replica_count: number,
+ *   leader_count: number, learner_count: number, disk_free_bytes: number}} StorageNode
+ *
+ * @typedef {object} Cluster
+ * @property {number} shard_count
+ * @property {number} unavailable_count
+ * @property {number} under_replicated_count
+ * @property {number} shared_zone_count
+ * @property {number[]} shard_ids
+ * @property {string} shard_states
+ * @property {StorageNode[]} nodes
+ * @property {{shard_id: number, unavailable: boolean, cause: string}[]} problems
+ */
+
+/**
+ * What the charts need of one snapshot. NaN means that there is no value.
+ * @typedef {object} Sample
+ * @property {number} timeMs
+ * @property {Snapshot["gateways"]} gateways
+ * @property {number} meanConcurrency
+ * @property {number} callsPerSecond
+ * @property {number} refusedPerSecond
+ * @property {number} p50Ms
+ * @property {number} p99Ms
+ * @property {number} p999Ms
+ * @property {number} unavailableCount
+ * @property {number} underReplicatedCount
+ * @property {number} learnerCount
+ */
+
+export const HISTORY_SECONDS = 180;
+/** The concurrency and the queue delay of a gateway that did not answer. */
+export const NO_ANSWER = -1;
+
+/**
+ * Returns history with the snapshot added and the expired samples removed.
+ * @param {Sample[]} history
+ * @param {Snapshot} snapshot
+ * @returns {Sample[]}
+ */
+export function appendSample(history, snapshot) {
+  const cluster = snapshot.status_error ? null : snapshot.cluster;
+  const answers = snapshot.gateways.concurrency.filter((value) => value !== NO_ANSWER);
+  const sample = {
+    timeMs: snapshot.time_ms,
+    gateways: snapshot.gateways,
+    meanConcurrency: sumValues(answers) / Math.max(answers.length, 1),
+    callsPerSecond: answers.length > 0 ? snapshot.calls_per_second : Number.NaN,
+    refusedPerSecond: answers.length > 0 ? snapshot.refused_per_second : Number.NaN,
+    p50Ms: snapshot.p50_ms || Number.NaN,
+    p99Ms: snapshot.p99_ms || Number.NaN,
+    p999Ms: snapshot.p999_ms || Number.NaN,
+    unavailableCount: cluster?.unavailable_count ?? Number.NaN,
+    underReplicatedCount: cluster?.under_replicated_count ?? Number.NaN,
+    learnerCount: cluster ? sumValues(cluster.nodes.map((node) => node.learner_count)) : Number.NaN,
+  };
+  const isCurrent = (/** @type {Sample} */ old) => old.timeMs < sample.timeMs && getColumn(old, sample) >= 0;
+  return [...history.filter(isCurrent), sample];
+}
+
+/**
+ * Returns the sample's second on the time axis. The latest sample has the last one.
+ * @param {Sample} sample
+ * @param {Sample} latest
+ */
+export function getColumn(sample, latest) {
+  return HISTORY_SECONDS - 1 - Math.round((latest.timeMs - sample.timeMs) / 1000);
+}
+
+/**
+ * A mean under one call counts as one, because an idle fleet has no imbalance that matters.
+ * @param {Sample} sample
+ * @param {number} concurrency
+ */
+export function getConcurrencyRatio(sample, concurrency) {
+  return concurrency / Math.max(sample.meanConcurrency, 1);
+}
+
+/** @param {number[]} values */
+export function sumValues(values) {
+  return values.reduce((sum, value) => sum + value, 0);
+}

@@ -1,0 +1,87 @@
+// The figures at the top of the page.
+
+import { createElement, getElement } from "./dom.js";
+import { formatCount, formatDuration, formatNumber, formatPercent } from "./format.js";
+import { getConcurrencyRatio, NO_ANSWER } from "./snapshot.js";
+
+/** @import { Cluster, Sample, Snapshot } from "./snapshot.js" */
+/** @typedef {{title: string, value: string, detail: string, severity?: "warning" | "critical"}} Total */
+
+/** The fleet is balanced while no gateway exceeds this multiple of the mean concurrency. */
+const MAX_BALANCED_RATIO = 2;
+
+/**
+ * @param {Snapshot} snapshot
+ * @param {Sample} sample
+ */
+export function renderTotals(snapshot, sample) {
+  const totals = [...listGatewayTotals(sample), ...listStorageTotals(snapshot.status_error ? null : snapshot.cluster)];
+  const renderTotal = (/** @type {Total} */ { title, value, detail, severity }) =>
+    createElement(
+      "div",
+      "",
+      createElement("dt", "", title),
+      createElement("dd", `value ${severity ?? ""}`, value),
+      createElement("dd", "muted", detail),
+    );
+  getElement("totals").replaceChildren(...totals.map(renderTotal));
+}
+
+/**
+ * @param {Sample} sample
+ * @returns {Total[]}
+ */
+function listGatewayTotals(sample) {
+  const { concurrency } = sample.gateways;
+  const silentCount = concurrency.filter((value) => value === NO_ANSWER).length;
+  const maxRatio = getConcurrencyRatio(sample, Math.max(0, ...concurrency));
+  const refusedFraction = sample.refusedPerSecond && Math.min(sample.refusedPerSecond / sample.callsPerSecond, 1);
+  return [
+    {
+      title: "Calls per second",
+      value: formatNumber(sample.callsPerSecond),
+      detail: `${formatPercent(refusedFraction)} refused`,
+      severity: refusedFraction >= 0.01 ? "warning" : undefined,
+    },
+    { title: "p99 latency", value: formatDuration(sample.p99Ms), detail: `p50 ${formatDuration(sample.p50Ms)}` },
+    {
+      title: "Busiest gateway",
+      value: `${maxRatio.toFixed(1)}×`,
+      detail: `the mean of ${formatNumber(sample.meanConcurrency)} calls`,
+      severity: maxRatio > MAX_BALANCED_RATIO ? "warning" : undefined,
+    },
+    {
+      title: "Gateways",
+      value: formatCount(concurrency.length),
+      detail: `${formatCount(silentCount)} not answering`,
+      severity: concurrency.length === silentCount ? "critical" : silentCount > 0 ? "warning" : undefined,
+    },
+  ];
+}
+
+/**
+ * @param {Cluster | null} cluster
+ * @returns {Total[]}
+ */
+function listStorageTotals(cluster) {
+  if (!cluster) {
+    return ["Storage nodes", "Shards"].map((title) => ({ title, value: "–", detail: "unknown", severity: "critical" }));
+  }
+  const nodes = cluster.nodes.filter((node) => node.state !== "retired");
+  const unreachableCount = nodes.filter((node) => !node.live).length;
+  const isAtRisk = cluster.under_replicated_count + cluster.shared_zone_count > 0;
+  return [
+    {
+      title: "Storage nodes",
+      value: formatCount(nodes.length),
+      detail: `${formatCount(unreachableCount)} unreachable`,
+      severity: unreachableCount > 0 ? "warning" : undefined,
+    },
+    {
+      title: "Shards",
+      value: formatCount(cluster.shard_count),
+      detail: `${formatCount(cluster.unavailable_count)} unavailable, ${formatCount(cluster.under_replicated_count)} degraded`,
+      severity: cluster.unavailable_count > 0 ? "critical" : isAtRisk ? "warning" : undefined,
+    },
+  ];
+}

@@ -1,0 +1,86 @@
+// Latency, call rates, and the tables of gateways, tenants and partitions.
+
+import { createElement, renderTable } from "./dom.js";
+import { formatDuration, formatNumber, formatPercent } from "./format.js";
+import { drawLineChart } from "./line_chart.js";
+import { getConcurrencyRatio, NO_ANSWER } from "./snapshot.js";
+
+/** @import { HotPartition, Sample, Snapshot, TenantRefusals } from "./snapshot.js" */
+
+const LISTED_GATEWAY_COUNT = 7;
+
+/**
+ * @param {Snapshot} snapshot
+ * @param {Sample[]} history
+ */
+export function renderTraffic(snapshot, history) {
+  drawLineChart("latency", history, formatDuration, [
+    { label: "p50", color: "green", getValue: (sample) => sample.p50Ms },
+    { label: "p99", color: "blue", getValue: (sample) => sample.p99Ms },
+    { label: "p99.9", color: "orange", getValue: (sample) => sample.p999Ms },
+  ]);
+  drawLineChart("traffic", history, formatNumber, [
+    { label: "received", color: "blue", getValue: (sample) => sample.callsPerSecond },
+    { label: "refused", color: "red", getValue: (sample) => sample.refusedPerSecond },
+  ]);
+  renderGateways(history[history.length - 1]);
+  renderTable("refusals", snapshot.refusals, "No call was refused.", [
+    { title: "Tenant", kind: "text", render: renderTenant },
+    { title: "Refused", kind: "number", render: (row) => formatNumber(row.per_second) },
+    { title: "Causes", kind: "text", render: describeCauses },
+  ]);
+  renderTable("partitions", snapshot.partitions, "No partition stands out.", [
+    { title: "Partition key", kind: "text", render: renderKey },
+    { title: "Calls/s", kind: "number", render: (row) => formatNumber(row.calls_per_second) },
+    { title: "Share", kind: "number", render: (row) => formatPercent(row.share) },
+    { title: "Namespace", render: (row) => row.namespace },
+    { title: "Shard", kind: "number", render: (row) => `${row.shard_id}` },
+    { title: "Leader", render: (row) => row.leader || "–" },
+  ]);
+}
+
+/** @param {Sample} sample */
+function renderGateways(sample) {
+  const { addresses, concurrency, queue_delay_ms } = sample.gateways;
+  const getLoad = (/** @type {number} */ index) =>
+    concurrency[index] === NO_ANSWER ? Number.MAX_VALUE : concurrency[index];
+  const indexes = [...addresses.keys()].sort((a, b) => getLoad(b) - getLoad(a)).slice(0, LISTED_GATEWAY_COUNT);
+  /** @type {(render: (index: number) => string) => (index: number) => string | Node} */
+  const renderIfAnswered = (render) => (index) => (concurrency[index] === NO_ANSWER ? "–" : render(index));
+  renderTable("gateways", indexes, "No gateway is listed.", [
+    { title: "Address", kind: "text", render: (index) => addresses[index] },
+    {
+      title: "Calls",
+      kind: "number",
+      render: (index) =>
+        concurrency[index] === NO_ANSWER
+          ? createElement("span", "critical", "no answer")
+          : formatNumber(concurrency[index]),
+    },
+    {
+      title: "Of mean",
+      kind: "number",
+      render: renderIfAnswered((index) => `${getConcurrencyRatio(sample, concurrency[index]).toFixed(1)}×`),
+    },
+    { title: "Delay", kind: "number", render: renderIfAnswered((index) => formatDuration(queue_delay_ms[index])) },
+  ]);
+}
+
+/** @param {TenantRefusals} row */
+function renderTenant({ tenant, is_remainder: isRemainder }) {
+  if (isRemainder) return createElement("em", "muted", "other tenants");
+  return tenant || createElement("em", "muted", "no tenant");
+}
+
+/** @param {TenantRefusals} row */
+function describeCauses({ causes }) {
+  return Object.entries(causes)
+    .sort((a, b) => b[1] - a[1])
+    .map(([cause, perSecond]) => `${cause}\u00a0${formatNumber(perSecond)}`)
+    .join(", ");
+}
+
+/** @param {HotPartition} row */
+function renderKey({ key, is_truncated: isTruncated }) {
+  return isTruncated ? createElement("span", "", key, createElement("em", "muted", "…")) : key;
+}

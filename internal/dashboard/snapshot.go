@@ -1,0 +1,92 @@
+package dashboard
+
+import (
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/telemetry"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// noAnswer stands for the values of a gateway that did not report.
+const noAnswer = -1
+
+// snapshot is one event of the stream. assets/snapshot.js describes it for the page.
+type snapshot struct {
+	TimeMs           int64          `json:"time_ms"`
+	Gateways         gatewayColumns `json:"gateways"`
+	CallsPerSecond   float64        `json:"calls_per_second"`
+	RefusedPerSecond float64        `json:"refused_per_second"`
+	// The latencies are 0 if no request ended.
+	P50Ms       float64          `json:"p50_ms"`
+	P99Ms       float64          `json:"p99_ms"`
+	P999Ms      float64          `json:"p999_ms"`
+	Refusals    []tenantRefusals `json:"refusals"`
+	Partitions  []hotPartition   `json:"partitions"`
+	Cluster     *clusterSummary  `json:"cluster"`
+	StatusError string           `json:"status_error"`
+}
+
+// gatewayColumns has parallel slices, which take a third of the bytes of one object per gateway.
+type gatewayColumns struct {
+	Addresses    []string  `json:"addresses"`
+	Concurrency  []float64 `json:"concurrency"`
+	QueueDelayMs []float64 `json:"queue_delay_ms"`
+}
+
+func newSnapshot(now time.Time, cluster *clusterState, reports []*wire.Telemetry, recent *recentTraffic) *snapshot {
+	s := &snapshot{
+		TimeMs: now.UnixMilli(), Cluster: cluster.summary, StatusError: cluster.failure,
+		Refusals: recent.listRefusals(), Partitions: recent.listHotPartitions(cluster.status),
+		Gateways: gatewayColumns{
+			Addresses:   append([]string{}, cluster.status.GetGatewayAddresses()...),
+			Concurrency: make([]float64, len(reports)), QueueDelayMs: make([]float64, len(reports)),
+		},
+	}
+	var latencies telemetry.Histogram
+	for index, report := range reports {
+		if report == nil {
+			s.Gateways.Concurrency[index], s.Gateways.QueueDelayMs[index] = noAnswer, noAnswer
+			continue
+		}
+		s.Gateways.Concurrency[index] = roundToHundredths(computeConcurrency(report))
+		s.Gateways.QueueDelayMs[index] = roundToHundredths(float64(report.QueueDelayUs) / 1000)
+		s.CallsPerSecond += computeRate(report, report.CallCount)
+		for _, refusal := range report.Refusals {
+			s.RefusedPerSecond += computeRate(report, refusal.CallCount)
+		}
+		latencies.Merge(report.LatencyCounts)
+	}
+	findQuantileMs := func(quantile float64) float64 { return roundToHundredths(latencies.FindQuantile(quantile).Seconds() * 1000) }
+	s.P50Ms, s.P99Ms, s.P999Ms = findQuantileMs(0.5), findQuantileMs(0.99), findQuantileMs(0.999)
+	return s
+}
+
+// computeConcurrency applies Little's law to the calls that ended. If none did, those in progress
+// are all that shows a gateway whose storage is stalled.
+func computeConcurrency(report *wire.Telemetry) float64 {
+	if report.CallTimeUs == 0 {
+		return float64(report.OutstandingCalls)
+	}
+	return computeRate(report, report.CallTimeUs) / 1e6
+}
+
+// computeRate returns count per second of the report's window.
+func computeRate(report *wire.Telemetry, count uint64) float64 {
+	if report.DurationUs == 0 {
+		return 0
+	}
+	return float64(count) * 1e6 / float64(report.DurationUs)
+}
+
+func roundToHundredths(value float64) float64 {
+	return math.Round(value*100) / 100
+}
+
+// escapeText makes a user's bytes printable without loss. Control and direction characters would
+// otherwise let one name look like another.
+func escapeText(text string) string {
+	quoted := strconv.Quote(text)
+	return quoted[1 : len(quoted)-1]
+}
