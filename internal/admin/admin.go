@@ -28,10 +28,12 @@ const (
 	idleTimeout  = 2 * time.Minute
 )
 
-// Config holds the sources of the endpoints. Every field is required.
+// Config holds the sources of the endpoints. Fields are required unless they say otherwise.
 type Config struct {
 	// CheckReady returns nil, or the reason why the node should get no traffic.
-	CheckReady  func() error
+	CheckReady func() error
+	// Dashboard may be nil.
+	Dashboard   http.Handler
 	FetchStatus func(context.Context) (*wire.ClusterStatus, error)
 	Gatherer    prometheus.Gatherer
 	Logger      *slog.Logger
@@ -44,7 +46,11 @@ func NewServer(config Config, address net.Addr) *http.Server {
 	mux.HandleFunc("GET /readyz", config.serveReadiness)
 	mux.HandleFunc("GET /v1/status", config.serveStatus)
 	// A gzip writer costs more memory than the rest of an idle gateway's heap.
-	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Gatherer, promhttp.HandlerOpts{DisableCompression: true}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(config.buildGatherer(), promhttp.HandlerOpts{DisableCompression: true}))
+	if config.Dashboard != nil {
+		mux.Handle("GET /dashboard/", http.StripPrefix("/dashboard", config.Dashboard))
+		mux.Handle("GET /{$}", http.RedirectHandler("/dashboard/", http.StatusFound))
+	}
 	// Profiles expose the command line and cost CPU, and the endpoints have no authentication.
 	if tcpAddress, ok := address.(*net.TCPAddr); ok && tcpAddress.IP.IsLoopback() {
 		mux.HandleFunc("/debug/pprof/", pprof.Index)

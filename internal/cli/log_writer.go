@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,6 +18,8 @@ const (
 type logWriter struct {
 	wakeup  chan struct{}
 	flushed chan struct{}
+	// totalDroppedCount is for a metric, which shows a destination that never resumes.
+	totalDroppedCount atomic.Uint64
 
 	mutex        sync.Mutex
 	pending      []byte
@@ -34,6 +37,7 @@ func (w *logWriter) Write(record []byte) (int, error) {
 	w.mutex.Lock()
 	if len(w.pending)+len(record) > maxPendingLogBytes {
 		w.droppedCount++
+		w.totalDroppedCount.Add(1)
 	} else {
 		w.pending = append(w.pending, record...)
 	}

@@ -19,6 +19,9 @@ func TestLogWriterDropsRecordsWhileItsDestinationBlocks(t *testing.T) {
 			_, _ = io.WriteString(writer, record)
 		}
 		writer.Close()
+		if count := writer.totalDroppedCount.Load(); count != 5 {
+			t.Errorf("totalDroppedCount=%d, expected 5", count)
+		}
 
 		go func() {
 			<-writer.flushed

@@ -33,6 +33,8 @@ type serverFlags struct {
 	drainTimeout              time.Duration
 	logLevel                  slog.Level
 	logFormat                 *choice
+	// instrumentation is set by runServer before it starts the node.
+	instrumentation instrumentation
 }
 
 // server is a started node of either role.
@@ -98,6 +100,8 @@ func (f *serverFlags) runServer(command *cobra.Command, policy gcPolicy, start f
 	// Libraries that use package log or the default logger must not block on stderr either.
 	slog.SetDefault(logger)
 	policy.apply()
+	f.instrumentation = startInstrumentation(ctx, command.Name(), f.name, logger, output)
+	defer f.instrumentation.close()
 
 	running, err := start(logger)
 	if err != nil {
@@ -157,6 +161,7 @@ func newStorageCommand() *cobra.Command {
 			config.Admission.Disabled = flags.disableOverloadProtection
 			return flags.runServer(command, storageGCPolicy, func(logger *slog.Logger) (server, error) {
 				config.Logger = logger
+				config.Registerer, config.Tracer = flags.instrumentation.registry, flags.instrumentation.traces.Tracer()
 				return startStorage(command.Context(), config)
 			})
 		},
@@ -200,6 +205,7 @@ func newGatewayCommand() *cobra.Command {
 			}
 			return flags.runServer(command, gatewayGCPolicy, func(logger *slog.Logger) (server, error) {
 				config.Logger = logger
+				config.Registerer, config.Tracer = flags.instrumentation.registry, flags.instrumentation.traces.Tracer()
 				return startGateway(command.Context(), config)
 			})
 		},

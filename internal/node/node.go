@@ -15,9 +15,9 @@ import (
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/kiwave/kvgate/internal/admin"
+	"github.com/kiwave/kvgate/internal/dashboard"
 	"github.com/kiwave/kvgate/internal/transport"
 )
 
@@ -29,6 +29,7 @@ type lifecycle struct {
 	logger  *slog.Logger
 	// statusPool carries the admin server's status requests.
 	statusPool   *transport.Pool
+	dashboard    *dashboard.Dashboard
 	adminServer  *http.Server
 	adminAddress string
 	goroutines   sync.WaitGroup
@@ -111,6 +112,8 @@ func (l *lifecycle) startAdmin(address string, config admin.Config) error {
 		return err
 	}
 	config.Logger = l.logger
+	l.dashboard = dashboard.New(dashboard.Config{FetchStatus: config.FetchStatus, Network: l.statusPool.Network()})
+	config.Dashboard = l.dashboard
 	l.adminServer, l.adminAddress = admin.NewServer(config, listener.Addr()), address
 	l.startServing(l.adminServer.Serve, listener)
 	return nil
@@ -120,6 +123,7 @@ func (l *lifecycle) startAdmin(address string, config admin.Config) error {
 func (l *lifecycle) finish() {
 	if l.adminServer != nil {
 		_ = l.adminServer.Close()
+		l.dashboard.Close()
 	}
 	l.statusPool.Close()
 	l.goroutines.Wait()
@@ -129,9 +133,7 @@ func (l *lifecycle) finish() {
 // it sets *registerer to a new registry with the process and runtime collectors.
 func prepareMetrics(adminAddress string, registerer *prometheus.Registerer) prometheus.Gatherer {
 	if adminAddress != "" && *registerer == nil {
-		registry := prometheus.NewRegistry()
-		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-		*registerer = registry
+		*registerer = admin.NewRegistry()
 	}
 	if gatherer, ok := (*registerer).(prometheus.Gatherer); ok {
 		return gatherer

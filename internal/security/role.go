@@ -70,8 +70,11 @@ var allowedMethods = map[Role]map[Role][]wire.Method{
 		RoleMonitor: {wire.Method_METHOD_CLUSTER_STATUS},
 	},
 	RoleGateway: {
-		RoleAdmin:   append(slices.Clone(tokenMethods), wire.Method_METHOD_CLUSTER_STATUS),
+		RoleAdmin:   append(slices.Clone(tokenMethods), wire.Method_METHOD_CLUSTER_STATUS, wire.Method_METHOD_TELEMETRY),
 		RoleMonitor: {wire.Method_METHOD_PROBE, wire.Method_METHOD_CLUSTER_STATUS},
+		// A node collects for the dashboard on its admin address.
+		RoleStorage: {wire.Method_METHOD_TELEMETRY},
+		RoleGateway: {wire.Method_METHOD_TELEMETRY},
 	},
 }
 

@@ -32,6 +32,11 @@ func (p *Pool) Get(address string) *Channel {
 	return channel
 }
 
+// Network returns the network that the pool's channels dial, with its credentials.
+func (p *Pool) Network() Network {
+	return p.options.Network
+}
+
 // Remove closes the channel to address, if there is one. A later Get creates a new channel.
 func (p *Pool) Remove(address string) {
 	p.mutex.Lock()

@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"context"
+	"log/slog"
+	"os/signal"
+	"syscall"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kiwave/kvgate/internal/admin"
+	"github.com/kiwave/kvgate/internal/tracing"
+)
+
+// instrumentation holds where a server process reports its metrics and spans.
+type instrumentation struct {
+	registry *prometheus.Registry
+	traces   *tracing.Provider
+}
+
+// startInstrumentation cannot fail. OTEL_* variables are often set for a whole platform, and one that
+// kvgate does not support must not keep a node from starting.
+func startInstrumentation(ctx context.Context, role, name string, logger *slog.Logger, logOutput *logWriter) instrumentation {
+	// By default a Go program dies when it writes to a stderr whose reader has exited.
+	signal.Ignore(syscall.SIGPIPE)
+	registry := admin.NewRegistry()
+	registry.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "kvgate_log_dropped_records_total", Help: "Log records dropped because stderr was blocked."},
+		func() float64 { return float64(logOutput.totalDroppedCount.Load()) }))
+	traces, err := tracing.NewProvider(ctx, "kvgate-"+role, name, logger)
+	if err != nil {
+		logger.Error("spans are not exported", "error", err)
+	}
+	return instrumentation{registry, traces}
+}
+
+func (i instrumentation) close() {
+	i.traces.Close()
+}
