@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -32,6 +33,9 @@ func startCore(ctx context.Context, config Config) (*core, error) {
 	gateways := &discovery{fleet: c.fleet, seeds: config.Seeds, usesSeedsOnly: config.DisableDiscovery}
 	if err := gateways.fetchFirstList(ctx); err != nil {
 		c.close()
+		if denial := transport.FindDenial(err); denial != nil {
+			return nil, newError(wire.NewFailure(denial.Code, "%s", denial.Message), nil, nil)
+		}
 		return nil, newError(wire.NewFailure(wire.CodeUnavailable, "no gateway in Seeds=%q answered: %v", config.Seeds, err), nil, ctx.Err())
 	}
 	if !config.DisableDiscovery {

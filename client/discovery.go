@@ -29,7 +29,7 @@ type discovery struct {
 	listed        []string
 }
 
-// fetchFirstList asks the seeds until one answers or ctx ends, and then returns the last error.
+// fetchFirstList asks the seeds until one answers, a round ends in a denial or ctx ends, and then returns the last error.
 func (d *discovery) fetchFirstList(ctx context.Context) error {
 	var lastErr error
 	for backoff := minWatchInterval; ; backoff = min(2*backoff, maxDiscoveryBackoff) {
@@ -40,11 +40,11 @@ func (d *discovery) fetchFirstList(ctx context.Context) error {
 			if err == nil {
 				return nil
 			}
-			if ctx.Err() == nil || lastErr == nil {
+			if (ctx.Err() == nil || lastErr == nil) && transport.FindDenial(lastErr) == nil {
 				lastErr = err
 			}
 		}
-		if !sleepWithJitter(ctx, backoff) {
+		if transport.FindDenial(lastErr) != nil || !sleepWithJitter(ctx, backoff) {
 			return lastErr
 		}
 	}

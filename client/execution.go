@@ -55,8 +55,8 @@ type execution struct {
 	nextReason     sendReason
 	stopCloseWatch func() bool
 
-	retryCount, lostCount, unsentCount int
-	hasHedged                          bool
+	retryCount, lostCount, unsentCount, deniedCount int
+	hasHedged                                       bool
 }
 
 func (c *core) newExecution(namespace string, action *action, traceParent string, deadline time.Time) *execution {

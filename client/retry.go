@@ -13,6 +13,8 @@ import (
 const (
 	// maxLostFrames stops a frame that itself breaks connections from visiting the whole fleet.
 	maxLostFrames = 5
+	// maxDeniedFrames exceeds 1, because one gateway may lag behind a new token or a new authority.
+	maxDeniedFrames = 3
 	// immediateFailovers is how many unsent frames of an execution are re-sent without a backoff.
 	immediateFailovers = 3
 	failoverBackoff    = 5 * time.Millisecond
@@ -26,13 +28,17 @@ func (e *execution) handleFailureLocked(now time.Time, failed *attempt, err erro
 	needsDecision := e.removeAttemptLocked(failed)
 	isLost := failed.states != nil && !errors.Is(err, transport.ErrNotSent)
 	failure := wire.NewFailure(wire.CodeUnavailable, "gateway=%s: %v", failed.route.backend.Address(), err)
+	if denial := transport.FindDenial(err); denial != nil {
+		failure.Code = denial.Code
+		e.deniedCount++
+	}
 	// Every attempt covers all operations that are still unfinished.
 	for _, state := range e.states {
 		if state.isDone {
 			continue
 		}
 		state.isUncertain = state.isUncertain || isLost
-		if state.result == nil {
+		if state.result == nil || failure.Code != wire.CodeUnavailable {
 			state.result = failure
 		}
 	}
@@ -43,7 +49,7 @@ func (e *execution) handleFailureLocked(now time.Time, failed *attempt, err erro
 	}
 	switch {
 	case !needsDecision:
-	case e.lostCount >= maxLostFrames:
+	case e.lostCount >= maxLostFrames, e.deniedCount >= maxDeniedFrames:
 		for _, state := range e.states {
 			e.stopRetryingLocked(state, nil)
 		}

@@ -170,10 +170,9 @@ func TestUsageErrors(t *testing.T) {
 		"storage":                              "--data-dir is required",
 		"storage --cache-size 1.5GiB":          "1.5GiB",
 		"storage --listen 7400":                `--listen="7400"`,
-		"storage --listen :7400":               "--insecure",
-		"storage --admin-listen 0.0.0.0:7401":  "--insecure",
-		"storage --listen :7400 --insecure":    "--advertise",
-		"gateway --http-listen [::]:7408":      "--insecure",
+		"storage --listen :7400":               "--credentials",
+		"storage --admin-listen 0.0.0.0:7401":  "--credentials",
+		"gateway --http-listen [::]:7408":      "--credentials",
 		"gateway":                              "--seeds is required",
 	} {
 		requireResult(t, line, exitUsage, expectedText)

@@ -137,7 +137,7 @@ func (a *configApplication) applyFile(ctx context.Context, pool *transport.Pool,
 	if err != nil {
 		return nil, newUnreachableError(err)
 	}
-	addresses = listLiveAddresses(status)
+	addresses = controller.ListLiveAddresses(status)
 	current, err := controller.FetchConfig(ctx, pool, addresses)
 	if err != nil {
 		return nil, newUnreachableError(err)

@@ -35,6 +35,7 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&options.GatewayCount, "gateways", localcluster.DefaultGatewayCount, "number of gateways")
 	flags.IntVar(&options.ShardCount, "shards", localcluster.DefaultShardCount, "number of data shards")
 	flags.StringVar(&options.DataDir, "data-dir", defaultDevDirectory, "directory of the data, the logs and cluster.json")
+	flags.BoolVar(&options.Secure, "secure", false, "use TLS and authentication, with credentials that are created in the data directory")
 	flags.IntVar(&options.BasePort, "base-port", defaultDevBasePort, "first of the consecutive ports; 0 finds free ones")
 	return command
 }
@@ -88,13 +89,20 @@ func printDevInstructions(output io.Writer, cluster *localcluster.Cluster, dataD
 	_ = table.Flush()
 	gateway := nodes[cluster.Layout().StorageCount]
 	fmt.Fprintf(output, "\nThe cluster is ready; %s describes it. Press Ctrl-C to stop it.\nIn another terminal:\n\n", cluster.ManifestPath())
-	if dataDirectory != defaultDevDirectory {
+	request, files := "curl http://", cluster.Manifest().Security
+	if files.TokenFile != "" {
+		// The header goes through stdin, which keeps the token off the command line.
+		request = fmt.Sprintf("sed 's/^/Authorization: Bearer /' %s |\n    curl --header @- --cacert %s https://", files.TokenFile, files.CAFile)
+	}
+	if dataDirectory != defaultDevDirectory && files.TokenFile != "" {
+		fmt.Fprintf(output, "  export %s=%s\n", "KVGATE_CLUSTER", cluster.ManifestPath())
+	} else if dataDirectory != defaultDevDirectory {
 		fmt.Fprintf(output, "  export %s=%s\n", "KVGATE_ADDRESS", gateway.Address)
 	}
 	fmt.Fprintf(output, `  kvgate put user:42 theme dark
   kvgate get user:42 theme
   kvgate status
-  curl http://%s/v1/kv/default/user:42/theme
+  %s%s/v1/kv/default/user:42/theme
 
-`, gateway.HTTPAddress)
+`, request, gateway.HTTPAddress)
 }

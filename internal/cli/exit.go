@@ -6,6 +6,7 @@ import (
 
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -19,6 +20,7 @@ const (
 	exitUnavailable    = 5
 	exitOutcomeUnknown = 6
 	exitDegraded       = 7
+	exitDenied         = 8
 )
 
 // usageError is an invalid flag, argument or environment variable.
@@ -35,10 +37,15 @@ type exitError struct {
 	advice   string
 }
 
+func (e exitError) Unwrap() error { return e.error }
+
 // classifyError returns the exit code for err and what the user should do next, if that is known.
 func classifyError(err error, commandPath string) (exitCode int, advice string) {
 	if errors.As(err, &usageError{}) {
 		return exitUsage, fmt.Sprintf("Run '%s --help' for usage.", commandPath)
+	}
+	if transport.FindDenial(err) != nil || errors.Is(err, client.ErrUnauthenticated) || errors.Is(err, client.ErrPermissionDenied) {
+		return exitDenied, "Check --credentials, or --token-file and --ca-file."
 	}
 	if classified, ok := errors.AsType[exitError](err); ok {
 		return classified.exitCode, classified.advice

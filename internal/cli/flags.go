@@ -72,18 +72,18 @@ func isWildcardHost(host string) bool {
 	return host == "" || err == nil && ip.IsUnspecified()
 }
 
-// checkListenAddress refuses an address beyond loopback unless insecure is set. It resolves no
+// checkListenAddress refuses an address beyond loopback without credentials. It resolves no
 // names, because a name's addresses can change between the check and the bind.
-func checkListenAddress(flagName, address string, insecure bool) error {
+func checkListenAddress(flagName, address string, hasCredentials bool) error {
 	host, _, err := splitAddress(flagName, address)
 	if err != nil {
 		return err
 	}
-	if ip, err := netip.ParseAddr(host); insecure || host == "localhost" || err == nil && ip.IsLoopback() {
+	if ip, err := netip.ParseAddr(host); hasCredentials || host == "localhost" || err == nil && ip.IsLoopback() {
 		return nil
 	}
-	return newUsageError("--%s=%s is not a loopback address, and kvgate has no authentication or encryption: "+
-		"anyone who reaches the port can read and change all data. On a trusted network, add --insecure", flagName, address)
+	return newUsageError("--%s=%s is not a loopback address, so it requires --credentials: "+
+		"anyone who reached the port could read and change all data. 'kvgate credentials create' makes them", flagName, address)
 }
 
 // checkDialAddresses checks addresses that other processes, or this one, connect to.

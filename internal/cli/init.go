@@ -9,6 +9,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/localcluster"
+	"github.com/kiwave/kvgate/internal/security"
 	"github.com/kiwave/kvgate/internal/transport"
 )
 
@@ -16,6 +17,7 @@ const minStorageNodeCount = 3
 
 func newInitCommand() *cobra.Command {
 	var addresses []string
+	var files security.Files
 	var shardCount int
 	var timeout time.Duration
 	command := &cobra.Command{
@@ -38,9 +40,13 @@ func newInitCommand() *cobra.Command {
 			if err := checkDialAddresses("nodes", addresses...); err != nil {
 				return err
 			}
+			credentials, err := files.LoadCredentials()
+			if err != nil {
+				return usageError{err}
+			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			if err := controller.Bootstrap(ctx, transport.TCP, addresses, shardCount); err != nil {
+			if err := controller.Bootstrap(ctx, credentials.SecureNetwork(transport.TCP), addresses, shardCount); err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "The cluster is initialized. Check it with: kvgate status --address %s\n", addresses[0])
@@ -50,5 +56,7 @@ func newInitCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&addresses, "nodes", nil, "comma-separated host:port of the storage nodes (required)")
 	command.Flags().IntVar(&shardCount, "shards", localcluster.DefaultShardCount, "number of data shards")
 	command.Flags().DurationVar(&timeout, "timeout", time.Minute, "how long to wait for the nodes")
+	registerCredentialsFlag(command, &files.Credentials, security.RoleAdmin)
+	registerSettingsFlag(command)
 	return command
 }

@@ -97,18 +97,8 @@ func newTrustSurvivorsCommand() *cobra.Command {
 // serve no administration. If the status is unknown it returns addresses.
 func findStorageAddresses(ctx context.Context, pool *transport.Pool, addresses []string) []string {
 	status, _ := controller.FetchStatus(ctx, pool, addresses) // The request that follows reports the cause.
-	if liveAddresses := listLiveAddresses(status); len(liveAddresses) > 0 {
+	if liveAddresses := controller.ListLiveAddresses(status); len(liveAddresses) > 0 {
 		return liveAddresses
-	}
-	return addresses
-}
-
-func listLiveAddresses(status *wire.ClusterStatus) []string {
-	var addresses []string
-	for _, node := range status.GetNodes() {
-		if node.Live {
-			addresses = append(addresses, node.Node.GetAddress())
-		}
 	}
 	return addresses
 }

@@ -71,7 +71,7 @@ func newRootCommand() *cobra.Command {
 	}
 	addGroup("Servers:", newDevCommand(), newStorageCommand(), newGatewayCommand())
 	addGroup("Data:", newGetCommand(), newPutCommand(), newDeleteCommand(), newScanCommand(), newIncrementCommand(), newLookupCommand())
-	addGroup("Administration:", newInitCommand(), newStatusCommand(), newDashboardCommand(), newNodeCommand(), newConfigCommand())
+	addGroup("Administration:", newInitCommand(), newStatusCommand(), newDashboardCommand(), newNodeCommand(), newCredentialsCommand(), newTokenCommand(), newConfigCommand())
 	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
 		if strings.HasPrefix(err.Error(), "unknown shorthand flag") {
 			return fmt.Errorf("%w (put -- before an argument that starts with -)", err)
@@ -97,7 +97,8 @@ func describeVersion() string {
 	return fmt.Sprintf("%s %s %s/%s", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
-// applyEnvironment sets each flag that the command line omits from its KVGATE_* variable.
+// applyEnvironment sets each flag that the command line omits from its KVGATE_* variable, and
+// then those that remain from the command's settings file.
 func applyEnvironment(command *cobra.Command, _ []string) error {
 	var names []string
 	command.Flags().VisitAll(func(flag *pflag.Flag) {
@@ -105,7 +106,10 @@ func applyEnvironment(command *cobra.Command, _ []string) error {
 			names = append(names, flag.Name)
 		}
 	})
-	return applyEnvironmentTo(command.Flags(), names...)
+	if err := applyEnvironmentTo(command.Flags(), names...); err != nil {
+		return err
+	}
+	return applySettingsFile(command)
 }
 
 func applyEnvironmentTo(flags *pflag.FlagSet, flagNames ...string) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kiwave/kvgate/internal/node"
+	"github.com/kiwave/kvgate/internal/security"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -29,7 +30,8 @@ type serverFlags struct {
 	// disableOverloadProtection saves nothing and lets a burst cause a collapse. It is only for the
 	// control arm of a benchmark; see journal/burst.md.
 	disableOverloadProtection bool
-	insecure                  bool
+	credentialsDirectory      string
+	credentials               *security.Credentials
 	drainTimeout              time.Duration
 	logLevel                  slog.Level
 	logFormat                 *choice
@@ -57,21 +59,26 @@ func (f *serverFlags) register(command *cobra.Command, listen, adminListen strin
 	flags.StringVar(&f.advertise, "advertise", "", "host:port at which others reach this node (default: --listen)")
 	flags.StringVar(&f.adminListen, "admin-listen", adminListen, `host:port of health, metrics and status; "" for none`)
 	flags.StringSliceVar(&f.seeds, "seeds", nil, "comma-separated host:port of a few storage nodes")
-	flags.BoolVar(&f.insecure, "insecure", false, "allow listening beyond loopback, without authentication or encryption")
+	registerCredentialsFlag(command, &f.credentialsDirectory, security.Role(command.Name()))
+	registerSettingsFlag(command)
 	flags.BoolVar(&f.disableOverloadProtection, "unsafe-disable-overload-protection", false, "for benchmarks only: shed nothing and cap no connection")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "lowest `level` logged: debug, info, warn or error")
 	flags.Var(f.logFormat, "log-format", "format of the log on stderr")
 }
 
-func (f *serverFlags) validate() error {
+// validate also loads the credentials.
+func (f *serverFlags) validate(role security.Role) (err error) {
+	if f.credentials, err = security.Load(f.credentialsDirectory, role); err != nil {
+		return usageError{err}
+	}
 	if f.name == "" || len(f.name) > wire.MaxNameBytes {
 		return newUsageError("--name=%q must have 1 to %d bytes", f.name, wire.MaxNameBytes)
 	}
-	if err := checkListenAddress("listen", f.listen, f.insecure); err != nil {
+	if err := checkListenAddress("listen", f.listen, f.credentials != nil); err != nil {
 		return err
 	}
 	if f.adminListen != "" {
-		if err := checkListenAddress("admin-listen", f.adminListen, f.insecure); err != nil {
+		if err := checkListenAddress("admin-listen", f.adminListen, f.credentials != nil); err != nil {
 			return err
 		}
 	}
@@ -147,7 +154,7 @@ func newStorageCommand() *cobra.Command {
 		Example: `  kvgate storage --name storage-0 --zone zone-0 --data-dir data/storage-0 \
     --seeds 127.0.0.1:7400,127.0.0.1:7402,127.0.0.1:7404`,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := flags.validate(); err != nil {
+			if err := flags.validate(security.RoleStorage); err != nil {
 				return err
 			}
 			if config.DataDir == "" {
@@ -157,7 +164,7 @@ func newStorageCommand() *cobra.Command {
 				return newUsageError("--zone=%q must have 1 to %d bytes", config.Zone, wire.MaxNameBytes)
 			}
 			config.Name, config.Address, config.Seeds, config.CacheBytes = flags.name, flags.advertise, flags.seeds, int64(cacheSize)
-			config.ListenAddress, config.AdminAddress = flags.listen, flags.adminListen
+			config.ListenAddress, config.AdminAddress, config.Credentials = flags.listen, flags.adminListen, flags.credentials
 			config.Admission.Disabled = flags.disableOverloadProtection
 			return flags.runServer(command, storageGCPolicy, func(logger *slog.Logger) (server, error) {
 				config.Logger = logger
@@ -183,11 +190,11 @@ func newGatewayCommand() *cobra.Command {
 			"finishes their requests before it exits." + environmentHelp,
 		Example: "  kvgate gateway --seeds 127.0.0.1:7400,127.0.0.1:7402,127.0.0.1:7404",
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := flags.validate(); err != nil {
+			if err := flags.validate(security.RoleGateway); err != nil {
 				return err
 			}
 			if config.HTTPAddress != "" {
-				if err := checkListenAddress("http-listen", config.HTTPAddress, flags.insecure); err != nil {
+				if err := checkListenAddress("http-listen", config.HTTPAddress, flags.credentials != nil); err != nil {
 					return err
 				}
 			}
@@ -198,7 +205,7 @@ func newGatewayCommand() *cobra.Command {
 				return newUsageError("--drain-timeout=%s must be positive", flags.drainTimeout)
 			}
 			config.Address, config.Seeds = flags.advertise, flags.seeds
-			config.ListenAddress, config.AdminAddress = flags.listen, flags.adminListen
+			config.ListenAddress, config.AdminAddress, config.Credentials = flags.listen, flags.adminListen, flags.credentials
 			if config.Admission.Disabled = flags.disableOverloadProtection; config.Admission.Disabled {
 				config.MaxConnectionAge, config.MaxConnectionRequests = -1, -1
 				config.HTTP.MaxConnectionAge, config.HTTP.MaxConnectionRequests, config.HTTP.DisableRebalancing = -1, -1, true

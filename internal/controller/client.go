@@ -90,7 +90,7 @@ func retryAdmin(ctx context.Context, pool *transport.Pool, addresses []string, m
 				return state, err
 			}
 			lastErr = fmt.Errorf("address=%s: %w", address, err)
-			if ctx.Err() != nil {
+			if ctx.Err() != nil || transport.FindDenial(err) != nil {
 				return nil, lastErr
 			}
 		}

@@ -110,6 +110,8 @@ func (s *Service) administerCluster(ctx context.Context, request *wire.ClusterAd
 			return removeNode(s.collectView(ctx, state), action.RemoveNode)
 		case *wire.ClusterAdminRequest_ApplyConfig:
 			return reviseConfig(state, action.ApplyConfig, request.ExpectedRevision)
+		case *wire.ClusterAdminRequest_ChangeAccess:
+			return reviseAccess(state, action.ChangeAccess)
 		case *wire.ClusterAdminRequest_ReadState:
 			return nil
 		default:

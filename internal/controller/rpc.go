@@ -27,6 +27,9 @@ func waitForReport(ctx context.Context, pool *transport.Pool, address string) (*
 		if err == nil {
 			return report, nil
 		}
+		if transport.FindDenial(err) != nil {
+			return nil, err
+		}
 		if !sleepContext(ctx, retryDelay) {
 			return nil, fmt.Errorf("wait for the storage node at address=%s: %w (last error: %w)", address, ctx.Err(), err)
 		}

@@ -43,6 +43,8 @@ type Config struct {
 	Admission admission.Config
 	// MaxParkTime is how long an operation waits for a usable leader. The default is 1 s.
 	MaxParkTime time.Duration
+	// OnConfig, if set, receives each cluster configuration before requests use it, one at a time.
+	OnConfig func(*wire.ClusterConfig)
 	// RequestBudget and ResponseBudget bound the memory of requests and of results. The servers in
 	// front of the gateway share them. nil means no limit.
 	RequestBudget, ResponseBudget *membudget.Budget

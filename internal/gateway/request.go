@@ -31,6 +31,10 @@ func (g *Gateway) handleExecute(call *transport.Call) {
 	decoding.Release()
 	switch {
 	case err == nil:
+		if failure := call.Grant.AuthorizeRequest(request); failure != nil {
+			call.Reply(g.newFailureResponse(time.Now(), failure))
+			return
+		}
 		results := &membudget.Charge{Budget: g.config.ResponseBudget}
 		held := resources{requestCharge: membudget.Charge{Budget: g.config.RequestBudget}, resultCharge: results}
 		g.startRequest(request, call.ReceivedAt, call.ReceivedAt.Add(request.Timeout()), len(call.Payload), held, func(response *wire.Response) {

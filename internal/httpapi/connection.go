@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -38,6 +39,10 @@ func (c *connection) getReceivedAt() time.Time {
 type connectionKey struct{}
 
 func attachConnection(ctx context.Context, conn net.Conn) context.Context {
+	// Timestamps belong to the socket, and closing the socket never waits for the peer.
+	if secured, ok := conn.(*tls.Conn); ok {
+		conn = secured.NetConn()
+	}
 	now := time.Now()
 	return context.WithValue(ctx, connectionKey{}, &connection{Conn: conn, openedAt: now, lastRequestAt: now, capFraction: 1 - rand.Float64()/2})
 }

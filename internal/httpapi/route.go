@@ -63,6 +63,9 @@ func (r *resource) findEndpoint(method string) *endpoint {
 
 // dispatch serves the request, or returns the problem to answer with.
 func (e *exchange) dispatch() *problem {
+	if problem := e.authenticate(); problem != nil {
+		return problem
+	}
 	resource, problem := e.parsePath(getRawPath(e.request.URL))
 	if problem != nil {
 		return problem
@@ -83,6 +86,9 @@ func (e *exchange) dispatch() *problem {
 		e.call.SetTimeout(timeout)
 	}
 	if problem := e.parseHeaders(endpoint); problem != nil {
+		return problem
+	}
+	if problem := e.authorize(); problem != nil {
 		return problem
 	}
 	return endpoint.serve(e)

@@ -60,6 +60,8 @@ type Options struct {
 	// RequestBudget and ResponseBudget bound the bodies held at once. They are separate, so that slow
 	// readers cannot block writes. nil means no limit.
 	RequestBudget, ResponseBudget *membudget.Budget
+	// AuthenticateToken returns the grant of a bearer token, or else a failure. nil allows every request.
+	AuthenticateToken func(token string, now time.Time) (*wire.Grant, *wire.Result)
 	// Fleet may be nil.
 	Fleet  Fleet
 	Logger *slog.Logger
@@ -144,6 +146,7 @@ type exchange struct {
 	writer     http.ResponseWriter
 	request    *http.Request
 	startedAt  time.Time
+	grant      *wire.Grant
 
 	query      query
 	headers    writeHeaders
@@ -178,7 +181,7 @@ func (e *exchange) executeOperation() (*wire.Result, *problem) {
 }
 
 func (e *exchange) executeCall() (*wire.Response, *problem) {
-	if failure := wire.ValidateRequest(&e.call); failure != nil {
+	if failure := cmp.Or(wire.ValidateRequest(&e.call), e.grant.AuthorizeRequest(&e.call)); failure != nil {
 		return nil, newResultProblem(failure, nil)
 	}
 	e.assignRequestIDs()

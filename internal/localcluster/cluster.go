@@ -15,6 +15,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/security"
 )
 
 // stopTimeout is how long the nodes of one role have between SIGTERM and SIGKILL.
@@ -27,6 +29,9 @@ type Cluster struct {
 	lockFile  *os.File
 	ports     portReservation
 	processes []*process
+	// files and credentials are zero unless options.Secure.
+	files       security.Files
+	credentials *security.Credentials
 
 	// These are set during Start; see disks.go.
 	wipedNames          []string
@@ -57,7 +62,7 @@ func (c *Cluster) Manifest() *Manifest {
 }
 
 func (c *Cluster) buildManifestLocked() *Manifest {
-	manifest := &Manifest{}
+	manifest := &Manifest{Security: c.files}
 	for _, process := range c.processes {
 		node := process.info
 		node.Command = slices.Clone(node.Command)

@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/security"
 )
 
 const testTimeout = time.Minute
@@ -64,7 +66,7 @@ func sendKeyRequest(t *testing.T, manifest *Manifest, method, body string) strin
 	address := manifest.Nodes[len(manifest.Nodes)-1].HTTPAddress
 	request, err := http.NewRequestWithContext(t.Context(), method, "http://"+address+"/v1/kv/default/p/s", strings.NewReader(body))
 	requireNoError(t, err)
-	response, err := adminClient.Do(request)
+	response, err := (*security.Credentials)(nil).NewHTTPClient(requestTimeout).Do(request)
 	requireNoError(t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
@@ -193,7 +195,7 @@ func TestDevChildrenEndWithTheParentAndTheirCommandsStillWork(t *testing.T) {
 		startCommand(node.Command...)
 	}
 	requireNoError(t, retryFor(t.Context(), testTimeout, func() error {
-		_, err := fetchAdminPath(t.Context(), manifest.Nodes[3], "/readyz")
+		_, err := new(Cluster).fetchAdminPath(t.Context(), manifest.Nodes[3], "/readyz")
 		return err
 	}))
 	if value := sendKeyRequest(t, manifest, http.MethodGet, ""); value != "value" {

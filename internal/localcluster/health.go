@@ -17,8 +17,6 @@ const (
 	maxErrorBytes  = 600
 )
 
-var adminClient = &http.Client{Timeout: requestTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
-
 // permanentError ends retryUntilDone at once.
 type permanentError struct{ error }
 
@@ -77,7 +75,7 @@ func (c *Cluster) checkServing(ctx context.Context) error {
 // checkNodes requests path from every running node with role.
 func (c *Cluster) checkNodes(ctx context.Context, role, path string) error {
 	for _, node := range c.listRunningNodes(role) {
-		if _, err := fetchAdminPath(ctx, node, path); err != nil {
+		if _, err := c.fetchAdminPath(ctx, node, path); err != nil {
 			return err
 		}
 	}
@@ -88,7 +86,7 @@ func (c *Cluster) checkShards(ctx context.Context, requireReplicated bool) error
 	err := errors.New("no storage node is running")
 	for _, node := range c.listRunningNodes(RoleStorage) {
 		var body []byte
-		if body, err = fetchAdminPath(ctx, node, "/v1/status"); err != nil {
+		if body, err = c.fetchAdminPath(ctx, node, "/v1/status"); err != nil {
 			continue
 		}
 		var status struct {
@@ -108,12 +106,12 @@ func (c *Cluster) checkShards(ctx context.Context, requireReplicated bool) error
 	return err
 }
 
-func fetchAdminPath(ctx context.Context, node NodeInfo, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.AdminAddress+path, nil)
+func (c *Cluster) fetchAdminPath(ctx context.Context, node NodeInfo, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.credentials.FormatURL(node.AdminAddress, path), nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := adminClient.Do(request)
+	response, err := c.credentials.NewHTTPClient(requestTimeout).Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", node.Name, err)
 	}

@@ -5,11 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
+
+	"github.com/kiwave/kvgate/internal/security"
 )
 
 // The sizes that apply when Options leaves them 0.
@@ -101,10 +102,10 @@ func (l Layout) planProcesses(options Options) []*process {
 			Name: name, Role: role, Zone: fmt.Sprintf("zone-%d", index%zoneCount),
 			Address: address, AdminAddress: adminAddress,
 			LogFile: filepath.Join(options.DataDir, logDirectoryName, name+".log"),
-			Command: []string{
+			Command: append([]string{
 				options.Binary, role, "--name", name, "--listen", address, "--advertise", address,
 				"--admin-listen", adminAddress, "--seeds", strings.Join(seeds, ","),
-			},
+			}, options.listCredentialsArguments(security.Role(role))...),
 		}
 	}
 	coreCount := runtime.GOMAXPROCS(0)
@@ -139,5 +140,5 @@ func (l Layout) computeCacheMiB() int {
 // last entry applies, so the parent's GOMAXPROCS and then overrides take precedence.
 func buildEnvironment(coreShare int, overrides []string) []string {
 	environment := []string{"GOMAXPROCS=" + strconv.Itoa(max(coreShare, 2))}
-	return append(append(environment, os.Environ()...), overrides...)
+	return append(append(environment, listInheritedVariables()...), overrides...)
 }

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/security"
 )
 
 const (
@@ -38,6 +40,8 @@ type Options struct {
 	StorageCount, GatewayCount, ShardCount int
 	// BasePort is the first of the cluster's consecutive ports. 0 finds free ports.
 	BasePort int
+	// Secure runs the cluster with TLS and authentication. Credentials are created in DataDir, or reused.
+	Secure bool
 	// StorageArgs and GatewayArgs are appended to the nodes' commands.
 	StorageArgs, GatewayArgs []string
 	// StorageEnv and GatewayEnv are NAME=value entries added to the nodes' environments.
@@ -71,7 +75,8 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	defer cancel()
 	cluster := &Cluster{options: options}
 	for _, step := range []func(context.Context) error{
-		cluster.lockDataDirectory, cluster.planLayout, cluster.startStorage, cluster.startGateways, cluster.publishManifest,
+		cluster.lockDataDirectory, cluster.prepareCredentials, cluster.planLayout, cluster.startStorage, cluster.issueDefaultToken,
+		cluster.startGateways, cluster.publishManifest,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, errors.Join(err, cluster.Stop())
@@ -161,7 +166,9 @@ func (c *Cluster) startStorage(ctx context.Context) error {
 }
 
 func (c *Cluster) runCommand(ctx context.Context, arguments ...string) error {
-	if output, err := exec.CommandContext(ctx, c.options.Binary, arguments...).CombinedOutput(); err != nil {
+	command := exec.CommandContext(ctx, c.options.Binary, append(arguments, c.options.listCredentialsArguments(security.RoleAdmin)...)...)
+	command.Env = listInheritedVariables()
+	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("kvgate %s: %w: %s", arguments[0], errors.Join(ctx.Err(), err), strings.TrimSpace(string(output)))
 	}
 	return nil

@@ -39,6 +39,7 @@ const (
 // GatewayConfig configures StartGateway.
 type GatewayConfig struct {
 	gateway.Config
+	Security
 	// ListenAddress and Config.Address each default to the other.
 	ListenAddress string
 	// HTTPAddress and AdminAddress are where the HTTP API and the admin server listen. Empty means none.
@@ -68,7 +69,7 @@ type Gateway struct {
 // StartGateway starts to serve. The gateway refuses requests until it has reached the cluster.
 func StartGateway(config GatewayConfig) (*Gateway, error) {
 	g := &Gateway{}
-	g.initialize(&config.Network, &config.Logger)
+	g.initialize(&config.Network, &config.Logger, config.Security)
 	if err := g.start(config); err != nil {
 		return nil, errors.Join(err, g.Close())
 	}
@@ -76,13 +77,16 @@ func StartGateway(config GatewayConfig) (*Gateway, error) {
 }
 
 func (g *Gateway) start(config GatewayConfig) error {
-	gatherer := prepareMetrics(config.AdminAddress, &config.Registerer)
-	listener, address, err := g.listen("listen", cmp.Or(config.ListenAddress, config.Address))
+	gatherer := g.prepareMetrics(config.AdminAddress, &config.Registerer)
+	listener, address, err := listen(g.network, "listen", cmp.Or(config.ListenAddress, config.Address))
 	if err != nil {
 		return err
 	}
 	config.Address = cmp.Or(config.Address, address)
 	g.address = config.Address
+	if g.credentials != nil {
+		config.OnConfig, config.HTTP.AuthenticateToken = g.credentials.SetPolicy, g.credentials.AuthenticateToken
+	}
 	config.RequestBudget = cmp.Or(config.RequestBudget, membudget.New(requestBudgetBytes))
 	config.ResponseBudget = cmp.Or(config.ResponseBudget, membudget.New(responseBudgetBytes))
 	if g.gateway, err = gateway.New(config.Config); err != nil {
@@ -101,13 +105,13 @@ func (g *Gateway) start(config GatewayConfig) error {
 	})
 	g.startServing(g.server.Serve, listener)
 	if config.HTTPAddress != "" {
-		if listener, g.httpAddress, err = g.listen("http-listen", config.HTTPAddress); err != nil {
+		if listener, g.httpAddress, err = listen(g.plainNetwork, "http-listen", config.HTTPAddress); err != nil {
 			return err
 		}
 		config.HTTP.Logger, config.HTTP.Fleet = g.logger, g.gateway
 		config.HTTP.RequestBudget, config.HTTP.ResponseBudget = config.RequestBudget, config.ResponseBudget
 		g.httpServer = httpapi.NewServer(g.gateway, config.HTTP)
-		g.startServing(g.httpServer.Serve, transport.AddTimestamps(listener))
+		g.startServing(g.httpServer.Serve, addTLS(transport.AddTimestamps(listener), g.credentials.NewServerTLS()))
 	}
 	return g.startAdmin(config.AdminAddress, admin.Config{CheckReady: g.checkReady, FetchStatus: g.fetchStatus, Gatherer: gatherer})
 }

@@ -6,6 +6,8 @@
 package node
 
 import (
+	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,15 +20,27 @@ import (
 
 	"github.com/kiwave/kvgate/internal/admin"
 	"github.com/kiwave/kvgate/internal/dashboard"
+	"github.com/kiwave/kvgate/internal/security"
 	"github.com/kiwave/kvgate/internal/transport"
 )
 
 var errShuttingDown = errors.New("the node is shutting down")
 
+// Security is the part of a node's configuration that secures its ports.
+type Security struct {
+	// Credentials enables TLS and authentication on every port. nil means neither.
+	Credentials *security.Credentials
+	// WrapNetwork, if set, wraps the network of the binary protocol, above TLS. It is for fault injection.
+	WrapNetwork func(transport.Network) transport.Network
+}
+
 // lifecycle is the state that both kinds of node share.
 type lifecycle struct {
-	network transport.Network
-	logger  *slog.Logger
+	// network carries the binary protocol, and plainNetwork is what lies under its TLS.
+	network, plainNetwork transport.Network
+	credentials           *security.Credentials
+	stopReloading         context.CancelFunc
+	logger                *slog.Logger
 	// statusPool carries the admin server's status requests.
 	statusPool   *transport.Pool
 	dashboard    *dashboard.Dashboard
@@ -39,16 +53,23 @@ type lifecycle struct {
 	err      error
 }
 
-// initialize fills in the defaults of *network and *logger.
-func (l *lifecycle) initialize(network *transport.Network, logger **slog.Logger) {
+// initialize fills in the defaults of *network and *logger, and secures *network.
+func (l *lifecycle) initialize(network *transport.Network, logger **slog.Logger, secured Security) {
 	if *network == nil {
 		*network = transport.TCP
 	}
 	if *logger == nil {
 		*logger = slog.New(slog.DiscardHandler)
 	}
+	l.credentials, l.plainNetwork = secured.Credentials, *network
+	if *network = l.credentials.SecureNetwork(*network); secured.WrapNetwork != nil {
+		*network = secured.WrapNetwork(*network)
+	}
 	l.network, l.logger, l.failed = *network, *logger, make(chan struct{})
 	l.statusPool = transport.NewPool(transport.ChannelOptions{Network: l.network})
+	ctx, cancel := context.WithCancel(context.Background())
+	l.stopReloading = cancel
+	l.goroutines.Go(func() { l.credentials.Watch(ctx, l.logger) })
 }
 
 // Done is closed when the node has failed by itself. The caller must then call Close.
@@ -79,11 +100,11 @@ func (l *lifecycle) fail(err error) {
 }
 
 // listen returns a listener and its address, which differs from address only for port 0.
-func (l *lifecycle) listen(parameter, address string) (net.Listener, string, error) {
+func listen(network transport.Network, parameter, address string) (net.Listener, string, error) {
 	if address == "" {
 		return nil, "", fmt.Errorf("%s is empty, expected host:port", parameter)
 	}
-	listener, err := l.network.Listen(address)
+	listener, err := network.Listen(address)
 	if err != nil {
 		return nil, "", fmt.Errorf("%s=%s: %w", parameter, address, err)
 	}
@@ -91,6 +112,14 @@ func (l *lifecycle) listen(parameter, address string) (net.Listener, string, err
 		address = listener.Addr().String()
 	}
 	return listener, address, nil
+}
+
+// addTLS returns listener itself if config is nil.
+func addTLS(listener net.Listener, config *tls.Config) net.Listener {
+	if config == nil {
+		return listener
+	}
+	return tls.NewListener(listener, config)
 }
 
 // startServing runs serve in the background, and fails the node if it ends with an error.
@@ -107,7 +136,7 @@ func (l *lifecycle) startAdmin(address string, config admin.Config) error {
 	if address == "" {
 		return nil
 	}
-	listener, address, err := l.listen("admin-listen", address)
+	listener, address, err := listen(l.plainNetwork, "admin-listen", address)
 	if err != nil {
 		return err
 	}
@@ -115,7 +144,8 @@ func (l *lifecycle) startAdmin(address string, config admin.Config) error {
 	l.dashboard = dashboard.New(dashboard.Config{FetchStatus: config.FetchStatus, Network: l.statusPool.Network()})
 	config.Dashboard = l.dashboard
 	l.adminServer, l.adminAddress = admin.NewServer(config, listener.Addr()), address
-	l.startServing(l.adminServer.Serve, listener)
+	l.adminServer.Handler = l.credentials.ProtectAdminHandler(l.adminServer.Handler)
+	l.startServing(l.adminServer.Serve, addTLS(listener, l.credentials.NewAdminServerTLS()))
 	return nil
 }
 
@@ -125,15 +155,17 @@ func (l *lifecycle) finish() {
 		_ = l.adminServer.Close()
 		l.dashboard.Close()
 	}
+	l.stopReloading()
 	l.statusPool.Close()
 	l.goroutines.Wait()
 }
 
 // prepareMetrics returns the source of /metrics. If there is an admin server and *registerer is nil,
-// it sets *registerer to a new registry with the process and runtime collectors.
-func prepareMetrics(adminAddress string, registerer *prometheus.Registerer) prometheus.Gatherer {
+// it sets *registerer to a new registry with the process, runtime and security collectors.
+func (l *lifecycle) prepareMetrics(adminAddress string, registerer *prometheus.Registerer) prometheus.Gatherer {
 	if adminAddress != "" && *registerer == nil {
 		*registerer = admin.NewRegistry()
+		l.credentials.RegisterMetrics(*registerer)
 	}
 	if gatherer, ok := (*registerer).(prometheus.Gatherer); ok {
 		return gatherer

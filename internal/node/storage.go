@@ -33,6 +33,7 @@ const (
 // StorageConfig configures StartStorage.
 type StorageConfig struct {
 	storage.Config
+	Security
 	// Controller holds the controller's tuning. Its Node, Network and Logger are set by StartStorage.
 	Controller controller.Config
 	// ListenAddress and Config.Address each default to the other.
@@ -66,8 +67,9 @@ type storageInstance struct {
 // StartStorage opens the data directory and starts to serve.
 func StartStorage(config StorageConfig) (*Storage, error) {
 	s := &Storage{config: config, stopping: make(chan struct{})}
-	s.initialize(&s.config.Network, &s.config.Logger)
-	gatherer := prepareMetrics(config.AdminAddress, &s.config.Registerer)
+	s.initialize(&s.config.Network, &s.config.Logger, config.Security)
+	s.config.OnConfig = s.credentials.SetPolicy
+	gatherer := s.prepareMetrics(config.AdminAddress, &s.config.Registerer)
 	if s.config.Registerer != nil {
 		s.registerer.Registerer = s.config.Registerer
 		s.config.Registerer = &s.registerer
@@ -126,7 +128,7 @@ func (s *Storage) Close() error {
 // openInstance listens before it opens the node, so that a second process with the same flags fails
 // without touching the disk.
 func (s *Storage) openInstance() error {
-	listener, address, err := s.listen("listen", cmp.Or(s.config.ListenAddress, s.config.Address))
+	listener, address, err := listen(s.network, "listen", cmp.Or(s.config.ListenAddress, s.config.Address))
 	if err != nil {
 		return err
 	}

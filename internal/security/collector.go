@@ -18,25 +18,20 @@ func (c *counters) countHandshake(didResume bool) {
 	}
 }
 
-// RegisterMetrics does nothing if c or registerer is nil.
-func (c *Credentials) RegisterMetrics(registerer prometheus.Registerer) error {
-	if c == nil || registerer == nil {
-		return nil
+// RegisterMetrics adds the metrics to registerer, which must not have them yet.
+func (c *Credentials) RegisterMetrics(registerer prometheus.Registerer) {
+	if c == nil {
+		return
 	}
 	newCounter := func(name, help string, labels prometheus.Labels, value *atomic.Uint64) prometheus.Collector {
 		return prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(value.Load()) })
 	}
 	const handshakeName, handshakeHelp = "kvgate_tls_handshakes_total", "Completed TLS handshakes of the binary protocol."
-	for _, collector := range []prometheus.Collector{
+	registerer.MustRegister(
 		newCounter(handshakeName, handshakeHelp, prometheus.Labels{"resumed": "false"}, &c.counters.fullHandshakes),
 		newCounter(handshakeName, handshakeHelp, prometheus.Labels{"resumed": "true"}, &c.counters.resumedHandshakes),
 		newCounter("kvgate_authentication_rejections_total", "Connections and HTTP requests rejected for their credential.", nil, &c.counters.rejections),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "kvgate_certificate_expiry_timestamp_seconds", Help: "When the certificate in use expires."},
 			func() float64 { return float64(c.material.Load().leaf.NotAfter.Unix()) }),
-	} {
-		if err := registerer.Register(collector); err != nil {
-			return err
-		}
-	}
-	return nil
+	)
 }

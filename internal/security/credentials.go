@@ -38,7 +38,6 @@ type Credentials struct {
 	material  atomic.Pointer[material]
 	// policy is nil until SetPolicy.
 	policy   atomic.Pointer[policy]
-	revision atomic.Uint64
 	counters counters
 
 	// mutex guards connections. A connection is checked and added under it, so a change that is stored
@@ -71,6 +70,9 @@ func Load(directory string, allowedRoles ...Role) (*Credentials, error) {
 	c.material.Store(loaded)
 	return c, nil
 }
+
+// Serial returns the serial number of the certificate in use.
+func (c *Credentials) Serial() string { return FormatSerial(c.material.Load().leaf) }
 
 // Watch calls Reload every ReloadInterval until ctx ends.
 func (c *Credentials) Watch(ctx context.Context, logger *slog.Logger) {

@@ -42,6 +42,11 @@ func (c *Credentials) NewClientTLS() *tls.Config {
 	return config
 }
 
+// NewHTTPClient returns a client for admin ports. It keeps no connection, so it needs no closing.
+func (c *Credentials) NewHTTPClient(timeout time.Duration) *http.Client {
+	return &http.Client{Timeout: timeout, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: c.NewClientTLS()}}
+}
+
 // FormatURL returns the URL of path on the admin or HTTP port at address.
 func (c *Credentials) FormatURL(address, path string) string {
 	if c == nil {

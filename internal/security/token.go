@@ -38,6 +38,7 @@ func sortUnique(names []string) []string { return slices.Compact(slices.Sorted(s
 
 // policy is the parsed form of a wire.AccessPolicy. It is immutable.
 type policy struct {
+	source         *wire.AccessPolicy
 	tokens         map[tokenHash]*wire.Token
 	revokedSerials map[string]bool
 	// grants has an entry for each token that is not revoked.
@@ -45,15 +46,15 @@ type policy struct {
 }
 
 // SetPolicy applies the access policy in config, and closes the connections that it revokes. Until
-// the first call, no token is accepted.
+// the first call, no token is accepted. A nil config is ignored. Calls must not be concurrent.
 func (c *Credentials) SetPolicy(config *wire.ClusterConfig) {
-	if c == nil {
+	if c == nil || config == nil {
 		return
 	}
-	if c.revision.Swap(config.GetRevision()) == config.GetRevision() && c.policy.Load() != nil {
+	if current := c.policy.Load(); current != nil && current.source.EqualVT(config.Access) {
 		return
 	}
-	parsed := &policy{tokens: map[tokenHash]*wire.Token{}, revokedSerials: map[string]bool{}, grants: map[*wire.Token]*wire.Grant{}}
+	parsed := &policy{source: config.Access, tokens: map[tokenHash]*wire.Token{}, revokedSerials: map[string]bool{}, grants: map[*wire.Token]*wire.Grant{}}
 	for _, revoked := range config.GetAccess().GetRevokedCertificates() {
 		parsed.revokedSerials[revoked.Serial] = true
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // Config describes a storage node. Only Name, Address and DataDir are required.
@@ -49,6 +50,8 @@ type Config struct {
 	DiskStallTimeout time.Duration
 
 	Admission admission.Config
+	// OnConfig, if set, receives each cluster configuration before it is published, one at a time.
+	OnConfig func(*wire.ClusterConfig)
 
 	FS      vfs.FS
 	Network transport.Network

@@ -68,6 +68,10 @@ func (n *Node) handleExecute(call *transport.Call) {
 		call.CloseConnection()
 		return
 	}
+	if request.NamespaceId == wire.MetadataNamespaceID && !call.Grant.AllowsMetadata() {
+		call.Reply(&wire.Response{Failure: wire.NewFailure(wire.CodePermissionDenied, "%s may not use the metadata shard", call.Grant.Principal)})
+		return
+	}
 	if n.isStopped() {
 		call.Reply(&wire.Response{Failure: &wire.Result{Code: wire.CodeNotLeader}})
 		return

@@ -116,6 +116,9 @@ func (n *Node) publishClusterState(state *wire.ClusterState) {
 		weights[tenant.Name] = tenant.Weight
 	}
 	n.admission.SetTenantWeights(weights)
+	if n.config.OnConfig != nil {
+		n.config.OnConfig(state.GetConfig())
+	}
 	n.clusterState.store(state)
 }
 

@@ -72,8 +72,8 @@ func ValidateConnectionAge(key string, age time.Duration) error {
 }
 
 // ReviseConfig returns the revision that follows current and has the content of requested. It
-// ignores the IDs and the revision in requested. If nothing differs it returns current itself, so
-// that a retry adds no revision. Its error is a *ConfigError.
+// ignores the IDs, the revision and the access policy in requested. If nothing differs it returns
+// current itself, so that a retry adds no revision. Its error is a *ConfigError.
 func ReviseConfig(current, requested *wire.ClusterConfig) (*wire.ClusterConfig, error) {
 	if err := ValidateConfig(requested); err != nil {
 		return nil, err
@@ -92,7 +92,7 @@ func ReviseConfig(current, requested *wire.ClusterConfig) (*wire.ClusterConfig, 
 		}
 		byName[namespace.Name].Id = namespace.Id
 	}
-	revised.Revision, revised.NextNamespaceId = current.Revision, current.NextNamespaceId
+	revised.Revision, revised.NextNamespaceId, revised.Access = current.Revision, current.NextNamespaceId, current.Access
 	for _, namespace := range revised.Namespaces {
 		if namespace.Id == 0 {
 			namespace.Id = revised.NextNamespaceId

@@ -16,7 +16,7 @@ import (
 // sessionCacheSize covers a storage node's peers, a gateway's storage nodes and a client's gateways.
 const sessionCacheSize = 1024
 
-var errDirectIO = errors.New("only a Channel or a Server can read and write a TLSConn")
+var errDirectIO = errors.New("only a Server can read and write an accepted TLSConn")
 
 // TLSOptions configures NewTLSNetwork. Its functions are called for each connection.
 type TLSOptions struct {
@@ -68,7 +68,13 @@ func (n *tlsNetwork) Dial(ctx context.Context, address string) (net.Conn, error)
 	if config.ClientSessionCache != nil {
 		config.ClientSessionCache = addressSessionCache{config.ClientSessionCache, address}
 	}
-	secured.records.session = tls.Client(&secured.records, config)
+	session := tls.Client(&secured.records, config)
+	secured.records.session, secured.verifyServer = session, sync.OnceValue(func() error {
+		if err := session.Handshake(); err != nil || n.options.AdmitServer == nil {
+			return err
+		}
+		return n.options.AdmitServer(secured, session.ConnectionState())
+	})
 	return secured, nil
 }
 
@@ -97,12 +103,12 @@ func (l tlsListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	secured := &TLSConn{Conn: conn, options: l.options, config: l.options.GetServerConfig(), records: recordLayer{Conn: conn}}
-	secured.records.session = tls.Server(&secured.records, secured.config)
+	secured.records.session, secured.verifyServer = tls.Server(&secured.records, secured.config), func() error { return errDirectIO }
 	return secured, nil
 }
 
-// TLSConn is a connection of a TLS network. Its Read and Write fail, so that a network that wraps it
-// cannot bypass the handshake and the admission.
+// TLSConn is a connection of a TLS network. Read and Write serve a network that wraps a dialed
+// connection; that sends no token. On an accepted one they fail, so that nothing bypasses the admission.
 type TLSConn struct {
 	// Conn carries the ciphertext.
 	net.Conn
@@ -110,14 +116,27 @@ type TLSConn struct {
 	config  *tls.Config
 	token   string
 	records recordLayer
+	// verifyServer completes the handshake of a dialed connection, once.
+	verifyServer func() error
 
 	mutex         sync.Mutex
 	startRotation func()
 	isRotationDue bool
 }
 
-func (*TLSConn) Read([]byte) (int, error)  { return 0, errDirectIO }
-func (*TLSConn) Write([]byte) (int, error) { return 0, errDirectIO }
+func (c *TLSConn) Read(buffer []byte) (int, error) {
+	if err := c.verifyServer(); err != nil {
+		return 0, err
+	}
+	return c.records.session.Read(buffer)
+}
+
+func (c *TLSConn) Write(data []byte) (int, error) {
+	if err := c.verifyServer(); err != nil {
+		return 0, err
+	}
+	return c.records.session.Write(data)
+}
 
 // Config returns the configuration that TLSOptions provided for the connection.
 func (c *TLSConn) Config() *tls.Config { return c.config }
@@ -157,13 +176,7 @@ func (c *TLSConn) setRotation(startRotation func()) {
 }
 
 func (c *TLSConn) greetServer() (limits preface, err error) {
-	session := c.records.session
-	if err = session.Handshake(); err == nil && c.options.AdmitServer != nil {
-		err = c.options.AdmitServer(c, session.ConnectionState())
-	}
-	if err == nil {
-		limits, err = exchangePrefaces(session, c.token)
-	}
+	limits, err = exchangePrefaces(c, c.token)
 	c.token, c.records.isEstablished = "", true
 	return limits, classifyHandshakeError(err)
 }
@@ -173,6 +186,9 @@ func classifyHandshakeError(err error) error {
 	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return &RejectionError{Code: wire.CodeUnauthenticated, Message: "the server is not trusted: " + err.Error()}
 	}
+	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && isPreface(plain) {
+		return &RejectionError{Code: wire.CodeUnauthenticated, Message: "the server does not use TLS"}
+	}
 	// Package tls exports no type for a received alert.
 	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" && strings.Contains(alert.Err.Error(), "certificate") {
 		return &RejectionError{Code: wire.CodeUnauthenticated, Message: "the server rejected the client's certificate: " + alert.Err.Error()}
@@ -180,12 +196,17 @@ func classifyHandshakeError(err error) error {
 	return err
 }
 
+// isPreface reports whether the peer has started the protocol without TLS.
+func isPreface(err tls.RecordHeaderError) bool {
+	return err.Conn != nil && bytes.HasPrefix(err.RecordHeader[:], []byte(protocolMagic))
+}
+
 // greetClient runs the handshake, reads the client's preface and token, and sends any rejection.
 func (c *TLSConn) greetClient() (*wire.Grant, error) {
 	_ = c.SetWriteDeadline(time.Now().Add(prefaceTimeout))
 	session := c.records.session
 	if err := session.Handshake(); err != nil {
-		if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil && bytes.HasPrefix(plain.RecordHeader[:], []byte(protocolMagic)) {
+		if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && isPreface(plain) {
 			_, _ = c.Conn.Write((&RejectionError{Code: wire.CodeUnauthenticated, Message: "this port requires TLS and a credential"}).encode())
 		}
 		c.discardInput()

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/kiwave/kvgate/internal/yamlfile"
+)
+
+const settingsFlagName = "config"
+
+func registerSettingsFlag(command *cobra.Command) {
+	command.Flags().String(settingsFlagName, "", "YAML `file` whose keys are these flags' names; flags and variables override it")
+}
+
+// applySettingsFile sets each flag that is still unset from the file of --config, if there is one.
+func applySettingsFile(command *cobra.Command) error {
+	flags := command.Flags()
+	if !flags.Changed(settingsFlagName) {
+		return nil
+	}
+	path := flags.Lookup(settingsFlagName).Value.String()
+	settings, err := readSettings(path)
+	if err != nil {
+		return newUsageError("--%s=%s: %w", settingsFlagName, path, err)
+	}
+	for _, key := range slices.Sorted(maps.Keys(settings)) {
+		value := settings[key]
+		if err := applySetting(flags, key, &value); err != nil {
+			return newUsageError("%s: line %d: %w", path, value.Line, err)
+		}
+	}
+	return nil
+}
+
+func readSettings(path string) (settings map[string]yaml.Node, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := yamlfile.Read(file)
+	if err == nil {
+		_, err = yamlfile.Decode(content, &settings)
+	}
+	return settings, err
+}
+
+func applySetting(flags *pflag.FlagSet, key string, value *yaml.Node) error {
+	flag := flags.Lookup(key)
+	if flag == nil || key == settingsFlagName || key == "help" {
+		return fmt.Errorf("key=%q is unknown, expected the name of a flag", key)
+	}
+	items := []*yaml.Node{value}
+	if _, isList := flag.Value.(pflag.SliceValue); isList && value.Kind == yaml.SequenceNode {
+		items = value.Content
+	}
+	var texts []string
+	for _, item := range items {
+		if item.Kind != yaml.ScalarNode || item.ShortTag() == "!!null" {
+			return fmt.Errorf("key=%q must have a value of type %s", key, flag.Value.Type())
+		}
+		texts = append(texts, item.Value)
+	}
+	if flag.Changed {
+		return nil
+	}
+	return flags.Set(key, strings.Join(texts, ","))
+}
