@@ -25,6 +25,8 @@ type Batch struct {
 	cacheUpdate cacheUpdate
 	// ttlStartMs is the time at which the TTLs of the current command start.
 	ttlStartMs uint64
+	// childStates are those of the shards that the batch splits off.
+	childStates []*wire.ShardState
 	// discardsEntries makes the commit delete every stored row and record of the shard.
 	discardsEntries bool
 }
@@ -180,6 +182,9 @@ func (b *Batch) writeTo(batch *pebble.Batch) error {
 		}
 	}
 	if err := b.writeRecordExpiry(batch); err != nil {
+		return err
+	}
+	if err := b.writeChildStates(batch); err != nil {
 		return err
 	}
 	return writeMessage(batch, encodeStateKey(b.state.Shard.ShardId), b.state)

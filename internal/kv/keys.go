@@ -28,7 +28,7 @@ const (
 	namespaceBytes = 4
 	// bucketMask covers the hash bits that the position of a timed or opaque record omits. The
 	// 16,384 buckets bound the seeks of a lookup by ID, and a split between two buckets moves no key.
-	bucketMask uint64 = 1<<50 - 1
+	bucketMask = wire.BucketSize - 1
 )
 
 // A segment is a run of keys that is ordered by position: a table, or one hour of a table.

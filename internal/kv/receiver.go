@@ -44,6 +44,10 @@ func (s *Store) NewSnapshotReceiver(state *wire.ShardState) (*SnapshotReceiver, 
 	if err := validateState(state); err != nil {
 		return nil, err
 	}
+	// Install checks again. This check saves the transfer.
+	if _, err := s.loadReplacedState(state); err != nil {
+		return nil, err
+	}
 	directory := s.fs.PathJoin(s.incomingDirectory, strconv.FormatUint(s.receiverCount.Add(1), 10))
 	if err := s.fs.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
@@ -53,6 +57,18 @@ func (s *Store) NewSnapshotReceiver(state *wire.ShardState) (*SnapshotReceiver, 
 		store: s, state: state, stream: chunkStream{state: state},
 		directory: directory, receivedSegments: make(map[segment]bool),
 	}, nil
+}
+
+func (s *Store) loadReplacedState(state *wire.ShardState) (*wire.ShardState, error) {
+	if err := s.acquire(); err != nil {
+		return nil, err
+	}
+	defer s.release()
+	existing, err := loadMessages[wire.ShardState](s.db, tableShardState)
+	if err != nil {
+		return nil, err
+	}
+	return findReplacedState(existing, state)
 }
 
 // runStep executes step unless an earlier one failed, and makes its error permanent.
@@ -192,15 +208,14 @@ func (r *SnapshotReceiver) ingestTables() error {
 		return err
 	}
 	defer r.store.release()
-	existing, err := loadMessages[wire.ShardState](r.store.db, tableShardState)
-	if err != nil {
-		return err
-	}
-	replaced, err := findReplacedState(existing, r.state)
+	replaced, err := r.store.loadReplacedState(r.state)
 	if err != nil {
 		return err
 	}
 	if err := r.writeDeletionTables(); err != nil {
+		return err
+	}
+	if err := r.writeSplitDeletionTables(replaced); err != nil {
 		return err
 	}
 	if err := r.writeStateTable(); err != nil {
@@ -216,13 +231,47 @@ func (r *SnapshotReceiver) ingestTables() error {
 	// Pebble panics if an ingestion splits a file that a failed one has split.
 	r.store.ingestionSlot <- struct{}{}
 	defer func() { <-r.store.ingestionSlot }()
-	if err := r.store.health.getFailure(); err != nil {
+	if err := r.checkRangeUnchanged(replaced); err != nil {
 		return err
 	}
 	if err := r.store.db.Ingest(context.Background(), r.paths); err != nil {
 		return err
 	}
 	return r.store.health.getFailure()
+}
+
+// checkRangeUnchanged requires ingestionSlot. It makes the deletion of an overlapping shard durable,
+// because a crash after the ingestion would otherwise leave both shards.
+func (r *SnapshotReceiver) checkRangeUnchanged(replaced *wire.ShardState) error {
+	current, err := r.store.loadReplacedState(r.state)
+	if err != nil {
+		return err
+	}
+	if !current.GetShard().GetHashRange().EqualVT(replaced.GetShard().GetHashRange()) {
+		return fmt.Errorf("%w: the stored shard changed during the installation", ErrRangeConflict)
+	}
+	if r.store.destructionCount.Load() > 0 {
+		return r.store.Flush()
+	}
+	return nil
+}
+
+// writeSplitDeletionTables covers the hashes that replaced has and the snapshot lacks. Their keys precede
+// a split, so the child needs its own snapshot. replaced may be nil.
+func (r *SnapshotReceiver) writeSplitDeletionTables(replaced *wire.ShardState) error {
+	lastHash := r.state.Shard.HashRange.Last
+	if replaced == nil || replaced.Shard.HashRange.Last == lastHash {
+		return nil
+	}
+	released := &wire.HashRange{First: lastHash + 1, Last: replaced.Shard.HashRange.Last}
+	segments, err := listSegments(r.store.db, released)
+	for index := 0; err == nil && index < len(segments); index++ {
+		lower, upper := segments[index].getBounds(released)
+		if err = r.startTable(lower); err == nil {
+			err = r.finishRange(upper)
+		}
+	}
+	return err
 }
 
 // writeDeletionTables covers the stored segments for which the snapshot has no key.

@@ -70,21 +70,31 @@ func (s *Store) CreateShards(states []*wire.ShardState) ([]*Shard, error) {
 // DestroyShard deletes shard and stores tombstone, atomically and durably. shard is nil for a replica
 // that never had state. It must be called on the apply goroutine.
 func (s *Store) DestroyShard(shard *Shard, tombstone *wire.Tombstone) error {
+	s.destructionCount.Add(1)
+	defer s.destructionCount.Add(-1)
 	err := s.commitDurably(func(batch *pebble.Batch) error {
 		if err := writeMessage(batch, encodeTombstoneKey(tombstone), tombstone); err != nil || shard == nil {
 			return err
 		}
-		descriptor := shard.State().Shard
-		if err := batch.Delete(encodeStateKey(descriptor.ShardId), nil); err != nil {
-			return err
-		}
-		return s.deleteSegments(batch, descriptor.HashRange, func(segment) bool { return true })
+		return s.deleteShard(batch, shard)
 	})
 	if err != nil {
 		return fmt.Errorf("destroy replica_id=%d of shard_id=%d: %w", tombstone.ReplicaId, tombstone.ShardId, err)
 	}
 	return nil
 }
+
+func (s *Store) deleteShard(batch *pebble.Batch, shard *Shard) error {
+	descriptor := shard.State().Shard
+	if err := batch.Delete(encodeStateKey(descriptor.ShardId), nil); err != nil {
+		return err
+	}
+	return s.deleteSegments(batch, descriptor.HashRange, func(segment) bool { return true })
+}
+
+// ErrRangeConflict means that a shard overlaps a stored one, which has yet to apply a split or to be
+// removed. The store is unchanged.
+var ErrRangeConflict = errors.New("hash ranges conflict")
 
 func validateState(state *wire.ShardState) error {
 	if hashRange := state.GetShard().GetHashRange(); hashRange == nil || hashRange.First > hashRange.Last {
@@ -93,8 +103,8 @@ func validateState(state *wire.ShardState) error {
 	return nil
 }
 
-// findReplacedState returns the existing state of state's shard, or nil. It fails if storing state
-// would overwrite the keys of another shard or leave keys without a shard.
+// findReplacedState returns the existing state of state's shard, or nil. Its hash range ends higher if
+// it precedes a split. It fails if storing state would overwrite the keys of another shard.
 func findReplacedState(existing []*wire.ShardState, state *wire.ShardState) (replaced *wire.ShardState, err error) {
 	if err := validateState(state); err != nil {
 		return nil, err
@@ -104,11 +114,11 @@ func findReplacedState(existing []*wire.ShardState, state *wire.ShardState) (rep
 		otherRange := other.Shard.HashRange
 		isSameShard := other.Shard.ShardId == state.Shard.ShardId
 		switch {
-		case isSameShard && otherRange.EqualVT(hashRange):
+		case isSameShard && otherRange.First == hashRange.First && otherRange.Last >= hashRange.Last:
 			replaced = other
 		case isSameShard || hashRange.First <= otherRange.Last && otherRange.First <= hashRange.Last:
-			return nil, fmt.Errorf("shard_id=%d with hash_range=%v conflicts with stored shard_id=%d with hash_range=%v",
-				state.Shard.ShardId, hashRange, other.Shard.ShardId, otherRange)
+			return nil, fmt.Errorf("%w: shard_id=%d with hash_range=%v conflicts with stored shard_id=%d with hash_range=%v",
+				ErrRangeConflict, state.Shard.ShardId, hashRange, other.Shard.ShardId, otherRange)
 		}
 	}
 	return replaced, nil

@@ -41,8 +41,11 @@ type Store struct {
 	pressure          *pressureMonitor
 	rowCache          *rowCache
 	receiverCount     atomic.Uint64
-	// ingestionSlot serializes ingestions. It is a channel because it is held across disk writes.
+	// ingestionSlot serializes ingestions, each with its check for overlapping shards. It is a channel
+	// because it is held across disk writes.
 	ingestionSlot chan struct{}
+	// destructionCount counts the shards whose deletion may be visible but is not durable.
+	destructionCount atomic.Int64
 
 	// activeCount counts the calls that use db. Pebble panics on use after Close, so Close waits for them.
 	activeCount atomic.Int64

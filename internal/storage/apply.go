@@ -11,8 +11,16 @@ import (
 // replayCommitted applies the committed entries that the state machine lost with its memory. It
 // runs before recovery, which needs the newest committed descriptor.
 func (r *replica) replayCommitted() error {
-	for r.recovery != nil && r.getState().GetAppliedIndex() < r.log.HardState().Commit {
-		entries, err := r.log.Entries(r.getState().GetAppliedIndex()+1, r.log.HardState().Commit+1, maxApplyBytes)
+	if r.recovery == nil {
+		return nil
+	}
+	return r.applyLogThrough(r.log.HardState().Commit)
+}
+
+// applyLogThrough applies committed entries outside Raft, so a rawNode is outdated afterwards.
+func (r *replica) applyLogThrough(lastIndex uint64) error {
+	for !r.isDestroyed() && r.getState().GetAppliedIndex() < lastIndex {
+		entries, err := r.log.Entries(r.getState().GetAppliedIndex()+1, lastIndex+1, maxApplyBytes)
 		if err != nil {
 			return err
 		}

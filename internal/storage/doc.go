@@ -13,6 +13,8 @@
 //     CODE_OUTCOME_UNKNOWN.
 //   - Every start is treated as a start from an older copy of the disk: a replica takes no part in
 //     Raft until it knows its floor (floor.go, recovery.go).
+//   - The hash ranges of a node's replicas with data never overlap. Every replica whose log has a
+//     committed split applies it, so a majority holds the child's data (split.go).
 //   - Heartbeats are per node pair (peer.go). They start elections (election.go), but no clock
 //     decides whether a read is current.
 package storage

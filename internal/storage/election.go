@@ -39,7 +39,7 @@ type electionState struct {
 	leaderCommitIndex uint64
 	// lostLeaderID is left out when the voters take turns to campaign.
 	lostLeaderID uint64
-	// deferredPreVote arrived while this replica still trusted its leader.
+	// deferredPreVote arrived while this replica still trusted its leader, or before a split gave it data.
 	deferredPreVote *inboundMessage
 
 	campaignAt       time.Duration
@@ -164,6 +164,10 @@ func (r *replica) forgetLeader() error {
 	r.publishStatus()
 	r.election.lostLeaderID = lostLeaderID
 	r.election.campaignAt = r.now + r.getCampaignTurn()
+	return r.receiveDeferredPreVote()
+}
+
+func (r *replica) receiveDeferredPreVote() error {
 	if deferred := r.election.deferredPreVote; deferred != nil {
 		r.election.deferredPreVote = nil
 		return r.receiveMessage(*deferred)

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -18,6 +19,9 @@ const (
 	forcedTermMargin      = 1 << 24
 	forcedReplicaIDMargin = 1 << 20
 )
+
+// staleChildIndex precedes every log entry.
+const staleChildIndex = 1
 
 // forceReconfiguration replaces the shard's members with this replica and a new voter, without a
 // quorum. Only an operator's command leads here.
@@ -75,11 +79,12 @@ func (r *replica) checkForcedReconfiguration(request *wire.ForceReconfiguration,
 // with uncommitted entries must never exist under the old descriptor. The state is durable before
 // the log is reset and before any other replica hears of it.
 func (r *replica) writeForcedState(request *wire.ForceReconfiguration) error {
-	batch := r.shard.Load().NewBatch()
+	batch := &forcedBatch{Batch: r.shard.Load().NewBatch(), replaced: request.Replaced}
 	if err := r.applyLogSuffix(batch); err != nil {
 		return err
 	}
-	next := r.getDescriptor().CloneVT()
+	batch.applySplits(request.Replaced.Splits, math.MaxUint64)
+	next := batch.Descriptor()
 	newReplicaID := request.Replaced.NextReplicaId + forcedReplicaIDMargin
 	next.Replicas = []*wire.Replica{{Id: r.id, NodeId: r.node.id}, {Id: newReplicaID, NodeId: request.TargetNodeId}}
 	next.NextReplicaId = newReplicaID + 1
@@ -92,12 +97,66 @@ func (r *replica) writeForcedState(request *wire.ForceReconfiguration) error {
 	if err := batch.Commit(); err != nil {
 		return err
 	}
-	return r.node.store.Flush()
+	if err := r.node.store.Flush(); err != nil {
+		return err
+	}
+	r.node.replicas.update(func(*replicaTable) {})
+	for _, child := range batch.children {
+		if err := r.startChild(child); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// forcedBatch also applies the splits that the survivor has not, because gateways may route to their children.
+type forcedBatch struct {
+	*kv.Batch
+	replaced *wire.ShardDescriptor
+	children []*kv.Shard
+}
+
+// applySplits applies those of splits that are at or before lastIndex and still fit the hash range. The
+// survivor may lack entries that precede them, so each child starts at staleChildIndex and recovers: it
+// takes a snapshot if it has a quorum, and otherwise needs its own forced reconfiguration.
+func (b *forcedBatch) applySplits(splits []*wire.Split, lastIndex uint64) {
+	for _, split := range splits {
+		if split.Child.ConfigIndex > lastIndex || !b.CanSplit(split) {
+			continue
+		}
+		split = split.CloneVT()
+		for _, member := range split.Child.Replicas {
+			member.FirstIncarnation = 0
+		}
+		b.children = append(b.children, b.Split(split, staleChildIndex))
+	}
+}
+
+// applyEntry ignores the configuration changes other than splits.
+func (b *forcedBatch) applyEntry(entry *raftpb.Entry) error {
+	b.applySplits(b.replaced.Splits, entry.GetIndex())
+	if entry.GetType() == raftpb.EntryNormal {
+		command := &wire.Command{}
+		if err := command.UnmarshalVTUnsafe(entry.Data); err != nil {
+			return err
+		}
+		_, err := b.Apply(entry.GetIndex(), entry.GetTerm(), command, false)
+		return err
+	}
+	if entry.GetIndex() <= b.replaced.ConfigIndex {
+		return nil
+	}
+	_, next, err := decodeConfigurationChange(entry, b.replaced)
+	if next != nil {
+		b.replaced = next
+		b.applySplits(next.Splits, entry.GetIndex())
+	}
+	return err
 }
 
 // applyLogSuffix adds the commands of all unapplied entries to batch. Any of them may have been
 // acknowledged, since a follower learns the commit index later than the client does.
-func (r *replica) applyLogSuffix(batch *kv.Batch) error {
+func (r *replica) applyLogSuffix(batch *forcedBatch) error {
 	for index := r.getState().AppliedIndex + 1; index <= r.getLastIndex(); {
 		entries, err := r.log.Entries(index, r.getLastIndex()+1, maxApplyBytes)
 		if err != nil {
@@ -105,14 +164,7 @@ func (r *replica) applyLogSuffix(batch *kv.Batch) error {
 		}
 		index += uint64(len(entries))
 		for _, entry := range entries {
-			if entry.GetType() != raftpb.EntryNormal {
-				continue
-			}
-			command := &wire.Command{}
-			if err := command.UnmarshalVTUnsafe(entry.Data); err != nil {
-				return err
-			}
-			if _, err := batch.Apply(entry.GetIndex(), entry.GetTerm(), command, false); err != nil {
+			if err := batch.applyEntry(entry); err != nil {
 				return err
 			}
 		}

@@ -49,7 +49,9 @@ type Node struct {
 	peers     peerSet
 	scheduler scheduler
 	snapshots *snapshotTransfers
-	ranges    *rangeSessions
+	// unpairedLogs has the logs without a replica, by shard ID. It is nil outside loadReplicas.
+	unpairedLogs map[uint64]*raftlog.Log
+	ranges       *rangeSessions
 	// pool carries the traffic that has no connection of its own: joins and snapshots.
 	pool *transport.Pool
 
@@ -136,7 +138,9 @@ func (n *Node) load() error {
 	if err != nil {
 		return err
 	}
-	n.loadReplicas()
+	if err := n.loadReplicas(); err != nil {
+		return err
+	}
 	return n.directory.syncDirectory(n.directory.getPath())
 }
 
@@ -154,6 +158,7 @@ func (n *Node) start() {
 	n.spawn(n.runLeadershipPublisher)
 	n.spawn(n.runDiskMonitor)
 	n.spawn(n.runExpiry)
+	n.spawn(n.runUsageMonitor)
 	n.spawn(n.runJoin)
 }
 

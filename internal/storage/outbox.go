@@ -107,7 +107,7 @@ func (n *Node) handlePeerBatch(_ *transport.Call, batch *wire.PeerBatch) {
 		member, tombstone := n.resolveReplica(replicaKey{message.ShardId, message.ToReplicaId})
 		if member != nil {
 			member.enqueueMessage(inboundMessage{message, remote, incarnation})
-		} else if message.FloorQuery != nil {
+		} else if tombstone != nil && message.FloorQuery != nil {
 			remote.enqueue(buildReply(message, &wire.PeerMessage{FloorAnswer: &wire.FloorAnswer{
 				Nonce: message.FloorQuery.Nonce, Floor: tombstone.Floor, CommittedFloor: tombstone.Floor, Committed: tombstone.Shard,
 			}}))

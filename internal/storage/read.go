@@ -40,6 +40,8 @@ type shardRead struct {
 	confirmed  voterMask
 	// superseded means that the leadership ended before the read did.
 	superseded bool
+	// lastHash is the end of the hashes that the shard still owned after the read.
+	lastHash uint64
 }
 
 type readTarget struct {
@@ -97,6 +99,7 @@ func (s *readSet) execute() {
 		// A former leader may already have applied entries that its successor has not, and a later
 		// read from the successor would go backwards.
 		read := &s.shards[index]
+		read.lastHash = read.replica.getLastReadableHash()
 		current := read.replica.leadership.Load()
 		read.superseded = err != nil || current == nil || current.term != read.leadership.term
 	}
@@ -166,6 +169,8 @@ func (s *readSet) finish() {
 	for index, target := range s.targets {
 		switch read := &s.shards[target.shardIndex]; {
 		case read.superseded || !read.leadership.isQuorum(read.confirmed):
+			e.results[target.operationIndex] = read.replica.buildNotLeader()
+		case max(s.calls[index].Hash, s.calls[index].Operation.GetOptions().GetHashRange().GetLast()) > read.lastHash:
 			e.results[target.operationIndex] = read.replica.buildNotLeader()
 		case s.calls[index].NeedsLog:
 			// The entry commits the time by which the row has expired, so it can never reappear.

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -84,10 +85,10 @@ func buildConfState(descriptor *wire.ShardDescriptor) *raftpb.ConfState {
 }
 
 // buildConfChange returns the Raft change from current to next. Leaving a joint configuration is
-// the empty change.
-func buildConfChange(current, next *wire.ShardDescriptor) *raftpb.ConfChangeV2 {
+// the empty change. child is nil unless the change is a split.
+func buildConfChange(current, next, child *wire.ShardDescriptor) *raftpb.ConfChangeV2 {
 	change := &raftpb.ConfChangeV2{
-		Context: mustMarshal(&wire.ConfigurationChange{ExpectedConfigIndex: current.ConfigIndex, Shard: next}),
+		Context: mustMarshal(&wire.ConfigurationChange{ExpectedConfigIndex: current.ConfigIndex, Shard: next, Child: child}),
 	}
 	if current.IsJoint() {
 		return change
@@ -97,6 +98,10 @@ func buildConfChange(current, next *wire.ShardDescriptor) *raftpb.ConfChangeV2 {
 	}
 	add := func(changeType raftpb.ConfChangeType, replicaID uint64) {
 		change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: &changeType, NodeId: &replicaID})
+	}
+	if child != nil {
+		// Raft ignores an update, whereas it takes an empty change for the end of a joint configuration.
+		add(raftpb.ConfChangeUpdateNode, next.Replicas[0].Id)
 	}
 	for _, member := range next.Replicas {
 		switch previous := current.FindReplica(member.Id); {
@@ -126,7 +131,19 @@ func decodeConfigurationChange(entry *raftpb.Entry, current *wire.ShardDescripto
 		return nil, nil, err
 	}
 	content.Shard.ConfigIndex = entry.GetIndex()
+	if content.Child != nil {
+		content.Child.ConfigIndex = entry.GetIndex()
+		content.Shard.Splits = append(content.Shard.Splits, &wire.Split{Child: content.Child, LogTerm: entry.GetTerm()})
+	}
 	return change, content.Shard, nil
+}
+
+// findCreatingSplit returns the split that produced descriptor, or nil if another change did.
+func findCreatingSplit(descriptor *wire.ShardDescriptor) *wire.Split {
+	if splits := descriptor.GetSplits(); len(splits) > 0 && splits[len(splits)-1].Child.ConfigIndex == descriptor.ConfigIndex {
+		return splits[len(splits)-1]
+	}
+	return nil
 }
 
 // listDescriptors returns the newest committed descriptor and the later ones in the log.
@@ -160,9 +177,13 @@ func (r *replica) listDescriptors() (committed *wire.ShardDescriptor, pending []
 
 // proposeDescriptor requires canPropose. The channel receives the outcome.
 func (r *replica) proposeDescriptor(next *wire.ShardDescriptor) <-chan *wire.AdminResponse {
+	return r.proposeChange(buildConfChange(r.getDescriptor(), next, nil))
+}
+
+func (r *replica) proposeChange(raftChange *raftpb.ConfChangeV2) <-chan *wire.AdminResponse {
 	change := &pendingChange{done: make(chan *wire.AdminResponse, 1)}
 	r.proposals.change = change
-	if err := r.rawNode.ProposeConfChange(buildConfChange(r.getDescriptor(), next)); err != nil {
+	if err := r.rawNode.ProposeConfChange(raftChange); err != nil {
 		r.finishChange(wire.NewAdminFailure(wire.CodeUnavailable, "propose configuration change: %v", err))
 	}
 	r.scheduleTick(activeTickInterval)
@@ -173,6 +194,7 @@ func (r *replica) finishChange(outcome *wire.AdminResponse) {
 	if r.proposals.change != nil {
 		r.proposals.change.done <- outcome
 		r.proposals.change = nil
+		r.proposedSplitHash.Store(0)
 	}
 }
 
@@ -212,6 +234,10 @@ func (r *replica) applyConfigurationChange(entry *raftpb.Entry) error {
 		return err
 	}
 	outcome := wire.NewAdminFailure(wire.CodeConditionFailed, "the configuration changed in the meantime")
+	var child *kv.Shard
+	if split := findCreatingSplit(next); split != nil {
+		child = batch.Split(split, entry.GetIndex())
+	}
 	if next != nil {
 		// A leader that applies its own demotion steps down silently, on a node that stays live.
 		if r.getDescriptor().FindReplica(r.status.Lead).IsVoter() && !next.FindReplica(r.status.Lead).IsVoter() {
@@ -223,6 +249,11 @@ func (r *replica) applyConfigurationChange(entry *raftpb.Entry) error {
 	}
 	if err := batch.Commit(); err != nil {
 		return err
+	}
+	if child != nil {
+		if err := r.startChild(child); err != nil {
+			return err
+		}
 	}
 	if next != nil && r.rawNode != nil {
 		r.rawNode.ApplyConfChange(change)
@@ -236,10 +267,17 @@ func (r *replica) applyConfigurationChange(entry *raftpb.Entry) error {
 	return nil
 }
 
-// destroyIfRemoved deletes the replica if the committed descriptor proof no longer contains it.
+// destroyIfRemoved deletes the replica if the committed descriptor proof no longer contains it, or
+// supersedes its shard.
 func (r *replica) destroyIfRemoved(proof *wire.ShardDescriptor) error {
-	if r.isDestroyed() || proof.GetShardId() != r.shardID || !proof.ProvesRemoval(r.id) {
+	isRemoved := proof.GetShardId() == r.shardID && proof.ProvesRemoval(r.id)
+	if r.isDestroyed() || !isRemoved && !proof.Supersedes(r.getDescriptor()) {
 		return nil
+	}
+	if isRemoved {
+		if err := r.applyCommittedSplits(proof); err != nil || r.isDestroyed() {
+			return err
+		}
 	}
 	r.logger.Debug("replica removed", "config_index", proof.ConfigIndex)
 	tombstone := &wire.Tombstone{ShardId: r.shardID, ReplicaId: r.id, Shard: proof, Floor: r.getLogPosition(r.log.HardState().Commit)}

@@ -175,6 +175,10 @@ func (r *replica) finishRecoveryIfCovered() error {
 		return slices.Contains(r.recovery.lostNodeIDs, member.NodeId)
 	}}
 	floor := evidence.computeFloor()
+	if evidence.getCommitted().FindReplica(r.id).GetFirstIncarnation() == r.node.incarnation {
+		// The shard is younger than this process, so no earlier incarnation has promised anything in it.
+		floor = &wire.Floor{Term: bootstrapTerm}
+	}
 	if floor == nil {
 		var awaited []uint64
 		for _, member := range evidence.listMissing() {

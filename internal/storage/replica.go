@@ -35,6 +35,9 @@ type replica struct {
 	leaderHint atomic.Pointer[wire.ShardLeader]
 	report     atomic.Pointer[wire.ReplicaReport]
 	checksum   atomic.Pointer[computedChecksum]
+	// proposedSplitHash is the split point of the split that this leader has in flight, or 0.
+	proposedSplitHash atomic.Uint64
+	usage             usageTracker
 	// nextTickAt is the uptime at which the ticker wakes the replica.
 	nextTickAt atomic.Int64
 
@@ -313,6 +316,11 @@ func (r *replica) receiveMessage(message inboundMessage) error {
 		return r.receiveFloorAnswer(message)
 	case r.recovery != nil:
 		r.scheduleTick(floorQueryInterval)
+		// The first pre-vote of a split's child can arrive before the parent has applied the split.
+		if descriptor == nil && message.Raft.GetType() == int32(raftpb.MsgPreVote) {
+			deferred := message // Only this case allocates.
+			r.election.deferredPreVote = &deferred
+		}
 	case message.Raft != nil:
 		return r.receiveRaftMessage(message)
 	}

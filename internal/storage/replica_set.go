@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/raftlog"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -74,28 +75,25 @@ func (s *replicaSet) update(change func(*replicaTable)) {
 
 // loadReplicas pairs the stored shards with their logs. Either side may be missing or older than
 // the other, which is the same as an older copy of the disk.
-func (n *Node) loadReplicas() {
-	logs := make(map[uint64]*raftlog.Log)
+func (n *Node) loadReplicas() error {
+	n.unpairedLogs = make(map[uint64]*raftlog.Log)
+	defer func() { n.unpairedLogs = nil }()
 	for _, log := range n.log.Logs() {
-		logs[log.ShardID()] = log
+		n.unpairedLogs[log.ShardID()] = log
 	}
 	n.replicas.update(func(table *replicaTable) {
 		for _, tombstone := range n.store.Tombstones() {
 			table.tombstones[replicaKey{tombstone.ShardId, tombstone.ReplicaId}] = tombstone
 		}
 		for _, shard := range n.store.Shards() {
-			descriptor := shard.State().Shard
-			// A stored descriptor always contains this node: a replica is destroyed instead of
-			// applying its own removal.
-			replicaID := descriptor.FindReplicaOnNode(n.id).Id
-			log := logs[descriptor.ShardId]
-			if log == nil || log.ReplicaID() != replicaID {
-				log = n.log.Create(descriptor.ShardId, replicaID)
-			}
-			delete(logs, descriptor.ShardId)
-			table.byShard[descriptor.ShardId] = newReplica(n, log, shard)
+			n.addStoredReplica(table, shard)
 		}
-		for shardID, log := range logs {
+	})
+	if err := n.replayUnflushedSplits(); err != nil {
+		return err
+	}
+	n.replicas.update(func(table *replicaTable) {
+		for shardID, log := range n.unpairedLogs {
 			if table.tombstones[replicaKey{shardID, log.ReplicaID()}] != nil {
 				log.Destroy()
 			} else {
@@ -103,16 +101,32 @@ func (n *Node) loadReplicas() {
 			}
 		}
 	})
+	return nil
+}
+
+// addStoredReplica pairs shard with its log in unpairedLogs, or with a new one.
+func (n *Node) addStoredReplica(table *replicaTable, shard *kv.Shard) {
+	descriptor := shard.State().Shard
+	// A stored descriptor always contains this node: a replica is destroyed instead of applying its
+	// own removal.
+	replicaID := descriptor.FindReplicaOnNode(n.id).Id
+	log := n.unpairedLogs[descriptor.ShardId]
+	if log == nil || log.ReplicaID() != replicaID {
+		log = n.log.Create(descriptor.ShardId, replicaID)
+	}
+	delete(n.unpairedLogs, descriptor.ShardId)
+	table.byShard[descriptor.ShardId] = newReplica(n, log, shard)
 }
 
 // resolveReplica returns the node's replica of key.shardID, which may have another replica ID, or
-// else the tombstone of key. If there is neither, it creates a replica without data.
+// else the tombstone of key. If there is neither, it creates a replica without data, or returns two
+// nils for a shard that may not exist.
 func (n *Node) resolveReplica(key replicaKey) (*replica, *wire.Tombstone) {
 	table := n.replicas.load()
 	if member := table.byShard[key.shardID]; member != nil && member.id == key.replicaID {
 		return member, nil
 	}
-	if table.tombstones[key] == nil && table.byShard[key.shardID] == nil {
+	if table.tombstones[key] == nil && table.byShard[key.shardID] == nil && !table.mayBeDiscardedChild(key.shardID) {
 		n.replicas.update(func(updated *replicaTable) {
 			if updated.tombstones[key] == nil && updated.byShard[key.shardID] == nil {
 				updated.byShard[key.shardID] = newReplica(n, n.log.Create(key.shardID, key.replicaID), nil)

@@ -53,6 +53,8 @@ func (r *replica) administer(request *wire.ShardAdminRequest) (*wire.AdminRespon
 		return wire.NewAdminFailure(wire.CodeNotLeader, "shard_id=%d is not led by this node, or is changing", r.shardID), nil
 	case request.GetChangeReplicas() != nil:
 		return r.changeReplicas(request.GetChangeReplicas())
+	case request.GetSplitShard() != nil:
+		return r.splitShard(request.GetSplitShard())
 	case request.GetComputeChecksum():
 		r.propose(r.leadership.Load(), &proposal{command: &wire.Command{ComputeChecksum: true}})
 	case !r.transferLeadership(request.GetTransferLeadershipTo()):

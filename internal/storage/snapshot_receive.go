@@ -80,7 +80,10 @@ func (n *Node) runSnapshotTransfer(first *wire.SnapshotChunk, chunks <-chan inco
 	}()
 	receiver, err := n.store.NewSnapshotReceiver(first.State)
 	if err != nil {
-		n.logger.Warn("cannot receive a snapshot", "error", err)
+		if !errors.Is(err, kv.ErrRangeConflict) {
+			n.logger.Warn("cannot receive a snapshot", "error", err)
+		}
+		(<-chunks).result <- err
 		return
 	}
 	defer receiver.Abort()
@@ -125,11 +128,15 @@ func (n *Node) finishSnapshot(first *wire.SnapshotChunk, receiver *kv.SnapshotRe
 	if member == nil || member.id != first.ToReplicaId || descriptor.FindReplicaOnNode(n.id).GetId() != member.id {
 		return fmt.Errorf("replica_id=%d is not on this node", first.ToReplicaId)
 	}
-	return member.runTask(func() {
-		if err := member.installSnapshot(first.State, receiver); err != nil {
-			n.fail(err)
+	var installErr error
+	if err := member.runTask(func() {
+		if installErr = member.installSnapshot(first.State, receiver); installErr != nil && !errors.Is(installErr, kv.ErrRangeConflict) {
+			n.fail(installErr)
 		}
-	})
+	}); err != nil {
+		return err
+	}
+	return installErr
 }
 
 // installSnapshot replaces the applied state and restarts Raft from it, as a restart would.
@@ -137,18 +144,25 @@ func (r *replica) installSnapshot(state *wire.ShardState, receiver *kv.SnapshotR
 	if r.isDestroyed() || r.leadership.Load() != nil || state.AppliedIndex <= r.getState().GetAppliedIndex() {
 		return nil
 	}
+	if err := r.applyCommittedSplits(state.Shard); err != nil || r.isDestroyed() {
+		return err
+	}
 	shard, err := receiver.Install()
 	if err != nil {
 		return err
 	}
+	r.replaceShard(shard)
+	r.node.metrics.snapshotsInstalled.Inc()
+	r.logger.Debug("snapshot installed", "applied_index", state.AppliedIndex)
+	return nil
+}
+
+func (r *replica) replaceShard(shard *kv.Shard) {
 	r.shard.Store(shard)
-	r.learnReplicas(state.Shard)
+	r.learnReplicas(r.getDescriptor())
 	r.reconcileLog()
 	r.node.replicas.update(func(*replicaTable) {})
 	if r.rawNode != nil {
 		r.startRaft()
 	}
-	r.node.metrics.snapshotsInstalled.Inc()
-	r.logger.Debug("snapshot installed", "applied_index", state.AppliedIndex)
-	return nil
 }
