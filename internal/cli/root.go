@@ -71,7 +71,7 @@ func newRootCommand() *cobra.Command {
 	}
 	addGroup("Servers:", newDevCommand(), newStorageCommand(), newGatewayCommand())
 	addGroup("Data:", newGetCommand(), newPutCommand(), newDeleteCommand(), newScanCommand(), newIncrementCommand(), newLookupCommand())
-	addGroup("Administration:", newInitCommand(), newStatusCommand(), newDashboardCommand(), newNodeCommand(), newCredentialsCommand(), newTokenCommand(), newConfigCommand())
+	addGroup("Administration:", newInitCommand(), newStatusCommand(), newDashboardCommand(), newNodeCommand(), newShardCommand(), newCredentialsCommand(), newTokenCommand(), newConfigCommand())
 	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
 		if strings.HasPrefix(err.Error(), "unknown shorthand flag") {
 			return fmt.Errorf("%w (put -- before an argument that starts with -)", err)

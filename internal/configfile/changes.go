@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -38,6 +39,13 @@ func describeEntries(config *wire.ClusterConfig) map[string]string {
 		describeSetting("http_max_age", caps.HTTPMaxAge()),
 		describeSetting("http_max_requests", caps.GetHttpMaxRequests()),
 	)}
+	limits := config.GetShards()
+	entries["shards"] = describeSettings(
+		describeSetting("max_size_mib", limits.GetMaxSizeMib()),
+		describeSetting("max_calls_per_second", limits.GetMaxCallsPerSecond()),
+		describeSetting("load_window", time.Duration(limits.GetLoadWindowMs())*time.Millisecond),
+		describeSetting("max_count", limits.GetMaxCount()),
+	)
 	for _, namespace := range config.Namespaces {
 		entries["namespace "+namespace.Name] = ""
 	}

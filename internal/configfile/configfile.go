@@ -27,6 +27,7 @@ type document struct {
 	Namespaces  []string          `yaml:"namespaces"`
 	Tenants     map[string]tenant `yaml:"tenants,omitempty"`
 	Connections connections       `yaml:"connections,omitempty"`
+	Shards      shards            `yaml:"shards,omitempty"`
 }
 
 type tenant struct {
@@ -39,6 +40,13 @@ type connections struct {
 	MaxAge          *time.Duration `yaml:"max_age,omitempty"`
 	HTTPMaxAge      *time.Duration `yaml:"http_max_age,omitempty"`
 	HTTPMaxRequests *uint32        `yaml:"http_max_requests,omitempty"`
+}
+
+type shards struct {
+	MaxSizeMiB        *uint32        `yaml:"max_size_mib,omitempty"`
+	MaxCallsPerSecond *uint32        `yaml:"max_calls_per_second,omitempty"`
+	LoadWindow        *time.Duration `yaml:"load_window,omitempty"`
+	MaxCount          *uint32        `yaml:"max_count,omitempty"`
 }
 
 // File is a valid configuration file.
@@ -104,7 +112,32 @@ func (d *document) buildConfig() (config *wire.ClusterConfig, err error) {
 			HttpMaxRequests: readPositive(&err, d.Connections.HTTPMaxRequests, "connections", "http_max_requests"),
 		}
 	}
+	if d.Shards != (shards{}) {
+		config.Shards = d.Shards.buildLimits(&err)
+	}
 	return config, err
+}
+
+func (s *shards) buildLimits(firstErr *error) *wire.ShardLimits {
+	limits := &wire.ShardLimits{
+		MaxSizeMib:        readPositive(firstErr, s.MaxSizeMiB, "shards", "max_size_mib"),
+		MaxCallsPerSecond: readPositive(firstErr, s.MaxCallsPerSecond, "shards", "max_calls_per_second"),
+		MaxCount:          readPositive(firstErr, s.MaxCount, "shards", "max_count"),
+	}
+	if s.LoadWindow != nil {
+		*firstErr = cmp.Or(*firstErr, topology.ValidateLoadWindow(*s.LoadWindow))
+		limits.LoadWindowMs = uint32(s.LoadWindow.Milliseconds())
+	}
+	return limits
+}
+
+func formatShards(limits *wire.ShardLimits) shards {
+	return shards{
+		MaxSizeMiB:        omitZero(limits.GetMaxSizeMib()),
+		MaxCallsPerSecond: omitZero(limits.GetMaxCallsPerSecond()),
+		LoadWindow:        omitZero(time.Duration(limits.GetLoadWindowMs()) * time.Millisecond),
+		MaxCount:          omitZero(limits.GetMaxCount()),
+	}
 }
 
 // readPositive returns 0 for an absent key. It stores its error in firstErr unless that is set.
@@ -133,6 +166,7 @@ func Format(config *wire.ClusterConfig) ([]byte, error) {
 	formatted := document{
 		Revision: omitZero(config.Revision),
 		Tenants:  map[string]tenant{},
+		Shards:   formatShards(config.GetShards()),
 		Connections: connections{
 			MaxAge:          omitZero(caps.MaxAge()),
 			HTTPMaxAge:      omitZero(caps.HTTPMaxAge()),

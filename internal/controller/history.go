@@ -39,6 +39,11 @@ type history struct {
 	zoneOutageAt    map[string]time.Time
 	clusterOutageAt time.Time
 	checksums       checksumSchedule
+	load            loadHistory
+	// swapMoves has, by shard ID, the halves of the replica swaps in progress.
+	swapMoves map[uint64]swapMove
+	// splitAt is the time of the last round that planned a split.
+	splitAt time.Time
 }
 
 func newHistory(config Config) *history {
@@ -48,6 +53,8 @@ func newHistory(config Config) *history {
 		mismatchIndexes: map[uint64]uint64{},
 		transfers:       map[uint64]leadershipTransfer{},
 		zoneOutageAt:    map[string]time.Time{},
+		load:            loadHistory{shards: map[uint64]*shardLoad{}},
+		swapMoves:       map[uint64]swapMove{},
 	}
 }
 
@@ -56,6 +63,8 @@ func (h *history) observeView(view *clusterView, now time.Time) []checksumMismat
 	h.observeNodes(view, now)
 	h.observeOutages(view, now)
 	h.observeLearners(view, now)
+	h.observeSwapMoves(view, now)
+	h.load.observeView(view, now)
 	maps.DeleteFunc(h.transfers, func(_ uint64, transfer leadershipTransfer) bool {
 		return now.Sub(transfer.requestedAt) >= h.config.StableDelay
 	})
@@ -119,8 +128,13 @@ func (h *history) observeLearners(view *clusterView, now time.Time) {
 // recordSteps notes the steps that the executor is about to send.
 func (h *history) recordSteps(steps []step, now time.Time) {
 	for _, planned := range steps {
-		if planned.request.GetTransferLeadershipTo() != 0 {
+		switch {
+		case planned.request.GetTransferLeadershipTo() != 0:
 			h.transfers[planned.request.ShardId] = leadershipTransfer{targetNodeID: planned.subject.Id, requestedAt: now}
+		case planned.request.GetSplitShard() != nil:
+			h.splitAt = now
+		case planned.swapSourceNodeID != 0:
+			h.swapMoves[planned.request.ShardId] = swapMove{planned.swapSourceNodeID, planned.subject.Id, now}
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -160,10 +161,11 @@ func (l *controlLoop) executeStep(ctx context.Context, planned step) error {
 
 // syncShards copies all newer descriptors of view into the cluster state, in one update.
 func (l *controlLoop) syncShards(view *clusterView) {
-	newer := map[uint64]*wire.ShardDescriptor{}
-	for index, shard := range view.shards {
-		if shard.descriptor != view.state.Shards[index] {
-			newer[shard.descriptor.ShardId] = shard.descriptor
+	var newer []*wire.ShardDescriptor
+	stored := topology.NewShardMap(view.state.Shards)
+	for _, shard := range view.shards {
+		if shard.descriptor != stored[shard.descriptor.ShardId] {
+			newer = append(newer, shard.descriptor)
 		}
 	}
 	if len(newer) == 0 {
@@ -173,11 +175,7 @@ func (l *controlLoop) syncShards(view *clusterView) {
 	ctx, cancel := context.WithTimeout(l.ctx, l.config.StepTimeout)
 	defer cancel()
 	_, err := l.commitChange(ctx, func(state *wire.ClusterState) error {
-		for index, stored := range state.Shards {
-			if descriptor := newer[stored.ShardId]; descriptor.GetConfigIndex() > stored.ConfigIndex {
-				state.Shards[index] = descriptor
-			}
-		}
+		state.Shards = topology.MergeShards(state.Shards, newer)
 		return nil
 	})
 	if err != nil && !errors.Is(err, context.Canceled) {

@@ -20,7 +20,7 @@ func (p *planner) advanceMove(shard *shardPlan) {
 		if !p.isViable(shard, learner) {
 			continue
 		}
-		source := p.chooseSource(shard.members, p.getNode(learner))
+		source := p.chooseMoveSource(shard, learner)
 		// The learner may be the voter that an earlier move has just demoted, in any zone.
 		if source == nil || source.isDraining() && p.expectsBetterZone(excludeNode(shard.members, source), p.getNode(learner)) {
 			continue

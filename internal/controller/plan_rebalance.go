@@ -26,7 +26,7 @@ func (p *planner) groupMovableShards() []*shardGroup {
 	groupByMembers := map[[topology.ReplicationFactor]*nodePlan]*shardGroup{}
 	for _, shard := range p.shards {
 		// Moving the metadata shard would balance no load and could interrupt the controller.
-		if shard.descriptor.ShardId == wire.MetadataShardID || len(shard.learners) > 0 || !shard.isMovable() || !shard.areOtherVotersCaughtUp(nil) {
+		if shard.descriptor.ShardId == wire.MetadataShardID || !shard.isSettled() {
 			continue
 		}
 		members := [topology.ReplicationFactor]*nodePlan(shard.members)

@@ -14,6 +14,8 @@ type step struct {
 	// subject is the node whose replica the step concerns.
 	subject     *wire.Node
 	description string
+	// swapSourceNodeID is the node whose replica a new learner replaces in a swap, or 0.
+	swapSourceNodeID uint64
 }
 
 type plan struct {
@@ -27,6 +29,7 @@ type plan struct {
 type planner struct {
 	plan
 	config  Config
+	limits  *wire.ShardLimits
 	history *history
 	now     time.Time
 	nodes   []*nodePlan
@@ -79,16 +82,28 @@ func planSteps(view *clusterView, past *history, now time.Time) plan {
 			phase(shard)
 		}
 	}
+	p.destroySuperseded(view.superseded)
 	p.planChecksums()
 	if !p.hasUrgentMoves {
+		p.planSplits()
 		p.rebalanceReplicas()
 	}
 	p.rebalanceLeaders()
+	// Swaps keep the counts, so they wait until those are even.
+	if past.load.isPeriodEnd && !p.hasUrgentMoves && len(past.transfers) == 0 {
+		if !p.inProgress && len(past.swapMoves) == 0 && !slices.ContainsFunc(p.nodes, func(node *nodePlan) bool { return node.isGaining }) {
+			p.swapReplicas()
+		}
+		if !slices.ContainsFunc(p.nodes, func(node *nodePlan) bool { return node.newLeaderCount > 0 }) {
+			p.swapLeaders()
+		}
+	}
 	return p.plan
 }
 
 func newPlanner(view *clusterView, past *history, now time.Time) *planner {
 	p := &planner{config: past.config, history: past, now: now, sharedShardCounts: make([]int32, len(view.nodes)*len(view.nodes))}
+	p.limits = view.state.GetConfig().GetShards()
 	var zones []string
 	for _, node := range view.nodes {
 		if !slices.Contains(zones, node.Zone) {
@@ -180,5 +195,15 @@ func (p *planner) destroyStrays(shard *shardPlan) {
 			request := &wire.ShardAdminRequest{Action: &wire.ShardAdminRequest_DestroyRemovedReplica{DestroyRemovedReplica: shard.descriptor}}
 			p.addStep(shard, stray.node, stray.node, request, "destroy a removed replica")
 		}
+	}
+}
+
+func (p *planner) destroySuperseded(replicas []supersededReplica) {
+	for _, replica := range replicas {
+		request := &wire.ShardAdminRequest{
+			NodeId: replica.node.Id, ShardId: replica.report.ShardId,
+			Action: &wire.ShardAdminRequest_DestroyRemovedReplica{DestroyRemovedReplica: replica.proof},
+		}
+		p.steps = append(p.steps, step{address: replica.node.Address, request: request, subject: replica.node.Node, description: "destroy a replica of a discarded split"})
 	}
 }

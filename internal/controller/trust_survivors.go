@@ -50,16 +50,37 @@ func TrustSurvivors(ctx context.Context, pool *transport.Pool, addresses []strin
 	if err := r.admitEmptyNodes(ctx); err != nil {
 		return 0, err
 	}
-	replicaCount := 0
-	var failures []error
-	for _, shard := range r.view.shards {
-		acceptedCount, err := r.recoverShard(ctx, shard)
-		replicaCount += acceptedCount
-		if err != nil {
-			failures = append(failures, fmt.Errorf("shard_id=%d: %w", shard.descriptor.ShardId, err))
+	return r.recoverShards(ctx)
+}
+
+// recoverShards makes another pass for the children that a forced reconfiguration has split off on its
+// survivor. Before that they have no surviving voter with data, or are unknown.
+func (r *survivorRecovery) recoverShards(ctx context.Context) (replicaCount int, err error) {
+	isRecovered := map[uint64]bool{}
+	for {
+		var failures []error
+		hasForced := false
+		for _, shard := range r.view.shards {
+			shardID := shard.descriptor.ShardId
+			if isRecovered[shardID] {
+				continue
+			}
+			acceptedCount, err := r.recoverShard(ctx, shard)
+			replicaCount += acceptedCount
+			if isRecovered[shardID] = err == nil; err != nil {
+				failures = append(failures, fmt.Errorf("shard_id=%d: %w", shardID, err))
+			}
+			hasForced = hasForced || err == nil && !r.hasSurvivingQuorum(shard)
+		}
+		if !hasForced {
+			return replicaCount, errors.Join(failures...)
+		}
+		// A child's replica reports its data a moment after its parent's response.
+		sleepContext(ctx, 2*retryDelay)
+		if err := r.collectView(ctx, r.view.state); err != nil {
+			return replicaCount, err
 		}
 	}
-	return replicaCount, errors.Join(failures...)
 }
 
 // resolveLostNodes returns every identity that matches a name and is not live. A wiped node has a

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -13,7 +14,15 @@ type clusterView struct {
 	state    *wire.ClusterState
 	nodes    []*nodeView
 	nodeByID map[uint64]*nodeView
-	shards   []*shardView
+	// shards is in hash order, and includes the children of splits that the state does not have yet.
+	shards     []*shardView
+	superseded []supersededReplica
+}
+
+// supersededReplica belongs to the child of a split that a forced reconfiguration has discarded.
+type supersededReplica struct {
+	*replicaView
+	proof *wire.ShardDescriptor
 }
 
 type nodeView struct {
@@ -53,12 +62,7 @@ func newClusterView(state *wire.ClusterState, reports []*wire.NodeReport) *clust
 	for _, node := range state.Nodes {
 		view.addNode(node)
 	}
-	shardByID := make(map[uint64]*shardView, len(state.Shards))
-	for _, descriptor := range state.Shards {
-		shard := &shardView{descriptor: descriptor}
-		view.shards = append(view.shards, shard)
-		shardByID[descriptor.ShardId] = shard
-	}
+	descriptors := topology.NewShardMap(state.Shards)
 	for _, report := range reports {
 		node := view.nodeByID[report.GetNode().GetId()]
 		if node == nil || node.IsRetired() || node.isLive() || report.ClusterId != state.ClusterId {
@@ -66,20 +70,35 @@ func newClusterView(state *wire.ClusterState, reports []*wire.NodeReport) *clust
 		}
 		node.report = report
 		for _, replica := range report.Replicas {
-			shard := shardByID[replica.ShardId]
-			if shard == nil {
-				continue
-			}
-			if replica.Shard.GetConfigIndex() > shard.descriptor.ConfigIndex {
-				shard.descriptor = replica.Shard
-			}
-			shard.strays = append(shard.strays, &replicaView{id: replica.ReplicaId, node: node, report: replica})
+			descriptors.Add(replica.Shard)
 		}
 	}
+	view.addShards(descriptors)
 	for _, shard := range view.shards {
 		view.resolveReplicas(shard)
 	}
 	return view
+}
+
+// addShards lists every reported replica as a stray of its shard, or as superseded.
+func (v *clusterView) addShards(descriptors topology.ShardMap) {
+	listed, proofs := descriptors.List()
+	shardByID := make(map[uint64]*shardView, len(listed))
+	for _, descriptor := range listed {
+		shard := &shardView{descriptor: descriptor}
+		v.shards = append(v.shards, shard)
+		shardByID[descriptor.ShardId] = shard
+	}
+	for _, node := range v.nodes {
+		for _, report := range node.report.GetReplicas() {
+			replica := &replicaView{id: report.ReplicaId, node: node, report: report}
+			if shard := shardByID[report.ShardId]; shard != nil {
+				shard.strays = append(shard.strays, replica)
+			} else if proof := proofs[report.ShardId]; proof.Supersedes(report.Shard) {
+				v.superseded = append(v.superseded, supersededReplica{replica, proof})
+			}
+		}
+	}
 }
 
 func (v *clusterView) addNode(node *wire.Node) *nodeView {

@@ -33,6 +33,7 @@ func (e *execution) dispatchLocked(now time.Time) {
 		e.retryAt = time.Time{}
 	}
 	view := e.gateway.view.Load()
+	e.divideLookupsLocked(view.table)
 	assignments := make([]assignment, 0, e.pendingCount)
 	resentCount := 0
 	for index := range e.tasks {

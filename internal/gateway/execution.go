@@ -212,7 +212,7 @@ func (e *execution) armTimerLocked(now time.Time) {
 func (e *execution) finish(now time.Time) {
 	g := e.gateway
 	for _, fanOut := range e.fanOuts {
-		e.results[fanOut.index] = mergeLookup(e.request.Operations[fanOut.index], e.results[fanOut.start:fanOut.end])
+		e.results[fanOut.index] = mergeLookup(e.request.Operations[fanOut.index], fanOut.listResults(e.results))
 	}
 	g.removeExecution(e)
 	e.releaseResources(true)

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -15,9 +17,10 @@ const (
 	fanOutBurst      = 100
 )
 
-// fanOut is the lookup at index, whose parts are the tasks from start to end, exclusive.
+// fanOut is the lookup at index. The hash ranges of the tasks at partIndexes cover every hash once.
 type fanOut struct {
-	index, start, end int
+	index       int
+	partIndexes []int
 }
 
 func newFanOutLimiter() *rate.Limiter {
@@ -39,17 +42,47 @@ func (e *execution) prepareLookupLocked(now time.Time, index int) {
 			fmt.Sprintf("lookups without partition_key are limited to %d per second", fanOutsPerSecond)))
 		return
 	}
-	start := len(e.tasks)
-	for _, route := range g.view.Load().table.Routes() {
-		if route.Last != wire.MetadataHash {
-			e.tasks = append(e.tasks, newLookupTask(requestID, max(route.First, wire.MetadataHash+1), route.Last))
-			e.results = append(e.results, nil)
-			e.pendingCount++
-		}
-	}
-	e.fanOuts = append(e.fanOuts, fanOut{index: index, start: start, end: len(e.tasks)})
+	// divideLookupsLocked turns this part into one per shard.
+	e.fanOuts = append(e.fanOuts, fanOut{index: index})
+	e.addLookupPartLocked(&e.fanOuts[len(e.fanOuts)-1], newLookupTask(requestID, wire.MetadataHash+1, math.MaxUint64))
 	// finish replaces this result with the merged one.
 	e.setResultLocked(index, &wire.Result{Code: wire.CodeUnavailable})
+}
+
+func (e *execution) addLookupPartLocked(lookup *fanOut, part task) {
+	lookup.partIndexes = append(lookup.partIndexes, len(e.tasks))
+	e.tasks, e.results = append(e.tasks, part), append(e.results, nil)
+	e.pendingCount++
+}
+
+// divideLookupsLocked divides each unfinished part that spans several routes. A shard refuses a part
+// that it owns only the start of, as it does after a split.
+func (e *execution) divideLookupsLocked(table *topology.RoutingTable) {
+	for fanOutIndex := range e.fanOuts {
+		lookup := &e.fanOuts[fanOutIndex]
+		for position := 0; position < len(lookup.partIndexes); position++ {
+			index := lookup.partIndexes[position]
+			part := &e.tasks[index]
+			requestID, lastHash := part.operation.RequestId, part.operation.Options.HashRange.Last
+			route := &table.Routes()[table.FindIndex(part.hash)]
+			if e.results[index] != nil || route.Last >= lastHash {
+				continue
+			}
+			if part.frame != nil {
+				e.abandonSendLocked(part)
+			}
+			*part = newLookupTask(requestID, part.hash, route.Last)
+			e.addLookupPartLocked(lookup, newLookupTask(requestID, route.Last+1, lastHash))
+		}
+	}
+}
+
+func (f *fanOut) listResults(results []*wire.Result) []*wire.Result {
+	parts := make([]*wire.Result, len(f.partIndexes))
+	for position, index := range f.partIndexes {
+		parts[position] = results[index]
+	}
+	return parts
 }
 
 func newLookupTask(requestID []byte, firstHash, lastHash uint64) task {

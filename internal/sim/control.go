@@ -141,6 +141,46 @@ func (c *Cluster) FindShard(partition string) uint64 {
 	return 0
 }
 
+// ListShardIDs returns, in order, the first shards and those in the cached state of any running node.
+func (c *Cluster) ListShardIDs() []uint64 {
+	shardIDs := c.listInitialShardIDs()
+	for _, name := range c.StorageNames() {
+		if process := c.Storage(name); process != nil && process.Node() != nil {
+			for _, shard := range process.Node().ClusterState().GetShards() {
+				shardIDs = append(shardIDs, shard.ShardId)
+			}
+		}
+	}
+	slices.Sort(shardIDs)
+	return slices.Compact(shardIDs)
+}
+
+func (c *Cluster) listInitialShardIDs() (shardIDs []uint64) {
+	for shardID := range uint64(c.options.ShardCount + 1) {
+		shardIDs = append(shardIDs, shardID)
+	}
+	return shardIDs
+}
+
+func appendChildIDs(shardIDs []uint64, parent *wire.ShardDescriptor) []uint64 {
+	for _, split := range parent.Splits {
+		shardIDs = append(shardIDs, split.Child.ShardId)
+	}
+	return shardIDs
+}
+
+// SplitShard makes one attempt to split a shard in the middle.
+func (c *Cluster) SplitShard(shardID uint64) error {
+	replicas := c.GetReplicas(shardID)
+	leaderName := selectLeader(replicas)
+	if leaderName == "" {
+		return fmt.Errorf("shard_id=%d has no leader", shardID)
+	}
+	descriptor := replicas[leaderName].Shard
+	split := &wire.SplitShard{ConfigIndex: descriptor.ConfigIndex, SplitHash: descriptor.HashRange.FindMiddleSplitPoint()}
+	return c.AdministerShard(leaderName, &wire.ShardAdminRequest{ShardId: shardID, Action: &wire.ShardAdminRequest_SplitShard{SplitShard: split}})
+}
+
 // TransferLeadership returns once the node targetName leads the shard. The controller may move the
 // leadership again after its StableDelay.
 func (c *Cluster) TransferLeadership(shardID uint64, targetName string) {
@@ -207,7 +247,9 @@ func (c *Cluster) CheckHealthy() error {
 // one new log index.
 func (c *Cluster) CompareChecksums() {
 	c.t.Helper()
-	for shardID := range uint64(c.options.ShardCount + 1) {
+	for shardIDs := c.listInitialShardIDs(); len(shardIDs) > 0; shardIDs = shardIDs[1:] {
+		shardID := shardIDs[0]
+		var descriptor *wire.ShardDescriptor
 		var checksums []uint64
 		var minIndex uint64
 		c.WaitUntil(startTimeout, func() (err error) {
@@ -216,6 +258,7 @@ func (c *Cluster) CompareChecksums() {
 			if leaderName == "" {
 				return fmt.Errorf("shard_id=%d has no leader", shardID)
 			}
+			descriptor = replicas[leaderName].Shard
 			if minIndex == 0 {
 				minIndex = replicas[leaderName].AppliedIndex + 1
 			}
@@ -228,6 +271,7 @@ func (c *Cluster) CompareChecksums() {
 		if slices.Min(checksums) != slices.Max(checksums) {
 			c.t.Errorf("the voters of shard_id=%d have different checksums=%x", shardID, checksums)
 		}
+		shardIDs = appendChildIDs(shardIDs, descriptor)
 	}
 }
 

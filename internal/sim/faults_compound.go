@@ -28,7 +28,7 @@ func (f *activeFault) cutPowerDuringStall() {
 
 // drawVoters returns the leader of a data shard and two of its followers, or false.
 func (f *activeFault) drawVoters() (leader string, followers []string, found bool) {
-	replicas := f.GetReplicas(1 + f.random.Uint64N(uint64(f.options.ShardCount)))
+	replicas := f.GetReplicas(f.drawDataShard())
 	if leader = selectLeader(replicas); leader == "" {
 		return "", nil, false
 	}

@@ -122,7 +122,8 @@ func (i *injector) releaseAfterRepair() {
 // checkDemoted returns nil once a quorum of every shard has applied a descriptor in which nodeID is not
 // a voter, and has had the time to persist its commit index.
 func (i *injector) checkDemoted(nodeID uint64) error {
-	for shardID := range uint64(i.options.ShardCount + 1) {
+	for shardIDs := i.listInitialShardIDs(); len(shardIDs) > 0; shardIDs = shardIDs[1:] {
+		shardID := shardIDs[0]
 		replicas := i.GetReplicas(shardID)
 		descriptor := replicas[selectLeader(replicas)].GetShard()
 		hasApplied := func(member *wire.Replica) bool {
@@ -136,6 +137,7 @@ func (i *injector) checkDemoted(nodeID uint64) error {
 		if descriptor == nil || descriptor.FindReplicaOnNode(nodeID).IsVoter() || !descriptor.HasQuorum(hasApplied) {
 			return fmt.Errorf("node_id=%016x may be a voter of shard_id=%d", nodeID, shardID)
 		}
+		shardIDs = appendChildIDs(shardIDs, descriptor)
 	}
 	time.Sleep(8 * i.options.SyncLatency)
 	return nil

@@ -122,7 +122,7 @@ func drawElement[T any](random *rand.Rand, elements []T) T {
 func (f *activeFault) drawStorage() string {
 	name := drawElement(f.random, f.StorageNames())
 	if f.random.IntN(2) == 0 {
-		if leaderName := selectLeader(f.GetReplicas(f.random.Uint64N(uint64(f.options.ShardCount + 1)))); leaderName != "" {
+		if leaderName := selectLeader(f.GetReplicas(drawElement(f.random, f.ListShardIDs()))); leaderName != "" {
 			return leaderName
 		}
 	}

@@ -34,6 +34,11 @@ var eventLogTexts = map[string]string{
 	"quarantines":     `msg="data quarantined"`,
 	"stall_stepdowns": `msg="leader steps down`,
 	"floor_refreshes": `msg="floor is unreached`,
+	"applied_splits":  `msg="shard split"`,
+	"load_splits":     `step="split a busy shard"`,
+	"load_swaps":      `to balance load"`,
+	"replica_swaps":   `to balance size and writes"`,
+	"range_conflicts": "hash ranges conflict",
 	"cut_syncs":       `msg="sync interrupted"`,
 }
 
@@ -137,7 +142,7 @@ func runSchedule(t *testing.T, drawn *schedule, recorder *history.Recorder) Seed
 }
 
 func (c *Cluster) logReplicas() {
-	for shardID := range uint64(c.options.ShardCount + 1) {
+	for _, shardID := range c.ListShardIDs() {
 		for name, replica := range c.GetReplicas(shardID) {
 			c.logger.Info("replica report", "node", name, "report", replica)
 		}

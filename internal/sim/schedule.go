@@ -65,6 +65,7 @@ func drawSchedule(seed uint64) *schedule {
 		config.LogSegmentBytes, config.LogRetainBytes, config.Controller = s.logSegmentBytes, s.logRetainBytes, s.controller
 	}
 	s.drawFaults(random)
+	s.drawSplits(rand.New(rand.NewPCG(seed, 2)))
 	return s
 }
 

@@ -38,6 +38,8 @@ type Config struct {
 	// SnapshotBytesPerSecond limits the outgoing snapshots together. Those that yield to foreground
 	// traffic share an eighth of this rate instead.
 	SnapshotBytesPerSecond int
+	// CallSampleStride is the number of calls per sample of a shard's load.
+	CallSampleStride int
 	// WorkerCount sizes the Raft and request worker pools.
 	WorkerCount int
 
@@ -69,6 +71,7 @@ func (c Config) withDefaults() (Config, error) {
 	}
 	c.CacheBytes = cmp.Or(c.CacheBytes, 1<<30)
 	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, 128<<20)
+	c.CallSampleStride = cmp.Or(c.CallSampleStride, 32)
 	c.WorkerCount = cmp.Or(c.WorkerCount, max(4, runtime.GOMAXPROCS(0)))
 	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, 50*time.Millisecond)
 	c.PeerTimeout = cmp.Or(c.PeerTimeout, 200*time.Millisecond)

@@ -123,7 +123,7 @@ func (e *execution) run() {
 	e.results = make([]*wire.Result, len(operations))
 	e.unfinished.Store(1)
 	table := e.node.replicas.load()
-	table.sampleCalls(operations)
+	table.sampleCalls(operations, e.node.config.CallSampleStride)
 	footprint := buildWriteFootprint(operations)
 	reads := readSet{execution: e}
 	var writes writeRouter

@@ -100,7 +100,7 @@ func (n *Node) runRangeSession(request *wire.OpenRangeRequest, opened chan<- *wi
 	n.ranges.mutex.Unlock()
 }
 
-// takeLeaderSnapshot returns nil unless this node leads the shard of hash.
+// takeLeaderSnapshot returns nil unless this node leads the shard of hash and has no split of it in flight.
 func (n *Node) takeLeaderSnapshot(hash uint64) (snapshot *kv.Snapshot, current *leadership) {
 	table := n.replicas.load()
 	position := table.findByHash(hash)
@@ -110,7 +110,8 @@ func (n *Node) takeLeaderSnapshot(hash uint64) (snapshot *kv.Snapshot, current *
 	member := table.byHash[position]
 	// If the node stops, the task does not run.
 	_ = member.runTask(func() {
-		if current = member.leadership.Load(); current != nil && member.getDescriptor().HashRange.Contains(hash) {
+		if current = member.leadership.Load(); current != nil && member.proposedSplitHash.Load() == 0 &&
+			member.getDescriptor().HashRange.Contains(hash) {
 			snapshot = member.shard.Load().NewSnapshot()
 		}
 	})

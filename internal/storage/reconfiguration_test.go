@@ -47,7 +47,7 @@ func TestConfChangeAgreesWithDescriptor(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
-		change := buildConfChange(current, next)
+		change := buildConfChange(current, next, nil)
 		if autoLeave, isJoint := change.EnterJoint(); isJoint {
 			changer.Tracker.Config, changer.Tracker.Progress, err = changer.EnterJoint(autoLeave, change.Changes...)
 		} else {

@@ -11,10 +11,8 @@ import (
 )
 
 const (
-	// callSampleStride is the number of calls that one sample stands for.
-	callSampleStride = 32
-	hashSampleCount  = 64
-	usageInterval    = time.Second
+	hashSampleCount = 64
+	usageInterval   = time.Second
 	// maxSizeEstimatesPerInterval bounds the reads of index blocks on a node with many shards.
 	maxSizeEstimatesPerInterval = 8
 	// A size is estimated again after minSizeAge if the shard has applied entries since, and otherwise
@@ -49,22 +47,22 @@ type sizeEstimate struct {
 	sizeBytes, splitHash uint64
 }
 
-// sampleCalls records every callSampleStride-th operation from a random offset.
-func (t *replicaTable) sampleCalls(operations []*wire.Operation) {
-	for index := rand.IntN(callSampleStride); index < len(operations); index += callSampleStride {
+// sampleCalls records one operation in stride, from a random offset.
+func (t *replicaTable) sampleCalls(operations []*wire.Operation, stride int) {
+	for index := rand.IntN(stride); index < len(operations); index += stride {
 		hash := operations[index].RoutingHash()
 		if position := t.findByHash(hash); position >= 0 && t.byHash[position].leadership.Load() != nil {
-			t.byHash[position].usage.addSample(hash, operations[index].IsWrite())
+			t.byHash[position].usage.addSample(hash, operations[index].IsWrite(), stride)
 		}
 	}
 }
 
-func (u *usageTracker) addSample(hash uint64, isWrite bool) {
+func (u *usageTracker) addSample(hash uint64, isWrite bool, callCount int) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.callCount += callSampleStride
+	u.callCount += callCount
 	if isWrite {
-		u.writeCount += callSampleStride
+		u.writeCount += callCount
 	}
 	u.hashes[u.sampleCount%hashSampleCount] = hash
 	u.sampleCount++

@@ -18,6 +18,9 @@ const (
 	MinConnectionAge      = time.Second
 	MaxConnectionAge      = 24 * time.Hour
 	MinConnectionRequests = 10
+	// A replica measures its load once per second.
+	MinLoadWindow = time.Second
+	MaxLoadWindow = 24 * time.Hour
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]*$`)
@@ -48,6 +51,12 @@ func ValidateConfig(config *wire.ClusterConfig) error {
 			return newConfigError([]string{"tenants", tenant.Name, "weight"}, "weight=%d of tenant %q exceeds the limit of %d", tenant.Weight, tenant.Name, MaxTenantWeight)
 		}
 	}
+	if count := config.GetShards().GetMaxCount(); count > MaxShardCount {
+		return newConfigError([]string{"shards", "max_count"}, "max_count=%d exceeds the limit of %d", count, MaxShardCount)
+	}
+	if err := ValidateLoadWindow(config.GetShards().LoadWindow()); err != nil {
+		return err
+	}
 	caps := config.GetConnections()
 	if count := caps.GetHttpMaxRequests(); count != 0 && count < MinConnectionRequests {
 		return newConfigError([]string{"connections", "http_max_requests"}, "http_max_requests=%d must be at least %d", count, MinConnectionRequests)
@@ -67,6 +76,14 @@ func ValidateConfig(config *wire.ClusterConfig) error {
 func ValidateConnectionAge(key string, age time.Duration) error {
 	if age < MinConnectionAge || age > MaxConnectionAge {
 		return newConfigError([]string{"connections", key}, "%s=%s must be from %s to %s", key, age, MinConnectionAge, MaxConnectionAge)
+	}
+	return nil
+}
+
+// ValidateLoadWindow checks shards.load_window. Its error is a *ConfigError.
+func ValidateLoadWindow(window time.Duration) error {
+	if window < MinLoadWindow || window > MaxLoadWindow {
+		return newConfigError([]string{"shards", "load_window"}, "load_window=%s must be from %s to %s", window, MinLoadWindow, MaxLoadWindow)
 	}
 	return nil
 }

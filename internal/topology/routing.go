@@ -16,8 +16,8 @@ type Route struct {
 	LeaderNodeID uint64
 }
 
-// Supersedes reports whether r is more recent than other, for a hash that both contain. Shard IDs
-// are assigned in increasing order, so a hash only ever moves to a shard with a higher ID.
+// Supersedes reports whether r is more recent than other, for a hash that both contain. A split's
+// child has a higher ID than its parent, so a hash only ever moves to a shard with a higher ID.
 func (r *Route) Supersedes(other *Route) bool {
 	if r.ShardID != other.ShardID {
 		return r.ShardID > other.ShardID

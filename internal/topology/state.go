@@ -16,8 +16,9 @@ import (
 const (
 	// ReplicationFactor is the number of voters of a fully replicated shard.
 	ReplicationFactor = 3
-	// MaxShardCount keeps the cluster state well below wire.MaxValueBytes.
-	MaxShardCount = 16_384
+	// MaxShardCount keeps the cluster state below wire.MaxValueBytes, and the IDs of a new cluster's
+	// shards below those that splits create.
+	MaxShardCount = wire.BucketCount
 	// DefaultNamespace is the namespace that a new cluster has.
 	DefaultNamespace = "default"
 

@@ -54,6 +54,15 @@ var (
 		{"read_before_write_of_same_batch", []history.Promise{history.PromiseBatchOrder}, []substitution{{
 			"internal/storage/ordering.go", "if writeCount == 0 || writeCount == len(operations) {", "if true {",
 		}}},
+		{"discard_log_of_unflushed_child", lostWritePromises, []substitution{{
+			"internal/storage/split.go", "for hasLogWithEntries(n.unpairedLogs) {", "for false {",
+		}}},
+		{"skip_floor_of_restarted_child", lostWritePromises, []substitution{{
+			"internal/storage/recovery.go", "GetFirstIncarnation() == r.node.incarnation", "GetFirstIncarnation() != 0",
+		}}},
+		{"restart_versions_in_child", []history.Promise{history.PromiseLinearizability}, []substitution{{
+			"internal/kv/split.go", "state := b.state.CloneVT()", "state := b.state.CloneVT(); state.LastVersion = 0",
+		}}},
 		{"apply_part_of_atomic_batch", []history.Promise{history.PromiseLinearizability}, []substitution{{
 			"internal/kv/mutation.go", "b.state.LastVersion = lastVersion", "_, _ = lastVersion, changes.mergeIntoParent()",
 		}}},

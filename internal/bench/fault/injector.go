@@ -27,6 +27,8 @@ type Options struct {
 	KindNames []string
 	// DuringMoves adds each kind during a replica move, if the cluster allows moves.
 	DuringMoves bool
+	// DuringSplits starts a shard split just before every second fault.
+	DuringSplits bool
 	// MaxHoldDuration bounds the random time for which a fault stays in force, unless its
 	// confirmation or the resumption of service takes longer.
 	MaxHoldDuration time.Duration
@@ -45,10 +47,11 @@ type Options struct {
 
 // Outcome describes one fault and the recovery from it.
 type Outcome struct {
-	Kind       string `json:"kind"`
-	DuringMove bool   `json:"during_move"`
-	Victim     string `json:"victim"`
-	Detail     string `json:"detail,omitempty"`
+	Kind        string `json:"kind"`
+	DuringMove  bool   `json:"during_move"`
+	DuringSplit bool   `json:"during_split"`
+	Victim      string `json:"victim"`
+	Detail      string `json:"detail,omitempty"`
 	// ServiceResumeMs is the longest time without an acknowledged write on one shard, from the fault
 	// until full replication.
 	ServiceResumeMs int64 `json:"service_resume_ms"`
@@ -65,6 +68,9 @@ func (o Outcome) String() string {
 	if o.DuringMove {
 		description += " during a move"
 	}
+	if o.DuringSplit {
+		description += " during a split"
+	}
 	return description
 }
 
@@ -77,6 +83,7 @@ type Injector struct {
 	plan                []plannedFault
 	skippedNames        []string
 	faultCount          int
+	splitCount          int
 	prober              *Prober
 }
 
@@ -168,7 +175,7 @@ func (n *Injector) RunNextFault(ctx context.Context) (Outcome, error) {
 }
 
 func (i *injection) buildOutcome() Outcome {
-	return Outcome{Kind: i.name, DuringMove: i.duringMove, Victim: i.victim, Detail: i.detail}
+	return Outcome{Kind: i.name, DuringMove: i.duringMove, DuringSplit: i.splitParent != nil, Victim: i.victim, Detail: i.detail}
 }
 
 // prepareFault requires the controller to have spread every shard over the zones again, and selects a
@@ -190,6 +197,9 @@ func (i *injection) prepareFault(ctx context.Context) (err error) {
 	}
 	if err == nil && i.prepare != nil {
 		err = i.prepare(i, ctx)
+	}
+	if err == nil && i.options.DuringSplits && i.faultCount%2 == 0 && i.splitCount < maxSplitCount {
+		err = i.startSplit(ctx)
 	}
 	return err
 }
@@ -223,6 +233,9 @@ func (i *injection) runFault(ctx context.Context) (outcome Outcome, err error) {
 	}
 	if err == nil && i.duringMove {
 		err = i.finishMove(ctx)
+	}
+	if err == nil && i.splitParent != nil {
+		err = i.finishSplit(ctx)
 	}
 	if err == nil {
 		err = i.prober.WaitServing(ctx, i.options.ServiceTimeout)

@@ -90,6 +90,8 @@ type injection struct {
 	drainedNode *wire.Node
 	// moveTarget names the node that awaits the move's snapshot. It may have no other replica.
 	moveTarget string
+	// splitParent is the shard whose split the fault interrupts, as it was before, or nil.
+	splitParent *wire.ShardDescriptor
 	// logOffset is the size of the victim's log file when it was last stopped.
 	logOffset int64
 }

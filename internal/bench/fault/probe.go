@@ -20,7 +20,11 @@ type Prober struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
+	partitionPrefix string
+
 	mutex sync.Mutex
+	// partitions has, by shard ID, the partition key that the probes write.
+	partitions map[uint64]string
 	// acknowledgedAt has, by shard ID, the times of the acknowledgements in ascending order.
 	acknowledgedAt map[uint64][]time.Time
 	// lastSentAt has, by shard ID, the latest start of an acknowledged write.
@@ -31,18 +35,31 @@ type Prober struct {
 func StartProber(ctx context.Context, kv *client.Client, shards []*wire.ShardDescriptor, interval time.Duration) *Prober {
 	p := &Prober{acknowledgedAt: map[uint64][]time.Time{}, lastSentAt: map[uint64]time.Time{}}
 	ctx, p.cancel = context.WithCancel(ctx)
-	partitions, prefix := map[uint64]string{}, "probe-"+rand.Text()[:8]+"-"
+	p.partitions, p.partitionPrefix = map[uint64]string{}, "probe-"+rand.Text()[:8]+"-"
 	for _, shard := range shards {
-		partitions[shard.ShardId], p.lastSentAt[shard.ShardId] = findPartition(prefix, shard.HashRange), time.Time{}
+		p.ProbeShard(shard.ShardId, shard.HashRange)
 	}
 	p.goroutines.Go(func() {
 		for Sleep(ctx, interval) == nil {
-			for shardID, partition := range partitions {
+			p.mutex.Lock()
+			for shardID, partition := range p.partitions {
 				p.goroutines.Go(func() { p.sendProbe(ctx, kv, shardID, partition) })
 			}
+			p.mutex.Unlock()
 		}
 	})
 	return p
+}
+
+// ProbeShard adds a shard, or keeps a known shard's probes within its new hashRange.
+func (p *Prober) ProbeShard(shardID uint64, hashRange *wire.HashRange) {
+	partition := findPartition(p.partitionPrefix, hashRange)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.partitions[shardID] = partition
+	if _, isKnown := p.lastSentAt[shardID]; !isKnown {
+		p.lastSentAt[shardID] = time.Time{}
+	}
 }
 
 func findPartition(prefix string, hashRange *wire.HashRange) string {

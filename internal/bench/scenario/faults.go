@@ -100,7 +100,7 @@ func (r *faultsRun) runExperiment(ctx context.Context, bed *testbed) (_ report.R
 	}
 	spec := &r.spec.Faults
 	injector, err := fault.StartInjector(ctx, cluster, fault.Options{
-		Seed: r.Seed, KindNames: spec.Kinds, DuringMoves: spec.DuringMoves, MaxHoldDuration: spec.MaxHold,
+		Seed: r.Seed, KindNames: spec.Kinds, DuringMoves: spec.DuringMoves, DuringSplits: spec.DuringSplits, MaxHoldDuration: spec.MaxHold,
 		ServiceTimeout: spec.ServiceTimeout, ReplicationTimeout: spec.ReplicationTimeout,
 		ProbeClient: clients[0], ClientNetwork: network, ScratchDirectory: r.directory, Note: r.recorder.Note,
 	})

@@ -17,6 +17,7 @@ const maxViolationSampleCount = 20
 type FaultsSpec struct {
 	Kinds                []string      `yaml:"kinds"`
 	DuringMoves          bool          `yaml:"during_moves"`
+	DuringSplits         bool          `yaml:"during_splits"`
 	MinFaultCount        int           `yaml:"min_fault_count" range:"1,100000"`
 	MinCheckedOperations int64         `yaml:"min_checked_operations" range:"1,100000000"`
 	HistoryClients       int           `yaml:"history_clients" range:"1,1000"`

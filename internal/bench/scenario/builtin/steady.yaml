@@ -50,6 +50,7 @@ faults:
   # Empty selects every kind that the cluster allows.
   kinds: []
   during_moves: true
+  during_splits: true
   min_fault_count: 20
   min_checked_operations: 1000000
   # Closed-loop clients whose history is checked, and their mean pause between operations.

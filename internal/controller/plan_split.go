@@ -1,0 +1,59 @@
+package controller
+
+import (
+	"cmp"
+
+	"github.com/kiwave/kvgate/internal/topology"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// maxSplitsPerRound spreads a wave of splits: with hashed keys, all shards reach a size at about one time.
+const maxSplitsPerRound = 8
+
+// planSplits plans at most one round of splits per StableDelay, with one split per leading node.
+func (p *planner) planSplits() {
+	if p.now.Sub(p.history.splitAt) < p.config.StableDelay {
+		return
+	}
+	maxCount := min(maxSplitsPerRound, int(cmp.Or(p.limits.GetMaxCount(), topology.MaxShardCount))-(len(p.shards)-1))
+	isSplitting := map[*nodeView]bool{}
+	for _, shard := range p.shards {
+		if len(isSplitting) >= maxCount {
+			return
+		}
+		splitHash, description := p.diagnoseShard(shard)
+		if splitHash == 0 || isSplitting[shard.leader.node] || !shard.isSettled() {
+			continue
+		}
+		isSplitting[shard.leader.node] = true
+		p.addStep(shard, shard.leader.node, shard.leader.node, newSplitRequest(shard.descriptor, splitHash), description)
+		shard.hasStep = true
+	}
+}
+
+// diagnoseShard returns the point at which the shard should be split, or 0. The leader names no point
+// for a shard that one partition dominates.
+func (p *planner) diagnoseShard(shard *shardPlan) (splitHash uint64, description string) {
+	usage := shard.getUsage(shard.leader)
+	if usage.GetSizeSplitHash() != 0 {
+		if sizeBytes, _ := shard.getSizeBytes(); sizeBytes > p.limits.MaxSizeBytes() {
+			return usage.SizeSplitHash, "split a large shard"
+		}
+	}
+	if usage.GetLoadSplitHash() != 0 {
+		if rates, _ := p.history.load.getSustainedRates(shard.descriptor.ShardId); rates.calls > p.limits.MaxCallRate() {
+			return usage.LoadSplitHash, "split a busy shard"
+		}
+	}
+	return 0, ""
+}
+
+// isSettled reports whether the shard has three caught-up voters, no learner and no step in this round.
+func (s *shardPlan) isSettled() bool {
+	return len(s.learners) == 0 && s.isMovable() && s.areOtherVotersCaughtUp(nil)
+}
+
+func newSplitRequest(descriptor *wire.ShardDescriptor, splitHash uint64) *wire.ShardAdminRequest {
+	split := &wire.SplitShard{ConfigIndex: descriptor.ConfigIndex, SplitHash: splitHash}
+	return &wire.ShardAdminRequest{ShardId: descriptor.ShardId, Action: &wire.ShardAdminRequest_SplitShard{SplitShard: split}}
+}

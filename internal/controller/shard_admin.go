@@ -1,0 +1,104 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/kiwave/kvgate/internal/topology"
+	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// ShardSummary describes a data shard. The size and the rates are the replicas' latest estimates.
+type ShardSummary struct {
+	Descriptor *wire.ShardDescriptor
+	// LeaderName is empty if no replica serves.
+	LeaderName                      string
+	VoterNames, LearnerNames        []string
+	SizeBytes                       uint64
+	CallsPerSecond, WritesPerSecond float64
+}
+
+// ListShards returns the data shards in hash order. It works without the metadata shard.
+func ListShards(ctx context.Context, pool *transport.Pool, addresses []string) ([]ShardSummary, error) {
+	view, err := fetchView(ctx, pool, addresses)
+	if err != nil {
+		return nil, err
+	}
+	var summaries []ShardSummary
+	for _, shard := range view.shards[1:] {
+		rates := shard.sumRates()
+		summary := ShardSummary{
+			Descriptor: shard.descriptor, VoterNames: listNodeNames(shard.voters), LearnerNames: listNodeNames(shard.learners),
+			CallsPerSecond: rates.calls, WritesPerSecond: rates.writes,
+		}
+		summary.SizeBytes, _ = shard.getSizeBytes()
+		if shard.leader != nil {
+			summary.LeaderName = shard.leader.node.Name
+		}
+		summaries = append(summaries, summary)
+	}
+	return summaries, nil
+}
+
+func listNodeNames(replicas []*replicaView) []string {
+	names := []string{}
+	for _, replica := range replicas {
+		names = append(names, replica.node.Name)
+	}
+	return names
+}
+
+// SplitShard splits a data shard at splitHash, or in the middle if that is 0, and returns the ID of the new
+// shard. It works without the metadata shard. With a splitHash it is idempotent. A rejection is a *RequestError.
+func SplitShard(ctx context.Context, pool *transport.Pool, addresses []string, shardID, splitHash uint64) (uint64, error) {
+	view, err := fetchView(ctx, pool, addresses)
+	if err != nil {
+		return 0, err
+	}
+	index := slices.IndexFunc(view.shards, func(shard *shardView) bool { return shard.descriptor.ShardId == shardID })
+	if index < 0 || shardID == wire.MetadataShardID {
+		return 0, newRequestError(wire.CodeNotFound, "no data shard has shard_id=%d", shardID)
+	}
+	shard := view.shards[index]
+	if splitHash == 0 {
+		splitHash = shard.descriptor.HashRange.FindMiddleSplitPoint()
+	}
+	switch {
+	case slices.ContainsFunc(shard.descriptor.Splits, func(split *wire.Split) bool { return split.Child.HashRange.First == splitHash }):
+		return wire.GetChildShardID(splitHash), nil
+	case splitHash == 0:
+		return 0, newRequestError(wire.CodeConditionFailed, "shard_id=%d is too narrow to split: it contains no multiple of 2^50", shardID)
+	case len(view.shards) > topology.MaxShardCount:
+		return 0, newRequestError(wire.CodeConditionFailed, "the cluster has the limit of %d shards", topology.MaxShardCount)
+	case shard.leader == nil:
+		return 0, newRequestError(wire.CodeConditionFailed, "shard_id=%d has no leader", shardID)
+	}
+	request := newSplitRequest(shard.descriptor, splitHash)
+	request.NodeId = shard.leader.node.Id
+	// A retry would report a split whose response was lost as a failed condition.
+	if _, err := callAdmin(ctx, pool, shard.leader.node.Address, wire.Method_METHOD_SHARD_ADMIN, request); err != nil {
+		return 0, fmt.Errorf("split shard_id=%d at split_hash=%016x: %w", shardID, splitHash, err)
+	}
+	return wire.GetChildShardID(splitHash), nil
+}
+
+// fetchView collects the reports of the nodes that the status shows as live.
+func fetchView(ctx context.Context, pool *transport.Pool, addresses []string) (*clusterView, error) {
+	status, err := FetchStatus(ctx, pool, addresses)
+	if err != nil {
+		return nil, err
+	}
+	state, err := fetchNewestState(ctx, pool, status)
+	if err != nil {
+		return nil, err
+	}
+	var liveAddresses []string
+	for _, node := range status.Nodes {
+		if node.Live {
+			liveAddresses = append(liveAddresses, node.Node.Address)
+		}
+	}
+	return newClusterView(state, collectReports(ctx, pool, liveAddresses, clientCallTimeout)), nil
+}
