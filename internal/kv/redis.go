@@ -1,0 +1,149 @@
+package kv
+
+import (
+	"bytes"
+
+	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// redisState is a view's reusable memory for Redis programs.
+type redisState struct {
+	machine   rediscmd.Machine
+	rows      redisRows
+	keyBuffer []byte
+}
+
+// getRedisState allocates the state on first use, since most batches have no Redis program.
+func (v *view) getRedisState() *redisState {
+	if v.redis == nil {
+		v.redis = &redisState{}
+	}
+	return v.redis
+}
+
+// applyBudgetedRedisWrite skips the write once the request has used up budget. A short command can
+// return or rewrite megabytes, so the size of a request does not bound its cost. The budget depends
+// only on the log and on logical content, and a skipped write leaves no record.
+func (b *Batch) applyBudgetedRedisWrite(namespaceID uint32, operation *wire.Operation, remainingBytes *int) (*wire.Result, error) {
+	if *remainingBytes <= 0 {
+		return &wire.Result{Code: wire.CodeResponseFull}, nil
+	}
+	b.redisWorkBytes = 0
+	result, err := b.applyWrite(namespaceID, operation)
+	*remainingBytes -= max(b.redisWorkBytes, len(result.GetValue()))
+	return result, err
+}
+
+func (b *Batch) applyRedisProgram(target partition, operation *wire.Operation) (*wire.Result, error) {
+	savedRows, savedVersion := b.view.pendingRows, b.state.LastVersion
+	if operation.HasRedisFlag(wire.RedisTransaction) {
+		b.view.pendingRows = savedRows.clone()
+	}
+	state := b.view.getRedisState()
+	state.rows = redisRows{view: &b.view, target: target, step: readStep{state: b.state}, batch: b}
+	outcome := state.machine.Run(operation, &state.rows, b.ttlStartMs)
+	b.redisWorkBytes = outcome.WorkBytes
+	if outcome.Failure != nil {
+		b.view.pendingRows, b.state.LastVersion = savedRows, savedVersion
+		return outcome.Failure, state.rows.err
+	}
+	return &wire.Result{Value: bytes.Clone(outcome.Replies)}, state.rows.err
+}
+
+// clone takes constant time, because the trees copy their nodes on write.
+func (o *overlay) clone() *overlay {
+	cloned := &overlay{rows: o.rows.Clone(), parent: o.parent}
+	if o.deletedPrefixes != nil {
+		cloned.deletedPrefixes = o.deletedPrefixes.Clone()
+	}
+	return cloned
+}
+
+// executeCachedRedisRead reports whether the row cache has answered the call. The cached rows are of
+// one moment if the stripe's epoch is the same before and after them.
+func (v *view) executeCachedRedisRead(namespaceID uint32, step *readStep, budget *responseBudget) bool {
+	call := step.call
+	stripe := call.Shard.cache.getStripeByHash(call.Hash)
+	step.cacheEpoch, step.removalMark = stripe.epoch.Load(), stripe.getRemovalMark()
+	if !step.state.Shard.HashRange.Contains(call.Hash) || budget.isCacheExhausted {
+		return false
+	}
+	target := partition{hash: call.Hash, namespaceID: namespaceID, key: call.Operation.PartitionKey}
+	rows := v.getRedisState().startRead(v, target, *step)
+	defer rows.release()
+	rows.isCacheOnly = true
+	outcome := v.runRedisRead(rows)
+	// Hits never use up the budget, so the first call is served even if it is a miss.
+	costBytes := max(outcome.WorkBytes, len(outcome.Replies)) + resultOverheadBytes
+	if costBytes >= budget.remainingBytes {
+		budget.isCacheExhausted = true
+		return false
+	}
+	budget.remainingBytes -= costBytes
+	if rows.hasCacheMiss || stripe.epoch.Load() != step.cacheEpoch {
+		return false
+	}
+	call.resetResult()
+	v.setRedisResult(rows, outcome)
+	budget.hasServedRead = true
+	return true
+}
+
+func (v *view) executeRedisRead(target partition, step readStep, budget *responseBudget) error {
+	rows := v.getRedisState().startRead(v, target, step)
+	defer rows.release()
+	outcome := v.runRedisRead(rows)
+	v.setRedisResult(rows, outcome)
+	budget.remainingBytes -= max(outcome.WorkBytes-len(outcome.Replies), 0) + rows.skippedBytes
+	return rows.err
+}
+
+func (s *redisState) startRead(v *view, target partition, step readStep) *redisRows {
+	s.rows = redisRows{view: v, target: target, step: step, nowMs: step.call.NowMs}
+	return &s.rows
+}
+
+// release drops the references to the request, since views are pooled.
+func (r *redisRows) release() {
+	*r = redisRows{}
+}
+
+func (v *view) runRedisRead(rows *redisRows) rediscmd.Outcome {
+	return v.redis.machine.Run(rows.step.call.Operation, rows, max(rows.nowMs, rows.step.state.TimeMs))
+}
+
+func (v *view) setRedisResult(rows *redisRows, outcome rediscmd.Outcome) {
+	switch call := rows.step.call; {
+	case rows.needsLog:
+		call.NeedsLog = true
+	case outcome.Failure != nil:
+		setResult(call.Result, outcome.Failure)
+	default:
+		call.Result.Value = v.arena.copyBytes(outcome.Replies)
+		if call.Operation.HasRedisFlag(wire.RedisFingerprint) {
+			call.Result.Version = rows.computeFingerprint()
+		}
+	}
+}
+
+// computeFingerprint implements wire.RedisFingerprint. Versions never repeat, so they cover the rows
+// that exist. A row that was created and removed between two reads leaves no version, but it changes
+// the removal mark. That mark is local to a process, which the shard and the term identify.
+func (r *redisRows) computeFingerprint() uint64 {
+	if !r.hasAbsentRow {
+		return r.rowFingerprint
+	}
+	// A read through the log has no mark from before it started.
+	mark := r.step.call.Shard.cache.getStripeByHash(r.target.hash).getRemovalMark()
+	if mark != r.step.removalMark {
+		return 0
+	}
+	state := r.step.state
+	return mixFingerprint(mixFingerprint(mixFingerprint(r.rowFingerprint, mark), state.Shard.ShardId), state.AppliedTerm)
+}
+
+// getRemovalMark returns a value that changes before the removal of any row of the stripe is visible.
+func (s *cacheStripe) getRemovalMark() uint64 {
+	return mixFingerprint(mixFingerprint(0, s.generation.Load()), s.removalCount.Load())
+}

@@ -1,0 +1,130 @@
+package kv
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/kiwave/kvgate/internal/rediscmd"
+)
+
+// redisRows shows one partition to a Redis program. It reads from batch if that is set, from the row
+// cache alone if isCacheOnly is, and otherwise from the view's iterator.
+type redisRows struct {
+	view        *view
+	target      partition
+	step        readStep
+	batch       *Batch
+	isCacheOnly bool
+	// nowMs is the time by which a row that replicated time has not expired sets needsLog, or 0.
+	nowMs uint64
+
+	// Each of these voids the program's outcome.
+	err                    error
+	hasCacheMiss, needsLog bool
+
+	// skippedBytes is the cost of dead rows, which differs between replicas.
+	skippedBytes int
+	// rowFingerprint covers the version and liveness of every row that was seen.
+	rowFingerprint uint64
+	hasAbsentRow   bool
+}
+
+func (r *redisRows) isVoid() bool {
+	return r.err != nil || r.hasCacheMiss || r.needsLog
+}
+
+// observeRow accounts for stored and reports whether it is live.
+func (r *redisRows) observeRow(stored row) bool {
+	isLive := stored.isLive(r.step.state.TimeMs)
+	mark := stored.version << 1
+	if isLive {
+		mark |= 1
+		r.needsLog = r.needsLog || stored.isExpired(r.nowMs)
+	} else {
+		r.hasAbsentRow = true
+		r.skippedBytes += len(stored.value)
+	}
+	r.rowFingerprint = mixFingerprint(r.rowFingerprint, mark)
+	return isLive
+}
+
+func mixFingerprint(fingerprint, value uint64) uint64 {
+	const multiplier = 0x9e3779b97f4a7c15 // Odd, so that each step is a bijection.
+	return bits.RotateLeft64((fingerprint+value+1)*multiplier, 31) * multiplier
+}
+
+func (r *redisRows) Get(sortKey []byte) (rediscmd.Row, bool) {
+	if r.isVoid() {
+		return rediscmd.Row{}, false
+	}
+	// The view's keyBuffer holds the key of the request record meanwhile.
+	key := r.target.appendRowKey(r.view.redis.keyBuffer[:0], sortKey)
+	r.view.redis.keyBuffer = key
+	var stored row
+	switch {
+	case r.batch != nil:
+		stored, r.err = r.batch.getRow(key)
+	case r.isCacheOnly:
+		var found bool
+		stored, _, found = r.step.call.Shard.cache.get(key, &r.view.cacheBuffers)
+		r.hasCacheMiss = !found
+	default:
+		if stored, r.err = r.view.getRow(key); r.err == nil {
+			r.step.call.Shard.cache.fill(key, stored, r.step.cacheEpoch, &r.view.cacheBuffers)
+		}
+	}
+	if !r.observeRow(stored) {
+		return rediscmd.Row{}, false
+	}
+	return rediscmd.Row{Value: stored.value, ExpiresAtMs: stored.expiresAtMs}, true
+}
+
+// Scan cannot stop after some number of deleted or expired keys, as a scan page does: replicas hold
+// different ones, and a write must have the same result on all of them.
+func (r *redisRows) Scan(prefix []byte, visit func(sortKey []byte, row rediscmd.Row) bool) {
+	if r.hasCacheMiss = r.hasCacheMiss || r.isCacheOnly; r.isVoid() {
+		return
+	}
+	v := r.view
+	if _, r.err = v.openIterator(); r.err != nil {
+		return
+	}
+	const maxKeyCount = math.MaxInt - 1
+	lower := r.target.encodeRowKey(prefix)
+	upper := getPrefixEnd(lower)
+	v.cursor.start(lower, upper, false, maxKeyCount)
+	defer v.cursor.stop()
+	cursor := mergedCursor{stored: &v.cursor, pending: v.pendingRows, lower: lower, upper: upper}
+	liveCount := 0
+	for {
+		var position cursorPosition
+		if position, r.err = cursor.advance(); r.isVoid() || position.state != cursorAtRow {
+			break
+		}
+		if !r.observeRow(position.row) {
+			continue
+		}
+		liveCount++
+		if !visit(position.key[len(lower)-len(prefix):], rediscmd.Row{Value: position.row.value, ExpiresAtMs: position.row.expiresAtMs}) {
+			break
+		}
+	}
+	skippedKeyCount := max(maxKeyCount-v.cursor.remainingKeyCount-liveCount, 0)
+	r.skippedBytes += skippedKeyCount * skippedKeyBytes
+	// A range deletion of dead keys changes no live row, and spares later commands this scan.
+	if r.batch != nil && liveCount == 0 && skippedKeyCount > maxScanSkippedRows && !r.isVoid() {
+		v.pendingRows.deletePrefix(lower)
+	}
+}
+
+func (r *redisRows) Put(sortKey []byte, updated rediscmd.Row) {
+	r.batch.putRow(r.target.encodeRowKey(sortKey), row{value: updated.Value, expiresAtMs: updated.ExpiresAtMs}, 0)
+}
+
+func (r *redisRows) Delete(sortKey []byte) {
+	r.view.pendingRows.setRow(r.target.encodeRowKey(sortKey), row{})
+}
+
+func (r *redisRows) DeletePrefix(prefix []byte) {
+	r.view.pendingRows.deletePrefix(r.target.encodeRowKey(prefix))
+}

@@ -1,0 +1,85 @@
+package rediscmd
+
+type keyType uint8
+
+const (
+	typeNone keyType = iota
+	typeString
+	typeHash
+)
+
+var keyTypeNames = [...]string{typeNone: "none", typeString: "string", typeHash: "hash"}
+
+// A keyState is what the rows say about a key. Every field of a hash carries the hash's expiry time,
+// so the first one stands for all. Value is set for a string only.
+type keyState struct {
+	keyType keyType
+	Row
+}
+
+// selectKey makes key the subject of the methods below.
+func (m *Machine) selectKey(key []byte) {
+	m.sortKey = AppendSortKeyPrefix(m.sortKey[:0], key)
+	m.prefixBytes = len(m.sortKey)
+}
+
+// getSortKey returns the sort key of a field, or of the string if field is empty. It is valid until
+// the next call.
+func (m *Machine) getSortKey(field []byte) []byte {
+	m.sortKey = append(m.sortKey[:m.prefixBytes], field...)
+	return m.sortKey
+}
+
+func (m *Machine) loadKey() keyState {
+	if row, found := m.rows.Get(m.getSortKey(nil)); found {
+		return keyState{typeString, row}
+	}
+	return m.loadHash()
+}
+
+func (m *Machine) loadHash() (state keyState) {
+	m.rows.Scan(m.getSortKey(nil), func(_ []byte, row Row) bool {
+		state = keyState{typeHash, Row{ExpiresAtMs: row.ExpiresAtMs}}
+		return false
+	})
+	return state
+}
+
+// loadKeyOfType replies with an error and returns false if the key exists with another type.
+func (m *Machine) loadKeyOfType(expected keyType) (keyState, bool) {
+	state := m.loadKey()
+	if state.keyType != typeNone && state.keyType != expected {
+		m.replyError(MessageWrongType)
+		return state, false
+	}
+	return state, true
+}
+
+func (m *Machine) deleteKey() {
+	m.rows.DeletePrefix(m.getSortKey(nil))
+}
+
+func runDel(m *Machine, arguments [][]byte) {
+	var deletedCount int64
+	for _, key := range arguments[1:] {
+		if m.selectKey(key); m.loadKey().keyType != typeNone {
+			m.deleteKey()
+			deletedCount++
+		}
+	}
+	m.replyInteger(deletedCount)
+}
+
+func runExists(m *Machine, arguments [][]byte) {
+	var existingCount int64
+	for _, key := range arguments[1:] {
+		if m.selectKey(key); m.loadKey().keyType != typeNone {
+			existingCount++
+		}
+	}
+	m.replyInteger(existingCount)
+}
+
+func runType(m *Machine, _ [][]byte) {
+	m.replyStatus(keyTypeNames[m.loadKey().keyType])
+}

@@ -1,0 +1,196 @@
+package rediscmd
+
+import (
+	"fmt"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	// MaxWorkBytes bounds what one command or transaction returns or rewrites.
+	MaxWorkBytes = 8 << 20
+	// RowWorkBytes is what each row that is visited adds to that.
+	RowWorkBytes = 64
+	// pauseWorkBytes is the work after which a sequence leaves its remaining commands to the sender.
+	pauseWorkBytes = 1 << 20
+	// maxRecordedReadBytes ends a sequence with writes before a read that would take its replies past
+	// this size, because they are kept in the request record for a day.
+	maxRecordedReadBytes = 2 << 10
+	// maxRetainedBytes and maxRetainedArguments bound the memory that a Machine keeps between programs.
+	maxRetainedBytes     = 64 << 10
+	maxRetainedArguments = 1024
+)
+
+// A Row is a live row.
+type Row struct {
+	// Value is valid until the next call of a method of Rows.
+	Value []byte
+	// ExpiresAtMs is in Unix milliseconds, or 0 for no expiry.
+	ExpiresAtMs uint64
+}
+
+// Rows is one partition at one moment. No method retains a sort key. After a failure an implementation
+// may return anything, and then discards the program's outcome.
+type Rows interface {
+	Get(sortKey []byte) (row Row, found bool)
+	// Scan visits the rows whose sort key has prefix, in order, until visit returns false. visit must
+	// not use Rows.
+	Scan(prefix []byte, visit func(sortKey []byte, row Row) bool)
+	// Put retains row.Value.
+	Put(sortKey []byte, row Row)
+	Delete(sortKey []byte)
+	DeletePrefix(prefix []byte)
+}
+
+// An Outcome is the result of a program.
+type Outcome struct {
+	// Replies has one reply for each command that ran, or one in all for a transaction. A sequence may
+	// stop early, and the sender then sends the rest again. It is valid until the Machine is used again.
+	Replies []byte
+	// WorkBytes measures the program's cost. It depends on live rows only.
+	WorkBytes int
+	// Failure is set if the program is invalid or a transaction is past a limit. Only a transaction
+	// can have written by then, and the caller must undo its writes.
+	Failure *wire.Result
+}
+
+// A Machine runs programs and reuses its memory. The zero value is ready. It is not safe for
+// concurrent use.
+type Machine struct {
+	rows  Rows
+	nowMs int64
+
+	invocations []invocation
+	arguments   [][]byte
+
+	// sortKey starts with the prefixBytes of the selected key.
+	sortKey     []byte
+	prefixBytes int
+
+	replies []byte
+	// replyStart is where the current command's reply starts in replies.
+	replyStart int
+	// workBytes may grow to workLimitBytes.
+	workBytes, workLimitBytes int
+	// limitError is the reply of the last command that exceeded a limit which Redis does not have.
+	limitError string
+}
+
+// Run executes the program in operation. Relative expiry times start at nowMs.
+func (m *Machine) Run(operation *wire.Operation, rows Rows, nowMs uint64) Outcome {
+	m.reset(rows, nowMs)
+	defer m.releaseReferences()
+	if err := m.decodeProgram(operation); err != nil {
+		return Outcome{Failure: wire.NewFailure(wire.CodeInvalidArgument, "invalid Redis program: %v", err)}
+	}
+	if operation.HasRedisFlag(wire.RedisTransaction) {
+		return m.runTransaction()
+	}
+	for _, next := range m.invocations {
+		m.workLimitBytes = m.workBytes + MaxWorkBytes
+		m.runCommand(next)
+		if operation.IsWrite() && !next.command.IsWrite() && len(m.replies) > maxRecordedReadBytes {
+			m.replies = m.replies[:m.replyStart]
+			break
+		}
+		if m.workBytes >= pauseWorkBytes {
+			break
+		}
+	}
+	return Outcome{Replies: m.replies, WorkBytes: m.workBytes}
+}
+
+func (m *Machine) runTransaction() Outcome {
+	m.workLimitBytes = MaxWorkBytes
+	m.replies = AppendHeader(m.replies, TypeArray, len(m.invocations))
+	for _, next := range m.invocations {
+		if m.runCommand(next); m.limitError != "" {
+			return Outcome{WorkBytes: m.workBytes, Failure: wire.NewFailure(wire.CodeTooLarge,
+				"the transaction was not applied, because '%s' failed: %s", next.command.Name, m.limitError)}
+		}
+	}
+	return Outcome{Replies: m.replies, WorkBytes: m.workBytes}
+}
+
+func (m *Machine) reset(rows Rows, nowMs uint64) {
+	m.rows, m.nowMs, m.replies, m.workBytes, m.limitError = rows, int64(nowMs), m.replies[:0], 0, ""
+}
+
+func (m *Machine) releaseReferences() {
+	clear(m.arguments)
+	clear(m.invocations)
+	m.rows = nil
+	if cap(m.replies) > maxRetainedBytes || cap(m.arguments) > maxRetainedArguments {
+		*m = Machine{}
+	}
+}
+
+func (m *Machine) runCommand(next invocation) {
+	m.replyStart = len(m.replies)
+	if next.command.KeyStep != NoKeys {
+		m.selectKey(next.arguments[1])
+	}
+	next.command.run(m, next.arguments)
+}
+
+// charge counts a row of which sizeBytes are returned or rewritten. If that exceeds the limit, it
+// replies with an error and returns false. A command charges before it writes.
+func (m *Machine) charge(sizeBytes int) bool {
+	if m.workBytes += RowWorkBytes + sizeBytes; m.workBytes <= m.workLimitBytes {
+		return true
+	}
+	m.replyLimitError("ERR the data to return or rewrite exceeds the limit of %d bytes, at %d bytes per row plus its size; "+
+		"read a large hash with HSCAN", MaxWorkBytes, RowWorkBytes)
+	return false
+}
+
+func (m *Machine) replyLimitError(format string, arguments ...any) {
+	m.limitError = fmt.Sprintf(format, arguments...)
+	m.replyError(m.limitError)
+}
+
+// replyError replaces whatever the current command has replied so far.
+func (m *Machine) replyError(message string) {
+	m.replies = AppendError(m.replies[:m.replyStart], message)
+}
+
+func (m *Machine) replyStatus(status string) { m.replies = AppendStatus(m.replies, status) }
+func (m *Machine) replyInteger(value int64)  { m.replies = AppendInteger(m.replies, value) }
+func (m *Machine) replyBulk(value []byte)    { m.replies = AppendBulk(m.replies, value) }
+func (m *Machine) replyNull()                { m.replies = AppendNull(m.replies) }
+
+func (m *Machine) replyBoolean(value bool) {
+	if value {
+		m.replyInteger(1)
+	} else {
+		m.replyInteger(0)
+	}
+}
+
+// replyValue replies with a stored value, or null unless found. It returns false after an error.
+func (m *Machine) replyValue(value []byte, found bool) bool {
+	switch {
+	case !m.charge(len(value)):
+		return false
+	case found:
+		m.replyBulk(value)
+	default:
+		m.replyNull()
+	}
+	return true
+}
+
+func runPing(m *Machine, arguments [][]byte) {
+	switch len(arguments) {
+	case 1:
+		m.replyStatus("PONG")
+	case 2:
+		runEcho(m, arguments)
+	default:
+		m.replyError(DescribeWrongArity("ping"))
+	}
+}
+
+func runEcho(m *Machine, arguments [][]byte) {
+	m.replyValue(arguments[1], true)
+}

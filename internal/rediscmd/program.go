@@ -1,0 +1,85 @@
+package rediscmd
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// MaxArguments bounds the arguments of one command or one program, the names included.
+const MaxArguments = 1 << 16
+
+var errMalformedProgram = errors.New("a length is invalid or past a limit")
+
+// AppendProgramHeader appends the start of a program, which AppendCommand continues.
+func AppendProgramHeader(buffer []byte, flags wire.RedisFlags) []byte {
+	return append(buffer, wire.RedisProgramVersion, byte(flags))
+}
+
+// AppendCommand appends the argument count and each argument with its length, all counts as varints.
+// The first argument is the command's name, in lower case.
+func AppendCommand(buffer []byte, arguments [][]byte) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(arguments)))
+	for _, argument := range arguments {
+		buffer = appendSized(buffer, argument)
+	}
+	return buffer
+}
+
+// An invocation is a decoded command. Its arguments alias the program.
+type invocation struct {
+	command   *Command
+	arguments [][]byte
+}
+
+// decodeProgram fills m.invocations. It checks everything that the sidecar does, since any client of
+// the binary protocol can send a program.
+func (m *Machine) decodeProgram(operation *wire.Operation) error {
+	m.invocations, m.arguments = m.invocations[:0], m.arguments[:0]
+	if program := operation.Value; len(program) < wire.RedisProgramHeaderBytes || program[0] != wire.RedisProgramVersion {
+		return errors.New("the header is unknown")
+	}
+	for rest := operation.Value[wire.RedisProgramHeaderBytes:]; len(rest) > 0; {
+		count, size := binary.Uvarint(rest)
+		if size <= 0 || count == 0 || count > uint64(MaxArguments-len(m.arguments)) {
+			return errMalformedProgram
+		}
+		rest = rest[size:]
+		start := len(m.arguments)
+		for range count {
+			length, size := binary.Uvarint(rest)
+			if size <= 0 || length > uint64(len(rest)-size) || length > wire.MaxValueBytes {
+				return errMalformedProgram
+			}
+			end := size + int(length)
+			m.arguments, rest = append(m.arguments, rest[size:end:end]), rest[end:]
+		}
+		decoded := invocation{FindCommand(m.arguments[start]), m.arguments[start:]}
+		if err := decoded.validate(operation); err != nil {
+			return err
+		}
+		m.invocations = append(m.invocations, decoded)
+	}
+	return nil
+}
+
+func (i invocation) validate(operation *wire.Operation) error {
+	if i.command == nil {
+		return fmt.Errorf("command=%.64q is unknown", i.arguments[0])
+	}
+	if message := i.command.Validate(i.arguments); message != "" {
+		return errors.New(message)
+	}
+	if !operation.HasRedisFlag(i.command.GetFlags(i.arguments)) || i.command.IsWrite() && !operation.IsWrite() {
+		return fmt.Errorf("command=%s is not allowed by the program's flags", i.command.Name)
+	}
+	for _, key := range i.command.IterateKeys(i.arguments) {
+		if !bytes.Equal(GetPartitionKey(key), operation.PartitionKey) {
+			return fmt.Errorf("key=%.64q is not in partition_key=%.64q", key, operation.PartitionKey)
+		}
+	}
+	return nil
+}
