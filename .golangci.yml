@@ -25,12 +25,12 @@ linters:
             - pkg: github.com/kiwave/kvgate
               desc: this package imports no other kvgate package
         wire-only:
-          files: ["**/internal/transport/**", "**/internal/topology/**", "**/internal/httpapi/**", "**/internal/resp/**", "**/internal/kv/**", "!$test"]
+          files: ["**/internal/transport/**", "**/internal/topology/**", "**/internal/httpapi/**", "**/internal/resp/**", "**/internal/rediscmd/**", "**/internal/kv/**", "!$test"]
           list-mode: lax
-          allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/membudget]
+          allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/rediscmd, github.com/kiwave/kvgate/internal/membudget]
           deny:
             - pkg: github.com/kiwave/kvgate
-              desc: this package imports only wire and membudget
+              desc: this package imports only wire, rediscmd and membudget
         client:
           files: ["**/client/**", "!$test"]
           list-mode: strict

@@ -77,6 +77,11 @@ func (c *core) submit(now time.Time, key laneKey, deadline time.Time, state *ope
 		run.start(nil)
 		return run
 	}
+	return c.joinGroup(now, key, deadline, payloadBytes, state)
+}
+
+// joinGroup adds states to one group of the lane of key, and returns that group's execution.
+func (c *core) joinGroup(now time.Time, key laneKey, deadline time.Time, payloadBytes int, states ...*operationState) *execution {
 	target := c.batcher.lockLane(key)
 	joined := target.findGroupLocked(now, deadline)
 	isOpener := joined == nil
@@ -84,7 +89,7 @@ func (c *core) submit(now time.Time, key laneKey, deadline time.Time, state *ope
 		joined = &group{execution: c.newExecution(key.namespace, key.action, key.traceParent, deadline), firstDeadline: deadline}
 		target.openGroups = append(target.openGroups, joined)
 	}
-	isFull := joined.addLocked(state, deadline, payloadBytes)
+	isFull := joined.addLocked(states, deadline, payloadBytes)
 	inFlightCount := target.inFlightCount
 	if isFull || (isOpener && inFlightCount == 0) {
 		target.startAndUnlock(joined)
@@ -126,15 +131,15 @@ func (l *lane) findGroupLocked(now, deadline time.Time) *group {
 	return nil
 }
 
-// addLocked adds a call and reports whether the group is full. The execution takes the latest
+// addLocked adds calls and reports whether the group is full. The execution takes the latest
 // deadline; a caller with an earlier one aborts only its own operation.
-func (g *group) addLocked(state *operationState, deadline time.Time, payloadBytes int) bool {
-	g.execution.states = append(g.execution.states, state)
+func (g *group) addLocked(states []*operationState, deadline time.Time, payloadBytes int) bool {
+	g.execution.states = append(g.execution.states, states...)
 	if deadline.After(g.execution.deadline) {
 		g.execution.deadline = deadline
 	}
 	g.payloadBytes += payloadBytes
-	return g.callCount.Add(1) >= maxGroupCalls || g.payloadBytes >= maxGroupBytes
+	return g.callCount.Add(int32(len(states))) >= maxGroupCalls || g.payloadBytes >= maxGroupBytes
 }
 
 func (g *group) yieldWhileGrowing(quietLimit int) {

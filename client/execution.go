@@ -122,6 +122,8 @@ func (e *execution) finishLocked(state *operationState, cause error) {
 	}
 	if state.done != nil {
 		close(state.done)
+	} else if state.waiter != nil {
+		state.waiter.Done()
 	}
 }
 

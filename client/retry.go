@@ -72,7 +72,10 @@ func (e *execution) handleResponseLocked(now time.Time, answered *attempt, respo
 		if state.isDone {
 			continue
 		}
-		state.result = result
+		if state.result = result; state.isSkippedForCaller() {
+			e.finishLocked(state, nil)
+			continue
+		}
 		if isRetryable(result.Code) && state.operation.IsWrite() {
 			hasRetryableWrite = true
 			state.isUncertain = state.isUncertain || !result.Code.IsRefusal()

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
@@ -22,6 +23,8 @@ type operationState struct {
 	isUncertain    bool
 	isDone         bool
 	hasGeneratedID bool
+	// waiter is set for an operation of ExecuteIndependent.
+	waiter *sync.WaitGroup
 }
 
 // prepare validates operation and gives a write its request ID. It returns false if the operation
@@ -46,7 +49,7 @@ func (s *operationState) prepare(now time.Time, operation *wire.Operation) bool 
 // came from the request record, which all attempts share.
 func (s *operationState) settle(cause error) {
 	s.isDone = true
-	if s.result != nil && s.isConclusive() {
+	if s.result != nil && (s.isConclusive() || s.isSkippedForCaller()) {
 		return
 	}
 	s.cause = cause

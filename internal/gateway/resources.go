@@ -100,7 +100,7 @@ func (e *execution) retainResponseLocked(frame *frame, response *wire.Response, 
 }
 
 func returnsData(operation *wire.Operation, result *wire.Result) bool {
-	return result.Code == wire.CodeOK && (operation.Type == wire.OpGet || operation.Type == wire.OpScan)
+	return result.Code == wire.CodeOK && (operation.Type == wire.OpGet || operation.Type == wire.OpScan || operation.Type == wire.OpRedisRead)
 }
 
 // refuseDiscardedLocked ends the tasks of a frame whose response the transport discarded. Sending

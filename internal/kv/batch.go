@@ -27,6 +27,8 @@ type Batch struct {
 	ttlStartMs uint64
 	// childStates are those of the shards that the batch splits off.
 	childStates []*wire.ShardState
+	// redisWorkBytes is the cost of the last Redis program.
+	redisWorkBytes int
 	// discardsEntries makes the commit delete every stored row and record of the shard.
 	discardsEntries bool
 }
@@ -99,9 +101,12 @@ func (b *Batch) applyRequests(requests []*wire.Request, needResults bool) (resul
 			results[requestIndex] = make([]*wire.Result, len(request.Operations))
 		}
 		budget := responseBudget{remainingBytes: request.ResponseBudget()}
+		redisBudgetBytes := request.ResponseBudget()
 		for operationIndex, operation := range request.Operations {
 			var result *wire.Result
-			if operation.IsWrite() {
+			if operation.Type == wire.OpRedisWrite {
+				result, err = b.applyBudgetedRedisWrite(request.NamespaceId, operation, &redisBudgetBytes)
+			} else if operation.IsWrite() {
 				result, err = b.applyWrite(request.NamespaceId, operation)
 			} else if needResults {
 				result, err = b.applyRead(request.NamespaceId, operation, &budget)

@@ -53,6 +53,7 @@ func (sh *Shard) writeExpiredDeletions(batch *pebble.Batch, rows *view, keys [][
 		}
 		stored, err := rows.getRow(key)
 		if err == nil && stored.isExpired(state.TimeMs) {
+			sh.cache.getStripe(key).removalCount.Add(1)
 			err = batch.Delete(key, nil)
 		}
 		if err != nil {

@@ -14,6 +14,9 @@ func (b *Batch) applyMutation(target partition, operation *wire.Operation) (*wir
 	if b.view.pendingRows == nil {
 		b.view.pendingRows = newOverlay(nil)
 	}
+	if operation.Type == wire.OpRedisWrite {
+		return b.applyRedisProgram(target, operation)
+	}
 	if operation.Type == wire.OpAtomicBatch {
 		return b.applyAtomicBatch(target, operation.GetOptions().GetOperations())
 	}

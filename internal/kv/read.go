@@ -33,6 +33,8 @@ type readStep struct {
 	state *wire.ShardState
 	// cacheEpoch is from the get's miss in the row cache, or noCacheFill.
 	cacheEpoch uint64
+	// removalMark is the stripe's before a Redis read, or 0.
+	removalMark uint64
 }
 
 // noCacheFill is odd, so the row cache rejects a fill with it.
@@ -126,6 +128,8 @@ func (r *reader) executeSteps(namespaceID uint32, budget *responseBudget) error 
 type responseBudget struct {
 	remainingBytes int
 	hasServedRead  bool
+	// isCacheExhausted is set once a cached Redis read has not fitted.
+	isCacheExhausted bool
 }
 
 func (b *responseBudget) charge(result *wire.Result) {
@@ -136,6 +140,9 @@ func (b *responseBudget) charge(result *wire.Result) {
 // executeCachedGet reports whether the row cache has answered the call.
 func (v *view) executeCachedGet(namespaceID uint32, step *readStep, budget *responseBudget) bool {
 	call := step.call
+	if call.Operation.Type == wire.OpRedisRead {
+		return v.executeCachedRedisRead(namespaceID, step, budget)
+	}
 	// Hits never use up the budget, so the first call is served even if it is a miss.
 	if call.Operation.Type != wire.OpGet || !step.state.Shard.HashRange.Contains(call.Hash) || step.state.Restore.GetLocked() ||
 		budget.remainingBytes <= maxCachedValueBytes+resultOverheadBytes {
@@ -175,6 +182,8 @@ func (v *view) executeRead(namespaceID uint32, step readStep, budget *responseBu
 		err = v.executeGet(target, step)
 	case wire.OpScan:
 		err = v.executeScan(target, step, budget)
+	case wire.OpRedisRead:
+		err = v.executeRedisRead(target, step, budget)
 	case wire.OpLookup:
 		err = v.executeLookup(target, step)
 	default:

@@ -66,7 +66,7 @@ func (v *view) executeCachedRedisRead(namespaceID uint32, step *readStep, budget
 	call := step.call
 	stripe := call.Shard.cache.getStripeByHash(call.Hash)
 	step.cacheEpoch, step.removalMark = stripe.epoch.Load(), stripe.getRemovalMark()
-	if !step.state.Shard.HashRange.Contains(call.Hash) || budget.isCacheExhausted {
+	if checkOwnership(step.state, call.Hash) != nil || budget.isCacheExhausted {
 		return false
 	}
 	target := partition{hash: call.Hash, namespaceID: namespaceID, key: call.Operation.PartitionKey}

@@ -38,6 +38,8 @@ type cacheStripe struct {
 	epoch atomic.Uint64
 	// generation prefixes the stripe's cache keys. Replacing it drops all its entries.
 	generation atomic.Uint64
+	// removalCount grows before a row is deleted from Pebble, unless generation changes instead.
+	removalCount atomic.Uint64
 }
 
 func (c *rowCache) newShardCache() *shardCache {
@@ -131,7 +133,9 @@ func (u *cacheUpdate) suspendStripe(rowKey []byte) *cacheStripe {
 
 // changeRow must precede the commit.
 func (u *cacheUpdate) changeRow(rowKey []byte, changed row) {
-	u.suspendStripe(rowKey)
+	if stripe := u.suspendStripe(rowKey); changed.version == 0 {
+		stripe.removalCount.Add(1)
+	}
 	u.rows = append(u.rows, changedRow{rowKey, changed})
 }
 

@@ -18,6 +18,7 @@ type view struct {
 	keyBuffer      []byte
 	arena          arena
 	cacheBuffers   cacheBuffers
+	redis          *redisState
 }
 
 func (v *view) openIterator() (*pebble.Iterator, error) {

@@ -233,7 +233,7 @@ func (r *replica) admitWrites(request *wire.Request) *wire.Result {
 func addsData(operations []*wire.Operation) bool {
 	for _, operation := range operations {
 		if operation.Type == wire.OpPut || operation.Type == wire.OpIncrement || operation.Type == wire.OpRestore ||
-			addsData(operation.GetOptions().GetOperations()) {
+			operation.HasRedisFlag(wire.RedisAddsData) || addsData(operation.GetOptions().GetOperations()) {
 			return true
 		}
 	}

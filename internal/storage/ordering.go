@@ -47,7 +47,7 @@ func buildWriteFootprint(operations []*wire.Operation) *writeFootprint {
 		}
 		entry := footprintEntry{partitionHash: operation.RoutingHash(), scope: scopeAny}
 		footprint.touched[entry] = struct{}{}
-		if operation.Type == wire.OpDeleteRange || operation.Type == wire.OpAtomicBatch {
+		if operation.Type == wire.OpDeleteRange || operation.Type == wire.OpAtomicBatch || operation.Type == wire.OpRedisWrite {
 			entry.scope = scopeRange
 		} else {
 			entry.scope, entry.sortKeyHash = scopeKey, maphash.Bytes(footprint.seed, operation.SortKey)

@@ -102,7 +102,8 @@ func (r *replica) dequeueProposal(current *leadership) *proposal {
 
 func setsTTL(operations []*wire.Operation) bool {
 	return slices.ContainsFunc(operations, func(operation *wire.Operation) bool {
-		return operation.GetOptions().GetTtlMs() != 0 || setsTTL(operation.GetOptions().GetOperations())
+		return operation.GetOptions().GetTtlMs() != 0 || operation.HasRedisFlag(wire.RedisSetsTTL) ||
+			setsTTL(operation.GetOptions().GetOperations())
 	})
 }
 

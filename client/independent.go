@@ -1,0 +1,52 @@
+package client
+
+import (
+	"sync"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// maxMergedOperations is the count from which operations fill a frame well enough by themselves.
+const maxMergedOperations = 64
+
+// ExecuteIndependent executes operations in no particular order, in one frame with concurrent calls if
+// they are few, and appends their results to results. It serves kvgate's own protocol adapters;
+// applications use the typed methods.
+//
+// operations must be within the limits of one request. A write without a request ID gets one in place.
+// Unlike Execute it can return CODE_RESPONSE_FULL, for an operation that no attempt has executed, so
+// that the caller decides how many bytes of results it holds.
+func (c *Client) ExecuteIndependent(operations []*wire.Operation, timeout time.Duration, results []*wire.Result) []*wire.Result {
+	now := time.Now()
+	var waiter sync.WaitGroup
+	states := make([]operationState, len(operations))
+	sendable := make([]*operationState, 0, len(operations))
+	key, payloadBytes := laneKey{namespace: c.namespace}, 0
+	for index, operation := range operations {
+		if state := &states[index]; state.prepare(now, operation) {
+			state.waiter, sendable = &waiter, append(sendable, state)
+			key.isWrite = key.isWrite || operation.IsWrite()
+			payloadBytes += operation.PayloadBytes()
+		}
+	}
+	waiter.Add(len(sendable))
+	if len(sendable) >= maxMergedOperations || payloadBytes > maxMergedCallBytes {
+		run := c.core.newExecution(c.namespace, nil, "", now.Add(timeout))
+		run.states = sendable
+		run.start(nil)
+	} else if len(sendable) > 0 {
+		c.core.joinGroup(now, key, now.Add(timeout), payloadBytes, sendable...)
+	}
+	waiter.Wait()
+	for index := range states {
+		results = append(results, states[index].result)
+	}
+	return results
+}
+
+// isSkippedForCaller reports whether s.result is a CODE_RESPONSE_FULL that ExecuteIndependent returns.
+func (s *operationState) isSkippedForCaller() bool {
+	return s.waiter != nil && s.result.Code == wire.CodeResponseFull &&
+		(!s.operation.IsWrite() || !s.isUncertain && s.inFlightCount == 0)
+}

@@ -1,0 +1,190 @@
+package resp
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	messageCrossPartition = "CROSSSLOT Keys in request are in different partitions, so the command cannot be atomic; " +
+		"give them one hash tag, as in {user:1}:name"
+	// maxSnapshotReads bounds how often a read across partitions is repeated to find one consistent moment.
+	maxSnapshotReads = 16
+	// maxCollectedBytes bounds the reply of a command across partitions.
+	maxCollectedBytes = 16 << 20
+)
+
+var errStopCollecting = errors.New("the command has its reply")
+
+// A splitCommand is a command with keys in several partitions, as one command per partition.
+type splitCommand struct {
+	command *rediscmd.Command
+	parts   []call
+	// partIndexes has the index in parts of each key.
+	partIndexes []int
+}
+
+// A partResult is the outcome of one part.
+type partResult struct {
+	reply       []byte
+	fingerprint uint64
+}
+
+func (s *session) runCrossPartition(arguments [][]byte) {
+	isSplit := rediscmd.IsKeyword(arguments[1], "split")
+	if !isSplit && !rediscmd.IsKeyword(arguments[1], "atomic") {
+		s.replyError("ERR mode=%.64q is unknown, expected ATOMIC or SPLIT", arguments[1])
+		return
+	}
+	s.settings.splitsAcrossPartitions = isSplit
+	s.reply(okReply)
+}
+
+func (s *session) runAcrossPartitions(command *rediscmd.Command, arguments [][]byte) {
+	switch isSplit := s.settings.splitsAcrossPartitions; {
+	case (len(arguments)-1)%command.KeyStep != 0:
+		s.reply(rediscmd.AppendError(nil, rediscmd.DescribeWrongArity(command.Name)))
+	case command.Name == "msetnx":
+		s.replyError(messageCrossPartition)
+	case isSplit:
+		s.flushPending()
+		s.reply(s.runParts(splitByPartition(command, arguments, 0)))
+	case command.IsWrite():
+		s.replyError("%s, or accept a non-atomic write with kvgate sidecar --cross-partition=split", messageCrossPartition)
+	default:
+		s.flushPending()
+		s.reply(s.readSnapshot(splitByPartition(command, arguments, wire.RedisFingerprint)))
+	}
+}
+
+func splitByPartition(command *rediscmd.Command, arguments [][]byte, flags wire.RedisFlags) *splitCommand {
+	split := &splitCommand{command: command}
+	indexesByPartition := make(map[string]int, len(arguments))
+	var partArguments [][][]byte
+	for argumentIndex, key := range command.IterateKeys(arguments) {
+		partitionKey := rediscmd.GetPartitionKey(key)
+		partIndex, found := indexesByPartition[string(partitionKey)]
+		if !found {
+			partIndex = len(split.parts)
+			indexesByPartition[string(partitionKey)] = partIndex
+			split.parts = append(split.parts, call{partitionKey: partitionKey, flags: flags | command.GetFlags(arguments)})
+			partArguments = append(partArguments, arguments[:1:1])
+		}
+		partArguments[partIndex] = append(partArguments[partIndex], arguments[argumentIndex:argumentIndex+command.KeyStep]...)
+		split.partIndexes = append(split.partIndexes, partIndex)
+	}
+	for index := range split.parts {
+		split.parts[index].commands = rediscmd.AppendCommand(nil, partArguments[index])
+	}
+	return split
+}
+
+// collectParts runs every part once. It returns their results, or else the command's error reply.
+func (s *session) collectParts(split *splitCommand) (results []partResult, failure []byte) {
+	if s.err != nil {
+		return nil, encodeError("ERR the connection is closing: %v", s.err)
+	}
+	results = make([]partResult, 0, len(split.parts))
+	collectedBytes := 0
+	err := s.pipeline.execute(slices.Clone(split.parts), func(finished *call) error {
+		results = append(results, partResult{finished.reply, finished.fingerprint})
+		switch collectedBytes += len(finished.reply); {
+		case split.command.IsWrite():
+			return nil
+		case finished.reply[0] == rediscmd.TypeError:
+			failure = finished.reply
+		case collectedBytes > maxCollectedBytes:
+			failure = encodeError("ERR the reply exceeds the limit of %d bytes; ask for fewer keys", maxCollectedBytes)
+		default:
+			return nil
+		}
+		return errStopCollecting
+	})
+	if err != nil && failure == nil {
+		s.fail(err)
+		failure = encodeError("PARTIAL the connection is closing: %v", err)
+	}
+	return results, failure
+}
+
+// runParts runs the parts independently. After a failed write, the error says that others may have applied.
+func (s *session) runParts(split *splitCommand) []byte {
+	results, failure := s.collectParts(split)
+	if failure != nil {
+		return failure
+	}
+	failedCount := 0
+	for _, result := range results {
+		if result.reply[0] == rediscmd.TypeError {
+			failedCount, failure = failedCount+1, result.reply
+		}
+	}
+	if failedCount > 0 {
+		return encodeError("PARTIAL the command failed in %d of %d partitions and applied in the others; last error: %s",
+			failedCount, len(results), parseToken(failure).content)
+	}
+	return split.mergeReplies(results)
+}
+
+// readSnapshot repeats a read until its results provably held at one moment. That is so if no part
+// changed between two reads, or if at most one did from the read before to the read after.
+func (s *session) readSnapshot(split *splitCommand) []byte {
+	var beforePrevious, previous []partResult
+	for range maxSnapshotReads {
+		current, failure := s.collectParts(split)
+		switch {
+		case failure != nil:
+			return failure
+		case previous != nil && countChangedParts(previous, current) == 0:
+			return split.mergeReplies(current)
+		case beforePrevious != nil && countChangedParts(beforePrevious, current) <= 1:
+			return split.mergeReplies(previous)
+		}
+		for index := range previous {
+			previous[index].reply = nil
+		}
+		beforePrevious, previous = previous, current
+	}
+	return encodeError("TRYAGAIN keys in several partitions kept changing during %d reads, so there is no atomic reply; "+
+		"give them one hash tag, or read them with separate commands", maxSnapshotReads)
+}
+
+func countChangedParts(earlier, later []partResult) (count int) {
+	for index := range earlier {
+		if fingerprint := earlier[index].fingerprint; fingerprint == 0 || fingerprint != later[index].fingerprint {
+			count++
+		}
+	}
+	return count
+}
+
+// mergeReplies combines arrays in key order, adds integers, and passes on a status.
+func (c *splitCommand) mergeReplies(results []partResult) []byte {
+	switch results[0].reply[0] {
+	case rediscmd.TypeArray:
+		remainders := make([][]byte, len(results))
+		for index, result := range results {
+			remainders[index] = result.reply[parseToken(result.reply).size:]
+		}
+		merged := rediscmd.AppendHeader(nil, rediscmd.TypeArray, len(c.partIndexes))
+		for _, partIndex := range c.partIndexes {
+			var element []byte
+			element, remainders[partIndex] = cutReply(remainders[partIndex])
+			merged = append(merged, element...)
+		}
+		return merged
+	case rediscmd.TypeInteger:
+		var sum int64
+		for _, result := range results {
+			count, _ := rediscmd.ParseInteger(parseToken(result.reply).content)
+			sum += count
+		}
+		return rediscmd.AppendInteger(nil, sum)
+	default:
+		return bytes.Clone(results[0].reply)
+	}
+}

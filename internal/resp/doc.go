@@ -1,0 +1,11 @@
+// Package resp adapts the Redis protocol (RESP2 and RESP3) of docs/redis.md to an Executor.
+//
+// One goroutine per connection parses every command that has arrived, executes them together and
+// writes their replies. Package rediscmd defines the commands that touch data.
+//
+// Invariants:
+//   - Replies are in command order. A connection has at most one operation in flight per partition, so
+//     its commands on one partition take effect in order, whatever the executor retries.
+//   - A command is atomic or gets an error, unless the user has asked for splitting across partitions.
+//   - Memory is bounded: connections by their count, and buffers per connection and by shared budgets.
+package resp

@@ -1,0 +1,131 @@
+package resp
+
+import (
+	"bytes"
+	"cmp"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+
+	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// cursorGenerationSize is the least number of later cursors that a cursor outlives.
+const cursorGenerationSize = 8192
+
+// A cursorTable gives scan positions the integer names that Redis clients require. A position is a
+// sort key of up to 1 KiB, which no integer can hold.
+type cursorTable struct {
+	mutex             sync.Mutex
+	current, previous map[int64]scanPosition
+}
+
+type scanPosition struct {
+	keyHash     uint64
+	resumeAfter []byte
+}
+
+// add returns a random cursor, so that one from another sidecar is not mistaken for a known one.
+func (t *cursorTable) add(position scanPosition) int64 {
+	const maxExactJavaScriptInteger = 1<<53 - 1
+	cursor := 1 + rand.Int64N(maxExactJavaScriptInteger)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.current == nil || len(t.current) == cursorGenerationSize {
+		t.current, t.previous = map[int64]scanPosition{}, t.current
+	}
+	t.current[cursor] = position
+	return cursor
+}
+
+func (t *cursorTable) find(cursor int64) (scanPosition, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	position, found := t.current[cursor]
+	if !found {
+		position, found = t.previous[cursor]
+	}
+	return position, found
+}
+
+type scanOptions struct {
+	pattern     []byte
+	limit       uint32
+	omitsValues bool
+}
+
+// parseScanOptions also returns "" or an error reply.
+func parseScanOptions(arguments [][]byte) (options scanOptions, message string) {
+	for options.pattern = []byte("*"); len(arguments) > 0; arguments = arguments[1:] {
+		switch keyword := arguments[0]; {
+		case rediscmd.IsKeyword(keyword, "novalues"):
+			options.omitsValues = true
+		case rediscmd.IsKeyword(keyword, "match") && len(arguments) > 1:
+			if arguments = arguments[1:]; len(arguments[0]) > maxPatternBytes {
+				return options, "ERR the pattern exceeds the limit of " + strconv.Itoa(maxPatternBytes) + " bytes"
+			}
+			options.pattern = arguments[0]
+		case rediscmd.IsKeyword(keyword, "count") && len(arguments) > 1:
+			arguments = arguments[1:]
+			count, isInteger := rediscmd.ParseInteger(arguments[0])
+			if !isInteger {
+				return options, rediscmd.MessageNotInteger
+			}
+			if count < 1 {
+				return options, rediscmd.MessageSyntax
+			}
+			options.limit = uint32(min(count, wire.MaxScanLimit))
+		default:
+			return options, rediscmd.MessageSyntax
+		}
+	}
+	return options, ""
+}
+
+// runHScan handles HSCAN key cursor [MATCH pattern] [COUNT count] [NOVALUES] with one scan page.
+func (s *session) runHScan(arguments [][]byte) {
+	key := arguments[1]
+	options, message := parseScanOptions(arguments[3:])
+	if message = cmp.Or(rediscmd.ValidateKey(key), message); message != "" {
+		s.reply(rediscmd.AppendError(nil, message))
+		return
+	}
+	cursor, isInteger := rediscmd.ParseInteger(arguments[2])
+	position, found := s.server.cursors.find(cursor)
+	if !isInteger || cursor != 0 && (!found || position.keyHash != wire.PartitionHash(key)) {
+		s.replyError("ERR invalid cursor: this sidecar has no cursor=%.32q for the key; start again from 0", arguments[2])
+		return
+	}
+	scan := &wire.Operation{
+		Type: wire.OpScan, PartitionKey: rediscmd.GetPartitionKey(key), SortKey: rediscmd.AppendSortKeyPrefix(nil, key),
+		Options: &wire.OperationOptions{Limit: options.limit, ResumeAfter: position.resumeAfter},
+	}
+	s.flushPending()
+	if result := s.pipeline.executeOperation(scan); result.Code != wire.CodeOK {
+		s.reply(encodeFailure(result))
+	} else {
+		s.reply(s.encodeScanPage(key, len(scan.SortKey), result.GetDetail(), options))
+	}
+}
+
+func (s *session) encodeScanPage(key []byte, prefixBytes int, page *wire.ResultDetail, options scanOptions) []byte {
+	var elements []any
+	for _, item := range page.GetItems() {
+		field := item.SortKey[prefixBytes:]
+		if len(field) == 0 {
+			return encodeError(rediscmd.MessageWrongType)
+		}
+		if !matchGlob(options.pattern, field) {
+			continue
+		}
+		if elements = append(elements, string(field)); !options.omitsValues {
+			elements = append(elements, string(item.Value))
+		}
+	}
+	var cursor int64
+	if page != nil && page.ResumeAfter != nil {
+		cursor = s.server.cursors.add(scanPosition{wire.PartitionHash(key), bytes.Clone(page.ResumeAfter)})
+	}
+	return encodeAggregate(rediscmd.TypeArray, strconv.FormatInt(cursor, 10), encodeAggregate(rediscmd.TypeArray, elements...))
+}

@@ -1,0 +1,283 @@
+package resp
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	// A program takes no further command past one of these.
+	maxProgramCommands = 256
+	maxProgramBytes    = 16 << 10
+	// A round takes no further operation past one of these. With its last one it is still a valid request.
+	maxRoundOperations = 2048
+	maxRoundBytes      = 2 << 20
+	// maxHeldBytes bounds the replies that wait for an earlier one. Past it, rounds have one operation.
+	maxHeldBytes = 8 << 20
+	// maxUnresolvedWrites bounds a connection's memory of unknown outcomes. Past it, the connection closes.
+	maxUnresolvedWrites = 4 * maxRoundOperations
+)
+
+var errTooManyUnresolved = errors.New("too many writes have an unknown outcome")
+
+// A call is one command or transaction on one partition, or a reply that needs no operation.
+type call struct {
+	partitionKey []byte
+	// commands is the call's part of a program.
+	commands  []byte
+	flags     wire.RedisFlags
+	requestID []byte
+	// needsReadProgram is set on a read whose reply was too large for a program with writes.
+	needsReadProgram bool
+	// next is the index of the following call of the same program.
+	next int
+
+	// reply is RESP3, and nil until the call is finished.
+	reply       []byte
+	fingerprint uint64
+}
+
+// isExclusive reports whether the call needs a program of its own.
+func (c *call) isExclusive() bool {
+	return c.requestID != nil || c.flags&(wire.RedisTransaction|wire.RedisFingerprint) != 0
+}
+
+// A group is the calls of one partition that a round sends as one operation.
+type group struct {
+	first, last, count int
+	sizeBytes          int
+	flags              wire.RedisFlags
+	// isClosed is set once a call of the partition has been left out, so that none can overtake it.
+	isClosed bool
+	// fenceID is set if the operation resolves an earlier write instead of running the calls.
+	fenceID []byte
+}
+
+// A pipeline executes a connection's calls in rounds. A round is one request with one operation per
+// partition, whose program has that partition's next calls in order.
+type pipeline struct {
+	server *Server
+	// unresolved maps a partition key to the ID of a write whose outcome is unknown. That write could
+	// apply after a later command, so it is resolved before the partition is used again.
+	unresolved map[string][]byte
+	heldBytes  int
+	heldCharge membudget.Charge
+
+	groups       []group
+	groupIndexes map[uint64]int
+	operations   []*wire.Operation
+	programs     []byte
+	results      []*wire.Result
+}
+
+// execute finishes calls and passes each to emit, in order, until emit returns an error.
+func (p *pipeline) execute(calls []call, emit func(*call) error) error {
+	defer func() {
+		p.heldBytes = 0
+		p.heldCharge.Release()
+	}()
+	for {
+		for ; len(calls) > 0 && calls[0].reply != nil; calls = calls[1:] {
+			if err := emit(&calls[0]); err != nil {
+				return err
+			}
+			p.heldBytes = max(p.heldBytes-len(calls[0].reply), 0)
+			calls[0].reply = nil
+		}
+		if len(calls) == 0 {
+			return nil
+		}
+		if len(p.unresolved) > maxUnresolvedWrites {
+			return errTooManyUnresolved
+		}
+		p.heldCharge.Add(p.heldBytes - p.heldCharge.SizeBytes())
+		p.runRound(calls)
+	}
+}
+
+func (p *pipeline) runRound(calls []call) {
+	p.planGroups(calls)
+	operations := p.buildOperations(calls)
+	p.results = p.server.executor.ExecuteIndependent(operations, p.server.options.Timeout, p.results[:0])
+	var abandoned map[string]*wire.Result
+	for index, result := range p.results {
+		if !p.applyResult(calls, &p.groups[index], operations[index], result) {
+			if abandoned == nil {
+				abandoned = map[string]*wire.Result{}
+			}
+			abandoned[string(operations[index].PartitionKey)] = result
+		}
+		*operations[index] = wire.Operation{}
+	}
+	clear(p.results)
+	if cap(p.programs) > maxRetainedBytes {
+		p.programs = nil
+	}
+	p.refuseFollowingCalls(calls, abandoned)
+}
+
+func (p *pipeline) planGroups(calls []call) {
+	p.groups = p.groups[:0]
+	clear(p.groupIndexes)
+	maxGroupCount, roundBytes := maxRoundOperations, 0
+	if p.heldBytes > maxHeldBytes || p.heldCharge.Budget.IsExceeded() {
+		maxGroupCount = 1
+	}
+	for index := 0; index < len(calls) && roundBytes < maxRoundBytes; index++ {
+		next := &calls[index]
+		if next.reply != nil {
+			continue
+		}
+		roundBytes += len(next.partitionKey) + len(next.commands)
+		if len(calls) > 1 {
+			hash := wire.PartitionHash(next.partitionKey)
+			if groupIndex, found := p.groupIndexes[hash]; found {
+				p.groups[groupIndex].tryAdd(calls, index)
+				continue
+			}
+			if len(p.groups) == maxGroupCount {
+				return
+			}
+			p.groupIndexes[hash] = len(p.groups)
+		}
+		p.groups = append(p.groups, p.newGroup(next, index))
+	}
+}
+
+func (p *pipeline) newGroup(first *call, index int) group {
+	created := group{first: index, last: index, count: 1, sizeBytes: len(first.commands), flags: first.flags, isClosed: first.isExclusive()}
+	// A retry with the same ID settles the outcome by itself.
+	if requestID := p.unresolved[string(first.partitionKey)]; requestID != nil && !bytes.Equal(requestID, first.requestID) {
+		created.fenceID, created.isClosed = requestID, true
+	}
+	return created
+}
+
+// tryAdd adds the call at index, whose partition has the same hash as the group's, or closes the group.
+func (g *group) tryAdd(calls []call, index int) {
+	first, next := &calls[g.first], &calls[index]
+	g.isClosed = g.isClosed || next.isExclusive() || g.count == maxProgramCommands || g.sizeBytes+len(next.commands) > maxProgramBytes ||
+		first.needsReadProgram && next.flags&wire.RedisWrites != 0 || !bytes.Equal(first.partitionKey, next.partitionKey)
+	if !g.isClosed {
+		calls[g.last].next = index
+		g.last, g.count, g.sizeBytes, g.flags = index, g.count+1, g.sizeBytes+len(next.commands), g.flags|next.flags
+	}
+}
+
+func (p *pipeline) buildOperations(calls []call) []*wire.Operation {
+	for len(p.operations) < len(p.groups) {
+		p.operations = append(p.operations, &wire.Operation{})
+	}
+	p.programs = p.programs[:0]
+	for groupIndex := range p.groups {
+		planned, operation := &p.groups[groupIndex], p.operations[groupIndex]
+		first := &calls[planned.first]
+		operation.PartitionKey = first.partitionKey
+		if planned.fenceID != nil {
+			operation.Type, operation.RequestId = wire.OpResolve, planned.fenceID
+			continue
+		}
+		start := len(p.programs)
+		p.programs = rediscmd.AppendProgramHeader(p.programs, planned.flags)
+		for index, remaining := planned.first, planned.count; remaining > 0; index, remaining = calls[index].next, remaining-1 {
+			p.programs = append(p.programs, calls[index].commands...)
+		}
+		operation.Type, operation.Value = wire.OpRedisRead, p.programs[start:]
+		if planned.flags&wire.RedisWrites != 0 {
+			operation.Type, operation.RequestId = wire.OpRedisWrite, first.requestID
+		}
+	}
+	return p.operations[:len(p.groups)]
+}
+
+// applyResult finishes the calls that result answers. It returns false if the partition is not
+// answering, in which case its remaining calls must not each wait for a timeout of their own.
+func (p *pipeline) applyResult(calls []call, sent *group, operation *wire.Operation, result *wire.Result) bool {
+	code := result.Code
+	if code == wire.CodeResponseFull {
+		return true
+	}
+	if len(p.unresolved) > 0 && (code == wire.CodeOK || code == wire.CodeRequestIDExpired) {
+		delete(p.unresolved, string(operation.PartitionKey))
+	}
+	switch {
+	case sent.fenceID != nil:
+		return code == wire.CodeOK || code == wire.CodeRequestIDExpired
+	case code == wire.CodeOK:
+		p.distributeReplies(calls, sent, result)
+		return true
+	case code == wire.CodeOutcomeUnknown:
+		if p.unresolved == nil {
+			p.unresolved = map[string][]byte{}
+		}
+		p.unresolved[string(operation.PartitionKey)] = bytes.Clone(operation.RequestId)
+	}
+	p.failCalls(calls, sent, operation, result)
+	return !code.IsRefusal() && code != wire.CodeOutcomeUnknown && code != wire.CodeDeadlineExceeded
+}
+
+// distributeReplies leaves the calls after the last reply to the next round.
+func (p *pipeline) distributeReplies(calls []call, sent *group, result *wire.Result) {
+	replies := result.Value
+	p.heldBytes += len(replies)
+	for index, position := sent.first, 0; position < sent.count; index, position = calls[index].next, position+1 {
+		answered := &calls[index]
+		if answered.reply, replies = cutReply(replies); answered.reply != nil {
+			answered.fingerprint = result.Version
+			continue
+		}
+		answered.needsReadProgram = answered.flags&wire.RedisWrites == 0
+		// Only a read at the start of a program with writes can leave the program without any reply.
+		if len(replies) > 0 || position == 0 && (!answered.needsReadProgram || sent.flags&wire.RedisWrites == 0) {
+			answered.reply = encodeError("ERR the storage node's reply is malformed")
+			continue
+		}
+		return
+	}
+}
+
+func (p *pipeline) failCalls(calls []call, sent *group, operation *wire.Operation, failure *wire.Result) {
+	p.server.stats.countFailure(failure.Code, sent.count)
+	reply := encodeFailure(failure)
+	if failure.Code == wire.CodeOutcomeUnknown {
+		reply = encodeFailure(&wire.Result{Code: wire.CodeDeadlineExceeded, Detail: failure.Detail})
+	}
+	for index, position := sent.first, 0; position < sent.count; index, position = calls[index].next, position+1 {
+		failed := &calls[index]
+		if failed.reply = reply; failure.Code == wire.CodeOutcomeUnknown && failed.flags&wire.RedisWrites != 0 {
+			failed.reply = encodeUnknownOutcome(failure, operation.RequestId, position)
+		}
+	}
+}
+
+// refuseFollowingCalls refuses the unfinished calls of the partitions in abandoned.
+func (p *pipeline) refuseFollowingCalls(calls []call, abandoned map[string]*wire.Result) {
+	for index := 0; index < len(calls) && abandoned != nil; index++ {
+		skipped := &calls[index]
+		cause := abandoned[string(skipped.partitionKey)]
+		if cause == nil || skipped.reply != nil {
+			continue
+		}
+		code := wire.CodeUnavailable
+		if cause.Code == wire.CodeOverloaded {
+			code = cause.Code
+		}
+		p.server.stats.countFailure(code, 1)
+		skipped.reply = encodeFailure(wire.NewRefusal(code, cause.RetryAfter(),
+			"an earlier command of this connection on the same partition has failed or is unresolved: "+cause.GetDetail().GetMessage()))
+	}
+}
+
+// executeOperation runs an operation that is not a Redis program.
+func (p *pipeline) executeOperation(operation *wire.Operation) *wire.Result {
+	for {
+		result := p.server.executor.ExecuteIndependent([]*wire.Operation{operation}, p.server.options.Timeout, nil)[0]
+		if result.Code != wire.CodeResponseFull {
+			return result
+		}
+	}
+}

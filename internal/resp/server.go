@@ -1,0 +1,173 @@
+package resp
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// Executor runs operations; see client.Client.ExecuteIndependent.
+type Executor interface {
+	ExecuteIndependent(operations []*wire.Operation, timeout time.Duration, results []*wire.Result) []*wire.Result
+}
+
+// DefaultTimeout is below the read timeouts of common clients, so that a client learns of an unknown
+// outcome before it would resend the write by itself.
+const DefaultTimeout = 2 * time.Second
+
+// acceptBackoff is the pause after a failed accept, such as when file descriptors run out.
+const acceptBackoff = 50 * time.Millisecond
+
+// Options tunes a Server. A zero field selects its default.
+type Options struct {
+	// Timeout (default DefaultTimeout) bounds each operation, retries included.
+	Timeout time.Duration
+	// CheckPassword is nil if clients need not authenticate.
+	CheckPassword func(password []byte) bool
+	// SplitsAcrossPartitions lets MGET, MSET, DEL and EXISTS run partition by partition, as proxies for
+	// Redis do. That serves applications that write across partitions and halves the reads of an MGET,
+	// but such a command is not atomic, so it is off unless the user asks for it. See journal/redis.md.
+	SplitsAcrossPartitions bool
+	// MaxConnections (default 10,000) is the count at which a new connection gets an error.
+	MaxConnections int
+	// StallTimeout (default 30 s) closes a connection that does not authenticate, sends nothing more of
+	// an incomplete command, or takes none of its pending output.
+	StallTimeout time.Duration
+	// RequestBudget and ResponseBudget bound the input and the output of all connections. nil means no limit.
+	RequestBudget, ResponseBudget *membudget.Budget
+	// Version is kvgate's version, for INFO.
+	Version string
+	Logger  *slog.Logger
+}
+
+// Server serves the Redis protocol.
+type Server struct {
+	executor  Executor
+	options   Options
+	startedAt time.Time
+	stats     stats
+	cursors   cursorTable
+
+	isStopping atomic.Bool
+	mutex      sync.Mutex
+	listeners  []net.Listener
+	sessions   map[*session]struct{}
+	running    sync.WaitGroup
+}
+
+// NewServer returns a server that passes operations to executor.
+func NewServer(executor Executor, options Options) *Server {
+	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
+	options.MaxConnections = cmp.Or(options.MaxConnections, 10_000)
+	options.StallTimeout = cmp.Or(options.StallTimeout, 30*time.Second)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	return &Server{executor: executor, options: options, startedAt: time.Now(), sessions: map[*session]struct{}{}}
+}
+
+// Serve accepts connections until Shutdown or Close, and then returns net.ErrClosed.
+func (s *Server) Serve(listener net.Listener) error {
+	s.mutex.Lock()
+	s.listeners = append(s.listeners, listener)
+	s.mutex.Unlock()
+	defer listener.Close()
+	for !s.isStopping.Load() {
+		connection, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return err
+		}
+		if err != nil {
+			s.options.Logger.Warn("cannot accept a Redis connection", "error", err)
+			time.Sleep(acceptBackoff)
+			continue
+		}
+		s.startSession(connection)
+	}
+	return net.ErrClosed
+}
+
+func (s *Server) startSession(connection net.Conn) {
+	// Sessions that only deliver the refusal have this much room above the limit.
+	const maxRefusingCount = 64
+	s.mutex.Lock()
+	excessCount := len(s.sessions) + 1 - s.options.MaxConnections
+	if excessCount > 0 {
+		s.stats.refusedConnectionCount.Add(1)
+	}
+	if s.isStopping.Load() || excessCount > maxRefusingCount {
+		s.mutex.Unlock()
+		_ = connection.Close()
+		return
+	}
+	defer s.mutex.Unlock()
+	started := newSession(s, connection)
+	s.sessions[started] = struct{}{}
+	s.running.Go(func() {
+		if excessCount > 0 {
+			started.finish(protocolError("ERR max number of clients reached"))
+		} else {
+			started.finish(started.serve())
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.sessions, started)
+	})
+}
+
+// Shutdown stops accepting connections, answers the commands that have been read and closes each
+// connection. If ctx ends first, it returns its error and the caller must call Close.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.stop(func(connection net.Conn) { _ = connection.SetReadDeadline(time.Now()) })
+	finished := make(chan struct{})
+	go func() {
+		s.running.Wait()
+		close(finished)
+	}()
+	select {
+	case <-finished:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Close drops every connection, and waits for the operations in progress.
+func (s *Server) Close() {
+	s.stop(func(connection net.Conn) { _ = connection.Close() })
+	s.running.Wait()
+}
+
+func (s *Server) stop(interrupt func(net.Conn)) {
+	s.mutex.Lock()
+	s.isStopping.Store(true)
+	listeners := s.listeners
+	connections := make([]net.Conn, 0, len(s.sessions))
+	for open := range s.sessions {
+		connections = append(connections, open.connection)
+	}
+	s.mutex.Unlock()
+	for _, listener := range listeners {
+		_ = listener.Close()
+	}
+	for _, connection := range connections {
+		interrupt(connection)
+	}
+}
+
+func (s *Server) countConnections() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.sessions)
+}
+
+func isTimeout(err error) bool {
+	return errors.Is(err, os.ErrDeadlineExceeded)
+}

@@ -1,0 +1,232 @@
+package resp
+
+import (
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	// maxPendingCalls is the number of parsed commands at which a session executes them.
+	maxPendingCalls = 1024
+	// maxPendingReplyBytes is the size past which a reply does not wait among the pending calls.
+	maxPendingReplyBytes = 1 << 10
+	// maxOutputBytes is the size at which a session sends its replies although more will follow.
+	maxOutputBytes = 64 << 10
+	// maxRetainedBytes bounds each buffer that a session keeps between commands.
+	maxRetainedBytes = 128 << 10
+	// memoryRetryAfter is the hint of a refusal for lack of memory.
+	memoryRetryAfter = 100 * time.Millisecond
+	// lingerTimeout bounds the wait for a client to close after its last reply.
+	lingerTimeout = time.Second
+)
+
+var (
+	errQuit = errors.New("the client sent QUIT")
+	// errHTTPRequest stops a web page from running commands through the body of a request to this port.
+	errHTTPRequest = errors.New("the client speaks HTTP")
+)
+
+// A session is one connection. Only its own goroutine uses it.
+type session struct {
+	server     *Server
+	connection net.Conn
+	reader     reader
+	writer     writer
+	pipeline   pipeline
+	// machine runs the commands that have no key.
+	machine rediscmd.Machine
+
+	// pending has the parsed commands that are not answered yet, and arena their bytes.
+	pending []call
+	arena   []byte
+	output  []byte
+	// emitReply is bound once, since a method value per batch would allocate.
+	emitReply func(*call) error
+	// err ends the session once the current command is handled.
+	err error
+
+	id              int64
+	connectedAt     time.Time
+	hasReadDeadline bool
+	isAuthenticated bool
+	settings        settings
+	// transaction is nil outside MULTI.
+	transaction *transaction
+}
+
+// settings is what RESET returns to the default.
+type settings struct {
+	protocolVersion                   int
+	name, libraryName, libraryVersion string
+	splitsAcrossPartitions            bool
+}
+
+func newSession(server *Server, connection net.Conn) *session {
+	options := &server.options
+	s := &session{server: server, connection: connection, id: server.stats.connectionCount.Add(1), connectedAt: time.Now()}
+	s.reader.source, s.reader.charge.Budget = connection, options.RequestBudget
+	s.writer.connection, s.writer.stallTimeout, s.writer.charge.Budget = connection, options.StallTimeout, options.ResponseBudget
+	s.writer.progressed.L = &s.writer.mutex
+	s.writer.onStall = func() { server.stats.stalledConnectionCount.Add(1) }
+	s.writer.immediate.attach(connection)
+	s.pipeline = pipeline{server: server, groupIndexes: map[uint64]int{}}
+	s.pipeline.heldCharge.Budget = options.ResponseBudget
+	s.emitReply = func(finished *call) error { return s.appendOutput(finished.reply) }
+	s.resetSettings()
+	return s
+}
+
+func (s *session) resetSettings() {
+	s.settings = settings{protocolVersion: 2, splitsAcrossPartitions: s.server.options.SplitsAcrossPartitions}
+	s.setAuthenticated(s.server.options.CheckPassword == nil)
+	s.endTransaction()
+}
+
+func (s *session) setAuthenticated(isAuthenticated bool) {
+	s.isAuthenticated, s.reader.limits = isAuthenticated, unauthenticatedLimits
+	if isAuthenticated {
+		s.reader.limits = authenticatedLimits
+	}
+}
+
+// serve returns the reason for which the session ends.
+func (s *session) serve() error {
+	for {
+		if err := s.readInput(); err != nil {
+			return err
+		}
+		parseErr := s.handleInput()
+		s.flushPending()
+		s.sendOutput()
+		if err := errors.Join(s.err, parseErr); err != nil {
+			return err
+		}
+	}
+}
+
+// readInput lets an authenticated client stay idle between commands for any time.
+func (s *session) readInput() error {
+	var deadline time.Time
+	if !s.isAuthenticated {
+		deadline = s.connectedAt.Add(s.server.options.StallTimeout)
+	} else if s.reader.hasPartialCommand() {
+		deadline = time.Now().Add(s.server.options.StallTimeout)
+	}
+	if s.hasReadDeadline || !deadline.IsZero() {
+		s.hasReadDeadline = !deadline.IsZero()
+		if err := s.connection.SetReadDeadline(deadline); err != nil {
+			return err
+		}
+	}
+	// Shutdown sets isStopping before its own deadline, so either that deadline or this check holds.
+	if s.server.isStopping.Load() {
+		return net.ErrClosed
+	}
+	return s.reader.fill()
+}
+
+// handleInput handles every complete command in the reader.
+func (s *session) handleInput() error {
+	commandCount := int64(0)
+	defer func() { s.server.stats.commandCount.Add(commandCount) }()
+	for ; s.err == nil; commandCount++ {
+		arguments, err := s.reader.parseCommand()
+		if arguments == nil {
+			return err
+		}
+		if s.dispatch(arguments); len(s.pending) >= maxPendingCalls {
+			s.flushPending()
+		}
+	}
+	return nil
+}
+
+// reply answers the current command with RESP3 bytes that do not change afterwards.
+func (s *session) reply(encoded []byte) {
+	if len(s.pending) == 0 {
+		s.fail(s.appendOutput(encoded))
+		return
+	}
+	s.pending = append(s.pending, call{reply: encoded})
+	if len(encoded) > maxPendingReplyBytes {
+		s.flushPending()
+	}
+}
+
+func (s *session) replyError(format string, arguments ...any) {
+	s.reply(encodeError(format, arguments...))
+}
+
+func (s *session) fail(err error) {
+	if s.err == nil {
+		s.err = err
+	}
+}
+
+// flushPending executes the pending calls and appends their replies to the output.
+func (s *session) flushPending() {
+	if len(s.pending) > 0 {
+		s.fail(s.pipeline.execute(s.pending, s.emitReply))
+		clear(s.pending)
+	}
+	if s.pending, s.arena = s.pending[:0], s.arena[:0]; cap(s.arena) > maxRetainedBytes {
+		s.arena = nil
+	}
+}
+
+func (s *session) appendOutput(reply []byte) error {
+	if s.settings.protocolVersion == 2 {
+		s.output = appendAsRESP2(s.output, reply)
+	} else {
+		s.output = append(s.output, reply...)
+	}
+	if len(s.output) < maxOutputBytes {
+		return nil
+	}
+	return s.writeOutput()
+}
+
+func (s *session) sendOutput() {
+	if len(s.output) > 0 {
+		s.fail(s.writeOutput())
+	}
+}
+
+func (s *session) writeOutput() error {
+	err := s.writer.write(s.output)
+	if s.output = s.output[:0]; cap(s.output) > maxRetainedBytes {
+		s.output = nil
+	}
+	return err
+}
+
+// finish tells the client the cause if it can act on it, and closes the connection.
+func (s *session) finish(cause error) {
+	var violation protocolError
+	switch {
+	case errors.As(cause, &violation):
+		s.output = rediscmd.AppendError(s.output, string(violation))
+	case errors.Is(cause, errInputBudget):
+		s.output = append(s.output, encodeFailure(wire.NewRefusal(wire.CodeOverloaded, memoryRetryAfter, cause.Error()))...)
+	case isTimeout(cause) && !s.server.isStopping.Load():
+		s.server.stats.stalledConnectionCount.Add(1)
+	}
+	s.endTransaction()
+	s.reader.charge.Release()
+	s.reader.buffer = nil
+	// A TLS connection that has not finished its handshake reads while it writes.
+	_ = s.connection.SetReadDeadline(time.Now().Add(lingerTimeout))
+	needsLinger := len(s.output) > 0 || errors.Is(cause, errQuit) || s.server.isStopping.Load()
+	s.sendOutput()
+	s.writer.waitUntilDrained()
+	// Closing a socket with unread input resets it, which can discard the replies on their way.
+	if half, ok := s.connection.(interface{ CloseWrite() error }); ok && needsLinger && half.CloseWrite() == nil {
+		_, _ = io.Copy(io.Discard, s.connection)
+	}
+	_ = s.connection.Close()
+}

@@ -1,0 +1,101 @@
+package resp
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+var queuedReply = rediscmd.AppendStatus(nil, "QUEUED")
+
+// A transaction is the commands between MULTI and EXEC, which become one program.
+type transaction struct {
+	partitionKey  []byte
+	commands      []byte
+	flags         wire.RedisFlags
+	argumentCount int
+	charge        membudget.Charge
+	// isDoomed is set once a command has been rejected. EXEC then runs nothing.
+	isDoomed bool
+}
+
+func (s *session) runMulti([][]byte) {
+	if s.transaction != nil {
+		s.reject("ERR Command 'multi' not allowed inside a transaction")
+		return
+	}
+	s.transaction = &transaction{flags: wire.RedisTransaction, charge: membudget.Charge{Budget: s.server.options.RequestBudget}}
+	s.reply(okReply)
+}
+
+func (s *session) queueCommand(command *rediscmd.Command, arguments [][]byte, partitionKey []byte, isSinglePartition bool) {
+	open := s.transaction
+	if open.partitionKey == nil {
+		open.partitionKey = bytes.Clone(partitionKey)
+	}
+	if !isSinglePartition || partitionKey != nil && !bytes.Equal(partitionKey, open.partitionKey) {
+		s.reject(messageCrossPartition + ", or use a pipeline without MULTI")
+		return
+	}
+	if !open.isDoomed {
+		if message := open.add(command, arguments); message != "" {
+			open.commands = nil
+			open.charge.Release()
+			s.reject(message)
+			return
+		}
+	}
+	s.reply(queuedReply)
+}
+
+// add returns "" or an error reply.
+func (t *transaction) add(command *rediscmd.Command, arguments [][]byte) string {
+	previousBytes := len(t.commands)
+	t.commands = rediscmd.AppendCommand(t.commands, arguments)
+	t.flags |= command.GetFlags(arguments)
+	t.argumentCount += len(arguments)
+	if wire.RedisProgramHeaderBytes+len(t.commands) > wire.MaxRedisProgramBytes || t.argumentCount > rediscmd.MaxArguments {
+		return fmt.Sprintf("ERR the transaction exceeds the limit of %d bytes or %d arguments", wire.MaxRedisProgramBytes, rediscmd.MaxArguments)
+	}
+	if !t.charge.TryAdd(len(t.commands) - previousBytes) {
+		return describeRefusal(wire.NewRefusal(wire.CodeOverloaded, memoryRetryAfter, errInputBudget.Error()))
+	}
+	return ""
+}
+
+func (s *session) runExec([][]byte) {
+	s.executeTransaction(nil)
+}
+
+func (s *session) executeTransaction(requestID []byte) {
+	switch ended := s.endTransaction(); {
+	case ended == nil:
+		s.replyError("ERR EXEC without MULTI")
+	case ended.isDoomed:
+		s.replyError("EXECABORT Transaction discarded because of previous errors.")
+	case ended.partitionKey == nil:
+		s.runWithoutKeys(ended.flags, ended.commands)
+	default:
+		s.pending = append(s.pending, call{partitionKey: ended.partitionKey, commands: ended.commands, flags: ended.flags, requestID: requestID})
+	}
+}
+
+func (s *session) runDiscard([][]byte) {
+	if s.endTransaction() == nil {
+		s.replyError("ERR DISCARD without MULTI")
+	} else {
+		s.reply(okReply)
+	}
+}
+
+// endTransaction returns the transaction that was open, or nil.
+func (s *session) endTransaction() *transaction {
+	ended := s.transaction
+	if s.transaction = nil; ended != nil {
+		ended.charge.Release()
+	}
+	return ended
+}
