@@ -3,8 +3,6 @@ package cli
 import (
 	"context"
 	"log/slog"
-	"os/signal"
-	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -21,8 +19,6 @@ type instrumentation struct {
 // startInstrumentation cannot fail. OTEL_* variables are often set for a whole platform, and one that
 // kvgate does not support must not keep a node from starting.
 func startInstrumentation(ctx context.Context, role, name string, logger *slog.Logger, logOutput *logWriter) instrumentation {
-	// By default a Go program dies when it writes to a stderr whose reader has exited.
-	signal.Ignore(syscall.SIGPIPE)
 	registry := admin.NewRegistry()
 	registry.MustRegister(prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: "kvgate_log_dropped_records_total", Help: "Log records dropped because stderr was blocked."},

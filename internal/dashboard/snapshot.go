@@ -58,7 +58,9 @@ func newSnapshot(now time.Time, cluster *clusterState, reports []*wire.Telemetry
 		}
 		latencies.Merge(report.LatencyCounts)
 	}
-	findQuantileMs := func(quantile float64) float64 { return roundToHundredths(latencies.FindQuantile(quantile).Seconds() * 1000) }
+	findQuantileMs := func(quantile float64) float64 {
+		return roundToHundredths(latencies.FindQuantile(quantile).Seconds() * 1000)
+	}
 	s.P50Ms, s.P99Ms, s.P999Ms = findQuantileMs(0.5), findQuantileMs(0.99), findQuantileMs(0.999)
 	return s
 }

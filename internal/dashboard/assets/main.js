@@ -22,6 +22,7 @@ let pausedView;
 let stream;
 let silenceTimer = 0;
 let hiddenTimer = 0;
+let animationFrame = 0;
 
 function openStream() {
   closeStream();
@@ -32,7 +33,7 @@ function openStream() {
     latestView = { snapshot, history: appendSample(latestView?.history ?? [], snapshot) };
     showConnection(true);
     restartSilenceTimer();
-    if (!pausedView) renderPage();
+    if (!pausedView) scheduleRender();
   };
   restartSilenceTimer();
 }
@@ -60,9 +61,15 @@ function showConnection(isConnected) {
   document.body.classList.toggle("is-disconnected", !isConnected);
 }
 
+/** A hidden tab gets no animation frames, so it draws nothing. */
+function scheduleRender() {
+  cancelAnimationFrame(animationFrame);
+  animationFrame = requestAnimationFrame(renderPage);
+}
+
 function renderPage() {
   const view = pausedView ?? latestView;
-  if (!view || document.hidden) return;
+  if (!view) return;
   const { snapshot, history } = view;
   getElement("time").textContent = formatTime(snapshot.time_ms);
   Object.assign(getElement("status-error"), {
@@ -79,23 +86,19 @@ function renderPage() {
 function togglePause() {
   pausedView = pausedView ? undefined : latestView;
   getElement("pause").textContent = pausedView ? "Resume" : "Pause";
-  renderPage();
+  scheduleRender();
 }
 
 /** A forgotten tab must not keep the fleet recording. */
 function handleVisibilityChange() {
   clearTimeout(hiddenTimer);
-  if (document.hidden) {
-    hiddenTimer = setTimeout(closeStream, HISTORY_SECONDS * 1000);
-    return;
-  }
-  if (!stream) openStream();
-  renderPage();
+  if (document.hidden) hiddenTimer = setTimeout(closeStream, HISTORY_SECONDS * 1000);
+  else if (!stream) openStream();
 }
 
 getElement("pause").addEventListener("click", togglePause);
 document.addEventListener("visibilitychange", handleVisibilityChange);
-addEventListener("resize", renderPage);
-matchMedia("(prefers-color-scheme: dark)").addEventListener("change", renderPage);
+addEventListener("resize", scheduleRender);
+matchMedia("(prefers-color-scheme: dark)").addEventListener("change", scheduleRender);
 openStream();
 handleVisibilityChange();
