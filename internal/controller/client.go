@@ -97,3 +97,8 @@ func retryAdmin(ctx context.Context, pool *transport.Pool, addresses []string, m
 	}
 	return nil, lastErr
 }
+
+// CollectReports asks the storage nodes at addresses at once and returns the reports that arrive within timeout.
+func CollectReports(ctx context.Context, pool *transport.Pool, addresses []string, timeout time.Duration) []*wire.NodeReport {
+	return collectReports(ctx, pool, addresses, timeout)
+}

@@ -1,0 +1,235 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+
+	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/topology"
+	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// Defaults of Options.
+const (
+	DefaultParallelism  = 8
+	DefaultRetryTimeout = 2 * time.Minute
+)
+
+const (
+	minRetryDelay = 20 * time.Millisecond
+	maxRetryDelay = time.Second
+	// reportTimeout is short because every refresh of the routes waits for a paused node.
+	reportTimeout = 2 * time.Second
+)
+
+var (
+	// ErrUnavailable means that part of the cluster did not answer within Options.RetryTimeout.
+	ErrUnavailable = errors.New("the cluster is unavailable")
+	// ErrConflict means that the cluster or the store is in a state that the command must not change.
+	ErrConflict = errors.New("refused")
+)
+
+// Options tunes the calls to a cluster. A zero field selects its default.
+type Options struct {
+	// Parallelism is the number of hash ranges in progress at once.
+	Parallelism int
+	// CallTimeout bounds one call, and RetryTimeout all attempts of it.
+	CallTimeout, RetryTimeout time.Duration
+	// MaxBytesPerSecond limits the uncompressed entries that are read or written. The default is no limit.
+	MaxBytesPerSecond int64
+}
+
+// Cluster sends calls to the leaders of hash ranges. It is safe for concurrent use.
+type Cluster struct {
+	options   Options
+	pool      *transport.Pool
+	limiter   *rate.Limiter
+	routing   atomic.Pointer[routing]
+	refreshes singleflight.Group
+}
+
+// routing is immutable.
+type routing struct {
+	table *topology.RoutingTable
+	// addresses has the address of each node ID.
+	addresses map[uint64]string
+	clusterID uint64
+}
+
+// Connect returns the cluster of the storage nodes at addresses.
+func Connect(ctx context.Context, pool *transport.Pool, addresses []string, options Options) (*Cluster, error) {
+	options.Parallelism = cmp.Or(options.Parallelism, DefaultParallelism)
+	options.CallTimeout = cmp.Or(options.CallTimeout, wire.DefaultTimeout)
+	options.RetryTimeout = cmp.Or(options.RetryTimeout, DefaultRetryTimeout)
+	c := &Cluster{options: options, pool: pool, limiter: rate.NewLimiter(rate.Inf, 0)}
+	if options.MaxBytesPerSecond > 0 {
+		c.limiter = rate.NewLimiter(rate.Limit(options.MaxBytesPerSecond), maxMessageBytes)
+		c.limiter.AllowN(time.Now(), maxMessageBytes)
+	}
+	state, err := c.readState(ctx, addresses)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	initial := &routing{table: topology.NewRoutingTable().WithShards(state.Shards), addresses: map[uint64]string{}, clusterID: state.ClusterId}
+	initial.addNodes(state)
+	c.routing.Store(initial)
+	c.refreshRoutes(ctx)
+	return c, nil
+}
+
+func (r *routing) addNodes(state *wire.ClusterState) {
+	for _, node := range state.GetNodes() {
+		if r.addresses[node.Id] = node.Address; node.IsRetired() {
+			delete(r.addresses, node.Id)
+		}
+	}
+}
+
+// listAddresses returns the addresses in random order, so that retries get past a paused node.
+func (r *routing) listAddresses() []string {
+	addresses := slices.Sorted(maps.Values(r.addresses))
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	return addresses
+}
+
+func (c *Cluster) readState(ctx context.Context, addresses []string) (*wire.ClusterState, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.options.CallTimeout)
+	defer cancel()
+	return controller.Administer(ctx, c.pool, addresses, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_ReadState{ReadState: true}})
+}
+
+// FetchConfig returns the committed configuration.
+func (c *Cluster) FetchConfig(ctx context.Context) (config *wire.ClusterConfig, err error) {
+	err = c.retryCall(ctx, func() (*wire.Result, error) {
+		state, err := c.readState(ctx, c.routing.Load().listAddresses())
+		config = state.GetConfig()
+		return nil, err
+	})
+	return config, err
+}
+
+// refreshRoutes learns the leaders from the nodes' own reports, which need no metadata shard.
+func (c *Cluster) refreshRoutes(ctx context.Context) {
+	_, _, _ = c.refreshes.Do("", func() (any, error) {
+		current := c.routing.Load()
+		next := &routing{table: current.table, addresses: maps.Clone(current.addresses), clusterID: current.clusterID}
+		var leaders []*wire.ShardLeader
+		var newest *wire.NodeReport
+		for _, report := range controller.CollectReports(ctx, c.pool, current.listAddresses(), reportTimeout) {
+			if report.ClusterId != current.clusterID {
+				continue
+			}
+			if newest == nil || report.ClusterStateVersion > newest.ClusterStateVersion {
+				newest = report
+			}
+			for _, replica := range report.Replicas {
+				if replica.Serving {
+					leaders = append(leaders, &wire.ShardLeader{
+						ShardId: replica.ShardId, HashRange: replica.Shard.GetHashRange(), Term: replica.Term, NodeId: report.Node.Id,
+					})
+				}
+			}
+		}
+		if newest != nil {
+			stateCtx, cancel := context.WithTimeout(ctx, reportTimeout)
+			defer cancel()
+			state, _ := c.readState(stateCtx, []string{newest.Node.Address}) // Without it, the known nodes stay.
+			next.addNodes(state)
+		}
+		next.table = next.table.WithLeaders(leaders)
+		c.routing.Store(next)
+		return nil, nil
+	})
+}
+
+// findRoute returns the last hash of the shard of hash, and its leader's address or "".
+func (c *Cluster) findRoute(hash uint64) (last uint64, address string) {
+	current := c.routing.Load()
+	route := current.table.Routes()[current.table.FindIndex(hash)]
+	return route.Last, current.addresses[route.LeaderNodeID]
+}
+
+// splitByShard divides ranges at the known shard boundaries.
+func (c *Cluster) splitByShard(ranges []*wire.HashRange) (pieces []*wire.HashRange) {
+	for _, rest := range ranges {
+		for rest != nil {
+			last, _ := c.findRoute(rest.First)
+			pieces = append(pieces, &wire.HashRange{First: rest.First, Last: min(last, rest.Last)})
+			rest = cutRange(rest, last)
+		}
+	}
+	return pieces
+}
+
+// cutRange returns the hashes of hashRange above last, or nil if there are none.
+func cutRange(hashRange *wire.HashRange, last uint64) *wire.HashRange {
+	if last >= hashRange.Last {
+		return nil
+	}
+	return &wire.HashRange{First: max(last+1, hashRange.First), Last: hashRange.Last}
+}
+
+// newFullRange returns the hashes of all data shards.
+func newFullRange() *wire.HashRange {
+	return &wire.HashRange{First: wire.MetadataHash + 1, Last: math.MaxUint64}
+}
+
+func (c *Cluster) callNode(ctx context.Context, address string, method wire.Method, request transport.Marshaler, response transport.Unmarshaler) error {
+	if address == "" {
+		return errors.New("the shard has no leader")
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.options.CallTimeout)
+	defer cancel()
+	if err := c.pool.Get(address).Call(ctx, method, request, response); err != nil {
+		return fmt.Errorf("address=%s: %w", address, err)
+	}
+	return nil
+}
+
+// retryCall repeats an idempotent attempt after an error, a refusal or an unknown outcome.
+func (c *Cluster) retryCall(ctx context.Context, attempt func() (*wire.Result, error)) error {
+	deadline := time.Now().Add(c.options.RetryTimeout)
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		result, err := attempt()
+		code := result.GetCode()
+		if err == nil && code == wire.CodeOK {
+			return nil
+		}
+		if err == nil {
+			err = fmt.Errorf("%s: %s", code.Name(), result.GetDetail().GetMessage())
+		}
+		switch {
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case code == wire.CodeConditionFailed:
+			return fmt.Errorf("%w: %s", ErrConflict, result.GetDetail().GetMessage())
+		case code != wire.CodeOK && !code.IsRefusal() && code != wire.CodeOutcomeUnknown:
+			return err
+		case code == wire.CodeOverloaded:
+			// The node is working, perhaps on this command's other ranges.
+			deadline = time.Now().Add(c.options.RetryTimeout)
+		case time.Now().After(deadline):
+			return fmt.Errorf("%w after retries for %s: %w", ErrUnavailable, c.options.RetryTimeout, err)
+		}
+		select {
+		case <-time.After(delay/2 + rand.N(delay/2)):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		if code != wire.CodeOverloaded {
+			c.refreshRoutes(ctx)
+		}
+	}
+}

@@ -1,0 +1,10 @@
+// Package backup copies a running cluster to an object store, verifies such a copy, and restores it.
+// docs/backup.md specifies the format and the guarantees.
+//
+// Invariants:
+//   - A part is one snapshot of a hash range, so a partition's rows and request records agree.
+//   - A file is written after the files that it lists, and the manifest last.
+//   - No byte of a file is used before its checksum has been verified.
+//   - A restore locks every shard before it loads an entry, and unlocks none before all are loaded.
+//   - Memory is proportional to the parallelism and the part count, not to the data.
+package backup

@@ -1,0 +1,193 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/backup/objectstore"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// formatVersion is the version of the files that this release reads and writes.
+const formatVersion = 1
+
+const (
+	headerName     = "backup.json"
+	manifestName   = "manifest.json"
+	indexDirectory = "index"
+	dataDirectory  = "data"
+
+	// fileBytes is the uncompressed size at which a data file ends. It is small enough to verify a
+	// whole file in memory and to upload it in one request.
+	fileBytes = 16 << 20
+	// maxFileBytes bounds every file, and the uncompressed content of a data file.
+	maxFileBytes = 64 << 20
+)
+
+// DamageError is a file that is missing, truncated or corrupt.
+type DamageError struct {
+	Path, Problem string
+}
+
+func (e *DamageError) Error() string { return e.Path + ": " + e.Problem }
+
+func newDamageError(store objectstore.Store, name, format string, arguments ...any) error {
+	return &DamageError{Path: store.FormatPath(name), Problem: fmt.Sprintf(format, arguments...)}
+}
+
+// Hex is a 64-bit ID or hash. Its text is 16 hexadecimal digits.
+type Hex uint64
+
+func (h Hex) String() string { return fmt.Sprintf("%016x", uint64(h)) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hex) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hex) UnmarshalText(text []byte) error {
+	value, err := strconv.ParseUint(string(text), 16, 64)
+	*h = Hex(value)
+	return err
+}
+
+// Identity distinguishes a backup from all others.
+type Identity struct {
+	BackupID  Hex       `json:"backup_id"`
+	ClusterID Hex       `json:"cluster_id"`
+	StartedAt time.Time `json:"started_at"`
+}
+
+// header is the first file of a backup.
+type header struct {
+	Identity
+	// RunID names the process that started or last resumed the backup. No other may finish it.
+	RunID Hex `json:"run_id"`
+}
+
+// Summary describes a finished backup.
+type Summary struct {
+	Identity
+	FinishedAt time.Time `json:"finished_at"`
+	Counts
+}
+
+// manifest is the last file of a backup.
+type manifest struct {
+	Summary
+	// Config is a wire.ClusterConfig in the JSON form of protobuf.
+	Config json.RawMessage `json:"config"`
+	// Parts tile the hashes of the data shards, in order.
+	Parts []*part `json:"parts"`
+}
+
+// part is one snapshot of a hash range.
+type part struct {
+	First      Hex `json:"first_hash"`
+	Last       Hex `json:"last_hash"`
+	SnapshotID Hex `json:"snapshot_id"`
+	// LastVersion and RequestWatermarkMs are those of the shard.
+	LastVersion        uint64 `json:"last_version,string"`
+	RequestWatermarkMs uint64 `json:"request_watermark_ms"`
+	Counts
+}
+
+func (p *part) getHashRange() *wire.HashRange {
+	return &wire.HashRange{First: uint64(p.First), Last: uint64(p.Last)}
+}
+
+func (p *part) getIndexName() string {
+	return fmt.Sprintf("%s/%s-%s.json", indexDirectory, p.First, p.SnapshotID)
+}
+
+func (p *part) getDataDirectory() string {
+	return fmt.Sprintf("%s/%s-%s", dataDirectory, p.First, p.SnapshotID)
+}
+
+func (p *part) getFileName(fileIndex int) string {
+	return fmt.Sprintf("%s/%06d.zst", p.getDataDirectory(), fileIndex)
+}
+
+// partIndex lists the data files of a part. Its existence means that the part is complete.
+type partIndex struct {
+	BackupID Hex        `json:"backup_id"`
+	Part     part       `json:"part"`
+	Files    []dataFile `json:"files"`
+}
+
+// dataFile describes one Zstandard frame that holds a wire.BackupEntries.
+type dataFile struct {
+	Counts
+	SHA256 string `json:"sha256"`
+}
+
+// envelope is the outer object of every JSON file. SHA256 covers the exact bytes of Content.
+type envelope struct {
+	FormatVersion int             `json:"format_version"`
+	SHA256        string          `json:"sha256"`
+	Content       json.RawMessage `json:"content"`
+}
+
+func computeChecksum(content []byte) string {
+	digest := sha256.Sum256(content)
+	return hex.EncodeToString(digest[:])
+}
+
+func writeDocument(ctx context.Context, store objectstore.Store, name string, document any) error {
+	content, err := json.Marshal(document)
+	if err != nil {
+		return err
+	}
+	// The content is already compact, so the envelope embeds it unchanged.
+	encoded, err := json.Marshal(envelope{FormatVersion: formatVersion, SHA256: computeChecksum(content), Content: content})
+	if err != nil {
+		return err
+	}
+	return store.Put(ctx, name, encoded)
+}
+
+func readFile(ctx context.Context, store objectstore.Store, name string) ([]byte, error) {
+	content, err := store.Get(ctx, name, maxFileBytes)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, newDamageError(store, name, "the file is missing")
+	case errors.Is(err, objectstore.ErrTooLarge):
+		return nil, newDamageError(store, name, "the file exceeds the limit of %d bytes", maxFileBytes)
+	}
+	return content, err
+}
+
+func readDocument(ctx context.Context, store objectstore.Store, name string, document any) error {
+	encoded, err := readFile(ctx, store, name)
+	if err != nil {
+		return err
+	}
+	var outer envelope
+	if err := json.Unmarshal(encoded, &outer); err != nil {
+		return newDamageError(store, name, "the file is truncated or corrupt: %v", err)
+	}
+	if outer.FormatVersion != formatVersion {
+		return newDamageError(store, name, "format_version=%d is not supported, expected %d", outer.FormatVersion, formatVersion)
+	}
+	if actual := computeChecksum(outer.Content); actual != outer.SHA256 {
+		return newDamageError(store, name, "the content has sha256=%s, expected %.64q", actual, outer.SHA256)
+	}
+	if err := json.Unmarshal(outer.Content, document); err != nil {
+		return newDamageError(store, name, "the content is invalid: %v", err)
+	}
+	return nil
+}
+
+func hasFile(ctx context.Context, store objectstore.Store, name string) (bool, error) {
+	_, err := store.Get(ctx, name, maxFileBytes)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}

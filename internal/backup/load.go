@@ -1,0 +1,141 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	// stepsPerPart is the number of steps that one part has in flight.
+	stepsPerPart  = 2
+	restoreTenant = "kvgate-restore"
+	// restoreNamespaceID is arbitrary, but the metadata namespace would bypass admission control.
+	restoreNamespaceID = wire.MetadataNamespaceID + 1
+)
+
+type hashedEntry struct {
+	hash uint64
+	entry
+}
+
+func (r *restoration) loadPart(ctx context.Context, listed *part) error {
+	err := r.source.readPart(ctx, listed, r.progress, func(entries *wire.BackupEntries) error {
+		groups := groupEntries(r.prepareEntries(entries))
+		return runConcurrently(ctx, len(groups), stepsPerPart, func(ctx context.Context, index int) error { return r.loadEntries(ctx, groups[index]) })
+	})
+	if err == nil {
+		err = r.applyToRange(ctx, listed.getHashRange(), &wire.RestoreStep{Action: &wire.RestoreStep_MarkLoaded{MarkLoaded: true}})
+	}
+	if err == nil {
+		r.progress.finishRange(listed.getHashRange())
+	}
+	return err
+}
+
+// prepareEntries gives entries the cluster's namespace IDs, and returns them in hash order.
+func (r *restoration) prepareEntries(entries *wire.BackupEntries) []hashedEntry {
+	prepared := make([]hashedEntry, 0, len(entries.Rows)+len(entries.Records))
+	for _, row := range entries.Rows {
+		row.NamespaceId = r.namespaceIDs[row.NamespaceId]
+		prepared = append(prepared, hashedEntry{wire.PartitionHash(row.PartitionKey), row})
+	}
+	for _, record := range entries.Records {
+		record.NamespaceId = r.namespaceIDs[record.NamespaceId]
+		prepared = append(prepared, hashedEntry{wire.PartitionHash(record.PartitionKey), record})
+	}
+	slices.SortFunc(prepared, func(a, b hashedEntry) int { return cmp.Compare(a.hash, b.hash) })
+	return prepared
+}
+
+// groupEntries cuts entries into runs of about messageBytes.
+func groupEntries(entries []hashedEntry) (groups [][]hashedEntry) {
+	start, sizeBytes := 0, 0
+	for index, current := range entries {
+		if sizeBytes += current.SizeVT(); sizeBytes >= messageBytes || index == len(entries)-1 {
+			groups = append(groups, entries[start:index+1])
+			start, sizeBytes = index+1, 0
+		}
+	}
+	return groups
+}
+
+// loadEntries sends one step to each shard that entries, in hash order, belong to.
+func (r *restoration) loadEntries(ctx context.Context, entries []hashedEntry) error {
+	for len(entries) > 0 {
+		last, err := r.applyToPrefix(ctx, &wire.HashRange{First: entries[0].hash, Last: entries[len(entries)-1].hash}, func(last uint64) *wire.RestoreStep {
+			load := &wire.BackupEntries{}
+			for _, current := range entries[:countEntries(entries, last)] {
+				switch typed := current.entry.(type) {
+				case *wire.BackupRow:
+					load.Rows = append(load.Rows, typed)
+				case *wire.BackupRecord:
+					load.Records = append(load.Records, typed)
+				}
+			}
+			return &wire.RestoreStep{Action: &wire.RestoreStep_Load{Load: load}}
+		})
+		if err != nil {
+			return err
+		}
+		entries = entries[countEntries(entries, last):]
+	}
+	return nil
+}
+
+// countEntries returns the number of entries with a hash up to last.
+func countEntries(entries []hashedEntry, last uint64) int {
+	if index := slices.IndexFunc(entries, func(current hashedEntry) bool { return current.hash > last }); index >= 0 {
+		return index
+	}
+	return len(entries)
+}
+
+// applyToRange applies step to each shard that overlaps hashRange.
+func (r *restoration) applyToRange(ctx context.Context, hashRange *wire.HashRange, step *wire.RestoreStep) error {
+	for hashRange != nil {
+		last, err := r.applyToPrefix(ctx, hashRange, func(uint64) *wire.RestoreStep { return step })
+		if err != nil {
+			return err
+		}
+		hashRange = cutRange(hashRange, last)
+	}
+	return nil
+}
+
+// applyToPrefix applies a step to the shard of the first hash, and returns the last hash that it covered.
+// Each attempt builds the step again, because a split can shorten the prefix.
+func (r *restoration) applyToPrefix(ctx context.Context, hashRange *wire.HashRange, newStep func(last uint64) *wire.RestoreStep) (last uint64, err error) {
+	err = r.cluster.retryCall(ctx, func() (*wire.Result, error) {
+		shardLast, address := r.cluster.findRoute(hashRange.First)
+		last = min(shardLast, hashRange.Last)
+		step := newStep(last)
+		step.BackupId = r.backupID
+		value, err := step.MarshalVT()
+		if err == nil {
+			err = r.cluster.limiter.WaitN(ctx, min(len(value), maxMessageBytes))
+		}
+		if err != nil {
+			return nil, err
+		}
+		request := &wire.Request{NamespaceId: restoreNamespaceID, Tenant: restoreTenant, Operations: []*wire.Operation{{
+			Type: wire.OpRestore, Value: value, Options: &wire.OperationOptions{HashRange: &wire.HashRange{First: hashRange.First, Last: last}},
+		}}}
+		request.SetTimeout(r.cluster.options.CallTimeout)
+		response := &wire.Response{}
+		if err := r.cluster.callNode(ctx, address, wire.Method_METHOD_RESTORE, request, response); err != nil {
+			return nil, err
+		}
+		if response.Failure == nil && len(response.Results) != 1 {
+			return nil, fmt.Errorf("address=%s returned %d results, expected 1", address, len(response.Results))
+		}
+		return response.ResultAt(0), nil
+	})
+	if err != nil {
+		return 0, fmt.Errorf("restore from hash=%016x: %w", hashRange.First, err)
+	}
+	return last, nil
+}

@@ -1,0 +1,64 @@
+package backup
+
+import (
+	"math"
+	"sync"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// Counts is an amount of data.
+type Counts struct {
+	RowCount    int64 `json:"row_count"`
+	RecordCount int64 `json:"record_count"`
+	// StoredBytes is the size of the files.
+	StoredBytes int64 `json:"stored_bytes"`
+}
+
+func (c *Counts) add(other Counts) {
+	c.RowCount += other.RowCount
+	c.RecordCount += other.RecordCount
+	c.StoredBytes += other.StoredBytes
+}
+
+// Progress is the state of a running command. It is safe for concurrent use.
+type Progress struct {
+	mutex  sync.Mutex
+	status Status
+}
+
+// Status is a reading of Progress.
+type Status struct {
+	Phase string
+	// Fraction is the finished share of the hash space. It includes the work of earlier runs.
+	Fraction float64
+	// Counts is the work of this phase in this run.
+	Counts
+}
+
+// GetStatus returns the current status.
+func (p *Progress) GetStatus() Status {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.status
+}
+
+// StartPhase resets the status.
+func (p *Progress) StartPhase(phase string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.status = Status{Phase: phase}
+}
+
+// AddCounts records finished work.
+func (p *Progress) AddCounts(counts Counts) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.status.add(counts)
+}
+
+func (p *Progress) finishRange(hashRange *wire.HashRange) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.status.Fraction += float64(hashRange.Last-hashRange.First) / math.MaxUint64
+}

@@ -1,0 +1,191 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/kiwave/kvgate/internal/backup/objectstore"
+	"github.com/kiwave/kvgate/internal/topology"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// Reader reads a finished backup.
+type Reader struct {
+	store    objectstore.Store
+	manifest manifest
+	config   *wire.ClusterConfig
+	// namespaceNames has the name of each namespace ID in the entries.
+	namespaceNames map[uint32]string
+	decoder        *zstd.Decoder
+	// buffers holds *fileBuffers.
+	buffers sync.Pool
+}
+
+// Open reads and checks the manifest. The caller must Close the result.
+func Open(ctx context.Context, store objectstore.Store) (*Reader, error) {
+	r := &Reader{store: store, config: &wire.ClusterConfig{}, namespaceNames: map[uint32]string{}, buffers: sync.Pool{New: func() any { return &fileBuffers{} }}}
+	if err := readDocument(ctx, store, manifestName, &r.manifest); err != nil {
+		return nil, explainManifestError(ctx, store, err)
+	}
+	if err := r.checkManifest(); err != nil {
+		return nil, newDamageError(store, manifestName, "%v", err)
+	}
+	var err error
+	r.decoder, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxFileBytes))
+	return r, err
+}
+
+func explainManifestError(ctx context.Context, store objectstore.Store, cause error) error {
+	if !errors.As(cause, new(*DamageError)) {
+		return cause
+	}
+	if isFinished, err := hasFile(ctx, store, manifestName); isFinished || err != nil {
+		return cause
+	}
+	if isStarted, _ := hasFile(ctx, store, headerName); isStarted {
+		return newDamageError(store, manifestName, "the file is missing, so the backup is incomplete; finish it with 'kvgate backup --resume'")
+	}
+	return newDamageError(store, manifestName, "the file is missing, so this location holds no backup")
+}
+
+func (r *Reader) checkManifest() error {
+	if err := protojson.Unmarshal(r.manifest.Config, r.config); err != nil {
+		return fmt.Errorf("config: %w", err)
+	}
+	if err := topology.ValidateConfig(r.config); err != nil {
+		return fmt.Errorf("config: %w", err)
+	}
+	for _, namespace := range r.config.Namespaces {
+		r.namespaceNames[namespace.Id] = namespace.Name
+	}
+	rest := newFullRange()
+	for index, listed := range r.manifest.Parts {
+		if listed == nil || !rest.Covers(listed.getHashRange()) || uint64(listed.First) != rest.First {
+			return fmt.Errorf("parts[%d] does not follow the part before it", index)
+		}
+		rest = cutRange(rest, uint64(listed.Last))
+	}
+	if rest != nil {
+		return fmt.Errorf("no part has hash=%016x", rest.First)
+	}
+	return nil
+}
+
+// Close releases the decoder.
+func (r *Reader) Close() { r.decoder.Close() }
+
+// Summary describes the backup.
+func (r *Reader) Summary() *Summary { return &r.manifest.Summary }
+
+// Verify reads and checks every file. Its error joins the first *DamageError of each damaged part.
+func (r *Reader) Verify(ctx context.Context, parallelism int, progress *Progress) error {
+	return r.verifyParts(ctx, r.manifest.Parts, parallelism, progress)
+}
+
+func (r *Reader) verifyParts(ctx context.Context, parts []*part, parallelism int, progress *Progress) error {
+	progress.StartPhase("verify")
+	damage := make([]error, len(parts))
+	err := runConcurrently(ctx, len(parts), parallelism, func(ctx context.Context, index int) error {
+		err := r.readPart(ctx, parts[index], progress, func(*wire.BackupEntries) error { return nil })
+		if progress.finishRange(parts[index].getHashRange()); errors.As(err, new(*DamageError)) {
+			damage[index], err = err, nil
+		}
+		return err
+	})
+	return errors.Join(append(damage, err)...)
+}
+
+// runConcurrently calls run for each index below count, and stops at the first error.
+func runConcurrently(ctx context.Context, count, parallelism int, run func(ctx context.Context, index int) error) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelism)
+	for index := 0; index < count && groupCtx.Err() == nil; index++ {
+		group.Go(func() error { return run(groupCtx, index) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
+// readPart passes the verified entries of each file to visit, which must not retain them.
+func (r *Reader) readPart(ctx context.Context, listed *part, progress *Progress, visit func(*wire.BackupEntries) error) error {
+	var index partIndex
+	if err := readDocument(ctx, r.store, listed.getIndexName(), &index); err != nil {
+		return err
+	}
+	var total Counts
+	for _, file := range index.Files {
+		total.add(file.Counts)
+	}
+	if index.BackupID != r.manifest.BackupID || index.Part != *listed || total != listed.Counts {
+		return newDamageError(r.store, listed.getIndexName(), "the file does not describe the part that the manifest lists")
+	}
+	buffers := r.buffers.Get().(*fileBuffers)
+	defer r.buffers.Put(buffers)
+	for fileIndex, file := range index.Files {
+		if err := context.Cause(ctx); err != nil {
+			return err
+		}
+		content, err := readFile(ctx, r.store, listed.getFileName(fileIndex))
+		if err != nil {
+			return err
+		}
+		entries, err := r.decodeDataFile(content, file, listed, buffers)
+		if err != nil {
+			return newDamageError(r.store, listed.getFileName(fileIndex), "%v", err)
+		}
+		if err := visit(entries); err != nil {
+			return err
+		}
+		progress.AddCounts(file.Counts)
+	}
+	return nil
+}
+
+// decodeDataFile returns entries that alias buffers.
+func (r *Reader) decodeDataFile(content []byte, file dataFile, listed *part, buffers *fileBuffers) (entries *wire.BackupEntries, err error) {
+	if int64(len(content)) != file.StoredBytes {
+		return nil, fmt.Errorf("the file has %d bytes, expected %d", len(content), file.StoredBytes)
+	}
+	if actual := computeChecksum(content); actual != file.SHA256 {
+		return nil, fmt.Errorf("the file has sha256=%s, expected %s", actual, file.SHA256)
+	}
+	if buffers.entries, err = r.decoder.DecodeAll(content, buffers.entries[:0]); err != nil {
+		return nil, fmt.Errorf("decompress: %w", err)
+	}
+	entries = &wire.BackupEntries{}
+	if err := entries.UnmarshalVTUnsafe(buffers.entries); err != nil {
+		return nil, fmt.Errorf("decode: %w", err)
+	}
+	if int64(len(entries.Rows)) != file.RowCount || int64(len(entries.Records)) != file.RecordCount {
+		return nil, fmt.Errorf("the file has %d rows and %d records, expected %d and %d", len(entries.Rows), len(entries.Records), file.RowCount, file.RecordCount)
+	}
+	if err := checkPartitions(entries.Rows, listed, r.namespaceNames); err != nil {
+		return nil, err
+	}
+	return entries, checkPartitions(entries.Records, listed, r.namespaceNames)
+}
+
+// entry is a *wire.BackupRow or a *wire.BackupRecord.
+type entry interface {
+	GetNamespaceId() uint32
+	GetPartitionKey() []byte
+	SizeVT() int
+}
+
+func checkPartitions[Entry entry](entries []Entry, listed *part, namespaceNames map[uint32]string) error {
+	hashRange := listed.getHashRange()
+	for _, checked := range entries {
+		if namespaceNames[checked.GetNamespaceId()] == "" || !hashRange.Contains(wire.PartitionHash(checked.GetPartitionKey())) {
+			return fmt.Errorf("namespace_id=%d, partition_key=%.100q does not belong to the part", checked.GetNamespaceId(), checked.GetPartitionKey())
+		}
+	}
+	return nil
+}

@@ -1,0 +1,252 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// surveyBytes is the size of the reads that look for a first row.
+const surveyBytes = 64 << 10
+
+// RestoreOptions modifies Restore.
+type RestoreOptions struct {
+	// SkipPrecheck verifies each file only when it is loaded. That halves the reads, but a damaged file
+	// then leaves the cluster locked. It suits a backup that has just been verified; see journal/backup.md.
+	SkipPrecheck bool
+	// KeepConfig only adds the backup's namespaces to the cluster's configuration.
+	KeepConfig bool
+	// DiscardUnfinished deletes what an unfinished restore of another backup has loaded.
+	DiscardUnfinished bool
+}
+
+// restoration is one run of Restore.
+type restoration struct {
+	RestoreOptions
+	cluster  *Cluster
+	source   *Reader
+	progress *Progress
+	backupID uint64
+	// shards has the state of every shard at the start of the run.
+	shards []*wire.OpenRangeResponse
+	// namespaceIDs maps the backup's namespace IDs to the cluster's.
+	namespaceIDs map[uint32]uint32
+}
+
+// Restore loads source into cluster, which must have no rows, or continues an unfinished restore of
+// source. It returns the revision of the resulting configuration.
+func Restore(ctx context.Context, cluster *Cluster, source *Reader, options RestoreOptions, progress *Progress) (revision uint64, err error) {
+	r := &restoration{RestoreOptions: options, cluster: cluster, source: source, progress: progress, backupID: uint64(source.manifest.BackupID)}
+	progress.StartPhase("check the cluster")
+	if err := r.surveyShards(ctx); err != nil {
+		return 0, err
+	}
+	lockedCount, unlockedCount := r.countOwnShards()
+	if lockedCount == 0 && unlockedCount > 0 {
+		return 0, fmt.Errorf("%w: backup_id=%016x has already been restored into this cluster", ErrConflict, r.backupID)
+	}
+	// An unlocked shard proves that an earlier run has loaded everything, and it may have new writes.
+	if unlockedCount == 0 {
+		if revision, err = r.loadBackup(ctx); err != nil {
+			return 0, err
+		}
+	}
+	progress.StartPhase("unlock")
+	return revision, r.applyToShards(ctx, func(*wire.ShardState) *wire.RestoreStep {
+		return &wire.RestoreStep{Action: &wire.RestoreStep_Unlock{Unlock: true}}
+	})
+}
+
+// surveyShards changes nothing, so a restore that is aimed at a cluster in use does not interrupt it.
+func (r *restoration) surveyShards(ctx context.Context) error {
+	var mutex sync.Mutex
+	visit := func(ctx context.Context, shard *snapshot) error {
+		if err := r.checkShard(ctx, shard); err != nil {
+			return err
+		}
+		r.progress.finishRange(shard.HashRange)
+		mutex.Lock()
+		defer mutex.Unlock()
+		r.shards = append(r.shards, shard.OpenRangeResponse)
+		return nil
+	}
+	return r.cluster.traverseRanges(ctx, []*wire.HashRange{newFullRange()}, traversal{rowsOnly: true, acceptsLocked: true, visit: visit})
+}
+
+func (r *restoration) checkShard(ctx context.Context, shard *snapshot) error {
+	switch restore := shard.State.Restore; {
+	case restore.GetBackupId() == r.backupID || restore.GetLocked() && r.DiscardUnfinished:
+		return nil
+	case restore.GetLocked():
+		return fmt.Errorf("%w: the restore of backup_id=%016x has not finished; finish it, or delete its data with --discard-unfinished",
+			ErrConflict, restore.BackupId)
+	}
+	for !shard.isRead {
+		rows, err := shard.readLiveRows(ctx, surveyBytes)
+		if err != nil {
+			return err
+		}
+		if len(rows) > 0 {
+			return fmt.Errorf("%w: the cluster is not empty: it has partition_key=%.100q, sort_key=%.100q; restore into a new cluster",
+				ErrConflict, rows[0].PartitionKey, rows[0].SortKey)
+		}
+	}
+	return nil
+}
+
+func (r *restoration) countOwnShards() (lockedCount, unlockedCount int) {
+	for _, shard := range r.shards {
+		if restore := shard.State.Restore; restore.GetBackupId() == r.backupID && restore.Locked {
+			lockedCount++
+		} else if restore.GetBackupId() == r.backupID {
+			unlockedCount++
+		}
+	}
+	return lockedCount, unlockedCount
+}
+
+func (r *restoration) loadBackup(ctx context.Context) (revision uint64, err error) {
+	pending, loaded := r.findPendingParts()
+	if !r.SkipPrecheck {
+		if err := r.source.verifyParts(ctx, pending, r.cluster.options.Parallelism, r.progress); err != nil {
+			return 0, err
+		}
+	}
+	if err := r.lockShards(ctx); err != nil {
+		return 0, err
+	}
+	if revision, err = r.restoreConfig(ctx); err != nil {
+		return 0, fmt.Errorf("restore the configuration: %w", err)
+	}
+	r.progress.StartPhase("restore")
+	for _, hashRange := range loaded {
+		r.progress.finishRange(hashRange)
+	}
+	// Neighboring parts go to the same shard, so hash order would use few nodes at a time.
+	rand.Shuffle(len(pending), func(i, j int) { pending[i], pending[j] = pending[j], pending[i] })
+	return revision, runConcurrently(ctx, len(pending), r.cluster.options.Parallelism, func(ctx context.Context, index int) error {
+		return r.loadPart(ctx, pending[index])
+	})
+}
+
+// findPendingParts returns the parts that earlier runs have not loaded, and the ranges of the others.
+func (r *restoration) findPendingParts() (pending []*part, loaded []*wire.HashRange) {
+	var marked []*wire.HashRange
+	for _, shard := range r.shards {
+		if restore := shard.State.Restore; restore.GetBackupId() == r.backupID {
+			// After a split both halves list all ranges of the parent, and each half has only its own entries.
+			for _, hashRange := range restore.LoadedRanges {
+				if first, last := max(hashRange.First, shard.HashRange.First), min(hashRange.Last, shard.HashRange.Last); first <= last {
+					marked = append(marked, &wire.HashRange{First: first, Last: last})
+				}
+			}
+		}
+	}
+	marked = wire.MergeHashRanges(marked)
+	for _, listed := range r.source.manifest.Parts {
+		hashRange := listed.getHashRange()
+		for len(marked) > 0 && marked[0].Last < hashRange.First {
+			marked = marked[1:]
+		}
+		if len(marked) > 0 && marked[0].Covers(hashRange) {
+			loaded = append(loaded, hashRange)
+		} else {
+			pending = append(pending, listed)
+		}
+	}
+	return pending, loaded
+}
+
+func (r *restoration) lockShards(ctx context.Context) error {
+	r.progress.StartPhase("lock")
+	var lastVersion, watermarkMs uint64
+	for _, listed := range r.source.manifest.Parts {
+		lastVersion, watermarkMs = max(lastVersion, listed.LastVersion), max(watermarkMs, listed.RequestWatermarkMs)
+	}
+	lastVersion = computeVersionFloor(lastVersion, r.source.manifest.StartedAt, time.Now())
+	err := r.applyToShards(ctx, func(state *wire.ShardState) *wire.RestoreStep {
+		lock := &wire.RestoreLock{ExpectedLastVersion: state.LastVersion, MinLastVersion: lastVersion, MinRequestWatermarkMs: watermarkMs}
+		if r.DiscardUnfinished && state.Restore.GetLocked() {
+			lock.DiscardedBackupId = state.Restore.BackupId
+		}
+		return &wire.RestoreStep{Action: &wire.RestoreStep_Lock{Lock: lock}}
+	})
+	if !errors.Is(err, ErrConflict) {
+		return err
+	}
+	// A client has written since the survey. One shard was never locked, so no run has loaded anything.
+	return errors.Join(err, r.applyToShards(ctx, func(*wire.ShardState) *wire.RestoreStep {
+		return &wire.RestoreStep{Action: &wire.RestoreStep_Cancel{Cancel: true}}
+	}))
+}
+
+// computeVersionFloor returns a version above all that clients can hold: those of the backup, those that
+// its cluster issued afterwards, and those of an earlier restore. It assumes that a shard averages less
+// than one write per microsecond.
+func computeVersionFloor(lastVersion uint64, backupStartedAt, now time.Time) uint64 {
+	return max(lastVersion+uint64(max(now.Sub(backupStartedAt).Microseconds(), 0)), uint64(max(now.UnixMicro(), 0)))
+}
+
+// applyToShards attempts the step on every shard, also after a failure, so that no step is still in flight
+// when it returns a conflict.
+func (r *restoration) applyToShards(ctx context.Context, newStep func(*wire.ShardState) *wire.RestoreStep) error {
+	conflicts := make([]error, len(r.shards))
+	err := runConcurrently(ctx, len(r.shards), r.cluster.options.Parallelism*stepsPerPart, func(ctx context.Context, index int) error {
+		shard := r.shards[index]
+		err := r.applyToRange(ctx, shard.HashRange, newStep(shard.State))
+		if r.progress.finishRange(shard.HashRange); errors.Is(err, ErrConflict) {
+			conflicts[index], err = err, nil
+		}
+		return err
+	})
+	return cmp.Or(append([]error{err}, conflicts...)...)
+}
+
+// restoreConfig keeps the cluster's own namespaces, which cannot be dropped.
+func (r *restoration) restoreConfig(ctx context.Context) (revision uint64, err error) {
+	current, err := r.cluster.FetchConfig(ctx)
+	if err != nil {
+		return 0, err
+	}
+	requested, other := r.source.config.CloneVT(), current
+	if r.KeepConfig {
+		requested, other = current, r.source.config
+	}
+	for _, namespace := range other.Namespaces {
+		if !slices.ContainsFunc(requested.Namespaces, func(listed *wire.Namespace) bool { return listed.Name == namespace.Name }) {
+			requested.Namespaces = append(requested.Namespaces, namespace)
+		}
+	}
+	err = r.cluster.retryCall(ctx, func() (*wire.Result, error) {
+		callCtx, cancel := context.WithTimeout(ctx, r.cluster.options.CallTimeout)
+		defer cancel()
+		_, err := controller.ApplyConfig(callCtx, r.cluster.pool, r.cluster.routing.Load().listAddresses(), requested, current.Revision)
+		if rejection, ok := errors.AsType[*controller.RequestError](err); ok {
+			return wire.NewFailure(rejection.Code, "%s", rejection.Message), nil
+		}
+		return nil, err
+	})
+	if err != nil {
+		return 0, err
+	}
+	if current, err = r.cluster.FetchConfig(ctx); err != nil {
+		return 0, err
+	}
+	idsByName := map[string]uint32{}
+	for _, namespace := range current.Namespaces {
+		idsByName[namespace.Name] = namespace.Id
+	}
+	r.namespaceIDs = map[uint32]uint32{}
+	for id, name := range r.source.namespaceNames {
+		r.namespaceIDs[id] = idsByName[name]
+	}
+	return current.Revision, nil
+}

@@ -1,0 +1,168 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	// messageBytes is the size of the entries in one call. A call exceeds it by at most one entry.
+	messageBytes    = 1 << 20
+	maxMessageBytes = messageBytes + 2*wire.MaxValueBytes
+	// partBytes is the size on disk that a part aims for, and so the work that a failure repeats.
+	partBytes = 128 << 20
+	// maxSnapshotLossCount bounds the restarts of one range, which a very slow store would cause forever.
+	maxSnapshotLossCount = 8
+)
+
+var errSnapshotLost = errors.New("the snapshot was lost")
+
+// snapshot is a hash range at one moment, held by a storage node.
+type snapshot struct {
+	*wire.OpenRangeResponse
+	cluster *Cluster
+	address string
+	cursor  []byte
+	isRead  bool
+}
+
+// traversal reads hash ranges through snapshots.
+type traversal struct {
+	targetBytes uint64
+	rowsOnly    bool
+	// continuesAfterLoss starts the replacement of a lost snapshot at its cursor, not at the beginning.
+	continuesAfterLoss bool
+	// acceptsLocked also visits shards with an unfinished restore.
+	acceptsLocked bool
+	// visit is called concurrently. It returns the error of snapshot.readEntries, if there is one.
+	visit func(context.Context, *snapshot) error
+}
+
+// traverseRanges completes one visit for each of a set of snapshots that tile ranges. The node decides
+// where a snapshot ends, so a split needs no handling here.
+func (c *Cluster) traverseRanges(ctx context.Context, ranges []*wire.HashRange, t traversal) error {
+	group, ctx := errgroup.WithContext(ctx)
+	slots := semaphore.NewWeighted(int64(c.options.Parallelism))
+	var startRange func(hashRange *wire.HashRange, cursor []byte)
+	startRange = func(hashRange *wire.HashRange, cursor []byte) {
+		group.Go(func() error {
+			if err := slots.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer slots.Release(1)
+			return c.traversePrefix(ctx, t, hashRange, cursor, startRange)
+		})
+	}
+	for _, hashRange := range c.splitByShard(ranges) {
+		startRange(hashRange, nil)
+	}
+	return group.Wait()
+}
+
+// traversePrefix visits a prefix of hashRange and passes the rest to startRange.
+func (c *Cluster) traversePrefix(ctx context.Context, t traversal, hashRange *wire.HashRange, cursor []byte, startRange func(*wire.HashRange, []byte)) error {
+	for lossCount := 1; ; lossCount++ {
+		opened, err := c.openSnapshot(ctx, &wire.OpenRangeRequest{HashRange: hashRange, TargetBytes: t.targetBytes, RowsOnly: t.rowsOnly})
+		if err != nil {
+			return fmt.Errorf("read from hash=%016x: %w", hashRange.First, err)
+		}
+		if rest := cutRange(hashRange, opened.HashRange.Last); rest != nil {
+			startRange(rest, cursor)
+		}
+		hashRange, opened.cursor = opened.HashRange, cursor
+		if restore := opened.State.Restore; restore.GetLocked() && !t.acceptsLocked {
+			err = fmt.Errorf("%w: the restore of backup_id=%016x into this cluster has not finished", ErrConflict, restore.BackupId)
+		} else {
+			err = t.visit(ctx, opened)
+		}
+		opened.close(ctx)
+		switch {
+		case !errors.Is(err, errSnapshotLost):
+			return err
+		case t.continuesAfterLoss && string(opened.cursor) != string(cursor):
+			cursor, lossCount = opened.cursor, 0
+		case lossCount == maxSnapshotLossCount:
+			return fmt.Errorf("%w: read from hash=%016x failed %d times: %w", ErrUnavailable, hashRange.First, lossCount, err)
+		}
+	}
+}
+
+func (c *Cluster) openSnapshot(ctx context.Context, request *wire.OpenRangeRequest) (*snapshot, error) {
+	opened := &snapshot{cluster: c}
+	return opened, c.retryCall(ctx, func() (*wire.Result, error) {
+		_, opened.address = c.findRoute(request.HashRange.First)
+		opened.OpenRangeResponse = &wire.OpenRangeResponse{}
+		err := c.callNode(ctx, opened.address, wire.Method_METHOD_OPEN_RANGE, request, opened.OpenRangeResponse)
+		return opened.Failure, err
+	})
+}
+
+// readEntries returns the next entries, and sets isRead after the last ones.
+func (s *snapshot) readEntries(ctx context.Context, maxBytes uint32) (*wire.ReadRangeResponse, error) {
+	request := &wire.ReadRangeRequest{SnapshotId: s.SnapshotId, Cursor: s.cursor, MaxBytes: maxBytes}
+	var err error
+	// The snapshot survives a broken connection, so a second attempt can save reading it again.
+	for range 2 {
+		response := &wire.ReadRangeResponse{}
+		if err = s.cluster.callNode(ctx, s.address, wire.Method_METHOD_READ_RANGE, request, response); err != nil {
+			continue
+		}
+		if response.Failure != nil {
+			return nil, fmt.Errorf("%w: address=%s: %s", errSnapshotLost, s.address, response.Failure.GetDetail().GetMessage())
+		}
+		s.cursor, s.isRead = response.NextCursor, len(response.NextCursor) == 0
+		return response, s.cluster.limiter.WaitN(ctx, min(len(response.Entries), maxMessageBytes))
+	}
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	return nil, fmt.Errorf("%w: %w", errSnapshotLost, err)
+}
+
+// readLiveRows is readEntries for the rows that a read would return. An idle shard's replicated time
+// lags, so its snapshot can also have expired rows.
+func (s *snapshot) readLiveRows(ctx context.Context, maxBytes uint32) ([]*wire.BackupRow, error) {
+	response, err := s.readEntries(ctx, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	entries := &wire.BackupEntries{}
+	if err := entries.UnmarshalVTUnsafe(response.Entries); err != nil {
+		return nil, fmt.Errorf("decode the entries from address=%s: %w", s.address, err)
+	}
+	return slices.DeleteFunc(entries.Rows, func(row *wire.BackupRow) bool { return row.ExpiresAtMs != 0 && row.ExpiresAtMs <= s.NowMs }), nil
+}
+
+// close ignores a failure, because the node also closes an idle snapshot.
+func (s *snapshot) close(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
+	defer cancel()
+	_ = s.cluster.callNode(ctx, s.address, wire.Method_METHOD_READ_RANGE, &wire.ReadRangeRequest{SnapshotId: s.SnapshotId}, &wire.ReadRangeResponse{})
+}
+
+// VisitRows passes every row that has not expired to visit, once, in groups and concurrently. Each row
+// is at least as recent as the call.
+func (c *Cluster) VisitRows(ctx context.Context, progress *Progress, visit func([]*wire.BackupRow) error) error {
+	visitSnapshot := func(ctx context.Context, source *snapshot) error {
+		for !source.isRead {
+			rows, err := source.readLiveRows(ctx, messageBytes)
+			if err != nil {
+				return err
+			}
+			if err := visit(rows); err != nil {
+				return err
+			}
+		}
+		progress.finishRange(source.HashRange)
+		return nil
+	}
+	return c.traverseRanges(ctx, []*wire.HashRange{newFullRange()},
+		traversal{targetBytes: partBytes, rowsOnly: true, continuesAfterLoss: true, visit: visitSnapshot})
+}
