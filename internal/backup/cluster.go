@@ -97,9 +97,9 @@ func (r *routing) addNodes(state *wire.ClusterState) {
 	}
 }
 
-// listAddresses returns the addresses in random order, so that retries get past a paused node.
-func (r *routing) listAddresses() []string {
-	addresses := slices.Sorted(maps.Values(r.addresses))
+// ListAddresses returns the storage nodes in random order, so that retries get past a paused node.
+func (c *Cluster) ListAddresses() []string {
+	addresses := slices.Collect(maps.Values(c.routing.Load().addresses))
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
 	return addresses
 }
@@ -113,7 +113,7 @@ func (c *Cluster) readState(ctx context.Context, addresses []string) (*wire.Clus
 // FetchConfig returns the committed configuration.
 func (c *Cluster) FetchConfig(ctx context.Context) (config *wire.ClusterConfig, err error) {
 	err = c.retryCall(ctx, func() (*wire.Result, error) {
-		state, err := c.readState(ctx, c.routing.Load().listAddresses())
+		state, err := c.readState(ctx, c.ListAddresses())
 		config = state.GetConfig()
 		return nil, err
 	})
@@ -127,7 +127,7 @@ func (c *Cluster) refreshRoutes(ctx context.Context) {
 		next := &routing{table: current.table, addresses: maps.Clone(current.addresses), clusterID: current.clusterID}
 		var leaders []*wire.ShardLeader
 		var newest *wire.NodeReport
-		for _, report := range controller.CollectReports(ctx, c.pool, current.listAddresses(), reportTimeout) {
+		for _, report := range controller.CollectReports(ctx, c.pool, c.ListAddresses(), reportTimeout) {
 			if report.ClusterId != current.clusterID {
 				continue
 			}

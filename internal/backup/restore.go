@@ -17,6 +17,9 @@ import (
 // surveyBytes is the size of the reads that look for a first row.
 const surveyBytes = 64 << 10
 
+// ErrUnfinished accompanies an error of Restore after which shards may be locked.
+var ErrUnfinished = errors.New("the restore has not finished")
+
 // RestoreOptions modifies Restore.
 type RestoreOptions struct {
 	// SkipPrecheck verifies each file only when it is loaded. That halves the reads, but a damaged file
@@ -39,18 +42,26 @@ type restoration struct {
 	shards []*wire.OpenRangeResponse
 	// namespaceIDs maps the backup's namespace IDs to the cluster's.
 	namespaceIDs map[uint32]uint32
+	mayHoldLocks bool
 }
 
 // Restore loads source into cluster, which must have no rows, or continues an unfinished restore of
 // source. It returns the revision of the resulting configuration.
 func Restore(ctx context.Context, cluster *Cluster, source *Reader, options RestoreOptions, progress *Progress) (revision uint64, err error) {
 	r := &restoration{RestoreOptions: options, cluster: cluster, source: source, progress: progress, backupID: uint64(source.manifest.BackupID)}
-	progress.StartPhase("check the cluster")
+	if revision, err = r.runPhases(ctx); err != nil && r.mayHoldLocks {
+		err = fmt.Errorf("%w: %w", ErrUnfinished, err)
+	}
+	return revision, err
+}
+
+func (r *restoration) runPhases(ctx context.Context) (revision uint64, err error) {
+	r.progress.StartPhase("check the cluster")
 	if err := r.surveyShards(ctx); err != nil {
 		return 0, err
 	}
 	lockedCount, unlockedCount := r.countOwnShards()
-	if lockedCount == 0 && unlockedCount > 0 {
+	if r.mayHoldLocks = lockedCount > 0; lockedCount == 0 && unlockedCount > 0 {
 		return 0, fmt.Errorf("%w: backup_id=%016x has already been restored into this cluster", ErrConflict, r.backupID)
 	}
 	// An unlocked shard proves that an earlier run has loaded everything, and it may have new writes.
@@ -59,7 +70,7 @@ func Restore(ctx context.Context, cluster *Cluster, source *Reader, options Rest
 			return 0, err
 		}
 	}
-	progress.StartPhase("unlock")
+	r.progress.StartPhase("unlock")
 	return revision, r.applyToShards(ctx, func(*wire.ShardState) *wire.RestoreStep {
 		return &wire.RestoreStep{Action: &wire.RestoreStep_Unlock{Unlock: true}}
 	})
@@ -167,6 +178,7 @@ func (r *restoration) findPendingParts() (pending []*part, loaded []*wire.HashRa
 
 func (r *restoration) lockShards(ctx context.Context) error {
 	r.progress.StartPhase("lock")
+	r.mayHoldLocks = true
 	var lastVersion, watermarkMs uint64
 	for _, listed := range r.source.manifest.Parts {
 		lastVersion, watermarkMs = max(lastVersion, listed.LastVersion), max(watermarkMs, listed.RequestWatermarkMs)
@@ -182,10 +194,12 @@ func (r *restoration) lockShards(ctx context.Context) error {
 	if !errors.Is(err, ErrConflict) {
 		return err
 	}
-	// A client has written since the survey. One shard was never locked, so no run has loaded anything.
-	return errors.Join(err, r.applyToShards(ctx, func(*wire.ShardState) *wire.RestoreStep {
+	// A client has written since the survey, so the cluster is in use and must serve again.
+	cancelErr := r.applyToShards(ctx, func(*wire.ShardState) *wire.RestoreStep {
 		return &wire.RestoreStep{Action: &wire.RestoreStep_Cancel{Cancel: true}}
-	}))
+	})
+	r.mayHoldLocks = cancelErr != nil
+	return errors.Join(err, cancelErr)
 }
 
 // computeVersionFloor returns a version above all that clients can hold: those of the backup, those that
@@ -228,7 +242,7 @@ func (r *restoration) restoreConfig(ctx context.Context) (revision uint64, err e
 	err = r.cluster.retryCall(ctx, func() (*wire.Result, error) {
 		callCtx, cancel := context.WithTimeout(ctx, r.cluster.options.CallTimeout)
 		defer cancel()
-		_, err := controller.ApplyConfig(callCtx, r.cluster.pool, r.cluster.routing.Load().listAddresses(), requested, current.Revision)
+		_, err := controller.ApplyConfig(callCtx, r.cluster.pool, r.cluster.ListAddresses(), requested, current.Revision)
 		if rejection, ok := errors.AsType[*controller.RequestError](err); ok {
 			return wire.NewFailure(rejection.Code, "%s", rejection.Message), nil
 		}

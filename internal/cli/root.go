@@ -72,6 +72,7 @@ func newRootCommand() *cobra.Command {
 	addGroup("Servers:", newDevCommand(), newStorageCommand(), newGatewayCommand())
 	addGroup("Data:", newGetCommand(), newPutCommand(), newDeleteCommand(), newScanCommand(), newIncrementCommand(), newLookupCommand())
 	addGroup("Administration:", newInitCommand(), newStatusCommand(), newDashboardCommand(), newNodeCommand(), newShardCommand(), newCredentialsCommand(), newTokenCommand(), newConfigCommand())
+	addGroup("Backup and bulk transfer:", newBackupCommand(), newRestoreCommand(), newImportCommand(), newExportCommand())
 	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
 		if strings.HasPrefix(err.Error(), "unknown shorthand flag") {
 			return fmt.Errorf("%w (put -- before an argument that starts with -)", err)

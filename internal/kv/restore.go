@@ -33,8 +33,7 @@ func refuseIfRestoreStarted(step readStep) {
 	}
 }
 
-// applyRestoreStep changes nothing unless its result is CODE_OK. It replaces state.Restore and never
-// modifies it, because published states share it.
+// applyRestoreStep replaces state.Restore and never modifies it, because published states share it.
 func (b *Batch) applyRestoreStep(operation *wire.Operation) (*wire.Result, error) {
 	hashRange, current := operation.GetOptions().GetHashRange(), b.state.Restore
 	if !b.state.Shard.HashRange.Covers(hashRange) {
@@ -51,15 +50,16 @@ func (b *Batch) applyRestoreStep(operation *wire.Operation) (*wire.Result, error
 	case step.GetUnlock() && isOwnBackup:
 		b.state.Restore = &wire.RestoreState{BackupId: step.BackupId}
 	case step.GetCancel():
-		if isOwnBackup && current.Locked && len(current.LoadedRanges) == 0 {
+		if isOwnBackup && current.Locked && !current.Loading {
 			b.state.Restore = nil
 		}
 	case !isOwnBackup || !current.Locked:
 		return wire.NewFailure(wire.CodeConditionFailed, "shard_id=%d is not locked for backup_id=%016x", b.state.Shard.ShardId, step.BackupId), nil
 	case step.GetMarkLoaded():
 		loaded := wire.MergeHashRanges(append(slices.Clone(current.LoadedRanges), hashRange))
-		b.state.Restore = &wire.RestoreState{BackupId: step.BackupId, Locked: true, LoadedRanges: loaded}
+		b.state.Restore = &wire.RestoreState{BackupId: step.BackupId, Locked: true, Loading: true, LoadedRanges: loaded}
 	default:
+		b.state.Restore = &wire.RestoreState{BackupId: step.BackupId, Locked: true, Loading: true, LoadedRanges: current.LoadedRanges}
 		return b.loadEntries(step.GetLoad(), hashRange)
 	}
 	return &wire.Result{}, nil

@@ -190,7 +190,9 @@ type RestoreState struct {
 	// The shard refuses every operation of a client.
 	Locked bool `protobuf:"varint,2,opt,name=locked,proto3" json:"locked,omitempty"`
 	// While locked: the hashes that have all their entries. Sorted, disjoint and not adjacent.
-	LoadedRanges  []*HashRange `protobuf:"bytes,3,rep,name=loaded_ranges,json=loadedRanges,proto3" json:"loaded_ranges,omitempty"`
+	LoadedRanges []*HashRange `protobuf:"bytes,3,rep,name=loaded_ranges,json=loadedRanges,proto3" json:"loaded_ranges,omitempty"`
+	// While locked: entries have been loaded, so the lock cannot be cancelled.
+	Loading       bool `protobuf:"varint,4,opt,name=loading,proto3" json:"loading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +246,13 @@ func (x *RestoreState) GetLoadedRanges() []*HashRange {
 		return x.LoadedRanges
 	}
 	return nil
+}
+
+func (x *RestoreState) GetLoading() bool {
+	if x != nil {
+		return x.Loading
+	}
+	return false
 }
 
 // Tombstone is what remains of a removed replica.
@@ -1398,11 +1407,12 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\flast_version\x18\x04 \x01(\x04R\vlastVersion\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs\x120\n" +
 	"\x14request_watermark_ms\x18\x06 \x01(\x04R\x12requestWatermarkMs\x121\n" +
-	"\arestore\x18\x0f \x01(\v2\x17.kvgate.v1.RestoreStateR\arestore\"~\n" +
+	"\arestore\x18\x0f \x01(\v2\x17.kvgate.v1.RestoreStateR\arestore\"\x98\x01\n" +
 	"\fRestoreState\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x06R\bbackupId\x12\x16\n" +
 	"\x06locked\x18\x02 \x01(\bR\x06locked\x129\n" +
-	"\rloaded_ranges\x18\x03 \x03(\v2\x14.kvgate.v1.HashRangeR\floadedRanges\"\x9f\x01\n" +
+	"\rloaded_ranges\x18\x03 \x03(\v2\x14.kvgate.v1.HashRangeR\floadedRanges\x12\x18\n" +
+	"\aloading\x18\x04 \x01(\bR\aloading\"\x9f\x01\n" +
 	"\tTombstone\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +

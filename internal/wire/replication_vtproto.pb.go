@@ -70,6 +70,7 @@ func (m *RestoreState) CloneVT() *RestoreState {
 	r := new(RestoreState)
 	r.BackupId = m.BackupId
 	r.Locked = m.Locked
+	r.Loading = m.Loading
 	if rhs := m.LoadedRanges; rhs != nil {
 		tmpContainer := make([]*HashRange, len(rhs))
 		for k, v := range rhs {
@@ -540,6 +541,9 @@ func (this *RestoreState) EqualVT(that *RestoreState) bool {
 				return false
 			}
 		}
+	}
+	if this.Loading != that.Loading {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1242,6 +1246,16 @@ func (m *RestoreState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Loading {
+		i--
+		if m.Loading {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.LoadedRanges) > 0 {
 		for iNdEx := len(m.LoadedRanges) - 1; iNdEx >= 0; iNdEx-- {
@@ -2413,6 +2427,9 @@ func (m *RestoreState) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Loading {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3249,6 +3266,26 @@ func (m *RestoreState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Loading", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Loading = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6367,6 +6404,26 @@ func (m *RestoreState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Loading", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Loading = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,208 @@
+package jsonl
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"math/bits"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kiwave/kvgate/internal/backup"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// DefaultParallelism is the default of ImportOptions.Parallelism.
+const DefaultParallelism = 16
+
+// maxQueuedBlocks bounds the blocks that are being parsed, and those that are being written.
+const maxQueuedBlocks = 4
+
+// Executor runs requests, as client.Client does.
+type Executor interface {
+	Execute(context.Context, *wire.Request) *wire.Response
+}
+
+// ImportOptions modifies Import. A zero field selects its default.
+type ImportOptions struct {
+	// DefaultNamespace applies to lines without a namespace. IntoNamespace, if set, applies to all lines.
+	DefaultNamespace, IntoNamespace string
+	// StartLine is the number of the first line to import. The first line has the number 1.
+	StartLine int64
+	// Parallelism is the number of batches in flight.
+	Parallelism int
+	// CallTimeout bounds one batch, and RetryTimeout all attempts of it.
+	CallTimeout, RetryTimeout time.Duration
+	// ReportInvalid, if set, is given each invalid line in order, and the import continues.
+	ReportInvalid func(*LineError)
+}
+
+// LineError is an invalid line.
+type LineError struct {
+	Number int64
+	Cause  error
+}
+
+func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Number, e.Cause) }
+
+// ImportResult is valid also after an error.
+type ImportResult struct {
+	// ImportedCount counts the lines before NextLine that were written.
+	ImportedCount int64 `json:"imported_count"`
+	InvalidCount  int64 `json:"invalid_count"`
+	// NextLine is the StartLine that continues the import. Every valid line before it has been written.
+	NextLine int64 `json:"-"`
+}
+
+// importer sends each partition through one lane, which has one batch in flight. That keeps the order
+// of a key's lines.
+type importer struct {
+	ImportOptions
+	executor Executor
+	progress *backup.Progress
+	lanes    []chan laneTask
+	// namespaceErrors has the result of checking each namespace. Only the dispatcher uses it.
+	namespaceErrors map[string]error
+	result          ImportResult
+}
+
+type laneTask struct {
+	lines []*line
+	block *dispatchedBlock
+}
+
+type dispatchedBlock struct {
+	lineCount, nextLineNumber int64
+	// written is closed when pendingTaskCount reaches 0.
+	pendingTaskCount atomic.Int32
+	written          chan struct{}
+}
+
+// Import writes each line of input as a put. If it stops at an invalid line, the error is a *LineError,
+// all earlier lines are written and no later one is. A read of input may outlive the call.
+func Import(ctx context.Context, executor Executor, input io.Reader, options ImportOptions, progress *backup.Progress) (ImportResult, error) {
+	options.Parallelism = cmp.Or(options.Parallelism, DefaultParallelism)
+	options.CallTimeout = cmp.Or(options.CallTimeout, wire.DefaultTimeout)
+	options.RetryTimeout = cmp.Or(options.RetryTimeout, backup.DefaultRetryTimeout)
+	i := &importer{ImportOptions: options, executor: executor, progress: progress, namespaceErrors: map[string]error{}}
+	i.result.NextLine = max(options.StartLine, 1)
+	progress.StartPhase("import")
+	group, ctx := errgroup.WithContext(ctx)
+	for range options.Parallelism {
+		lane := make(chan laneTask, maxQueuedBlocks)
+		i.lanes = append(i.lanes, lane)
+		group.Go(func() error { return i.runLane(ctx, lane) })
+	}
+	blocks, dispatched := make(chan *block, maxQueuedBlocks), make(chan *dispatchedBlock, maxQueuedBlocks)
+	go readBlocks(ctx, &blockReader{input: bufio.NewReaderSize(input, 1<<20), startLine: options.StartLine}, blocks)
+	group.Go(func() error { return i.collectBlocks(ctx, dispatched) })
+	// An error of the input does not cancel the group, so the lines before it are still written.
+	inputErr := i.dispatchBlocks(ctx, blocks, dispatched)
+	close(dispatched)
+	for _, lane := range i.lanes {
+		close(lane)
+	}
+	err := cmp.Or(group.Wait(), inputErr)
+	return i.result, err
+}
+
+func send[T any](ctx context.Context, channel chan<- T, value T) error {
+	select {
+	case channel <- value:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// readBlocks closes blocks only at the end of the input.
+func readBlocks(ctx context.Context, reader *blockReader, blocks chan<- *block) {
+	for !reader.isDone {
+		next := reader.readBlock()
+		go next.parseLines()
+		if send(ctx, blocks, next) != nil {
+			return
+		}
+	}
+	close(blocks)
+}
+
+func (i *importer) dispatchBlocks(ctx context.Context, blocks <-chan *block, dispatched chan<- *dispatchedBlock) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case next, isOpen := <-blocks:
+			if !isOpen {
+				return nil
+			}
+			<-next.parsed
+			if err := i.dispatchBlock(ctx, next, dispatched); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (i *importer) dispatchBlock(ctx context.Context, source *block, dispatched chan<- *dispatchedBlock) error {
+	target := &dispatchedBlock{nextLineNumber: source.nextLineNumber, written: make(chan struct{})}
+	linesByLane := make([][]*line, len(i.lanes))
+	stopErr := source.readErr
+	for index := range source.lines {
+		current := &source.lines[index]
+		if err := i.resolveNamespace(ctx, current); err != nil {
+			return err
+		}
+		if current.err == nil {
+			// A lane has a contiguous range of hashes, so its batches go to few shards.
+			laneIndex, _ := bits.Mul64(wire.PartitionHash(current.put.PartitionKey), uint64(len(i.lanes)))
+			linesByLane[laneIndex] = append(linesByLane[laneIndex], current)
+			target.lineCount++
+			continue
+		}
+		i.result.InvalidCount++
+		invalid := &LineError{Number: current.number, Cause: current.err}
+		if i.ReportInvalid == nil {
+			stopErr, target.nextLineNumber = invalid, current.number
+			break
+		}
+		i.ReportInvalid(invalid)
+	}
+	target.pendingTaskCount.Store(int32(len(i.lanes)))
+	for laneIndex, lines := range linesByLane {
+		if err := send(ctx, i.lanes[laneIndex], laneTask{lines: lines, block: target}); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(send(ctx, dispatched, target), stopErr)
+}
+
+// collectBlocks advances the result over the blocks that are completely written, in input order.
+func (i *importer) collectBlocks(ctx context.Context, dispatched <-chan *dispatchedBlock) error {
+	for next := range dispatched {
+		select {
+		case <-next.written:
+			i.result.ImportedCount += next.lineCount
+			i.result.NextLine = max(i.result.NextLine, next.nextLineNumber)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+func (i *importer) runLane(ctx context.Context, lane <-chan laneTask) error {
+	for task := range lane {
+		if err := i.writeLines(ctx, task.lines); err != nil {
+			return err
+		}
+		if task.block.pendingTaskCount.Add(-1) == 0 {
+			close(task.block.written)
+		}
+	}
+	return nil
+}

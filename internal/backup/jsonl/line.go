@@ -1,0 +1,166 @@
+// Package jsonl exports rows as JSON Lines and imports them. docs/backup.md specifies the format.
+//
+// Invariants:
+//   - Keys and values are bytes, and no conversion to or from JSON loses any.
+//   - Lines with the same key take effect in input order.
+//   - An import writes no line that follows the invalid line at which it stops.
+package jsonl
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const timeLayout = "2006-01-02T15:04:05.000Z07:00"
+
+// appendLine appends row and a newline.
+func appendLine(buffer []byte, namespace string, row *wire.BackupRow) []byte {
+	buffer = appendKey(buffer, `{"namespace`, []byte(namespace))
+	buffer = appendKey(buffer, `,"partition_key`, row.PartitionKey)
+	buffer = appendKey(buffer, `,"sort_key`, row.SortKey)
+	buffer = base64.StdEncoding.AppendEncode(append(buffer, `,"value":"`...), row.Value)
+	buffer = strconv.AppendUint(append(buffer, `","version":"`...), row.Version, 10)
+	if row.ExpiresAtMs != 0 {
+		buffer = time.UnixMilli(int64(row.ExpiresAtMs)).UTC().AppendFormat(append(buffer, `","expires_at":"`...), timeLayout)
+	}
+	return append(buffer, "\"}\n"...)
+}
+
+// appendKey completes a field name, which gets the suffix _base64 unless key is UTF-8.
+func appendKey(buffer []byte, openName string, key []byte) []byte {
+	buffer = append(buffer, openName...)
+	if !utf8.Valid(key) {
+		return append(base64.StdEncoding.AppendEncode(append(buffer, `_base64":"`...), key), '"')
+	}
+	buffer, _ = jsontext.AppendQuote(append(buffer, `":`...), key) // It fails only for invalid UTF-8.
+	return buffer
+}
+
+// lineJSON has a nil field for one that is absent or null.
+type lineJSON struct {
+	Namespace          *string `json:"namespace"`
+	PartitionKey       *string `json:"partition_key"`
+	PartitionKeyBase64 *[]byte `json:"partition_key_base64"`
+	SortKey            *string `json:"sort_key"`
+	SortKeyBase64      *[]byte `json:"sort_key_base64"`
+	Value              *[]byte `json:"value"`
+	ValueText          *string `json:"value_text"`
+	TTL                *string `json:"ttl"`
+	ExpiresAt          *string `json:"expires_at"`
+	// Version is ignored, because the cluster assigns versions.
+	Version jsontext.Value `json:"version"`
+}
+
+// line is a parsed line. If err is set, only number is valid.
+type line struct {
+	number    int64
+	err       error
+	namespace string
+	put       *wire.Operation
+	// expiresAt becomes the put's TTL when it is sent.
+	expiresAt time.Time
+}
+
+var rejectUnknownFields = json.RejectUnknownMembers(true)
+
+func (l *line) parse(text []byte) error {
+	var fields lineJSON
+	if err := json.Unmarshal(text, &fields, rejectUnknownFields); err != nil {
+		return explainJSONError(text, err)
+	}
+	if fields.Namespace != nil {
+		if l.namespace = *fields.Namespace; l.namespace == "" {
+			return errors.New(`namespace="" is empty`)
+		}
+	}
+	l.put = &wire.Operation{Type: wire.OpPut}
+	err := cmp.Or(
+		selectField(&l.put.PartitionKey, "partition_key", fields.PartitionKey, "partition_key_base64", fields.PartitionKeyBase64),
+		selectField(&l.put.SortKey, "sort_key", fields.SortKey, "sort_key_base64", fields.SortKeyBase64),
+		selectField(&l.put.Value, "value_text", fields.ValueText, "value", fields.Value),
+		l.parseExpiry(&fields),
+	)
+	if err != nil {
+		return err
+	}
+	if failure := wire.ValidateOperation(l.put); failure != nil {
+		return errors.New(failure.Detail.Message)
+	}
+	return nil
+}
+
+// selectField requires exactly one of a field's two forms.
+func selectField(target *[]byte, textName string, text *string, binaryName string, binary *[]byte) error {
+	switch {
+	case text != nil && binary != nil:
+		return fmt.Errorf("%s and %s are both set, expected one", textName, binaryName)
+	case text != nil:
+		*target = []byte(*text)
+	case binary != nil:
+		*target = *binary
+	default:
+		return fmt.Errorf("%s or %s is missing", textName, binaryName)
+	}
+	return nil
+}
+
+func (l *line) parseExpiry(fields *lineJSON) (err error) {
+	switch {
+	case fields.TTL != nil && fields.ExpiresAt != nil:
+		return errors.New("ttl and expires_at are both set, expected at most one")
+	case fields.TTL != nil:
+		ttl, err := time.ParseDuration(*fields.TTL)
+		if err != nil || ttl <= 0 || ttl > wire.MaxTTL {
+			return fmt.Errorf("ttl=%.100q, expected a positive duration with a unit, such as 30s, of at most 100 years", *fields.TTL)
+		}
+		l.setTTL(ttl)
+	case fields.ExpiresAt != nil:
+		l.expiresAt, err = time.Parse(time.RFC3339, *fields.ExpiresAt)
+		// The margin admits an export of the longest TTL from a cluster whose clock is ahead.
+		if err != nil || time.Until(l.expiresAt) > wire.MaxTTL+wire.MaxRequestIDClockSkew {
+			return fmt.Errorf("expires_at=%.100q, expected an RFC 3339 time within 100 years, such as 2030-01-02T15:04:05Z", *fields.ExpiresAt)
+		}
+		l.setTTL(time.Until(l.expiresAt))
+	}
+	return nil
+}
+
+// setTTL rounds up to at least 1 ms, so a line that has expired still replaces the key's value.
+func (l *line) setTTL(ttl time.Duration) {
+	l.put.Options = &wire.OperationOptions{TtlMs: uint64((min(max(ttl, 1), wire.MaxTTL) + time.Millisecond - 1) / time.Millisecond)}
+}
+
+// explainJSONError replaces the library's messages that name Go types.
+func explainJSONError(text []byte, err error) error {
+	if bytes.HasPrefix(text, []byte("\xff\xfe")) || bytes.HasPrefix(text, []byte("\xfe\xff")) {
+		return errors.New("the input is UTF-16, expected UTF-8")
+	}
+	semantic, ok := errors.AsType[*json.SemanticError](err)
+	if !ok {
+		return fmt.Errorf("invalid JSON: %.300s", strings.TrimPrefix(err.Error(), "jsontext: "))
+	}
+	switch name := semantic.JSONPointer.LastToken(); {
+	case errors.Is(err, json.ErrUnknownName):
+		return fmt.Errorf("field %.100q is unknown", name)
+	case name == "":
+		return errors.New("expected a JSON object")
+	case name == "value":
+		return errors.New("value is not a string in standard base64; use value_text for text")
+	case strings.HasSuffix(name, "_base64"):
+		return fmt.Errorf("%s is not a string in standard base64", name)
+	default:
+		return fmt.Errorf("%s is not a string", name)
+	}
+}

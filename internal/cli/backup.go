@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kiwave/kvgate/internal/backup"
+	"github.com/kiwave/kvgate/internal/backup/objectstore"
+	"github.com/kiwave/kvgate/internal/transport"
+)
+
+const locationHelp = "LOCATION is a directory or s3://BUCKET/PREFIX. S3 credentials come from AWS_ACCESS_KEY_ID and\n" +
+	"AWS_SECRET_ACCESS_KEY, or else from the shared credentials file."
+
+// storeFlags select the object store of a backup.
+type storeFlags struct {
+	s3Endpoint string
+}
+
+func (f *storeFlags) register(command *cobra.Command) {
+	command.Flags().StringVar(&f.s3Endpoint, "s3-endpoint", "", "`URL` of an S3-compatible service (or AWS_ENDPOINT_URL; default Amazon S3)")
+}
+
+func (f *storeFlags) openStore(location string) (objectstore.Store, error) {
+	store, err := objectstore.Open(location, f.s3Endpoint)
+	if err != nil {
+		return nil, usageError{err}
+	}
+	return store, nil
+}
+
+func newBackupCommand() *cobra.Command {
+	var flags transferFlags
+	var location storeFlags
+	var resume bool
+	command := &cobra.Command{
+		Use:   "backup LOCATION",
+		Short: "Copy a running cluster to a directory or an S3 bucket",
+		Long: "Copy the rows, request records and configuration of a running cluster to an empty location.\n" +
+			"The backup has every write that was acknowledged before it started, and each partition as of one moment.\n\n" + locationHelp,
+		Example: `  kvgate backup /backups/monday
+  kvgate backup s3://backups/kvgate/monday --resume
+  kvgate backup verify /backups/monday`,
+		Args: expectArguments(1, 1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			store, err := location.openStore(arguments[0])
+			if err != nil {
+				return err
+			}
+			return flags.runStorageTransfer(command, func(ctx context.Context, cluster *backup.Cluster, _ *transport.Pool) error {
+				summary, err := backup.Create(ctx, cluster, store, resume, &flags.progress)
+				if err != nil {
+					return classifyTransferError(err, "The backup is incomplete. Repeat the command with --resume to continue it.")
+				}
+				return flags.printSummary(command, summary, "is complete")
+			})
+		},
+	}
+	flags.registerStorageTransfer(command)
+	location.register(command)
+	command.Flags().BoolVar(&resume, "resume", false, "continue an unfinished backup in LOCATION, if there is one")
+	command.AddCommand(newVerifyCommand())
+	return command
+}
+
+func newVerifyCommand() *cobra.Command {
+	var flags transferFlags
+	var location storeFlags
+	command := &cobra.Command{
+		Use:     "verify LOCATION",
+		Short:   "Check that a backup is complete and intact",
+		Long:    "Read and decode every file of a backup, and name those that are missing or damaged. It needs no cluster.\n\n" + locationHelp,
+		Example: "  kvgate backup verify s3://backups/kvgate/monday",
+		Args:    expectArguments(1, 1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			store, err := location.openStore(arguments[0])
+			if err != nil {
+				return err
+			}
+			return flags.runTransfer(command, func(ctx context.Context) error {
+				source, err := backup.Open(ctx, store)
+				if err != nil {
+					return err
+				}
+				defer source.Close()
+				if err := source.Verify(ctx, flags.parallelism, &flags.progress); err != nil {
+					return err
+				}
+				return flags.printSummary(command, source.Summary(), "is intact")
+			})
+		},
+	}
+	flags.output = newChoice("text", "json")
+	command.Flags().VarP(flags.output, "output", "o", "output format")
+	flags.registerProgress(command, backup.DefaultParallelism)
+	location.register(command)
+	return command
+}
+
+func (f *transferFlags) printSummary(command *cobra.Command, summary *backup.Summary, outcome string) error {
+	return f.printResult(command.OutOrStdout(), summary, fmt.Sprintf("Backup %s %s: %s, taken from %s to %s.", summary.BackupID, outcome,
+		formatCounts(summary.Counts), summary.StartedAt.Format(time.RFC3339), summary.FinishedAt.Format(time.RFC3339)))
+}

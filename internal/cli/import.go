@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kiwave/kvgate/internal/backup/jsonl"
+)
+
+// importRun is one run of 'import'.
+type importRun struct {
+	flags        transferFlags
+	options      jsonl.ImportOptions
+	skipsInvalid bool
+}
+
+func newImportCommand() *cobra.Command {
+	var run importRun
+	command := &cobra.Command{
+		Use:   "import [FILE]",
+		Short: "Write rows from JSON Lines, from a file or stdin",
+		Long: "Write one row per line of FILE or stdin (- or no FILE), replacing any existing value:\n\n" +
+			`  {"partition_key": "user:42", "sort_key": "theme", "value_text": "dark", "ttl": "24h"}` + "\n" +
+			`  {"namespace": "chat", "partition_key_base64": "/w==", "sort_key": "", "value": "aGk=", "expires_at": "2030-01-02T15:04:05Z"}` + "\n\n" +
+			"It stops at the first invalid line. All lines before that line are then imported, and none after it.",
+		Example: "  kvgate import rows.jsonl\n  gunzip < chat.jsonl.gz | kvgate import --into-namespace chat-copy",
+		Args:    expectArguments(0, 1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if run.options.StartLine < 1 {
+				return newUsageError("--start-line=%d must be positive", run.options.StartLine)
+			}
+			if command.Flags().Changed("into-namespace") && run.options.IntoNamespace == "" {
+				return newUsageError("--into-namespace is empty")
+			}
+			name, input := "stdin", command.InOrStdin()
+			if len(arguments) == 1 && arguments[0] != "-" {
+				file, err := os.Open(arguments[0])
+				if err != nil {
+					return usageError{err}
+				}
+				defer file.Close()
+				name, input = arguments[0], file
+			}
+			return run.flags.runTransfer(command, func(ctx context.Context) error { return run.importLines(ctx, command, name, input) })
+		},
+	}
+	run.flags.registerWithNamespace(command)
+	run.flags.registerProgress(command, jsonl.DefaultParallelism)
+	run.flags.registerRetryTimeout(command)
+	command.Flags().Lookup("namespace").Usage = "namespace of the lines that name none (or KVGATE_NAMESPACE)"
+	command.Flags().StringVar(&run.options.IntoNamespace, "into-namespace", "", "write every line to this namespace, whatever it names")
+	command.Flags().Int64Var(&run.options.StartLine, "start-line", 1, "skip the lines before this `number`")
+	command.Flags().BoolVar(&run.skipsInvalid, "skip-invalid", false, "report each invalid line and import the others; the exit code is still 2")
+	return command
+}
+
+func (r *importRun) importLines(ctx context.Context, command *cobra.Command, name string, input io.Reader) error {
+	store, err := r.flags.dialCluster(ctx)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	options := r.options
+	options.DefaultNamespace, options.Parallelism = r.flags.namespace, r.flags.parallelism
+	options.CallTimeout, options.RetryTimeout = r.flags.timeout, r.flags.retryTimeout
+	if r.skipsInvalid {
+		options.ReportInvalid = func(invalid *jsonl.LineError) { fmt.Fprintf(command.ErrOrStderr(), "%s: %v\n", name, invalid) }
+	}
+	result, err := jsonl.Import(ctx, store, input, options, &r.flags.progress)
+	if errors.As(err, new(*jsonl.LineError)) {
+		return exitError{fmt.Errorf("%s: %w", name, err), exitUsage, fmt.Sprintf(
+			"The %d rows before it are imported, and none after it. Correct it and repeat with --start-line %d, or add --skip-invalid.",
+			result.ImportedCount, result.NextLine)}
+	}
+	if err != nil {
+		return exitError{fmt.Errorf("%s: %w", name, err), exitOutcomeUnknown, fmt.Sprintf(
+			"The lines before line %d are imported, and later ones may be. Repeat the command with --start-line %[1]d.", result.NextLine)}
+	}
+	if err := r.flags.printResult(command.OutOrStdout(), result, fmt.Sprintf("Imported %d rows.", result.ImportedCount)); err != nil {
+		return err
+	}
+	if result.InvalidCount > 0 {
+		return exitError{fmt.Errorf("%s: skipped %d invalid lines", name, result.InvalidCount), exitUsage, ""}
+	}
+	return nil
+}

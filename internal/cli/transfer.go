@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kiwave/kvgate/internal/backup"
+	"github.com/kiwave/kvgate/internal/localcluster"
+	"github.com/kiwave/kvgate/internal/transport"
+)
+
+const (
+	maxParallelism   = 256
+	progressInterval = 2 * time.Second
+)
+
+// transferFlags are the flags of the commands that move much data: backup, restore, import and export.
+type transferFlags struct {
+	clientFlags
+	parallelism  int
+	retryTimeout time.Duration
+	maxRate      byteSize
+	isQuiet      bool
+	progress     backup.Progress
+}
+
+func (f *transferFlags) registerProgress(command *cobra.Command, defaultParallelism int) {
+	command.Flags().IntVar(&f.parallelism, "parallelism", defaultParallelism, fmt.Sprintf("transfers in progress at once, up to %d", maxParallelism))
+	command.Flags().BoolVarP(&f.isQuiet, "quiet", "q", false, "print no progress on stderr")
+	f.retryTimeout = backup.DefaultRetryTimeout
+}
+
+func (f *transferFlags) registerRetryTimeout(command *cobra.Command) {
+	command.Flags().DurationVar(&f.retryTimeout, "retry-timeout", backup.DefaultRetryTimeout, "how long to retry while a shard is unavailable")
+}
+
+// registerStorageTransfer is for the commands that call storage nodes.
+func (f *transferFlags) registerStorageTransfer(command *cobra.Command) {
+	f.register(command)
+	f.registerProgress(command, backup.DefaultParallelism)
+	f.registerRetryTimeout(command)
+	command.Flags().Var(&f.maxRate, "max-rate", "uncompressed bytes per second, such as 200MiB")
+	command.Flags().Lookup("max-rate").DefValue = "no limit"
+}
+
+// runTransfer prints progress while transfer runs. SIGINT and SIGTERM end its context.
+func (f *transferFlags) runTransfer(command *cobra.Command, transfer func(context.Context) error) error {
+	if f.parallelism < 1 || f.parallelism > maxParallelism {
+		return newUsageError("--parallelism=%d must be from 1 to %d", f.parallelism, maxParallelism)
+	}
+	if f.retryTimeout <= 0 {
+		return newUsageError("--retry-timeout=%s must be positive", f.retryTimeout)
+	}
+	var printer sync.WaitGroup
+	defer printer.Wait()
+	ctx, stop := notifyOnTermination(command.Context())
+	defer stop()
+	if !f.isQuiet {
+		printer.Go(func() { printProgress(ctx, command.ErrOrStderr(), &f.progress) })
+	}
+	return transfer(ctx)
+}
+
+// runStorageTransfer is runTransfer with a connection to the storage nodes.
+func (f *transferFlags) runStorageTransfer(command *cobra.Command, transfer func(context.Context, *backup.Cluster, *transport.Pool) error) error {
+	return f.runTransfer(command, func(ctx context.Context) error {
+		pool, addresses, err := f.openAdminPool(localcluster.RoleStorage)
+		if err != nil {
+			return err
+		}
+		defer pool.Close()
+		findCtx, cancel := context.WithTimeout(ctx, f.timeout)
+		defer cancel()
+		cluster, err := backup.Connect(ctx, pool, findStorageAddresses(findCtx, pool, addresses), backup.Options{
+			Parallelism: f.parallelism, CallTimeout: f.timeout, RetryTimeout: f.retryTimeout, MaxBytesPerSecond: int64(f.maxRate),
+		})
+		if err != nil {
+			return newUnreachableError(err)
+		}
+		return transfer(ctx, cluster, pool)
+	})
+}
+
+func printProgress(ctx context.Context, output io.Writer, progress *backup.Progress) {
+	ticker := time.NewTicker(progressInterval)
+	defer ticker.Stop()
+	for previous := (backup.Status{}); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		status := progress.GetStatus()
+		if status.Phase == "" {
+			continue
+		}
+		text := status.Phase + ": "
+		if status.Fraction > 0 {
+			text += fmt.Sprintf("%.1f%%, ", 100*status.Fraction)
+		}
+		if text += formatCounts(status.Counts); status.Phase == previous.Phase {
+			text += ", " + formatBytes(float64(status.StoredBytes-previous.StoredBytes)/progressInterval.Seconds()) + "/s"
+		}
+		fmt.Fprintln(output, text)
+		previous = status
+	}
+}
+
+func formatCounts(counts backup.Counts) string {
+	text := fmt.Sprintf("%d rows, ", counts.RowCount)
+	if counts.RecordCount > 0 {
+		text += fmt.Sprintf("%d request records, ", counts.RecordCount)
+	}
+	return text + formatBytes(float64(counts.StoredBytes))
+}
+
+func formatBytes(size float64) string {
+	units := []string{"KiB", "MiB", "GiB", "TiB"}
+	for size /= 1024; size >= 1024 && len(units) > 1; size /= 1024 {
+		units = units[1:]
+	}
+	return fmt.Sprintf("%.1f %s", size, units[0])
+}
+
+// classifyTransferError gives advice to every failure but a conflict, whose message has its own.
+func classifyTransferError(err error, advice string) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, backup.ErrConflict):
+		return exitError{err, exitConflict, ""}
+	case errors.Is(err, backup.ErrUnavailable):
+		return exitError{err, exitUnavailable, advice}
+	}
+	return exitError{err, exitFailure, advice}
+}
