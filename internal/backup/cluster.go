@@ -207,7 +207,9 @@ func (c *Cluster) retryCall(ctx context.Context, attempt func() (*wire.Result, e
 		if err == nil && code == wire.CodeOK {
 			return nil
 		}
-		if err == nil {
+		if rejection, ok := errors.AsType[*transport.RejectionError](err); ok {
+			code = rejection.Code
+		} else if err == nil {
 			err = fmt.Errorf("%s: %s", code.Name(), result.GetDetail().GetMessage())
 		}
 		switch {
