@@ -17,6 +17,8 @@ type specFlags struct {
 	rate                              float64
 	duration, warmup                  time.Duration
 	users, storage, gateways, clients int
+	isSecure                          bool
+	connectionAge                     time.Duration
 	peers                             []string
 }
 
@@ -25,6 +27,8 @@ func (f *specFlags) registerLoadFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.workload, "workload", "", "workload: "+strings.Join(workload.Catalog.ListNames(), ", ")+" or a YAML file")
 	flags.Float64Var(&f.rate, "rate", 0, "actions per second, not scaled to the machine; a search starts here; for a burst, the capacity")
 	flags.IntVar(&f.users, "users", 0, "number of users, not scaled to the machine")
+	flags.BoolVar(&f.isSecure, "secure", false, "start the cluster with TLS and authentication")
+	flags.DurationVar(&f.connectionAge, "connection-age", 0, "age cap of the SDK's connections (default: that of the SDK)")
 	flags.IntVar(&f.clients, "clients", 0, "number of SDK client instances")
 }
 
@@ -66,6 +70,10 @@ func (f *specFlags) loadSpec(flags *pflag.FlagSet, source string) (*scenario.Spe
 		case "peers":
 			spec.Peers = cmp.Or(spec.Peers, &scenario.PeersSpec{})
 			spec.Peers.Names = f.peers
+		case "secure":
+			spec.Cluster.Secure = f.isSecure
+		case "connection-age":
+			spec.MaxConnectionAge = f.connectionAge
 		case "clients":
 			spec.Clients = f.clients
 		}

@@ -42,7 +42,7 @@ func newRunCommand() *cobra.Command {
 
 func (r *runCommand) runScenario(command *cobra.Command, arguments []string) error {
 	flags := command.Flags()
-	for _, name := range []string{"storage", "gateways", "data-dir", "binary"} {
+	for _, name := range []string{"storage", "gateways", "secure", "data-dir", "binary"} {
 		if flags.Changed("cluster") && flags.Changed(name) {
 			return fmt.Errorf("--%s configures a new cluster and cannot be combined with --cluster", name)
 		}

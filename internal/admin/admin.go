@@ -1,5 +1,5 @@
 // Package admin serves a node's operational HTTP endpoints: liveness, readiness, metrics, cluster
-// status and, on loopback only, profiles.
+// status and, on loopback or with authentication, profiles.
 //
 // /v1/status never guesses: it answers 503 unless it has current counts for the whole cluster.
 package admin
@@ -32,6 +32,8 @@ const (
 type Config struct {
 	// CheckReady returns nil, or the reason why the node should get no traffic.
 	CheckReady func() error
+	// IsAuthenticated means that the caller restricts access to the server's handler.
+	IsAuthenticated bool
 	// Dashboard may be nil.
 	Dashboard   http.Handler
 	FetchStatus func(context.Context) (*wire.ClusterStatus, error)
@@ -51,8 +53,8 @@ func NewServer(config Config, address net.Addr) *http.Server {
 		mux.Handle("GET /dashboard/", http.StripPrefix("/dashboard", config.Dashboard))
 		mux.Handle("GET /{$}", http.RedirectHandler("/dashboard/", http.StatusFound))
 	}
-	// Profiles expose the command line and cost CPU, and the endpoints have no authentication.
-	if tcpAddress, ok := address.(*net.TCPAddr); ok && tcpAddress.IP.IsLoopback() {
+	// Profiles expose the command line and cost CPU.
+	if tcpAddress, ok := address.(*net.TCPAddr); config.IsAuthenticated || ok && tcpAddress.IP.IsLoopback() {
 		mux.HandleFunc("/debug/pprof/", pprof.Index)
 		mux.HandleFunc("/debug/pprof/cmdline", pprof.Cmdline)
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)

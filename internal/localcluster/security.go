@@ -70,14 +70,14 @@ func (c *Cluster) issueDefaultToken(ctx context.Context) error {
 	if _, err := os.Stat(c.files.TokenFile); !c.options.Secure || err == nil {
 		return nil
 	}
-	var tokens map[string]string
+	var access security.TenantAccess
 	if err := c.waitDuringStart(ctx, func() (err error) {
-		tokens, err = c.Manifest().IssueTokens(ctx, []string{defaultTenant}, []string{defaultNamespace}, security.DefaultValidity)
+		access, err = c.Manifest().IssueTokens(ctx, security.DefaultValidity, defaultTenant)
 		return err
 	}); err != nil {
 		return err
 	}
-	return security.WriteSecretFile(c.files.TokenFile, []byte(tokens[defaultTenant]+"\n"))
+	return security.WriteSecretFile(c.files.TokenFile, []byte(access.Tokens[defaultTenant]+"\n"))
 }
 
 // OpenAdminPool returns a pool that presents the cluster's admin credential, if it has one. The
@@ -90,30 +90,30 @@ func (m *Manifest) OpenAdminPool() (*transport.Pool, error) {
 	return transport.NewPool(transport.ChannelOptions{Network: credentials.SecureNetwork(transport.TCP)}), nil
 }
 
-// IssueTokens returns a new token for each tenant, once every gateway accepts them. For a cluster
-// without an admin credential it returns nil.
-func (m *Manifest) IssueTokens(ctx context.Context, tenants, namespaces []string, validity time.Duration) (map[string]string, error) {
-	if m.Security.Credentials == "" {
-		return nil, nil
+// IssueTokens returns a new token of each tenant for the default namespace, once every gateway accepts
+// them. For a cluster without security it returns the zero value.
+func (m *Manifest) IssueTokens(ctx context.Context, validity time.Duration, tenants ...string) (access security.TenantAccess, err error) {
+	if m.Security == (security.Files{}) {
+		return access, nil
 	}
 	pool, err := m.OpenAdminPool()
 	if err != nil {
-		return nil, err
+		return access, err
 	}
 	defer pool.Close()
 	secrets, change := map[string]string{}, &wire.AccessPolicy{}
 	for _, tenant := range tenants {
-		secret, record := security.NewToken(tenant, namespaces, time.Now().Add(validity))
+		secret, record := security.NewToken(tenant, []string{defaultNamespace}, time.Now().Add(validity))
 		secrets[tenant], change.Tokens = secret, append(change.Tokens, record)
 	}
 	ctx, cancel := context.WithTimeout(ctx, wire.MaxTimeout)
 	defer cancel()
-	unconfirmed, err := controller.ChangeAccess(ctx, pool, m.Addresses(RoleStorage), change)
+	unconfirmed, err := controller.ChangeAccess(ctx, pool, append(m.Addresses(RoleStorage), m.Addresses(RoleGateway)...), change)
 	if err == nil && len(unconfirmed) > 0 {
 		err = fmt.Errorf("gateways=%q have not confirmed the change", unconfirmed)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("issue tokens: %w", err)
+		return access, fmt.Errorf("issue tokens: %w", err)
 	}
-	return secrets, nil
+	return m.Security.NewTenantAccess(secrets)
 }

@@ -142,7 +142,13 @@ func (l *lifecycle) startAdmin(address string, config admin.Config) error {
 	}
 	config.Logger = l.logger
 	l.dashboard = dashboard.New(dashboard.Config{FetchStatus: config.FetchStatus, Network: l.statusPool.Network()})
-	config.Dashboard = l.dashboard
+	config.Dashboard, config.IsAuthenticated = l.dashboard, l.credentials != nil
+	if config.IsAuthenticated {
+		// A node's certificate may not read the telemetry of other nodes.
+		config.Dashboard = http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			http.Error(writer, "In a secure cluster, 'kvgate dashboard' serves the dashboard.", http.StatusNotFound)
+		})
+	}
 	l.adminServer, l.adminAddress = admin.NewServer(config, listener.Addr()), address
 	l.adminServer.Handler = l.credentials.ProtectAdminHandler(l.adminServer.Handler)
 	l.startServing(l.adminServer.Serve, addTLS(listener, l.credentials.NewAdminServerTLS()))

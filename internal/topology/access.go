@@ -57,6 +57,10 @@ func ReviseAccess(current *wire.ClusterConfig, change *wire.AccessPolicy, now ti
 	}
 	dropExpiredEntries(access, now.Add(-expiredRetention).UnixMilli())
 	if len(access.Tokens) > MaxTokenCount {
+		// An expired token is kept only so that its holder gets a precise error.
+		access.Tokens = slices.DeleteFunc(access.Tokens, func(token *wire.Token) bool { return token.ExpiresUnixMs < now.UnixMilli() })
+	}
+	if len(access.Tokens) > MaxTokenCount {
 		return nil, fmt.Errorf("token_count=%d exceeds the limit of %d", len(access.Tokens), MaxTokenCount)
 	}
 	if len(access.RevokedCertificates) > MaxRevokedCertificateCount {

@@ -19,6 +19,7 @@ import (
 	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/faultfs"
 	"github.com/kiwave/kvgate/internal/node"
+	"github.com/kiwave/kvgate/internal/transport"
 )
 
 // ControlFlag is an argument of RunNode that ends in a directory. The node accepts Rules on a Unix
@@ -53,7 +54,7 @@ func IsNodeCommand(arguments []string) bool {
 func RunNode(arguments []string) int {
 	ctx := context.Background()
 	if index := slices.IndexFunc(arguments, func(argument string) bool { return strings.HasPrefix(argument, ControlFlag) }); index >= 0 {
-		a := &agent{directory: strings.TrimPrefix(arguments[index], ControlFlag), network: NewNetwork(), disk: faultfs.New(vfs.Default)}
+		a := &agent{directory: strings.TrimPrefix(arguments[index], ControlFlag), network: NewNetwork(transport.TCP), disk: faultfs.New(vfs.Default)}
 		arguments = slices.Delete(slices.Clone(arguments), index, index+1)
 		ctx = cli.WithHooks(ctx, cli.Hooks{ConfigureStorage: a.configureStorage, ConfigureGateway: a.configureGateway})
 	}
@@ -73,14 +74,20 @@ func getSocketPath(directory, nodeAddress string) string {
 
 func (a *agent) configureStorage(config *node.StorageConfig) error {
 	a.disk.SetDelayFilter(a.countStalledSync)
-	config.Network, config.FS, config.WallClock = a.network, a.disk, a.readClock
+	config.WrapNetwork, config.FS, config.WallClock = a.wrapNetwork, a.disk, a.readClock
 	config.LogSegmentBytes, config.LogRetainBytes, config.Controller = logSegmentBytes, logRetainBytes, controllerTiming
 	return a.startServer(config.ListenAddress)
 }
 
 func (a *agent) configureGateway(config *node.GatewayConfig) error {
-	config.Network = a.network
+	config.WrapNetwork = a.wrapNetwork
 	return a.startServer(config.ListenAddress)
+}
+
+// wrapNetwork runs before the node's first connection.
+func (a *agent) wrapNetwork(base transport.Network) transport.Network {
+	a.network.Network, a.network.replayPool = base, transport.NewPool(transport.ChannelOptions{Network: base})
+	return a.network
 }
 
 // countStalledSync sees every sync, and exempts none from a stall.

@@ -13,11 +13,13 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/kiwave/kvgate/internal/localcluster"
+	"github.com/kiwave/kvgate/internal/security"
 )
 
 // attachedProcesses controls a cluster that another program started.
 type attachedProcesses struct {
 	manifestPath string
+	files        security.Files
 	mutex        sync.Mutex
 	nodes        []localcluster.NodeInfo
 }
@@ -39,13 +41,13 @@ func Attach(manifestPath string) (Processes, error) {
 			return nil, fmt.Errorf("manifest %s: pid=%d does not run the command of %s on this machine", manifestPath, node.PID, node.Name)
 		}
 	}
-	return &attachedProcesses{manifestPath: manifestPath, nodes: manifest.Nodes}, nil
+	return &attachedProcesses{manifestPath: manifestPath, files: manifest.Security, nodes: manifest.Nodes}, nil
 }
 
 func (p *attachedProcesses) Manifest() *localcluster.Manifest {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return &localcluster.Manifest{Nodes: slices.Clone(p.nodes)}
+	return &localcluster.Manifest{Nodes: slices.Clone(p.nodes), Security: p.files}
 }
 
 func (p *attachedProcesses) Signal(name string, signal syscall.Signal) error {

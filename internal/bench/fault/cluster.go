@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/kiwave/kvgate/internal/localcluster"
+	"github.com/kiwave/kvgate/internal/security"
 	"github.com/kiwave/kvgate/internal/transport"
 )
 
@@ -32,7 +33,7 @@ type Cluster struct {
 	// controlDirectory is the argument of the nodes' ControlFlag, or empty if they accept no Rules.
 	controlDirectory string
 	pool             *transport.Pool
-	httpClient       *http.Client
+	credentials      *security.Credentials
 
 	// isDown has the nodes whose exit is expected. Any other exit is a failure.
 	isDown   map[string]bool
@@ -42,14 +43,21 @@ type Cluster struct {
 
 // NewCluster returns a cluster without faults. controlDirectory is empty unless the nodes were
 // started by RunNode with it.
-func NewCluster(processes Processes, controlDirectory string) *Cluster {
+func NewCluster(processes Processes, controlDirectory string) (*Cluster, error) {
+	credentials, err := processes.Manifest().Security.LoadCredentials()
+	if err != nil {
+		return nil, err
+	}
 	return &Cluster{
 		processes: processes, controlDirectory: controlDirectory,
-		pool:       transport.NewPool(transport.ChannelOptions{Network: transport.TCP}),
-		httpClient: &http.Client{Timeout: requestTimeout, Transport: &http.Transport{DisableKeepAlives: true}},
-		isDown:     map[string]bool{}, isPaused: map[string]bool{}, rules: map[string]Rules{},
-	}
+		pool:        transport.NewPool(transport.ChannelOptions{Network: credentials.SecureNetwork(transport.TCP)}),
+		credentials: credentials,
+		isDown:      map[string]bool{}, isPaused: map[string]bool{}, rules: map[string]Rules{},
+	}, nil
 }
+
+// Network returns TCP, with TLS and the admin certificate if the cluster is secure.
+func (c *Cluster) Network() transport.Network { return c.pool.Network() }
 
 // Close resumes and restarts the nodes that a failed or interrupted run left paused or down.
 func (c *Cluster) Close() error {

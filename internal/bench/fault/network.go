@@ -19,7 +19,7 @@ const (
 	maxPendingReplayCount = 20_000
 )
 
-// Network is TCP with Rules applied to the connections that it dials. Every connection has one
+// Network is another network with Rules applied to the connections that it dials. Every connection has one
 // dialer, so rules in the dialing processes control both directions of all traffic.
 type Network struct {
 	transport.Network
@@ -35,9 +35,9 @@ type ruleRevision struct {
 	replaced chan struct{}
 }
 
-// NewNetwork returns a network without faults.
-func NewNetwork() *Network {
-	n := &Network{Network: transport.TCP, replayPool: transport.NewPool(transport.ChannelOptions{Network: transport.TCP})}
+// NewNetwork returns a network over base, without faults.
+func NewNetwork(base transport.Network) *Network {
+	n := &Network{Network: base, replayPool: transport.NewPool(transport.ChannelOptions{Network: base})}
 	n.revision.Store(&ruleRevision{replaced: make(chan struct{})})
 	return n
 }

@@ -25,7 +25,7 @@ func startRelayedServer(t *testing.T, code wire.Code) *relayedServer {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &relayedServer{network: NewNetwork(), received: make(chan wire.Method, 16)}
+	s := &relayedServer{network: NewNetwork(transport.TCP), received: make(chan wire.Method, 16)}
 	server := transport.NewServer(func(call *transport.Call) {
 		s.received <- call.Method
 		call.Reply(&wire.Response{Results: []*wire.Result{{Code: code}}})

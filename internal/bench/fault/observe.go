@@ -196,11 +196,11 @@ func (c *Cluster) fetchSnapshot(ctx context.Context) (snapshot *Snapshot, err er
 }
 
 func (c *Cluster) checkReady(ctx context.Context, name string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+findNode(c.processes, name).AdminAddress+"/readyz", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.credentials.FormatURL(findNode(c.processes, name).AdminAddress, "/readyz"), nil)
 	if err != nil {
 		return err
 	}
-	response, err := c.httpClient.Do(request)
+	response, err := c.credentials.NewHTTPClient(requestTimeout).Do(request)
 	if err != nil {
 		return err
 	}

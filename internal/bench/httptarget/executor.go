@@ -15,7 +15,7 @@ import (
 	"github.com/kiwave/kvgate/internal/bench/target"
 )
 
-// baseURL's host is never resolved: the dialer selects the address.
+// baseURL's host is never resolved: the dialer selects the address, and adds TLS.
 const baseURL = "http://kvgate"
 
 type executor struct {
@@ -113,6 +113,7 @@ func (e *executor) newRequest(ctx context.Context) (*http.Request, error) {
 		return nil, err
 	}
 	request.Header.Set("Kvgate-Tenant", e.client.tenant)
+	e.target.config.Access.SetAuthorization(request.Header, e.client.tenant)
 	request.Header.Set(relayClientHeader, e.client.id)
 	if e.target.config.SendActionHeaders {
 		request.Header.Set("Kvgate-Action-Id", e.actionID)

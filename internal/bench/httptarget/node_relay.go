@@ -9,6 +9,8 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
@@ -19,8 +21,10 @@ const (
 
 // relayScript sends each request on through its client's http.Agent, and exits when its stdin closes.
 const relayScript = `
-const http = require("http"), net = require("net"), [maxFreeSockets, ...gateways] = process.argv.slice(1), agents = {};
-const createConnection = () => { const url = new URL("tcp://" + gateways[Math.floor(Math.random() * gateways.length)]); return net.connect({host: url.hostname, port: url.port, noDelay: true}); };
+const http = require("http"), net = require("net"), tls = require("tls"), [maxFreeSockets, caFile, ...gateways] = process.argv.slice(1), agents = {};
+const secureContext = caFile && tls.createSecureContext({ca: require("fs").readFileSync(caFile)});
+const connect = options => caFile ? tls.connect({...options, secureContext, servername: "` + wire.GatewayServerName + `"}).setNoDelay() : net.connect(options);
+const createConnection = () => { const url = new URL("tcp://" + gateways[Math.floor(Math.random() * gateways.length)]); return connect({host: url.hostname, port: url.port, noDelay: true}); };
 http.createServer({keepAliveTimeout: 0}, (request, response) => {
   const agent = agents[request.headers["bench-client"]] ??= Object.assign(new http.Agent({keepAlive: true, maxFreeSockets: Number(maxFreeSockets)}), {createConnection});
   request.pipe(http.request({agent, method: request.method, path: request.url, headers: request.headers}, reply => reply.on("error", () => response.destroy())
@@ -34,9 +38,9 @@ type nodeRelay struct {
 	transport *http.Transport
 }
 
-// startNodeRelay returns once the relay listens. The end of ctx stops it.
-func startNodeRelay(ctx context.Context, gatewayAddresses []string, maxIdleConnections int) (*nodeRelay, error) {
-	command := exec.CommandContext(ctx, "node", append([]string{"--eval", relayScript, strconv.Itoa(maxIdleConnections)}, gatewayAddresses...)...)
+// startNodeRelay returns once the relay listens. The end of ctx stops it. A caFile enables TLS.
+func startNodeRelay(ctx context.Context, gatewayAddresses []string, maxIdleConnections int, caFile string) (*nodeRelay, error) {
+	command := exec.CommandContext(ctx, "node", append([]string{"--eval", relayScript, strconv.Itoa(maxIdleConnections), caFile}, gatewayAddresses...)...)
 	command.Stderr = os.Stderr
 	_, stdinErr := command.StdinPipe()
 	stdout, stdoutErr := command.StdoutPipe()

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
@@ -30,6 +28,7 @@ func (t *Target) startSlowReaders(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	t.config.Access.SetAuthorization(request.Header, t.clients[0].tenant)
 	response, err := t.clients[0].transport.RoundTrip(request)
 	if err != nil {
 		return fmt.Errorf("store the slow readers' value: %w", err)
@@ -55,7 +54,14 @@ func (t *Target) readSlowly(ctx context.Context) {
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	_, err = io.WriteString(conn, strings.Repeat("GET "+slowReaderPath+" HTTP/1.1\r\nHost: kvgate\r\n\r\n", slowReaderRequestCount))
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+slowReaderPath, nil)
+	if err != nil {
+		return
+	}
+	t.config.Access.SetAuthorization(request.Header, t.clients[0].tenant)
+	for index := 0; index < slowReaderRequestCount && err == nil; index++ {
+		err = request.Write(conn)
+	}
 	for buffer := make([]byte, slowReadBytes); err == nil && sleepContext(ctx, slowReadInterval); {
 		_, err = conn.Read(buffer)
 	}

@@ -6,6 +6,7 @@ package httptarget
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"math/rand/v2"
 	"net"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/bench/target"
+	"github.com/kiwave/kvgate/internal/security"
 )
 
 // Spec is the behavior of the clients. builtin/burst.yaml of package scenario explains each parameter.
@@ -35,6 +37,7 @@ type Config struct {
 	Spec
 	// Gateways maps each gateway's HTTP address to the name under which its load is reported.
 	Gateways                 map[string]string
+	Access                   security.TenantAccess
 	TenantPrefix             string
 	ClientCount, TenantCount int
 }
@@ -72,7 +75,7 @@ func New(ctx context.Context, config Config) (*Target, error) {
 	}
 	ctx, t.stop = context.WithCancel(ctx)
 	for range config.NodeProcesses {
-		relay, err := startNodeRelay(ctx, t.addresses, config.MaxIdleConnections)
+		relay, err := startNodeRelay(ctx, t.addresses, config.MaxIdleConnections, config.Access.CAFile)
 		if err != nil {
 			return nil, errors.Join(err, t.Close())
 		}
@@ -104,7 +107,11 @@ func (t *Target) newClient(index int) *httpClient {
 }
 
 func (t *Target) dialGateway(ctx context.Context) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", t.addresses[rand.IntN(len(t.addresses))])
+	address := t.addresses[rand.IntN(len(t.addresses))]
+	if config := t.config.Access.TLS; config != nil {
+		return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
 }
 
 // reconnectPeriodically empties every pool at the same instant, as the restart of a load balancer does.

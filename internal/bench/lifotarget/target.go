@@ -19,6 +19,7 @@ import (
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/bench/sdktarget"
 	"github.com/kiwave/kvgate/internal/bench/target"
+	"github.com/kiwave/kvgate/internal/security"
 )
 
 // Spec is the behavior of one client's pool.
@@ -37,6 +38,7 @@ type Spec struct {
 type Config struct {
 	Spec
 	Gateways []string
+	Access   security.TenantAccess
 	// TenantCount tenants, named TenantPrefix and a number, are assigned to the clients in rotation.
 	TenantPrefix             string
 	ClientCount, TenantCount int
@@ -55,6 +57,7 @@ func Dial(ctx context.Context, config Config) (*Target, error) {
 	for index := range config.ClientCount {
 		added := &pool{
 			tenant: config.TenantPrefix + strconv.Itoa(index%config.TenantCount),
+			access: config.Access,
 			slots:  make(chan struct{}, config.MaxConnections),
 		}
 		t.pools = append(t.pools, added)
@@ -122,6 +125,7 @@ type connection struct {
 }
 
 type pool struct {
+	access security.TenantAccess
 	tenant string
 	// slots has an element for each connection in use.
 	slots chan struct{}
@@ -154,10 +158,10 @@ func (p *pool) acquireConnection(ctx context.Context, gateways []string) (acquir
 
 func (p *pool) openConnection(ctx context.Context, gateways []string) (opened connection, err error) {
 	opened.gatewayIndex = rand.IntN(len(gateways))
-	opened.client, err = client.Dial(ctx, client.Config{
+	opened.client, err = client.Dial(ctx, p.access.Apply(client.Config{
 		Seeds: []string{gateways[opened.gatewayIndex]}, Tenant: p.tenant, DisableDiscovery: true,
 		MaxAttempts: 1, MaxConnectionAge: 365 * 24 * time.Hour, MaxConnectionRequests: math.MaxInt32,
-	})
+	}))
 	return opened, err
 }
 

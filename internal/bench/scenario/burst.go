@@ -162,7 +162,10 @@ func (r *burstRun) measureTimeline(ctx context.Context) (report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	monitor := newFleetMonitor(r.manifest, r.fleets)
+	monitor, err := newFleetMonitor(r.manifest, r.fleets)
+	if err != nil {
+		return nil, err
+	}
 	defer monitor.close()
 	electionsBefore := monitor.readElectionCounts(ctx)
 	stopProfile, err := startCPUProfile(r.CPUProfilePath)

@@ -4,10 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 
-	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/bench/httptarget"
 	"github.com/kiwave/kvgate/internal/bench/lifotarget"
-	"github.com/kiwave/kvgate/internal/bench/sdktarget"
 	"github.com/kiwave/kvgate/internal/bench/target"
 	"github.com/kiwave/kvgate/internal/localcluster"
 )
@@ -32,15 +30,16 @@ var clientKinds = map[string]func(context.Context, clientSetup) (target.Fleet, e
 }
 
 func dialSDKClients(ctx context.Context, setup clientSetup) (target.Fleet, error) {
-	return sdktarget.Dial(ctx, sdktarget.Config{
-		Client:      client.Config{Seeds: setup.manifest.Addresses(localcluster.RoleGateway), Tenant: setup.tenantPrefix},
-		ClientCount: setup.clientCount, TenantCount: setup.tenantCount, Submission: setup.spec.Submission,
-	})
+	return setup.dialSDK(ctx)
 }
 
 func dialLIFOClients(ctx context.Context, setup clientSetup) (target.Fleet, error) {
+	access, err := setup.issueTokens(ctx)
+	if err != nil {
+		return nil, err
+	}
 	return lifotarget.Dial(ctx, lifotarget.Config{
-		Spec: setup.spec.Burst.LIFO, Gateways: setup.manifest.Addresses(localcluster.RoleGateway),
+		Spec: setup.spec.Burst.LIFO, Access: access, Gateways: setup.manifest.Addresses(localcluster.RoleGateway),
 		TenantPrefix: setup.tenantPrefix, ClientCount: setup.clientCount, TenantCount: setup.tenantCount,
 	})
 }
@@ -50,8 +49,12 @@ func newHTTPClients(ctx context.Context, setup clientSetup) (target.Fleet, error
 	for _, gateway := range listNodes(setup.manifest, localcluster.RoleGateway) {
 		gateways[gateway.HTTPAddress] = gateway.Address
 	}
+	access, err := setup.issueTokens(ctx)
+	if err != nil {
+		return nil, err
+	}
 	return httptarget.New(ctx, httptarget.Config{
-		Spec: setup.spec.Burst.HTTP, Gateways: gateways,
+		Spec: setup.spec.Burst.HTTP, Access: access, Gateways: gateways,
 		TenantPrefix: setup.tenantPrefix, ClientCount: setup.clientCount, TenantCount: setup.tenantCount,
 	})
 }

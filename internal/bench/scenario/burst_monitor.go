@@ -15,6 +15,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/bench/target"
 	"github.com/kiwave/kvgate/internal/localcluster"
+	"github.com/kiwave/kvgate/internal/security"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -39,6 +40,7 @@ type fleetSample struct {
 type fleetMonitor struct {
 	gateways, storage []localcluster.NodeInfo
 	fleets            []target.Fleet
+	credentials       *security.Credentials
 	channels          *transport.Pool
 	cpuSeconds        cpuTimes
 
@@ -46,11 +48,16 @@ type fleetMonitor struct {
 	maxProbeDelay time.Duration
 }
 
-func newFleetMonitor(manifest *localcluster.Manifest, fleets []target.Fleet) *fleetMonitor {
+func newFleetMonitor(manifest *localcluster.Manifest, fleets []target.Fleet) (*fleetMonitor, error) {
+	credentials, err := manifest.Security.LoadCredentials()
+	if err != nil {
+		return nil, err
+	}
 	return &fleetMonitor{
 		gateways: listNodes(manifest, localcluster.RoleGateway), storage: listNodes(manifest, localcluster.RoleStorage),
-		fleets: fleets, channels: transport.NewPool(transport.ChannelOptions{Network: transport.TCP}), cpuSeconds: cpuTimes{},
-	}
+		fleets: fleets, channels: transport.NewPool(transport.ChannelOptions{Network: credentials.SecureNetwork(transport.TCP)}),
+		credentials: credentials, cpuSeconds: cpuTimes{},
+	}, nil
 }
 
 func (m *fleetMonitor) close() { m.channels.Close() }
@@ -100,7 +107,7 @@ func (m *fleetMonitor) probeGateway(address string) {
 func (m *fleetMonitor) readElectionCounts(ctx context.Context) map[string]float64 {
 	counts := map[string]float64{}
 	for _, node := range m.storage {
-		if count, found := scrapeCounter(ctx, node.AdminAddress, electionMetric); found {
+		if count, found := m.scrapeCounter(ctx, node.AdminAddress, electionMetric); found {
 			counts[node.Name] = count
 		}
 	}
@@ -121,15 +128,12 @@ func countElections(before, after map[string]float64) float64 {
 	return total
 }
 
-func scrapeCounter(ctx context.Context, address, name string) (value float64, found bool) {
-	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
+func (m *fleetMonitor) scrapeCounter(ctx context.Context, address, name string) (value float64, found bool) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.credentials.FormatURL(address, "/metrics"), nil)
 	if err != nil {
 		return 0, false
 	}
-	request.Close = true
-	response, err := http.DefaultClient.Do(request)
+	response, err := m.credentials.NewHTTPClient(scrapeTimeout).Do(request)
 	if err != nil {
 		return 0, false
 	}

@@ -65,11 +65,14 @@ func runConfigPush(ctx context.Context, bed *testbed) (_ report.Report, err erro
 	if revisionCount == 0 {
 		return nil, fmt.Errorf("duration=%s must be at least twice interval=%s", spec.Duration, spec.Interval)
 	}
-	pusher := &configPusher{pool: transport.NewPool(transport.ChannelOptions{})}
-	defer pusher.pool.Close()
+	pusher := &configPusher{}
 	if pusher.manifest, err = localcluster.ReadManifest(bed.cluster.manifestPath); err != nil {
 		return nil, err
 	}
+	if pusher.pool, err = pusher.manifest.OpenAdminPool(); err != nil {
+		return nil, err
+	}
+	defer pusher.pool.Close()
 	if pusher.original, err = controller.FetchConfig(ctx, pusher.pool, pusher.manifest.Addresses(localcluster.RoleStorage)); err != nil {
 		return nil, err
 	}

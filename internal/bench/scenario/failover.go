@@ -89,9 +89,12 @@ func runFailover(ctx context.Context, bed *testbed) (_ report.Report, err error)
 	if len(gateways) < 2 {
 		return nil, fmt.Errorf("the cluster has gateways=%d, and failover needs at least 2", len(gateways))
 	}
-	r := &failoverRun{testbed: bed, nodes: fault.NewCluster(processes, "")}
+	r := &failoverRun{testbed: bed}
+	if r.nodes, err = fault.NewCluster(processes, ""); err != nil {
+		return nil, err
+	}
 	defer func() { err = errors.Join(err, r.nodes.Close()) }()
-	if r.probeClient, err = client.Dial(ctx, client.Config{Seeds: gateways, Tenant: "kvbench-probe"}); err != nil {
+	if r.probeClient, err = dialTenant(ctx, bed.spec, processes.Manifest(), "kvbench-probe"); err != nil {
 		return nil, err
 	}
 	defer r.probeClient.Close()

@@ -27,6 +27,7 @@ const (
 	// historySDKCount is the number of SDK instances that the history's clients share.
 	historySDKCount = 4
 	// checksumMismatchText is in the controller's log message about replicas that differ.
+	historyTenant        = "kvbench-history"
 	checksumMismatchText = "replica checksum"
 )
 
@@ -83,17 +84,23 @@ func (r *faultsRun) runExperiment(ctx context.Context, bed *testbed) (_ report.R
 	if err != nil {
 		return nil, err
 	}
-	cluster, network := fault.NewCluster(processes, r.controlDirectory), fault.NewNetwork()
+	cluster, err := fault.NewCluster(processes, r.controlDirectory)
+	if err != nil {
+		return nil, err
+	}
+	// The faults act on frames, so they lie above TLS, and their clients present the admin certificate.
+	network := fault.NewNetwork(cluster.Network())
 	defer func() { err = errors.Join(err, cluster.Close()) }()
 	defer network.Close()
 	// The first client has no faults. It probes and settles.
 	clients := make([]*client.Client, 1+historySDKCount)
 	for index := range clients {
-		config := client.Config{Seeds: processes.Manifest().Addresses(localcluster.RoleGateway), Tenant: "kvbench-history"}
-		if index > 0 {
-			config.Network = network
+		if index == 0 {
+			clients[index], err = dialTenant(ctx, bed.spec, processes.Manifest(), historyTenant)
+		} else {
+			clients[index], err = client.Dial(ctx, client.Config{Seeds: processes.Manifest().Addresses(localcluster.RoleGateway), Tenant: historyTenant, Network: network})
 		}
-		if clients[index], err = client.Dial(ctx, config); err != nil {
+		if err != nil {
 			return nil, err
 		}
 		defer clients[index].Close()

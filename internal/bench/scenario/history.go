@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/bench/history"
 	"github.com/kiwave/kvgate/internal/bench/load"
 	"github.com/kiwave/kvgate/internal/bench/report"
@@ -23,7 +22,7 @@ func recordHistory(ctx context.Context, bed *testbed) (report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	kv, err := client.Dial(ctx, client.Config{Seeds: manifest.Addresses(localcluster.RoleGateway), Tenant: "kvbench-history"})
+	kv, err := dialTenant(ctx, bed.spec, manifest, historyTenant)
 	if err != nil {
 		return nil, err
 	}

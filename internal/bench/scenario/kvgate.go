@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/bench/fault"
 	"github.com/kiwave/kvgate/internal/bench/report"
 	"github.com/kiwave/kvgate/internal/bench/sdktarget"
@@ -83,7 +82,7 @@ func (c *kvgateCluster) startCluster(ctx context.Context, env *environment) (err
 	}
 	c.processes, err = localcluster.Start(ctx, localcluster.Options{
 		Binary: binary, DataDir: filepath.Join(c.directory, "cluster"),
-		StorageCount: spec.Storage, GatewayCount: spec.Gateways, ShardCount: spec.Shards,
+		StorageCount: spec.Storage, GatewayCount: spec.Gateways, ShardCount: spec.Shards, Secure: spec.Secure,
 		StorageArgs: spec.StorageArgs, GatewayArgs: spec.GatewayArgs,
 		StorageEnv: spec.StorageEnv, GatewayEnv: spec.GatewayEnv, CPUsByNode: c.cpus.byNode,
 	})
@@ -110,14 +109,10 @@ func (c *kvgateCluster) dialClients(ctx context.Context, spec *Spec) (*sdktarget
 	if err != nil {
 		return nil, err
 	}
-	seeds := manifest.Addresses(localcluster.RoleGateway)
-	if len(seeds) == 0 {
+	if len(manifest.Addresses(localcluster.RoleGateway)) == 0 {
 		return nil, fmt.Errorf("manifest %s lists no gateway", c.manifestPath)
 	}
-	return sdktarget.Dial(ctx, sdktarget.Config{
-		Client:      client.Config{Seeds: seeds, Tenant: "kvbench-"},
-		ClientCount: spec.Clients, TenantCount: spec.Tenants, Submission: spec.Submission,
-	})
+	return clientSetup{spec: spec, manifest: manifest, tenantPrefix: "kvbench-", clientCount: spec.Clients, tenantCount: spec.Tenants}.dialSDK(ctx)
 }
 
 // listServerPIDs reads the manifest each time, because a restart changes a node's PID.

@@ -44,6 +44,7 @@ type Spec struct {
 	Clients               int                  `yaml:"clients" range:"1,10000"`
 	Tenants               int                  `yaml:"tenants" range:"1,10000"`
 	Submission            sdktarget.Submission `yaml:"submission"`
+	MaxConnectionAge      time.Duration        `yaml:"max_connection_age" range:"0s,24h"`
 	ActionTimeout         time.Duration        `yaml:"action_timeout" range:"1ms,60s"`
 	MaxOutstandingActions int                  `yaml:"max_outstanding_actions" range:"1,1000000"`
 	MaxGeneratorLag       time.Duration        `yaml:"max_generator_lag" range:"1ms,60s"`
@@ -76,6 +77,7 @@ type ClusterSpec struct {
 	Storage          int      `yaml:"storage" range:"3,1000"`
 	Gateways         int      `yaml:"gateways" range:"1,1000"`
 	Shards           int      `yaml:"shards" range:"0,65536"`
+	Secure           bool     `yaml:"secure"`
 	StorageArgs      []string `yaml:"storage_args"`
 	GatewayArgs      []string `yaml:"gateway_args"`
 	StorageEnv       []string `yaml:"storage_env"`

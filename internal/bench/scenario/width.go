@@ -36,7 +36,11 @@ func runWidth(ctx context.Context, env *environment) (result report.Report, err 
 	if err != nil {
 		return nil, err
 	}
-	kv, err := client.Dial(ctx, client.Config{Seeds: manifest.Addresses(localcluster.RoleGateway), Tenant: "kvbench-width"})
+	access, err := issueTokens(ctx, env.spec, manifest, width.Tenant)
+	if err != nil {
+		return nil, err
+	}
+	kv, err := client.Dial(ctx, access.Apply(client.Config{Seeds: manifest.Addresses(localcluster.RoleGateway), Tenant: width.Tenant}))
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +50,7 @@ func runWidth(ctx context.Context, env *environment) (result report.Report, err 
 		return nil, err
 	}
 	measured, err := width.Run(ctx, width.Config{
-		Spec: *env.spec.Width, Client: kv, HTTPAddress: manifest.Nodes[gatewayIndex].HTTPAddress, Seed: env.Seed, Duration: env.spec.Duration,
+		Spec: *env.spec.Width, Client: kv, Access: access, HTTPAddress: manifest.Nodes[gatewayIndex].HTTPAddress, Seed: env.Seed, Duration: env.spec.Duration,
 		ReadServerCPU: func() float64 { return readCPUTimes(serverPIDs).sumSince(nil, serverPIDs) },
 		OnCase:        func(name string) { env.printProgress("measuring %s", name) },
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/bench/target"
+	"github.com/kiwave/kvgate/internal/security"
 )
 
 // Submission is how a stage is passed to the SDK.
@@ -29,6 +30,7 @@ const (
 type Config struct {
 	// Client is the configuration of every instance. Its Tenant is the prefix of the tenant names.
 	Client      client.Config
+	Access      security.TenantAccess
 	ClientCount int
 	// TenantCount is the number of tenants, which are assigned to the clients in rotation.
 	TenantCount int
@@ -49,7 +51,7 @@ func Dial(ctx context.Context, config Config) (*Target, error) {
 	for index := range config.ClientCount {
 		clientConfig := config.Client
 		clientConfig.Tenant += strconv.Itoa((config.FirstIndex + index) % config.TenantCount)
-		instance, err := client.Dial(ctx, clientConfig)
+		instance, err := client.Dial(ctx, config.Access.Apply(clientConfig))
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("connect to gateways %v: %w", clientConfig.Seeds, err), t.Close())
 		}

@@ -12,11 +12,13 @@ import (
 	"strings"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/security"
 )
 
 const namespace = "default"
 
 type httpProtocol struct {
+	access  security.TenantAccess
 	client  *http.Client
 	baseURL string
 }
@@ -46,8 +48,13 @@ type jsonResult struct {
 	Result     *jsonResult     `json:"result"`
 }
 
-func newHTTPProtocol(address string) *httpProtocol {
-	return &httpProtocol{client: &http.Client{Transport: &http.Transport{}, Timeout: 2 * requestTimeout}, baseURL: "http://" + address + "/v1/"}
+func newHTTPProtocol(address string, access security.TenantAccess) *httpProtocol {
+	scheme := "http://"
+	if access.TLS != nil {
+		scheme = "https://"
+	}
+	transport := &http.Transport{TLSClientConfig: access.TLS}
+	return &httpProtocol{access: access, client: &http.Client{Transport: transport, Timeout: 2 * requestTimeout}, baseURL: scheme + address + "/v1/"}
 }
 
 func (*httpProtocol) getName() string { return "http" }
@@ -142,6 +149,7 @@ func (p *httpProtocol) sendRequest(ctx context.Context, input httpRequest) (deco
 	if input.header != nil {
 		request.Header = input.header
 	}
+	p.access.SetAuthorization(request.Header, Tenant)
 	response, err := p.client.Do(request)
 	if err != nil {
 		return decoded, err

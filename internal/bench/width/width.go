@@ -14,11 +14,15 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/security"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // keyOverheadBytes is an upper bound of the keys and the request ID of one operation.
 const keyOverheadBytes = 192
+
+// Tenant is the tenant of every request.
+const Tenant = "kvbench-width"
 
 // Spec is the width key of a scenario file.
 type Spec struct {
@@ -61,7 +65,9 @@ type Config struct {
 	Client *client.Client
 	// HTTPAddress is the host:port of one gateway's HTTP API.
 	HTTPAddress string
-	Seed        uint64
+	// Access has the token of Tenant.
+	Access security.TenantAccess
+	Seed   uint64
 	// Duration is the least time for which each case repeats.
 	Duration time.Duration
 	// ReadServerCPU returns the CPU seconds that the servers have used so far.
@@ -87,7 +93,7 @@ type run struct {
 
 // Run measures the selected cases. The report accompanies an error if a case failed.
 func Run(ctx context.Context, config Config) (*Report, error) {
-	httpAPI := newHTTPProtocol(config.HTTPAddress)
+	httpAPI := newHTTPProtocol(config.HTTPAddress, config.Access)
 	defer httpAPI.client.CloseIdleConnections()
 	r := &run{Config: config, sdk: sdkProtocol{config.Client}, http: httpAPI, values: newValueSource(config.Seed), keyPrefix: rand.Text()[:8]}
 	return r.measureCases(ctx)

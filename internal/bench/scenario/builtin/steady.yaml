@@ -16,6 +16,8 @@ cluster:
   gateways: 4
   # 0 selects the default of `kvgate dev`.
   shards: 0
+  # TLS on every port, and a token for each tenant.
+  secure: false
   storage_args: []
   gateway_args: []
   storage_env: []
@@ -30,6 +32,8 @@ cluster:
 clients: 4
 tenants: 4
 submission: batch
+# The age cap of the SDK's connections. 0s selects the SDK's default.
+max_connection_age: 0s
 action_timeout: 2s
 max_outstanding_actions: 10000
 max_generator_lag: 25ms
