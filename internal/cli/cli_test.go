@@ -107,6 +107,12 @@ func TestCommandsOnACluster(t *testing.T) {
 		{"delete p --all", exitOK, "OK"},
 		{"scan p -o json", exitOK, "{\"items\":[\n]}\n"},
 		{"status -o json", exitOK, `"shard_count":1,"unavailable_shard_count":0`},
+		{"shard split 2", exitNotFound, "shard_id=2"},
+		{"shard split 1 --at 4000000000000000", exitOK, "Shard 20480 has the hashes of shard 1 from 4000000000000000 on."},
+		{"shard split 1 --at 4000000000000000 -o json", exitOK, `{"new_shard_id":20480,"shard_id":1}`},
+		{"shard split 1 --at 8000000000000000", exitConflict, "split_hash=0x8000000000000000"},
+		{"shard list", exitOK, "20480  4000000000000000  ffffffffffffffff"},
+		{"shard list -o json", exitOK, `{"shard_id":1,"first_hash":"0000000000000001","last_hash":"3fffffffffffffff"`},
 		{"node drain absent", exitNotFound, `"absent"`},
 		{"node remove storage-0", exitConflict, "storage-0"},
 		{"node undrain storage-0", exitOK, "storage-0 is active"},
@@ -117,7 +123,7 @@ func TestCommandsOnACluster(t *testing.T) {
 	if err := nodes[2].Close(); err != nil {
 		t.Fatal(err)
 	}
-	requireResult(t, "status --check", exitDegraded, "2 under-replicated")
+	requireResult(t, "status --check", exitDegraded, "3 under-replicated")
 }
 
 func checkScanAcrossPages(t *testing.T) {
@@ -146,6 +152,8 @@ func TestUsageErrors(t *testing.T) {
 	t.Chdir(t.TempDir())
 	for line, expectedText := range map[string]string{
 		"gte":                                  "get",
+		"shard split one":                      `SHARD_ID="one"`,
+		"shard split 1 --at 4000000000000001":  `--at="4000000000000001"`,
 		"node drian x":                         "drian",
 		"node trust-survivors x":               "--accept-data-loss",
 		"get p":                                "PARTITION_KEY SORT_KEY",

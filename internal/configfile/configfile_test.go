@@ -14,6 +14,7 @@ tenants:
   search: {weight: 4, max_calls_per_second: 50_000, max_outstanding_calls: 2000}
   "007": {}
 connections: {max_age: 1m, http_max_age: 1500ms, http_max_requests: 100}
+shards: {max_size_mib: 512, max_calls_per_second: 2000, load_window: 90s, max_count: 64}
 `
 
 var sampleConfig = &wire.ClusterConfig{
@@ -21,6 +22,7 @@ var sampleConfig = &wire.ClusterConfig{
 	Namespaces:  []*wire.Namespace{{Name: "chat"}, {Name: "default"}},
 	Tenants:     []*wire.Tenant{{Name: "007"}, {Name: "search", Weight: 4, MaxCallsPerSecond: 50_000, MaxOutstandingCalls: 2000}},
 	Connections: &wire.ConnectionCaps{MaxAgeMs: 60_000, HttpMaxAgeMs: 1500, HttpMaxRequests: 100},
+	Shards:      &wire.ShardLimits{MaxSizeMib: 512, MaxCallsPerSecond: 2000, LoadWindowMs: 90_000, MaxCount: 64},
 }
 
 func TestParseAcceptsEveryEncodingAndItsOwnOutput(t *testing.T) {
@@ -44,6 +46,9 @@ func TestParseAcceptsEveryEncodingAndItsOwnOutput(t *testing.T) {
 func TestInvalidEntriesNameTheirLine(t *testing.T) {
 	const head = "namespaces:\r\n  - default\r\n"
 	for text, expected := range map[string]string{
+		"shards:\n  load_window: 5ms":                "line 4: load_window=5ms must be from",
+		"shards:\n  max_count: 20000":                "line 4: max_count=20000 exceeds",
+		"shards:\n  max_size_mib: 0":                 "line 4: max_size_mib=0 must be positive",
 		"tennants: {}":                               `line 3: unknown key "tennants"`,
 		"tenants:\n  a: {wieght: 1}":                 `line 4: unknown key "wieght"`,
 		"tenants:\n  a: {}\n  a: {}":                 `line 5: mapping key "a" already defined`,

@@ -44,6 +44,8 @@ type modelShard struct {
 	leaderNodeID    uint64
 	checksumIndex   uint64
 	replicaByNodeID map[uint64]*modelReplica
+	// usage is what the leader reports, or nil. Followers report only its size.
+	usage *wire.ShardUsage
 }
 
 type modelReplica struct {
@@ -196,6 +198,9 @@ func (m *modelCluster) buildReplicaReport(shard *modelShard, nodeID uint64) *wir
 		LeaderNodeId: shard.leaderNodeID, Serving: nodeID == shard.leaderNodeID,
 		CaughtUp:      shard.leaderNodeID != 0 && m.isCaughtUp(shard, nodeID),
 		ChecksumIndex: replica.checksumIndex, Checksum: replica.checksumIndex + uint64(toInt(replica.isCorrupt)),
+	}
+	if report.Usage = shard.usage; shard.usage != nil && !report.Serving {
+		report.Usage = &wire.ShardUsage{SizeBytes: shard.usage.SizeBytes}
 	}
 	for _, member := range shard.descriptor.Replicas {
 		if report.Serving && member.NodeId != nodeID && m.isCaughtUp(shard, member.NodeId) {
