@@ -108,10 +108,8 @@ func newShardSplitCommand() *cobra.Command {
 			}
 			return flags.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) error {
 				childID, err := controller.SplitShard(ctx, pool, addresses, shardID, splitHash)
-				if errors.As(err, new(*controller.RequestError)) {
-					return err
-				} else if err != nil {
-					return exitError{err, exitOutcomeUnknown, "The split may have applied. Check 'kvgate shard list'; repeating the command is safe only with --at."}
+				if err != nil {
+					return classifySplitError(err)
 				}
 				return flags.printResult(command.OutOrStdout(), map[string]uint64{"shard_id": shardID, "new_shard_id": childID},
 					fmt.Sprintf("Shard %d has the hashes of shard %d from %016x on.", childID, shardID, wire.GetSplitHash(childID)))
@@ -133,4 +131,16 @@ func parseSplitHash(text string) (uint64, error) {
 		return 0, newUsageError("--at=%q must be a positive hexadecimal multiple of %016x", text, wire.BucketSize)
 	}
 	return splitHash, nil
+}
+
+func classifySplitError(err error) error {
+	rejection, isRejected := errors.AsType[*controller.RequestError](err)
+	switch {
+	case !isRejected:
+		return exitError{err, exitOutcomeUnknown, "The split may have applied. Check 'kvgate shard list'; repeating the command is safe only with --at."}
+	case rejection.Code == wire.CodeNotFound:
+		return exitError{err, exitNotFound, "Run 'kvgate shard list' for the IDs of the shards."}
+	default:
+		return err
+	}
 }

@@ -60,7 +60,7 @@ func (e *execution) addLookupPartLocked(lookup *fanOut, part task) {
 func (e *execution) divideLookupsLocked(table *topology.RoutingTable) {
 	for fanOutIndex := range e.fanOuts {
 		lookup := &e.fanOuts[fanOutIndex]
-		for position := 0; position < len(lookup.partIndexes); position++ {
+		for position := 0; position < len(lookup.partIndexes); position++ { //nolint:intrange // The loop also visits the parts that it adds.
 			index := lookup.partIndexes[position]
 			part := &e.tasks[index]
 			requestID, lastHash := part.operation.RequestId, part.operation.Options.HashRange.Last

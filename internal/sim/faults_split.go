@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
@@ -70,9 +71,9 @@ func (f *activeFault) cutPowerAfterSplit() {
 func (f *activeFault) isolateVoterDuringSplit() {
 	isolated, shardID := []string{f.drawStorage()}, f.drawDataShard()
 	delay := time.Duration(f.random.Int64N(int64(f.options.getSplitDuration())))
-	finished := make(chan error, 1)
-	go func() { finished <- f.SplitShard(shardID) }()
-	defer func() { <-finished }()
+	var split sync.WaitGroup
+	defer split.Wait()
+	split.Go(func() { _ = f.SplitShard(shardID) }) // The partition is a fault by itself.
 	time.Sleep(delay)
 	f.recordStart(isolated, shardID)
 	defer f.blockLinks(isolated, f.StorageNames())()
