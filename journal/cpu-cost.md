@@ -61,7 +61,7 @@ Saturated, on 8 vCPUs with 100 actions outstanding, in alternating 6 s runs (act
 | Row cache and both of those (`flat`) | 919, 1,066 | 1,063, 1,178 | 10 to 16% |
 | One proposal in flight instead of two (`chat`) | 713, 797 | 700, 691 | Worse; not kept |
 | Value separation from 512 B (`chat`) | 802, 812 | 802, 853 | Inside the noise; not kept |
-| 12 shards instead of 48 (`flat`) | 1,052, 1,120 | 1,271, 1,348 | 20% from larger entries. The default stays, because shards cannot be split yet |
+| 12 shards instead of 48 (`flat`) | 1,052, 1,120 | 1,271, 1,348 | 20% from larger entries. The default stays, because shards could not be split then |
 
 ## What did not work
 
