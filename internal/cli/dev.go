@@ -102,6 +102,7 @@ func printDevInstructions(output io.Writer, cluster *localcluster.Cluster, dataD
 	fmt.Fprintf(output, `  kvgate put user:42 theme dark
   kvgate get user:42 theme
   kvgate status
+  kvgate dashboard
   %s%s/v1/kv/default/user:42/theme
 
 `, request, gateway.HTTPAddress)

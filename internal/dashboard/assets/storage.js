@@ -9,9 +9,11 @@ import { sumValues } from "./snapshot.js";
 /** @import { Cluster, Sample, StorageNode } from "./snapshot.js" */
 
 const MAX_SHARD_PIXELS = 28;
+/** Among thousands of shards, one that is not healthy overlaps its neighbors so that it stays visible. */
+const MIN_PROBLEM_PIXELS = 6;
 
 /**
- * By the characters of cluster.go.
+ * By the characters of cluster.go, in the order of drawing.
  * @type {Record<string, {label: string, color: string}>}
  */
 const SHARD_STATES = {
@@ -19,7 +21,7 @@ const SHARD_STATES = {
   m: { label: "moving", color: "green" },
   z: { label: "two voters in one zone", color: "no-answer" },
   c: { label: "being repaired", color: "level-2" },
-  r: { label: "under-replicated", color: "level-3" },
+  r: { label: "waiting for repair", color: "level-3" },
   u: { label: "unavailable", color: "level-4" },
 };
 
@@ -69,9 +71,9 @@ function drawShardMap({ shard_ids: shardIDs, shard_states: states }) {
   let size = MAX_SHARD_PIXELS;
   while (size > 1 && Math.floor(width / size) * Math.floor(height / size) < states.length) size--;
   const columnCount = Math.floor(width / size);
-  const filledSize = size > 3 ? size - 1 : size;
   const legend = Object.entries(SHARD_STATES).map(([state, { label, color }]) => {
     context.fillStyle = getColor(color);
+    const filledSize = Math.max(size > MIN_PROBLEM_PIXELS ? size - 1 : size, state === "h" ? 0 : MIN_PROBLEM_PIXELS);
     let count = 0;
     for (let index = states.indexOf(state); index >= 0; index = states.indexOf(state, index + 1), count++) {
       context.fillRect((index % columnCount) * size, Math.floor(index / columnCount) * size, filledSize, filledSize);
@@ -113,7 +115,7 @@ function renderRepair(cluster, history) {
   });
   drawLineChart("repair", history, formatCount, [
     { label: "unavailable", color: "red", getValue: (sample) => sample.unavailableCount },
-    { label: "degraded", color: "orange", getValue: (sample) => sample.underReplicatedCount },
+    { label: "under-replicated", color: "orange", getValue: (sample) => sample.underReplicatedCount },
     { label: "copies in progress", color: "green", getValue: (sample) => sample.learnerCount },
   ]);
 }

@@ -80,7 +80,7 @@ function listStorageTotals(cluster) {
     {
       title: "Shards",
       value: formatCount(cluster.shard_count),
-      detail: `${formatCount(cluster.unavailable_count)} unavailable, ${formatCount(cluster.under_replicated_count)} degraded`,
+      detail: `${formatCount(cluster.unavailable_count)} unavailable, ${formatCount(cluster.under_replicated_count)} under-replicated`,
       severity: cluster.unavailable_count > 0 ? "critical" : isAtRisk ? "warning" : undefined,
     },
   ];

@@ -48,7 +48,7 @@ function renderGateways(sample) {
   /** @type {(render: (index: number) => string) => (index: number) => string | Node} */
   const renderIfAnswered = (render) => (index) => (concurrency[index] === NO_ANSWER ? "–" : render(index));
   renderTable("gateways", indexes, "No gateway is listed.", [
-    { title: "Address", kind: "text", render: (index) => addresses[index] },
+    { title: "Address", render: (index) => addresses[index] },
     {
       title: "Calls",
       kind: "number",
