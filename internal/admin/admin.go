@@ -1,5 +1,5 @@
 // Package admin serves a node's operational HTTP endpoints: liveness, readiness, metrics, cluster
-// status and, on loopback or with authentication, profiles.
+// status, the dashboard and, on loopback or with authentication, profiles.
 //
 // /v1/status never guesses: it answers 503 unless it has current counts for the whole cluster.
 package admin

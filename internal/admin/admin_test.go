@@ -24,12 +24,13 @@ func TestEndpoints(t *testing.T) {
 		Nodes:                     []*wire.NodeStatus{{Node: &wire.Node{Id: 255, State: wire.NodeState_NODE_STATE_DRAINING}}},
 	}
 	for _, test := range []struct {
-		path           string
-		isPublic       bool
-		status         *wire.ClusterStatus
-		err            error
-		expectedStatus int
-		expectedText   string
+		path            string
+		isPublic        bool
+		isAuthenticated bool
+		status          *wire.ClusterStatus
+		err             error
+		expectedStatus  int
+		expectedText    string
 	}{
 		{path: "/healthz", err: errors.New("recovering"), expectedStatus: 200, expectedText: "ok"},
 		{path: "/readyz", expectedStatus: 200, expectedText: "ok"},
@@ -44,16 +45,20 @@ func TestEndpoints(t *testing.T) {
 		{path: "/v1/status", status: &wire.ClusterStatus{Error: "no state"}, expectedStatus: 503, expectedText: "no state"},
 		{path: "/debug/pprof/", expectedStatus: 200, expectedText: "goroutine"},
 		{path: "/debug/pprof/", isPublic: true, expectedStatus: 404},
+		{path: "/debug/pprof/", isPublic: true, isAuthenticated: true, expectedStatus: 200, expectedText: "goroutine"},
+		{path: "/metrics", expectedStatus: 200, expectedText: "kvgate_ready 1"},
+		{path: "/metrics", err: errors.New("recovering"), expectedStatus: 200, expectedText: "kvgate_ready 0"},
 	} {
 		address := &net.TCPAddr{IP: net.IPv6loopback}
 		if test.isPublic {
 			address.IP = net.IPv4zero
 		}
 		server := NewServer(Config{
-			CheckReady:  func() error { return test.err },
-			FetchStatus: func(context.Context) (*wire.ClusterStatus, error) { return test.status, test.err },
-			Gatherer:    registry,
-			Logger:      slog.New(slog.DiscardHandler),
+			CheckReady:      func() error { return test.err },
+			FetchStatus:     func(context.Context) (*wire.ClusterStatus, error) { return test.status, test.err },
+			Gatherer:        registry,
+			IsAuthenticated: test.isAuthenticated,
+			Logger:          slog.New(slog.DiscardHandler),
 		}, address)
 		recorder := httptest.NewRecorder()
 		server.Handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, test.path, nil))

@@ -167,10 +167,12 @@ func (l *lifecycle) finish() {
 }
 
 // prepareMetrics returns the source of /metrics. If there is an admin server and *registerer is nil,
-// it sets *registerer to a new registry with the process, runtime and security collectors.
+// it sets *registerer to a new registry with the process and runtime collectors.
 func (l *lifecycle) prepareMetrics(adminAddress string, registerer *prometheus.Registerer) prometheus.Gatherer {
 	if adminAddress != "" && *registerer == nil {
 		*registerer = admin.NewRegistry()
+	}
+	if adminAddress != "" {
 		l.credentials.RegisterMetrics(*registerer)
 	}
 	if gatherer, ok := (*registerer).(prometheus.Gatherer); ok {
