@@ -8,7 +8,7 @@ VTPROTOBUF_VERSION := v0.6.0
 MODULES := $(dir $(shell find . -name go.mod -not -path './.*'))
 GENERATORS := $(TOOLS)/buf $(TOOLS)/protoc-gen-go $(TOOLS)/protoc-gen-go-vtproto
 
-.PHONY: help build test test-race test-mutations simulate lint generate check-generated dev bench peers clean
+.PHONY: help build test test-race test-mutations simulate lint lint-dashboard promtool generate check-generated dev bench peers clean
 
 help: ## List the commands
 	@grep -E '^[a-z-]+:.*## ' $(MAKEFILE_LIST) | sed -E 's/:.*## /\t/' | expand -t 18
@@ -42,6 +42,11 @@ simulate: ## Run the fault simulation: SEEDS=1000 FIRST_SEED=1 REPEAT=1, or SEED
 lint: $(TOOLS)/golangci-lint ## Run go vet and golangci-lint on every module
 	set -e; for module in $(MODULES); do (cd $$module && go vet ./... && $(TOOLS)/golangci-lint run ./...); done
 
+lint-dashboard: internal/dashboard/node_modules ## Type-check and lint the dashboard's JavaScript; needs npm
+	cd internal/dashboard && npm run --silent check
+
+promtool: $(TOOLS)/peers/promtool ## Install promtool, which the tests of the alert rules need; needs apt-get
+
 generate: $(GENERATORS) ## Regenerate the protobuf code
 	$(TOOLS)/buf generate
 
@@ -60,7 +65,7 @@ bench: ## Run the steady benchmark
 peers: $(TOOLS)/peers/etcd $(TOOLS)/peers/valkey-server ## Install etcd and valkey-server into .tools/peers; needs micromamba
 
 clean: ## Remove build output and tools
-	rm -rf bin $(TOOLS)
+	rm -rf bin $(TOOLS) internal/dashboard/node_modules
 
 $(TOOLS)/buf:
 	GOBIN=$(TOOLS) go install github.com/bufbuild/buf/cmd/buf@$(BUF_VERSION)
@@ -82,3 +87,13 @@ $(TOOLS)/peers/etcd:
 $(TOOLS)/peers/valkey-server:
 	micromamba create -y -q -p $(TOOLS)/valkey -c conda-forge valkey-server
 	mkdir -p $(@D) && ln -sf ../valkey/bin/valkey-server $@
+
+internal/dashboard/node_modules: internal/dashboard/package-lock.json
+	cd $(@D) && npm ci --no-audit --no-fund
+	touch $@
+
+# Installing Debian's package would also start a Prometheus server.
+$(TOOLS)/peers/promtool:
+	set -e; package=$$(mktemp -d); trap 'rm -rf "$$package"' EXIT; cd "$$package"; \
+	apt-get download promtool 2>/dev/null || apt-get download prometheus; \
+	dpkg-deb --extract ./*.deb .; install -D usr/bin/promtool $@
