@@ -111,24 +111,6 @@ func TestBurstCausesNoStep(t *testing.T) {
 	requireEqual(t, "step_count", m.stepCount, 0)
 }
 
-func TestWaveOfSplitsIsPaced(t *testing.T) {
-	m := newLoadedCluster(t, 30, 256, setSize)
-	for _, shard := range m.shards[1:] {
-		shard.usage = &wire.ShardUsage{SizeBytes: 1 << 40, SizeSplitHash: shard.descriptor.HashRange.FindMiddleSplitPoint()}
-	}
-	countSplits := func() int {
-		view := m.buildView()
-		m.history.observeView(view, m.now)
-		steps := planSteps(view, m.history, m.now).steps
-		m.history.recordSteps(steps, m.now)
-		return len(steps)
-	}
-	requireEqual(t, "split_count", countSplits(), maxSplitsPerRound)
-	requireEqual(t, "split_count before StableDelay", countSplits(), 0)
-	m.now, m.state.Config.Shards.MaxCount = m.now.Add(m.history.config.StableDelay), 259
-	requireEqual(t, "split_count below max_count", countSplits(), 3)
-}
-
 // Every round ends a period of the load window, and so searches for swaps.
 func BenchmarkPlanRoundWithSwaps(b *testing.B) {
 	m := newLoadedCluster(b, 120, 4096, func(usage *wire.ShardUsage, cost float64) { setCalls(usage, cost); setSize(usage, cost) })

@@ -303,6 +303,9 @@ func TestTrustSurvivorsAcrossSplit(t *testing.T) {
 						t.Errorf("node=%s has an active replica=%v", name, report)
 					}
 				}
+				if expectedCount == 1 {
+					s.destroyDiscardedChild(shards[0].Descriptor, lostNames)
+				}
 			}, disableController)
 		})
 	}
@@ -315,4 +318,41 @@ func (s *scenario) pushSplitState(name, leaderName string) {
 	state.Version++
 	state.Shards = []*wire.ShardDescriptor{state.Shards[0], parent, parent.Splits[0].Child}
 	s.requireNoError(s.Call(name, wire.Method_METHOD_PUSH_CLUSTER_STATE, state, &wire.AdminResponse{}))
+}
+
+// destroyDiscardedChild sends the step that a controller would.
+func (s *scenario) destroyDiscardedChild(proof *wire.ShardDescriptor, names []string) {
+	s.t.Helper()
+	for _, name := range names {
+		action := &wire.ShardAdminRequest_DestroyRemovedReplica{DestroyRemovedReplica: proof}
+		s.requireNoError(s.AdministerShard(name, &wire.ShardAdminRequest{ShardId: childShardID, Action: action}))
+	}
+	if replicas := s.GetReplicas(childShardID); len(replicas) > 0 {
+		s.t.Errorf("the discarded child has replicas=%v, expected none", replicas)
+	}
+}
+
+// s2 takes part in the child before it learns that the split is committed.
+func TestLateFollowerNeedsNoSnapshotOfChild(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		s.TransferLeadership(1, "s0")
+		s.putValues(10, 100, 0)
+		s.setFilter(func(sent frame) frameAction {
+			if sent.to == "s2" && hasSplitEntry(sent) {
+				return dropFrame
+			}
+			return deliverFrame
+		})
+		s.requireSplit(1)
+		time.Sleep(2 * time.Second)
+		if report := s.GetReplicas(childShardID)["s2"]; report.GetLeaderNodeId() == 0 || report.Shard != nil {
+			t.Fatalf("the scenario needs a follower without data in report=%v", report)
+		}
+		s.setFilter(nil)
+		s.WaitHealthy(recoveryTimeout)
+		if snapshotCount := s.CountLogs(`msg="snapshot `); snapshotCount > 0 {
+			t.Errorf("snapshot_count=%d, expected 0", snapshotCount)
+		}
+		s.CompareChecksums()
+	}, disableController)
 }

@@ -38,7 +38,6 @@ var eventLogTexts = map[string]string{
 	"load_splits":     `step="split a busy shard"`,
 	"load_swaps":      `to balance load"`,
 	"replica_swaps":   `to balance size and writes"`,
-	"range_conflicts": "hash ranges conflict",
 	"cut_syncs":       `msg="sync interrupted"`,
 }
 

@@ -308,6 +308,9 @@ func (r *replica) admitLeaderMessage(inbound inboundMessage, message *raftpb.Mes
 		r.election.leaderCommitIndex = max(r.election.leaderCommitIndex, message.GetCommit())
 		r.election.deferredPreVote = nil
 	}
+	if message.GetType() == raftpb.MsgApp && r.awaitsSplit() {
+		return false
+	}
 	if message.GetType() == raftpb.MsgHeartbeat {
 		// The commit index assumes entries that an earlier incarnation acknowledged. It is valid only
 		// for a log that ends in the leader's term, and is therefore a prefix of the leader's.

@@ -123,10 +123,14 @@ func (n *Node) addStoredReplica(table *replicaTable, shard *kv.Shard) {
 // nils for a shard that may not exist.
 func (n *Node) resolveReplica(key replicaKey) (*replica, *wire.Tombstone) {
 	table := n.replicas.load()
-	if member := table.byShard[key.shardID]; member != nil && member.id == key.replicaID {
+	member := table.byShard[key.shardID]
+	if (member == nil || member.shard.Load() == nil) && table.mayBeDiscardedChild(key.shardID) {
+		return nil, nil
+	}
+	if member != nil && member.id == key.replicaID {
 		return member, nil
 	}
-	if table.tombstones[key] == nil && table.byShard[key.shardID] == nil && !table.mayBeDiscardedChild(key.shardID) {
+	if table.tombstones[key] == nil && member == nil {
 		n.replicas.update(func(updated *replicaTable) {
 			if updated.tombstones[key] == nil && updated.byShard[key.shardID] == nil {
 				updated.byShard[key.shardID] = newReplica(n, n.log.Create(key.shardID, key.replicaID), nil)

@@ -71,7 +71,7 @@ func (r *replica) startChild(child *kv.Shard) error {
 	member, _ := n.resolveReplica(key)
 	if member == nil || member.id != key.replicaID {
 		// The child has removed its replica on this node in the meantime.
-		return n.store.DiscardChild(child)
+		return n.discardChild(child)
 	}
 	leadsParent := r.status.RaftState == raft.StateLeader
 	member.enqueueTask(func() {
@@ -88,7 +88,7 @@ func (r *replica) adoptChild(child *kv.Shard, leadsParent bool) error {
 		return nil
 	}
 	if r.isDestroyed() {
-		return r.node.store.DiscardChild(child)
+		return r.node.discardChild(child)
 	}
 	r.replaceShard(child)
 	if r.recovery != nil {
@@ -108,6 +108,19 @@ func (r *replica) adoptChild(child *kv.Shard, leadsParent bool) error {
 	}
 	r.election.firstCampaignAt = r.now + childCampaignDelay
 	return r.receiveDeferredPreVote()
+}
+
+// discardChild also takes the child's hashes from the parent in the replica table.
+func (n *Node) discardChild(child *kv.Shard) error {
+	defer n.replicas.update(func(*replicaTable) {})
+	return n.store.DiscardChild(child)
+}
+
+// awaitsSplit reports whether the replica has no data, and its hashes still belong to an ancestor on this
+// node. It then ignores appends. A rejection would start a snapshot, which is refused while the ancestor
+// overlaps it and is a needless copy once the split has applied.
+func (r *replica) awaitsSplit() bool {
+	return r.shard.Load() == nil && r.node.replicas.load().findAncestor(r.shardID) != nil
 }
 
 // applyCommittedSplits applies the log through the last split of committed that it contains. A snapshot
@@ -171,11 +184,16 @@ func hasLogWithEntries(logs map[uint64]*raftlog.Log) bool {
 // this node has discarded. Its replicas on the lost nodes must get no floor from this node, or they
 // would form a second group for those hashes.
 func (t *replicaTable) mayBeDiscardedChild(shardID uint64) bool {
+	ancestor := t.findAncestor(shardID)
+	return ancestor.GetConfigIndex() >= forcedIndexMargin && ancestor.HashRange.Contains(wire.GetSplitHash(shardID))
+}
+
+// findAncestor returns the current descriptor of the replica that the table lists as the owner of the hash
+// at which shardID was split off, or nil if that is no other shard.
+func (t *replicaTable) findAncestor(shardID uint64) *wire.ShardDescriptor {
 	splitHash := wire.GetSplitHash(shardID)
-	index := t.findByHash(splitHash)
-	if index < 0 {
-		return false
+	if index := t.findByHash(splitHash); index >= 0 && t.firstHashes[index] < splitHash {
+		return t.byHash[index].getDescriptor()
 	}
-	owner := t.byHash[index].getDescriptor()
-	return owner.ConfigIndex >= forcedIndexMargin && owner.HashRange.IsSplitPoint(splitHash)
+	return nil
 }
