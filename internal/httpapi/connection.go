@@ -21,6 +21,8 @@ const (
 // connection is the state behind a connection's caps. HTTP/1 serves its requests one at a time.
 type connection struct {
 	net.Conn
+	// stream is what net/http reads and writes.
+	stream                  *rejectingConn
 	openedAt, lastRequestAt time.Time
 	requestCount            int
 	// capFraction is this connection's share of the caps, from 0.5 to 1.
@@ -39,18 +41,22 @@ func (c *connection) getReceivedAt() time.Time {
 type connectionKey struct{}
 
 func attachConnection(ctx context.Context, conn net.Conn) context.Context {
+	stream := conn.(*rejectingConn)
+	conn = stream.Conn
 	// Timestamps belong to the socket, and closing the socket never waits for the peer.
 	if secured, ok := conn.(*tls.Conn); ok {
 		conn = secured.NetConn()
 	}
 	now := time.Now()
-	return context.WithValue(ctx, connectionKey{}, &connection{Conn: conn, openedAt: now, lastRequestAt: now, capFraction: 1 - rand.Float64()/2})
+	return context.WithValue(ctx, connectionKey{}, &connection{Conn: conn, stream: stream, openedAt: now, lastRequestAt: now, capFraction: 1 - rand.Float64()/2})
 }
 
-func (s *Server) countConnection(_ net.Conn, state http.ConnState) {
+func (s *Server) trackConnection(conn net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateNew:
 		s.connectionCount.Add(1)
+	case http.StateIdle:
+		conn.(*rejectingConn).hasHandler = false
 	case http.StateClosed:
 		s.connectionCount.Add(-1)
 	}

@@ -33,10 +33,7 @@ type limitedListener struct {
 func newLimitedListener(listener net.Listener, server *Server) *limitedListener {
 	message := fmt.Sprintf("the gateway has reached its limit of %d HTTP connections", server.options.MaxConnections)
 	problem := newResultProblem(wire.NewRefusal(wire.CodeOverloaded, bufferRetryAfter, message), nil)
-	body := append(appendProblem(nil, problem), '\n')
-	l := &limitedListener{Listener: listener, server: server, refusalSlots: make(chan struct{}, maxConcurrentRefusals)}
-	l.response = fmt.Appendf(nil, "HTTP/1.1 %d %s\r\nContent-Type: %s\r\nRetry-After: 1\r\nRetry-After-Ms: %d\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s",
-		problem.Status, problem.Title, contentTypeProblem[0], problem.RetryAfterMs, len(body), body)
+	l := &limitedListener{Listener: listener, server: server, response: formatLastResponse(problem), refusalSlots: make(chan struct{}, maxConcurrentRefusals)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l
 }
@@ -44,8 +41,11 @@ func newLimitedListener(listener net.Listener, server *Server) *limitedListener 
 func (l *limitedListener) Accept() (net.Conn, error) {
 	for {
 		conn, err := l.Listener.Accept()
-		if err != nil || l.server.connectionCount.Load() < int64(l.server.options.MaxConnections) {
-			return conn, err
+		if err != nil {
+			return nil, err
+		}
+		if l.server.connectionCount.Load() < int64(l.server.options.MaxConnections) {
+			return &rejectingConn{Conn: conn}, nil
 		}
 		l.refusalSlots <- struct{}{}
 		l.refusals.Go(func() {

@@ -129,9 +129,12 @@ func (e *exchange) parsePath(path string) (*resource, *problem) {
 		}
 	} else if path == "/v1/batch" {
 		return &batchResource, nil
+	} else if path == descriptionPath {
+		return &descriptionResource, nil
 	}
-	return nil, newProblem(http.StatusNotFound, wire.CodeNotFound.Name(), "path=%.100q is not an endpoint, expected "+
-		"/v1/kv/{namespace}/{partition_key}[/{sort_key}], /v1/batch or /v1/requests/{namespace}/{request_id}[/resolve]", path)
+	return nil, newProblem(http.StatusNotFound, wire.CodeNotFound.Name(), "path=%.100q is not an endpoint, expected one of "+
+		"/v1/kv/{namespace}/{partition_key}/{sort_key}, /v1/kv/{namespace}/{partition_key}, /v1/batch, "+
+		"/v1/requests/{namespace}/{request_id}, /v1/requests/{namespace}/{request_id}/resolve, %s", path, descriptionPath)
 }
 
 // unescapeSegment cannot fail: net/http has already rejected a path with a malformed escape.

@@ -93,7 +93,7 @@ func NewServer(executor Executor, options Options) *Server {
 	s.server = http.Server{
 		Handler:           http.HandlerFunc(s.serveHTTP),
 		ConnContext:       attachConnection,
-		ConnState:         s.countConnection,
+		ConnState:         s.trackConnection,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: options.HeaderTimeout,
 		ReadTimeout:       options.TransferTimeout,
@@ -126,6 +126,7 @@ func (s *Server) Close() error {
 
 func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 	connection := request.Context().Value(connectionKey{}).(*connection)
+	connection.stream.hasHandler = true
 	e := &exchange{server: s, connection: connection, writer: writer, request: request, startedAt: time.Now()}
 	e.upload = newTransfer(&s.uploads, connection, s.options.RequestBudget)
 	e.download = newTransfer(&s.downloads, connection, s.options.ResponseBudget)

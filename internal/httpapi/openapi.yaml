@@ -1,0 +1,693 @@
+openapi: 3.1.0
+info:
+  title: kvgate HTTP API
+  version: "1"
+  description: |
+    A replicated key-value store. A key is a namespace, a partition key and a sort key.
+
+    Path segments are percent-encoded bytes and are never normalized: `%2F`, `%00`, `.` and `..` are key content.
+    In JSON, bytes that are not UTF-8 use the field with the suffix `_base64`.
+
+    An unknown or repeated query parameter, JSON field or `Kvgate-` header gets 400. A method that a path does not
+    have gets 405 `method_not_allowed` with `Allow`, and an unknown path gets 404 `not_found`.
+servers:
+  - url: /
+security:
+  - token: []
+  - {}
+paths:
+  /v1/kv/{namespace}/{partition_key}/{sort_key}:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+      - $ref: "#/components/parameters/partitionKey"
+      - $ref: "#/components/parameters/sortKey"
+      - $ref: "#/components/parameters/timeout"
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/priority"
+      - $ref: "#/components/parameters/actionId"
+      - $ref: "#/components/parameters/actionInProgress"
+      - $ref: "#/components/parameters/traceparent"
+    get:
+      operationId: getValue
+      summary: Read a value
+      parameters:
+        - $ref: "#/components/parameters/ifMatch"
+        - $ref: "#/components/parameters/ifNoneMatch"
+      responses:
+        "200":
+          description: The value.
+          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+          content: {application/octet-stream: {}}
+        "304":
+          description: The key has a version that `If-None-Match` lists.
+          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "413": {$ref: "#/components/responses/ContentTooLarge"}
+        "429": {$ref: "#/components/responses/TooManyRequests"}
+        "503": {$ref: "#/components/responses/ServiceUnavailable"}
+        "504": {$ref: "#/components/responses/GatewayTimeout"}
+    head:
+      operationId: getVersion
+      summary: Read a key's version
+      parameters:
+        - $ref: "#/components/parameters/ifMatch"
+        - $ref: "#/components/parameters/ifNoneMatch"
+      responses:
+        "200":
+          description: The key exists.
+          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+        "304":
+          description: The key has a version that `If-None-Match` lists.
+          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+        default: {description: The status that GET would return.}
+    put:
+      operationId: putValue
+      summary: Store a value
+      description: Without `ttl` it removes the key's expiry.
+      parameters:
+        - $ref: "#/components/parameters/ttl"
+        - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/ifMatch"
+        - $ref: "#/components/parameters/ifAbsent"
+      requestBody:
+        description: The value, of at most 4 MiB. The content type is ignored.
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: The value is saved.
+          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "408": {$ref: "#/components/responses/RequestTimeout"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "413": {$ref: "#/components/responses/ContentTooLarge"}
+        "422": {$ref: "#/components/responses/UnprocessableContent"}
+        "429": {$ref: "#/components/responses/TooManyRequests"}
+        "503": {$ref: "#/components/responses/ServiceUnavailable"}
+        "504": {$ref: "#/components/responses/GatewayTimeout"}
+    post:
+      operationId: incrementValue
+      summary: Add to an integer
+      description: An absent key counts as 0. Without `ttl` it keeps the key's expiry.
+      parameters:
+        - $ref: "#/components/parameters/increment"
+        - $ref: "#/components/parameters/ttl"
+        - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/ifMatch"
+        - $ref: "#/components/parameters/ifAbsent"
+      responses:
+        "200":
+          description: The new value.
+          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+          content: {text/plain: {schema: {$ref: "#/components/schemas/Decimal"}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "413": {$ref: "#/components/responses/ContentTooLarge"}
+        "422": {$ref: "#/components/responses/UnprocessableContent"}
+        "429": {$ref: "#/components/responses/TooManyRequests"}
+        "503": {$ref: "#/components/responses/ServiceUnavailable"}
+        "504": {$ref: "#/components/responses/GatewayTimeout"}
+    delete:
+      operationId: deleteValue
+      summary: Delete a key
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/ifMatch"
+        - $ref: "#/components/parameters/ifAbsent"
+      responses:
+        "200":
+          description: The key is absent.
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "413": {$ref: "#/components/responses/ContentTooLarge"}
+        "422": {$ref: "#/components/responses/UnprocessableContent"}
+        "429": {$ref: "#/components/responses/TooManyRequests"}
+        "503": {$ref: "#/components/responses/ServiceUnavailable"}
+        "504": {$ref: "#/components/responses/GatewayTimeout"}
+  /v1/kv/{namespace}/{partition_key}:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+      - $ref: "#/components/parameters/partitionKey"
+      - $ref: "#/components/parameters/timeout"
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/priority"
+      - $ref: "#/components/parameters/actionId"
+      - $ref: "#/components/parameters/actionInProgress"
+      - $ref: "#/components/parameters/traceparent"
+    get:
+      operationId: scanPartition
+      summary: Read a page of a partition
+      parameters:
+        - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/reverse"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: A page, which can be short or empty although more items follow.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/ContentTooLarge"}
+        "429": {$ref: "#/components/responses/TooManyRequests"}
+        "503": {$ref: "#/components/responses/ServiceUnavailable"}
+        "504": {$ref: "#/components/responses/GatewayTimeout"}
+    head:
+      operationId: checkScan
+      summary: Scan without a response body
+      parameters:
+        - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/reverse"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: The scan succeeds.
+        default: {description: The status that GET would return.}
+    delete:
+      operationId: deleteRange
+      summary: Delete a partition or a prefix atomically
+      description: It needs either `all=true` or a `prefix` that is not empty.
+      parameters:
+        - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/all"
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200":
+          description: The range is empty.
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "413": {$ref: "#/components/responses/ContentTooLarge"}
+        "422": {$ref: "#/components/responses/UnprocessableContent"}
+        "429": {$ref: "#/components/responses/TooManyRequests"}
+        "503": {$ref: "#/components/responses/ServiceUnavailable"}
+        "504": {$ref: "#/components/responses/GatewayTimeout"}
+  /v1/batch:
+    parameters:
+      - $ref: "#/components/parameters/timeout"
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/priority"
+      - $ref: "#/components/parameters/actionId"
+      - $ref: "#/components/parameters/actionInProgress"
+      - $ref: "#/components/parameters/traceparent"
+    post:
+      operationId: executeBatch
+      summary: Execute up to 10,000 operations
+      description: Operations succeed or fail one by one. After a status other than 200, none was applied.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}
+      responses:
+        "200":
+          description: One result per operation, in request order.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BatchResults"}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "408": {$ref: "#/components/responses/RequestTimeout"}
+        "413": {$ref: "#/components/responses/ContentTooLarge"}
+        "429": {$ref: "#/components/responses/TooManyRequests"}
+        "503": {$ref: "#/components/responses/ServiceUnavailable"}
+  /v1/requests/{namespace}/{request_id}:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+      - $ref: "#/components/parameters/requestId"
+      - $ref: "#/components/parameters/timeout"
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/priority"
+      - $ref: "#/components/parameters/actionId"
+      - $ref: "#/components/parameters/actionInProgress"
+      - $ref: "#/components/parameters/traceparent"
+    get:
+      operationId: lookUpRequest
+      summary: Read the outcome of a write
+      parameters:
+        - $ref: "#/components/parameters/lookupPartitionKey"
+      responses:
+        "200":
+          description: The outcome so far.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "413": {$ref: "#/components/responses/ContentTooLarge"}
+        "429": {$ref: "#/components/responses/TooManyRequests"}
+        "503": {$ref: "#/components/responses/ServiceUnavailable"}
+        "504": {$ref: "#/components/responses/GatewayTimeout"}
+    head:
+      operationId: checkLookup
+      summary: Look up without a response body
+      parameters:
+        - $ref: "#/components/parameters/lookupPartitionKey"
+      responses:
+        "200":
+          description: The lookup succeeds.
+        default: {description: The status that GET would return.}
+  /v1/requests/{namespace}/{request_id}/resolve:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+      - $ref: "#/components/parameters/requestId"
+      - $ref: "#/components/parameters/timeout"
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/priority"
+      - $ref: "#/components/parameters/actionId"
+      - $ref: "#/components/parameters/actionInProgress"
+      - $ref: "#/components/parameters/traceparent"
+    post:
+      operationId: resolveRequest
+      summary: Make the outcome of a write final
+      parameters:
+        - $ref: "#/components/parameters/resolvePartitionKey"
+      responses:
+        "200":
+          description: The final outcome. After `not_applied` the write can never apply.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "413": {$ref: "#/components/responses/ContentTooLarge"}
+        "429": {$ref: "#/components/responses/TooManyRequests"}
+        "503": {$ref: "#/components/responses/ServiceUnavailable"}
+        "504": {$ref: "#/components/responses/GatewayTimeout"}
+  /v1/openapi.yaml:
+    parameters:
+      - $ref: "#/components/parameters/timeout"
+    get:
+      operationId: getDescription
+      summary: Read this description
+      responses:
+        "200":
+          description: This document.
+          content: {application/yaml: {}}
+        default: {$ref: "#/components/responses/Problem"}
+    head:
+      operationId: checkDescription
+      summary: Check that this description is served
+      responses:
+        "200":
+          description: It is served.
+        default: {description: The status that GET would return.}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: A tenant token. A cluster without credentials needs none.}
+  parameters:
+    namespace:
+      name: namespace
+      in: path
+      required: true
+      description: At most 128 bytes.
+      schema: {type: string, minLength: 1}
+    partitionKey:
+      name: partition_key
+      in: path
+      required: true
+      description: At most 1 KiB.
+      schema: {type: string, minLength: 1}
+    sortKey:
+      name: sort_key
+      in: path
+      required: true
+      description: At most 1 KiB. It may be empty, so that the path ends with a slash.
+      schema: {type: string}
+    requestId:
+      name: request_id
+      in: path
+      required: true
+      description: At most 128 bytes.
+      schema: {type: string, minLength: 1}
+    timeout:
+      name: timeout
+      in: query
+      description: The default is 5s and the maximum 60s.
+      schema: {$ref: "#/components/schemas/Duration"}
+    ttl:
+      name: ttl
+      in: query
+      description: The time until the key expires, at most 100 years.
+      schema: {$ref: "#/components/schemas/Duration"}
+    increment:
+      name: increment
+      in: query
+      required: true
+      description: The amount to add.
+      schema: {type: integer, format: int64}
+    prefix:
+      name: prefix
+      in: query
+      description: Only sort keys that start with it.
+      schema: {type: string}
+    limit:
+      name: limit
+      in: query
+      description: The most items in the page. More than 10,000 counts as 10,000.
+      schema: {type: integer, minimum: 1, default: 100}
+    reverse:
+      name: reverse
+      in: query
+      description: Descending order of sort key.
+      schema: {type: boolean}
+    cursor:
+      name: cursor
+      in: query
+      description: The `next_cursor` of the previous page of the same scan.
+      schema: {type: string}
+    all:
+      name: all
+      in: query
+      description: The whole partition.
+      schema: {type: boolean}
+    lookupPartitionKey:
+      name: partition_key
+      in: query
+      description: Without it every shard is asked, unless kvgate generated the ID.
+      schema: {type: string}
+    resolvePartitionKey:
+      name: partition_key
+      in: query
+      required: true
+      description: The partition key of the write.
+      schema: {type: string, minLength: 1}
+    idempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: The request ID, preferably a UUIDv7 or a ULID. The write applies at most once, and a retry returns the original response.
+      schema: {type: string, minLength: 1, maxLength: 128}
+    ifMatch:
+      name: If-Match
+      in: header
+      description: The key must have this version, or with `*` must exist.
+      schema: {type: string, pattern: '^(\*|"[1-9][0-9]*")$'}
+    ifAbsent:
+      name: If-None-Match
+      in: header
+      description: The key must not exist.
+      schema: {type: string, enum: ["*"]}
+    ifNoneMatch:
+      name: If-None-Match
+      in: header
+      description: The entity tags that get 304.
+      schema: {type: string, minLength: 1}
+    tenant:
+      name: Kvgate-Tenant
+      in: header
+      description: The calling service, for fair sharing under overload. A token's tenant replaces it.
+      schema: {type: string, minLength: 1, maxLength: 128}
+    priority:
+      name: Kvgate-Priority
+      in: header
+      description: Lower priorities are refused first. It is clamped to the range from -4 to 3.
+      schema: {type: integer, format: int32}
+    actionId:
+      name: Kvgate-Action-Id
+      in: header
+      description: The same for all requests of one user action, so that overload refuses whole actions.
+      schema: {type: string, minLength: 1}
+    actionInProgress:
+      name: Kvgate-Action-In-Progress
+      in: header
+      description: An earlier request of this action was served.
+      schema: {type: boolean}
+    traceparent:
+      name: traceparent
+      in: header
+      description: A W3C trace context. An invalid one is ignored.
+      schema: {type: string}
+  headers:
+    ETag:
+      required: true
+      description: The key's version, in quotes.
+      schema: {type: string, pattern: '^"[1-9][0-9]*"$'}
+    RetryAfter:
+      required: true
+      description: When to try again, in seconds.
+      schema: {type: integer, minimum: 1}
+    RetryAfterMs:
+      required: true
+      description: When to try again, in milliseconds.
+      schema: {type: integer, minimum: 1}
+  responses:
+    Problem:
+      description: An error.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    BadRequest:
+      description: The request is invalid. It was not applied.
+      content:
+        application/problem+json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Problem"}]
+            properties: {code: {type: string, enum: [invalid_argument]}}
+    Unauthorized:
+      description: The token is missing, unknown, expired or revoked.
+      content:
+        application/problem+json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Problem"}]
+            properties: {code: {type: string, enum: [unauthenticated]}}
+    Forbidden:
+      description: The token does not cover the namespace.
+      content:
+        application/problem+json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Problem"}]
+            properties: {code: {type: string, enum: [permission_denied]}}
+    NotFound:
+      description: The key or the namespace does not exist.
+      content:
+        application/problem+json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Problem"}]
+            properties: {code: {type: string, enum: [not_found, namespace_not_found]}}
+    RequestTimeout:
+      description: The body did not arrive in time. The request was not applied.
+      content:
+        application/problem+json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Problem"}]
+            properties: {code: {type: string, enum: [request_timeout]}}
+    Conflict:
+      description: The request ID is resolved as not applied, or the increment is not possible.
+      content:
+        application/problem+json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Problem"}]
+            properties: {code: {type: string, enum: [request_fenced, not_an_integer, integer_overflow]}}
+    Gone:
+      description: The request ID is too old. This attempt was not applied, but an earlier one may have been.
+      content:
+        application/problem+json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Problem"}]
+            properties: {code: {type: string, enum: [request_id_expired]}}
+    PreconditionFailed:
+      description: The condition does not hold. The request was not applied.
+      content:
+        application/problem+json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Problem"}]
+            properties: {code: {type: string, enum: [condition_failed]}}
+    ContentTooLarge:
+      description: A key, the value, the batch or the headers exceed their limit.
+      content:
+        application/problem+json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Problem"}]
+            properties: {code: {type: string, enum: [too_large]}}
+    UnprocessableContent:
+      description: The request ID was used for a different operation in this partition.
+      content:
+        application/problem+json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Problem"}]
+            properties: {code: {type: string, enum: [request_id_conflict]}}
+    TooManyRequests:
+      description: The request was refused and will never apply.
+      headers:
+        Retry-After: {$ref: "#/components/headers/RetryAfter"}
+        Retry-After-Ms: {$ref: "#/components/headers/RetryAfterMs"}
+      content:
+        application/problem+json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Problem"}]
+            properties: {code: {type: string, enum: [overloaded]}}
+    ServiceUnavailable:
+      description: The request was refused and will never apply.
+      headers:
+        Retry-After: {$ref: "#/components/headers/RetryAfter"}
+        Retry-After-Ms: {$ref: "#/components/headers/RetryAfterMs"}
+      content:
+        application/problem+json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Problem"}]
+            properties: {code: {type: string, enum: [unavailable]}}
+    GatewayTimeout:
+      description: A read timed out, or a write may have applied; repeat it or look it up with `request_id`.
+      content:
+        application/problem+json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Problem"}]
+            properties: {code: {type: string, enum: [deadline_exceeded, outcome_unknown]}}
+  schemas:
+    Bytes: {type: string, contentEncoding: base64, pattern: "^[A-Za-z0-9+/]*={0,2}$"}
+    Decimal: {type: string, pattern: "^-?[0-9]+$"}
+    Integer:
+      description: A 64-bit integer. Use a string where the JSON library rounds large numbers.
+      oneOf: [{type: integer, format: int64}, {$ref: "#/components/schemas/Decimal"}]
+    Version:
+      description: It only increases for a key, also across delete and re-create.
+      type: string
+      pattern: "^[1-9][0-9]*$"
+    Duration:
+      description: A positive number with a unit, such as 500ms, 30s or 1h30m.
+      type: string
+      pattern: "^([0-9.]+(ns|us|µs|ms|s|m|h))+$"
+    Problem:
+      description: An error in the format of RFC 9457.
+      type: object
+      required: [title, status, code, detail]
+      additionalProperties: false
+      properties:
+        title: {type: string}
+        status: {type: integer}
+        code:
+          type: string
+          enum:
+            - invalid_argument
+            - unauthenticated
+            - permission_denied
+            - not_found
+            - namespace_not_found
+            - method_not_allowed
+            - request_timeout
+            - request_fenced
+            - not_an_integer
+            - integer_overflow
+            - request_id_expired
+            - condition_failed
+            - too_large
+            - request_id_conflict
+            - overloaded
+            - unavailable
+            - deadline_exceeded
+            - outcome_unknown
+        detail: {type: string}
+        retry_after_ms: {type: integer, minimum: 1}
+        request_id: {type: string, description: "With `outcome_unknown`, the ID of the write."}
+        request_id_base64: {$ref: "#/components/schemas/Bytes"}
+    Item:
+      description: It has either `sort_key` or `sort_key_base64`.
+      type: object
+      required: [value, version]
+      additionalProperties: false
+      properties:
+        sort_key: {type: string}
+        sort_key_base64: {$ref: "#/components/schemas/Bytes"}
+        value: {$ref: "#/components/schemas/Bytes"}
+        version: {$ref: "#/components/schemas/Version"}
+    Page:
+      type: object
+      required: [items]
+      additionalProperties: false
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Item"}}
+        next_cursor: {type: string, description: Absent on the last page.}
+    Batch:
+      type: object
+      required: [namespace, operations]
+      additionalProperties: false
+      properties:
+        namespace: {type: string, minLength: 1}
+        operations: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Operation"}}
+    Operation:
+      description: |
+        Every operation needs `partition_key`, except inside `atomic`, which takes puts, deletes, increments and range
+        deletes without `partition_key` or `request_id`. A field and its `_base64` form exclude each other.
+
+        | `op` | Required | Optional |
+        | --- | --- | --- |
+        | `get` | `sort_key` | |
+        | `put` | `sort_key`, `value` | `ttl`, `if_version`, `if_absent`, `if_present`, `request_id` |
+        | `delete` | `sort_key` | `if_version`, `if_absent`, `if_present`, `request_id` |
+        | `increment` | `sort_key`, `delta` | `ttl`, `if_version`, `if_absent`, `if_present`, `request_id` |
+        | `scan` | | `prefix`, `limit`, `reverse`, `cursor` |
+        | `delete_range` | `prefix` or `all` | `request_id` |
+        | `atomic` | `operations` | `request_id` |
+      type: object
+      required: [op]
+      additionalProperties: false
+      properties:
+        op: {type: string, enum: [get, put, delete, increment, scan, delete_range, atomic]}
+        partition_key: {type: string, minLength: 1}
+        partition_key_base64: {$ref: "#/components/schemas/Bytes"}
+        sort_key: {type: string}
+        sort_key_base64: {$ref: "#/components/schemas/Bytes"}
+        prefix: {type: string}
+        prefix_base64: {$ref: "#/components/schemas/Bytes"}
+        request_id: {type: string, minLength: 1}
+        request_id_base64: {$ref: "#/components/schemas/Bytes"}
+        value: {$ref: "#/components/schemas/Bytes"}
+        ttl: {$ref: "#/components/schemas/Duration"}
+        if_version: {$ref: "#/components/schemas/Integer"}
+        if_absent: {type: boolean}
+        if_present: {type: boolean}
+        delta: {$ref: "#/components/schemas/Integer"}
+        limit: {$ref: "#/components/schemas/Integer"}
+        reverse: {type: boolean}
+        cursor: {type: string}
+        all: {type: boolean}
+        operations: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Operation"}}
+    BatchResults:
+      type: object
+      required: [results]
+      additionalProperties: false
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/Result"}}
+    Result:
+      type: object
+      required: [status]
+      additionalProperties: false
+      properties:
+        status: {type: integer, description: The HTTP status of the operation.}
+        value: {$ref: "#/components/schemas/Bytes"}
+        version: {$ref: "#/components/schemas/Version"}
+        items: {type: array, items: {$ref: "#/components/schemas/Item"}}
+        next_cursor: {type: string}
+        results: {type: array, items: {$ref: "#/components/schemas/Result"}}
+        error: {$ref: "#/components/schemas/Problem"}
+    Outcome:
+      type: object
+      required: [outcome, final]
+      additionalProperties: false
+      properties:
+        outcome: {type: string, enum: [applied, not_applied]}
+        final: {type: boolean, description: "If false, a delayed attempt may still apply."}
+        op: {type: string, enum: [put, delete, increment, delete_range, atomic]}
+        result: {$ref: "#/components/schemas/Result"}

@@ -1,0 +1,76 @@
+package httpapi
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+)
+
+// rejectingConn turns the plain-text errors with which net/http answers a request that it cannot parse
+// into problems. net/http has no hook for them: it writes each to the connection in one call, and closes it.
+type rejectingConn struct {
+	net.Conn
+	// hasHandler is set from the start of a handler until the connection is idle, so that a stored value
+	// that looks like such an error is never replaced. Only the connection's goroutine uses it.
+	hasHandler bool
+}
+
+func (c *rejectingConn) Write(data []byte) (int, error) {
+	var problem *problem
+	switch {
+	case c.hasHandler:
+		return c.Conn.Write(data)
+	case bytes.HasPrefix(data, []byte("HTTP/1.1 431 ")):
+		problem = newTooLarge("the request line and headers exceed the limit of %d bytes; a key part has at most 1 KiB", maxHeaderBytes)
+	case bytes.HasPrefix(data, []byte("HTTP/1.1 400 ")):
+		_, reason, _ := bytes.Cut(data, []byte("\r\n\r\n400 "))
+		problem = newInvalidArgument("the request is not valid HTTP (%.200s); check the percent escapes of the path, and the headers", reason)
+	default:
+		return c.Conn.Write(data)
+	}
+	if _, err := c.Conn.Write(formatLastResponse(problem)); err != nil {
+		return 0, err
+	}
+	// Closing a socket with unread data resets it, and a client that is still sending would lose the response.
+	if c.CloseWrite() == nil && c.SetReadDeadline(time.Now().Add(discardTimeout)) == nil {
+		_, _ = io.CopyN(io.Discard, c.Conn, maxDiscardBytes) // The connection closes in any case.
+	}
+	return len(data), nil
+}
+
+// Read answers a client that omits TLS, which net/http does only for a bare *tls.Conn.
+func (c *rejectingConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if err == nil {
+		return count, nil
+	}
+	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
+		// A failure means that the client is gone.
+		_, _ = header.Conn.Write(formatLastResponse(newInvalidArgument("the request has no TLS, expected https://")))
+		_ = header.Conn.Close()
+	}
+	return count, err
+}
+
+// CloseWrite does nothing if the connection has no half-close.
+func (c *rejectingConn) CloseWrite() error {
+	if conn, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return conn.CloseWrite()
+	}
+	return nil
+}
+
+// formatLastResponse returns the bytes of a response that ends its connection.
+func formatLastResponse(problem *problem) []byte {
+	body := append(appendProblem(nil, problem), '\n')
+	response := fmt.Appendf(nil, "HTTP/1.1 %d %s\r\nContent-Type: %s\r\n", problem.Status, http.StatusText(problem.Status), contentTypeProblem[0])
+	if problem.RetryAfterMs > 0 {
+		response = fmt.Appendf(response, "Retry-After: %d\r\nRetry-After-Ms: %d\r\n", (problem.RetryAfterMs+999)/1000, problem.RetryAfterMs)
+	}
+	return fmt.Appendf(response, "Connection: close\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+}
