@@ -110,16 +110,6 @@ func (c *Cluster) readState(ctx context.Context, addresses []string) (*wire.Clus
 	return controller.Administer(ctx, c.pool, addresses, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_ReadState{ReadState: true}})
 }
 
-// FetchConfig returns the committed configuration.
-func (c *Cluster) FetchConfig(ctx context.Context) (config *wire.ClusterConfig, err error) {
-	err = c.retryCall(ctx, func() (*wire.Result, error) {
-		state, err := c.readState(ctx, c.ListAddresses())
-		config = state.GetConfig()
-		return nil, err
-	})
-	return config, err
-}
-
 // refreshRoutes learns the leaders from the nodes' own reports, which need no metadata shard.
 func (c *Cluster) refreshRoutes(ctx context.Context) {
 	_, _, _ = c.refreshes.Do("", func() (any, error) {

@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -27,6 +25,9 @@ type RestoreOptions struct {
 	SkipPrecheck bool
 	// KeepConfig only adds the backup's namespaces to the cluster's configuration.
 	KeepConfig bool
+	// RestoreTokens also accepts the backup's tenant tokens, so that services need no new ones. It is off
+	// because a token that was revoked after the backup would work again; see journal/backup.md.
+	RestoreTokens bool
 	// DiscardUnfinished deletes what an unfinished restore of another backup has loaded.
 	DiscardUnfinished bool
 }
@@ -222,45 +223,4 @@ func (r *restoration) applyToShards(ctx context.Context, newStep func(*wire.Shar
 		return err
 	})
 	return cmp.Or(append([]error{err}, conflicts...)...)
-}
-
-// restoreConfig keeps the cluster's own namespaces, which cannot be dropped.
-func (r *restoration) restoreConfig(ctx context.Context) (revision uint64, err error) {
-	current, err := r.cluster.FetchConfig(ctx)
-	if err != nil {
-		return 0, err
-	}
-	requested, other := r.source.config.CloneVT(), current
-	if r.KeepConfig {
-		requested, other = current, r.source.config
-	}
-	for _, namespace := range other.Namespaces {
-		if !slices.ContainsFunc(requested.Namespaces, func(listed *wire.Namespace) bool { return listed.Name == namespace.Name }) {
-			requested.Namespaces = append(requested.Namespaces, namespace)
-		}
-	}
-	err = r.cluster.retryCall(ctx, func() (*wire.Result, error) {
-		callCtx, cancel := context.WithTimeout(ctx, r.cluster.options.CallTimeout)
-		defer cancel()
-		_, err := controller.ApplyConfig(callCtx, r.cluster.pool, r.cluster.ListAddresses(), requested, current.Revision)
-		if rejection, ok := errors.AsType[*controller.RequestError](err); ok {
-			return wire.NewFailure(rejection.Code, "%s", rejection.Message), nil
-		}
-		return nil, err
-	})
-	if err != nil {
-		return 0, err
-	}
-	if current, err = r.cluster.FetchConfig(ctx); err != nil {
-		return 0, err
-	}
-	idsByName := map[string]uint32{}
-	for _, namespace := range current.Namespaces {
-		idsByName[namespace.Name] = namespace.Id
-	}
-	r.namespaceIDs = map[uint32]uint32{}
-	for id, name := range r.source.namespaceNames {
-		r.namespaceIDs[id] = idsByName[name]
-	}
-	return current.Revision, nil
 }

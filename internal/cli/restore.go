@@ -49,6 +49,7 @@ func newRestoreCommand() *cobra.Command {
 	location.register(command)
 	command.Flags().BoolVar(&options.SkipPrecheck, "skip-precheck", false, "verify each file only when it is loaded, not also before the cluster is changed")
 	command.Flags().BoolVar(&options.KeepConfig, "keep-config", false, "keep the cluster's tenants and limits, and only add the backup's namespaces")
+	command.Flags().BoolVar(&options.RestoreTokens, "restore-tokens", false, "accept the backup's tenant tokens, including any that were revoked after it")
 	command.Flags().BoolVar(&options.DiscardUnfinished, "discard-unfinished", false, "delete the data of an unfinished restore of another backup")
 	return command
 }

@@ -30,6 +30,8 @@ type transferCluster struct {
 	t   *testing.T
 	ctx context.Context
 	kv  *client.Client
+	// environment is all that commands inherit.
+	environment []string
 }
 
 func startTransferCluster(t *testing.T, storageCount, shardCount int) *transferCluster {
@@ -48,7 +50,7 @@ type runningCommand struct {
 func (c *transferCluster) startCommand(stdin string, arguments ...string) *runningCommand {
 	c.t.Helper()
 	command := &runningCommand{t: c.t, Cmd: exec.CommandContext(c.ctx, binaryPath, arguments...)}
-	command.Env = []string{"KVGATE_CLUSTER=" + c.ManifestPath()}
+	command.Env = append([]string{"KVGATE_CLUSTER=" + c.ManifestPath()}, c.environment...)
 	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(stdin), &command.stdout, &command.stderr
 	requireNoError(c.t, command.Start())
 	return command
