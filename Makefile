@@ -8,7 +8,7 @@ VTPROTOBUF_VERSION := v0.6.0
 MODULES := $(dir $(shell find . -name go.mod -not -path './.*'))
 GENERATORS := $(TOOLS)/buf $(TOOLS)/protoc-gen-go $(TOOLS)/protoc-gen-go-vtproto
 
-.PHONY: help build test test-race test-mutations simulate lint lint-dashboard promtool generate check-generated dev bench peers clean
+.PHONY: help build test test-race test-mutations simulate lint lint-dashboard promtool generate check-generated dev bench peers seaweedfs clean
 
 help: ## List the commands
 	@grep -E '^[a-z-]+:.*## ' $(MAKEFILE_LIST) | sed -E 's/:.*## /\t/' | expand -t 18
@@ -64,6 +64,8 @@ bench: ## Run the steady benchmark
 
 peers: $(TOOLS)/peers/etcd $(TOOLS)/peers/valkey-server ## Install etcd and valkey-server into .tools/peers; needs micromamba
 
+seaweedfs: $(TOOLS)/peers/weed ## Install SeaweedFS, for the S3 backup test, into .tools/peers; needs micromamba
+
 clean: ## Remove build output and tools
 	rm -rf bin $(TOOLS) internal/dashboard/node_modules
 
@@ -97,3 +99,7 @@ $(TOOLS)/peers/promtool:
 	set -e; package=$$(mktemp -d); trap 'rm -rf "$$package"' EXIT; cd "$$package"; \
 	apt-get download promtool 2>/dev/null || apt-get download prometheus; \
 	dpkg-deb --extract ./*.deb .; install -D usr/bin/promtool $@
+
+$(TOOLS)/peers/weed:
+	micromamba create -y -q -p $(TOOLS)/seaweedfs -c conda-forge seaweedfs
+	mkdir -p $(@D) && ln -sf ../seaweedfs/bin/weed $@

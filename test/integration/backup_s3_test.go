@@ -105,9 +105,9 @@ func TestBackupAndRestoreNeedTheAdminCredential(t *testing.T) {
 	source := &transferCluster{Cluster: startCluster(ctx, t, options), t: t, ctx: ctx}
 	target := &transferCluster{Cluster: startCluster(ctx, t, options), t: t, ctx: ctx}
 	source.importRandomRows(7, 10)
-	gatewayCredentials := filepath.Join(filepath.Dir(source.Manifest().Security.Credentials), "gateway")
+	monitorCredentials := filepath.Join(filepath.Dir(source.Manifest().Security.Credentials), "monitor")
 	for _, name := range []string{"backup", "restore", "export"} {
-		source.startCommand("", name, filepath.Join(directory, name), "--credentials", gatewayCredentials).requireExit(8, "may not call")
+		source.startCommand("", name, filepath.Join(directory, name), "--credentials", monitorCredentials).requireExit(8, "may not call")
 	}
 	source.runCommand("", "backup", directory)
 	target.runCommand("", "restore", directory, "--restore-tokens")
