@@ -156,7 +156,7 @@ func encodeFrame(kind frameKind, flags uint8, callID uint64, payload []byte) []b
 	return append(appendHeader(nil, header{kind: kind, method: testMethod, callID: callID}, flags, len(payload)), payload...)
 }
 
-func serveListener(t *testing.T, listener net.Listener, handler Handler, options ServerOptions) *Server {
+func serveListener(t testing.TB, listener net.Listener, handler Handler, options ServerOptions) *Server {
 	server := NewServer(handler, options)
 	done := make(chan struct{})
 	go func() {

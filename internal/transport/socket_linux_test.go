@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 func TestReceivedAtIncludesSocketBufferWait(t *testing.T) {
@@ -77,4 +79,11 @@ func TestDeadPeerDetectionIsEnabledAtBothEnds(t *testing.T) {
 		requireEqual(t, "SO_KEEPALIVE", keepAlive, 1)
 		requireEqual(t, "TCP_USER_TIMEOUT", time.Duration(timeoutMillis)*time.Millisecond, deadPeerTimeout)
 	}
+}
+
+// The server's preface is written inline, so it precedes the close that the client's hello causes.
+func TestTLSClientNamesAServerWithoutTLS(t *testing.T) {
+	_, address := startTCPServer(t, echoPayload, ServerOptions{})
+	channel := newChannelOn(t, newTLSFixture(t).wrapNetwork(TCP), address)
+	requireDenial(t, callEcho(t.Context(), channel, nil), wire.CodeUnauthenticated, "does not use TLS")
 }

@@ -8,72 +8,90 @@ import (
 )
 
 func startTCPServer(t *testing.T, handler Handler, options ServerOptions) (*Server, string) {
-	listener, err := TCP.Listen("127.0.0.1:0")
-	requireError(t, err, nil)
+	return startServerOn(t, TCP, handler, options)
+}
+
+func startServerOn(t testing.TB, network Network, handler Handler, options ServerOptions) (*Server, string) {
+	listener, err := network.Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
 	return serveListener(t, listener, handler, options), listener.Addr().String()
 }
 
-func newTCPChannel(t *testing.T, address string) *Channel {
-	channel := NewChannel(address, ChannelOptions{DialTimeout: time.Minute})
+func newTCPChannel(t *testing.T, address string) *Channel { return newChannelOn(t, TCP, address) }
+
+func newChannelOn(t *testing.T, network Network, address string) *Channel {
+	channel := NewChannel(address, ChannelOptions{Network: network, DialTimeout: time.Minute})
 	t.Cleanup(channel.Close)
 	return channel
 }
 
 func TestTCPCarriesMixedSizesThroughRotations(t *testing.T) {
-	server, address := startTCPServer(t, echoPayload, ServerOptions{MaxAge: 20 * time.Millisecond, MaxRequests: 50})
-	channel := newTCPChannel(t, address)
-	var workers sync.WaitGroup
-	for worker := range 3 {
-		workers.Go(func() {
-			if err := callEcho(t.Context(), channel, newPayload(worker, 4<<20)); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	runEchoWorkers(t, channel, 16, 300*time.Millisecond)
-	workers.Wait()
-	requireError(t, server.Shutdown(t.Context()), nil)
-	requireError(t, callEcho(t.Context(), channel, nil), ErrNotSent)
+	runOnTCP(t, func(t *testing.T, network Network) {
+		server, address := startServerOn(t, network, echoPayload, ServerOptions{MaxAge: 20 * time.Millisecond, MaxRequests: 50})
+		channel := newChannelOn(t, network, address)
+		var workers sync.WaitGroup
+		for worker := range 3 {
+			workers.Go(func() {
+				if err := callEcho(t.Context(), channel, newPayload(worker, 4<<20)); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		runEchoWorkers(t, channel, 16, 300*time.Millisecond)
+		workers.Wait()
+		requireError(t, server.Shutdown(t.Context()), nil)
+		requireError(t, callEcho(t.Context(), channel, nil), ErrNotSent)
+	})
 }
 
 // The handler blocks, so the socket fills and an inline write is cut short.
 func TestTCPResumesPartialInlineWrites(t *testing.T) {
-	const messageCount, size = 300, 50_001
-	release, payloads := make(chan struct{}), make(chan []byte, messageCount)
-	_, address := startTCPServer(t, func(call *Call) { <-release; payloads <- call.Payload }, ServerOptions{})
-	channel := newTCPChannel(t, address)
-	for channel.Connect(); !channel.Ready(); {
-		time.Sleep(time.Millisecond)
-	}
-	for index := range messageCount {
-		if err := channel.Send(testMethod, newPayload(index, size)); err != nil {
-			t.Error(err)
+	runOnTCP(t, func(t *testing.T, network Network) {
+		const messageCount, size = 300, 50_001
+		release, payloads := make(chan struct{}), make(chan []byte, messageCount)
+		_, address := startServerOn(t, network, func(call *Call) { <-release; payloads <- call.Payload }, ServerOptions{})
+		channel := newChannelOn(t, network, address)
+		for channel.Connect(); !channel.Ready(); {
+			time.Sleep(time.Millisecond)
 		}
-		time.Sleep(2 * inlineWriteGap)
-	}
-	close(release)
-	for index := range messageCount {
-		requireEqual(t, "payload_matches", string(<-payloads) == string(newPayload(index, size)), true)
-	}
+		for index := range messageCount {
+			if err := channel.Send(testMethod, newPayload(index, size)); err != nil {
+				t.Error(err)
+			}
+			time.Sleep(2 * inlineWriteGap)
+		}
+		close(release)
+		for index := range messageCount {
+			requireEqual(t, "payload_matches", string(<-payloads) == string(newPayload(index, size)), true)
+		}
+	})
 }
 
 func TestTCPIdleConnectionsHoldNoBuffers(t *testing.T) {
-	measureHeap := func() int64 {
-		runtime.GC()
-		runtime.GC() // The second cycle empties sync.Pool.
-		var statistics runtime.MemStats
-		runtime.ReadMemStats(&statistics)
-		return int64(statistics.HeapAlloc)
-	}
-	const connectionCount = 100
-	_, address := startTCPServer(t, echoPayload, ServerOptions{})
-	before := measureHeap()
-	for range connectionCount {
-		requireError(t, callEcho(t.Context(), newTCPChannel(t, address), make(blob, 100<<10+1)), nil)
-	}
-	heapBytes := (measureHeap() - before) / connectionCount
-	t.Logf("heap_bytes=%d for both ends of a connection", heapBytes)
-	if heapBytes > 16<<10 {
-		t.Errorf("heap_bytes=%d for both ends of a connection, expected at most 16 KiB", heapBytes)
-	}
+	runOnTCP(t, func(t *testing.T, network Network) {
+		measureHeap := func() int64 {
+			runtime.GC()
+			runtime.GC() // The second cycle empties sync.Pool.
+			var statistics runtime.MemStats
+			runtime.ReadMemStats(&statistics)
+			return int64(statistics.HeapAlloc)
+		}
+		const connectionCount = 100
+		_, address := startServerOn(t, network, echoPayload, ServerOptions{})
+		before := measureHeap()
+		for range connectionCount {
+			requireError(t, callEcho(t.Context(), newChannelOn(t, network, address), make(blob, 100<<10+1)), nil)
+		}
+		heapBytes := (measureHeap() - before) / connectionCount
+		t.Logf("heap_bytes=%d for both ends of a connection", heapBytes)
+		limitBytes := int64(16 << 10)
+		if network != TCP {
+			limitBytes = 64 << 10
+		}
+		if heapBytes > limitBytes {
+			t.Errorf("heap_bytes=%d for both ends of a connection, expected at most %d", heapBytes, limitBytes)
+		}
+	})
 }
