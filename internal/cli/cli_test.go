@@ -180,6 +180,7 @@ func TestUsageErrors(t *testing.T) {
 		"storage --listen 7400":                `--listen="7400"`,
 		"storage --listen :7400":               "--credentials",
 		"storage --admin-listen 0.0.0.0:7401":  "--credentials",
+		"gateway --credentials absent":         "absent/ca.crt",
 		"gateway --http-listen [::]:7408":      "--credentials",
 		"gateway":                              "--seeds is required",
 	} {

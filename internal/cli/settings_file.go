@@ -64,7 +64,7 @@ func applySetting(flags *pflag.FlagSet, key string, value *yaml.Node) error {
 	}
 	var texts []string
 	for _, item := range items {
-		if item.Kind != yaml.ScalarNode || item.ShortTag() == "!!null" {
+		if item.Kind != yaml.ScalarNode {
 			return fmt.Errorf("key=%q must have a value of type %s", key, flag.Value.Type())
 		}
 		texts = append(texts, item.Value)

@@ -102,7 +102,7 @@ func (c *Credentials) Watch(ctx context.Context, logger *slog.Logger) {
 }
 
 // Reload reads the files again, closes the connections whose credential is no longer valid, and
-// rotates the others if the files have changed.
+// starts to rotate the others if the files have changed.
 func (c *Credentials) Reload() (isChanged bool, err error) {
 	previous := c.material.Load()
 	loaded, _, err := readMaterial(c.directory, []Role{c.role}, previous)

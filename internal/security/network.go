@@ -12,11 +12,20 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
+// After a reload, each run of enforce rotates minRotationCount connections, or enough to finish in
+// rotationStepCount runs. All at once, their handshakes would stall the whole fleet at one instant.
+const (
+	minRotationCount  = 32
+	rotationStepCount = 20
+)
+
 // peer is the credential behind an open connection: either chains or a token.
 type peer struct {
 	chains [][]*x509.Certificate
 	serial string
 	token  tokenHash
+	// isRotating is guarded by Credentials.mutex.
+	isRotating bool
 }
 
 // SecureNetwork returns base with TLS, for the binary protocol. A transport.Server that listens on it
@@ -130,12 +139,12 @@ func (c *Credentials) enforce() {
 	var invalid, outdated []*transport.TLSConn
 	now := time.Now()
 	c.mutex.Lock()
-	current := c.material.Load()
+	current, rotationCount := c.material.Load(), max(minRotationCount, len(c.connections)/rotationStepCount+1)
 	for conn, remote := range c.connections {
 		if _, failure := c.checkPeer(remote, now); failure != nil {
 			invalid = append(invalid, conn)
-		} else if !current.isOwnConfig(conn.Config()) {
-			outdated = append(outdated, conn)
+		} else if len(outdated) < rotationCount && !remote.isRotating && !current.isOwnConfig(conn.Config()) {
+			remote.isRotating, outdated = true, append(outdated, conn)
 		}
 	}
 	c.mutex.Unlock()

@@ -71,11 +71,8 @@ var allowedMethods = map[Role]map[Role][]wire.Method{
 		RoleMonitor: {wire.Method_METHOD_CLUSTER_STATUS, wire.Method_METHOD_TELEMETRY},
 	},
 	RoleGateway: {
-		RoleAdmin:   append(slices.Clone(tokenMethods), wire.Method_METHOD_CLUSTER_STATUS, wire.Method_METHOD_TELEMETRY, wire.Method_METHOD_TELEMETRY),
+		RoleAdmin:   append(slices.Clone(tokenMethods), wire.Method_METHOD_CLUSTER_STATUS, wire.Method_METHOD_TELEMETRY),
 		RoleMonitor: {wire.Method_METHOD_PROBE, wire.Method_METHOD_CLUSTER_STATUS, wire.Method_METHOD_TELEMETRY},
-		// A node collects for the dashboard on its admin address.
-		RoleStorage: {wire.Method_METHOD_TELEMETRY},
-		RoleGateway: {wire.Method_METHOD_TELEMETRY},
 	},
 }
 

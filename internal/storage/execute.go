@@ -68,8 +68,8 @@ func (n *Node) handleExecute(call *transport.Call) {
 		call.CloseConnection()
 		return
 	}
-	if request.NamespaceId == wire.MetadataNamespaceID && !call.Grant.AllowsMetadata() {
-		call.Reply(&wire.Response{Failure: wire.NewFailure(wire.CodePermissionDenied, "%s may not use the metadata shard", call.Grant.Principal)})
+	if failure := call.Grant.AuthorizeStorageRequest(request); failure != nil {
+		call.Reply(&wire.Response{Failure: failure})
 		return
 	}
 	if n.isStopped() {

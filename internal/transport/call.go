@@ -63,7 +63,7 @@ func (c *Call) deny() error {
 	if c.oneWay {
 		return fmt.Errorf("%w: %s", errDeniedOneWay, text)
 	}
-	c.sendError(header{kind: kindError, method: c.Method, callID: c.callID}, text)
+	c.sendError(header{kind: kindError, method: deniedMarker, callID: c.callID}, text)
 	return nil
 }
 

@@ -138,7 +138,7 @@ func (c *clientConnection) handleMessage(h header, payload []byte) error {
 		c.completeCall(h.callID, payload, nil)
 	case kindError:
 		var err error = &RemoteError{Message: string(payload)}
-		if h.method != wire.Method_METHOD_UNSPECIFIED { // Only a denial names its method.
+		if h.method == deniedMarker {
 			err = newNotSentError(c.channel.address, &RejectionError{Code: wire.CodePermissionDenied, Message: string(payload)})
 		}
 		c.completeCall(h.callID, nil, err)

@@ -49,6 +49,9 @@ const (
 	flagLastFragment
 )
 
+// deniedMarker is the method field of a kindError frame for a call that the caller may not make.
+const deniedMarker wire.Method = 1
+
 // header identifies a message. Every fragment of the message repeats it.
 type header struct {
 	kind   frameKind

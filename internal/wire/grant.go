@@ -31,9 +31,17 @@ func (g *Grant) AllowsMethod(method Method) bool {
 	return g == nil || slices.Contains(g.Methods, method)
 }
 
-// AllowsMetadata reports whether the caller may read and write the metadata shard.
-func (g *Grant) AllowsMetadata() bool {
-	return g == nil || g.MayAccessMetadata
+// AuthorizeStorageRequest returns a failure if a request to a storage node reaches past users' keys,
+// into the metadata shard or the steps of a restore, and the caller may not.
+func (g *Grant) AuthorizeStorageRequest(request *Request) *Result {
+	switch {
+	case g == nil:
+	case request.NamespaceId == MetadataNamespaceID && !g.MayAccessMetadata:
+		return NewFailure(CodePermissionDenied, "%s may not use the metadata shard", g.Principal)
+	case slices.ContainsFunc(request.Operations, func(operation *Operation) bool { return operation.Type == OpRestore }) && !g.AllowsMethod(Method_METHOD_RESTORE):
+		return NewFailure(CodePermissionDenied, "%s may not restore a backup", g.Principal)
+	}
+	return nil
 }
 
 // AssignTenant replaces the tenant that request claims with the caller's.

@@ -174,7 +174,7 @@ func checkBinaryPorts(t *testing.T, c *secureCluster, callers map[string]credent
 	const data, observe = "EXECUTE PROBE WATCH_GATEWAYS ", "CLUSTER_STATUS TELEMETRY "
 	const control = "WATCH_CLUSTER_STATE NODE_REPORT PUSH_CLUSTER_STATE SHARD_ADMIN "
 	for address, allowed := range map[string]map[string]string{
-		c.gateway.Address: {"token": data, "other token": data, "admin": data + observe, "monitor": observe + "PROBE", "storage": "", "gateway": ""},
+		c.gateway.Address: {"token": data, "other token": data, "admin": data + observe, "monitor": observe + "PROBE"},
 		c.storage.Address: {
 			"storage": control + "EXECUTE CLUSTER_STATUS JOIN HEARTBEAT PEER_BATCH CONFIRM_TERMS SNAPSHOT",
 			"gateway": "EXECUTE CLUSTER_STATUS WATCH_GATEWAYS WATCH_CLUSTER_STATE WATCH_LEADERSHIP",
@@ -185,6 +185,7 @@ func checkBinaryPorts(t *testing.T, c *secureCluster, callers map[string]credent
 		for name, caller := range callers {
 			channel := caller.openChannel(t, address)
 			methods, isAuthenticated := allowed[name]
+			isAuthenticated = isAuthenticated || name == "storage" || name == "gateway"
 			for number, methodName := range wire.Method_name {
 				if slices.Contains(strings.Fields(methods), strings.TrimPrefix(methodName, "METHOD_")) {
 					continue
@@ -251,14 +252,14 @@ func checkHTTPPorts(t *testing.T, c *secureCluster, callers map[string]credentia
 
 // checkGatewayCertificate covers what METHOD_EXECUTE could reach besides users' data.
 func checkGatewayCertificate(t *testing.T, c *secureCluster, caller credential) {
-	for expected, request := range map[wire.Code]*wire.Request{
-		wire.CodePermissionDenied: {NamespaceId: wire.MetadataNamespaceID, Operations: []*wire.Operation{{Type: wire.OpGet, PartitionKey: []byte("p")}}},
-		wire.CodeInvalidArgument:  {NamespaceId: 1, Operations: []*wire.Operation{{Type: wire.OperationType_OPERATION_TYPE_RESTORE, PartitionKey: []byte("p")}}},
+	for _, request := range []*wire.Request{
+		{NamespaceId: wire.MetadataNamespaceID, Operations: []*wire.Operation{{Type: wire.OpGet, PartitionKey: []byte("p")}}},
+		{NamespaceId: 1, Operations: []*wire.Operation{{Type: wire.OpRestore, PartitionKey: []byte("p")}}},
 	} {
 		response := &wire.Response{}
 		requireNoError(t, caller.openChannel(t, c.storage.Address).Call(c.ctx, wire.Method_METHOD_EXECUTE, request, response))
-		if response.ResultAt(0).Code != expected {
-			t.Errorf("request=%v: response=%v, expected %s", request, response, expected)
+		if response.ResultAt(0).Code != wire.CodePermissionDenied {
+			t.Errorf("request=%v: response=%v, expected permission_denied", request, response)
 		}
 	}
 }
@@ -343,10 +344,20 @@ func checkOpenConnections(t *testing.T, c *secureCluster) {
 
 func checkBackup(t *testing.T, c *secureCluster) {
 	destination := filepath.Join(t.TempDir(), "backup")
-	if output, err := c.runCommand("", "backup", "create", destination, "--credentials", c.Store().Directory("monitor")); err == nil || !strings.Contains(output, "permission_denied") {
+	if output, err := c.runCommand("", "backup", destination, "--credentials", c.Store().Directory("monitor")); err == nil || !strings.Contains(output, "permission_denied") {
 		t.Errorf("a backup with the monitor certificate: error=%v, output=%q", err, output)
 	}
-	c.requireCommand(t, "backup", "create", destination)
+	c.requireCommand(t, "backup", destination)
+	restored := startSecureCluster(c.ctx, t, 1)
+	restored.requireCommand(t, "restore", destination)
+	if value := restored.requireCommand(t, "get", "leaked", "key"); value != "before" {
+		t.Errorf("the restored cluster has value=%q, expected that of the backup", value)
+	}
+	// The restored cluster keeps its own token, and accepts none of the original's.
+	restored.requireCommand(t, "get", "leaked", "key", "--token-file", restored.Manifest().Security.TokenFile)
+	if output, err := restored.runCommand("", "get", "leaked", "key", "--token-file", c.Manifest().Security.TokenFile); err == nil || !strings.Contains(output, "unauthenticated") {
+		t.Errorf("a token of the original cluster: error=%v, output=%q", err, output)
+	}
 }
 
 // checkSecretsStayHidden searches the logs, cluster.json, the nodes' data and their metrics.
