@@ -19,10 +19,12 @@ type gcPolicy struct {
 	minPercent int
 	// memoryLimitBytes is the soft limit, or 0 for none.
 	memoryLimitBytes int64
+	// releasesIdleMemory suits a small heap, for which a collection costs about a millisecond.
+	releasesIdleMemory bool
 }
 
 var (
-	gatewayGCPolicy = gcPolicy{maxHeadroomBytes: 80 << 20, minPercent: 100, memoryLimitBytes: 176 << 20}
+	gatewayGCPolicy = gcPolicy{maxHeadroomBytes: 80 << 20, minPercent: 100, memoryLimitBytes: 176 << 20, releasesIdleMemory: true}
 	// Without cgo the block cache is on the Go heap, and GOGC=100 would double its cost.
 	storageGCPolicy = gcPolicy{maxHeadroomBytes: 256 << 20, minPercent: 50}
 )
@@ -31,6 +33,11 @@ const (
 	targetGCInterval = 2 * time.Second
 	// runtimeMinHeapBytes is the runtime's lowest heap goal at GOGC=100. It scales with GOGC.
 	runtimeMinHeapBytes = 4 << 20
+
+	// A process is idle if it allocates less than maxIdleAllocatedBytes in idleCheckInterval.
+	idleCheckInterval     = 5 * time.Second
+	maxIdleAllocatedBytes = 2 << 20
+	maxIdleUnusedBytes    = 1 << 20
 )
 
 // computePercent returns the GOGC value for a heap of scannedBytes: live objects, stacks and globals.
@@ -48,6 +55,29 @@ func (p gcPolicy) apply() {
 	if os.Getenv("GOGC") == "" {
 		// The first sample spans a whole interval, so that start-up does not count as load.
 		(&gcTuner{policy: p, percent: 100, sampledAt: time.Now().Add(-targetGCInterval)}).scheduleAdjustment()
+		if p.releasesIdleMemory {
+			go releaseIdleMemory()
+		}
+	}
+}
+
+// releaseIdleMemory returns the headroom of a start-up or a burst to the system. Nothing else would
+// for minutes, because an idle process does not reach its next collection.
+func releaseIdleMemory() {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+	}
+	var previousBytes uint64
+	for range time.Tick(idleCheckInterval) {
+		metrics.Read(samples)
+		allocatedBytes, liveBytes, heapBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()+samples[3].Value.Uint64()
+		if allocatedBytes-previousBytes < maxIdleAllocatedBytes && heapBytes > liveBytes+maxIdleUnusedBytes {
+			// A sync.Pool keeps its buffers through one collection.
+			runtime.GC()
+			debug.FreeOSMemory()
+		}
+		previousBytes = allocatedBytes
 	}
 }
 

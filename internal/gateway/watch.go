@@ -25,6 +25,13 @@ const (
 	leadershipGrace = 5 * time.Second
 	minPollBackoff  = 10 * time.Millisecond
 	maxPollBackoff  = 500 * time.Millisecond
+	// listIntervalPerGateway spaces the changes of the gateway list in proportion to its length. Each
+	// change sends the whole list to every gateway and client, so while a fleet starts or restarts this
+	// bounds what each receives per second, whatever the fleet's size.
+	listIntervalPerGateway = 4 * time.Millisecond
+	// mergeIntervalPerRoute is about 100 times the cost of copying a route: 10 ms for 4,096 shards.
+	mergeIntervalPerRoute  = 2500 * time.Nanosecond
+	maxQueuedAnnouncements = 256
 )
 
 // repeatPoll calls poll until ctx ends, backs off after errors, and logs the start of an outage.
@@ -38,11 +45,15 @@ func (g *Gateway) repeatPoll(ctx context.Context, name string, poll func() error
 		if failureCount == 0 {
 			g.config.Logger.Info("watch failed; serving from cached state", "watch", name, "error", err)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(addJitter(computeBackoff(failureCount, minPollBackoff, maxPollBackoff))):
-		}
+		sleepContext(ctx, addJitter(computeBackoff(failureCount, minPollBackoff, maxPollBackoff)))
 		failureCount++
+	}
+}
+
+func sleepContext(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
 	}
 }
 
@@ -85,9 +96,32 @@ func (g *Gateway) watchLeadership(ctx context.Context, node *storageNode) {
 			node.channel.Reset()
 		}
 		digest = response.Digest
-		g.learnLeaders(response.Shards)
+		if len(response.Shards) > 0 {
+			select {
+			case g.announcedLeaders <- response.Shards:
+			case <-ctx.Done():
+			}
+		}
 		return err
 	})
+}
+
+// mergeAnnouncedLeaders applies the first announcement at once, and those that follow it closely
+// together, because each merge copies the routing table.
+func (g *Gateway) mergeAnnouncedLeaders() {
+	for {
+		var leaders []*wire.ShardLeader
+		select {
+		case leaders = <-g.announcedLeaders:
+		case <-g.ctx.Done():
+			return
+		}
+		for range len(g.announcedLeaders) {
+			leaders = append(leaders, <-g.announcedLeaders...)
+		}
+		g.learnLeaders(leaders)
+		sleepContext(g.ctx, time.Duration(len(g.view.Load().leaderNodes))*mergeIntervalPerRoute)
+	}
 }
 
 // watchClusterState asks another node each time, so one that is cut off from the metadata shard
@@ -139,6 +173,7 @@ func (g *Gateway) watchGateways() {
 		if response.Digest != digest {
 			digest = response.Digest
 			g.directory.setAnnounced(response.Addresses)
+			sleepContext(g.ctx, addJitter(time.Duration(1+len(response.Addresses))*listIntervalPerGateway))
 		}
 		return nil
 	})

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -20,6 +21,7 @@ const (
 	logDirectoryName  = "logs"
 	lockFileName      = "lock"
 	startTimeout      = 3 * time.Minute
+	gatewayBatchSize  = 50
 	slowStartDelay    = 5 * time.Second
 	slowStartInterval = time.Minute
 	// exitAlreadyInitialized is the exit code of `kvgate init` for nodes that belong to a cluster.
@@ -175,8 +177,18 @@ func (c *Cluster) runCommand(ctx context.Context, arguments ...string) error {
 }
 
 func (c *Cluster) startGateways(ctx context.Context) error {
-	if err := c.startProcesses(c.processes[c.layout.StorageCount:]); err != nil {
-		return err
+	// Hundreds of gateways that start together starve the storage nodes' first elections. A batch that
+	// is not ready in time delays the next one no further.
+	for batch := range slices.Chunk(c.processes[c.layout.StorageCount:], gatewayBatchSize) {
+		if err := c.startProcesses(batch); err != nil {
+			return err
+		}
+		if len(batch) == gatewayBatchSize {
+			_ = retryFor(ctx, slowStartDelay, func() error {
+				_, err := c.fetchAdminPath(ctx, batch[len(batch)-1].info, "/readyz")
+				return err
+			})
+		}
 	}
 	if err := c.waitDuringStart(ctx, func() error { return c.checkServingAfterReopen(ctx) }); err != nil {
 		return err

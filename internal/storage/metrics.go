@@ -13,6 +13,7 @@ type metrics struct {
 	proposals, appliedEntries         prometheus.Counter
 	confirmRounds, elections          prometheus.Counter
 	snapshotsSent, snapshotsInstalled prometheus.Counter
+	watchReplies, watchReplyBytes     prometheus.Counter
 	snapshotBytes                     prometheus.Counter
 	diskFullWrites, pressureWrites    prometheus.Counter
 	latency, syncDuration             prometheus.Histogram
@@ -37,6 +38,8 @@ func newMetrics() *metrics {
 	m.snapshotsSent = newCounter("snapshots_sent", "Snapshots sent completely.")
 	m.snapshotsInstalled = newCounter("snapshots_installed", "Snapshots installed.")
 	m.snapshotBytes = newCounter("snapshot_sent_bytes", "Snapshot data sent to repair or move replicas.")
+	m.watchReplies = newCounter("watch_replies", "Answers to the long polls for leaders, cluster state and the gateway list.")
+	m.watchReplyBytes = newCounter("watch_reply_bytes", "Size of those answers.")
 	refusedWrites := prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "kvgate_storage_refused_writes_total", Help: "Admitted writes that a leader refused because of its replicas' disks, by cause.",
 	}, []string{"cause"})
@@ -54,6 +57,11 @@ func newMetrics() *metrics {
 
 func (m *metrics) observeSync(duration time.Duration) {
 	m.syncDuration.Observe(duration.Seconds())
+}
+
+func (m *metrics) countWatchReply(reply interface{ SizeVT() int }) {
+	m.watchReplies.Inc()
+	m.watchReplyBytes.Add(float64(reply.SizeVT()))
 }
 
 // countRefusedWrites takes the code of a refusal from admitWrites. A redirect is not counted.

@@ -152,10 +152,12 @@ func signal(channel chan struct{}) {
 
 func (p *peer) runHeartbeats() {
 	defer func() { p.links.Load().close() }()
-	ticker := time.NewTicker(p.node.config.HeartbeatInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
 	for {
-		due := ticker.C
+		// The heartbeats to all peers are due at the same instants, so that they share one wake-up.
+		timer.Reset(p.node.config.HeartbeatInterval - p.node.getUptime()%p.node.config.HeartbeatInterval)
+		due := timer.C
 		if p.isIdle() {
 			due = nil
 			p.links.Swap(nil).close()

@@ -61,7 +61,8 @@ func getMaxWait(maxWaitMs uint32) time.Duration {
 	return min(time.Duration(maxWaitMs)*time.Millisecond, wire.MaxTimeout)
 }
 
-func (n *Node) handleWatchClusterState(call *transport.Call, request *wire.WatchClusterStateRequest) *wire.WatchClusterStateResponse {
+func (n *Node) handleWatchClusterState(call *transport.Call, request *wire.WatchClusterStateRequest) (response *wire.WatchClusterStateResponse) {
+	defer func() { n.metrics.countWatchReply(response) }()
 	state, changed := n.clusterState.waitUntil(call, n.Done(), request.MaxWaitMs, func(state *wire.ClusterState) bool {
 		return state.GetVersion() > request.KnownVersion
 	})
@@ -81,8 +82,9 @@ func (n *Node) handleWatchGateways(call *transport.Call, request *wire.WatchGate
 		return list.Digest != request.KnownDigest
 	})
 	if !changed {
-		return &wire.GatewayList{Digest: list.Digest}
+		list = &wire.GatewayList{Digest: list.Digest}
 	}
+	n.metrics.countWatchReply(list)
 	return list
 }
 
@@ -97,6 +99,7 @@ func (n *Node) handleWatchLeadership(call *transport.Call, request *wire.WatchLe
 		if !changed {
 			leadership = &wire.Leadership{Digest: leadership.Digest}
 		}
+		n.metrics.countWatchReply(leadership)
 		call.Reply(leadership)
 	})
 	if !started {
@@ -104,19 +107,40 @@ func (n *Node) handleWatchLeadership(call *transport.Call, request *wire.WatchLe
 	}
 }
 
+// Every announcement wakes every gateway. Without a limit, elections on starved nodes cause
+// announcements that starve them further. The burst covers a failover at 600 gateways, and beyond it
+// gateways learn the leaders from redirects.
+const (
+	announcementRepliesPerSecond = 150
+	announcementBurstReplies     = 4800
+	// minPacedGatewayCount exempts the fleets for which announcements cost too little to matter.
+	minPacedGatewayCount = 64
+)
+
 func (n *Node) runLeadershipPublisher() {
+	const replyInterval = time.Second / announcementRepliesPerSecond
+	// repaidAt is the uptime at which the burst is whole again.
+	var repaidAt time.Duration
 	for {
 		select {
 		case <-n.leadershipChanged:
-			n.rebuildLeadership()
+			gatewayCount := len(n.gateways.list.load().GetAddresses())
+			if n.rebuildLeadership() && gatewayCount >= minPacedGatewayCount {
+				now := n.getUptime()
+				repaidAt = max(repaidAt, now) + time.Duration(gatewayCount)*replyInterval
+				n.sleep(repaidAt - now - announcementBurstReplies*replyInterval)
+			}
 		case <-n.context.Done():
 			return
 		}
 	}
 }
 
-func (n *Node) rebuildLeadership() {
-	leadership := &wire.Leadership{}
+// rebuildLeadership changes the digest, and returns true, only if the node has gained a leadership.
+// A gateway has no use for the loss of one: it waits for the next leader's announcement.
+func (n *Node) rebuildLeadership() (hasGained bool) {
+	previous := n.leadership.load()
+	leadership := &wire.Leadership{Digest: previous.GetDigest()}
 	for _, member := range n.replicas.load().byHash {
 		if current := member.leadership.Load(); current != nil {
 			leadership.Shards = append(leadership.Shards, &wire.ShardLeader{
@@ -124,8 +148,27 @@ func (n *Node) rebuildLeadership() {
 			})
 		}
 	}
-	leadership.Digest = computeDigest(leadership)
+	if hasGained = previous == nil || !containsLeaders(previous.Shards, leadership.Shards); hasGained {
+		// The previous digest is part of the input, so a set that returns gets a new digest.
+		leadership.Digest = computeDigest(leadership)
+	}
 	n.leadership.store(leadership)
+	return hasGained
+}
+
+// containsLeaders reports whether subset is a subsequence of leaders.
+func containsLeaders(leaders, subset []*wire.ShardLeader) bool {
+	for _, leader := range leaders {
+		if len(subset) > 0 && isSameLeader(leader, subset[0]) {
+			subset = subset[1:]
+		}
+	}
+	return len(subset) == 0
+}
+
+func isSameLeader(left, right *wire.ShardLeader) bool {
+	return left.ShardId == right.ShardId && left.Term == right.Term &&
+		left.HashRange.GetFirst() == right.HashRange.GetFirst() && left.HashRange.GetLast() == right.HashRange.GetLast()
 }
 
 func computeDigest(message transport.Marshaler) uint64 {
@@ -148,8 +191,10 @@ const announcementGrace = 5 * time.Second
 type gatewayRegistry struct {
 	mutex   sync.Mutex
 	entries map[uint64]announcement
-	list    watchable[*wire.GatewayList]
-	load    fleetLoad
+	// isModified is true if entries has addresses that list may lack, or the reverse.
+	isModified bool
+	list       watchable[*wire.GatewayList]
+	load       fleetLoad
 }
 
 type announcement struct {
@@ -169,8 +214,12 @@ func (g *gatewayRegistry) announce(connection context.Context, request *wire.Wat
 		connection: connection,
 		expiresAt:  now.Add(getMaxWait(request.MaxWaitMs) + announcementGrace),
 	}
+	isChanged := previous.address != request.GatewayAddress
+	g.isModified = g.isModified || isChanged
+	// Building the list for each of a large fleet's joins would be quadratic; the periodic prune does it.
+	isUrgent := request.GatewayAddress == "" || len(g.entries) < minPacedGatewayCount
 	g.mutex.Unlock()
-	if previous.address != request.GatewayAddress {
+	if isChanged && isUrgent {
 		g.prune(now)
 	}
 }
@@ -179,13 +228,19 @@ func (g *gatewayRegistry) announce(connection context.Context, request *wire.Wat
 func (g *gatewayRegistry) prune(now time.Time) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	list := &wire.GatewayList{}
 	for gatewayID, entry := range g.entries {
 		if entry.address == "" || entry.connection.Err() != nil || now.After(entry.expiresAt) {
 			delete(g.entries, gatewayID)
-		} else {
-			list.Addresses = append(list.Addresses, entry.address)
+			g.isModified = true
 		}
+	}
+	if !g.isModified && g.list.load() != nil {
+		return
+	}
+	g.isModified = false
+	list := &wire.GatewayList{Addresses: make([]string, 0, len(g.entries))}
+	for _, entry := range g.entries {
+		list.Addresses = append(list.Addresses, entry.address)
 	}
 	slices.SortFunc(list.Addresses, cmp.Compare)
 	list.Addresses = slices.Compact(list.Addresses)
