@@ -36,7 +36,9 @@ func startSeaweedFS(ctx context.Context, t *testing.T) *minio.Client {
 	t.Cleanup(func() { _ = group.Stop() })
 	command := []string{
 		weed, "server", "-s3", "-dir=" + directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-s3.ip.bind=127.0.0.1", "-s3.port.iceberg=0",
-		"-master.telemetry=false", "-master.electionTimeout=500ms", "-master.volumeSizeLimitMB=64", "-volume.max=32", "-volume.minFreeSpace=0",
+		// With the default Raft implementation a single master takes 15 s to elect itself.
+		"-master.raftHashicorp", "-master.electionTimeout=500ms",
+		"-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=32", "-volume.minFreeSpace=0",
 	}
 	for index, name := range portFlags {
 		command = append(command, fmt.Sprintf("-%s=%d", name, group.Port(index)))

@@ -321,3 +321,41 @@ func TestExportAndImportAreLossless(t *testing.T) {
 		t.Fatalf("the partition has %+v, expected only the line before the invalid one", page.Items)
 	}
 }
+
+// splitShardsUntil splits one shard after another while command runs, and returns the number of splits.
+func (c *transferCluster) splitShardsUntil(command *runningCommand) (splitCount int) {
+	exited := make(chan struct{})
+	go func() {
+		defer close(exited)
+		_ = command.Wait() // The caller checks the exit code.
+	}()
+	for shardID := 1; ; {
+		select {
+		case <-exited:
+			return splitCount
+		case <-time.After(100 * time.Millisecond):
+		}
+		// A split fails while an earlier one is in progress. Each one creates the next shard ID.
+		if c.startCommand("", "shard", "split", strconv.Itoa(shardID)).Wait() == nil {
+			shardID, splitCount = shardID+1, splitCount+1
+		}
+	}
+}
+
+func TestBackupRestoreAndExportSurviveSplits(t *testing.T) {
+	t.Parallel()
+	source, target := startTransferCluster(t, 3, 3), startTransferCluster(t, 3, 2)
+	directory := t.TempDir()
+	source.importRandomRows(8, 6000)
+	expected := source.exportSortedLines()
+	runWithSplits := func(cluster *transferCluster, arguments ...string) string {
+		command := cluster.startCommand("", append(arguments, "--parallelism=1", "--max-rate=2MiB")...)
+		if cluster.splitShardsUntil(command) == 0 {
+			t.Fatalf("no shard split during %v", arguments)
+		}
+		return command.requireExit(0, "")
+	}
+	runWithSplits(source, "backup", directory)
+	runWithSplits(target, "restore", directory)
+	requireEqualLines(t, slices.Sorted(strings.Lines(runWithSplits(target, "export"))), expected)
+}

@@ -196,12 +196,20 @@ func (i *importer) collectBlocks(ctx context.Context, dispatched <-chan *dispatc
 }
 
 func (i *importer) runLane(ctx context.Context, lane <-chan laneTask) error {
-	for task := range lane {
-		if err := i.writeLines(ctx, task.lines); err != nil {
+	for first := range lane {
+		// The tasks that arrived during the previous batch share the next one.
+		lines, blocks := first.lines, []*dispatchedBlock{first.block}
+		for range len(lane) {
+			next := <-lane
+			lines, blocks = append(lines, next.lines...), append(blocks, next.block)
+		}
+		if err := i.writeLines(ctx, lines); err != nil {
 			return err
 		}
-		if task.block.pendingTaskCount.Add(-1) == 0 {
-			close(task.block.written)
+		for _, written := range blocks {
+			if written.pendingTaskCount.Add(-1) == 0 {
+				close(written.written)
+			}
 		}
 	}
 	return nil
