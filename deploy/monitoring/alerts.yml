@@ -30,6 +30,13 @@ groups:
           runbook_url: https://github.com/kiwave/kvgate/blob/main/docs/monitoring.md#kvgatelatencyhigh
   - name: kvgate-gateways
     rules:
+      - alert: KvgateGatewaysMissing
+        expr: max by (cluster) (kvgate_cluster_gateways) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The cluster has no gateway.
+          runbook_url: https://github.com/kiwave/kvgate/blob/main/docs/monitoring.md#kvgategatewaysmissing
       - alert: KvgateGatewayHot
         expr: |
           rate(kvgate_gateway_call_seconds_total[2m]) > 10

@@ -47,6 +47,19 @@ tests:
             exp_annotations:
               summary: The p99 latency of requests is over 250 ms.
               runbook_url: https://github.com/kiwave/kvgate/blob/main/docs/monitoring.md#kvgatelatencyhigh
+  - name: KvgateGatewaysMissing
+    interval: 1m
+    input_series:
+      - {series: 'kvgate_cluster_gateways{cluster="a", instance="n1"}', values: 1x19 0x40}
+    alert_rule_test:
+      - {eval_time: 19m, alertname: KvgateGatewaysMissing}
+      - eval_time: 58m
+        alertname: KvgateGatewaysMissing
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: page}
+            exp_annotations:
+              summary: The cluster has no gateway.
+              runbook_url: https://github.com/kiwave/kvgate/blob/main/docs/monitoring.md#kvgategatewaysmissing
   - name: KvgateGatewayHot
     interval: 1m
     input_series:

@@ -11,7 +11,7 @@ scrape_configs:
     #   ca_file: /etc/kvgate/monitor/ca.crt
     #   cert_file: /etc/kvgate/monitor/tls.crt
     #   key_file: /etc/kvgate/monitor/tls.key
-    #   server_name: node
+    #   server_name: node.kvgate.internal
     static_configs:
       - labels: {cluster: dev}
         targets:
