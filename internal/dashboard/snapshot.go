@@ -50,7 +50,8 @@ func newSnapshot(now time.Time, cluster *clusterState, reports []*wire.Telemetry
 			s.Gateways.Concurrency[index], s.Gateways.QueueDelayMs[index] = noAnswer, noAnswer
 			continue
 		}
-		s.Gateways.Concurrency[index] = roundToHundredths(computeConcurrency(report))
+		// By Little's law the rate of call time is the mean of outstanding calls.
+		s.Gateways.Concurrency[index] = roundToHundredths(computeRate(report, report.CallTimeUs) / 1e6)
 		s.Gateways.QueueDelayMs[index] = roundToHundredths(float64(report.QueueDelayUs) / 1000)
 		s.CallsPerSecond += computeRate(report, report.CallCount)
 		for _, refusal := range report.Refusals {
@@ -63,15 +64,6 @@ func newSnapshot(now time.Time, cluster *clusterState, reports []*wire.Telemetry
 	}
 	s.P50Ms, s.P99Ms, s.P999Ms = findQuantileMs(0.5), findQuantileMs(0.99), findQuantileMs(0.999)
 	return s
-}
-
-// computeConcurrency applies Little's law to the calls that ended. If none did, those in progress
-// are all that shows a gateway whose storage is stalled.
-func computeConcurrency(report *wire.Telemetry) float64 {
-	if report.CallTimeUs == 0 {
-		return float64(report.OutstandingCalls)
-	}
-	return computeRate(report, report.CallTimeUs) / 1e6
 }
 
 // computeRate returns count per second of the report's window.

@@ -162,7 +162,5 @@ func (g *Gateway) handleTelemetry(call *transport.Call) {
 		call.CloseConnection()
 		return
 	}
-	report := g.telemetry.Report(time.Now(), int(min(request.MaxSampleCount, telemetry.MaxSampleCount)))
-	report.OutstandingCalls = uint32(g.admission.OutstandingCalls())
-	call.Reply(report)
+	call.Reply(g.telemetry.Report(time.Now(), g.admission.OutstandingCalls(), int(min(request.MaxSampleCount, telemetry.MaxSampleCount))))
 }

@@ -43,7 +43,9 @@ type Recorder struct {
 }
 
 type window struct {
-	startedAt               time.Time
+	startedAt time.Time
+	// initialCallCount is the number of calls that were outstanding at startedAt.
+	initialCallCount        int
 	requestCount, callCount int
 	queueDelay, callTime    time.Duration
 	latencies               Histogram
@@ -103,17 +105,17 @@ func (r *Recorder) RecordRefusal(tenant, cause string, callCount int) {
 }
 
 // Report returns the most recent complete window, with at most maxSampleCount partition samples, and
-// extends the recording. The caller may set the result's fields but not modify what they refer to.
-func (r *Recorder) Report(now time.Time, maxSampleCount int) *wire.Telemetry {
+// extends the recording. outstandingCalls is the gateway's count now. The result is read-only.
+func (r *Recorder) Report(now time.Time, outstandingCalls, maxSampleCount int) *wire.Telemetry {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.expireLocked(now)
 	r.expiresAt = now.Add(recordingLease)
 	if r.current == nil {
-		r.current, r.previous = newWindow(now), &wire.Telemetry{}
+		r.current, r.previous = newWindow(now, outstandingCalls), &wire.Telemetry{}
 		r.isRecording.Store(true)
 	} else if now.Sub(r.current.startedAt) >= minWindow {
-		r.current, r.previous = newWindow(now), r.current.summarize(now)
+		r.current, r.previous = newWindow(now, outstandingCalls), r.current.summarize(now)
 	}
 	previous := r.previous
 	return &wire.Telemetry{
@@ -131,11 +133,15 @@ func (r *Recorder) expireLocked(now time.Time) {
 	}
 }
 
-func newWindow(now time.Time) *window {
-	return &window{startedAt: now, refusals: map[refusalKey]*wire.RefusalCount{}}
+func newWindow(now time.Time, outstandingCalls int) *window {
+	return &window{startedAt: now, initialCallCount: outstandingCalls, refusals: map[refusalKey]*wire.RefusalCount{}}
 }
 
 func (w *window) summarize(now time.Time) *wire.Telemetry {
+	// A gateway whose storage is stalled would otherwise look idle.
+	if w.callTime == 0 {
+		w.callTime = time.Duration(w.initialCallCount) * now.Sub(w.startedAt)
+	}
 	return &wire.Telemetry{
 		DurationUs:       uint64(now.Sub(w.startedAt).Microseconds()),
 		CallCount:        uint64(w.callCount),

@@ -21,7 +21,7 @@ func newRequest(key string, callCount int) *wire.Request {
 
 func startRecorder() *Recorder {
 	recorder := &Recorder{}
-	recorder.Report(startTime, 0)
+	recorder.Report(startTime, 0, 0)
 	return recorder
 }
 
@@ -35,13 +35,13 @@ func TestRecorderRecordsOnlyWhileItIsRead(t *testing.T) {
 	if count := testing.AllocsPerRun(10, func() { recordRequest(startTime) }); count != 0 {
 		t.Errorf("an unread recorder takes %v allocations, expected 0", count)
 	}
-	if report := recorder.Report(startTime, 1); report.SizeVT() != 0 {
+	if report := recorder.Report(startTime, 0, 1); report.SizeVT() != 0 {
 		t.Errorf("the first report is %v, expected an empty one", report)
 	}
 	recordRequest(startTime)
 	// A second dashboard gets the same window.
 	for _, elapsed := range []time.Duration{time.Second, 1500 * time.Millisecond} {
-		report := recorder.Report(startTime.Add(elapsed), 3)
+		report := recorder.Report(startTime.Add(elapsed), 0, 3)
 		if report.DurationUs != 1e6 || report.CallCount != 10 || report.CallTimeUs != 50_000 || report.QueueDelayUs != 2000 || len(report.PartitionSamples) != 3 {
 			t.Errorf("after %s: report=%v", elapsed, report)
 		}
@@ -49,6 +49,15 @@ func TestRecorderRecordsOnlyWhileItIsRead(t *testing.T) {
 	recordRequest(startTime.Add(time.Minute))
 	if recorder.isRecording.Load() || recorder.current != nil {
 		t.Error("the recorder still records a minute after the last report")
+	}
+}
+
+func TestCallsInProgressCountOnlyIfTheyOutlastAWindow(t *testing.T) {
+	recorder := startRecorder()
+	for index, expected := range []uint64{0, 44e6} {
+		if report := recorder.Report(startTime.Add(time.Duration(index+1)*time.Second), 44, 0); report.CallTimeUs != expected {
+			t.Errorf("window %d has call_time_us=%d, expected %d", index, report.CallTimeUs, expected)
+		}
 	}
 }
 
@@ -61,7 +70,7 @@ func TestRefusalsOfManyTenantsAreBoundedAndKeepTheirSum(t *testing.T) {
 	if count := len(recorder.current.refusals); count != maxRecordedRefusals+1 {
 		t.Errorf("the window has %d entries, expected %d", count, maxRecordedRefusals+1)
 	}
-	refusals, sum := recorder.Report(startTime.Add(time.Second), 0).Refusals, uint64(0)
+	refusals, sum := recorder.Report(startTime.Add(time.Second), 0, 0).Refusals, uint64(0)
 	for _, refusal := range refusals {
 		if sum += refusal.CallCount; len(refusal.Tenant) > wire.MaxNameBytes {
 			t.Errorf("a tenant name has %d bytes", len(refusal.Tenant))
@@ -84,7 +93,7 @@ func TestPartitionSamplesAreUniformOverTheWindow(t *testing.T) {
 				recorder.RecordArrival(startTime, request, 50, 0)
 			}
 		}
-		for _, sample := range recorder.Report(startTime.Add(time.Second), sampleCount).PartitionSamples {
+		for _, sample := range recorder.Report(startTime.Add(time.Second), 0, sampleCount).PartitionSamples {
 			counts[string(sample.KeyPrefix)]++
 		}
 	}
@@ -118,7 +127,7 @@ func BenchmarkRecordRequest(b *testing.B) {
 			for index := 0; b.Loop(); index++ {
 				if isRead && index%1000 == 0 {
 					now = now.Add(time.Second)
-					recorder.Report(now, MaxSampleCount)
+					recorder.Report(now, 0, MaxSampleCount)
 				}
 				recorder.RecordArrival(now, request, 100, time.Millisecond)
 				recorder.RecordCompletion(100, time.Millisecond)

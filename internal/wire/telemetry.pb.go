@@ -72,23 +72,22 @@ func (x *TelemetryRequest) GetMaxSampleCount() uint32 {
 // Telemetry describes a gateway's most recent complete window of about one second.
 type Telemetry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 if the gateway has only now begun to record. Only outstanding_calls is set then.
+	// 0 if the gateway has only now begun to record. No field is set then.
 	DurationUs uint64 `protobuf:"varint,1,opt,name=duration_us,json=durationUs,proto3" json:"duration_us,omitempty"`
 	// Calls received, refused ones included.
 	CallCount uint64 `protobuf:"varint,2,opt,name=call_count,json=callCount,proto3" json:"call_count,omitempty"`
-	// The sum of the latencies of the calls that ended.
+	// The sum of the latencies of the calls that ended. If none did, the calls that were outstanding
+	// throughout the window times its duration.
 	CallTimeUs uint64 `protobuf:"varint,3,opt,name=call_time_us,json=callTimeUs,proto3" json:"call_time_us,omitempty"`
-	// At the time of the response.
-	OutstandingCalls uint32 `protobuf:"varint,4,opt,name=outstanding_calls,json=outstandingCalls,proto3" json:"outstanding_calls,omitempty"`
 	// The mean over the requests that arrived.
-	QueueDelayUs uint32 `protobuf:"varint,5,opt,name=queue_delay_us,json=queueDelayUs,proto3" json:"queue_delay_us,omitempty"`
+	QueueDelayUs uint32 `protobuf:"varint,4,opt,name=queue_delay_us,json=queueDelayUs,proto3" json:"queue_delay_us,omitempty"`
 	// Admitted requests by latency, in the buckets of package telemetry, without trailing zeros.
-	LatencyCounts []uint32 `protobuf:"varint,6,rep,packed,name=latency_counts,json=latencyCounts,proto3" json:"latency_counts,omitempty"`
+	LatencyCounts []uint32 `protobuf:"varint,5,rep,packed,name=latency_counts,json=latencyCounts,proto3" json:"latency_counts,omitempty"`
 	// The largest counts. The others are summed by cause.
-	Refusals []*RefusalCount `protobuf:"bytes,7,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	Refusals []*RefusalCount `protobuf:"bytes,6,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// A uniform random sample of sampled_call_count calls.
-	PartitionSamples []*PartitionSample `protobuf:"bytes,8,rep,name=partition_samples,json=partitionSamples,proto3" json:"partition_samples,omitempty"`
-	SampledCallCount uint64             `protobuf:"varint,9,opt,name=sampled_call_count,json=sampledCallCount,proto3" json:"sampled_call_count,omitempty"`
+	PartitionSamples []*PartitionSample `protobuf:"bytes,7,rep,name=partition_samples,json=partitionSamples,proto3" json:"partition_samples,omitempty"`
+	SampledCallCount uint64             `protobuf:"varint,8,opt,name=sampled_call_count,json=sampledCallCount,proto3" json:"sampled_call_count,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -140,13 +139,6 @@ func (x *Telemetry) GetCallCount() uint64 {
 func (x *Telemetry) GetCallTimeUs() uint64 {
 	if x != nil {
 		return x.CallTimeUs
-	}
-	return 0
-}
-
-func (x *Telemetry) GetOutstandingCalls() uint32 {
-	if x != nil {
-		return x.OutstandingCalls
 	}
 	return 0
 }
@@ -330,20 +322,19 @@ const file_internal_wire_telemetry_proto_rawDesc = "" +
 	"\n" +
 	"\x1dinternal/wire/telemetry.proto\x12\tkvgate.v1\"<\n" +
 	"\x10TelemetryRequest\x12(\n" +
-	"\x10max_sample_count\x18\x01 \x01(\rR\x0emaxSampleCount\"\x93\x03\n" +
+	"\x10max_sample_count\x18\x01 \x01(\rR\x0emaxSampleCount\"\xe6\x02\n" +
 	"\tTelemetry\x12\x1f\n" +
 	"\vduration_us\x18\x01 \x01(\x04R\n" +
 	"durationUs\x12\x1d\n" +
 	"\n" +
 	"call_count\x18\x02 \x01(\x04R\tcallCount\x12 \n" +
 	"\fcall_time_us\x18\x03 \x01(\x04R\n" +
-	"callTimeUs\x12+\n" +
-	"\x11outstanding_calls\x18\x04 \x01(\rR\x10outstandingCalls\x12$\n" +
-	"\x0equeue_delay_us\x18\x05 \x01(\rR\fqueueDelayUs\x12%\n" +
-	"\x0elatency_counts\x18\x06 \x03(\rR\rlatencyCounts\x123\n" +
-	"\brefusals\x18\a \x03(\v2\x17.kvgate.v1.RefusalCountR\brefusals\x12G\n" +
-	"\x11partition_samples\x18\b \x03(\v2\x1a.kvgate.v1.PartitionSampleR\x10partitionSamples\x12,\n" +
-	"\x12sampled_call_count\x18\t \x01(\x04R\x10sampledCallCount\"~\n" +
+	"callTimeUs\x12$\n" +
+	"\x0equeue_delay_us\x18\x04 \x01(\rR\fqueueDelayUs\x12%\n" +
+	"\x0elatency_counts\x18\x05 \x03(\rR\rlatencyCounts\x123\n" +
+	"\brefusals\x18\x06 \x03(\v2\x17.kvgate.v1.RefusalCountR\brefusals\x12G\n" +
+	"\x11partition_samples\x18\a \x03(\v2\x1a.kvgate.v1.PartitionSampleR\x10partitionSamples\x12,\n" +
+	"\x12sampled_call_count\x18\b \x01(\x04R\x10sampledCallCount\"~\n" +
 	"\fRefusalCount\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1d\n" +

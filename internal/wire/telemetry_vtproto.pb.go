@@ -46,7 +46,6 @@ func (m *Telemetry) CloneVT() *Telemetry {
 	r.DurationUs = m.DurationUs
 	r.CallCount = m.CallCount
 	r.CallTimeUs = m.CallTimeUs
-	r.OutstandingCalls = m.OutstandingCalls
 	r.QueueDelayUs = m.QueueDelayUs
 	r.SampledCallCount = m.SampledCallCount
 	if rhs := m.LatencyCounts; rhs != nil {
@@ -159,9 +158,6 @@ func (this *Telemetry) EqualVT(that *Telemetry) bool {
 		return false
 	}
 	if this.CallTimeUs != that.CallTimeUs {
-		return false
-	}
-	if this.OutstandingCalls != that.OutstandingCalls {
 		return false
 	}
 	if this.QueueDelayUs != that.QueueDelayUs {
@@ -350,7 +346,7 @@ func (m *Telemetry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.SampledCallCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SampledCallCount))
 		i--
-		dAtA[i] = 0x48
+		dAtA[i] = 0x40
 	}
 	if len(m.PartitionSamples) > 0 {
 		for iNdEx := len(m.PartitionSamples) - 1; iNdEx >= 0; iNdEx-- {
@@ -361,7 +357,7 @@ func (m *Telemetry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
-			dAtA[i] = 0x42
+			dAtA[i] = 0x3a
 		}
 	}
 	if len(m.Refusals) > 0 {
@@ -373,7 +369,7 @@ func (m *Telemetry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
-			dAtA[i] = 0x3a
+			dAtA[i] = 0x32
 		}
 	}
 	if len(m.LatencyCounts) > 0 {
@@ -394,15 +390,10 @@ func (m *Telemetry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
-		dAtA[i] = 0x32
+		dAtA[i] = 0x2a
 	}
 	if m.QueueDelayUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelayUs))
-		i--
-		dAtA[i] = 0x28
-	}
-	if m.OutstandingCalls != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutstandingCalls))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -576,9 +567,6 @@ func (m *Telemetry) SizeVT() (n int) {
 	}
 	if m.CallTimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallTimeUs))
-	}
-	if m.OutstandingCalls != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutstandingCalls))
 	}
 	if m.QueueDelayUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueueDelayUs))
@@ -815,25 +803,6 @@ func (m *Telemetry) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutstandingCalls", wireType)
-			}
-			m.OutstandingCalls = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OutstandingCalls |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayUs", wireType)
 			}
 			m.QueueDelayUs = 0
@@ -851,7 +820,7 @@ func (m *Telemetry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
+		case 5:
 			if wireType == 0 {
 				var v uint32
 				for shift := uint(0); ; shift += 7 {
@@ -927,7 +896,7 @@ func (m *Telemetry) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LatencyCounts", wireType)
 			}
-		case 7:
+		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Refusals", wireType)
 			}
@@ -961,7 +930,7 @@ func (m *Telemetry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 8:
+		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PartitionSamples", wireType)
 			}
@@ -995,7 +964,7 @@ func (m *Telemetry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 9:
+		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SampledCallCount", wireType)
 			}
@@ -1497,25 +1466,6 @@ func (m *Telemetry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutstandingCalls", wireType)
-			}
-			m.OutstandingCalls = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OutstandingCalls |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayUs", wireType)
 			}
 			m.QueueDelayUs = 0
@@ -1533,7 +1483,7 @@ func (m *Telemetry) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
+		case 5:
 			if wireType == 0 {
 				var v uint32
 				for shift := uint(0); ; shift += 7 {
@@ -1609,7 +1559,7 @@ func (m *Telemetry) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LatencyCounts", wireType)
 			}
-		case 7:
+		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Refusals", wireType)
 			}
@@ -1643,7 +1593,7 @@ func (m *Telemetry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 8:
+		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PartitionSamples", wireType)
 			}
@@ -1677,7 +1627,7 @@ func (m *Telemetry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 9:
+		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SampledCallCount", wireType)
 			}

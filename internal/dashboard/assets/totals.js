@@ -34,7 +34,8 @@ export function renderTotals(snapshot, sample) {
 function listGatewayTotals(sample) {
   const { concurrency } = sample.gateways;
   const silentCount = concurrency.filter((value) => value === NO_ANSWER).length;
-  const maxRatio = getConcurrencyRatio(sample, Math.max(0, ...concurrency));
+  const maxConcurrency = Math.max(0, ...concurrency);
+  const maxRatio = getConcurrencyRatio(sample, maxConcurrency);
   const refusedFraction = sample.refusedPerSecond && Math.min(sample.refusedPerSecond / sample.callsPerSecond, 1);
   return [
     {
@@ -47,7 +48,7 @@ function listGatewayTotals(sample) {
     {
       title: "Busiest gateway",
       value: `${maxRatio.toFixed(1)}×`,
-      detail: `the mean of ${formatNumber(sample.meanConcurrency)} calls`,
+      detail: `${formatNumber(maxConcurrency)} calls, mean ${formatNumber(sample.meanConcurrency)}`,
       severity: maxRatio > MAX_BALANCED_RATIO ? "warning" : undefined,
     },
     {
@@ -80,8 +81,19 @@ function listStorageTotals(cluster) {
     {
       title: "Shards",
       value: formatCount(cluster.shard_count),
-      detail: `${formatCount(cluster.unavailable_count)} unavailable, ${formatCount(cluster.under_replicated_count)} under-replicated`,
+      detail: describeShards(cluster),
       severity: cluster.unavailable_count > 0 ? "critical" : isAtRisk ? "warning" : undefined,
     },
   ];
+}
+
+/**
+ * Names the worst condition.
+ * @param {Cluster} cluster
+ */
+function describeShards(cluster) {
+  if (cluster.unavailable_count > 0) return `${formatCount(cluster.unavailable_count)} unavailable`;
+  if (cluster.under_replicated_count > 0) return `${formatCount(cluster.under_replicated_count)} under-replicated`;
+  if (cluster.shared_zone_count > 0) return `${formatCount(cluster.shared_zone_count)} with two voters in one zone`;
+  return "all healthy";
 }
