@@ -122,7 +122,7 @@ func (c *Client) Do(ctx context.Context, batch *Batch) ([]Result, error) {
 	if failure := wire.ValidateRequest(request); failure != nil {
 		return nil, newError(failure, nil, nil)
 	}
-	states := c.core.executeBatch(ctx, request, batch.list.failures)
+	states := c.core.executeBatch(ctx, request, batch.list.failures, 0)
 	results := make([]Result, len(operations))
 	for index := range states {
 		state := &states[index]

@@ -58,6 +58,12 @@ func (c *core) close() {
 // those of ctx. The earlier of its timeout and the deadline of ctx applies. A write without a request
 // ID gets one in place. Reads are fetched until all are served, whatever MaxResponseBytes says.
 func (c *Client) Execute(ctx context.Context, request *wire.Request) *wire.Response {
+	return c.ExecuteBounded(ctx, request, 0)
+}
+
+// ExecuteBounded is Execute, but once it holds maxResultBytes of results it answers the remaining reads
+// CODE_TOO_LARGE. 0 means no limit.
+func (c *Client) ExecuteBounded(ctx context.Context, request *wire.Request, maxResultBytes int) *wire.Response {
 	if failure := wire.ValidateRequest(request); failure != nil {
 		return &wire.Response{Failure: failure}
 	}
@@ -67,7 +73,7 @@ func (c *Client) Execute(ctx context.Context, request *wire.Request) *wire.Respo
 	if request.Tenant == "" {
 		request.Tenant = c.core.config.Tenant
 	}
-	states := c.core.executeBatch(ctx, request, nil)
+	states := c.core.executeBatch(ctx, request, nil, maxResultBytes)
 	response := &wire.Response{Results: make([]*wire.Result, len(states))}
 	for index := range states {
 		response.Results[index] = states[index].result
@@ -77,12 +83,13 @@ func (c *Client) Execute(ctx context.Context, request *wire.Request) *wire.Respo
 
 // executeBatch runs request in frames of its own and returns the final state of each operation.
 // argumentFailures is nil or has a result, possibly nil, for each operation.
-func (c *core) executeBatch(ctx context.Context, request *wire.Request, argumentFailures []*wire.Result) []operationState {
+func (c *core) executeBatch(ctx context.Context, request *wire.Request, argumentFailures []*wire.Result, maxResultBytes int) []operationState {
 	now := time.Now()
 	states := make([]operationState, len(request.Operations))
 	traceParent := cmp.Or(request.TraceParent, findTraceParent(ctx))
 	run := c.newExecution(request.Namespace, findRequestAction(ctx, request), traceParent, computeDeadline(ctx, now, request.TimeoutUs))
 	run.tenant, run.isOrdered, run.done = request.Tenant, true, make(chan struct{})
+	run.maxResultBytes = maxResultBytes
 	run.states = make([]*operationState, 0, len(states))
 	for index, operation := range request.Operations {
 		state := &states[index]

@@ -30,6 +30,8 @@ type execution struct {
 	traceParent string
 	// isOrdered is true if operations on one key must take effect in order.
 	isOrdered bool
+	// maxResultBytes, unless 0, is the size of results at which skipped reads are not sent again.
+	maxResultBytes int
 	// done, if set, is closed when every operation is finished.
 	done chan struct{}
 

@@ -107,6 +107,7 @@ func (e *execution) retryLocked(now time.Time, hasProgress, isShed bool) {
 	if isShed && !hasProgress && e.refuseIfShedLocked(now) {
 		return
 	}
+	e.failReadsPastLimitLocked()
 	remaining := e.deadline.Sub(now)
 	// An attempt that used nearly all the time has timed out, and so would the next.
 	isOutOfTime := remaining < e.deadline.Sub(e.startedAt)/10
@@ -140,6 +141,27 @@ func (e *execution) retryLocked(now time.Time, hasProgress, isShed bool) {
 	}
 	if remainderCount > 0 {
 		e.sendLocked(now, reasonRemainder)
+	}
+}
+
+// failReadsPastLimitLocked finishes the skipped reads if the results have reached maxResultBytes.
+func (e *execution) failReadsPastLimitLocked() {
+	if e.maxResultBytes == 0 {
+		return
+	}
+	resultBytes := 0
+	for _, state := range e.states {
+		resultBytes += state.result.SizeVT()
+	}
+	if resultBytes < e.maxResultBytes {
+		return
+	}
+	failure := wire.NewFailure(wire.CodeTooLarge, "the batch's results exceed the limit of %d bytes; send this read in another batch", e.maxResultBytes)
+	for _, state := range e.states {
+		if !state.isDone && state.result.Code == wire.CodeResponseFull && !state.operation.IsWrite() {
+			state.result = failure
+			e.finishLocked(state, nil)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"text/tabwriter"
 
@@ -33,6 +34,7 @@ func newDevCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&options.StorageCount, "storage", localcluster.DefaultStorageCount, "number of storage nodes, at least 3")
 	flags.IntVar(&options.GatewayCount, "gateways", localcluster.DefaultGatewayCount, "number of gateways")
+	flags.IntVar(&options.SidecarCount, "sidecars", 1, "number of sidecars, which serve the Redis protocol")
 	flags.IntVar(&options.ShardCount, "shards", localcluster.DefaultShardCount, "number of data shards")
 	flags.StringVar(&options.DataDir, "data-dir", defaultDevDirectory, "directory of the data, the logs and cluster.json")
 	flags.BoolVar(&options.Secure, "secure", false, "use TLS and authentication, with credentials that are created in the data directory")
@@ -104,6 +106,13 @@ func printDevInstructions(output io.Writer, cluster *localcluster.Cluster, dataD
   kvgate status
   kvgate dashboard
   %s%s/v1/kv/default/user:42/theme
-
 `, request, gateway.HTTPAddress)
+	if host, port, err := net.SplitHostPort(nodes[len(nodes)-1].RedisAddress); err == nil {
+		redisCLI := "redis-cli"
+		if files.TokenFile != "" {
+			redisCLI = fmt.Sprintf("REDISCLI_AUTH=$(cat %s) \\\n    redis-cli --tls --cacert %s", files.TokenFile, files.CAFile)
+		}
+		fmt.Fprintf(output, "  %s -h %s -p %s hgetall user:42\n", redisCLI, host, port)
+	}
+	fmt.Fprintln(output)
 }

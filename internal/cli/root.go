@@ -69,7 +69,7 @@ func newRootCommand() *cobra.Command {
 		}
 		root.AddCommand(commands...)
 	}
-	addGroup("Servers:", newDevCommand(), newStorageCommand(), newGatewayCommand())
+	addGroup("Servers:", newDevCommand(), newStorageCommand(), newGatewayCommand(), newSidecarCommand())
 	addGroup("Data:", newGetCommand(), newPutCommand(), newDeleteCommand(), newScanCommand(), newIncrementCommand(), newLookupCommand())
 	addGroup("Administration:", newInitCommand(), newStatusCommand(), newDashboardCommand(), newNodeCommand(), newShardCommand(), newCredentialsCommand(), newTokenCommand(), newConfigCommand())
 	addGroup("Backup and bulk transfer:", newBackupCommand(), newRestoreCommand(), newImportCommand(), newExportCommand())

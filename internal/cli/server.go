@@ -50,37 +50,49 @@ type server interface {
 }
 
 func (f *serverFlags) register(command *cobra.Command, listen, adminListen string) {
+	f.registerProcessFlags(command, adminListen)
+	flags := command.Flags()
+	flags.StringVar(&f.listen, "listen", listen, "host:port of the binary protocol")
+	flags.StringVar(&f.advertise, "advertise", "", "host:port at which others reach this node (default: --listen)")
+	flags.StringSliceVar(&f.seeds, "seeds", nil, "comma-separated host:port of a few storage nodes")
+	flags.BoolVar(&f.disableOverloadProtection, "unsafe-disable-overload-protection", false, "for benchmarks only: shed nothing and cap no connection")
+}
+
+// registerProcessFlags registers the flags that a sidecar has too.
+func (f *serverFlags) registerProcessFlags(command *cobra.Command, adminListen string) {
 	command.Args, command.PreRunE = cobra.NoArgs, applyEnvironment
 	hostname, _ := os.Hostname() // Without a host name, validate asks for --name.
 	f.logFormat = newChoice("text", "json")
 	flags := command.Flags()
 	flags.StringVar(&f.name, "name", hostname, "name in logs and in the cluster status")
-	flags.StringVar(&f.listen, "listen", listen, "host:port of the binary protocol")
-	flags.StringVar(&f.advertise, "advertise", "", "host:port at which others reach this node (default: --listen)")
 	flags.StringVar(&f.adminListen, "admin-listen", adminListen, `host:port of health, metrics and status; "" for none`)
-	flags.StringSliceVar(&f.seeds, "seeds", nil, "comma-separated host:port of a few storage nodes")
 	registerCredentialsFlag(command, &f.credentialsDirectory, security.Role(command.Name()))
 	registerSettingsFlag(command)
-	flags.BoolVar(&f.disableOverloadProtection, "unsafe-disable-overload-protection", false, "for benchmarks only: shed nothing and cap no connection")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "lowest `level` logged: debug, info, warn or error")
 	flags.Var(f.logFormat, "log-format", "format of the log on stderr")
 }
 
-// validate also loads the credentials.
-func (f *serverFlags) validate(role security.Role) (err error) {
+// validateProcessFlags also loads the credentials.
+func (f *serverFlags) validateProcessFlags(role security.Role) (err error) {
 	if f.credentials, err = security.Load(f.credentialsDirectory, role); err != nil {
 		return usageError{err}
 	}
 	if f.name == "" || len(f.name) > wire.MaxNameBytes {
 		return newUsageError("--name=%q must have 1 to %d bytes", f.name, wire.MaxNameBytes)
 	}
-	if err := checkListenAddress("listen", f.listen, f.credentials != nil); err != nil {
+	if f.adminListen == "" {
+		return nil
+	}
+	return checkListenAddress("admin-listen", f.adminListen, f.credentials != nil)
+}
+
+// validate also loads the credentials.
+func (f *serverFlags) validate(role security.Role) error {
+	if err := f.validateProcessFlags(role); err != nil {
 		return err
 	}
-	if f.adminListen != "" {
-		if err := checkListenAddress("admin-listen", f.adminListen, f.credentials != nil); err != nil {
-			return err
-		}
+	if err := checkListenAddress("listen", f.listen, f.credentials != nil); err != nil {
+		return err
 	}
 	if f.advertise != "" {
 		if err := checkDialAddresses("advertise", f.advertise); err != nil {

@@ -124,7 +124,7 @@ func (c *Cluster) Stop() error {
 		currentDisks := c.listCurrentDisksLocked()
 		c.mutex.Unlock()
 		// Gateways need the storage nodes to finish their requests.
-		c.stopErr = errors.Join(c.stopRole(RoleGateway), c.stopRole(RoleStorage), c.recordFingerprints(currentDisks))
+		c.stopErr = errors.Join(c.stopRole(RoleSidecar), c.stopRole(RoleGateway), c.stopRole(RoleStorage), c.recordFingerprints(currentDisks))
 		c.ports.release()
 		if c.lockFile != nil {
 			c.stopErr = errors.Join(c.stopErr, c.lockFile.Close())

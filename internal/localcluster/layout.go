@@ -40,6 +40,8 @@ type Layout struct {
 	ShardCount    int  `json:"shard_count"`
 	BasePort      int  `json:"base_port"`
 	Bootstrapped  bool `json:"bootstrapped"`
+	// SidecarCount is not recorded: no node needs a sidecar's address, so each start may choose it.
+	SidecarCount int `json:"-"`
 	// Fingerprints has, by node name, the storage directories that were current at the last Stop.
 	Fingerprints map[string]string `json:"fingerprints,omitempty"`
 }
@@ -51,6 +53,7 @@ func newLayout(options Options) Layout {
 		GatewayCount:  cmp.Or(options.GatewayCount, DefaultGatewayCount),
 		ShardCount:    cmp.Or(options.ShardCount, DefaultShardCount),
 		BasePort:      options.BasePort,
+		SidecarCount:  options.SidecarCount,
 	}
 }
 
@@ -67,6 +70,7 @@ func loadLayout(options Options) (Layout, error) {
 	case recorded.FormatVersion != layoutFormatVersion:
 		return Layout{}, fmt.Errorf("%s has format_version=%d, expected %d", path, recorded.FormatVersion, layoutFormatVersion)
 	}
+	recorded.SidecarCount = options.SidecarCount
 	return recorded, recorded.validate()
 }
 
@@ -76,6 +80,8 @@ func (l Layout) validate() error {
 		return fmt.Errorf("storage=%d must be from %d to %d: every shard has 3 replicas", l.StorageCount, zoneCount, maxNodeCount)
 	case l.GatewayCount < 1 || l.GatewayCount > maxNodeCount:
 		return fmt.Errorf("gateways=%d must be from 1 to %d", l.GatewayCount, maxNodeCount)
+	case l.SidecarCount < 0 || l.SidecarCount > maxNodeCount:
+		return fmt.Errorf("sidecars=%d must be from 0 to %d", l.SidecarCount, maxNodeCount)
 	case l.ShardCount < 1 || l.ShardCount > maxShardCount:
 		return fmt.Errorf("shards=%d must be from 1 to %d", l.ShardCount, maxShardCount)
 	case l.BasePort < 0 || l.BasePort > maxPort+1-l.countPorts():
@@ -85,10 +91,10 @@ func (l Layout) validate() error {
 }
 
 func (l Layout) countPorts() int {
-	return l.StorageCount*portsPerStorageNode + l.GatewayCount*portsPerGateway
+	return l.StorageCount*portsPerStorageNode + l.GatewayCount*portsPerGateway + l.SidecarCount*portsPerSidecar
 }
 
-// planProcesses returns the storage nodes, then the gateways, on consecutive ports.
+// planProcesses returns the storage nodes, then the gateways, then the sidecars, on consecutive ports.
 func (l Layout) planProcesses(options Options) []*process {
 	var seeds []string
 	for index := range min(l.StorageCount, maxSeedCount) {
@@ -127,7 +133,7 @@ func (l Layout) planProcesses(options Options) []*process {
 		processes = append(processes, &process{info: node, environment: buildEnvironment(coreCount/(2*l.GatewayCount), options.GatewayEnv)})
 		port += portsPerGateway
 	}
-	return processes
+	return append(processes, l.planSidecars(options, processes[l.StorageCount:])...)
 }
 
 // computeCacheMiB divides an eighth of the machine's memory among the storage nodes.

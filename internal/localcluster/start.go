@@ -40,6 +40,10 @@ type Options struct {
 	DataDir    string
 	// A count of 0 selects the default. The layout recorded in DataDir overrides the counts and BasePort.
 	StorageCount, GatewayCount, ShardCount int
+	// SidecarCount has no default and is not part of the recorded layout.
+	SidecarCount int
+	// SidecarArgs and SidecarEnv are for sidecars what GatewayArgs and GatewayEnv are for gateways.
+	SidecarArgs, SidecarEnv []string
 	// BasePort is the first of the cluster's consecutive ports. 0 finds free ports.
 	BasePort int
 	// Secure runs the cluster with TLS and authentication. Credentials are created in DataDir, or reused.
@@ -61,7 +65,9 @@ func (o Options) Validate() error {
 	if o.DataDir == "" {
 		return errors.New("data-dir is empty")
 	}
-	return Layout{StorageCount: o.StorageCount, GatewayCount: o.GatewayCount, ShardCount: o.ShardCount, BasePort: o.BasePort}.validate()
+	return Layout{
+		StorageCount: o.StorageCount, GatewayCount: o.GatewayCount, SidecarCount: o.SidecarCount, ShardCount: o.ShardCount, BasePort: o.BasePort,
+	}.validate()
 }
 
 // Start creates or reopens the cluster in options.DataDir. It returns once every shard serves
@@ -78,7 +84,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	cluster := &Cluster{options: options}
 	for _, step := range []func(context.Context) error{
 		cluster.lockDataDirectory, cluster.prepareCredentials, cluster.planLayout, cluster.startStorage, cluster.issueDefaultToken,
-		cluster.startGateways, cluster.publishManifest,
+		cluster.startGateways, cluster.startSidecars, cluster.publishManifest,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, errors.Join(err, cluster.Stop())
@@ -179,7 +185,7 @@ func (c *Cluster) runCommand(ctx context.Context, arguments ...string) error {
 func (c *Cluster) startGateways(ctx context.Context) error {
 	// Hundreds of gateways that start together starve the storage nodes' first elections. A batch that
 	// is not ready in time delays the next one no further.
-	for batch := range slices.Chunk(c.processes[c.layout.StorageCount:], gatewayBatchSize) {
+	for batch := range slices.Chunk(c.processes[c.layout.StorageCount:][:c.layout.GatewayCount], gatewayBatchSize) {
 		if err := c.startProcesses(batch); err != nil {
 			return err
 		}

@@ -1,4 +1,4 @@
-// Package node wires the components of one storage or gateway process.
+// Package node wires the components of one storage, gateway or sidecar process.
 //
 // Without HTTP or admin addresses a node does I/O only through the configured transport.Network and
 // vfs.FS, so it runs inside a testing/synctest bubble. Close and Shutdown stop every goroutine that

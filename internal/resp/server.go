@@ -24,6 +24,9 @@ type Executor interface {
 // outcome before it would resend the write by itself.
 const DefaultTimeout = 2 * time.Second
 
+// DefaultMaxConnections is the same as Redis's.
+const DefaultMaxConnections = 10_000
+
 // acceptBackoff is the pause after a failed accept, such as when file descriptors run out.
 const acceptBackoff = 50 * time.Millisecond
 
@@ -37,7 +40,7 @@ type Options struct {
 	// Redis do. That serves applications that write across partitions and halves the reads of an MGET,
 	// but such a command is not atomic, so it is off unless the user asks for it. See journal/redis.md.
 	SplitsAcrossPartitions bool
-	// MaxConnections (default 10,000) is the count at which a new connection gets an error.
+	// MaxConnections (default DefaultMaxConnections) is the count at which a new connection gets an error.
 	MaxConnections int
 	// StallTimeout (default 30 s) closes a connection that does not authenticate, sends nothing more of
 	// an incomplete command, or takes none of its pending output.
@@ -67,7 +70,7 @@ type Server struct {
 // NewServer returns a server that passes operations to executor.
 func NewServer(executor Executor, options Options) *Server {
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
-	options.MaxConnections = cmp.Or(options.MaxConnections, 10_000)
+	options.MaxConnections = cmp.Or(options.MaxConnections, DefaultMaxConnections)
 	options.StallTimeout = cmp.Or(options.StallTimeout, 30*time.Second)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &Server{executor: executor, options: options, startedAt: time.Now(), sessions: map[*session]struct{}{}}

@@ -1,0 +1,177 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/admin"
+	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/httpapi"
+	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/resp"
+	"github.com/kiwave/kvgate/internal/sidecar"
+	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// The budgets of a sidecar's Redis connections. Its HTTP API has those of a gateway.
+const (
+	redisRequestBudgetBytes  = 64 << 20
+	redisResponseBudgetBytes = 128 << 20
+)
+
+// SidecarConfig configures StartSidecar.
+type SidecarConfig struct {
+	Security
+	// Client configures the connections to the gateways.
+	Client client.Config
+	// RedisAddress is required. An empty HTTPAddress or AdminAddress means none.
+	RedisAddress, HTTPAddress, AdminAddress string
+	// Passwords, if not nil, is what clients of the Redis and HTTP ports must present.
+	Passwords *sidecar.Passwords
+	// Redis tunes the Redis protocol. StartSidecar sets its Logger, CheckPassword and budgets.
+	Redis      resp.Options
+	Network    transport.Network
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Sidecar is a running sidecar process.
+type Sidecar struct {
+	lifecycle
+	upstream     *sidecar.Upstream
+	seeds        []string
+	redisServer  *resp.Server
+	httpServer   *httpapi.Server
+	redisAddress string
+	httpAddress  string
+	stopping     atomic.Bool
+	closeOnce    sync.Once
+}
+
+// StartSidecar starts to serve. The sidecar refuses commands until it has reached a gateway.
+func StartSidecar(config SidecarConfig) (*Sidecar, error) {
+	s := &Sidecar{seeds: config.Client.Seeds}
+	s.initialize(&config.Network, &config.Logger, config.Security)
+	config.Client.Network = s.plainNetwork
+	s.upstream = sidecar.StartUpstream(config.Client, s.logger, s.fail)
+	if err := s.start(config); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+func (s *Sidecar) start(config SidecarConfig) error {
+	gatherer := s.prepareMetrics(config.AdminAddress, &config.Registerer)
+	if err := s.startRedis(config); err != nil {
+		return err
+	}
+	if config.HTTPAddress != "" {
+		if err := s.startHTTP(config); err != nil {
+			return err
+		}
+	}
+	if config.Registerer != nil {
+		config.Registerer.MustRegister(append(s.redisServer.Collectors(), s.upstream.Collectors()...)...)
+	}
+	return s.startAdmin(config.AdminAddress, admin.Config{CheckReady: s.checkReady, FetchStatus: s.fetchStatus, Gatherer: gatherer})
+}
+
+func (s *Sidecar) startRedis(config SidecarConfig) error {
+	listener, address, err := listen(s.plainNetwork, "redis-listen", config.RedisAddress)
+	if err != nil {
+		return err
+	}
+	options := config.Redis
+	options.Logger = s.logger
+	options.RequestBudget, options.ResponseBudget = membudget.New(redisRequestBudgetBytes), membudget.New(redisResponseBudgetBytes)
+	if config.Passwords != nil {
+		options.CheckPassword = func(password []byte) bool { return config.Passwords.Check(password, time.Now()) }
+	}
+	s.redisServer, s.redisAddress = resp.NewServer(s.upstream, options), address
+	s.startServing(s.redisServer.Serve, addTLS(listener, s.credentials.NewServerTLS()))
+	return nil
+}
+
+func (s *Sidecar) startHTTP(config SidecarConfig) error {
+	listener, address, err := listen(s.plainNetwork, "http-listen", config.HTTPAddress)
+	if err != nil {
+		return err
+	}
+	// The SDK balances each request, so there is nothing to gain from closing a client's connection.
+	options := httpapi.Options{
+		MaxConnectionAge: -1, MaxConnectionRequests: -1, Logger: s.logger,
+		RequestBudget: membudget.New(requestBudgetBytes), ResponseBudget: membudget.New(responseBudgetBytes),
+	}
+	if config.Passwords != nil {
+		options.AuthenticateToken = config.Passwords.AuthenticateToken
+	}
+	s.httpServer, s.httpAddress = httpapi.NewServer(s.upstream, options), address
+	s.startServing(s.httpServer.Serve, addTLS(listener, s.credentials.NewServerTLS()))
+	return nil
+}
+
+// Address returns the bound address of the Redis protocol.
+func (s *Sidecar) Address() string {
+	return s.redisAddress
+}
+
+// HTTPAddress returns the bound address of the HTTP API, or "" if there is none.
+func (s *Sidecar) HTTPAddress() string {
+	return s.httpAddress
+}
+
+// Shutdown answers the commands and requests in progress and closes the sidecar. If ctx ends first,
+// it drops them and returns an error.
+func (s *Sidecar) Shutdown(ctx context.Context) error {
+	s.stopping.Store(true)
+	var httpDrain sync.WaitGroup
+	var httpErr error
+	if s.httpServer != nil {
+		httpDrain.Go(func() { httpErr = s.httpServer.Shutdown(ctx) })
+	}
+	err := s.redisServer.Shutdown(ctx)
+	httpDrain.Wait()
+	return errors.Join(err, httpErr, s.Close())
+}
+
+// Close drops every connection.
+func (s *Sidecar) Close() error {
+	var err error
+	s.closeOnce.Do(func() {
+		s.stopping.Store(true)
+		s.upstream.Close()
+		if s.httpServer != nil {
+			err = s.httpServer.Close()
+		}
+		if s.redisServer != nil {
+			s.redisServer.Close()
+		}
+	})
+	s.finish()
+	return err
+}
+
+func (s *Sidecar) checkReady() error {
+	if s.stopping.Load() {
+		return errShuttingDown
+	}
+	return s.upstream.CheckConnected()
+}
+
+// fetchStatus asks the gateways in use as well as the seeds, which may be gone.
+func (s *Sidecar) fetchStatus(ctx context.Context) (*wire.ClusterStatus, error) {
+	addresses := slices.AppendSeq(slices.Clone(s.seeds), maps.Keys(s.upstream.GetStats().Gateways))
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	return controller.FetchStatus(ctx, s.statusPool, addresses)
+}

@@ -1,0 +1,156 @@
+// Package sidecar connects the protocol adapters of a sidecar process to the SDK, and checks the
+// passwords of their clients. Package node wires the process.
+//
+// Invariants:
+//   - A sidecar starts whether or not a gateway is reachable. Until one is, every operation is refused.
+//   - No error or log line contains a password.
+package sidecar
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	redialDelay = time.Second
+	// maxHTTPResultBytes is the size at which an HTTP batch stops reading, as on a gateway.
+	maxHTTPResultBytes = 32 << 20
+)
+
+// Upstream is an SDK client that connects in the background.
+type Upstream struct {
+	// client is set before connected is closed.
+	client    *client.Client
+	connected chan struct{}
+	dialError atomic.Pointer[error]
+
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	dialer      sync.WaitGroup
+}
+
+// StartUpstream dials until it succeeds or Close is called. It calls fail if config is invalid.
+func StartUpstream(config client.Config, logger *slog.Logger, fail func(error)) *Upstream {
+	u := &Upstream{connected: make(chan struct{})}
+	u.lifetime, u.endLifetime = context.WithCancel(context.Background())
+	u.dialer.Go(func() {
+		for u.lifetime.Err() == nil {
+			dialed, err := client.Dial(u.lifetime, config)
+			if err == nil {
+				u.client = dialed
+				close(u.connected)
+				return
+			}
+			if u.dialError.Store(&err); errors.Is(err, client.ErrInvalidArgument) {
+				fail(err)
+				return
+			}
+			select {
+			case <-u.lifetime.Done():
+			case <-time.After(redialDelay):
+				logger.Warn("cannot reach a gateway", "error", err)
+			}
+		}
+	})
+	return u
+}
+
+// Close ends the operations in progress.
+func (u *Upstream) Close() {
+	u.endLifetime()
+	if u.dialer.Wait(); u.isConnected() {
+		_ = u.client.Close()
+	}
+}
+
+func (u *Upstream) isConnected() bool {
+	select {
+	case <-u.connected:
+		return true
+	default:
+		return false
+	}
+}
+
+// CheckConnected returns nil once a gateway has answered.
+func (u *Upstream) CheckConnected() error {
+	if u.isConnected() {
+		return nil
+	}
+	message := "the sidecar has not reached a gateway yet"
+	if cause := u.dialError.Load(); cause != nil {
+		message += ": " + (*cause).Error()
+	}
+	return errors.New(message)
+}
+
+// waitForConnection returns the rest of timeout, or else a refusal. Waiting covers an application that
+// starts together with its sidecar.
+func (u *Upstream) waitForConnection(timeout time.Duration) (time.Duration, *wire.Result) {
+	if u.isConnected() {
+		return timeout, nil
+	}
+	startedAt := time.Now()
+	select {
+	case <-u.connected:
+	case <-u.lifetime.Done():
+	case <-time.After(timeout / 2):
+	}
+	if err := u.CheckConnected(); err != nil {
+		return 0, wire.NewRefusal(wire.CodeUnavailable, redialDelay, err.Error())
+	}
+	return timeout - time.Since(startedAt), nil
+}
+
+// Execute implements httpapi.Executor.
+func (u *Upstream) Execute(ctx context.Context, request *wire.Request) *wire.Response {
+	remaining, refusal := u.waitForConnection(request.Timeout())
+	if refusal != nil {
+		return &wire.Response{Failure: refusal}
+	}
+	request.SetTimeout(remaining)
+	return u.client.ExecuteBounded(ctx, request, maxHTTPResultBytes)
+}
+
+// ExecuteIndependent implements resp.Executor.
+func (u *Upstream) ExecuteIndependent(operations []*wire.Operation, timeout time.Duration, results []*wire.Result) []*wire.Result {
+	remaining, refusal := u.waitForConnection(timeout)
+	if refusal == nil {
+		return u.client.ExecuteIndependent(operations, remaining, results)
+	}
+	for range operations {
+		results = append(results, refusal)
+	}
+	return results
+}
+
+// GetStats returns the client's counters, which are zero until it has connected.
+func (u *Upstream) GetStats() client.Stats {
+	if !u.isConnected() {
+		return client.Stats{}
+	}
+	return u.client.Stats()
+}
+
+// Collectors returns the client's counters as metrics.
+func (u *Upstream) Collectors() []prometheus.Collector {
+	newCounter := func(name, help string, read func(client.Stats) uint64) prometheus.Collector {
+		return prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "kvgate_sidecar_" + name, Help: help},
+			func() float64 { return float64(read(u.GetStats())) })
+	}
+	return []prometheus.Collector{
+		newCounter("calls_total", "Operations sent to gateways, each counted once.", func(s client.Stats) uint64 { return s.Calls }),
+		newCounter("frames_total", "Request frames sent to gateways.", func(s client.Stats) uint64 { return s.Frames }),
+		newCounter("resent_calls_total", "Operations sent again by a retry, a hedge or a failover.",
+			func(s client.Stats) uint64 { return s.Retries + s.Hedges + s.Failovers }),
+	}
+}
