@@ -8,7 +8,7 @@ VTPROTOBUF_VERSION := v0.6.0
 MODULES := $(dir $(shell find . -name go.mod -not -path './.*'))
 GENERATORS := $(TOOLS)/buf $(TOOLS)/protoc-gen-go $(TOOLS)/protoc-gen-go-vtproto
 
-.PHONY: help build test test-race test-mutations simulate lint lint-dashboard promtool generate check-generated dev bench peers seaweedfs clean
+.PHONY: help build test test-race test-mutations simulate lint lint-dashboard promtool generate check-generated dev bench peers seaweedfs redis-clients lint-redis-clients clean
 
 help: ## List the commands
 	@grep -E '^[a-z-]+:.*## ' $(MAKEFILE_LIST) | sed -E 's/:.*## /\t/' | expand -t 18
@@ -66,8 +66,14 @@ peers: $(TOOLS)/peers/etcd $(TOOLS)/peers/valkey-server ## Install etcd and valk
 
 seaweedfs: $(TOOLS)/peers/weed ## Install SeaweedFS, for the S3 backup test, into .tools/peers; needs micromamba
 
+redis-clients: $(TOOLS)/peers/redis-cli test/redis/clients/node_modules ## Install the Redis clients of test/redis; needs micromamba and npm
+
+lint-redis-clients: redis-clients ## Lint the Python and JavaScript tests of test/redis
+	$(TOOLS)/peers/ruff check --no-cache test/redis/clients
+	npm run --prefix test/redis/clients lint
+
 clean: ## Remove build output and tools
-	rm -rf bin $(TOOLS) internal/dashboard/node_modules
+	rm -rf bin $(TOOLS) internal/dashboard/node_modules test/redis/clients/node_modules
 
 $(TOOLS)/buf:
 	GOBIN=$(TOOLS) go install github.com/bufbuild/buf/cmd/buf@$(BUF_VERSION)
@@ -103,3 +109,14 @@ $(TOOLS)/peers/promtool:
 $(TOOLS)/peers/weed:
 	micromamba create -y -q -p $(TOOLS)/seaweedfs -c conda-forge seaweedfs
 	mkdir -p $(@D) && ln -sf ../seaweedfs/bin/weed $@
+
+# Debian's redis-py speaks only RESP2, so the clients come from conda-forge.
+$(TOOLS)/peers/redis-cli:
+	micromamba create -y -q -p $(TOOLS)/redis-clients -c conda-forge redis-server redis-py ruff
+	mkdir -p $(@D)
+	ln -sf $(TOOLS)/redis-clients/bin/python $(@D)/python-with-redis
+	ln -sf $(TOOLS)/redis-clients/bin/ruff $(TOOLS)/redis-clients/bin/redis-benchmark $(TOOLS)/redis-clients/bin/redis-cli $(@D)
+
+test/redis/clients/node_modules: test/redis/clients/package-lock.json
+	npm ci --no-audit --no-fund --prefix $(@D)
+	touch $@

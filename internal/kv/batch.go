@@ -104,11 +104,12 @@ func (b *Batch) applyRequests(requests []*wire.Request, needResults bool) (resul
 		redisBudgetBytes := request.ResponseBudget()
 		for operationIndex, operation := range request.Operations {
 			var result *wire.Result
-			if operation.Type == wire.OpRedisWrite {
+			switch {
+			case operation.Type == wire.OpRedisWrite:
 				result, err = b.applyBudgetedRedisWrite(request.NamespaceId, operation, &redisBudgetBytes)
-			} else if operation.IsWrite() {
+			case operation.IsWrite():
 				result, err = b.applyWrite(request.NamespaceId, operation)
-			} else if needResults {
+			case needResults:
 				result, err = b.applyRead(request.NamespaceId, operation, &budget)
 			}
 			if err != nil {

@@ -49,19 +49,20 @@ type SidecarConfig struct {
 // Sidecar is a running sidecar process.
 type Sidecar struct {
 	lifecycle
-	upstream     *sidecar.Upstream
-	seeds        []string
-	redisServer  *resp.Server
-	httpServer   *httpapi.Server
-	redisAddress string
-	httpAddress  string
-	stopping     atomic.Bool
-	closeOnce    sync.Once
+	upstream        *sidecar.Upstream
+	seeds           []string
+	isClusterSecure bool
+	redisServer     *resp.Server
+	httpServer      *httpapi.Server
+	redisAddress    string
+	httpAddress     string
+	stopping        atomic.Bool
+	closeOnce       sync.Once
 }
 
 // StartSidecar starts to serve. The sidecar refuses commands until it has reached a gateway.
 func StartSidecar(config SidecarConfig) (*Sidecar, error) {
-	s := &Sidecar{seeds: config.Client.Seeds}
+	s := &Sidecar{seeds: config.Client.Seeds, isClusterSecure: config.Client.CAFile != "" || config.Client.TLS != nil}
 	s.initialize(&config.Network, &config.Logger, config.Security)
 	config.Client.Network = s.plainNetwork
 	s.upstream = sidecar.StartUpstream(config.Client, s.logger, s.fail)
@@ -171,6 +172,9 @@ func (s *Sidecar) checkReady() error {
 
 // fetchStatus asks the gateways in use as well as the seeds, which may be gone.
 func (s *Sidecar) fetchStatus(ctx context.Context) (*wire.ClusterStatus, error) {
+	if s.isClusterSecure {
+		return nil, errors.New("a sidecar's token may not read the status of a secure cluster; ask a gateway or a storage node")
+	}
 	addresses := slices.AppendSeq(slices.Clone(s.seeds), maps.Keys(s.upstream.GetStats().Gateways))
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
 	return controller.FetchStatus(ctx, s.statusPool, addresses)

@@ -45,10 +45,10 @@ func (m *Machine) loadHash() (state keyState) {
 	return state
 }
 
-// loadKeyOfType replies with an error and returns false if the key exists with another type.
-func (m *Machine) loadKeyOfType(expected keyType) (keyState, bool) {
+// loadString replies with an error and returns false if the key is a hash.
+func (m *Machine) loadString() (keyState, bool) {
 	state := m.loadKey()
-	if state.keyType != typeNone && state.keyType != expected {
+	if state.keyType == typeHash {
 		m.replyError(MessageWrongType)
 		return state, false
 	}

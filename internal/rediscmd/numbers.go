@@ -108,7 +108,7 @@ func runDecrBy(m *Machine, arguments [][]byte) {
 }
 
 func (m *Machine) incrementString(delta int64) {
-	if state, ok := m.loadKeyOfType(typeString); ok {
+	if state, ok := m.loadString(); ok {
 		if sum := m.addInteger(state.Value, state.keyType == typeString, delta, MessageNotInteger); sum != nil {
 			m.putString(state, sum, state.ExpiresAtMs)
 		}
@@ -116,7 +116,7 @@ func (m *Machine) incrementString(delta int64) {
 }
 
 func runIncrByFloat(m *Machine, arguments [][]byte) {
-	state, ok := m.loadKeyOfType(typeString)
+	state, ok := m.loadString()
 	if !ok {
 		return
 	}

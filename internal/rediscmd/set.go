@@ -157,7 +157,7 @@ func runGetEx(m *Machine, arguments [][]byte) {
 	if !ok {
 		return
 	}
-	switch state, ok := m.loadKeyOfType(typeString); {
+	switch state, ok := m.loadString(); {
 	case !ok:
 	case state.keyType == typeNone:
 		m.replyNull()

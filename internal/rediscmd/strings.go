@@ -7,7 +7,7 @@ import (
 )
 
 func runGet(m *Machine, _ [][]byte) {
-	if state, ok := m.loadKeyOfType(typeString); ok {
+	if state, ok := m.loadString(); ok {
 		m.replyValue(state.Value, state.keyType == typeString)
 	}
 }
@@ -23,14 +23,14 @@ func runMGet(m *Machine, arguments [][]byte) {
 }
 
 func runGetDel(m *Machine, _ [][]byte) {
-	state, ok := m.loadKeyOfType(typeString)
+	state, ok := m.loadString()
 	if exists := state.keyType == typeString; ok && m.replyValue(state.Value, exists) && exists {
 		m.deleteKey()
 	}
 }
 
 func runDelIfEq(m *Machine, arguments [][]byte) {
-	if state, ok := m.loadKeyOfType(typeString); ok {
+	if state, ok := m.loadString(); ok {
 		isEqual := state.keyType == typeString && bytes.Equal(state.Value, arguments[2])
 		if isEqual {
 			m.deleteKey()
@@ -40,7 +40,7 @@ func runDelIfEq(m *Machine, arguments [][]byte) {
 }
 
 func runStrlen(m *Machine, _ [][]byte) {
-	if state, ok := m.loadKeyOfType(typeString); ok {
+	if state, ok := m.loadString(); ok {
 		m.replyInteger(int64(len(state.Value)))
 	}
 }
@@ -50,7 +50,7 @@ func runGetRange(m *Machine, arguments [][]byte) {
 	last, isLastValid := ParseInteger(arguments[3])
 	if !isFirstValid || !isLastValid {
 		m.replyError(MessageNotInteger)
-	} else if state, ok := m.loadKeyOfType(typeString); ok {
+	} else if state, ok := m.loadString(); ok {
 		m.replyValue(sliceRange(state.Value, first, last), true)
 	}
 }
@@ -74,7 +74,7 @@ func sliceRange(value []byte, first, last int64) []byte {
 }
 
 func runAppend(m *Machine, arguments [][]byte) {
-	if state, ok := m.loadKeyOfType(typeString); ok {
+	if state, ok := m.loadString(); ok {
 		m.overwriteRange(state, int64(len(state.Value)), arguments[2])
 	}
 }
@@ -89,7 +89,7 @@ func runSetRange(m *Machine, arguments [][]byte) {
 		m.replyError("ERR offset is out of range")
 		return
 	}
-	switch state, ok := m.loadKeyOfType(typeString); {
+	switch state, ok := m.loadString(); {
 	case !ok:
 	case len(arguments[3]) == 0:
 		m.replyInteger(int64(len(state.Value)))

@@ -197,7 +197,7 @@ func TestSecureSidecar(t *testing.T) {
 	}
 	admin, err := files.LoadCredentials()
 	requireNoError(t, err)
-	status, _ := fetchURL(t, admin.NewHTTPClient(testTimeout), http.MethodGet, admin.FormatURL(sidecar.AdminAddress, "/v1/status"), "", "")
+	status, _ := fetchURL(t, admin.NewHTTPClient(testTimeout), http.MethodGet, admin.FormatURL(sidecar.AdminAddress, "/metrics"), "", "")
 	requireEqual(t, status, http.StatusOK)
 
 	sdk, err := client.Dial(ctx, client.Config{Seeds: cluster.Manifest().Addresses(localcluster.RoleGateway), CAFile: files.CAFile, Token: password})

@@ -53,7 +53,7 @@ var versionPattern = regexp.MustCompile(`(\d+)\.(\d+)\.\d+`)
 
 // ReadVersion returns an error that includes InstallCommand if the program is missing or too old.
 func (p Program) ReadVersion(ctx context.Context) (string, error) {
-	output, err := exec.CommandContext(ctx, p.Binary, "--version").Output()
+	output, err := exec.CommandContext(ctx, p.Binary, "--version").CombinedOutput()
 	match := versionPattern.FindStringSubmatch(string(output))
 	if err == nil {
 		err = p.checkVersion(match)

@@ -58,6 +58,9 @@ func divideCPUs(allowed []int, spec ClusterSpec) cpuPlan {
 		cpu := plan.gateways[index*len(plan.gateways)/spec.Gateways]
 		plan.byNode[fmt.Sprintf("%s-%d", localcluster.RoleGateway, index)] = []int{cpu}
 	}
+	for index := range spec.Sidecars {
+		plan.byNode[fmt.Sprintf("%s-%d", localcluster.RoleSidecar, index)] = plan.gateways
+	}
 	return plan
 }
 

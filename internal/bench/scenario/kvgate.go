@@ -10,6 +10,7 @@ import (
 	"github.com/kiwave/kvgate/internal/bench/fault"
 	"github.com/kiwave/kvgate/internal/bench/report"
 	"github.com/kiwave/kvgate/internal/bench/sdktarget"
+	"github.com/kiwave/kvgate/internal/bench/target"
 	"github.com/kiwave/kvgate/internal/localcluster"
 )
 
@@ -25,6 +26,15 @@ type kvgateCluster struct {
 
 // onKvgate returns a scenario kind that runs experiment against a preloaded kvgate cluster.
 func onKvgate(experiment experiment) func(context.Context, *environment) (report.Report, error) {
+	return onKvgateThrough(experiment, func(ctx context.Context, cluster *kvgateCluster, spec *Spec) (target.Target, error) {
+		return cluster.dialClients(ctx, spec)
+	})
+}
+
+// dialFunc connects a workload to a running cluster.
+type dialFunc func(context.Context, *kvgateCluster, *Spec) (target.Target, error)
+
+func onKvgateThrough(experiment experiment, dial dialFunc) func(context.Context, *environment) (report.Report, error) {
 	return func(ctx context.Context, env *environment) (result report.Report, err error) {
 		cluster := &kvgateCluster{manifestPath: env.ManifestPath}
 		defer func() { err = errors.Join(err, cluster.stopCluster()) }()
@@ -33,7 +43,7 @@ func onKvgate(experiment experiment) func(context.Context, *environment) (report
 				return nil, err
 			}
 		}
-		store, err := cluster.dialClients(ctx, env.spec)
+		store, err := dial(ctx, cluster, env.spec)
 		if err != nil {
 			return nil, err
 		}
@@ -82,7 +92,7 @@ func (c *kvgateCluster) startCluster(ctx context.Context, env *environment) (err
 	}
 	c.processes, err = localcluster.Start(ctx, localcluster.Options{
 		Binary: binary, DataDir: filepath.Join(c.directory, "cluster"),
-		StorageCount: spec.Storage, GatewayCount: spec.Gateways, ShardCount: spec.Shards, Secure: spec.Secure,
+		StorageCount: spec.Storage, GatewayCount: spec.Gateways, SidecarCount: spec.Sidecars, ShardCount: spec.Shards, Secure: spec.Secure,
 		StorageArgs: spec.StorageArgs, GatewayArgs: spec.GatewayArgs,
 		StorageEnv: spec.StorageEnv, GatewayEnv: spec.GatewayEnv, CPUsByNode: c.cpus.byNode,
 	})
@@ -123,7 +133,7 @@ func (c *kvgateCluster) listServerPIDs() ([]int, error) {
 	}
 	var pids []int
 	for _, node := range manifest.Nodes {
-		if node.Role == localcluster.RoleStorage || node.Role == localcluster.RoleGateway {
+		if node.Role == localcluster.RoleStorage || node.Role == localcluster.RoleGateway || node.Role == localcluster.RoleSidecar {
 			pids = append(pids, node.PID)
 		}
 	}

@@ -19,8 +19,12 @@ func runPeers(ctx context.Context, env *environment) (report.Report, error) {
 	if err := checkPeerWorkload(&env.spec.Workload.Spec); err != nil {
 		return nil, err
 	}
-	return comparePeers(ctx, env, func(config peer.Config, startRate float64) (*capacityReport, error) {
-		run, storeEnv, spec := onKvgate(runCapacity), *env, *env.spec
+	return comparePeers(ctx, env, newCapacitySearch(ctx, env, onKvgate(runCapacity)))
+}
+
+func newCapacitySearch(ctx context.Context, env *environment, runKvgate func(context.Context, *environment) (report.Report, error)) capacitySearch {
+	return func(config peer.Config, startRate float64) (*capacityReport, error) {
+		run, storeEnv, spec := runKvgate, *env, *env.spec
 		storeEnv.spec, spec.Rate = &spec, startRate
 		if config != nil {
 			run, storeEnv.CPUProfilePath = onPeer(config, runCapacity), ""
@@ -28,7 +32,7 @@ func runPeers(ctx context.Context, env *environment) (report.Report, error) {
 		result, err := run(ctx, &storeEnv)
 		measured, _ := result.(*capacityReport) // result is nil if no trial ran.
 		return measured, err
-	})
+	}
 }
 
 // comparePeers measures kvgate and then each peer, with one store running at a time. A peer that is

@@ -25,6 +25,7 @@ var kinds = map[string]func(context.Context, *environment) (report.Report, error
 	"model":       runModel,
 	"config-push": onKvgate(runConfigPush),
 	"distributed": runDistributed,
+	"redis":       runRedis,
 	"peers":       runPeers,
 	"faults":      runFaults,
 	"width":       runWidth,

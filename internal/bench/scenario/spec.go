@@ -52,6 +52,8 @@ type Spec struct {
 	ReadBack              bool                 `yaml:"read_back"`
 
 	Search SearchSpec `yaml:"search"`
+	// Redis is nil unless the kind is redis.
+	Redis *RedisSpec `yaml:"redis,omitempty"`
 	// Peers is nil unless the kind is peers.
 	Peers *PeersSpec `yaml:"peers,omitempty"`
 	// Width is nil unless the kind is width.
@@ -74,6 +76,8 @@ type ScaleSpec struct {
 
 // ClusterSpec is the cluster that a run starts.
 type ClusterSpec struct {
+	// Sidecars share the CPUs of the gateways.
+	Sidecars         int      `yaml:"sidecars,omitempty" range:"0,1000"`
 	Storage          int      `yaml:"storage" range:"3,1000"`
 	Gateways         int      `yaml:"gateways" range:"1,1000"`
 	Shards           int      `yaml:"shards" range:"0,65536"`
@@ -141,7 +145,7 @@ func (s *Spec) Validate() error {
 	if err := yamlfile.CheckRanges(s); err != nil {
 		return err
 	}
-	errs := []error{s.Workload.Validate(), s.validateBurst(), s.validatePeers(), s.validateDistributed(), s.Width.Validate(), s.Model.Validate(), s.Faults.validateKinds()}
+	errs := []error{s.Workload.Validate(), s.validateBurst(), s.validatePeers(), s.validateRedis(), s.validateDistributed(), s.Width.Validate(), s.Model.Validate(), s.Faults.validateKinds()}
 	if _, exists := kinds[s.Kind]; !exists {
 		errs = append(errs, fmt.Errorf("kind=%q must be one of %s", s.Kind, strings.Join(slices.Sorted(maps.Keys(kinds)), ", ")))
 	}
