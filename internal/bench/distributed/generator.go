@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kiwave/kvgate/client"
@@ -83,12 +84,14 @@ func (g *Generator) prepareStore(ctx context.Context) (err error) {
 		Client: g.Client, FirstIndex: firstClient, ClientCount: max(g.Plan.ClientCount*(g.Index+1)/count-firstClient, 1),
 		TenantCount: g.Plan.TenantCount, Submission: g.Plan.Submission,
 	})
+	var keyCount atomic.Int64
 	if err == nil {
-		err = g.workload.Preload(ctx, g.store, workload.SweepOptions{Concurrency: sweepConcurrency})
+		err = g.workload.Preload(ctx, g.store, workload.SweepOptions{Concurrency: sweepConcurrency, CallCount: &keyCount})
 	}
 	g.result.ReadyIn = time.Since(startedAt)
 	if err != nil {
-		return fmt.Errorf("not connected and preloaded by start=%s, after %.1f s: %w", g.Run.GetStart().Format(time.RFC3339), g.result.ReadyIn.Seconds(), err)
+		return fmt.Errorf("not connected and preloaded by start=%s, with %d of about %d keys in %.1f s: %w",
+			g.Run.GetStart().Format(time.RFC3339), keyCount.Load(), g.Plan.Workload.CountKeys()/count, g.result.ReadyIn.Seconds(), err)
 	}
 	fmt.Fprintf(g.Progress, "generator %d: preloaded in %.1f s, starting in %.1f s\n", g.Index, g.result.ReadyIn.Seconds(), time.Until(g.Run.GetStart()).Seconds())
 	return nil
