@@ -78,13 +78,14 @@ func TestRealCluster(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Run("runs with one seed share a cluster", func(t *testing.T) { testClusterReuse(t, binary) })
+	t.Run("runs with one seed share a cluster", func(t *testing.T) { testClusterReuse(t, binary, false) })
+	t.Run("runs share a secure cluster", func(t *testing.T) { testClusterReuse(t, binary, true) })
 	t.Run("width checks every operation", func(t *testing.T) { testWidth(t, binary) })
 	t.Run("cancellation removes the data", func(t *testing.T) { testCancellation(t, binary) })
 }
 
-func testClusterReuse(t *testing.T, binary string) {
-	cluster, err := localcluster.Start(t.Context(), localcluster.Options{Binary: binary, DataDir: t.TempDir(), GatewayCount: 2, ShardCount: 3})
+func testClusterReuse(t *testing.T, binary string, isSecure bool) {
+	cluster, err := localcluster.Start(t.Context(), localcluster.Options{Binary: binary, DataDir: t.TempDir(), GatewayCount: 2, ShardCount: 3, Secure: isSecure})
 	if err != nil {
 		t.Fatal(err)
 	}

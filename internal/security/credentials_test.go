@@ -18,7 +18,7 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -34,13 +34,13 @@ func requireErrorText(t *testing.T, err error, expected string) {
 
 func inOneYear() time.Time { return time.Now().Add(DefaultValidity) }
 
-func createStore(t *testing.T) Store {
+func createStore(t testing.TB) Store {
 	store := Store(filepath.Join(t.TempDir(), "secrets"))
 	requireNoError(t, store.Create([]string{"kvgate.example.com", "192.0.2.1"}, inOneYear()))
 	return store
 }
 
-func loadCredentials(t *testing.T, store Store, name string) *Credentials {
+func loadCredentials(t testing.TB, store Store, name string) *Credentials {
 	credentials, err := Load(store.Directory(name), Roles...)
 	requireNoError(t, err)
 	return credentials

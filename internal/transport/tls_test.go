@@ -193,10 +193,9 @@ func TestTLSRejectionsNameTheirCause(t *testing.T) {
 	})
 }
 
-func runTCPBenchmark(b *testing.B, network Network, options ChannelOptions, size int) {
+func runTCPBenchmark(b *testing.B, network Network, size int) {
 	_, address := startServerOn(b, network, echoPayload, ServerOptions{})
-	options.Network = network
-	channel, request := NewChannel(address, options), newPayload(1, size)
+	channel, request := NewChannel(address, ChannelOptions{Network: network}), newPayload(1, size)
 	defer channel.Close()
 	b.ReportAllocs()
 	for b.Loop() {
@@ -209,24 +208,7 @@ func runTCPBenchmark(b *testing.B, network Network, options ChannelOptions, size
 // With -cpu 1, the time per operation is the CPU time of both ends.
 func BenchmarkRoundTrip(b *testing.B) {
 	for _, size := range []int{128, 4 << 10, 60 << 10} {
-		b.Run(fmt.Sprintf("plain/%d", size), func(b *testing.B) { runTCPBenchmark(b, TCP, ChannelOptions{}, size) })
-		b.Run(fmt.Sprintf("tls/%d", size), func(b *testing.B) { runTCPBenchmark(b, newTLSFixture(b).wrapNetwork(TCP), ChannelOptions{}, size) })
+		b.Run(fmt.Sprintf("plain/%d", size), func(b *testing.B) { runTCPBenchmark(b, TCP, size) })
+		b.Run(fmt.Sprintf("tls/%d", size), func(b *testing.B) { runTCPBenchmark(b, newTLSFixture(b).wrapNetwork(TCP), size) })
 	}
-}
-
-// BenchmarkRotation replaces the connection for every call.
-func BenchmarkRotation(b *testing.B) {
-	options := ChannelOptions{MaxRequests: 1}
-	b.Run("plain", func(b *testing.B) { runTCPBenchmark(b, TCP, options, 128) })
-	b.Run("resumed", func(b *testing.B) { runTCPBenchmark(b, newTLSFixture(b).wrapNetwork(TCP), options, 128) })
-	b.Run("resumed-without-mlkem", func(b *testing.B) {
-		secured := newTLSFixture(b)
-		secured.client.CurvePreferences = []tls.CurveID{tls.X25519}
-		runTCPBenchmark(b, secured.wrapNetwork(TCP), options, 128)
-	})
-	b.Run("full", func(b *testing.B) {
-		secured := newTLSFixture(b)
-		secured.client.ClientSessionCache = nil
-		runTCPBenchmark(b, secured.wrapNetwork(TCP), options, 128)
-	})
 }
