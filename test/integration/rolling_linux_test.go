@@ -109,12 +109,12 @@ func TestRollingRestartWithTLSFailsNoAction(t *testing.T) {
 	t.Logf("action_count=%d", load.actionCount.Load())
 }
 
-// waitForReloads waits until every storage node and gateway has logged reloadCount reloads.
+// waitForReloads waits until every node has logged reloadCount reloads.
 func (c *secureCluster) waitForReloads(t *testing.T, reloadCount int) {
 	for _, node := range c.Manifest().Nodes {
 		waitUntil(c.ctx, t, node.Name+" reloads its credentials", func() bool {
 			content, _ := os.ReadFile(node.LogFile)
-			return node.Role == localcluster.RoleSidecar || strings.Count(string(content), "reloaded the credentials") >= reloadCount
+			return strings.Count(string(content), "reloaded the credentials") >= reloadCount
 		})
 	}
 }

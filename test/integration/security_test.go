@@ -34,7 +34,7 @@ type secureCluster struct {
 }
 
 func startSecureCluster(ctx context.Context, t *testing.T, gatewayCount int) *secureCluster {
-	c := &secureCluster{ctx: ctx, Cluster: startCluster(ctx, t, localcluster.Options{Secure: true, GatewayCount: gatewayCount, ShardCount: 6})}
+	c := &secureCluster{ctx: ctx, Cluster: startCluster(ctx, t, localcluster.Options{Secure: true, GatewayCount: gatewayCount, SidecarCount: 1, ShardCount: 6})}
 	c.storage, c.gateway = c.Manifest().Nodes[0], c.Manifest().Nodes[c.Layout().StorageCount]
 	access, err := c.Manifest().Security.NewTenantAccess(nil)
 	requireNoError(t, err)
@@ -166,6 +166,7 @@ func TestSecureCluster(t *testing.T) {
 	t.Run("open connections", func(t *testing.T) { checkOpenConnections(t, c) })
 	t.Run("backup", func(t *testing.T) { checkBackup(t, c) })
 	t.Run("secrets", func(t *testing.T) { checkSecretsStayHidden(t, c, callers["monitor"]) })
+	t.Run("sidecar ports", func(t *testing.T) { checkSidecarPorts(t, c, callers) })
 }
 
 // checkBinaryPorts tries every method, also those added later, with every caller. The expectations
