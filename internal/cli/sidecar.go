@@ -40,7 +40,6 @@ func newSidecarCommand() *cobra.Command {
 			}
 			return flags.runServer(command, sidecarGCPolicy, func(logger *slog.Logger) (server, error) {
 				flags.config.Logger, flags.config.Registerer = logger, flags.instrumentation.registry
-				flags.credentials.RegisterMetrics(flags.config.Registerer)
 				return node.StartSidecar(flags.config)
 			})
 		},
