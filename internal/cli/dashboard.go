@@ -14,6 +14,7 @@ import (
 	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/dashboard"
 	"github.com/kiwave/kvgate/internal/localcluster"
+	"github.com/kiwave/kvgate/internal/security"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -45,6 +46,10 @@ func (f *clientFlags) serveDashboard(command *cobra.Command, listen string) erro
 		return err
 	}
 	defer pool.Close()
+	// The monitor certificate can read the status but no gateway's telemetry, which contains keys.
+	if _, err := security.Load(f.files.Credentials, security.RoleAdmin); err != nil {
+		return usageError{err}
+	}
 	fetchStatus := func(ctx context.Context) (*wire.ClusterStatus, error) {
 		return controller.FetchStatus(ctx, pool, addresses)
 	}

@@ -5,6 +5,8 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,13 +28,13 @@ func TestPageInChromium(t *testing.T) {
 		advanceSeconds(180)
 		events = v.listEvents()
 	})
+	var replay sync.Once
 	mux := http.NewServeMux()
 	mux.Handle("/prefix/", http.StripPrefix("/prefix", New(Config{})))
 	mux.HandleFunc("/prefix/events", func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Type", "text/event-stream")
-		for _, event := range events {
-			_, _ = writer.Write(event)
-		}
+		// A page that reconnects keeps its history.
+		replay.Do(func() { _, _ = writer.Write(slices.Concat(events...)) })
 		// Repeating the last event keeps the page live and unchanged.
 		for http.NewResponseController(writer).Flush() == nil && request.Context().Err() == nil {
 			time.Sleep(200 * time.Millisecond)

@@ -110,6 +110,18 @@ func TestMonitoringOfASecureCluster(t *testing.T) {
 		}
 	})
 
+	t.Run("kvgate dashboard rejects the monitor certificate and a public address", func(t *testing.T) {
+		for expectedText, arguments := range map[string][]string{
+			"monitor":  {"--credentials", filepath.Join(manifest.Security.Credentials, "../monitor")},
+			"loopback": {"--listen", "0.0.0.0:0"},
+		} {
+			command := exec.CommandContext(ctx, binaryPath, append([]string{"dashboard", "--cluster", cluster.ManifestPath()}, arguments...)...)
+			if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != 2 || !strings.Contains(string(output), expectedText) {
+				t.Errorf("%s: got %s and %s, expected exit code 2 and %q", arguments, command.ProcessState, output, expectedText)
+			}
+		}
+	})
+
 	t.Run("kvgate dashboard serves a browser at its secret URL", func(t *testing.T) {
 		config := client.Config{Seeds: manifest.Addresses(localcluster.RoleGateway)}
 		requireNoError(t, manifest.Security.ConfigureClient(&config))
