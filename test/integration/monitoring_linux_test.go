@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -77,7 +78,7 @@ func startHotPartitionLoad(t *testing.T, kv *client.Client) (expectedText string
 
 func TestMonitoringOfASecureCluster(t *testing.T) {
 	ctx := newTestContext(t)
-	cluster := startCluster(ctx, t, localcluster.Options{Secure: true, GatewayCount: 2, ShardCount: 4})
+	cluster := startCluster(ctx, t, localcluster.Options{Secure: true, GatewayCount: 2, SidecarCount: 1, ShardCount: 4})
 	manifest := cluster.Manifest()
 	credentials, err := manifest.Security.LoadCredentials()
 	requireNoError(t, err)
@@ -243,14 +244,24 @@ func TestTracesAndDashboardOfARunningCluster(t *testing.T) {
 	server := httptest.NewServer(collector)
 	t.Cleanup(server.Close)
 	environment := []string{"OTEL_EXPORTER_OTLP_ENDPOINT=" + server.URL, "OTEL_BSP_SCHEDULE_DELAY=20"}
-	cluster := startCluster(ctx, t, localcluster.Options{GatewayCount: 1, ShardCount: 4, StorageEnv: environment, GatewayEnv: environment})
-	kv, gateway := dialCluster(ctx, t, cluster), cluster.Manifest().Nodes[cluster.Layout().StorageCount]
-	waitForDashboardText(ctx, t, "http://"+cluster.Manifest().Nodes[0].AdminAddress+"/dashboard/", startHotPartitionLoad(t, kv))
+	cluster := startCluster(ctx, t, localcluster.Options{
+		GatewayCount: 1, SidecarCount: 1, ShardCount: 4, StorageEnv: environment, GatewayEnv: environment,
+	})
+	kv, nodes := dialCluster(ctx, t, cluster), cluster.Manifest().Nodes
+	gateway, sidecar := nodes[len(nodes)-2], nodes[len(nodes)-1]
+	expectedText := startHotPartitionLoad(t, kv)
+	for _, node := range []localcluster.NodeInfo{nodes[0], gateway, sidecar} {
+		waitForDashboardText(ctx, t, "http://"+node.AdminAddress+"/dashboard/", expectedText)
+	}
 
-	sdkTraceID, httpTraceID, unsampledTraceID, callerID := trace.TraceID{1}, trace.TraceID{2}, trace.TraceID{3}, trace.SpanID{9}
-	for traceID, flags := range map[trace.TraceID]string{unsampledTraceID: "00", httpTraceID: "01"} {
-		header := fmt.Sprintf("traceparent: 00-%s-%s-%s", traceID, callerID, flags)
-		response := sendRequest(ctx, gateway.HTTPAddress, httpRequest{method: http.MethodPut, path: "/v1/kv/default/a/b", headers: []string{header}})
+	sdkTraceID, httpTraceID, sidecarTraceID, callerID := trace.TraceID{1}, trace.TraceID{2}, trace.TraceID{3}, trace.SpanID{9}
+	sampledTraceIDs := []trace.TraceID{sdkTraceID, httpTraceID, sidecarTraceID}
+	for _, request := range []struct {
+		address, flags string
+		traceID        trace.TraceID
+	}{{gateway.HTTPAddress, "00", trace.TraceID{4}}, {gateway.HTTPAddress, "01", httpTraceID}, {sidecar.HTTPAddress, "01", sidecarTraceID}} {
+		header := fmt.Sprintf("traceparent: 00-%s-%s-%s", request.traceID, callerID, request.flags)
+		response := sendRequest(ctx, request.address, httpRequest{method: http.MethodPut, path: "/v1/kv/default/a/b", headers: []string{header}})
 		if response.status != http.StatusOK {
 			t.Fatalf("PUT with %s: %s", header, response)
 		}
@@ -258,7 +269,7 @@ func TestTracesAndDashboardOfARunningCluster(t *testing.T) {
 	caller := trace.NewSpanContext(trace.SpanContextConfig{TraceID: sdkTraceID, SpanID: callerID, TraceFlags: trace.FlagsSampled})
 	_, err := kv.Put(trace.ContextWithSpanContext(ctx, caller), client.Key{Partition: "a"}, nil)
 	requireNoError(t, err)
-	for _, traceID := range []trace.TraceID{sdkTraceID, httpTraceID} {
+	for _, traceID := range sampledTraceIDs {
 		waitUntil(ctx, t, fmt.Sprintf("trace %s leads from the caller through a gateway to storage", traceID), func() bool {
 			return collector.findChild(traceID, collector.findChild(traceID, callerID, "kvgate.gateway/Execute"), "kvgate.storage/Execute").IsValid()
 		})
@@ -266,7 +277,7 @@ func TestTracesAndDashboardOfARunningCluster(t *testing.T) {
 	collector.mutex.Lock()
 	defer collector.mutex.Unlock()
 	for _, span := range collector.spans {
-		if traceID := trace.TraceID(span.TraceId); traceID != sdkTraceID && traceID != httpTraceID {
+		if !slices.Contains(sampledTraceIDs, trace.TraceID(span.TraceId)) {
 			t.Errorf("a span of an unsampled call was exported: %v", span)
 		}
 	}
