@@ -207,6 +207,17 @@ func TestBackupAndRestoreSurviveKilledCommandsAndNodes(t *testing.T) {
 	ctx, directory := source.ctx, t.TempDir()
 	source.importRandomRows(2, 12_000)
 	expected := source.exportSortedLines()
+	exportDirectory := t.TempDir()
+	export := source.startCommand("", "export", filepath.Join(exportDirectory, "rows"), "--max-rate=6MiB")
+	waitUntil(ctx, t, "the export has started", func() bool {
+		return slices.ContainsFunc(listFiles(t, exportDirectory, "*"), func(path string) bool { info, err := os.Stat(path); return err == nil && info.Size() > 0 })
+	})
+	requireNoError(t, source.Restart("storage-0"))
+	export.requireExit(0, "")
+	exported, err := os.ReadFile(filepath.Join(exportDirectory, "rows"))
+	requireNoError(t, errors.Join(err, source.WaitHealthy(ctx)))
+	requireEqualLines(t, slices.Sorted(strings.Lines(string(exported))), expected)
+
 	writers := startCounterWriters(source)
 	minimums := make([]int64, len(writers.acknowledged))
 	for index := range minimums {
