@@ -56,6 +56,18 @@ linters:
           deny:
             - pkg: github.com/kiwave/kvgate
               desc: gateways and the controller reach storage only through the transport
+        backup:
+          files: ["**/internal/backup/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/kiwave/kvgate/internal/backup
+            - github.com/kiwave/kvgate/internal/controller
+            - github.com/kiwave/kvgate/internal/topology
+            - github.com/kiwave/kvgate/internal/transport
+            - github.com/kiwave/kvgate/internal/wire
+          deny:
+            - pkg: github.com/kiwave/kvgate
+              desc: the backup format does not depend on the storage format
         storage:
           files: ["**/internal/storage/**", "!$test"]
           list-mode: lax

@@ -19,6 +19,9 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
+// compressionWindowBytes keeps the matches in a core's cache; see journal/backup.md.
+const compressionWindowBytes = 512 << 10
+
 // creation is one run of Create.
 type creation struct {
 	cluster  *Cluster
@@ -40,7 +43,8 @@ type fileBuffers struct {
 // Create writes a backup of cluster to store, which must be empty. With resume it may instead hold an
 // unfinished backup of that cluster, whose complete parts are kept.
 func Create(ctx context.Context, cluster *Cluster, store objectstore.Store, resume bool, progress *Progress) (*Summary, error) {
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(cluster.options.Parallelism))
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(compressionWindowBytes),
+		zstd.WithEncoderConcurrency(cluster.options.Parallelism))
 	if err != nil {
 		return nil, err
 	}
