@@ -72,7 +72,6 @@ func newSession(server *Server, connection net.Conn) *session {
 	s.reader.source, s.reader.charge.Budget = connection, options.RequestBudget
 	s.writer.connection, s.writer.stallTimeout, s.writer.charge.Budget = connection, options.StallTimeout, options.ResponseBudget
 	s.writer.progressed.L = &s.writer.mutex
-	s.writer.onStall = func() { server.stats.stalledConnectionCount.Add(1) }
 	s.writer.immediate.attach(connection)
 	s.pipeline = pipeline{server: server, groupIndexes: map[uint64]int{}}
 	s.pipeline.heldCharge.Budget = options.ResponseBudget
@@ -213,8 +212,6 @@ func (s *session) finish(cause error) {
 		s.output = rediscmd.AppendError(s.output, string(violation))
 	case errors.Is(cause, errInputBudget):
 		s.output = append(s.output, encodeFailure(wire.NewRefusal(wire.CodeOverloaded, memoryRetryAfter, cause.Error()))...)
-	case isTimeout(cause) && !s.server.isStopping.Load():
-		s.server.stats.stalledConnectionCount.Add(1)
 	}
 	s.endTransaction()
 	s.reader.charge.Release()
@@ -223,7 +220,9 @@ func (s *session) finish(cause error) {
 	_ = s.connection.SetReadDeadline(time.Now().Add(lingerTimeout))
 	needsLinger := len(s.output) > 0 || errors.Is(cause, errQuit) || s.server.isStopping.Load()
 	s.sendOutput()
-	s.writer.waitUntilDrained()
+	if isTimeout(errors.Join(cause, s.writer.waitUntilDrained())) && !s.server.isStopping.Load() {
+		s.server.stats.stalledConnectionCount.Add(1)
+	}
 	// Closing a socket with unread input resets it, which can discard the replies on their way.
 	if half, ok := s.connection.(interface{ CloseWrite() error }); ok && needsLinger && half.CloseWrite() == nil {
 		_, _ = io.Copy(io.Discard, s.connection)

@@ -24,7 +24,6 @@ type writer struct {
 	connection   net.Conn
 	immediate    immediateWriter
 	stallTimeout time.Duration
-	onStall      func()
 
 	mutex sync.Mutex
 	// progressed is signalled when backlogBytes falls or isDraining ends.
@@ -98,18 +97,16 @@ func (w *writer) writeChunk(chunk []byte) error {
 	if err == nil {
 		return w.connection.SetWriteDeadline(time.Time{})
 	}
-	if isTimeout(err) {
-		w.onStall()
-	}
 	_ = w.connection.Close()
 	return err
 }
 
 // waitUntilDrained returns once all output is sent or has failed.
-func (w *writer) waitUntilDrained() {
+func (w *writer) waitUntilDrained() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for w.isDraining {
 		w.progressed.Wait()
 	}
+	return w.err
 }

@@ -1,0 +1,43 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+func TestExecuteIndependentMergesConcurrentCalls(t *testing.T) {
+	runWithCluster(t, 2, client.Config{}, func(t *testing.T, cluster *fakeCluster, db *client.Client) {
+		runConcurrently(200, func(index int) {
+			partitionKey := []byte(newKey(index).Partition)
+			results := db.ExecuteIndependent([]*wire.Operation{
+				{Type: wire.OpIncrement, PartitionKey: partitionKey, Options: &wire.OperationOptions{Delta: 7}},
+				{Type: wire.OpGet},
+			}, time.Second, nil)
+			expectEqual(t, "value", string(results[0].Value), "7")
+			expectEqual(t, "code without a partition key", results[1].Code, wire.CodeInvalidArgument)
+		})
+		if frameCount := len(cluster.getRequests()); frameCount > 20 {
+			t.Errorf("frame_count=%d, expected at most 20", frameCount)
+		}
+	})
+}
+
+func TestExecuteIndependentReportsASkipOnlyIfNoAttemptExecuted(t *testing.T) {
+	for firstCode, expected := range map[wire.Code]wire.Code{
+		wire.CodeOverloaded: wire.CodeResponseFull, wire.CodeResponseFull: wire.CodeResponseFull, wire.CodeOutcomeUnknown: wire.CodeOutcomeUnknown,
+	} {
+		runWithCluster(t, 2, client.Config{}, func(t *testing.T, cluster *fakeCluster, db *client.Client) {
+			cluster.setResponder(func(received receivedRequest) *wire.Response {
+				if received.index == 0 {
+					return &wire.Response{Results: []*wire.Result{{Code: firstCode}}}
+				}
+				return &wire.Response{Results: []*wire.Result{{Code: wire.CodeResponseFull}}}
+			})
+			results := db.ExecuteIndependent([]*wire.Operation{{Type: wire.OpPut, PartitionKey: []byte("key")}}, time.Second, nil)
+			expectEqual(t, "code after "+firstCode.Name(), results[0].Code, expected)
+		})
+	}
+}
