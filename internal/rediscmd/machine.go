@@ -15,7 +15,7 @@ const (
 	pauseWorkBytes = 1 << 20
 	// maxRecordedReadBytes ends a sequence with writes before a read that would take its replies past
 	// this size, because they are kept in the request record for a day.
-	maxRecordedReadBytes = 2 << 10
+	maxRecordedReadBytes = 4 << 10
 	// maxRetainedBytes and maxRetainedArguments bound the memory that a Machine keeps between programs.
 	maxRetainedBytes     = 64 << 10
 	maxRetainedArguments = 1024

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// baseBufferBytes is the buffer that a connection has without a charge.
 	baseBufferBytes = 8 << 10
+	// keptBufferBytes is the size up to which a grown buffer stays, without a charge. A pipeline that
+	// does not fit the buffer takes one more round trip to the cluster.
+	keptBufferBytes = 64 << 10
 	// maxReadAheadBytes is how far the buffer grows for a long pipeline of complete commands.
 	maxReadAheadBytes = 256 << 10
 	maxInlineBytes    = 64 << 10
@@ -29,7 +31,7 @@ type inputLimits struct {
 var (
 	// The encoding of a command in a program is shorter than in RESP, so every command fits one.
 	authenticatedLimits = inputLimits{2*wire.MaxBatchOperations + 2, wire.MaxValueBytes, wire.MaxRedisProgramBytes}
-	// These suffice for HELLO and AUTH, and need no charge.
+	// These suffice for HELLO and AUTH, and fit the smallest buffer.
 	unauthenticatedLimits = inputLimits{16, baseBufferBytes / 2, baseBufferBytes - 1}
 
 	errInputBudget = errors.New("the sidecar's memory for commands is in use")
@@ -81,8 +83,8 @@ func (r *reader) fill() error {
 		}
 	case r.wasFilled && capacity < maxReadAheadBytes && r.limits == authenticatedLimits:
 		r.resize(2 * capacity)
-	case len(r.buffer) == 0 && capacity > baseBufferBytes && !r.wasFilled:
-		r.resize(baseBufferBytes)
+	case len(r.buffer) == 0 && capacity > keptBufferBytes && !r.wasFilled:
+		r.resize(keptBufferBytes)
 	}
 	size, err := r.source.Read(r.buffer[len(r.buffer):cap(r.buffer)])
 	r.buffer = r.buffer[:len(r.buffer)+size]
@@ -94,7 +96,7 @@ func (r *reader) fill() error {
 }
 
 func (r *reader) resize(capacity int) bool {
-	if deltaBytes := capacity - max(cap(r.buffer), baseBufferBytes); deltaBytes <= 0 {
+	if deltaBytes := max(capacity, keptBufferBytes) - max(cap(r.buffer), keptBufferBytes); deltaBytes <= 0 {
 		r.charge.Add(deltaBytes)
 		r.bounds, r.arguments = append([]int32(nil), r.bounds...), nil
 	} else if !r.charge.TryAdd(deltaBytes) {
