@@ -19,6 +19,7 @@ import (
 // A storeExecutor runs operations on the real state machine, in reverse order since they are independent.
 type storeExecutor struct {
 	mutex sync.Mutex
+	store *kv.Store
 	shard *kv.Shard
 	// intercept, if set, may return a result in place of an operation's execution.
 	intercept func(*wire.Operation) *wire.Result
@@ -50,6 +51,13 @@ func (e *storeExecutor) ExecuteIndependent(operations []*wire.Operation, _ time.
 }
 
 func (e *storeExecutor) applyLocked(operation *wire.Operation) *wire.Result {
+	if !operation.IsWrite() {
+		reads := []kv.ReadCall{{Shard: e.shard, Hash: operation.RoutingHash(), Operation: operation, Result: &wire.Result{}}}
+		if err := e.store.Read(1, reads, wire.MaxResponseBytes); err != nil {
+			panic(err)
+		}
+		return reads[0].Result
+	}
 	batch := e.shard.NewBatch()
 	results, err := batch.Apply(e.shard.State().AppliedIndex+1, 1, &wire.Command{
 		TimeMs: uint64(time.Now().UnixMilli()), Requests: []*wire.Request{{NamespaceId: 1, Operations: []*wire.Operation{operation.CloneVT()}}},
@@ -88,7 +96,7 @@ func newFixture(t *testing.T, options Options) *fixture {
 	requireNoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
-	f := &fixture{t: t, executor: &storeExecutor{shard: shards[0]}, address: listener.Addr().String()}
+	f := &fixture{t: t, executor: &storeExecutor{store: store, shard: shards[0]}, address: listener.Addr().String()}
 	f.server = NewServer(f.executor, options)
 	go func() { _ = f.server.Serve(listener) }()
 	t.Cleanup(f.server.Close)

@@ -113,6 +113,42 @@ func TestWritesAcrossPartitions(t *testing.T) {
 	c.exchange("del a b;get b;mget b a", "-PARTIAL the command failed in 1 of 2", "$-1", "-UNAVAILABLE")
 }
 
+// A token moves around a ring between the reads of one MGET: the next key is created before the current
+// one is deleted. Independent reads could find no token, and so could two equal ones.
+func TestMGetAcrossPartitionsIsAtomic(t *testing.T) {
+	const keyCount = 3
+	f := newFixture(t, Options{})
+	c, random, position := f.dial(), rand.New(rand.NewPCG(1, 0)), 0
+	c.exchange("set 0 token", "+OK")
+	f.executor.setIntercept(func(*wire.Operation) *wire.Result {
+		for random.IntN(2) == 0 {
+			current, next := strconv.Itoa(position), strconv.Itoa((position+1)%keyCount)
+			f.executor.applyLocked(&wire.Operation{Type: wire.OpPut, PartitionKey: []byte(next), Value: []byte("token")})
+			f.executor.applyLocked(&wire.Operation{Type: wire.OpDelete, PartitionKey: []byte(current)})
+			position = (position + 1) % keyCount
+		}
+		return nil
+	})
+	snapshotCount := 0
+	for range 500 {
+		if strings.HasPrefix(c.exchange("mget 0 1 2", "")[0], "-TRYAGAIN") {
+			continue
+		}
+		tokenCount := 0
+		for range keyCount {
+			if c.expectLines("$")[0] != "$-1" {
+				tokenCount += len(c.expectLines("token"))
+			}
+		}
+		if snapshotCount++; tokenCount != 1 {
+			t.Fatalf("token_count=%d, expected 1", tokenCount)
+		}
+	}
+	if snapshotCount < 100 {
+		t.Errorf("snapshot_count=%d, expected at least 100", snapshotCount)
+	}
+}
+
 func TestMGetToleratesOneHotPartition(t *testing.T) {
 	f := newFixture(t, Options{})
 	readCount := uint64(0)
