@@ -159,6 +159,8 @@ func TestReloadSpreadsTheRotationOfConnections(t *testing.T) {
 				t.Fatalf("rotation_count=%d, expected %d", count, expected)
 			}
 		}
+		dialer.mutex.Lock()
+		defer dialer.mutex.Unlock()
 		for _, remote := range dialer.connections {
 			if remote.serial != server.Serial() {
 				t.Fatalf("a connection still has serial=%s, expected %s", remote.serial, server.Serial())

@@ -12,6 +12,8 @@ import (
 const (
 	minDialBackoff = 10 * time.Millisecond
 	maxDialBackoff = 250 * time.Millisecond
+	// maxDenialBackoff is longer, because a denial lasts and each one costs the server a handshake.
+	maxDenialBackoff = 2 * time.Second
 )
 
 // dialState limits a Channel to one dial at a time, with a backoff after each failure.
@@ -88,7 +90,11 @@ func (c *Channel) recordDialFailure(err error) failures {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.dial.cancel()
-	backoff := min(max(2*c.dial.backoff, minDialBackoff), maxDialBackoff)
+	maxBackoff := maxDialBackoff
+	if FindDenial(err) != nil {
+		maxBackoff = maxDenialBackoff
+	}
+	backoff := min(max(2*c.dial.backoff, minDialBackoff), maxBackoff)
 	c.dial = dialState{err: err, backoff: backoff, retryAt: time.Now().Add(addJitter(backoff))}
 	// A connection past the client's own age cap is better than none, but the server's GOAWAY has a deadline.
 	if c.current != nil && c.current.goAwayReceived {

@@ -164,6 +164,23 @@ func TestTLSDeliversNoAlteredRecord(t *testing.T) {
 	})
 }
 
+func TestDeniedChannelDialsRarelyAndRecovers(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		secured := newTLSFixture(t)
+		secured.token = "other"
+		f.startTLS(secured, echoPayload, func([]byte) {})
+		channel := f.newChannel(ChannelOptions{})
+		for range 1000 {
+			requireDenial(t, callEcho(t.Context(), channel, nil), wire.CodeUnauthenticated, "wrong token")
+			time.Sleep(10 * time.Millisecond)
+		}
+		requireEqual(t, "has_at_most_20_dials_in_10_s", f.getDialCount() <= 20, true)
+		secured.token = testToken
+		time.Sleep(maxDenialBackoff)
+		requireError(t, callEcho(t.Context(), channel, nil), nil)
+	})
+}
+
 func TestTLSRejectionsNameTheirCause(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		plain, secured := f.client.Network, newTLSFixture(t)
