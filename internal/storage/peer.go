@@ -155,8 +155,9 @@ func (p *peer) runHeartbeats() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
-		// The heartbeats to all peers are due at the same instants, so that they share one wake-up.
-		timer.Reset(p.node.config.HeartbeatInterval - p.node.getUptime()%p.node.config.HeartbeatInterval)
+		// Heartbeats are due at multiples of the interval on the wall clock, so that those which a node
+		// sends and those which it answers share a wake-up. Each node has few peers, so none gets a burst.
+		timer.Reset(p.node.config.HeartbeatInterval - time.Duration(time.Now().UnixNano())%p.node.config.HeartbeatInterval)
 		due := timer.C
 		if p.isIdle() {
 			due = nil
