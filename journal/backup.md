@@ -1,0 +1,95 @@
+# Backup and restore
+
+## Problem
+
+Replication does not protect against an operator's mistake or the loss of a whole cluster. A backup has to run online at 40 TB, during
+leader changes and splits, and restore into a cluster of another shape without breaking at-most-once writes or version checks.
+
+All times below come from a machine at a load average of 40 to 370. They show orders of magnitude. Options without numbers were reasoned about, not built.
+
+## What to copy
+
+| Option | Verdict |
+| --- | --- |
+| Pebble checkpoints or snapshot chunks | Rejected. The key of an opaque request record depends on its shard's first hash, and namespace IDs are part of every key, so the files would not fit other shard boundaries or another configuration |
+| Stateless paged scans | Rejected for backups. A partition's rows and records are in different tables, so pages would see them at different moments. A restored increment without its record applies twice |
+| One cut across all shards | Rejected. There is no global timestamp, so it needs a write pause, and every node would pin a snapshot for hours |
+| Logical entries from one Pebble snapshot per hash range | Chosen. The partition is also the unit of atomic writes |
+
+The node decides where a snapshot ends: the client asks for a range and gets a prefix of it. That one rule handles splits, bounds the part
+size, and makes resumption a search for gaps. The leader confirms its term with a quorum after it takes the snapshot. With that check
+removed, `TestOnlyAConfirmedLeaderOpensARange` fails. A barrier through the log was the alternative, but a cluster with full disks refuses it,
+and that is when a backup is most needed.
+
+An export only promises recent rows, so it continues a lost snapshot at its cursor. Restarting the range would print rows twice.
+
+## Files
+
+The first plan was one object per part. At 2.4 GB, verifying before applying then needs a second download or a spool file, and uploads need
+multipart state. With 16 MiB files the store is four calls on byte slices. The cost is about 2.5 million objects at 40 TB, so the manifest lists
+parts and each part has its own index.
+
+Compression runs in the command, to keep it off the storage nodes. CPU time on 16 MiB of generated text, one run each:
+
+| Codec | MB/s | Ratio |
+| --- | --- | --- |
+| Zstandard, default | 53 | 2.87 |
+| Zstandard, fastest | 105 | 2.69 |
+| The same with a 512 KiB window (chosen) | 131 | 2.69 |
+| S2 | 279 | 1.83 |
+
+The smaller window did not show in a whole backup of 2 GB: 31.3 s of CPU against 30.6 to 31.9 s. Peak memory fell from about 720 MiB to 590 MiB.
+
+The S3 library is linked into every gateway. Two runs each:
+
+| Build | Binary | Package initialization | RSS of an idle gateway |
+| --- | --- | --- | --- |
+| Neither | 30.9 MB | 4.6–6.7 ms | 18.2–18.4 MiB |
+| minio-go 7.4.1 (chosen) | 32.7 MB | 7.6–8.9 ms | 19.4–19.8 MiB |
+| AWS SDK, S3 client without its credential loader | 33.6 MB | 8.3–8.9 ms | 19.4–19.6 MiB |
+
+## Hiding a half-restored cluster
+
+A flag in the configuration is not enough, because gateways serve from cached state. Loading under new namespace IDs and switching at the end
+leaves `default` writable in the meantime. So the lock is in each shard's replicated state, checked where ownership is checked.
+
+- Locking first and checking emptiness afterwards would stop a production cluster for a moment when the address is wrong. The check is a read,
+  and the lock is conditional on the version counter that the read saw.
+- Emptiness cannot be decided by the keys on disk at apply, because replicas delete expired rows at different times.
+- The first version allowed a lock to be cancelled until a range was marked as loaded. That could expose part of a range, so the first load now forbids it.
+- Restore steps are ordinary operations, so they get admission, write pressure and batching with no code of their own. Ingesting SSTables
+  would save compactions, but needs a second way to replicate data.
+- Verifying the whole backup first reads it twice. It took 1.6 to 3.2 s of a restore of 18 to 37 s, and a damaged backup then changes nothing,
+  so it is the default and `--skip-precheck` is the exception.
+
+Continuing the backup's version counter would reissue the versions of lost writes, and a stale `If-Match` would match other data. A fixed
+gap fails when one backup is restored twice. The counter therefore starts from the clock in microseconds.
+
+Restoring tokens by default would undo a revocation that followed the backup, so it needs `--restore-tokens`.
+
+## Import
+
+Lanes by partition hash, each with one batch in flight, keep the order of a key. At first a lane sent one batch per 4 MiB block of input,
+about 185 rows, and waited for an fsync each time. 600,000 rows of 1 KB, one run each:
+
+| Variant | Time |
+| --- | --- |
+| 16 lanes, one batch per block | 10.3 s |
+| 16 lanes, waiting blocks merged (chosen) | 5.8 s |
+| The same with 6 lanes | 9.5 s |
+| The same with 48 lanes | 5.6 s |
+
+For 2 million rows it went from 66 s to 27–42 s, but the first run had the highest load. Storage now refuses some batches, so more
+concurrency gains nothing.
+
+## Foreground traffic
+
+Three alternating runs of `steady` at 200 actions/s had an action p99 of 432, 465 and 214 ms alone, and 453, 365 and 565 ms during a backup.
+Other work saturated the cores, so this says nothing about the effect. Backups took 26 to 38 s under that load and 12 to 16 s without it.
+A backup of 5.1 million rows finished and verified with one of three nodes paused after 1.5 s.
+
+## Oversized request lines
+
+net/http answers a request line past its header limit with a plain-text 431 and has no hook. A higher limit only moves the threshold, and
+multiplies by 2,048 connections. The server now wraps the connection and replaces that one write with a 413 problem, at any length. It does so
+only while no handler is active, because a stored value may contain the same bytes.
