@@ -58,9 +58,7 @@ func startSeaweedFS(ctx context.Context, t *testing.T) *minio.Client {
 }
 
 func TestBackupToS3(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the commands are separate processes, so the race detector adds nothing")
-	}
+	skipIfShort(t)
 	t.Parallel()
 	ctx := newTestContext(t)
 	s3 := startSeaweedFS(ctx, t)

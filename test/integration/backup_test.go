@@ -36,9 +36,17 @@ type transferCluster struct {
 
 func startTransferCluster(t *testing.T, storageCount, shardCount int) *transferCluster {
 	t.Helper()
+	skipIfShort(t)
 	ctx := newTestContext(t)
 	cluster := startCluster(ctx, t, localcluster.Options{StorageCount: storageCount, GatewayCount: 1, ShardCount: shardCount})
 	return &transferCluster{Cluster: cluster, t: t, ctx: ctx, kv: dialCluster(ctx, t, cluster)}
+}
+
+func skipIfShort(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("the commands are separate processes, so the race detector adds nothing")
+	}
 }
 
 type runningCommand struct {
@@ -224,7 +232,7 @@ func TestBackupAndRestoreSurviveKilledCommandsAndNodes(t *testing.T) {
 		waitUntil(ctx, t, "the counter exists", func() bool { minimums[index] = writers.acknowledged[index].Load(); return minimums[index] > 0 })
 	}
 
-	command := source.startCommand("", "backup", directory, "--parallelism=1", "--max-rate=4MiB")
+	command := source.startCommand("", "backup", directory, "--parallelism=1", "--max-rate=2MiB")
 	waitUntil(ctx, t, "a part is complete", func() bool { return len(listFiles(t, directory, "index/*.json")) > 0 })
 	requireNoError(t, command.Process.Kill())
 	command.requireExit(-1, "")
@@ -241,7 +249,7 @@ func TestBackupAndRestoreSurviveKilledCommandsAndNodes(t *testing.T) {
 		t.Fatalf("the resumed backup did not keep the first run's part: %v", err)
 	}
 
-	command = target.startCommand("", "restore", directory, "--parallelism=1", "--max-rate=4MiB")
+	command = target.startCommand("", "restore", directory, "--parallelism=1", "--max-rate=512KiB")
 	target.waitUntilLocked(len(minimums))
 	requireNoError(t, target.Restart("storage-0"))
 	requireNoError(t, command.Process.Kill())
