@@ -99,7 +99,11 @@ At 120 nodes and 4,096 shards a round took 22 to 24 ms, and 28 to 32 ms when it 
 ## Checks
 
 Each simulation seed adds up to six splits, from a separate random stream, so its other faults keep their schedule. Most start
-within a few round trips of a fault.
+within a few round trips of a fault. 3,600 seeds passed, in which replicas applied 18,431 splits. Two runs of
+`kvbench run faults` had 110 and 82 faults, 24 each during a split, and no violation in over a million operations each.
+
+An earlier run with 46 splits also had no violation, but one shard each stopped for 7.8 s and 6.2 s. The machine's load average
+was in the hundreds and several nodes logged unplanned disk stalls at those times. The cause was not established.
 
 | Planted bug | Detected by seed |
 | --- | --- |
