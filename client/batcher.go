@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// laneWindow is the number of unanswered frames at which a lane holds further calls back.
+	// laneWindow is the window of the lanes of single calls.
 	laneWindow = 8
 	// A group at either limit is sent at once. Both are far below the limits of a request.
 	maxGroupCalls = 512
@@ -47,6 +47,8 @@ type laneKey struct {
 	isWrite   bool
 	// traceParent is empty unless the call is sampled.
 	traceParent string
+	// window is the number of unanswered frames at which the lane holds further calls back.
+	window int
 }
 
 type lane struct {
@@ -97,7 +99,7 @@ func (c *core) joinGroup(now time.Time, key laneKey, deadline time.Time, payload
 	}
 	target.stripe.mutex.Unlock()
 	if isOpener {
-		joined.yieldWhileGrowing(quietYields * min(inFlightCount, laneWindow))
+		joined.yieldWhileGrowing(quietYields * min(inFlightCount, key.window))
 		target.startOrPark(joined)
 	}
 	return joined.execution
@@ -156,7 +158,7 @@ func (g *group) yieldWhileGrowing(quietLimit int) {
 
 func (l *lane) startOrPark(open *group) {
 	l.stripe.mutex.Lock()
-	if !open.isSealed && l.inFlightCount < laneWindow {
+	if !open.isSealed && l.inFlightCount < l.key.window {
 		l.startAndUnlock(open)
 		return
 	}

@@ -134,7 +134,7 @@ func (c *core) executeSingle(ctx context.Context, namespace string, call *single
 		return
 	}
 	state.done = make(chan struct{})
-	run := c.submit(now, laneKey{namespace, findAction(ctx), call.operation.IsWrite(), findTraceParent(ctx)}, computeDeadline(ctx, now, 0), state)
+	run := c.submit(now, laneKey{namespace, findAction(ctx), call.operation.IsWrite(), findTraceParent(ctx), laneWindow}, computeDeadline(ctx, now, 0), state)
 	select {
 	case <-state.done:
 	case <-ctx.Done():

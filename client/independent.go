@@ -7,8 +7,13 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// maxMergedOperations is the count from which operations fill a frame well enough by themselves.
-const maxMergedOperations = 64
+const (
+	// maxMergedOperations is the count from which operations fill a frame well enough by themselves.
+	maxMergedOperations = 64
+	// adapterLaneWindow is below laneWindow, because calls that arrive over sockets are spread out in
+	// time and would each fill a frame poorly (journal/redis.md).
+	adapterLaneWindow = 4
+)
 
 // ExecuteIndependent executes operations in no particular order, in one frame with concurrent calls if
 // they are few, and appends their results to results. It serves kvgate's own protocol adapters;
@@ -22,7 +27,7 @@ func (c *Client) ExecuteIndependent(operations []*wire.Operation, timeout time.D
 	var waiter sync.WaitGroup
 	states := make([]operationState, len(operations))
 	sendable := make([]*operationState, 0, len(operations))
-	key, payloadBytes := laneKey{namespace: c.namespace}, 0
+	key, payloadBytes := laneKey{namespace: c.namespace, window: adapterLaneWindow}, 0
 	for index, operation := range operations {
 		if state := &states[index]; state.prepare(now, operation) {
 			state.waiter, sendable = &waiter, append(sendable, state)

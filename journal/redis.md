@@ -1,0 +1,93 @@
+# The Redis sidecar
+
+Services in other languages need the SDK's routing, batching and retries, and every language has a Redis client. The
+commands must keep Redis's meaning and kvgate's promises, and the sidecar should serve twice the calls of twemproxy.
+
+All timings here are from 20 cores of a machine whose load average was between 25 and 150. They show direction only.
+
+## Where commands run
+
+| Option | Why not |
+| --- | --- |
+| Compose gets, puts and conditions in the sidecar | `SET` must remove a hash, `HSET` must check the type and inherit the TTL, and `APPEND` reads. Each would be a compare-and-swap loop, which starves on a hot key |
+| Add typed operations for each of those | About a dozen new options, and `MULTI` would still need reads in an atomic batch |
+| **Send the encoded commands to the state machine** | Chosen. A command, a transaction or a partition's share of a pipeline is one operation with one request record |
+
+The first two were not built. The cost of the third is that the meaning of a command is part of the log's format.
+
+A 30-byte command can return or rewrite 4 MiB, so a request's size no longer bounds the work of applying it: 1,000 `GETEX`
+would have put 4 GB of records in one Pebble batch. Each request therefore has a work budget that counts only live rows, and
+the writes past it are skipped, without a record, and sent again. The first write of each shard always runs, so a pipeline of 60
+`GETDEL` of 4 MiB values over 48 shards still got `OUTCOMEUNKNOWN` for most of them. That is stated as a limit.
+
+## Layout
+
+A header row per key would make `TYPE`, `HLEN` and `EXPIRE` constant time, but a partition written through the SDK would
+have none, and the point of the sidecar is that all languages share data. So a hash is exactly a partition, and every
+field carries the expiry time. With 100,000 fields `HLEN` took 16 ms, `EXPIRE` 303 ms and `DEL` right after it 262 ms. A `GET` of
+an absent key and an `HSET` of a new field cost a seek.
+
+A write's scan cannot stop after some number of dead keys, as a scan page does, because replicas hold different ones.
+A write that passes over 4,096 of them without finding a live row deletes the range, which changes no logical content.
+
+## Several keys
+
+Proxies split `MSET` and `DEL` silently. That is a weaker meaning, so it is an option and the default is `CROSSSLOT`. A
+real commit protocol across shards would make every SDK read check for intents.
+
+`MGET` is too common to refuse, and independent reads are wrong even without atomic writes: after `SET a` and then `SET b`,
+they can return only the second. The sidecar reads until two reads agree. Equal values or versions are not enough, since an
+absent key can be created and deleted in between, so a read of an absent row also reports a count of removals in its
+cache stripe. Three reads tolerate one partition that always changes. Against two counters that 10 connections incremented
+without pause, 200 `MGET` of both got no `TRYAGAIN`.
+
+The first test of this ran a writer against a real cluster, and passed with the second read removed: two durable writes
+rarely fit between the reads of one frame. The present test applies the writes between the reads itself. It fails without
+the second read, and without the removal count.
+
+## Order in a pipeline
+
+The SDK's ordered batch lets a re-sent read see later writes, which Redis clients would notice. One command per key and
+round trip would make a pipeline of 100 `INCR` take 100 fsyncs. So a partition's commands become one program. Reads among writes then
+end up in the request record, for a day, so a program stops before a read that takes its replies past a size. On `flat`:
+
+| Size | Commands per frame, of 100 per pipeline |
+| --- | --- |
+| 2 KiB | 73 |
+| **4 KiB** | 99.9 |
+
+The first guess for those extra frames was that the read buffer shrank between pipelines and cut them in two. It could, and it
+now keeps up to 64 KiB, but that change alone did not help: 80 before it, at four times the rate, and 73 after.
+
+## The parser
+
+tidwall/redcon 1.6.4 has no limit on a bulk length or an argument count, and parses an incomplete command again from its start
+after each read. Its reader panics on `*1\r\n$9223372036854775807\r\nx\r\n`. Its speed was not measured. The sidecar has its
+own incremental parser, which is fuzzed.
+
+Replies are written by the connection's goroutine without blocking, and only a remainder goes to a second one. A blocking write
+would deadlock with redis-py, which sends a whole pipeline before it reads.
+
+## Speed
+
+`redis-short` with the p99 limit raised to 500 ms because of the other load, one run, with a lane window of 8:
+
+| Client | Sidecar, calls/s | twemproxy, calls/s | Ratio of capacities | Server µs per call, sidecar's cluster and twemproxy's |
+| --- | --- | --- | --- | --- |
+| Pipelined | 275,000 | 96,000 | 2.8 | 42 and 22 |
+| Unpipelined | 72,000 | 45,000 | 1.6 | 151 and 50 |
+
+An earlier run, with the 100 ms limit and the 2 KiB size above, found 17,000 against 44,000 pipelined: on a busy machine
+kvgate's longer path misses a latency limit first.
+
+Pipelined, the sidecar itself took 2.9 µs per call, the gateways 4.0 and storage 35, of which running the commands was 12%.
+Unpipelined, half of the sidecar's profile is system calls, mostly one write per reply, and the cluster's cost is per frame.
+Fewer frames in flight make fuller ones. With 180 connections of `GET` and 76 of `SET`, three alternating runs:
+
+| Frames in flight per lane | Server µs per call | Thousand calls/s |
+| --- | --- | --- |
+| 8, as for the SDK's single calls | 161, 179, 180 | 60, 57, 42 |
+| **4** | 147, 162, 147 | 45, 62, 70 |
+| 2 | 142, 144, 144 | 56, 72, 63 |
+
+2 would make a third concurrent write wait for an fsync even on an idle cluster, for little further gain.
