@@ -56,7 +56,11 @@ func getMemTableBytes(cacheBytes int64) int64 {
 }
 
 func getRowCacheBytes(cacheBytes int64) int64 {
-	return cacheBytes / 3
+	return cacheBytes / 6
+}
+
+func getPartitionCacheBytes(cacheBytes int64) int64 {
+	return cacheBytes / 4
 }
 
 func newPebbleOptions(options Options, health *health, pressure *pressureMonitor, scheduler *compactionScheduler) *pebble.Options {
@@ -68,7 +72,7 @@ func newPebbleOptions(options Options, health *health, pressure *pressureMonitor
 		// A fixed version, because a newer one is irreversible and would prevent a rollback.
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
-		CacheSize:                   options.CacheBytes - getRowCacheBytes(options.CacheBytes),
+		CacheSize:                   options.CacheBytes - getRowCacheBytes(options.CacheBytes) - getPartitionCacheBytes(options.CacheBytes),
 		MemTableSize:                uint64(memTableBytes),
 		MemTableStopWritesThreshold: unreachableThreshold,
 		L0StopWritesThreshold:       unreachableThreshold,

@@ -35,6 +35,8 @@ type readStep struct {
 	cacheEpoch uint64
 	// removalMark is the stripe's before a Redis read, or 0.
 	removalMark uint64
+	// loaded is the get's partition, if the view has just read all of it.
+	loaded *partitionSlot
 }
 
 // noCacheFill is odd, so the row cache rejects a fill with it.
@@ -45,7 +47,8 @@ type reader struct {
 	view  view
 	steps []readStep
 	// hits are the cached gets that follow a step in the request.
-	hits []readStep
+	hits    []readStep
+	scratch cachedPartition
 }
 
 var readerPool = sync.Pool{New: func() any { return new(reader) }}
@@ -103,12 +106,24 @@ func (r *reader) planSteps(namespaceID uint32, calls []ReadCall, budget *respons
 }
 
 func (r *reader) executeSteps(namespaceID uint32, budget *responseBudget) error {
-	for index, step := range r.steps {
-		r.view.arena.expectedValueCount = len(r.steps) - index - 1
-		if err := r.view.executeRead(namespaceID, step, budget); err != nil {
+	for remaining := r.steps; len(remaining) > 0; {
+		run := remaining[:countPartitionGets(remaining)]
+		loaded, err := r.loadPartition(namespaceID, run, budget)
+		if err != nil {
 			return err
 		}
-		refuseIfRestoreStarted(step)
+		for _, step := range run {
+			remaining = remaining[1:]
+			r.view.arena.expectedValueCount, step.loaded = len(remaining), loaded
+			if err := r.view.executeRead(namespaceID, step, budget); err != nil {
+				return err
+			}
+			refuseIfRestoreStarted(step)
+		}
+		if loaded != nil {
+			// From here on a commit may change the rows.
+			run[0].call.Shard.cache.fillPartition(loaded, run[0].cacheEpoch)
+		}
 	}
 	// The iterator is more recent than the hits. If a commit came in between, a hit could be older than
 	// an earlier read of its key in the request, so it is read again from the iterator.
@@ -122,6 +137,31 @@ func (r *reader) executeSteps(namespaceID uint32, budget *responseBudget) error 
 		}
 	}
 	return nil
+}
+
+// countPartitionGets returns how many leading steps are gets of one partition, or 1.
+func countPartitionGets(steps []readStep) int {
+	first, count := steps[0].call, 1
+	for ; first.Operation.Type == wire.OpGet && count < len(steps); count++ {
+		if next := steps[count].call; next.Hash != first.Hash || next.Operation.Type != wire.OpGet ||
+			!bytes.Equal(next.Operation.PartitionKey, first.Operation.PartitionKey) {
+			break
+		}
+	}
+	return count
+}
+
+// loadPartition returns nil unless the gets, which missed the cache, justify loading their partition.
+func (r *reader) loadPartition(namespaceID uint32, gets []readStep, budget *responseBudget) (*partitionSlot, error) {
+	if len(gets) < minGetsPerLoad || gets[0].cacheEpoch%2 == 1 || budget.remainingBytes <= 0 {
+		return nil, nil
+	}
+	call, getCount := gets[0].call, min(len(gets), maxGetsPerLoad)
+	prefix := partition{hash: call.Hash, namespaceID: namespaceID, key: call.Operation.PartitionKey}.encodeRowKey(nil)
+	if cache := call.Shard.cache; !cache.partitions.isWorthLoading(cache.getStripe(prefix).generation.Load(), prefix, getCount) {
+		return nil, nil
+	}
+	return r.view.loadPartition(prefix, getCount, &r.scratch)
 }
 
 // A responseBudget counts the bytes of the read results of one request.
@@ -154,8 +194,11 @@ func (v *view) executeCachedGet(namespaceID uint32, step *readStep, budget *resp
 	if step.cacheEpoch = epoch; !found {
 		return false
 	}
+	if v.cacheBuffers.isBuffered(cached.value) {
+		cached.value = v.arena.copyBytes(cached.value)
+	}
 	call.resetResult()
-	v.setGetResult(step, cached)
+	step.setGetResult(cached)
 	budget.charge(call.Result)
 	return true
 }
@@ -195,24 +238,32 @@ func (v *view) executeRead(namespaceID uint32, step readStep, budget *responseBu
 
 func (v *view) executeGet(target partition, step readStep) error {
 	call := step.call
+	if step.loaded != nil && step.loaded.failedGetCount == 0 {
+		if stored, isKnown := step.loaded.rows.getRow(call.Operation.SortKey); isKnown {
+			step.setGetResult(stored)
+			return nil
+		}
+	}
 	v.keyBuffer = target.appendRowKey(v.keyBuffer[:0], call.Operation.SortKey)
 	stored, err := v.getRow(v.keyBuffer)
 	if err != nil {
 		return err
 	}
 	call.Shard.cache.fill(v.keyBuffer, stored, step.cacheEpoch, &v.cacheBuffers)
-	v.setGetResult(&step, stored)
+	stored.value = v.arena.copyBytes(stored.value)
+	step.setGetResult(stored)
 	return nil
 }
 
-func (v *view) setGetResult(step *readStep, stored row) {
+// setGetResult retains the value of stored.
+func (step *readStep) setGetResult(stored row) {
 	switch call := step.call; {
 	case !stored.isLive(step.state.TimeMs):
 		call.Result.Code = wire.CodeNotFound
 	case stored.isExpired(call.NowMs):
 		call.NeedsLog = true
 	default:
-		call.Result.Value, call.Result.Version = v.arena.copyBytes(stored.value), stored.version
+		call.Result.Value, call.Result.Version = stored.value, stored.version
 	}
 }
 

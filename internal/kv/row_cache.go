@@ -15,11 +15,19 @@ const (
 	cacheStripeCount = 256
 )
 
-// A rowCache holds recently read rows, absent ones included, outside the Go heap. A hit costs a
-// fraction of a seek through the memtables and levels (journal/row-cache.md).
+// A rowCache holds recently read rows, absent ones included: single ones outside the Go heap, and whole
+// partitions. A hit costs a fraction of a seek through the memtables and levels (journal/row-cache.md).
 type rowCache struct {
 	entries        *fastcache.Cache
+	partitions     *partitionCache
 	lastGeneration atomic.Uint64
+}
+
+func newRowCache(cacheBytes int64) *rowCache {
+	return &rowCache{
+		entries:    fastcache.New(int(max(getRowCacheBytes(cacheBytes), 1))),
+		partitions: newPartitionCache(int(getPartitionCacheBytes(cacheBytes))),
+	}
 }
 
 // A shardCache is one shard's part of the rowCache. Commits keep it current.
@@ -65,17 +73,25 @@ type cacheBuffers struct {
 	key, value []byte
 }
 
+// isBuffered reports whether value, from shardCache.get, is valid only until the buffers are used again.
+func (b *cacheBuffers) isBuffered(value []byte) bool {
+	return len(value) > 0 && len(b.value) > 0 && &value[len(value)-1] == &b.value[len(b.value)-1]
+}
+
 func (b *cacheBuffers) encodeKey(stripe *cacheStripe, rowKey []byte) []byte {
 	b.key = append(binary.BigEndian.AppendUint64(b.key[:0], stripe.generation.Load()), rowKey...)
 	return b.key
 }
 
-// get returns the cached row, whose value is valid until buffers is used again. After a miss, the
+// get returns the cached row, whose value may be in buffers. After a miss, the
 // caller may pass epoch to fill with a row from an iterator that it opens afterwards.
 func (c *shardCache) get(rowKey []byte, buffers *cacheBuffers) (cached row, epoch uint64, found bool) {
 	stripe := c.getStripe(rowKey)
 	if epoch = stripe.epoch.Load(); epoch%2 == 1 {
 		return row{}, epoch, false
+	}
+	if cached, found = c.partitions.getRow(stripe.generation.Load(), rowKey); found {
+		return cached, epoch, true
 	}
 	buffers.value, found = c.entries.HasGet(buffers.value[:0], buffers.encodeKey(stripe, rowKey))
 	if !found || len(buffers.value) == 0 {
@@ -92,6 +108,16 @@ func (c *shardCache) fill(rowKey []byte, stored row, epoch uint64, buffers *cach
 	defer c.mutex.Unlock()
 	if epoch%2 == 0 && stripe.epoch.Load() == epoch {
 		c.set(buffers.encodeKey(stripe, rowKey), stored, buffers)
+	}
+}
+
+// fillPartition is fill for a whole partition.
+func (c *shardCache) fillPartition(loaded *partitionSlot, epoch uint64) {
+	stripe := c.getStripe(loaded.prefix)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if epoch%2 == 0 && stripe.epoch.Load() == epoch {
+		c.partitions.addPartition(stripe.generation.Load(), loaded)
 	}
 }
 
@@ -148,7 +174,9 @@ func (u *cacheUpdate) dropPrefix(prefix []byte) {
 // nobody reads here, as on a follower, displace nothing.
 func (u *cacheUpdate) finish(buffers *cacheBuffers) {
 	for _, changed := range u.rows {
-		if key := buffers.encodeKey(u.cache.getStripe(changed.key), changed.key); u.cache.entries.Has(key) {
+		stripe := u.cache.getStripe(changed.key)
+		u.cache.partitions.updateRow(stripe.generation.Load(), changed.key, changed.row)
+		if key := buffers.encodeKey(stripe, changed.key); u.cache.entries.Has(key) {
 			u.cache.set(key, changed.row, buffers)
 		}
 	}

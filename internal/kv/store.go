@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/VictoriaMetrics/fastcache"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -66,7 +65,7 @@ func Open(directory string, options Options) (*Store, error) {
 		incomingDirectory: options.FS.PathJoin(directory, incomingDirectoryName),
 		health:            newHealth(options),
 		pressure:          newPressureMonitor(getMemTableBytes(options.CacheBytes)),
-		rowCache:          &rowCache{entries: fastcache.New(int(max(getRowCacheBytes(options.CacheBytes), 1)))},
+		rowCache:          newRowCache(options.CacheBytes),
 		ingestionSlot:     make(chan struct{}, 1),
 		idle:              make(chan struct{}, 1),
 		closed:            make(chan struct{}),
