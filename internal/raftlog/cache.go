@@ -2,8 +2,12 @@ package raftlog
 
 import "go.etcd.io/raft/v3/raftpb"
 
-// entryOverheadBytes approximates the memory of a cached entry beyond its data.
-const entryOverheadBytes = 160
+const (
+	// entryOverheadBytes approximates the memory of a cached entry beyond its data.
+	entryOverheadBytes = 160
+	// maxCachedAppendCount bounds the objects in the cache, which the garbage collector marks in every cycle.
+	maxCachedAppendCount = 4096
+)
 
 // cacheReference accounts for the entries that one Append added to its log's cache.
 type cacheReference struct {
@@ -34,7 +38,7 @@ func (c *cache) addReferences(references []cacheReference) {
 }
 
 func (c *cache) evictEntries(limitBytes int64, durableEnd position) {
-	for c.sizeBytes > limitBytes {
+	for c.sizeBytes > limitBytes || len(c.references) > maxCachedAppendCount {
 		oldest := c.references[0]
 		c.references[0] = cacheReference{}
 		c.references = c.references[1:]
