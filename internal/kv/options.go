@@ -15,6 +15,8 @@ const (
 	defaultCacheBytes = 256 << 20
 	minMemTableBytes  = 64 << 10
 	maxMemTableBytes  = 128 << 20
+	// compactionSublevelCount is the depth of level 0 at which its compaction starts.
+	compactionSublevelCount = 3
 	// unreachableThreshold disables Pebble's own write stalls; see pressureMonitor.
 	unreachableThreshold = 1 << 20
 )
@@ -63,11 +65,12 @@ func getPartitionCacheBytes(cacheBytes int64) int64 {
 	return cacheBytes / 4
 }
 
-func newPebbleOptions(options Options, health *health, pressure *pressureMonitor, scheduler *compactionScheduler) *pebble.Options {
+func newPebbleOptions(options Options, health *health, pacer *pacer, scheduler *compactionScheduler) *pebble.Options {
 	memTableBytes := getMemTableBytes(options.CacheBytes)
+	pressure := pacer.pressure
 	maxCompactions := min(max(runtime.GOMAXPROCS(0)/4, 2), 8)
 	pebbleOptions := &pebble.Options{
-		FS:     manifestGuardFS{health.guardFS(options.FS), health},
+		FS:     pacingFS{manifestGuardFS{health.guardFS(options.FS), health}, pacer},
 		Logger: health,
 		// A fixed version, because a newer one is irreversible and would prevent a rollback.
 		FormatMajorVersion:          pebble.FormatValueSeparation,
@@ -76,18 +79,23 @@ func newPebbleOptions(options Options, health *health, pressure *pressureMonitor
 		MemTableSize:                uint64(memTableBytes),
 		MemTableStopWritesThreshold: unreachableThreshold,
 		L0StopWritesThreshold:       unreachableThreshold,
-		L0CompactionThreshold:       4,
-		LBaseMaxBytes:               4 * memTableBytes,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, maxCompactions },
-		MaxOpenFiles:                16384,
+		// Pebble counts each sublevel twice.
+		L0CompactionThreshold:      2 * compactionSublevelCount,
+		LBaseMaxBytes:              4 * memTableBytes,
+		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactions },
+		MaxOpenFiles:               16384,
 		// Reads step over every memtable key under a range tombstone until it is flushed.
 		FlushDelayDeleteRange: time.Second,
 		EventListener: &pebble.EventListener{
 			BackgroundError: health.handleBackgroundError,
 			DataCorruption:  health.handleCorruption,
-			FlushEnd:        func(pebble.FlushInfo) { pressure.requestSample() },
-			CompactionEnd:   func(pebble.CompactionInfo) { pressure.requestSample() },
-			TableIngested:   func(pebble.TableIngestInfo) { pressure.requestSample() },
+			FlushBegin:      func(pebble.FlushInfo) { pacer.recordFlushStart() },
+			FlushEnd: func(pebble.FlushInfo) {
+				pacer.recordFlushEnd()
+				pressure.requestSample()
+			},
+			CompactionEnd: func(pebble.CompactionInfo) { pressure.requestSample() },
+			TableIngested: func(pebble.TableIngestInfo) { pressure.requestSample() },
 		},
 	}
 	// Later levels inherit these settings, and double the file size.

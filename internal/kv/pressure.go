@@ -17,7 +17,8 @@ const (
 )
 
 type pressureStatus struct {
-	reason string
+	reason                       string
+	memTableCount, sublevelCount int64
 	// stallEnded is non-nil during a write stall, and is closed at its end.
 	stallEnded chan struct{}
 	stalledAt  time.Time
@@ -68,7 +69,7 @@ func (m *pressureMonitor) takeSample(db *pebble.DB) {
 }
 
 func (m *pressureMonitor) publishStatus(memTableCount, sublevelCount int64) {
-	status := &pressureStatus{}
+	status := &pressureStatus{memTableCount: memTableCount, sublevelCount: sublevelCount}
 	switch {
 	case sublevelCount >= pressureSublevelCount:
 		status.reason = fmt.Sprintf("compaction is behind: level 0 has %d sublevels, writes stall at %d", sublevelCount, stallSublevelCount)

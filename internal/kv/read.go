@@ -65,6 +65,7 @@ func (s *Store) Read(namespaceID uint32, calls []ReadCall, budgetBytes int) erro
 		return err
 	}
 	defer s.release()
+	s.pacer.recordCall(0)
 	r := readerPool.Get().(*reader)
 	r.view.db = s.db
 	budget := responseBudget{remainingBytes: budgetBytes}

@@ -38,6 +38,7 @@ type Store struct {
 	tombstones        []*wire.Tombstone
 	health            *health
 	pressure          *pressureMonitor
+	pacer             *pacer
 	rowCache          *rowCache
 	receiverCount     atomic.Uint64
 	// ingestionSlot serializes ingestions, each with its check for overlapping shards. It is a channel
@@ -73,8 +74,9 @@ func Open(directory string, options Options) (*Store, error) {
 	if err := rewriteManifests(s.fs, s.fs.PathJoin(directory, databaseDirectoryName)); err != nil {
 		return nil, fmt.Errorf("rewrite the manifests in directory=%q: %w", directory, err)
 	}
+	s.pacer = &pacer{pressure: s.pressure}
 	scheduler := newCompactionScheduler(s.health)
-	s.pebbleOptions = newPebbleOptions(options, s.health, s.pressure, scheduler)
+	s.pebbleOptions = newPebbleOptions(options, s.health, s.pacer, scheduler)
 	if err := removeUnusedFiles(s.fs, s.fs.PathJoin(directory, databaseDirectoryName)); err != nil {
 		return nil, fmt.Errorf("open store in directory=%q: %w", directory, err)
 	}
@@ -245,6 +247,7 @@ func (s *Store) commit(build func(*pebble.Batch) error) error {
 		return err
 	}
 	s.pressure.recordWrite(sizeBytes)
+	s.pacer.recordCall(sizeBytes)
 	return s.health.getFailure()
 }
 
@@ -262,6 +265,8 @@ func (s *Store) Flush() error {
 		return err
 	}
 	defer s.release()
+	s.pacer.waiterCount.Add(1)
+	defer s.pacer.waiterCount.Add(-1)
 	flushed, err := s.db.AsyncFlush()
 	if err != nil {
 		return err

@@ -1,0 +1,100 @@
+package kv
+
+import (
+	"math"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// pacingSlice is how long a job works between two sleeps.
+	pacingSlice = 300 * time.Microsecond
+	// maxChargedSlice keeps a wait for the disk or for a CPU from counting as work.
+	maxChargedSlice = time.Millisecond
+	// minBackgroundShare is the share of the node's CPUs that a job gets without a backlog.
+	minBackgroundShare = 1.0 / 24
+	// A job's share doubles this many times per memtable of writes that arrive while it is due.
+	flushDoublings, compactionDoublings = 4, 1.5
+)
+
+// A pacer spreads flushes and compactions over time, so that they run about as fast as the writes that
+// cause them. The Go scheduler has no priorities, so at full speed they would take CPUs from requests
+// for seconds at a time (journal/pacing.md).
+type pacer struct {
+	pressure *pressureMonitor
+	// callCount counts reads and commits. A job is not paced while it stands still.
+	callCount atomic.Uint64
+	// waiterCount counts the calls that wait for a flush.
+	waiterCount atomic.Int64
+	// flushingBytes and flushedBytes are the values of committedBytes at the start of the latest flush
+	// and of the latest finished one.
+	committedBytes, flushingBytes, flushedBytes atomic.Int64
+}
+
+func (p *pacer) recordCall(committedBytes int) {
+	p.callCount.Add(1)
+	p.committedBytes.Add(int64(committedBytes))
+}
+
+func (p *pacer) recordFlushStart() { p.flushingBytes.Store(p.committedBytes.Load()) }
+
+func (p *pacer) recordFlushEnd() { p.flushedBytes.Store(p.flushingBytes.Load()) }
+
+func (p *pacer) countMemTablesSince(mark *atomic.Int64) float64 {
+	return float64(p.committedBytes.Load()-mark.Load()) / float64(p.pressure.memTableBytes)
+}
+
+// computeDutyCycle returns the fraction of the time for which a job may work. It can exceed 1.
+func (p *pacer) computeDutyCycle(isFlush bool) float64 {
+	status := p.pressure.status.Load()
+	if status.reason != "" || isFlush && status.memTableCount > 2 || isFlush && p.waiterCount.Load() > 0 {
+		return 1
+	}
+	doublings := flushDoublings * p.countMemTablesSince(&p.flushingBytes)
+	if !isFlush {
+		doublings = compactionDoublings * max(float64(status.sublevelCount-compactionSublevelCount)+p.countMemTablesSince(&p.flushedBytes), 0)
+	}
+	return minBackgroundShare * float64(runtime.GOMAXPROCS(0)) * math.Exp2(doublings)
+}
+
+// A pacingFS paces the files that flushes and compactions write. Pebble hands each block to the writer
+// synchronously, so a sleep there stops the whole job.
+type pacingFS struct {
+	vfs.FS
+	pacer *pacer
+}
+
+func (fs pacingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	isFlush := category == "pebble-memtable-flush"
+	if err != nil || !isFlush && category != "pebble-compaction" {
+		return file, err
+	}
+	return &pacedFile{File: file, pacer: fs.pacer, isFlush: isFlush, sliceStart: time.Now()}, nil
+}
+
+func (fs pacingFS) Unwrap() vfs.FS { return fs.FS }
+
+type pacedFile struct {
+	vfs.File
+	pacer      *pacer
+	isFlush    bool
+	sliceStart time.Time
+	// callCount is the pacer's at the end of the previous slice.
+	callCount uint64
+}
+
+func (f *pacedFile) Write(data []byte) (int, error) {
+	if worked := time.Since(f.sliceStart); worked >= pacingSlice {
+		previousCount := f.callCount
+		f.callCount = f.pacer.callCount.Load()
+		if duty := f.pacer.computeDutyCycle(f.isFlush); duty < 1 && f.callCount != previousCount {
+			time.Sleep(time.Duration(float64(min(worked, maxChargedSlice)) * (1/duty - 1)))
+		}
+		f.sliceStart = time.Now()
+	}
+	return f.File.Write(data)
+}
