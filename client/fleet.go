@@ -257,9 +257,10 @@ func (f *fleet) sendProbeLocked(now time.Time, backend *balancer.Backend) {
 
 func convertLoad(load *wire.Load) balancer.Load {
 	return balancer.Load{
-		OutstandingCalls: int(load.GetOutstandingCalls()),
-		QueueDelay:       time.Duration(load.GetQueueDelayUs()) * time.Microsecond,
-		UnavailableRatio: float64(load.GetUnavailableRatio()),
+		OutstandingCalls:  int(load.GetOutstandingCalls()),
+		QueueDelay:        time.Duration(load.GetQueueDelayUs()) * time.Microsecond,
+		ConcurrencyExcess: float64(load.GetConcurrencyExcess()),
+		UnavailableRatio:  float64(load.GetUnavailableRatio()),
 	}
 }
 

@@ -19,6 +19,8 @@ type Load struct {
 	QueueDelay       time.Duration
 	// UnavailableRatio is the recent fraction of calls that it refused as unavailable.
 	UnavailableRatio float64
+	// ConcurrencyExcess is its recent concurrency over the fleet's mean, minus 1.
+	ConcurrencyExcess float64
 }
 
 // Backend is one client's view of one gateway.

@@ -25,12 +25,17 @@ const (
 	SignalMemberAge
 	// SignalUnavailability is the gateway's reported ratio of calls refused as unavailable.
 	SignalUnavailability
+	// SignalConcurrencyExcess is the gateway's reported concurrency relative to the fleet.
+	SignalConcurrencyExcess
 )
 
 // Scores are estimated delays in nanoseconds, which puts all signals on one scale.
 const (
 	// callCost is the delay that one outstanding call adds.
 	callCost = float64(30 * time.Microsecond)
+	// excessCost is the cost of twice the fleet's mean concurrency. A count of outstanding calls is mostly
+	// noise at moderate load, so only this average evens out the gateways over seconds.
+	excessCost = float64(2 * time.Millisecond)
 	// fullPenaltyCost outweighs the load of any gateway that is not overloaded, because a gateway
 	// that refuses at once looks idle.
 	fullPenaltyCost = float64(50 * time.Millisecond)
@@ -70,6 +75,9 @@ func (b *Balancer) computeReportCost(load Load) float64 {
 	}
 	if !b.ignores(SignalQueueDelay) {
 		cost += float64(load.QueueDelay)
+	}
+	if !b.ignores(SignalConcurrencyExcess) && load.ConcurrencyExcess >= -1 {
+		cost += (1 + min(load.ConcurrencyExcess, 1)) * excessCost
 	}
 	if !b.ignores(SignalUnavailability) && load.UnavailableRatio > 0 {
 		cost += min(load.UnavailableRatio, 1) * fullPenaltyCost

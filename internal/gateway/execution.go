@@ -217,7 +217,7 @@ func (e *execution) finish(now time.Time) {
 	g.removeExecution(e)
 	e.releaseResources(true)
 	g.admission.Release(now, e.ticket, now.Sub(e.startedAt))
-	g.concurrency.recordCompletion(e.ticket.Calls, now.Sub(e.receivedAt)+e.schedulerDelay)
+	g.concurrency.RecordCompletion(e.ticket.Calls, now.Sub(e.receivedAt)+e.schedulerDelay)
 	results := e.results[:len(e.request.Operations)]
 	g.countCompletion(e.ticket.Calls, now.Sub(e.receivedAt), results)
 	g.unavailable.RecordFrame(now, countUnavailable(results), len(results))

@@ -145,7 +145,7 @@ func (e *execution) handleResponse(frame *frame, payload []byte, err error) {
 		e.failFrameLocked(now, frame, err)
 		e.dispatchLocked(now)
 	default:
-		e.gateway.concurrency.observeFleet(now, response.Load)
+		e.gateway.concurrency.ObserveFleetMean(now, float64(response.Load.GetFleetMeanConcurrency()))
 		e.retainResponseLocked(frame, response, len(payload))
 		if e.applyResponseLocked(now, frame, response) {
 			e.dispatchLocked(now)

@@ -61,7 +61,8 @@ type Gateway struct {
 	scheduler     schedulerMonitor
 	fanOutLimiter *rate.Limiter
 	directory     *directory
-	concurrency   concurrencyTracker
+	concurrency   balancer.ConcurrencyMeter
+	startedAt     time.Time
 
 	view atomic.Pointer[view]
 	// viewMutex serializes the writers of view.
@@ -69,7 +70,7 @@ type Gateway struct {
 	viewChanged chan struct{}
 	// seedChannels reach the seeds that the cluster state does not list under the same address.
 	seedChannels *transport.Pool
-	// storageSheddingUntil is when every node's advice has expired, relative to concurrency.startedAt.
+	// storageSheddingUntil is when every node's advice has expired, relative to startedAt.
 	storageSheddingUntil atomic.Int64
 	parkedQuota          quota
 
@@ -112,7 +113,7 @@ func New(config Config) (*Gateway, error) {
 		executions:    map[*execution]struct{}{},
 	}
 	g.announcedLeaders = make(chan []*wire.ShardLeader, maxQueuedAnnouncements)
-	g.concurrency.startedAt = time.Now()
+	g.startedAt = time.Now()
 	g.view.Store(newView(&membership{}, topology.NewRoutingTable()))
 	g.metrics = newMetrics(g)
 	if err := g.metrics.register(config.Registerer); err != nil {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/balancer"
 	"github.com/kiwave/kvgate/internal/membudget"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -100,14 +101,14 @@ func TestConcurrencyRatioFollowsTrafficAndExpires(t *testing.T) {
 	var g Gateway
 	now := time.Unix(1, 0)
 	for range 30 {
-		now = now.Add(reportInterval)
-		g.concurrency.recordCompletion(12, reportInterval)
-		g.concurrency.observeFleet(now, &wire.Load{FleetMeanConcurrency: 4})
+		now = now.Add(balancer.ConcurrencyReportInterval)
+		g.concurrency.RecordCompletion(12, balancer.ConcurrencyReportInterval)
+		g.concurrency.ObserveFleetMean(now, 4)
 	}
 	if ratio := g.ConcurrencyRatio(now); ratio < 2.99 || ratio > 3 {
 		t.Errorf("ratio=%v, expected 3", ratio)
 	}
-	if ratio := g.ConcurrencyRatio(now.Add(fleetMeanLifetime)); ratio != 0 {
+	if ratio := g.ConcurrencyRatio(now.Add(time.Second)); ratio != 0 {
 		t.Errorf("ratio=%v without traffic, expected 0", ratio)
 	}
 }

@@ -206,9 +206,10 @@ func (g *Gateway) newFailureResponse(now time.Time, failure *wire.Result) *wire.
 
 func (g *Gateway) getLoad(now time.Time) *wire.Load {
 	return &wire.Load{
-		UnavailableRatio: float32(g.unavailable.GetRatio(now)),
-		OutstandingCalls: uint32(g.admission.OutstandingCalls()),
-		QueueDelayUs:     uint32(min(g.admission.QueueDelay(now), wire.MaxTimeout).Microseconds()),
+		UnavailableRatio:  float32(g.unavailable.GetRatio(now)),
+		ConcurrencyExcess: float32(g.concurrency.GetComparison(now).Excess),
+		OutstandingCalls:  uint32(g.admission.OutstandingCalls()),
+		QueueDelayUs:      uint32(min(g.admission.QueueDelay(now), wire.MaxTimeout).Microseconds()),
 	}
 }
 

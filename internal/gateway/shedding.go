@@ -10,7 +10,7 @@ import (
 // findStorageShedding returns the highest level among the storage nodes that lead the request's
 // shards. A request that one of them would refuse is sent to none, and the others' traffic is spared.
 func (e *execution) findStorageShedding(now time.Time) (highest admission.Shedding) {
-	if now.Sub(e.gateway.concurrency.startedAt) >= time.Duration(e.gateway.storageSheddingUntil.Load()) {
+	if now.Sub(e.gateway.startedAt) >= time.Duration(e.gateway.storageSheddingUntil.Load()) {
 		return highest
 	}
 	view, previousNode := e.gateway.view.Load(), noNode
@@ -27,7 +27,7 @@ func (e *execution) recordSheddingLocked(now time.Time, node *storageNode, load 
 	shedding := admission.Shedding{Level: load.GetShedLevel(), Partition: load.GetShedPartition()}
 	node.advice.Record(now, node.address, &e.ticket, shedding)
 	if shedding.Level > 0 {
-		e.gateway.storageSheddingUntil.Store(int64(now.Sub(e.gateway.concurrency.startedAt) + admission.AdviceLifetime))
+		e.gateway.storageSheddingUntil.Store(int64(now.Sub(e.gateway.startedAt) + admission.AdviceLifetime))
 		// The client cannot apply the level of a partition that dominates only one node's frame.
 		if shedding.Partition == 0 || shedding.Partition == e.ticket.Partition {
 			e.shedding = e.shedding.Max(shedding)

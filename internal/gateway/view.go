@@ -22,7 +22,7 @@ type storageNode struct {
 	quota     quota
 	advice    admission.Advice
 	stopWatch context.CancelFunc
-	// reportedAt is the concurrencyTracker's time of the last report to this node.
+	// reportedAt is the gateway's age at the last report to this node.
 	reportedAt atomic.Int64
 }
 

@@ -1112,6 +1112,8 @@ type Load struct {
 	ShedLevel float32 `protobuf:"fixed32,3,opt,name=shed_level,json=shedLevel,proto3" json:"shed_level,omitempty"`
 	// If not 0, shed_level applies to the partition with this hash, and not to the tenant and priority.
 	ShedPartition uint64 `protobuf:"fixed64,4,opt,name=shed_partition,json=shedPartition,proto3" json:"shed_partition,omitempty"`
+	// From a gateway: its concurrency over the fleet's mean, minus 1, averaged over about a second.
+	ConcurrencyExcess float32 `protobuf:"fixed32,5,opt,name=concurrency_excess,json=concurrencyExcess,proto3" json:"concurrency_excess,omitempty"`
 	// From a gateway: the recent fraction of calls that it refused as CODE_UNAVAILABLE.
 	UnavailableRatio float32 `protobuf:"fixed32,13,opt,name=unavailable_ratio,json=unavailableRatio,proto3" json:"unavailable_ratio,omitempty"`
 	// From a storage node, in answer to a concurrency_report: the mean over all gateways.
@@ -1176,6 +1178,13 @@ func (x *Load) GetShedLevel() float32 {
 func (x *Load) GetShedPartition() uint64 {
 	if x != nil {
 		return x.ShedPartition
+	}
+	return 0
+}
+
+func (x *Load) GetConcurrencyExcess() float32 {
+	if x != nil {
+		return x.ConcurrencyExcess
 	}
 	return 0
 }
@@ -1540,13 +1549,14 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\bResponse\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.kvgate.v1.ResultR\aresults\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.kvgate.v1.ResultR\afailure\x12#\n" +
-	"\x04load\x18\x03 \x01(\v2\x0f.kvgate.v1.LoadR\x04load\"\xab\x02\n" +
+	"\x04load\x18\x03 \x01(\v2\x0f.kvgate.v1.LoadR\x04load\"\xda\x02\n" +
 	"\x04Load\x12+\n" +
 	"\x11outstanding_calls\x18\x01 \x01(\rR\x10outstandingCalls\x12$\n" +
 	"\x0equeue_delay_us\x18\x02 \x01(\rR\fqueueDelayUs\x12\x1d\n" +
 	"\n" +
 	"shed_level\x18\x03 \x01(\x02R\tshedLevel\x12%\n" +
-	"\x0eshed_partition\x18\x04 \x01(\x06R\rshedPartition\x12+\n" +
+	"\x0eshed_partition\x18\x04 \x01(\x06R\rshedPartition\x12-\n" +
+	"\x12concurrency_excess\x18\x05 \x01(\x02R\x11concurrencyExcess\x12+\n" +
 	"\x11unavailable_ratio\x18\r \x01(\x02R\x10unavailableRatio\x124\n" +
 	"\x16fleet_mean_concurrency\x18\x0e \x01(\x02R\x14fleetMeanConcurrency\x12'\n" +
 	"\x0fconfig_revision\x18\x0f \x01(\x04R\x0econfigRevision\"T\n" +

@@ -291,6 +291,7 @@ func (m *Load) CloneVT() *Load {
 	r.QueueDelayUs = m.QueueDelayUs
 	r.ShedLevel = m.ShedLevel
 	r.ShedPartition = m.ShedPartition
+	r.ConcurrencyExcess = m.ConcurrencyExcess
 	r.UnavailableRatio = m.UnavailableRatio
 	r.FleetMeanConcurrency = m.FleetMeanConcurrency
 	r.ConfigRevision = m.ConfigRevision
@@ -779,6 +780,9 @@ func (this *Load) EqualVT(that *Load) bool {
 		return false
 	}
 	if this.ShedPartition != that.ShedPartition {
+		return false
+	}
+	if this.ConcurrencyExcess != that.ConcurrencyExcess {
 		return false
 	}
 	if this.UnavailableRatio != that.UnavailableRatio {
@@ -1651,6 +1655,12 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x6d
 	}
+	if m.ConcurrencyExcess != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.ConcurrencyExcess))))
+		i--
+		dAtA[i] = 0x2d
+	}
 	if m.ShedPartition != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ShedPartition))
@@ -2199,6 +2209,9 @@ func (m *Load) SizeVT() (n int) {
 	}
 	if m.ShedPartition != 0 {
 		n += 9
+	}
+	if m.ConcurrencyExcess != 0 {
+		n += 5
 	}
 	if m.UnavailableRatio != 0 {
 		n += 5
@@ -4192,6 +4205,17 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ShedPartition = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConcurrencyExcess", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ConcurrencyExcess = float32(math.Float32frombits(v))
 		case 13:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableRatio", wireType)
@@ -6570,6 +6594,17 @@ func (m *Load) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ShedPartition = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConcurrencyExcess", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ConcurrencyExcess = float32(math.Float32frombits(v))
 		case 13:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableRatio", wireType)

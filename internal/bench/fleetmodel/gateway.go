@@ -70,6 +70,8 @@ type gateway struct {
 	queue       []*frame
 	isBusy      bool
 	unavailable balancer.UnavailabilityMeter
+	meter       balancer.ConcurrencyMeter
+	comparedAt  time.Duration
 
 	slowedUntil, pausedUntil, refusingUntil time.Duration
 	concurrency                             integral
@@ -95,6 +97,7 @@ func (g *gateway) handleEvent(m *model) {
 	case f.phase == phaseStorageReply:
 		g.admission.Release(m.getTime(), f.ticket, m.now-f.admittedAt)
 		g.unavailable.RecordFrame(m.getTime(), 0, 1)
+		g.recordCompletion(m, f)
 		f.phase = phaseResponse
 	case f.action != nil && g.admitFrame(m, f):
 		f.phase, f.admittedAt, delay = phaseStorageReply, m.now, f.storageDelay
@@ -106,12 +109,28 @@ func (g *gateway) handleEvent(m *model) {
 	if f.phase == phaseResponse {
 		f.load = balancer.Load{OutstandingCalls: g.admission.OutstandingCalls(), QueueDelay: g.admission.QueueDelay(m.getTime())}
 		f.load.UnavailableRatio = g.unavailable.GetRatio(m.getTime())
+		f.load.ConcurrencyExcess = g.meter.GetComparison(m.getTime()).Excess
 	}
 	if m.now < g.slowedUntil {
 		cost *= slowdownFactor
 	}
 	m.scheduleEvent(m.now+time.Duration(cost), g)
 	m.scheduleEvent(m.now+time.Duration(cost)+delay, f)
+}
+
+// recordCompletion stands for the exchange of concurrency reports with storage.
+func (g *gateway) recordCompletion(m *model, f *frame) {
+	g.meter.RecordCompletion(f.ticket.Calls, m.now-f.admittedAt)
+	if m.now-m.meanComputedAt >= balancer.ConcurrencyReportInterval {
+		m.meanConcurrency, m.meanComputedAt = 0, m.now
+		for _, listed := range m.gateways[:m.listedCount] {
+			m.meanConcurrency += listed.meter.SampleConcurrency(m.getTime()) / float64(m.listedCount)
+		}
+	}
+	if m.now-g.comparedAt >= balancer.ConcurrencyReportInterval {
+		g.comparedAt = m.now
+		g.meter.ObserveFleetMean(m.getTime(), m.meanConcurrency)
+	}
 }
 
 func (g *gateway) admitFrame(m *model, f *frame) bool {

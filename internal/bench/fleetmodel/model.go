@@ -31,9 +31,11 @@ type model struct {
 	faultStart, faultEnd, end time.Duration
 	events                    eventQueue
 
-	gateways    []*gateway
-	listedCount int
-	clients     []*client
+	gateways        []*gateway
+	listedCount     int
+	clients         []*client
+	meanConcurrency float64
+	meanComputedAt  time.Duration
 	// extraStorageDelay is added to every stage.
 	extraStorageDelay time.Duration
 	// unexpired holds actions in arrival order, which is also the order of their deadlines.

@@ -47,7 +47,8 @@ var variants = map[string]variant{
 	"lifo-no-caps": {pool: poolLIFO, noConnectionCaps: true},
 	"lifo-control": {pool: poolLIFO, noConnectionCaps: true, noShedding: true},
 
-	"no-reports":         {ignored: balancer.SignalReportedCalls | balancer.SignalQueueDelay},
+	"no-reports":         {ignored: balancer.SignalReportedCalls | balancer.SignalQueueDelay | balancer.SignalConcurrencyExcess},
+	"no-excess":          {ignored: balancer.SignalConcurrencyExcess},
 	"no-reported-calls":  {ignored: balancer.SignalReportedCalls},
 	"no-queue-delay":     {ignored: balancer.SignalQueueDelay},
 	"no-local-calls":     {ignored: balancer.SignalLocalCalls},

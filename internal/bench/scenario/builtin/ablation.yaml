@@ -3,7 +3,7 @@ kind: model
 model:
   experiments:
     - situations: [slowed]
-      variants: [default, no-reports, no-reported-calls, no-queue-delay, no-probes, two-and-latest, five-choices, full-scan]
+      variants: [default, no-reports, no-reported-calls, no-queue-delay, no-excess, no-probes, two-and-latest, five-choices, full-scan]
     - situations: [lone-burst]
       variants: [default, no-reported-calls, no-local-calls, no-growth, full-scan]
     - situations: [paused]
@@ -11,6 +11,6 @@ model:
     - situations: [refusing]
       variants: [default, no-penalty, no-unavailability, no-refusal-signals, no-retries]
     - situations: [scale-out]
-      variants: [default, no-rotation]
+      variants: [default, no-rotation, no-excess]
     - situations: [burst]
       variants: [default, no-shedding, no-local-refusal, no-action-hash, no-in-progress, per-frame-refusal, no-retry-budget, lifo, lifo-no-caps, lifo-control]
