@@ -56,6 +56,9 @@ type Config struct {
 	// MinQueuedCalls is the shortest queue that can be overload. The delay of a shorter one comes
 	// from outside, such as a busy machine, and shedding would not lower it. The default is 64.
 	MinQueuedCalls int
+	// Margin is how far the level that the server enforces lies below the one that it reports. If the
+	// previous hop obeys the reports, refusals then happen there, and do not wait in this server's queues.
+	Margin float64
 	// MaxTenants bounds the tenants with their own share; the rest share one. The default is 1,024.
 	MaxTenants int
 	// Disabled admits everything and only measures. It saves nothing and removes all overload
@@ -98,6 +101,8 @@ type Controller struct {
 	outstandingBytes int64
 	lastSheddingAt   time.Time
 	anonymousCount   uint64
+	starts           startRate
+	utilization      float64
 	detector         detector
 	tenants          tenantTable
 	partitions       partitionTable
@@ -125,6 +130,10 @@ func (c *Controller) Admit(now time.Time, ticket Ticket) Decision {
 	}
 	cost := float64(ticket.Calls + ticket.Bytes/bytesPerCall)
 	ticketFlow.usage += cost
+	if !ticket.InProgress {
+		ticketFlow.starts.windowCount++
+		c.starts.windowCount++
+	}
 	c.partitions.recordCalls(ticket.Partition, cost)
 	c.outstandingCalls.Add(int64(ticket.Calls))
 	c.outstandingBytes += int64(ticket.Bytes)
@@ -159,7 +168,7 @@ func (c *Controller) findRefusalLocked(ticket *Ticket, tenant *tenant, shedding 
 		return ""
 	case ticket.Timeout < 0:
 		return ReasonDeadline
-	case shedding.Refuses(ticket):
+	case (Shedding{Level: shedding.Level - float32(c.config.Margin)}).Refuses(ticket):
 		return ReasonOverload
 	case outstandingCalls == 0:
 		return ""
@@ -188,6 +197,7 @@ func (c *Controller) advanceLocked(now time.Time) {
 	decay := math.Exp(-float64(elapsed) / float64(usageTimeConstant))
 	c.tenants.decayUsage(now, decay)
 	c.partitions.decayUsage(decay)
+	c.detectSurgesLocked(elapsed)
 	if !c.detector.overloaded || c.config.Disabled {
 		c.detector.recordHealthyUsage(c.partitions.callCount, elapsed)
 		return

@@ -32,6 +32,7 @@ type flow struct {
 	usage float64
 	// level is Shedding.Level, and integral the part of it that persists at the target delay.
 	level, integral float64
+	starts          startRate
 }
 
 // inflateShare applies shedShareBonus.

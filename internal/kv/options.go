@@ -27,6 +27,8 @@ type Options struct {
 	FS vfs.FS
 	// CacheBytes is the memory for the row cache, the block cache and the memtables. The default is 256 MiB.
 	CacheBytes int64
+	// CPUCount is the number of CPUs that flushes and compactions share with requests. The default is GOMAXPROCS.
+	CPUCount int
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 	// OnFailure is called at most once, with corruption or an I/O error that stops the store. It may
@@ -40,6 +42,9 @@ func (o Options) withDefaults() (Options, error) {
 	}
 	if o.CacheBytes == 0 {
 		o.CacheBytes = defaultCacheBytes
+	}
+	if o.CPUCount == 0 {
+		o.CPUCount = runtime.GOMAXPROCS(0)
 	}
 	if o.FS == nil {
 		o.FS = vfs.Default
@@ -68,7 +73,7 @@ func getPartitionCacheBytes(cacheBytes int64) int64 {
 func newPebbleOptions(options Options, health *health, pacer *pacer, scheduler *compactionScheduler) *pebble.Options {
 	memTableBytes := getMemTableBytes(options.CacheBytes)
 	pressure := pacer.pressure
-	maxCompactions := min(max(runtime.GOMAXPROCS(0)/4, 2), 8)
+	maxCompactions := min(max(options.CPUCount/4, 2), 8)
 	pebbleOptions := &pebble.Options{
 		FS:     pacingFS{manifestGuardFS{health.guardFS(options.FS), health}, pacer},
 		Logger: health,

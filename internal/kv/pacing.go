@@ -2,7 +2,6 @@ package kv
 
 import (
 	"math"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -15,9 +14,9 @@ const (
 	// maxChargedSlice keeps a wait for the disk or for a CPU from counting as work.
 	maxChargedSlice = time.Millisecond
 	// minBackgroundShare is the share of the node's CPUs that a job gets without a backlog.
-	minBackgroundShare = 1.0 / 24
+	minBackgroundShare = 1.0 / 48
 	// A job's share doubles this many times per memtable of writes that arrive while it is due.
-	flushDoublings, compactionDoublings = 4, 1.5
+	flushDoublings, compactionDoublings = 5, 1.5
 )
 
 // A pacer spreads flushes and compactions over time, so that they run about as fast as the writes that
@@ -25,6 +24,7 @@ const (
 // for seconds at a time (journal/pacing.md).
 type pacer struct {
 	pressure *pressureMonitor
+	cpuCount int
 	// callCount counts reads and commits. A job is not paced while it stands still.
 	callCount atomic.Uint64
 	// waiterCount counts the calls that wait for a flush.
@@ -57,7 +57,7 @@ func (p *pacer) computeDutyCycle(isFlush bool) float64 {
 	if !isFlush {
 		doublings = compactionDoublings * max(float64(status.sublevelCount-compactionSublevelCount)+p.countMemTablesSince(&p.flushedBytes), 0)
 	}
-	return minBackgroundShare * float64(runtime.GOMAXPROCS(0)) * math.Exp2(doublings)
+	return minBackgroundShare * float64(p.cpuCount) * math.Exp2(doublings)
 }
 
 // A pacingFS paces the files that flushes and compactions write. Pebble hands each block to the writer

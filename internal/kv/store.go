@@ -74,7 +74,7 @@ func Open(directory string, options Options) (*Store, error) {
 	if err := rewriteManifests(s.fs, s.fs.PathJoin(directory, databaseDirectoryName)); err != nil {
 		return nil, fmt.Errorf("rewrite the manifests in directory=%q: %w", directory, err)
 	}
-	s.pacer = &pacer{pressure: s.pressure}
+	s.pacer = &pacer{pressure: s.pressure, cpuCount: options.CPUCount}
 	scheduler := newCompactionScheduler(s.health)
 	s.pebbleOptions = newPebbleOptions(options, s.health, s.pacer, scheduler)
 	if err := removeUnusedFiles(s.fs, s.fs.PathJoin(directory, databaseDirectoryName)); err != nil {

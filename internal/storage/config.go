@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"math"
 	"runtime"
 	"time"
 
@@ -40,6 +41,10 @@ type Config struct {
 	SnapshotBytesPerSecond int
 	// CallSampleStride is the number of calls per sample of a shard's load.
 	CallSampleStride int
+	// CPUCount is the number of CPUs that the node may use. The default is GOMAXPROCS.
+	CPUCount int
+	// ReadCPUTime, if set, returns the CPU time that the node has used.
+	ReadCPUTime func() time.Duration
 	// WorkerCount sizes the Raft and request worker pools.
 	WorkerCount int
 
@@ -72,13 +77,15 @@ func (c Config) withDefaults() (Config, error) {
 	c.CacheBytes = cmp.Or(c.CacheBytes, 1<<30)
 	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, 128<<20)
 	c.CallSampleStride = cmp.Or(c.CallSampleStride, 32)
-	c.WorkerCount = cmp.Or(c.WorkerCount, max(4, runtime.GOMAXPROCS(0)))
+	c.CPUCount = cmp.Or(c.CPUCount, runtime.GOMAXPROCS(0))
+	c.WorkerCount = cmp.Or(c.WorkerCount, max(4, c.CPUCount))
 	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, 50*time.Millisecond)
 	c.PeerTimeout = cmp.Or(c.PeerTimeout, 200*time.Millisecond)
 	c.DiskStallTimeout = cmp.Or(c.DiskStallTimeout, time.Second)
 	// Admission measures one of the several waits of a request: for a worker, for the peer's
 	// confirmation and for the reader of that. See journal/admission.md.
-	c.Admission.TargetDelay = cmp.Or(c.Admission.TargetDelay, 500*time.Microsecond)
+	c.Admission.TargetDelay = cmp.Or(c.Admission.TargetDelay, 250*time.Microsecond)
+	c.Admission.Margin = cmp.Or(c.Admission.Margin, math.Ln2)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.FS == nil {
 		c.FS = vfs.Default

@@ -113,7 +113,8 @@ func (r *replica) getCampaignTurn() time.Duration {
 func (r *replica) tickFollower() error {
 	r.scheduleTick(idleTickInterval)
 	r.keepHeartbeatsRunning()
-	hasLiveQuorum := r.getDescriptor().HasQuorum(r.isReplicaLive)
+	// A stalled disk postpones the campaigns as a lost quorum does, so that their backoff ends with it.
+	hasLiveQuorum := r.getDescriptor().HasQuorum(r.isReplicaLive) && !r.node.disk.stalled.Load()
 	if r.status.Lead != raft.None {
 		if r.isLeaderLive() {
 			r.election.hadLiveQuorum, r.election.floorRefreshAt = hasLiveQuorum, 0

@@ -120,7 +120,7 @@ func (n *Node) load() error {
 	n.id = identity.NodeId
 	n.publishClusterState(identity.ClusterState)
 	n.store, err = kv.Open(n.directory.getPath("state"), kv.Options{
-		FS: n.config.FS, CacheBytes: n.config.CacheBytes, Logger: n.logger, OnFailure: n.fail,
+		FS: n.config.FS, CacheBytes: n.config.CacheBytes, CPUCount: n.config.CPUCount, Logger: n.logger, OnFailure: n.fail,
 	})
 	if err != nil {
 		return err

@@ -23,6 +23,8 @@ const (
 	slowSyncWindow        = 1500 * time.Millisecond
 	minSlowSyncPercent    = 50
 	maxHealthySyncPercent = 15
+
+	utilizationInterval = time.Second
 )
 
 // pressureHistory smooths the node's load signals. Only the ticker writes it.
@@ -41,11 +43,13 @@ type pressureHistory struct {
 	slowSyncFraction          float64
 	pressureDuration          time.Duration
 	slowUntil, congestedUntil time.Duration
+	cpuTime, cpuSampledAt     time.Duration
 }
 
 // samplePressure runs once per tick.
 func (n *Node) samplePressure() {
 	history, now := &n.pressure, n.getUptime()
+	n.sampleUtilization(now)
 	hasPressure := n.getWritePressure() != ""
 	if n.sampleSyncAge() || hasPressure {
 		history.pressureDuration += tickResolution
@@ -61,6 +65,15 @@ func (n *Node) samplePressure() {
 	if slow := history.pressureDuration >= n.config.DiskStallTimeout/2; history.slow.Swap(slow) != slow {
 		n.tickAllReplicas()
 		n.logger.Warn("disk speed changed", "slow", slow)
+	}
+}
+
+func (n *Node) sampleUtilization(now time.Duration) {
+	history := &n.pressure
+	if elapsed := now - history.cpuSampledAt; elapsed >= utilizationInterval && n.config.ReadCPUTime != nil {
+		cpuTime := n.config.ReadCPUTime()
+		n.admission.ObserveUtilization(float64(cpuTime-history.cpuTime) / float64(elapsed) / float64(n.config.CPUCount))
+		history.cpuTime, history.cpuSampledAt = cpuTime, now
 	}
 }
 
