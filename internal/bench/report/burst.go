@@ -74,6 +74,7 @@ type BurstInterval struct {
 	// ActionP99Ms is infinite if over 1% of the actions were unsuccessful; AdmittedP99Ms omits them.
 	ActionP99Ms   Figure `json:"action_p99_ms"`
 	AdmittedP99Ms Figure `json:"admitted_p99_ms"`
+	RefusalP99Ms  Figure `json:"refusal_p99_ms"`
 	// Concurrency is each gateway's mean outstanding calls, measured at the clients.
 	Concurrency []Figure `json:"gateway_concurrency"`
 	// WritesPerSecond counts every attempt. It is 0 for a client kind that does not count them.

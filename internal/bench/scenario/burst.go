@@ -22,6 +22,7 @@ const (
 	burstingTenantPrefix = "bursting-"
 	settlePeriod         = 500 * time.Millisecond
 	idleCPUsPerNode      = 0.1
+	electionLeadTime     = time.Second
 	burstProgressPeriod  = 2 * time.Second
 )
 
@@ -167,7 +168,6 @@ func (r *burstRun) measureTimeline(ctx context.Context) (report.Report, error) {
 		return nil, err
 	}
 	defer monitor.close()
-	electionsBefore := monitor.readElectionCounts(ctx)
 	stopProfile, err := startCPUProfile(r.CPUProfilePath)
 	if err != nil {
 		return nil, err
@@ -200,6 +200,13 @@ func (r *burstRun) measureTimeline(ctx context.Context) (report.Report, error) {
 	})
 	tasks.Go(func() error {
 		samples = monitor.collectSamples(taskContext, startedAt, r.spec.Interval, int(total/r.spec.Interval))
+		return nil
+	})
+	var electionsBefore map[string]float64
+	tasks.Go(func() error {
+		// Leader transfers that follow the preload or the capacity search are not the burst's.
+		sleepUntilTime(taskContext, startedAt.Add(r.burst.BaselineDuration-electionLeadTime))
+		electionsBefore = monitor.readElectionCounts(taskContext)
 		return nil
 	})
 	r.startDisturbances(taskContext, tasks, processes, startedAt)

@@ -226,6 +226,7 @@ func (t *timeline) describeInterval(index int, cpus *cpuPlan) report.BurstInterv
 		GoodputPerSecond: report.Figure(summary.PerSecond(summary.SucceededCount)),
 		ActionP99Ms:      report.Figure(summary.ActionPercentileMs(99)),
 		AdmittedP99Ms:    report.Figure(summary.Latency.PercentileMs(99)),
+		RefusalP99Ms:     report.Figure(summary.RefusalLatency.PercentileMs(99)),
 		WritesPerSecond:  report.Figure(t.computeWriteRate(index, index+1)),
 		GatewayCPU:       computeUtilization(after.gatewayCPUSeconds-before.gatewayCPUSeconds, cpus.gateways),
 		StorageCPU:       computeUtilization(after.storageCPUSeconds-before.storageCPUSeconds, cpus.storage),

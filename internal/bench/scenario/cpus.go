@@ -64,6 +64,14 @@ func divideCPUs(allowed []int, spec ClusterSpec) cpuPlan {
 	return plan
 }
 
+// buildStorageEnvironment lets a pinned storage node size itself by its affinity, as on a machine of its own.
+func (p *cpuPlan) buildStorageEnvironment() []string {
+	if p.byNode != nil {
+		return []string{"GOMAXPROCS="}
+	}
+	return nil
+}
+
 func (p *cpuPlan) pinGenerator() error {
 	if p.generator == nil {
 		return nil

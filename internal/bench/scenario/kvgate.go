@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/kiwave/kvgate/internal/bench/fault"
 	"github.com/kiwave/kvgate/internal/bench/report"
@@ -94,7 +95,7 @@ func (c *kvgateCluster) startCluster(ctx context.Context, env *environment) (err
 		Binary: binary, DataDir: filepath.Join(c.directory, "cluster"),
 		StorageCount: spec.Storage, GatewayCount: spec.Gateways, SidecarCount: spec.Sidecars, ShardCount: spec.Shards, Secure: spec.Secure,
 		StorageArgs: spec.StorageArgs, GatewayArgs: spec.GatewayArgs,
-		StorageEnv: spec.StorageEnv, GatewayEnv: spec.GatewayEnv, CPUsByNode: c.cpus.byNode,
+		StorageEnv: slices.Concat(c.cpus.buildStorageEnvironment(), spec.StorageEnv), GatewayEnv: spec.GatewayEnv, CPUsByNode: c.cpus.byNode,
 	})
 	if err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
