@@ -27,20 +27,21 @@ func newGenerateCommand() *cobra.Command {
 			"--index and --output. 'kvbench merge' combines their result files.",
 		Example: "  kvbench generate distributed --index 0 --count 40 --start 2030-01-01T12:00:00Z \\\n" +
 			"    --seeds gateway-0:7406,gateway-1:7406 --rate 5000 --output 0.result",
-		Args: requireScenario,
+		Args:              requireScenario,
+		ValidArgsFunction: completeScenario,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			spec, err := overrides.loadSpec(command.Flags(), arguments[0])
 			if err != nil {
 				return err
 			}
 			if options.Start, err = parseTime(start); err != nil {
-				return fmt.Errorf("--start: %w", err)
+				return newUsageError("--start: %w", err)
 			}
 			if delay := time.Until(options.Start); delay <= 0 || delay > maxStartDelay {
-				return fmt.Errorf("--start=%s is %s from now, expected between 0s and %s", start, delay.Round(time.Second), maxStartDelay)
+				return newUsageError("--start=%s is %s from now, expected between 0s and %s", start, delay.Round(time.Second), maxStartDelay)
 			}
 			if options.OutputPath == "" {
-				return errors.New("--output is empty")
+				return newUsageError("--output is empty")
 			}
 			if err := checkWritable("--output", options.OutputPath); err != nil {
 				return err
@@ -51,6 +52,7 @@ func newGenerateCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	overrides.registerLoadFlags(flags)
+	registerWorkloadCompletion(command)
 	flags.IntVar(&options.Index, "index", 0, "this generator's index, from 0 to count-1")
 	flags.IntVar(&options.Count, "count", 0, "number of generators")
 	flags.StringVar(&start, "start", "", "when the first phase begins, as RFC 3339 or Unix seconds; the preload must end before it")
@@ -60,7 +62,7 @@ func newGenerateCommand() *cobra.Command {
 	flags.StringVar(&options.Security.CAFile, "ca-file", "", "PEM file of a secure cluster's authorities (default: the one in --credentials)")
 	flags.StringVar(&options.Security.TokenFile, "token-file", "", "file with a tenant token; all of this generator's clients then belong to that tenant")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the traffic")
-	flags.StringVar(&options.OutputPath, "output", "", "file for this generator's result")
+	flags.StringVarP(&options.OutputPath, "output", "o", "", "file for this generator's result")
 	for _, name := range []string{"index", "count", "start", "seeds", "output"} {
 		_ = command.MarkFlagRequired(name) // It fails only for an unknown flag.
 	}
@@ -81,16 +83,16 @@ func newMergeCommand() *cobra.Command {
 			for _, text := range events {
 				event, err := parseEvent(text)
 				if err != nil {
-					return fmt.Errorf("--event=%q: %w", text, err)
+					return newUsageError("--event=%q: %w", text, err)
 				}
 				options.Events = append(options.Events, event)
 			}
 			if command.Flags().Changed("max-clock-error") {
 				options.MaxClockError = &maxClockError
 			}
-			for _, outputPath := range []string{output.outputPath, output.plots.htmlPath, output.plots.svgPath, options.HistoryPath} {
+			for _, outputPath := range []string{output.getReportPath(), output.plots.htmlPath, output.plots.svgPath, options.HistoryPath} {
 				if slices.ContainsFunc(paths, func(path string) bool { return isSameFile(path, outputPath) }) {
-					return fmt.Errorf("an output would overwrite the result file %s", outputPath)
+					return newUsageError("an output would overwrite the result file %s", outputPath)
 				}
 			}
 			if err := errors.Join(output.checkPaths(), checkWritable("--history", options.HistoryPath)); err != nil {

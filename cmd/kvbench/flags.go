@@ -48,7 +48,7 @@ func (f *specFlags) loadSpec(flags *pflag.FlagSet, source string) (*scenario.Spe
 		err = spec.Workload.LoadSource(f.workload)
 	}
 	if err != nil {
-		return nil, err
+		return nil, usageError{err}
 	}
 	flags.Visit(func(flag *pflag.Flag) {
 		switch flag.Name {
@@ -78,5 +78,8 @@ func (f *specFlags) loadSpec(flags *pflag.FlagSet, source string) (*scenario.Spe
 			spec.Clients = f.clients
 		}
 	})
-	return spec, spec.Validate()
+	if err := spec.Validate(); err != nil {
+		return nil, usageError{err}
+	}
+	return spec, nil
 }

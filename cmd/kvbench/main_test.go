@@ -26,9 +26,8 @@ workload: {users: 5, shared: {keys: 100}}
 
 func executeCommand(ctx context.Context, progress io.Writer, arguments ...string) (output string, err error) {
 	var stdout strings.Builder
-	root := newRootCommand()
+	root := newRootCommand(&stdout)
 	root.SetArgs(arguments)
-	root.SetOut(&stdout)
 	root.SetErr(progress)
 	err = root.ExecuteContext(ctx)
 	return stdout.String(), err

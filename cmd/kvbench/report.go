@@ -15,19 +15,33 @@ import (
 	"github.com/kiwave/kvgate/internal/bench/report"
 )
 
+// These values of --output select the format of stdout, as they do for kvgate. Any other value is a path.
+const (
+	formatText = "text"
+	formatJSON = "json"
+)
+
 // reportFlags are the files that receive the report of a run.
 type reportFlags struct {
-	outputPath string
-	plots      plotFlags
+	output string
+	plots  plotFlags
 }
 
 func (f *reportFlags) registerFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&f.outputPath, "output", "", "file for the JSON report")
+	flags.StringVarP(&f.output, "output", "o", formatText, "`file` for the JSON report, or json to print it in place of the text summary")
 	f.plots.registerFlags(flags)
 }
 
+// getReportPath returns "" if --output names a format.
+func (f *reportFlags) getReportPath() string {
+	if f.output == formatText || f.output == formatJSON {
+		return ""
+	}
+	return f.output
+}
+
 func (f *reportFlags) checkPaths() error {
-	return errors.Join(checkWritable("--output", f.outputPath), f.plots.checkPaths(f.outputPath))
+	return errors.Join(checkWritable("--output", f.getReportPath()), f.plots.checkPaths(f.getReportPath()))
 }
 
 // writeReport does nothing if result is nil.
@@ -35,8 +49,11 @@ func (f *reportFlags) writeReport(summary io.Writer, result report.Report) (err 
 	if result == nil {
 		return nil
 	}
-	if f.outputPath != "" {
-		err = report.WriteJSON(f.outputPath, result)
+	if f.output == formatJSON {
+		return errors.Join(f.plots.plotResult(result), json.NewEncoder(summary).Encode(result))
+	}
+	if path := f.getReportPath(); path != "" {
+		err = report.WriteJSON(path, result)
 	}
 	return errors.Join(err, f.plots.plotResult(result), report.WriteSummary(summary, result))
 }
@@ -53,11 +70,11 @@ func (f *plotFlags) registerFlags(flags *pflag.FlagSet) {
 func (f *plotFlags) checkPaths(reportPaths ...string) error {
 	for _, path := range reportPaths {
 		if isSameFile(path, f.htmlPath) || isSameFile(path, f.svgPath) {
-			return fmt.Errorf("--html or --svg would overwrite the JSON report %s", path)
+			return newUsageError("--html or --svg would overwrite the JSON report %s", path)
 		}
 	}
 	if isSameFile(f.htmlPath, f.svgPath) {
-		return fmt.Errorf("--html and --svg both name %s", f.htmlPath)
+		return newUsageError("--html and --svg both name %s", f.htmlPath)
 	}
 	return errors.Join(checkWritable("--html", f.htmlPath), checkWritable("--svg", f.svgPath))
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -26,11 +25,13 @@ func newRunCommand() *cobra.Command {
 		Example: "  kvbench run steady\n" +
 			"  kvbench run capacity --workload flat --output report.json\n" +
 			"  kvbench run steady --cluster .kvgate/cluster.json --rate 200",
-		Args: requireScenario,
-		RunE: run.runScenario,
+		Args:              requireScenario,
+		ValidArgsFunction: completeScenario,
+		RunE:              run.runScenario,
 	}
 	flags := command.Flags()
 	run.registerFlags(flags)
+	registerWorkloadCompletion(command)
 	run.output.registerFlags(flags)
 	flags.Uint64Var(&run.options.Seed, "seed", 0, "seed of the traffic (default random)")
 	flags.StringVar(&run.options.ManifestPath, "cluster", "", "cluster.json of a running cluster (default: start one)")
@@ -44,7 +45,7 @@ func (r *runCommand) runScenario(command *cobra.Command, arguments []string) err
 	flags := command.Flags()
 	for _, name := range []string{"storage", "gateways", "secure", "data-dir", "binary"} {
 		if flags.Changed("cluster") && flags.Changed(name) {
-			return fmt.Errorf("--%s configures a new cluster and cannot be combined with --cluster", name)
+			return newUsageError("--%s configures a new cluster and cannot be combined with --cluster", name)
 		}
 	}
 	spec, err := r.loadSpec(flags, arguments[0])
@@ -72,7 +73,7 @@ func checkWritable(flagName, path string) error {
 	_, statErr := os.Lstat(path)
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644)
 	if err != nil {
-		return fmt.Errorf("%s: %w", flagName, err)
+		return newUsageError("%s: %w", flagName, err)
 	}
 	if errors.Is(statErr, fs.ErrNotExist) {
 		defer os.Remove(path)

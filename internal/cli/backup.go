@@ -93,8 +93,7 @@ func newVerifyCommand() *cobra.Command {
 			})
 		},
 	}
-	flags.output = newChoice("text", "json")
-	command.Flags().VarP(flags.output, "output", "o", "output format")
+	flags.registerOutput(command)
 	flags.registerProgress(command, backup.DefaultParallelism)
 	location.register(command)
 	return command

@@ -115,6 +115,7 @@ func TestCommandsOnACluster(t *testing.T) {
 		{"shard list -o json", exitOK, `{"shard_id":1,"first_hash":"0000000000000001","last_hash":"3fffffffffffffff"`},
 		{"node drain absent", exitNotFound, `"absent"`},
 		{"node remove storage-0", exitConflict, "storage-0"},
+		{"status --wait 1m", exitOK, "0 under-replicated"},
 		{"node undrain storage-0", exitOK, "storage-0 is active"},
 	} {
 		requireResult(t, step.line, step.exitCode, step.text)
@@ -124,6 +125,7 @@ func TestCommandsOnACluster(t *testing.T) {
 		t.Fatal(err)
 	}
 	requireResult(t, "status --check", exitDegraded, "3 under-replicated")
+	requireResult(t, "status --wait 100ms", exitDegraded, "3 under-replicated")
 }
 
 func checkScanAcrossPages(t *testing.T) {

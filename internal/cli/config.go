@@ -23,19 +23,18 @@ func newConfigCommand() *cobra.Command {
 		Short: "Show or change namespaces, tenants and limits",
 		Example: `  kvgate config get > kvgate.yaml     # edit the file, then:
   kvgate config apply kvgate.yaml`,
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newConfigGetCommand(), newConfigApplyCommand())
-	return command
+	return requireSubcommand(command)
 }
 
 func newConfigGetCommand() *cobra.Command {
 	var flags clientFlags
 	command := &cobra.Command{
-		Use:   "get",
-		Short: "Print the configuration, in the format that 'config apply' reads",
-		Args:  cobra.NoArgs,
+		Use:     "get",
+		Short:   "Print the configuration, in the format that 'config apply' reads",
+		Example: "  kvgate config get > kvgate.yaml",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) error {
 				config, err := controller.FetchConfig(ctx, pool, findStorageAddresses(ctx, pool, addresses))

@@ -27,25 +27,24 @@ var defaultManifestPath = filepath.Join(defaultDevDirectory, localcluster.Manife
 
 // clientFlags are the flags of every command that talks to a running cluster.
 type clientFlags struct {
+	outputFlag
 	addresses    []string
 	manifestPath string
 	namespace    string
 	timeout      time.Duration
-	output       *choice
 	files        security.Files
 }
 
 func (f *clientFlags) register(command *cobra.Command) {
-	f.output = newChoice("text", "json")
+	f.registerOutput(command)
 	flags := command.Flags()
 	flags.StringSliceVar(&f.addresses, "address", nil, "comma-separated host:port of gateways (or KVGATE_ADDRESS)")
 	flags.StringVar(&f.manifestPath, "cluster", "", "cluster.json of a local cluster (or KVGATE_CLUSTER; default "+defaultManifestPath+")")
 	flags.DurationVar(&f.timeout, "timeout", wire.DefaultTimeout, "timeout of each request")
 	registerCredentialsFlag(command, &f.files.Credentials, "admin")
-	flags.VarP(f.output, "output", "o", "output format")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		// Options of a write, such as --ttl, never come from the environment.
-		flagNames := []string{"namespace", "timeout", "output", "credentials", "ca-file", "token-file"}
+		flagNames := []string{"namespace", "timeout", "credentials", "ca-file", "token-file"}
 		if !flags.Changed("address") && !flags.Changed("cluster") {
 			flagNames = append(flagNames, "address", "cluster")
 		}
@@ -82,10 +81,6 @@ func (f *clientFlags) validate(command *cobra.Command) error {
 		return newUsageError("--timeout=%s must be positive and at most %s", f.timeout, wire.MaxTimeout)
 	}
 	return checkDialAddresses("address", f.addresses...)
-}
-
-func (f *clientFlags) isJSON() bool {
-	return f.output.value == "json"
 }
 
 // findAddresses returns --address, or else the manifest's nodes with role. A manifest also supplies

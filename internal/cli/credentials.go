@@ -13,23 +13,14 @@ import (
 )
 
 // expiryFlag is --valid-for.
-type expiryFlag struct{ validity time.Duration }
+type expiryFlag struct{ validity positiveDuration }
 
 func (f *expiryFlag) register(command *cobra.Command) {
-	f.validity = security.DefaultValidity
-	command.Flags().Var(f, "valid-for", "time until expiry")
+	f.validity = positiveDuration(security.DefaultValidity)
+	command.Flags().Var(&f.validity, "valid-for", "time until expiry")
 }
 
-func (f *expiryFlag) Type() string           { return "duration" }
-func (f *expiryFlag) String() string         { return f.validity.String() }
-func (f *expiryFlag) computeTime() time.Time { return time.Now().Add(f.validity) }
-
-func (f *expiryFlag) Set(text string) (err error) {
-	if f.validity, err = time.ParseDuration(text); err != nil || f.validity <= 0 {
-		return errors.New("expected a positive duration, such as 720h")
-	}
-	return nil
-}
+func (f *expiryFlag) computeTime() time.Time { return time.Now().Add(time.Duration(f.validity)) }
 
 func newCredentialsCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -38,18 +29,23 @@ func newCredentialsCommand() *cobra.Command {
 		Long: "Create, rotate or revoke certificates. DIRECTORY stays with the operator. Each machine gets a\n" +
 			"copy of one subdirectory, and loads a changed copy within a second, without a restart.",
 		Example: "  kvgate credentials create secrets --hosts kvgate.example.com",
-		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newCredentialsCreateCommand(), newCredentialsIssueCommand(), newCredentialsRenewCommand(), newRotateAuthorityCommand(),
-		newStoreCommand("list DIRECTORY", "List the certificates", expectArguments(1, 1), func(security.Store, []string) error { return nil }),
-		newCredentialsRevokeCommand(), newCredentialsRevokedCommand())
-	return command
+		newCredentialsListCommand(), newCredentialsRevokeCommand(), newCredentialsRevokedCommand())
+	return requireSubcommand(command)
+}
+
+type certificateJSON struct {
+	Directory string        `json:"directory"`
+	Role      security.Role `json:"role"`
+	Serial    string        `json:"serial"`
+	ExpiresAt time.Time     `json:"expires_at"`
 }
 
 // newStoreCommand returns a command that changes the store in its first argument and then lists it.
 func newStoreCommand(use, summary string, checkArguments cobra.PositionalArgs, change func(store security.Store, rest []string) error) *cobra.Command {
-	return &cobra.Command{Use: use, Short: summary, Args: checkArguments, RunE: func(command *cobra.Command, arguments []string) error {
+	var output outputFlag
+	command := &cobra.Command{Use: use, Short: summary, Args: checkArguments, RunE: func(command *cobra.Command, arguments []string) error {
 		if arguments[0] == "" {
 			return newUsageError("DIRECTORY is empty")
 		}
@@ -61,15 +57,22 @@ func newStoreCommand(use, summary string, checkArguments cobra.PositionalArgs, c
 		if err != nil {
 			return err
 		}
-		rows := []string{"DIRECTORY\tROLE\tSERIAL\tEXPIRES"}
+		certificates, rows := []certificateJSON{}, []string{"DIRECTORY\tROLE\tSERIAL\tEXPIRES"}
 		for _, entry := range issued {
-			rows = append(rows, strings.Join([]string{
-				store.Directory(entry.Name), string(entry.Role), security.FormatSerial(entry.Certificate), entry.Certificate.NotAfter.Format(time.RFC3339),
-			}, "\t"))
+			row := certificateJSON{store.Directory(entry.Name), entry.Role, security.FormatSerial(entry.Certificate), entry.Certificate.NotAfter}
+			certificates = append(certificates, row)
+			rows = append(rows, strings.Join([]string{row.Directory, string(row.Role), row.Serial, row.ExpiresAt.Format(time.RFC3339)}, "\t"))
 		}
-		_, err = fmt.Fprintln(command.OutOrStdout(), alignColumns(rows))
-		return err
+		return output.printResult(command.OutOrStdout(), map[string]any{"certificates": certificates}, alignColumns(rows))
 	}}
+	output.registerOutput(command)
+	return command
+}
+
+func newCredentialsListCommand() *cobra.Command {
+	command := newStoreCommand("list DIRECTORY", "List the certificates", expectArguments(1, 1), func(security.Store, []string) error { return nil })
+	command.Example = "  kvgate credentials list secrets"
+	return command
 }
 
 func registerHostsFlag(command *cobra.Command, hosts *[]string) {
@@ -87,6 +90,7 @@ func newCredentialsCreateCommand() *cobra.Command {
 			}
 			return err
 		})
+	command.Example = "  kvgate credentials create secrets --hosts kvgate.example.com"
 	registerHostsFlag(command, &hosts)
 	expiry.register(command)
 	return command
@@ -111,6 +115,7 @@ func newCredentialsRenewCommand() *cobra.Command {
 	var expiry expiryFlag
 	command := newStoreCommand("renew DIRECTORY [NAME...]", "Replace the keys and certificates with these names, or all", cobra.MinimumNArgs(1),
 		func(store security.Store, names []string) error { return store.Renew(names, expiry.computeTime()) })
+	command.Example = "  kvgate credentials renew secrets\n  kvgate credentials renew secrets gateway-17 --valid-for 720h"
 	expiry.register(command)
 	return command
 }
@@ -133,6 +138,7 @@ func newRotateAuthorityCommand() *cobra.Command {
 		"  add      every ca.crt trusts a new authority as well\n" +
 		"  switch   the new authority signs every certificate again\n" +
 		"  finish   every ca.crt trusts only the new authority"
+	command.Example = "  kvgate credentials rotate-authority secrets add"
 	expiry.register(command)
 	return command
 }

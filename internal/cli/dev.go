@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -20,6 +21,7 @@ const (
 func newDevCommand() *cobra.Command {
 	// `go run` deletes its executable on exit, and the manifest's commands must outlast it.
 	options := localcluster.Options{CopyBinary: true}
+	var output outputFlag
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a local cluster",
@@ -29,7 +31,7 @@ func newDevCommand() *cobra.Command {
 		Example: "  kvgate dev\n  kvgate dev --storage 6 --gateways 12 --data-dir /tmp/large --base-port 8400",
 		Args:    cobra.NoArgs,
 		PreRunE: applyEnvironment,
-		RunE:    func(command *cobra.Command, _ []string) error { return runDev(command, options) },
+		RunE:    func(command *cobra.Command, _ []string) error { return runDev(command, options, output) },
 	}
 	flags := command.Flags()
 	flags.IntVar(&options.StorageCount, "storage", localcluster.DefaultStorageCount, "number of storage nodes, at least 3")
@@ -39,10 +41,11 @@ func newDevCommand() *cobra.Command {
 	flags.StringVar(&options.DataDir, "data-dir", defaultDevDirectory, "directory of the data, the logs and cluster.json")
 	flags.BoolVar(&options.Secure, "secure", false, "use TLS and authentication, with credentials that are created in the data directory")
 	flags.IntVar(&options.BasePort, "base-port", defaultDevBasePort, "first of the consecutive ports; 0 finds free ones")
+	output.registerOutput(command)
 	return command
 }
 
-func runDev(command *cobra.Command, options localcluster.Options) (err error) {
+func runDev(command *cobra.Command, options localcluster.Options, output outputFlag) (err error) {
 	if err := options.Validate(); err != nil {
 		return usageError{err}
 	}
@@ -75,7 +78,9 @@ func runDev(command *cobra.Command, options localcluster.Options) (err error) {
 			fmt.Fprintf(stderr, "Ignoring --%s=%d: the cluster in %s was created with %d\n", name, requested, options.DataDir, recorded)
 		}
 	}
-	printDevInstructions(stdout, cluster, options.DataDir)
+	var instructions strings.Builder
+	printDevInstructions(&instructions, cluster, options.DataDir)
+	_ = output.printResult(stdout, cluster.Manifest(), instructions.String()) // The cluster runs even if nothing reads stdout.
 	<-ctx.Done()
 	fmt.Fprintf(stderr, "Stopping the cluster. Its data stays in %s\n", options.DataDir)
 	return cluster.Stop()
@@ -114,5 +119,4 @@ func printDevInstructions(output io.Writer, cluster *localcluster.Cluster, dataD
 		}
 		fmt.Fprintf(output, "  %s -h %s -p %s hgetall user:42\n", redisCLI, host, port)
 	}
-	fmt.Fprintln(output)
 }

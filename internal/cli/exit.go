@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/controller"
@@ -22,6 +23,17 @@ const (
 	exitDegraded       = 7
 	exitDenied         = 8
 )
+
+const exitCodeHelp = `Exit codes:
+  0  success
+  1  any other failure
+  2  invalid flag, argument or file
+  3  the key, node or token does not exist
+  4  conflict with the current state; nothing was changed
+  5  the cluster is unreachable or overloaded; nothing was changed
+  6  the change may or may not have applied
+  7  the cluster is degraded, or a change has not completed in time
+  8  the credential is missing, invalid or insufficient`
 
 // usageError is an invalid flag, argument or environment variable.
 type usageError struct{ error }
@@ -57,7 +69,10 @@ func classifyError(err error, commandPath string) (exitCode int, advice string) 
 		if rejection.Code == wire.CodeNotFound {
 			return exitNotFound, "Run 'kvgate status' for the names of the nodes."
 		}
-		return exitConflict, ""
+		return exitConflict, "Nothing was changed. 'kvgate status' shows the current state."
+	}
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return exitFailure, "Stop the process that has the port, or choose another with a --listen flag or, for 'kvgate dev', --base-port."
 	}
 	if errors.Is(err, controller.ErrAlreadyInitialized) {
 		return exitConflict, "Nothing was changed. To add a node, start it with --seeds."
@@ -80,9 +95,12 @@ func classifyClientError(err *client.Error) (exitCode int, advice string) {
 		return exitUsage, ""
 	case errors.Is(err, client.ErrConditionFailed):
 		return exitConflict, "Nothing was changed. 'kvgate get --output json' shows the key's current version."
-	case errors.Is(err, client.ErrRequestIDConflict), errors.Is(err, client.ErrRequestFenced), errors.Is(err, client.ErrRequestIDExpired),
-		errors.Is(err, client.ErrNotAnInteger), errors.Is(err, client.ErrIntegerOverflow):
-		return exitConflict, ""
+	case errors.Is(err, client.ErrRequestIDConflict), errors.Is(err, client.ErrRequestFenced):
+		return exitConflict, "Nothing was changed. Use a new --request-id."
+	case errors.Is(err, client.ErrRequestIDExpired):
+		return exitConflict, "The record of this request ID is gone. Read the key to learn whether an earlier attempt applied."
+	case errors.Is(err, client.ErrNotAnInteger), errors.Is(err, client.ErrIntegerOverflow):
+		return exitConflict, "Nothing was changed. 'kvgate get' shows the current value."
 	}
 	return exitFailure, ""
 }

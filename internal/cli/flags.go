@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // byteSize is a flag value such as 512MiB.
@@ -34,6 +36,27 @@ func (s *byteSize) Set(text string) error {
 		return fmt.Errorf("expected a positive whole number with a unit, such as 512MiB or 4GiB")
 	}
 	*s = byteSize(count * unit)
+	return nil
+}
+
+// positiveDuration is a flag value that is 0 only if the flag is absent.
+type positiveDuration time.Duration
+
+func (d *positiveDuration) Type() string { return "duration" }
+
+func (d *positiveDuration) String() string {
+	if *d == 0 {
+		return ""
+	}
+	return time.Duration(*d).String()
+}
+
+func (d *positiveDuration) Set(text string) error {
+	duration, err := time.ParseDuration(text)
+	if err != nil || duration <= 0 {
+		return errors.New("expected a positive duration, such as 30s or 720h")
+	}
+	*d = positiveDuration(duration)
 	return nil
 }
 

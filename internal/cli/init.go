@@ -2,7 +2,7 @@ package cli
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,13 +18,14 @@ const minStorageNodeCount = 3
 func newInitCommand() *cobra.Command {
 	var addresses []string
 	var files security.Files
+	var output outputFlag
 	var shardCount int
 	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "init --nodes ADDRESSES",
 		Short: "Create a cluster from empty storage nodes",
 		Long: "Create a cluster, with the namespace \"default\", from at least three running storage nodes.\n" +
-			"Run it once. Later nodes join through their --seeds.",
+			"Run it once. Later nodes join through their --seeds." + environmentHelp,
 		Example: "  kvgate init --nodes 127.0.0.1:7400,127.0.0.1:7402,127.0.0.1:7404",
 		Args:    cobra.NoArgs,
 		PreRunE: applyEnvironment,
@@ -46,17 +47,22 @@ func newInitCommand() *cobra.Command {
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			if err := controller.Bootstrap(ctx, credentials.SecureNetwork(transport.TCP), addresses, shardCount); err != nil {
+			err = controller.Bootstrap(ctx, credentials.SecureNetwork(transport.TCP), addresses, shardCount)
+			if err != nil && ctx.Err() != nil && !errors.Is(err, controller.ErrAlreadyInitialized) {
+				return exitError{err, exitOutcomeUnknown, "Check that 'kvgate storage' runs at each address of --nodes, and repeat the command."}
+			}
+			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "The cluster is initialized. Check it with: kvgate status --address %s\n", addresses[0])
-			return nil
+			return output.printResult(command.OutOrStdout(), map[string]any{"nodes": addresses, "shard_count": shardCount},
+				"The cluster is initialized. Check it with: kvgate status --address "+addresses[0])
 		},
 	}
 	command.Flags().StringSliceVar(&addresses, "nodes", nil, "comma-separated host:port of the storage nodes (required)")
 	command.Flags().IntVar(&shardCount, "shards", localcluster.DefaultShardCount, "number of data shards")
 	command.Flags().DurationVar(&timeout, "timeout", time.Minute, "how long to wait for the nodes")
 	registerCredentialsFlag(command, &files.Credentials, security.RoleAdmin)
+	output.registerOutput(command)
 	registerSettingsFlag(command)
 	return command
 }

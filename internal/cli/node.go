@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/kiwave/kvgate/internal/admin"
 	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -14,19 +17,13 @@ import (
 
 func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "node",
-		Short: "Drain or remove storage nodes",
-		Long:  "Drain or remove storage nodes. NAME is a name or an ID from 'kvgate status'.",
-		// Without these two fields, cobra accepts a misspelled subcommand and exits with 0.
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+		Use:     "node",
+		Short:   "Drain or remove storage nodes",
+		Long:    "Drain or remove storage nodes. NAME is a name or an ID from 'kvgate status'.",
+		Example: "  kvgate node drain storage-3 --wait 1h    # then stop its process\n  kvgate node remove storage-3",
 	}
 	command.AddCommand(
-		newNodeActionCommand("drain", "Move a node's replicas to other nodes while it keeps serving",
-			"is draining. It can be removed once 'kvgate status' shows 0 replicas on it.",
-			func(name string) *wire.ClusterAdminRequest {
-				return &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_DrainNode{DrainNode: name}}
-			}),
+		newDrainCommand(),
 		newNodeActionCommand("undrain", "Let a drained node hold replicas again", "is active.",
 			func(name string) *wire.ClusterAdminRequest {
 				return &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_UndrainNode{UndrainNode: name}}
@@ -38,7 +35,7 @@ func newNodeCommand() *cobra.Command {
 			}),
 		newTrustSurvivorsCommand(),
 	)
-	return command
+	return requireSubcommand(command)
 }
 
 func newNodeActionCommand(action, summary, confirmation string, newRequest func(name string) *wire.ClusterAdminRequest) *cobra.Command {
@@ -50,15 +47,61 @@ func newNodeActionCommand(action, summary, confirmation string, newRequest func(
 		Args:    expectArguments(1, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			name := arguments[0]
-			return flags.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) error {
-				if _, err := controller.Administer(ctx, pool, findStorageAddresses(ctx, pool, addresses), newRequest(name)); err != nil {
-					return classifyAdminError(err)
-				}
-				return flags.printResult(command.OutOrStdout(), map[string]string{"node": name, "action": action}, name+" "+confirmation)
-			})
+			if err := flags.sendAdminAction(command, newRequest(name)); err != nil {
+				return err
+			}
+			return flags.printNodeAction(command, name, confirmation)
 		},
 	}
 	flags.register(command)
+	return command
+}
+
+func (f *clientFlags) sendAdminAction(command *cobra.Command, request *wire.ClusterAdminRequest) error {
+	return f.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) error {
+		if _, err := controller.Administer(ctx, pool, findStorageAddresses(ctx, pool, addresses), request); err != nil {
+			return classifyAdminError(err)
+		}
+		return nil
+	})
+}
+
+func (f *clientFlags) printNodeAction(command *cobra.Command, name, confirmation string) error {
+	return f.printResult(command.OutOrStdout(), map[string]string{"node": name, "action": command.Name()}, name+" "+confirmation)
+}
+
+func newDrainCommand() *cobra.Command {
+	var flags clientFlags
+	var waitTimeout positiveDuration
+	command := &cobra.Command{
+		Use:     "drain NAME",
+		Short:   "Move a node's replicas to other nodes while it keeps serving",
+		Example: "  kvgate node drain storage-3 --wait 1h",
+		Args:    expectArguments(1, 1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			name := arguments[0]
+			if err := flags.sendAdminAction(command, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_DrainNode{DrainNode: name}}); err != nil {
+				return err
+			}
+			if waitTimeout == 0 {
+				return flags.printNodeAction(command, name, "is draining. It can be removed once 'kvgate status' shows 0 replicas on it.")
+			}
+			isDrained := func(status admin.Status) bool {
+				return isFullyReplicated(status) && !slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool {
+					return (node.Name == name || node.ID == name) && node.ReplicaCount > 0
+				})
+			}
+			if status, err := flags.waitForStatus(command, time.Duration(waitTimeout), isDrained); err != nil || !isDrained(status) {
+				return exitError{
+					errors.Join(fmt.Errorf("the drain of %s has not finished after --wait=%s", name, &waitTimeout), err), exitDegraded,
+					"It continues. Keep the node running, check with 'kvgate status' that other nodes can take its replicas, and repeat the command.",
+				}
+			}
+			return flags.printNodeAction(command, name, "has no replicas. Stop its process, then run: kvgate node remove "+name)
+		},
+	}
+	flags.register(command)
+	command.Flags().Var(&waitTimeout, "wait", "wait up to this long until the node has no replicas, or exit with code 7")
 	return command
 }
 

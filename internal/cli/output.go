@@ -9,6 +9,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/spf13/cobra"
+
 	"github.com/kiwave/kvgate/client"
 )
 
@@ -31,8 +33,18 @@ func newItemJSON(item client.Item) itemJSON {
 	return converted
 }
 
+// outputFlag is --output.
+type outputFlag struct{ format *choice }
+
+func (f *outputFlag) registerOutput(command *cobra.Command) {
+	f.format = newChoice("text", "json")
+	command.Flags().VarP(f.format, "output", "o", "output format (or KVGATE_OUTPUT)")
+}
+
+func (f *outputFlag) isJSON() bool { return f.format.value == "json" }
+
 // printResult writes document as JSON or text as a line, as --output says.
-func (f *clientFlags) printResult(output io.Writer, document any, text string) error {
+func (f *outputFlag) printResult(output io.Writer, document any, text string) error {
 	if f.isJSON() {
 		return json.NewEncoder(output).Encode(document)
 	}

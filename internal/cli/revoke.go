@@ -31,7 +31,8 @@ func newCredentialsRevokeCommand() *cobra.Command {
 		Short: "Revoke a certificate in a running cluster, and close its connections",
 		Long: "Revoke a certificate in a running cluster, and close its connections. This cannot be undone.\n" +
 			"A certificate that a running node uses needs --force, because that cuts the node off.",
-		Args: expectArguments(1, 1),
+		Example: "  kvgate credentials revoke secrets/gateway-17/tls.crt --credentials secrets/admin",
+		Args:    expectArguments(1, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			revoked, err := parseRevocation(arguments[0])
 			if err != nil {
@@ -120,9 +121,10 @@ func findCertificateUsers(ctx context.Context, credentials *security.Credentials
 func newCredentialsRevokedCommand() *cobra.Command {
 	var flags clientFlags
 	command := &cobra.Command{
-		Use:   "revoked",
-		Short: "List the serial numbers that a running cluster has revoked",
-		Args:  cobra.NoArgs,
+		Use:     "revoked",
+		Short:   "List the serial numbers that a running cluster has revoked",
+		Example: "  kvgate credentials revoked --credentials secrets/admin",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			access, err := flags.fetchAccess(command)
 			if err != nil {

@@ -10,8 +10,6 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"runtime"
-	"runtime/debug"
 	"strings"
 	"syscall"
 
@@ -23,15 +21,17 @@ const environmentPrefix = "KVGATE_"
 
 // Run executes the command line in arguments and returns the process's exit code.
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	root := newRootCommand()
+	root := newRootCommand(stdout)
 	root.SetArgs(append([]string{}, arguments...)) // For nil, cobra reads os.Args.
 	root.SetIn(stdin)
-	root.SetOut(stdout)
 	root.SetErr(stderr)
 	// Cobra runs this hook after it has parsed the flags and counted the arguments, so an error
 	// before it is a usage error.
 	isParsed := false
-	root.PersistentPreRun = func(*cobra.Command, []string) { isParsed = true }
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		isParsed = true
+		return applyEnvironmentTo(command.Flags(), "output")
+	}
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return exitOK
@@ -45,23 +45,27 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	defer diagnostics.Close()
 	// Errors of the SDK already start with the prefix.
 	fmt.Fprintln(diagnostics, "kvgate:", strings.TrimPrefix(err.Error(), "kvgate: "))
+	for _, origin := range listFlagOrigins(command.Flags(), err) {
+		fmt.Fprintln(diagnostics, origin)
+	}
 	if advice != "" {
 		fmt.Fprintln(diagnostics, advice)
 	}
 	return exitCode
 }
 
-func newRootCommand() *cobra.Command {
+func newRootCommand(stdout io.Writer) *cobra.Command {
 	root := &cobra.Command{
 		Use:   "kvgate",
 		Short: "A replicated key-value store behind a self-healing gateway fleet",
+		Long:  "A replicated key-value store behind a self-healing gateway fleet.\n\n" + exitCodeHelp,
 		Example: `  kvgate dev                         # start a local cluster; then, in another terminal:
   kvgate put user:42 theme dark
   kvgate get user:42 theme`,
-		Version:       describeVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	root.SetOut(stdout) // The completion command captures it when it is added.
 	addGroup := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title})
 		for _, command := range commands {
@@ -71,7 +75,7 @@ func newRootCommand() *cobra.Command {
 	}
 	addGroup("Servers:", newDevCommand(), newStorageCommand(), newGatewayCommand(), newSidecarCommand())
 	addGroup("Data:", newGetCommand(), newPutCommand(), newDeleteCommand(), newScanCommand(), newIncrementCommand(), newLookupCommand())
-	addGroup("Administration:", newInitCommand(), newStatusCommand(), newDashboardCommand(), newNodeCommand(), newShardCommand(), newCredentialsCommand(), newTokenCommand(), newConfigCommand())
+	addGroup("Administration:", newInitCommand(), newStatusCommand(), newProbeCommand(), newDashboardCommand(), newNodeCommand(), newShardCommand(), newCredentialsCommand(), newTokenCommand(), newConfigCommand())
 	addGroup("Backup and bulk transfer:", newBackupCommand(), newRestoreCommand(), newImportCommand(), newExportCommand())
 	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
 		if strings.HasPrefix(err.Error(), "unknown shorthand flag") {
@@ -79,23 +83,10 @@ func newRootCommand() *cobra.Command {
 		}
 		return err
 	})
-	root.AddCommand(&cobra.Command{
-		Use:   "version",
-		Short: "Print the version",
-		Args:  cobra.NoArgs,
-		Run: func(command *cobra.Command, _ []string) {
-			fmt.Fprintln(command.OutOrStdout(), "kvgate", describeVersion())
-		},
-	})
+	AddVersion(root)
+	registerCompletions(root)
+	AddCompletion(root)
 	return root
-}
-
-func describeVersion() string {
-	version := "(devel)"
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		version = info.Main.Version
-	}
-	return fmt.Sprintf("%s %s %s/%s", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
 // applyEnvironment sets each flag that the command line omits from its KVGATE_* variable, and
@@ -120,6 +111,7 @@ func applyEnvironmentTo(flags *pflag.FlagSet, flagNames ...string) error {
 			if err := flags.Set(flagName, value); err != nil {
 				return newUsageError("%s=%q: %w", variable, value, err)
 			}
+			recordFlagOrigin(flags, flagName, "the variable "+variable)
 		}
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"os"
 	"time"
 
@@ -98,6 +99,9 @@ func (f *serverFlags) validate(role security.Role) error {
 		if err := checkDialAddresses("advertise", f.advertise); err != nil {
 			return err
 		}
+		// A template may bracket a host without knowing whether it is IPv6. Addresses are compared as text.
+		host, port, _ := net.SplitHostPort(f.advertise)
+		f.advertise = net.JoinHostPort(host, port)
 	} else if host, _, _ := splitAddress("listen", f.listen); isWildcardHost(host) {
 		return newUsageError("--listen=%s is a wildcard address; set --advertise to the host:port that others connect to", f.listen)
 	}

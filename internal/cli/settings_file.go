@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -14,7 +15,10 @@ import (
 	"github.com/kiwave/kvgate/internal/yamlfile"
 )
 
-const settingsFlagName = "config"
+const (
+	settingsFlagName = "config"
+	originAnnotation = "origin"
+)
 
 func registerSettingsFlag(command *cobra.Command) {
 	command.Flags().String(settingsFlagName, "", "YAML `file` whose keys are these flags' names; flags and variables override it")
@@ -27,36 +31,39 @@ func applySettingsFile(command *cobra.Command) error {
 		return nil
 	}
 	path := flags.Lookup(settingsFlagName).Value.String()
-	settings, err := readSettings(path)
+	settings, document, err := readSettings(path)
 	if err != nil {
 		return newUsageError("--%s=%s: %w", settingsFlagName, path, err)
 	}
 	for _, key := range slices.Sorted(maps.Keys(settings)) {
-		value := settings[key]
+		value, isOverridden := settings[key], flags.Changed(key)
 		if err := applySetting(flags, key, &value); err != nil {
-			return newUsageError("%s: line %d: %w", path, value.Line, err)
+			return newUsageError("%s: line %d: %w", path, document.FindLine(key), err)
+		}
+		if !isOverridden {
+			recordFlagOrigin(flags, key, fmt.Sprintf("line %d of %s", document.FindLine(key), path))
 		}
 	}
 	return nil
 }
 
-func readSettings(path string) (settings map[string]yaml.Node, err error) {
+func readSettings(path string) (settings map[string]yaml.Node, document yamlfile.Document, err error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, document, err
 	}
 	defer file.Close()
 	content, err := yamlfile.Read(file)
 	if err == nil {
-		_, err = yamlfile.Decode(content, &settings)
+		document, err = yamlfile.Decode(content, &settings)
 	}
-	return settings, err
+	return settings, document, err
 }
 
 func applySetting(flags *pflag.FlagSet, key string, value *yaml.Node) error {
 	flag := flags.Lookup(key)
 	if flag == nil || key == settingsFlagName || key == "help" {
-		return fmt.Errorf("key=%q is unknown, expected the name of a flag", key)
+		return fmt.Errorf("key=%q is unknown, expected the name of a flag without its leading dashes", key)
 	}
 	items := []*yaml.Node{value}
 	if _, isList := flag.Value.(pflag.SliceValue); isList && value.Kind == yaml.SequenceNode {
@@ -73,4 +80,19 @@ func applySetting(flags *pflag.FlagSet, key string, value *yaml.Node) error {
 		return nil
 	}
 	return flags.Set(key, strings.Join(texts, ","))
+}
+
+func recordFlagOrigin(flags *pflag.FlagSet, flagName, origin string) {
+	_ = flags.SetAnnotation(flagName, originAnnotation, []string{origin}) // It fails only for an unknown flag.
+}
+
+// listFlagOrigins says which variable or line set each flag that err names, because the user did not type those flags.
+func listFlagOrigins(flags *pflag.FlagSet, err error) (origins []string) {
+	flagNames := regexp.MustCompile(`--[a-z-]+`).FindAllString(err.Error(), -1)
+	flags.Visit(func(flag *pflag.Flag) {
+		if origin := flag.Annotations[originAnnotation]; origin != nil && slices.Contains(flagNames, "--"+flag.Name) {
+			origins = append(origins, fmt.Sprintf("--%s comes from %s.", flag.Name, origin[0]))
+		}
+	})
+	return origins
 }

@@ -30,14 +30,13 @@ type shardJSON struct {
 
 func newShardCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "shard",
-		Short: "List or split shards",
-		Long:  "List or split shards. The cluster splits large and busy shards by itself.",
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+		Use:     "shard",
+		Short:   "List or split shards",
+		Long:    "List or split shards. The cluster splits large and busy shards by itself.",
+		Example: "  kvgate shard list\n  kvgate shard split 7",
 	}
 	command.AddCommand(newShardListCommand(), newShardSplitCommand())
-	return command
+	return requireSubcommand(command)
 }
 
 func newShardListCommand() *cobra.Command {

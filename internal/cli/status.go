@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,7 +19,10 @@ import (
 	"github.com/kiwave/kvgate/internal/transport"
 )
 
-const maxPrintedProblemCount = 10
+const (
+	maxPrintedProblemCount = 10
+	statusPollInterval     = 500 * time.Millisecond
+)
 
 // runAdminRequest calls request, under the timeout, with addresses that can tell the cluster status.
 func (f *clientFlags) runAdminRequest(command *cobra.Command, request func(context.Context, *transport.Pool, []string) error) error {
@@ -32,35 +36,70 @@ func (f *clientFlags) runAdminRequest(command *cobra.Command, request func(conte
 	return request(ctx, pool, addresses)
 }
 
+func (f *clientFlags) fetchStatus(command *cobra.Command) (status admin.Status, err error) {
+	err = f.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) error {
+		fetched, err := controller.FetchStatus(ctx, pool, addresses)
+		if err != nil {
+			return newUnreachableError(err)
+		}
+		status = admin.NewStatus(fetched)
+		return nil
+	})
+	return status, err
+}
+
+// waitForStatus polls until isReached holds or timeout has passed, and returns the last outcome. It
+// retries an unreachable cluster, but not an invalid flag or a rejected credential.
+func (f *clientFlags) waitForStatus(command *cobra.Command, timeout time.Duration, isReached func(admin.Status) bool) (admin.Status, error) {
+	for deadline := time.Now().Add(timeout); ; {
+		status, err := f.fetchStatus(command)
+		exitCode, _ := classifyError(err, "")
+		if err == nil && isReached(status) || err != nil && exitCode != exitUnavailable || !time.Now().Before(deadline) {
+			return status, err
+		}
+		select {
+		case <-command.Context().Done():
+			return status, err
+		case <-time.After(min(statusPollInterval, time.Until(deadline))):
+		}
+	}
+}
+
+func isFullyReplicated(status admin.Status) bool {
+	return status.UnavailableShardCount+status.UnderReplicatedShardCount == 0
+}
+
 func newStatusCommand() *cobra.Command {
 	var flags clientFlags
 	var check bool
+	var waitTimeout positiveDuration
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the health of the cluster",
 		Long:  "Show the shards, the storage nodes and the gateways. --address may name gateways or storage nodes.",
 		Example: `  kvgate status
-  until kvgate status --check >/dev/null; do sleep 1; done    # between the steps of a rolling restart`,
+  kvgate status --wait 10m    # between the steps of a rolling restart`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return flags.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) error {
-				fetched, err := controller.FetchStatus(ctx, pool, addresses)
-				if err != nil {
-					return newUnreachableError(err)
+			status, err := flags.waitForStatus(command, time.Duration(waitTimeout), isFullyReplicated)
+			if err != nil {
+				return err
+			}
+			if err := flags.printResult(command.OutOrStdout(), status, formatStatus(status)); err != nil {
+				return err
+			}
+			if (check || waitTimeout > 0) && !isFullyReplicated(status) {
+				return exitError{
+					errors.New("the cluster has unavailable or under-replicated shards"), exitDegraded,
+					"Start the nodes that are not live, and restart no other storage node until repair has finished.",
 				}
-				status := admin.NewStatus(fetched)
-				if err := flags.printResult(command.OutOrStdout(), status, formatStatus(status)); err != nil {
-					return err
-				}
-				if check && status.UnavailableShardCount+status.UnderReplicatedShardCount > 0 {
-					return exitError{errors.New("the cluster has unavailable or under-replicated shards"), exitDegraded, ""}
-				}
-				return nil
-			})
+			}
+			return nil
 		},
 	}
 	flags.register(command)
 	command.Flags().BoolVar(&check, "check", false, "exit with code 7 if a shard is unavailable or under-replicated")
+	command.Flags().Var(&waitTimeout, "wait", "like --check, but first wait up to this long for full replication")
 	return command
 }
 

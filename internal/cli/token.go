@@ -44,13 +44,12 @@ func describeToken(token *wire.Token) tokenJSON {
 
 func newTokenCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "token",
-		Short: "Create, list or revoke the tokens of tenants",
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+		Use:     "token",
+		Short:   "Create, list or revoke the tokens of tenants",
+		Example: "  kvgate token create chat --namespaces default --file chat.token\n  kvgate token list",
 	}
 	command.AddCommand(newTokenCreateCommand(), newTokenListCommand(), newTokenRevokeCommand())
-	return command
+	return requireSubcommand(command)
 }
 
 func newTokenCreateCommand() *cobra.Command {
@@ -100,9 +99,10 @@ func newTokenCreateCommand() *cobra.Command {
 func newTokenListCommand() *cobra.Command {
 	var flags clientFlags
 	command := &cobra.Command{
-		Use:   "list",
-		Short: "List the tokens, without their secrets",
-		Args:  cobra.NoArgs,
+		Use:     "list",
+		Short:   "List the tokens, without their secrets",
+		Example: "  kvgate token list --output json",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			access, err := flags.fetchAccess(command)
 			if err != nil {
@@ -124,9 +124,10 @@ func newTokenListCommand() *cobra.Command {
 func newTokenRevokeCommand() *cobra.Command {
 	var flags clientFlags
 	command := &cobra.Command{
-		Use:   "revoke ID",
-		Short: "Revoke a token, and wait until every gateway has closed its connections",
-		Args:  expectArguments(1, 1),
+		Use:     "revoke ID",
+		Short:   "Revoke a token, and wait until every gateway has closed its connections",
+		Example: "  kvgate token revoke 3f2a9c1e5b7d8046    # an ID from 'kvgate token list'",
+		Args:    expectArguments(1, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			access, err := flags.fetchAccess(command)
 			if err != nil {
