@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxSplitCount bounds the shards, and so the probes, that a long run adds.
-	maxSplitCount = 24
+	maxSplitCount = 48
 	// maxSplitLead is about the time from a split's request to the first commit of its child.
 	maxSplitLead = 8 * time.Millisecond
 )
