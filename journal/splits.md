@@ -54,9 +54,10 @@ In virtual time, with round trips of 1 to 2 ms and 1 ms per fsync, the slowest i
 
 `trust-survivors` applies every split that the survivor's log or the cluster state knows. The survivor may lack earlier entries,
 so such a child starts at index 1, and takes a snapshot or is forced in a second pass. A split that nobody knows is discarded.
-The survivor then gives its child no floor, and the controller destroys it. Two gaps remain and are documented: gateways keep the
-discarded route until they restart, and the guard ends when the shard leaves the survivor. A first entry that every voter must
-persist before the split would close both, at the price of a second change per split. It was not built.
+The survivor then gives its child no floor, and the controller destroys it. Gateways at first kept the discarded route until
+they restarted, because the higher shard ID won. Routes are now ordered first by the number of forced reconfigurations, which a term's
+high bits give. One gap remains and is documented: the guard ends when the shard leaves the survivor. A first entry that every voter must
+persist before the split would close it, at the price of a second change per split. It was not built.
 
 ## When and where to split
 

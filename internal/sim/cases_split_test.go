@@ -281,8 +281,7 @@ func TestTrustSurvivorsAcrossSplit(t *testing.T) {
 				_, err = s.trustSurvivors(lostNames...)
 				s.requireNoError(err)
 				if !variant.hasEntry && !variant.isStored {
-					// The gateway routes to a shard that no longer exists.
-					s.Restart("g0")
+					// The gateway has a route to a shard that no longer exists.
 					expectedCount = 1
 				}
 

@@ -11,12 +11,10 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// A forced reconfiguration adds these margins, so that its state supersedes whatever the lost
-// replicas committed without the survivor.
+// A forced reconfiguration adds these margins and those in package wire, so that its state supersedes
+// whatever the lost replicas committed without the survivor.
 const (
-	forcedIndexMargin     = 1 << 40
 	forcedVersionMargin   = 1 << 40
-	forcedTermMargin      = 1 << 24
 	forcedReplicaIDMargin = 1 << 20
 )
 
@@ -28,7 +26,7 @@ const staleChildIndex = 1
 func (r *replica) forceReconfiguration(request *wire.ForceReconfiguration) *wire.AdminResponse {
 	current := r.getDescriptor()
 	isLost := func(member *wire.Replica) bool { return slices.Contains(request.LostNodeIds, member.NodeId) }
-	if current.GetConfigIndex() >= request.Replaced.GetConfigIndex()+forcedIndexMargin && !slices.ContainsFunc(current.Replicas, isLost) {
+	if current.GetConfigIndex() >= request.Replaced.GetConfigIndex()+wire.ForcedIndexMargin && !slices.ContainsFunc(current.Replicas, isLost) {
 		return &wire.AdminResponse{}
 	}
 	if failure := r.checkForcedReconfiguration(request, isLost); failure != nil {
@@ -88,8 +86,8 @@ func (r *replica) writeForcedState(request *wire.ForceReconfiguration) error {
 	newReplicaID := request.Replaced.NextReplicaId + forcedReplicaIDMargin
 	next.Replicas = []*wire.Replica{{Id: r.id, NodeId: r.node.id}, {Id: newReplicaID, NodeId: request.TargetNodeId}}
 	next.NextReplicaId = newReplicaID + 1
-	next.ConfigIndex = max(r.getLastIndex(), request.Replaced.ConfigIndex) + forcedIndexMargin
-	if _, err := batch.Apply(next.ConfigIndex, r.log.HardState().Term+forcedTermMargin, nil, false); err != nil {
+	next.ConfigIndex = max(r.getLastIndex(), request.Replaced.ConfigIndex) + wire.ForcedIndexMargin
+	if _, err := batch.Apply(next.ConfigIndex, r.log.HardState().Term+wire.ForcedTermMargin, nil, false); err != nil {
 		return err
 	}
 	batch.SetDescriptor(next)

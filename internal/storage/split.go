@@ -185,7 +185,7 @@ func hasLogWithEntries(logs map[uint64]*raftlog.Log) bool {
 // would form a second group for those hashes.
 func (t *replicaTable) mayBeDiscardedChild(shardID uint64) bool {
 	ancestor := t.findAncestor(shardID)
-	return ancestor.GetConfigIndex() >= forcedIndexMargin && ancestor.HashRange.Contains(wire.GetSplitHash(shardID))
+	return ancestor.GetConfigIndex() >= wire.ForcedIndexMargin && ancestor.HashRange.Contains(wire.GetSplitHash(shardID))
 }
 
 // findAncestor returns the current descriptor of the replica that the table lists as the owner of the hash

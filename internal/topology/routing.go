@@ -17,8 +17,12 @@ type Route struct {
 }
 
 // Supersedes reports whether r is more recent than other, for a hash that both contain. A split's
-// child has a higher ID than its parent, so a hash only ever moves to a shard with a higher ID.
+// child has a higher ID than its parent, so a hash moves to a shard with a lower ID only when a forced
+// reconfiguration discards a split.
 func (r *Route) Supersedes(other *Route) bool {
+	if forcedCount, otherCount := r.Term/wire.ForcedTermMargin, other.Term/wire.ForcedTermMargin; forcedCount != otherCount {
+		return forcedCount > otherCount
+	}
 	if r.ShardID != other.ShardID {
 		return r.ShardID > other.ShardID
 	}
@@ -61,7 +65,9 @@ func (t *RoutingTable) FindIndex(hash uint64) int {
 func (t *RoutingTable) WithShards(shards []*wire.ShardDescriptor) *RoutingTable {
 	updated := t
 	for _, shard := range shards {
-		updated = updated.mergeRoute(t, shard.GetHashRange(), Route{ShardID: shard.GetShardId()})
+		// Every leader of the descriptor has a higher term.
+		term := shard.GetConfigIndex() / wire.ForcedIndexMargin * wire.ForcedTermMargin
+		updated = updated.mergeRoute(t, shard.GetHashRange(), Route{ShardID: shard.GetShardId(), Term: term})
 	}
 	return updated
 }

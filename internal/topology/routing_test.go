@@ -65,3 +65,18 @@ func TestRoutingTableIgnoresStaleAndInvalidUpdates(t *testing.T) {
 		t.Fatalf("routes changed to %+v", updated.Routes())
 	}
 }
+
+func TestForcedReconfigurationReplacesRouteOfDiscardedChild(t *testing.T) {
+	const splitHash = 1 << 63
+	whole, upper := &wire.HashRange{First: 1, Last: math.MaxUint64}, &wire.HashRange{First: splitHash, Last: math.MaxUint64}
+	discarded := []*wire.ShardLeader{{ShardId: wire.GetChildShardID(splitHash), HashRange: upper, Term: 9, NodeId: 2}}
+	forced := []*wire.ShardLeader{{ShardId: 1, HashRange: whole, Term: wire.ForcedTermMargin + 3, NodeId: 1}}
+	table := topology.NewRoutingTable().WithLeaders(discarded).WithLeaders(forced).WithLeaders(discarded)
+	if route := findRoute(table, splitHash); route.ShardID != 1 || route.LeaderNodeID != 1 {
+		t.Errorf("route=%+v, expected shard_id=1 on node_id=1", route)
+	}
+	child := &wire.ShardDescriptor{ShardId: wire.GetChildShardID(splitHash), HashRange: upper, ConfigIndex: wire.ForcedIndexMargin + 50}
+	if route := findRoute(table.WithShards([]*wire.ShardDescriptor{child}).WithLeaders(discarded), splitHash); route.ShardID != child.ShardId || route.LeaderNodeID != 0 {
+		t.Errorf("after a second split: route=%+v, expected shard_id=%d without a leader", route, child.ShardId)
+	}
+}
