@@ -9,30 +9,9 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// The bounds of the wait after which reads also ask the other voters. The wait is checked when
+// lateConfirmationAge is the wait after which reads also ask the other voters. It is checked when
 // another read arrives and on each tick, because a timer per round would cost more than the round.
-const (
-	minLateConfirmationAge = 4 * time.Millisecond
-	maxLateConfirmationAge = 50 * time.Millisecond
-)
-
-// computeLateConfirmationAge returns the peak round trip of the fastest live peer, within the bounds.
-// No other voter would answer sooner, so on a slow network or a loaded node a shorter wait would only
-// double the confirmations.
-func (n *Node) computeLateConfirmationAge() time.Duration {
-	age := maxLateConfirmationAge
-	for _, remote := range n.peers.load() {
-		if state := remote.state.Load(); state.live {
-			age = min(age, state.peakRoundTrip)
-		}
-	}
-	return max(age, minLateConfirmationAge)
-}
-
-func (r *confirmRound) isLate(n *Node) bool {
-	age := n.getUptime() - r.startedAt
-	return age > minLateConfirmationAge && age > n.computeLateConfirmationAge()
-}
+const lateConfirmationAge = 4 * time.Millisecond
 
 // confirmer asks one peer whether it has seen a term above this node's, for all shards with waiting
 // reads in one message. One round is in flight at a time. A read joins only a round that has not
@@ -73,7 +52,7 @@ func (p *peer) hedgeLateConfirmations() {
 	c := &p.confirmer
 	c.mutex.Lock()
 	var hedged []*readSet
-	if c.inFlight != nil && c.inFlight.isLate(p.node) {
+	if c.inFlight != nil && p.node.getUptime()-c.inFlight.startedAt > lateConfirmationAge {
 		if !c.inFlight.hedged {
 			c.inFlight.hedged = true
 			hedged = slices.Clone(c.inFlight.reads)

@@ -60,21 +60,3 @@ func TestALargeFleetsJoinsWaitForThePruneButAWithdrawalDoesNot(t *testing.T) {
 	registry.prune(now.Add(2 * announcementGrace))
 	requireListed(0)
 }
-
-func TestConfirmationIsLateRelativeToTheFastestLivePeer(t *testing.T) {
-	for expected, states := range map[time.Duration][]peerState{
-		minLateConfirmationAge: {{live: true, peakRoundTrip: time.Millisecond}, {live: true, peakRoundTrip: time.Second}},
-		10 * time.Millisecond:  {{live: true, peakRoundTrip: 10 * time.Millisecond}, {peakRoundTrip: time.Millisecond}},
-		maxLateConfirmationAge: {{live: true, peakRoundTrip: time.Second}},
-	} {
-		n, peers := &Node{}, map[uint64]*peer{}
-		for index := range states {
-			peers[uint64(index)] = &peer{}
-			peers[uint64(index)].state.Store(&states[index])
-		}
-		n.peers.peers.Store(&peers)
-		if age := n.computeLateConfirmationAge(); age != expected {
-			t.Errorf("age=%s, expected %s", age, expected)
-		}
-	}
-}
