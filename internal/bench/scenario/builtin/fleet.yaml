@@ -1,9 +1,10 @@
 # The target's process counts on one machine, at the load that one machine leaves room for.
 extends: distributed
-rate: 200
+rate: 30
 clients: 10000
 tenants: 400
-workload: {users: 10000}
+# One user for each client, with a tenth of the usual keys.
+workload: {users: 10000, settings: {keys: 16}, sessions: {keys: 4}, messages: {keys: 2}, counters: {keys: 1}}
 cluster: {storage: 120, gateways: 600, shards: 4096}
 
 distributed:
@@ -13,5 +14,5 @@ distributed:
     - {name: baseline, load: 1, duration: 30s}
   events: []
   # One machine has one clock.
-  history: {think_time: 20ms, max_clock_error: 1ms}
-  local: {generators: 25, idle_delay: 20s, idle_duration: 20s, preload_time: 90s}
+  history: {think_time: 100ms, max_clock_error: 1ms}
+  local: {generators: 25, idle_delay: 15s, idle_duration: 10s, preload_time: 50s}

@@ -1,0 +1,86 @@
+# Scaling to a fleet
+
+The target is 600 gateways, 120 storage nodes and 10,000 clients. Nothing above 48 gateways had run. `docs/scaling.md` has the
+current figures. Runs on "the shared machine" had 20 cores, often with other work on them, so they are diagnoses.
+
+## Generators that never communicate
+
+The online checker needs every write of a key to pass through one process, and a history check needs one clock.
+
+| Option | Verdict |
+| --- | --- |
+| A coordinator that hands out work and collects samples | Rejected: a server to secure, and one more process that a partition cuts off |
+| Disjoint keys in each generator | Simple, but 280 private copies of the shared keys remove the skew. The hottest key turned out to be the first limit at 120 nodes, and this would have hidden it |
+| Own users, plus shared keys that are written once | Chosen. A shared value is a function of its key and the seed, so every generator can check it, and a repeated preload write is harmless |
+| Record every call for the history | 2M calls/s do not fit into a file that can be collected |
+| One history client per generator, in groups of four that change with time | Chosen. 320 s with 4 gateways take 78 KB per generator |
+
+Each operation is widened by the clock error at both ends. That can only add valid orders, and every rule that compares two
+times becomes more lenient, so it causes no false violation. It hides staleness below 100 ms. Generators on two separate
+clusters fail the check although each one's own history is valid.
+
+The first run on machines reported 77,000 lost shared keys. Each machine had computed `--start` from its own clock, one
+rounded to another multiple of 10 s, and so used another key prefix. `merge` refused the files and named the cause.
+
+## The control plane fed its own overload
+
+600 gateways and 120 storage nodes first started in 28 s on the shared machine, and "idle" gateways used 8.4 cores and up to
+176 MiB. With other work on the cores the cluster never started: after 3 minutes 3,993 of 4,096 shards had no leader, and
+leaders had stepped down 36,000 times.
+
+A starved node takes a late fsync for a stalled disk and steps down. Each loss and each gain of a leadership answered 600
+long polls, each gateway then copied a 176 KB routing table, and that starved more nodes. Separately, each joining gateway sent
+the whole gateway list to all others, which is cubic in bytes.
+
+| Change | Effect by construction |
+| --- | --- |
+| A lost leadership wakes no gateway; they never used it | Half of the announcements |
+| From 64 gateways on, a node sends 150 replies a second after a burst of 4,800 | Bounds the feedback |
+| A gateway merges the announcements of 10 ms into one copy of the table | At most 100 copies a second |
+| A gateway takes a changed list at most every 4 ms per listed gateway; large lists are rebuilt every 250 ms | Linear in bytes |
+| A local cluster starts gateways 50 at a time | Elections come first |
+
+They were measured only together: the start takes 14 s and the idle gateways use 2.0 cores. With only the first two and the
+paced list, a start on busy cores still failed. It is not cured for a machine that is too small: on 8 cores, or on 20 that other work
+fills, the 720 processes do not converge, because their heartbeats alone need about 8 cores. The step-down on a late fsync
+remains the trigger. A preload of 2.5 million keys into 120 nodes on one disk, with 10,000 clients connecting, caused 10,000 step-downs
+and did not finish in 90 s.
+
+## Idle cost
+
+30 storage nodes and 300 gateways on an otherwise idle 8-core machine, two alternating runs:
+
+| Heartbeat timers | Storage cores | Gateway cores |
+| --- | --- | --- |
+| One ticker per peer | 1.44, 1.29 | 0.19, 0.18 |
+| Aligned within a node | 1.29, 1.23 | 0.21, 0.20 |
+| Aligned on the wall clock (chosen) | 1.08, 1.17 | 0.22, 0.24 |
+
+The cost is wake-ups, so it depends on the machine: before any of these changes the 32-core machine showed 2.25 and 0.31 cores.
+
+A gateway kept the garbage collector's headroom from its start-up, because an idle process does not reach its next collection:
+59 MiB on average with 120 storage nodes. Collecting and releasing memory after 5 quiet seconds gives 33 MiB. 21 MiB of that is
+the executable's pages, which all processes on a machine share. Unmapping the pages that only start-up touched would pass the
+30 MiB mark and free nothing, so it was not done. A gateway executable without the storage engine would help for real.
+
+## Capacity from 3 to 120 storage nodes
+
+The machines had one core and a user-space tunnel. A storage process saturated its machine at 0.3 cores; packets took the rest.
+So these runs measure packets per action, which is what grows with the cluster.
+
+- Wrong guess: the hottest key would be the limit from about 20 nodes on, since at 48 its leader gets three times the mean number of
+  frames. At 48 nodes Zipf and uniform keys gave the same curve. Only at 120 did they part: at 17 actions/s per node the goodput was
+  2.0 with Zipf and 12.2 with uniform keys.
+- The loss between 3 and 12 nodes is fan-out. At 10 actions/s per node an action needs 21 confirmation rounds with 3 nodes and 27 with 12, and
+  at low load 29 and 50. A node has 8 peers instead of 2, so it also sends four times the heartbeats and batches Raft messages less.
+- Failed: on this network nearly every confirmation takes longer than the 4 ms after which a read also asks the other voter. Waiting for
+  the fastest peer's peak round trip instead (added in b115371, removed by "restore the fixed wait") cut the rounds per action from 20 to 17 on
+  6 nodes at 17 actions/s per node, but raised the median from 453 to 541 ms. The second voter is often the less busy one.
+- Not tried: reads of hot keys at followers, which would divide that leader's load by about three; and omitting heartbeats while
+  confirmations flow, which by count is a quarter of a node's packets at its capacity.
+
+## A lost node and then a lost zone
+
+The first drill destroyed a node in one zone and cut off another zone 60 s later. Every action failed until the partition healed:
+a silent node is replaced only after minutes, so half of the shards had one reachable replica. That is the stated limit of three
+replicas. The drill now loses the node in the zone that it later cuts off.
