@@ -46,6 +46,11 @@ fills, the 720 processes do not converge, because their heartbeats alone need ab
 remains the trigger. A preload of 2.5 million keys into 120 nodes on one disk, with 10,000 clients connecting, caused 10,000 step-downs
 and did not finish in 90 s.
 
+On a memory file system and with a tenth of the keys no disk stalled, but the 10,000 clients' connections and the preload still saturated
+20 cores. Then 50 to 180 elections a second kept the nodes at their announcement limit, 18,000 replies a second, and the gateways used 12 cores
+with no load. A profile of the earlier run had shown table copies and their garbage as half of a gateway's time. The merge interval therefore now grows to 330 ms while
+announcements keep coming. Its gain is not measured. A routing table in chunks, of which a change copies one, would remove the cost itself.
+
 ## Idle cost
 
 30 storage nodes and 300 gateways on an otherwise idle 8-core machine, two alternating runs:
@@ -79,8 +84,12 @@ So these runs measure packets per action, which is what grows with the cluster.
 - Not tried: reads of hot keys at followers, which would divide that leader's load by about three; and omitting heartbeats while
   confirmations flow, which by count is a quarter of a node's packets at its capacity.
 
-## A lost node and then a lost zone
+## The drills
 
 The first drill destroyed a node in one zone and cut off another zone 60 s later. Every action failed until the partition healed:
 a silent node is replaced only after minutes, so half of the shards had one reachable replica. That is the stated limit of three
 replicas. The drill now loses the node in the zone that it later cuts off.
+
+At 120 nodes the burst's goodput was only 150 of 480 actions/s, and four spikes of refusals came with no fault at that moment. A guess is the hottest
+key's leader, since the busiest machines were at 90% CPU; it was not confirmed. Within seconds of the configuration push the metadata leader changed and the
+controller moved 137 leaderships. The controller sends the whole cluster state to every node at once, which may have delayed its heartbeats.

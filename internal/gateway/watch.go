@@ -30,7 +30,9 @@ const (
 	// bounds what each receives per second, whatever the fleet's size.
 	listIntervalPerGateway = 4 * time.Millisecond
 	// mergeIntervalPerRoute is about 100 times the cost of copying a route: 10 ms for 4,096 shards.
-	mergeIntervalPerRoute  = 2500 * time.Nanosecond
+	mergeIntervalPerRoute = 2500 * time.Nanosecond
+	// The interval grows to this multiple while announcements keep coming.
+	maxMergeIntervalFactor = 32
 	maxQueuedAnnouncements = 256
 )
 
@@ -109,6 +111,8 @@ func (g *Gateway) watchLeadership(ctx context.Context, node *storageNode) {
 // mergeAnnouncedLeaders applies the first announcement at once, and those that follow it closely
 // together, because each merge copies the routing table.
 func (g *Gateway) mergeAnnouncedLeaders() {
+	var interval time.Duration
+	var mergedAt time.Time
 	for {
 		var leaders []*wire.ShardLeader
 		select {
@@ -120,7 +124,13 @@ func (g *Gateway) mergeAnnouncedLeaders() {
 			leaders = append(leaders, <-g.announcedLeaders...)
 		}
 		g.learnLeaders(leaders)
-		sleepContext(g.ctx, time.Duration(len(g.view.Load().leaderNodes))*mergeIntervalPerRoute)
+		minInterval := time.Duration(len(g.view.Load().leaderNodes)) * mergeIntervalPerRoute
+		maxInterval := maxMergeIntervalFactor * minInterval
+		if time.Since(mergedAt) > 2*maxInterval {
+			interval = 0
+		}
+		interval, mergedAt = min(interval+minInterval, maxInterval), time.Now()
+		sleepContext(g.ctx, interval)
 	}
 }
 
