@@ -34,6 +34,10 @@ type Config struct {
 	Token string
 	// TokenFile is an alternative to Token. It is read for each new connection, like CAFile.
 	TokenFile string
+	// OnRevocation, if set, receives the hexadecimal serial numbers of all known revoked certificates
+	// whenever the client learns of another. The client itself stops using a gateway that presents one.
+	// Calls are not concurrent, and must not block.
+	OnRevocation func(serials []string)
 	// Network opens connections. The default is TCP.
 	Network Network
 	// MaxAttempts limits how often a refused or timed-out operation is tried. The default is 3.

@@ -38,7 +38,7 @@ func startCore(ctx context.Context, config Config) (*core, error) {
 		}
 		return nil, newError(wire.NewFailure(wire.CodeUnavailable, "no gateway in Seeds=%q answered: %v", config.Seeds, err), nil, ctx.Err())
 	}
-	if !config.DisableDiscovery {
+	if !config.DisableDiscovery || config.usesTLS() {
 		c.watcher.Go(func() { gateways.watch(c.lifetime) })
 	}
 	return c, nil

@@ -19,6 +19,9 @@ const (
 	// minWatchInterval coalesces changes, and paces the polls of a gateway that does not wait.
 	minWatchInterval    = 50 * time.Millisecond
 	maxDiscoveryBackoff = time.Second
+	// maxSecureWatchDuration is how long a client with TLS polls one gateway. A revoked gateway is cut off
+	// from storage, so only another can report its revocation.
+	maxSecureWatchDuration = time.Minute
 )
 
 // discovery keeps the fleet's gateway list current, through a long poll on one gateway at a time.
@@ -68,13 +71,14 @@ func (d *discovery) watch(ctx context.Context) {
 	}
 }
 
-// watchGateway polls one gateway until it fails, and reports whether it ever answered.
+// watchGateway polls one gateway until it fails or maxSecureWatchDuration ends, and reports whether it ever answered.
 func (d *discovery) watchGateway(ctx context.Context, address string) (hasAnswered bool) {
 	channel := d.openChannel(address)
 	defer channel.Close()
 	digest, err := d.fetchList(ctx, channel, 0, time.Millisecond)
 	hasAnswered = err == nil
-	for err == nil && sleepWithJitter(ctx, minWatchInterval) {
+	endsAt := time.Now().Add(addJitter(maxSecureWatchDuration))
+	for err == nil && (d.fleet.revocations == nil || time.Now().Before(endsAt)) && sleepWithJitter(ctx, minWatchInterval) {
 		digest, err = d.fetchList(ctx, channel, digest, addJitter(watchWait))
 	}
 	return hasAnswered
@@ -97,6 +101,9 @@ func (d *discovery) fetchList(ctx context.Context, channel *transport.Channel, k
 	list := &wire.GatewayList{}
 	if err := channel.Call(ctx, wire.Method_METHOD_WATCH_GATEWAYS, request, list); err != nil {
 		return 0, err
+	}
+	if d.fleet.revocations != nil {
+		d.fleet.revocations.addSerials(list.RevokedSerials)
 	}
 	switch {
 	case len(list.Addresses) > 0 && !d.usesSeedsOnly:

@@ -26,6 +26,8 @@ const (
 type fleet struct {
 	channelOptions transport.ChannelOptions
 	advice         admission.Advice
+	// revocations is nil without TLS.
+	revocations *revocationList
 
 	mutex        sync.Mutex
 	balancer     *balancer.Balancer
@@ -95,8 +97,11 @@ func newFleet(config Config) *fleet {
 		f.channelOptions.Network = dialOnlyNetwork{config.Network}
 	}
 	if config.usesTLS() {
+		f.revocations = newRevocationList(config.OnRevocation)
 		f.channelOptions.Network = transport.NewTLSNetwork(f.channelOptions.Network, transport.TLSOptions{
 			GetClientCredentials: newCredentialSource(config).loadCredentials,
+			AdmitServer:          f.revocations.admitServer,
+			OnClose:              f.revocations.removeConnection,
 		})
 	}
 	f.balancer = balancer.New(balancer.Options{

@@ -24,9 +24,10 @@ type directory struct {
 	ownAddress   string
 	watcherCount atomic.Int64
 
-	mutex     sync.Mutex
-	announced []string
-	withdrawn bool
+	mutex          sync.Mutex
+	announced      []string
+	withdrawn      bool
+	revokedSerials []string
 	// list is immutable. changed is closed when it is replaced.
 	list    *wire.GatewayList
 	changed chan struct{}
@@ -46,6 +47,20 @@ func (d *directory) setAnnounced(addresses []string) {
 	d.publishLocked()
 }
 
+// setRevocations stores the revoked certificates of access, which may be nil.
+func (d *directory) setRevocations(access *wire.AccessPolicy) {
+	var serials []string
+	for _, revoked := range access.GetRevokedCertificates() {
+		serials = append(serials, revoked.Serial)
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !slices.Equal(serials, d.revokedSerials) {
+		d.revokedSerials = serials
+		d.publishLocked()
+	}
+}
+
 func (d *directory) withdraw() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -61,9 +76,9 @@ func (d *directory) publishLocked() {
 	slices.Sort(addresses)
 	addresses = slices.Compact(addresses)
 	// Digest 0 is that of a client that knows no list.
-	digest := max(xxhash.Sum64String(strings.Join(addresses, "\n")), 1)
+	digest := max(xxhash.Sum64String(strings.Join(slices.Concat(addresses, d.revokedSerials), "\n")), 1)
 	if digest != d.list.GetDigest() {
-		d.list = &wire.GatewayList{Digest: digest, Addresses: addresses}
+		d.list = &wire.GatewayList{Digest: digest, Addresses: addresses, RevokedSerials: d.revokedSerials}
 		close(d.changed)
 		d.changed = make(chan struct{})
 	}

@@ -33,7 +33,7 @@ func (g *Gateway) applyConfig(state *wire.ClusterState) {
 	g.view.Store(&next)
 }
 
-// parseSettings also passes the tenants' weights to admission, and config to Config.OnConfig.
+// parseSettings also passes the tenants' weights to admission, the revocations to the directory, and config to Config.OnConfig.
 func (g *Gateway) parseSettings(config *wire.ClusterConfig, previous settings) settings {
 	parsed := settings{
 		revision:     config.GetRevision(),
@@ -53,6 +53,7 @@ func (g *Gateway) parseSettings(config *wire.ClusterConfig, previous settings) s
 	}
 	parsed.tenantWeights = weights
 	g.admission.SetTenantWeights(weights)
+	g.directory.setRevocations(config.GetAccess())
 	if g.config.OnConfig != nil {
 		g.config.OnConfig(config)
 	}

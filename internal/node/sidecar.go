@@ -64,7 +64,7 @@ type Sidecar struct {
 func StartSidecar(config SidecarConfig) (*Sidecar, error) {
 	s := &Sidecar{seeds: config.Client.Seeds, isClusterSecure: config.Client.CAFile != "" || config.Client.TLS != nil}
 	s.initialize(&config.Network, &config.Logger, config.Security)
-	config.Client.Network = s.plainNetwork
+	config.Client.Network, config.Client.OnRevocation = s.plainNetwork, s.credentials.SetRevocations
 	s.upstream = sidecar.StartUpstream(config.Client, s.logger, s.fail)
 	if err := s.start(config); err != nil {
 		return nil, errors.Join(err, s.Close())

@@ -75,6 +75,15 @@ func (c *Credentials) SetPolicy(config *wire.ClusterConfig) {
 	c.enforce()
 }
 
+// SetRevocations is SetPolicy for a sidecar, which learns only the serial numbers of revoked certificates.
+func (c *Credentials) SetRevocations(serials []string) {
+	access := &wire.AccessPolicy{}
+	for _, serial := range serials {
+		access.RevokedCertificates = append(access.RevokedCertificates, &wire.RevokedCertificate{Serial: serial})
+	}
+	c.SetPolicy(&wire.ClusterConfig{Access: access})
+}
+
 // AuthenticateToken returns the grant of a tenant token, or else a failure.
 func (c *Credentials) AuthenticateToken(secret string, now time.Time) (grant *wire.Grant, failure *wire.Result) {
 	if secret == "" {

@@ -1425,9 +1425,11 @@ type GatewayList struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Digest uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Sorted. Omitted if digest equals known_digest.
-	Addresses     []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Addresses []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// From a gateway: the serial numbers of the revoked certificates. Omitted if digest equals known_digest.
+	RevokedSerials []string `protobuf:"bytes,15,rep,name=revoked_serials,json=revokedSerials,proto3" json:"revoked_serials,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GatewayList) Reset() {
@@ -1470,6 +1472,13 @@ func (x *GatewayList) GetDigest() uint64 {
 func (x *GatewayList) GetAddresses() []string {
 	if x != nil {
 		return x.Addresses
+	}
+	return nil
+}
+
+func (x *GatewayList) GetRevokedSerials() []string {
+	if x != nil {
+		return x.RevokedSerials
 	}
 	return nil
 }
@@ -1573,10 +1582,11 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\anode_id\x18\x04 \x01(\x06R\x06nodeId\"Y\n" +
 	"\x14WatchGatewaysRequest\x12!\n" +
 	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\x12\x1e\n" +
-	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\"C\n" +
+	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\"l\n" +
 	"\vGatewayList\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\tR\taddresses*\xfd\x03\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\x12'\n" +
+	"\x0frevoked_serials\x18\x0f \x03(\tR\x0erevokedSerials*\xfd\x03\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eMETHOD_EXECUTE\x10\x01\x12\x10\n" +

@@ -30,9 +30,8 @@ func checkSidecarPorts(t *testing.T, c *secureCluster, callers map[string]creden
 		if replies := sendRedisCommands(t, caller.config, sidecar, "AUTH "+caller.token+"\r\nSET key v\r\n"); !strings.Contains(replies, "-NOAUTH") {
 			t.Errorf("caller=%q, Redis: replies=%q, expected NOAUTH", name, replies)
 		}
-		// A sidecar receives no revocations; see docs/security.md.
 		for path, isAllowed := range map[string]bool{"/metrics": name == "admin" || name == "monitor", "/debug/pprof/": name == "admin"} {
-			if status, _ := caller.sendRequest(t, "GET", sidecar.AdminAddress, path, ""); (status == http.StatusOK) != isAllowed && name != "revoked certificate" {
+			if status, _ := caller.sendRequest(t, "GET", sidecar.AdminAddress, path, ""); (status == http.StatusOK) != isAllowed {
 				t.Errorf("caller=%q, GET %s: status=%d", name, path, status)
 			}
 		}

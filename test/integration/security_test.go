@@ -164,6 +164,7 @@ func TestSecureCluster(t *testing.T) {
 	t.Run("SDK", func(t *testing.T) { checkSDK(t, c, callers) })
 	t.Run("tenant", func(t *testing.T) { checkTenantOfToken(t, c) })
 	t.Run("open connections", func(t *testing.T) { checkOpenConnections(t, c) })
+	t.Run("revoked gateway", func(t *testing.T) { checkRevokedGateway(t, c) })
 	t.Run("backup", func(t *testing.T) { checkBackup(t, c) })
 	t.Run("secrets", func(t *testing.T) { checkSecretsStayHidden(t, c, callers["monitor"]) })
 	t.Run("sidecar ports", func(t *testing.T) { checkSidecarPorts(t, c, callers) })
