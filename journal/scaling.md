@@ -49,7 +49,7 @@ and did not finish in 90 s.
 On a memory file system and with a tenth of the keys no disk stalled, but the 10,000 clients' connections and the preload still saturated
 20 cores. Then 50 to 180 elections a second kept the nodes at their announcement limit, 18,000 replies a second, and the gateways used 12 cores
 with no load. A profile of the earlier run had shown table copies and their garbage as half of a gateway's time. The merge interval therefore now grows to 330 ms while
-announcements keep coming. Its gain is not measured. A routing table in chunks, of which a change copies one, would remove the cost itself.
+announcements keep coming. Its gain is not measured: other work filled the cores during both later attempts. A routing table in chunks, of which a change copies one, would remove the cost itself.
 
 ## Idle cost
 
