@@ -8,13 +8,25 @@ VTPROTOBUF_VERSION := v0.6.0
 MODULES := $(dir $(shell find . -name go.mod -not -path './.*'))
 GENERATORS := $(TOOLS)/buf $(TOOLS)/protoc-gen-go $(TOOLS)/protoc-gen-go-vtproto
 
-.PHONY: help build test test-race test-mutations simulate lint lint-dashboard promtool generate check-generated dev bench peers seaweedfs redis-clients lint-redis-clients clean
+.PHONY: help build release image test-install deploy-tools lint-scripts test test-race test-mutations simulate lint lint-dashboard promtool generate check-generated dev bench peers seaweedfs redis-clients lint-redis-clients clean
 
 help: ## List the commands
 	@grep -E '^[a-z-]+:.*## ' $(MAKEFILE_LIST) | sed -E 's/:.*## /\t/' | expand -t 18
 
 build: ## Build bin/kvgate and bin/kvbench
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+
+VERSION ?= $(shell git describe --tags --always --dirty)
+PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
+release: ## Write static archives and their checksums to dist: VERSION=v1.2.3 PLATFORMS=linux/amd64
+	scripts/build-release '$(VERSION)' dist $(PLATFORMS)
+
+IMAGE ?= kvgate
+image: ## Build the container image: IMAGE=registry.example.com/kvgate VERSION=v1.2.3; needs Docker
+	docker build --build-arg VERSION='$(VERSION)' --tag '$(IMAGE):$(VERSION)' .
+
+test-install: ## Install from an archive and from a local git URL, and run the main job with each
+	scripts/test-install
 
 test: ## Run the tests
 	go test ./...
@@ -44,6 +56,11 @@ lint: $(TOOLS)/golangci-lint ## Run go vet and golangci-lint on every module
 
 lint-dashboard: internal/dashboard/node_modules ## Type-check and lint the dashboard's JavaScript; needs npm
 	cd internal/dashboard && npm run --silent check
+
+lint-scripts: deploy-tools ## Run shellcheck; needs micromamba
+	$(TOOLS)/peers/shellcheck .ci/run scripts/* deploy/kubernetes/roll-storage
+
+deploy-tools: $(TOOLS)/peers/kubectl ## Install kubectl, for test/deploy, and shellcheck; needs micromamba
 
 promtool: $(TOOLS)/peers/promtool ## Install promtool, which the tests of the alert rules need; needs apt-get
 
@@ -105,6 +122,10 @@ $(TOOLS)/peers/promtool:
 	set -e; package=$$(mktemp -d); trap 'rm -rf "$$package"' EXIT; cd "$$package"; \
 	apt-get download promtool 2>/dev/null || apt-get download prometheus; \
 	dpkg-deb --extract ./*.deb .; install -D usr/bin/promtool $@
+
+$(TOOLS)/peers/kubectl:
+	micromamba create -y -q -p $(TOOLS)/deploy -c conda-forge kubernetes-client shellcheck
+	mkdir -p $(@D) && ln -sf $(TOOLS)/deploy/bin/shellcheck $(TOOLS)/deploy/bin/kubectl $(@D)
 
 $(TOOLS)/peers/weed:
 	micromamba create -y -q -p $(TOOLS)/seaweedfs -c conda-forge seaweedfs
