@@ -1,0 +1,63 @@
+package deploy
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+const systemdDirectory = deployDirectory + "/systemd"
+
+var execStartPattern = regexp.MustCompile(`(?m)^ExecStart=(.*)$`)
+
+// startUnit runs the unit's ExecStart with its example configuration, in which edits are replaced.
+func (s *site) startUnit(role, secretDirectory string, edits ...string) {
+	root := s.TempDir()
+	paths := newPathReplacer(root)
+	s.linkPath(secretDirectory, filepath.Join(root, "etc/kvgate", role))
+	settings := strings.NewReplacer(edits...).Replace(s.readFile(systemdDirectory, role+".yaml"))
+	if address := regexp.MustCompile(`\b(10\.[\d.]+|127\.0\.0\.1):`).FindString(settings); address != "" {
+		s.Fatalf("%s.yaml has the address %s, which the test does not substitute", role, address)
+	}
+	s.requireNoError(os.WriteFile(filepath.Join(root, "etc/kvgate", role+".yaml"), []byte(paths.Replace(settings)), 0o644))
+	execStart := execStartPattern.FindStringSubmatch(s.readFile(systemdDirectory, "kvgate-"+role+".service"))[1]
+	s.startProcess(strings.Fields(paths.Replace(execStart)))
+}
+
+func TestSystemdUnitsFormACluster(t *testing.T) {
+	s := newSite(t)
+	hosts := []string{allocateAddress(), allocateAddress(), allocateAddress()}
+	gatewayHost, sidecarHost := allocateAddress(), allocateAddress()
+	addresses := []string{"10.0.0.1", hosts[0], "10.0.0.2", hosts[1], "10.0.0.3", hosts[2], "10.0.1.1", gatewayHost, "127.0.0.1", sidecarHost}
+	for _, host := range hosts {
+		s.startUnit("storage", s.secrets+"/storage", append([]string{"listen: 10.0.0.1", "listen: " + host, "zone-a", host}, addresses...)...)
+	}
+	s.runCommand(binaryPath, "init", "--nodes", strings.Join(hosts, ":7400,")+":7400", "--credentials", s.secrets+"/admin")
+	s.startUnit("gateway", s.secrets+"/gateway", addresses...)
+	s.runAdminCommand(hosts[0]+":7400", "status", "--wait", "2m")
+	s.startUnit("sidecar", s.createSidecarSecret(hosts[0]+":7400"), addresses...)
+	s.waitUntil("the sidecar is ready", func() error {
+		return s.newCommand([]string{binaryPath, "probe", "http://" + sidecarHost + ":7379/readyz"}).Run()
+	})
+	s.requireIncrement(sidecarHost, 1)
+}
+
+func TestSystemdAcceptsTheUnitsAsHardened(t *testing.T) {
+	if _, err := exec.LookPath("systemd-analyze"); err != nil {
+		t.Skip("systemd-analyze is not on PATH")
+	}
+	s, directory := newSite(t), t.TempDir()
+	s.requireNoError(os.CopyFS(directory, os.DirFS(systemdDirectory)))
+	for _, role := range []string{"storage", "gateway", "sidecar"} {
+		path := filepath.Join(directory, "kvgate-"+role+".service")
+		s.requireNoError(os.WriteFile(path, []byte(strings.ReplaceAll(s.readFile(path), installedPath, binaryPath)), 0o644))
+		// An unknown key is only a warning, which names the file.
+		if output, err := s.newCommand([]string{"systemd-analyze", "verify", "--man=no", path}).CombinedOutput(); err != nil || strings.Contains(string(output), "kvgate") {
+			t.Errorf("verify %s: error=%v\n%s", role, err, output)
+		}
+		s.runCommand("systemd-analyze", "security", "--offline=yes", "--threshold=15", path)
+	}
+}
