@@ -47,7 +47,7 @@ func (s *credentialSource) readFiles(previous *loadedCredentials) (loaded *loade
 		if err != nil {
 			return nil, fmt.Errorf("TokenFile: %w", err)
 		}
-		if loaded.token = strings.TrimSpace(string(content)); loaded.token == "" {
+		if loaded.token = strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff")); loaded.token == "" {
 			return nil, fmt.Errorf("TokenFile=%q is empty", s.config.TokenFile)
 		}
 	}

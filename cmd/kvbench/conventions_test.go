@@ -21,6 +21,7 @@ func TestExitCodesAndCompletion(t *testing.T) {
 		{"run steady --rtae 1", exitCodeUsage, "kvbench run --help"},
 		{"generate distributed", exitCodeUsage, "required flag"},
 		{"show " + writeScenario(t, "\ufeffrate: 5\r\nwarmpu: 1s\r\n"), exitCodeUsage, `line 2: unknown key "warmpu"`},
+		{"show " + writeScenario(t, "rate: 5\nextends: stedy\n"), exitCodeUsage, `line 2: extends="stedy"`},
 		{"merge " + writeScenario(t, "no result"), exitCodeFailure, "kvbench: "},
 	} {
 		var output strings.Builder

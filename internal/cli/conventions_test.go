@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -94,4 +95,15 @@ func TestProbeExitCodeFollowsTheStatus(t *testing.T) {
 	requireResult(t, "probe "+server.URL+"/healthz", exitOK, "OK")
 	requireResult(t, "probe "+server.URL+"/readyz", exitUnavailable, "answered 503: recovering")
 	requireResult(t, "probe "+server.Listener.Addr().String(), exitUsage, "http://HOST:PORT/PATH")
+}
+
+func TestDryRunPrintsASettingsFileAndStartsNothing(t *testing.T) {
+	dataDirectory := filepath.Join(t.TempDir(), "data")
+	_, expected, _ := runLine(t, "storage --dry-run --zone b --seeds a:1,b:2 --data-dir "+dataDirectory, "")
+	if exitCode, actual, stderr := runLine(t, "storage --dry-run --config "+writeSettings(t, expected), ""); exitCode != exitOK || actual != expected || !strings.Contains(actual, "zone: b\n") {
+		t.Errorf("exit code %d, output %q; expected %q", exitCode, actual+stderr, expected)
+	}
+	if _, err := os.Stat(dataDirectory); err == nil {
+		t.Error("--dry-run created the data directory")
+	}
 }

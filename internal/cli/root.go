@@ -94,7 +94,7 @@ func newRootCommand(stdout io.Writer) *cobra.Command {
 func applyEnvironment(command *cobra.Command, _ []string) error {
 	var names []string
 	command.Flags().VisitAll(func(flag *pflag.Flag) {
-		if flag.Name != "help" {
+		if isSetting(flag.Name) || flag.Name == settingsFlagName {
 			names = append(names, flag.Name)
 		}
 	})

@@ -33,6 +33,7 @@ type serverFlags struct {
 	disableOverloadProtection bool
 	credentialsDirectory      string
 	credentials               *security.Credentials
+	isDryRun                  bool
 	drainTimeout              time.Duration
 	logLevel                  slog.Level
 	logFormat                 *choice
@@ -69,6 +70,7 @@ func (f *serverFlags) registerProcessFlags(command *cobra.Command, adminListen s
 	flags.StringVar(&f.adminListen, "admin-listen", adminListen, `host:port of health, metrics and status; "" for none`)
 	registerCredentialsFlag(command, &f.credentialsDirectory, security.Role(command.Name()))
 	registerSettingsFlag(command)
+	flags.BoolVar(&f.isDryRun, "dry-run", false, "validate the settings and the credentials, print the settings and exit")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "lowest `level` logged: debug, info, warn or error")
 	flags.Var(f.logFormat, "log-format", "format of the log on stderr")
 }
@@ -110,6 +112,9 @@ func (f *serverFlags) validate(role security.Role) error {
 
 // runServer starts a node and runs it until it fails or the process is told to stop.
 func (f *serverFlags) runServer(command *cobra.Command, policy gcPolicy, start func(*slog.Logger) (server, error)) error {
+	if f.isDryRun {
+		return printSettings(command)
+	}
 	ctx, stop := notifyOnTermination(command.Context())
 	defer stop()
 	output := newLogWriter(command.ErrOrStderr())

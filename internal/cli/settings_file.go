@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -62,7 +63,7 @@ func readSettings(path string) (settings map[string]yaml.Node, document yamlfile
 
 func applySetting(flags *pflag.FlagSet, key string, value *yaml.Node) error {
 	flag := flags.Lookup(key)
-	if flag == nil || key == settingsFlagName || key == "help" {
+	if flag == nil || !isSetting(key) {
 		return fmt.Errorf("key=%q is unknown, expected the name of a flag without its leading dashes", key)
 	}
 	items := []*yaml.Node{value}
@@ -80,6 +81,25 @@ func applySetting(flags *pflag.FlagSet, key string, value *yaml.Node) error {
 		return nil
 	}
 	return flags.Set(key, strings.Join(texts, ","))
+}
+
+// printSettings prints the value of every flag, as a file for --config.
+func printSettings(command *cobra.Command) error {
+	settings := map[string]any{}
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		if list, ok := flag.Value.(pflag.SliceValue); ok {
+			settings[flag.Name] = list.GetSlice()
+		} else if isSetting(flag.Name) {
+			settings[flag.Name] = flag.Value.String()
+		}
+	})
+	encoder := yaml.NewEncoder(command.OutOrStdout())
+	return errors.Join(encoder.Encode(settings), encoder.Close())
+}
+
+// isSetting excludes the flags that select what the command does.
+func isSetting(flagName string) bool {
+	return flagName != settingsFlagName && flagName != "help" && flagName != "dry-run"
 }
 
 func recordFlagOrigin(flags *pflag.FlagSet, flagName, origin string) {

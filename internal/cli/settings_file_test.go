@@ -43,6 +43,7 @@ func TestInvalidSettingsNameTheirLine(t *testing.T) {
 		"zone: [a, b]":          `key="zone" must have a value of type string`,
 		"zone:":                 `key "zone" has no value`,
 		"zone: a\nzone: b":      "line 2",
+		"```yaml\nzone: a":      "line 1",
 		"- zone":                "line 1",
 	} {
 		requireResult(t, "storage --config "+writeSettings(t, content), exitUsage, expected)

@@ -121,6 +121,8 @@ var rewordings = []struct {
 	{regexp.MustCompile(`field (.*) already set in type .*`), `key "$1" is repeated`},
 	{regexp.MustCompile(`into time\.Duration$`), `as a duration with a unit, such as 30s`},
 	{regexp.MustCompile(`into uint(\d*)$`), `as an unsigned $1-bit integer`},
+	{regexp.MustCompile(`into int\d*$`), `as an integer`},
+	{regexp.MustCompile(`into float\d*$`), `as a number`},
 	{regexp.MustCompile(`into \[\].*$`), `as a list`},
 	{regexp.MustCompile(`into (map\[.*|\w+\.\w+)$`), `as a mapping of keys to values`},
 	{regexp.MustCompile(`cannot unmarshal !!seq`), `cannot read a list`},
@@ -129,11 +131,17 @@ var rewordings = []struct {
 	{regexp.MustCompile(`cannot unmarshal !!\w+`), `cannot read`},
 }
 
+// firstLineErrorPattern matches a syntax error without a line, which the library omits for the first one.
+var firstLineErrorPattern = regexp.MustCompile(`^yaml: ((?:found|did not find|could not find|mapping|block sequence) .*)`)
+
 const maxReportedErrorCount = 10
 
 func rewordError(err error) error {
 	typeError, ok := errors.AsType[*yaml.TypeError](err)
 	if !ok {
+		if match := firstLineErrorPattern.FindStringSubmatch(err.Error()); match != nil {
+			return errors.New("yaml: line 1: " + match[1])
+		}
 		return err
 	}
 	messages := slices.Clone(typeError.Errors[:min(len(typeError.Errors), maxReportedErrorCount)])

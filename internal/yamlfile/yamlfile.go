@@ -50,7 +50,11 @@ func (c Catalog) Load(source string, destination any) error {
 	}
 	var base Base
 	if err = yaml.Unmarshal(content, &base); err == nil && source != c.DefaultBase {
-		err = c.LoadBase(base, destination)
+		if err = c.LoadBase(base, destination); err != nil && base.Extends != "" {
+			var root yaml.Node
+			_ = yaml.Unmarshal(content, &root) // The same content was just parsed.
+			err = fmt.Errorf("line %d: %w", Document{root.Content[0]}.FindLine("extends"), err)
+		}
 	}
 	if err == nil {
 		_, err = Decode(content, destination)
