@@ -16,6 +16,7 @@ RUN install -D -m 0644 /etc/ssl/certs/ca-certificates.crt /image/etc/ssl/certs/c
 FROM scratch
 COPY --from=build /image /
 COPY --from=build --chown=65532:65532 /state /var/lib/kvgate
+ENV PATH=/usr/local/bin
 USER 65532:65532
 WORKDIR /var/lib/kvgate
 ENTRYPOINT ["/usr/local/bin/kvgate"]

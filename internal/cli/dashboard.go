@@ -29,7 +29,7 @@ func newDashboardCommand() *cobra.Command {
 		Long: "Serve the live dashboard on loopback, and print its URL. The command presents the admin certificate, so a\n" +
 			"browser needs none. The URL contains a secret. --address may name gateways or storage nodes.",
 		Example: `  kvgate dashboard
-  kvgate dashboard --address gateway.internal:7406 --credentials credentials/admin`,
+  kvgate dashboard --address gateway.internal:7406 --credentials secrets/admin`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return flags.serveDashboard(command, listen) },
 	}

@@ -40,8 +40,8 @@ type workload struct {
 type container struct {
 	Args []string
 	Env  []struct {
-		Name      string
-		ValueFrom struct {
+		Name, Value string
+		ValueFrom   struct {
 			FieldRef struct {
 				Path string `yaml:"fieldPath"`
 			} `yaml:"fieldRef"`
@@ -127,8 +127,13 @@ func (k *kubernetes) createPod(object workload) *pod {
 	return created
 }
 
-func (p *pod) getCommandLine() []string {
-	return p.expandLine(append([]string{installedPath}, p.Args...))
+// getExecLine returns the command line that runs kvgate with arguments in the container.
+func (p *pod) getExecLine(arguments ...string) []string {
+	line := []string{"env"}
+	for _, variable := range p.Env {
+		line = append(line, variable.Name+"="+variable.Value)
+	}
+	return p.expandLine(slices.Concat(line, []string{installedPath}, arguments))
 }
 
 func (k *kubernetes) runProbe(target *pod, check *probe) error {
@@ -167,7 +172,7 @@ func (k *kubernetes) waitForProbes(target *pod, checks ...*probe) {
 
 func (k *kubernetes) startReadyPod(directory string) *pod {
 	started := k.createPod(k.renderWorkloads(directory)[0])
-	k.startProcess(started.getCommandLine())
+	k.startProcess(started.getExecLine(started.Args...))
 	k.waitForProbes(started, started.Startup, started.Liveness, started.Readiness)
 	return started
 }
@@ -186,16 +191,17 @@ func TestKubernetesManifestsFormAClusterAndGateRestarts(t *testing.T) {
 	}
 	var stopFunctions []func()
 	for _, storagePod := range storagePods {
-		stopFunctions = append(stopFunctions, k.startProcess(storagePod.getCommandLine()))
+		stopFunctions = append(stopFunctions, k.startProcess(storagePod.getExecLine(storagePod.Args...)))
 		// Otherwise the kubelet would restart a node that waits for the Job.
 		k.waitForProbes(storagePod, storagePod.Startup, storagePod.Liveness)
 	}
-	k.runCommand(k.createPod(k.renderWorkloads("init")[0]).getCommandLine()...)
+	job := k.createPod(k.renderWorkloads("init")[0])
+	k.runCommand(job.getExecLine(job.Args...)...)
 	k.addressByHost["kvgate-gateway.kvgate"] = k.startReadyPod("gateway").address
-	storageAddress := storagePods[0].address + ":7400"
-	k.directoryBySecret["chat-kvgate-token"] = k.createSidecarSecret(storageAddress)
+	k.directoryBySecret["chat-kvgate-token"] = k.createSidecarSecret(storagePods[0].address + ":7400")
 	sidecar := k.startReadyPod("sidecar-example")
-	if status := k.runAdminCommand(storageAddress, "status", "--wait", "2m", "--output", "json"); !strings.Contains(status, `"shared_zone_shard_count":0`) {
+	admin := k.startReadyPod("admin")
+	if status := k.runCommand(admin.getExecLine("status", "--wait", "2m", "--output", "json")...); !strings.Contains(status, `"shared_zone_shard_count":0`) {
 		t.Errorf("the nodes are not in three zones: %s", status)
 	}
 
@@ -206,7 +212,7 @@ func TestKubernetesManifestsFormAClusterAndGateRestarts(t *testing.T) {
 		if k.runProbe(peer, peer.Readiness) == nil {
 			t.Fatal("a pod is ready while its peer is down, so the disruption budget is not gated on replication")
 		}
-		k.startProcess(restarted.getCommandLine())
+		k.startProcess(restarted.getExecLine(restarted.Args...))
 		k.waitForProbes(restarted, restarted.Readiness)
 	}
 	k.requireIncrement(sidecar.address, int64(len(storagePods)+1))
