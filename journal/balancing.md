@@ -72,6 +72,29 @@ gateways with 200 clients, and "idle" is 100 gateways with 1,667 clients at 200 
   both, 1.07 and 0.85 with one, and 0.21 with neither.
 - Refusal in the SDK cuts re-sent frames from 9.3% to 2.6%, but delays recovery from 0.1 s to 0.6 s.
 
+## The ablation with the concurrency excess
+
+Commit 4c8310d added a third load report, the gateway's average concurrency over the fleet's mean. It overlaps with the
+other two, so the whole ablation was repeated at cee109b, with seed 11, to see whether one of the three could go. Each
+cell is 48 gateways, then 600.
+
+| Signals | Baseline p99 | Slowed: p99 | Lone burst | Burst: frames re-sent | Slowed: concurrency ratio |
+| --- | --- | --- | --- | --- | --- |
+| All | 51, 72 | 78, 110 | 69, 98.2% success | 1.7%, 2.7% | 1.11, 1.15 |
+| No excess | 51, 72 | 76, 112 | 69, 97.1% | 1.8%, 2.7% | 1.16, 1.26 |
+| No queue delay | 49, 72 | 89, 117 | 65, 95.2% | 4.3%, 3.9% | 1.13, 1.14 |
+| No outstanding calls | 55, 75 | 74, 111 | 78, 93.6% | Not run | 1.08, 1.20 |
+
+- The excess leaves p99 alone and lowers the concurrency ratio in every situation that was run with and without it. With no
+  fault it is 1.09 against 1.19 and 1.23 against 1.29, and after a scale-out at 600 gateways 1.23 against 1.45.
+- It took over most of the queue delay's job: without the queue delay, 2.5% of actions used to fail with slowed gateways, and
+  now none does. The queue delay stays for the remaining 6 to 13% of that p99, and for the re-sent frames.
+- Nothing was dropped. The retry budget is the only mechanism with identical figures in the model, which never exhausts it.
+  It bounds retries when every gateway refuses, which `client.TestRetryBudgetBoundsAmplification` covers.
+- Two figures are worse than at 675e59a. Success in the lone burst at 600 gateways fell from 99.7% to 98.2%, and burst goodput
+  from 1.12 to 1.03 and from 1.62 to 1.53. Neither comes from the excess, since `no-excess` is no better. Admission changed
+  in between, and the 48-gateway capacity is 2% higher; the commit was not isolated.
+
 ## Wrong guesses
 
 - The queue delay was expected to help everywhere. In a healthy fleet it costs 3 to 10% of p99, and only pays when

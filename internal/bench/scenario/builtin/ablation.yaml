@@ -5,7 +5,7 @@ model:
     - situations: [slowed]
       variants: [default, no-reports, no-reported-calls, no-queue-delay, no-excess, no-probes, two-and-latest, five-choices, full-scan]
     - situations: [lone-burst]
-      variants: [default, no-reported-calls, no-local-calls, no-growth, full-scan]
+      variants: [default, no-reported-calls, no-queue-delay, no-excess, no-local-calls, no-growth, full-scan]
     - situations: [paused]
       variants: [default, no-frame-age, no-probes, no-hedges]
     - situations: [refusing]
