@@ -3,6 +3,7 @@ package scenario
 import (
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -109,8 +110,27 @@ func TestCPUsAreDividedWithinTheAllowedSet(t *testing.T) {
 	}
 }
 
+func TestGatewaysPerCPUReplacesTheFraction(t *testing.T) {
+	spec := ClusterSpec{Storage: 3, Gateways: 5, CPUs: CPUSpec{Storage: 0.25, Gateways: 0.1, GatewaysPerCPU: []int{3, 1, 1}}}
+	for _, testCase := range []struct{ allowed, expected []int }{
+		{[]int{0, 1, 2, 3, 4, 5, 6, 7}, []int{2, 2, 2, 3, 4}},
+		{[]int{0, 1, 2, 3}, []int{1, 1, 1, 2, 1}},
+	} {
+		plan := divideCPUs(testCase.allowed, spec)
+		var actual []int
+		for index := range spec.Gateways {
+			actual = append(actual, plan.byNode["gateway-"+strconv.Itoa(index)]...)
+		}
+		if !slices.Equal(actual, testCase.expected) {
+			t.Errorf("allowed=%v: the gateways have the CPUs %v, expected %v", testCase.allowed, actual, testCase.expected)
+		}
+	}
+}
+
 func TestInvalidBurstNamesTheParameter(t *testing.T) {
 	for expected, modify := range map[string]func(*Spec){
+		"gateways_per_cpu=[3 1]":   func(s *Spec) { s.Cluster.CPUs.GatewaysPerCPU = []int{3, 1} },
+		"gateways_per_cpu=[48 0]":  func(s *Spec) { s.Cluster.CPUs.GatewaysPerCPU = []int{48, 0} },
 		"burst.count=0":            func(s *Spec) { s.Burst.Count = 0 },
 		"burst.load=0.5":           func(s *Spec) { s.Burst.Load = 0.5 },
 		`burst.client_kind="fifo"`: func(s *Spec) { s.Burst.ClientKind = "fifo" },

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -13,6 +14,35 @@ import (
 type CPUSpec struct {
 	Storage  float64 `yaml:"storage" range:"0,0.9"`
 	Gateways float64 `yaml:"gateways" range:"0,0.9"`
+	// GatewaysPerCPU, if not empty, replaces Gateways: it has an element for each gateway CPU, the
+	// number of consecutive gateways that share it.
+	GatewaysPerCPU []int `yaml:"gateways_per_cpu,omitempty"`
+}
+
+func (s *ClusterSpec) validateCPUs() error {
+	counts, gatewayCount := s.CPUs.GatewaysPerCPU, 0
+	for _, count := range counts {
+		if count < 1 || count > s.Gateways {
+			return fmt.Errorf("cluster.cpus.gateways_per_cpu=%v must have elements between 1 and cluster.gateways=%d", counts, s.Gateways)
+		}
+		gatewayCount += count
+	}
+	if len(counts) > 0 && gatewayCount != s.Gateways {
+		return fmt.Errorf("cluster.cpus.gateways_per_cpu=%v must sum to cluster.gateways=%d", counts, s.Gateways)
+	}
+	return nil
+}
+
+// findGatewayCPUIndex returns an index below cpuCount. Consecutive gateways share one CPU, as the
+// workers of one machine do.
+func (s *ClusterSpec) findGatewayCPUIndex(gatewayIndex, cpuCount int) int {
+	remainingCount := gatewayIndex
+	for cpuIndex, count := range s.CPUs.GatewaysPerCPU {
+		if remainingCount -= count; remainingCount < 0 {
+			return cpuIndex % cpuCount
+		}
+	}
+	return gatewayIndex * cpuCount / s.Gateways
 }
 
 // cpuPlan divides the allowed CPUs. The zero value pins nothing.
@@ -22,7 +52,7 @@ type cpuPlan struct {
 }
 
 func planCPUs(spec ClusterSpec) (cpuPlan, error) {
-	if spec.CPUs == (CPUSpec{}) {
+	if spec.CPUs.Storage == 0 && spec.CPUs.Gateways == 0 && len(spec.CPUs.GatewaysPerCPU) == 0 {
 		return cpuPlan{}, nil
 	}
 	allowed, err := cpuset.ListAllowed()
@@ -42,7 +72,8 @@ func divideCPUs(allowed []int, spec ClusterSpec) cpuPlan {
 	plan := cpuPlan{allowed: allowed, storage: allowed[:1], gateways: allowed[:1], generator: allowed[1:], byNode: map[string][]int{}}
 	if count > 2 {
 		storageEnd := min(max(int(math.Round(spec.CPUs.Storage*float64(count))), 1), count-2)
-		gatewayEnd := min(storageEnd+max(int(math.Round(spec.CPUs.Gateways*float64(count))), 1), count-1)
+		gatewayCPUCount := cmp.Or(len(spec.CPUs.GatewaysPerCPU), int(math.Round(spec.CPUs.Gateways*float64(count))), 1)
+		gatewayEnd := min(storageEnd+gatewayCPUCount, count-1)
 		plan.storage, plan.gateways, plan.generator = allowed[:storageEnd], allowed[storageEnd:gatewayEnd], allowed[gatewayEnd:]
 	}
 	for index := range spec.Storage {
@@ -54,8 +85,7 @@ func divideCPUs(allowed []int, spec ClusterSpec) cpuPlan {
 		plan.byNode[fmt.Sprintf("%s-%d", localcluster.RoleStorage, index)] = cpus
 	}
 	for index := range spec.Gateways {
-		// Consecutive gateways share one CPU, as the workers of one machine do.
-		cpu := plan.gateways[index*len(plan.gateways)/spec.Gateways]
+		cpu := plan.gateways[spec.findGatewayCPUIndex(index, len(plan.gateways))]
 		plan.byNode[fmt.Sprintf("%s-%d", localcluster.RoleGateway, index)] = []int{cpu}
 	}
 	for index := range spec.Sidecars {

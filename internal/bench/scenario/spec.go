@@ -145,7 +145,7 @@ func (s *Spec) Validate() error {
 	if err := yamlfile.CheckRanges(s); err != nil {
 		return err
 	}
-	errs := []error{s.Workload.Validate(), s.validateBurst(), s.validatePeers(), s.validateRedis(), s.validateDistributed(), s.Width.Validate(), s.Model.Validate(), s.Faults.validateKinds()}
+	errs := []error{s.Workload.Validate(), s.Cluster.validateCPUs(), s.validateBurst(), s.validatePeers(), s.validateRedis(), s.validateDistributed(), s.Width.Validate(), s.Model.Validate(), s.Faults.validateKinds()}
 	if _, exists := kinds[s.Kind]; !exists {
 		errs = append(errs, fmt.Errorf("kind=%q must be one of %s", s.Kind, strings.Join(slices.Sorted(maps.Keys(kinds)), ", ")))
 	}

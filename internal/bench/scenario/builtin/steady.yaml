@@ -23,7 +23,8 @@ cluster:
   storage_env: []
   gateway_env: []
   # The fractions of kvbench's CPUs to which the servers are pinned; the generator gets the rest.
-  # 0 for both pins nothing.
+  # 0 for both pins nothing. `gateways_per_cpu: [3, 1]` replaces the gateways' fraction with two CPUs,
+  # of which three gateways share the first.
   cpus: {storage: 0, gateways: 0}
   # The memory limit of all storage nodes together, page cache included. kvbench does not impose it;
   # it only compares it with the workload's min_data_to_memory_ratio. 0 means the machine's memory.
