@@ -63,6 +63,13 @@ var (
 		{"restart_versions_in_child", []history.Promise{history.PromiseLinearizability}, []substitution{{
 			"internal/kv/split.go", "state := b.state.CloneVT()", "state := b.state.CloneVT(); state.LastVersion = 0",
 		}}},
+		{"keep_stale_row_in_cached_partition", []history.Promise{history.PromiseLinearizability}, []substitution{{
+			"internal/kv/partition_cache.go", "slot.rows.setRow(rowKey[len(slot.prefix):], changed)", "",
+		}}},
+		{"skip_record_of_redis_write", []history.Promise{history.PromiseAtMostOnce}, []substitution{{
+			"internal/kv/request.go", "digest := computeDigest(operation)",
+			"digest := computeDigest(operation); if operation.IsRedis() { stored = nil }",
+		}}},
 		{"apply_part_of_atomic_batch", []history.Promise{history.PromiseLinearizability}, []substitution{{
 			"internal/kv/mutation.go", "b.state.LastVersion = lastVersion", "_, _ = lastVersion, changes.mergeIntoParent()",
 		}}},

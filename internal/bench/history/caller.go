@@ -44,6 +44,9 @@ func (c caller) executeBatch(ctx context.Context, requests []*Request, timeout t
 }
 
 func (c caller) call(ctx context.Context, request *Request) Result {
+	if request.isRedis() && (request.Kind.isRead() || request.Kind.isWrite()) {
+		return c.callRedis(ctx, request)
+	}
 	switch request.Kind {
 	case KindGet:
 		item, err := c.kv.Get(ctx, request.getKey())

@@ -61,7 +61,7 @@ func (s *search) findForcedStep(before table, candidates *frontier) *step {
 
 // isReadOnly reports whether the step's result proves that it wrote nothing, at whichever position.
 // That holds for a read, a failed write and a delete of an absent key. It never holds for a range
-// delete, whose result does not tell what it removed.
+// delete, whose result does not tell what it removed, and a Redis write has no version to tell by.
 func (s *step) isReadOnly() bool {
-	return s.Request.Kind.isRead() || s.Result.Code != CodeOK || (s.Request.Kind == KindDelete && s.Result.Version == 0)
+	return s.Request.Kind.isRead() || s.Result.Code != CodeOK || (s.Request.Kind == KindDelete && s.Result.Version == 0 && !s.Request.isRedis())
 }

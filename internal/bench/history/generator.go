@@ -61,6 +61,16 @@ func (g generator) buildRequest(target *partition) *Request {
 	return request
 }
 
+// buildPartitionGets returns enough gets for a leader to cache the whole partition, unless it has
+// cached their rows. Nothing else reads the keys that start with "c", so at first it has not.
+func (g generator) buildPartitionGets(target *partition) []*Request {
+	var gets []*Request
+	for _, key := range []string{"c0", "c1", "c2", sortKeys[g.random.IntN(3)], sortKeys[3+g.random.IntN(3)]} {
+		gets = append(gets, &Request{Kind: KindGet, Partition: target.name, Key: key})
+	}
+	return gets
+}
+
 // buildDependentRequest returns a get or a put of the key of write, to follow it in a batch.
 func (g generator) buildDependentRequest(write *Request) *Request {
 	request := &Request{Kind: KindGet, Partition: write.Partition, Key: write.Key}

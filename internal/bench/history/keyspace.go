@@ -90,6 +90,10 @@ func (k *keyspace) releasePartition(reserved *partition) {
 	reserved.inFlightCount--
 }
 
+// isReadWhole selects every second partition for buildPartitionGets. A cached partition answers all its
+// gets, so the others exercise the cache of single rows.
+func (p *partition) isReadWhole() bool { return p.name[len(p.name)-1]%2 == 0 }
+
 func (p *partition) observeVersion(operation *Operation) {
 	if index := slices.Index(sortKeys[:], operation.Request.Key); index >= 0 && operation.Result.Version != 0 {
 		p.versions[index].Store(operation.Result.Version)

@@ -69,6 +69,9 @@ func (m model) applyOperation(before table, operation *step, deadline time.Durat
 // matchResult executes operation on state, and reports whether that gives the observed result.
 func (m model) matchResult(state *table, operation *step) bool {
 	request, observed := operation.Request, operation.Result
+	if request.isRedis() {
+		return isSameResult(observed, Result{Code: CodeOK, Value: applyRedisCommand(state, request)})
+	}
 	switch request.Kind {
 	case KindGet:
 		current := state.getRow(request.Key)

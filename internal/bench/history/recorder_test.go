@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -56,11 +57,13 @@ func listFeatures(operation *history.Operation) []string {
 	request, result := operation.Request, operation.Result
 	features := []string{fmt.Sprintf("%s %s", request.Kind, result.Code)}
 	for feature, isPresent := range map[string]bool{
-		"ttl":                     request.TTL != 0 && result.Code == history.CodeOK,
-		"if_version":              request.IfVersion != 0 && result.Code == history.CodeOK,
-		"second page in reverse":  request.After != "" && request.Reverse && len(result.Items) > 0,
-		"applied by ID alone":     request.ByIDAlone && result.Outcome != nil && result.Outcome.Applied,
-		"lookup that isn't final": result.Outcome != nil && !result.Outcome.Final,
+		"Redis increment":           strings.HasSuffix(request.Partition, "/redis") && request.Kind == history.KindIncrement && result.Code == history.CodeOK,
+		"gets of a whole partition": request.Key == "c0" && result.Code == history.CodeNotFound,
+		"ttl":                       request.TTL != 0 && result.Code == history.CodeOK,
+		"if_version":                request.IfVersion != 0 && result.Code == history.CodeOK,
+		"second page in reverse":    request.After != "" && request.Reverse && len(result.Items) > 0,
+		"applied by ID alone":       request.ByIDAlone && result.Outcome != nil && result.Outcome.Applied,
+		"lookup that isn't final":   result.Outcome != nil && !result.Outcome.Final,
 	} {
 		if isPresent {
 			features = append(features, feature)
@@ -89,6 +92,7 @@ func TestRecordedHistoryPasses(t *testing.T) {
 		"get ok", "get not_found", "scan ok", "put ok", "put condition_failed", "put outcome_unknown", "put request_fenced",
 		"delete ok", "increment ok", "delete_range ok", "atomic ok", "atomic condition_failed", "resolve ok",
 		"conflict request_id_conflict", "ttl", "if_version", "second page in reverse", "applied by ID alone", "lookup that isn't final",
+		"Redis increment", "gets of a whole partition",
 	} {
 		if counts[feature] == 0 {
 			t.Errorf("no operation has feature=%q; counts=%v", feature, counts)

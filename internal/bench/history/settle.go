@@ -80,7 +80,9 @@ func listReadBacks(partitions [][]*Operation) []*Request {
 	var reads []*Request
 	for _, operations := range partitions {
 		name := operations[0].Request.Partition
-		reads = append(reads, &Request{Kind: KindScan, Partition: name, Limit: 2 * len(sortKeys), IsReadBack: true})
+		if !operations[0].Request.isRedis() {
+			reads = append(reads, &Request{Kind: KindScan, Partition: name, Limit: 2 * len(sortKeys), IsReadBack: true})
+		}
 		for _, key := range sortKeys {
 			reads = append(reads, &Request{Kind: KindGet, Partition: name, Key: key, IsReadBack: true})
 		}

@@ -59,10 +59,19 @@ func (w *workload) runStep(ctx context.Context) bool {
 		return false
 	}
 	defer w.recorder.keyspace.releasePartition(target)
+	var request *Request
+	switch {
+	case target.isReadWhole() && w.drawPercent(3):
+		return !w.caller.executeBatch(ctx, w.buildPartitionGets(target), w.recorder.options.Timeout)[0].Result.Code.isTransient()
+	case w.drawPercent(10):
+		request = w.buildRedisRequest(target)
+	case w.drawPercent(6):
+		request = w.buildAtomicBatch(target)
+	default:
+		request = w.buildRequest(target)
+	}
 	var operation *Operation
-	if w.drawPercent(6) {
-		operation = w.runWrite(ctx, w.buildAtomicBatch(target))
-	} else if request := w.buildRequest(target); request.Kind.isWrite() {
+	if request.Kind.isWrite() {
 		operation = w.runWrite(ctx, request)
 	} else {
 		operation = w.runRead(ctx, request)
