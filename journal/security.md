@@ -86,6 +86,12 @@ and session cache, and connections from an earlier version are rotated.
 The first version rotated them all at once. At the target that is 72,000 handshakes within one second, a synchronized stall of the kind
 that the configuration push avoids. A process now rotates 32 connections a second, or a twentieth of them if that is more.
 
+## Revocations for clients
+
+At first only nodes received revocations, so a client still sent its token to a revoked gateway, and a sidecar's admin port accepted a
+revoked certificate. The serial numbers now travel with the gateway list, which clients already watch. A client keeps their union, since
+gateways lag, and changes the gateway that it polls, since storage cuts a revoked one off before it hears of its own revocation.
+
 ## Fault injection
 
 The fault network reads frames, so it cannot sit under TLS. It wraps the secured network instead, and only a dialed `TLSConn` can be read

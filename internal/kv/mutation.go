@@ -79,6 +79,9 @@ func (b *Batch) applyRowMutation(key []byte, operation *wire.Operation) (*wire.R
 	case wire.OpIncrement:
 		return b.applyIncrement(key, operation, previous), nil
 	default:
+		if expiresAtMs := options.GetExpiresAtMs(); expiresAtMs != 0 {
+			return &wire.Result{Version: b.putRow(key, row{value: operation.Value, expiresAtMs: expiresAtMs}, 0)}, nil
+		}
 		return &wire.Result{Version: b.putRow(key, row{value: operation.Value}, options.GetTtlMs())}, nil
 	}
 }

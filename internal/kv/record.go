@@ -90,6 +90,9 @@ func addToDigest(digest *xxhash.Digest, operation *wire.Operation) {
 		uint64(options.GetDelta()), uint64(len(operation.SortKey)), uint64(len(operation.Value)))
 	addBytes(digest, operation.SortKey)
 	addBytes(digest, operation.Value)
+	if expiresAtMs := options.GetExpiresAtMs(); expiresAtMs != 0 {
+		addIntegers(digest, expiresAtMs)
+	}
 }
 
 func addIntegers(digest *xxhash.Digest, values ...uint64) {

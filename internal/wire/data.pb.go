@@ -445,7 +445,10 @@ type OperationOptions struct {
 	// or a request ID.
 	Operations []*Operation `protobuf:"bytes,9,rep,name=operations,proto3" json:"operations,omitempty"`
 	// Lookup without a partition key, set by the gateway: the hashes to search, within one shard.
-	HashRange     *HashRange `protobuf:"bytes,10,opt,name=hash_range,json=hashRange,proto3" json:"hash_range,omitempty"`
+	HashRange *HashRange `protobuf:"bytes,10,opt,name=hash_range,json=hashRange,proto3" json:"hash_range,omitempty"`
+	// Put: the expiry time in Unix milliseconds, or 0. It replaces ttl_ms, which a node of a release
+	// without this field uses.
+	ExpiresAtMs   uint64 `protobuf:"varint,11,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -548,6 +551,13 @@ func (x *OperationOptions) GetHashRange() *HashRange {
 		return x.HashRange
 	}
 	return nil
+}
+
+func (x *OperationOptions) GetExpiresAtMs() uint64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
 }
 
 // HashRange is an inclusive range of partition hashes.
@@ -1495,7 +1505,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\fR\trequestId\x125\n" +
-	"\aoptions\x18\x06 \x01(\v2\x1b.kvgate.v1.OperationOptionsR\aoptions\"\xee\x02\n" +
+	"\aoptions\x18\x06 \x01(\v2\x1b.kvgate.v1.OperationOptionsR\aoptions\"\x92\x03\n" +
 	"\x10OperationOptions\x12\x15\n" +
 	"\x06ttl_ms\x18\x01 \x01(\x04R\x05ttlMs\x12\x1d\n" +
 	"\n" +
@@ -1512,7 +1522,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"operations\x123\n" +
 	"\n" +
 	"hash_range\x18\n" +
-	" \x01(\v2\x14.kvgate.v1.HashRangeR\thashRangeB\x0f\n" +
+	" \x01(\v2\x14.kvgate.v1.HashRangeR\thashRange\x12\"\n" +
+	"\rexpires_at_ms\x18\v \x01(\x04R\vexpiresAtMsB\x0f\n" +
 	"\r_resume_after\"5\n" +
 	"\tHashRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +

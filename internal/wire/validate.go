@@ -1,6 +1,9 @@
 package wire
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // ValidateRequest checks the limits of a whole request. It returns nil or the failure of all its
 // operations. It does not check each operation; see ValidateOperation.
@@ -99,6 +102,8 @@ func validateOptions(operationType OperationType, options *OperationOptions) *Re
 		return NewFailure(CodeInvalidArgument, "ttl=%dms exceeds the limit of %s", options.TtlMs, MaxTTL)
 	case options.TtlMs != 0 && !storesValue:
 		return NewFailure(CodeInvalidArgument, "ttl=%dms is only valid for a put or an increment", options.TtlMs)
+	case options.ExpiresAtMs != 0 && (operationType != OpPut || options.ExpiresAtMs > math.MaxInt64):
+		return NewFailure(CodeInvalidArgument, "expires_at_ms=%d is only valid for a put, and below 2^63", options.ExpiresAtMs)
 	case hasCondition && !storesValue && operationType != OpDelete:
 		return NewFailure(CodeInvalidArgument, "a condition is only valid for a put, a delete or an increment")
 	case options.IfAbsent && (options.IfVersion != 0 || options.IfPresent):

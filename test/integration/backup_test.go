@@ -328,7 +328,7 @@ func TestExportAndImportAreLossless(t *testing.T) {
 		}
 		requireNoError(t, errors.Join(json.Unmarshal([]byte(originals[index]), &original), json.Unmarshal([]byte(copies[index]), &copied)))
 		content, _, _ := strings.Cut(strings.Replace(originals[index], `"default"`, `"copy"`, 1), `"version"`)
-		if !strings.HasPrefix(copies[index], content) || copied.ExpiresAt.Sub(original.ExpiresAt).Abs() > testTimeout {
+		if !strings.HasPrefix(copies[index], content) || !copied.ExpiresAt.Equal(original.ExpiresAt) {
 			t.Fatalf("the copy of %s is %s", originals[index], copies[index])
 		}
 	}

@@ -78,13 +78,13 @@ func TestLineRoundTrip(t *testing.T) {
 		key := rapid.OneOf(rapid.SliceOf(rapid.Byte()), rapid.Map(rapid.String(), func(text string) []byte { return []byte(text) }))
 		row := &wire.BackupRow{
 			PartitionKey: append(key.Draw(t, "partition_key"), 'p'), SortKey: key.Draw(t, "sort_key"), Value: key.Draw(t, "value"),
-			Version: math.MaxUint64, ExpiresAtMs: rapid.Uint64Range(0, 4e12).Draw(t, "expires_at_ms"),
+			Version: math.MaxUint64, ExpiresAtMs: rapid.Uint64Range(0, math.MaxInt64).Draw(t, "expires_at_ms"),
 		}
 		text, parsed := appendLine(nil, "chat", row), &line{}
 		if err := parsed.parse(text); err != nil || bytes.Count(text, []byte("\n")) != 1 || parsed.namespace != "chat" ||
 			!bytes.Equal(parsed.put.PartitionKey, row.PartitionKey) || !bytes.Equal(parsed.put.SortKey, row.SortKey) || !bytes.Equal(parsed.put.Value, row.Value) ||
-			uint64(max(parsed.expiresAt.UnixMilli(), 0)) != row.ExpiresAtMs {
-			t.Fatalf("line %s parsed as %v, expires_at=%v, error=%v", text, parsed.put, parsed.expiresAt, err)
+			parsed.put.Options.GetExpiresAtMs() != min(row.ExpiresAtMs, maxExpiresAtMs) {
+			t.Fatalf("line %s parsed as %v, error=%v", text, parsed.put, err)
 		}
 	})
 }

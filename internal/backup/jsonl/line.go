@@ -23,7 +23,11 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-const timeLayout = "2006-01-02T15:04:05.000Z07:00"
+const (
+	timeLayout = "2006-01-02T15:04:05.000Z07:00"
+	// maxExpiresAtMs is the end of the year 9999, where RFC 3339 ends. Redis commands can set later times.
+	maxExpiresAtMs = 253_402_300_799_999
+)
 
 // appendLine appends row and a newline.
 func appendLine(buffer []byte, namespace string, row *wire.BackupRow) []byte {
@@ -33,7 +37,7 @@ func appendLine(buffer []byte, namespace string, row *wire.BackupRow) []byte {
 	buffer = base64.StdEncoding.AppendEncode(append(buffer, `,"value":"`...), row.Value)
 	buffer = strconv.AppendUint(append(buffer, `","version":"`...), row.Version, 10)
 	if row.ExpiresAtMs != 0 {
-		buffer = time.UnixMilli(int64(row.ExpiresAtMs)).UTC().AppendFormat(append(buffer, `","expires_at":"`...), timeLayout)
+		buffer = time.UnixMilli(int64(min(row.ExpiresAtMs, maxExpiresAtMs))).UTC().AppendFormat(append(buffer, `","expires_at":"`...), timeLayout)
 	}
 	return append(buffer, "\"}\n"...)
 }
@@ -69,8 +73,6 @@ type line struct {
 	err       error
 	namespace string
 	put       *wire.Operation
-	// expiresAt becomes the put's TTL when it is sent.
-	expiresAt time.Time
 }
 
 var rejectUnknownFields = json.RejectUnknownMembers(true)
@@ -116,7 +118,7 @@ func selectField(target *[]byte, textName string, text *string, binaryName strin
 	return nil
 }
 
-func (l *line) parseExpiry(fields *lineJSON) (err error) {
+func (l *line) parseExpiry(fields *lineJSON) error {
 	switch {
 	case fields.TTL != nil && fields.ExpiresAt != nil:
 		return errors.New("ttl and expires_at are both set, expected at most one")
@@ -127,12 +129,12 @@ func (l *line) parseExpiry(fields *lineJSON) (err error) {
 		}
 		l.setTTL(ttl)
 	case fields.ExpiresAt != nil:
-		l.expiresAt, err = time.Parse(time.RFC3339, *fields.ExpiresAt)
-		// The margin admits an export of the longest TTL from a cluster whose clock is ahead.
-		if err != nil || time.Until(l.expiresAt) > wire.MaxTTL+wire.MaxRequestIDClockSkew {
-			return fmt.Errorf("expires_at=%.100q, expected an RFC 3339 time within 100 years, such as 2030-01-02T15:04:05Z", *fields.ExpiresAt)
+		expiresAt, err := time.Parse(time.RFC3339, *fields.ExpiresAt)
+		if err != nil {
+			return fmt.Errorf("expires_at=%.100q, expected an RFC 3339 time, such as 2030-01-02T15:04:05Z", *fields.ExpiresAt)
 		}
-		l.setTTL(time.Until(l.expiresAt))
+		l.setTTL(time.Until(expiresAt))
+		l.put.Options.ExpiresAtMs = uint64(max(expiresAt.UnixMilli(), 1))
 	}
 	return nil
 }

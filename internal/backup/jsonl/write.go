@@ -69,9 +69,6 @@ func (i *importer) writeLines(ctx context.Context, lines []*line) error {
 		count, sizeBytes := 0, 0
 		for ; count < min(len(lines), batchLineCount) && sizeBytes < batchBytes && lines[count].namespace == lines[0].namespace; count++ {
 			current := lines[count]
-			if !current.expiresAt.IsZero() {
-				current.setTTL(time.Until(current.expiresAt))
-			}
 			sizeBytes += current.put.PayloadBytes()
 			key := rowKey{string(current.put.PartitionKey), string(current.put.SortKey)}
 			if index, isRepeated := indexes[key]; isRepeated {
