@@ -120,6 +120,7 @@ func TestEachSignalSteersTrafficAndExpires(t *testing.T) {
 		"reported calls": {SignalReportedCalls, func(f *fixture, b *Backend) { f.RecordReport(f.now, b, Load{OutstandingCalls: 900}) }},
 		"queue delay":    {SignalQueueDelay, func(f *fixture, b *Backend) { f.RecordReport(f.now, b, Load{QueueDelay: time.Second}) }},
 		"unavailability": {SignalUnavailability, func(f *fixture, b *Backend) { f.RecordReport(f.now, b, Load{UnavailableRatio: 1}) }},
+		"excess":         {SignalConcurrencyExcess, func(f *fixture, b *Backend) { f.RecordReport(f.now, b, Load{ConcurrencyExcess: 0.3}) }},
 		"refusal":        {SignalPenalty, func(f *fixture, b *Backend) { f.Complete(f.now, f.begin(b, 10), Load{}, 10) }},
 	} {
 		t.Run(name, func(t *testing.T) {
