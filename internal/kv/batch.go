@@ -161,6 +161,7 @@ func (b *Batch) Commit() error {
 		b.cacheUpdate.finish(&sh.applyBuffers)
 		sh.store.release()
 	}
+	b.view.pendingRows.release()
 	*b = Batch{}
 	if err != nil {
 		return fmt.Errorf("commit index=%d of shard_id=%d: %w", state.AppliedIndex, state.Shard.ShardId, err)
@@ -170,6 +171,7 @@ func (b *Batch) Commit() error {
 }
 
 func (b *Batch) writeTo(batch *pebble.Batch) error {
+	b.cacheUpdate.rows = make([]changedRow, 0, b.view.pendingRows.countRows())
 	if err := b.writeDiscard(batch); err != nil {
 		return err
 	}

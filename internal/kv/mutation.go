@@ -26,7 +26,10 @@ func (b *Batch) applyMutation(target partition, operation *wire.Operation) (*wir
 func (b *Batch) applyAtomicBatch(target partition, operations []*wire.Operation) (*wire.Result, error) {
 	changes, lastVersion := newOverlay(b.view.pendingRows), b.state.LastVersion
 	b.view.pendingRows = changes
-	defer func() { b.view.pendingRows = changes.parent }()
+	defer func() {
+		b.view.pendingRows = changes.parent
+		changes.release()
+	}()
 	results := make([]*wire.Result, len(operations))
 	for index, operation := range operations {
 		result, err := b.applySingleMutation(target, operation)

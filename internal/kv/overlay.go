@@ -2,11 +2,12 @@ package kv
 
 import (
 	"bytes"
+	"sync"
 
 	"github.com/RaduBerinde/btreemap"
 )
 
-const overlayTreeDegree = 8
+const overlayTreeDegree, overlayFreeNodeCount = 8, 4
 
 // An overlay holds uncommitted changes to rows. Each change and each read takes amortized
 // logarithmic time. An indexed Pebble batch has no rollback, and refragments all its range deletions
@@ -20,12 +21,26 @@ type overlay struct {
 	parent *overlay
 }
 
+// Most commits change a few rows, so creating their trees would cost more than using them.
+var overlayPool = sync.Pool{New: func() any { return &overlay{rows: newTree[row]()} }}
+
 func newOverlay(parent *overlay) *overlay {
-	return &overlay{rows: newTree[row](), parent: parent}
+	o := overlayPool.Get().(*overlay)
+	o.parent = parent
+	return o
+}
+
+// release makes the overlay's memory reusable. The overlay must not be used again.
+func (o *overlay) release() {
+	if o != nil {
+		o.rows.Clear(true)
+		o.deletedPrefixes, o.parent = nil, nil
+		overlayPool.Put(o)
+	}
 }
 
 func newTree[V any]() *btreemap.BTreeMap[[]byte, V] {
-	return btreemap.NewWithFreeList(overlayTreeDegree, bytes.Compare, btreemap.NewFreeList[[]byte, V](0))
+	return btreemap.NewWithFreeList(overlayTreeDegree, bytes.Compare, btreemap.NewFreeList[[]byte, V](overlayFreeNodeCount))
 }
 
 // getRow reports whether the overlay or an ancestor determines the row of key, and returns that row.
@@ -39,6 +54,13 @@ func (o *overlay) getRow(key []byte) (row, bool) {
 		}
 	}
 	return row{}, false
+}
+
+func (o *overlay) countRows() int {
+	if o == nil {
+		return 0
+	}
+	return o.rows.Len()
 }
 
 func (o *overlay) setRow(key []byte, pending row) {
