@@ -187,6 +187,7 @@ func newStorageCommand() *cobra.Command {
 			config.Name, config.Address, config.Seeds, config.CacheBytes = flags.name, flags.advertise, flags.seeds, int64(cacheSize)
 			config.ListenAddress, config.AdminAddress, config.Credentials = flags.listen, flags.adminListen, flags.credentials
 			config.Admission.Disabled = flags.disableOverloadProtection
+			adviseHugePages(config.CacheBytes)
 			config.CPUCount, config.ReadCPUTime = prepareStorageScheduler(), readProcessCPUTime
 			return flags.runServer(command, storageGCPolicy, func(logger *slog.Logger) (server, error) {
 				config.Logger = logger
