@@ -37,7 +37,7 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&options.StorageCount, "storage", localcluster.DefaultStorageCount, "number of storage nodes, at least 3")
 	flags.IntVar(&options.GatewayCount, "gateways", localcluster.DefaultGatewayCount, "number of gateways")
 	flags.IntVar(&options.SidecarCount, "sidecars", 1, "number of sidecars, which serve the Redis protocol")
-	flags.IntVar(&options.ShardCount, "shards", localcluster.DefaultShardCount, "number of data shards")
+	flags.IntVar(&options.ShardCount, "shards", 0, "number of data shards (default 4 per storage node)")
 	flags.StringVar(&options.DataDir, "data-dir", defaultDevDirectory, "directory of the data, the logs and cluster.json")
 	flags.BoolVar(&options.Secure, "secure", false, "use TLS and authentication, with credentials that are created in the data directory")
 	flags.IntVar(&options.BasePort, "base-port", defaultDevBasePort, "first of the consecutive ports; 0 finds free ones")

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kiwave/kvgate/internal/controller"
-	"github.com/kiwave/kvgate/internal/localcluster"
 	"github.com/kiwave/kvgate/internal/security"
+	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
 )
 
@@ -30,6 +30,9 @@ func newInitCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		PreRunE: applyEnvironment,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if !command.Flags().Changed("shards") {
+				shardCount = topology.ChooseShardCount(len(addresses))
+			}
 			switch {
 			case len(addresses) < minStorageNodeCount:
 				return newUsageError("--nodes has %d addresses, expected at least %d", len(addresses), minStorageNodeCount)
@@ -59,7 +62,7 @@ func newInitCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringSliceVar(&addresses, "nodes", nil, "comma-separated host:port of the storage nodes (required)")
-	command.Flags().IntVar(&shardCount, "shards", localcluster.DefaultShardCount, "number of data shards")
+	command.Flags().IntVar(&shardCount, "shards", 0, "number of data shards (default 4 per node)")
 	command.Flags().DurationVar(&timeout, "timeout", time.Minute, "how long to wait for the nodes")
 	registerCredentialsFlag(command, &files.Credentials, security.RoleAdmin)
 	output.registerOutput(command)

@@ -11,13 +11,14 @@ import (
 	"strings"
 
 	"github.com/kiwave/kvgate/internal/security"
+
+	"github.com/kiwave/kvgate/internal/topology"
 )
 
 // The sizes that apply when Options leaves them 0.
 const (
 	DefaultStorageCount = 3
 	DefaultGatewayCount = 4
-	DefaultShardCount   = 48
 )
 
 const (
@@ -51,7 +52,7 @@ func newLayout(options Options) Layout {
 		FormatVersion: layoutFormatVersion,
 		StorageCount:  cmp.Or(options.StorageCount, DefaultStorageCount),
 		GatewayCount:  cmp.Or(options.GatewayCount, DefaultGatewayCount),
-		ShardCount:    cmp.Or(options.ShardCount, DefaultShardCount),
+		ShardCount:    cmp.Or(options.ShardCount, topology.ChooseShardCount(cmp.Or(options.StorageCount, DefaultStorageCount))),
 		BasePort:      options.BasePort,
 		SidecarCount:  options.SidecarCount,
 	}

@@ -135,3 +135,9 @@ func validateText(parameter, value string, limitBytes int) error {
 	}
 	return nil
 }
+
+// ChooseShardCount returns the default number of data shards of a new cluster. Few shards make large
+// Raft entries, and four leaders per node still spread over the survivors of a failure.
+func ChooseShardCount(nodeCount int) int {
+	return min(4*nodeCount, MaxShardCount)
+}
