@@ -19,11 +19,12 @@ func (r *replica) replayCommitted() error {
 
 // applyLogThrough applies committed entries outside Raft, so a rawNode is outdated afterwards.
 func (r *replica) applyLogThrough(lastIndex uint64) error {
-	for !r.isDestroyed() && r.getState().GetAppliedIndex() < lastIndex {
-		entries, err := r.log.Entries(r.getState().GetAppliedIndex()+1, lastIndex+1, maxApplyBytes)
+	for index := r.getState().GetAppliedIndex() + 1; index <= lastIndex && !r.isDestroyed(); {
+		entries, err := r.log.Entries(index, lastIndex+1, maxApplyBytes)
 		if err != nil {
 			return err
 		}
+		index += uint64(len(entries))
 		if err := r.applyEntries(entries); err != nil {
 			return err
 		}
@@ -37,9 +38,11 @@ func (r *replica) applyEntries(entries []*raftpb.Entry) error {
 	for len(entries) > 0 && !r.isDestroyed() {
 		count := 1
 		var err error
-		if entries[0].GetType() == raftpb.EntryNormal {
+		switch {
+		case isLeadingFragment(entries[0]):
+		case entries[0].GetType() == raftpb.EntryNormal:
 			count, err = r.applyCommands(entries)
-		} else {
+		default:
 			err = r.applyConfigurationChange(entries[0])
 		}
 		if err != nil {
@@ -66,15 +69,16 @@ func (r *replica) applyCommands(entries []*raftpb.Entry) (int, error) {
 	count, computeChecksum := 0, false
 	for ; count < len(entries) && entries[count].GetType() == raftpb.EntryNormal && !computeChecksum && !batch.MustCommit(); count++ {
 		entry := entries[count]
-		var command *wire.Command
+		if isLeadingFragment(entry) {
+			break
+		}
 		own := r.proposals.takeInFlight(entry)
+		var command *wire.Command
+		var err error
 		if own != nil {
 			command = own.command
-		} else if len(entry.Data) > 0 {
-			command = &wire.Command{}
-			if err := command.UnmarshalVTUnsafe(entry.Data); err != nil {
-				return 0, err
-			}
+		} else if command, err = readCommand(r.log, entry); err != nil {
+			return 0, err
 		}
 		results, err := batch.Apply(entry.GetIndex(), entry.GetTerm(), command, own != nil)
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/raftlog"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -131,14 +132,13 @@ func (b *forcedBatch) applySplits(splits []*wire.Split, lastIndex uint64) {
 }
 
 // applyEntry ignores the configuration changes other than splits.
-func (b *forcedBatch) applyEntry(entry *raftpb.Entry) error {
+func (b *forcedBatch) applyEntry(log *raftlog.Log, entry *raftpb.Entry) error {
 	b.applySplits(b.replaced.Splits, entry.GetIndex())
 	if entry.GetType() == raftpb.EntryNormal {
-		command := &wire.Command{}
-		if err := command.UnmarshalVTUnsafe(entry.Data); err != nil {
-			return err
+		command, err := readCommand(log, entry)
+		if err == nil {
+			_, err = b.Apply(entry.GetIndex(), entry.GetTerm(), command, false)
 		}
-		_, err := b.Apply(entry.GetIndex(), entry.GetTerm(), command, false)
 		return err
 	}
 	if entry.GetIndex() <= b.replaced.ConfigIndex {
@@ -162,7 +162,7 @@ func (r *replica) applyLogSuffix(batch *forcedBatch) error {
 		}
 		index += uint64(len(entries))
 		for _, entry := range entries {
-			if err := batch.applyEntry(entry); err != nil {
+			if err := batch.applyEntry(r.log, entry); err != nil {
 				return err
 			}
 		}

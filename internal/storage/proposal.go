@@ -14,7 +14,7 @@ const (
 	// maxInFlightProposals makes writes that arrive during replication share the next entry. An
 	// entry costs far more than a write in it.
 	maxInFlightProposals = 2
-	// maxProposalBytes is the size at which a proposal takes no further request.
+	// maxProposalBytes bounds a proposal of several requests.
 	maxProposalBytes = 1 << 20
 )
 
@@ -23,12 +23,14 @@ type proposalState struct {
 	queued []*writeSet
 	// inFlight is in log order. It is emptied when the leadership ends.
 	inFlight []*proposal
+	// fragments has what remains to be proposed of the last command in inFlight.
+	fragments fragmenter
 	// change is the configuration change in flight. Writes wait while there is one, so that no write
 	// is ever committed by the quorum of a configuration that an earlier entry has replaced.
 	change *pendingChange
 }
 
-// proposal is one log entry that this leader appended.
+// proposal is one command that this leader appended.
 type proposal struct {
 	command *wire.Command
 	// writes is parallel to command.Requests.
@@ -59,7 +61,7 @@ func (r *replica) proposeQueued() {
 	if current.descriptor.IsJoint() {
 		r.leaveJointConfiguration(current)
 	}
-	for len(r.proposals.queued) > 0 && len(r.proposals.inFlight) < maxInFlightProposals && r.canPropose() {
+	for len(r.proposals.queued) > 0 && len(r.proposals.inFlight) < maxInFlightProposals && !r.proposals.fragments.hasFragment() && r.canPropose() {
 		if next := r.dequeueProposal(current); len(next.writes) > 0 {
 			r.propose(current, next)
 		}
@@ -77,7 +79,7 @@ func (r *replica) dequeueProposal(current *leadership) *proposal {
 	now := time.Now()
 	hasAmbiguousTime := current.hasAmbiguousTime(r.node.readClock())
 	count := 0
-	for size := 0; count < len(r.proposals.queued) && size < maxProposalBytes; count++ {
+	for size := 0; count < len(r.proposals.queued); count++ {
 		writes := r.proposals.queued[count]
 		if now.After(writes.execution.deadline) {
 			writes.fail(wire.NewRefusal(wire.CodeOverloaded, overloadRetryAfter, "the deadline passed before the write was proposed"))
@@ -88,7 +90,9 @@ func (r *replica) dequeueProposal(current *leadership) *proposal {
 				"a TTL cannot start: the shard has two live replicas and their clocks differ by more than "+maxClockDifference.String()))
 			continue
 		}
-		size += writes.request.SizeVT()
+		if size += writes.request.SizeVT(); size > maxProposalBytes && len(next.writes) > 0 {
+			break
+		}
 		next.writes = append(next.writes, writes)
 		next.command.Requests = append(next.command.Requests, writes.request)
 	}
@@ -108,10 +112,9 @@ func setsTTL(operations []*wire.Operation) bool {
 }
 
 func (r *replica) propose(current *leadership, next *proposal) {
-	// Without a current time a TTL would start in the past. Raft returns an error only for a
-	// proposal that it did not append.
+	// Without a current time a TTL would start in the past.
 	next.command.TimeMs, next.command.TtlStartMs = current.getTimesMs(r.node.readClock())
-	if next.command.TimeMs == 0 || r.rawNode.Propose(mustMarshal(next.command)) != nil {
+	if next.command.TimeMs == 0 || r.proposeCommand(mustMarshal(next.command)) != nil {
 		for _, writes := range next.writes {
 			writes.fail(r.buildNotLeader())
 		}
@@ -145,7 +148,7 @@ func (r *replica) abandonProposals() {
 			writes.finish(results)
 		}
 	}
-	r.proposals.inFlight = nil
+	r.proposals.inFlight, r.proposals.fragments = nil, fragmenter{}
 	r.finishChange(wire.NewAdminFailure(wire.CodeOutcomeUnknown, message))
 }
 

@@ -14,7 +14,7 @@ func (r *replica) handleReady() error {
 		// old leadership, and a vote must not leave before its term is visible to confirmations.
 		r.publishStatus()
 		r.proposeQueued()
-		if !r.rawNode.HasReady() {
+		if !r.rawNode.HasReady() && !r.proposeDueFragment() {
 			r.election.isProbing = false
 			return nil
 		}
