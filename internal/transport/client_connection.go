@@ -122,9 +122,16 @@ func (c *clientConnection) readResponses() {
 		c.completeCall(h.callID, nil, ErrDiscarded)
 		return nil
 	}}
+	var joins joiner
+	frames.unorderedKind = kindResponse
+	frames.deliverFragments = func(h header, fragments *fragmentBuffer) error {
+		joins.startJoin(fragments, func(payload []byte) { c.completeCall(h.callID, payload, nil) })
+		return nil
+	}
 	frames.fragments.charge.Budget = c.channel.options.ResponseBudget
 	err := c.output.socket.readLoop(func(data []byte, _ time.Time) error { return frames.decode(data) })
 	frames.release()
+	joins.waitUntilIdle()
 	failed, wasCurrent := c.detach(c.output.close(err))
 	failed.runCallbacks()
 	if wasCurrent && c.channel.options.OnDisconnect != nil {

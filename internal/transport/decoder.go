@@ -13,6 +13,9 @@ type decoder struct {
 	maxMessageBytes int
 	// deliver owns payload. Its error stops decoding.
 	deliver func(h header, payload []byte) error
+	// deliverFragments replaces deliver for a fragmented message of unorderedKind, and owns fragments.
+	unorderedKind    frameKind
+	deliverFragments func(h header, fragments *fragmentBuffer) error
 	// discard replaces deliver for a message that the budget of the charges did not cover.
 	discard func(h header) error
 
@@ -133,6 +136,7 @@ func appendBounded(buffer, data []byte, maxFollowingBytes int) []byte {
 func (d *decoder) endFrame() error {
 	d.headerSize = 0
 	var payload []byte
+	var fragments *fragmentBuffer
 	var isDiscarded bool
 	switch d.flags {
 	case flagFragment:
@@ -141,14 +145,22 @@ func (d *decoder) endFrame() error {
 		payload, isDiscarded, d.payload, d.isFrameDiscarded = d.payload, d.isFrameDiscarded, nil, false
 		d.frameCharge.Release()
 	default:
-		payload, isDiscarded = d.fragments.takeMessage()
+		if d.frame.kind == d.unorderedKind && !d.fragments.isDiscarded {
+			fragments = d.fragments.moveMessage()
+		} else {
+			payload, isDiscarded = d.fragments.takeMessage()
+		}
 		d.fragmented = header{}
 	}
 	if d.heldMessageID.Load() != 0 {
 		d.publishHeldMessage()
 	}
-	if isDiscarded {
+	switch {
+	case isDiscarded:
 		return d.discard(d.frame)
+	case fragments != nil:
+		return d.deliverFragments(d.frame, fragments)
+	default:
+		return d.deliver(d.frame, payload)
 	}
-	return d.deliver(d.frame, payload)
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"sync"
 
 	"github.com/kiwave/kvgate/internal/membudget"
 )
@@ -45,6 +46,13 @@ func (f *fragmentBuffer) takeMessage() (payload []byte, isDiscarded bool) {
 	return payload, isDiscarded
 }
 
+// moveMessage returns a buffer with the message and its charge, and empties f.
+func (f *fragmentBuffer) moveMessage() *fragmentBuffer {
+	moved := *f
+	*f = fragmentBuffer{charge: membudget.Charge{Budget: moved.charge.Budget}}
+	return &moved
+}
+
 func (f *fragmentBuffer) releaseChunks() {
 	for _, chunk := range f.chunks {
 		releaseBuffer(chunk)
@@ -52,3 +60,20 @@ func (f *fragmentBuffer) releaseChunks() {
 	f.chunks = nil
 	f.charge.Release()
 }
+
+// joiner joins and handles a connection's fragmented calls on a goroutine of their own, one at a time.
+// That takes milliseconds, for which the reader would hold up every small call behind it.
+type joiner struct {
+	running sync.WaitGroup
+}
+
+// startJoin waits for the previous message, and then passes this one to handle in the background.
+func (j *joiner) startJoin(fragments *fragmentBuffer, handle func(payload []byte)) {
+	j.running.Wait()
+	j.running.Go(func() {
+		payload, _ := fragments.takeMessage()
+		handle(payload)
+	})
+}
+
+func (j *joiner) waitUntilIdle() { j.running.Wait() }

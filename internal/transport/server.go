@@ -22,7 +22,8 @@ const (
 )
 
 // Handler receives each call on its connection's reader goroutine, and must not block. It may reply
-// later, from any goroutine.
+// later, from any goroutine. A request of several frames arrives on another goroutine, so later calls
+// may overtake it.
 type Handler func(call *Call)
 
 // ServerOptions configures a Server. The zero value is valid.

@@ -33,6 +33,7 @@ type serverConnection struct {
 	requestCount int
 	finished     bool
 	decoder      decoder
+	joins        joiner
 	// markedMessageID is the decoder's heldMessageID at the evictor's previous run.
 	markedMessageID atomic.Uint64
 
@@ -46,8 +47,10 @@ func newServerConnection(server *Server, conn net.Conn) *serverConnection {
 	c := &serverConnection{server: server, output: newOutput(newSocket(conn, true), true, server.options.ResponseBudget)}
 	c.decoder.maxMessageBytes = server.options.MaxMessageBytes
 	c.decoder.frameCharge.Budget, c.decoder.fragments.charge.Budget = server.options.RequestBudget, server.options.RequestBudget
-	c.decoder.deliver = func(h header, payload []byte) error { return c.handleMessage(h, payload, false) }
-	c.decoder.discard = func(h header) error { return c.handleMessage(h, nil, true) }
+	c.decoder.deliver = func(h header, payload []byte) error { return c.handleMessage(h, &Call{Payload: payload}, nil) }
+	c.decoder.discard = func(h header) error { return c.handleMessage(h, &Call{IsDiscarded: true}, nil) }
+	c.decoder.unorderedKind = kindRequest
+	c.decoder.deliverFragments = func(h header, fragments *fragmentBuffer) error { return c.handleMessage(h, &Call{}, fragments) }
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.pollCtx, c.releasePolls = context.WithCancel(c.ctx)
 	c.output.enqueuePreface(preface{
@@ -86,6 +89,7 @@ func (c *serverConnection) readRequests() error {
 		return err
 	}
 	socket := c.output.socket
+	defer c.joins.waitUntilIdle()
 	defer c.decoder.release()
 	return socket.readLoop(func(data []byte, receivedAt time.Time) error {
 		c.receivedAt = receivedAt
@@ -93,32 +97,48 @@ func (c *serverConnection) readRequests() error {
 	})
 }
 
-func (c *serverConnection) handleMessage(h header, payload []byte, isDiscarded bool) error {
+// handleMessage completes call and passes it to the handler. Its payload is in fragments, unless that is nil.
+func (c *serverConnection) handleMessage(h header, call *Call, fragments *fragmentBuffer) error {
+	isAccepted, err := c.acceptCall(h, call)
+	switch {
+	case isAccepted && fragments == nil:
+		c.server.handler(call)
+	case isAccepted:
+		c.joins.startJoin(fragments, func(payload []byte) {
+			call.Payload = payload
+			c.server.handler(call)
+		})
+	case fragments != nil:
+		fragments.releaseChunks()
+	}
+	return err
+}
+
+// acceptCall reports whether the message is a call for the handler.
+func (c *serverConnection) acceptCall(h header, call *Call) (bool, error) {
 	switch {
 	case c.finished:
-		return newMalformedError("kind=%d follows the client's finish", h.kind)
+		return false, newMalformedError("kind=%d follows the client's finish", h.kind)
 	case h.kind == kindFinish:
 		c.finished = true
+		c.joins.waitUntilIdle()
 		c.startDrain(kindFinishAck)
-		return nil
+		return false, nil
 	case h.kind != kindRequest && h.kind != kindOneWay:
-		return newMalformedError("kind=%d is not valid from a client", h.kind)
+		return false, newMalformedError("kind=%d is not valid from a client", h.kind)
 	}
 	if err := c.output.waitForBacklog(c.server.options.MaxBacklogBytes / 16); err != nil {
-		return err
+		return false, err
 	}
 	if c.requestCount++; c.requestCount == c.server.options.MaxRequests {
 		c.startDrain(kindGoAway)
 	}
-	call := &Call{
-		Method: h.method, Payload: payload, ReceivedAt: c.receivedAt, IsDiscarded: isDiscarded, Grant: c.grant,
-		connection: c, callID: h.callID, oneWay: h.kind == kindOneWay,
-	}
+	call.Method, call.ReceivedAt, call.Grant = h.method, c.receivedAt, c.grant
+	call.connection, call.callID, call.oneWay = c, h.callID, h.kind == kindOneWay
 	if !c.grant.AllowsMethod(h.method) {
-		return call.deny()
+		return false, call.deny()
 	}
-	c.server.handler(call)
-	return nil
+	return true, nil
 }
 
 // startDrain sends a control frame, and bounds the connection's remaining life the first time.
