@@ -12,6 +12,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/security"
+	"github.com/kiwave/kvgate/internal/teardown"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -192,6 +193,9 @@ func newStorageCommand() *cobra.Command {
 			return flags.runServer(command, storageGCPolicy, func(logger *slog.Logger) (server, error) {
 				config.Logger = logger
 				config.Registerer, config.Tracer = flags.instrumentation.registry, flags.instrumentation.traces.Tracer()
+				if err := teardown.Defer(); err != nil {
+					logger.Info("peers will notice a crash only after this node's memory is freed", "error", err)
+				}
 				return startStorage(command.Context(), config)
 			})
 		},
