@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,9 +17,9 @@ func buildPutCommand(fill byte, valueBytes int) *wire.Command {
 	return &wire.Command{Requests: []*wire.Request{{Operations: []*wire.Operation{put}}}}
 }
 
-func listFragments(command *wire.Command, maxPayloadBytes int) (fragments [][]byte) {
+func listFragments(command *wire.Command) (fragments [][]byte) {
 	for source := (fragmenter{remaining: mustMarshal(command)}); source.hasFragment(); {
-		fragments = append(fragments, source.takeFragment(maxPayloadBytes))
+		fragments = append(fragments, source.takeFragment(16))
 	}
 	return fragments
 }
@@ -49,7 +50,7 @@ func readCommands(t *testing.T, data [][]byte) (commands []*wire.Command, err er
 func TestFragmentsRestoreCommandAtEverySize(t *testing.T) {
 	for valueBytes := range 70 {
 		expected := buildPutCommand(0, valueBytes)
-		commands, err := readCommands(t, listFragments(expected, 16))
+		commands, err := readCommands(t, listFragments(expected))
 		if err != nil || len(commands) != 1 || !commands[0].EqualVT(expected) {
 			t.Errorf("value_bytes=%d: commands=%v, error=%v, expected %v", valueBytes, commands, err, expected)
 		}
@@ -58,15 +59,15 @@ func TestFragmentsRestoreCommandAtEverySize(t *testing.T) {
 
 func TestIncompleteCommandHasNoEffect(t *testing.T) {
 	expected := buildPutCommand('b', 100)
-	data := append(listFragments(buildPutCommand('a', 100), 16)[:3], nil)
-	commands, err := readCommands(t, append(data, listFragments(expected, 16)...))
+	abandoned, newLeaderEntry := listFragments(buildPutCommand('a', 100))[:3], [][]byte{nil}
+	commands, err := readCommands(t, slices.Concat(abandoned, newLeaderEntry, listFragments(expected)))
 	if err != nil || len(commands) != 1 || !commands[0].EqualVT(expected) {
 		t.Errorf("commands=%v, error=%v, expected only %v", commands, err, expected)
 	}
 }
 
 func TestInterruptedFragmentsAreAnError(t *testing.T) {
-	data := listFragments(buildPutCommand('a', 100), 16)
+	data := listFragments(buildPutCommand('a', 100))
 	data[2] = nil
 	if commands, err := readCommands(t, data); err == nil {
 		t.Errorf("commands=%v, expected an error", commands)
@@ -74,7 +75,7 @@ func TestInterruptedFragmentsAreAnError(t *testing.T) {
 }
 
 func TestFragmentIsNotAValidCommand(t *testing.T) {
-	for index, fragment := range listFragments(buildPutCommand('a', 100), 16) {
+	for index, fragment := range listFragments(buildPutCommand('a', 100)) {
 		if err := new(wire.Command).UnmarshalVT(fragment); err == nil {
 			t.Errorf("fragment %d decodes as a command, so a release without fragments would apply it", index)
 		}

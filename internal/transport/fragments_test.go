@@ -46,6 +46,6 @@ func TestSmallCallPassesCallbackOfLargeResponse(t *testing.T) {
 		requireError(t, err, nil)
 		requireError(t, <-largeResult, nil)
 		requireSmallEcho(t, channel)
-		<-largeResult
+		requireError(t, <-largeResult, nil)
 	})
 }
