@@ -70,6 +70,7 @@ func (s *session) authenticate(user, password []byte) []byte {
 		return encodeError("WRONGPASS invalid username-password pair or user is disabled.")
 	}
 	s.setAuthenticated(true)
+	s.password = append(s.password[:0], password...)
 	return nil
 }
 

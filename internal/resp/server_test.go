@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -29,6 +30,20 @@ func TestAuthentication(t *testing.T) {
 		"-NOAUTH", "-NOAUTH", "-NOAUTH", "-WRONGPASS", "-WRONGPASS", "-NOAUTH", "+OK", "$-1", "+RESET", "-NOAUTH")
 	f.dial().exchange("*2;$4;auth;$100000", "-ERR Protocol error: invalid bulk length 100000, the limit is 4096")
 	f.dial().exchange("auth secret;set a "+strings.Repeat("x", 20_000), "+OK", "+OK")
+}
+
+func TestRemovedPasswordClosesItsConnections(t *testing.T) {
+	var isRemoved atomic.Bool
+	f := newFixture(t, Options{CheckPassword: func(password []byte) bool {
+		return string(password) == "new" || string(password) == "old" && !isRemoved.Load()
+	}})
+	removed, kept := f.dial(), f.dial()
+	removed.exchange("auth old;set a 1", "+OK", "+OK")
+	kept.exchange("auth old;auth new", "+OK", "+OK")
+	isRemoved.Store(true)
+	removed.exchange("set a 2")
+	removed.expectClosed()
+	kept.exchange("get a", "$1", "1")
 }
 
 func TestInvalidInputClosesTheConnectionAfterEarlierReplies(t *testing.T) {

@@ -26,7 +26,8 @@ const (
 )
 
 var (
-	errQuit = errors.New("the client sent QUIT")
+	errQuit            = errors.New("the client sent QUIT")
+	errPasswordRemoved = errors.New("the client's password has been removed")
 	// errHTTPRequest stops a web page from running commands through the body of a request to this port.
 	errHTTPRequest = errors.New("the client speaks HTTP")
 )
@@ -54,7 +55,9 @@ type session struct {
 	connectedAt     time.Time
 	hasReadDeadline bool
 	isAuthenticated bool
-	settings        settings
+	// password is the one that authenticated the session.
+	password []byte
+	settings settings
 	// transaction is nil outside MULTI.
 	transaction *transaction
 }
@@ -98,6 +101,10 @@ func (s *session) serve() error {
 	for {
 		if err := s.readInput(); err != nil {
 			return err
+		}
+		// Clients reconnect after a closed connection, but not after NOAUTH.
+		if check := s.server.options.CheckPassword; check != nil && s.isAuthenticated && !check(s.password) {
+			return errPasswordRemoved
 		}
 		parseErr := s.handleInput()
 		s.flushPending()
