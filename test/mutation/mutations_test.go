@@ -63,9 +63,11 @@ var (
 		{"restart_versions_in_child", []history.Promise{history.PromiseLinearizability}, []substitution{{
 			"internal/kv/split.go", "state := b.state.CloneVT()", "state := b.state.CloneVT(); state.LastVersion = 0",
 		}}},
-		{"keep_stale_row_in_cached_partition", []history.Promise{history.PromiseLinearizability}, []substitution{{
-			"internal/kv/partition_cache.go", "slot.rows.setRow(rowKey[len(slot.prefix):], changed)", "",
-		}}},
+		{"keep_stale_row_in_cached_partition", []history.Promise{history.PromiseLinearizability}, []substitution{
+			{"internal/kv/partition_cache.go", "slot.rows.setRow(rowKey[len(slot.prefix):], changed)", ""},
+			// Writes bypass the cache, or the replicas' checksums would end the run before its history is checked.
+			{"internal/kv/batch.go", "b.shard.cache.get(key, &b.shard.applyBuffers)", "row{}, uint64(noCacheFill), false"},
+		}},
 		{"skip_record_of_redis_write", []history.Promise{history.PromiseAtMostOnce}, []substitution{{
 			"internal/kv/request.go", "digest := computeDigest(operation)",
 			"digest := computeDigest(operation); if operation.IsRedis() { stored = nil }",
