@@ -112,3 +112,4 @@ At commit 4d3a0d6, two of 10,010 runs failed.
   reported no damage. Recovery skips no checksum: a test flips every byte of three segments. But a node that restarts with few replicas
   seals a segment that ends before offset 256, and the harness assumed records up to there. That run's disk is gone, so this is the only
   cause that the code allows, not an observed one. The harness now reads where the records end, and still requires the report.
+  Its first version also spared the last record of a sealed segment, whose damage recovery does report; that record is a target again.

@@ -142,13 +142,16 @@ func replayRecords(logs replayer, header segmentHeader, data []byte) int64 {
 	}
 }
 
-// FindLastRecord returns the offset of the last record in the content of a segment file, or the end of
-// its header if it has none. Open reports damage to any byte before that offset; damage from there on
-// can pass as a torn write or lie in unused space.
-func FindLastRecord(data []byte) (int64, error) {
+// FindVerifiedEnd returns the offset in the content of a segment file before which Open reports damage to
+// any byte. nextData is the content of the following segment, or nil. In a sealed segment that covers
+// every record. Otherwise it omits the last one, whose damage can pass as a torn write.
+func FindVerifiedEnd(data, nextData []byte) (int64, error) {
 	header, err := parseSegmentHeader(data)
 	if err != nil {
 		return 0, err
+	}
+	if next, err := parseSegmentHeader(nextData); err == nil && next.previousSalt == header.salt {
+		return int64(next.previousEnd), nil
 	}
 	lastOffset := int64(segmentHeaderBytes)
 	for offset := lastOffset; ; {

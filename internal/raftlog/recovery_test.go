@@ -140,8 +140,8 @@ func TestUnknownVersionIsAnErrorAndRemovesNothing(t *testing.T) {
 	})
 }
 
-// TestDamageBeforeTheLastRecordIsReported covers sealed segments with no record and with a few.
-func TestDamageBeforeTheLastRecordIsReported(t *testing.T) {
+// TestDamageBeforeVerifiedEndIsReported covers sealed segments with no record and with a few.
+func TestDamageBeforeVerifiedEndIsReported(t *testing.T) {
 	for _, entryCount := range []int{0, 3} {
 		runWithFixture(t, func(f *fixture) {
 			if entryCount > 0 {
@@ -150,14 +150,15 @@ func TestDamageBeforeTheLastRecordIsReported(t *testing.T) {
 			f.reopenStore()
 			requireNoError(f, f.store.Close())
 			original := f.memFS
-			var lastRecordOffset int64
-			f.editSegment(1, func(data []byte) {
-				var err error
-				lastRecordOffset, err = FindLastRecord(data)
-				requireNoError(f, err)
-			})
-			requireEqual(f, "has_records", lastRecordOffset > segmentHeaderBytes, entryCount > 0)
-			for offset := range lastRecordOffset {
+			var content, nextContent []byte
+			f.editSegment(1, func(data []byte) { content = data })
+			f.editSegment(2, func(data []byte) { nextContent = data })
+			verifiedEnd, err := FindVerifiedEnd(content, nextContent)
+			requireNoError(f, err)
+			unsealedEnd, err := FindVerifiedEnd(content, nil)
+			requireNoError(f, err)
+			requireEqual(f, "covers_last_record", verifiedEnd > unsealedEnd, entryCount > 0)
+			for offset := range verifiedEnd {
 				f.memFS = original.CrashClone(vfs.CrashCloneCfg{})
 				f.editSegment(1, func(data []byte) { data[offset] ^= 0xff })
 				f.warnings.Reset()

@@ -185,13 +185,19 @@ func (i *injection) corruptLog(context.Context) error {
 		if err != nil {
 			return err
 		}
+		var nextContent []byte
+		if index+1 < len(paths) {
+			if nextContent, err = os.ReadFile(paths[index+1]); err != nil {
+				return err
+			}
+		}
 		// A node that restarted before it had a replica leaves a segment with few records or none.
-		lastRecordOffset, err := raftlog.FindLastRecord(content)
+		verifiedEnd, err := raftlog.FindVerifiedEnd(content, nextContent)
 		if err != nil {
 			return err
 		}
-		offset %= int(lastRecordOffset)
-		i.describeChoice("segment %d of %d, offset %d, last record at %d", index+1, len(paths), offset, lastRecordOffset)
+		offset %= int(verifiedEnd)
+		i.describeChoice("segment %d of %d, offset %d of %d", index+1, len(paths), offset, verifiedEnd)
 		return invertByte(paths[index], offset)
 	})
 }
