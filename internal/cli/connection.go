@@ -38,7 +38,7 @@ type clientFlags struct {
 func (f *clientFlags) register(command *cobra.Command) {
 	f.registerOutput(command)
 	flags := command.Flags()
-	flags.StringSliceVar(&f.addresses, "address", nil, "comma-separated host:port of gateways (or KVGATE_ADDRESS)")
+	flags.StringSliceVar(&f.addresses, "address", nil, "comma-separated host:port of gateways or, with --credentials, storage nodes (or KVGATE_ADDRESS)")
 	flags.StringVar(&f.manifestPath, "cluster", "", "cluster.json of a local cluster (or KVGATE_CLUSTER; default "+defaultManifestPath+")")
 	flags.DurationVar(&f.timeout, "timeout", wire.DefaultTimeout, "timeout of each request")
 	registerCredentialsFlag(command, &f.files.Credentials, "admin")
@@ -143,6 +143,13 @@ func (f *clientFlags) dialCluster(ctx context.Context) (*client.Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
 	store, err := client.Dial(ctx, config)
+	if errors.Is(err, client.ErrUnauthenticated) && f.files.Credentials != "" {
+		// An operator's --address may name storage nodes, whose certificates the SDK does not accept.
+		if status, _ := f.fetchStatus(ctx); len(status.Gateways) > 0 {
+			config.Seeds = status.Gateways
+			store, err = client.Dial(ctx, config)
+		}
+	}
 	if err != nil && !errors.Is(err, client.ErrInvalidArgument) && !errors.Is(err, client.ErrTooLarge) {
 		return nil, newUnreachableError(err)
 	}

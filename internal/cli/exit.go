@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"syscall"
 
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/controller"
@@ -70,9 +69,6 @@ func classifyError(err error, commandPath string) (exitCode int, advice string) 
 			return exitNotFound, "Run 'kvgate status' for the names of the nodes."
 		}
 		return exitConflict, "Nothing was changed. 'kvgate status' shows the current state."
-	}
-	if errors.Is(err, syscall.EADDRINUSE) {
-		return exitFailure, "Stop the process that has the port, or choose another with a --listen flag or, for 'kvgate dev', --base-port."
 	}
 	if errors.Is(err, controller.ErrAlreadyInitialized) {
 		return exitConflict, "Nothing was changed. To add a node, start it with --seeds."

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -79,7 +80,7 @@ func (f *serverFlags) registerProcessFlags(command *cobra.Command, adminListen s
 // validateProcessFlags also loads the credentials.
 func (f *serverFlags) validateProcessFlags(role security.Role) (err error) {
 	if f.credentials, err = security.Load(f.credentialsDirectory, role); err != nil {
-		return usageError{err}
+		return newUsageError("--credentials: %w", err)
 	}
 	if f.name == "" || len(f.name) > wire.MaxNameBytes {
 		return newUsageError("--name=%q must have 1 to %d bytes", f.name, wire.MaxNameBytes)
@@ -133,6 +134,9 @@ func (f *serverFlags) runServer(command *cobra.Command, policy gcPolicy, start f
 	defer f.instrumentation.close()
 
 	running, err := start(logger)
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return exitError{err, exitFailure, "Stop the process that has the port, or choose another address."}
+	}
 	if err != nil {
 		return err
 	}

@@ -26,18 +26,22 @@ const (
 
 // runAdminRequest calls request, under the timeout, with addresses that can tell the cluster status.
 func (f *clientFlags) runAdminRequest(command *cobra.Command, request func(context.Context, *transport.Pool, []string) error) error {
+	return f.runAdminRequestContext(command.Context(), request)
+}
+
+func (f *clientFlags) runAdminRequestContext(ctx context.Context, request func(context.Context, *transport.Pool, []string) error) error {
 	pool, addresses, err := f.openAdminPool(localcluster.RoleStorage)
 	if err != nil {
 		return err
 	}
 	defer pool.Close()
-	ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
 	return request(ctx, pool, addresses)
 }
 
-func (f *clientFlags) fetchStatus(command *cobra.Command) (status admin.Status, err error) {
-	err = f.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) error {
+func (f *clientFlags) fetchStatus(ctx context.Context) (status admin.Status, err error) {
+	err = f.runAdminRequestContext(ctx, func(ctx context.Context, pool *transport.Pool, addresses []string) error {
 		fetched, err := controller.FetchStatus(ctx, pool, addresses)
 		if err != nil {
 			return newUnreachableError(err)
@@ -52,7 +56,7 @@ func (f *clientFlags) fetchStatus(command *cobra.Command) (status admin.Status, 
 // retries an unreachable cluster, but not an invalid flag or a rejected credential.
 func (f *clientFlags) waitForStatus(command *cobra.Command, timeout time.Duration, isReached func(admin.Status) bool) (admin.Status, error) {
 	for deadline := time.Now().Add(timeout); ; {
-		status, err := f.fetchStatus(command)
+		status, err := f.fetchStatus(command.Context())
 		exitCode, _ := classifyError(err, "")
 		if err == nil && isReached(status) || err != nil && exitCode != exitUnavailable || !time.Now().Before(deadline) {
 			return status, err

@@ -129,8 +129,8 @@ func (s *site) waitUntil(description string, check func() error) {
 	}
 }
 
-func (s *site) runAdminCommand(storageAddress string, arguments ...string) string {
-	return s.runCommand(append([]string{binaryPath, "--address", storageAddress, "--credentials", s.secrets + "/admin"}, arguments...)...)
+func (s *site) runAdminCommand(storageAddress string, arguments ...string) {
+	s.runCommand(append([]string{binaryPath, "--address", storageAddress, "--credentials", s.secrets + "/admin"}, arguments...)...)
 }
 
 // createSidecarSecret returns a directory with ca.crt and token.

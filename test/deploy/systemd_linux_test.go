@@ -43,6 +43,8 @@ func TestSystemdUnitsFormACluster(t *testing.T) {
 		return s.newCommand([]string{binaryPath, "probe", "http://" + sidecarHost + ":7379/readyz"}).Run()
 	})
 	s.requireIncrement(sidecarHost, 1)
+	// The operator's address, which names a storage node, also serves the data commands.
+	s.runAdminCommand(hosts[0]+":7400", "get", "counter", "")
 }
 
 func TestSystemdAcceptsTheUnitsAsHardened(t *testing.T) {
