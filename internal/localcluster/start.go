@@ -66,7 +66,7 @@ func (o Options) Validate() error {
 		return errors.New("data-dir is empty")
 	}
 	return Layout{
-		StorageCount: o.StorageCount, GatewayCount: o.GatewayCount, SidecarCount: o.SidecarCount, ShardCount: o.ShardCount, BasePort: o.BasePort,
+		StorageCount: o.StorageCount, GatewayCount: o.GatewayCount, SidecarCount: o.SidecarCount, ShardCount: newLayout(o).ShardCount, BasePort: o.BasePort,
 	}.validate()
 }
 
