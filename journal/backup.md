@@ -93,3 +93,9 @@ A backup of 5.1 million rows finished and verified with one of three nodes pause
 net/http answers a request line past its header limit with a plain-text 431 and has no hook. A higher limit only moves the threshold, and
 multiplies by 2,048 connections. The server now wraps the connection and replaces that one write with a 413 problem, at any length. It does so
 only while no handler is active, because a stored value may contain the same bytes.
+
+## Expiry times on import
+
+Import first turned `expires_at` into a TTL when it sent a batch. A key then outlived its time by the write's duration, retries included,
+which can be two minutes. It also rejected an exported key that a Redis `EXPIRE` had given more than 100 years. A put can now carry an
+absolute time, and the round trip is exact.

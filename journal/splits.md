@@ -31,6 +31,11 @@ The leader therefore writes each member's incarnation into the child's descripto
 before the child existed, so no earlier process can have promised anything. Any other process recovers as usual. The same field
 serves a replica that a message created before it had data.
 
+A second reading tried a stale incarnation at the leader, a store that reopens within one process, repeated recovery, and a second split
+at the same hash. None breaks the rule: each opening of the store draws a new incarnation, and within one a replica loses its log only
+with a tombstone. One case remains, found by reading and not reproduced. A child that `trust-survivors` starts at index 1 can keep the
+floor that it took while it had no data. To be elected it needs a second voter without data, which is a lost node that still runs.
+
 ## The first leader
 
 Declaring the parent's leader elected, with no vote, would save two round trips and an fsync. It needs a reserved term that
