@@ -30,6 +30,10 @@ type execution struct {
 	// queueDelay is the time from the request's arrival until a worker took it.
 	queueDelay time.Duration
 	results    []*wire.Result
+	// arena has the operations and the results of reads. It is released with the response, unless
+	// hasWrites, because a proposal can outlive the response.
+	arena     wire.Arena
+	hasWrites bool
 	// unfinished counts the parts, plus one while they are being created.
 	unfinished atomic.Int32
 }
@@ -62,7 +66,8 @@ func (w *writeSet) fail(failure *wire.Result) {
 }
 
 func (n *Node) handleExecute(call *transport.Call) {
-	request, err := wire.DecodeRequest(call.Payload)
+	var arena wire.Arena
+	request, err := arena.DecodeRequest(call.Payload)
 	if err != nil {
 		call.Fail(err)
 		call.CloseConnection()
@@ -76,7 +81,7 @@ func (n *Node) handleExecute(call *transport.Call) {
 		call.Reply(&wire.Response{Failure: &wire.Result{Code: wire.CodeNotLeader}})
 		return
 	}
-	e := &execution{node: n, call: call, request: request, deadline: call.ReceivedAt.Add(request.Timeout())}
+	e := &execution{node: n, call: call, request: request, arena: arena, deadline: call.ReceivedAt.Add(request.Timeout())}
 	e.span = tracing.StartSpan(n.config.Tracer, "kvgate.storage/Execute", request, call.ReceivedAt)
 	// The controller must keep working during an overload.
 	if request.NamespaceId != wire.MetadataNamespaceID {
@@ -91,6 +96,13 @@ func (n *Node) handleExecute(call *transport.Call) {
 			e.refuse(decision.RetryAfter, decision.Reason)
 			return
 		}
+	}
+	if runsInline {
+		now := time.Now()
+		e.queueDelay = now.Sub(e.call.ReceivedAt)
+		n.admission.ObserveQueueDelay(now, e.queueDelay)
+		e.run()
+		return
 	}
 	select {
 	case n.requests <- e:
@@ -148,6 +160,9 @@ func (e *execution) finishPart() {
 	if e.unfinished.Add(-1) == 0 {
 		e.node.metrics.calls.Add(float64(len(e.results)))
 		e.reply(&wire.Response{Results: e.results})
+		if !e.hasWrites {
+			e.arena.Release()
+		}
 	}
 }
 
@@ -181,7 +196,7 @@ type writeRouter map[*replica]*writeSet
 
 func (w *writeRouter) add(e *execution, member *replica, index int) {
 	if *w == nil {
-		*w = make(writeRouter)
+		*w, e.hasWrites = make(writeRouter), true
 	}
 	writes := (*w)[member]
 	if writes == nil {

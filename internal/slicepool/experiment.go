@@ -1,0 +1,8 @@
+package slicepool
+
+import (
+	"os"
+	"strings"
+)
+
+var disabled = !strings.Contains(os.Getenv("KVGATE_EXPERIMENT"), "pooled")
