@@ -130,7 +130,6 @@ func (f *serverFlags) runServer(command *cobra.Command, policy gcPolicy, start f
 	// Libraries that use package log or the default logger must not block on stderr either.
 	slog.SetDefault(logger)
 	policy.apply()
-	applySchedulingExperiments()
 	f.instrumentation = startInstrumentation(ctx, command.Name(), f.name, logger, output)
 	defer f.instrumentation.close()
 

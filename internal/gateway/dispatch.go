@@ -16,8 +16,6 @@ const (
 	fallbackTimeout = 250 * time.Millisecond
 )
 
-var readsOnFollowers = wire.IsExperimentEnabled("follower")
-
 // assignment is the decision to send one task to the node at nodeIndex of a view.
 type assignment struct {
 	taskIndex int32
@@ -48,15 +46,6 @@ func (e *execution) dispatchLocked(now time.Time) {
 			assignments = append(assignments, assignment{taskIndex: int32(index), nodeIndex: nodeIndex})
 			if isResend {
 				resentCount++
-			}
-		}
-	}
-	if readsOnFollowers && resentCount == 0 && e.ticket.Partition != 0 {
-		if dominant := view.leaderNodes[view.table.FindIndex(e.ticket.Partition)]; dominant != noNode {
-			for index := range assignments {
-				if task := &e.tasks[assignments[index].taskIndex]; task.operation.Type == wire.OpGet && task.hash != e.ticket.Partition {
-					assignments[index].nodeIndex = dominant
-				}
 			}
 		}
 	}
@@ -123,7 +112,7 @@ func (e *execution) parkUnsentLocked(now time.Time) {
 		switch {
 		case e.results[index] != nil:
 		case task.frame != nil:
-			needsRetry = needsRetry || !readsOnFollowers && task.frame.node.id != task.route.LeaderNodeID
+			needsRetry = needsRetry || task.frame.node.id != task.route.LeaderNodeID
 		case !e.isParkTimeOverLocked(now, task) && e.acquireParkedQuotaLocked():
 			needsRetry = true
 		default:

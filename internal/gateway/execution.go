@@ -69,7 +69,7 @@ func (e *execution) start(now time.Time) {
 	e.mutex.Lock()
 	e.startedAt = now
 	operations := e.request.Operations
-	e.tasks = taskPool.Get(len(operations))
+	e.tasks = make([]task, len(operations))
 	e.results = make([]*wire.Result, len(operations))
 	e.pendingCount = len(operations)
 	for index, operation := range operations {
@@ -224,8 +224,6 @@ func (e *execution) finish(now time.Time) {
 	response := &wire.Response{Results: results, Load: e.buildLoad(now)}
 	e.span.End(response, e.getQueueDelay(e.startedAt))
 	e.reply(response)
-	e.resources.recycleMemory()
-	taskPool.Put(e.tasks)
 	// The runtime keeps a stopped timer, and with it e, for a while. Nothing reads these once e is finished.
 	e.request, e.reply, e.tasks, e.results = nil, nil, nil, nil
 }

@@ -24,10 +24,7 @@ type frame struct {
 	pending   transport.Pending
 	sentAt    time.Time
 	// expiresAt is the deadline that the node was given.
-	expiresAt    time.Time
-	arena        wire.Arena
-	payload      []byte
-	nextAnswered *frame
+	expiresAt time.Time
 }
 
 // sendAssignmentsLocked sends one frame per node. A counting sort keeps the request order.
@@ -133,7 +130,7 @@ func (e *execution) abandonSendLocked(task *task) {
 func (e *execution) handleResponse(frame *frame, payload []byte, err error) {
 	var response *wire.Response
 	if err == nil {
-		response, err = frame.arena.DecodeResponse(payload)
+		response, err = wire.DecodeResponse(payload)
 	}
 	if err == nil && response.Failure == nil && len(response.Results) != len(frame.taskIndexes) {
 		err = fmt.Errorf("response has %d results, expected %d", len(response.Results), len(frame.taskIndexes))
@@ -149,7 +146,6 @@ func (e *execution) handleResponse(frame *frame, payload []byte, err error) {
 		e.dispatchLocked(now)
 	default:
 		e.gateway.concurrency.ObserveFleetMean(now, float64(response.Load.GetFleetMeanConcurrency()))
-		frame.payload, frame.nextAnswered, e.resources.answeredFrames = payload, e.resources.answeredFrames, frame
 		e.retainResponseLocked(frame, response, len(payload))
 		if e.applyResponseLocked(now, frame, response) {
 			e.dispatchLocked(now)

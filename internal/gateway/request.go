@@ -27,8 +27,7 @@ func (g *Gateway) handleExecute(call *transport.Call) {
 		call.Reply(g.newFailureResponse(time.Now(), refusal))
 		return
 	}
-	var arena wire.Arena
-	request, err := arena.DecodeRequest(call.Payload)
+	request, err := wire.DecodeRequest(call.Payload)
 	decoding.Release()
 	switch {
 	case err == nil:
@@ -37,7 +36,7 @@ func (g *Gateway) handleExecute(call *transport.Call) {
 			return
 		}
 		results := &membudget.Charge{Budget: g.config.ResponseBudget}
-		held := resources{requestCharge: membudget.Charge{Budget: g.config.RequestBudget}, resultCharge: results, arena: arena, isReplyCopied: true}
+		held := resources{requestCharge: membudget.Charge{Budget: g.config.RequestBudget}, resultCharge: results}
 		g.startRequest(request, call.ReceivedAt, call.ReceivedAt.Add(request.Timeout()), len(call.Payload), held, func(response *wire.Response) {
 			call.Reply(response)
 			results.Release()

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/membudget"
-	"github.com/kiwave/kvgate/internal/slicepool"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -30,29 +29,6 @@ type resources struct {
 	// resultCharge covers the storage responses that the results alias. Its owner releases it once
 	// the response has been passed on.
 	resultCharge *membudget.Charge
-
-	// isReplyCopied means that nothing refers to the request or the results once reply has returned.
-	isReplyCopied bool
-	arena         wire.Arena
-	// answeredFrames is the head of the list of frames that the results alias.
-	answeredFrames *frame
-}
-
-var (
-	payloadPool slicepool.Pool[byte]
-	taskPool    slicepool.Pool[task]
-)
-
-// recycleMemory must follow the reply.
-func (r *resources) recycleMemory() {
-	if r.isReplyCopied {
-		r.arena.Release()
-		for frame := r.answeredFrames; frame != nil; frame = frame.nextAnswered {
-			frame.arena.Release()
-			payloadPool.PutUncleared(frame.payload)
-		}
-	}
-	r.answeredFrames = nil
 }
 
 // acquireResources returns a refusal, or nil if the caller must call releaseResources.

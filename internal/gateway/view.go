@@ -161,7 +161,7 @@ func (g *Gateway) reuseOrOpenNode(described *wire.Node, previous *membership) *s
 		id:      described.Id,
 		address: described.Address,
 		channel: transport.NewChannel(described.Address, transport.ChannelOptions{
-			Network: g.config.Network, MaxBacklogBytes: maxNodeBacklogBytes, PayloadPool: &payloadPool,
+			Network: g.config.Network, MaxBacklogBytes: maxNodeBacklogBytes,
 			RequestBudget: g.config.RequestBudget, ResponseBudget: g.config.ResponseBudget,
 		}),
 		stopWatch: cancel,

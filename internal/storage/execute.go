@@ -30,10 +30,6 @@ type execution struct {
 	// queueDelay is the time from the request's arrival until a worker took it.
 	queueDelay time.Duration
 	results    []*wire.Result
-	// arena has the operations and the results of reads. It is released with the response, unless
-	// hasWrites, because a proposal can outlive the response.
-	arena     wire.Arena
-	hasWrites bool
 	// unfinished counts the parts, plus one while they are being created.
 	unfinished atomic.Int32
 }
@@ -66,8 +62,7 @@ func (w *writeSet) fail(failure *wire.Result) {
 }
 
 func (n *Node) handleExecute(call *transport.Call) {
-	var arena wire.Arena
-	request, err := arena.DecodeRequest(call.Payload)
+	request, err := wire.DecodeRequest(call.Payload)
 	if err != nil {
 		call.Fail(err)
 		call.CloseConnection()
@@ -81,7 +76,7 @@ func (n *Node) handleExecute(call *transport.Call) {
 		call.Reply(&wire.Response{Failure: &wire.Result{Code: wire.CodeNotLeader}})
 		return
 	}
-	e := &execution{node: n, call: call, request: request, arena: arena, deadline: call.ReceivedAt.Add(request.Timeout())}
+	e := &execution{node: n, call: call, request: request, deadline: call.ReceivedAt.Add(request.Timeout())}
 	e.span = tracing.StartSpan(n.config.Tracer, "kvgate.storage/Execute", request, call.ReceivedAt)
 	// The controller must keep working during an overload.
 	if request.NamespaceId != wire.MetadataNamespaceID {
@@ -96,13 +91,6 @@ func (n *Node) handleExecute(call *transport.Call) {
 			e.refuse(decision.RetryAfter, decision.Reason)
 			return
 		}
-	}
-	if runsInline {
-		now := time.Now()
-		e.queueDelay = now.Sub(e.call.ReceivedAt)
-		n.admission.ObserveQueueDelay(now, e.queueDelay)
-		e.run()
-		return
 	}
 	select {
 	case n.requests <- e:
@@ -160,9 +148,6 @@ func (e *execution) finishPart() {
 	if e.unfinished.Add(-1) == 0 {
 		e.node.metrics.calls.Add(float64(len(e.results)))
 		e.reply(&wire.Response{Results: e.results})
-		if !e.hasWrites {
-			e.arena.Release()
-		}
 	}
 }
 
@@ -196,7 +181,7 @@ type writeRouter map[*replica]*writeSet
 
 func (w *writeRouter) add(e *execution, member *replica, index int) {
 	if *w == nil {
-		*w, e.hasWrites = make(writeRouter), true
+		*w = make(writeRouter)
 	}
 	writes := (*w)[member]
 	if writes == nil {

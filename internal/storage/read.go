@@ -5,11 +5,8 @@ import (
 	"sync"
 
 	"github.com/kiwave/kvgate/internal/kv"
-	"github.com/kiwave/kvgate/internal/slicepool"
 	"github.com/kiwave/kvgate/internal/wire"
 )
-
-var readCallPool slicepool.Pool[kv.ReadCall]
 
 // readSet is the part of a request that is read from the leader's applied state. The read and the
 // confirmation of the leader's term run side by side, since each only has to start after the
@@ -55,20 +52,13 @@ func (s *readSet) add(table *replicaTable, position int, hash uint64, operationI
 	e := s.execution
 	if s.shardSlots == nil {
 		s.shardSlots = make([]int32, len(table.byHash))
-		s.calls = readCallPool.Get(len(e.results) - operationIndex)[:0]
+		s.calls = make([]kv.ReadCall, 0, len(e.results)-operationIndex)
 		s.targets = make([]readTarget, 0, cap(s.calls))
 		s.clock = e.node.readClock()
 	}
 	if s.shardSlots[position] == 0 {
 		member := table.byHash[position]
 		current := member.leadership.Load()
-		if current == nil && readsOnFollowers && e.request.NamespaceId != wire.MetadataNamespaceID && member.shard.Load() != nil {
-			if current = member.followerView.Load(); current == nil {
-				current = member.newLeadership(1<<60, member.getDescriptor())
-				current.quorums = 1 << 3
-				member.followerView.Store(current)
-			}
-		}
 		if current == nil {
 			e.results[operationIndex] = member.buildNotLeader()
 			return
@@ -92,16 +82,10 @@ func (s *readSet) execute() {
 	}
 	e := s.execution
 	e.unfinished.Add(1)
-	if skipsConfirmation {
-		for index := range s.shards {
-			s.shards[index].confirmed = 1
-		}
-	} else {
-		s.unconfirmedCount = len(s.shards)
-		s.requestConfirmations(readsOnFollowers)
-	}
+	s.unconfirmedCount = len(s.shards)
+	s.requestConfirmations(false)
 
-	results := e.arena.AllocateResults(len(s.calls))
+	results := make([]wire.Result, len(s.calls))
 	for index := range s.calls {
 		s.calls[index].Result = &results[index]
 	}
@@ -118,7 +102,6 @@ func (s *readSet) execute() {
 		read.lastHash = read.replica.getLastReadableHash()
 		current := read.replica.leadership.Load()
 		read.superseded = err != nil || current == nil || current.term != read.leadership.term
-		read.superseded = read.superseded && read.leadership.term != 1<<60
 	}
 	s.readDone = true
 	s.unlockAndFinishIfDone()
@@ -196,7 +179,6 @@ func (s *readSet) finish() {
 			e.results[target.operationIndex] = s.calls[index].Result
 		}
 	}
-	readCallPool.Put(s.calls)
 	throughLog.submit()
 	e.finishPart()
 }

@@ -20,11 +20,10 @@ const maxInboxMessages = 4096
 
 // replica is this node's member of one shard's Raft group.
 type replica struct {
-	followerView atomic.Pointer[leadership]
-	node         *Node
-	logger       *slog.Logger
-	shardID      uint64
-	id           uint64
+	node    *Node
+	logger  *slog.Logger
+	shardID uint64
+	id      uint64
 
 	// shard is nil until the replica has received its first snapshot.
 	shard atomic.Pointer[kv.Shard]

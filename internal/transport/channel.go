@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/membudget"
-	"github.com/kiwave/kvgate/internal/slicepool"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -36,8 +35,6 @@ type ChannelOptions struct {
 	// RequestBudget is charged for unwritten data, and ResponseBudget for the fragments of incomplete
 	// responses. A response that it does not cover fails with ErrDiscarded. nil means no limit.
 	RequestBudget, ResponseBudget *membudget.Budget
-	// PayloadPool, unless nil, supplies the payloads of responses. Their owner may return them.
-	PayloadPool *slicepool.Pool[byte]
 	// OnDisconnect runs on a transport goroutine after the connection in use broke. A drain, Reset
 	// and Close do not trigger it. It must not block.
 	OnDisconnect func()

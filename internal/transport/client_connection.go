@@ -128,7 +128,6 @@ func (c *clientConnection) readResponses() {
 		joins.startJoin(fragments, func(payload []byte) { c.completeCall(h.callID, payload, nil) })
 		return nil
 	}
-	frames.payloadPool = c.channel.options.PayloadPool
 	frames.fragments.charge.Budget = c.channel.options.ResponseBudget
 	err := c.output.socket.readLoop(func(data []byte, _ time.Time) error { return frames.decode(data) })
 	frames.release()

@@ -5,14 +5,12 @@ import (
 	"sync/atomic"
 
 	"github.com/kiwave/kvgate/internal/membudget"
-	"github.com/kiwave/kvgate/internal/slicepool"
 )
 
 // decoder turns a byte stream, split at arbitrary offsets, into messages. It does no I/O and keeps
 // no reference to its input. At most one fragmented message is incomplete at a time.
 type decoder struct {
 	maxMessageBytes int
-	payloadPool     *slicepool.Pool[byte]
 	// deliver owns payload. Its error stops decoding.
 	deliver func(h header, payload []byte) error
 	// deliverFragments replaces deliver for a fragmented message of unorderedKind, and owns fragments.
@@ -102,20 +100,13 @@ func (d *decoder) consumePayload(data []byte) {
 		d.publishHeldMessage()
 	case d.isFrameDiscarded:
 	case d.payload == nil && d.remainingBytes == 0:
-		d.payload = d.clonePayload(data)
+		d.payload = bytes.Clone(data)
 	case d.frameCharge.SizeBytes() == 0 && !d.frameCharge.TryAdd(len(data)+d.remainingBytes):
 		d.isFrameDiscarded = true
 	default:
 		d.payload = appendBounded(d.payload, data, d.remainingBytes)
 		d.publishHeldMessage()
 	}
-}
-
-func (d *decoder) clonePayload(data []byte) []byte {
-	if d.payloadPool == nil {
-		return bytes.Clone(data)
-	}
-	return append(d.payloadPool.Get(len(data))[:0], data...)
 }
 
 func (d *decoder) publishHeldMessage() {

@@ -7,29 +7,18 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/membudget"
-	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
 	// inlineWriteGap separates sparse writes from bursts. A frame on a connection that has been idle
 	// this long is written by its sender, which saves a goroutine wake-up. Within a burst a writer
 	// goroutine takes over, so that the rest of the burst shares one system call.
+	inlineWriteGap = 20 * time.Microsecond
 	// A peer is disconnected if it reads less than one frameBuffer in stallTimeout, while more than
 	// stallBacklogBytes wait for it.
 	stallTimeout      = 10 * time.Second
 	stallBacklogBytes = 1 << 20
 )
-
-var writesRaw = wire.IsExperimentEnabled("raw")
-
-var lingers = wire.IsExperimentEnabled("linger")
-
-var inlineWriteGap = func() time.Duration {
-	if lingers || wire.IsExperimentEnabled("deferred") {
-		return time.Millisecond
-	}
-	return 20 * time.Microsecond
-}()
 
 // output is the write side of a connection.
 //
@@ -196,9 +185,6 @@ func (o *output) runWriter() {
 	// A new goroutine runs next on its creator's processor, ahead of the other senders of the burst.
 	// Yielding once lets them add their frames to the first round.
 	runtime.Gosched()
-	if lingers {
-		time.Sleep(200 * time.Microsecond)
-	}
 	for o.beginRound() {
 		for index, buffer := range o.round {
 			o.writeBuffer(buffer, 0)
@@ -257,14 +243,8 @@ func (o *output) moveBulkFrameLocked() int {
 }
 
 func (o *output) writeBuffer(buffer *frameBuffer, offset int) {
-	isComplete := false
-	if offset == 0 && writesRaw && o.socket.supportsTryWrite() && o.socket.tls == nil {
-		offset, isComplete = o.socket.tryWrite(buffer.bytes[:buffer.size])
-	}
-	if !isComplete {
-		if err := o.socket.write(buffer.bytes[offset:buffer.size]); err != nil {
-			o.close(err)
-		}
+	if err := o.socket.write(buffer.bytes[offset:buffer.size]); err != nil {
+		o.close(err)
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()

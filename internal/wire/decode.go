@@ -48,16 +48,12 @@ const maxResultDepth = 2
 // strings of the request alias payload. Unlike the generated decoder it is safe for untrusted
 // input: it returns ErrTooManyOperations or ErrNestingTooDeep before allocating past a limit.
 func DecodeRequest(payload []byte) (*Request, error) {
+	request := &Request{}
 	operations, err := allocateRepeated[Operation](payload, tagRequestOperations, MaxBatchOperations)
 	if err != nil {
 		return nil, err
 	}
-	return decodeRequest(payload, operations)
-}
-
-// decodeRequest takes one zero operation for each one in payload.
-func decodeRequest(payload []byte, operations []*Operation) (*Request, error) {
-	request := &Request{Operations: operations}
+	request.Operations = operations
 	spareCalls := MaxBatchOperations - len(operations)
 	reader := fieldReader{data: payload}
 	for reader.next() {
@@ -122,16 +118,8 @@ func decodeOptions(options *OperationOptions, data []byte, maxNested int) error 
 // Byte slices and strings of the response alias payload. It bounds nesting and the length of each list.
 func DecodeResponse(payload []byte) (*Response, error) {
 	results, err := allocateRepeated[Result](payload, tagResponseResults, MaxBatchOperations)
-	if err != nil {
-		return nil, err
-	}
-	return decodeResponse(payload, results)
-}
-
-// decodeResponse takes one zero result for each one in payload.
-func decodeResponse(payload []byte, results []*Result) (*Response, error) {
 	response := &Response{Results: results}
-	reader := fieldReader{data: payload}
+	reader := fieldReader{data: payload, err: err}
 	for reader.next() {
 		switch reader.tag {
 		case tagResponseResults:
@@ -211,35 +199,24 @@ func decodeOutcome(outcome *RequestOutcome, data []byte, depth int) error {
 
 // allocateRepeated returns one zero message, from a shared slab, for each field of data with tag.
 func allocateRepeated[Message any](data []byte, tag uint64, maxCount int) ([]*Message, error) {
-	count, err := countFields(data, tag, maxCount)
-	if err != nil {
-		return nil, err
-	}
-	return listPointers(make([]Message, count)), nil
-}
-
-func countFields(data []byte, tag uint64, maxCount int) (count int, err error) {
+	count := 0
 	reader := fieldReader{data: data}
 	for reader.next() {
 		if reader.tag == tag {
 			if count++; count > maxCount {
-				return 0, ErrTooManyOperations
+				return nil, ErrTooManyOperations
 			}
 		}
 	}
-	return count, reader.err
-}
-
-// listPointers returns nil for an empty slab, as the generated decoder does.
-func listPointers[Message any](slab []Message) []*Message {
-	if len(slab) == 0 {
-		return nil
+	if reader.err != nil || count == 0 {
+		return nil, reader.err
 	}
-	messages := make([]*Message, len(slab))
+	slab := make([]Message, count)
+	messages := make([]*Message, count)
 	for index := range slab {
 		messages[index] = &slab[index]
 	}
-	return messages
+	return messages, nil
 }
 
 func allocateIfNil[Message any](field **Message) *Message {
