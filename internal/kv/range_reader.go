@@ -93,6 +93,7 @@ func (r *RangeReader) appendEntry(response *wire.ReadRangeResponse, scratch *wir
 	switch {
 	case err != nil:
 		return err
+	case decoded.namespaceID == stagingNamespaceID:
 	case decoded.segment == rowSegment && r.hashRange.Contains(decoded.position):
 		stored, err := decodeRow(value)
 		if err != nil {

@@ -94,7 +94,7 @@ func (c *Cluster) startStorage(m *machine) error {
 	config := node.StorageConfig{Config: storage.Config{
 		Name: m.name, Zone: m.zone, Address: GetAddress(m.name), DataDir: DataDirectory, Seeds: c.listSeeds(),
 		CacheBytes: 1 << 20, LogSegmentBytes: 32 << 10, LogRetainBytes: 1 << 20, DiskReserveBytes: DiskReserveBytes, WorkerCount: 2,
-		MaxEntryBytes: 2 << 10, CallSampleStride: 1, FS: faults, Network: c.Network.Host(m.name), Logger: c.log.newLogger(m.name),
+		MaxEntryBytes: 3 << 10, CallSampleStride: 1, FS: faults, Network: c.Network.Host(m.name), Logger: c.log.newLogger(m.name),
 		WallClock: func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
 	}}
 	if c.options.ConfigureStorage != nil {

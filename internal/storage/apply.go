@@ -19,12 +19,11 @@ func (r *replica) replayCommitted() error {
 
 // applyLogThrough applies committed entries outside Raft, so a rawNode is outdated afterwards.
 func (r *replica) applyLogThrough(lastIndex uint64) error {
-	for index := r.getState().GetAppliedIndex() + 1; index <= lastIndex && !r.isDestroyed(); {
-		entries, err := r.log.Entries(index, lastIndex+1, maxApplyBytes)
+	for !r.isDestroyed() && r.getState().GetAppliedIndex() < lastIndex {
+		entries, err := r.log.Entries(r.getState().GetAppliedIndex()+1, lastIndex+1, maxApplyBytes)
 		if err != nil {
 			return err
 		}
-		index += uint64(len(entries))
 		if err := r.applyEntries(entries); err != nil {
 			return err
 		}
@@ -38,11 +37,9 @@ func (r *replica) applyEntries(entries []*raftpb.Entry) error {
 	for len(entries) > 0 && !r.isDestroyed() {
 		count := 1
 		var err error
-		switch {
-		case isLeadingFragment(entries[0]):
-		case entries[0].GetType() == raftpb.EntryNormal:
+		if entries[0].GetType() == raftpb.EntryNormal {
 			count, err = r.applyCommands(entries)
-		default:
+		} else {
 			err = r.applyConfigurationChange(entries[0])
 		}
 		if err != nil {
@@ -69,16 +66,14 @@ func (r *replica) applyCommands(entries []*raftpb.Entry) (int, error) {
 	count, computeChecksum := 0, false
 	for ; count < len(entries) && entries[count].GetType() == raftpb.EntryNormal && !computeChecksum && !batch.MustCommit(); count++ {
 		entry := entries[count]
-		if isLeadingFragment(entry) {
-			break
-		}
 		own := r.proposals.takeInFlight(entry)
-		var command *wire.Command
-		var err error
-		if own != nil {
-			command = own.command
-		} else if command, err = readCommand(r.log, entry); err != nil {
+		command, err := assembleCommand(batch, entry, own)
+		if err != nil {
 			return 0, err
+		}
+		if own != nil && command == nil {
+			own.fail(r.buildNotLeader())
+			own = nil
 		}
 		results, err := batch.Apply(entry.GetIndex(), entry.GetTerm(), command, own != nil)
 		if err != nil {

@@ -33,7 +33,7 @@ type Config struct {
 	// than LogRetainBytes needs a snapshot.
 	LogSegmentBytes int64
 	LogRetainBytes  int64
-	// MaxEntryBytes is the size above which a command is replicated in fragments of that size.
+	// MaxEntryBytes bounds the requests in one log entry. A larger request is replicated in fragments.
 	MaxEntryBytes int
 	// DiskReserveBytes is the free space below which the node takes no writes that add data. The
 	// default is 1 GiB or a fifth of the file system, whichever is less.
@@ -77,7 +77,7 @@ func (c Config) withDefaults() (Config, error) {
 		return c, errors.New("storage: Name, Address and DataDir are required")
 	}
 	c.CacheBytes = cmp.Or(c.CacheBytes, 1<<30)
-	c.MaxEntryBytes = cmp.Or(c.MaxEntryBytes, 256<<10)
+	c.MaxEntryBytes = cmp.Or(c.MaxEntryBytes, 1<<20)
 	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, 128<<20)
 	c.CallSampleStride = cmp.Or(c.CallSampleStride, 32)
 	c.CPUCount = cmp.Or(c.CPUCount, runtime.GOMAXPROCS(0))

@@ -40,6 +40,8 @@ type writeSet struct {
 	request   *wire.Request
 	// indexes gives the position in the execution of each operation in request.
 	indexes []int
+	// sizeBytes is the encoded size of request, once it is queued.
+	sizeBytes int
 }
 
 func (w *writeSet) add(index int) {

@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kiwave/kvgate/internal/kv"
-	"github.com/kiwave/kvgate/internal/raftlog"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -132,10 +131,10 @@ func (b *forcedBatch) applySplits(splits []*wire.Split, lastIndex uint64) {
 }
 
 // applyEntry ignores the configuration changes other than splits.
-func (b *forcedBatch) applyEntry(log *raftlog.Log, entry *raftpb.Entry) error {
+func (b *forcedBatch) applyEntry(entry *raftpb.Entry) error {
 	b.applySplits(b.replaced.Splits, entry.GetIndex())
 	if entry.GetType() == raftpb.EntryNormal {
-		command, err := readCommand(log, entry)
+		command, err := assembleCommand(b.Batch, entry, nil)
 		if err == nil {
 			_, err = b.Apply(entry.GetIndex(), entry.GetTerm(), command, false)
 		}
@@ -162,7 +161,7 @@ func (r *replica) applyLogSuffix(batch *forcedBatch) error {
 		}
 		index += uint64(len(entries))
 		for _, entry := range entries {
-			if err := batch.applyEntry(r.log, entry); err != nil {
+			if err := batch.applyEntry(entry); err != nil {
 				return err
 			}
 		}

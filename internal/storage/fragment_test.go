@@ -2,13 +2,14 @@ package storage
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kiwave/kvgate/internal/raftlog"
+	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -18,60 +19,67 @@ func buildPutCommand(fill byte, valueBytes int) *wire.Command {
 }
 
 func listFragments(command *wire.Command) (fragments [][]byte) {
-	for source := (fragmenter{remaining: mustMarshal(command)}); source.hasFragment(); {
-		fragments = append(fragments, source.takeFragment(16))
+	for source := newFragmenter(&proposal{command: command}); source.proposal != nil; {
+		fragment, _ := source.takeFragment(16)
+		fragments = append(fragments, fragment)
 	}
 	return fragments
 }
 
-// readCommands appends one entry per element of data to a new log, and returns the commands in it.
-func readCommands(t *testing.T, data [][]byte) (commands []*wire.Command, err error) {
+// requireCommands commits one entry per element of data, and compares the commands that take effect.
+func requireCommands(t *testing.T, data [][]byte, expected ...*wire.Command) {
 	t.Helper()
-	store, err := raftlog.Open("log", raftlog.Options{FS: vfs.NewMem()})
+	store, err := kv.Open("state", kv.Options{FS: vfs.NewMem(), CacheBytes: 1 << 20})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer store.Close()
-	log := store.Create(1, 1)
+	descriptor := &wire.ShardDescriptor{ShardId: 1, HashRange: &wire.HashRange{First: 1, Last: math.MaxUint64}}
+	shards, err := store.CreateShards([]*wire.ShardState{{Shard: descriptor}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var actual []*wire.Command
 	for index := range data {
-		entry := &raftpb.Entry{Index: new(uint64(index + 1)), Term: new(uint64(1)), Data: data[index]}
-		log.Append(raftlog.HardState{Term: 1}, []*raftpb.Entry{entry}, nil)
-		command, err := readCommand(log, entry)
+		batch := shards[0].NewBatch()
+		command, err := assembleCommand(batch, &raftpb.Entry{Data: data[index]}, nil)
+		if err == nil {
+			err = batch.Commit()
+		}
 		if err != nil {
-			return nil, err
+			t.Fatal(err)
 		}
 		if command != nil {
-			commands = append(commands, command)
+			actual = append(actual, command)
 		}
 	}
-	return commands, nil
+	if !slices.EqualFunc(actual, expected, (*wire.Command).EqualVT) {
+		t.Errorf("commands=%v, expected %v", actual, expected)
+	}
 }
 
 func TestFragmentsRestoreCommandAtEverySize(t *testing.T) {
-	for valueBytes := range 70 {
-		expected := buildPutCommand(0, valueBytes)
-		commands, err := readCommands(t, listFragments(expected))
-		if err != nil || len(commands) != 1 || !commands[0].EqualVT(expected) {
-			t.Errorf("value_bytes=%d: commands=%v, error=%v, expected %v", valueBytes, commands, err, expected)
-		}
+	var data [][]byte
+	var expected []*wire.Command
+	for valueBytes := 70; valueBytes >= 0; valueBytes-- {
+		command := buildPutCommand(byte(valueBytes), valueBytes)
+		data, expected = append(data, listFragments(command)...), append(expected, command)
 	}
+	requireCommands(t, data, expected...)
 }
 
-func TestIncompleteCommandHasNoEffect(t *testing.T) {
-	expected := buildPutCommand('b', 100)
-	abandoned, newLeaderEntry := listFragments(buildPutCommand('a', 100))[:3], [][]byte{nil}
-	commands, err := readCommands(t, slices.Concat(abandoned, newLeaderEntry, listFragments(expected)))
-	if err != nil || len(commands) != 1 || !commands[0].EqualVT(expected) {
-		t.Errorf("commands=%v, error=%v, expected only %v", commands, err, expected)
-	}
+func TestSmallCommandPassesFragments(t *testing.T) {
+	large, small := buildPutCommand('a', 100), buildPutCommand('b', 1)
+	requireCommands(t, slices.Insert(listFragments(large), 2, mustMarshal(small)), small, large)
 }
 
-func TestInterruptedFragmentsAreAnError(t *testing.T) {
-	data := listFragments(buildPutCommand('a', 100))
-	data[2] = nil
-	if commands, err := readCommands(t, data); err == nil {
-		t.Errorf("commands=%v, expected an error", commands)
-	}
+func TestNewTermDiscardsIncompleteCommand(t *testing.T) {
+	abandoned, newTermEntry, expected := listFragments(buildPutCommand('a', 100))[:5], [][]byte{nil}, buildPutCommand('b', 30)
+	requireCommands(t, slices.Concat(abandoned, newTermEntry, listFragments(expected)), expected)
+}
+
+func TestCommandWithMissingFragmentHasNoEffect(t *testing.T) {
+	requireCommands(t, slices.Delete(listFragments(buildPutCommand('a', 100)), 2, 3))
 }
 
 func TestFragmentIsNotAValidCommand(t *testing.T) {

@@ -10,37 +10,54 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-const (
-	// maxInFlightProposals makes writes that arrive during replication share the next entry. An
-	// entry costs far more than a write in it.
-	maxInFlightProposals = 2
-	// maxProposalBytes bounds a proposal of several requests.
-	maxProposalBytes = 1 << 20
-)
+// maxInFlightProposals makes writes that arrive during replication share the next entry. An entry
+// costs far more than a write in it.
+const maxInFlightProposals = 2
 
 // proposalState is a leader's work that has not been applied.
 type proposalState struct {
-	queued []*writeSet
+	// queuedLarge has the requests above Config.MaxEntryBytes, and queued the others.
+	queued, queuedLarge []*writeSet
+	// fragments is the large request in progress.
+	fragments             fragmenter
+	inFlightFragmentCount int
 	// inFlight is in log order. It is emptied when the leadership ends.
 	inFlight []*proposal
-	// fragments has what remains to be proposed of the last command in inFlight.
-	fragments fragmenter
 	// change is the configuration change in flight. Writes wait while there is one, so that no write
 	// is ever committed by the quorum of a configuration that an earlier entry has replaced.
 	change *pendingChange
 }
 
-// proposal is one command that this leader appended.
+// proposal is one command of this leader.
 type proposal struct {
 	command *wire.Command
 	// writes is parallel to command.Requests.
 	writes []*writeSet
 }
 
-// takeInFlight returns the proposal that produced entry, or nil. While a leadership lasts, all
+func (p *proposal) fail(failure *wire.Result) {
+	for _, writes := range p.writes {
+		writes.fail(failure)
+	}
+}
+
+func (s *proposalState) enqueue(writeSets []*writeSet, maxEntryBytes int) {
+	for _, writes := range writeSets {
+		if writes.sizeBytes = writes.request.SizeVT(); writes.sizeBytes > maxEntryBytes {
+			s.queuedLarge = append(s.queuedLarge, writes)
+		} else {
+			s.queued = append(s.queued, writes)
+		}
+	}
+}
+
+// takeInFlight returns the proposal that ends with entry, or nil. While a leadership lasts, all
 // entries after its first are its own and they apply in order.
 func (s *proposalState) takeInFlight(entry *raftpb.Entry) *proposal {
-	if len(s.inFlight) == 0 || len(entry.Data) == 0 {
+	if isFragment(entry) && s.inFlightFragmentCount > 0 {
+		s.inFlightFragmentCount--
+	}
+	if len(s.inFlight) == 0 || len(entry.Data) == 0 || isLeadingFragment(entry) {
 		return nil
 	}
 	own := s.inFlight[0]
@@ -53,7 +70,7 @@ func (r *replica) proposeQueued() {
 	current := r.leadership.Load()
 	if current == nil {
 		// A new leader keeps the writes until it has applied its first entry.
-		if r.status.RaftState != raft.StateLeader && len(r.proposals.queued) > 0 {
+		if r.status.RaftState != raft.StateLeader && len(r.proposals.queued)+len(r.proposals.queuedLarge) > 0 {
 			r.refuseQueued(r.buildNotLeader())
 		}
 		return
@@ -61,11 +78,12 @@ func (r *replica) proposeQueued() {
 	if current.descriptor.IsJoint() {
 		r.leaveJointConfiguration(current)
 	}
-	for len(r.proposals.queued) > 0 && len(r.proposals.inFlight) < maxInFlightProposals && !r.proposals.fragments.hasFragment() && r.canPropose() {
-		if next := r.dequeueProposal(current); len(next.writes) > 0 {
+	for len(r.proposals.queued) > 0 && len(r.proposals.inFlight) < maxInFlightProposals && r.canPropose() {
+		if next := r.dequeueProposal(current, &r.proposals.queued); len(next.writes) > 0 {
 			r.propose(current, next)
 		}
 	}
+	r.proposeFragments(current)
 }
 
 func (r *replica) canPropose() bool {
@@ -74,13 +92,16 @@ func (r *replica) canPropose() bool {
 
 // dequeueProposal merges queued writes, and refuses those whose deadline has passed or whose TTL has no
 // reliable start.
-func (r *replica) dequeueProposal(current *leadership) *proposal {
+func (r *replica) dequeueProposal(current *leadership, queue *[]*writeSet) *proposal {
 	next := &proposal{command: &wire.Command{}}
 	now := time.Now()
 	hasAmbiguousTime := current.hasAmbiguousTime(r.node.readClock())
 	count := 0
-	for size := 0; count < len(r.proposals.queued); count++ {
-		writes := r.proposals.queued[count]
+	for size := 0; count < len(*queue); count++ {
+		writes := (*queue)[count]
+		if size > 0 && size+writes.sizeBytes > r.node.config.MaxEntryBytes {
+			break
+		}
 		if now.After(writes.execution.deadline) {
 			writes.fail(wire.NewRefusal(wire.CodeOverloaded, overloadRetryAfter, "the deadline passed before the write was proposed"))
 			continue
@@ -90,17 +111,15 @@ func (r *replica) dequeueProposal(current *leadership) *proposal {
 				"a TTL cannot start: the shard has two live replicas and their clocks differ by more than "+maxClockDifference.String()))
 			continue
 		}
-		if size += writes.request.SizeVT(); size > maxProposalBytes && len(next.writes) > 0 {
-			break
-		}
+		size += writes.sizeBytes
 		next.writes = append(next.writes, writes)
 		next.command.Requests = append(next.command.Requests, writes.request)
 	}
 	if len(next.writes) > 0 {
 		r.node.admission.ObserveWriteDelay(now, now.Sub(next.writes[len(next.writes)/2].execution.call.ReceivedAt))
 	}
-	clear(r.proposals.queued[:count])
-	r.proposals.queued = r.proposals.queued[count:]
+	clear((*queue)[:count])
+	*queue = (*queue)[count:]
 	return next
 }
 
@@ -112,24 +131,37 @@ func setsTTL(operations []*wire.Operation) bool {
 }
 
 func (r *replica) propose(current *leadership, next *proposal) {
-	// Without a current time a TTL would start in the past.
-	next.command.TimeMs, next.command.TtlStartMs = current.getTimesMs(r.node.readClock())
-	if next.command.TimeMs == 0 || r.proposeCommand(mustMarshal(next.command)) != nil {
-		for _, writes := range next.writes {
-			writes.fail(r.buildNotLeader())
-		}
-		return
+	if r.setProposalTime(current, next) && r.proposeEntry(next, mustMarshal(next.command)) {
+		r.proposals.inFlight = append(r.proposals.inFlight, next)
 	}
-	r.proposals.inFlight = append(r.proposals.inFlight, next)
+}
+
+// setProposalTime refuses next and returns false without a current time, because a TTL would start in the past.
+func (r *replica) setProposalTime(current *leadership, next *proposal) bool {
+	next.command.TimeMs, next.command.TtlStartMs = current.getTimesMs(r.node.readClock())
+	if next.command.TimeMs == 0 {
+		next.fail(r.buildNotLeader())
+	}
+	return next.command.TimeMs != 0
+}
+
+// proposeEntry appends data, or refuses next and returns false. Raft returns an error only for an entry
+// that it did not append.
+func (r *replica) proposeEntry(next *proposal, data []byte) bool {
+	if r.rawNode.Propose(data) != nil {
+		next.fail(r.buildNotLeader())
+		return false
+	}
 	r.node.metrics.proposals.Inc()
 	r.scheduleTick(activeTickInterval)
+	return true
 }
 
 func (r *replica) refuseQueued(refusal *wire.Result) {
-	for _, writes := range r.proposals.queued {
+	for _, writes := range slices.Concat(r.proposals.queued, r.proposals.queuedLarge) {
 		writes.fail(refusal)
 	}
-	r.proposals.queued = nil
+	r.proposals.queued, r.proposals.queuedLarge = nil, nil
 }
 
 // abandonProposals answers everything in flight when the leadership ends. The next leader may still
@@ -148,7 +180,10 @@ func (r *replica) abandonProposals() {
 			writes.finish(results)
 		}
 	}
-	r.proposals.inFlight, r.proposals.fragments = nil, fragmenter{}
+	if incomplete := r.proposals.fragments.proposal; incomplete != nil {
+		incomplete.fail(r.buildNotLeader())
+	}
+	r.proposals.inFlight, r.proposals.fragments, r.proposals.inFlightFragmentCount = nil, fragmenter{}, 0
 	r.finishChange(wire.NewAdminFailure(wire.CodeOutcomeUnknown, message))
 }
 

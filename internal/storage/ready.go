@@ -14,7 +14,7 @@ func (r *replica) handleReady() error {
 		// old leadership, and a vote must not leave before its term is visible to confirmations.
 		r.publishStatus()
 		r.proposeQueued()
-		if !r.rawNode.HasReady() && !r.proposeDueFragment() {
+		if !r.rawNode.HasReady() {
 			r.election.isProbing = false
 			return nil
 		}

@@ -183,7 +183,6 @@ func (r *replica) proposeDescriptor(next *wire.ShardDescriptor) <-chan *wire.Adm
 func (r *replica) proposeChange(raftChange *raftpb.ConfChangeV2) <-chan *wire.AdminResponse {
 	change := &pendingChange{done: make(chan *wire.AdminResponse, 1)}
 	r.proposals.change = change
-	r.proposeAllFragments()
 	if err := r.rawNode.ProposeConfChange(raftChange); err != nil {
 		r.finishChange(wire.NewAdminFailure(wire.CodeUnavailable, "propose configuration change: %v", err))
 	}

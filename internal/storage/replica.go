@@ -254,7 +254,7 @@ func (r *replica) processInput(input *inbox) (err error) {
 		}
 		task()
 	}
-	r.proposals.queued = append(r.proposals.queued, input.writes...)
+	r.proposals.enqueue(input.writes, r.node.config.MaxEntryBytes)
 	if err := r.handleReady(); err != nil {
 		return err
 	}

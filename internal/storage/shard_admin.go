@@ -92,7 +92,6 @@ func (r *replica) transferLeadership(targetID uint64) bool {
 	if targetID == r.id || !r.getDescriptor().FindReplica(targetID).IsVoter() || !r.isReplicating(targetID) {
 		return false
 	}
-	r.proposeAllFragments()
 	r.rawNode.TransferLeader(targetID)
 	r.status = r.rawNode.BasicStatus()
 	r.scheduleTick(activeTickInterval)

@@ -1,0 +1,49 @@
+package kv
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+)
+
+// stagingNamespaceID holds the fragments of a shard's incomplete command. They are rows at the shard's
+// first hash, so they are part of its snapshots and its checksum, and stay with it in a split.
+const stagingNamespaceID = math.MaxUint32
+
+func (b *Batch) encodeFragmentKey(index uint32) []byte {
+	staging := partition{hash: b.state.Shard.HashRange.First, namespaceID: stagingNamespaceID}
+	return staging.encodeRowKey(binary.BigEndian.AppendUint32(nil, index))
+}
+
+func (b *Batch) setFragmentRow(index uint32, fragment row) {
+	if b.view.pendingRows == nil {
+		b.view.pendingRows = newOverlay(nil)
+	}
+	b.view.pendingRows.setRow(b.encodeFragmentKey(index), fragment)
+}
+
+// StageFragment stores payload, which must stay unchanged until Commit returns, for TakeFragments.
+func (b *Batch) StageFragment(index uint32, payload []byte) {
+	b.setFragmentRow(index, row{version: 1, value: payload})
+}
+
+// TakeFragments removes the staged fragments from index 0 up to the first absent one, and returns
+// their number. It passes each to visit, which must not retain it.
+func (b *Batch) TakeFragments(visit func(payload []byte)) (count uint32, err error) {
+	if err := b.shard.store.acquire(); err != nil {
+		return 0, err
+	}
+	defer b.shard.store.release()
+	for ; ; count++ {
+		var fragment row
+		if fragment, err = b.view.getRow(b.encodeFragmentKey(count)); err != nil || fragment.version == 0 {
+			break
+		}
+		visit(fragment.value)
+		b.setFragmentRow(count, row{})
+	}
+	if err = b.view.closeIterator(err); err != nil {
+		return 0, fmt.Errorf("read fragment %d of shard_id=%d: %w", count, b.state.Shard.ShardId, err)
+	}
+	return count, nil
+}
