@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -18,12 +19,20 @@ const (
 	// maxFastFailedRounds is the number of rounds without a successful step after which the loop
 	// returns to PollInterval.
 	maxFastFailedRounds = 5
+	// maxFullPushesPerRound bounds the copies of the whole state. Nodes pass it on to their peers.
+	maxFullPushesPerRound = 8
+	// The pause between two rounds is at least this multiple of the time that planning took, which
+	// bounds the controller's share of a CPU in a large cluster.
+	activePauseFactor, stablePauseFactor = 20, 100
+	// maxPauseIntervalCount bounds a pause, in multiples of the poll interval that it extends.
+	maxPauseIntervalCount = 5
 )
 
 // controlLoop is the state of one period as the metadata leader.
 type controlLoop struct {
 	*Service
 	history          *history
+	reports          reportCache
 	nextRoundAt      time.Time
 	stateVersion     uint64
 	shardsSyncedAt   time.Time
@@ -50,19 +59,27 @@ func (s *Service) runControlLoop() {
 
 // runRound waits for its steps, so the next round's reports reflect them and no step needs tracking.
 func (l *controlLoop) runRound() {
-	view := l.collectView(l.ctx, l.loadState())
+	state := l.loadState()
+	addresses := listAddresses(state)
+	l.reports.evictReports(addresses)
+	reports := updateReports(l.ctx, l.pool, addresses, l.config.ReportTimeout, l.reports.byAddress)
+	l.reports.storeReports(reports)
+	viewStartedAt := time.Now()
+	view := newClusterView(state, reports)
+	planningTime := time.Since(viewStartedAt)
 	if l.ctx.Err() != nil || !l.config.Node.IsMetadataLeader() {
 		return
 	}
 	l.stateVersion = view.state.Version
 	l.metrics.view.Store(view)
 	// A leader must know a node's address before it can add a learner there.
-	l.pushState(l.ctx, view.state, listOutdatedAddresses(view))
+	l.pushState(l.ctx, view.state, nil, listOutdatedAddresses(view))
 
 	now := time.Now()
 	l.logMismatches(l.history.observeView(view, now))
 	planned := planSteps(view, l.history, now)
 	l.history.recordSteps(planned.steps, now)
+	planningTime += time.Since(now)
 	if failedCount := l.executeSteps(planned.steps); failedCount > 0 && failedCount == len(planned.steps) {
 		l.failedRoundCount++
 	} else {
@@ -73,9 +90,9 @@ func (l *controlLoop) runRound() {
 	if !isActive || now.Sub(l.shardsSyncedAt) >= l.config.ShardSyncInterval {
 		l.syncShards(view)
 	}
-	l.nextRoundAt = now
+	l.nextRoundAt = now.Add(min(activePauseFactor*planningTime, maxPauseIntervalCount*l.config.ActivePollInterval))
 	if !isActive || l.failedRoundCount >= maxFastFailedRounds {
-		l.nextRoundAt = now.Add(l.config.PollInterval)
+		l.nextRoundAt = now.Add(min(max(stablePauseFactor*planningTime, l.config.PollInterval), maxPauseIntervalCount*l.config.PollInterval))
 	}
 }
 
@@ -92,6 +109,7 @@ func (l *controlLoop) loadState() *wire.ClusterState {
 	return state
 }
 
+// listOutdatedAddresses chooses at random, so that nodes that cannot store the state starve no others.
 func listOutdatedAddresses(view *clusterView) []string {
 	var addresses []string
 	for _, node := range view.nodes {
@@ -99,7 +117,8 @@ func listOutdatedAddresses(view *clusterView) []string {
 			addresses = append(addresses, node.Address)
 		}
 	}
-	return addresses
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	return addresses[:min(len(addresses), maxFullPushesPerRound)]
 }
 
 func (l *controlLoop) logMismatches(mismatches []checksumMismatch) {

@@ -20,7 +20,7 @@ func (s *Service) commitChange(ctx context.Context, mutate func(*wire.ClusterSta
 		// The previous addresses include a node that this change retires.
 		addresses := append(listAddresses(previous), listAddresses(next)...)
 		slices.Sort(addresses)
-		s.goroutines.Go(func() { s.pushState(s.ctx, next, slices.Compact(addresses)) })
+		s.goroutines.Go(func() { s.pushState(s.ctx, next, topology.NewDelta(previous, next), slices.Compact(addresses)) })
 	}
 	return next, nil
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -29,7 +30,13 @@ type metadataStore struct {
 	failedNodeID atomic.Uint64
 	// updateLock keeps this process's updates from failing each other's conditions. It is a channel
 	// because it is held across network calls and a waiter has a deadline.
-	updateLock chan struct{}
+	updateLock  chan struct{}
+	lastDecoded atomic.Pointer[decodedState]
+}
+
+type decodedState struct {
+	value []byte
+	state *wire.ClusterState
 }
 
 func newMetadataStore(node LocalNode, pool *transport.Pool) *metadataStore {
@@ -50,8 +57,8 @@ func (m *metadataStore) readState(ctx context.Context) (*wire.ClusterState, uint
 	if result.Code != wire.CodeOK {
 		return nil, 0, fmt.Errorf("read the cluster state: %w", describeResult(result))
 	}
-	stored := &wire.ClusterState{}
-	if err := stored.UnmarshalVT(result.Value); err != nil {
+	stored, err := m.decodeState(result.Value)
+	if err != nil {
 		return nil, 0, fmt.Errorf("decode the cluster state at key version=%d: %w", result.Version, err)
 	}
 	if stored.ClusterId != cached.ClusterId {
@@ -63,6 +70,19 @@ func (m *metadataStore) readState(ctx context.Context) (*wire.ClusterState, uint
 		return cached, result.Version, nil
 	}
 	return stored, result.Version, nil
+}
+
+// decodeState returns an immutable state. The control loop reads the same value in most rounds.
+func (m *metadataStore) decodeState(value []byte) (*wire.ClusterState, error) {
+	if last := m.lastDecoded.Load(); last != nil && bytes.Equal(last.value, value) {
+		return last.state, nil
+	}
+	state := &wire.ClusterState{}
+	if err := state.UnmarshalVT(value); err != nil {
+		return nil, err
+	}
+	m.lastDecoded.Store(&decodedState{value, state})
+	return state, nil
 }
 
 // updateState applies mutate to a copy of the current state and commits the copy if it differs. It

@@ -10,12 +10,16 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-func fetchReport(ctx context.Context, pool *transport.Pool, address string, timeout time.Duration) (*wire.NodeReport, error) {
+// fetchReport takes the replicas from known, which may be nil, if they have not changed.
+func fetchReport(ctx context.Context, pool *transport.Pool, address string, timeout time.Duration, known *wire.NodeReport) (*wire.NodeReport, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	report := &wire.NodeReport{}
-	if err := pool.Get(address).Call(ctx, wire.Method_METHOD_NODE_REPORT, &wire.NodeReportRequest{}, report); err != nil {
+	request, report := &wire.NodeReportRequest{KnownReplicasDigest: known.GetReplicasDigest()}, &wire.NodeReport{}
+	if err := pool.Get(address).Call(ctx, wire.Method_METHOD_NODE_REPORT, request, report); err != nil {
 		return nil, err
+	}
+	if request.KnownReplicasDigest != 0 && report.ReplicasDigest == request.KnownReplicasDigest {
+		report.Replicas, report.GatewayAddresses = known.Replicas, known.GatewayAddresses
 	}
 	return report, nil
 }
@@ -23,7 +27,7 @@ func fetchReport(ctx context.Context, pool *transport.Pool, address string, time
 // waitForReport retries until the node at address reports or ctx is done.
 func waitForReport(ctx context.Context, pool *transport.Pool, address string) (*wire.NodeReport, error) {
 	for {
-		report, err := fetchReport(ctx, pool, address, clientCallTimeout)
+		report, err := fetchReport(ctx, pool, address, clientCallTimeout, nil)
 		if err == nil {
 			return report, nil
 		}
@@ -38,11 +42,16 @@ func waitForReport(ctx context.Context, pool *transport.Pool, address string) (*
 
 // collectReports asks all addresses at once and returns the reports that arrive within timeout.
 func collectReports(ctx context.Context, pool *transport.Pool, addresses []string, timeout time.Duration) []*wire.NodeReport {
+	return updateReports(ctx, pool, addresses, timeout, nil)
+}
+
+// updateReports is collectReports for a caller that has earlier reports, by address.
+func updateReports(ctx context.Context, pool *transport.Pool, addresses []string, timeout time.Duration, known map[string]*wire.NodeReport) []*wire.NodeReport {
 	results := make([]*wire.NodeReport, len(addresses))
 	var group sync.WaitGroup
 	for index, address := range addresses {
 		// A missing report is the signal that the node is down, whatever the error.
-		group.Go(func() { results[index], _ = fetchReport(ctx, pool, address, timeout) })
+		group.Go(func() { results[index], _ = fetchReport(ctx, pool, address, timeout, known[address]) })
 	}
 	group.Wait()
 	var reports []*wire.NodeReport
@@ -81,13 +90,19 @@ func callAdmin(ctx context.Context, pool *transport.Pool, address string, method
 	}
 }
 
-// pushState sends state to all addresses at once. The control loop repeats a push that fails.
-func (s *Service) pushState(ctx context.Context, state *wire.ClusterState, addresses []string) {
+// pushState sends state to all addresses at once: as delta, unless that is nil or does not apply. The
+// control loop repeats a push that fails.
+func (s *Service) pushState(ctx context.Context, state *wire.ClusterState, delta *wire.ClusterStateDelta, addresses []string) {
 	ctx, cancel := context.WithTimeout(ctx, s.config.ReportTimeout)
 	defer cancel()
 	var group sync.WaitGroup
 	for _, address := range addresses {
 		group.Go(func() {
+			if delta != nil {
+				if _, err := callAdmin(ctx, s.pool, address, wire.Method_METHOD_PUSH_CLUSTER_DELTA, delta); err == nil || ctx.Err() != nil {
+					return
+				}
+			}
 			if _, err := callAdmin(ctx, s.pool, address, wire.Method_METHOD_PUSH_CLUSTER_STATE, state); err != nil {
 				s.config.Logger.Debug("cluster state push failed", "address", address, "version", state.Version, "error", err)
 			}

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -62,4 +63,26 @@ func TestReadDoesNotWaitForSilentFollower(t *testing.T) {
 			}, disableController)
 		})
 	}
+}
+
+// A write load that saturates every disk is overload, and other leaders would not end it.
+func TestSaturatedDisksCauseNoElection(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		stopWrites := s.startLoop(10*time.Millisecond, func() {
+			ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+			defer cancel()
+			_, _ = s.kv.Put(ctx, s.getUnusedKey(), nil)
+		})
+		for _, latency := range []time.Duration{3 * time.Second, 0} {
+			for _, name := range s.StorageNames() {
+				s.DiskFaults(name).SetSyncLatency(latency)
+			}
+			time.Sleep(15 * time.Second)
+		}
+		stopWrites()
+		if count := s.CountLogs("disk stall changed"); count != 0 {
+			t.Errorf("disks were reported as stalled or recovered %d times, expected 0", count)
+		}
+		s.putValues(20, 100, 0)
+	})
 }

@@ -55,7 +55,7 @@ type Config struct {
 	// by up to maxPeerTimeoutFactor.
 	PeerTimeout time.Duration
 	// DiskStallTimeout is the duration of one fsync, or of a write stall of the state machine, after
-	// which the node gives up its leaderships.
+	// which the node gives up its leaderships. Load extends it by up to maxStallTimeoutFactor.
 	DiskStallTimeout time.Duration
 
 	Admission admission.Config

@@ -22,7 +22,7 @@ type diskHealth struct {
 	// exhausted means that three quarters of the reserve are used, and no entry is accepted.
 	exhausted atomic.Bool
 	// stalled means that one fsync, the state machine's commits or every Raft worker has been blocked
-	// for DiskStallTimeout. Peers then treat the node as failed, although it still answers.
+	// for the stall timeout. Peers then treat the node as failed, although it still answers.
 	stalled atomic.Bool
 }
 
@@ -43,15 +43,6 @@ func (n *Node) checkDiskSpace() {
 	n.disk.exhausted.Store(usage.AvailBytes < reserveBytes/4)
 	if full := usage.AvailBytes < reserveBytes; n.disk.full.Swap(full) != full {
 		n.logger.Warn("disk space changed", "full", full, "free_bytes", usage.AvailBytes, "reserve_bytes", reserveBytes)
-		n.tickAllReplicas()
-	}
-}
-
-func (n *Node) checkDiskStall() {
-	// Workers wait for flushes, which never finish on a full disk although the log may still work.
-	blockedTime := max(n.scheduler.countBlockedTime(), n.store.StallAge())
-	if stalled := max(n.log.SyncAge(), blockedTime) > n.config.DiskStallTimeout; n.disk.stalled.Swap(stalled) != stalled {
-		n.logger.Warn("disk stall changed", "stalled", stalled)
 		n.tickAllReplicas()
 	}
 }

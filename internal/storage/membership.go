@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/raftlog"
+	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -68,6 +69,30 @@ func (n *Node) handlePushClusterState(_ *transport.Call, state *wire.ClusterStat
 	return n.adoptClusterState(state, nil)
 }
 
+func (n *Node) handlePushClusterDelta(_ *transport.Call, delta *wire.ClusterStateDelta) *wire.AdminResponse {
+	known, version := n.ClusterState(), delta.State.GetVersion()
+	if known != nil && known.ClusterId == delta.State.GetClusterId() && known.Version >= version {
+		return &wire.AdminResponse{}
+	}
+	state := topology.ApplyDelta(known, delta)
+	if state == nil {
+		return wire.NewAdminFailure(wire.CodeConditionFailed, "the delta of version=%d does not apply to version=%d", version, known.GetVersion())
+	}
+	return n.adoptClusterState(state, nil)
+}
+
+// sendClusterState sends the most recent change, and the whole state if the recipient needs more.
+func (n *Node) sendClusterState(ctx context.Context, channel *transport.Channel) {
+	response := &wire.AdminResponse{}
+	if delta := n.clusterDelta.Load(); delta != nil {
+		if err := channel.Call(ctx, wire.Method_METHOD_PUSH_CLUSTER_DELTA, delta, response); ctx.Err() != nil || err == nil && response.Err() == nil {
+			return
+		}
+	}
+	// A failure needs no handling: the next heartbeat shows the old version again.
+	_ = channel.Call(ctx, wire.Method_METHOD_PUSH_CLUSTER_STATE, n.ClusterState(), &wire.AdminResponse{})
+}
+
 func (n *Node) handleBootstrap(_ *transport.Call, request *wire.BootstrapRequest) *wire.AdminResponse {
 	if request.Incarnation != n.incarnation {
 		return wire.NewAdminFailure(wire.CodeConditionFailed, "incarnation=%016x is not this process", request.Incarnation)
@@ -104,6 +129,9 @@ func (n *Node) adoptClusterState(state *wire.ClusterState, initialize func(*wire
 	}
 	if err != nil {
 		return wire.NewAdminFailure(wire.CodeUnavailable, "persist cluster state version=%d: %v", state.Version, err)
+	}
+	if known != nil {
+		n.clusterDelta.Store(topology.NewDelta(known, state))
 	}
 	n.publishClusterState(state)
 	n.tickAllReplicas()

@@ -34,6 +34,7 @@ type Node struct {
 	store     *kv.Store
 	log       *raftlog.Store
 	disk      diskHealth
+	stall     stallDetector
 	pressure  pressureHistory
 
 	// membershipLock serializes changes of the cluster state. It is a channel because it is held
@@ -41,6 +42,8 @@ type Node struct {
 	membershipLock chan struct{}
 	clusterState   watchable[*wire.ClusterState]
 	leadership     watchable[*wire.Leadership]
+	// clusterDelta is the most recent change of clusterState, or nil.
+	clusterDelta atomic.Pointer[wire.ClusterStateDelta]
 	// leadershipChanged asks for leadership to be rebuilt.
 	leadershipChanged chan struct{}
 	gateways          gatewayRegistry
@@ -182,11 +185,13 @@ func (n *Node) Handle(call *transport.Call) {
 	case wire.Method_METHOD_WATCH_CLUSTER_STATE:
 		serveAsync(n, call, n.handleWatchClusterState)
 	case wire.Method_METHOD_NODE_REPORT:
-		call.Reply(n.buildReport())
+		serveInline(call, n.handleNodeReport)
 	case wire.Method_METHOD_BOOTSTRAP:
 		serveAsync(n, call, n.handleBootstrap)
 	case wire.Method_METHOD_PUSH_CLUSTER_STATE:
 		serveAsync(n, call, n.handlePushClusterState)
+	case wire.Method_METHOD_PUSH_CLUSTER_DELTA:
+		serveAsync(n, call, n.handlePushClusterDelta)
 	case wire.Method_METHOD_SHARD_ADMIN:
 		serveAsync(n, call, n.handleShardAdmin)
 	case wire.Method_METHOD_OPEN_RANGE:

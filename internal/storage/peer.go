@@ -42,6 +42,8 @@ type peerState struct {
 	// diskSlow, congested, overloaded and slowSyncPercent are those of the peer's pressureHistory.
 	diskSlow, congested, overloaded bool
 	slowSyncPercent                 uint32
+	// peakBlockedTime is that of the peer's stallDetector.
+	peakBlockedTime time.Duration
 	// peakRoundTrip is a decaying maximum over the heartbeats that were answered while the peer was live.
 	peakRoundTrip time.Duration
 	clock         peerClock
@@ -203,7 +205,8 @@ func (p *peer) exchangeHeartbeat(links *peerLinks) {
 	case errors.Is(err, context.DeadlineExceeded):
 		links.control.Reset()
 		links.raft.Reset()
-		p.updateState(func(state *peerState) { state.live, state.refused = false, false })
+		// Only countSilence decides on liveness: the timeout also passes while this node is starved.
+		p.updateState(func(state *peerState) { state.refused = false })
 	case errors.Is(err, transport.ErrRefused), err == nil && response.Envelope.GetFromNodeId() != p.id:
 		p.updateState(func(state *peerState) { state.live, state.refused = false, true })
 	case err == nil && response.Envelope.ClusterId == request.Envelope.ClusterId:
@@ -234,6 +237,7 @@ func (p *peer) recordHeartbeat(heartbeat *wire.Heartbeat, sentAt time.Duration) 
 		state.diskFull, state.writePressure = heartbeat.DiskFull, heartbeat.WritePressure
 		state.diskSlow, state.congested, state.overloaded = heartbeat.DiskSlow, heartbeat.Congested, heartbeat.Overloaded
 		state.slowSyncPercent = heartbeat.SlowSyncPercent
+		state.peakBlockedTime = time.Duration(heartbeat.PeakBlockedMs) * time.Millisecond
 		state.clock = state.clock.addReading(int64(heartbeat.TimeMs), sentAt, now)
 		if state.live {
 			state.liveAt = now
@@ -286,8 +290,7 @@ func (p *peer) pushClusterState(address string) {
 		defer p.pushing.Store(false)
 		ctx, cancel := context.WithTimeout(p.node.context, heartbeatTimeout)
 		defer cancel()
-		// A failure needs no handling: the next heartbeat shows the old version again.
-		_ = p.node.pool.Get(address).Call(ctx, wire.Method_METHOD_PUSH_CLUSTER_STATE, p.node.ClusterState(), &wire.AdminResponse{})
+		p.node.sendClusterState(ctx, p.node.pool.Get(address))
 		p.node.sleep(time.Second)
 	})
 }
@@ -314,6 +317,7 @@ func (n *Node) buildHeartbeat(toNodeID uint64) *wire.Heartbeat {
 		DiskFull:            n.disk.full.Load(),
 		WritePressure:       n.getWritePressure(),
 		SlowSyncPercent:     n.pressure.slowSyncPercent.Load(),
+		PeakBlockedMs:       uint32(time.Duration(n.stall.peakBlockedTime.Load()).Milliseconds()),
 		DiskSlow:            n.pressure.slow.Load(),
 		Congested:           n.pressure.congested.Load(),
 		Overloaded:          n.pressure.overloaded.Load(),

@@ -34,7 +34,7 @@ type pressureHistory struct {
 	slow atomic.Bool
 	// congested makes the snapshots from and to this node yield.
 	congested atomic.Bool
-	// overloaded means that admission control has shed load within overloadMemory. Peers then wait
+	// overloaded means that the node has shed load or was starved within overloadMemory. Peers then wait
 	// longer for this node's heartbeats, and do not hand it their shards.
 	overloaded atomic.Bool
 
@@ -60,7 +60,7 @@ func (n *Node) samplePressure() {
 	if hasPressure || n.log.SyncAge() > congestedSyncAge || n.admission.QueueDelay(time.Now()) > congestedQueueDelay {
 		history.congestedUntil = now + congestionMemory
 	}
-	history.overloaded.Store(time.Since(n.admission.LastSheddingAt()) < overloadMemory)
+	history.overloaded.Store(now < n.stall.starvedUntil || time.Since(n.admission.LastSheddingAt()) < overloadMemory)
 	history.congested.Store(now < history.congestedUntil)
 	if slow := history.pressureDuration >= n.config.DiskStallTimeout/2; history.slow.Swap(slow) != slow {
 		n.tickAllReplicas()

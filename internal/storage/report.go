@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -79,6 +80,26 @@ func (r *replica) publishReport() {
 	if !report.CaughtUp || slices.ContainsFunc(report.LaggingReplicaIds, isLive) {
 		r.scheduleTick(activeTickInterval)
 	}
+}
+
+func (n *Node) handleNodeReport(call *transport.Call, request *wire.NodeReportRequest) {
+	report := n.buildReport()
+	if report.ReplicasDigest = computeReplicasDigest(report.Replicas); report.ReplicasDigest == request.KnownReplicasDigest {
+		report.Replicas, report.GatewayAddresses = nil, nil
+	}
+	call.Reply(report)
+}
+
+// computeReplicasDigest omits the fields that change with every request. It ignores the order of
+// replicas, and never returns 0.
+func computeReplicasDigest(replicas []*wire.ReplicaReport) (digest uint64) {
+	for _, r := range replicas {
+		appliedIndex, commitIndex, lastLogIndex, usage := r.AppliedIndex, r.CommitIndex, r.LastLogIndex, r.Usage
+		r.AppliedIndex, r.CommitIndex, r.LastLogIndex, r.Usage = 0, 0, 0, nil
+		digest += computeDigest(r)
+		r.AppliedIndex, r.CommitIndex, r.LastLogIndex, r.Usage = appliedIndex, commitIndex, lastLogIndex, usage
+	}
+	return max(digest, 1)
 }
 
 func (n *Node) buildReport() *wire.NodeReport {

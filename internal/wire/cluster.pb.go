@@ -217,6 +217,60 @@ func (x *ClusterState) GetTopologyVersion() uint64 {
 	return 0
 }
 
+// ClusterStateDelta is a ClusterState without the shards that its predecessor has too.
+type ClusterStateDelta struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State *ClusterState          `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// Identifies the complete list of shards.
+	ShardsDigest  uint64 `protobuf:"fixed64,2,opt,name=shards_digest,json=shardsDigest,proto3" json:"shards_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterStateDelta) Reset() {
+	*x = ClusterStateDelta{}
+	mi := &file_internal_wire_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterStateDelta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterStateDelta) ProtoMessage() {}
+
+func (x *ClusterStateDelta) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterStateDelta.ProtoReflect.Descriptor instead.
+func (*ClusterStateDelta) Descriptor() ([]byte, []int) {
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClusterStateDelta) GetState() *ClusterState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *ClusterStateDelta) GetShardsDigest() uint64 {
+	if x != nil {
+		return x.ShardsDigest
+	}
+	return 0
+}
+
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random and non-zero, chosen when a data directory is created.
@@ -231,7 +285,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[1]
+	mi := &file_internal_wire_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +297,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[1]
+	mi := &file_internal_wire_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +310,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Node) GetId() uint64 {
@@ -312,7 +366,7 @@ type ClusterConfig struct {
 
 func (x *ClusterConfig) Reset() {
 	*x = ClusterConfig{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[2]
+	mi := &file_internal_wire_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +378,7 @@ func (x *ClusterConfig) String() string {
 func (*ClusterConfig) ProtoMessage() {}
 
 func (x *ClusterConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[2]
+	mi := &file_internal_wire_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +391,7 @@ func (x *ClusterConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterConfig.ProtoReflect.Descriptor instead.
 func (*ClusterConfig) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClusterConfig) GetRevision() uint64 {
@@ -401,7 +455,7 @@ type ConnectionCaps struct {
 
 func (x *ConnectionCaps) Reset() {
 	*x = ConnectionCaps{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[3]
+	mi := &file_internal_wire_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +467,7 @@ func (x *ConnectionCaps) String() string {
 func (*ConnectionCaps) ProtoMessage() {}
 
 func (x *ConnectionCaps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[3]
+	mi := &file_internal_wire_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +480,7 @@ func (x *ConnectionCaps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionCaps.ProtoReflect.Descriptor instead.
 func (*ConnectionCaps) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ConnectionCaps) GetMaxAgeMs() uint32 {
@@ -465,7 +519,7 @@ type ShardLimits struct {
 
 func (x *ShardLimits) Reset() {
 	*x = ShardLimits{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[4]
+	mi := &file_internal_wire_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +531,7 @@ func (x *ShardLimits) String() string {
 func (*ShardLimits) ProtoMessage() {}
 
 func (x *ShardLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[4]
+	mi := &file_internal_wire_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +544,7 @@ func (x *ShardLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLimits.ProtoReflect.Descriptor instead.
 func (*ShardLimits) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardLimits) GetMaxSizeMib() uint32 {
@@ -532,7 +586,7 @@ type AccessPolicy struct {
 
 func (x *AccessPolicy) Reset() {
 	*x = AccessPolicy{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[5]
+	mi := &file_internal_wire_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +598,7 @@ func (x *AccessPolicy) String() string {
 func (*AccessPolicy) ProtoMessage() {}
 
 func (x *AccessPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[5]
+	mi := &file_internal_wire_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +611,7 @@ func (x *AccessPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessPolicy.ProtoReflect.Descriptor instead.
 func (*AccessPolicy) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AccessPolicy) GetTokens() []*Token {
@@ -589,7 +643,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[6]
+	mi := &file_internal_wire_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +655,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[6]
+	mi := &file_internal_wire_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +668,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Token) GetHash() []byte {
@@ -664,7 +718,7 @@ type RevokedCertificate struct {
 
 func (x *RevokedCertificate) Reset() {
 	*x = RevokedCertificate{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[7]
+	mi := &file_internal_wire_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +730,7 @@ func (x *RevokedCertificate) String() string {
 func (*RevokedCertificate) ProtoMessage() {}
 
 func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[7]
+	mi := &file_internal_wire_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +743,7 @@ func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedCertificate.ProtoReflect.Descriptor instead.
 func (*RevokedCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RevokedCertificate) GetSerial() string {
@@ -717,7 +771,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[8]
+	mi := &file_internal_wire_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +783,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[8]
+	mi := &file_internal_wire_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +796,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Namespace) GetName() string {
@@ -773,7 +827,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[9]
+	mi := &file_internal_wire_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +839,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[9]
+	mi := &file_internal_wire_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +852,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Tenant) GetName() string {
@@ -844,7 +898,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[10]
+	mi := &file_internal_wire_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +910,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[10]
+	mi := &file_internal_wire_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +923,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -916,7 +970,7 @@ type ShardDescriptor struct {
 
 func (x *ShardDescriptor) Reset() {
 	*x = ShardDescriptor{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[11]
+	mi := &file_internal_wire_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +982,7 @@ func (x *ShardDescriptor) String() string {
 func (*ShardDescriptor) ProtoMessage() {}
 
 func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[11]
+	mi := &file_internal_wire_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +995,7 @@ func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDescriptor.ProtoReflect.Descriptor instead.
 func (*ShardDescriptor) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardDescriptor) GetShardId() uint64 {
@@ -999,7 +1053,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[12]
+	mi := &file_internal_wire_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1065,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[12]
+	mi := &file_internal_wire_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1078,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Split) GetChild() *ShardDescriptor {
@@ -1052,7 +1106,7 @@ type WatchClusterStateRequest struct {
 
 func (x *WatchClusterStateRequest) Reset() {
 	*x = WatchClusterStateRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[13]
+	mi := &file_internal_wire_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1118,7 @@ func (x *WatchClusterStateRequest) String() string {
 func (*WatchClusterStateRequest) ProtoMessage() {}
 
 func (x *WatchClusterStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[13]
+	mi := &file_internal_wire_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1131,7 @@ func (x *WatchClusterStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchClusterStateRequest.ProtoReflect.Descriptor instead.
 func (*WatchClusterStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchClusterStateRequest) GetKnownVersion() uint64 {
@@ -1106,7 +1160,7 @@ type WatchClusterStateResponse struct {
 
 func (x *WatchClusterStateResponse) Reset() {
 	*x = WatchClusterStateResponse{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[14]
+	mi := &file_internal_wire_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1172,7 @@ func (x *WatchClusterStateResponse) String() string {
 func (*WatchClusterStateResponse) ProtoMessage() {}
 
 func (x *WatchClusterStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[14]
+	mi := &file_internal_wire_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1185,7 @@ func (x *WatchClusterStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchClusterStateResponse.ProtoReflect.Descriptor instead.
 func (*WatchClusterStateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchClusterStateResponse) GetState() *ClusterState {
@@ -1165,7 +1219,7 @@ type WatchLeadershipRequest struct {
 
 func (x *WatchLeadershipRequest) Reset() {
 	*x = WatchLeadershipRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[15]
+	mi := &file_internal_wire_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1231,7 @@ func (x *WatchLeadershipRequest) String() string {
 func (*WatchLeadershipRequest) ProtoMessage() {}
 
 func (x *WatchLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[15]
+	mi := &file_internal_wire_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1244,7 @@ func (x *WatchLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*WatchLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchLeadershipRequest) GetKnownDigest() uint64 {
@@ -1232,7 +1286,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[16]
+	mi := &file_internal_wire_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1298,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[16]
+	mi := &file_internal_wire_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1311,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Leadership) GetDigest() uint64 {
@@ -1275,14 +1329,16 @@ func (x *Leadership) GetShards() []*ShardLeader {
 }
 
 type NodeReportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replicas_digest of a report that the caller has kept, or 0.
+	KnownReplicasDigest uint64 `protobuf:"fixed64,1,opt,name=known_replicas_digest,json=knownReplicasDigest,proto3" json:"known_replicas_digest,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeReportRequest) Reset() {
 	*x = NodeReportRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[17]
+	mi := &file_internal_wire_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1350,7 @@ func (x *NodeReportRequest) String() string {
 func (*NodeReportRequest) ProtoMessage() {}
 
 func (x *NodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[17]
+	mi := &file_internal_wire_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1363,14 @@ func (x *NodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportRequest.ProtoReflect.Descriptor instead.
 func (*NodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *NodeReportRequest) GetKnownReplicasDigest() uint64 {
+	if x != nil {
+		return x.KnownReplicasDigest
+	}
+	return 0
 }
 
 type NodeReport struct {
@@ -1326,14 +1389,17 @@ type NodeReport struct {
 	Peers            []*PeerReport `protobuf:"bytes,9,rep,name=peers,proto3" json:"peers,omitempty"`
 	GatewayAddresses []string      `protobuf:"bytes,10,rep,name=gateway_addresses,json=gatewayAddresses,proto3" json:"gateway_addresses,omitempty"`
 	// The node's write pressure is lasting or recurring, so rebalancing gives it nothing.
-	DiskSlow      bool `protobuf:"varint,11,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskSlow bool `protobuf:"varint,11,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
+	// Covers the replicas, apart from their usage and log positions. If it equals the request's digest,
+	// replicas and gateway_addresses are omitted.
+	ReplicasDigest uint64 `protobuf:"fixed64,20,opt,name=replicas_digest,json=replicasDigest,proto3" json:"replicas_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[18]
+	mi := &file_internal_wire_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1411,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[18]
+	mi := &file_internal_wire_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1424,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -1438,6 +1504,13 @@ func (x *NodeReport) GetDiskSlow() bool {
 	return false
 }
 
+func (x *NodeReport) GetReplicasDigest() uint64 {
+	if x != nil {
+		return x.ReplicasDigest
+	}
+	return 0
+}
+
 // PeerReport is one node's view of another with which it shares a shard.
 type PeerReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1452,7 +1525,7 @@ type PeerReport struct {
 
 func (x *PeerReport) Reset() {
 	*x = PeerReport{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[19]
+	mi := &file_internal_wire_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1537,7 @@ func (x *PeerReport) String() string {
 func (*PeerReport) ProtoMessage() {}
 
 func (x *PeerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[19]
+	mi := &file_internal_wire_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1550,7 @@ func (x *PeerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerReport.ProtoReflect.Descriptor instead.
 func (*PeerReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PeerReport) GetNodeId() uint64 {
@@ -1540,7 +1613,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[20]
+	mi := &file_internal_wire_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1625,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[20]
+	mi := &file_internal_wire_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1638,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaReport) GetShardId() uint64 {
@@ -1712,7 +1785,7 @@ type ShardUsage struct {
 
 func (x *ShardUsage) Reset() {
 	*x = ShardUsage{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[21]
+	mi := &file_internal_wire_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1797,7 @@ func (x *ShardUsage) String() string {
 func (*ShardUsage) ProtoMessage() {}
 
 func (x *ShardUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[21]
+	mi := &file_internal_wire_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1810,7 @@ func (x *ShardUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUsage.ProtoReflect.Descriptor instead.
 func (*ShardUsage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardUsage) GetSizeBytes() uint64 {
@@ -1787,7 +1860,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[22]
+	mi := &file_internal_wire_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1872,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[22]
+	mi := &file_internal_wire_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1885,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BootstrapRequest) GetState() *ClusterState {
@@ -1849,7 +1922,7 @@ type ShardAdminRequest struct {
 
 func (x *ShardAdminRequest) Reset() {
 	*x = ShardAdminRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[23]
+	mi := &file_internal_wire_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1934,7 @@ func (x *ShardAdminRequest) String() string {
 func (*ShardAdminRequest) ProtoMessage() {}
 
 func (x *ShardAdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[23]
+	mi := &file_internal_wire_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1947,7 @@ func (x *ShardAdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAdminRequest.ProtoReflect.Descriptor instead.
 func (*ShardAdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardAdminRequest) GetNodeId() uint64 {
@@ -2028,7 +2101,7 @@ type SplitShard struct {
 
 func (x *SplitShard) Reset() {
 	*x = SplitShard{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[24]
+	mi := &file_internal_wire_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2113,7 @@ func (x *SplitShard) String() string {
 func (*SplitShard) ProtoMessage() {}
 
 func (x *SplitShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[24]
+	mi := &file_internal_wire_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2126,7 @@ func (x *SplitShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitShard.ProtoReflect.Descriptor instead.
 func (*SplitShard) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SplitShard) GetConfigIndex() uint64 {
@@ -2089,7 +2162,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[25]
+	mi := &file_internal_wire_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2174,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[25]
+	mi := &file_internal_wire_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2187,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangeReplicas) GetConfigIndex() uint64 {
@@ -2161,7 +2234,7 @@ type TrustSurvivors struct {
 
 func (x *TrustSurvivors) Reset() {
 	*x = TrustSurvivors{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[26]
+	mi := &file_internal_wire_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2246,7 @@ func (x *TrustSurvivors) String() string {
 func (*TrustSurvivors) ProtoMessage() {}
 
 func (x *TrustSurvivors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[26]
+	mi := &file_internal_wire_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2259,7 @@ func (x *TrustSurvivors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustSurvivors.ProtoReflect.Descriptor instead.
 func (*TrustSurvivors) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TrustSurvivors) GetLostNodeIds() []uint64 {
@@ -2210,7 +2283,7 @@ type ForceReconfiguration struct {
 
 func (x *ForceReconfiguration) Reset() {
 	*x = ForceReconfiguration{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[27]
+	mi := &file_internal_wire_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2295,7 @@ func (x *ForceReconfiguration) String() string {
 func (*ForceReconfiguration) ProtoMessage() {}
 
 func (x *ForceReconfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[27]
+	mi := &file_internal_wire_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2308,7 @@ func (x *ForceReconfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceReconfiguration.ProtoReflect.Descriptor instead.
 func (*ForceReconfiguration) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ForceReconfiguration) GetLostNodeIds() []uint64 {
@@ -2271,7 +2344,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[28]
+	mi := &file_internal_wire_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2356,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[28]
+	mi := &file_internal_wire_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2369,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AdminResponse) GetCode() Code {
@@ -2333,7 +2406,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[29]
+	mi := &file_internal_wire_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2418,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[29]
+	mi := &file_internal_wire_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2431,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *JoinRequest) GetNode() *Node {
@@ -2394,7 +2467,7 @@ type ClusterAdminRequest struct {
 
 func (x *ClusterAdminRequest) Reset() {
 	*x = ClusterAdminRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[30]
+	mi := &file_internal_wire_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2479,7 @@ func (x *ClusterAdminRequest) String() string {
 func (*ClusterAdminRequest) ProtoMessage() {}
 
 func (x *ClusterAdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[30]
+	mi := &file_internal_wire_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2492,7 @@ func (x *ClusterAdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterAdminRequest.ProtoReflect.Descriptor instead.
 func (*ClusterAdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ClusterAdminRequest) GetAction() isClusterAdminRequest_Action {
@@ -2541,7 +2614,7 @@ type ClusterStatusRequest struct {
 
 func (x *ClusterStatusRequest) Reset() {
 	*x = ClusterStatusRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[31]
+	mi := &file_internal_wire_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2626,7 @@ func (x *ClusterStatusRequest) String() string {
 func (*ClusterStatusRequest) ProtoMessage() {}
 
 func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[31]
+	mi := &file_internal_wire_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2639,7 @@ func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*ClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 type ClusterStatus struct {
@@ -2590,7 +2663,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[32]
+	mi := &file_internal_wire_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2675,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[32]
+	mi := &file_internal_wire_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2688,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ClusterStatus) GetError() string {
@@ -2697,7 +2770,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[33]
+	mi := &file_internal_wire_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2782,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[33]
+	mi := &file_internal_wire_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2795,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ShardSummary) GetShardId() uint64 {
@@ -2773,7 +2846,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[34]
+	mi := &file_internal_wire_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2858,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[34]
+	mi := &file_internal_wire_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2871,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2847,7 +2920,7 @@ type ShardProblem struct {
 
 func (x *ShardProblem) Reset() {
 	*x = ShardProblem{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[35]
+	mi := &file_internal_wire_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +2932,7 @@ func (x *ShardProblem) String() string {
 func (*ShardProblem) ProtoMessage() {}
 
 func (x *ShardProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[35]
+	mi := &file_internal_wire_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +2945,7 @@ func (x *ShardProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProblem.ProtoReflect.Descriptor instead.
 func (*ShardProblem) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ShardProblem) GetShardId() uint64 {
@@ -2908,7 +2981,10 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x03(\v2\x0f.kvgate.v1.NodeR\x05nodes\x122\n" +
 	"\x06shards\x18\x04 \x03(\v2\x1a.kvgate.v1.ShardDescriptorR\x06shards\x120\n" +
 	"\x06config\x18\x05 \x01(\v2\x18.kvgate.v1.ClusterConfigR\x06config\x12)\n" +
-	"\x10topology_version\x18\x06 \x01(\x04R\x0ftopologyVersion\"\x84\x01\n" +
+	"\x10topology_version\x18\x06 \x01(\x04R\x0ftopologyVersion\"g\n" +
+	"\x11ClusterStateDelta\x12-\n" +
+	"\x05state\x18\x01 \x01(\v2\x17.kvgate.v1.ClusterStateR\x05state\x12#\n" +
+	"\rshards_digest\x18\x02 \x01(\x06R\fshardsDigest\"\x84\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -2989,8 +3065,9 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\n" +
 	"Leadership\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12.\n" +
-	"\x06shards\x18\x02 \x03(\v2\x16.kvgate.v1.ShardLeaderR\x06shards\"\x13\n" +
-	"\x11NodeReportRequest\"\xbb\x03\n" +
+	"\x06shards\x18\x02 \x03(\v2\x16.kvgate.v1.ShardLeaderR\x06shards\"G\n" +
+	"\x11NodeReportRequest\x122\n" +
+	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\xe4\x03\n" +
 	"\n" +
 	"NodeReport\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12 \n" +
@@ -3005,7 +3082,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x05peers\x18\t \x03(\v2\x15.kvgate.v1.PeerReportR\x05peers\x12+\n" +
 	"\x11gateway_addresses\x18\n" +
 	" \x03(\tR\x10gatewayAddresses\x12\x1b\n" +
-	"\tdisk_slow\x18\v \x01(\bR\bdiskSlow\"f\n" +
+	"\tdisk_slow\x18\v \x01(\bR\bdiskSlow\x12'\n" +
+	"\x0freplicas_digest\x18\x14 \x01(\x06R\x0ereplicasDigest\"f\n" +
 	"\n" +
 	"PeerReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12%\n" +
@@ -3147,95 +3225,97 @@ func file_internal_wire_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_wire_cluster_proto_goTypes = []any{
 	(NodeState)(0),                    // 0: kvgate.v1.NodeState
 	(ReplicaRole)(0),                  // 1: kvgate.v1.ReplicaRole
 	(*ClusterState)(nil),              // 2: kvgate.v1.ClusterState
-	(*Node)(nil),                      // 3: kvgate.v1.Node
-	(*ClusterConfig)(nil),             // 4: kvgate.v1.ClusterConfig
-	(*ConnectionCaps)(nil),            // 5: kvgate.v1.ConnectionCaps
-	(*ShardLimits)(nil),               // 6: kvgate.v1.ShardLimits
-	(*AccessPolicy)(nil),              // 7: kvgate.v1.AccessPolicy
-	(*Token)(nil),                     // 8: kvgate.v1.Token
-	(*RevokedCertificate)(nil),        // 9: kvgate.v1.RevokedCertificate
-	(*Namespace)(nil),                 // 10: kvgate.v1.Namespace
-	(*Tenant)(nil),                    // 11: kvgate.v1.Tenant
-	(*Replica)(nil),                   // 12: kvgate.v1.Replica
-	(*ShardDescriptor)(nil),           // 13: kvgate.v1.ShardDescriptor
-	(*Split)(nil),                     // 14: kvgate.v1.Split
-	(*WatchClusterStateRequest)(nil),  // 15: kvgate.v1.WatchClusterStateRequest
-	(*WatchClusterStateResponse)(nil), // 16: kvgate.v1.WatchClusterStateResponse
-	(*WatchLeadershipRequest)(nil),    // 17: kvgate.v1.WatchLeadershipRequest
-	(*Leadership)(nil),                // 18: kvgate.v1.Leadership
-	(*NodeReportRequest)(nil),         // 19: kvgate.v1.NodeReportRequest
-	(*NodeReport)(nil),                // 20: kvgate.v1.NodeReport
-	(*PeerReport)(nil),                // 21: kvgate.v1.PeerReport
-	(*ReplicaReport)(nil),             // 22: kvgate.v1.ReplicaReport
-	(*ShardUsage)(nil),                // 23: kvgate.v1.ShardUsage
-	(*BootstrapRequest)(nil),          // 24: kvgate.v1.BootstrapRequest
-	(*ShardAdminRequest)(nil),         // 25: kvgate.v1.ShardAdminRequest
-	(*SplitShard)(nil),                // 26: kvgate.v1.SplitShard
-	(*ChangeReplicas)(nil),            // 27: kvgate.v1.ChangeReplicas
-	(*TrustSurvivors)(nil),            // 28: kvgate.v1.TrustSurvivors
-	(*ForceReconfiguration)(nil),      // 29: kvgate.v1.ForceReconfiguration
-	(*AdminResponse)(nil),             // 30: kvgate.v1.AdminResponse
-	(*JoinRequest)(nil),               // 31: kvgate.v1.JoinRequest
-	(*ClusterAdminRequest)(nil),       // 32: kvgate.v1.ClusterAdminRequest
-	(*ClusterStatusRequest)(nil),      // 33: kvgate.v1.ClusterStatusRequest
-	(*ClusterStatus)(nil),             // 34: kvgate.v1.ClusterStatus
-	(*ShardSummary)(nil),              // 35: kvgate.v1.ShardSummary
-	(*NodeStatus)(nil),                // 36: kvgate.v1.NodeStatus
-	(*ShardProblem)(nil),              // 37: kvgate.v1.ShardProblem
-	(*HashRange)(nil),                 // 38: kvgate.v1.HashRange
-	(*ShardLeader)(nil),               // 39: kvgate.v1.ShardLeader
-	(Code)(0),                         // 40: kvgate.v1.Code
+	(*ClusterStateDelta)(nil),         // 3: kvgate.v1.ClusterStateDelta
+	(*Node)(nil),                      // 4: kvgate.v1.Node
+	(*ClusterConfig)(nil),             // 5: kvgate.v1.ClusterConfig
+	(*ConnectionCaps)(nil),            // 6: kvgate.v1.ConnectionCaps
+	(*ShardLimits)(nil),               // 7: kvgate.v1.ShardLimits
+	(*AccessPolicy)(nil),              // 8: kvgate.v1.AccessPolicy
+	(*Token)(nil),                     // 9: kvgate.v1.Token
+	(*RevokedCertificate)(nil),        // 10: kvgate.v1.RevokedCertificate
+	(*Namespace)(nil),                 // 11: kvgate.v1.Namespace
+	(*Tenant)(nil),                    // 12: kvgate.v1.Tenant
+	(*Replica)(nil),                   // 13: kvgate.v1.Replica
+	(*ShardDescriptor)(nil),           // 14: kvgate.v1.ShardDescriptor
+	(*Split)(nil),                     // 15: kvgate.v1.Split
+	(*WatchClusterStateRequest)(nil),  // 16: kvgate.v1.WatchClusterStateRequest
+	(*WatchClusterStateResponse)(nil), // 17: kvgate.v1.WatchClusterStateResponse
+	(*WatchLeadershipRequest)(nil),    // 18: kvgate.v1.WatchLeadershipRequest
+	(*Leadership)(nil),                // 19: kvgate.v1.Leadership
+	(*NodeReportRequest)(nil),         // 20: kvgate.v1.NodeReportRequest
+	(*NodeReport)(nil),                // 21: kvgate.v1.NodeReport
+	(*PeerReport)(nil),                // 22: kvgate.v1.PeerReport
+	(*ReplicaReport)(nil),             // 23: kvgate.v1.ReplicaReport
+	(*ShardUsage)(nil),                // 24: kvgate.v1.ShardUsage
+	(*BootstrapRequest)(nil),          // 25: kvgate.v1.BootstrapRequest
+	(*ShardAdminRequest)(nil),         // 26: kvgate.v1.ShardAdminRequest
+	(*SplitShard)(nil),                // 27: kvgate.v1.SplitShard
+	(*ChangeReplicas)(nil),            // 28: kvgate.v1.ChangeReplicas
+	(*TrustSurvivors)(nil),            // 29: kvgate.v1.TrustSurvivors
+	(*ForceReconfiguration)(nil),      // 30: kvgate.v1.ForceReconfiguration
+	(*AdminResponse)(nil),             // 31: kvgate.v1.AdminResponse
+	(*JoinRequest)(nil),               // 32: kvgate.v1.JoinRequest
+	(*ClusterAdminRequest)(nil),       // 33: kvgate.v1.ClusterAdminRequest
+	(*ClusterStatusRequest)(nil),      // 34: kvgate.v1.ClusterStatusRequest
+	(*ClusterStatus)(nil),             // 35: kvgate.v1.ClusterStatus
+	(*ShardSummary)(nil),              // 36: kvgate.v1.ShardSummary
+	(*NodeStatus)(nil),                // 37: kvgate.v1.NodeStatus
+	(*ShardProblem)(nil),              // 38: kvgate.v1.ShardProblem
+	(*HashRange)(nil),                 // 39: kvgate.v1.HashRange
+	(*ShardLeader)(nil),               // 40: kvgate.v1.ShardLeader
+	(Code)(0),                         // 41: kvgate.v1.Code
 }
 var file_internal_wire_cluster_proto_depIdxs = []int32{
-	3,  // 0: kvgate.v1.ClusterState.nodes:type_name -> kvgate.v1.Node
-	13, // 1: kvgate.v1.ClusterState.shards:type_name -> kvgate.v1.ShardDescriptor
-	4,  // 2: kvgate.v1.ClusterState.config:type_name -> kvgate.v1.ClusterConfig
-	0,  // 3: kvgate.v1.Node.state:type_name -> kvgate.v1.NodeState
-	10, // 4: kvgate.v1.ClusterConfig.namespaces:type_name -> kvgate.v1.Namespace
-	11, // 5: kvgate.v1.ClusterConfig.tenants:type_name -> kvgate.v1.Tenant
-	5,  // 6: kvgate.v1.ClusterConfig.connections:type_name -> kvgate.v1.ConnectionCaps
-	6,  // 7: kvgate.v1.ClusterConfig.shards:type_name -> kvgate.v1.ShardLimits
-	7,  // 8: kvgate.v1.ClusterConfig.access:type_name -> kvgate.v1.AccessPolicy
-	8,  // 9: kvgate.v1.AccessPolicy.tokens:type_name -> kvgate.v1.Token
-	9,  // 10: kvgate.v1.AccessPolicy.revoked_certificates:type_name -> kvgate.v1.RevokedCertificate
-	1,  // 11: kvgate.v1.Replica.role:type_name -> kvgate.v1.ReplicaRole
-	38, // 12: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
-	12, // 13: kvgate.v1.ShardDescriptor.replicas:type_name -> kvgate.v1.Replica
-	14, // 14: kvgate.v1.ShardDescriptor.splits:type_name -> kvgate.v1.Split
-	13, // 15: kvgate.v1.Split.child:type_name -> kvgate.v1.ShardDescriptor
-	2,  // 16: kvgate.v1.WatchClusterStateResponse.state:type_name -> kvgate.v1.ClusterState
-	39, // 17: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
-	3,  // 18: kvgate.v1.NodeReport.node:type_name -> kvgate.v1.Node
-	22, // 19: kvgate.v1.NodeReport.replicas:type_name -> kvgate.v1.ReplicaReport
-	21, // 20: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
-	13, // 21: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
-	23, // 22: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
-	2,  // 23: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
-	27, // 24: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
-	13, // 25: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
-	28, // 26: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
-	29, // 27: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
-	26, // 28: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
-	13, // 29: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
-	40, // 30: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
-	2,  // 31: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
-	3,  // 32: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
-	4,  // 33: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
-	7,  // 34: kvgate.v1.ClusterAdminRequest.change_access:type_name -> kvgate.v1.AccessPolicy
-	36, // 35: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
-	37, // 36: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
-	35, // 37: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
-	3,  // 38: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	4,  // 0: kvgate.v1.ClusterState.nodes:type_name -> kvgate.v1.Node
+	14, // 1: kvgate.v1.ClusterState.shards:type_name -> kvgate.v1.ShardDescriptor
+	5,  // 2: kvgate.v1.ClusterState.config:type_name -> kvgate.v1.ClusterConfig
+	2,  // 3: kvgate.v1.ClusterStateDelta.state:type_name -> kvgate.v1.ClusterState
+	0,  // 4: kvgate.v1.Node.state:type_name -> kvgate.v1.NodeState
+	11, // 5: kvgate.v1.ClusterConfig.namespaces:type_name -> kvgate.v1.Namespace
+	12, // 6: kvgate.v1.ClusterConfig.tenants:type_name -> kvgate.v1.Tenant
+	6,  // 7: kvgate.v1.ClusterConfig.connections:type_name -> kvgate.v1.ConnectionCaps
+	7,  // 8: kvgate.v1.ClusterConfig.shards:type_name -> kvgate.v1.ShardLimits
+	8,  // 9: kvgate.v1.ClusterConfig.access:type_name -> kvgate.v1.AccessPolicy
+	9,  // 10: kvgate.v1.AccessPolicy.tokens:type_name -> kvgate.v1.Token
+	10, // 11: kvgate.v1.AccessPolicy.revoked_certificates:type_name -> kvgate.v1.RevokedCertificate
+	1,  // 12: kvgate.v1.Replica.role:type_name -> kvgate.v1.ReplicaRole
+	39, // 13: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
+	13, // 14: kvgate.v1.ShardDescriptor.replicas:type_name -> kvgate.v1.Replica
+	15, // 15: kvgate.v1.ShardDescriptor.splits:type_name -> kvgate.v1.Split
+	14, // 16: kvgate.v1.Split.child:type_name -> kvgate.v1.ShardDescriptor
+	2,  // 17: kvgate.v1.WatchClusterStateResponse.state:type_name -> kvgate.v1.ClusterState
+	40, // 18: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
+	4,  // 19: kvgate.v1.NodeReport.node:type_name -> kvgate.v1.Node
+	23, // 20: kvgate.v1.NodeReport.replicas:type_name -> kvgate.v1.ReplicaReport
+	22, // 21: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
+	14, // 22: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
+	24, // 23: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
+	2,  // 24: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
+	28, // 25: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
+	14, // 26: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
+	29, // 27: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
+	30, // 28: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
+	27, // 29: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
+	14, // 30: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
+	41, // 31: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
+	2,  // 32: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
+	4,  // 33: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
+	5,  // 34: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
+	8,  // 35: kvgate.v1.ClusterAdminRequest.change_access:type_name -> kvgate.v1.AccessPolicy
+	37, // 36: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
+	38, // 37: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
+	36, // 38: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
+	4,  // 39: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_cluster_proto_init() }
@@ -3244,7 +3324,7 @@ func file_internal_wire_cluster_proto_init() {
 		return
 	}
 	file_internal_wire_data_proto_init()
-	file_internal_wire_cluster_proto_msgTypes[23].OneofWrappers = []any{
+	file_internal_wire_cluster_proto_msgTypes[24].OneofWrappers = []any{
 		(*ShardAdminRequest_ChangeReplicas)(nil),
 		(*ShardAdminRequest_TransferLeadershipTo)(nil),
 		(*ShardAdminRequest_ComputeChecksum)(nil),
@@ -3253,7 +3333,7 @@ func file_internal_wire_cluster_proto_init() {
 		(*ShardAdminRequest_ForceReconfiguration)(nil),
 		(*ShardAdminRequest_SplitShard)(nil),
 	}
-	file_internal_wire_cluster_proto_msgTypes[30].OneofWrappers = []any{
+	file_internal_wire_cluster_proto_msgTypes[31].OneofWrappers = []any{
 		(*ClusterAdminRequest_DrainNode)(nil),
 		(*ClusterAdminRequest_UndrainNode)(nil),
 		(*ClusterAdminRequest_RemoveNode)(nil),
@@ -3267,7 +3347,7 @@ func file_internal_wire_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_cluster_proto_rawDesc), len(file_internal_wire_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

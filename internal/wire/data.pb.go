@@ -54,6 +54,8 @@ const (
 	Method_METHOD_PUSH_CLUSTER_STATE Method = 34
 	// ShardAdminRequest, AdminResponse. Served by storage nodes.
 	Method_METHOD_SHARD_ADMIN Method = 35
+	// ClusterStateDelta, AdminResponse. Served by storage nodes. After a failure the caller sends the whole state.
+	Method_METHOD_PUSH_CLUSTER_DELTA Method = 36
 	// JoinRequest, AdminResponse. Served by the controller package on every storage node.
 	Method_METHOD_JOIN Method = 48
 	// ClusterAdminRequest, AdminResponse. Served by the controller package on every storage node.
@@ -87,6 +89,7 @@ var (
 		33: "METHOD_BOOTSTRAP",
 		34: "METHOD_PUSH_CLUSTER_STATE",
 		35: "METHOD_SHARD_ADMIN",
+		36: "METHOD_PUSH_CLUSTER_DELTA",
 		48: "METHOD_JOIN",
 		49: "METHOD_CLUSTER_ADMIN",
 		50: "METHOD_CLUSTER_STATUS",
@@ -110,6 +113,7 @@ var (
 		"METHOD_BOOTSTRAP":           33,
 		"METHOD_PUSH_CLUSTER_STATE":  34,
 		"METHOD_SHARD_ADMIN":         35,
+		"METHOD_PUSH_CLUSTER_DELTA":  36,
 		"METHOD_JOIN":                48,
 		"METHOD_CLUSTER_ADMIN":       49,
 		"METHOD_CLUSTER_STATUS":      50,
@@ -1597,7 +1601,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\vGatewayList\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12'\n" +
-	"\x0frevoked_serials\x18\x0f \x03(\tR\x0erevokedSerials*\xfd\x03\n" +
+	"\x0frevoked_serials\x18\x0f \x03(\tR\x0erevokedSerials*\x9c\x04\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eMETHOD_EXECUTE\x10\x01\x12\x10\n" +
@@ -1612,7 +1616,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x12METHOD_NODE_REPORT\x10 \x12\x14\n" +
 	"\x10METHOD_BOOTSTRAP\x10!\x12\x1d\n" +
 	"\x19METHOD_PUSH_CLUSTER_STATE\x10\"\x12\x16\n" +
-	"\x12METHOD_SHARD_ADMIN\x10#\x12\x0f\n" +
+	"\x12METHOD_SHARD_ADMIN\x10#\x12\x1d\n" +
+	"\x19METHOD_PUSH_CLUSTER_DELTA\x10$\x12\x0f\n" +
 	"\vMETHOD_JOIN\x100\x12\x18\n" +
 	"\x14METHOD_CLUSTER_ADMIN\x101\x12\x19\n" +
 	"\x15METHOD_CLUSTER_STATUS\x102\x12\x15\n" +

@@ -548,7 +548,9 @@ type Heartbeat struct {
 	// Foreground traffic waits for the sender's CPU or disk, so snapshots to it should yield.
 	Congested bool `protobuf:"varint,8,opt,name=congested,proto3" json:"congested,omitempty"`
 	// The sender has recently shed load, so its heartbeats may be late and it should get no more shards.
-	Overloaded    bool `protobuf:"varint,9,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	Overloaded bool `protobuf:"varint,9,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	// A decaying maximum of the time for which the sender's disk or Raft workers have been blocked.
+	PeakBlockedMs uint32 `protobuf:"varint,21,opt,name=peak_blocked_ms,json=peakBlockedMs,proto3" json:"peak_blocked_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,6 +653,13 @@ func (x *Heartbeat) GetOverloaded() bool {
 		return x.Overloaded
 	}
 	return false
+}
+
+func (x *Heartbeat) GetPeakBlockedMs() uint32 {
+	if x != nil {
+		return x.PeakBlockedMs
+	}
+	return 0
 }
 
 type PeerBatch struct {
@@ -1436,7 +1445,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"fromNodeId\x12)\n" +
 	"\x10from_incarnation\x18\x03 \x01(\x06R\x0ffromIncarnation\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\xf7\x02\n" +
+	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\x9f\x03\n" +
 	"\tHeartbeat\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x122\n" +
@@ -1449,7 +1458,8 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\tcongested\x18\b \x01(\bR\tcongested\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\t \x01(\bR\n" +
-	"overloaded\"\x8c\x01\n" +
+	"overloaded\x12&\n" +
+	"\x0fpeak_blocked_ms\x18\x15 \x01(\rR\rpeakBlockedMs\"\x8c\x01\n" +
 	"\tPeerBatch\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x122\n" +

@@ -189,6 +189,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.SlowSyncPercent = m.SlowSyncPercent
 	r.Congested = m.Congested
 	r.Overloaded = m.Overloaded
+	r.PeakBlockedMs = m.PeakBlockedMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -712,6 +713,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.SlowSyncPercent != that.SlowSyncPercent {
+		return false
+	}
+	if this.PeakBlockedMs != that.PeakBlockedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1560,6 +1564,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PeakBlockedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakBlockedMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.SlowSyncPercent != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowSyncPercent))
@@ -2563,6 +2574,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.SlowSyncPercent != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SlowSyncPercent))
+	}
+	if m.PeakBlockedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeakBlockedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4095,6 +4109,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SlowSyncPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakBlockedMs", wireType)
+			}
+			m.PeakBlockedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeakBlockedMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7237,6 +7270,25 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SlowSyncPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakBlockedMs", wireType)
+			}
+			m.PeakBlockedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeakBlockedMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
