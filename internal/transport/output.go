@@ -167,7 +167,7 @@ func (o *output) flush() {
 func (o *output) writeInline(buffer *frameBuffer) {
 	if written, isComplete := o.socket.tryWrite(buffer.bytes[:buffer.size]); !isComplete {
 		go func() {
-			o.writeBuffer(buffer, written)
+			o.finishWrite(buffer, o.socket.write(buffer.bytes[written:buffer.size]))
 			o.runWriter()
 		}()
 		return
@@ -187,7 +187,7 @@ func (o *output) runWriter() {
 	runtime.Gosched()
 	for o.beginRound() {
 		for index, buffer := range o.round {
-			o.writeBuffer(buffer, 0)
+			o.finishWrite(buffer, o.socket.writeAll(buffer.bytes[:buffer.size]))
 			o.round[index] = nil
 		}
 	}
@@ -242,8 +242,8 @@ func (o *output) moveBulkFrameLocked() int {
 	return headerBytes + frame.size
 }
 
-func (o *output) writeBuffer(buffer *frameBuffer, offset int) {
-	if err := o.socket.write(buffer.bytes[offset:buffer.size]); err != nil {
+func (o *output) finishWrite(buffer *frameBuffer, err error) {
+	if err != nil {
 		o.close(err)
 	}
 	o.mutex.Lock()
