@@ -59,6 +59,10 @@ func (b *Balancer) ComputeScore(now time.Time, backend *Backend) float64 {
 	}
 	assumedCost := b.computeMeanCost(now) + localCost
 	score := max(weight*reportedCost+(1-weight)*assumedCost, localCost)
+	// The comparison also rejects NaN, which can arrive from the network.
+	if excess := backend.report.ConcurrencyExcess; !b.ignores(SignalConcurrencyExcess) && excess >= -1 {
+		score += weight * min(excess, maxExcess) * excessCost
+	}
 	if !b.ignores(SignalPenalty) {
 		score += backend.computePenalty(now) * fullPenaltyCost
 	}
@@ -75,9 +79,6 @@ func (b *Balancer) computeReportCost(load Load) float64 {
 	}
 	if !b.ignores(SignalQueueDelay) {
 		cost += float64(load.QueueDelay)
-	}
-	if !b.ignores(SignalConcurrencyExcess) && load.ConcurrencyExcess >= -1 {
-		cost += (1 + min(load.ConcurrencyExcess, 1)) * excessCost
 	}
 	if !b.ignores(SignalUnavailability) && load.UnavailableRatio > 0 {
 		cost += min(load.UnavailableRatio, 1) * fullPenaltyCost
