@@ -226,6 +226,14 @@ func (c *Controller) ObserveWriteDelay(now time.Time, delay time.Duration) {
 	c.detector.writes.addSample(delay / writeDelayDiscount)
 }
 
+// ObserveBacklog records that admitted work leaves a growing debt, such as compactions. That starts no
+// shedding, but during an overload it holds the load near what the server took before.
+func (c *Controller) ObserveBacklog(now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.detector.backlogAt = now
+}
+
 // ObserveQueueDelay records how long one request waited before the server began to work on it.
 func (c *Controller) ObserveQueueDelay(now time.Time, delay time.Duration) {
 	c.mutex.Lock()

@@ -55,6 +55,7 @@ type detector struct {
 	completedCalls   int
 	writeError       float64
 	writeErrorAt     time.Time
+	backlogAt        time.Time
 	// delayError is the smoothed logarithm of the delay over the target.
 	delayError float64
 	// standingSince is when the delay rose above the entry threshold, or zero. standingError is the
@@ -127,6 +128,9 @@ func (d *detector) closeWindow(now time.Time, outstandingCalls int64) {
 	// Calls that wait in socket buffers are not outstanding yet; Little's law gives their count.
 	queuedCalls := max(float64(outstandingCalls), throughput*d.targetDelay.Seconds()*math.Exp(windowError))
 	windowError = max(windowError+math.Log(min(queuedCalls/d.minQueuedCalls, 1)), math.Log(minDelayRatio))
+	if now.Sub(d.backlogAt) < d.interval {
+		windowError = max(windowError, d.entryError/2)
+	}
 	if elapsed >= estimateLifetime {
 		d.delayError, d.standingSince = math.Log(minDelayRatio), time.Time{}
 		return

@@ -14,7 +14,8 @@ const (
 	// maxChargedSlice keeps a wait for the disk or for a CPU from counting as work.
 	maxChargedSlice = time.Millisecond
 	// minBackgroundShare is the share of the node's CPUs that a job gets without a backlog.
-	minBackgroundShare = 1.0 / 48
+	minBackgroundShare                        = 1.0 / 48
+	backlogSublevelCount, urgentSublevelCount = 7, pressureSublevelCount - 1
 	// A job's share doubles this many times per memtable of writes that arrive while it is due.
 	flushDoublings, compactionDoublings = 5, 1.5
 )
@@ -28,7 +29,8 @@ type pacer struct {
 	// callCount counts reads and commits. A job is not paced while it stands still.
 	callCount atomic.Uint64
 	// waiterCount counts the calls that wait for a flush.
-	waiterCount atomic.Int64
+	waiterCount  atomic.Int64
+	isOverloaded atomic.Bool
 	// flushingBytes and flushedBytes are the values of committedBytes at the start of the latest flush
 	// and of the latest finished one.
 	committedBytes, flushingBytes, flushedBytes atomic.Int64
@@ -47,12 +49,29 @@ func (p *pacer) countMemTablesSince(mark *atomic.Int64) float64 {
 	return float64(p.committedBytes.Load()-mark.Load()) / float64(p.pressure.memTableBytes)
 }
 
+// SetOverloaded tells the store whether its node sheds load. Flushes and compactions then take their
+// share of the CPUs, instead of only idle time, so that the overload leaves no backlog.
+func (s *Store) SetOverloaded(isOverloaded bool) {
+	s.pacer.isOverloaded.Store(isOverloaded)
+}
+
+// HasBacklog reports whether compactions are well behind, which precedes write pressure.
+func (s *Store) HasBacklog() bool {
+	return s.pressure.status.Load().sublevelCount >= backlogSublevelCount
+}
+
+// isUrgent reports whether a caller waits for the job, or writes are about to be refused.
+func (p *pacer) isUrgent(isFlush bool) bool {
+	status := p.pressure.status.Load()
+	if isFlush {
+		return status.memTableCount > 2 || p.waiterCount.Load() > 0
+	}
+	return status.sublevelCount >= urgentSublevelCount
+}
+
 // computeDutyCycle returns the fraction of the time for which a job may work. It can exceed 1.
 func (p *pacer) computeDutyCycle(isFlush bool) float64 {
 	status := p.pressure.status.Load()
-	if status.reason != "" || isFlush && status.memTableCount > 2 || isFlush && p.waiterCount.Load() > 0 {
-		return 1
-	}
 	doublings := flushDoublings * p.countMemTablesSince(&p.flushingBytes)
 	if !isFlush {
 		doublings = compactionDoublings * max(float64(status.sublevelCount-compactionSublevelCount)+p.countMemTablesSince(&p.flushedBytes), 0)
@@ -88,6 +107,12 @@ type pacedFile struct {
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
+	if f.pacer.isUrgent(f.isFlush) {
+		return f.File.Write(data)
+	}
+	if !f.pacer.isOverloaded.Load() {
+		yieldCPU()
+	}
 	if worked := time.Since(f.sliceStart); worked >= pacingSlice {
 		previousCount := f.callCount
 		f.callCount = f.pacer.callCount.Load()

@@ -52,7 +52,8 @@ func TestPacingSparesUrgentAndHarmlessWork(t *testing.T) {
 		"manifest":       {"pebble-manifest", func(*pacer) {}},
 		"idle store":     {compactionCategory, func(p *pacer) { p.callCount.Store(0) }},
 		"awaited flush":  {flushCategory, func(p *pacer) { p.waiterCount.Add(1) }},
-		"write pressure": {compactionCategory, func(p *pacer) { p.pressure.publishStatus(pressureMemTableCount, 0) }},
+		"deep level 0":   {compactionCategory, func(p *pacer) { p.pressure.publishStatus(1, urgentSublevelCount) }},
+		"many memtables": {flushCategory, func(p *pacer) { p.pressure.publishStatus(3, 0) }},
 	} {
 		if pause := measurePause(t, test.category, test.configure); pause != 0 {
 			t.Errorf("%s: pause=%s, expected 0", name, pause)

@@ -3,6 +3,8 @@ package storage
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/admission"
 )
 
 const (
@@ -51,7 +53,7 @@ func (n *Node) samplePressure() {
 	history, now := &n.pressure, n.getUptime()
 	n.sampleUtilization(now)
 	hasPressure := n.getWritePressure() != ""
-	if n.sampleSyncAge() || hasPressure {
+	if n.sampleSyncAge() || hasPressure && n.hasHealthyPeerMajority((*peerState).isUnstrained) {
 		history.pressureDuration += tickResolution
 		history.slowUntil = now + slowDiskMemory
 	} else if now >= history.slowUntil {
@@ -61,6 +63,10 @@ func (n *Node) samplePressure() {
 		history.congestedUntil = now + congestionMemory
 	}
 	history.overloaded.Store(now < n.stall.starvedUntil || time.Since(n.admission.LastSheddingAt()) < overloadMemory)
+	n.store.SetOverloaded(time.Since(n.admission.LastSheddingAt()) < admission.RetryAfter)
+	if n.store.HasBacklog() {
+		n.admission.ObserveBacklog(time.Now())
+	}
 	history.congested.Store(now < history.congestedUntil)
 	if slow := history.pressureDuration >= n.config.DiskStallTimeout/2; history.slow.Swap(slow) != slow {
 		n.tickAllReplicas()
@@ -86,20 +92,27 @@ func (n *Node) sampleSyncAge() bool {
 	history.slowSyncFraction += (sample - history.slowSyncFraction) * float64(tickResolution) / float64(slowSyncWindow)
 	percent := uint32(100 * history.slowSyncFraction)
 	history.slowSyncPercent.Store(percent)
-	if percent < minSlowSyncPercent {
-		return false
-	}
+	return percent >= minSlowSyncPercent &&
+		n.hasHealthyPeerMajority(func(state *peerState) bool { return state.slowSyncPercent <= maxHealthySyncPercent })
+}
+
+// hasHealthyPeerMajority tells a fault of this node from one that the load causes everywhere.
+func (n *Node) hasHealthyPeerMajority(isHealthy func(*peerState) bool) bool {
 	healthyMargin := 0
 	for _, remote := range n.peers.load() {
 		switch state := remote.state.Load(); {
 		case !state.live:
-		case state.slowSyncPercent <= maxHealthySyncPercent:
+		case isHealthy(state):
 			healthyMargin++
 		default:
 			healthyMargin--
 		}
 	}
 	return healthyMargin > 0
+}
+
+func (s *peerState) isUnstrained() bool {
+	return s.writePressure == "" && !s.overloaded
 }
 
 // acceptsWrites reports whether the peer can take new entries at once.

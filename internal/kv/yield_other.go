@@ -1,0 +1,8 @@
+//go:build !linux
+
+package kv
+
+import "runtime"
+
+// yieldCPU lets other goroutines run.
+func yieldCPU() { runtime.Gosched() }
