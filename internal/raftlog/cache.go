@@ -6,7 +6,7 @@ const (
 	// entryOverheadBytes approximates the memory of a cached entry beyond its data.
 	entryOverheadBytes = 160
 	// maxCachedAppendCount bounds the objects in the cache, which the garbage collector marks in every cycle.
-	maxCachedAppendCount = 4096
+	maxCachedAppendCount = 1024
 )
 
 // cacheReference accounts for the entries that one Append added to its log's cache.
