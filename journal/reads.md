@@ -40,7 +40,7 @@ nodes' counters gave 29 frames, 3.1 confirmation rounds and 5.7 proposals per ac
 ### Method
 
 `steady` with 100 actions outstanding, 3 storage nodes and 4 gateways on 12 vCPUs, for 7 s. Other work shared the machine, with a
-load average from 35 to 640, and alternating runs of one build differed by up to 16% on `chat`. So most comparisons run both
+load average from 35 to 640, and alternating runs of one build differed by 16 to 50% on `chat`. So most comparisons run both
 clusters at the same time on the same cores. The figure is the variant's CPU per call over the baseline's, servers and client
 together. A build against itself gave 1.005 and 1.014, but repeats of one variant differ by up to 7 points, so a single
 figure means little. Low load is 77 actions/s.
@@ -58,6 +58,10 @@ Commit 6f8299a has every variant behind an environment variable, and d11a8c2 rem
 | A request's gets all go to one replica, unvalidated (unsafe upper bound) | 1.00, 0.98 | | | Not built |
 | `SCHED_BATCH` for the servers | 0.97, 1.00 | 0.99 | 0.99; 0% | Too little |
 | Timer slack of 500 µs for the servers | 0.98, 0.97 | | 0.93, 0.95; +1%, +3% | Too little |
+
+Combinations on `chat`: raw calls with the 1 ms rule gave 0.96, 0.96 and 0.97, no better than raw calls alone. Adding run to
+completion and pooling gave 1.01 and 0.97, and adding both unsafe variants to that gave 1.12 in one pair. Applied to the generator
+too, `SCHED_BATCH` gave 0.91 and 0.98, the slack 0.95 and 0.97, and both 0.93 and 0.94.
 
 The `flat` column omits five pairs (0.65 to 0.91) whose baseline ran in a slow mode, at 24 to 29 µs per call instead of 16 to 23.
 Both the old and the new build showed that mode, also when running alone, and the client was as much slower as the servers. Its
@@ -79,7 +83,7 @@ cause is unknown.
   Allocation is 9% of the profiles, so this was a wrong guess. The likely reason is that a pooled slice has left the CPU's cache
   too by the time that it is reused. Forwarding without decoding was not built: the gateway's whole codec is about 3% of an
   action, and it would still have to scan each operation for its partition key and each result for its code.
-- **Confirmations.** At saturation about seven frames already share a round. Piggybacking them on the gateway's frames would
+- **Confirmations.** At saturation there is already only one round for nine frames. Piggybacking them on the gateway's frames would
   recover only part of the bound, and only in a cluster so small that a request reaches a follower anyway.
 - **Follower reads.** Sending all gets to the leader of the request's dominant partition, which then asked both peers, cut the
   frames from 29 to 18 per action and raised the rounds from 3.1 to 5.4. CPU per call fell by 0 to 2%, although actions/s rose by
@@ -87,7 +91,7 @@ cause is unknown.
   after a recent write, and with 120 nodes the chosen node rarely has a replica of the other shards. `flat` has no dominant partition.
   A gateway cache that is validated on every read was not built: it saves the gets of shared keys, about 1% of an action, but
   still sends a frame to each leader. Letting reads ignore a paused leader would be a gain in latency, and was not measured.
-- **Timer slack.** On a storage node `fdatasync` keeps `sysmon` polling. A slack of 250 µs cut its share from 12 to 7% at low load,
-  and left it at about 3% at saturation.
+- **Timer slack.** On a storage node `fdatasync` keeps `sysmon` polling. A slack of 250 µs cut its share from 12 to 7% at low load
+  (one run, together with the raw calls), and left it at about 3% at saturation.
 
 No variant on this path gains more than a few percent. Applying, flushing and compacting writes remain the largest cost.
