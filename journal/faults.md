@@ -76,8 +76,7 @@ the second of them.
 | Pause gap | 227, 234, 234, 236, 237, 238 ms | 300 ms |
 | Unsuccessful actions, in any of the four events | 0 | 0 |
 
-The kill gap has not been profiled. Two candidates: the kernel closes a killed process's sockets only after it has freed its
-memory, and the second voter campaigns 50 ms after the first.
+`failover.md` has the profile of the kill gap, and what shortened it.
 
 ## A zone check that could not hold
 

@@ -64,9 +64,9 @@ on `sdk/1x4194304`, over all operations. None of these changes was kept.
 `GODEBUG=madvdontneed=0` left small gets' p99 at 16 to 20 ms, against 16 to 27. The guess that non-preemptible copies
 prolong the collector's pauses was wrong: no pause in the traces of a storage node and a gateway exceeded 1 ms.
 
-## What remains
+## Where small calls waited
 
-**A large value still raises small calls' p99.** In the last full run:
+After those changes, a large value still raised small calls' p99:
 
 | p99, ms | Alone | Scans of 10,000 items | 4 MiB gets | 4 MiB puts |
 | --- | --- | --- | --- | --- |
@@ -81,8 +81,59 @@ contention for a CPU from these waits, which are in the code:
 - Pebble publishes commits in order, so small commits wait while a large one is copied into the memtable.
 - A connection's reader joins the fragments of a large message, and on a gateway also encodes it for the next hop.
 
-Removing the first three means moving large values out of the log: replicate them beforehand on a separate connection, and
-propose a reference.
+The first plan was to move large values out of the log, and to propose a reference. Cutting the entry was enough.
+
+## Fragments
+
+**Transport (c046f4d).** A fragmented request or response is joined and handled on its own goroutine, not on the reader.
+
+**Consecutive entries (2198134, replaced).** A large command became entries of 256 KiB, two uncommitted at a time. Apply skipped all
+but the last and read the others back from the log, which needed no new state. But the shard's own small writes waited for all eight
+round trips. With 48 shards that is under 1% of the small writes. With the 12 that a new cluster now has, it is the p99.
+
+**Staged fragments (92abbf3, kept).** The state machine stores each fragment as a row, so any entry may come between two, and
+snapshots carry them. The value passes through the memtable twice, so only requests above 1 MiB are cut.
+
+A second connection for large entries was not built, because they would still share the log writer.
+
+`interference` for 2 s on 8 busy vCPUs and 12 shards, after 7 s of 4 MiB calls. Three alternating runs, in ms:
+
+| | Before | Transport and consecutive entries | Transport and staged fragments |
+| --- | --- | --- | --- |
+| Small put p99, alone | 4.2, 4.1, 3.7 | 3.8, 15, 5.9 | 3.5, 15, 15 |
+| Small put p99, beside 4 MiB puts | 22, 480, 23 | 27, 30, 34 | 7.3, 7.0, 10 |
+| Small get p99, alone | 1.9, 1.9, 1.9 | 2.1, 2.3, 3.6 | 1.4, 2.5, 1.7 |
+| Small get p99, beside 4 MiB puts | 5.2, 17, 9.1 | 5.1, 4.9, 18 | 3.4, 3.3, 4.3 |
+| Small get p99, beside 4 MiB gets | 3.8, 4.6, 3.8 | 2.4, 3.3, 15 | 5.4, 2.0, 20 |
+| Small get p99, beside scans | 1.7, 2.8, 2.1 | 2.4, 2.4, 5.4 | 2.1, 2.4, 1.9 |
+| 4 MiB put, median | 47, 62, 43 | 46, 52, 64 | 52, 48, 58 |
+
+The transport change by itself shows in the row of large gets, where the noise hides it. On a fresh cluster, with consecutive entries
+in both arms, that p99 was 22, 11, 16 without it and 8.7, 18, 6.3 with it. It stays because a test shows that the wait is gone.
+Value separation from 32 KiB changed nothing there either: 18 and 14.
+
+**A fresh cluster measures page faults.** Without the 7 s of large calls, small puts' p99 was 60 to 630 ms in every variant, and 29 to
+400 ms on tmpfs. An execution trace showed single copies of 15 to 30 ms, some under the log's mutex or in Pebble's commit pipeline.
+The heap grows to its full size during those first seconds, and the first write to a page is expensive in this VM. Touching the heap
+at start was not built: an idle node would hold all of its budget.
+
+## What remains
+
+Beside 4 MiB puts, small calls' p99 is still about twice that without them. The last fragment copies the whole value into the
+memtable, which holds that shard's worker and Pebble's commit pipeline.
+
+`cold` has not been run: no memory limit was available.
+
+Medians on a fresh cluster, in ms. The CLI's include the start of its process.
+
+| | 16 B | 64 KiB | 4 MiB | 10,000 keys |
+| --- | --- | --- | --- | --- |
+| Redis `SET`, `MSET` | 1.9 | 4.8 | 245 | 79 |
+| Redis `GET`, `MGET` | 1.1 | 2.1 | 32 | 23 |
+| `kvgate put` | 21 | | 183 | |
+| `kvgate get` | 21 | | 92 | |
+
+`HGETALL` past 100,000 deleted fields took 10 ms.
 
 A full scan past 100,000 dead keys takes 30 to 60 ms in 25 pages. 300 concurrent single calls take about twice as long as one
 batch (6.3 against 2.9 ms for gets, 17 against 11 ms for puts).

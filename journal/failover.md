@@ -1,0 +1,60 @@
+# The gap after a killed leader
+
+## Problem
+
+A killed leader's shards acknowledged no write for 138 to 200 ms, against a target of 100 ms (`faults.md`). The suspects were the
+kernel's exit path and the 50 ms between the voters' campaigns.
+
+All figures are from 8 vCPUs of a busy Firecracker VM, for the whole cluster and kvbench.
+
+## Timeline
+
+A build with a timestamp at each step, three kills at 400 actions/s, 48 shards, no huge pages. Milliseconds after SIGKILL, for the
+last shard:
+
+| Step | Before | With the deferred teardown |
+| --- | --- | --- |
+| Both peers have been refused, or have timed out | 188, 184, 164 | 9, 5, 16 |
+| Pre-vote won | 194, 188, 166 | 19, 6, 24 |
+| Elected | 200, 190, 168 | 24, 8, 28 |
+| First entry applied | 203, 195, 173 | 31, 13, 37 |
+| Gateways route to the new leaders | 211, 203, 176 | 33, 17, 39 |
+| Gap that the probes saw | 241, 243, 205 | 55, 32, 67 |
+
+The election took 10 to 20 ms, and no shard waited for the second voter's turn, so that guess was wrong and elections are unchanged.
+The dead process's sockets stayed open for 182 to 244 ms: Linux frees the address space before it closes descriptors. In two of the
+three kills the peer timeout came first. In the last run on the right, the survivors also shed 163 of 1,214 actions.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A shorter peer timeout | Not built. It trades the gap for false elections |
+| A thread with a private descriptor table and a liveness socket | Not built. It needs a connection per peer, and that thread can be the one that frees the memory |
+| Huge pages (c10fc6f) | 30 times less to free. Kept, mainly for the TLB |
+| A second process that shares the address space | Kept. The dying process is no longer the memory's last user, so it goes straight to its descriptors |
+
+Time from SIGKILL until a pipe of a process with 4 GiB closes, in ms, three alternating runs:
+
+| Pages | Plain | Deferred teardown |
+| --- | --- | --- |
+| 4 KiB | 1,176, 1,228, 703 | 0.5, 1.6, 0.4 |
+| Huge | 25, 34, 33 | 0.5, 0.3, 0.4 |
+
+`failover` at 448 actions/s, 70% of the capacity, with huge pages in both arms, 12 shards, three alternating runs:
+
+| | Huge pages only | With the deferred teardown |
+| --- | --- | --- |
+| Kill gap, ms | 38, 41, 32 | 40, 68, 20 |
+| Pause gap, ms | 233, 194, 182 | 210, 192, 198 |
+| Unsuccessful actions, in any event | 0 | 0 |
+
+With the default 1 GiB cache, either change alone meets the target, and the second adds nothing measurable. The teardown stays because
+the cost with huge pages is still about 8 ms per GiB, so a node with 16 GiB would miss the target, and because database hosts often
+turn huge pages off.
+
+## Limits
+
+- Go cannot return from `clone(CLONE_VM)` in the child, so the child is 30 lines of assembly, for x86-64 only.
+- The out-of-memory killer and a kill of the whole control group end both processes, and the node may then be the one that frees the
+  memory. The peer timeout still bounds the gap.
