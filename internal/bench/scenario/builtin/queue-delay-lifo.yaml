@@ -1,0 +1,5 @@
+# The control arm of queue-delay: the same fleet and traffic with no connection caps and no shedding.
+extends: queue-delay
+cluster:
+  storage_args: [--unsafe-disable-overload-protection]
+  gateway_args: [--unsafe-disable-overload-protection]
