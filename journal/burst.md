@@ -38,12 +38,25 @@ The skew persists but does not hurt latency here: five gateways can carry the wh
 bottleneck. The worst gateway's queue delay was 2 ms, and action p99 recovered in 0.25 s. Goodput during the burst was 0.60,
 with 20,448 timeouts in a 6 s burst.
 
+On fewer cores, one run each on a busy machine:
+
+| Cores | Capacity | Ratio before the burst | Worst window, last window | Goodput |
+| --- | --- | --- | --- | --- |
+| 12 | 105, searched | 2.8 | 6.9, 6.2 | 4.60 |
+| 12 | 200, given | 3.0 | 6.1, 2.8 | 0.15 |
+| 6 | 29, searched | 3.3 | 4.1, 3.4 | 4.81 |
+
+On 6 cores the burst has too few outstanding actions to reach a slow gateway's connection in most pools, so it shows no clear
+effect. `burst-linger` had a ratio of 1.21 at both rates on 12 cores. It recovered in 15 s at 105, and not at all in an invalid
+run at 200; other work shared the CPUs in both.
+
 ## The other two failures
 
 - **Retried timeouts.** `refresh-lifo` stops all gateways together; it does not parse a configuration. On `flat`, a 1 s
   stall with 5 attempts of 200 ms raised write attempts to 1.43 times the baseline over 2 s, and a 1.5 s stall with 15
   attempts of 100 ms to 2.80 times. On `chat`, whose first stage has no writes, it was 1.3 to 1.5.
-- **Long queue delay at modest average CPU is not reproduced.** With more CPUs for storage and 1,000 actions/s, the hot
+- **Long queue delay at modest average CPU** did not appear on `chat`; [queue-delay.md](queue-delay.md) has the scenario that shows it.
+  With more CPUs for storage and 1,000 actions/s, the hot
   gateways had 4.5 times the mean concurrency, but the worst queue delay was 5 ms at a mean utilization of about 0.6. A
   gateway probably needs a CPU quota near its baseline use for that.
 
