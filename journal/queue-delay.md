@@ -37,3 +37,6 @@ is 100 ms because the batches are large; the measured lag p99 was under 4 ms in 
 
 With overload protection the delay is 28 ms, but 5.5% of actions are refused after the burst, against 0.6%, although the
 other two CPUs are less than half used. Closing connections moves load slowly when most new ones return to the same CPU.
+
+At `--rate 1400`, while other work used those two CPUs, the median delay was 395 ms against 91 ms, and 9% against 42% of actions
+were unsuccessful.
