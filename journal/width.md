@@ -112,7 +112,7 @@ The transport change by itself shows in the row of large gets, where the noise h
 in both arms, that p99 was 22, 11, 16 without it and 8.7, 18, 6.3 with it. It stays because a test shows that the wait is gone.
 Value separation from 32 KiB changed nothing there either: 18 and 14.
 
-**A fresh cluster measures page faults.** Without the 7 s of large calls, small puts' p99 was 60 to 630 ms in every variant, and 29 to
+**A fresh cluster measures page faults.** Without the 7 s of large calls, small puts' p99 was 60 to 630 ms in every variant with 12 shards, and 29 to
 400 ms on tmpfs. An execution trace showed single copies of 15 to 30 ms, some under the log's mutex or in Pebble's commit pipeline.
 The heap grows to its full size during those first seconds, and the first write to a page is expensive in this VM. Touching the heap
 at start was not built: an idle node would hold all of its budget.
@@ -133,7 +133,9 @@ Medians on a fresh cluster, in ms. The CLI's include the start of its process.
 | `kvgate put` | 21 | | 183 | |
 | `kvgate get` | 21 | | 92 | |
 
-`HGETALL` past 100,000 deleted fields took 10 ms.
+`HGETALL` past 100,000 deleted fields took 10 ms. Sixteen connections that increment one key reach about 4,000 per second. Right
+after seven 4 MiB `SET`s and those deletions, storage shed them instead: 111 refusals in a second before the fragments, and 103 and 109
+with them. Either step alone caused none. The cause is not established; together the two may start the first flush.
 
 A full scan past 100,000 dead keys takes 30 to 60 ms in 25 pages. 300 concurrent single calls take about twice as long as one
 batch (6.3 against 2.9 ms for gets, 17 against 11 ms for puts).
