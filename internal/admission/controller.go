@@ -104,6 +104,7 @@ type Controller struct {
 	starts           startRate
 	utilization      float64
 	detector         detector
+	network          networkQueue
 	tenants          tenantTable
 	partitions       partitionTable
 }
@@ -193,13 +194,17 @@ func (c *Controller) advanceLocked(now time.Time) {
 	if elapsed < windowLength {
 		return
 	}
-	c.detector.closeWindow(now, c.outstandingCalls.Load())
+	outstandingCalls := c.outstandingCalls.Load()
+	c.network.closeInterval(now, now.Sub(c.lastSheddingAt) < baselinePeriod)
+	c.detector.closeWindow(now, outstandingCalls, c.network.computeError(&c.detector, c.partitions.callCount, outstandingCalls))
 	decay := math.Exp(-float64(elapsed) / float64(usageTimeConstant))
 	c.tenants.decayUsage(now, decay)
 	c.partitions.decayUsage(decay)
 	c.detectSurgesLocked(elapsed)
 	if !c.detector.overloaded || c.config.Disabled {
-		c.detector.recordHealthyUsage(c.partitions.callCount, elapsed)
+		if !c.network.isCongested() {
+			c.detector.recordHealthyUsage(c.partitions.callCount, elapsed)
+		}
 		return
 	}
 	step := controlStep{delayError: c.detector.delayError - c.detector.computeRelief(c.partitions.callCount), seconds: elapsed.Seconds()}

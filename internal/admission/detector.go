@@ -110,14 +110,14 @@ func (d *detector) estimateLatency() time.Duration {
 }
 
 // closeWindow updates delayError, and sets overloaded if a queue stands. The caller clears it.
-func (d *detector) closeWindow(now time.Time, outstandingCalls int64) {
+func (d *detector) closeWindow(now time.Time, outstandingCalls int64, networkError float64) {
 	elapsed := now.Sub(d.windowStart)
 	throughput := float64(d.completedCalls) / elapsed.Seconds()
 	// A long write queue is dequeued in large, infrequent proposals, so its last sample stands for a while.
 	if d.writes.count > 0 {
 		d.writeError, d.writeErrorAt = d.writes.takeError(d.targetDelay), now
 	}
-	windowError := d.requests.takeError(d.targetDelay)
+	windowError := max(d.requests.takeError(d.targetDelay), networkError)
 	if now.Sub(d.writeErrorAt) < d.interval {
 		windowError = max(windowError, d.writeError)
 	}

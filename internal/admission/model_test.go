@@ -69,6 +69,9 @@ type model struct {
 	extraLatency time.Duration
 	// extraDelay is added to every observed queue delay, as on a busy machine.
 	extraDelay time.Duration
+	// queuesInNetwork makes the queue part of the round trip to the next hop, which is otherwise roundTrip.
+	queuesInNetwork bool
+	roundTrip       time.Duration
 }
 
 func newModel(config Config, seed uint64) *model {
@@ -128,6 +131,11 @@ func (m *model) serve() {
 	if m.current == nil && len(m.queue) > 0 && !m.now.Before(m.pausedUntil) {
 		m.current, m.queue = m.queue[0], m.queue[1:]
 		m.busyUntil = m.now.Add(stageCost)
-		m.controller.ObserveQueueDelay(m.now, m.now.Sub(m.current.enqueuedAt)+m.extraDelay)
+		queueDelay, roundTrip := m.now.Sub(m.current.enqueuedAt), m.roundTrip
+		if m.queuesInNetwork {
+			queueDelay, roundTrip = 0, roundTrip+queueDelay
+		}
+		m.controller.ObserveQueueDelay(m.now, queueDelay+m.extraDelay)
+		m.controller.ObserveRoundTrip(roundTrip)
 	}
 }

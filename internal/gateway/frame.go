@@ -146,6 +146,9 @@ func (e *execution) handleResponse(frame *frame, payload []byte, err error) {
 		e.dispatchLocked(now)
 	default:
 		e.gateway.concurrency.ObserveFleetMean(now, float64(response.Load.GetFleetMeanConcurrency()))
+		if residenceUs := response.Load.GetResidenceUs(); residenceUs > 0 {
+			e.gateway.admission.ObserveRoundTrip(now.Sub(frame.sentAt) - time.Duration(residenceUs)*time.Microsecond)
+		}
 		e.retainResponseLocked(frame, response, len(payload))
 		if e.applyResponseLocked(now, frame, response) {
 			e.dispatchLocked(now)

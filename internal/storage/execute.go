@@ -169,6 +169,7 @@ func (e *execution) reply(response *wire.Response) {
 	response.Load = &wire.Load{
 		OutstandingCalls: uint32(controller.OutstandingCalls()),
 		QueueDelayUs:     uint32(controller.QueueDelay(now).Microseconds()),
+		ResidenceUs:      uint32(now.Sub(e.call.ReceivedAt).Microseconds()),
 		ShedLevel:        e.shedding.Level,
 		ShedPartition:    e.shedding.Partition,
 	}

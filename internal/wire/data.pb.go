@@ -1134,8 +1134,10 @@ type Load struct {
 	FleetMeanConcurrency float32 `protobuf:"fixed32,14,opt,name=fleet_mean_concurrency,json=fleetMeanConcurrency,proto3" json:"fleet_mean_concurrency,omitempty"`
 	// From a gateway, in answer to a probe: the configuration revision in use.
 	ConfigRevision uint64 `protobuf:"varint,15,opt,name=config_revision,json=configRevision,proto3" json:"config_revision,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From a storage node: the time from the request's arrival to this response.
+	ResidenceUs   uint32 `protobuf:"varint,6,opt,name=residence_us,json=residenceUs,proto3" json:"residence_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -1220,6 +1222,13 @@ func (x *Load) GetFleetMeanConcurrency() float32 {
 func (x *Load) GetConfigRevision() uint64 {
 	if x != nil {
 		return x.ConfigRevision
+	}
+	return 0
+}
+
+func (x *Load) GetResidenceUs() uint32 {
+	if x != nil {
+		return x.ResidenceUs
 	}
 	return 0
 }
@@ -1573,7 +1582,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\bResponse\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.kvgate.v1.ResultR\aresults\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.kvgate.v1.ResultR\afailure\x12#\n" +
-	"\x04load\x18\x03 \x01(\v2\x0f.kvgate.v1.LoadR\x04load\"\xda\x02\n" +
+	"\x04load\x18\x03 \x01(\v2\x0f.kvgate.v1.LoadR\x04load\"\xfd\x02\n" +
 	"\x04Load\x12+\n" +
 	"\x11outstanding_calls\x18\x01 \x01(\rR\x10outstandingCalls\x12$\n" +
 	"\x0equeue_delay_us\x18\x02 \x01(\rR\fqueueDelayUs\x12\x1d\n" +
@@ -1583,7 +1592,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x12concurrency_excess\x18\x05 \x01(\x02R\x11concurrencyExcess\x12+\n" +
 	"\x11unavailable_ratio\x18\r \x01(\x02R\x10unavailableRatio\x124\n" +
 	"\x16fleet_mean_concurrency\x18\x0e \x01(\x02R\x14fleetMeanConcurrency\x12'\n" +
-	"\x0fconfig_revision\x18\x0f \x01(\x04R\x0econfigRevision\"T\n" +
+	"\x0fconfig_revision\x18\x0f \x01(\x04R\x0econfigRevision\x12!\n" +
+	"\fresidence_us\x18\x06 \x01(\rR\vresidenceUs\"T\n" +
 	"\x11ConcurrencyReport\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\x06R\tgatewayId\x12 \n" +

@@ -296,6 +296,7 @@ func (m *Load) CloneVT() *Load {
 	r.UnavailableRatio = m.UnavailableRatio
 	r.FleetMeanConcurrency = m.FleetMeanConcurrency
 	r.ConfigRevision = m.ConfigRevision
+	r.ResidenceUs = m.ResidenceUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -792,6 +793,9 @@ func (this *Load) EqualVT(that *Load) bool {
 		return false
 	}
 	if this.ConcurrencyExcess != that.ConcurrencyExcess {
+		return false
+	}
+	if this.ResidenceUs != that.ResidenceUs {
 		return false
 	}
 	if this.UnavailableRatio != that.UnavailableRatio {
@@ -1678,6 +1682,11 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x6d
 	}
+	if m.ResidenceUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResidenceUs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ConcurrencyExcess != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.ConcurrencyExcess))))
@@ -2247,6 +2256,9 @@ func (m *Load) SizeVT() (n int) {
 	}
 	if m.ConcurrencyExcess != 0 {
 		n += 5
+	}
+	if m.ResidenceUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResidenceUs))
 	}
 	if m.UnavailableRatio != 0 {
 		n += 5
@@ -4276,6 +4288,25 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.ConcurrencyExcess = float32(math.Float32frombits(v))
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResidenceUs", wireType)
+			}
+			m.ResidenceUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResidenceUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 13:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableRatio", wireType)
@@ -6716,6 +6747,25 @@ func (m *Load) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.ConcurrencyExcess = float32(math.Float32frombits(v))
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResidenceUs", wireType)
+			}
+			m.ResidenceUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResidenceUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 13:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableRatio", wireType)
