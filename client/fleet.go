@@ -179,12 +179,14 @@ func (f *fleet) beginFrame(now time.Time, selected *route, previous *balancer.Ba
 	return f.balancer.HedgeDelay(now), true
 }
 
-// allowHedgeLocked admits every hedge away from a stalled gateway, which moves load rather than
-// adding it. Any other hedge is speculative: an execution gets one, if the budget allows it and
+// allowHedgeLocked admits every hedge away from a stalled gateway while others answer, which moves load
+// rather than adding it. If none answers, such hedges need the budget. Any other hedge is speculative: an execution gets one, if the budget allows it and
 // the cluster is not shedding.
 func (f *fleet) allowHedgeLocked(now time.Time, slow *balancer.Backend, reason sendReason, callCount int) bool {
-	return f.balancer.IsStalled(now, slow) ||
-		(reason == reasonHedge && now.Sub(f.overloadedAt) >= overloadLifetime && f.hedgeBudget.Withdraw(now, callCount))
+	if f.balancer.IsStalled(now, slow) {
+		return f.balancer.HasPromptBackend(now) || f.hedgeBudget.Withdraw(now, callCount)
+	}
+	return reason == reasonHedge && now.Sub(f.overloadedAt) >= overloadLifetime && f.hedgeBudget.Withdraw(now, callCount)
 }
 
 func (f *fleet) allowRetry(now time.Time, callCount int) bool {

@@ -85,6 +85,23 @@ func TestSlowStorageCausesFewHedges(t *testing.T) {
 	})
 }
 
+// Behind a saturated link every gateway looks stalled, and hedges would keep the link saturated.
+func TestSlowLinkCausesFewHedges(t *testing.T) {
+	runWithCluster(t, 20, client.Config{}, func(t *testing.T, cluster *fakeCluster, db *client.Client) {
+		countFramesByGateway(t, cluster, db, 10)
+		cluster.network.SetLatency(1500*time.Millisecond, 0)
+		time.Sleep(time.Second)
+		runConcurrently(200, func(index int) {
+			time.Sleep(time.Duration(index) * 50 * time.Millisecond)
+			_, err := db.Get(client.WithAction(newTimeoutContext(t, 10*time.Second)), newKey(index))
+			expectError(t, err, client.ErrNotFound)
+		})
+		if hedgeCount := db.Stats().Hedges; hedgeCount > 30 {
+			t.Errorf("200 calls caused %d hedges, expected 5%% plus the floor", hedgeCount)
+		}
+	})
+}
+
 func TestLargeFrameIsHedgedOnlyFromStalledGateway(t *testing.T) {
 	runWithCluster(t, 2, client.Config{}, func(t *testing.T, cluster *fakeCluster, db *client.Client) {
 		value := make([]byte, 1<<20)

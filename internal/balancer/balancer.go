@@ -44,6 +44,8 @@ type Balancer struct {
 	probeIndex       int
 
 	latency latencyEstimator
+	// promptResponseAt is when a frame was last answered before it was overdue.
+	promptResponseAt time.Time
 	// meanCost averages recent reports. It stands in for a report that has expired.
 	meanCost   float64
 	meanCostAt time.Time
@@ -153,6 +155,9 @@ func (b *Balancer) Begin(now time.Time, frame *Frame, backend *Backend, callCoun
 // Complete ends frame with a response that refused refusedCount of its calls.
 func (b *Balancer) Complete(now time.Time, frame *Frame, load Load, refusedCount int) {
 	b.RecordReport(now, frame.backend, load)
+	if now.Sub(frame.sentAt) < b.HedgeDelay(now) {
+		b.promptResponseAt = now
+	}
 	if refusedCount == 0 {
 		b.latency.addSample(now, now.Sub(frame.sentAt))
 	} else {

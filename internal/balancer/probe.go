@@ -60,6 +60,12 @@ func (b *Balancer) IsStalled(now time.Time, backend *Backend) bool {
 		isWithin(now, backend.probedAt, stallLifetime)
 }
 
+// HasPromptBackend reports whether any backend has recently answered a frame in time. If none has, the
+// client's own link may be saturated. Every gateway then looks stalled, and hedges only add to the queue.
+func (b *Balancer) HasPromptBackend(now time.Time) bool {
+	return isWithin(now, b.promptResponseAt, reportLifetime)
+}
+
 // HedgeDelay returns the age at which a frame is overdue: well above the recent latency of all
 // backends, so that it rises with a fleet-wide overload.
 func (b *Balancer) HedgeDelay(now time.Time) time.Duration {

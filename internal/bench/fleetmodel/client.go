@@ -68,8 +68,14 @@ func (c *client) sendStage(a *action, isHedge bool) {
 
 func (c *client) allowHedge(a *action) bool {
 	m := c.model
-	return !m.variant.noHedges && (c.balancer.IsStalled(m.getTime(), a.previous) ||
-		(!a.hasHedged && m.now >= c.overloadedUntil && c.hedgeBudget.Withdraw(m.getTime(), a.callCount)))
+	switch now := m.getTime(); {
+	case m.variant.noHedges:
+		return false
+	case c.balancer.IsStalled(now, a.previous):
+		return c.balancer.HasPromptBackend(now) || c.hedgeBudget.Withdraw(now, a.callCount)
+	default:
+		return !a.hasHedged && m.now >= c.overloadedUntil && c.hedgeBudget.Withdraw(now, a.callCount)
+	}
 }
 
 func (m *model) findGateway(backend *balancer.Backend) *gateway {
