@@ -46,7 +46,7 @@ func (e *execution) sendAssignmentsLocked(now time.Time, view *view, assignments
 		taskIndexes[offset], operations[offset] = assignment.taskIndex, e.tasks[assignment.taskIndex].operation
 		offsets[assignment.nodeIndex]++
 	}
-	request := e.newStorageRequest(now)
+	request := e.newStorageRequest(now, view.clusterID)
 	start := 0
 	for nodeIndex, node := range view.nodes {
 		// Only the parts of fanned-out lookups can overflow one frame.
@@ -70,8 +70,9 @@ func countFittingOperations(operations []*wire.Operation) int {
 	return len(operations)
 }
 
-func (e *execution) newStorageRequest(now time.Time) *wire.Request {
+func (e *execution) newStorageRequest(now time.Time, clusterID uint64) *wire.Request {
 	request := &wire.Request{
+		ClusterId:        clusterID,
 		NamespaceId:      e.namespaceID,
 		Tenant:           e.request.Tenant,
 		ActionId:         e.request.ActionId,

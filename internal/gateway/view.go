@@ -139,7 +139,7 @@ func (g *Gateway) parseMembership(state *wire.ClusterState, previous *membership
 	for _, node := range state.Nodes {
 		if !node.IsRetired() {
 			members.nodeIndexes[node.Id] = int32(len(members.nodes))
-			members.nodes = append(members.nodes, g.reuseOrOpenNode(node, previous))
+			members.nodes = append(members.nodes, g.reuseOrOpenNode(node, previous, state.ClusterId))
 		}
 	}
 	for _, shard := range state.Shards {
@@ -152,7 +152,7 @@ func (g *Gateway) parseMembership(state *wire.ClusterState, previous *membership
 	return members
 }
 
-func (g *Gateway) reuseOrOpenNode(described *wire.Node, previous *membership) *storageNode {
+func (g *Gateway) reuseOrOpenNode(described *wire.Node, previous *membership, clusterID uint64) *storageNode {
 	if index := previous.findNode(described.Id); index != noNode && previous.nodes[index].address == described.Address {
 		return previous.nodes[index]
 	}
@@ -166,6 +166,6 @@ func (g *Gateway) reuseOrOpenNode(described *wire.Node, previous *membership) *s
 		}),
 		stopWatch: cancel,
 	}
-	g.startGoroutine(func() { g.watchLeadership(ctx, node) })
+	g.startGoroutine(func() { g.watchLeadership(ctx, node, clusterID) })
 	return node
 }

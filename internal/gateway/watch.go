@@ -77,11 +77,11 @@ func callWithTimeout(ctx context.Context, timeout time.Duration, channel *transp
 }
 
 // watchLeadership follows the shards that node leads, and announces the gateway to it.
-func (g *Gateway) watchLeadership(ctx context.Context, node *storageNode) {
+func (g *Gateway) watchLeadership(ctx context.Context, node *storageNode, clusterID uint64) {
 	var digest uint64
 	g.repeatPoll(ctx, "leadership", func() error {
 		wait := addJitter(leadershipWait)
-		request := &wire.WatchLeadershipRequest{KnownDigest: digest, MaxWaitMs: uint32(wait.Milliseconds()), GatewayId: g.id}
+		request := &wire.WatchLeadershipRequest{KnownDigest: digest, MaxWaitMs: uint32(wait.Milliseconds()), GatewayId: g.id, ClusterId: clusterID}
 		pollCtx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		if g.announcement.Err() == nil {

@@ -78,6 +78,10 @@ func (n *Node) handleExecute(call *transport.Call) {
 		call.Reply(&wire.Response{Failure: &wire.Result{Code: wire.CodeNotLeader}})
 		return
 	}
+	if err := n.checkClusterID(request.ClusterId); err != nil {
+		call.Reply(&wire.Response{Failure: wire.NewFailure(wire.CodeNotLeader, "%v", err)})
+		return
+	}
 	e := &execution{node: n, call: call, request: request, deadline: call.ReceivedAt.Add(request.Timeout())}
 	e.span = tracing.StartSpan(n.config.Tracer, "kvgate.storage/Execute", request, call.ReceivedAt)
 	// The controller must keep working during an overload.

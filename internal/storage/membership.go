@@ -27,6 +27,15 @@ func (n *Node) describeSelf() *wire.Node {
 	return &wire.Node{Id: n.id, Name: n.config.Name, Zone: n.config.Zone, Address: n.config.Address}
 }
 
+// checkClusterID rejects a gateway that has outlived its cluster, whose addresses another now uses.
+// Clients would otherwise discover it, and read and write in two clusters. 0 matches every cluster.
+func (n *Node) checkClusterID(clusterID uint64) error {
+	if ownID := n.ClusterState().GetClusterId(); clusterID != 0 && ownID != 0 && clusterID != ownID {
+		return fmt.Errorf("node belongs to cluster_id=%016x, not %016x; restart the gateway to move it", ownID, clusterID)
+	}
+	return nil
+}
+
 // runJoin registers this node's identity and address. It also tells a restarted node that its
 // identity was retired in the meantime.
 func (n *Node) runJoin() {

@@ -91,6 +91,10 @@ func (n *Node) handleWatchGateways(call *transport.Call, request *wire.WatchGate
 // handleWatchLeadership records the announcement on the reader goroutine, so that a withdrawal is
 // never overtaken by the announcement before it.
 func (n *Node) handleWatchLeadership(call *transport.Call, request *wire.WatchLeadershipRequest) {
+	if err := n.checkClusterID(request.ClusterId); err != nil {
+		call.Fail(err)
+		return
+	}
 	n.gateways.announce(call.Context(), request, time.Now())
 	started := n.spawn(func() {
 		leadership, changed := n.leadership.waitUntil(call, n.Done(), request.MaxWaitMs, func(leadership *wire.Leadership) bool {

@@ -1212,7 +1212,9 @@ type WatchLeadershipRequest struct {
 	// Empty for a gateway that is draining or not ready.
 	GatewayAddress string `protobuf:"bytes,3,opt,name=gateway_address,json=gatewayAddress,proto3" json:"gateway_address,omitempty"`
 	// Random per gateway process.
-	GatewayId     uint64 `protobuf:"fixed64,4,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
+	GatewayId uint64 `protobuf:"fixed64,4,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
+	// The gateway's cluster. A storage node of another one does not list the gateway.
+	ClusterId     uint64 `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1271,6 +1273,13 @@ func (x *WatchLeadershipRequest) GetGatewayAddress() string {
 func (x *WatchLeadershipRequest) GetGatewayId() uint64 {
 	if x != nil {
 		return x.GatewayId
+	}
+	return 0
+}
+
+func (x *WatchLeadershipRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
 	}
 	return 0
 }
@@ -3055,13 +3064,15 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\"y\n" +
 	"\x19WatchClusterStateResponse\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.kvgate.v1.ClusterStateR\x05state\x12-\n" +
-	"\x12topology_unchanged\x18\x02 \x01(\bR\x11topologyUnchanged\"\xa3\x01\n" +
+	"\x12topology_unchanged\x18\x02 \x01(\bR\x11topologyUnchanged\"\xc2\x01\n" +
 	"\x16WatchLeadershipRequest\x12!\n" +
 	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\x12\x1e\n" +
 	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\x12'\n" +
 	"\x0fgateway_address\x18\x03 \x01(\tR\x0egatewayAddress\x12\x1d\n" +
 	"\n" +
-	"gateway_id\x18\x04 \x01(\x06R\tgatewayId\"T\n" +
+	"gateway_id\x18\x04 \x01(\x06R\tgatewayId\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x05 \x01(\x06R\tclusterId\"T\n" +
 	"\n" +
 	"Leadership\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12.\n" +

@@ -940,6 +940,8 @@ type Request struct {
 	// 0 means MaxResponseBytes.
 	MaxResponseBytes uint32       `protobuf:"varint,8,opt,name=max_response_bytes,json=maxResponseBytes,proto3" json:"max_response_bytes,omitempty"`
 	Operations       []*Operation `protobuf:"bytes,9,rep,name=operations,proto3" json:"operations,omitempty"`
+	// Set by gateways. A storage node of another cluster executes nothing.
+	ClusterId uint64 `protobuf:"fixed64,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Set by a gateway a few times per second and storage node.
 	ConcurrencyReport *ConcurrencyReport `protobuf:"bytes,15,opt,name=concurrency_report,json=concurrencyReport,proto3" json:"concurrency_report,omitempty"`
 	// The W3C traceparent of the sender's span, only if that is sampled. An invalid one is ignored.
@@ -1039,6 +1041,13 @@ func (x *Request) GetOperations() []*Operation {
 		return x.Operations
 	}
 	return nil
+}
+
+func (x *Request) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
 }
 
 func (x *Request) GetConcurrencyReport() *ConcurrencyReport {
@@ -1563,7 +1572,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x14\n" +
 	"\x05final\x18\x02 \x01(\bR\x05final\x12)\n" +
 	"\x06result\x18\x03 \x01(\v2\x11.kvgate.v1.ResultR\x06result\x12?\n" +
-	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\"\xbc\x03\n" +
+	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\"\xdb\x03\n" +
 	"\aRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12!\n" +
 	"\fnamespace_id\x18\x02 \x01(\rR\vnamespaceId\x12\x1d\n" +
@@ -1576,7 +1585,10 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x12max_response_bytes\x18\b \x01(\rR\x10maxResponseBytes\x124\n" +
 	"\n" +
 	"operations\x18\t \x03(\v2\x14.kvgate.v1.OperationR\n" +
-	"operations\x12K\n" +
+	"operations\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\n" +
+	" \x01(\x06R\tclusterId\x12K\n" +
 	"\x12concurrency_report\x18\x0f \x01(\v2\x1c.kvgate.v1.ConcurrencyReportR\x11concurrencyReport\x12!\n" +
 	"\ftrace_parent\x18\x14 \x01(\tR\vtraceParent\"\x89\x01\n" +
 	"\bResponse\x12+\n" +

@@ -238,6 +238,7 @@ func (m *Request) CloneVT() *Request {
 	r.Priority = m.Priority
 	r.ActionInProgress = m.ActionInProgress
 	r.MaxResponseBytes = m.MaxResponseBytes
+	r.ClusterId = m.ClusterId
 	r.ConcurrencyReport = m.ConcurrencyReport.CloneVT()
 	r.TraceParent = m.TraceParent
 	if rhs := m.Operations; rhs != nil {
@@ -718,6 +719,9 @@ func (this *Request) EqualVT(that *Request) bool {
 				return false
 			}
 		}
+	}
+	if this.ClusterId != that.ClusterId {
+		return false
 	}
 	if !this.ConcurrencyReport.EqualVT(that.ConcurrencyReport) {
 		return false
@@ -1505,6 +1509,12 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.ClusterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
+		i--
+		dAtA[i] = 0x51
+	}
 	if len(m.Operations) > 0 {
 		for iNdEx := len(m.Operations) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Operations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2199,6 +2209,9 @@ func (m *Request) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ClusterId != 0 {
+		n += 9
 	}
 	if m.ConcurrencyReport != nil {
 		l = m.ConcurrencyReport.SizeVT()
@@ -3942,6 +3955,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConcurrencyReport", wireType)
@@ -6397,6 +6420,16 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConcurrencyReport", wireType)
