@@ -106,6 +106,7 @@ type Controller struct {
 	detector         detector
 	network          networkQueue
 	tenants          tenantTable
+	population       population
 	partitions       partitionTable
 }
 
@@ -126,10 +127,11 @@ func (c *Controller) Admit(now time.Time, ticket Ticket) Decision {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	decision, tenant, ticketFlow := c.decideLocked(now, &ticket)
+	cost := float64(ticket.Calls + ticket.Bytes/bytesPerCall)
+	c.population.recordRequest(tenant, &ticket, cost, decision.Admitted)
 	if !decision.Admitted {
 		return decision
 	}
-	cost := float64(ticket.Calls + ticket.Bytes/bytesPerCall)
 	ticketFlow.usage += cost
 	if !ticket.InProgress {
 		ticketFlow.starts.windowCount++
@@ -155,6 +157,7 @@ func (c *Controller) decideLocked(now time.Time, ticket *Ticket) (Decision, *ten
 		ticketFlow, shedding = tenant.getFlow(ticket.Priority), Shedding{}
 	}
 	shedding.Level = float32(ticketFlow.level)
+	shedding = shedding.Max(Shedding{Level: float32(c.population.common.getFlow(ticket.Priority).level)})
 	if reason := c.findRefusalLocked(ticket, tenant, shedding); reason != "" {
 		return Decision{Reason: reason, RetryAfter: min(RetryAfter+c.detector.getStandingDelay(), estimateLifetime), Shedding: shedding}, tenant, ticketFlow
 	}
@@ -199,9 +202,11 @@ func (c *Controller) advanceLocked(now time.Time) {
 	c.detector.closeWindow(now, outstandingCalls, c.network.computeError(&c.detector, c.partitions.callCount, outstandingCalls))
 	decay := math.Exp(-float64(elapsed) / float64(usageTimeConstant))
 	c.tenants.decayUsage(now, decay)
+	c.population.decayUsage(c.tenants.active, decay, elapsed)
 	c.partitions.decayUsage(decay)
 	c.detectSurgesLocked(elapsed)
 	if !c.detector.overloaded || c.config.Disabled {
+		c.population.healthyAt = now
 		if !c.network.isCongested() {
 			c.detector.recordHealthyUsage(c.partitions.callCount, elapsed)
 		}
@@ -214,6 +219,9 @@ func (c *Controller) advanceLocked(now time.Time) {
 			c.lastSheddingAt = now
 		}
 	})
+	if c.population.adjustLevels(now, step) {
+		c.lastSheddingAt = now
+	}
 	c.detector.overloaded = now.Sub(c.lastSheddingAt) < c.config.Interval
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -23,9 +24,11 @@ var modelEpoch = time.Unix(1_800_000_000, 0)
 
 // stream is the traffic of one tenant and priority. load is a multiple of modelCapacity.
 type stream struct {
-	tenant   string
-	priority int32
-	load     float64
+	tenant string
+	// tenantCount, unless 0, spreads the actions over that many tenants.
+	tenantCount int
+	priority    int32
+	load        float64
 	// partition is used by every action; 0 gives each action its own.
 	partition uint64
 	// alwaysInProgress marks even the first request of an action as in progress.
@@ -88,6 +91,9 @@ func (m *model) run(duration time.Duration, streams ...stream) []*streamStats {
 		for index, stream := range streams {
 			if m.random.Float64() < stream.load*modelCapacity*modelTick.Seconds() {
 				stats[index].offeredCount++
+				if stream.tenantCount > 0 {
+					stream.tenant += strconv.Itoa(m.random.IntN(stream.tenantCount))
+				}
 				m.submit(&modelAction{stats: stats[index], startedAt: m.now, ticket: Ticket{
 					Tenant: stream.tenant, Priority: stream.priority, ActionID: m.random.Uint64(),
 					Partition:  cmp.Or(stream.partition, m.random.Uint64()),

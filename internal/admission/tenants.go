@@ -18,6 +18,8 @@ type tenant struct {
 	lastSeenAt       time.Time
 	outstandingCalls int64
 	outstandingBytes int64
+	// demand is a decaying estimate of the offered load; see population.
+	demand float64
 	// flows is in descending order of priority.
 	flows [maxPriority - minPriority + 1]flow
 }
@@ -90,12 +92,16 @@ func (t *tenantTable) decayUsage(now time.Time, factor float64) {
 // its priority and above, over the tenant's weight. The lowest priority is therefore shed first.
 func (t *tenantTable) visitFlows(visit func(*flow, float64)) {
 	for _, entry := range t.active {
-		weight, usage := float64(max(t.weights[entry.name], 1)), 0.0
-		for index := range entry.flows {
-			if current := &entry.flows[index]; *current != (flow{}) {
-				usage += current.usage
-				visit(current, current.inflateShare(usage/weight))
-			}
+		entry.visitFlows(float64(max(t.weights[entry.name], 1)), visit)
+	}
+}
+
+func (t *tenant) visitFlows(weight float64, visit func(*flow, float64)) {
+	usage := 0.0
+	for index := range t.flows {
+		if current := &t.flows[index]; *current != (flow{}) {
+			usage += current.usage
+			visit(current, current.inflateShare(usage/weight))
 		}
 	}
 }
