@@ -222,7 +222,11 @@ func (c *Controller) advanceLocked(now time.Time) {
 	if c.population.adjustLevels(now, step) {
 		c.lastSheddingAt = now
 	}
-	c.detector.overloaded = now.Sub(c.lastSheddingAt) < c.config.Interval
+	if now.Sub(c.lastSheddingAt) >= estimateLifetime {
+		// The loop outlasts a dip of the levels. Otherwise the queue would have to reach the entry threshold
+		// again, and the usage until then would count as healthy.
+		c.detector.overloaded = false
+	}
 }
 
 func (c *Controller) visitFlowsLocked(visit func(*flow, float64)) {

@@ -15,6 +15,8 @@ const (
 	// The ratios of usage to healthyUsage between which the relief fades.
 	fullReliefRatio, noReliefRatio = 1.2, 1.6
 	healthyUsageSmoothing          = 2 * time.Second
+	// shortQueueExponent discounts the delay of a queue below MinQueuedCalls: by 16 at a quarter of it.
+	shortQueueExponent = 2
 	// minDelayRatio bounds the logarithm of an empty queue.
 	minDelayRatio = 1.0 / 16
 	// writeDelayDiscount scales a write's wait for its proposal, which includes one round of
@@ -127,7 +129,7 @@ func (d *detector) closeWindow(now time.Time, outstandingCalls int64, networkErr
 	}
 	// Calls that wait in socket buffers are not outstanding yet; Little's law gives their count.
 	queuedCalls := max(float64(outstandingCalls), throughput*d.targetDelay.Seconds()*math.Exp(windowError))
-	windowError = max(windowError+math.Log(min(queuedCalls/d.minQueuedCalls, 1)), math.Log(minDelayRatio))
+	windowError = max(windowError+shortQueueExponent*math.Log(min(queuedCalls/d.minQueuedCalls, 1)), math.Log(minDelayRatio))
 	if now.Sub(d.backlogAt) < d.interval {
 		windowError = max(windowError, d.entryError/2)
 	}

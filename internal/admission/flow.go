@@ -18,7 +18,7 @@ const (
 	minError = -2.5
 	// shareExponent spares light flows: one with half the heaviest flow's share is shed only above
 	// 2^shareExponent times the target delay. In equilibrium all shed flows have equal shares.
-	shareExponent = 3
+	shareExponent = 5
 	// shedShareBonus overstates the share of a flow that is already shed, so that a random peak of a
 	// quiet flow does not make it the heaviest.
 	shedShareBonus = 0.5

@@ -16,6 +16,9 @@ const (
 	// minBackgroundShare is the share of the node's CPUs that a job gets without a backlog.
 	minBackgroundShare                        = 1.0 / 48
 	backlogSublevelCount, urgentSublevelCount = 7, pressureSublevelCount - 1
+	// The backlog at the end of an overload is worked off slowly, so that latency returns to its baseline at once.
+	maxDebtSublevels    = 5
+	debtTimePerSublevel = time.Minute
 	// A job's share doubles this many times per memtable of writes that arrive while it is due.
 	flushDoublings, compactionDoublings = 5, 1.5
 )
@@ -31,6 +34,8 @@ type pacer struct {
 	// waiterCount counts the calls that wait for a flush.
 	waiterCount  atomic.Int64
 	isOverloaded atomic.Bool
+	// debtRepaidAt is the Unix time, in nanoseconds, from which the last overload excuses no backlog.
+	debtRepaidAt atomic.Int64
 	// flushingBytes and flushedBytes are the values of committedBytes at the start of the latest flush
 	// and of the latest finished one.
 	committedBytes, flushingBytes, flushedBytes atomic.Int64
@@ -52,12 +57,19 @@ func (p *pacer) countMemTablesSince(mark *atomic.Int64) float64 {
 // SetOverloaded tells the store whether its node sheds load. Flushes and compactions then take their
 // share of the CPUs, instead of only idle time, so that the overload leaves no backlog.
 func (s *Store) SetOverloaded(isOverloaded bool) {
-	s.pacer.isOverloaded.Store(isOverloaded)
+	if s.pacer.isOverloaded.Store(isOverloaded); isOverloaded {
+		s.pacer.debtRepaidAt.Store(time.Now().Add(time.Duration(min(s.pacer.measureBacklog(), maxDebtSublevels) * float64(debtTimePerSublevel))).UnixNano())
+	}
 }
 
 // HasBacklog reports whether compactions are well behind, which precedes write pressure.
 func (s *Store) HasBacklog() bool {
 	return s.pressure.status.Load().sublevelCount >= backlogSublevelCount
+}
+
+// measureBacklog returns the sublevels of level 0 beyond its compaction threshold, unflushed writes included.
+func (p *pacer) measureBacklog() float64 {
+	return float64(p.pressure.status.Load().sublevelCount-compactionSublevelCount) + p.countMemTablesSince(&p.flushedBytes)
 }
 
 // isUrgent reports whether a caller waits for the job, or writes are about to be refused.
@@ -71,10 +83,13 @@ func (p *pacer) isUrgent(isFlush bool) bool {
 
 // computeDutyCycle returns the fraction of the time for which a job may work. It can exceed 1.
 func (p *pacer) computeDutyCycle(isFlush bool) float64 {
-	status := p.pressure.status.Load()
 	doublings := flushDoublings * p.countMemTablesSince(&p.flushingBytes)
 	if !isFlush {
-		doublings = compactionDoublings * max(float64(status.sublevelCount-compactionSublevelCount)+p.countMemTablesSince(&p.flushedBytes), 0)
+		backlog := p.measureBacklog()
+		if !p.isOverloaded.Load() {
+			backlog -= max(float64(p.debtRepaidAt.Load()-time.Now().UnixNano())/float64(debtTimePerSublevel), 0)
+		}
+		doublings = compactionDoublings * max(backlog, 0)
 	}
 	return minBackgroundShare * float64(p.cpuCount) * math.Exp2(doublings)
 }

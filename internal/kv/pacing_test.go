@@ -60,3 +60,19 @@ func TestPacingSparesUrgentAndHarmlessWork(t *testing.T) {
 		}
 	}
 }
+
+func TestBacklogOfAnOverloadIsWorkedOffSlowly(t *testing.T) {
+	measureAfterOverload := func(age time.Duration) time.Duration {
+		return measurePause(t, compactionCategory, func(p *pacer) {
+			store := &Store{pacer: p}
+			p.pressure.publishStatus(1, compactionSublevelCount+4)
+			store.SetOverloaded(true)
+			store.SetOverloaded(false)
+			time.Sleep(age)
+		})
+	}
+	usual := measurePause(t, compactionCategory, func(*pacer) {})
+	if early, late := measureAfterOverload(0), measureAfterOverload(4*debtTimePerSublevel); early < usual*9/10 || late != 0 {
+		t.Errorf("pause=%s at the end of the overload and %s later, expected about %s and 0", early, late, usual)
+	}
+}
