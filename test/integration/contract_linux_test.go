@@ -30,7 +30,7 @@ func (c contractClient) expectResponse(expected, requestLine, body string, heade
 	method, path, _ := strings.Cut(requestLine, " ")
 	var response httpResponse
 	waitUntil(c.ctx, c.t, "a gateway accepts the request", func() bool {
-		response = c.send(httpRequest{method, path, body, headers})
+		response = c.send(httpRequest{method: method, path: path, body: body, headers: headers})
 		return !isRefusal(response.status)
 	})
 	actual := fmt.Sprint(response.status)

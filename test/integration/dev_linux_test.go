@@ -2,6 +2,8 @@ package integration
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -23,6 +25,7 @@ type devNode struct {
 	Address      string   `json:"address"`
 	AdminAddress string   `json:"admin_address"`
 	HTTPAddress  string   `json:"http_address"`
+	RedisAddress string   `json:"redis_address"`
 	DataDir      string   `json:"data_dir"`
 	Command      []string `json:"command"`
 }
@@ -35,6 +38,37 @@ type devCluster struct {
 	parent            *exec.Cmd
 	parentExited      <-chan struct{}
 	storage, gateways []*devNode
+	sidecars          []*devNode
+	security          devSecurity
+}
+
+// devSecurity is the zero value unless the cluster uses TLS.
+type devSecurity struct {
+	Credentials string `json:"credentials"`
+	CAFile      string `json:"ca_file"`
+	TokenFile   string `json:"token_file"`
+
+	token                     string
+	tlsConfig                 *tls.Config
+	tenantClient, adminClient *http.Client
+}
+
+func (s *devSecurity) loadCredentials(t *testing.T) {
+	token, err := os.ReadFile(s.TokenFile)
+	requireNoError(t, err)
+	authority, err := os.ReadFile(s.CAFile)
+	requireNoError(t, err)
+	certificate, err := tls.LoadX509KeyPair(filepath.Join(s.Credentials, "tls.crt"), filepath.Join(s.Credentials, "tls.key"))
+	requireNoError(t, err)
+	s.token, s.tlsConfig = strings.TrimSpace(string(token)), &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "node.kvgate.internal"}
+	s.tlsConfig.RootCAs.AppendCertsFromPEM(authority)
+	newClient := func(certificates ...tls.Certificate) *http.Client {
+		transport := httpTransport.Clone()
+		transport.TLSClientConfig = &tls.Config{RootCAs: s.tlsConfig.RootCAs, ServerName: s.tlsConfig.ServerName, Certificates: certificates}
+		t.Cleanup(transport.CloseIdleConnections)
+		return &http.Client{Transport: transport, Timeout: httpClient.Timeout}
+	}
+	s.tenantClient, s.adminClient = newClient(), newClient(certificate)
 }
 
 func startDev(ctx context.Context, t *testing.T, dataDirectory string, arguments ...string) *devCluster {
@@ -53,14 +87,22 @@ func startDev(ctx context.Context, t *testing.T, dataDirectory string, arguments
 		content, _ = os.ReadFile(manifestPath)
 		return content != nil && !slices.Equal(content, staleContent)
 	})
-	var manifest struct{ Nodes []*devNode }
+	var manifest struct {
+		Nodes    []*devNode
+		Security devSecurity
+	}
 	requireNoError(t, json.Unmarshal(content, &manifest))
+	if c.security = manifest.Security; c.security.CAFile != "" {
+		c.security.loadCredentials(t)
+	}
 	for _, node := range manifest.Nodes {
 		switch node.Role {
 		case "storage":
 			c.storage = append(c.storage, node)
 		case "gateway":
 			c.gateways = append(c.gateways, node)
+		case "sidecar":
+			c.sidecars = append(c.sidecars, node)
 		}
 	}
 	return c
@@ -151,7 +193,7 @@ func (c *devCluster) resumeNode(node *devNode) {
 
 // reportsFullReplication is the condition on which an operator continues a rolling restart.
 func (c *devCluster) reportsFullReplication(node *devNode) bool {
-	response := sendRequest(c.ctx, node.AdminAddress, httpRequest{method: http.MethodGet, path: "/v1/status"})
+	response := sendRequest(c.ctx, node.AdminAddress, httpRequest{method: http.MethodGet, path: "/v1/status", tlsClient: c.security.adminClient})
 	if response.status == statusNotSent || response.status == statusNoResponse || response.status == http.StatusServiceUnavailable {
 		return false
 	}
@@ -169,10 +211,15 @@ func (c *devCluster) reportsFullReplication(node *devNode) bool {
 }
 
 func (c *devCluster) isReady(node *devNode) bool {
-	return sendRequest(c.ctx, node.AdminAddress, httpRequest{method: http.MethodGet, path: "/readyz"}).status == http.StatusOK
+	return sendRequest(c.ctx, node.AdminAddress, httpRequest{method: http.MethodGet, path: "/readyz", tlsClient: c.security.adminClient}).status == http.StatusOK
 }
 
-// waitForFullReplication returns as soon as any node reports it. No storage node may be recovering then.
+// hasSpareNode reports whether a storage node can be without voters, so that its state does not affect the status.
+func (c *devCluster) hasSpareNode() bool {
+	return len(c.storage) > 3
+}
+
+// waitForFullReplication returns as soon as any node reports it. Without a spare node, none may be recovering then.
 func (c *devCluster) waitForFullReplication() {
 	var reporter *devNode
 	waitUntil(c.ctx, c.t, "a node reports full replication", func() bool {
@@ -187,7 +234,9 @@ func (c *devCluster) waitForFullReplication() {
 		return false
 	})
 	for _, node := range c.storage {
-		if !c.isReady(node) {
+		if c.hasSpareNode() {
+			waitUntil(c.ctx, c.t, node.Name+" is ready", func() bool { return c.isReady(node) })
+		} else if !c.isReady(node) {
 			c.t.Errorf("%s reported under_replicated_shard_count=0 while %s is not ready", reporter.Name, node.Name)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -32,6 +33,8 @@ type httpRequest struct {
 	method, path, body string
 	// headers are "Name: value" lines.
 	headers []string
+	// tlsClient is nil for plain HTTP.
+	tlsClient *http.Client
 }
 
 type httpResponse struct {
@@ -51,7 +54,11 @@ type singleUseBody struct {
 }
 
 func sendRequest(ctx context.Context, address string, request httpRequest) httpResponse {
-	outgoing, err := http.NewRequestWithContext(ctx, request.method, "http://"+address+request.path, nil)
+	sender, scheme := httpClient, "http://"
+	if request.tlsClient != nil {
+		sender, scheme = request.tlsClient, "https://"
+	}
+	outgoing, err := http.NewRequestWithContext(ctx, request.method, scheme+address+request.path, nil)
 	if err != nil {
 		panic(err)
 	}
@@ -62,7 +69,7 @@ func sendRequest(ctx context.Context, address string, request httpRequest) httpR
 		name, value, _ := strings.Cut(line, ": ")
 		outgoing.Header.Add(name, value)
 	}
-	response, err := httpClient.Do(outgoing)
+	response, err := sender.Do(outgoing)
 	if dialErr, ok := errors.AsType[*net.OpError](err); ok && dialErr.Op == "dial" {
 		return httpResponse{status: statusNotSent, body: err.Error()}
 	} else if err != nil {
@@ -154,6 +161,9 @@ func (c *fleetClient) send(request httpRequest) httpResponse {
 }
 
 func (c *fleetClient) sendTo(gateway *devNode, request httpRequest) httpResponse {
+	if request.tlsClient = c.security.tenantClient; request.tlsClient != nil {
+		request.headers = append(slices.Clip(request.headers), "Authorization: Bearer "+c.security.token)
+	}
 	response := sendRequest(c.ctx, gateway.HTTPAddress, request)
 	if err := response.checkProblem(); err != nil {
 		c.t.Errorf("%s %.200s: %v", request.method, request.path, err)

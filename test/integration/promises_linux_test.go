@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	promiseRoundCount = flag.Int("promises.rounds", 1, "how often TestPromisesOverHTTP injects each fault; every second round adds a demotion")
+	promiseRoundCount = flag.Int("promises.rounds", 1, "how often a promise check injects each fault; over HTTP, every second round adds a demotion")
 	promiseSeed       = flag.Uint64("promises.seed", 1, "seed of the operations, the order of the faults and their victims")
 )
 
@@ -46,8 +46,7 @@ func TestPromisesOverHTTP(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(*promiseRoundCount)*testTimeout)
 	defer cancel()
-	record := &promiseRecord{startedAt: time.Now(), events: map[string]map[string][]keyEvent{}, counts: map[string]int{}}
-	record.devCluster = startDev(ctx, t, t.TempDir(), "--gateways", "3", "--shards", "6")
+	record := newPromiseRecord(startDev(ctx, t, t.TempDir(), "--gateways", "3", "--shards", "6"))
 	run := promiseRun{record, rand.New(rand.NewPCG(*promiseSeed, 0))}
 	run.waitForFullReplication()
 	func() {
@@ -57,7 +56,7 @@ func TestPromisesOverHTTP(t *testing.T) {
 			run.injectEachFault(round)
 		}
 	}()
-	run.checkRecord()
+	run.checkRecord("write status 429", "write status 503", "write status 504", "fenced writes", "scan continuations", "expiries")
 }
 
 // startClients repeats each operation in its own goroutine until stop is called or the test fails.
@@ -134,6 +133,9 @@ func (r promiseRun) requireUnderReplicated(downNode *devNode) {
 }
 
 func (r promiseRun) stopStorage(victim *devNode, signal syscall.Signal) {
+	if r.hasSpareNode() {
+		r.waitUntilVoter(victim)
+	}
 	r.stopNodes(signal, victim)
 	r.requireUnderReplicated(victim)
 	r.waitForService()
@@ -145,6 +147,9 @@ func (r promiseRun) restartStorage(victim *devNode, signal syscall.Signal) {
 }
 
 func (r promiseRun) pauseStorage(victim *devNode) {
+	if r.hasSpareNode() {
+		r.waitUntilVoter(victim)
+	}
 	r.pauseNode(victim)
 	defer r.resumeNode(victim)
 	r.requireUnderReplicated(victim)
@@ -319,7 +324,8 @@ func (r promiseRun) putBatch(random *rand.Rand) {
 }
 
 // checkRecord repeats a sample of the writes, reads every partition and checks every key's history.
-func (r promiseRun) checkRecord() {
+// The run must have had each of requiredCounts.
+func (r promiseRun) checkRecord(requiredCounts ...string) {
 	recheckCounts := map[int]int{}
 	for _, index := range r.random.Perm(len(r.writes)) {
 		if write := r.writes[index]; !r.t.Failed() && recheckCounts[write.response.status] < maxRecheckCount {
@@ -327,9 +333,18 @@ func (r promiseRun) checkRecord() {
 			r.recheckWrite(write)
 		}
 	}
+	for _, rechecks := range r.rechecks {
+		for _, index := range r.random.Perm(len(rechecks))[:min(len(rechecks), maxRecheckCount)] {
+			rechecks[index]()
+		}
+	}
 	partitions := map[string]bool{}
 	for _, write := range r.writes {
-		partitions[write.partition] = !strings.HasPrefix(write.partition, "ttl-")
+		partitions[write.partition] = !strings.Contains(write.request.path, "/"+ttlKeyPrefix)
+	}
+	for partition := range r.events {
+		// These have keys without events, and their clients recheck them.
+		partitions[partition] = !strings.HasPrefix(partition, cachedPartitionPrefix) && !strings.HasPrefix(partition, redisKeyPrefix)
 	}
 	for index := range partitionCount {
 		partitions[fmt.Sprintf("append-batch-%d", index)] = true
@@ -349,7 +364,7 @@ func (r promiseRun) checkRecord() {
 		}
 	}
 	r.t.Logf("writes=%d, rechecked by status=%v, counts=%v", len(r.writes), recheckCounts, r.counts)
-	for _, name := range []string{"write status 429", "write status 503", "write status 504", "fenced writes", "scan continuations", "expiries"} {
+	for _, name := range requiredCounts {
 		if r.counts[name] == 0 && !r.t.Failed() {
 			r.t.Errorf("the run had no %s, so it did not check that promise", name)
 		}

@@ -18,6 +18,7 @@ const (
 	partitionCount = 12
 	keyPrefix      = "/v1/kv/default/"
 	counterKey     = "counter"
+	ttlKeyPrefix   = "ttl-"
 	// clockResolution covers the rounding of replicated time and of a TTL to milliseconds.
 	clockResolution = 2 * time.Millisecond
 	// maxExpiryDelay covers the documented lag of replicated time, which is the delay of a heartbeat.
@@ -49,6 +50,27 @@ type promiseRecord struct {
 	events map[string]map[string][]keyEvent // By partition and sort key.
 	writes []*loggedWrite
 	counts map[string]int
+	// rechecks repeat, by kind, checks of earlier SDK and Redis writes.
+	rechecks map[string][]func()
+}
+
+func newPromiseRecord(cluster *devCluster) *promiseRecord {
+	return &promiseRecord{
+		fleetClient: fleetClient{devCluster: cluster}, startedAt: time.Now(),
+		events: map[string]map[string][]keyEvent{}, counts: map[string]int{}, rechecks: map[string][]func(){},
+	}
+}
+
+func (r *promiseRecord) addRecheck(kind string, recheck func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.rechecks[kind] = append(r.rechecks[kind], recheck)
+	r.counts[kind]++
+}
+
+// isRunning ends the retry loops of a test that has failed or timed out.
+func (r *promiseRecord) isRunning() bool {
+	return r.ctx.Err() == nil && !r.t.Failed()
 }
 
 func (r *promiseRecord) readClock() time.Duration {
@@ -290,24 +312,31 @@ func (r *promiseRecord) runRandomOperation(random *rand.Rand) {
 
 // checkExpiry follows one key until it has expired. All nodes share the test's clock.
 func (r *promiseRecord) checkExpiry(random *rand.Rand) {
+	r.followExpiringKey(random, "ttl-"+strconv.Itoa(random.IntN(partitionCount)), func(partition, sortKey string) (string, bool) {
+		response := r.sendUntilDefinite(httpRequest{method: http.MethodGet, path: keyPrefix + partition + "/" + sortKey})
+		return response.body, response.status == http.StatusNotFound
+	})
+}
+
+func (r *promiseRecord) followExpiringKey(random *rand.Rand, partition string, readKey func(partition, sortKey string) (value string, isAbsent bool)) {
 	const ttl = 400 * time.Millisecond
-	partition, sortKey := "ttl-"+strconv.Itoa(random.IntN(partitionCount)), strconv.FormatUint(random.Uint64(), 36)
+	sortKey := ttlKeyPrefix + strconv.FormatUint(random.Uint64(), 36)
 	write := newWrite(random, http.MethodPut, partition, "/"+sortKey+"?ttl="+ttl.String())
 	if r.executeWrite(random, write); write.response.status != http.StatusOK {
 		return
 	}
 	for absentCount := 0; absentCount < 2*len(r.gateways) && r.ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		start := r.readClock()
-		response := r.sendUntilDefinite(httpRequest{method: http.MethodGet, path: keyPrefix + partition + "/" + sortKey})
-		isAbsent, end := response.status == http.StatusNotFound, r.readClock()
-		switch {
+		value, isAbsent := readKey(partition, sortKey)
+		switch end := r.readClock(); {
+		case !r.isRunning():
 		case isAbsent && end < write.event.start+ttl-clockResolution:
 			r.t.Errorf("TTL: %s was absent %s after its put started at %s", write.request.path, end-write.event.start, write.event.start)
 		case isAbsent:
 			absentCount++
 			continue
-		case absentCount > 0 || response.body != write.request.body:
-			r.t.Errorf("TTL: %s returned %v after absent_count=%d", write.request.path, response, absentCount)
+		case absentCount > 0 || value != write.request.body:
+			r.t.Errorf("TTL: %s returned value=%q after absent_count=%d", write.request.path, value, absentCount)
 		case start > write.event.end+ttl+maxExpiryDelay:
 			r.t.Errorf("TTL: %s was present %s after its put ended at %s", write.request.path, start-write.event.end, write.event.end)
 		default:
