@@ -2,7 +2,6 @@ package integration
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -18,7 +17,7 @@ import (
 const (
 	cachedPartitionPrefix = "cached-"
 	// operationsPerPartition makes the clients move to a new partition often, so that its load into the cache races with writes.
-	operationsPerPartition = 150
+	operationsPerPartition = 30
 	// fillerKeyCount exceeds the number of keys that a range delete removes one by one.
 	fillerKeyCount = 300
 	// uncachedValueBytes exceeds the largest value that the partition cache holds.
@@ -182,9 +181,9 @@ func (w *sdkWorkload) checkOutcome(requestID, partition string, expected client.
 
 // generateValue returns content that differs at every offset, so that a misplaced fragment changes its checksum.
 func generateValue(random *rand.Rand, sizeBytes int) []byte {
-	value := make([]byte, 0, sizeBytes+8)
+	value := make([]byte, 0, sizeBytes+13)
 	for word := random.Uint64(); len(value) < sizeBytes; word++ {
-		value = binary.BigEndian.AppendUint64(value, word)
+		value = strconv.AppendUint(value, word, 32)
 	}
 	return value[:sizeBytes]
 }
@@ -216,30 +215,42 @@ func (w *sdkWorkload) putAtomically(random *rand.Rand, partition string, sortKey
 		}})
 }
 
-// buildGets adds absent keys that no cache has seen, which make the storage node load the whole partition.
-func buildGets(random *rand.Rand, partition string, sortKeys []string) *client.Batch {
-	var batch client.Batch
+// addGets follows the gets of sortKeys with absent keys that no cache has seen. Those of partition make the
+// storage node load all of it, and those of other partitions leave time for a commit during the read.
+func addGets(random *rand.Rand, batch *client.Batch, partition string, sortKeys []string) *client.Batch {
 	for _, sortKey := range sortKeys {
 		batch.Get(client.Key{Partition: partition, Sort: sortKey})
 	}
 	for range []int{0, 3, 16}[random.IntN(3)] {
 		batch.Get(client.Key{Partition: partition, Sort: "absent-" + strconv.FormatUint(random.Uint64(), 36)})
 	}
-	return &batch
+	for range []int{0, 500}[random.IntN(2)] {
+		batch.Get(client.Key{Partition: "absent-" + strconv.FormatUint(random.Uint64(), 36)})
+	}
+	return batch
 }
 
-// readKeys records a batch of gets, in which a repeated key must not go backwards. It returns the last version read.
+// readKeys records a batch with a scan of the counter and then gets. A repeated key must not go backwards.
+// It returns the last version read.
 func (w *sdkWorkload) readKeys(random *rand.Rand, partition string, sortKeys []string) (version uint64) {
 	start := w.readClock()
-	results, err := w.clients[random.IntN(len(w.clients))].Do(w.ctx, buildGets(random, partition, sortKeys))
+	var batch client.Batch
+	batch.ScanPage(partition, client.ScanOptions{Prefix: counterKey})
+	results, err := w.clients[random.IntN(len(w.clients))].Do(w.ctx, addGets(random, &batch, partition, sortKeys))
 	if err != nil {
 		w.t.Errorf("batch of gets: %v", err)
+		return 0
 	}
 	versions := map[string]uint64{}
-	for index, result := range results {
+	for _, item := range results[0].Items {
+		versions[item.SortKey] = item.Version
+	}
+	if isIndefiniteError(results[0].Err) {
+		time.Sleep(5 * time.Millisecond)
+	}
+	for index, result := range results[1:] {
 		switch {
-		case isIndefiniteError(result.Err) || !w.isRunning():
-			time.Sleep(time.Millisecond)
+		case isIndefiniteError(result.Err) || w.ctx.Err() != nil:
 		case result.Err != nil && !errors.Is(result.Err, client.ErrNotFound), index >= len(sortKeys) && result.Err == nil:
 			w.t.Errorf("get %d of %s/%v: version=%d, error=%v", index, partition, sortKeys, result.Version, result.Err)
 		case index < len(sortKeys):
@@ -262,7 +273,8 @@ func (w *sdkWorkload) checkSnapshot(random *rand.Rand, partition string) {
 		return
 	}
 	if len(page.Items) != 0 && (len(page.Items) != 2 || !slices.Equal(page.Items[0].Value, page.Items[1].Value)) {
-		w.t.Errorf("atomic batch: a page of %s has items=%.200v, expected two equal values or none", partition, page.Items)
+		w.t.Errorf("atomic batch: a page of %s has item_count=%d, the first with version=%d, expected two equal values or none",
+			partition, len(page.Items), page.Items[0].Version)
 	}
 	for _, item := range page.Items {
 		w.addRead(partition, item.SortKey, start, string(item.Value), item.Version)
@@ -287,7 +299,7 @@ func (w *sdkWorkload) selectPartition(random *rand.Rand) string {
 func (w *sdkWorkload) runRandomOperation(random *rand.Rand) {
 	partition := w.selectPartition(random)
 	register := client.Key{Partition: partition, Sort: registerSortKeys[random.IntN(len(registerSortKeys))]}
-	value := generateValue(random, []int{8, 8, 8, 8, 8, 8, 2 << 10, uncachedValueBytes}[random.IntN(8)])
+	value := generateValue(random, []int{13, 13, 13, 13, 13, 13, 2 << 10, uncachedValueBytes}[random.IntN(8)])
 	switch choice := random.IntN(20); {
 	case choice < 10:
 		sortKeys := make([]string, 3+random.IntN(4))
@@ -340,7 +352,7 @@ func (w *sdkWorkload) accessLargeValue(random *rand.Rand) {
 func (w *sdkWorkload) checkExpiry(random *rand.Rand) {
 	w.followExpiringKey(random, w.selectPartition(random), func(partition, sortKey string) (value string, isAbsent bool) {
 		err := w.repeatUntilDefinite(func() error {
-			results, err := w.clients[0].Do(w.ctx, buildGets(random, partition, []string{sortKey}))
+			results, err := w.clients[0].Do(w.ctx, addGets(random, &client.Batch{}, partition, []string{sortKey}))
 			if err != nil {
 				return err
 			}
