@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	promiseRoundCount = flag.Int("promises.rounds", 1, "how often a promise check injects each fault; over HTTP, every second round adds a demotion")
+	promiseRoundCount = flag.Int("promises.rounds", 1, "how often TestPromisesOverHTTP injects each fault; every second round adds a demotion")
 	promiseSeed       = flag.Uint64("promises.seed", 1, "seed of the operations, the order of the faults and their victims")
 )
 

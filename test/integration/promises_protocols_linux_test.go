@@ -15,7 +15,10 @@ import (
 	"time"
 )
 
-var promiseSecure = flag.Bool("promises.secure", true, "run TestPromisesOverSDKAndRedis with TLS and tokens")
+var (
+	promiseSecure     = flag.Bool("promises.secure", true, "run TestPromisesOverSDKAndRedis with TLS and tokens")
+	promiseFaultCount = flag.Int("promises.faults", 4, "faults in TestPromisesOverSDKAndRedis; every 10 include each kind and take 1.5 GiB of disk space")
+)
 
 // maxSplitShardCount keeps the drains of a long run short.
 const maxSplitShardCount = 100
@@ -26,7 +29,7 @@ func TestPromisesOverSDKAndRedis(t *testing.T) {
 	if testing.Short() {
 		t.Skip("its large values need the test process at full speed")
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(*promiseRoundCount)*testTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(1+*promiseFaultCount/10)*testTimeout)
 	defer cancel()
 	cluster := startDev(ctx, t, t.TempDir(), "--storage", "4", "--gateways", "3", "--sidecars", "2", "--shards", "3",
 		"--secure="+strconv.FormatBool(*promiseSecure))
@@ -37,7 +40,7 @@ func TestPromisesOverSDKAndRedis(t *testing.T) {
 			slices.Repeat([]func(*rand.Rand){sdk.runRandomOperation}, 4),
 			slices.Repeat([]func(*rand.Rand){run.runRandomOperation, sdk.accessLargeValue, redis.accessCounter, redis.checkPipelines}, 2),
 			[]func(*rand.Rand){sdk.checkExpiry, redis.advanceAlternatingKeys, redis.checkAlternatingKeys, run.splitRandomShard, run.advanceDrain}))()
-		for range *promiseRoundCount {
+		for run.addCount("faults", 0) < *promiseFaultCount && !t.Failed() {
 			run.injectFaultsDuringReconfiguration()
 		}
 		waitUntil(ctx, t, "a split and two drains have completed", func() bool {
@@ -50,14 +53,15 @@ func TestPromisesOverSDKAndRedis(t *testing.T) {
 
 func (r promiseRun) injectFaultsDuringReconfiguration() {
 	faults := map[string]func(victim *devNode){
-		"kill":       func(victim *devNode) { r.restartStorage(victim, syscall.SIGKILL) },
-		"terminate":  func(victim *devNode) { r.restartStorage(victim, syscall.SIGTERM) },
-		"pause":      r.pauseStorage,
-		"older copy": r.restoreOlderCopy,
-		"empty disk": r.eraseDisk,
-		"gateways":   r.interruptGateways,
-		"sidecars":   r.interruptSidecars,
-		"kill all":   r.killAllNodes,
+		"kill":           func(victim *devNode) { r.restartStorage(victim, syscall.SIGKILL) },
+		"terminate":      func(victim *devNode) { r.restartStorage(victim, syscall.SIGTERM) },
+		"pause":          r.pauseStorage,
+		"pause majority": r.pauseMajority,
+		"older copy":     r.restoreOlderCopy,
+		"empty disk":     r.eraseDisk,
+		"gateways":       r.interruptGateways,
+		"sidecars":       r.interruptSidecars,
+		"kill all":       r.killAllNodes,
 		"kill source or target of the move": func(*devNode) {
 			victim := r.storage[3*r.random.IntN(2)]
 			r.stopNodes(syscall.SIGKILL, victim)
@@ -67,7 +71,7 @@ func (r promiseRun) injectFaultsDuringReconfiguration() {
 	}
 	names := slices.Sorted(maps.Keys(faults))
 	for _, index := range r.random.Perm(len(names)) {
-		if r.t.Failed() {
+		if r.t.Failed() || r.addCount("faults", 0) == *promiseFaultCount {
 			return
 		}
 		// Nodes 1 and 2 are alone in their zones, so no drain takes their replicas.
@@ -103,6 +107,15 @@ func (r promiseRun) advanceDrain(*rand.Rand) {
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
+}
+
+// pauseMajority outlasts the sidecar's timeout of 2 s, so that Redis writes have unknown outcomes.
+func (r promiseRun) pauseMajority(*devNode) {
+	for _, node := range r.storage[1:3] {
+		r.pauseNode(node)
+		defer r.resumeNode(node)
+	}
+	time.Sleep(2500 * time.Millisecond)
 }
 
 func (r promiseRun) interruptSidecars(*devNode) {
