@@ -107,3 +107,41 @@ Reading the changes since the first check found two bugs in that commit which th
 
 Both findings of the repeat are fixed, each with its regression test: a cached get that follows an uncached read is read again if a
 commit came in between, and the margin for a TTL's start includes the heartbeat's round trip.
+
+## The SDK, the Redis protocol and TLS
+
+`integration.TestPromisesOverSDKAndRedis` adds SDK and Redis clients to the same record and checker. Its cluster has four storage
+nodes, two sidecars and TLS. One client splits a random shard every second or so, and another drains the two nodes of one zone in turn.
+Besides the faults above it kills the source or the target of a move, pauses a majority for 2.5 s, and kills and pauses the sidecars.
+
+```sh
+go test ./test/integration -v -run PromisesOverSDKAndRedis                                # 4 faults, about 25 s on 2 CPUs
+go test ./test/integration -v -run PromisesOverSDKAndRedis -promises.seed 2 -promises.faults 20 -promises.secure=false
+```
+
+Each check was tried with a bug planted in the servers, through `GOFLAGS=-overlay`. All 14 failed the test.
+
+| Promise | Check | Planted bugs |
+| --- | --- | --- |
+| A cached partition is current | Batches of gets race with puts, atomic batches and both kinds of range delete, on a new partition every 30 operations | A commit leaves the partition stale; a load ignores a concurrent commit; a range delete keeps the cache |
+| TTL in a cached partition | As over HTTP, through such batches | A cached row loses its expiry |
+| Reads of one key in a batch are in order | A scan, then gets of the same key | Cache hits are not read again after a commit |
+| A fragmented write is whole on every replica | Checksums of values of up to 4 MiB, across leader changes | Followers change one byte of a fragment |
+| An atomic batch is whole, and a page is a snapshot | Two keys that are only written together | A batch sometimes omits one write |
+| Versions increase across a split | The linearization search | A child restarts its versions |
+| SDK request IDs, refusals and outcomes | Timeouts from 2 ms, then a retry or a resolve; lookups and retries after the last fault | No record for native IDs; a refusal after proposing, which an HTTP client reported first |
+| `KVGATE.ONCE` | Contended `HINCRBY` counters, with resends through the other sidecar | No record for Redis writes |
+| A pipeline keeps each key's order | Every reply to `APPEND` and `GET`, and the final value. `OUTCOMEUNKNOWN` is resolved by its ID and index | A command overtakes an earlier one; a wrong index |
+| `MGET` across partitions is atomic | A writer sets one of two keys and then deletes the other, so both are never absent | One read instead of two |
+
+Not covered: backup and restore, which `backup_test.go` checks; `MULTI`; and a pipeline whose connection is lost, because nothing can
+decide its writes.
+
+Wrong guesses in this check:
+
+- The first workload missed both races in the cache, whose windows last microseconds. Half of the batches now also read 500 absent
+  partitions, which stretches the window. The bug in the batch order still needs a run of several rounds of faults.
+- The first run reported a status of 0 while a node was down. That node had returned empty during a drain, and by the logs its shards
+  had been repaired on the drain's target, so it had no voter. With a spare node, a victim must now be a voter before it is stopped.
+- Four runs of 36 faults at once filled the disk and were abandoned. With large values, the logs, copies and quarantined directories take
+  about 1.5 GiB per 10 faults.
