@@ -47,6 +47,9 @@ type health struct {
 	failed    chan struct{}
 	// isRetrying is set by a background error that can end without a restart.
 	isRetrying atomic.Bool
+	// isClosing ends the pacing of reads. Close waits for Pebble's pass over the statistics of all tables,
+	// which would otherwise take backgroundRetryDelay for each.
+	isClosing atomic.Bool
 }
 
 func newHealth(options Options) *health {
@@ -77,7 +80,9 @@ func (h *health) guardFS(fs vfs.FS) vfs.FS {
 			time.Sleep(backgroundRetryDelay)
 		}
 		if failure := h.getFailure(); failure != nil && isInRetryLoop(operation.Kind, failure) {
-			time.Sleep(backgroundRetryDelay)
+			if operation.Kind == errorfs.OpGetDiskUsage || !h.isClosing.Load() {
+				time.Sleep(backgroundRetryDelay)
+			}
 			return failure
 		}
 		// Pebble syncs its directory once for a new manifest and the marker that names it. A power loss

@@ -291,6 +291,7 @@ func (s *Store) Close() error {
 	}
 	s.background.Wait()
 	s.rowCache.entries.Reset() // Its memory is not garbage collected.
+	s.health.isClosing.Store(true)
 	return s.db.Close()
 }
 
