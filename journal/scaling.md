@@ -93,3 +93,52 @@ replicas. The drill now loses the node in the zone that it later cuts off.
 At 120 nodes the burst's goodput was only 150 of 480 actions/s, and four spikes of refusals came with no fault at that moment. A guess is the hottest
 key's leader, since the busiest machines were at 90% CPU; it was not confirmed. Within seconds of the configuration push the metadata leader changed and the
 controller moved 137 leaderships. The controller sends the whole cluster state to every node at once, which may have delayed its heartbeats.
+
+## Why the fleet did not recover
+
+That drill's logs showed leader transfers in every 10 s after the push, and a baseline p99 that alternated between seconds.
+
+**The controller shares a machine with client traffic**, and a third of the actions touch any given node. Each round decoded 12,000 replica reports and the
+whole cluster state, and then planned for 22 to 37 ms, with 100 ms between rounds while anything moved. A configuration sent 120 copies of the whole state, and the
+peers pushed it to each other again. Reports now omit unchanged replicas, states travel as deltas, and rounds are spaced by their planning time.
+This cause is inferred from the code and the logs. The later runs had 2-core storage nodes, on which the old build also survived a push at 480 actions/s (p99 313 ms against 287 ms, the
+former from 11 of 20 generators), so the gain of these changes by themselves is not measured.
+
+On those machines the push and the loss of a node caused no spike, and the burst failed in other ways:
+
+| Build | 120 storage nodes | Result |
+| --- | --- | --- |
+| Queue delay only | 40 gateways, rising load | Goodput 1,324 at 1,320 actions/s, 188 at 2,400 and 6 at 3,360. The queue was in the tunnels, so the servers saw none |
+| Plus the shortest round trip to the next hop | 40 gateways, 20 generators, burst of 2,400 | Goodput 579, 28,000 timeouts. 2 to 5% of the actions failed for 35 s afterwards |
+| The median instead, and a budget for all hedges | The same | Stopped: at 120 actions/s the generators' own tunnels were saturated |
+| The same | 20 gateways, 40 generators, burst of 1,200 | Goodput 191, 7,657 timeouts. Recovery 6 s, and 0, 0 and 2.9 s after the push, the node and the zone |
+| Plus a level common to all tenants | 48 nodes, 16 gateways, rising load | Goodput 515 to 606 from 720 to 1,920 actions/s, no timeout |
+
+- **400 tenants defeated shedding.** A tenant's level depends on its usage in the last 250 ms. A gateway sees each tenant once or twice a second, so the usage was
+  nearly 0 whenever a new action arrived, and mostly actions under way were refused. Every burst scenario on one machine has 4 tenants. In the admission model with 1,000 tenants at
+  3 times the capacity, goodput is 0.75 without the common level and 0.91 with it; with the queue in the network, 0.04 and 0.96.
+- Wrong guess: that the shortest round trip was the wrong statistic. The median may be better, but the tenants hid the difference, and the two were not compared afterwards.
+- The common level applies only while no tenant dominates. Measured by admitted usage, a bursting tenant took 150 ms to dominate, and 1.8% of the quiet tenants'
+  actions were refused. Counting refused requests, and an action's first request 8 times, brought that to 0.
+- **Hedges fed a slow client link.** Behind it every gateway looks stalled, and hedges away from a stalled gateway had no budget. In virtual time 200 calls on a slow link caused 197
+  hedges, and now under 30.
+- Not built: shedding in the SDK for its own link.
+
+## A gateway that outlived its cluster
+
+Five clusters were started on the addresses of an earlier one, and two of its gateways were left running. All five reported wrong answers. The old gateways had announced themselves to the
+new nodes, clients discovered them, and they sent each request to whichever cluster their old shard map pointed at. Requests and announcements now carry the cluster ID.
+
+## Stalls under load
+
+An fsync counted as stalled after 1 s of wall time. Now blocked time is counted in the node's own ticks, and the timeout grows with its scheduling delay and its peers' blocked time.
+Admission's overload flag was rejected as the signal, because a stalled disk can raise it. In the simulation, 3 s fsyncs on all nodes cause no stall, and 2,000 new seeds passed.
+On real processes it is unconfirmed: with 10,000 clients on 8 cores and a memory file system neither build reported a stall, and the new one still saw 42 changes of a peer's state against 4.
+
+## Packets per action, on 2-core nodes
+
+Capacity kept from 3 to 120 nodes was 33% (14% on one core). A build with a fifth of the heartbeats, and 60 ms before a read asks the second voter, ran beside the normal one on 48 other nodes.
+At 8 actions/s per node it sent 13% fewer TCP segments and used 6% less CPU per call; its highest goodput was 645 against 606 actions/s. That is not worth a failover of 1 s, so it was not kept.
+
+The hottest key was not the limit on these machines: the busiest node served twice the mean number of calls, and the gateways saturated first. Reads at followers were not built. A leader
+answers from its applied state, which may lag a follower's, so its own reads would have to wait for the commit index.
