@@ -142,3 +142,11 @@ At 8 actions/s per node it sent 13% fewer TCP segments and used 6% less CPU per 
 
 The hottest key was not the limit on these machines: the busiest node served twice the mean number of calls, and the gateways saturated first. Reads at followers were not built. A leader
 answers from its applied state, which may lag a follower's, so its own reads would have to wait for the commit index.
+
+## 870 machines
+
+The first start failed: the command reached the machines seconds apart, and `init` found a node of the previous cluster. The second start is the run in `docs/scaling.md`.
+
+The history check failed in 3 of 3,513 shared partitions. One has a read that ended 101 ms before the write of its value began, which no store can cause, and 134 reads end before their
+write begins by some amount. All three disappear when the same files are merged with a clock error of 100 ms. The other two were not traced. Generators should measure their
+clock offsets instead of assuming a bound.
