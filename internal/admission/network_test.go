@@ -6,7 +6,7 @@ import (
 )
 
 func TestQueueInNetworkIsShed(t *testing.T) {
-	const burstDuration = 3 * time.Minute
+	const burstDuration = time.Minute
 	m := newModel(Config{}, 1)
 	m.queuesInNetwork, m.roundTrip = true, time.Millisecond
 	m.run(5*time.Second, stream{load: 0.5})
