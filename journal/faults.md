@@ -112,3 +112,32 @@ At commit 4d3a0d6, two of 10,010 runs failed.
   seals a segment that ends before offset 256, and the harness assumed records up to there. That run's disk is gone, so this is the only
   cause that the code allows, not an observed one. The harness now reads where the records end, and still requires the report.
   Its first version also spared the last record of a sealed segment, whose damage recovery does report; that record is a target again.
+
+## The fourth campaign
+
+Five `faults` runs at a time, on 6 vCPUs each. None had a violation, and one failed.
+
+| Seed | Commit | Faults | Checked operations | Slowest service resume | Slowest replication restore |
+| --- | --- | --- | --- | --- | --- |
+| 601 | ff81059 | 106 | 1,057,792 | 1,704 ms | 11.7 s |
+| 602, TLS | ff81059 | 97 | 1,072,548 | 1,659 ms | 16.3 s |
+| 603 | ff81059 | 106 | 1,061,202 | 1,691 ms | 5.5 s |
+| 604 | ff81059 | 97 | 1,094,836 | 1,930 ms | 16.8 s |
+| 605, failed | ff81059 | 95 | 1,082,873 | 1,443 ms | 14.6 s, then a timeout |
+| 606 | 403b806 | 107 | 1,068,663 | 2,027 ms | 7.3 s |
+| 607 | 403b806 | 103 | 1,058,037 | 1,677 ms | 5.4 s |
+| 608 | 403b806 | 104 | 1,055,861 | 1,127 ms | 6.1 s |
+| 609, TLS | 403b806 | 104 | 1,051,987 | 2,073 ms | 4.4 s |
+| 610 | 403b806 | 111 | 1,056,080 | 1,159 ms | 4.1 s |
+
+**Seed 605, `corrupt-sstable`: a node took 30 s to quarantine 296 damaged tables.** Every restore above 10 s was that fault, at about
+0.1 s per table. After corruption the store delays each read by 100 ms, because Pebble's statistics job retries in a busy loop. But one
+pass of that job visits every table without statistics, which after a start is all of them, and `Close` waits for the pass. At that rate
+a node with 100,000 tables would have needed almost three hours. Reads are no longer delayed once the store is closing.
+`kv.TestCloseAfterCorruptionHasNoDelayPerTable` took 3.9 s of virtual time for 40 tables before the change. In seed 607, replication
+was restored 4.3 s after damage to 302 tables.
+
+Seeds 606 to 610 had run for about a minute on ff81059, with no failure, when they were stopped and started again with the fix.
+
+The simulation at 403b806, seeds 600001 to 610000, had no failure in 21,600,592 checked operations. Its recovery time was
+0.25 s at the median, 2.0 s at p99 and 10.5 s at most (seed 607761, not analyzed).

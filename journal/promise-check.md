@@ -145,3 +145,11 @@ Wrong guesses in this check:
   had been repaired on the drain's target, so it had no voter. With a spare node, a victim must now be a voter before it is stopped.
 - Four runs of 36 faults at once filled the disk and were abandoned. With large values, the logs, copies and quarantined directories take
   about 1.5 GiB per 10 faults.
+
+No completed run found a violation in the product; the five longest during development had 94 faults. At 403b806, on 2 CPUs:
+
+| Test | Seed | Faults | Splits | Drains | Events |
+| --- | --- | --- | --- | --- | --- |
+| SDK and Redis, TLS | 41 | 20 | 27 | 12 | 26,459 |
+| SDK and Redis, without TLS | 42 | 10 | 15 | 6 | 14,243 |
+| HTTP | 43 | 9 | | | 22,880 |
