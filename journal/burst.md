@@ -132,7 +132,7 @@ they do not prove the change. The cause of the 40 elections in `burst-5m` was no
 | `GOMAXPROCS` 2 against 10 on the 2 storage CPUs | Baseline p99 148 and 132 ms, against 143 and 116 ms |
 | `burst-lifo` with 3 gateway CPUs and a baseline at full capacity | Concurrency ratio 5.4, but a queue delay of 3 ms at a utilization of 0.37. The generator lagged |
 
-## Open
+## What was open before pacing
 
 - `burst-5m` with the adaptive timeout, three runs on 8 cores: no election, but two did not recover. `burst-1s` has not been rerun.
 - The capacity search of `burst` stops at 221 actions/s on 32 cores, although the same cluster then serves 760 to 1,050. Find out
@@ -144,3 +144,37 @@ they do not prove the change. The cause of the 40 elections in `burst-5m` was no
 - In a write burst the level oscillates with a period of about 2 s. The wait for a proposal shows the backlog late.
 - With 300 writes per action, goodput is 0.05 to 0.34, and refusals at the baseline load can return 20 to 35 s after the burst.
   An earlier controller, with the geometric mean as its signal, had 99 elections there.
+
+## After pacing
+
+The low capacity and the slow recoveries had one main cause, flushes and compactions at full speed; see [pacing.md](pacing.md).
+Single runs on 32 cores unless stated, with bursts of 10 to 20 s.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Gateways report their average concurrency over the fleet's mean, worth 2 ms of score | Ratio 1.25, and 1.26 with no burst | 1.12 and 1.08. At 6 ms, 1.07 and 1.09 |
+| Storage enforces its level less ln 2, so gateways and the SDK refuse first | Refusal p99 40 ms | 7.6 ms. This run also had the row above, and one bursting tenant |
+| Entry at 1.5 ms for 20 ms, not 5 ms for 50 ms | Quiet p99 630 ms | 510 ms, with refusals at the baseline load. Rejected |
+| A tenant whose new actions surge is shed at once | Quiet p99 630 ms | 210 ms. This run also had two more scheduler slots |
+| Storage target 0.25 ms, not 0.5 ms | Quiet p99 210 ms, goodput 1.31 | 130 ms, 1.07 |
+| Share exponent 5, not 3 | Quiet success 99.73 to 99.97% | 100%, at half the load |
+
+- The first version of the excess added a constant to every report. Since the mean cost fades, that broke ties by age, and a client
+  test failed in 6 of 150 runs. It is now added after the blend, and 200 runs passed.
+- With the lower target the level overshot, fell to 0 and ended the overload. The queue then had to stand at 5 ms again, and the load
+  meanwhile counted as healthy, which raised the target: admitted p99 was 1.8 s. The loop now stays armed for 1 s. One later run still
+  had 1.2 s, so that is at most part of the cause.
+- "Elections" of 16 and 32 were leader transfers after the preload, when write pressure made nodes report slow disks. Pressure now
+  counts only while most peers have none, and the count starts with the burst.
+- Closed-loop Redis clients were refused with 16 calls outstanding. A short queue's delay is now discounted by its square. That has not
+  been checked against the case that showed it.
+
+## Open
+
+- Isolated slow periods restart the recovery measure: `burst-writes` did not recover in either full-length run, and `burst-repeated` took
+  29.5 s. With events logged, most slow periods coincided with a storage node's garbage collection, often with the generator's too. In
+  three runs one came about 30 s after the burst, which suggests a timer or a connection age. It was not traced.
+- The first search on a fresh virtual machine found 600 and 636 actions/s, and a second one 1,214. First touches of guest memory are the
+  suspect.
+- The onset of a burst of all tenants still sets the refusal p99. It cannot be told from the backlog after a pause by its rate alone.
+- The variants have one seed each, and `burst-2x`, `burst-1s`, `burst-5m` and `burst-hot-partition` were not rerun on this code.

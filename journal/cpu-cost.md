@@ -75,10 +75,27 @@ Saturated, on 8 vCPUs with 100 actions outstanding, in alternating 6 s runs (act
 - **Measuring CPU per call at a fixed rate.** The processes expand into idle cores, so two builds show the same cost until they
   saturate. The first round of experiments was wasted on that.
 
+## The second round
+
+Saturated on 32 vCPUs with 200 actions outstanding, in thousands of calls/s, three rounds. The host was busy in the first and quiet in the last,
+and the variants of a round ran in two groups, so compare within a column.
+
+| Variant | `chat` | `flat` | Verdict |
+| --- | --- | --- | --- |
+| With the partition cache and pacing | 677, 762, 890 | 1,239, 1,435, 1,581 | |
+| Heap on transparent huge pages | 769, 810, 916 | 1,367, 1,686, 1,589 | Kept. It also shortens the gap after a kill |
+| 12 shards instead of 48 | 768, 941, 951 | 1,424, 1,527, 1,618 | Kept as four per node, now that shards split |
+| Profile-guided optimization | 807, 867, 881 | | Nothing in the quiet round, and it doubles the build. Not kept |
+| No compression in level 0, 16 KiB blocks | 814, 878, 889 | | Nothing in the quiet round. Not kept |
+| Value separation from 512 B | 848, 947, 927 | | About 4%. Not kept: it adds a file type that the fault tests do not cover |
+
+[reads.md](reads.md) has the attempts on frames and confirmations, and [row-cache.md](row-cache.md) the partition cache. Together the kept
+changes give 1.5 times the baseline, and an action costs about 7.6 ms against the budget of 4.8 ms. No single item is left that is large enough.
+Before the last two changes a storage node spent 22% in apply, 19% in system calls, 15% in compaction and 12% in reads.
+
 ## What to try next
 
-Memory latency dominates: a skip list hop or a hash lookup is a cache miss and, in a VM, a nested page walk.
-
-1. A filter of the keys in the memtables, so that most seeks skip them.
-2. Evaluating conditions and increments on the leader only, so that followers write blind.
-3. A cache of whole partitions, and validating shared keys at the gateway, which would remove two of three frames to storage.
+1. Value separation, with fault tests for its files.
+2. Evaluating conditions and increments on the leader only, so that followers write blind (6% of a node).
+3. Serving scans of a partition's newest rows from the cache (4%).
+4. Splitting by load only where it helps to balance. At 10,000 calls/s per shard, a busy small cluster will split back to many small entries.

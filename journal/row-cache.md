@@ -29,3 +29,13 @@ CPU (the 30% above is from another machine). In saturated `chat` runs of 6 s, wi
 with it, which is inside the noise. Transparent huge pages in the guest gained about 5%.
 
 The lesson is that locality matters more than the number of instructions, so the partition cache is the next thing to try.
+
+## Whole partitions
+
+A request that misses with three or more gets of one partition reads all of it, up to 32 rows and 16 KiB per get, into three arrays
+without pointers. Later gets are a binary search, absent keys need no entry, and values are not copied. Commits update it in place
+under the same epochs. A partition that is too large leaves a marker, so that it is not read again for as few gets.
+
+With a warm cache, reads fell from 18% to 12% of a storage node's CPU. Saturated `chat` on 12 shared cores went from 345,000 to 363,000 calls/s
+in one pair of runs. That is again less than expected: the first access to each partition still misses the processor's caches several times.
+The larger gain should be on cold data, where an action makes a few sequential reads instead of 250 seeks; it was not measured. Scans do not use it.

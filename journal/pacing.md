@@ -1,0 +1,40 @@
+# Flushes and compactions against requests
+
+## Problem
+
+With two CPUs per storage node and `chat` at about half its saturated rate, action p50 was 18 ms. Every 25 s it rose to 90 ms or more,
+for 1 s (a flush) or 7 s (a flush and a compaction), and actions were refused. All nodes apply the same writes, so they do this together.
+It held the capacity search of `burst` down and restarted its recovery measure. An earlier attempt at pacing (e274d65) had been dropped
+because a noisy machine showed no gain; that was a wrong conclusion.
+
+## Options
+
+600 actions/s for 45 s on the layout of `burst`, one run each. Repeats of one variant differ by up to a factor of 2 in p99.
+
+| Variant | Scheduler slots for 2 CPUs | p50 / p99, ms |
+| --- | --- | --- |
+| Full speed | 2 | 46 / over 1% refused |
+| Sleeps, starting at 1/24 of the CPUs and doubling with the backlog | 2 | 37 / 188 |
+| The same | 4 | 29 / 157 |
+| Sleeps, starting at 1/48 | 4 | 25 / 86 |
+| The job's thread in `SCHED_IDLE` | 4 | 23 / 85 and 21 / 73 |
+| Sleeps from 1/12, and the thread at nice 10 | 4 | 23 / 61 |
+
+Kernel priority is as good or better, but an unprivileged thread cannot raise its priority again. A job that became urgent would stay
+starved, and so would the whole process while that thread held a lock or delayed a collection. A `sched_yield` before each block gives
+most of the effect and can stop at any time. With one CPU per node, the baseline p99 was 65 to 71 ms with it (164 ms in a cold first run), 61 ms
+with nice 10 added, and 53 and 65 ms with `SCHED_IDLE`.
+
+## Choice
+
+- A job sleeps between slices of 300 µs. Its share starts at 1/48 of the CPUs and doubles with its backlog, so it settles at the rate of the writes.
+- It yields before each block, unless the node sheds load. Then it must take its share, or the burst would be served on credit.
+- The backlog at the end of an overload is excused, and shrinks by one sublevel a minute. This was not measured by itself.
+- Nothing is paced on an idle store, while a caller waits for the flush, or just before writes would be refused.
+- A storage node has two more scheduler slots than CPUs. A thread in `fdatasync` keeps its slot for a while: under overload two CPUs were 80% busy
+  with two slots, and 90% with four.
+
+## What remains
+
+Garbage collection. Marking costs 30 to 45 ms of CPU although the heap has only about 65,000 objects, and it occupies every slot. The Raft
+log's entry cache had held most of the objects, and is now bounded by count. With cgo, Pebble's memory would be outside the heap.
