@@ -148,5 +148,5 @@ answers from its applied state, which may lag a follower's, so its own reads wou
 The first start failed: the command reached the machines seconds apart, and `init` found a node of the previous cluster. The second start is the run in `docs/scaling.md`.
 
 The history check failed in 3 of 3,513 shared partitions. One has a read that ended 101 ms before the write of its value began, which no store can cause, and 134 reads end before their
-write begins by some amount. All three disappear when the same files are merged with a clock error of 100 ms. The other two were not traced. Generators should measure their
+write begins by some amount. All three disappear when the same files are merged with a clock error of 100 ms. The second involves the same generator, 114 ms apart from another. The third is a scan 102 ms after a range delete; other operations show its two generators about 60 ms behind and 45 ms ahead, but at other times, so that is no proof. Generators should measure their
 clock offsets instead of assuming a bound.
