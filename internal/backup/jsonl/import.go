@@ -186,11 +186,13 @@ func (i *importer) collectBlocks(ctx context.Context, dispatched <-chan *dispatc
 	for next := range dispatched {
 		select {
 		case <-next.written:
-			i.result.ImportedCount += next.lineCount
-			i.result.NextLine = max(i.result.NextLine, next.nextLineNumber)
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			if next.pendingTaskCount.Load() > 0 {
+				return context.Cause(ctx)
+			}
 		}
+		i.result.ImportedCount += next.lineCount
+		i.result.NextLine = max(i.result.NextLine, next.nextLineNumber)
 	}
 	return nil
 }
@@ -203,13 +205,15 @@ func (i *importer) runLane(ctx context.Context, lane <-chan laneTask) error {
 			next := <-lane
 			lines, blocks = append(lines, next.lines...), append(blocks, next.block)
 		}
-		if err := i.writeLines(ctx, lines); err != nil {
-			return err
-		}
+		// A batch that fails in a later block may have finished the earlier ones.
+		unwrittenNumber, err := i.writeLines(ctx, lines)
 		for _, written := range blocks {
-			if written.pendingTaskCount.Add(-1) == 0 {
+			if written.nextLineNumber <= unwrittenNumber && written.pendingTaskCount.Add(-1) == 0 {
 				close(written.written)
 			}
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -42,7 +43,7 @@ func (i *importer) resolveNamespace(ctx context.Context, current *line) error {
 	rejection, isChecked := i.namespaceErrors[current.namespace]
 	if !isChecked {
 		read := &wire.Operation{Type: wire.OpGet, PartitionKey: current.put.PartitionKey}
-		err := i.executeOperations(ctx, current.namespace, []*wire.Operation{read})
+		_, err := i.executeOperations(ctx, current.namespace, []*wire.Operation{read})
 		if failure, ok := errors.AsType[rejectionError](err); ok && failure.result.Code != wire.CodeUnauthenticated {
 			rejection = err
 		} else if err != nil {
@@ -61,7 +62,8 @@ type rowKey struct {
 }
 
 // writeLines sends only the last line of each key in a batch, so that a retry cannot reorder a key's lines.
-func (i *importer) writeLines(ctx context.Context, lines []*line) error {
+// It returns the number of the first line that may not be written, or math.MaxInt64.
+func (i *importer) writeLines(ctx context.Context, lines []*line) (unwrittenNumber int64, err error) {
 	slices.SortStableFunc(lines, func(a, b *line) int { return cmp.Compare(a.namespace, b.namespace) })
 	for len(lines) > 0 {
 		puts := make([]*wire.Operation, 0, min(len(lines), batchLineCount))
@@ -70,25 +72,36 @@ func (i *importer) writeLines(ctx context.Context, lines []*line) error {
 		for ; count < min(len(lines), batchLineCount) && sizeBytes < batchBytes && lines[count].namespace == lines[0].namespace; count++ {
 			current := lines[count]
 			sizeBytes += current.put.PayloadBytes()
-			key := rowKey{string(current.put.PartitionKey), string(current.put.SortKey)}
+			key := getRowKey(current.put)
 			if index, isRepeated := indexes[key]; isRepeated {
 				puts[index] = current.put
 			} else {
 				indexes[key], puts = len(puts), append(puts, current.put)
 			}
 		}
-		if err := i.executeOperations(ctx, lines[0].namespace, puts); err != nil {
-			return fmt.Errorf("write the batch from line %d: %w", lines[0].number, err)
+		if unfinished, err := i.executeOperations(ctx, lines[0].namespace, puts); err != nil {
+			unwrittenNumber = math.MaxInt64
+			for index, current := range lines {
+				if index >= count || slices.Contains(unfinished, puts[indexes[getRowKey(current.put)]]) {
+					unwrittenNumber = min(unwrittenNumber, current.number)
+				}
+			}
+			return unwrittenNumber, fmt.Errorf("write the batch from line %d: %w", unwrittenNumber, err)
 		}
 		i.progress.AddCounts(backup.Counts{RowCount: int64(count), StoredBytes: int64(sizeBytes)})
 		lines = lines[count:]
 	}
-	return nil
+	return math.MaxInt64, nil
+}
+
+func getRowKey(put *wire.Operation) rowKey {
+	return rowKey{string(put.PartitionKey), string(put.SortKey)}
 }
 
 // executeOperations repeats the operations that may yet succeed. A write keeps the request ID that the
-// executor gave it, so a delayed attempt cannot overwrite a later line.
-func (i *importer) executeOperations(ctx context.Context, namespace string, operations []*wire.Operation) error {
+// executor gave it, so a delayed attempt cannot overwrite a later line. With an error it returns the
+// operations that may not have succeeded.
+func (i *importer) executeOperations(ctx context.Context, namespace string, operations []*wire.Operation) ([]*wire.Operation, error) {
 	deadline := time.Now().Add(i.RetryTimeout)
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		request := &wire.Request{Namespace: namespace, Priority: importPriority, Operations: operations}
@@ -102,19 +115,19 @@ func (i *importer) executeOperations(ctx context.Context, namespace string, oper
 			case result.Code.IsRefusal() || result.Code == wire.CodeOutcomeUnknown || result.Code == wire.CodeDeadlineExceeded:
 				failed, failure = append(failed, operation), result
 			default:
-				return cmp.Or[error](context.Cause(ctx), rejectionError{result})
+				return operations, cmp.Or[error](context.Cause(ctx), rejectionError{result})
 			}
 		}
 		if operations = failed; len(failed) == 0 {
-			return nil
+			return nil, nil
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("%w after retries for %s: %s", backup.ErrUnavailable, i.RetryTimeout, rejectionError{failure}.Error())
+			return operations, fmt.Errorf("%w after retries for %s: %s", backup.ErrUnavailable, i.RetryTimeout, rejectionError{failure}.Error())
 		}
 		select {
 		case <-time.After(max(failure.RetryAfter(), delay/2) + rand.N(delay/2)):
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			return operations, context.Cause(ctx)
 		}
 	}
 }
