@@ -166,8 +166,7 @@ Single runs on 32 cores unless stated, with bursts of 10 to 20 s.
   had 1.2 s, so that is at most part of the cause.
 - "Elections" of 16 and 32 were leader transfers after the preload, when write pressure made nodes report slow disks. Pressure now
   counts only while most peers have none, and the count starts with the burst.
-- Closed-loop Redis clients were refused with 16 calls outstanding. A short queue's delay is now discounted by its square. That has not
-  been checked against the case that showed it.
+- Closed-loop Redis clients were refused with 16 calls outstanding. A short queue's delay is now discounted by its square. That case then had no refusal in one run.
 
 ## Open
 
