@@ -94,8 +94,7 @@ func newPebbleOptions(options Options, health *health, pacer *pacer, scheduler *
 		EventListener: &pebble.EventListener{
 			BackgroundError: health.handleBackgroundError,
 			DataCorruption:  health.handleCorruption,
-			FlushBegin:      func(pebble.FlushInfo) { pacer.recordFlushStart(); lowerPriority() },
-			CompactionBegin: func(pebble.CompactionInfo) { lowerPriority() },
+			FlushBegin:      func(pebble.FlushInfo) { pacer.recordFlushStart() },
 			FlushEnd: func(pebble.FlushInfo) {
 				pacer.recordFlushEnd()
 				pressure.requestSample()
@@ -109,7 +108,6 @@ func newPebbleOptions(options Options, health *health, pacer *pacer, scheduler *
 	pebbleOptions.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, IndexBlockSize: 64 << 10, FilterPolicy: bloom.FilterPolicy(10)}
 	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 
-	applyExperiments(pebbleOptions)
 	experimental := &pebbleOptions.Experimental
 	// A flushable ingestion is recorded only in the write-ahead log, so it would not be durable.
 	experimental.DisableIngestAsFlushable = func() bool { return true }
