@@ -89,7 +89,7 @@ and the variants of a round ran in two groups, so compare within a column.
 | No compression in level 0, 16 KiB blocks | 814, 878, 889 | | Nothing in the quiet round. Not kept |
 | Value separation from 512 B | 848, 947, 927 | | About 4%. Not kept: it adds a file type that the fault tests do not cover |
 
-[reads.md](reads.md) has the attempts on frames and confirmations, and [row-cache.md](row-cache.md) the partition cache. Together the kept
+Commit 5d2569b has the last two variants, and d30a58c removes them. [reads.md](reads.md) has the attempts on frames and confirmations, and [row-cache.md](row-cache.md) the partition cache. Together the kept
 changes give 1.5 times the baseline, and an action costs about 7.6 ms against the budget of 4.8 ms. No single item is left that is large enough.
 Before the last two changes a storage node spent 22% in apply, 19% in system calls, 15% in compaction and 12% in reads.
 

@@ -25,6 +25,8 @@ starved, and so would the whole process while that thread held a lock or delayed
 most of the effect and can stop at any time. With one CPU per node, the baseline p99 was 65 to 71 ms with it (164 ms in a cold first run), 61 ms
 with nice 10 added, and 53 and 65 ms with `SCHED_IDLE`.
 
+Commit 5d2569b has the priority variants, and d30a58c removes them.
+
 ## Choice
 
 - A job sleeps between slices of 300 µs. Its share starts at 1/48 of the CPUs and doubles with its backlog, so it settles at the rate of the writes.
