@@ -137,7 +137,7 @@ func (d *detector) closeWindow(now time.Time, outstandingCalls int64, networkErr
 		d.delayError, d.standingSince = math.Log(minDelayRatio), time.Time{}
 		return
 	}
-	d.delayError += (windowError - d.delayError) * float64(elapsed) / float64(elapsed+delaySmoothing)
+	d.delayError = updateAverage(d.delayError, windowError, elapsed, delaySmoothing)
 
 	switch isDue := now.Sub(d.standingSince) >= d.interval; {
 	case max(windowError, d.delayError) < d.entryError:
@@ -161,5 +161,10 @@ func (d *detector) computeRelief(usage float64) float64 {
 }
 
 func (d *detector) recordHealthyUsage(usage float64, elapsed time.Duration) {
-	d.healthyUsage += (usage - d.healthyUsage) * float64(elapsed) / float64(elapsed+healthyUsageSmoothing)
+	d.healthyUsage = updateAverage(d.healthyUsage, usage, elapsed, healthyUsageSmoothing)
+}
+
+// updateAverage returns the moving average after a sample that covers elapsed.
+func updateAverage(average, sample float64, elapsed, timeConstant time.Duration) float64 {
+	return average + (sample-average)*float64(elapsed)/float64(elapsed+timeConstant)
 }

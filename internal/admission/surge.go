@@ -30,9 +30,9 @@ type startRate struct {
 func (r *startRate) closeWindow(elapsed time.Duration, isHealthy bool) {
 	sample := float64(r.windowCount) / elapsed.Seconds()
 	r.windowCount = 0
-	r.recent += (sample - r.recent) * float64(elapsed) / float64(elapsed+startSmoothing)
+	r.recent = updateAverage(r.recent, sample, elapsed, startSmoothing)
 	if isHealthy {
-		r.usual += (sample - r.usual) * float64(elapsed) / float64(elapsed+healthyUsageSmoothing)
+		r.usual = updateAverage(r.usual, sample, elapsed, healthyUsageSmoothing)
 	}
 }
 

@@ -57,8 +57,11 @@ func (p *pacer) countMemTablesSince(mark *atomic.Int64) float64 {
 // SetOverloaded tells the store whether its node sheds load. Flushes and compactions then take their
 // share of the CPUs, instead of only idle time, so that the overload leaves no backlog.
 func (s *Store) SetOverloaded(isOverloaded bool) {
-	if s.pacer.isOverloaded.Store(isOverloaded); isOverloaded {
-		s.pacer.debtRepaidAt.Store(time.Now().Add(time.Duration(min(s.pacer.measureBacklog(), maxDebtSublevels) * float64(debtTimePerSublevel))).UnixNano())
+	s.pacer.isOverloaded.Store(isOverloaded)
+	if isOverloaded {
+		debtSublevels := min(s.pacer.measureBacklog(), maxDebtSublevels)
+		repaymentTime := time.Duration(debtSublevels * float64(debtTimePerSublevel))
+		s.pacer.debtRepaidAt.Store(time.Now().Add(repaymentTime).UnixNano())
 	}
 }
 

@@ -62,8 +62,9 @@ func (n *Node) samplePressure() {
 	if hasPressure || n.log.SyncAge() > congestedSyncAge || n.admission.QueueDelay(time.Now()) > congestedQueueDelay {
 		history.congestedUntil = now + congestionMemory
 	}
-	history.overloaded.Store(now < n.stall.starvedUntil || time.Since(n.admission.LastSheddingAt()) < overloadMemory)
-	n.store.SetOverloaded(time.Since(n.admission.LastSheddingAt()) < admission.RetryAfter)
+	sheddingAge := time.Since(n.admission.LastSheddingAt())
+	history.overloaded.Store(now < n.stall.starvedUntil || sheddingAge < overloadMemory)
+	n.store.SetOverloaded(sheddingAge < admission.RetryAfter)
 	if n.store.HasBacklog() {
 		n.admission.ObserveBacklog(time.Now())
 	}
