@@ -29,8 +29,8 @@ type Batch struct {
 	childStates []*wire.ShardState
 	// redisWorkBytes is the cost of the last Redis program.
 	redisWorkBytes int
-	// discardsEntries makes the commit delete every stored row and record of the shard.
-	discardsEntries bool
+	// discard is nil unless the batch discards an unfinished restore.
+	discard *discard
 }
 
 // NewBatch returns an empty batch. A shard has at most one batch at a time.
@@ -175,10 +175,7 @@ func (b *Batch) writeTo(batch *pebble.Batch) error {
 	if err := b.writeDiscard(batch); err != nil {
 		return err
 	}
-	err := b.view.pendingRows.replay(
-		func(prefix []byte) error { return b.writePrefixDeletion(batch, prefix) },
-		func(key []byte, pending row) error { return b.writeRow(batch, key, pending) })
-	if err != nil {
+	if err := b.writeOverlay(batch, b.view.pendingRows); err != nil {
 		return err
 	}
 	for key, encoded := range b.view.pendingRecords {
@@ -198,12 +195,21 @@ func (b *Batch) writeTo(batch *pebble.Batch) error {
 	return writeMessage(batch, encodeStateKey(b.state.Shard.ShardId), b.state)
 }
 
+func (b *Batch) writeOverlay(batch *pebble.Batch, changes *overlay) error {
+	return changes.replay(
+		func(prefix []byte) error { return b.writePrefixDeletion(batch, prefix) },
+		func(key []byte, pending row) error { return b.writeRow(batch, key, pending) })
+}
+
 func (b *Batch) writeRow(batch *pebble.Batch, key []byte, pending row) error {
 	b.cacheUpdate.changeRow(key, pending)
 	return pending.writeTo(batch, key)
 }
 
 func (b *Batch) writePrefixDeletion(batch *pebble.Batch, prefix []byte) error {
+	if bytes.Equal(prefix, allRowsPrefix) {
+		return nil // writeDiscard has deleted this shard's part of them.
+	}
 	var keys [][]byte
 	end := getPrefixEnd(prefix)
 	next, err := b.view.visitRows(prefix, end, maxPointDeletions, func(key []byte, _ row) {

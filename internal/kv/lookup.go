@@ -79,7 +79,7 @@ func (s *recordSearch) run(v *view) error {
 	if s.id.Kind == wire.RequestIDNative {
 		first, last = max(first, s.id.Hash), min(last, s.id.Hash)
 	}
-	if first > last {
+	if first > last || v.hidesStoredRecords {
 		return nil
 	}
 	first = s.id.getPosition(first, s.shardRange)

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -46,7 +44,7 @@ func (b *Batch) applyRestoreStep(operation *wire.Operation) (*wire.Result, error
 	isOwnBackup := current.GetBackupId() == step.BackupId
 	switch {
 	case step.GetLock() != nil:
-		return b.lockForRestore(step.BackupId, step.GetLock()), nil
+		return b.lockForRestore(step.BackupId, step.GetLock())
 	case step.GetUnlock() && isOwnBackup:
 		b.state.Restore = &wire.RestoreState{BackupId: step.BackupId}
 	case step.GetCancel():
@@ -67,38 +65,24 @@ func (b *Batch) applyRestoreStep(operation *wire.Operation) (*wire.Result, error
 
 // lockForRestore raises the version counter, so a delayed copy of the step cannot lock the shard again
 // after the restore.
-func (b *Batch) lockForRestore(backupID uint64, lock *wire.RestoreLock) *wire.Result {
+func (b *Batch) lockForRestore(backupID uint64, lock *wire.RestoreLock) (*wire.Result, error) {
 	state := b.state
 	switch current := state.Restore; {
 	case current.GetLocked() && current.BackupId == backupID:
-		return &wire.Result{}
+		return &wire.Result{}, nil
 	case current.GetLocked() && current.BackupId == lock.DiscardedBackupId:
-		b.discardsEntries, b.view.pendingRows, b.view.pendingRecords = true, nil, nil
+		if err := b.discardEntries(); err != nil {
+			return nil, err
+		}
 	case current.GetLocked():
-		return wire.NewFailure(wire.CodeConditionFailed, "shard_id=%d is locked for backup_id=%016x", state.Shard.ShardId, current.BackupId)
+		return wire.NewFailure(wire.CodeConditionFailed, "shard_id=%d is locked for backup_id=%016x", state.Shard.ShardId, current.BackupId), nil
 	case state.LastVersion > lock.ExpectedLastVersion:
-		return wire.NewFailure(wire.CodeConditionFailed, "a client has written to shard_id=%d since it was found empty", state.Shard.ShardId)
+		return wire.NewFailure(wire.CodeConditionFailed, "a client has written to shard_id=%d since it was found empty", state.Shard.ShardId), nil
 	}
 	state.Restore = &wire.RestoreState{BackupId: backupID, Locked: true}
 	state.LastVersion = max(state.LastVersion+1, lock.MinLastVersion)
 	state.RequestWatermarkMs = max(state.RequestWatermarkMs, lock.MinRequestWatermarkMs)
-	return &wire.Result{}
-}
-
-// MustCommit reports whether the batch can take no further entry, because it would read rows that
-// the commit deletes.
-func (b *Batch) MustCommit() bool {
-	return b.discardsEntries
-}
-
-func (b *Batch) writeDiscard(batch *pebble.Batch) error {
-	if !b.discardsEntries {
-		return nil
-	}
-	for stripeIndex := range uint64(cacheStripeCount) {
-		b.cacheUpdate.dropPrefix(rowSegment.appendPosition(nil, stripeIndex))
-	}
-	return b.shard.store.deleteSegments(batch, b.state.Shard.HashRange, func(segment) bool { return true })
+	return &wire.Result{}, nil
 }
 
 // loadEntries stores the entries that have not expired, with their original versions.

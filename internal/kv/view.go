@@ -15,10 +15,12 @@ type view struct {
 	// pendingRows and pendingRecords are nil outside a Batch, and until its first write.
 	pendingRows    *overlay
 	pendingRecords map[string][]byte
-	keyBuffer      []byte
-	arena          arena
-	cacheBuffers   cacheBuffers
-	redis          *redisState
+	// hidesStoredRecords is set once the Batch has discarded them.
+	hidesStoredRecords bool
+	keyBuffer          []byte
+	arena              arena
+	cacheBuffers       cacheBuffers
+	redis              *redisState
 }
 
 func (v *view) openIterator() (*pebble.Iterator, error) {
@@ -69,6 +71,9 @@ func (v *view) getRow(key []byte) (row, error) {
 // getRecord returns the request record of key, or nil.
 func (v *view) getRecord(key []byte) (*record, error) {
 	encoded, found := v.pendingRecords[string(key)]
+	if !found && v.hidesStoredRecords {
+		return nil, nil
+	}
 	if !found {
 		iterator, err := v.seekExact(key)
 		if iterator == nil {

@@ -64,7 +64,7 @@ func (r *replica) applyCommands(entries []*raftpb.Entry) (int, error) {
 	previousTerm := r.getState().AppliedTerm
 	batch := r.shard.Load().NewBatch()
 	count, computeChecksum := 0, false
-	for ; count < len(entries) && entries[count].GetType() == raftpb.EntryNormal && !computeChecksum && !batch.MustCommit(); count++ {
+	for ; count < len(entries) && entries[count].GetType() == raftpb.EntryNormal && !computeChecksum; count++ {
 		entry := entries[count]
 		own := r.proposals.takeInFlight(entry)
 		command, err := assembleCommand(batch, entry, own)
