@@ -62,6 +62,17 @@ leaves `default` writable in the meantime. So the lock is in each shard's replic
 - Verifying the whole backup first reads it twice. It took 1.6 to 3.2 s of a restore of 18 to 37 s, and a damaged backup then changes nothing,
   so it is the default and `--skip-precheck` is the exception.
 
+Two bugs were found by reading, and each was reproduced before its fix:
+
+- A restore was killed after some locks, and a client wrote to another shard. Every later run stopped at "the cluster is not empty", so the
+  locks stayed for good. The check now visits every shard, and cancels the locks under which nothing was loaded. Cancelling on SIGINT
+  would not cover SIGKILL. `TestRestoreThatLosesToAClientReleasesEarlierLocks` has the case.
+- A discard took effect only at its batch's commit, so the apply loop had to end the batch there. A forced reconfiguration applies the whole
+  log in one batch and cannot. Later writes read discarded rows and records, a later split gave its child the discarded rows, and a
+  discard after a split dropped the child's pending changes. Committing in between would expose uncommitted entries under the old descriptor
+  after a crash. The batch now hides what it has discarded, and the rule for callers is gone. `TestDiscardHasTheSameEffectInAnyBatch`
+  compares one batch with a batch per entry for six logs; all six differed before.
+
 Continuing the backup's version counter would reissue the versions of lost writes, and a stale `If-Match` would match other data. A fixed
 gap fails when one backup is restored twice. The counter therefore starts from the clock in microseconds.
 

@@ -113,7 +113,7 @@ func (r *restoration) applyToPrefix(ctx context.Context, hashRange *wire.HashRan
 		shardLast, address := r.cluster.findRoute(hashRange.First)
 		last = min(shardLast, hashRange.Last)
 		step := newStep(last)
-		step.BackupId = r.backupID
+		step.BackupId = cmp.Or(step.BackupId, r.backupID)
 		value, err := step.MarshalVT()
 		if err == nil {
 			err = r.cluster.limiter.WaitN(ctx, min(len(value), maxMessageBytes))

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -58,8 +60,12 @@ func Restore(ctx context.Context, cluster *Cluster, source *Reader, options Rest
 
 func (r *restoration) runPhases(ctx context.Context) (revision uint64, err error) {
 	r.progress.StartPhase("check the cluster")
-	if err := r.surveyShards(ctx); err != nil {
+	foundRow, err := r.surveyShards(ctx)
+	if err != nil {
 		return 0, err
+	}
+	if foundRow != nil {
+		return 0, r.refuseNonEmptyCluster(ctx, foundRow)
 	}
 	lockedCount, unlockedCount := r.countOwnShards()
 	if r.mayHoldLocks = lockedCount > 0; lockedCount == 0 && unlockedCount > 0 {
@@ -77,41 +83,68 @@ func (r *restoration) runPhases(ctx context.Context) (revision uint64, err error
 	})
 }
 
-// surveyShards changes nothing, so a restore that is aimed at a cluster in use does not interrupt it.
-func (r *restoration) surveyShards(ctx context.Context) error {
+// surveyShards returns a row that clients can see, or nil. It changes nothing, so a restore that is aimed at
+// a cluster in use does not interrupt it.
+func (r *restoration) surveyShards(ctx context.Context) (foundRow *wire.BackupRow, err error) {
 	var mutex sync.Mutex
 	visit := func(ctx context.Context, shard *snapshot) error {
-		if err := r.checkShard(ctx, shard); err != nil {
+		firstRow, err := r.findClientRow(ctx, shard)
+		if err != nil {
 			return err
 		}
 		r.progress.finishRange(shard.HashRange)
 		mutex.Lock()
 		defer mutex.Unlock()
-		r.shards = append(r.shards, shard.OpenRangeResponse)
+		r.shards, foundRow = append(r.shards, shard.OpenRangeResponse), cmp.Or(foundRow, firstRow)
 		return nil
 	}
-	return r.cluster.traverseRanges(ctx, []*wire.HashRange{newFullRange()}, traversal{rowsOnly: true, acceptsLocked: true, visit: visit})
+	err = r.cluster.traverseRanges(ctx, []*wire.HashRange{newFullRange()}, traversal{rowsOnly: true, acceptsLocked: true, visit: visit})
+	return foundRow, err
 }
 
-func (r *restoration) checkShard(ctx context.Context, shard *snapshot) error {
+func (r *restoration) findClientRow(ctx context.Context, shard *snapshot) (*wire.BackupRow, error) {
 	switch restore := shard.State.Restore; {
 	case restore.GetBackupId() == r.backupID || restore.GetLocked() && r.DiscardUnfinished:
-		return nil
+		return nil, nil
 	case restore.GetLocked():
-		return fmt.Errorf("%w: the restore of backup_id=%016x has not finished; finish it, or delete its data with --discard-unfinished",
+		return nil, fmt.Errorf("%w: the restore of backup_id=%016x has not finished; finish it, or delete its data with --discard-unfinished",
 			ErrConflict, restore.BackupId)
 	}
 	for !shard.isRead {
 		rows, err := shard.readLiveRows(ctx, surveyBytes)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if len(rows) > 0 {
-			return fmt.Errorf("%w: the cluster is not empty: it has partition_key=%.100q, sort_key=%.100q; restore into a new cluster",
-				ErrConflict, rows[0].PartitionKey, rows[0].SortKey)
+			return rows[0], nil
 		}
 	}
-	return nil
+	return nil, nil
+}
+
+// refuseNonEmptyCluster releases the locks of a run that was interrupted before it had locked every shard.
+// A client has written to another shard since, so no run could ever finish that restore.
+func (r *restoration) refuseNonEmptyCluster(ctx context.Context, foundRow *wire.BackupRow) error {
+	refusal := fmt.Errorf("%w: the cluster is not empty: it has partition_key=%.100q, sort_key=%.100q", ErrConflict, foundRow.PartitionKey, foundRow.SortKey)
+	// isLoading has an entry for each backup that holds a lock.
+	isLoading := map[uint64]bool{}
+	for _, shard := range r.shards {
+		if restore := shard.State.Restore; restore.GetLocked() {
+			isLoading[restore.BackupId] = isLoading[restore.BackupId] || restore.Loading
+		}
+	}
+	for _, backupID := range slices.Sorted(maps.Keys(isLoading)) {
+		if isLoading[backupID] {
+			refusal = fmt.Errorf("%w; the restore of backup_id=%016x has loaded data and still locks shards", refusal, backupID)
+			continue
+		}
+		r.progress.StartPhase("unlock")
+		if err := r.cancelLocks(ctx, backupID); err != nil {
+			return fmt.Errorf("release the locks of backup_id=%016x: %w", backupID, err)
+		}
+		refusal = fmt.Errorf("%w; the locks of the interrupted restore of backup_id=%016x are released", refusal, backupID)
+	}
+	return fmt.Errorf("%w; restore into a new cluster", refusal)
 }
 
 func (r *restoration) countOwnShards() (lockedCount, unlockedCount int) {
@@ -196,11 +229,16 @@ func (r *restoration) lockShards(ctx context.Context) error {
 		return err
 	}
 	// A client has written since the survey, so the cluster is in use and must serve again.
-	cancelErr := r.applyToShards(ctx, func(*wire.ShardState) *wire.RestoreStep {
-		return &wire.RestoreStep{Action: &wire.RestoreStep_Cancel{Cancel: true}}
+	return errors.Join(err, r.cancelLocks(ctx, r.backupID))
+}
+
+// cancelLocks releases the locks of backupID under which nothing was loaded.
+func (r *restoration) cancelLocks(ctx context.Context, backupID uint64) error {
+	err := r.applyToShards(ctx, func(*wire.ShardState) *wire.RestoreStep {
+		return &wire.RestoreStep{BackupId: backupID, Action: &wire.RestoreStep_Cancel{Cancel: true}}
 	})
-	r.mayHoldLocks = cancelErr != nil
-	return errors.Join(err, cancelErr)
+	r.mayHoldLocks = err != nil
+	return err
 }
 
 // computeVersionFloor returns a version above all that clients can hold: those of the backup, those that

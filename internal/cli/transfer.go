@@ -128,11 +128,14 @@ func formatBytes(size float64) string {
 	return fmt.Sprintf("%.1f %s", size, units[0])
 }
 
-// classifyTransferError gives advice to every failure but a conflict, whose message has its own.
+// classifyTransferError gives advice to every failure but a conflict, whose message has its own unless
+// shards remain locked.
 func classifyTransferError(err error, advice string) error {
 	switch {
 	case err == nil:
 		return nil
+	case errors.Is(err, backup.ErrConflict) && errors.Is(err, backup.ErrUnfinished):
+		return exitError{err, exitConflict, advice}
 	case errors.Is(err, backup.ErrConflict):
 		return exitError{err, exitConflict, ""}
 	case errors.Is(err, backup.ErrUnavailable):

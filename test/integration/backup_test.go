@@ -266,20 +266,26 @@ func TestBackupAndRestoreSurviveKilledCommandsAndNodes(t *testing.T) {
 	requireEqualLines(t, slices.DeleteFunc(target.exportSortedLines(), func(line string) bool { return strings.Contains(line, `"counter-`) }), expected)
 }
 
-// waitUntilLocked reads keyCount partitions until a restore refuses all of them.
-func (c *transferCluster) waitUntilLocked(keyCount int) {
+// probeLocks reports for each of keyCount partitions whether a restore refuses it.
+func (c *transferCluster) probeLocks(keyCount int) (isLocked []bool) {
 	c.t.Helper()
 	var batch client.Batch
 	for index := range keyCount {
 		batch.Get(newCounterKey(index))
 	}
-	waitUntil(c.ctx, c.t, "the restore has locked the shards", func() bool {
-		ctx, cancel := context.WithTimeout(c.ctx, 200*time.Millisecond)
-		defer cancel()
-		results, err := c.kv.Do(ctx, &batch)
-		requireNoError(c.t, err)
-		return !slices.ContainsFunc(results, func(result client.Result) bool { return !strings.Contains(fmt.Sprint(result.Err), "has not finished") })
-	})
+	ctx, cancel := context.WithTimeout(c.ctx, 200*time.Millisecond)
+	defer cancel()
+	results, err := c.kv.Do(ctx, &batch)
+	requireNoError(c.t, err)
+	for _, result := range results {
+		isLocked = append(isLocked, strings.Contains(fmt.Sprint(result.Err), "has not finished"))
+	}
+	return isLocked
+}
+
+func (c *transferCluster) waitUntilLocked(keyCount int) {
+	c.t.Helper()
+	waitUntil(c.ctx, c.t, "the restore has locked the shards", func() bool { return !slices.Contains(c.probeLocks(keyCount), false) })
 }
 
 func TestDamagedBackupIsRefusedAndItsRestoreCanBeDiscarded(t *testing.T) {

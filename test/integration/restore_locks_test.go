@@ -1,0 +1,44 @@
+package integration
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/kiwave/kvgate/client"
+)
+
+// interruptRestoreAfterFirstLock kills a restore that has locked some shards, and returns a key of a locked
+// shard and a key of another one.
+func (c *transferCluster) interruptRestoreAfterFirstLock(directory string) (lockedKey, unlockedKey client.Key) {
+	c.t.Helper()
+	// A lock step has about 30 bytes, so the steps are a second apart.
+	command := c.startCommand("", "restore", directory, "--max-rate=30B")
+	var isLocked []bool
+	waitUntil(c.ctx, c.t, "a shard is locked", func() bool { isLocked = c.probeLocks(32); return slices.Contains(isLocked, true) })
+	requireNoError(c.t, command.Process.Kill())
+	command.requireExit(-1, "")
+	isLocked = c.probeLocks(32)
+	return newCounterKey(slices.Index(isLocked, true)), newCounterKey(slices.Index(isLocked, false))
+}
+
+func TestRestoreThatLosesToAClientReleasesEarlierLocks(t *testing.T) {
+	t.Parallel()
+	cluster := startTransferCluster(t, 3, 12)
+	directory, otherDirectory := t.TempDir(), t.TempDir()
+	cluster.runCommand("", "backup", directory)
+	cluster.runCommand("", "backup", otherDirectory)
+	for _, arguments := range [][]string{{directory}, {otherDirectory, "--discard-unfinished"}} {
+		lockedKey, unlockedKey := cluster.interruptRestoreAfterFirstLock(directory)
+		_, err := cluster.kv.Put(cluster.ctx, unlockedKey, nil)
+		requireNoError(t, err)
+		cluster.startCommand("", append([]string{"restore"}, arguments...)...).requireExit(4, "the cluster is not empty")
+		if _, err := cluster.kv.Get(cluster.ctx, lockedKey); !errors.Is(err, client.ErrNotFound) {
+			t.Fatalf("after restore %v, a get on the locked shard returned %v, expected not_found", arguments, err)
+		}
+		if lines := cluster.exportSortedLines(); len(lines) != 1 {
+			t.Fatalf("the export has lines=%q, expected the client's row", lines)
+		}
+		requireNoError(t, cluster.kv.Delete(cluster.ctx, unlockedKey))
+	}
+}
