@@ -39,8 +39,9 @@ type peerState struct {
 	epoch         uint64
 	diskFull      bool
 	writePressure string
-	// diskSlow, congested, overloaded and slowSyncPercent are those of the peer's pressureHistory.
+	// These fields are those of the peer's pressureHistory.
 	diskSlow, congested, overloaded bool
+	compactionBacklog               bool
 	slowSyncPercent                 uint32
 	// peakBlockedTime is that of the peer's stallDetector.
 	peakBlockedTime time.Duration
@@ -237,7 +238,7 @@ func (p *peer) recordHeartbeat(heartbeat *wire.Heartbeat, sentAt time.Duration) 
 		state.live, state.refused = !heartbeat.DiskStalled, false
 		state.diskFull, state.writePressure = heartbeat.DiskFull, heartbeat.WritePressure
 		state.diskSlow, state.congested, state.overloaded = heartbeat.DiskSlow, heartbeat.Congested, heartbeat.Overloaded
-		state.slowSyncPercent = heartbeat.SlowSyncPercent
+		state.slowSyncPercent, state.compactionBacklog = heartbeat.SlowSyncPercent, heartbeat.CompactionBacklog
 		state.peakBlockedTime = time.Duration(heartbeat.PeakBlockedMs) * time.Millisecond
 		state.clock = state.clock.addReading(int64(heartbeat.TimeMs), sentAt, now)
 		if state.live {
@@ -322,6 +323,7 @@ func (n *Node) buildHeartbeat(toNodeID uint64) *wire.Heartbeat {
 		DiskSlow:            n.pressure.slow.Load(),
 		Congested:           n.pressure.congested.Load(),
 		Overloaded:          n.pressure.overloaded.Load(),
+		CompactionBacklog:   n.pressure.compactionBacklog.Load(),
 	}
 }
 

@@ -39,6 +39,8 @@ type pressureHistory struct {
 	// overloaded means that the node has shed load or was starved within overloadMemory. Peers then wait
 	// longer for this node's heartbeats, and do not hand it their shards.
 	overloaded atomic.Bool
+	// compactionBacklog means that compactions were well behind within slowDiskMemory.
+	compactionBacklog atomic.Bool
 
 	slowSyncPercent atomic.Uint32
 
@@ -46,6 +48,8 @@ type pressureHistory struct {
 	pressureDuration          time.Duration
 	slowUntil, congestedUntil time.Duration
 	cpuTime, cpuSampledAt     time.Duration
+	// pressureFreeAt is the latest tick without write pressure.
+	pressureFreeAt, backlogUntil time.Duration
 }
 
 // samplePressure runs once per tick.
@@ -53,7 +57,10 @@ func (n *Node) samplePressure() {
 	history, now := &n.pressure, n.getUptime()
 	n.sampleUtilization(now)
 	hasPressure := n.getWritePressure() != ""
-	if n.sampleSyncAge() || hasPressure && n.hasHealthyPeerMajority((*peerState).isUnstrained) {
+	if !hasPressure {
+		history.pressureFreeAt = now
+	}
+	if n.sampleSyncAge() || hasPressure && n.isPressureLocal(now-history.pressureFreeAt) {
 		history.pressureDuration += tickResolution
 		history.slowUntil = now + slowDiskMemory
 	} else if now >= history.slowUntil {
@@ -67,7 +74,9 @@ func (n *Node) samplePressure() {
 	n.store.SetOverloaded(sheddingAge < admission.RetryAfter)
 	if n.store.HasBacklog() {
 		n.admission.ObserveBacklog(time.Now())
+		history.backlogUntil = now + slowDiskMemory
 	}
+	history.compactionBacklog.Store(now < history.backlogUntil)
 	history.congested.Store(now < history.congestedUntil)
 	if slow := history.pressureDuration >= n.config.DiskStallTimeout/2; history.slow.Swap(slow) != slow {
 		n.tickAllReplicas()
@@ -112,8 +121,14 @@ func (n *Node) hasHealthyPeerMajority(isHealthy func(*peerState) bool) bool {
 	return healthyMargin > 0
 }
 
-func (s *peerState) isUnstrained() bool {
-	return s.writePressure == "" && !s.overloaded
+// isPressureLocal reports whether write pressure that has lasted for pressureAge is a fault of this node.
+// A bulk load keeps the compactions of all replicas behind, and each reaches write pressure in turn for a
+// few seconds, so a peer with a backlog is no better leader unless the pressure lasts much longer.
+func (n *Node) isPressureLocal(pressureAge time.Duration) bool {
+	mayShareBacklog := n.store.HasBacklog() && pressureAge < maxStallTimeoutFactor*n.config.DiskStallTimeout
+	return n.hasHealthyPeerMajority(func(state *peerState) bool {
+		return state.writePressure == "" && !state.overloaded && (!mayShareBacklog || !state.compactionBacklog)
+	})
 }
 
 // acceptsWrites reports whether the peer can take new entries at once.

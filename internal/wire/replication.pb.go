@@ -551,8 +551,10 @@ type Heartbeat struct {
 	Overloaded bool `protobuf:"varint,9,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// A decaying maximum of the time for which the sender's disk or Raft workers have been blocked.
 	PeakBlockedMs uint32 `protobuf:"varint,21,opt,name=peak_blocked_ms,json=peakBlockedMs,proto3" json:"peak_blocked_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The sender's compactions have recently been well behind.
+	CompactionBacklog bool `protobuf:"varint,22,opt,name=compaction_backlog,json=compactionBacklog,proto3" json:"compaction_backlog,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -660,6 +662,13 @@ func (x *Heartbeat) GetPeakBlockedMs() uint32 {
 		return x.PeakBlockedMs
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetCompactionBacklog() bool {
+	if x != nil {
+		return x.CompactionBacklog
+	}
+	return false
 }
 
 type PeerBatch struct {
@@ -1445,7 +1454,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"fromNodeId\x12)\n" +
 	"\x10from_incarnation\x18\x03 \x01(\x06R\x0ffromIncarnation\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\x9f\x03\n" +
+	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\xce\x03\n" +
 	"\tHeartbeat\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x122\n" +
@@ -1459,7 +1468,8 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18\t \x01(\bR\n" +
 	"overloaded\x12&\n" +
-	"\x0fpeak_blocked_ms\x18\x15 \x01(\rR\rpeakBlockedMs\"\x8c\x01\n" +
+	"\x0fpeak_blocked_ms\x18\x15 \x01(\rR\rpeakBlockedMs\x12-\n" +
+	"\x12compaction_backlog\x18\x16 \x01(\bR\x11compactionBacklog\"\x8c\x01\n" +
 	"\tPeerBatch\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x122\n" +

@@ -190,6 +190,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.Congested = m.Congested
 	r.Overloaded = m.Overloaded
 	r.PeakBlockedMs = m.PeakBlockedMs
+	r.CompactionBacklog = m.CompactionBacklog
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -716,6 +717,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.PeakBlockedMs != that.PeakBlockedMs {
+		return false
+	}
+	if this.CompactionBacklog != that.CompactionBacklog {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1564,6 +1568,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CompactionBacklog {
+		i--
+		if m.CompactionBacklog {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.PeakBlockedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakBlockedMs))
@@ -2577,6 +2593,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.PeakBlockedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeakBlockedMs))
+	}
+	if m.CompactionBacklog {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4132,6 +4151,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompactionBacklog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CompactionBacklog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7293,6 +7332,26 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompactionBacklog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CompactionBacklog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
