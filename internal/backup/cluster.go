@@ -147,7 +147,7 @@ func (c *Cluster) refreshRoutes(ctx context.Context) {
 // findRoute returns the last hash of the shard of hash, and its leader's address or "".
 func (c *Cluster) findRoute(hash uint64) (last uint64, address string) {
 	current := c.routing.Load()
-	route := current.table.Routes()[current.table.FindIndex(hash)]
+	route := current.table.FindRoute(hash)
 	return route.Last, current.addresses[route.LeaderNodeID]
 }
 

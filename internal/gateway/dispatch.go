@@ -58,8 +58,7 @@ func (e *execution) dispatchLocked(now time.Time) {
 
 // routeTaskLocked returns the index of the node to send task to now, or noNode.
 func (e *execution) routeTaskLocked(now time.Time, view *view, task *task, retryDue bool) int32 {
-	routeIndex := view.table.FindIndex(task.hash)
-	route := &view.table.Routes()[routeIndex]
+	route := view.table.FindRoute(task.hash)
 	hasNewRoute := task.route == nil || route.Supersedes(task.route)
 	if frame := task.frame; frame != nil {
 		switch {
@@ -82,7 +81,7 @@ func (e *execution) routeTaskLocked(now time.Time, view *view, task *task, retry
 	} else if e.isParkTimeOverLocked(now, task) {
 		return noNode
 	}
-	nodeIndex := view.selectNode(routeIndex, int(task.failureCount))
+	nodeIndex := view.selectNode(route, int(task.failureCount))
 	if nodeIndex == noNode {
 		e.lastFailure = fmt.Sprintf("no replica of shard=%d is known", route.ShardID)
 		e.recordFailureLocked(now, task)

@@ -74,9 +74,6 @@ type Gateway struct {
 	storageSheddingUntil atomic.Int64
 	parkedQuota          quota
 
-	// announcedLeaders is the input of mergeAnnouncedLeaders.
-	announcedLeaders chan []*wire.ShardLeader
-
 	// ctx ends at Close, and announcement at Withdraw or Close.
 	ctx              context.Context
 	cancel           context.CancelFunc
@@ -112,9 +109,8 @@ func New(config Config) (*Gateway, error) {
 		seedChannels:  transport.NewPool(transport.ChannelOptions{Network: config.Network}),
 		executions:    map[*execution]struct{}{},
 	}
-	g.announcedLeaders = make(chan []*wire.ShardLeader, maxQueuedAnnouncements)
 	g.startedAt = time.Now()
-	g.view.Store(newView(&membership{}, topology.NewRoutingTable()))
+	g.view.Store(&view{&membership{}, topology.NewRoutingTable()})
 	g.metrics = newMetrics(g)
 	if err := g.metrics.register(config.Registerer); err != nil {
 		return nil, err
@@ -123,7 +119,6 @@ func New(config Config) (*Gateway, error) {
 	g.announcement, g.stopAnnouncement = context.WithCancel(g.ctx)
 	g.startGoroutine(g.watchClusterState)
 	g.startGoroutine(g.watchGateways)
-	g.startGoroutine(g.mergeAnnouncedLeaders)
 	g.startGoroutine(g.rerouteOnViewChange)
 	g.startGoroutine(func() { g.scheduler.run(g.ctx) })
 	return g, nil

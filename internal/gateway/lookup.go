@@ -64,7 +64,7 @@ func (e *execution) divideLookupsLocked(table *topology.RoutingTable) {
 			index := lookup.partIndexes[position]
 			part := &e.tasks[index]
 			requestID, lastHash := part.operation.RequestId, part.operation.Options.HashRange.Last
-			route := &table.Routes()[table.FindIndex(part.hash)]
+			route := table.FindRoute(part.hash)
 			if e.results[index] != nil || route.Last >= lastHash {
 				continue
 			}

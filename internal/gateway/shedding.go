@@ -15,7 +15,7 @@ func (e *execution) findStorageShedding(now time.Time) (highest admission.Sheddi
 	}
 	view, previousNode := e.gateway.view.Load(), noNode
 	for _, operation := range e.request.Operations {
-		if nodeIndex := view.leaderNodes[view.table.FindIndex(operation.RoutingHash())]; nodeIndex != noNode && nodeIndex != previousNode {
+		if nodeIndex := view.findNode(view.table.FindRoute(operation.RoutingHash()).LeaderNodeID); nodeIndex != noNode && nodeIndex != previousNode {
 			highest, previousNode = highest.Max(view.nodes[nodeIndex].advice.Lookup(now, &e.ticket)), nodeIndex
 		}
 	}

@@ -43,16 +43,6 @@ type membership struct {
 type view struct {
 	*membership
 	table *topology.RoutingTable
-	// leaderNodes has the node index of each route's leader, or noNode.
-	leaderNodes []int32
-}
-
-func newView(members *membership, table *topology.RoutingTable) *view {
-	v := &view{membership: members, table: table, leaderNodes: make([]int32, len(table.Routes()))}
-	for index, route := range table.Routes() {
-		v.leaderNodes[index] = members.findNode(route.LeaderNodeID)
-	}
-	return v
 }
 
 func (m *membership) findNode(nodeID uint64) int32 {
@@ -65,12 +55,12 @@ func (m *membership) findNode(nodeID uint64) int32 {
 // selectNode returns the node for an operation that has failed failureCount times on the route. The
 // leader gets a second attempt, since one lost connection says little. After that it alternates
 // with the other replicas, which can name a leader whose announcement has not arrived.
-func (v *view) selectNode(routeIndex, failureCount int) int32 {
-	leader := v.leaderNodes[routeIndex]
+func (v *view) selectNode(route *topology.Route, failureCount int) int32 {
+	leader := v.findNode(route.LeaderNodeID)
 	if leader != noNode && (failureCount == 0 || failureCount%2 == 1) {
 		return leader
 	}
-	replicas := v.replicaNodes[v.table.Routes()[routeIndex].ShardID]
+	replicas := v.replicaNodes[route.ShardID]
 	switch {
 	case len(replicas) == 0:
 		return leader
@@ -82,8 +72,8 @@ func (v *view) selectNode(routeIndex, failureCount int) int32 {
 }
 
 func (v *view) knowsAllLeaders() bool {
-	for index, route := range v.table.Routes() {
-		if route.Last != wire.MetadataHash && v.leaderNodes[index] == noNode {
+	for route := range v.table.Routes() {
+		if route.Last != wire.MetadataHash && v.findNode(route.LeaderNodeID) == noNode {
 			return false
 		}
 	}
@@ -99,7 +89,7 @@ func (g *Gateway) learnLeaders(leaders []*wire.ShardLeader) {
 	defer g.viewMutex.Unlock()
 	current := g.view.Load()
 	if table := current.table.WithLeaders(leaders); table != current.table {
-		g.publishViewLocked(newView(current.membership, table))
+		g.publishViewLocked(&view{current.membership, table})
 	}
 }
 
@@ -118,7 +108,7 @@ func (g *Gateway) applyClusterState(state *wire.ClusterState) {
 	members.settings = g.parseSettings(state.Config, previous.settings)
 
 	g.viewMutex.Lock()
-	g.publishViewLocked(newView(members, g.view.Load().table.WithShards(state.Shards)))
+	g.publishViewLocked(&view{members, g.view.Load().table.WithShards(state.Shards)})
 	g.viewMutex.Unlock()
 
 	for _, node := range previous.nodes {

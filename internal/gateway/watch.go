@@ -29,11 +29,6 @@ const (
 	// change sends the whole list to every gateway and client, so while a fleet starts or restarts this
 	// bounds what each receives per second, whatever the fleet's size.
 	listIntervalPerGateway = 4 * time.Millisecond
-	// mergeIntervalPerRoute is about 100 times the cost of copying a route: 10 ms for 4,096 shards.
-	mergeIntervalPerRoute = 2500 * time.Nanosecond
-	// The interval grows to this multiple while announcements keep coming.
-	maxMergeIntervalFactor = 32
-	maxQueuedAnnouncements = 256
 )
 
 // repeatPoll calls poll until ctx ends, backs off after errors, and logs the start of an outage.
@@ -98,40 +93,9 @@ func (g *Gateway) watchLeadership(ctx context.Context, node *storageNode, cluste
 			node.channel.Reset()
 		}
 		digest = response.Digest
-		if len(response.Shards) > 0 {
-			select {
-			case g.announcedLeaders <- response.Shards:
-			case <-ctx.Done():
-			}
-		}
+		g.learnLeaders(response.Shards)
 		return err
 	})
-}
-
-// mergeAnnouncedLeaders applies the first announcement at once, and those that follow it closely
-// together, because each merge copies the routing table.
-func (g *Gateway) mergeAnnouncedLeaders() {
-	var interval time.Duration
-	var mergedAt time.Time
-	for {
-		var leaders []*wire.ShardLeader
-		select {
-		case leaders = <-g.announcedLeaders:
-		case <-g.ctx.Done():
-			return
-		}
-		for range len(g.announcedLeaders) {
-			leaders = append(leaders, <-g.announcedLeaders...)
-		}
-		g.learnLeaders(leaders)
-		minInterval := time.Duration(len(g.view.Load().leaderNodes)) * mergeIntervalPerRoute
-		maxInterval := maxMergeIntervalFactor * minInterval
-		if time.Since(mergedAt) > 2*maxInterval {
-			interval = 0
-		}
-		interval, mergedAt = min(interval+minInterval, maxInterval), time.Now()
-		sleepContext(g.ctx, interval)
-	}
 }
 
 // watchClusterState asks another node each time, so one that is cut off from the metadata shard

@@ -3,6 +3,7 @@ package topology_test
 import (
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -11,25 +12,27 @@ import (
 )
 
 func findRoute(table *topology.RoutingTable, hash uint64) topology.Route {
-	return table.Routes()[table.FindIndex(hash)]
+	return *table.FindRoute(hash)
 }
 
 // Random overlapping claims are compared with a per-hash model, and no published table may change.
 func TestRoutingTableKeepsMostRecentClaim(t *testing.T) {
-	const hashCount = 40
+	const hashCount = 400
 	random := rand.New(rand.NewPCG(1, 2))
-	for range 200 {
+	for trial := range 20 {
+		// Short claims divide the table into many chunks, and long ones span them.
+		maxLength := uint64(2 << (trial % 9))
 		table := topology.NewRoutingTable()
 		var model [hashCount + 1]topology.Route
-		for range 20 {
+		for range 300 {
 			first := 1 + random.Uint64N(hashCount-1)
 			leader := &wire.ShardLeader{
 				ShardId: 1 + random.Uint64N(4), Term: 1 + random.Uint64N(4), NodeId: random.Uint64() | 1,
-				HashRange: &wire.HashRange{First: first, Last: first + random.Uint64N(hashCount-first)},
+				HashRange: &wire.HashRange{First: first, Last: first + random.Uint64N(min(hashCount-first, maxLength))},
 			}
-			previous, previousRoutes := table, slices.Clone(table.Routes())
+			previous, previousRoutes := table, slices.Collect(table.Routes())
 			table = table.WithLeaders([]*wire.ShardLeader{leader})
-			if !slices.Equal(previous.Routes(), previousRoutes) {
+			if !slices.Equal(slices.Collect(previous.Routes()), previousRoutes) {
 				t.Fatal("WithLeaders modified its receiver")
 			}
 			for hash := range uint64(len(model)) {
@@ -62,7 +65,7 @@ func TestRoutingTableIgnoresStaleAndInvalidUpdates(t *testing.T) {
 		{ShardId: 1, HashRange: &wire.HashRange{First: 9, Last: 8}, Term: 6, NodeId: 8},
 	})
 	if updated != table {
-		t.Fatalf("routes changed to %+v", updated.Routes())
+		t.Fatalf("routes changed to %+v", slices.Collect(updated.Routes()))
 	}
 }
 
@@ -78,5 +81,28 @@ func TestForcedReconfigurationReplacesRouteOfDiscardedChild(t *testing.T) {
 	child := &wire.ShardDescriptor{ShardId: wire.GetChildShardID(splitHash), HashRange: upper, ConfigIndex: wire.ForcedIndexMargin + 50}
 	if route := findRoute(table.WithShards([]*wire.ShardDescriptor{child}).WithLeaders(discarded), splitHash); route.ShardID != child.ShardId || route.LeaderNodeID != 0 {
 		t.Errorf("after a second split: route=%+v, expected shard_id=%d without a leader", route, child.ShardId)
+	}
+}
+
+func TestLeaderChangeCopiesAFractionOfALargeTable(t *testing.T) {
+	const shardCount, rangeSize = 4096, 1 << 52
+	var leaders []*wire.ShardLeader
+	for index := range uint64(shardCount) {
+		hashRange := &wire.HashRange{First: index * rangeSize, Last: index*rangeSize + rangeSize - 1}
+		leaders = append(leaders, &wire.ShardLeader{ShardId: index + 1, HashRange: hashRange, Term: 1, NodeId: 1})
+	}
+	table := topology.NewRoutingTable().WithLeaders(leaders)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for index, leader := range leaders {
+		leader.Term, leader.NodeId = 2, 2
+		table = table.WithLeaders(leaders[index : index+1])
+	}
+	runtime.ReadMemStats(&after)
+	if bytesPerChange := (after.TotalAlloc - before.TotalAlloc) / shardCount; bytesPerChange > 10<<10 {
+		t.Errorf("bytes_per_change=%d, expected at most 10 KiB of the table's 160 KiB", bytesPerChange)
+	}
+	if routes := slices.Collect(table.Routes()); len(routes) != shardCount || slices.ContainsFunc(routes, func(route topology.Route) bool { return route.LeaderNodeID != 2 }) {
+		t.Errorf("route_count=%d, expected %d routes to node_id=2", len(routes), shardCount)
 	}
 }
