@@ -43,7 +43,8 @@ type Config struct {
 	// MaxAttempts limits how often a refused or timed-out operation is tried. The default is 3.
 	// Failover from a dead or paused gateway does not count.
 	MaxAttempts int
-	// SubsetSize is the least number of gateways in use, if the fleet has as many. The default is 20.
+	// SubsetSize is the number of gateways in use from about 5 frames/s on. An idle client uses at most 5,
+	// and high concurrency or failed gateways add more. The default is 20.
 	SubsetSize int
 	// MaxConnectionAge caps the age of a connection, which is jittered. The default is 60 s.
 	MaxConnectionAge time.Duration

@@ -12,7 +12,8 @@ type Options struct {
 	Random *rand.Rand
 	// Policy, if not nil, replaces the lowest score of three random backends. Production sets none.
 	Policy Policy
-	// SubsetSize is the size of an idle client's subset. The default is 20.
+	// SubsetSize is the size of the subset of a client that sends at least a few frames a second. The
+	// default is 20.
 	SubsetSize int
 	// Fallbacks are addresses to use while no backend of the subset is healthy.
 	Fallbacks []string
@@ -32,9 +33,16 @@ type Balancer struct {
 	backends map[string]*Backend
 	// subset is in join order.
 	subset, fallbacks, candidates []*Backend
+	// addresses is the sorted list.
+	addresses []string
 	// spares holds the other listed addresses. One gets a Backend only when it first joins.
 	spares  []string
 	samples [choiceCount]*Backend
+
+	// baseSize follows recentFrames, a count that fades with frameLifetime.
+	baseSize       int
+	recentFrames   float64
+	recentFramesAt time.Time
 
 	outstandingCalls int
 	peakCalls        peak
@@ -58,6 +66,10 @@ func New(options Options) *Balancer {
 		options.IsReady = func(*Backend) bool { return true }
 	}
 	b := &Balancer{options: options, backends: map[string]*Backend{}}
+	b.baseSize = min(minSubsetSize, options.SubsetSize)
+	if b.ignores(SignalFrameRate) {
+		b.baseSize = options.SubsetSize
+	}
 	for _, address := range options.Fallbacks {
 		if backend := b.ensureBackend(address); !backend.isFallback {
 			backend.isFallback = true
@@ -148,6 +160,7 @@ func (b *Balancer) isHealthy(now time.Time, backend *Backend) bool {
 func (b *Balancer) Begin(now time.Time, frame *Frame, backend *Backend, callCount int) {
 	*frame = Frame{backend: backend, sentAt: now, callCount: callCount}
 	backend.addFrame(frame)
+	b.recentFrames++
 	b.outstandingCalls += callCount
 	b.peakCalls.addSample(now, b.outstandingCalls)
 }

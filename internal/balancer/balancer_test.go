@@ -17,12 +17,16 @@ type fixture struct {
 func newFixture(gatewayCount int, options Options) *fixture {
 	options.Random = rand.New(rand.NewPCG(1, 2))
 	f := &fixture{Balancer: New(options), now: time.Unix(1_000_000, 0)}
+	f.SetAddresses(f.now, listAddresses(gatewayCount))
+	return f
+}
+
+func listAddresses(gatewayCount int) []string {
 	addresses := make([]string, gatewayCount)
 	for index := range addresses {
 		addresses[index] = fmt.Sprint("gateway-", index)
 	}
-	f.SetAddresses(f.now, addresses)
-	return f
+	return addresses
 }
 
 func (f *fixture) advance(duration time.Duration) { f.now = f.now.Add(duration) }
@@ -196,7 +200,7 @@ func TestFallbackServesOnlyWhileSubsetIsDown(t *testing.T) {
 
 func TestSubsetFollowsConcurrency(t *testing.T) {
 	openCount := 0
-	f := newFixture(600, Options{OnJoin: func(*Backend) { openCount++ }, OnRelease: func(*Backend) { openCount-- }})
+	f := newFixture(600, Options{Ignored: SignalFrameRate, OnJoin: func(*Backend) { openCount++ }, OnRelease: func(*Backend) { openCount-- }})
 	expectBetween(t, "idle size", float64(openCount), 20, 20)
 	var frames []*Frame
 	for range 200 {
@@ -213,7 +217,7 @@ func TestSubsetFollowsConcurrency(t *testing.T) {
 }
 
 func TestSubsetRotatesAndSupplementsFailedMembers(t *testing.T) {
-	f := newFixture(600, Options{})
+	f := newFixture(600, Options{Ignored: SignalFrameRate})
 	initial := f.Subset()
 	f.RecordFailure(f.now, initial[7])
 	f.Pick(f.now, nil)
@@ -232,7 +236,7 @@ func TestSubsetRotatesAndSupplementsFailedMembers(t *testing.T) {
 
 func TestFleetWideFailureAtMostDoublesSubset(t *testing.T) {
 	joinCount := 0
-	f := newFixture(600, Options{Ignored: SignalMemberAge, OnJoin: func(*Backend) { joinCount++ }})
+	f := newFixture(600, Options{Ignored: SignalMemberAge | SignalFrameRate, OnJoin: func(*Backend) { joinCount++ }})
 	for range 200 {
 		for _, backend := range f.subset {
 			f.RecordFailure(f.now, backend)
@@ -258,7 +262,7 @@ func TestRemovedBackendIsReleasedAfterItsLastFrame(t *testing.T) {
 }
 
 func TestProbeRateIsBounded(t *testing.T) {
-	f := newFixture(20, Options{})
+	f := newFixture(20, Options{Ignored: SignalFrameRate})
 	probeCount := 0.0
 	for range 10_000 {
 		f.advance(time.Millisecond)

@@ -27,6 +27,8 @@ const (
 	SignalUnavailability
 	// SignalConcurrencyExcess is the gateway's reported concurrency relative to the fleet.
 	SignalConcurrencyExcess
+	// SignalFrameRate is the client's rate of frames, which keeps an idle client's subset small.
+	SignalFrameRate
 )
 
 // Scores are estimated delays in nanoseconds, which puts all signals on one scale.

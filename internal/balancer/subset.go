@@ -1,11 +1,21 @@
 package balancer
 
 import (
+	"math"
 	"slices"
 	"time"
 )
 
 const (
+	// minSubsetSize is the subset of an idle client. Its members are enough to choose from, also after a
+	// zone has failed, and a larger subset would only cost handshakes and probes.
+	minSubsetSize = 5
+	// framesPerBackend is the number of recent frames that justifies a member, up to Options.SubsetSize.
+	// Frames fade with frameLifetime, so the subset has a member for every 0.27 frames/s.
+	framesPerBackend = 8
+	frameLifetime    = 30 * time.Second
+	// shrinkMargin keeps a frame rate near a threshold from opening and closing a connection repeatedly.
+	shrinkMargin = 2
 	// callsPerExtraBackend is the client concurrency that adds one backend to the subset. It is
 	// about one user action, so a bursting client cannot overload a fixed set of gateways.
 	callsPerExtraBackend = 256
@@ -17,22 +27,50 @@ const (
 	maintenanceInterval = 100 * time.Millisecond
 )
 
-// SetAddresses replaces the list of gateways. Backends that remain keep their state.
+// SetAddresses replaces the list of gateways. Backends that remain keep their state. The subset stays
+// a uniform sample of the list, so gateways that join or return get their share of clients at once.
 func (b *Balancer) SetAddresses(now time.Time, addresses []string) {
-	listed := slices.Compact(slices.Sorted(slices.Values(addresses)))
+	added := slices.Compact(slices.Sorted(slices.Values(addresses)))
+	previous := b.addresses
+	b.addresses = slices.Clone(added)
 	for address, backend := range b.backends {
 		wasListed := backend.isListed
-		if _, backend.isListed = slices.BinarySearch(listed, address); wasListed && !backend.isListed {
+		if _, backend.isListed = slices.BinarySearch(added, address); wasListed && !backend.isListed {
 			backend.inSubset = false
 			b.releaseIfUnused(backend)
 		}
 	}
 	b.subset = slices.DeleteFunc(b.subset, func(backend *Backend) bool { return !backend.inSubset })
-	b.spares = slices.DeleteFunc(listed, func(address string) bool {
-		backend := b.backends[address]
-		return backend != nil && backend.inSubset
-	})
-	b.growSubset(now)
+	b.spares = slices.DeleteFunc(b.spares, func(address string) bool { return !containsSorted(added, address) })
+	added = slices.DeleteFunc(added, func(address string) bool { return containsSorted(previous, address) })
+	b.sampleAddedAddresses(added, b.computeTargetSize(now))
+}
+
+func containsSorted(sorted []string, address string) bool {
+	_, found := slices.BinarySearch(sorted, address)
+	return found
+}
+
+// sampleAddedAddresses draws how many of size members a new sample would take from added. It changes
+// only those members, since every change costs a connection.
+func (b *Balancer) sampleAddedAddresses(added []string, size int) {
+	size = min(max(size, len(b.subset)), len(b.addresses))
+	joinCount := 0
+	for drawnCount := range size {
+		if b.options.Random.IntN(len(b.addresses)-drawnCount) < len(added)-joinCount {
+			joinCount++
+		}
+	}
+	for len(b.subset) > size-joinCount {
+		b.removeMember(b.options.Random.IntN(len(b.subset)))
+	}
+	for len(b.subset) < size-joinCount {
+		b.spares = b.joinRandomAddress(b.spares)
+	}
+	for range joinCount {
+		added = b.joinRandomAddress(added)
+	}
+	b.spares = append(b.spares, added...)
 }
 
 // Subset returns a copy of the current subset.
@@ -75,16 +113,26 @@ func (p *peak) addSample(now time.Time, sample int) {
 // leave a gateway in few subsets, and the others overloaded, for minutes after it has recovered.
 func (b *Balancer) computeTargetSize(now time.Time) int {
 	b.peakCalls.addSample(now, b.outstandingCalls)
-	size := b.options.SubsetSize + b.peakUnhealthy.value
+	size := b.baseSize + b.peakUnhealthy.value
 	if !b.ignores(SignalConcurrency) {
 		size += b.peakCalls.value / callsPerExtraBackend
 	}
 	return size
 }
 
+// updateBaseSize sets the part of the subset's size that follows the frame rate.
+func (b *Balancer) updateBaseSize(now time.Time) {
+	b.recentFrames *= math.Exp(-float64(max(now.Sub(b.recentFramesAt), 0)) / float64(frameLifetime))
+	b.recentFramesAt = now
+	size := int(b.recentFrames / framesPerBackend)
+	if !b.ignores(SignalFrameRate) && (size > b.baseSize || size+shrinkMargin < b.baseSize) {
+		b.baseSize = min(max(size, minSubsetSize), b.options.SubsetSize)
+	}
+}
+
 func (b *Balancer) growSubset(now time.Time) {
 	for target := b.computeTargetSize(now); len(b.subset) < target && len(b.spares) > 0; {
-		b.joinRandomSpare()
+		b.spares = b.joinRandomAddress(b.spares)
 	}
 }
 
@@ -96,16 +144,17 @@ func (b *Balancer) maintainSubset(now time.Time) {
 		return
 	}
 	b.nextMaintenance = now.Add(maintenanceInterval)
+	b.updateBaseSize(now)
 	b.peakUnhealthy.addSample(now, b.countUnhealthyMembers(now))
 	for target := b.computeTargetSize(now); len(b.subset) > target; {
-		b.removeOldestMember()
+		b.removeMember(0)
 	}
 	b.growSubset(now)
 	if now.Before(b.nextRotation) || b.ignores(SignalMemberAge) {
 		return
 	}
 	if !b.nextRotation.IsZero() && len(b.spares) > 0 {
-		b.joinRandomSpare()
+		b.spares = b.joinRandomAddress(b.spares)
 	}
 	b.nextRotation = now.Add(rotationInterval/2 + time.Duration(b.options.Random.Int64N(int64(rotationInterval))))
 }
@@ -120,21 +169,22 @@ func (b *Balancer) countUnhealthyMembers(now time.Time) (count int) {
 	return min(count, b.options.SubsetSize)
 }
 
-func (b *Balancer) joinRandomSpare() {
-	index, last := b.options.Random.IntN(len(b.spares)), len(b.spares)-1
-	backend := b.ensureBackend(b.spares[index])
-	b.spares[index] = b.spares[last]
-	b.spares = b.spares[:last]
+// joinRandomAddress moves an element of addresses to the subset, and returns the others.
+func (b *Balancer) joinRandomAddress(addresses []string) []string {
+	index, last := b.options.Random.IntN(len(addresses)), len(addresses)-1
+	backend := b.ensureBackend(addresses[index])
+	addresses[index] = addresses[last]
 	backend.isListed, backend.inSubset = true, true
 	b.subset = append(b.subset, backend)
 	if b.options.OnJoin != nil {
 		b.options.OnJoin(backend)
 	}
+	return addresses[:last]
 }
 
-func (b *Balancer) removeOldestMember() {
-	backend := b.subset[0]
-	b.subset = slices.Delete(b.subset, 0, 1)
+func (b *Balancer) removeMember(index int) {
+	backend := b.subset[index]
+	b.subset = slices.Delete(b.subset, index, index+1)
 	backend.inSubset = false
 	b.spares = append(b.spares, backend.address)
 	b.releaseIfUnused(backend)

@@ -1,0 +1,57 @@
+package balancer
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+func (f *fixture) sendFrames(frameCount int, interval time.Duration) {
+	for range frameCount {
+		backend, _ := f.Pick(f.now, nil)
+		f.Complete(f.now, f.begin(backend, 25), Load{}, 0)
+		f.advance(interval)
+	}
+}
+
+func TestSubsetFollowsFrameRate(t *testing.T) {
+	joinCount := 0
+	f := newFixture(600, Options{Ignored: SignalMemberAge, OnJoin: func(*Backend) { joinCount++ }})
+	sendRareActions := func() {
+		for range 30 {
+			f.sendFrames(13, 10*time.Millisecond)
+			f.advance(20 * time.Second)
+		}
+	}
+	sendRareActions()
+	expectBetween(t, "joins with an action every 20 s", float64(joinCount), minSubsetSize, minSubsetSize)
+	f.sendFrames(200, 10*time.Millisecond)
+	expectBetween(t, "size after 2 s at 100 frames/s", float64(len(f.subset)), 20, 20)
+	f.sendFrames(2400, 125*time.Millisecond)
+	expectBetween(t, "joins after 5 minutes at 8 frames/s", float64(joinCount), 20, 20)
+	sendRareActions()
+	expectBetween(t, "size when idle again", float64(len(f.subset)), minSubsetSize, minSubsetSize+shrinkMargin)
+}
+
+// A zone's gateways leave the list and return in batches, while no client sends a frame.
+func TestReturningGatewaysRegainTheirShareOfIdleClients(t *testing.T) {
+	const clientCount, gatewayCount, batchSize = 2000, 60, 5
+	random, now, addresses := rand.New(rand.NewPCG(1, 2)), time.Unix(1_000_000, 0), listAddresses(gatewayCount)
+	clientCounts, joinCount := map[string]float64{}, 0
+	for range clientCount {
+		b := New(Options{
+			Random:    random,
+			OnJoin:    func(backend *Backend) { clientCounts[backend.address]++; joinCount++ },
+			OnRelease: func(backend *Backend) { clientCounts[backend.address]-- },
+		})
+		b.SetAddresses(now, addresses)
+		for listedCount := gatewayCount * 2 / 3; listedCount <= gatewayCount; listedCount += batchSize {
+			b.SetAddresses(now, addresses[:listedCount])
+		}
+	}
+	const mean = float64(clientCount * minSubsetSize / gatewayCount)
+	for _, address := range addresses {
+		expectBetween(t, "clients of "+address, clientCounts[address], 0.75*mean, 1.25*mean)
+	}
+	expectBetween(t, "joins per client", float64(joinCount)/clientCount, minSubsetSize, 2*minSubsetSize)
+}
