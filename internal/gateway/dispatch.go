@@ -85,6 +85,8 @@ func (e *execution) routeTaskLocked(now time.Time, view *view, task *task, retry
 	if nodeIndex == noNode {
 		e.lastFailure = fmt.Sprintf("no replica of shard=%d is known", route.ShardID)
 		e.recordFailureLocked(now, task)
+	} else if view.nodes[nodeIndex].failingSince.Load() != 0 {
+		return view.selectReachableNode(now.Sub(e.gateway.startedAt), route.ShardID, int(task.failureCount), nodeIndex)
 	}
 	return nodeIndex
 }

@@ -223,3 +223,20 @@ func (c *fakeCluster) injectRandomFault(random *rand.Rand) {
 		c.electLeader(1+random.Uint64N(fakeShardCount), random.Uint64N(fakeNodeCount+1), random.IntN(2) == 0)
 	}
 }
+
+func TestLeaderThatOnlyThisGatewayCannotReachIsRefusedAtOnce(t *testing.T) {
+	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
+		c.network.Block("gateway", formatHost(1))
+		advanceTime(30 * time.Second)
+		response := c.callGateway(newPut(1, "a"), newGet(2))
+		response.requireCodes(t, wire.CodeUnavailable, wire.CodeNotFound)
+		response.requireLatency(t, 0, 10*millisecond)
+
+		// A new term shows that the node may have returned, so the operation waits for the dial.
+		c.electLeader(1, 1, false)
+		responses := c.startCall(newRequest(newPut(1, "a")))
+		advanceTime(100 * millisecond)
+		c.network.Heal()
+		(<-responses).requireCodes(t, wire.CodeOK)
+	})
+}

@@ -192,6 +192,7 @@ func (e *execution) applyResponseLocked(now time.Time, frame *frame, response *w
 			lastFailure = result
 			if hint := result.GetDetail().GetLeader(); hint != nil {
 				hints = append(hints, hint)
+				e.expireIfLeaderUnreachableLocked(now, task, hint)
 			}
 			continue
 		}

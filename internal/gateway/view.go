@@ -24,6 +24,8 @@ type storageNode struct {
 	stopWatch context.CancelFunc
 	// reportedAt is the gateway's age at the last report to this node.
 	reportedAt atomic.Int64
+	// failingSince is the gateway's age at the first of consecutive failed dials, or 0.
+	failingSince atomic.Int64
 }
 
 // membership is the parsed form of one wire.ClusterState. It is immutable.
@@ -89,6 +91,7 @@ func (g *Gateway) learnLeaders(leaders []*wire.ShardLeader) {
 	defer g.viewMutex.Unlock()
 	current := g.view.Load()
 	if table := current.table.WithLeaders(leaders); table != current.table {
+		current.recordElections(leaders)
 		g.publishViewLocked(&view{current.membership, table})
 	}
 }

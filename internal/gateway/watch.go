@@ -89,6 +89,7 @@ func (g *Gateway) watchLeadership(ctx context.Context, node *storageNode, cluste
 		if pollCtx.Err() != nil {
 			return nil
 		}
+		g.recordPoll(node, err)
 		if errors.Is(err, context.DeadlineExceeded) {
 			node.channel.Reset()
 		}

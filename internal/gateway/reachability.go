@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"errors"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// unreachableDelay is how long dials must have failed before a node counts as unreachable. It exceeds
+// one dial with its backoff, and the time in which storage nodes replace a failed leader. So if they
+// still name such a node as the leader, only this gateway's link to it is broken. Waiting would not
+// help, and another gateway can serve the operation.
+const unreachableDelay = 3 * time.Second
+
+// recordPoll takes the outcome of a leadership poll, which dials whenever there is no connection.
+func (g *Gateway) recordPoll(node *storageNode, err error) {
+	if errors.Is(err, transport.ErrNotSent) {
+		node.failingSince.CompareAndSwap(0, int64(time.Since(g.startedAt))+1)
+	} else {
+		node.failingSince.Store(0)
+	}
+}
+
+// recordElections discards the failed dials to new leaders, which may just have restarted or returned.
+func (m *membership) recordElections(leaders []*wire.ShardLeader) {
+	for _, leader := range leaders {
+		if index := m.findNode(leader.GetNodeId()); index != noNode {
+			m.nodes[index].failingSince.Store(0)
+		}
+	}
+}
+
+// isUnreachable takes the gateway's age, and an index that may be noNode.
+func (m *membership) isUnreachable(age time.Duration, nodeIndex int32) bool {
+	if nodeIndex == noNode {
+		return false
+	}
+	node := m.nodes[nodeIndex]
+	failingSince := node.failingSince.Load()
+	return failingSince != 0 && age-time.Duration(failingSince) >= unreachableDelay && !node.channel.Ready()
+}
+
+// selectReachableNode replaces an unreachable node, whose dial would hold the operation for seconds, by
+// another replica of the shard.
+func (v *view) selectReachableNode(age time.Duration, shardID uint64, failureCount int, selected int32) int32 {
+	if !v.isUnreachable(age, selected) {
+		return selected
+	}
+	replicas := v.replicaNodes[shardID]
+	for offset := range replicas {
+		if candidate := replicas[(failureCount+offset)%len(replicas)]; !v.isUnreachable(age, candidate) {
+			return candidate
+		}
+	}
+	return selected
+}
+
+// expireIfLeaderUnreachableLocked ends the park time of a task that was redirected to an unreachable leader.
+func (e *execution) expireIfLeaderUnreachableLocked(now time.Time, task *task, hint *wire.ShardLeader) {
+	members := e.gateway.view.Load().membership
+	if hint.Term == task.route.Term && hint.NodeId == task.route.LeaderNodeID && members.isUnreachable(now.Sub(e.gateway.startedAt), members.findNode(hint.NodeId)) {
+		task.giveUpAfter = max(now.Sub(e.startedAt), 1)
+	}
+}
