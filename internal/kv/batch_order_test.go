@@ -20,7 +20,7 @@ func TestReadsOfOneKeyKeepBatchOrder(t *testing.T) {
 		readers.Go(func() {
 			for !isDone.Load() {
 				calls := f.newCalls(newOperation(firstType, "user", "a"), newOperation(wire.OpGet, "user", "a"))
-				if err := f.store.Read(testNamespaceID, calls, wire.MaxResponseBytes); err != nil {
+				if err := f.store.Read(nil, testNamespaceID, calls, wire.MaxResponseBytes); err != nil {
 					t.Error(err)
 					return
 				}

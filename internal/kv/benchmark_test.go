@@ -77,11 +77,11 @@ func measureReads(b *testing.B, f *fixture, random *rand.Rand, draw func(*rand.R
 	requests := make([][]ReadCall, 4096)
 	for index := range requests {
 		requests[index] = f.newCalls(draw(random)...)
-		requireNoError(b, f.store.Read(testNamespaceID, requests[index], wire.MaxResponseBytes))
+		requireNoError(b, f.store.Read(nil, testNamespaceID, requests[index], wire.MaxResponseBytes))
 	}
 	b.ReportAllocs()
 	for index := 0; b.Loop(); index++ {
-		if err := f.store.Read(testNamespaceID, requests[index%len(requests)], wire.MaxResponseBytes); err != nil {
+		if err := f.store.Read(nil, testNamespaceID, requests[index%len(requests)], wire.MaxResponseBytes); err != nil {
 			b.Fatal(err)
 		}
 	}

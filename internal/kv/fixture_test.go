@@ -135,7 +135,7 @@ func (f *fixture) newCalls(operations ...*wire.Operation) []ReadCall {
 func (f *fixture) read(operation *wire.Operation) *wire.Result {
 	f.t.Helper()
 	calls := f.newCalls(operation)
-	requireNoError(f.t, f.store.Read(testNamespaceID, calls, wire.MaxResponseBytes))
+	requireNoError(f.t, f.store.Read(nil, testNamespaceID, calls, wire.MaxResponseBytes))
 	if calls[0].NeedsLog {
 		f.t.Fatalf("read of %v needs the log, expected a result", operation)
 	}

@@ -13,7 +13,7 @@ import (
 
 func (f *fixture) readAll(operations ...*wire.Operation) []ReadCall {
 	calls := f.newCalls(operations...)
-	requireNoError(f.t, f.store.Read(testNamespaceID, calls, wire.MaxResponseBytes))
+	requireNoError(f.t, f.store.Read(nil, testNamespaceID, calls, wire.MaxResponseBytes))
 	return calls
 }
 

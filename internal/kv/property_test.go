@@ -168,7 +168,7 @@ func (s *propertyState) compareReads(t *rapid.T) {
 	for index := range calls {
 		calls[index].NowMs = s.model.timeMs
 	}
-	requireNoError(t, s.leader.store.Read(testNamespaceID, calls, wire.MaxResponseBytes))
+	requireNoError(t, s.leader.store.Read(nil, testNamespaceID, calls, wire.MaxResponseBytes))
 	for _, call := range calls {
 		s.compareResult(t, testNamespaceID, call.Operation, call.Result)
 	}

@@ -56,8 +56,8 @@ var readerPool = sync.Pool{New: func() any { return new(reader) }}
 // Read executes calls against the committed state. It is safe to call concurrently with everything
 // else. Once the results reach budgetBytes, the remaining calls get CODE_RESPONSE_FULL; the first
 // call is always served. The results of a shard that is concurrently destroyed or replaced are
-// arbitrary.
-func (s *Store) Read(namespaceID uint32, calls []ReadCall, budgetBytes int) error {
+// arbitrary. The results may refer to memory, and the store retains nothing of calls.
+func (s *Store) Read(memory *wire.Arena, namespaceID uint32, calls []ReadCall, budgetBytes int) error {
 	if len(calls) == 0 {
 		return nil
 	}
@@ -67,7 +67,7 @@ func (s *Store) Read(namespaceID uint32, calls []ReadCall, budgetBytes int) erro
 	defer s.release()
 	s.pacer.recordCall(0)
 	r := readerPool.Get().(*reader)
-	r.view.db = s.db
+	r.view.db, r.view.arena.source = s.db, memory
 	budget := responseBudget{remainingBytes: budgetBytes}
 	r.planSteps(namespaceID, calls, &budget)
 	err := r.view.closeIterator(r.executeSteps(namespaceID, &budget))

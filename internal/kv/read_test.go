@@ -23,7 +23,7 @@ func TestReadNeedsLogUntilReplicatedTimePassesExpiry(t *testing.T) {
 
 	f.timeMs++
 	calls := f.newCalls(get, scan)
-	requireNoError(t, f.store.Read(testNamespaceID, calls, wire.MaxResponseBytes))
+	requireNoError(t, f.store.Read(nil, testNamespaceID, calls, wire.MaxResponseBytes))
 	if !calls[0].NeedsLog || !calls[1].NeedsLog {
 		t.Fatalf("NeedsLog = %t for the get and %t for the scan, expected true for both", calls[0].NeedsLog, calls[1].NeedsLog)
 	}
@@ -53,7 +53,7 @@ func TestResponseBudgetServesFirstRead(t *testing.T) {
 	f.apply(newPut("user", "a", "value"), newPut("user", "z", "value"))
 	gets := []*wire.Operation{newOperation(wire.OpGet, "user", "z"), newOperation(wire.OpGet, "user", "a")}
 	calls := f.newCalls(gets...)
-	requireNoError(t, f.store.Read(testNamespaceID, calls, 1))
+	requireNoError(t, f.store.Read(nil, testNamespaceID, calls, 1))
 	requireCode(t, calls[0].Result, wire.CodeOK)
 	requireCode(t, calls[1].Result, wire.CodeResponseFull)
 
@@ -149,7 +149,7 @@ func TestScanPausesInsideRunOfTombstones(t *testing.T) {
 func TestBatchOfScansOverTombstonesSpendsBudget(t *testing.T) {
 	f := newTombstoneFixture(t)
 	calls := f.newCalls(generateOperations(wire.MaxBatchOperations, func(int) *wire.Operation { return newOperation(wire.OpScan, "user", "") })...)
-	requireNoError(t, f.store.Read(testNamespaceID, calls, wire.MaxResponseBytes))
+	requireNoError(t, f.store.Read(nil, testNamespaceID, calls, wire.MaxResponseBytes))
 	requireCode(t, calls[0].Result, wire.CodeOK)
 	servedCount := 0
 	for _, call := range calls {

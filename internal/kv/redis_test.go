@@ -52,7 +52,7 @@ func TestRedisHashExpiresAsAWhole(t *testing.T) {
 	f.timeMs += 6000
 	calls := f.newCalls(newProgram(0, "hgetall k"), newProgram(0, "hget k c"), newProgram(0, "hget k c"))
 	for index := range calls {
-		if requireNoError(t, f.store.Read(testNamespaceID, calls[index:index+1], wire.MaxResponseBytes)); !calls[index].NeedsLog {
+		if requireNoError(t, f.store.Read(nil, testNamespaceID, calls[index:index+1], wire.MaxResponseBytes)); !calls[index].NeedsLog {
 			t.Fatalf("read %d returned %v before replicated time had expired the hash", index, calls[index].Result)
 		}
 	}

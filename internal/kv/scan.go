@@ -107,10 +107,10 @@ func (p *scanPage) fill(cursor *mergedCursor, step readStep, values *arena) erro
 
 func (p *scanPage) addItem(sortKey []byte, stored row, values *arena) {
 	if len(p.itemSlab) == 0 {
-		p.itemSlab = make([]wire.Item, min(p.limit-len(p.detail.Items), itemSlabSize))
+		p.itemSlab = wire.ItemPool.Structs.Allocate(values.source, min(p.limit-len(p.detail.Items), itemSlabSize))
 	}
 	if p.detail.Items == nil {
-		p.detail.Items = make([]*wire.Item, 0, len(p.itemSlab))
+		p.detail.Items = wire.ItemPool.Pointers.Allocate(values.source, len(p.itemSlab))[:0]
 	}
 	item := &p.itemSlab[0]
 	p.itemSlab = p.itemSlab[1:]

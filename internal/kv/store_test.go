@@ -175,7 +175,7 @@ func TestDamagedTableIsReportedAsCorruption(t *testing.T) {
 	if err == nil {
 		defer store.Close()
 		f.shard = store.Shards()[0]
-		err = store.Read(testNamespaceID, f.newCalls(newOperation(wire.OpScan, "user", "")), wire.MaxResponseBytes)
+		err = store.Read(nil, testNamespaceID, f.newCalls(newOperation(wire.OpScan, "user", "")), wire.MaxResponseBytes)
 	}
 	if !IsCorruption(err) || !IsCorruption(<-failures) {
 		t.Fatalf("error = %v, expected corruption from the call and from OnFailure", err)
@@ -271,7 +271,7 @@ func TestClosedStoreReturnsErrClosed(t *testing.T) {
 	requireNoError(t, f.store.Close())
 	_, applyErr := f.commitCommand(f.newCommand())
 	_, snapshotErr := f.shard.NewSnapshot().NextChunk(1)
-	for _, err := range []error{applyErr, snapshotErr, f.store.Flush(), f.store.Read(testNamespaceID, f.newCalls(newOperation(wire.OpGet, "user", "")), 1)} {
+	for _, err := range []error{applyErr, snapshotErr, f.store.Flush(), f.store.Read(nil, testNamespaceID, f.newCalls(newOperation(wire.OpGet, "user", "")), 1)} {
 		if !errors.Is(err, ErrClosed) {
 			t.Errorf("error = %v, expected ErrClosed", err)
 		}

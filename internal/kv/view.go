@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // A view reads one consistent state of the database through one iterator, together with the
@@ -119,14 +121,16 @@ const (
 
 // An arena copies the values of many results into few allocations.
 type arena struct {
-	block []byte
+	// source provides the blocks. It is nil in a Batch.
+	source *wire.Arena
+	block  []byte
 	// expectedValueCount estimates the copies to come, and sizes the next block.
 	expectedValueCount int
 }
 
 func (a *arena) copyBytes(data []byte) []byte {
 	if len(data) > cap(a.block)-len(a.block) {
-		a.block = make([]byte, 0, max(len(data), min(len(data)+a.expectedValueCount*arenaBytesPerValue, maxArenaBlockBytes)))
+		a.block = wire.BytePool.Allocate(a.source, max(len(data), min(len(data)+a.expectedValueCount*arenaBytesPerValue, maxArenaBlockBytes)))[:0]
 	}
 	start := len(a.block)
 	a.block = append(a.block, data...)

@@ -53,7 +53,7 @@ func (e *storeExecutor) ExecuteIndependent(operations []*wire.Operation, _ time.
 func (e *storeExecutor) applyLocked(operation *wire.Operation) *wire.Result {
 	if !operation.IsWrite() {
 		reads := []kv.ReadCall{{Shard: e.shard, Hash: operation.RoutingHash(), Operation: operation, Result: &wire.Result{}}}
-		if err := e.store.Read(1, reads, wire.MaxResponseBytes); err != nil {
+		if err := e.store.Read(nil, 1, reads, wire.MaxResponseBytes); err != nil {
 			panic(err)
 		}
 		return reads[0].Result

@@ -17,7 +17,8 @@ const (
 )
 
 // execution is one request in progress. It is split into a readSet and one writeSet per shard,
-// which fill disjoint results; the last one to finish sends the response.
+// which fill disjoint results; the last one to finish sends the response and releases call.Arena.
+// Only the request worker allocates in that arena, and nothing in it reaches a replica.
 type execution struct {
 	node     *Node
 	call     *transport.Call
@@ -46,7 +47,11 @@ type writeSet struct {
 
 func (w *writeSet) add(index int) {
 	w.indexes = append(w.indexes, index)
-	w.request.Operations = append(w.request.Operations, w.execution.request.Operations[index])
+	operation := w.execution.request.Operations[index]
+	if w.execution.call.Arena != nil {
+		operation = operation.CloneVT()
+	}
+	w.request.Operations = append(w.request.Operations, operation)
 }
 
 func (w *writeSet) finish(results []*wire.Result) {
@@ -64,7 +69,7 @@ func (w *writeSet) fail(failure *wire.Result) {
 }
 
 func (n *Node) handleExecute(call *transport.Call) {
-	request, err := wire.DecodeRequest(call.Payload)
+	request, err := call.Arena.DecodeRequest(call.Payload)
 	if err != nil {
 		call.Fail(err)
 		call.CloseConnection()
@@ -126,7 +131,7 @@ func (n *Node) runRequestWorker() {
 // run routes each operation to its shard.
 func (e *execution) run() {
 	operations := e.request.Operations
-	e.results = make([]*wire.Result, len(operations))
+	e.results = wire.ResultPool.Pointers.Allocate(e.call.Arena, len(operations))
 	e.unfinished.Store(1)
 	table := e.node.replicas.load()
 	table.sampleCalls(operations, e.node.config.CallSampleStride)
@@ -181,6 +186,7 @@ func (e *execution) reply(response *wire.Response) {
 		response.Load.FleetMeanConcurrency = e.node.gateways.load.exchangeReport(now, report, len(e.node.gateways.list.load().GetAddresses()))
 	}
 	e.call.Reply(response)
+	e.call.Arena.Release()
 }
 
 // writeRouter groups operations into one writeSet per replica.

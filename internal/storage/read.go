@@ -16,7 +16,9 @@ type readSet struct {
 	shards    []shardRead
 	// shardSlots maps a position in replicaTable.byHash to 1 + its index in shards.
 	shardSlots []int32
-	calls      []kv.ReadCall
+	// calls and targets are in the request's arena, so only finish may read them after execute. A late
+	// confirmation still reads shards.
+	calls []kv.ReadCall
 	// targets is parallel to calls.
 	targets []readTarget
 	clock   clockReading
@@ -48,12 +50,17 @@ type readTarget struct {
 	operationIndex, shardIndex int32
 }
 
+var (
+	readCallPool   wire.SlicePool[kv.ReadCall]
+	readTargetPool wire.SlicePool[readTarget]
+)
+
 func (s *readSet) add(table *replicaTable, position int, hash uint64, operationIndex int) {
 	e := s.execution
 	if s.shardSlots == nil {
 		s.shardSlots = make([]int32, len(table.byHash))
-		s.calls = make([]kv.ReadCall, 0, len(e.results)-operationIndex)
-		s.targets = make([]readTarget, 0, cap(s.calls))
+		s.calls = readCallPool.Allocate(e.call.Arena, len(e.results)-operationIndex)[:0]
+		s.targets = readTargetPool.Allocate(e.call.Arena, cap(s.calls))[:0]
 		s.clock = e.node.readClock()
 	}
 	if s.shardSlots[position] == 0 {
@@ -85,11 +92,11 @@ func (s *readSet) execute() {
 	s.unconfirmedCount = len(s.shards)
 	s.requestConfirmations(false)
 
-	results := make([]wire.Result, len(s.calls))
+	results := wire.ResultPool.Structs.Allocate(e.call.Arena, len(s.calls))
 	for index := range s.calls {
 		s.calls[index].Result = &results[index]
 	}
-	err := e.node.store.Read(e.request.NamespaceId, s.calls, e.request.ResponseBudget())
+	err := e.node.store.Read(e.call.Arena, e.request.NamespaceId, s.calls, e.request.ResponseBudget())
 	if err != nil {
 		e.node.fail(err)
 	}

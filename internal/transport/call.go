@@ -16,6 +16,9 @@ type Call struct {
 	Method wire.Method
 	// Payload is owned by the handler.
 	Payload []byte
+	// Arena holds Payload if the call is a METHOD_EXECUTE that arrived in one read, and is nil otherwise.
+	// The handler owns it, and need not release it.
+	Arena *wire.Arena
 	// ReceivedAt is when the end of the message arrived. With TCP on Linux it is the kernel's
 	// timestamp, so the time since then includes the wait in the socket buffer.
 	ReceivedAt time.Time

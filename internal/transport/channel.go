@@ -35,6 +35,9 @@ type ChannelOptions struct {
 	// RequestBudget is charged for unwritten data, and ResponseBudget for the fragments of incomplete
 	// responses. A response that it does not cover fails with ErrDiscarded. nil means no limit.
 	RequestBudget, ResponseBudget *membudget.Budget
+	// LendsPayloads means that a callback of Start gets its payload in the connection's read buffer, and
+	// must pass it to RetainPayload to use it after returning.
+	LendsPayloads bool
 	// OnDisconnect runs on a transport goroutine after the connection in use broke. A drain, Reset
 	// and Close do not trigger it. It must not block.
 	OnDisconnect func()
@@ -101,14 +104,22 @@ func (c *Channel) Ready() bool { return c.ready.Load() }
 
 // Start sends a request, which it marshals before returning. If it returns an error, which always
 // matches ErrNotSent, callback never runs. Otherwise callback runs exactly once unless the call is
-// cancelled. It runs on a transport goroutine, must not block, and owns payload. Its error matches
-// ErrNotSent or ErrConnectionLost, or is a *RemoteError.
+// cancelled. It runs on a transport goroutine, must not block, and owns payload unless
+// LendsPayloads is set. Its error matches ErrNotSent or ErrConnectionLost, or is a *RemoteError.
 func (c *Channel) Start(method wire.Method, request Marshaler, callback func(payload []byte, err error)) (Pending, error) {
 	callID, err := c.submit(header{kind: kindRequest, method: method}, request, callback)
 	if err != nil {
 		return Pending{}, err
 	}
 	return Pending{channel: c, callID: callID}, nil
+}
+
+// RetainPayload returns a callback's payload, or a copy in arena if the payload may be lent.
+func (c *Channel) RetainPayload(arena *wire.Arena, payload []byte) []byte {
+	if !c.options.LendsPayloads || len(payload) > maxFramePayloadBytes {
+		return payload
+	}
+	return arena.CopyBytes(payload)
 }
 
 // Send sends a one-way message and never blocks. A failed dial or a broken connection loses messages
@@ -129,7 +140,9 @@ func (c *Channel) Call(ctx context.Context, method wire.Method, request Marshale
 		err     error
 	}
 	outcomes := make(chan outcome, 1)
-	pending, err := c.Start(method, request, func(payload []byte, err error) { outcomes <- outcome{payload, err} })
+	pending, err := c.Start(method, request, func(payload []byte, err error) {
+		outcomes <- outcome{c.RetainPayload(nil, payload), err}
+	})
 	if err != nil {
 		return err
 	}

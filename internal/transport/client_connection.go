@@ -122,6 +122,9 @@ func (c *clientConnection) readResponses() {
 		c.completeCall(h.callID, nil, ErrDiscarded)
 		return nil
 	}}
+	if c.channel.options.LendsPayloads {
+		frames.retainPayload = func(_ header, data []byte) []byte { return data }
+	}
 	var joins joiner
 	frames.unorderedKind = kindResponse
 	frames.deliverFragments = func(h header, fragments *fragmentBuffer) error {

@@ -13,6 +13,9 @@ type decoder struct {
 	maxMessageBytes int
 	// deliver owns payload. Its error stops decoding.
 	deliver func(h header, payload []byte) error
+	// retainPayload, if set, replaces the copy of a payload that arrived in one read. deliver follows at
+	// once, while data is still valid.
+	retainPayload func(h header, data []byte) []byte
 	// deliverFragments replaces deliver for a fragmented message of unorderedKind, and owns fragments.
 	unorderedKind    frameKind
 	deliverFragments func(h header, fragments *fragmentBuffer) error
@@ -99,6 +102,8 @@ func (d *decoder) consumePayload(data []byte) {
 		d.fragments.append(data)
 		d.publishHeldMessage()
 	case d.isFrameDiscarded:
+	case d.payload == nil && d.remainingBytes == 0 && d.retainPayload != nil:
+		d.payload = d.retainPayload(d.frame, data)
 	case d.payload == nil && d.remainingBytes == 0:
 		d.payload = bytes.Clone(data)
 	case d.frameCharge.SizeBytes() == 0 && !d.frameCharge.TryAdd(len(data)+d.remainingBytes):

@@ -34,6 +34,8 @@ type serverConnection struct {
 	finished     bool
 	decoder      decoder
 	joins        joiner
+	// payloadArena holds the payload that the decoder is about to deliver, or is nil.
+	payloadArena *wire.Arena
 	// markedMessageID is the decoder's heldMessageID at the evictor's previous run.
 	markedMessageID atomic.Uint64
 
@@ -47,7 +49,12 @@ func newServerConnection(server *Server, conn net.Conn) *serverConnection {
 	c := &serverConnection{server: server, output: newOutput(newSocket(conn, true), true, server.options.ResponseBudget)}
 	c.decoder.maxMessageBytes = server.options.MaxMessageBytes
 	c.decoder.frameCharge.Budget, c.decoder.fragments.charge.Budget = server.options.RequestBudget, server.options.RequestBudget
-	c.decoder.deliver = func(h header, payload []byte) error { return c.handleMessage(h, &Call{Payload: payload}, nil) }
+	c.decoder.retainPayload = c.copyPayload
+	c.decoder.deliver = func(h header, payload []byte) error {
+		call := &Call{Payload: payload, Arena: c.payloadArena}
+		c.payloadArena = nil
+		return c.handleMessage(h, call, nil)
+	}
 	c.decoder.discard = func(h header) error { return c.handleMessage(h, &Call{IsDiscarded: true}, nil) }
 	c.decoder.unorderedKind = kindRequest
 	c.decoder.deliverFragments = func(h header, fragments *fragmentBuffer) error { return c.handleMessage(h, &Call{}, fragments) }
@@ -67,6 +74,13 @@ func newServerConnection(server *Server, conn net.Conn) *serverConnection {
 		c.timer = time.AfterFunc(addJitter(maxAge), func() { c.startDrain(kindGoAway) })
 	}
 	return c
+}
+
+func (c *serverConnection) copyPayload(h header, data []byte) []byte {
+	if h.method == wire.Method_METHOD_EXECUTE {
+		c.payloadArena = &wire.Arena{}
+	}
+	return c.payloadArena.CopyBytes(data)
 }
 
 // greetClient exchanges the prefaces. With TLS, the server's preface waits until the client is admitted.

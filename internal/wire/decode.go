@@ -44,12 +44,18 @@ const (
 // maxResultDepth allows a lookup's result to hold an atomic batch's result, which holds results.
 const maxResultDepth = 2
 
-// DecodeRequest decodes payload with one allocation for all plain operations. Byte slices and
-// strings of the request alias payload. Unlike the generated decoder it is safe for untrusted
-// input: it returns ErrTooManyOperations or ErrNestingTooDeep before allocating past a limit.
-func DecodeRequest(payload []byte) (*Request, error) {
+// DecodeRequest is Arena.DecodeRequest on the heap.
+func DecodeRequest(payload []byte) (*Request, error) { return (*Arena)(nil).DecodeRequest(payload) }
+
+// DecodeResponse is Arena.DecodeResponse on the heap.
+func DecodeResponse(payload []byte) (*Response, error) { return (*Arena)(nil).DecodeResponse(payload) }
+
+// DecodeRequest decodes payload. The request's operations are in the arena, and their keys, values and
+// request IDs alias payload; every other field is a copy. Unlike the generated decoder it is safe for
+// untrusted input: it returns ErrTooManyOperations or ErrNestingTooDeep before allocating past a limit.
+func (a *Arena) DecodeRequest(payload []byte) (*Request, error) {
 	request := &Request{}
-	operations, err := allocateRepeated[Operation](payload, tagRequestOperations, MaxBatchOperations)
+	operations, err := allocateRepeated(a, &OperationPool, payload, tagRequestOperations, MaxBatchOperations)
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +103,7 @@ func decodeOperation(operation *Operation, data []byte, maxNested int) error {
 }
 
 func decodeOptions(options *OperationOptions, data []byte, maxNested int) error {
-	nested, err := allocateRepeated[Operation](data, tagOptionsOperations, maxNested-len(options.Operations))
+	nested, err := allocateRepeated(nil, &OperationPool, data, tagOptionsOperations, maxNested-len(options.Operations))
 	if maxNested == 0 && errors.Is(err, ErrTooManyOperations) {
 		return ErrNestingTooDeep
 	}
@@ -114,19 +120,19 @@ func decodeOptions(options *OperationOptions, data []byte, maxNested int) error 
 	return reader.err
 }
 
-// DecodeResponse decodes payload with one allocation for all plain results and one per scan page.
-// Byte slices and strings of the response alias payload. It bounds nesting and the length of each list.
-func DecodeResponse(payload []byte) (*Response, error) {
-	results, err := allocateRepeated[Result](payload, tagResponseResults, MaxBatchOperations)
+// DecodeResponse decodes payload. The response's results and items are in the arena, and their values
+// and sort keys alias payload; every other field is a copy. It bounds nesting and the length of each list.
+func (a *Arena) DecodeResponse(payload []byte) (*Response, error) {
+	results, err := allocateRepeated(a, &ResultPool, payload, tagResponseResults, MaxBatchOperations)
 	response := &Response{Results: results}
 	reader := fieldReader{data: payload, err: err}
 	for reader.next() {
 		switch reader.tag {
 		case tagResponseResults:
-			reader.err = decodeResult(results[0], reader.bytes, 0)
+			reader.err = a.decodeResult(results[0], reader.bytes, 0)
 			results = results[1:]
 		case tagResponseFailure:
-			reader.err = decodeResult(allocateIfNil(&response.Failure), reader.bytes, 0)
+			reader.err = a.decodeResult(allocateIfNil(&response.Failure), reader.bytes, 0)
 		default:
 			reader.delegate(response)
 		}
@@ -137,7 +143,7 @@ func DecodeResponse(payload []byte) (*Response, error) {
 	return response, nil
 }
 
-func decodeResult(result *Result, data []byte, depth int) error {
+func (a *Arena) decodeResult(result *Result, data []byte, depth int) error {
 	if depth > maxResultDepth {
 		return ErrNestingTooDeep
 	}
@@ -151,7 +157,7 @@ func decodeResult(result *Result, data []byte, depth int) error {
 		case tagResultVersion:
 			result.Version = reader.varint
 		case tagResultDetail:
-			reader.err = decodeDetail(allocateIfNil(&result.Detail), reader.bytes, depth)
+			reader.err = a.decodeDetail(allocateIfNil(&result.Detail), reader.bytes, depth)
 		default:
 			reader.delegate(result)
 		}
@@ -159,13 +165,17 @@ func decodeResult(result *Result, data []byte, depth int) error {
 	return reader.err
 }
 
-func decodeDetail(detail *ResultDetail, data []byte, depth int) error {
-	items, err := allocateRepeated[Item](data, tagDetailItems, MaxScanLimit)
+func (a *Arena) decodeDetail(detail *ResultDetail, data []byte, depth int) error {
+	items, err := allocateRepeated(a, &ItemPool, data, tagDetailItems, MaxScanLimit)
 	if err != nil {
 		return err
 	}
-	results, err := allocateRepeated[Result](data, tagDetailResults, MaxBatchOperations)
-	detail.Items = append(detail.Items, items...)
+	results, err := allocateRepeated(a, &ResultPool, data, tagDetailResults, MaxBatchOperations)
+	if len(detail.Items) == 0 {
+		detail.Items = items
+	} else {
+		detail.Items = append(detail.Items, items...)
+	}
 	detail.Results = append(detail.Results, results...)
 	reader := fieldReader{data: data, err: err}
 	for reader.next() {
@@ -174,10 +184,10 @@ func decodeDetail(detail *ResultDetail, data []byte, depth int) error {
 			reader.err = items[0].UnmarshalVTUnsafe(reader.bytes)
 			items = items[1:]
 		case tagDetailResults:
-			reader.err = decodeResult(results[0], reader.bytes, depth+1)
+			reader.err = a.decodeResult(results[0], reader.bytes, depth+1)
 			results = results[1:]
 		case tagDetailOutcome:
-			reader.err = decodeOutcome(allocateIfNil(&detail.Outcome), reader.bytes, depth)
+			reader.err = a.decodeOutcome(allocateIfNil(&detail.Outcome), reader.bytes, depth)
 		default:
 			reader.delegate(detail)
 		}
@@ -185,11 +195,11 @@ func decodeDetail(detail *ResultDetail, data []byte, depth int) error {
 	return reader.err
 }
 
-func decodeOutcome(outcome *RequestOutcome, data []byte, depth int) error {
+func (a *Arena) decodeOutcome(outcome *RequestOutcome, data []byte, depth int) error {
 	reader := fieldReader{data: data}
 	for reader.next() {
 		if reader.tag == tagOutcomeResult {
-			reader.err = decodeResult(allocateIfNil(&outcome.Result), reader.bytes, depth+1)
+			reader.err = a.decodeResult(allocateIfNil(&outcome.Result), reader.bytes, depth+1)
 		} else {
 			reader.delegate(outcome)
 		}
@@ -198,7 +208,7 @@ func decodeOutcome(outcome *RequestOutcome, data []byte, depth int) error {
 }
 
 // allocateRepeated returns one zero message, from a shared slab, for each field of data with tag.
-func allocateRepeated[Message any](data []byte, tag uint64, maxCount int) ([]*Message, error) {
+func allocateRepeated[Message any](arena *Arena, pool *MessagePool[Message], data []byte, tag uint64, maxCount int) ([]*Message, error) {
 	count := 0
 	reader := fieldReader{data: data}
 	for reader.next() {
@@ -211,12 +221,7 @@ func allocateRepeated[Message any](data []byte, tag uint64, maxCount int) ([]*Me
 	if reader.err != nil || count == 0 {
 		return nil, reader.err
 	}
-	slab := make([]Message, count)
-	messages := make([]*Message, count)
-	for index := range slab {
-		messages[index] = &slab[index]
-	}
-	return messages, nil
+	return pool.Allocate(arena, count), nil
 }
 
 func allocateIfNil[Message any](field **Message) *Message {
@@ -280,7 +285,8 @@ func (r *fieldReader) readVarint() uint64 {
 	return value
 }
 
-// delegate merges the current field into message with the generated decoder.
-func (r *fieldReader) delegate(message interface{ UnmarshalVTUnsafe([]byte) error }) {
-	r.err = message.UnmarshalVTUnsafe(r.data[r.start:r.end])
+// delegate merges the current field into message with the generated decoder. That copies it, so a
+// string such as a tenant's name may outlive the payload.
+func (r *fieldReader) delegate(message interface{ UnmarshalVT([]byte) error }) {
+	r.err = message.UnmarshalVT(r.data[r.start:r.end])
 }

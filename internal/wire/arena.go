@@ -1,0 +1,120 @@
+package wire
+
+import (
+	"bytes"
+	"math/bits"
+	"sync"
+	"unsafe"
+)
+
+const (
+	// Blocks have sizes that are powers of two. A longer slice is left to the garbage collector, so the
+	// pools never hold the memory of a large value or batch.
+	minBlockShift = 7
+	maxBlockShift = 16
+)
+
+// An Arena owns the pooled memory of one request, so that serving it leaves little garbage
+// (journal/cpu-cost.md). Its owner may call Release once nothing refers to that memory; otherwise the
+// garbage collector frees it. The zero value is empty, and a nil Arena allocates on the heap. An Arena
+// is not safe for concurrent use.
+type Arena struct {
+	blocks blockList
+}
+
+// A blockList is a linked list of blocks of any element type.
+type blockList interface {
+	// releaseFirst returns the first block to its pool, and returns the rest of the list.
+	releaseFirst() blockList
+	getLink() *blockList
+}
+
+// Release zeroes the arena's memory and returns it to the pools. The arena is empty afterwards.
+func (a *Arena) Release() {
+	for a != nil && a.blocks != nil {
+		a.blocks = a.blocks.releaseFirst()
+	}
+}
+
+// Adopt moves the memory of other to a. If a is nil, the garbage collector frees it.
+func (a *Arena) Adopt(other *Arena) {
+	if a == nil || other == nil {
+		return
+	}
+	for other.blocks != nil {
+		moved := other.blocks
+		link := moved.getLink()
+		other.blocks, *link, a.blocks = *link, a.blocks, moved
+	}
+}
+
+// A SlicePool provides arenas with slices of one element type. The zero value is ready for use.
+type SlicePool[Element any] struct {
+	classes [maxBlockShift - minBlockShift + 1]sync.Pool
+}
+
+// A block's elements are zero while it is in its pool.
+type block[Element any] struct {
+	elements []Element
+	pool     *sync.Pool
+	next     blockList
+}
+
+// Allocate returns count zero elements, without spare capacity, that are valid until arena is released.
+func (p *SlicePool[Element]) Allocate(arena *Arena, count int) []Element {
+	elementBytes := int(unsafe.Sizeof(*new(Element)))
+	if arena == nil || count == 0 || count*elementBytes > 1<<maxBlockShift {
+		return make([]Element, count)
+	}
+	shift := max(bits.Len(uint(count*elementBytes-1)), minBlockShift)
+	pool := &p.classes[shift-minBlockShift]
+	acquired, _ := pool.Get().(*block[Element])
+	if acquired == nil {
+		acquired = &block[Element]{elements: make([]Element, 1<<shift/elementBytes), pool: pool}
+	}
+	acquired.elements = acquired.elements[:count]
+	acquired.next, arena.blocks = arena.blocks, acquired
+	return acquired.elements[:count:count]
+}
+
+func (b *block[Element]) getLink() *blockList { return &b.next }
+
+func (b *block[Element]) releaseFirst() (rest blockList) {
+	clear(b.elements)
+	rest, b.next = b.next, nil
+	b.pool.Put(b)
+	return rest
+}
+
+// A MessagePool provides arenas with messages of one type, and with lists of them.
+type MessagePool[Message any] struct {
+	Structs  SlicePool[Message]
+	Pointers SlicePool[*Message]
+}
+
+// Allocate returns a list of count zero messages.
+func (p *MessagePool[Message]) Allocate(arena *Arena, count int) []*Message {
+	structs, messages := p.Structs.Allocate(arena, count), p.Pointers.Allocate(arena, count)
+	for index := range structs {
+		messages[index] = &structs[index]
+	}
+	return messages
+}
+
+// The pools of the types that a request has one of per call.
+var (
+	BytePool      SlicePool[byte]
+	OperationPool MessagePool[Operation]
+	ResultPool    MessagePool[Result]
+	ItemPool      MessagePool[Item]
+)
+
+// CopyBytes returns a copy of data that is valid until the arena is released.
+func (a *Arena) CopyBytes(data []byte) []byte {
+	if a == nil {
+		return bytes.Clone(data)
+	}
+	copied := BytePool.Allocate(a, len(data))
+	copy(copied, data)
+	return copied
+}
