@@ -65,12 +65,14 @@ type task struct {
 	unanswered bool
 }
 
+var taskPool wire.SlicePool[task]
+
 func (e *execution) start(now time.Time) {
 	e.mutex.Lock()
 	e.startedAt = now
 	operations := e.request.Operations
-	e.tasks = make([]task, len(operations))
-	e.results = make([]*wire.Result, len(operations))
+	e.tasks = taskPool.Allocate(e.resources.arena, len(operations))
+	e.results = wire.ResultPool.Pointers.Allocate(e.resources.arena, len(operations))
 	e.pendingCount = len(operations)
 	for index, operation := range operations {
 		e.prepareTaskLocked(now, index, operation)

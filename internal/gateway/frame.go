@@ -40,7 +40,9 @@ func (e *execution) sendAssignmentsLocked(now time.Time, view *view, assignments
 	for nodeIndex := range view.nodes {
 		offsets[nodeIndex+1] += offsets[nodeIndex]
 	}
-	operations := make([]*wire.Operation, len(assignments))
+	var scratch wire.Arena
+	defer scratch.Release()
+	operations := wire.OperationPool.Pointers.Allocate(&scratch, len(assignments))
 	for _, assignment := range assignments {
 		offset := offsets[assignment.nodeIndex]
 		taskIndexes[offset], operations[offset] = assignment.taskIndex, e.tasks[assignment.taskIndex].operation
@@ -129,9 +131,16 @@ func (e *execution) abandonSendLocked(task *task) {
 }
 
 func (e *execution) handleResponse(frame *frame, payload []byte, err error) {
+	// The response has its own arena, which the request's adopts only if a result stays in use.
+	var arena *wire.Arena
+	if e.resources.arena != nil {
+		arena = &wire.Arena{}
+		defer arena.Release()
+	}
 	var response *wire.Response
 	if err == nil {
-		response, err = wire.DecodeResponse(payload)
+		payload = frame.node.channel.RetainPayload(arena, payload)
+		response, err = arena.DecodeResponse(payload)
 	}
 	if err == nil && response.Failure == nil && len(response.Results) != len(frame.taskIndexes) {
 		err = fmt.Errorf("response has %d results, expected %d", len(response.Results), len(frame.taskIndexes))
@@ -150,8 +159,12 @@ func (e *execution) handleResponse(frame *frame, payload []byte, err error) {
 		if residenceUs := response.Load.GetResidenceUs(); residenceUs > 0 {
 			e.gateway.admission.ObserveRoundTrip(now.Sub(frame.sentAt) - time.Duration(residenceUs)*time.Microsecond)
 		}
-		e.retainResponseLocked(frame, response, len(payload))
-		if e.applyResponseLocked(now, frame, response) {
+		isRetained, pendingCount := e.retainResponseLocked(frame, response, len(payload)), e.pendingCount
+		hasParked := e.applyResponseLocked(now, frame, response)
+		if isRetained && e.pendingCount < pendingCount {
+			e.resources.arena.Adopt(arena)
+		}
+		if hasParked {
 			e.dispatchLocked(now)
 		}
 	}

@@ -27,7 +27,7 @@ func (g *Gateway) handleExecute(call *transport.Call) {
 		call.Reply(g.newFailureResponse(time.Now(), refusal))
 		return
 	}
-	request, err := wire.DecodeRequest(call.Payload)
+	request, err := call.Arena.DecodeRequest(call.Payload)
 	decoding.Release()
 	switch {
 	case err == nil:
@@ -36,10 +36,15 @@ func (g *Gateway) handleExecute(call *transport.Call) {
 			return
 		}
 		results := &membudget.Charge{Budget: g.config.ResponseBudget}
-		held := resources{requestCharge: membudget.Charge{Budget: g.config.RequestBudget}, resultCharge: results}
+		arena := call.Arena
+		if arena == nil {
+			arena = &wire.Arena{}
+		}
+		held := resources{requestCharge: membudget.Charge{Budget: g.config.RequestBudget}, resultCharge: results, arena: arena}
 		g.startRequest(request, call.ReceivedAt, call.ReceivedAt.Add(request.Timeout()), len(call.Payload), held, func(response *wire.Response) {
 			call.Reply(response)
 			results.Release()
+			arena.Release()
 		})
 	case errors.Is(err, wire.ErrTooManyOperations):
 		call.Reply(g.newFailureResponse(time.Now(), wire.NewFailure(wire.CodeTooLarge, "%v", err)))

@@ -29,6 +29,9 @@ type resources struct {
 	// resultCharge covers the storage responses that the results alias. Its owner releases it once
 	// the response has been passed on.
 	resultCharge *membudget.Charge
+	// arena holds the request, the tasks and those responses, and has the owner of resultCharge. It is nil
+	// for a caller of Execute, who keeps the results.
+	arena *wire.Arena
 }
 
 // acquireResources returns a refusal, or nil if the caller must call releaseResources.
@@ -76,11 +79,11 @@ func (g *Gateway) reserveDecoding(call *transport.Call, charge *membudget.Charge
 }
 
 // retainResponseLocked charges a response of payloadBytes. If its reads cannot be kept, it replaces
-// them and copies the other results, so that nothing refers to the payload.
-func (e *execution) retainResponseLocked(frame *frame, response *wire.Response, payloadBytes int) {
+// them, copies the other results and returns false: no result then refers to the payload or its arena.
+func (e *execution) retainResponseLocked(frame *frame, response *wire.Response, payloadBytes int) bool {
 	isFull := e.responseBytes >= e.request.ResponseBudget()
 	if response.Failure != nil || !isFull && e.resources.resultCharge.TryAdd(payloadBytes) {
-		return
+		return true
 	}
 	replacement, replacedCount := &wire.Result{Code: wire.CodeResponseFull}, 0
 	if !isFull {
@@ -97,6 +100,7 @@ func (e *execution) retainResponseLocked(frame *frame, response *wire.Response, 
 	if !isFull {
 		e.countRefusals(causeMemory, replacedCount)
 	}
+	return false
 }
 
 func returnsData(operation *wire.Operation, result *wire.Result) bool {

@@ -154,7 +154,7 @@ func (g *Gateway) reuseOrOpenNode(described *wire.Node, previous *membership, cl
 		id:      described.Id,
 		address: described.Address,
 		channel: transport.NewChannel(described.Address, transport.ChannelOptions{
-			Network: g.config.Network, MaxBacklogBytes: maxNodeBacklogBytes,
+			Network: g.config.Network, MaxBacklogBytes: maxNodeBacklogBytes, LendsPayloads: true,
 			RequestBudget: g.config.RequestBudget, ResponseBudget: g.config.ResponseBudget,
 		}),
 		stopWatch: cancel,
