@@ -55,7 +55,9 @@ func (e *execution) transmitLocked(now time.Time, next *attempt) {
 	if e.unfinishedCount < len(e.states) {
 		next.states = slices.DeleteFunc(slices.Clone(e.states), func(state *operationState) bool { return state.isDone })
 	}
-	request := &wire.Request{Namespace: e.namespace, Tenant: e.tenant, Operations: make([]*wire.Operation, len(next.states))}
+	var scratch wire.Arena
+	defer scratch.Release()
+	request := &wire.Request{Namespace: e.namespace, Tenant: e.tenant, Operations: wire.OperationPool.Pointers.Allocate(&scratch, len(next.states))}
 	request.SetTimeout(e.deadline.Sub(now))
 	request.TraceParent = e.traceParent
 	request.ActionId, request.Priority, request.ActionInProgress = e.ticket.ActionID, e.ticket.Priority, e.ticket.InProgress
@@ -73,14 +75,22 @@ func (e *execution) transmitLocked(now time.Time, next *attempt) {
 }
 
 func (e *execution) handleCallback(answered *attempt, payload []byte, err error) {
+	// Values alias payload, which is never reused. Only the messages around them are pooled.
+	var arena *wire.Arena
+	if e.arena != nil {
+		arena = &wire.Arena{}
+	}
 	var response *wire.Response
 	if err == nil {
-		response, err = decodeResponse(payload, len(answered.states))
+		response, err = decodeResponse(arena, payload, len(answered.states))
 	}
 	e.mutex.Lock()
 	now := time.Now()
 	defer e.unlock(now)
 	e.hasEvent = true
+	if !e.isComplete {
+		e.arena.Adopt(arena)
+	}
 	if err != nil {
 		e.handleFailureLocked(now, answered, err)
 	} else {
@@ -88,8 +98,8 @@ func (e *execution) handleCallback(answered *attempt, payload []byte, err error)
 	}
 }
 
-func decodeResponse(payload []byte, callCount int) (*wire.Response, error) {
-	response, err := wire.DecodeResponse(payload)
+func decodeResponse(arena *wire.Arena, payload []byte, callCount int) (*wire.Response, error) {
+	response, err := arena.DecodeResponse(payload)
 	if err != nil {
 		return nil, fmt.Errorf("malformed response: %w", err)
 	}

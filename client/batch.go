@@ -122,7 +122,8 @@ func (c *Client) Do(ctx context.Context, batch *Batch) ([]Result, error) {
 	if failure := wire.ValidateRequest(request); failure != nil {
 		return nil, newError(failure, nil, nil)
 	}
-	states := c.core.executeBatch(ctx, request, batch.list.failures, 0)
+	states, run := c.core.executeBatch(ctx, &wire.Arena{}, request, batch.list.failures, 0)
+	defer run.releaseArena()
 	results := make([]Result, len(operations))
 	for index := range states {
 		state := &states[index]

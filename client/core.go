@@ -73,7 +73,7 @@ func (c *Client) ExecuteBounded(ctx context.Context, request *wire.Request, maxR
 	if request.Tenant == "" {
 		request.Tenant = c.core.config.Tenant
 	}
-	states := c.core.executeBatch(ctx, request, nil, maxResultBytes)
+	states, _ := c.core.executeBatch(ctx, nil, request, nil, maxResultBytes)
 	response := &wire.Response{Results: make([]*wire.Result, len(states))}
 	for index := range states {
 		response.Results[index] = states[index].result
@@ -81,16 +81,18 @@ func (c *Client) ExecuteBounded(ctx context.Context, request *wire.Request, maxR
 	return response
 }
 
-// executeBatch runs request in frames of its own and returns the final state of each operation.
+var statePool wire.MessagePool[operationState]
+
+// executeBatch runs request in frames of its own and returns the final state of each operation, in arena.
 // argumentFailures is nil or has a result, possibly nil, for each operation.
-func (c *core) executeBatch(ctx context.Context, request *wire.Request, argumentFailures []*wire.Result, maxResultBytes int) []operationState {
+func (c *core) executeBatch(ctx context.Context, arena *wire.Arena, request *wire.Request, argumentFailures []*wire.Result, maxResultBytes int) ([]operationState, *execution) {
 	now := time.Now()
-	states := make([]operationState, len(request.Operations))
+	states := statePool.Structs.Allocate(arena, len(request.Operations))
 	traceParent := cmp.Or(request.TraceParent, findTraceParent(ctx))
 	run := c.newExecution(request.Namespace, findRequestAction(ctx, request), traceParent, computeDeadline(ctx, now, request.TimeoutUs))
 	run.tenant, run.isOrdered, run.done = request.Tenant, true, make(chan struct{})
-	run.maxResultBytes = maxResultBytes
-	run.states = make([]*operationState, 0, len(states))
+	run.maxResultBytes, run.arena = maxResultBytes, arena
+	run.states = statePool.Pointers.Allocate(arena, len(states))[:0]
 	for index, operation := range request.Operations {
 		state := &states[index]
 		if argumentFailures != nil {
@@ -102,7 +104,7 @@ func (c *core) executeBatch(ctx context.Context, request *wire.Request, argument
 	}
 	if err := ctx.Err(); err != nil {
 		run.abort(err)
-		return states
+		return states, run
 	}
 	run.start(nil)
 	select {
@@ -110,7 +112,7 @@ func (c *core) executeBatch(ctx context.Context, request *wire.Request, argument
 	case <-ctx.Done():
 		run.abort(ctx.Err())
 	}
-	return states
+	return states, run
 }
 
 // singleCall holds the operation of a call and its state in one allocation.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/balancer"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // maxAttemptsInFlight bounds the copies of one frame that hedging can have outstanding. An
@@ -34,6 +35,8 @@ type execution struct {
 	maxResultBytes int
 	// done, if set, is closed when every operation is finished.
 	done chan struct{}
+	// arena, unless nil, holds the states and their results, but no value. See releaseArena.
+	arena *wire.Arena
 
 	// The batcher may extend these two until start.
 	states   []*operationState
@@ -174,6 +177,17 @@ func (e *execution) completeLocked(now time.Time) {
 	}
 	if e.done != nil {
 		close(e.done)
+	}
+}
+
+// releaseArena ends the caller's use of the states, which must all be finished. If an attempt is
+// unanswered, its callback may still use them, so they are left to the garbage collector.
+func (e *execution) releaseArena() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if len(e.attempts) == 0 {
+		e.states = nil
+		e.arena.Release()
 	}
 }
 
