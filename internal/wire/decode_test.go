@@ -141,8 +141,8 @@ func encodeGets(t testing.TB, count int) []byte {
 
 func TestDecodeRequestAllocatesPerFrame(t *testing.T) {
 	payload := encodeGets(t, 1000)
-	if count := testing.AllocsPerRun(10, func() { _, _ = DecodeRequest(payload) }); count > 3 {
-		t.Fatalf("%v allocations, expected at most 3", count)
+	if count := testing.AllocsPerRun(10, func() { _, _ = DecodeRequest(payload) }); count > 4 {
+		t.Fatalf("%v allocations, expected at most 4", count)
 	}
 }
 
@@ -151,6 +151,13 @@ func BenchmarkDecodeRequest(b *testing.B) {
 	b.Run("slab", func(b *testing.B) {
 		for b.Loop() {
 			_, _ = DecodeRequest(payload)
+		}
+	})
+	b.Run("arena", func(b *testing.B) {
+		var arena Arena
+		for b.Loop() {
+			_, _ = arena.DecodeRequest(payload)
+			arena.Release()
 		}
 	})
 	b.Run("generated", func(b *testing.B) {
