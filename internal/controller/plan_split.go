@@ -10,18 +10,23 @@ import (
 // maxSplitsPerRound spreads a wave of splits: with hashed keys, all shards reach a size at about one time.
 const maxSplitsPerRound = 8
 
+// minSplitShare is the fraction of the mean node's calls from which a shard is too large a unit for
+// swaps to balance. An even cluster starts with shards of a quarter.
+const minSplitShare = 1.0 / 3
+
 // planSplits plans at most one round of splits per StableDelay, with one split per leading node.
 func (p *planner) planSplits() {
 	if p.now.Sub(p.history.splitAt) < p.config.StableDelay {
 		return
 	}
 	maxCount := min(maxSplitsPerRound, int(cmp.Or(p.limits.GetMaxCount(), topology.MaxShardCount))-(len(p.shards)-1))
+	meanNodeCalls := p.computeMeanNodeCalls()
 	isSplitting := map[*nodeView]bool{}
 	for _, shard := range p.shards {
 		if len(isSplitting) >= maxCount {
 			return
 		}
-		splitHash, description := p.diagnoseShard(shard)
+		splitHash, description := p.diagnoseShard(shard, meanNodeCalls)
 		if splitHash == 0 || isSplitting[shard.leader.node] || !shard.isSettled() {
 			continue
 		}
@@ -33,7 +38,7 @@ func (p *planner) planSplits() {
 
 // diagnoseShard returns the point at which the shard should be split, or 0. The leader names no point
 // for a shard that one partition dominates.
-func (p *planner) diagnoseShard(shard *shardPlan) (splitHash uint64, description string) {
+func (p *planner) diagnoseShard(shard *shardPlan, meanNodeCalls float64) (splitHash uint64, description string) {
 	usage := shard.getUsage(shard.leader)
 	if usage.GetSizeSplitHash() != 0 {
 		if sizeBytes, _ := shard.getSizeBytes(); sizeBytes > p.limits.MaxSizeBytes() {
@@ -41,11 +46,30 @@ func (p *planner) diagnoseShard(shard *shardPlan) (splitHash uint64, description
 		}
 	}
 	if usage.GetLoadSplitHash() != 0 {
-		if rates, _ := p.history.load.getSustainedRates(shard.descriptor.ShardId); rates.calls > p.limits.MaxCallRate() {
+		if rates, _ := p.history.load.getSustainedRates(shard.descriptor.ShardId); p.isTooBusy(rates, meanNodeCalls) {
 			return usage.LoadSplitHash, "split a busy shard"
 		}
 	}
 	return 0, ""
+}
+
+// isTooBusy applies a configured limit as it is. The default applies only where a split helps: to the
+// writes, which one worker applies, and to a shard that unbalances its node. Reads already run on all of a
+// node's cores, and smaller shards make smaller log entries, which cost more (journal/cpu-cost.md).
+func (p *planner) isTooBusy(rates loadRates, meanNodeCalls float64) bool {
+	limit := p.limits.MaxCallRate()
+	return rates.calls > limit &&
+		(p.limits.GetMaxCallsPerSecond() != 0 || rates.writes > limit || rates.calls > minSplitShare*meanNodeCalls)
+}
+
+// computeMeanNodeCalls also uses current rates, because the halves of a recent split have no sustained ones.
+func (p *planner) computeMeanNodeCalls() float64 {
+	var totalCalls float64
+	for _, shard := range p.shards {
+		sustained, _ := p.history.load.getSustainedRates(shard.descriptor.ShardId)
+		totalCalls += max(sustained.calls, shard.sumRates().calls)
+	}
+	return totalCalls / float64(len(p.nodes))
 }
 
 // isSettled reports whether the shard has three caught-up voters, no learner and no step in this round.

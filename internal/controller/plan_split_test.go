@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/kiwave/kvgate/internal/wire"
@@ -22,6 +23,28 @@ func TestWaveOfSplitsIsPaced(t *testing.T) {
 	requireEqual(t, "split_count before StableDelay", countSplits(), 0)
 	m.now, m.state.Config.Shards.MaxCount = m.now.Add(m.history.config.StableDelay), 259
 	requireEqual(t, "split_count below max_count", countSplits(), 3)
+}
+
+func TestLoadSplitsOnlyWhereItHelps(t *testing.T) {
+	const evenCalls = 80_000
+	for name, test := range map[string]struct {
+		limit, calls, writes uint32
+		isSplitExpected      bool
+	}{
+		"even load":        {calls: evenCalls, writes: 4000},
+		"uneven load":      {calls: 2 * evenCalls, writes: 8000, isSplitExpected: true},
+		"many writes":      {calls: evenCalls, writes: 20_000, isSplitExpected: true},
+		"configured limit": {limit: 50_000, calls: evenCalls, isSplitExpected: true},
+	} {
+		m := newLoadedCluster(t, 3, 12, func(usage *wire.ShardUsage, _ float64) { usage.CallsPerSecond = evenCalls })
+		shard := m.shards[1]
+		shard.usage.CallsPerSecond, shard.usage.WritesPerSecond = test.calls, test.writes
+		m.runFor(2 * testLoadWindow)
+		m.state.Config.Shards.MaxCallsPerSecond = test.limit
+		shard.usage.LoadSplitHash = shard.descriptor.HashRange.FindMiddleSplitPoint()
+		steps := planSteps(m.buildView(), m.history, m.now).steps
+		requireEqual(t, name+": is_split", slices.ContainsFunc(steps, func(next step) bool { return next.request.GetSplitShard() != nil }), test.isSplitExpected)
+	}
 }
 
 // newChildDescriptor returns the child of a split of parent at config_index=20.
