@@ -149,7 +149,9 @@ func (g *Gateway) Handle(call *transport.Call) {
 	case wire.Method_METHOD_EXECUTE:
 		g.handleExecute(call)
 	case wire.Method_METHOD_PROBE:
-		load := g.getLoad(time.Now())
+		now := time.Now()
+		load := g.getLoad(now)
+		load.GatewayId, load.UptimeUs = g.id, uint64(now.Sub(g.startedAt).Microseconds())
 		load.ConfigRevision = g.view.Load().settings.revision
 		call.Reply(load)
 	case wire.Method_METHOD_WATCH_GATEWAYS:

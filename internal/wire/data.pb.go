@@ -1144,7 +1144,10 @@ type Load struct {
 	// From a gateway, in answer to a probe: the configuration revision in use.
 	ConfigRevision uint64 `protobuf:"varint,15,opt,name=config_revision,json=configRevision,proto3" json:"config_revision,omitempty"`
 	// From a storage node: the time from the request's arrival to this response.
-	ResidenceUs   uint32 `protobuf:"varint,6,opt,name=residence_us,json=residenceUs,proto3" json:"residence_us,omitempty"`
+	ResidenceUs uint32 `protobuf:"varint,6,opt,name=residence_us,json=residenceUs,proto3" json:"residence_us,omitempty"`
+	// From a gateway, in answer to a probe: its process's random ID and monotonic clock.
+	GatewayId     uint64 `protobuf:"fixed64,20,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
+	UptimeUs      uint64 `protobuf:"varint,21,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1238,6 +1241,20 @@ func (x *Load) GetConfigRevision() uint64 {
 func (x *Load) GetResidenceUs() uint32 {
 	if x != nil {
 		return x.ResidenceUs
+	}
+	return 0
+}
+
+func (x *Load) GetGatewayId() uint64 {
+	if x != nil {
+		return x.GatewayId
+	}
+	return 0
+}
+
+func (x *Load) GetUptimeUs() uint64 {
+	if x != nil {
+		return x.UptimeUs
 	}
 	return 0
 }
@@ -1594,7 +1611,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\bResponse\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.kvgate.v1.ResultR\aresults\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.kvgate.v1.ResultR\afailure\x12#\n" +
-	"\x04load\x18\x03 \x01(\v2\x0f.kvgate.v1.LoadR\x04load\"\xfd\x02\n" +
+	"\x04load\x18\x03 \x01(\v2\x0f.kvgate.v1.LoadR\x04load\"\xb9\x03\n" +
 	"\x04Load\x12+\n" +
 	"\x11outstanding_calls\x18\x01 \x01(\rR\x10outstandingCalls\x12$\n" +
 	"\x0equeue_delay_us\x18\x02 \x01(\rR\fqueueDelayUs\x12\x1d\n" +
@@ -1605,7 +1622,10 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x11unavailable_ratio\x18\r \x01(\x02R\x10unavailableRatio\x124\n" +
 	"\x16fleet_mean_concurrency\x18\x0e \x01(\x02R\x14fleetMeanConcurrency\x12'\n" +
 	"\x0fconfig_revision\x18\x0f \x01(\x04R\x0econfigRevision\x12!\n" +
-	"\fresidence_us\x18\x06 \x01(\rR\vresidenceUs\"T\n" +
+	"\fresidence_us\x18\x06 \x01(\rR\vresidenceUs\x12\x1d\n" +
+	"\n" +
+	"gateway_id\x18\x14 \x01(\x06R\tgatewayId\x12\x1b\n" +
+	"\tuptime_us\x18\x15 \x01(\x04R\buptimeUs\"T\n" +
 	"\x11ConcurrencyReport\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\x06R\tgatewayId\x12 \n" +

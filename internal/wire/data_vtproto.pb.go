@@ -298,6 +298,8 @@ func (m *Load) CloneVT() *Load {
 	r.FleetMeanConcurrency = m.FleetMeanConcurrency
 	r.ConfigRevision = m.ConfigRevision
 	r.ResidenceUs = m.ResidenceUs
+	r.GatewayId = m.GatewayId
+	r.UptimeUs = m.UptimeUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -809,6 +811,12 @@ func (this *Load) EqualVT(that *Load) bool {
 		return false
 	}
 	if this.ConfigRevision != that.ConfigRevision {
+		return false
+	}
+	if this.GatewayId != that.GatewayId {
+		return false
+	}
+	if this.UptimeUs != that.UptimeUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1675,6 +1683,21 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UptimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.GatewayId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GatewayId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.ConfigRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigRevision))
 		i--
@@ -2281,6 +2304,12 @@ func (m *Load) SizeVT() (n int) {
 	}
 	if m.ConfigRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigRevision))
+	}
+	if m.GatewayId != 0 {
+		n += 10
+	}
+	if m.UptimeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UptimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4367,6 +4396,35 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ConfigRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayId", wireType)
+			}
+			m.GatewayId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GatewayId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UptimeUs", wireType)
+			}
+			m.UptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UptimeUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6836,6 +6894,35 @@ func (m *Load) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ConfigRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayId", wireType)
+			}
+			m.GatewayId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GatewayId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UptimeUs", wireType)
+			}
+			m.UptimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UptimeUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
