@@ -53,7 +53,8 @@ func AddVersion(root *cobra.Command) {
 		},
 	}
 	output.registerOutput(command)
+	// A custom template would link text/template, whose reflection makes the linker keep every exported
+	// method of every package. That costs each process several MiB of resident pages.
 	root.Version = describeVersion()
-	root.SetVersionTemplate("{{.Name}} {{.Version}}\n")
 	root.AddCommand(command)
 }

@@ -28,8 +28,9 @@ const (
 )
 
 var (
-	identityNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
-	hostNamePattern     = regexp.MustCompile(`^(\*\.)?[a-z0-9]([a-z0-9.-]{0,251}[a-z0-9])?$`)
+	// The patterns are compiled on use, since their repetitions would cost every process 200 KB.
+	identityNamePattern = `^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`
+	hostNamePattern     = `^(\*\.)?[a-z0-9]([a-z0-9.-]{0,251}[a-z0-9])?$`
 	loopbackHosts       = []string{"localhost", "127.0.0.1", "::1"}
 )
 
@@ -46,7 +47,7 @@ func (r CertificateRequest) validate() error {
 	if !slices.Contains(Roles, r.Role) {
 		return fmt.Errorf("role=%q must be one of %s", r.Role, Roles)
 	}
-	if !identityNamePattern.MatchString(r.Name) || slices.Contains([]string{authorityDirectoryName, CAFileName}, r.Name) {
+	if !regexp.MustCompile(identityNamePattern).MatchString(r.Name) || slices.Contains([]string{authorityDirectoryName, CAFileName}, r.Name) {
 		return fmt.Errorf("name=%q must match %s, and differ from %q and %q", r.Name, identityNamePattern, authorityDirectoryName, CAFileName)
 	}
 	for _, host := range r.Hosts {
@@ -54,7 +55,7 @@ func (r CertificateRequest) validate() error {
 		if strings.HasSuffix(host, wire.ServerNameSuffix) {
 			return fmt.Errorf("host=%q is in the reserved domain %s", host, wire.ServerNameSuffix[1:])
 		}
-		if net.ParseIP(host) == nil && !hostNamePattern.MatchString(host) {
+		if net.ParseIP(host) == nil && !regexp.MustCompile(hostNamePattern).MatchString(host) {
 			return fmt.Errorf("host=%q is neither an IP address nor a lowercase DNS name", host)
 		}
 	}
