@@ -57,6 +57,7 @@ func newGenerateCommand() *cobra.Command {
 	flags.IntVar(&options.Count, "count", 0, "number of generators")
 	flags.StringVar(&start, "start", "", "when the first phase begins, as RFC 3339 or Unix seconds; the preload must end before it")
 	flags.StringSliceVar(&options.Seeds, "seeds", nil, "comma-separated host:port of a few gateways")
+	flags.StringSliceVar(&options.ClockReferences, "clock-references", nil, "comma-separated host:port of up to 6 gateways whose clocks order the history (default: --seeds)")
 	flags.StringSliceVar(&options.AdminAddresses, "observe", nil, "comma-separated admin host:port of all servers, for their CPU time and counters")
 	flags.StringVar(&options.Security.Credentials, "credentials", "", "directory of a secure cluster's admin certificate, or of a monitor certificate beside --token-file")
 	flags.StringVar(&options.Security.CAFile, "ca-file", "", "PEM file of a secure cluster's authorities (default: the one in --credentials)")
@@ -73,7 +74,6 @@ func newMergeCommand() *cobra.Command {
 	var output reportFlags
 	var options scenario.MergeOptions
 	var events []string
-	var maxClockError time.Duration
 	command := &cobra.Command{
 		Use:     "merge <result file>...",
 		Short:   "Combine generators' results into one report; exit non-zero on any wrong answer",
@@ -86,9 +86,6 @@ func newMergeCommand() *cobra.Command {
 					return newUsageError("--event=%q: %w", text, err)
 				}
 				options.Events = append(options.Events, event)
-			}
-			if command.Flags().Changed("max-clock-error") {
-				options.MaxClockError = &maxClockError
 			}
 			for _, outputPath := range []string{output.getReportPath(), output.plots.htmlPath, output.plots.svgPath, options.HistoryPath} {
 				if slices.ContainsFunc(paths, func(path string) bool { return isSameFile(path, outputPath) }) {
@@ -105,7 +102,6 @@ func newMergeCommand() *cobra.Command {
 	flags := command.Flags()
 	output.registerFlags(flags)
 	flags.StringArrayVar(&events, "event", nil, "NAME=TIME[+DURATION] of a disturbance; TIME is an offset such as 95s, or Unix seconds (repeatable)")
-	flags.DurationVar(&maxClockError, "max-clock-error", 0, "most by which a generator's clock differed from the true time (default: the scenario's)")
 	flags.StringVar(&options.HistoryPath, "history", "", "file for the merged history, as JSON lines")
 	return command
 }

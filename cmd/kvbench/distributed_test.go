@@ -64,7 +64,7 @@ func TestMergeDetectsASplitBrain(t *testing.T) {
 		arguments = append(arguments, path)
 		generators.Go(func() error {
 			_, err := executeCommand(t.Context(), io.Discard, "generate", scenarioPath,
-				"--index", strconv.Itoa(index), "--count", "2", "--start", start, "--seeds", seed, "--output", path)
+				"--index", strconv.Itoa(index), "--count", "2", "--start", start, "--seeds", seed, "--clock-references", seeds[0], "--output", path)
 			return err
 		})
 	}

@@ -27,12 +27,13 @@ const (
 	clockAllowance = time.Hour
 )
 
-var (
-	// The patterns are compiled on use, since their repetitions would cost every process 200 KB.
+// The patterns are compiled on use, since their repetitions would cost every process 200 KB.
+const (
 	identityNamePattern = `^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`
 	hostNamePattern     = `^(\*\.)?[a-z0-9]([a-z0-9.-]{0,251}[a-z0-9])?$`
-	loopbackHosts       = []string{"localhost", "127.0.0.1", "::1"}
 )
+
+var loopbackHosts = []string{"localhost", "127.0.0.1", "::1"}
 
 // CertificateRequest describes a certificate to issue.
 type CertificateRequest struct {

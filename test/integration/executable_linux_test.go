@@ -1,4 +1,4 @@
-package integration_test
+package integration
 
 import (
 	"debug/elf"
@@ -6,9 +6,9 @@ import (
 	"testing"
 )
 
-// A reachable lookup of a method by name, as in text/template, disables the linker's removal of unused
+// A template looks methods up by name, which disables the linker's removal of unused
 // methods. Every process then keeps about 4 MiB more of the executable resident.
-func TestExecutableLooksUpNoMethodByName(t *testing.T) {
+func TestExecutableExecutesNoTemplate(t *testing.T) {
 	file, err := elf.Open(binaryPath)
 	if err != nil {
 		t.Fatal(err)
@@ -18,7 +18,7 @@ func TestExecutableLooksUpNoMethodByName(t *testing.T) {
 	if err != nil {
 		t.Skipf("the executable has no symbols: %v", err)
 	}
-	if index := slices.IndexFunc(symbols, func(symbol elf.Symbol) bool { return symbol.Name == "reflect.Value.MethodByName" }); index >= 0 {
+	if index := slices.IndexFunc(symbols, func(symbol elf.Symbol) bool { return symbol.Name == "text/template.(*state).evalField" }); index >= 0 {
 		t.Errorf("the executable contains %s; `go build -ldflags=-dumpdep` shows what reaches it", symbols[index].Name)
 	}
 }

@@ -5,6 +5,8 @@
 //
 // Invariants:
 //   - Merged percentiles equal those of one histogram of all actions.
+//   - Only clocks that were measured order the operations of two generators: each probes the same few
+//     gateways, whose answers carry a monotonic time.
 //   - Merge accepts only the results of one run, each once, and names the generators that are
 //     missing or have failed.
 package distributed

@@ -31,6 +31,7 @@ type Generator struct {
 	Client client.Config
 	// Observer reads the metrics of all servers. The generator uses its share of them.
 	Observer Observer
+	Clocks   ClockReferences
 	Progress io.Writer
 
 	result   *Result
@@ -98,11 +99,16 @@ func (g *Generator) prepareStore(ctx context.Context) (err error) {
 }
 
 func (g *Generator) offerSchedule(ctx context.Context) error {
-	if err := fault.Sleep(ctx, time.Until(g.Run.GetStart())); err != nil {
-		return err
-	}
 	// The sum keeps a monotonic reading, so a step of the wall clock moves no sample.
 	startedAt := time.Now().Add(time.Until(g.Run.GetStart()))
+	clockCtx, stopClocks := context.WithCancel(ctx)
+	var clockTask sync.WaitGroup
+	defer clockTask.Wait()
+	defer stopClocks()
+	clockTask.Go(func() { g.result.Clocks = g.Clocks.sampleClocks(clockCtx, startedAt) })
+	if err := fault.Sleep(ctx, time.Until(startedAt)); err != nil {
+		return err
+	}
 	recorder := history.NewRecorder(history.Options{
 		Seed: g.Run.Seed, Prefix: g.getKeyPrefix() + "/history", KeyCount: g.Plan.History.Keys, ThinkTime: g.Plan.History.ThinkTime,
 		Sharing: &history.Sharing{Index: g.Index, Count: g.Run.GeneratorCount, GroupSize: g.Plan.History.GroupSize, Origin: startedAt},

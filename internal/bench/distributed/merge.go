@@ -34,8 +34,9 @@ type Merged struct {
 
 	WrongAnswers       int64
 	WrongAnswerSamples []check.Violation
-	// History has the operations of all generators, widened by the plan's clock error.
+	// History has the operations of all generators, each widened by the error of its clock.
 	History *history.History
+	Clocks  ClockAlignment
 }
 
 // Window is one concurrency window.
@@ -53,16 +54,12 @@ func Merge(plan *Plan, results []*Result) (*Merged, error) {
 		return nil, err
 	}
 	merged := newMerged(plan, results)
-	var histories []*history.History
 	for _, result := range results {
 		if err := merged.addResult(result); err != nil {
 			return nil, err
 		}
-		if result.History != nil {
-			histories = append(histories, result.History)
-		}
 	}
-	merged.History = history.Merge(histories, plan.History.MaxClockError)
+	merged.History, merged.Clocks = mergeHistories(results)
 	return merged, nil
 }
 

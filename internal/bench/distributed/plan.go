@@ -29,10 +29,9 @@ type Plan struct {
 // HistorySpec describes the checked history. builtin/distributed.yaml in package scenario explains
 // each parameter.
 type HistorySpec struct {
-	ThinkTime     time.Duration `yaml:"think_time" range:"1ms,1m"`
-	GroupSize     int           `yaml:"group_size" range:"2,16"`
-	Keys          int           `yaml:"keys" range:"6,6000"`
-	MaxClockError time.Duration `yaml:"max_clock_error" range:"0s,10s"`
+	ThinkTime time.Duration `yaml:"think_time" range:"1ms,1m"`
+	GroupSize int           `yaml:"group_size" range:"2,16"`
+	Keys      int           `yaml:"keys" range:"6,6000"`
 }
 
 // listPhaseBoundaries returns the start of each phase and the end of the last.

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	resultFormatVersion = 1
+	resultFormatVersion = 2
 	// maxResultBytes bounds a result file after decompression.
 	maxResultBytes = 1 << 30
 )
@@ -57,6 +57,8 @@ type Result struct {
 	WrongAnswers       int64
 	WrongAnswerSamples []check.Violation
 	History            *history.History
+	// Clocks relates the times of History to those of other generators.
+	Clocks ClockSamples
 }
 
 // PhaseUsage is what a phase consumed.

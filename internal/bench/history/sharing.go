@@ -62,21 +62,14 @@ func (s *sharedPartitions) rotatePartitions(prefix string, active []*partition) 
 	}
 }
 
-// Merge returns one history of recorders whose clocks are each within maxClockError of a common
-// reference. It extends every operation by that much at both ends, so the true interval lies within
-// the merged one and a correct cluster causes no violation. The cost is that Check takes two
-// operations as concurrent unless more than twice maxClockError separates them.
-func Merge(parts []*History, maxClockError time.Duration) *History {
+// Merge returns the union of histories that use one clock; see Clock.ConvertHistory.
+func Merge(parts []*History) *History {
 	merged := &History{IsSettled: true}
 	for _, part := range parts {
 		merged.Seed, merged.ClockSlack, merged.AccurateClocks = part.Seed, part.ClockSlack, part.AccurateClocks
 		merged.IsSettled = merged.IsSettled && part.IsSettled
 		merged.Notes = append(merged.Notes, part.Notes...)
-		for _, operation := range part.Operations {
-			widened := *operation
-			widened.Start, widened.End = operation.Start-maxClockError, operation.End+maxClockError
-			merged.Operations = append(merged.Operations, &widened)
-		}
+		merged.Operations = append(merged.Operations, part.Operations...)
 	}
 	return merged
 }

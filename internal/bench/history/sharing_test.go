@@ -26,21 +26,10 @@ func buildStaleReadHistories(gap time.Duration) []*History {
 	}
 }
 
-func TestMergeToleratesExactlyTwiceTheClockError(t *testing.T) {
-	const maxClockError = 50 * time.Millisecond
-	if report := Check(Merge(buildStaleReadHistories(2*maxClockError-time.Microsecond), maxClockError)); len(report.Violations) != 0 {
-		t.Errorf("violations=%v, expected none for a gap that the clock error explains", report.Violations)
-	}
-	report := Check(Merge(buildStaleReadHistories(2*maxClockError+time.Microsecond), maxClockError))
-	if len(report.Violations) != 1 || report.Violations[0].Promise != PromiseLinearizability {
-		t.Errorf("violations=%v, expected one of %s", report.Violations, PromiseLinearizability)
-	}
-}
-
 func TestMergeIsUndecidedIfOnePartIsNotSettled(t *testing.T) {
-	parts := buildStaleReadHistories(0)
+	parts := buildStaleReadHistories(-time.Millisecond)
 	parts[1].IsSettled = false
-	if report := Check(Merge(parts, time.Second)); len(report.Violations) != 1 || report.Violations[0].Promise != PromiseUndecided {
+	if report := Check(Merge(parts)); len(report.Violations) != 1 || report.Violations[0].Promise != PromiseUndecided {
 		t.Errorf("violations=%v, expected one of %s", report.Violations, PromiseUndecided)
 	}
 }

@@ -35,8 +35,11 @@ type Distributed struct {
 	ViolationSamples  []string `json:"violation_samples,omitempty"`
 	CheckedOperations int64    `json:"checked_operations"`
 	// SharedPartitions counts the history's partitions that several generators wrote.
-	SharedPartitions int    `json:"shared_partitions"`
-	MaxClockErrorMs  Figure `json:"max_clock_error_ms"`
+	SharedPartitions int `json:"shared_partitions"`
+	// MaxClockErrorMs is the largest measured uncertainty of a time in the history, and MaxClockSkewMs the
+	// largest difference between two generators' clocks at the start.
+	MaxClockErrorMs Figure `json:"max_clock_error_ms"`
+	MaxClockSkewMs  Figure `json:"max_clock_skew_ms"`
 
 	Phases []Phase `json:"phases"`
 	Events []Event `json:"events"`
@@ -109,8 +112,8 @@ func (d *Distributed) ListRows() []Row {
 			event.StartSeconds, event.RecoverySeconds, event.WorstWindowP99Ms, event.MaxConcurrencyRatio, event.RefusedActions, event.FailedActions, event.OfferedActions)})
 	}
 	rows = append(rows, Row{"highest passing rate", d.Capacity.String() + " actions/s"},
-		Row{"history", fmt.Sprintf("%d violations in %d operations, %d shared partitions, clocks within %s ms",
-			d.Violations, d.CheckedOperations, d.SharedPartitions, d.MaxClockErrorMs)})
+		Row{"history", fmt.Sprintf("%d violations in %d operations, %d shared partitions, clock error %s ms, skew %s ms",
+			d.Violations, d.CheckedOperations, d.SharedPartitions, d.MaxClockErrorMs, d.MaxClockSkewMs)})
 	return append(rows, d.Common.ListRows()...)
 }
 

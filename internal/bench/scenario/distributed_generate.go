@@ -2,10 +2,13 @@ package scenario
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"runtime"
+	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -13,6 +16,7 @@ import (
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/bench/distributed"
 	"github.com/kiwave/kvgate/internal/security"
+	"github.com/kiwave/kvgate/internal/transport"
 )
 
 // GenerateOptions are the settings of one generator of a distributed run.
@@ -24,9 +28,11 @@ type GenerateOptions struct {
 	Start        time.Time
 	// Seeds are addresses of gateways, and AdminAddresses those of all servers' admin endpoints.
 	Seeds, AdminAddresses []string
-	Security              security.Files
-	OutputPath            string
-	Progress              io.Writer
+	// ClockReferences are addresses of gateways, equal in all generators. The default is Seeds.
+	ClockReferences []string
+	Security        security.Files
+	OutputPath      string
+	Progress        io.Writer
 }
 
 // Generate runs one generator's share of spec. It writes the result file also if the run fails.
@@ -61,6 +67,24 @@ func Generate(ctx context.Context, spec *Spec, options GenerateOptions) error {
 	if err := options.Security.ConfigureClient(&generator.Client); err != nil {
 		return err
 	}
+	if generator.Clocks.Addresses = options.ClockReferences; len(options.ClockReferences) == 0 {
+		generator.Clocks.Addresses = options.Seeds
+	}
+	if generator.Clocks.Network, err = newProbeNetwork(options.Security, credentials); err != nil {
+		return err
+	}
 	result, err := generator.Generate(ctx)
 	return errors.Join(err, result.WriteFile(options.OutputPath))
+}
+
+// newProbeNetwork authenticates with credentials, or with the token if there are none.
+func newProbeNetwork(files security.Files, credentials *security.Credentials) (transport.Network, error) {
+	if credentials != nil || files.CAFile == "" {
+		return credentials.SecureNetwork(transport.TCP), nil
+	}
+	access, err := files.NewTenantAccess(nil)
+	return transport.NewTLSNetwork(transport.TCP, transport.TLSOptions{GetClientCredentials: func() (*tls.Config, string, error) {
+		token, err := os.ReadFile(files.TokenFile)
+		return access.TLS, strings.TrimSpace(string(token)), err
+	}}), err
 }

@@ -22,8 +22,6 @@ const maxReportedViolations = 20
 type MergeOptions struct {
 	// Events are added to the scenario's, and replace those of the same name.
 	Events []ObservedEvent
-	// MaxClockError, if not nil, replaces the scenario's.
-	MaxClockError *time.Duration
 	// HistoryPath, if set, receives the merged history.
 	HistoryPath string
 }
@@ -93,9 +91,6 @@ func (r *mergedRun) applyOptions(options MergeOptions) error {
 		spec.Events = append(slices.DeleteFunc(spec.Events, func(planned EventSpec) bool { return planned.Name == event.Name }), event.EventSpec)
 	}
 	slices.SortStableFunc(spec.Events, func(left, right EventSpec) int { return cmp.Compare(left.At, right.At) })
-	if options.MaxClockError != nil {
-		spec.History.MaxClockError = *options.MaxClockError
-	}
 	if err := yamlfile.CheckRanges(r.spec); err != nil {
 		return err
 	}
@@ -104,11 +99,14 @@ func (r *mergedRun) applyOptions(options MergeOptions) error {
 
 func (r *mergedRun) checkHistory(result *report.Distributed) error {
 	checked := history.Check(r.History)
+	if r.Clocks.Failure != nil {
+		checked.Violations = []history.Violation{{Promise: history.PromiseUndecided, Description: r.Clocks.Failure.Error()}}
+	}
 	result.SharedPartitions = r.History.CountSharedPartitions()
-	if result.SharedPartitions == 0 && r.GeneratorCount > 1 {
+	if result.SharedPartitions == 0 && r.GeneratorCount > 1 && r.Clocks.Failure == nil {
 		checked.Violations = append(checked.Violations, history.Violation{Promise: history.PromiseUndecided, Description: "no partition has writes of several generators"})
 	}
-	result.MaxClockErrorMs = report.Figure(r.spec.Distributed.History.MaxClockError.Seconds() * 1000)
+	result.MaxClockErrorMs, result.MaxClockSkewMs = report.Figure(r.Clocks.MaxError.Seconds()*1000), report.Figure(r.Clocks.MaxSkew.Seconds()*1000)
 	result.CheckedOperations, result.Violations = checked.CheckedOperations, len(checked.Violations)
 	for _, violation := range checked.Violations[:min(result.Violations, maxReportedViolations)] {
 		result.ViolationSamples = append(result.ViolationSamples, violation.String())

@@ -25,8 +25,6 @@ distributed:
     # This many generators operate on the same `keys` keys at a time.
     group_size: 4
     keys: 24
-    # The most by which a generator's clock may differ from the true time.
-    max_clock_error: 50ms
 
   # As in the burst scenario. Concurrency is sampled every min_concurrency_window, from
   # concurrency_delay on.

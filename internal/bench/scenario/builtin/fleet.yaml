@@ -13,6 +13,5 @@ distributed:
     - {name: warm-up, load: 1, duration: 10s}
     - {name: baseline, load: 1, duration: 30s}
   events: []
-  # One machine has one clock.
-  history: {think_time: 100ms, max_clock_error: 1ms}
+  history: {think_time: 100ms}
   local: {generators: 25, idle_delay: 15s, idle_duration: 10s, preload_time: 50s}
