@@ -10,6 +10,8 @@ import (
 // rowFlagExpires marks a row with an expiry time. The other bits of the flags byte are reserved.
 const rowFlagExpires byte = 1 << 0
 
+const maxRowHeaderBytes = 1 + 2*binary.MaxVarintLen64
+
 // A row is the state of one key. The zero value is an absent key.
 type row struct {
 	version uint64
@@ -31,7 +33,7 @@ func (r row) writeTo(batch *pebble.Batch, key []byte) error {
 	if r.version == 0 {
 		return batch.Delete(key, nil)
 	}
-	var buffer [1 + 2*binary.MaxVarintLen64]byte
+	var buffer [maxRowHeaderBytes]byte
 	header := r.appendHeader(buffer[:0])
 	operation := batch.SetDeferred(len(key), len(header)+len(r.value))
 	copy(operation.Key, key)

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"sync"
 	"sync/atomic"
-
-	"github.com/VictoriaMetrics/fastcache"
 )
 
 const (
@@ -15,17 +13,17 @@ const (
 	cacheStripeCount = 256
 )
 
-// A rowCache holds recently read rows, absent ones included: single ones outside the Go heap, and whole
-// partitions. A hit costs a fraction of a seek through the memtables and levels (journal/row-cache.md).
+// A rowCache holds recently read rows, absent ones included: single ones, and whole partitions. A
+// hit costs a fraction of a seek through the memtables and levels (journal/row-cache.md).
 type rowCache struct {
-	entries        *fastcache.Cache
+	entries        *rowTable
 	partitions     *partitionCache
 	lastGeneration atomic.Uint64
 }
 
 func newRowCache(cacheBytes int64) *rowCache {
 	return &rowCache{
-		entries:    fastcache.New(int(max(getRowCacheBytes(cacheBytes), 1))),
+		entries:    newRowTable(int(getRowCacheBytes(cacheBytes))),
 		partitions: newPartitionCache(int(getPartitionCacheBytes(cacheBytes))),
 	}
 }
@@ -93,7 +91,7 @@ func (c *shardCache) get(rowKey []byte, buffers *cacheBuffers) (cached row, epoc
 	if cached, found = c.partitions.getRow(stripe.generation.Load(), rowKey); found {
 		return cached, epoch, true
 	}
-	buffers.value, found = c.entries.HasGet(buffers.value[:0], buffers.encodeKey(stripe, rowKey))
+	buffers.value, found = c.entries.appendValue(buffers.value[:0], buffers.encodeKey(stripe, rowKey))
 	if !found || len(buffers.value) == 0 {
 		return row{}, epoch, found
 	}
@@ -107,7 +105,7 @@ func (c *shardCache) fill(rowKey []byte, stored row, epoch uint64, buffers *cach
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if epoch%2 == 0 && stripe.epoch.Load() == epoch {
-		c.set(buffers.encodeKey(stripe, rowKey), stored, buffers)
+		c.set(buffers.encodeKey(stripe, rowKey), stored, true)
 	}
 }
 
@@ -121,16 +119,16 @@ func (c *shardCache) fillPartition(loaded *partitionSlot, epoch uint64) {
 	}
 }
 
-func (c *shardCache) set(key []byte, stored row, buffers *cacheBuffers) {
-	if len(stored.value) > maxCachedValueBytes {
-		c.entries.Del(key)
-		return
+func (c *shardCache) set(key []byte, stored row, mayAdd bool) {
+	var header [maxRowHeaderBytes]byte
+	switch {
+	case len(stored.value) > maxCachedValueBytes:
+		c.entries.removeKey(key)
+	case stored.version == 0:
+		c.entries.setValue(key, nil, nil, mayAdd)
+	default:
+		c.entries.setValue(key, stored.appendHeader(header[:0]), stored.value, mayAdd)
 	}
-	buffers.value = buffers.value[:0]
-	if stored.version != 0 {
-		buffers.value = append(stored.appendHeader(buffers.value), stored.value...)
-	}
-	c.entries.Set(key, buffers.value)
 }
 
 // A cacheUpdate is the effect of one commit on the cache.
@@ -176,9 +174,7 @@ func (u *cacheUpdate) finish(buffers *cacheBuffers) {
 	for _, changed := range u.rows {
 		stripe := u.cache.getStripe(changed.key)
 		u.cache.partitions.updateRow(stripe.generation.Load(), changed.key, changed.row)
-		if key := buffers.encodeKey(stripe, changed.key); u.cache.entries.Has(key) {
-			u.cache.set(key, changed.row, buffers)
-		}
+		u.cache.set(buffers.encodeKey(stripe, changed.key), changed.row, false)
 	}
 	for _, stripe := range u.stripes {
 		stripe.epoch.Add(1)

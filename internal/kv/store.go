@@ -290,7 +290,6 @@ func (s *Store) Close() error {
 		<-s.idle
 	}
 	s.background.Wait()
-	s.rowCache.entries.Reset() // Its memory is not garbage collected.
 	s.health.isClosing.Store(true)
 	return s.db.Close()
 }
