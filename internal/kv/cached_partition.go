@@ -6,14 +6,13 @@ import (
 	"unsafe"
 )
 
-// A cachedPartition holds every row of one partition in three allocations without pointers. So the
+// A cachedPartition holds rows of one partition in three allocations without pointers. So the
 // garbage collector does not scan it, and the gets of one request touch few cache lines.
 type cachedPartition struct {
 	// entries is in sort key order.
-	entries  []partitionEntry
-	sortKeys []byte
-	// values is append-only, so a result may refer to it after the partition has changed.
-	values []byte
+	entries []partitionEntry
+	// sortKeys and values are append-only, so a result may refer to them after the partition has changed.
+	sortKeys, values []byte
 }
 
 type partitionEntry struct {
@@ -49,7 +48,17 @@ func (p *cachedPartition) getRow(sortKey []byte) (stored row, isKnown bool) {
 		return row{}, true
 	}
 	entry := &p.entries[index]
-	return row{version: entry.version, expiresAtMs: entry.expiresAtMs, value: p.getValue(entry)}, entry.valueLength != omittedValue
+	return p.decodeEntry(entry), entry.valueLength != omittedValue
+}
+
+func (p *cachedPartition) decodeEntry(entry *partitionEntry) row {
+	return row{version: entry.version, expiresAtMs: entry.expiresAtMs, value: p.getValue(entry)}
+}
+
+// reset removes all rows and keeps the memory, so no result may refer to it.
+func (p *cachedPartition) reset() *cachedPartition {
+	*p = cachedPartition{entries: p.entries[:0], sortKeys: p.sortKeys[:0], values: p.values[:0]}
+	return p
 }
 
 // appendRow adds a row that follows all others.

@@ -15,15 +15,16 @@ const (
 	maxGetsPerLoad    = 32
 	loadedRowsPerGet  = 32
 	loadedBytesPerGet = 16 << 10
+	maxLoadedRows     = maxGetsPerLoad * loadedRowsPerGet
 
 	// partitionOverheadBytes approximates a slot, its list element and its map entry.
-	partitionOverheadBytes = 320
+	partitionOverheadBytes = 384
 	maxPartitionBuckets    = 256
 	minBucketBytes         = 4 * maxGetsPerLoad * loadedBytesPerGet
 )
 
-// A partitionCache holds whole partitions, so that it also knows which keys are absent. It follows the
-// epochs and generations of the shardCache. Eviction is by second chance.
+// A partitionCache holds whole partitions, or one key range of each, so that it also knows which keys are
+// absent. It follows the epochs and generations of the shardCache. Eviction is by second chance.
 type partitionCache struct {
 	buckets     []partitionBucket
 	bucketBytes int
@@ -46,13 +47,22 @@ type partitionSlot struct {
 	id partitionID
 	// prefix is the part of the row keys before the sort key.
 	prefix []byte
-	rows   cachedPartition
-	// failedGetCount, unless 0, means that rows is empty because the partition is too large to load for that
-	// many gets.
+	// rows has every row with a key from lower up to but excluding upper. Both are nil for no range.
+	rows         cachedPartition
+	lower, upper []byte
+	// isComplete means that the range is the whole partition.
+	isComplete bool
+	// maxRowCount is the size above which a write removes the slot.
+	maxRowCount int
+	// failedGetCount, unless 0, means that the partition is too large to load for that many gets.
 	failedGetCount int
 	isReferenced   bool
 	chargedBytes   int
 	element        *list.Element
+}
+
+func (s *partitionSlot) coversKey(rowKey []byte) bool {
+	return s != nil && (s.isComplete || bytes.Compare(s.lower, rowKey) <= 0 && bytes.Compare(rowKey, s.upper) < 0)
 }
 
 func newPartitionCache(capacityBytes int) *partitionCache {
@@ -79,7 +89,7 @@ func makePartitionID(generation uint64, rowKey []byte) partitionID {
 func (c *partitionCache) getRow(generation uint64, rowKey []byte) (cached row, found bool) {
 	bucket, slot := c.lockSlot(generation, rowKey)
 	defer bucket.mutex.Unlock()
-	if slot == nil || slot.failedGetCount > 0 {
+	if !slot.coversKey(rowKey) {
 		return row{}, false
 	}
 	slot.isReferenced = true
@@ -90,12 +100,20 @@ func (c *partitionCache) getRow(generation uint64, rowKey []byte) (cached row, f
 func (c *partitionCache) isWorthLoading(generation uint64, prefix []byte, getCount int) bool {
 	bucket, slot := c.lockSlot(generation, prefix)
 	defer bucket.mutex.Unlock()
-	return slot == nil || slot.failedGetCount > 0 && getCount >= min(2*slot.failedGetCount, maxGetsPerLoad) && getCount > slot.failedGetCount
+	return slot == nil || !slot.isComplete && getCount >= min(2*slot.failedGetCount, maxGetsPerLoad) && getCount > slot.failedGetCount
 }
 
+// addPartition replaces the partition's range, unless that is complete or added has none.
 func (c *partitionCache) addPartition(generation uint64, added *partitionSlot) {
-	bucket, _ := c.lockSlot(generation, added.prefix)
+	bucket, current := c.lockSlot(generation, added.prefix)
 	defer bucket.mutex.Unlock()
+	if current != nil && !added.isComplete {
+		added.failedGetCount = max(added.failedGetCount, current.failedGetCount)
+		if current.isComplete || added.upper == nil {
+			current.failedGetCount = added.failedGetCount
+			return
+		}
+	}
 	added.id = makePartitionID(generation, added.prefix)
 	if replaced := bucket.slots[added.id]; replaced != nil {
 		bucket.removeSlot(replaced)
@@ -111,11 +129,11 @@ func (c *partitionCache) addPartition(generation uint64, added *partitionSlot) {
 func (c *partitionCache) updateRow(generation uint64, rowKey []byte, changed row) {
 	bucket, slot := c.lockSlot(generation, rowKey)
 	defer bucket.mutex.Unlock()
-	if slot == nil || slot.failedGetCount > 0 {
+	if !slot.coversKey(rowKey) {
 		return
 	}
 	slot.rows.setRow(rowKey[len(slot.prefix):], changed)
-	if len(slot.rows.entries) > maxGetsPerLoad*loadedRowsPerGet || len(slot.rows.values) > 2*maxGetsPerLoad*loadedBytesPerGet {
+	if len(slot.rows.entries) > slot.maxRowCount || len(slot.rows.values) > 2*maxGetsPerLoad*loadedBytesPerGet {
 		bucket.removeSlot(slot)
 	} else {
 		bucket.chargeSlot(slot, c.bucketBytes)
@@ -124,7 +142,7 @@ func (c *partitionCache) updateRow(generation uint64, rowKey []byte, changed row
 
 // chargeSlot accounts for the current size of slot, and evicts slots down to capacityBytes.
 func (b *partitionBucket) chargeSlot(slot *partitionSlot, capacityBytes int) {
-	sizeBytes := partitionOverheadBytes + len(slot.prefix) + slot.rows.getAllocatedBytes()
+	sizeBytes := partitionOverheadBytes + len(slot.prefix) + len(slot.lower) + len(slot.upper) + slot.rows.getAllocatedBytes()
 	b.usedBytes, slot.chargedBytes = b.usedBytes+sizeBytes-slot.chargedBytes, sizeBytes
 	for b.usedBytes > capacityBytes {
 		if oldest := b.queue.Front().Value.(*partitionSlot); oldest.isReferenced {
@@ -142,13 +160,13 @@ func (b *partitionBucket) removeSlot(slot *partitionSlot) {
 	delete(b.slots, slot.id)
 }
 
-// loadPartition reads the committed rows with prefix, in place of getCount seeks. scratch is reusable memory.
-func (v *view) loadPartition(prefix []byte, getCount int, scratch *cachedPartition) (*partitionSlot, error) {
+// loadPartition reads the committed rows with prefix, in place of getCount seeks.
+func (v *view) loadPartition(prefix []byte, getCount int) (*partitionSlot, error) {
 	if _, err := v.openIterator(); err != nil {
 		return nil, err
 	}
-	*scratch = cachedPartition{entries: scratch.entries[:0], sortKeys: scratch.sortKeys[:0], values: scratch.values[:0]}
-	v.cursor.start(prefix, getPrefixEnd(prefix), false, getCount*loadedRowsPerGet)
+	scratch, end := v.scratch.reset(), getPrefixEnd(prefix)
+	v.cursor.start(prefix, end, false, getCount*loadedRowsPerGet)
 	defer v.cursor.stop()
 	for remainingBytes := getCount * loadedBytesPerGet; ; {
 		position, err := v.cursor.advance()
@@ -156,7 +174,9 @@ func (v *view) loadPartition(prefix []byte, getCount int, scratch *cachedPartiti
 			return nil, err
 		}
 		if position.state == cursorExhausted {
-			return &partitionSlot{prefix: prefix, rows: scratch.copyCompactly(0, 0)}, nil
+			return &partitionSlot{
+				prefix: prefix, rows: scratch.copyCompactly(0, 0), lower: prefix, upper: end, isComplete: true, maxRowCount: maxLoadedRows,
+			}, nil
 		}
 		remainingBytes -= len(position.key) - len(prefix) + min(len(position.row.value), maxCachedValueBytes)
 		if position.state == cursorPaused || remainingBytes < 0 {

@@ -31,7 +31,7 @@ type ReadCall struct {
 type readStep struct {
 	call  *ReadCall
 	state *wire.ShardState
-	// cacheEpoch is from the get's miss in the row cache, or noCacheFill.
+	// cacheEpoch is from the read's miss in the row cache, or noCacheFill.
 	cacheEpoch uint64
 	// removalMark is the stripe's before a Redis read, or 0.
 	removalMark uint64
@@ -46,9 +46,8 @@ const noCacheFill = 1
 type reader struct {
 	view  view
 	steps []readStep
-	// hits are the cached gets that follow a step in the request.
-	hits    []readStep
-	scratch cachedPartition
+	// hits are the cached reads that follow a step in the request.
+	hits []readStep
 }
 
 var readerPool = sync.Pool{New: func() any { return new(reader) }}
@@ -78,7 +77,7 @@ func (s *Store) Read(memory *wire.Arena, namespaceID uint32, calls []ReadCall, b
 	return err
 }
 
-// planSteps serves the gets that are cached, and lists the other calls. It loads each state before
+// planSteps serves the reads that are cached, and lists the other calls. It loads each state before
 // the row. With a time more recent than the row, it would look expired although a write that the
 // read cannot see has extended its TTL.
 func (r *reader) planSteps(namespaceID uint32, calls []ReadCall, budget *responseBudget) {
@@ -86,7 +85,7 @@ func (r *reader) planSteps(namespaceID uint32, calls []ReadCall, budget *respons
 	for index := range calls {
 		step := readStep{call: &calls[index], state: calls[index].Shard.State(), cacheEpoch: noCacheFill}
 		r.view.arena.expectedValueCount = len(calls) - index - 1
-		if !r.view.executeCachedGet(namespaceID, &step, budget) {
+		if !r.view.executeCachedRead(namespaceID, &step, budget) {
 			r.steps = append(r.steps, step)
 		} else if len(r.steps) > 0 {
 			r.hits = append(r.hits, step)
@@ -162,14 +161,14 @@ func (r *reader) loadPartition(namespaceID uint32, gets []readStep, budget *resp
 	if cache := call.Shard.cache; !cache.partitions.isWorthLoading(cache.getStripe(prefix).generation.Load(), prefix, getCount) {
 		return nil, nil
 	}
-	return r.view.loadPartition(prefix, getCount, &r.scratch)
+	return r.view.loadPartition(prefix, getCount)
 }
 
 // A responseBudget counts the bytes of the read results of one request.
 type responseBudget struct {
 	remainingBytes int
 	hasServedRead  bool
-	// isCacheExhausted is set once a cached Redis read has not fitted.
+	// isCacheExhausted is set once a cached scan or Redis read has not fitted.
 	isCacheExhausted bool
 }
 
@@ -178,11 +177,14 @@ func (b *responseBudget) charge(result *wire.Result) {
 	b.remainingBytes -= resultOverheadBytes + len(result.Value) + result.Detail.SizeVT()
 }
 
-// executeCachedGet reports whether the row cache has answered the call.
-func (v *view) executeCachedGet(namespaceID uint32, step *readStep, budget *responseBudget) bool {
+// executeCachedRead reports whether the row cache has answered the call.
+func (v *view) executeCachedRead(namespaceID uint32, step *readStep, budget *responseBudget) bool {
 	call := step.call
 	if call.Operation.Type == wire.OpRedisRead {
 		return v.executeCachedRedisRead(namespaceID, step, budget)
+	}
+	if call.Operation.Type == wire.OpScan {
+		return v.executeCachedScan(namespaceID, step, budget)
 	}
 	// Hits never use up the budget, so the first call is served even if it is a miss.
 	if call.Operation.Type != wire.OpGet || !step.state.Shard.HashRange.Contains(call.Hash) || step.state.Restore.GetLocked() ||
@@ -239,7 +241,7 @@ func (v *view) executeRead(namespaceID uint32, step readStep, budget *responseBu
 
 func (v *view) executeGet(target partition, step readStep) error {
 	call := step.call
-	if step.loaded != nil && step.loaded.failedGetCount == 0 {
+	if step.loaded != nil && step.loaded.isComplete {
 		if stored, isKnown := step.loaded.rows.getRow(call.Operation.SortKey); isKnown {
 			step.setGetResult(stored)
 			return nil

@@ -109,7 +109,7 @@ func (c *shardCache) fill(rowKey []byte, stored row, epoch uint64, buffers *cach
 	}
 }
 
-// fillPartition is fill for a whole partition.
+// fillPartition is fill for a partition or a range of one.
 func (c *shardCache) fillPartition(loaded *partitionSlot, epoch uint64) {
 	stripe := c.getStripe(loaded.prefix)
 	c.mutex.Lock()

@@ -21,37 +21,60 @@ const (
 type scanPage struct {
 	detail *wire.ResultDetail
 	limit  int
-	// prefixBytes is the length of a row key before its sort key.
-	prefixBytes     int
+	// prefix is the part of the row keys before the sort key.
+	prefix []byte
+	// lower and upper are the half-open range of row keys.
+	lower, upper    []byte
+	isReverse       bool
 	sizeBytes       int
 	skippedRowCount int
 	skippedBytes    int
 	itemSlab        []wire.Item
 }
 
-// executeScan charges budget for the keys that it passes over, as if it had returned them. Otherwise
-// a batch of scans over dead keys would occupy a worker, or the apply goroutine, for many seconds.
-func (v *view) executeScan(target partition, step readStep, budget *responseBudget) error {
-	operation := step.call.Operation
-	page := scanPage{detail: &wire.ResultDetail{}, limit: wire.DefaultScanLimit}
+func newScanPage(target partition, operation *wire.Operation) scanPage {
+	page := scanPage{detail: &wire.ResultDetail{}, limit: wire.DefaultScanLimit, isReverse: operation.GetOptions().GetReverse()}
 	if limit := operation.GetOptions().GetLimit(); limit != 0 {
 		page.limit = int(min(limit, wire.MaxScanLimit))
 	}
-	step.call.Result.Detail = page.detail
 	prefix := target.encodeRowKey(operation.SortKey)
-	page.prefixBytes = len(prefix) - len(operation.SortKey)
-	lower, upper := getScanBounds(target, prefix, operation.Options)
-	if bytes.Compare(lower, upper) >= 0 {
+	page.prefix = prefix[:len(prefix)-len(operation.SortKey)]
+	page.lower, page.upper = getScanBounds(target, prefix, operation.Options)
+	return page
+}
+
+// executeScan charges budget for the keys that it passes over, as if it had returned them. Otherwise
+// a batch of scans over dead keys would occupy a worker, or the apply goroutine, for many seconds.
+func (v *view) executeScan(target partition, step readStep, budget *responseBudget) error {
+	options := step.call.Operation.Options
+	page := newScanPage(target, step.call.Operation)
+	step.call.Result.Detail = page.detail
+	if bytes.Compare(page.lower, page.upper) >= 0 {
 		return nil
 	}
 	if _, err := v.openIterator(); err != nil {
 		return err
 	}
 	maxKeyCount := page.limit + maxScanSkippedRows
-	v.cursor.start(lower, upper, operation.GetOptions().GetReverse(), maxKeyCount)
+	v.cursor.start(page.lower, page.upper, page.isReverse, maxKeyCount)
 	defer v.cursor.stop()
 	v.arena.expectedValueCount += page.limit
-	err := page.fill(&mergedCursor{stored: &v.cursor, pending: v.pendingRows, lower: lower, upper: upper}, step, &v.arena)
+	cursor := mergedCursor{stored: &v.cursor, pending: v.pendingRows, lower: page.lower, upper: page.upper}
+	var recorder scanRecorder
+	if step.cacheEpoch%2 == 0 && (options == nil || options.ResumeAfter == nil) {
+		recorder.rows = v.scratch.reset()
+	}
+	err := page.fill(func() (cursorPosition, error) {
+		position, err := cursor.advance()
+		if err == nil && position.state != cursorExhausted {
+			position.key = position.key[len(page.prefix):]
+		}
+		recorder.observePosition(position)
+		return position, err
+	}, step, &v.arena)
+	if err == nil && recorder.rows != nil {
+		step.call.Shard.cache.fillPartition(recorder.buildSlot(target, &page), step.cacheEpoch)
+	}
 	// Only the cursor counts tombstones, and only the page counts the overlay's deletions.
 	skippedKeyCount := max(maxKeyCount-v.cursor.remainingKeyCount-len(page.detail.Items), page.skippedRowCount)
 	budget.remainingBytes -= skippedKeyCount*skippedKeyBytes + page.skippedBytes
@@ -74,14 +97,15 @@ func getScanBounds(target partition, prefix []byte, options *wire.OperationOptio
 	return lower, upper
 }
 
-// fill reads one live row past a full page, so that the last page has no ResumeAfter.
-func (p *scanPage) fill(cursor *mergedCursor, step readStep, values *arena) error {
+// fill reads one live row past a full page, so that the last page has no ResumeAfter. The keys of
+// advance's positions are sort keys.
+func (p *scanPage) fill(advance func() (cursorPosition, error), step readStep, values *arena) error {
 	for {
-		position, err := cursor.advance()
+		position, err := advance()
 		if err != nil || position.state == cursorExhausted {
 			return err
 		}
-		sortKey := position.key[p.prefixBytes:]
+		sortKey := position.key
 		switch {
 		case position.state == cursorPaused:
 			p.setResumeAfter(sortKey)
@@ -114,7 +138,9 @@ func (p *scanPage) addItem(sortKey []byte, stored row, values *arena) {
 	}
 	item := &p.itemSlab[0]
 	p.itemSlab = p.itemSlab[1:]
-	values.expectedValueCount--
+	if values != nil {
+		values.expectedValueCount--
+	}
 	item.SortKey, item.Value, item.Version = values.copyBytes(sortKey), values.copyBytes(stored.value), stored.version
 	p.detail.Items = append(p.detail.Items, item)
 	p.sizeBytes += resultOverheadBytes + len(sortKey) + len(stored.value)
