@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -180,8 +178,7 @@ func (b *Batch) writeTo(batch *pebble.Batch) error {
 	if err := b.writeOverlay(batch, b.view.pendingRows); err != nil {
 		return err
 	}
-	for _, key := range slices.Sorted(maps.Keys(b.view.pendingRecords)) {
-		encoded := b.view.pendingRecords[key]
+	for key, encoded := range b.view.pendingRecords {
 		operation := batch.SetDeferred(len(key), len(encoded))
 		copy(operation.Key, key)
 		copy(operation.Value, encoded)

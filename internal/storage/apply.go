@@ -8,21 +8,6 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// maxDeferredBytes bounds the backlog that a follower must apply before it can lead.
-const maxDeferredBytes = 256 << 10
-
-// deferCommitIndex removes the commit index from most appends.
-func (r *replica) deferCommitIndex(message *raftpb.Message) {
-	for _, entry := range message.Entries {
-		r.election.deferredBytes += len(entry.Data)
-	}
-	if len(message.Entries) > 0 && r.election.deferredBytes < maxDeferredBytes {
-		*message.Commit = 0
-	} else {
-		r.election.deferredBytes = 0
-	}
-}
-
 // replayCommitted applies the committed entries that the state machine lost with its memory. It
 // runs before recovery, which needs the newest committed descriptor.
 func (r *replica) replayCommitted() error {

@@ -37,8 +37,6 @@ type electionState struct {
 	leaderIncarnation uint64
 	leaderContactAt   time.Duration
 	leaderCommitIndex uint64
-	// deferredBytes counts the entries received since an append last advanced the commit index.
-	deferredBytes int
 	// lostLeaderID is left out when the voters take turns to campaign.
 	lostLeaderID uint64
 	// deferredPreVote arrived while this replica still trusted its leader, or before a split gave it data.
@@ -313,9 +311,6 @@ func (r *replica) admitLeaderMessage(inbound inboundMessage, message *raftpb.Mes
 	}
 	if message.GetType() == raftpb.MsgApp && r.awaitsSplit() {
 		return false
-	}
-	if message.GetType() == raftpb.MsgApp {
-		r.deferCommitIndex(message)
 	}
 	if message.GetType() == raftpb.MsgHeartbeat {
 		// The commit index assumes entries that an earlier incarnation acknowledged. It is valid only
