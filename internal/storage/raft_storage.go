@@ -44,7 +44,7 @@ func (r *replica) startRaft() {
 	if err != nil {
 		panic(fmt.Sprintf("shard_id=%d: %v", r.shardID, err))
 	}
-	r.rawNode = rawNode
+	r.rawNode, r.deferred = rawNode, deferredApply{}
 	r.publishStatus()
 }
 

@@ -9,44 +9,46 @@ import (
 
 // handleReady proposes what is queued and carries out everything that Raft asks for.
 func (r *replica) handleReady() error {
+	return r.advanceRaft(false)
+}
+
+// advanceRaft is handleReady, except that a follower may leave entries unapplied if mayDefer is set.
+func (r *replica) advanceRaft(mayDefer bool) error {
 	for r.rawNode != nil {
 		// The status is published first. A read must not see entries of a later leader under the
 		// old leadership, and a vote must not leave before its term is visible to confirmations.
 		r.publishStatus()
 		r.proposeQueued()
-		if !r.rawNode.HasReady() {
-			r.election.isProbing = false
-			return nil
+		hasReady := r.rawNode.HasReady()
+		if hasReady {
+			r.dispatchReady(r.rawNode.Ready())
 		}
-		ready := r.rawNode.Ready()
-		var toApply *raftpb.Message
-		for _, message := range ready.Messages {
-			switch message.GetType() {
-			case raftpb.MsgStorageAppend:
-				r.appendToLog(ready.HardState, message)
-			case raftpb.MsgStorageApply:
-				toApply = message
-			case raftpb.MsgSnap:
-				r.startSnapshot(message)
-			default:
-				r.sendRaftMessage(message)
-			}
-		}
-		if toApply == nil {
-			continue
-		}
-		r.node.peers.flush()
-		if err := r.applyEntries(toApply.Entries); err != nil {
+		hasApplied, err := r.applyIfDue(mayDefer)
+		if err != nil {
 			return err
 		}
-		for _, response := range toApply.Responses {
-			if r.rawNode != nil {
-				r.step(response)
-			}
+		if !hasReady && !hasApplied {
+			r.election.isProbing = false
+			return nil
 		}
 	}
 	r.refuseQueued(r.buildNotLeader())
 	return nil
+}
+
+func (r *replica) dispatchReady(ready raft.Ready) {
+	for _, message := range ready.Messages {
+		switch message.GetType() {
+		case raftpb.MsgStorageAppend:
+			r.appendToLog(ready.HardState, message)
+		case raftpb.MsgStorageApply:
+			r.deferApply(message)
+		case raftpb.MsgSnap:
+			r.startSnapshot(message)
+		default:
+			r.sendRaftMessage(message)
+		}
+	}
 }
 
 // publishStatus makes rawNode's state visible to other goroutines and reacts to its changes.

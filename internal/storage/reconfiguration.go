@@ -281,7 +281,7 @@ func (r *replica) destroyIfRemoved(proof *wire.ShardDescriptor) error {
 	}
 	r.logger.Debug("replica removed", "config_index", proof.ConfigIndex)
 	tombstone := &wire.Tombstone{ShardId: r.shardID, ReplicaId: r.id, Shard: proof, Floor: r.getLogPosition(r.log.HardState().Commit)}
-	r.rawNode, r.recovery = nil, nil
+	r.rawNode, r.recovery, r.deferred = nil, nil, deferredApply{}
 	r.term.Store(0)
 	r.leaderHint.Store(nil)
 	r.endLeadership()

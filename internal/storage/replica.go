@@ -63,6 +63,8 @@ type replica struct {
 	now       time.Duration
 	election  electionState
 	proposals proposalState
+	// deferred belongs to the current rawNode.
+	deferred deferredApply
 }
 
 // inbox is the input of one processing pass.
@@ -255,7 +257,7 @@ func (r *replica) processInput(input *inbox) (err error) {
 		task()
 	}
 	r.proposals.enqueue(input.writes, r.node.config.MaxEntryBytes)
-	if err := r.handleReady(); err != nil {
+	if err := r.advanceRaft(!input.tick); err != nil {
 		return err
 	}
 	if input.tick {
