@@ -23,6 +23,7 @@ type Batch struct {
 	state       *wire.ShardState
 	view        view
 	cacheUpdate cacheUpdate
+	memory      *batchMemory
 	// ttlStartMs is the time at which the TTLs of the current command start.
 	ttlStartMs uint64
 	// childStates are those of the shards that the batch splits off.
@@ -35,8 +36,8 @@ type Batch struct {
 
 // NewBatch returns an empty batch. A shard has at most one batch at a time.
 func (sh *Shard) NewBatch() *Batch {
-	current := sh.State()
-	return &Batch{shard: sh, view: view{db: sh.store.db}, state: &wire.ShardState{
+	current, memory := sh.State(), batchMemoryPool.Get().(*batchMemory)
+	return &Batch{shard: sh, memory: memory, view: view{db: sh.store.db, pendingRecords: memory.records}, state: &wire.ShardState{
 		Shard:              current.Shard,
 		AppliedIndex:       current.AppliedIndex,
 		AppliedTerm:        current.AppliedTerm,
@@ -143,14 +144,14 @@ func (b *Batch) getRow(key []byte) (row, error) {
 func (b *Batch) applyRead(namespaceID uint32, operation *wire.Operation, budget *responseBudget) (*wire.Result, error) {
 	call := ReadCall{Shard: b.shard, Hash: operation.RoutingHash(), Operation: operation, Result: &wire.Result{}}
 	b.view.arena.expectedValueCount = 0
-	return call.Result, b.view.executeRead(namespaceID, readStep{call: &call, state: b.state, cacheEpoch: noCacheFill}, budget)
+	return call.Result, b.view.executeRead(namespaceID, readStep{call: &call, state: b.state, cacheEpoch: noCacheFill, batch: b}, budget)
 }
 
 // Commit makes the batch visible and then publishes its state. It is durable after the next
 // Store.Flush. Commit waits during a write stall. The batch cannot be used again.
 func (b *Batch) Commit() error {
 	sh, state := b.shard, b.state
-	b.cacheUpdate.cache = sh.cache
+	b.cacheUpdate = cacheUpdate{cache: sh.cache, rows: b.memory.changedRows}
 	err := sh.store.commit(func(batch *pebble.Batch) error {
 		return b.view.closeIterator(b.writeTo(batch))
 	})
@@ -162,6 +163,8 @@ func (b *Batch) Commit() error {
 		sh.store.release()
 	}
 	b.view.pendingRows.release()
+	b.memory.changedRows = b.cacheUpdate.rows
+	b.memory.release()
 	*b = Batch{}
 	if err != nil {
 		return fmt.Errorf("commit index=%d of shard_id=%d: %w", state.AppliedIndex, state.Shard.ShardId, err)
@@ -171,18 +174,14 @@ func (b *Batch) Commit() error {
 }
 
 func (b *Batch) writeTo(batch *pebble.Batch) error {
-	b.cacheUpdate.rows = make([]changedRow, 0, b.view.pendingRows.countRows())
 	if err := b.writeDiscard(batch); err != nil {
 		return err
 	}
 	if err := b.writeOverlay(batch, b.view.pendingRows); err != nil {
 		return err
 	}
-	for key, encoded := range b.view.pendingRecords {
-		operation := batch.SetDeferred(len(key), len(encoded))
-		copy(operation.Key, key)
-		copy(operation.Value, encoded)
-		if err := operation.Finish(); err != nil {
+	for key, encoded := range b.view.pendingRecords.listRecords() {
+		if err := batch.Set(key, encoded, nil); err != nil {
 			return err
 		}
 	}
@@ -238,10 +237,9 @@ func (b *Batch) writeRecordExpiry(batch *pebble.Batch) error {
 	}
 	b.shard.deletionWatermarkMs.Store(watermarkMs)
 	// A batch that replays a long log can expire records that it created itself.
-	for key := range b.view.pendingRecords {
-		encoded := []byte(key)
-		if (segment{table: encoded[0], hour: binary.BigEndian.Uint32(encoded[1:])}).isExpired(watermarkMs) {
-			if err := batch.Delete(encoded, nil); err != nil {
+	for key := range b.view.pendingRecords.listRecords() {
+		if (segment{table: key[0], hour: binary.BigEndian.Uint32(key[1:])}).isExpired(watermarkMs) {
+			if err := batch.Delete(key, nil); err != nil {
 				return err
 			}
 		}

@@ -21,7 +21,7 @@ func newReverseScan(partitionKey string, limit uint32) *wire.Operation {
 	return withOptions(newOperation(wire.OpScan, partitionKey, ""), &wire.OperationOptions{Limit: limit, Reverse: true})
 }
 
-// A read through the log uses no cache, so it gives the expected result.
+// A shard that bypasses the cache gives the expected result.
 func TestCachedScansMatchUncachedScans(t *testing.T) {
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
 	drawKey := func(maxLength int) string {
@@ -61,7 +61,10 @@ func TestCachedScansMatchUncachedScans(t *testing.T) {
 		if f.isReadCached(read) {
 			hitCounts[read.Type]++
 		}
-		if actual, expected := f.read(read), f.apply(read)[0]; !actual.EqualVT(expected) {
+		uncached := *f
+		uncached.shard = f.store.newShard(f.shard.State())
+		uncached.shard.cache.getStripeByHash(read.RoutingHash()).epoch.Store(noCacheFill)
+		if actual, expected := f.read(read), uncached.read(read); !actual.EqualVT(expected) {
 			t.Fatalf("step=%d: operation %v: result = %.300v, expected %.300v", step, read, actual, expected)
 		}
 	}

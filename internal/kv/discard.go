@@ -44,13 +44,13 @@ func (b *Batch) discardEntries() error {
 	if err != nil {
 		return err
 	}
-	for key := range b.view.pendingRecords {
-		decoded, err := decodeDataKey([]byte(key))
+	for key := range (recordTree{b.view.pendingRecords.Clone()}).listRecords() {
+		decoded, err := decodeDataKey(key)
 		if err != nil {
 			return err
 		}
 		if hashRange.Contains(decoded.position) {
-			delete(b.view.pendingRecords, key)
+			b.view.pendingRecords.Delete(key)
 		}
 	}
 	b.view.pendingRows, b.view.hidesStoredRecords = newOverlay(nil), true

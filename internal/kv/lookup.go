@@ -70,8 +70,8 @@ type recordSearch struct {
 }
 
 func (s *recordSearch) run(v *view) error {
-	for key := range v.pendingRecords {
-		if err := s.considerKey([]byte(key)); err != nil {
+	for key := range v.pendingRecords.listRecords() {
+		if err := s.considerKey(key); err != nil {
 			return err
 		}
 	}

@@ -46,7 +46,7 @@ func (b *Batch) applyAtomicBatch(target partition, operations []*wire.Operation)
 }
 
 func (b *Batch) applySingleMutation(target partition, operation *wire.Operation) (*wire.Result, error) {
-	key := target.encodeRowKey(operation.SortKey)
+	key := b.memory.keepAppended(target.appendRowKey(b.memory.encoded, operation.SortKey))
 	switch operation.Type {
 	case wire.OpPut, wire.OpDelete, wire.OpIncrement:
 		return b.applyRowMutation(key, operation)

@@ -7,7 +7,7 @@ import (
 	"github.com/RaduBerinde/btreemap"
 )
 
-const overlayTreeDegree, overlayFreeNodeCount = 8, 4
+const overlayTreeDegree, overlayFreeNodeCount = 8, 256
 
 // An overlay holds uncommitted changes to rows. Each change and each read takes amortized
 // logarithmic time. An indexed Pebble batch has no rollback, and refragments all its range deletions
@@ -54,13 +54,6 @@ func (o *overlay) getRow(key []byte) (row, bool) {
 		}
 	}
 	return row{}, false
-}
-
-func (o *overlay) countRows() int {
-	if o == nil {
-		return 0
-	}
-	return o.rows.Len()
 }
 
 func (o *overlay) setRow(key []byte, pending row) {

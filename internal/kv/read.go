@@ -37,6 +37,8 @@ type readStep struct {
 	removalMark uint64
 	// loaded is the get's partition, if the view has just read all of it.
 	loaded *partitionSlot
+	// batch is set for a read through the log.
+	batch *Batch
 }
 
 // noCacheFill is odd, so the row cache rejects a fill with it.
@@ -239,7 +241,7 @@ func (v *view) executeRead(namespaceID uint32, step readStep, budget *responseBu
 	return err
 }
 
-func (v *view) executeGet(target partition, step readStep) error {
+func (v *view) executeGet(target partition, step readStep) (err error) {
 	call := step.call
 	if step.loaded != nil && step.loaded.isComplete {
 		if stored, isKnown := step.loaded.rows.getRow(call.Operation.SortKey); isKnown {
@@ -248,11 +250,15 @@ func (v *view) executeGet(target partition, step readStep) error {
 		}
 	}
 	v.keyBuffer = target.appendRowKey(v.keyBuffer[:0], call.Operation.SortKey)
-	stored, err := v.getRow(v.keyBuffer)
+	var stored row
+	if step.batch != nil {
+		stored, err = step.batch.getRow(v.keyBuffer)
+	} else if stored, err = v.getRow(v.keyBuffer); err == nil {
+		call.Shard.cache.fill(v.keyBuffer, stored, step.cacheEpoch, &v.cacheBuffers)
+	}
 	if err != nil {
 		return err
 	}
-	call.Shard.cache.fill(v.keyBuffer, stored, step.cacheEpoch, &v.cacheBuffers)
 	stored.value = v.arena.copyBytes(stored.value)
 	step.setGetResult(stored)
 	return nil

@@ -24,15 +24,15 @@ type record struct {
 	result        *wire.Result
 }
 
-func (r *record) encode() ([]byte, error) {
+func (r *record) appendEncoding(buffer []byte) ([]byte, error) {
 	if r.isFence {
-		return []byte{recordFlagFence}, nil
+		return append(buffer, recordFlagFence), nil
 	}
-	encoded := make([]byte, recordHeaderBytes+r.result.SizeVT())
-	encoded[1] = byte(r.operationType)
-	binary.BigEndian.PutUint64(encoded[2:], r.digest)
-	_, err := r.result.MarshalToSizedBufferVT(encoded[recordHeaderBytes:])
-	return encoded, err
+	buffer = binary.BigEndian.AppendUint64(append(buffer, 0, byte(r.operationType)), r.digest)
+	resultOffset := len(buffer)
+	buffer = append(buffer, make([]byte, r.result.SizeVT())...)
+	_, err := r.result.MarshalToSizedBufferVT(buffer[resultOffset:])
+	return buffer, err
 }
 
 // decodeRecord returns a record that does not alias encoded.

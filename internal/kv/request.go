@@ -89,14 +89,12 @@ func getRetryResult(id requestID, stored *record, digest uint64) *wire.Result {
 }
 
 func (b *Batch) addRecord(key []byte, added *record) error {
-	encoded, err := added.encode()
+	extended, err := added.appendEncoding(append(b.memory.encoded, key...))
 	if err != nil {
 		return err
 	}
-	if b.view.pendingRecords == nil {
-		b.view.pendingRecords = make(map[string][]byte)
-	}
-	b.view.pendingRecords[string(key)] = encoded
+	entry := b.memory.keepAppended(extended)
+	b.view.pendingRecords.ReplaceOrInsert(entry[:len(key):len(key)], entry[len(key):])
 	return nil
 }
 

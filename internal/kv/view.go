@@ -14,9 +14,9 @@ import (
 type view struct {
 	db     *pebble.DB
 	cursor storedCursor
-	// pendingRows and pendingRecords are nil outside a Batch, and until its first write.
+	// pendingRows and pendingRecords are empty outside a Batch. pendingRows is nil until its first write.
 	pendingRows    *overlay
-	pendingRecords map[string][]byte
+	pendingRecords recordTree
 	// hidesStoredRecords is set once the Batch has discarded them.
 	hidesStoredRecords bool
 	keyBuffer          []byte
@@ -74,7 +74,7 @@ func (v *view) getRow(key []byte) (row, error) {
 
 // getRecord returns the request record of key, or nil.
 func (v *view) getRecord(key []byte) (*record, error) {
-	encoded, found := v.pendingRecords[string(key)]
+	encoded, found := v.pendingRecords.getRecord(key)
 	if !found && v.hidesStoredRecords {
 		return nil, nil
 	}
