@@ -5,8 +5,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// maxDeferredBytes bounds what a follower has left to apply when it must lead: a few milliseconds of work.
-const maxDeferredBytes = 256 << 10
+const (
+	// maxDeferredBytes bounds what a follower has left to apply when it must lead: a few milliseconds of work.
+	maxDeferredBytes = 256 << 10
+	// maxControlEntryBytes is the size of the largest command without requests.
+	maxControlEntryBytes = 24
+)
 
 // deferredApply holds committed entries that Raft has handed over. No client waits for a follower, so it
 // applies them in large batches, whose sorted and merged writes cost about half as much
@@ -23,8 +27,8 @@ func (r *replica) deferApply(message *raftpb.Message) {
 	deferred := &r.deferred
 	for _, entry := range message.Entries {
 		deferred.sizeBytes += len(entry.Data)
-		// The first entry of a term decides whether the replica reports that it has caught up.
-		deferred.isUrgent = deferred.isUrgent || entry.GetType() != raftpb.EntryNormal || len(entry.Data) == 0
+		// The replica's report depends on the first entry of a term and on a checksum command.
+		deferred.isUrgent = deferred.isUrgent || entry.GetType() != raftpb.EntryNormal || len(entry.Data) <= maxControlEntryBytes
 	}
 	deferred.entries = append(deferred.entries, message.Entries...)
 	deferred.responses = append(deferred.responses, message.Responses...)
