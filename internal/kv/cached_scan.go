@@ -28,7 +28,7 @@ func (v *view) executeCachedScan(namespaceID uint32, step *readStep, budget *res
 	}
 	page := newScanPage(partition{hash: call.Hash, namespaceID: namespaceID, key: call.Operation.PartitionKey}, call.Operation)
 	call.resetResult()
-	err := call.Shard.cache.partitions.fillPage(stripe.generation.Load(), &page, *step)
+	err := call.Shard.cache.partitions.fillPage(stripe.generation.Load(), &page, *step, &v.arena)
 	isHit := err == nil && stripe.epoch.Load() == step.cacheEpoch
 	costBytes := (len(page.detail.Items) + page.skippedRowCount) * resultOverheadBytes
 	if isHit {
@@ -47,8 +47,8 @@ func (v *view) executeCachedScan(namespaceID uint32, step *readStep, budget *res
 	return isHit
 }
 
-// fillPage returns errNotCached unless it has completed page. The items alias the cache.
-func (c *partitionCache) fillPage(generation uint64, page *scanPage, step readStep) error {
+// fillPage returns errNotCached unless it has completed page.
+func (c *partitionCache) fillPage(generation uint64, page *scanPage, step readStep, values *arena) error {
 	bucket, slot := c.lockSlot(generation, page.prefix)
 	defer bucket.mutex.Unlock()
 	if slot == nil || slot.upper == nil {
@@ -58,13 +58,13 @@ func (c *partitionCache) fillPage(generation uint64, page *scanPage, step readSt
 	if page.isReverse && !coversUpper || !page.isReverse && !coversLower {
 		return errNotCached
 	}
-	slot.isReferenced = true
+	slot.isReferenced, page.isFromCache = true, true
 	first, end := slot.countRowsBefore(page.lower), slot.countRowsBefore(page.upper)
 	cursor := cachedCursor{
 		rows: &slot.rows, entries: slot.rows.entries[first:max(first, end)],
 		isReverse: page.isReverse, isComplete: coversLower && coversUpper,
 	}
-	return page.fill(cursor.advance, step, nil)
+	return page.fill(cursor.advance, step, values)
 }
 
 // countRowsBefore accepts a row key of the partition, or a bound above all of them.

@@ -30,6 +30,8 @@ type scanPage struct {
 	skippedRowCount int
 	skippedBytes    int
 	itemSlab        []wire.Item
+	// isFromCache means that keys and values stay valid, so the items need no copies.
+	isFromCache bool
 }
 
 func newScanPage(target partition, operation *wire.Operation) scanPage {
@@ -138,10 +140,11 @@ func (p *scanPage) addItem(sortKey []byte, stored row, values *arena) {
 	}
 	item := &p.itemSlab[0]
 	p.itemSlab = p.itemSlab[1:]
-	if values != nil {
+	item.SortKey, item.Value, item.Version = sortKey, stored.value, stored.version
+	if !p.isFromCache {
 		values.expectedValueCount--
+		item.SortKey, item.Value = values.copyBytes(sortKey), values.copyBytes(stored.value)
 	}
-	item.SortKey, item.Value, item.Version = values.copyBytes(sortKey), values.copyBytes(stored.value), stored.version
 	p.detail.Items = append(p.detail.Items, item)
 	p.sizeBytes += resultOverheadBytes + len(sortKey) + len(stored.value)
 }

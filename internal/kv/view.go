@@ -121,7 +121,7 @@ const (
 	maxArenaBlockBytes = 32 << 10
 )
 
-// An arena copies the values of many results into few allocations. A nil arena copies nothing.
+// An arena copies the values of many results into few allocations.
 type arena struct {
 	// source provides the blocks. It is nil in a Batch.
 	source *wire.Arena
@@ -131,9 +131,6 @@ type arena struct {
 }
 
 func (a *arena) copyBytes(data []byte) []byte {
-	if a == nil {
-		return data
-	}
 	if len(data) > cap(a.block)-len(a.block) {
 		a.block = wire.BytePool.Allocate(a.source, max(len(data), min(len(data)+a.expectedValueCount*arenaBytesPerValue, maxArenaBlockBytes)))[:0]
 	}
