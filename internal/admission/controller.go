@@ -212,7 +212,7 @@ func (c *Controller) advanceLocked(now time.Time) {
 		}
 		return
 	}
-	step := controlStep{delayError: c.detector.delayError - c.detector.computeRelief(c.partitions.callCount), seconds: elapsed.Seconds()}
+	step := controlStep{delayError: c.detector.delayError - c.detector.computeRelief(c.estimateDemandLocked()), seconds: elapsed.Seconds()}
 	c.visitFlowsLocked(func(_ *flow, share float64) { step.maxShare = max(step.maxShare, share) })
 	c.visitFlowsLocked(func(current *flow, share float64) {
 		if current.adjustLevel(step, share); current.level > 0 || current.integral > 0 {
@@ -229,6 +229,14 @@ func (c *Controller) advanceLocked(now time.Time) {
 	}
 }
 
+// estimateDemandLocked returns the usage that the server would have without its shedding.
+func (c *Controller) estimateDemandLocked() float64 {
+	var own, common float64
+	c.visitFlowsLocked(func(current *flow, _ float64) { own += current.estimateDemand() })
+	c.population.common.visitFlows(1, func(current *flow, _ float64) { common += current.estimateDemand() })
+	return max(own, common)
+}
+
 func (c *Controller) visitFlowsLocked(visit func(*flow, float64)) {
 	c.tenants.visitFlows(visit)
 	c.partitions.visitFlows(visit)
@@ -241,6 +249,15 @@ func (c *Controller) ObserveWriteDelay(now time.Time, delay time.Duration) {
 	defer c.mutex.Unlock()
 	c.advanceLocked(now)
 	c.detector.writes.addSample(delay / writeDelayDiscount)
+}
+
+// ObserveWorkerDelay records how long a shard with pending input waited for a replication worker. Writes
+// overload those workers, on followers too, while requests are still dequeued at once.
+func (c *Controller) ObserveWorkerDelay(now time.Time, delay time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.advanceLocked(now)
+	c.detector.workers.addSample(delay)
 }
 
 // ObserveBacklog records that admitted work leaves a growing debt, such as compactions. That starts no

@@ -12,7 +12,7 @@ const (
 	delaySmoothing = 15 * time.Millisecond
 	// backlogDecay is how much, per interval, the delay of a pause stops masking a standing queue.
 	backlogDecay = 0.3
-	// The ratios of usage to healthyUsage between which the relief fades.
+	// The ratios of demand to healthyUsage between which the relief fades.
 	fullReliefRatio, noReliefRatio = 1.2, 1.6
 	healthyUsageSmoothing          = 2 * time.Second
 	// shortQueueExponent discounts the delay of a queue below MinQueuedCalls: by 16 at a quarter of it.
@@ -52,12 +52,12 @@ type detector struct {
 	// entryError is Config.EntryDelay on the scale of delayError.
 	entryError float64
 
-	windowStart      time.Time
-	requests, writes delayMean
-	completedCalls   int
-	writeError       float64
-	writeErrorAt     time.Time
-	backlogAt        time.Time
+	windowStart               time.Time
+	requests, workers, writes delayMean
+	completedCalls            int
+	writeError                float64
+	writeErrorAt              time.Time
+	backlogAt                 time.Time
 	// delayError is the smoothed logarithm of the delay over the target.
 	delayError float64
 	// standingSince is when the delay rose above the entry threshold, or zero. standingError is the
@@ -119,7 +119,7 @@ func (d *detector) closeWindow(now time.Time, outstandingCalls int64, networkErr
 	if d.writes.count > 0 {
 		d.writeError, d.writeErrorAt = d.writes.takeError(d.targetDelay), now
 	}
-	windowError := max(d.requests.takeError(d.targetDelay), networkError)
+	windowError := max(d.requests.takeError(d.targetDelay), d.workers.takeError(d.targetDelay), networkError)
 	if now.Sub(d.writeErrorAt) < d.interval {
 		windowError = max(windowError, d.writeError)
 	}
@@ -152,11 +152,11 @@ func (d *detector) closeWindow(now time.Time, outstandingCalls int64, networkErr
 	}
 }
 
-// computeRelief returns how much to lower the error at the given usage. Up to about the usage that
+// computeRelief returns how much to lower the error at the given demand. Up to about the usage that
 // needed no shedding before the overload, the target is the entry threshold. Otherwise a server whose
 // usual delay lies between the two would go on shedding after the burst.
-func (d *detector) computeRelief(usage float64) float64 {
-	excess := (usage/max(d.healthyUsage, 1) - fullReliefRatio) / (noReliefRatio - fullReliefRatio)
+func (d *detector) computeRelief(demand float64) float64 {
+	excess := (demand/max(d.healthyUsage, 1) - fullReliefRatio) / (noReliefRatio - fullReliefRatio)
 	return d.entryError * (1 - min(max(excess, 0), 1))
 }
 

@@ -35,6 +35,9 @@ type flow struct {
 	starts          startRate
 }
 
+// estimateDemand includes what the level refuses, here or upstream.
+func (f *flow) estimateDemand() float64 { return f.usage * math.Exp(f.integral) }
+
 // inflateShare applies shedShareBonus.
 func (f *flow) inflateShare(share float64) float64 {
 	return share * (1 + shedShareBonus*min(f.integral/math.Ln2, 1))

@@ -33,12 +33,15 @@ type stream struct {
 	partition uint64
 	// alwaysInProgress marks even the first request of an action as in progress.
 	alwaysInProgress bool
+	// extraCost is added to stageCost, although the ticket is the same.
+	extraCost time.Duration
 }
 
 type modelAction struct {
 	ticket     Ticket
 	stats      *streamStats
 	stage      int
+	extraCost  time.Duration
 	startedAt  time.Time
 	enqueuedAt time.Time
 }
@@ -75,6 +78,8 @@ type model struct {
 	// queuesInNetwork makes the queue part of the round trip to the next hop, which is otherwise roundTrip.
 	queuesInNetwork bool
 	roundTrip       time.Duration
+	// queuesForWorker reports the queue as a shard's wait for a replication worker.
+	queuesForWorker bool
 }
 
 func newModel(config Config, seed uint64) *model {
@@ -94,7 +99,7 @@ func (m *model) run(duration time.Duration, streams ...stream) []*streamStats {
 				if stream.tenantCount > 0 {
 					stream.tenant += strconv.Itoa(m.random.IntN(stream.tenantCount))
 				}
-				m.submit(&modelAction{stats: stats[index], startedAt: m.now, ticket: Ticket{
+				m.submit(&modelAction{stats: stats[index], startedAt: m.now, extraCost: stream.extraCost, ticket: Ticket{
 					Tenant: stream.tenant, Priority: stream.priority, ActionID: m.random.Uint64(),
 					Partition:  cmp.Or(stream.partition, m.random.Uint64()),
 					InProgress: stream.alwaysInProgress, Calls: callsPerStage, Bytes: 50 * callsPerStage,
@@ -136,10 +141,14 @@ func (m *model) serve() {
 	}
 	if m.current == nil && len(m.queue) > 0 && !m.now.Before(m.pausedUntil) {
 		m.current, m.queue = m.queue[0], m.queue[1:]
-		m.busyUntil = m.now.Add(stageCost)
+		m.busyUntil = m.now.Add(stageCost + m.current.extraCost)
 		queueDelay, roundTrip := m.now.Sub(m.current.enqueuedAt), m.roundTrip
 		if m.queuesInNetwork {
 			queueDelay, roundTrip = 0, roundTrip+queueDelay
+		}
+		if m.queuesForWorker {
+			m.controller.ObserveWorkerDelay(m.now, queueDelay)
+			queueDelay = 0
 		}
 		m.controller.ObserveQueueDelay(m.now, queueDelay+m.extraDelay)
 		m.controller.ObserveRoundTrip(roundTrip)

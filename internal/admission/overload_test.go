@@ -35,6 +35,21 @@ func TestBurstKeepsGoodputAndRecovers(t *testing.T) {
 	}
 }
 
+// Writes cost more than their tickets say, so the admitted usage can be the same as before the burst.
+func TestBurstOfExpensiveCallsIsHeldAtTheTarget(t *testing.T) {
+	t.Parallel()
+	for _, queuesForWorker := range []bool{false, true} {
+		m, burst := newModel(Config{EntryDelay: 20 * time.Millisecond}, 1), stream{load: 3, extraCost: stageCost}
+		m.queuesForWorker = queuesForWorker
+		m.run(8*time.Second, halfLoad)
+		m.run(2*time.Second, burst)
+		stats := m.run(5*time.Second, burst)[0]
+		if p99, goodput := stats.computeP99(), stats.computeGoodput(5*time.Second); p99 > 50*time.Millisecond || goodput < 0.4 {
+			t.Errorf("queuesForWorker=%v: p99=%s goodput=%.2f, expected at most 50ms and at least 0.4", queuesForWorker, p99, goodput)
+		}
+	}
+}
+
 // The control arm: it shows that the model collapses without the controller.
 func TestBurstCollapsesWhenDisabled(t *testing.T) {
 	t.Parallel()

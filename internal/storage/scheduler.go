@@ -24,6 +24,7 @@ func (s *scheduler) initialize() {
 }
 
 func (s *scheduler) push(member *replica) {
+	member.scheduledAt = time.Now()
 	s.mutex.Lock()
 	s.queue = append(s.queue, member)
 	s.mutex.Unlock()
@@ -66,6 +67,8 @@ func (s *scheduler) close() {
 func (n *Node) runRaftWorker() {
 	var spare inbox
 	for member := n.scheduler.pop(); member != nil && !n.isStopped(); member = n.scheduler.pop() {
+		now := time.Now()
+		n.admission.ObserveWorkerDelay(now, now.Sub(member.scheduledAt))
 		member.processInbox(&spare)
 	}
 }
