@@ -134,8 +134,7 @@ Each check was tried with a bug planted in the servers, through `GOFLAGS=-overla
 | A pipeline keeps each key's order | Every reply to `APPEND` and `GET`, and the final value. `OUTCOMEUNKNOWN` is resolved by its ID and index | A command overtakes an earlier one; a wrong index |
 | `MGET` across partitions is atomic | A writer sets one of two keys and then deletes the other, so both are never absent | One read instead of two |
 
-Not covered: backup and restore, which `backup_test.go` checks; `MULTI`; and a pipeline whose connection is lost, because nothing can
-decide its writes.
+Not covered: a pipeline whose connection is lost, because nothing can decide its writes.
 
 Wrong guesses in this check:
 
@@ -153,3 +152,38 @@ No completed run found a violation in the product; the five longest during devel
 | SDK and Redis, TLS | 41 | 20 | 27 | 12 | 26,459 |
 | SDK and Redis, without TLS | 42 | 10 | 15 | 6 | 14,243 |
 | HTTP | 43 | 9 | | | 22,880 |
+
+## Transactions and backups
+
+The same test also sends `MULTI` and takes one backup after another, under all its faults, splits and drains. The checks were written
+from [redis.md](../docs/redis.md) and [backup.md](../docs/backup.md).
+
+A transaction increments three counters of one hash tag, two strings and a hash field, so they must always be equal. Their common
+value is one counter for the linearization search.
+
+| Promise | Check | Planted bug |
+| --- | --- | --- |
+| A transaction is atomic, isolated and linearizable | The replies of each `EXEC`, reading or writing, are equal, and form a linearizable history | A command is sometimes skipped |
+| A command with the wrong type fails alone | Half of the increments contain one | |
+| `KVGATE.ONCE ... EXEC` applies at most once | Resends through the other sidecar, or a resolve, and again after the last fault | `EXEC` ignores its ID |
+| A refused `EXEC` never applies, and `OUTCOMEUNKNOWN` can be resolved | Automatic IDs, each on a new hash tag. After a lost connection only atomicity is checked | |
+| `DISCARD`, an unknown command or a second partition writes nothing | These have no event, so any effect breaks the history | An aborted transaction runs |
+| A command past a limit undoes the transaction | `SETRANGE` past 4 MiB, between the increments | No undo |
+
+One backup is kept for every two faults, and a fault must have begun during it. Every second one is killed after its first part and resumed.
+Each is restored into a new cluster with another number of nodes and shards.
+
+| Promise | Check | Planted bug |
+| --- | --- | --- |
+| The backup has every write acknowledged before `started_at`, no refused one, and the original versions | Each restored or missing key joins its history as a read from `started_at` to `finished_at` | Some rows are omitted |
+| A partition is from one moment | It has every write with a version below its highest. Atomic batches and transactions are whole | Each page reads a new snapshot |
+| A write is in the backup exactly if its record is | Lookups of the HTTP writes that overlap the backup | The same |
+| A retry returns its original result, and a fence still blocks | Lookups and retries of earlier writes, on the restored cluster | No records of opaque IDs; no fences |
+| New versions exceed all old ones | One put after the restore | The counter continues from the backup's |
+| A backup survives failed nodes, moves and splits | Any exit code but 0, or 5 followed by `--resume`, fails the test | |
+
+All nine planted bugs failed the default run. Two passed at first because their conditions almost never held, and were made more frequent.
+Not covered: expiry times across a restore and faults during the restore, which `backup_test.go` checks.
+
+The check first expected `CROSSSLOT` from `EXEC`, as the table in redis.md suggested. As in Redis Cluster, the queued command gets it
+and `EXEC` gets `EXECABORT`. The page now says so.

@@ -344,7 +344,7 @@ func (r promiseRun) checkRecord(requiredCounts ...string) {
 	}
 	for partition := range r.events {
 		// These have keys without events, and their clients recheck them.
-		partitions[partition] = !strings.HasPrefix(partition, cachedPartitionPrefix) && !strings.HasPrefix(partition, redisKeyPrefix)
+		partitions[partition] = !strings.HasPrefix(partition, cachedPartitionPrefix) && !isRedisPartition(partition)
 	}
 	for index := range partitionCount {
 		partitions[fmt.Sprintf("append-batch-%d", index)] = true

@@ -24,7 +24,7 @@ var (
 const maxSplitShardCount = 100
 
 // TestPromisesOverSDKAndRedis checks the SDK, the Redis protocol and HTTP together, with the checker of
-// TestPromisesOverHTTP. Splits and drains run throughout.
+// TestPromisesOverHTTP. Splits, drains and backups run throughout.
 func TestPromisesOverSDKAndRedis(t *testing.T) {
 	if testing.Short() {
 		t.Skip("its large values need the test process at full speed")
@@ -35,11 +35,12 @@ func TestPromisesOverSDKAndRedis(t *testing.T) {
 		"--secure="+strconv.FormatBool(*promiseSecure))
 	run := promiseRun{newPromiseRecord(cluster), rand.New(rand.NewPCG(*promiseSeed, 1))}
 	sdk, redis := newSDKWorkload(run.promiseRecord), newRedisWorkload(run.promiseRecord)
+	backups := &backupWorkload{promiseRecord: run.promiseRecord, directory: t.TempDir()}
 	func() {
 		defer run.startClients(slices.Concat(
 			slices.Repeat([]func(*rand.Rand){sdk.runRandomOperation}, 4),
-			slices.Repeat([]func(*rand.Rand){run.runRandomOperation, sdk.accessLargeValue, redis.accessCounter, redis.checkPipelines}, 2),
-			[]func(*rand.Rand){sdk.checkExpiry, redis.advanceAlternatingKeys, redis.checkAlternatingKeys, run.splitRandomShard, run.advanceDrain}))()
+			slices.Repeat([]func(*rand.Rand){run.runRandomOperation, sdk.accessLargeValue, redis.accessCounter, redis.checkPipelines, redis.runRandomTransaction}, 2),
+			[]func(*rand.Rand){sdk.checkExpiry, redis.advanceAlternatingKeys, redis.checkAlternatingKeys, run.splitRandomShard, run.advanceDrain, backups.takeBackup}))()
 		for run.addCount("faults", 0) < *promiseFaultCount && !t.Failed() {
 			run.injectFaultsDuringReconfiguration()
 		}
@@ -47,8 +48,11 @@ func TestPromisesOverSDKAndRedis(t *testing.T) {
 			return run.addCount("splits", 0) > 0 && run.addCount("drains", 0) >= 2 || t.Failed()
 		})
 	}()
+	backups.checkBackups()
 	run.checkRecord("expiries", "SDK repeatable writes", "SDK refused writes", "SDK unknown outcomes",
-		"SDK batches of gets", "SDK snapshots", "SDK large values", "Redis increments", "Redis pipelines", "Redis atomic reads")
+		"SDK batches of gets", "SDK snapshots", "SDK large values", "Redis increments", "Redis pipelines", "Redis atomic reads",
+		"Redis transactions", "Redis transactions with automatic IDs", "Redis read transactions", "Redis aborted transactions",
+		"backups", "backed up writes")
 }
 
 func (r promiseRun) injectFaultsDuringReconfiguration() {
@@ -77,6 +81,7 @@ func (r promiseRun) injectFaultsDuringReconfiguration() {
 		// Nodes 1 and 2 are alone in their zones, so no drain takes their replicas.
 		victim := r.storage[1+r.random.IntN(2)]
 		r.t.Logf("%s: %s, victim %s", r.readClock().Round(time.Millisecond), names[index], victim.Name)
+		r.addCount("started faults", 1)
 		faults[names[index]](victim)
 		r.waitForFullReplication()
 		r.addCount("faults", 1)
@@ -152,6 +157,10 @@ func (c *devCluster) waitUntilVoter(node *devNode) {
 	})
 }
 
+func (c *devCluster) newCommand(arguments ...string) *exec.Cmd {
+	return exec.CommandContext(c.ctx, binaryPath, append(arguments, "--cluster", filepath.Join(c.dataDirectory, "cluster.json"))...)
+}
+
 func (c *devCluster) runCommand(arguments ...string) ([]byte, error) {
-	return exec.CommandContext(c.ctx, binaryPath, append(arguments, "--cluster", filepath.Join(c.dataDirectory, "cluster.json"))...).Output()
+	return c.newCommand(arguments...).Output()
 }

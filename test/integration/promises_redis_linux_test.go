@@ -71,9 +71,13 @@ func isIndefiniteCode(code string) bool {
 	return isRefusalCode(code) || slices.Contains([]string{"OUTCOMEUNKNOWN", "TIMEOUT", "TRYAGAIN", "LOST"}, code)
 }
 
-// sendCommand uses the sidecars in turn.
+// selectClient uses the sidecars in turn.
+func (w *redisWorkload) selectClient() *redis.Client {
+	return w.clients[w.commandCount.Add(1)%int64(len(w.clients))]
+}
+
 func (w *redisWorkload) sendCommand(arguments ...any) (reply any, code string) {
-	reply, err := w.clients[w.commandCount.Add(1)%int64(len(w.clients))].Do(w.ctx, arguments...).Result()
+	reply, err := w.selectClient().Do(w.ctx, arguments...).Result()
 	if code = getErrorCode(err); isIndefiniteCode(code) {
 		time.Sleep(5 * time.Millisecond)
 	} else if code != "" && code != "FENCED" {
@@ -82,13 +86,32 @@ func (w *redisWorkload) sendCommand(arguments ...any) (reply any, code string) {
 	return reply, code
 }
 
-// repeatCommand sends an idempotent command until its reply is definite or the test has ended.
-func (w *redisWorkload) repeatCommand(arguments ...any) (reply any, code string) {
+// repeatUntilDefinite calls the idempotent send until its reply is definite or the test has ended.
+func (w *redisWorkload) repeatUntilDefinite(send func() (reply any, code string)) (reply any, code string) {
 	for {
-		if reply, code = w.sendCommand(arguments...); !isIndefiniteCode(code) || !w.isRunning() {
+		if reply, code = send(); !isIndefiniteCode(code) || !w.isRunning() {
 			return reply, code
 		}
 	}
+}
+
+func (w *redisWorkload) repeatCommand(arguments ...any) (reply any, code string) {
+	return w.repeatUntilDefinite(func() (any, string) { return w.sendCommand(arguments...) })
+}
+
+// decideCommand resolves OUTCOMEUNKNOWN by the automatic ID and the index in its message. The code is FENCED
+// if that command was not applied.
+func (w *redisWorkload) decideCommand(command *redis.Cmd, key string) (reply any, code string) {
+	match := unknownOutcomePattern.FindStringSubmatch(fmt.Sprint(command.Err()))
+	if code = getErrorCode(command.Err()); code != "OUTCOMEUNKNOWN" || match == nil {
+		return command.Val(), code
+	}
+	w.addCount("Redis unknown outcomes", 1)
+	index, _ := strconv.Atoi(match[2])
+	if replies := w.resolveRequest(match[1], key); index < len(replies) {
+		return replies[index], ""
+	}
+	return nil, "FENCED"
 }
 
 // resolveRequest returns the replies of an applied request, and nil otherwise.
@@ -133,9 +156,7 @@ func (w *redisWorkload) accessCounter(random *rand.Rand) {
 		reply, code = w.repeatCommand(command...)
 	}
 	if count, isApplied := reply.(int64); isApplied {
-		w.addEvent(key, field.(string), keyEvent{
-			method: http.MethodPost, start: start, end: w.readClock(), status: http.StatusOK, value: fmt.Sprint(count), version: uint64(count),
-		})
+		w.addEvent(key, field.(string), newCountEvent(http.MethodPost, start, w.readClock(), uint64(count)))
 	}
 	w.addRecheck("Redis increments", func() {
 		if repeatedReply, repeatedCode := w.repeatCommand(command...); (repeatedReply != reply || repeatedCode != code) && w.isRunning() {
@@ -184,19 +205,14 @@ func (w *redisWorkload) checkPipelines(random *rand.Rand) {
 func (w *redisWorkload) replayPipeline(commands []*redis.Cmd) map[string]string {
 	values := map[string]string{}
 	for _, command := range commands {
-		arguments, reply, code := command.Args(), command.Val(), getErrorCode(command.Err())
+		arguments := command.Args()
 		if arguments[0] == "KVGATE.ONCE" {
 			arguments = arguments[2:]
 		}
 		key := arguments[1].(string)
-		if match := unknownOutcomePattern.FindStringSubmatch(fmt.Sprint(command.Err())); code == "OUTCOMEUNKNOWN" && match != nil {
-			w.addCount("Redis unknown outcomes", 1)
-			index, _ := strconv.Atoi(match[2])
-			replies := w.resolveRequest(match[1], key)
-			if index >= len(replies) {
-				continue
-			}
-			reply, code = replies[index], ""
+		reply, code := w.decideCommand(command, key)
+		if code == "FENCED" && getErrorCode(command.Err()) == "OUTCOMEUNKNOWN" {
+			continue
 		}
 		if isRefusalCode(code) || arguments[0] == "GET" && isIndefiniteCode(code) {
 			time.Sleep(time.Millisecond)

@@ -19,7 +19,8 @@ const (
 	// operationsPerPartition makes the clients move to a new partition often, so that its load into the cache races with writes.
 	operationsPerPartition = 30
 	// fillerKeyCount exceeds the number of keys that a range delete removes one by one.
-	fillerKeyCount = 300
+	fillerKeyCount  = 300
+	fillerKeyPrefix = "range-unread-"
 	// uncachedValueBytes exceeds the largest value that the partition cache holds.
 	uncachedValueBytes = 40 << 10
 )
@@ -209,7 +210,7 @@ func (w *sdkWorkload) putAtomically(random *rand.Rand, partition string, sortKey
 				batch.Put(sortKey, value)
 			}
 			for index := range fillerCount {
-				batch.Put("range-unread-"+strconv.Itoa(index), nil)
+				batch.Put(fillerKeyPrefix+strconv.Itoa(index), nil)
 			}
 			return kv.Atomic(ctx, partition, &batch, requestID)
 		}})
