@@ -9,7 +9,7 @@ import (
 )
 
 func (i *injection) selectGateway(context.Context) error {
-	i.victim = chooseElement(i.random, i.ListNames(localcluster.RoleGateway))
+	i.victim = chooseElement(i.random, i.listCandidates(localcluster.RoleGateway))
 	return nil
 }
 

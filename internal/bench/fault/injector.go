@@ -20,11 +20,13 @@ const (
 	minHoldDuration = 250 * time.Millisecond
 )
 
-// Options configures an Injector. Every field but KindNames is required.
+// Options configures an Injector. Every field but KindNames and NeverRestartedNames is required.
 type Options struct {
 	Seed uint64
 	// KindNames selects the kinds. If it is empty, all that the cluster allows are used.
 	KindNames []string
+	// NeverRestartedNames are nodes that are the victim only of a pause.
+	NeverRestartedNames []string
 	// DuringMoves adds each kind during a replica move, if the cluster allows moves.
 	DuringMoves bool
 	// DuringSplits starts a shard split just before every second fault.
@@ -178,6 +180,14 @@ func (i *injection) buildOutcome() Outcome {
 	return Outcome{Kind: i.name, DuringMove: i.duringMove, DuringSplit: i.splitParent != nil, Victim: i.victim, Detail: i.detail}
 }
 
+// listCandidates returns the nodes of role that may be the victim.
+func (i *injection) listCandidates(role string) []string {
+	if i.keepsProcess {
+		return i.ListNames(role)
+	}
+	return excludeNames(i.ListNames(role), i.options.NeverRestartedNames...)
+}
+
 // prepareFault requires the controller to have spread every shard over the zones again, and selects a
 // victim that leads a shard, so that the fault affects clients.
 func (i *injection) prepareFault(ctx context.Context) (err error) {
@@ -186,7 +196,7 @@ func (i *injection) prepareFault(ctx context.Context) (err error) {
 	}
 	var leaders []string
 	if i.before, err = i.WaitReplicated(ctx, i.options.ReplicationTimeout, func(snapshot *Snapshot) error {
-		leaders = slices.DeleteFunc(i.ListNames(localcluster.RoleStorage), func(name string) bool { return len(snapshot.ListLedShards(name)) == 0 })
+		leaders = slices.DeleteFunc(i.listCandidates(localcluster.RoleStorage), func(name string) bool { return len(snapshot.ListLedShards(name)) == 0 })
 		return errors.Join(expectTrue(len(leaders) > 0, "no node leads a shard"), snapshot.checkZones())
 	}); err != nil {
 		return err
@@ -206,6 +216,7 @@ func (i *injection) prepareFault(ctx context.Context) (err error) {
 
 func (i *injection) runFault(ctx context.Context) (outcome Outcome, err error) {
 	i.options.Note("inject " + i.buildOutcome().String())
+	i.prober.forgetAcknowledgements()
 	injectedAt := time.Now()
 	if err := i.holdFault(ctx, injectedAt); err != nil {
 		return outcome, err

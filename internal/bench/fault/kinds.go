@@ -21,6 +21,8 @@ type kind struct {
 	// needsRules means that the nodes must have been started by RunNode.
 	needsRules        bool
 	needsSpareGateway bool
+	// keepsProcess means that the victim is not restarted.
+	keepsProcess bool
 	// isMomentary means that inject restarts what it stops, so that there is nothing to hold.
 	isMomentary bool
 	// losesDisk allows the victim to come back with a new identity.
@@ -36,12 +38,12 @@ const backupKindName = "old-backup"
 var kinds = []kind{
 	{name: "kill", inject: (*injection).killVictim},
 	{name: "terminate", inject: (*injection).terminateVictim},
-	{name: "pause", inject: (*injection).pauseVictim},
+	{name: "pause", inject: (*injection).pauseVictim, keepsProcess: true},
 	{name: "node-loss", inject: (*injection).killVictim, needsRules: true, isPermanent: true},
 	{name: "zone-kill", inject: (*injection).killZone},
 	{name: "all-nodes", inject: (*injection).restartAllNodes, isMomentary: true},
 	{name: "gateway-kill", prepare: (*injection).selectGateway, inject: (*injection).killVictim, needsSpareGateway: true},
-	{name: "gateway-pause", prepare: (*injection).selectGateway, inject: (*injection).pauseVictim, needsSpareGateway: true},
+	{name: "gateway-pause", prepare: (*injection).selectGateway, inject: (*injection).pauseVictim, needsSpareGateway: true, keepsProcess: true},
 
 	{name: "partition", inject: (*injection).isolateVictim, confirm: (*injection).confirmPartition, needsRules: true},
 	{name: "one-way-partition", inject: (*injection).blockOneDirection, confirm: (*injection).confirmPartition, needsRules: true},

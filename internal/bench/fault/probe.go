@@ -108,6 +108,15 @@ func (p *Prober) WaitServing(ctx context.Context, timeout time.Duration) error {
 	})
 }
 
+// forgetAcknowledgements keeps only each shard's latest, which is all that a later gap needs.
+func (p *Prober) forgetAcknowledgements() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for shardID, times := range p.acknowledgedAt {
+		p.acknowledgedAt[shardID] = slices.Delete(times, 0, len(times)-1)
+	}
+}
+
 // FindLongestGap returns the longest time without an acknowledgement on one shard, among the gaps
 // that end after since. A gap that is still open counts up to now.
 func (p *Prober) FindLongestGap(since time.Time) (longest time.Duration) {

@@ -57,6 +57,25 @@ type configPusher struct {
 	propagation load.Histogram
 }
 
+func newConfigPusher(ctx context.Context, manifest *localcluster.Manifest) (*configPusher, error) {
+	pool, err := manifest.OpenAdminPool()
+	if err != nil {
+		return nil, err
+	}
+	original, err := controller.FetchConfig(ctx, pool, manifest.Addresses(localcluster.RoleStorage))
+	if err != nil {
+		pool.Close()
+		return nil, err
+	}
+	return &configPusher{pool: pool, manifest: manifest, original: original}, nil
+}
+
+// close applies the original configuration, also after ctx has ended, because the cluster may outlive the run.
+func (p *configPusher) close(ctx context.Context) error {
+	defer p.pool.Close()
+	return p.applyConfig(context.WithoutCancel(ctx), p.original)
+}
+
 // runConfigPush applies a revision in every second interval of a steady load. The two kinds of
 // interval alternate, so that a drift of the machine's speed affects both alike.
 func runConfigPush(ctx context.Context, bed *testbed) (_ report.Report, err error) {
@@ -65,19 +84,15 @@ func runConfigPush(ctx context.Context, bed *testbed) (_ report.Report, err erro
 	if revisionCount == 0 {
 		return nil, fmt.Errorf("duration=%s must be at least twice interval=%s", spec.Duration, spec.Interval)
 	}
-	pusher := &configPusher{}
-	if pusher.manifest, err = localcluster.ReadManifest(bed.cluster.manifestPath); err != nil {
+	manifest, err := localcluster.ReadManifest(bed.cluster.manifestPath)
+	if err != nil {
 		return nil, err
 	}
-	if pusher.pool, err = pusher.manifest.OpenAdminPool(); err != nil {
+	pusher, err := newConfigPusher(ctx, manifest)
+	if err != nil {
 		return nil, err
 	}
-	defer pusher.pool.Close()
-	if pusher.original, err = controller.FetchConfig(ctx, pusher.pool, pusher.manifest.Addresses(localcluster.RoleStorage)); err != nil {
-		return nil, err
-	}
-	// A cluster that was given by its manifest gets its configuration back.
-	defer func() { err = errors.Join(err, pusher.applyConfig(context.WithoutCancel(ctx), pusher.original)) }()
+	defer func() { err = errors.Join(err, pusher.close(ctx)) }()
 	if err := errors.Join(pusher.applyConfig(ctx, pusher.buildRevision(spec, 0)), bed.warmUp(ctx, spec.Rate)); err != nil {
 		return nil, err
 	}

@@ -105,12 +105,7 @@ func (r *faultsRun) runExperiment(ctx context.Context, bed *testbed) (_ report.R
 		}
 		defer clients[index].Close()
 	}
-	spec := &r.spec.Faults
-	injector, err := fault.StartInjector(ctx, cluster, fault.Options{
-		Seed: r.Seed, KindNames: spec.Kinds, DuringMoves: spec.DuringMoves, DuringSplits: spec.DuringSplits, MaxHoldDuration: spec.MaxHold,
-		ServiceTimeout: spec.ServiceTimeout, ReplicationTimeout: spec.ReplicationTimeout,
-		ProbeClient: clients[0], ClientNetwork: network, ScratchDirectory: r.directory, Note: r.recorder.Note,
-	})
+	injector, err := fault.StartInjector(ctx, cluster, r.buildInjectorOptions(clients[0], network, r.directory, r.recorder.Note))
 	if err != nil {
 		return nil, err
 	}
@@ -124,6 +119,15 @@ func (r *faultsRun) runExperiment(ctx context.Context, bed *testbed) (_ report.R
 		return nil, ctx.Err()
 	}
 	return r.result, errors.Join(err, r.checkHistory(ctx, clients[0], err == nil), findChecksumMismatch(processes.Manifest()))
+}
+
+func (e *environment) buildInjectorOptions(probeClient *client.Client, network *fault.Network, scratchDirectory string, note func(string)) fault.Options {
+	spec := &e.spec.Faults
+	return fault.Options{
+		Seed: e.Seed, KindNames: spec.Kinds, DuringMoves: spec.DuringMoves, DuringSplits: spec.DuringSplits, MaxHoldDuration: spec.MaxHold,
+		ServiceTimeout: spec.ServiceTimeout, ReplicationTimeout: spec.ReplicationTimeout,
+		ProbeClient: probeClient, ClientNetwork: network, ScratchDirectory: scratchDirectory, Note: note,
+	}
 }
 
 // injectUnderLoad runs the history's clients and the workload for as long as the faults take.

@@ -31,6 +31,7 @@ var kinds = map[string]func(context.Context, *environment) (report.Report, error
 	"width":       runWidth,
 	"history":     onKvgate(recordHistory),
 	"failover":    onKvgate(runFailover),
+	"soak":        onKvgate(runSoak),
 }
 
 // ballastBytesPerCPU is added to the live heap. The generator's own heap is small while responses

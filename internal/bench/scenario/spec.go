@@ -60,6 +60,8 @@ type Spec struct {
 	Width *width.Spec `yaml:"width,omitempty"`
 	// Distributed is nil unless the kind is distributed.
 	Distributed *DistributedSpec `yaml:"distributed,omitempty"`
+	// Soak is nil unless the kind is soak.
+	Soak *SoakSpec `yaml:"soak,omitempty"`
 	// Burst is nil unless the kind is burst.
 	Burst      *BurstSpec      `yaml:"burst,omitempty"`
 	Model      fleetmodel.Spec `yaml:"model"`
@@ -145,7 +147,7 @@ func (s *Spec) Validate() error {
 	if err := yamlfile.CheckRanges(s); err != nil {
 		return err
 	}
-	errs := []error{s.Workload.Validate(), s.Cluster.validateCPUs(), s.validateBurst(), s.validatePeers(), s.validateRedis(), s.validateDistributed(), s.Width.Validate(), s.Model.Validate(), s.Faults.validateKinds()}
+	errs := []error{s.Workload.Validate(), s.Cluster.validateCPUs(), s.validateBurst(), s.validateSoak(), s.validatePeers(), s.validateRedis(), s.validateDistributed(), s.Width.Validate(), s.Model.Validate(), s.Faults.validateKinds()}
 	if _, exists := kinds[s.Kind]; !exists {
 		errs = append(errs, fmt.Errorf("kind=%q must be one of %s", s.Kind, strings.Join(slices.Sorted(maps.Keys(kinds)), ", ")))
 	}
