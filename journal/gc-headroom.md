@@ -35,3 +35,19 @@ the life of the process.
 A gateway uses 30% less CPU for about 50 MiB more. For storage the difference in CPU is within the noise at this rate,
 and so is the p99 on a machine this busy. The storage policy stays for its lower bound of `GOGC=50`, which should matter
 once the cache, on the Go heap without cgo, is large; that case is not measured.
+
+## A heap goal of 2.2 GiB after a restart
+
+The first run of `kvbench run soak` failed: a storage node with a 64 MiB cache grew to 2,215 MiB in the 80 s after a restart, while
+its peers stayed at 200 MiB. During start-up the live heap is about 8 MiB and allocation is fast, so the tuner sets `GOGC` to about 3,200. Its next
+sentinel survives a collection that is already running. If that one ends with the 68 MiB that recovery has allocated meanwhile,
+the value applies to those, and nothing corrects it until the heap reaches the goal or two minutes pass. This mechanism is inferred
+from the figures and the runtime's source.
+
+| 60 restarts of storage nodes, read after 1.5 s | Heap goals above 1 GiB | Highest goal |
+| --- | --- | --- |
+| No upper bound on `GOGC` | 13 | 2,246 MiB |
+| At most 400 (chosen) | 0 | 330 MiB |
+
+The bound reduces the headroom only below a live heap of 64 MiB; its effect on CPU there was not measured. A timer that repeats the adjustment
+would still overshoot by one period's allocation. Gateways were not affected, because they have a memory limit.

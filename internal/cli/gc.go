@@ -17,6 +17,10 @@ type gcPolicy struct {
 	maxHeadroomBytes float64
 	// minPercent is the lowest GOGC value. It decides once the live heap is large.
 	minPercent int
+	// maxPercent is the highest. The tuner misses a collection that is already running when it adjusts, so
+	// a value meant for a small heap can apply to a much larger one. Without a memory limit, only this bounds
+	// the result (journal/gc-headroom.md).
+	maxPercent int
 	// memoryLimitBytes is the soft limit, or 0 for none.
 	memoryLimitBytes int64
 	// releasesIdleMemory suits a small heap, for which a collection costs about a millisecond.
@@ -24,9 +28,9 @@ type gcPolicy struct {
 }
 
 var (
-	gatewayGCPolicy = gcPolicy{maxHeadroomBytes: 80 << 20, minPercent: 100, memoryLimitBytes: 176 << 20, releasesIdleMemory: true}
+	gatewayGCPolicy = gcPolicy{maxHeadroomBytes: 80 << 20, minPercent: 100, maxPercent: 2000, memoryLimitBytes: 176 << 20, releasesIdleMemory: true}
 	// Without cgo the block cache is on the Go heap, and GOGC=100 would double its cost.
-	storageGCPolicy = gcPolicy{maxHeadroomBytes: 256 << 20, minPercent: 50}
+	storageGCPolicy = gcPolicy{maxHeadroomBytes: 256 << 20, minPercent: 50, maxPercent: 400}
 )
 
 const (
@@ -43,7 +47,7 @@ const (
 // computePercent returns the GOGC value for a heap of scannedBytes: live objects, stacks and globals.
 func (p gcPolicy) computePercent(scannedBytes, allocatedBytesPerSecond float64) int {
 	headroomBytes := min(allocatedBytesPerSecond*targetGCInterval.Seconds(), p.maxHeadroomBytes)
-	return max(int(100*headroomBytes/max(scannedBytes, runtimeMinHeapBytes)), p.minPercent)
+	return min(max(int(100*headroomBytes/max(scannedBytes, runtimeMinHeapBytes)), p.minPercent), p.maxPercent)
 }
 
 // apply puts the policy in force for the rest of the process's life. GOGC and GOMEMLIMIT take

@@ -14,6 +14,8 @@ func TestGCHeadroomFollowsTheAllocationRate(t *testing.T) {
 		{"light load", gatewayGCPolicy, 2, 10, 500},
 		{"small heap under load", gatewayGCPolicy, 2, 1000, 2000},
 		{"medium heap under load", gatewayGCPolicy, 40, 1000, 200},
+		{"storage node that is starting", storageGCPolicy, 8, 1000, 400},
+		{"small cache", storageGCPolicy, 128, 1000, 200},
 		{"large cache", storageGCPolicy, 8192, 1000, 50},
 	} {
 		if percent := test.policy.computePercent(test.scannedMiB*mebibyte, test.allocatedMiBPerSecond*mebibyte); percent != test.expectedPercent {
