@@ -127,7 +127,7 @@ func (g *Gateway) parseMembership(state *wire.ClusterState, previous *membership
 		clusterID:    state.ClusterId,
 		version:      state.Version,
 		nodeIndexes:  map[uint64]int32{},
-		replicaNodes: map[uint64][]int32{},
+		replicaNodes: make(map[uint64][]int32, len(state.Shards)),
 	}
 	for _, node := range state.Nodes {
 		if !node.IsRetired() {
@@ -135,12 +135,16 @@ func (g *Gateway) parseMembership(state *wire.ClusterState, previous *membership
 			members.nodes = append(members.nodes, g.reuseOrOpenNode(node, previous, state.ClusterId))
 		}
 	}
+	// Small slices would survive among the decoded state's garbage, and keep its pages resident.
+	indexes := make([]int32, 0, 3*len(state.Shards))
 	for _, shard := range state.Shards {
+		start := len(indexes)
 		for _, replica := range shard.Replicas {
 			if index := members.findNode(replica.NodeId); index != noNode {
-				members.replicaNodes[shard.ShardId] = append(members.replicaNodes[shard.ShardId], index)
+				indexes = append(indexes, index)
 			}
 		}
+		members.replicaNodes[shard.ShardId] = indexes[start:]
 	}
 	return members
 }
