@@ -43,8 +43,8 @@ type Config struct {
 	// MaxAttempts limits how often a refused or timed-out operation is tried. The default is 3.
 	// Failover from a dead or paused gateway does not count.
 	MaxAttempts int
-	// SubsetSize is the number of gateways in use from about 5 frames/s on. An idle client uses at most 5,
-	// and high concurrency or failed gateways add more. The default is 20.
+	// SubsetSize is the number of gateways in use by a busy client. Below that it uses one for each frame per
+	// second, and at least 5. High concurrency or failed gateways add more. The default is 20.
 	SubsetSize int
 	// MaxConnectionAge caps the age of a connection, which is jittered. The default is 60 s.
 	MaxConnectionAge time.Duration

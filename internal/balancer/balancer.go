@@ -12,7 +12,7 @@ type Options struct {
 	Random *rand.Rand
 	// Policy, if not nil, replaces the lowest score of three random backends. Production sets none.
 	Policy Policy
-	// SubsetSize is the size of the subset of a client that sends at least a few frames a second. The
+	// SubsetSize is the size of the subset of a client that sends at least as many frames a second. The
 	// default is 20.
 	SubsetSize int
 	// Fallbacks are addresses to use while no backend of the subset is healthy.

@@ -11,9 +11,10 @@ const (
 	// zone has failed, and a larger subset would only cost handshakes and probes.
 	minSubsetSize = 5
 	// framesPerBackend is the number of recent frames that justifies a member, up to Options.SubsetSize.
-	// Frames fade with frameLifetime, so the subset has a member for every 0.27 frames/s.
-	framesPerBackend = 8
-	frameLifetime    = 30 * time.Second
+	// Frames fade with frameLifetime, so the subset has a member for every frame per second, and
+	// responses renew most reports before they expire.
+	framesPerBackend = 10
+	frameLifetime    = 10 * time.Second
 	// shrinkMargin keeps a frame rate near a threshold from opening and closing a connection repeatedly.
 	shrinkMargin = 2
 	// callsPerExtraBackend is the client concurrency that adds one backend to the subset. It is

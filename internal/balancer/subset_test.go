@@ -25,9 +25,10 @@ func TestSubsetFollowsFrameRate(t *testing.T) {
 	}
 	sendRareActions()
 	expectBetween(t, "joins with an action every 20 s", float64(joinCount), minSubsetSize, minSubsetSize)
-	f.sendFrames(200, 10*time.Millisecond)
-	expectBetween(t, "size after 2 s at 100 frames/s", float64(len(f.subset)), 20, 20)
+	f.sendFrames(300, 10*time.Millisecond)
+	expectBetween(t, "size after 3 s at 100 frames/s", float64(len(f.subset)), 20, 20)
 	f.sendFrames(2400, 125*time.Millisecond)
+	expectBetween(t, "size at 8 frames/s", float64(len(f.subset)), 7, 8+shrinkMargin)
 	expectBetween(t, "joins after 5 minutes at 8 frames/s", float64(joinCount), 20, 20)
 	sendRareActions()
 	expectBetween(t, "size when idle again", float64(len(f.subset)), minSubsetSize, minSubsetSize+shrinkMargin)

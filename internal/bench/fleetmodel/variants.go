@@ -59,6 +59,7 @@ var variants = map[string]variant{
 	"no-probes":          {ignored: balancer.SignalProbes},
 	"no-rotation":        {ignored: balancer.SignalMemberAge},
 	"no-growth":          {ignored: balancer.SignalConcurrency},
+	"no-frame-rate":      {ignored: balancer.SignalFrameRate},
 	"no-hedges":          {noHedges: true},
 	"no-retries":         {noRetries: true},
 	"no-retry-budget":    {noRetryBudget: true},

@@ -3,9 +3,9 @@ kind: model
 model:
   experiments:
     - situations: [slowed]
-      variants: [default, no-reports, no-reported-calls, no-queue-delay, no-excess, no-probes, two-and-latest, five-choices, full-scan]
+      variants: [default, no-reports, no-reported-calls, no-queue-delay, no-excess, no-probes, no-frame-rate, two-and-latest, five-choices, full-scan]
     - situations: [lone-burst]
-      variants: [default, no-reported-calls, no-queue-delay, no-excess, no-local-calls, no-growth, full-scan]
+      variants: [default, no-reported-calls, no-queue-delay, no-excess, no-local-calls, no-growth, no-frame-rate, full-scan]
     - situations: [paused]
       variants: [default, no-frame-age, no-probes, no-hedges]
     - situations: [refusing]
