@@ -227,7 +227,8 @@ func (c *fakeCluster) injectRandomFault(random *rand.Rand) {
 func TestLeaderThatOnlyThisGatewayCannotReachIsRefusedAtOnce(t *testing.T) {
 	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
 		c.network.Block("gateway", formatHost(1))
-		advanceTime(30 * time.Second)
+		// The poll in progress is still answered. The next one times out, and then a dial.
+		advanceTime(2*leadershipWait*5/4 + leadershipGrace + 2*unreachableDelay)
 		response := c.callGateway(newPut(1, "a"), newGet(2))
 		response.requireCodes(t, wire.CodeUnavailable, wire.CodeNotFound)
 		response.requireLatency(t, 0, 10*millisecond)
