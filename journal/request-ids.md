@@ -46,8 +46,8 @@ it has dropped. An ID at or above the floor whose fingerprint is absent has no r
 | Always seek | 16.1 | 17.2 | 17.3 |
 | Recent fingerprints | 11.8 | 14.6 | 12.8 |
 
-After a restart or a snapshot the floor is the end of the latest stored hour, so the gain returns within an hour. A client whose clock
-is ahead raises the floor for the others. Both cases cost only the seek.
+The shard's state stores a bound on the times of its IDs, from which the floor starts after a restart, a snapshot or a split
+([large-data.md](large-data.md)). A client whose clock is ahead raises the floor for the others, which costs only the seek.
 
 ## Digest and checksum
 

@@ -44,6 +44,7 @@ func (sh *Shard) NewBatch() *Batch {
 		LastVersion:        current.LastVersion,
 		TimeMs:             current.TimeMs,
 		RequestWatermarkMs: current.RequestWatermarkMs,
+		RequestIdEndMs:     current.RequestIdEndMs,
 		Restore:            current.Restore,
 	}}
 }

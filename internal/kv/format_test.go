@@ -12,10 +12,11 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// Existing stores depend on these bytes. A difference requires a new format version.
+// Existing stores depend on these bytes. A difference requires a new format version, unless it is a
+// protobuf field that an earlier release may drop.
 const expectedEncoding = `
 01 01
-020000000000000001 0a160801121209010000000000000011ffffffffffffffff1001180120022880a0f1c2b1343080e8d799b134
+020000000000000001 0a160801121209010000000000000011ffffffffffffffff1001180120022880a0f1c2b1343080e8d799b1343881a0f1c2b134
 10f5ee3ce1a06552ef00000001017061 0101e8a7f1c2b13476
 10f5ee3ce1a06552ef00000001017062 00022d32
 200007a120f5ee3ce1a06552ef00000001246b76315f41614d5958464141396534383461426c55755f4375525932476250535676775370 0002316741c198aab3b71801

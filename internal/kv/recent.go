@@ -24,15 +24,24 @@ type idGeneration struct {
 	endMs uint64
 }
 
-// newRecentIDs returns an empty set whose floor is above every stored record of the shard.
-func newRecentIDs(stored []segment) *recentIDs {
+// newRecentIDs returns an empty set whose floor is above every stored record of the shard. endMs is the
+// state's RequestIdEndMs. Without it every write seeks its record until the latest stored hour ends.
+func newRecentIDs(stored []segment, endMs uint64) *recentIDs {
 	recent := &recentIDs{}
 	for _, current := range stored {
 		if current.isHourly() {
 			recent.floorMs = max(recent.floorMs, current.getEndMs())
 		}
 	}
+	if endMs != 0 {
+		recent.floorMs = min(recent.floorMs, endMs)
+	}
 	return recent
+}
+
+// getEndMs returns a time above that of every recorded ID.
+func (r *recentIDs) getEndMs() uint64 {
+	return max(r.floorMs, r.previous.endMs, r.current.endMs)
 }
 
 // add must be called before id is recorded. It reports whether id certainly had no record.

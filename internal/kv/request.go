@@ -48,22 +48,25 @@ func (b *Batch) applyWrite(namespaceID uint32, operation *wire.Operation) (*wire
 
 // findRecord returns the record of id at key, or nil, in which case the caller may add one.
 func (b *Batch) findRecord(id requestID, key []byte) (*record, error) {
-	if err := b.loadRecentIDs(); err != nil || b.shard.recentIDs.add(id) {
+	if isNew, err := b.trackRequestID(id); err != nil || isNew {
 		return nil, err
 	}
 	return b.view.getRecord(key)
 }
 
-// loadRecentIDs creates the shard's recentIDs on first use.
-func (b *Batch) loadRecentIDs() error {
-	if b.shard.recentIDs != nil {
-		return nil
+// trackRequestID must be called for each id that the batch records. It reports whether id certainly had no record.
+func (b *Batch) trackRequestID(id requestID) (isNew bool, err error) {
+	if b.shard.recentIDs == nil {
+		segments, err := listSegments(b.view.db, b.state.Shard.HashRange)
+		if err != nil {
+			return false, err
+		}
+		b.shard.recentIDs = newRecentIDs(segments, b.state.RequestIdEndMs)
 	}
-	segments, err := listSegments(b.view.db, b.state.Shard.HashRange)
-	if err == nil {
-		b.shard.recentIDs = newRecentIDs(segments)
-	}
-	return err
+	isNew = b.shard.recentIDs.add(id)
+	// A split later in the batch copies the state, so this cannot wait for the commit.
+	b.state.RequestIdEndMs = b.shard.recentIDs.getEndMs()
+	return isNew, nil
 }
 
 // checkRequestTime returns nil unless id is expired, or so far ahead that its record would outlive

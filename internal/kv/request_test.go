@@ -89,6 +89,26 @@ func TestRetryOfFailureReturnsOriginalMessage(t *testing.T) {
 	}
 }
 
+// A restarted replica skips the lookup for an ID that is later than all its records, in the same hour too.
+func TestRestartKeepsTheRequestIDFloor(t *testing.T) {
+	f := newFixture(t)
+	newIncrement := func(timeMs uint64) *wire.Operation {
+		increment := withOptions(newOperation(wire.OpIncrement, "user", "counter"), &wire.OperationOptions{Delta: 1})
+		return withRequestID(increment, newNativeID(timeMs, "user"))
+	}
+	latest := newIncrement(startTimeMs + 500)
+	f.apply(latest, newIncrement(startTimeMs))
+	f.advanceTime(time.Millisecond)
+	requireNoError(t, f.store.Flush())
+	restarted := f.crash()
+	if retried := restarted.apply(latest)[0]; string(retried.Value) != "1" {
+		t.Errorf("the retry returned %v, expected the recorded value 1", retried)
+	}
+	if floorMs := restarted.shard.recentIDs.floorMs; floorMs != startTimeMs+501 {
+		t.Errorf("floorMs=%d, expected %d", floorMs, startTimeMs+501)
+	}
+}
+
 // The retries come from the current generation of recentIDs, the previous one, and below its floor.
 func TestRetryAppliesOnceAtAnyAge(t *testing.T) {
 	f := newFixture(t)

@@ -108,10 +108,9 @@ func (b *Batch) loadEntries(entries *wire.BackupEntries, hashRange *wire.HashRan
 		if err := b.addRecord(b.view.keyBuffer, loaded); err != nil {
 			return nil, err
 		}
-		if err := b.loadRecentIDs(); err != nil {
+		if _, err := b.trackRequestID(id); err != nil {
 			return nil, err
 		}
-		b.shard.recentIDs.add(id)
 	}
 	return &wire.Result{}, nil
 }

@@ -98,6 +98,9 @@ type ShardState struct {
 	TimeMs uint64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// Request IDs created before this Unix millisecond are expired. It never decreases.
 	RequestWatermarkMs uint64 `protobuf:"varint,6,opt,name=request_watermark_ms,json=requestWatermarkMs,proto3" json:"request_watermark_ms,omitempty"`
+	// A Unix millisecond above the embedded time of every recorded request ID, or 0 if unknown. It only saves
+	// lookups, so replicas may differ in it. A release without this field drops it with its first write.
+	RequestIdEndMs uint64 `protobuf:"varint,7,opt,name=request_id_end_ms,json=requestIdEndMs,proto3" json:"request_id_end_ms,omitempty"`
 	// Absent unless a backup has been or is being restored. Both halves of a split inherit it.
 	Restore       *RestoreState `protobuf:"bytes,15,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -172,6 +175,13 @@ func (x *ShardState) GetTimeMs() uint64 {
 func (x *ShardState) GetRequestWatermarkMs() uint64 {
 	if x != nil {
 		return x.RequestWatermarkMs
+	}
+	return 0
+}
+
+func (x *ShardState) GetRequestIdEndMs() uint64 {
+	if x != nil {
+		return x.RequestIdEndMs
 	}
 	return 0
 }
@@ -1416,7 +1426,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12<\n" +
-	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\xa7\x02\n" +
+	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\xd2\x02\n" +
 	"\n" +
 	"ShardState\x120\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -1424,7 +1434,8 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12!\n" +
 	"\flast_version\x18\x04 \x01(\x04R\vlastVersion\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs\x120\n" +
-	"\x14request_watermark_ms\x18\x06 \x01(\x04R\x12requestWatermarkMs\x121\n" +
+	"\x14request_watermark_ms\x18\x06 \x01(\x04R\x12requestWatermarkMs\x12)\n" +
+	"\x11request_id_end_ms\x18\a \x01(\x04R\x0erequestIdEndMs\x121\n" +
 	"\arestore\x18\x0f \x01(\v2\x17.kvgate.v1.RestoreStateR\arestore\"\x98\x01\n" +
 	"\fRestoreState\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x06R\bbackupId\x12\x16\n" +

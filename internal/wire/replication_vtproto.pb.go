@@ -51,6 +51,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.LastVersion = m.LastVersion
 	r.TimeMs = m.TimeMs
 	r.RequestWatermarkMs = m.RequestWatermarkMs
+	r.RequestIdEndMs = m.RequestIdEndMs
 	r.Restore = m.Restore.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -500,6 +501,9 @@ func (this *ShardState) EqualVT(that *ShardState) bool {
 		return false
 	}
 	if this.RequestWatermarkMs != that.RequestWatermarkMs {
+		return false
+	}
+	if this.RequestIdEndMs != that.RequestIdEndMs {
 		return false
 	}
 	if !this.Restore.EqualVT(that.Restore) {
@@ -1186,6 +1190,11 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.RequestIdEndMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestIdEndMs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.RequestWatermarkMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestWatermarkMs))
@@ -2428,6 +2437,9 @@ func (m *ShardState) SizeVT() (n int) {
 	if m.RequestWatermarkMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestWatermarkMs))
 	}
+	if m.RequestIdEndMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestIdEndMs))
+	}
 	if m.Restore != nil {
 		l = m.Restore.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3144,6 +3156,25 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequestWatermarkMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestIdEndMs", wireType)
+			}
+			m.RequestIdEndMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestIdEndMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6321,6 +6352,25 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequestWatermarkMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestIdEndMs", wireType)
+			}
+			m.RequestIdEndMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestIdEndMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
