@@ -20,6 +20,7 @@ const (
 	segmentHeaderBytes = preambleBytes + 20
 
 	maxZeroFillBytes = 256 << 10
+	pageBytes        = 4 << 10
 )
 
 var zeros [maxZeroFillBytes]byte
@@ -90,10 +91,17 @@ type segment struct {
 // writeAt writes data without syncing it. An fdatasync that changes no file size or extent is two
 // to three times faster, so a small write that extends the file is followed by zero fill.
 func (s *segment) writeAt(data []byte, offset, segmentBytes int64) error {
+	end := offset + int64(len(data))
+	// The kernel reads a page from the disk before it changes a part of it, and a recycled file has left the
+	// page cache if the data exceeds memory. Overwriting the whole last page first avoids that read.
+	if lastPage := end - end%pageBytes; offset <= lastPage && lastPage < end && lastPage+pageBytes <= s.fileBytes.Load() {
+		if _, err := s.file.WriteAt(zeros[:pageBytes], lastPage); err != nil {
+			return err
+		}
+	}
 	if _, err := s.file.WriteAt(data, offset); err != nil {
 		return err
 	}
-	end := offset + int64(len(data))
 	if end <= s.fileBytes.Load() {
 		return nil
 	}
