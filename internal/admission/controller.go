@@ -101,13 +101,14 @@ type Controller struct {
 	outstandingBytes int64
 	lastSheddingAt   time.Time
 	anonymousCount   uint64
-	starts           startRate
-	utilization      float64
-	detector         detector
-	network          networkQueue
-	tenants          tenantTable
-	population       population
-	partitions       partitionTable
+	// continuations counts the requests of actions in progress.
+	starts, continuations startRate
+	utilization           float64
+	detector              detector
+	network               networkQueue
+	tenants               tenantTable
+	population            population
+	partitions            partitionTable
 }
 
 // New returns a controller with no outstanding work.
@@ -136,6 +137,8 @@ func (c *Controller) Admit(now time.Time, ticket Ticket) Decision {
 	if !ticket.InProgress {
 		ticketFlow.starts.windowCount++
 		c.starts.windowCount++
+	} else {
+		c.continuations.windowCount++
 	}
 	c.partitions.recordCalls(ticket.Partition, cost)
 	c.outstandingCalls.Add(int64(ticket.Calls))
@@ -204,7 +207,7 @@ func (c *Controller) advanceLocked(now time.Time) {
 	c.tenants.decayUsage(now, decay)
 	c.population.decayUsage(c.tenants.active, decay, elapsed)
 	c.partitions.decayUsage(decay)
-	c.detectSurgesLocked(elapsed)
+	c.detectSurgesLocked(now, elapsed)
 	if !c.detector.overloaded || c.config.Disabled {
 		c.population.healthyAt = now
 		if !c.network.isCongested() {

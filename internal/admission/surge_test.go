@@ -26,7 +26,40 @@ func TestSurgeIsShedBeforeItDelaysOtherTenants(t *testing.T) {
 	}
 }
 
-func TestOnlyOneFlowAboveCapacityIsASurge(t *testing.T) {
+func TestSurgeOfAllTenantsIsShedBeforeAQueueStands(t *testing.T) {
+	t.Parallel()
+	measureOnset := func(utilization float64) *streamStats {
+		return newBusyModel(utilization).run(time.Second, stream{tenant: "quiet-0", load: 5}, stream{tenant: "quiet-1", load: 5})[0]
+	}
+	detected, undetected := measureOnset(0.6), measureOnset(0)
+	t.Logf("p99 in the first second: %s with surge detection, %s without", detected.computeP99(), undetected.computeP99())
+	if detected.computeP99() > undetected.computeP99()*4/5 {
+		t.Errorf("p99=%s, expected under four fifths of %s", detected.computeP99(), undetected.computeP99())
+	}
+}
+
+// The starts that a pause upstream delays arrive at 10 times the usual rate.
+func TestDelayedStartsAreNoSurge(t *testing.T) {
+	const usualRate, pause = 600, 700 * time.Millisecond
+	catchUp := func(starts startRate) (level float64) {
+		for range pause / 10 / windowLength {
+			starts.windowCount = int(10 * usualRate * windowLength.Seconds())
+			starts.closeWindow(windowLength, true)
+			level = max(level, computeCommonSurgeLevel(starts, 0.6))
+		}
+		return level
+	}
+	steady := startRate{recent: usualRate, usual: usualRate}
+	paused := steady
+	for range pause / windowLength {
+		paused.closeWindow(windowLength, true)
+	}
+	if afterPause, withoutPause := catchUp(paused), catchUp(steady); afterPause > 0 || withoutPause <= 0 {
+		t.Errorf("level=%v after a pause and %v without one, expected 0 and above 0", afterPause, withoutPause)
+	}
+}
+
+func TestSurgeOfOneFlowNeedsSteadyOthers(t *testing.T) {
 	for name, test := range map[string]struct {
 		own, total  startRate
 		utilization float64
