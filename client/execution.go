@@ -61,7 +61,8 @@ type execution struct {
 	stopCloseWatch func() bool
 
 	retryCount, lostCount, unsentCount, deniedCount int
-	hasHedged                                       bool
+	// nextHedgeAge is the least age for a speculative hedge.
+	nextHedgeAge time.Duration
 }
 
 func (c *core) newExecution(namespace string, action *action, traceParent string, deadline time.Time) *execution {
@@ -207,14 +208,16 @@ func (e *execution) sendLocked(now time.Time, reason sendReason) {
 	if (reason == reasonFirst || reason == reasonRetry) && e.refuseIfShedLocked(now) {
 		return
 	}
-	if reason == reasonHedge && (e.hasHedged || e.countUnfinishedBytesLocked() > maxSpeculativeBytes) {
+	if reason == reasonHedge && (now.Sub(e.startedAt) < e.nextHedgeAge || e.countUnfinishedBytesLocked() > maxSpeculativeBytes) {
 		reason = reasonStallHedge
 	}
 	next := &attempt{}
 	hedgeDelay, isAllowed := e.core.fleet.beginFrame(now, &next.route, e.previous, reason, e.unfinishedCount)
 	switch {
 	case isAllowed:
-		e.hasHedged = e.hasHedged || reason.isHedge()
+		if reason.isHedge() {
+			e.nextHedgeAge = balancer.ComputeNextHedgeAge(now.Sub(e.startedAt))
+		}
 		e.scheduleLocked(now.Add(hedgeDelay), reasonHedge)
 		e.startAttemptLocked(now, next)
 	case reason.isHedge():

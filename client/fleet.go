@@ -70,7 +70,7 @@ const (
 	// reasonHedge duplicates an overdue frame.
 	reasonHedge
 	// reasonStallHedge is a hedge that only a stalled gateway justifies: that of an execution that
-	// has been hedged before, or that is large.
+	// has been hedged recently, or that is large.
 	reasonStallHedge
 )
 
@@ -180,7 +180,7 @@ func (f *fleet) beginFrame(now time.Time, selected *route, previous *balancer.Ba
 }
 
 // allowHedgeLocked admits every hedge away from a stalled gateway while others answer, which moves load
-// rather than adding it. If none answers, such hedges need the budget. Any other hedge is speculative: an execution gets one, if the budget allows it and
+// rather than adding it. If none answers, such hedges need the budget. Any other hedge is speculative: an execution gets one at a time, if the budget allows it and
 // the cluster is not shedding.
 func (f *fleet) allowHedgeLocked(now time.Time, slow *balancer.Backend, reason sendReason, callCount int) bool {
 	if f.balancer.IsStalled(now, slow) {

@@ -85,6 +85,25 @@ func TestSlowStorageCausesFewHedges(t *testing.T) {
 	})
 }
 
+// The first two gateways answer probes, but cannot reach storage.
+func TestFrameIsHedgedAgainIfBothCopiesAreUnanswered(t *testing.T) {
+	runWithCluster(t, 4, client.Config{}, func(t *testing.T, cluster *fakeCluster, db *client.Client) {
+		var requestCount atomic.Int64
+		cluster.setResponder(func(request receivedRequest) *wire.Response {
+			if requestCount.Add(1) <= 2 {
+				return nil
+			}
+			return cluster.store.execute(request.Request)
+		})
+		_, err := db.Get(newTimeoutContext(t, time.Second), newKey(0))
+		expectError(t, err, client.ErrNotFound)
+		requests := cluster.getRequests()
+		if len(requests) != 3 || requests[2].receivedAt.Sub(requests[1].receivedAt) < 500*time.Millisecond {
+			t.Errorf("requests=%v, expected a third one, at least 500ms after the second", requests)
+		}
+	})
+}
+
 // Behind a saturated link every gateway looks stalled, and hedges would keep the link saturated.
 func TestSlowLinkCausesFewHedges(t *testing.T) {
 	runWithCluster(t, 20, client.Config{}, func(t *testing.T, cluster *fakeCluster, db *client.Client) {

@@ -75,6 +75,11 @@ func (b *Balancer) HedgeDelay(now time.Time) time.Duration {
 	return min(max(2*b.latency.computeUpperEstimate(), minHedgeDelay), maxHedgeDelay)
 }
 
+// ComputeNextHedgeAge returns the age from which a frame that was hedged at age may be hedged again,
+// although no gateway is stalled. Both copies may be at gateways that cannot reach a storage node. The
+// interval exceeds a failover, for which every copy waits alike.
+func ComputeNextHedgeAge(age time.Duration) time.Duration { return 2*age + 500*time.Millisecond }
+
 // latencyEstimator is the round-trip estimator of RFC 6298, over frames without refusals.
 type latencyEstimator struct {
 	mean, deviation time.Duration

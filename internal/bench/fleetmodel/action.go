@@ -39,7 +39,7 @@ type action struct {
 	inFlight       []*frame
 	previous       *balancer.Backend
 	retryCount     int
-	hasHedged      bool
+	nextHedgeAge   time.Duration
 	nextSendAt     time.Duration
 	isRetryPending bool
 }
@@ -63,7 +63,7 @@ func (a *action) startStage() {
 	if (a.stageIndex+1)%writeStagePeriod == 0 {
 		a.storageDelay += syncDelay
 	}
-	a.stageStart, a.previous, a.retryCount, a.hasHedged = m.now, nil, 0, false
+	a.stageStart, a.previous, a.retryCount, a.nextHedgeAge = m.now, nil, 0, 0
 	if a.refuseIfShed() {
 		return
 	}

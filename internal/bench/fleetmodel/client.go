@@ -54,7 +54,7 @@ func (c *client) sendStage(a *action, isHedge bool) {
 			a.scheduleSend(max(hedgeDelay, (m.now-a.stageStart)/4), false)
 			return
 		}
-		a.hasHedged = true
+		a.nextHedgeAge = balancer.ComputeNextHedgeAge(m.now - a.stageStart)
 	}
 	f := &frame{gateway: m.findGateway(backend), backend: backend}
 	c.balancer.Begin(now, &f.tracked, backend, a.callCount)
@@ -74,7 +74,7 @@ func (c *client) allowHedge(a *action) bool {
 	case c.balancer.IsStalled(now, a.previous):
 		return c.balancer.HasPromptBackend(now) || c.hedgeBudget.Withdraw(now, a.callCount)
 	default:
-		return !a.hasHedged && m.now >= c.overloadedUntil && c.hedgeBudget.Withdraw(now, a.callCount)
+		return m.now-a.stageStart >= a.nextHedgeAge && m.now >= c.overloadedUntil && c.hedgeBudget.Withdraw(now, a.callCount)
 	}
 }
 
