@@ -61,15 +61,13 @@ func (r *replica) applyCommands(entries []*raftpb.Entry) (int, error) {
 		results  [][]*wire.Result
 	}
 	var answers []answer
-	var memory wire.Arena
-	defer memory.Release()
 	previousTerm := r.getState().AppliedTerm
 	batch := r.shard.Load().NewBatch()
 	count, computeChecksum := 0, false
 	for ; count < len(entries) && entries[count].GetType() == raftpb.EntryNormal && !computeChecksum; count++ {
 		entry := entries[count]
 		own := r.proposals.takeInFlight(entry)
-		command, err := assembleCommand(batch, entry, own, &memory)
+		command, err := assembleCommand(batch, entry, own)
 		if err != nil {
 			return 0, err
 		}

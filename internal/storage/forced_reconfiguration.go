@@ -134,7 +134,7 @@ func (b *forcedBatch) applySplits(splits []*wire.Split, lastIndex uint64) {
 func (b *forcedBatch) applyEntry(entry *raftpb.Entry) error {
 	b.applySplits(b.replaced.Splits, entry.GetIndex())
 	if entry.GetType() == raftpb.EntryNormal {
-		command, err := assembleCommand(b.Batch, entry, nil, nil)
+		command, err := assembleCommand(b.Batch, entry, nil)
 		if err == nil {
 			_, err = b.Apply(entry.GetIndex(), entry.GetTerm(), command, false)
 		}

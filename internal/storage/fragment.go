@@ -58,8 +58,8 @@ func isLeadingFragment(entry *raftpb.Entry) bool {
 }
 
 // assembleCommand returns the command that takes effect at the normal entry, or nil if none does. own
-// is nil unless this leader proposed that command, which saves decoding it into memory.
-func assembleCommand(batch *kv.Batch, entry *raftpb.Entry, own *proposal, memory *wire.Arena) (*wire.Command, error) {
+// is nil unless this leader proposed that command, which saves decoding it.
+func assembleCommand(batch *kv.Batch, entry *raftpb.Entry, own *proposal) (*wire.Command, error) {
 	encoded := entry.Data
 	switch {
 	case len(encoded) == 0:
@@ -89,7 +89,8 @@ func assembleCommand(batch *kv.Batch, entry *raftpb.Entry, own *proposal, memory
 	if own != nil {
 		return own.command, nil
 	}
-	return memory.DecodeCommand(encoded)
+	command := &wire.Command{}
+	return command, command.UnmarshalVTUnsafe(encoded)
 }
 
 // proposeFragments continues with the large requests. Each joins inFlight with its last fragment, and

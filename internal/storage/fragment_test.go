@@ -42,7 +42,7 @@ func requireCommands(t *testing.T, data [][]byte, expected ...*wire.Command) {
 	var actual []*wire.Command
 	for index := range data {
 		batch := shards[0].NewBatch()
-		command, err := assembleCommand(batch, &raftpb.Entry{Data: data[index]}, nil, nil)
+		command, err := assembleCommand(batch, &raftpb.Entry{Data: data[index]}, nil)
 		if err == nil {
 			err = batch.Commit()
 		}
