@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"time"
 	"unsafe"
@@ -10,12 +10,12 @@ import (
 )
 
 const (
-	hugePageBytes = 2 << 20
-	// maxPrefaultBytes covers the addresses at which the memtables are allocated.
-	maxPrefaultBytes = 1 << 30
-	// A node is in use once its live heap exceeds this fraction of its budget. An idle one stays small.
-	inUseHeapFraction = 1.0 / 16
-	inUseCheckPeriod  = 500 * time.Millisecond
+	hugePageBytes    = 2 << 20
+	prefaultInterval = 250 * time.Millisecond
+	// minPrefaultHeapBytes keeps an idle node small.
+	minPrefaultHeapBytes = 64 << 20
+	// maxPrefaultMarginBytes has room for the largest memtable, and for as much other growth.
+	maxPrefaultMarginBytes = 256 << 20
 )
 
 // adviseHugePages asks for transparent huge pages on the next heapBytes of the heap. Memtable and cache
@@ -27,24 +27,41 @@ func adviseHugePages(heapBytes int64) {
 	// A kernel without huge pages rejects the advice, which changes nothing.
 	_ = unix.Madvise(region, unix.MADV_HUGEPAGE)
 	address := uintptr(unsafe.Pointer(unsafe.SliceData(region)))
-	runtime.GC()
-	go prefaultHeap(address, min(heapBytes, maxPrefaultBytes))
+	// The runtime does not release these pages a second time, so they stay resident once prefaulted.
+	debug.FreeOSMemory()
+	go prefaultHeap(address, uint64(heapBytes), readHeapBytes)
 }
 
-// prefaultHeap makes a range of the heap resident once the node is in use, at half of one CPU. The runtime
-// zeroes a new memtable while Pebble blocks all writes, and in a virtual machine the first write to
-// 128 MiB can take 500 ms (journal/pacing.md).
-func prefaultHeap(address uintptr, sizeBytes int64) {
-	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for metrics.Read(liveHeap); float64(liveHeap[0].Value.Uint64()) < inUseHeapFraction*float64(sizeBytes); metrics.Read(liveHeap) {
-		time.Sleep(inUseCheckPeriod)
-	}
-	for offset := int64(0); offset+hugePageBytes <= sizeBytes; offset += hugePageBytes {
-		startedAt := time.Now()
-		// This changes no content, and the runtime never unmaps its heap. Kernels before 5.14 reject it.
-		if _, _, errno := unix.Syscall(unix.SYS_MADVISE, address+uintptr(offset), hugePageBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
+// prefaultHeap makes the heap region at address resident ahead of its use, until all of it is. Pebble
+// zeroes a new memtable while it blocks every commit, which takes half a second on a VM whose host maps
+// memory on first use (journal/apply-cost.md). The runtime never unmaps the heap, and the advice changes
+// no content.
+func prefaultHeap(address uintptr, regionBytes uint64, readUsedBytes func() uint64) {
+	for residentBytes := uint64(0); residentBytes+hugePageBytes <= regionBytes; {
+		if residentBytes >= computePrefaultBytes(readUsedBytes()) {
+			time.Sleep(prefaultInterval)
+			continue
+		}
+		// Linux before 5.14 lacks this advice.
+		if _, _, errno := unix.Syscall(unix.SYS_MADVISE, address+uintptr(residentBytes), hugePageBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
 			return
 		}
-		time.Sleep(time.Since(startedAt))
+		residentBytes += hugePageBytes
 	}
+}
+
+// readHeapBytes returns the size of the heap, without the pages that the runtime has released.
+func readHeapBytes() uint64 {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+	}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64() + samples[1].Value.Uint64() + samples[2].Value.Uint64()
+}
+
+func computePrefaultBytes(usedBytes uint64) uint64 {
+	if usedBytes < minPrefaultHeapBytes {
+		return 0
+	}
+	return usedBytes + min(usedBytes, maxPrefaultMarginBytes)
 }
