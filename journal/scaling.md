@@ -150,3 +150,56 @@ The first start failed: the command reached the machines seconds apart, and `ini
 The history check failed in 3 of 3,513 shared partitions. One has a read that ended 101 ms before the write of its value began, which no store can cause, and 134 reads end before their
 write begins by some amount. All three disappear when the same files are merged with a clock error of 100 ms. The second involves the same generator, 114 ms apart from another. The third is a scan 102 ms after a range delete; other operations show its two generators about 60 ms behind and 45 ms ahead, but at other times, so that is no proof. Generators should measure their
 clock offsets instead of assuming a bound.
+
+## Measured clocks
+
+| Option | Verdict |
+| --- | --- |
+| Infer the offsets from the history: a read of a value ends after its write begins | Rejected: it uses the store to check the store, and a stale read would pass as skew |
+| One generator serves the time | Rejected: a new port to secure |
+| The `Date` header of the admin endpoint | Rejected: whole seconds of a wall clock that may step |
+| A gateway's answer to a probe carries its monotonic clock (chosen) | The channel and its credentials exist, and a probe does not wait for storage |
+
+Each round trip is an interval for the offset, as in NTP, but the midpoint is never used. The only assumption is a rate difference of at most 0.1%, and
+intervals that contradict it disqualify the reference. Several references are sampled because a drill cuts some off. The first version of the test
+failed with false violations: it ran a recorder before its own time 0, and the recorder clamps negative times.
+
+The files of the 870-machine run have no such samples, so its third violation stays unexplained.
+
+## The ratio of 5.1 after a zone returned
+
+Wrong guess: that the healed gateways were overloaded, or that the measure began during the cut. Per gateway and per generator, the files show two other things.
+
+- **The healed gateways were nearly unused**: 0.9 outstanding calls against 4.0, 40 s after the heal. They had left the list, and so every subset. Only rotation
+  brought them back, one member per action of an idle client. That alone gives a ratio of 1.35 before any noise.
+- **The peaks were single actions.** About 15 gateways of a zone that was never cut had windows of 10 to 22. Each came from one generator, always at two of those
+  gateways at once, and coincided with one action of 1.5 to 4.5 s. So a frame and its only hedge had both gone to gateways that answered probes but not the frame.
+  The durations fit one or two dial timeouts of 2 s, as if those gateways could not reach a storage node after the heal. Their logs were not collected, so that is an inference.
+
+A simulation with 36 gateways, 200 idle clients and such broken links showed the same symptoms, in two and three runs:
+
+| Build | Ratio | The healed zone's share | Slowest read |
+| --- | --- | --- | --- |
+| Before | 8.8, 12.7 | 0.02 | 4.1 s, and a timeout |
+| A changed list resamples the subset; a gateway refuses at once if only it cannot reach the leader | 1.5, 2.1, 2.3 | 0.40 to 0.44 | 0.3 s |
+
+Those windows had 66 frames per gateway, a third of the defined minimum. The committed test has 180, and gave 1.3 to 1.7 in 220 runs. Before a last change
+one run in about 30 still had a read of 2.6 s; a new leadership makes the gateway dial again, which is the likely cause. A frame is now hedged a second time after 500 ms.
+
+Evicting the oldest member for a returning gateway was rejected on paper: gateways that return early would never be evicted by later ones, and get 1.2 times their share.
+Refusing as soon as a replica names an unreachable leader was rejected too, because a restarted node can win an election before the gateway has redialed.
+
+## 10,000 clients on one machine
+
+| Cause | Change | Effect by itself |
+| --- | --- | --- |
+| Each leader change copied the routing table | Chunks of at most 64 routes. The merge interval is gone | Under 10 KiB per change at 4,096 shards, from 176 KB, and no delay |
+| Every client dialed 20 gateways | One member per frame per second, at least 5 | 5 or 6 connections per idle client. The model's figures are in `balancing.md` |
+| Step-downs under starvation | None beyond the stall timeout that grows with load | See below |
+| The preload | None. It is closed-loop with 4 batches per generator and backs off to 1 s | |
+
+Half the fleet (60 storage nodes, 200 gateways, 4,000 clients) loaded 1 million keys on 6 cores that other work shared. The CPUs limited it to about 18,000 keys/s, with no stall, no
+handover and about one false suspicion of a peer per second. A longer memory of starvation would remove those, but it would also slow the failover after a pause, so it was not changed.
+
+**A gateway's resident set** was 23 MiB of executable and 8 MiB of its own. One call, cobra's `SetVersionTemplate`, linked `text/template`. Its lookup of methods by name
+makes the linker keep every exported method of every package. Without it the executable's code and constants shrank from 32.0 to 26.3 MB, and its resident pages from 23.1 to 20.3 MB.
