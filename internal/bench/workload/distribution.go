@@ -2,22 +2,43 @@ package workload
 
 import (
 	"math"
+	"math/bits"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/kiwave/kvgate/internal/bench/check"
 )
 
-// distribution holds the cumulative weights of a discrete distribution.
-type distribution []float64
+// distribution is Walker's alias table of a discrete distribution: a draw reads one random entry.
+type distribution []aliasEntry
+
+// An aliasEntry yields its own index with probability threshold / 2^32, and otherwise alias.
+type aliasEntry struct{ threshold, alias uint32 }
 
 func newDistribution(count int, getWeight func(index int) float64) distribution {
-	cumulative, total := make(distribution, count), 0.0
-	for index := range cumulative {
-		total += getWeight(index)
-		cumulative[index] = total
+	entries, weights, total := make(distribution, count), make([]float64, count), 0.0
+	for index := range weights {
+		weights[index] = getWeight(index)
+		total += weights[index]
 	}
-	return cumulative
+	var light, heavy []uint32
+	for index := range uint32(count) {
+		entries[index].alias = index
+		if weights[index] *= float64(count) / total; weights[index] < 1 {
+			light = append(light, index)
+		} else {
+			heavy = append(heavy, index)
+		}
+	}
+	// The entries that remain have weight 1, apart from rounding errors, and are their own alias.
+	for len(light) > 0 && len(heavy) > 0 {
+		filled, donor := light[len(light)-1], heavy[0]
+		light = light[:len(light)-1]
+		entries[filled] = aliasEntry{threshold: uint32(weights[filled] * (1 << 32)), alias: donor}
+		if weights[donor] -= 1 - weights[filled]; weights[donor] < 1 {
+			light, heavy = append(light, donor), heavy[1:]
+		}
+	}
+	return entries
 }
 
 // newZipf is exact for any exponent; rand.Zipf requires one above 1.
@@ -25,10 +46,13 @@ func newZipf(count int, exponent float64) distribution {
 	return newDistribution(count, func(index int) float64 { return math.Pow(float64(index+1), -exponent) })
 }
 
-// drawIndex never returns an index of weight 0, because the point is above 0.
+// drawIndex never returns an index of weight 0.
 func (d distribution) drawIndex(random *rand.Rand) int {
-	index, _ := slices.BinarySearch(d, (1-random.Float64())*d[len(d)-1])
-	return index
+	index, fraction := bits.Mul64(random.Uint64(), uint64(len(d)))
+	if entry := d[index]; uint32(fraction>>32) >= entry.threshold {
+		return int(entry.alias)
+	}
+	return int(index)
 }
 
 // mix is a weighted choice of operations.

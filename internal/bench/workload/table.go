@@ -3,6 +3,7 @@ package workload
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/bench/check"
@@ -36,8 +37,33 @@ type table struct {
 	firstIndex int
 
 	// partitions is indexed by user, or by key in sharedTable.
-	partitions []string
+	partitions keyList
 	sortKeys   []string
+}
+
+// keyList holds a prefix followed by each index, at a fixed stride in one string. So the garbage collector
+// has nothing to scan, and finding a key reads no memory.
+type keyList struct {
+	text                     string
+	prefixBytes, strideBytes int
+}
+
+func newKeyList(prefix string, count int) keyList {
+	strideBytes := len(prefix) + len(strconv.Itoa(count))
+	var text strings.Builder
+	text.Grow(count * strideBytes)
+	for index := range count {
+		fmt.Fprintf(&text, "%s%-*d", prefix, strideBytes-len(prefix), index)
+	}
+	return keyList{text: text.String(), prefixBytes: len(prefix), strideBytes: strideBytes}
+}
+
+func (l *keyList) getKey(index int) string {
+	sizeBytes := l.prefixBytes + 1
+	for limit := 10; limit <= index; limit *= 10 {
+		sizeBytes++
+	}
+	return l.text[index*l.strideBytes:][:sizeBytes]
 }
 
 // operation is one entry of a mix.
@@ -97,10 +123,7 @@ func (t *table) formatKeys(keyPrefix string, userCount int) {
 	if t.id == sharedTable {
 		partitionCount, sortKeyCount = t.keyCount, 1
 	}
-	t.partitions = make([]string, partitionCount)
-	for index := range t.partitions {
-		t.partitions[index] = keyPrefix + "/" + t.partitionName + "/" + strconv.Itoa(index)
-	}
+	t.partitions = newKeyList(keyPrefix+"/"+t.partitionName+"/", partitionCount)
 	// The number comes first so that absent keys lie between present ones, where a store cannot
 	// exclude them by key range.
 	t.sortKeys = make([]string, sortKeyCount)
@@ -114,10 +137,10 @@ func (t *table) addressCall(call *target.Call, ticket *check.Ticket, user, key i
 	ticket.Class, ticket.TTL = t.class, t.ttl
 	switch t.id {
 	case sharedTable:
-		call.Partition, call.Sort, ticket.Index = t.partitions[key], t.sortKeys[0], uint32(t.firstIndex+key)
+		call.Partition, call.Sort, ticket.Index = t.partitions.getKey(key), t.sortKeys[0], uint32(t.firstIndex+key)
 	case messagesTable:
-		call.Partition, ticket.Index = t.partitions[user], uint32(user)
+		call.Partition, ticket.Index = t.partitions.getKey(user), uint32(user)
 	default:
-		call.Partition, call.Sort, ticket.Index = t.partitions[user], t.sortKeys[key], uint32(t.firstIndex+user*t.keyCount+key)
+		call.Partition, call.Sort, ticket.Index = t.partitions.getKey(user), t.sortKeys[key], uint32(t.firstIndex+user*t.keyCount+key)
 	}
 }
