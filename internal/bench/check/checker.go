@@ -146,19 +146,6 @@ func New(config Config) *Checker {
 	}
 }
 
-// Prefetch loads the state of the tickets' keys into the CPU cache. Its cache misses overlap, whereas
-// Begin takes them one at a time, because it locks each key. The result only keeps the loads in the code.
-//
-//go:noinline
-func (c *Checker) Prefetch(tickets []Ticket) (sum uint8) {
-	for index := range tickets {
-		if ticket := &tickets[index]; ticket.Class == Register {
-			sum += c.registers[ticket.Index].head + c.registers[ticket.Index].tail
-		}
-	}
-	return sum
-}
-
 // Begin must precede the sending of call. It completes a write: it fills call.Value, which must
 // hold at least MinValueBytes, and sets the TTL, condition, delta, or sort key of a log entry.
 // now is the time since a fixed origin.

@@ -22,8 +22,6 @@ func (m milliseconds) toDuration() time.Duration { return time.Duration(m) * tim
 // sequence floor uses only real time, so it also covers deletes, a stale value under a fresh
 // version, and stores without versions.
 type register struct {
-	// head is never written, so Prefetch may read it without the mutex.
-	head  uint8
 	mutex sync.Mutex
 	// version is the highest version acknowledged or read. versionSequence is its write.
 	version uint64
@@ -44,8 +42,6 @@ type register struct {
 	// isRemoved is true once version is known to be deleted or expired.
 	isRemoved       bool
 	hasUnknownWrite bool
-	// tail is always 0, like head.
-	tail uint8
 }
 
 // pendingWrites bounds the lowest pending sequence number from below without listing the writes.

@@ -123,7 +123,6 @@ func (a *Actor) executeStage(ctx context.Context, outcome *Outcome) {
 		return
 	}
 	checker := a.workload.checker
-	checker.Prefetch(a.tickets)
 	startedAt := time.Since(a.workload.origin)
 	for index := range a.calls {
 		checker.Begin(&a.calls[index], &a.tickets[index], startedAt)
