@@ -48,6 +48,8 @@ type Config struct {
 	// RequestBudget and ResponseBudget bound the memory of requests and of results. The servers in
 	// front of the gateway share them. nil means no limit.
 	RequestBudget, ResponseBudget *membudget.Budget
+	// Cork is that of the server that calls Handle, or nil.
+	Cork *transport.Cork
 }
 
 // Gateway serves client requests. It is safe for concurrent use.

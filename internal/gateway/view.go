@@ -158,7 +158,7 @@ func (g *Gateway) reuseOrOpenNode(described *wire.Node, previous *membership, cl
 		id:      described.Id,
 		address: described.Address,
 		channel: transport.NewChannel(described.Address, transport.ChannelOptions{
-			Network: g.config.Network, MaxBacklogBytes: maxNodeBacklogBytes, LendsPayloads: true,
+			Network: g.config.Network, MaxBacklogBytes: maxNodeBacklogBytes, LendsPayloads: true, Cork: g.config.Cork,
 			RequestBudget: g.config.RequestBudget, ResponseBudget: g.config.ResponseBudget,
 		}),
 		stopWatch: cancel,

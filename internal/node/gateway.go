@@ -89,6 +89,7 @@ func (g *Gateway) start(config GatewayConfig) error {
 	}
 	config.RequestBudget = cmp.Or(config.RequestBudget, membudget.New(requestBudgetBytes))
 	config.ResponseBudget = cmp.Or(config.ResponseBudget, membudget.New(responseBudgetBytes))
+	config.Cork = &transport.Cork{}
 	if g.gateway, err = gateway.New(config.Config); err != nil {
 		_ = listener.Close()
 		return err
@@ -101,6 +102,7 @@ func (g *Gateway) start(config GatewayConfig) error {
 		MaxConnections:  maxConnections,
 		RequestBudget:   config.RequestBudget,
 		ResponseBudget:  config.ResponseBudget,
+		Cork:            config.Cork,
 		Logger:          g.logger,
 	})
 	g.startServing(g.server.Serve, listener)

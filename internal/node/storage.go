@@ -140,7 +140,9 @@ func (s *Storage) openInstance() error {
 		s.config.Address = address
 	}
 	instance := &storageInstance{}
-	if instance.node, err = storage.Open(s.config.Config); err != nil {
+	nodeConfig := s.config.Config
+	nodeConfig.Cork = &transport.Cork{}
+	if instance.node, err = storage.Open(nodeConfig); err != nil {
 		_ = listener.Close()
 		s.registerer.unregisterAll()
 		return fmt.Errorf("open data-dir=%s: %w", s.config.DataDir, err)
@@ -149,7 +151,7 @@ func (s *Storage) openInstance() error {
 	controllerConfig.Node, controllerConfig.Network, controllerConfig.Logger = instance.node, s.network, s.logger
 	controllerConfig.Registerer = s.config.Registerer
 	instance.controller = controller.Start(controllerConfig)
-	instance.server = transport.NewServer(instance.handleCall, transport.ServerOptions{Logger: s.logger})
+	instance.server = transport.NewServer(instance.handleCall, transport.ServerOptions{Cork: nodeConfig.Cork, Logger: s.logger})
 	s.current.Store(instance)
 	s.startServing(instance.server.Serve, listener)
 	return nil

@@ -64,6 +64,8 @@ type Config struct {
 
 	FS      vfs.FS
 	Network transport.Network
+	// Cork is that of the server that calls Handle, or nil.
+	Cork *transport.Cork
 	// WallClock supplies the time that TTLs use. Timeouts use the monotonic clock.
 	WallClock  func() time.Time
 	Logger     *slog.Logger

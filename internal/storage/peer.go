@@ -187,7 +187,7 @@ func (p *peer) connect() *peerLinks {
 	if links := p.links.Load(); links != nil && links.control.Address() == member.Address {
 		return links
 	}
-	options := transport.ChannelOptions{Network: p.node.config.Network, OnDisconnect: p.requestHeartbeat}
+	options := transport.ChannelOptions{Network: p.node.config.Network, Cork: p.node.config.Cork, OnDisconnect: p.requestHeartbeat}
 	links := &peerLinks{
 		control: transport.NewChannel(member.Address, options),
 		raft:    transport.NewChannel(member.Address, options),

@@ -38,6 +38,8 @@ type ChannelOptions struct {
 	// LendsPayloads means that a callback of Start gets its payload in the connection's read buffer, and
 	// must pass it to RetainPayload to use it after returning.
 	LendsPayloads bool
+	// Cork, if set, is shared with the servers and channels on which callbacks send.
+	Cork *Cork
 	// OnDisconnect runs on a transport goroutine after the connection in use broke. A drain, Reset
 	// and Close do not trigger it. It must not block.
 	OnDisconnect func()

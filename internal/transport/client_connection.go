@@ -39,13 +39,15 @@ func newClientConnection(channel *Channel, conn net.Conn, limits preface) *clien
 			maxRequests = min(maxRequests, limit)
 		}
 	}
-	return &clientConnection{
+	c := &clientConnection{
 		channel:              channel,
 		output:               newOutput(newSocket(conn, false), false, channel.options.RequestBudget),
 		maxMessageBytes:      int(min(limits.maxMessageBytes, MaxMessageBytes)),
 		rotationRequestCount: maxRequests - maxRequests/10 - rand.N(maxRequests/5+1),
 		maxRequests:          maxRequests,
 	}
+	c.output.cork = channel.options.Cork
+	return c
 }
 
 // enqueueLocked adds m to the current connection. The caller must flush the output.
@@ -125,6 +127,7 @@ func (c *clientConnection) readResponses() {
 	if c.channel.options.LendsPayloads {
 		frames.retainPayload = func(_ header, data []byte) []byte { return data }
 	}
+	frames.cork.cork = c.channel.options.Cork
 	var joins joiner
 	frames.unorderedKind = kindResponse
 	frames.deliverFragments = func(h header, fragments *fragmentBuffer) error {

@@ -21,6 +21,8 @@ type decoder struct {
 	deliverFragments func(h header, fragments *fragmentBuffer) error
 	// discard replaces deliver for a message that the budget of the charges did not cover.
 	discard func(h header) error
+	// cork is held while unfragmented messages are delivered, and never after decode returns.
+	cork corkHolder
 
 	headerBuffer [headerBytes]byte
 	headerSize   int
@@ -45,6 +47,7 @@ type decoder struct {
 
 // decode consumes all of data. After an error the decoder must not be used again.
 func (d *decoder) decode(data []byte) error {
+	defer d.cork.release()
 	for len(data) > 0 {
 		if d.headerSize < headerBytes {
 			size := copy(d.headerBuffer[d.headerSize:], data)
@@ -149,7 +152,10 @@ func (d *decoder) endFrame() error {
 	case 0:
 		payload, isDiscarded, d.payload, d.isFrameDiscarded = d.payload, d.isFrameDiscarded, nil, false
 		d.frameCharge.Release()
+		d.cork.hold()
 	default:
+		// Joining and handling a large message takes milliseconds.
+		d.cork.release()
 		if d.frame.kind == d.unorderedKind && !d.fragments.isDiscarded {
 			fragments = d.fragments.moveMessage()
 		} else {

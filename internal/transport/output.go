@@ -30,6 +30,9 @@ type output struct {
 	socket       *socket
 	detectStalls bool
 	createdAt    time.Time
+	cork         *Cork
+	// isDeferred is true while cork lists the output. The cork's mutex guards it.
+	isDeferred bool
 	// backlogBytes counts queue, bulk and the round being written. It changes under mutex.
 	backlogBytes atomic.Int64
 
@@ -145,8 +148,15 @@ func (o *output) appendFrameLocked(m *message, flags uint8) error {
 	return nil
 }
 
-// flush starts writing the backlog unless a writer is active. It never waits for the peer.
+// flush starts writing the backlog, now or when the cork is released. It never waits for the peer.
 func (o *output) flush() {
+	if !o.cork.deferFlush(o) {
+		o.startWriting()
+	}
+}
+
+// startWriting does nothing while a writer is active.
+func (o *output) startWriting() {
 	o.mutex.Lock()
 	if o.writing || o.closeCause != nil || len(o.queue)+len(o.bulk) == 0 {
 		o.mutex.Unlock()
@@ -279,9 +289,6 @@ func (o *output) checkStall() {
 
 // waitForBacklog blocks the connection's reader while the backlog exceeds limitBytes.
 func (o *output) waitForBacklog(limitBytes int) error {
-	if o.backlogBytes.Load() <= int64(limitBytes) {
-		return nil
-	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for o.closeCause == nil && o.backlogBytes.Load() > int64(limitBytes) {

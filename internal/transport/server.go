@@ -47,6 +47,8 @@ type ServerOptions struct {
 	// unwritten responses. While one of them refuses transfers, the peers that hold it for more than
 	// membudget.EvictionInterval are disconnected. nil means no limit.
 	RequestBudget, ResponseBudget *membudget.Budget
+	// Cork, if set, is shared with the channels on which the handler sends, and whose callbacks reply.
+	Cork *Cork
 	// Logger receives the reasons of abnormal disconnections. nil discards them.
 	Logger *slog.Logger
 }

@@ -47,6 +47,7 @@ type serverConnection struct {
 
 func newServerConnection(server *Server, conn net.Conn) *serverConnection {
 	c := &serverConnection{server: server, output: newOutput(newSocket(conn, true), true, server.options.ResponseBudget)}
+	c.output.cork, c.decoder.cork.cork = server.options.Cork, server.options.Cork
 	c.decoder.maxMessageBytes = server.options.MaxMessageBytes
 	c.decoder.frameCharge.Budget, c.decoder.fragments.charge.Budget = server.options.RequestBudget, server.options.RequestBudget
 	c.decoder.retainPayload = c.copyPayload
@@ -135,14 +136,18 @@ func (c *serverConnection) acceptCall(h header, call *Call) (bool, error) {
 		return false, newMalformedError("kind=%d follows the client's finish", h.kind)
 	case h.kind == kindFinish:
 		c.finished = true
+		c.decoder.cork.release()
 		c.joins.waitUntilIdle()
 		c.startDrain(kindFinishAck)
 		return false, nil
 	case h.kind != kindRequest && h.kind != kindOneWay:
 		return false, newMalformedError("kind=%d is not valid from a client", h.kind)
 	}
-	if err := c.output.waitForBacklog(c.server.options.MaxBacklogBytes / 16); err != nil {
-		return false, err
+	if limitBytes := c.server.options.MaxBacklogBytes / 16; c.output.backlogBytes.Load() > int64(limitBytes) {
+		c.decoder.cork.release()
+		if err := c.output.waitForBacklog(limitBytes); err != nil {
+			return false, err
+		}
 	}
 	if c.requestCount++; c.requestCount == c.server.options.MaxRequests {
 		c.startDrain(kindGoAway)
