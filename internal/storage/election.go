@@ -74,6 +74,8 @@ func (r *replica) observeRoleChange() {
 		r.election = electionState{followerEpochs: make(map[uint64]uint64), raftTickAt: r.now, reportOutdated: true}
 	default:
 		r.election.campaignInterval, r.election.lostLeaderID = 0, raft.None
+		// Only a leader updates the hint, and one left from this replica's term would pin the log of every shard.
+		r.log.Retain(0)
 		if descriptor := r.getDescriptor(); descriptor != nil {
 			hint = &wire.ShardLeader{
 				ShardId: r.shardID, HashRange: descriptor.HashRange, Term: r.status.GetTerm(), NodeId: r.nodeIDs[r.status.Lead],
