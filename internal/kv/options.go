@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -107,6 +108,10 @@ func newPebbleOptions(options Options, health *health, pacer *pacer, scheduler *
 	pebbleOptions.TargetFileSizes[0] = memTableBytes / 8
 	pebbleOptions.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, IndexBlockSize: 64 << 10, FilterPolicy: bloom.FilterPolicy(10)}
 	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	// A long scan, such as a snapshot's, reads at most 256 KiB ahead. By default it would switch to the kernel's
+	// window, which is 16 MiB on some virtual disks and evicts the pages that requests need.
+	pebbleOptions.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	pebbleOptions.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
 
 	experimental := &pebbleOptions.Experimental
 	// A flushable ingestion is recorded only in the write-ahead log, so it would not be durable.
