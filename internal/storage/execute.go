@@ -173,6 +173,7 @@ func (e *execution) reply(response *wire.Response) {
 	if e.admitted {
 		controller.Release(now, e.ticket, now.Sub(e.call.ReceivedAt)-e.queueDelay)
 		e.node.metrics.latency.Observe(now.Sub(e.call.ReceivedAt).Seconds())
+		e.node.pressure.latency.observeRequest(now.Sub(e.call.ReceivedAt))
 	}
 	e.span.End(response, e.queueDelay)
 	response.Load = &wire.Load{

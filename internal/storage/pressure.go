@@ -12,10 +12,13 @@ const (
 	// as slow. Pressure ends as soon as writes are refused or withheld, so one sample says little.
 	slowDiskMemory = 10 * time.Second
 
-	// Foreground traffic is congested if it waits this long in the request queue or for one fsync.
+	// Foreground traffic is congested if it waits this long in the request queue or for one fsync, or
+	// if a snapshot raises its latency.
 	congestedQueueDelay = 5 * time.Millisecond
 	congestedSyncAge    = 50 * time.Millisecond
 	congestionMemory    = time.Second
+	// transferMemory bridges the gaps between the snapshots of one repair.
+	transferMemory = 3 * time.Second
 	// overloadMemory bridges the periods in which an overloaded node sheds nothing.
 	overloadMemory = 2 * time.Second
 
@@ -43,13 +46,15 @@ type pressureHistory struct {
 	compactionBacklog atomic.Bool
 
 	slowSyncPercent atomic.Uint32
+	latency         latencyMonitor
 
 	slowSyncFraction          float64
 	pressureDuration          time.Duration
 	slowUntil, congestedUntil time.Duration
 	cpuTime, cpuSampledAt     time.Duration
 	// pressureFreeAt is the latest tick without write pressure.
-	pressureFreeAt, backlogUntil time.Duration
+	pressureFreeAt, backlogUntil     time.Duration
+	uncongestedAt, transferringUntil time.Duration
 }
 
 // samplePressure runs once per tick.
@@ -66,8 +71,10 @@ func (n *Node) samplePressure() {
 	} else if now >= history.slowUntil {
 		history.pressureDuration = 0
 	}
-	if hasPressure || n.log.SyncAge() > congestedSyncAge || n.admission.QueueDelay(time.Now()) > congestedQueueDelay {
+	if n.sampleLatency(now) || hasPressure || n.log.SyncAge() > congestedSyncAge || n.admission.QueueDelay(time.Now()) > congestedQueueDelay {
 		history.congestedUntil = now + congestionMemory
+	} else if now >= history.congestedUntil {
+		history.uncongestedAt = now
 	}
 	sheddingAge := time.Since(n.admission.LastSheddingAt())
 	history.overloaded.Store(now < n.stall.starvedUntil || sheddingAge < overloadMemory)

@@ -18,19 +18,15 @@ import (
 const (
 	maxOutgoingSnapshots = 4
 	maxIncomingSnapshots = 8
-	snapshotChunkBytes   = 1 << 20
 	// snapshotChunkTimeout ends a stalled transfer, on both sides.
 	snapshotChunkTimeout = 20 * time.Second
 	snapshotRetryDelay   = 250 * time.Millisecond
-	// yieldDivisor gives the minimum rate, which keeps a repair going under any foreground load.
-	yieldDivisor = 8
 )
 
 // snapshotTransfers bounds a node's snapshot traffic.
 type snapshotTransfers struct {
 	outgoingSlots chan struct{}
-	// yieldLimiter replaces limiter for a chunk while either end is congested.
-	limiter, yieldLimiter *rate.Limiter
+	pacer         *snapshotPacer
 
 	mutex    sync.Mutex
 	incoming map[uint64]chan incomingChunk
@@ -39,10 +35,15 @@ type snapshotTransfers struct {
 func newSnapshotTransfers(bytesPerSecond int) *snapshotTransfers {
 	return &snapshotTransfers{
 		outgoingSlots: make(chan struct{}, maxOutgoingSnapshots),
-		limiter:       newByteLimiter(bytesPerSecond),
-		yieldLimiter:  newByteLimiter(bytesPerSecond / yieldDivisor),
+		pacer:         newSnapshotPacer(bytesPerSecond),
 		incoming:      make(map[uint64]chan incomingChunk),
 	}
+}
+
+func (t *snapshotTransfers) isTransferring() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.outgoingSlots) > 0 || len(t.incoming) > 0
 }
 
 // newByteLimiter allows a burst of 100 ms.
@@ -109,14 +110,21 @@ func (r *replica) sendSnapshot(remote *peer, followerID, term uint64) error {
 	chunk := &wire.SnapshotChunk{
 		Envelope: node.buildEnvelope(remote.id), TransferId: newRandomID(), State: snapshot.State(), ToReplicaId: followerID,
 	}
-	for ; !chunk.Last; chunk.Sequence++ {
-		data, err := snapshot.NextChunk(snapshotChunkBytes)
+	for wasCongested := true; !chunk.Last; chunk.Sequence++ {
+		isCongested := node.pressure.congested.Load() || remote.state.Load().congested
+		// Only the onset counts, so that one congested follower does not slow the transfers to the others.
+		if isCongested && !wasCongested {
+			node.snapshots.pacer.decreaseRate(time.Now())
+		}
+		wasCongested = isCongested
+		limiter := node.snapshots.pacer.selectLimiter(isCongested)
+		data, err := snapshot.NextChunk(computeChunkBytes(limiter))
 		if err != nil && !errors.Is(err, io.EOF) {
 			node.fail(err)
 			return err
 		}
 		chunk.Data, chunk.Last = data, err != nil
-		if err := remote.sendSnapshotChunk(chunk); err != nil {
+		if err := remote.sendSnapshotChunk(chunk, limiter); err != nil {
 			return err
 		}
 		node.metrics.snapshotBytes.Add(float64(len(data)))
@@ -126,14 +134,10 @@ func (r *replica) sendSnapshot(remote *peer, followerID, term uint64) error {
 	return nil
 }
 
-func (p *peer) sendSnapshotChunk(chunk *wire.SnapshotChunk) error {
+func (p *peer) sendSnapshotChunk(chunk *wire.SnapshotChunk, limiter *rate.Limiter) error {
 	links := p.links.Load()
 	if links == nil || !p.isLive() {
 		return errors.New("the follower is unreachable")
-	}
-	limiter := p.node.snapshots.limiter
-	if p.node.pressure.congested.Load() || p.state.Load().congested {
-		limiter = p.node.snapshots.yieldLimiter
 	}
 	if err := waitForBytes(p.node.context, limiter, len(chunk.Data)); err != nil {
 		return err

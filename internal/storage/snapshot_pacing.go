@@ -1,0 +1,128 @@
+package storage
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// yieldDivisor gives the minimum rate, which keeps a repair going under any foreground load.
+	yieldDivisor = 8
+	// rampDuration is how long the rate takes to rise from the minimum to the maximum.
+	rampDuration = 30 * time.Second
+	// A chunk holds chunkDuration of data at the current rate. Requests queue behind it for a CPU and for
+	// the link, while a smaller one would leave the transfer waiting for round trips.
+	chunkDuration                      = 8 * time.Millisecond
+	minChunkBytes, maxChunkBytes       = 128 << 10, 1 << 20
+	latencyWindow, latencyBaselineTime = 500 * time.Millisecond, 10 * time.Second
+	minLatencySampleCount              = 16
+	// maxLatencyRatio leaves a margin to the target of 1.5, because the tail grows faster than the mean.
+	maxLatencyRatio = 1.25
+)
+
+// snapshotPacer sets the rate of a node's outgoing snapshots by additive increase and multiplicative
+// decrease (journal/large-data.md).
+type snapshotPacer struct {
+	maxRate rate.Limit
+	// yieldLimiter replaces limiter for a chunk while either end is congested.
+	limiter, yieldLimiter *rate.Limiter
+
+	mutex       sync.Mutex
+	decreasedAt time.Time
+}
+
+func newSnapshotPacer(bytesPerSecond int) *snapshotPacer {
+	maxRate, yieldLimiter := rate.Limit(bytesPerSecond), newByteLimiter(bytesPerSecond/yieldDivisor)
+	return &snapshotPacer{maxRate: maxRate, limiter: rate.NewLimiter(maxRate, yieldLimiter.Burst()), yieldLimiter: yieldLimiter}
+}
+
+// advance runs once per latencyWindow. With foreground traffic, a repair starts at the minimum rate.
+func (p *snapshotPacer) advance(isTransferring, hasForeground bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch minRate := p.yieldLimiter.Limit(); {
+	case !hasForeground:
+		p.setRateLocked(p.maxRate)
+	case !isTransferring:
+		p.setRateLocked(minRate)
+	default:
+		p.setRateLocked(p.limiter.Limit() + (p.maxRate-minRate)*rate.Limit(latencyWindow)/rate.Limit(rampDuration))
+	}
+}
+
+// decreaseRate halves the rate once for all the transfers that meet one period of congestion.
+func (p *snapshotPacer) decreaseRate(now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if now.Sub(p.decreasedAt) >= congestionMemory {
+		p.decreasedAt = now
+		p.setRateLocked(p.limiter.Limit() / 2)
+	}
+}
+
+func (p *snapshotPacer) setRateLocked(bytesPerSecond rate.Limit) {
+	p.limiter.SetLimit(min(max(bytesPerSecond, p.yieldLimiter.Limit()), p.maxRate))
+}
+
+func (p *snapshotPacer) selectLimiter(isCongested bool) *rate.Limiter {
+	if isCongested {
+		return p.yieldLimiter
+	}
+	return p.limiter
+}
+
+func computeChunkBytes(limiter *rate.Limiter) int {
+	return min(max(int(float64(limiter.Limit())*chunkDuration.Seconds()), minChunkBytes), maxChunkBytes)
+}
+
+// latencyMonitor compares the mean duration of requests with its value while snapshots cost little. That
+// covers every resource that a snapshot takes: CPU, disk, page cache and network, the peers' included.
+type latencyMonitor struct {
+	totalDuration, requestCount atomic.Int64
+
+	// The other fields belong to the ticker.
+	windowEnd time.Duration
+	// baseline is 0 before the first window with enough requests.
+	baseline float64
+}
+
+func (m *latencyMonitor) observeRequest(duration time.Duration) {
+	m.totalDuration.Add(int64(duration))
+	m.requestCount.Add(1)
+}
+
+// closeWindow takes whether snapshots were absent or at their minimum rate. A higher latency then has
+// another cause, such as the load of a lost node, and the baseline follows it.
+func (m *latencyMonitor) closeWindow(isUndisturbed bool) (hasForeground, isElevated bool) {
+	total, count := m.totalDuration.Swap(0), m.requestCount.Swap(0)
+	if count < minLatencySampleCount {
+		return false, false
+	}
+	mean := float64(total) / float64(count)
+	if m.baseline == 0 {
+		m.baseline = mean
+	} else if isUndisturbed {
+		// The bound keeps one stall, such as the failover before a repair, out of the baseline.
+		m.baseline += (min(mean, 2*m.baseline) - m.baseline) * float64(latencyWindow) / float64(latencyBaselineTime)
+	}
+	return true, mean > maxLatencyRatio*m.baseline
+}
+
+// sampleLatency runs once per tick, and reports whether snapshots seem to delay requests.
+func (n *Node) sampleLatency(now time.Duration) (isDelayed bool) {
+	history := &n.pressure
+	if n.snapshots.isTransferring() {
+		history.transferringUntil = now + transferMemory
+	}
+	if now < history.latency.windowEnd {
+		return false
+	}
+	history.latency.windowEnd = now + latencyWindow
+	isTransferring := now < history.transferringUntil
+	hasForeground, isElevated := history.latency.closeWindow(!isTransferring || now-history.uncongestedAt > congestionMemory)
+	n.snapshots.pacer.advance(isTransferring, hasForeground)
+	return isTransferring && isElevated
+}
