@@ -105,6 +105,7 @@ func (n *Node) handleExecute(call *transport.Call) {
 	}
 	select {
 	case n.requests <- e:
+		n.addSpareWorker()
 	default:
 		e.refuse(overloadRetryAfter, "the request queue is full")
 	}
@@ -121,6 +122,9 @@ func (n *Node) runRequestWorker() {
 				e.refuse(overloadRetryAfter, "the deadline passed in the request queue")
 			} else {
 				e.run()
+			}
+			if n.spareWorkers.tryRemove() {
+				return
 			}
 		case <-n.context.Done():
 			return
