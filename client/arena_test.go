@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,27 @@ import (
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/wire"
 )
+
+func TestRefusedBatchSharesOnlyTheErrorOfItsReads(t *testing.T) {
+	runWithCluster(t, 1, client.Config{}, func(t *testing.T, cluster *fakeCluster, db *client.Client) {
+		cluster.setResponder(func(receivedRequest) *wire.Response { return newOverloadedResponse(time.Hour) })
+		var batch client.Batch
+		batch.Get(newKey(0))
+		batch.Put(newKey(1), nil, client.WithRequestID("write-1"))
+		batch.Get(client.Key{})
+		batch.Get(newKey(2))
+		batch.Get(newKey(3))
+		results, err := db.Do(t.Context(), &batch)
+		requireNoError(t, err)
+		expectError(t, results[2].Err, client.ErrInvalidArgument)
+		for index, requestID := range map[int]string{0: "", 1: "write-1", 3: "", 4: ""} {
+			expectError(t, results[index].Err, client.ErrOverloaded)
+			failure, _ := errors.AsType[*client.Error](results[index].Err)
+			expectEqual(t, "request ID", failure.RequestID, requestID)
+		}
+		expectEqual(t, "error of the last read", results[4].Err, results[3].Err)
+	})
+}
 
 // Responses race with hedges, timeouts and cancellation, while other batches reuse the pooled memory.
 func TestResultsOutliveLaterBatches(t *testing.T) {

@@ -125,9 +125,20 @@ func (c *Client) Do(ctx context.Context, batch *Batch) ([]Result, error) {
 	states, run := c.core.executeBatch(ctx, &wire.Arena{}, request, batch.list.failures, 0)
 	defer run.releaseArena()
 	results := make([]Result, len(operations))
+	// The reads of a refused batch share one error, so that an overload makes little garbage.
+	var sharedFailure *wire.Result
+	var sharedErr error
 	for index := range states {
 		state := &states[index]
+		isShareable := state.cause == nil && len(state.operation.RequestId) == 0
+		if isShareable && state.result == sharedFailure {
+			results[index].Err = sharedErr
+			continue
+		}
 		results[index].set(state.result, state.operation, state.cause)
+		if isShareable && results[index].Err != nil {
+			sharedFailure, sharedErr = state.result, results[index].Err
+		}
 		if state.hasGeneratedID {
 			state.operation.RequestId = nil
 		}
