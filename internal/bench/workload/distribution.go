@@ -49,10 +49,8 @@ func newZipf(count int, exponent float64) distribution {
 // drawIndex never returns an index of weight 0.
 func (d distribution) drawIndex(random *rand.Rand) int {
 	index, fraction := bits.Mul64(random.Uint64(), uint64(len(d)))
-	// This compiles to a conditional move, so the cache misses of successive draws overlap.
-	entry := d[index]
-	if alias := uint64(entry.alias); uint32(fraction>>32) >= entry.threshold {
-		index = alias
+	if entry := d[index]; uint32(fraction>>32) >= entry.threshold {
+		return int(entry.alias)
 	}
 	return int(index)
 }

@@ -59,11 +59,9 @@ func newKeyList(prefix string, count int) keyList {
 }
 
 func (l *keyList) getKey(index int) string {
-	// No branch depends on index, which may still be on its way from memory.
-	sizeBytes, limit := l.prefixBytes+1, int64(10)
-	for range l.strideBytes - sizeBytes {
-		sizeBytes += int(uint64(limit-1-int64(index)) >> 63)
-		limit *= 10
+	sizeBytes := l.prefixBytes + 1
+	for limit := 10; limit <= index; limit *= 10 {
+		sizeBytes++
 	}
 	return l.text[index*l.strideBytes:][:sizeBytes]
 }
