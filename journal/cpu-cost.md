@@ -6,35 +6,28 @@ The target is 2M calls/s on 32 cores, generator included: 16 µs per call, or 4.
 56 µs on the servers and 5 µs in the client at its capacity, and 62 µs at 1,000 actions/s. Cost falls as load rises, because
 frames, fsyncs and wake-ups are shared.
 
-## Roofline of one `chat` action
+## Roofline of one action
 
-Counts follow from the workload. Unit costs come from the benchmarks named, on AMD EPYC VMs.
+The shares are of all busy samples of `perf record -g`, with 3 storage nodes, 4 gateways and the generator saturating 6 vCPUs of a shared
+AMD EPYC host, 48 actions outstanding and the data on tmpfs. That `chat` run took 15.3 µs per call, or 4.6 ms per action, and the `flat` run
+17.4 µs. The same code took up to 27 µs on `chat` when the host was busy, and a real disk adds the cost of its fsyncs.
 
-| Work | Count | Unit cost | Per action |
-| --- | --- | --- | --- |
-| Round trips: 12 to a gateway, about 32 to storage | 44 | 36 µs (`transport.md`) | 1.6 ms |
-| Encoding and decoding, two hops | 600 calls | 1.4 µs (`transport.md`) | 0.8 ms |
-| Gets from the row cache | 282 | 2 µs (`row-cache.md`) | 0.6 ms |
-| Scans | 3 | 30 µs (`key-layout.md`) | 0.1 ms |
-| Applied writes, three replicas | 45 | 9 to 15 µs (`key-layout.md`) | 0.5 ms |
-| Log entries with their share of an fsync | about 9 | 14 µs (`raft-log.md`) | 0.1 ms |
-| Flush and compaction | 45 | about 23 µs, from the profile below | 1.0 ms |
-| Generator and checker | 300 | 0.9 µs (`main-job.md`) | 0.3 ms |
-| **Sum** | | | **5.0 ms** |
+| Work | Count per `chat` action | `chat` | Per action | `flat` |
+| --- | --- | --- | --- | --- |
+| Socket system calls | 55 sends and 77 receives on the servers | 19% | 0.87 ms | 11% |
+| Scheduling: the runtime, futexes, `epoll`, sleeps | 36 context switches on the servers | 11% | 0.50 ms | 7% |
+| Logic of the SDK, gateway, transport and request handling | 41 round trips | 19% | 0.85 ms | 15% |
+| Encoding and decoding | 600 calls and 600 results | 7% | 0.33 ms | 6% |
+| Allocation, pools and garbage collection on the request path | | 7% | 0.32 ms | 5% |
+| Reads from the caches and Pebble | 282 gets, 3 scans | 5% | 0.23 ms | 10% |
+| Term confirmations, without their system calls | About 3 rounds | 2% | 0.11 ms | 1% |
+| Raft and its log | About 6 proposals | 9% | 0.42 ms | 10% |
+| Apply | 45 writes | 9% | 0.40 ms | 19% |
+| Flush and compaction, understated by a 20 s run | 45 writes | 3% | 0.13 ms | 5% |
+| Other system calls and page faults, mostly prefaulting the growing heap | | 6% | 0.29 ms | 6% |
+| Generator and checker | 300 calls | 3% | 0.15 ms | 6% |
 
-The sum is already above the budget, without term confirmations, Raft itself or the garbage collector. Measured at saturation, an
-action costs 8 to 10 ms. So 2M calls/s needs fewer round trips and cheaper writes, not only tuning.
-
-One storage node at 2,500 actions/s on 32 vCPUs, 5.5 cores busy:
-
-| Share | Work |
-| --- | --- |
-| 23% | Reads: 15% row cache, 6% scans, 2% Pebble gets |
-| 21% | Apply: 6% reading the previous row on every replica, 5% memtable inserts |
-| 20% | Flush and compaction, of which 8% compression |
-| 9% | Reading frames |
-| 4% | Raft |
-| the rest | Scheduler, garbage collector, the log writer, sending |
+Half of a `chat` action is the first three rows, which follow the number of frames. No function in the third row has more than 0.4%.
 
 ## What each change gained
 
@@ -93,9 +86,55 @@ Commit 5d2569b has the last two variants, and d30a58c removes them. [reads.md](r
 changes give 1.5 times the baseline, and an action costs about 7.6 ms against the budget of 4.8 ms. No single item is left that is large enough.
 Before the last two changes a storage node spent 22% in apply, 19% in system calls, 15% in compaction and 12% in reads.
 
+## The third round: the request path
+
+The setup is that of the roofline. Other work shared the host, and alternating runs of one build differed by up to 45%. A pair is two clusters that run
+at once on the same cores at one fixed rate, and its figure is the variant's CPU per call over the baseline's. Most pairs repeat within 3%.
+
+| Change | Result | Verdict |
+| --- | --- | --- |
+| Pooled arenas on all three tiers | Bytes allocated per call on `chat`: storage 2,027 to 1,006, gateways 1,076 to 165. On `flat`: 1,606 to 785, and 708 to 43. SDK with a mock gateway in its process: 602 to 436. Pairs on `chat`: servers 0.99, 1.02, 0.98; client 1.00, 1.00, 1.00 | Kept, for fewer collections |
+| Corking writes during one read | Sends per action: gateways 41 to 27, storage 34 to 28. Pairs on `chat`, servers: 0.98, 0.99, 0.93, 0.97. Alternating, µs per call: 21.2, 22.4, 24.1, 22.2 without and 20.3, 22.0, 22.4, 22.0 with. A second series on a noisier host showed nothing: 24.0, 21.2, 16.7 and 21.0, 20.4, 19.7. No change on `flat` | Kept |
+| Alias table, and partition keys in one string | Pairs on `flat`, client: 0.94, 0.95 | Kept. The generator's heap also loses a pointer per key |
+| One error for the reads of a refused batch | Building errors was 6% of the client's profile under a 2× overload. Not timed | Kept |
+| Prefetching the checker's state | Pair on `flat`, client: 0.99 | Not kept: commits 3a22d5e and 148029e |
+| Drawing keys without branches | Pairs on `flat`, client: 1.05, 1.00, 1.01 | Not kept: commits 35ac98a and 849d8bc |
+| `GOMAXPROCS=1` for gateways | Pairs on `chat`, servers: 0.98, 0.97; client 1.00, 1.02 | Not a usable default |
+| `GOMAXPROCS=3` for storage nodes | Pairs on `chat`, servers: 1.11, 1.11 | Worse |
+
+Two pairs, 0.81 for corking and 1.18 for prefetching, are left out, because the costlier side did not serve the offered rate.
+
+**Arenas.** A request owns blocks from pools with sizes in powers of two, and releases them after its response is marshaled. The wrong guess was again that
+this saves CPU: the pools take 2.5% of the samples, about what the allocator gave up, probably because another core last wrote the block. Four rules
+keep reuse safe:
+
+- Releasing is optional. Where a late callback could still use the memory, as with an unanswered hedge, it is left to the collector.
+- The decoder copies every string, and a storage node copies each operation that goes to the log, so nothing long-lived refers to an arena.
+- The SDK never reuses a payload, because returned values refer to it. That is why it gains least.
+- Released memory is zeroed, so a use after release gives a wrong answer at once in the simulation, and no request sees another's bytes.
+
+**Corking.** A saturated gateway got about two frames per read, but wrote every frame by itself: handling one takes longer than the 20 µs after which
+[the transport](transport.md) writes inline. The earlier attempt at coalescing in [reads.md](reads.md) used the writer goroutine, which an idle core starts at
+once. Deferring writes until the reader has handled its read needs no timer and no wake-up. A quarter fewer sends gave only about 3%.
+
+**Not built.** Forwarding without decoding would save part of the gateways' 3.3% for their codec. Pure TCP acknowledgements are 2.5%, and
+`TCP_QUICKACK` could delay only those of the one-way Raft connections. `TCP_INQ` would spare the read that returns `EAGAIN`, but is not documented to report a reset.
+
+### The slow mode of `flat`
+
+It is load shedding. Offered twice its capacity with 100 actions outstanding, a cluster sometimes never starts to shed: one run served 358,000 calls/s
+at 14 µs. Ten runs of the same or the preceding commit shed, and served 87,000 to 153,000 at 30 to 47 µs. With 48 actions outstanding, twelve runs refused nothing and served
+266,000 to 376,000. Shedding keeps the queues short, so entries and frames carry fewer calls, and the generator spends CPU on refused actions that count as no
+calls. `refused_actions` and a `frames_per_action` above the number of stages identify such a run.
+
+### Splits by load
+
+A limit of 10,000 calls/s per shard would in time split a busy 3-node cluster from 12 shards to about 100, although larger shards make larger and cheaper entries.
+Reads use every core whatever the shard count. So by default a busy shard now splits only for its writes, which one worker applies, or if it has over a
+third of the mean node's calls, so that swaps cannot balance it. The 10-minute window had kept such splits out of every benchmark.
+
 ## What to try next
 
 1. Value separation, with fault tests for its files.
 2. Evaluating conditions and increments on the leader only, so that followers write blind (6% of a node).
-3. Serving scans of a partition's newest rows from the cache (4%).
-4. Splitting by load only where it helps to balance. At 10,000 calls/s per shard, a busy small cluster will split back to many small entries.
+3. Shedding that leaves enough of a queue for batching.

@@ -64,8 +64,8 @@ completion and pooling gave 1.01 and 0.97, and adding both unsafe variants to th
 too, `SCHED_BATCH` gave 0.91 and 0.98, the slack 0.95 and 0.97, and both 0.93 and 0.94.
 
 The `flat` column omits five pairs (0.65 to 0.91) whose baseline ran in a slow mode, at 24 to 29 µs per call instead of 16 to 23.
-Both the old and the new build showed that mode, also when running alone, and the client was as much slower as the servers. Its
-cause is unknown.
+Both the old and the new build showed that mode, also when running alone, and the client was as much slower as the servers. [cpu-cost.md](cpu-cost.md#the-slow-mode-of-flat)
+reproduces such a mode with load shedding.
 
 ### What each one showed
 

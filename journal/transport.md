@@ -77,6 +77,8 @@ at its start lets them go first.
 The yield saves 22 to 32% on busy connections and costs nothing measurable elsewhere. The longer gap gains 8% more in one
 case, but sends a lone sequential caller through the goroutine, which costs it 28%.
 
+Servers also defer their writes while a reader handles one read, and take request payloads from pools. [cpu-cost.md](cpu-cost.md#the-third-round-the-request-path) has both.
+
 ## Memory
 
 A connection has no writer goroutine and, on Linux, no read buffer while it is idle: the reader takes a pooled buffer
