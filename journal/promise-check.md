@@ -185,5 +185,8 @@ Each is restored into a new cluster with another number of nodes and shards.
 All nine planted bugs failed the default run. Two passed at first because their conditions almost never held, and were made more frequent.
 Not covered: expiry times across a restore and faults during the restore, which `backup_test.go` checks.
 
+Seeds 51 to 53, with 10 faults each, found no violation in the product: 1,963 transactions with an ID, 505 aborted ones, and 15 restored
+backups with 436 lookups of writes that overlapped them.
+
 The check first expected `CROSSSLOT` from `EXEC`, as the table in redis.md suggested. As in Redis Cluster, the queued command gets it
 and `EXEC` gets `EXECABORT`. The page now says so.

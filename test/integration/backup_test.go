@@ -266,8 +266,12 @@ func TestBackupAndRestoreSurviveKilledCommandsAndNodes(t *testing.T) {
 	requireEqualLines(t, slices.DeleteFunc(target.exportSortedLines(), func(line string) bool { return strings.Contains(line, `"counter-`) }), expected)
 }
 
-// probeLocks reports for each of keyCount partitions whether a restore refuses it.
-func (c *transferCluster) probeLocks(keyCount int) (isLocked []bool) {
+func isLockedResult(result client.Result) bool {
+	return strings.Contains(fmt.Sprint(result.Err), "has not finished")
+}
+
+// probePartitions returns the result of a get in each of keyCount partitions.
+func (c *transferCluster) probePartitions(keyCount int) []client.Result {
 	c.t.Helper()
 	var batch client.Batch
 	for index := range keyCount {
@@ -277,15 +281,14 @@ func (c *transferCluster) probeLocks(keyCount int) (isLocked []bool) {
 	defer cancel()
 	results, err := c.kv.Do(ctx, &batch)
 	requireNoError(c.t, err)
-	for _, result := range results {
-		isLocked = append(isLocked, strings.Contains(fmt.Sprint(result.Err), "has not finished"))
-	}
-	return isLocked
+	return results
 }
 
 func (c *transferCluster) waitUntilLocked(keyCount int) {
 	c.t.Helper()
-	waitUntil(c.ctx, c.t, "the restore has locked the shards", func() bool { return !slices.Contains(c.probeLocks(keyCount), false) })
+	waitUntil(c.ctx, c.t, "the restore has locked the shards", func() bool {
+		return !slices.ContainsFunc(c.probePartitions(keyCount), func(result client.Result) bool { return !isLockedResult(result) })
+	})
 }
 
 func TestDamagedBackupIsRefusedAndItsRestoreCanBeDiscarded(t *testing.T) {

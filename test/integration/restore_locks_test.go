@@ -14,12 +14,18 @@ func (c *transferCluster) interruptRestoreAfterFirstLock(directory string) (lock
 	c.t.Helper()
 	// A lock step has about 30 bytes, so the steps are a second apart.
 	command := c.startCommand("", "restore", directory, "--max-rate=30B")
-	var isLocked []bool
-	waitUntil(c.ctx, c.t, "a shard is locked", func() bool { isLocked = c.probeLocks(32); return slices.Contains(isLocked, true) })
+	lockedIndex, unlockedIndex := -1, -1
+	waitUntil(c.ctx, c.t, "a shard is locked", func() bool {
+		lockedIndex = slices.IndexFunc(c.probePartitions(32), isLockedResult)
+		return lockedIndex >= 0
+	})
 	requireNoError(c.t, command.Process.Kill())
 	command.requireExit(-1, "")
-	isLocked = c.probeLocks(32)
-	return newCounterKey(slices.Index(isLocked, true)), newCounterKey(slices.Index(isLocked, false))
+	waitUntil(c.ctx, c.t, "another shard answers", func() bool {
+		unlockedIndex = slices.IndexFunc(c.probePartitions(32), func(result client.Result) bool { return errors.Is(result.Err, client.ErrNotFound) })
+		return unlockedIndex >= 0
+	})
+	return newCounterKey(lockedIndex), newCounterKey(unlockedIndex)
 }
 
 func TestRestoreThatLosesToAClientReleasesEarlierLocks(t *testing.T) {
