@@ -35,8 +35,6 @@ type Options struct {
 	// OnFailure is called at most once, with corruption or an I/O error that stops the store. It may
 	// run under Pebble's mutex, so it must not block or call the store.
 	OnFailure func(error)
-	// ObserveDiskRead is called with 1 before each read of a table file and with -1 after it. It must not block.
-	ObserveDiskRead func(delta int64)
 }
 
 func (o Options) withDefaults() (Options, error) {
@@ -54,9 +52,6 @@ func (o Options) withDefaults() (Options, error) {
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
-	}
-	if o.ObserveDiskRead == nil {
-		o.ObserveDiskRead = func(int64) {}
 	}
 	if o.OnFailure == nil {
 		o.OnFailure = func(error) {}
@@ -81,7 +76,7 @@ func newPebbleOptions(options Options, health *health, pacer *pacer, scheduler *
 	pressure := pacer.pressure
 	maxCompactions := min(max(options.CPUCount/4, 2), 8)
 	pebbleOptions := &pebble.Options{
-		FS:     pacingFS{manifestGuardFS{health.guardFS(readObservingFS{options.FS, options.ObserveDiskRead}), health}, pacer},
+		FS:     pacingFS{manifestGuardFS{health.guardFS(options.FS), health}, pacer},
 		Logger: health,
 		// A fixed version, because a newer one is irreversible and would prevent a rollback.
 		FormatMajorVersion:          pebble.FormatValueSeparation,

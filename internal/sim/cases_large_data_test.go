@@ -3,9 +3,6 @@ package sim_test
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,7 +12,6 @@ import (
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/sim"
-	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // A compactionGateFS blocks compactions, but not flushes, while isClosed is set.
@@ -69,69 +65,4 @@ func TestLeaderWithCompactionBacklogHandsOverOnlyToPeersWithoutOne(t *testing.T)
 			})
 		})
 	}
-}
-
-// A slowReadFS delays each read of a table by latency.
-type slowReadFS struct {
-	vfs.FS
-	latency *atomic.Int64
-}
-
-type slowReadFile struct {
-	vfs.File
-	latency *atomic.Int64
-}
-
-func (fs slowReadFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := fs.FS.Open(name, options...)
-	if err != nil || !selectTables(name) {
-		return file, err
-	}
-	return slowReadFile{file, fs.latency}, nil
-}
-
-func (f slowReadFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	time.Sleep(time.Duration(f.latency.Load()))
-	return f.File.ReadAt(buffer, offset)
-}
-
-// The node has 2 request workers.
-func TestCachedReadDoesNotWaitForDiskReads(t *testing.T) {
-	const readLatency, coldKeyCount = 100 * time.Millisecond, 8
-	var latency atomic.Int64
-	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
-		s.TransferLeadership(1, "s0")
-		s.putValues(coldKeyCount, 16<<10, 10*time.Millisecond)
-		coldKeys := slices.Collect(maps.Keys(s.acknowledged))
-		// These values displace the first ones from the memtables and the caches.
-		s.putValues(48, 16<<10, 10*time.Millisecond)
-		time.Sleep(time.Second)
-		measureGet := func(partition string) time.Duration {
-			startedAt := time.Now()
-			if _, err := s.Execute("s0", &wire.Operation{Type: wire.OpGet, PartitionKey: []byte(partition)}); err != nil {
-				t.Errorf("the get of partition=%s failed: %v", partition, err)
-			}
-			return time.Since(startedAt)
-		}
-		measureGet("cached")
-
-		latency.Store(int64(readLatency))
-		defer latency.Store(0)
-		var coldGets sync.WaitGroup
-		var slowGetCount atomic.Int64
-		for _, key := range coldKeys {
-			coldGets.Go(func() {
-				if measureGet(key.Partition) >= readLatency {
-					slowGetCount.Add(1)
-				}
-			})
-		}
-		time.Sleep(readLatency / 10)
-		if elapsed := measureGet("cached"); elapsed > readLatency/4 {
-			t.Errorf("a cached get took %v beside %d disk reads of %v", elapsed, coldKeyCount, readLatency)
-		}
-		if coldGets.Wait(); slowGetCount.Load() < coldKeyCount/2 {
-			t.Errorf("the scenario needs disk reads, but only %d of %d gets waited for one", slowGetCount.Load(), coldKeyCount)
-		}
-	}, disableController, func(_ string, config *node.StorageConfig) { config.FS = slowReadFS{config.FS, &latency} })
 }

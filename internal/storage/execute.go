@@ -105,7 +105,6 @@ func (n *Node) handleExecute(call *transport.Call) {
 	}
 	select {
 	case n.requests <- e:
-		n.addSpareWorker()
 	default:
 		e.refuse(overloadRetryAfter, "the request queue is full")
 	}
@@ -122,9 +121,6 @@ func (n *Node) runRequestWorker() {
 				e.refuse(overloadRetryAfter, "the deadline passed in the request queue")
 			} else {
 				e.run()
-			}
-			if n.spareWorkers.tryRemove() {
-				return
 			}
 		case <-n.context.Done():
 			return

@@ -58,10 +58,9 @@ type Node struct {
 	// pool carries the traffic that has no connection of its own: joins and snapshots.
 	pool *transport.Pool
 
-	admission    *admission.Controller
-	requests     chan *execution
-	metrics      *metrics
-	spareWorkers spareWorkers
+	admission *admission.Controller
+	requests  chan *execution
+	metrics   *metrics
 
 	context    context.Context
 	cancel     context.CancelCauseFunc
@@ -125,7 +124,6 @@ func (n *Node) load() error {
 	n.publishClusterState(identity.ClusterState)
 	n.store, err = kv.Open(n.directory.getPath("state"), kv.Options{
 		FS: n.config.FS, CacheBytes: n.config.CacheBytes, CPUCount: n.config.CPUCount, Logger: n.logger, OnFailure: n.fail,
-		ObserveDiskRead: n.observeDiskRead,
 	})
 	if err != nil {
 		return err
