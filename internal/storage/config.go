@@ -38,8 +38,8 @@ type Config struct {
 	// DiskReserveBytes is the free space below which the node takes no writes that add data. The
 	// default is 1 GiB or a fifth of the file system, whichever is less.
 	DiskReserveBytes uint64
-	// SnapshotBytesPerSecond limits the outgoing snapshots together. Those that yield to foreground
-	// traffic share an eighth of this rate instead.
+	// SnapshotBytesPerSecond limits the outgoing snapshots together. Foreground latency lowers
+	// the rate, down to an eighth of this one.
 	SnapshotBytesPerSecond int
 	// CallSampleStride is the number of calls per sample of a shard's load.
 	CallSampleStride int
