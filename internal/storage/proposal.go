@@ -2,6 +2,7 @@ package storage
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -13,6 +14,9 @@ import (
 // maxInFlightProposals makes writes that arrive during replication share the next entry. An entry
 // costs far more than a write in it.
 const maxInFlightProposals = 2
+
+// proposalBufferPool holds encoded commands. Raft copies the data of an entry that it appends.
+var proposalBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // proposalState is a leader's work that has not been applied.
 type proposalState struct {
@@ -133,7 +137,12 @@ func setsTTL(operations []*wire.Operation) bool {
 func (r *replica) propose(current *leadership, next *proposal) {
 	// The rows are optional, and applying the command repeats a read that fails.
 	_ = r.shard.Load().AttachPreviousRows(next.command)
-	if r.setProposalTime(current, next) && r.proposeEntry(next, mustMarshal(next.command)) {
+	if !r.setProposalTime(current, next) {
+		return
+	}
+	buffer := proposalBufferPool.Get().(*[]byte)
+	defer proposalBufferPool.Put(buffer)
+	if *buffer = mustMarshalInto(*buffer, next.command); r.proposeEntry(next, *buffer) {
 		r.proposals.inFlight = append(r.proposals.inFlight, next)
 	}
 }

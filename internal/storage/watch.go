@@ -180,7 +180,13 @@ func computeDigest(message transport.Marshaler) uint64 {
 }
 
 func mustMarshal(message transport.Marshaler) []byte {
-	buffer := make([]byte, message.SizeVT())
+	return mustMarshalInto(nil, message)
+}
+
+// mustMarshalInto overwrites buffer, or allocates a larger one.
+func mustMarshalInto(buffer []byte, message transport.Marshaler) []byte {
+	sizeBytes := message.SizeVT()
+	buffer = slices.Grow(buffer[:0], sizeBytes)[:sizeBytes]
 	if _, err := message.MarshalToSizedBufferVT(buffer); err != nil {
 		panic(err)
 	}
