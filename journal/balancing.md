@@ -105,3 +105,17 @@ cell is 48 gateways, then 600.
 - The five-minute overload test first used 200 µs calls and a stated capacity. One frame then takes 5 ms, admission sheds
   at 58% of saturation, and no rate meets the definition of capacity. It now uses 60 µs and searches for the capacity; at
   100 µs, 3 times that capacity was hardly an overload.
+
+## A subset that follows the frame rate
+
+The subset was made smaller to save connections (`scaling.md`), and was expected to cost latency. It gained: with fewer members, responses renew the reports
+before they expire. At 600 gateways and 8 frames/s per client, commit a7d53ea:
+
+| Subset | Baseline p99 | Slowed: p99 | Lone burst: success | Probes per frame |
+| --- | --- | --- | --- | --- |
+| 20 | 72 | 107 | 97.5% | 0.81 |
+| One member per frame per second, at least 5 | 64 | 99 | 99.5% | 0.28 |
+
+The first version had a member per 0.27 frames/s, which would have kept these clients at 20. The model's clients start cold, so its short runs showed the gain by accident.
+Policies that read no reports pay for the smaller subset: round robin's ratio rose from 1.44 to 1.68. A changed list now resamples the subset, so
+the added gateways of `scale-out` get 1.05 of the mean load, from 0.21, and rotation no longer contributes to that.
