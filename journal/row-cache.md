@@ -12,7 +12,7 @@ visits each memtable and level.
 | Sorted seeks on one iterator, with Bloom filters | Already in the baseline: 3.1 to 6.0 µs per get |
 | A Go map or a heap-based cache library | Millions of pointers for the collector to scan. Not built |
 | A cache of whole partitions | Would serve scans and keep a user's rows adjacent in memory, but needs a rule for large partitions. Not built |
-| Rows in `fastcache`, outside the heap | Chosen. It gets a third of the cache budget |
+| Rows in `fastcache`, outside the heap | Chosen at first, with a third of the cache budget |
 
 ## Consistency
 
@@ -38,4 +38,20 @@ under the same epochs. A partition that is too large leaves a marker, so that it
 
 With a warm cache, reads fell from 18% to 12% of a storage node's CPU. Saturated `chat` on 12 shared cores went from 345,000 to 363,000 calls/s
 in one pair of runs. That is again less than expected: the first access to each partition still misses the processor's caches several times.
-The larger gain should be on cold data, where an action makes a few sequential reads instead of 250 seeks; it was not measured. Scans do not use it.
+The larger gain should be on cold data, where an action makes a few sequential reads instead of 250 seeks; it was not measured.
+
+## A table instead of fastcache
+
+On `flat`, `fastcache` was 15% of a storage node. A lookup went through a lock, shared statistics counters, a Go map and a chunk outside the heap's huge pages, and
+an update repeated that and appended a new entry. The replacement has 150 lines: an index with eight slots per cache line in front of a ring of entries, which are
+overwritten in place when the value fits. Lookups fell from 12–14% of the node to 7–8% ([apply-cost.md](apply-cost.md) has the runs).
+
+The ring is on the Go heap, so it counts towards the collector's headroom: up to a twelfth of the cache size in additional memory. It holds no pointers.
+
+## Scans
+
+A scan's first page now leaves the key range that it passed in the partition cache. "The newest 20" records a range that is open at the top, so appends keep it current. A page
+from the cache copies no value. The range is dropped once writes have quadrupled it, or a conversation that nobody reads would be maintained for good.
+
+On `chat`, scans fell from 7.7% of a node to 1.6%, but reads as a whole only from 13–16% to 10–11%, because gets became slower. The cause of that was not established.
+A page with a value above 32 KiB, or one that stops inside a run of deleted keys, is not recorded.

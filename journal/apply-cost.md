@@ -1,0 +1,106 @@
+# The cost of an applied write
+
+## Problem
+
+Every write is applied three times, and the [roofline](cpu-cost.md) has that as the largest block. One storage node, saturated, with the
+whole cluster and the generator on 8 vCPUs and the data on tmpfs:
+
+| Share of the node's CPU | `flat` | `write-heavy` | `chat` |
+| --- | --- | --- | --- |
+| Apply | 45% | 40% | 29% |
+| of which memtable inserts | 25% | 8% | 9% |
+| of which reading the previous row | 0 | 9% | 9% |
+| of which updating the caches | 5% | 7% | 4% |
+| Flush and compaction | 5% | 22% | 3% |
+| Scans | 0 | 3% | 8% |
+
+A memtable insert took 4.5 µs on `flat`, nearly all of it cache misses in the skiplist. A write needs two, for the row and the request record.
+The runs last 15 to 22 s, so `chat` has hardly started to compact.
+
+## How it was measured
+
+Runs had 100 actions outstanding and overload protection off. The host changed the cost per call of one binary from 8.5 to 14.6 µs
+within an hour, which hides most of these gains. Shares of the CPU profile repeat far better, so both are given. Each
+row compares the code with and without one change, in three alternating runs.
+
+| Change | Workload | Server µs per call, without | With | Share of the node's CPU, without | With |
+| --- | --- | --- | --- | --- | --- |
+| Deferred apply | `flat` | 8.8, 9.9, 9.7 | 10.2, 8.4, 9.5 | Apply 41, 42, 42% | 38, 35, 36% |
+| | `chat` | 18.0, 16.2, 15.2 | 16.1, 14.8, 12.6 | 26, 27, 24% | 18, 22, 20% |
+| | `write-heavy` | 42.3, 39.6, 39.9 | 41.2, 39.3, 35.8 | 36, 33, 29% | 28, 29, 29% |
+| Attached rows | `chat` | 17.4, 15.9, 14.9 | 16.1, 14.8, 12.6 | Apply and attaching 23, 24, 22% | 18, 22, 20% |
+| | `write-heavy` | 42.8, 43.0, 35.0 | 41.2, 39.3, 35.8 | 38, 38, 36% | 30, 30, 30% |
+| [Row table](row-cache.md#a-table-instead-of-fastcache) | `flat` | 8.5, 11.7, 11.7 | 10.0, 10.3, 11.1 | Cache lookups 14, 12, 12% | 7, 7, 8% |
+| [Cached scans](row-cache.md#scans) | `chat` | 15.9, 12.2, 15.6 | 16.1, 14.8, 12.6 | Reads 13, 16, 15% | 11, 10, 11% |
+
+Together that is 10 to 20% of a storage node, far from the halving that the targets need.
+
+## Deferred apply on followers
+
+No client waits for a follower. It now applies after 100 ms or 256 KiB, instead of once per entry. In a batch of hundreds of writes,
+overwrites of a key merge, and sorted keys share most of their skiplist path. Request records were inserted in map order; they are now sorted too.
+
+The first version removed the commit index from most appends (6e431d5, removed in a2c67cb). It was ten lines and gained as much. But Raft
+relies on an append that carries a configuration change also committing the previous one. The kept version holds Raft's apply messages,
+which is the same as a slow apply thread. Any task, tick, vote request or configuration change applies them first.
+
+One run per limit of the first version, in server µs per call:
+
+| Limit | `flat` | `chat` | `write-heavy` |
+| --- | --- | --- | --- |
+| 0 | 13.4 | 20.1 | 43.7 |
+| 64 KiB | 12.8 | 19.7 | 43.0 |
+| 256 KiB | 11.9 | 18.2 | 40.8 |
+
+The time limit bounds a node's backlog at failover, whatever its number of shards. It also means that a shard with few writes gains nothing.
+
+| Cost, in ms | Without | With |
+| --- | --- | --- |
+| `flat` at 600 actions/s, p50 | 21, 18, 17 | 14, 15, 14 |
+| The same, p99 | 57, 45, 48 | 45, 44, 73 |
+| `chat` at 400 actions/s, p99 | 42, 46, 45 | 47, 35, 46 |
+| Gap after a kill, `flat` at 900 actions/s | 41, 26, 61, 42, 39, 76 | 25, 42, 40, 83, 37, 48 |
+
+The simulation found one flaw: followers computed each checksum a poll later than the leader, so the two never matched. A command without requests is now applied at once.
+
+With overload protection on, the first version made the saturated `flat` run shed, and its goodput fell from 400,000 to 205,000 calls/s in two runs.
+The likely cause is that the closed loop's 100 actions then wait in the read queue, whose delay limit is lower, instead of behind replication.
+
+## Attached rows
+
+A follower serves no reads, so its caches miss the row that a condition, an increment or a delete needs. The leader now reads those rows when it
+proposes, and attaches their version, their expiry time and, for an increment, up to 21 bytes of the value.
+
+Evaluating the write on the leader was the first plan. It needs the effects of the entries in flight, and changes what the log means. Attached rows need neither: if they were
+read at or after the start of the replica's batch, that batch holds every later change, and a key that it lacks is unchanged. Otherwise the replica reads
+its own row, as an older release does. The price is that a damaged row on the leader can decide a follower's result.
+
+On data larger than memory this should also save two of three disk reads for such writes. That was not measured.
+
+## A memtable's allocation stopped every commit
+
+The saturated profiles had 0.5 s in one call of `newMemTable`. Pebble allocates 128 MiB while it blocks commits, Go zeroes it, and this VM's host maps each page on
+first use. All replicas fill their memtables together. Pebble recycles a memtable later, so it happens in a node's first minutes of writes.
+
+Go skips the zeroing only if every page of the allocation is unused or released, which depends on the garbage next to it. Instead, a node whose heap exceeds 64 MiB keeps up to 256 MiB
+beyond it resident, within its cache size. `chat` at 500 actions/s, three runs each:
+
+| ms | Without | With |
+| --- | --- | --- |
+| Longest commit | 613, under 25, 591 | 24, under 15, under 15 |
+| Action p99 | 434, 88, 549 | 89, 70, 73 |
+
+## Allocations
+
+| Change | Effect | Verdict |
+| --- | --- | --- |
+| Keys and records of a batch in pooled memory | Removes 8% of the bytes that `write-heavy` allocated | Kept. Its CPU time was not measured by itself |
+| A reused buffer for the encoded proposal, which Raft copies anyway | Removes 7% | Kept |
+| Followers decode commands into a pooled arena | 43.8 and 43.9 µs per call against 44.3 and 44.1; decoding rose from 1.4% to 2.2% of the node | Commit 9d032f5 has it and a9a86f9 removes it |
+
+## What remains
+
+- On `flat`, memtable inserts are still 17% of a node. Packing request records into one key per batch would need a second, sorted
+  write later, because a lookup by ID needs an index. The estimate was 8% of a node for a format change, and it was not built.
+- On `write-heavy`, flushes and compactions are 27%, and 12 points of that are compression. Value separation is the remaining candidate.
+- The largest allocations are the partition cache's copies under writes (20%), and the encoding and joining of large Raft messages (24%).
