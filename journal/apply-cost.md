@@ -90,6 +90,8 @@ beyond it resident, within its cache size. `chat` at 500 actions/s, three runs e
 | Longest commit | 613, under 25, 591 | 24, under 15, under 15 |
 | Action p99 | 434, 88, 549 | 89, 70, 73 |
 
+Commit 2af257b has a variant that makes the first GiB resident at half of one CPU, and 0834727 replaces it. The two were not compared.
+
 ## Allocations
 
 | Change | Effect | Verdict |

@@ -136,5 +136,4 @@ third of the mean node's calls, so that swaps cannot balance it. The 10-minute w
 ## What to try next
 
 1. Value separation, with fault tests for its files.
-2. Evaluating conditions and increments on the leader only, so that followers write blind (6% of a node).
-3. Shedding that leaves enough of a queue for batching.
+2. Shedding that leaves enough of a queue for batching.
