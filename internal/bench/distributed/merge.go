@@ -36,7 +36,9 @@ type Merged struct {
 	WrongAnswerSamples []check.Violation
 	// History has the operations of all generators, each widened by the error of its clock.
 	History *history.History
-	Clocks  ClockAlignment
+	// HistoryCount is the number of generators in History.
+	HistoryCount int
+	Clocks       ClockAlignment
 }
 
 // Window is one concurrency window.
@@ -60,6 +62,11 @@ func Merge(plan *Plan, results []*Result) (*Merged, error) {
 		}
 	}
 	merged.History, merged.Clocks = mergeHistories(results)
+	for _, result := range results {
+		if result.History != nil {
+			merged.HistoryCount++
+		}
+	}
 	return merged, nil
 }
 

@@ -97,14 +97,30 @@ func (r *mergedRun) applyOptions(options MergeOptions) error {
 	return r.spec.validateDistributed()
 }
 
-func (r *mergedRun) checkHistory(result *report.Distributed) error {
-	checked := history.Check(r.History)
-	if r.Clocks.Failure != nil {
-		checked.Violations = []history.Violation{{Promise: history.PromiseUndecided, Description: r.Clocks.Failure.Error()}}
+// findUndecidedCause returns why the history cannot be checked, or "".
+func (r *mergedRun) findUndecidedCause(sharedPartitionCount int) string {
+	switch {
+	case r.HistoryCount == 0:
+		return "the history is empty"
+	case r.HistoryCount < r.GeneratorCount:
+		// Reads of the missing generators' writes would appear as violations.
+		return fmt.Sprintf("only %d of %d generators have a history", r.HistoryCount, r.GeneratorCount)
+	case r.Clocks.Failure != nil:
+		return r.Clocks.Failure.Error()
+	case sharedPartitionCount == 0 && r.GeneratorCount > 1:
+		return "no partition has writes of several generators"
+	default:
+		return ""
 	}
+}
+
+func (r *mergedRun) checkHistory(result *report.Distributed) error {
 	result.SharedPartitions = r.History.CountSharedPartitions()
-	if result.SharedPartitions == 0 && r.GeneratorCount > 1 && r.Clocks.Failure == nil {
-		checked.Violations = append(checked.Violations, history.Violation{Promise: history.PromiseUndecided, Description: "no partition has writes of several generators"})
+	var checked history.Report
+	if cause := r.findUndecidedCause(result.SharedPartitions); cause != "" {
+		checked.Violations = []history.Violation{{Promise: history.PromiseUndecided, Description: cause}}
+	} else {
+		checked = history.Check(r.History)
 	}
 	result.MaxClockErrorMs, result.MaxClockSkewMs = report.Figure(r.Clocks.MaxError.Seconds()*1000), report.Figure(r.Clocks.MaxSkew.Seconds()*1000)
 	result.CheckedOperations, result.Violations = checked.CheckedOperations, len(checked.Violations)

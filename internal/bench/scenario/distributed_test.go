@@ -11,6 +11,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/kiwave/kvgate/internal/bench/distributed"
+	"github.com/kiwave/kvgate/internal/bench/history"
 	"github.com/kiwave/kvgate/internal/bench/load"
 )
 
@@ -71,11 +72,16 @@ func TestMergeComputesTheFiguresOfEachEvent(t *testing.T) {
 
 func TestMergeRefusesInconsistentResults(t *testing.T) {
 	for expected, change := range map[string]func(*distributed.Result){
-		"two results have index=0":       func(result *distributed.Result) { result.Index = 0 },
-		"has seed=1":                     func(result *distributed.Result) { result.Run.Seed = uint64(result.Index) },
-		"different scenario parameters":  func(result *distributed.Result) { result.Run.Parameters += "#" + strconv.Itoa(result.Index) },
-		"no result, among them [2]":      func(result *distributed.Result) { result.Run.GeneratorCount = 3 },
-		"the first with: disk is full":   func(result *distributed.Result) { result.Error = "disk is full" },
+		"two results have index=0":      func(result *distributed.Result) { result.Index = 0 },
+		"has seed=1":                    func(result *distributed.Result) { result.Run.Seed = uint64(result.Index) },
+		"different scenario parameters": func(result *distributed.Result) { result.Run.Parameters += "#" + strconv.Itoa(result.Index) },
+		"no result, among them [2]":     func(result *distributed.Result) { result.Run.GeneratorCount = 3 },
+		"the first with: disk is full":  func(result *distributed.Result) { result.Error = "disk is full" },
+		"only 1 of 2 generators have a history": func(result *distributed.Result) {
+			if result.Error = "killed"; result.Index == 0 {
+				result.History = &history.History{IsSettled: true}
+			}
+		},
 		"generator 0 has 111 intervals,": func(result *distributed.Result) { result.Series = append(result.Series, load.CompactSummary{}) },
 	} {
 		result, err := mergeResults(writeSyntheticResults(t, change), MergeOptions{})
