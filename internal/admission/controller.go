@@ -48,6 +48,9 @@ type Config struct {
 	MaxBytes int64
 	// TargetDelay is the queue delay that shedding maintains. The default is 1 ms.
 	TargetDelay time.Duration
+	// SharedTargetDelay replaces TargetDelay while all traffic is shed alike. No flow's latency is then
+	// protected, and a longer queue makes larger batches. The default is TargetDelay.
+	SharedTargetDelay time.Duration
 	// EntryDelay is the queue delay at which shedding starts. The default is 5 ms, or TargetDelay if
 	// that is higher.
 	EntryDelay time.Duration
@@ -117,6 +120,7 @@ func New(config Config) *Controller {
 	config.MaxBytes = cmp.Or(config.MaxBytes, 64<<20)
 	config.TargetDelay = cmp.Or(config.TargetDelay, 1*time.Millisecond)
 	config.EntryDelay = max(cmp.Or(config.EntryDelay, 5*time.Millisecond), config.TargetDelay)
+	config.SharedTargetDelay = min(max(config.SharedTargetDelay, config.TargetDelay), config.EntryDelay)
 	config.Interval = cmp.Or(config.Interval, 50*time.Millisecond)
 	config.MinQueuedCalls = cmp.Or(config.MinQueuedCalls, 64)
 	config.MaxTenants = cmp.Or(config.MaxTenants, 1024)
@@ -215,8 +219,9 @@ func (c *Controller) advanceLocked(now time.Time) {
 		}
 		return
 	}
-	step := controlStep{delayError: c.detector.delayError - c.detector.computeRelief(c.estimateDemandLocked()), seconds: elapsed.Seconds()}
+	step := controlStep{seconds: elapsed.Seconds()}
 	c.visitFlowsLocked(func(_ *flow, share float64) { step.maxShare = max(step.maxShare, share) })
+	step.delayError = c.detector.delayError - c.detector.computeRelief(c.estimateDemandLocked(), c.measureLightFractionLocked(step.maxShare))
 	c.visitFlowsLocked(func(current *flow, share float64) {
 		if current.adjustLevel(step, share); current.level > 0 || current.integral > 0 {
 			c.lastSheddingAt = now
@@ -230,6 +235,20 @@ func (c *Controller) advanceLocked(now time.Time) {
 		// again, and the usage until then would count as healthy.
 		c.detector.overloaded = false
 	}
+}
+
+// measureLightFractionLocked returns the fraction of the usage that belongs to flows which shedding spares.
+func (c *Controller) measureLightFractionLocked(maxShare float64) float64 {
+	if c.population.isDispersed {
+		return 0
+	}
+	var lightUsage float64
+	c.visitFlowsLocked(func(current *flow, share float64) {
+		if share < lightShareRatio*maxShare {
+			lightUsage += current.usage
+		}
+	})
+	return lightUsage / max(c.partitions.callCount, 1)
 }
 
 // estimateDemandLocked returns the usage that the server would have without its shedding.

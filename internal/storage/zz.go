@@ -1,0 +1,3 @@
+package storage
+import ("os";"time")
+func zzTarget() time.Duration { d, _ := time.ParseDuration(os.Getenv("ST")); return d }
