@@ -106,7 +106,8 @@ func newPebbleOptions(options Options, health *health, pacer *pacer, scheduler *
 	}
 	// Later levels inherit these settings, and double the file size.
 	pebbleOptions.TargetFileSizes[0] = memTableBytes / 8
-	pebbleOptions.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, IndexBlockSize: 64 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	// Each cached block is three objects for the garbage collector to mark; see journal/pacing.md.
+	pebbleOptions.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, IndexBlockSize: 64 << 10, FilterPolicy: bloom.FilterPolicy(10)}
 	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	// A long scan, such as a snapshot's, reads at most 256 KiB ahead. By default it would switch to the kernel's
 	// window, which is 16 MiB on some virtual disks and evicts the pages that requests need.
