@@ -48,9 +48,9 @@ type Config struct {
 	MaxBytes int64
 	// TargetDelay is the queue delay that shedding maintains. The default is 1 ms.
 	TargetDelay time.Duration
-	// SharedTargetDelay replaces TargetDelay while all traffic is shed alike. No flow's latency is then
-	// protected, and a longer queue makes larger batches. The default is TargetDelay.
-	SharedTargetDelay time.Duration
+	// ActionDelay, unless 0, raises the target while all traffic is shed alike: it is the sum of the queue
+	// delays of an action's stages. No flow's latency is protected then, and a longer queue makes larger batches.
+	ActionDelay time.Duration
 	// EntryDelay is the queue delay at which shedding starts. The default is 5 ms, or TargetDelay if
 	// that is higher.
 	EntryDelay time.Duration
@@ -78,6 +78,7 @@ type Ticket struct {
 	// ActionID is 0 for a request that is an action by itself.
 	ActionID   uint64
 	InProgress bool
+	HasWrites  bool
 	// Partition is the hash of the partition that most of the calls use, or 0.
 	Partition uint64
 	Calls     int
@@ -106,6 +107,7 @@ type Controller struct {
 	anonymousCount   uint64
 	// continuations counts the requests of actions in progress.
 	starts, continuations startRate
+	stages                stageCounter
 	utilization           float64
 	detector              detector
 	network               networkQueue
@@ -120,7 +122,6 @@ func New(config Config) *Controller {
 	config.MaxBytes = cmp.Or(config.MaxBytes, 64<<20)
 	config.TargetDelay = cmp.Or(config.TargetDelay, 1*time.Millisecond)
 	config.EntryDelay = max(cmp.Or(config.EntryDelay, 5*time.Millisecond), config.TargetDelay)
-	config.SharedTargetDelay = min(max(config.SharedTargetDelay, config.TargetDelay), config.EntryDelay)
 	config.Interval = cmp.Or(config.Interval, 50*time.Millisecond)
 	config.MinQueuedCalls = cmp.Or(config.MinQueuedCalls, 64)
 	config.MaxTenants = cmp.Or(config.MaxTenants, 1024)
@@ -138,6 +139,7 @@ func (c *Controller) Admit(now time.Time, ticket Ticket) Decision {
 		return decision
 	}
 	ticketFlow.usage += cost
+	c.stages.recordRequest(&ticket)
 	if !ticket.InProgress {
 		ticketFlow.starts.windowCount++
 		c.starts.windowCount++
@@ -211,6 +213,7 @@ func (c *Controller) advanceLocked(now time.Time) {
 	c.tenants.decayUsage(now, decay)
 	c.population.decayUsage(c.tenants.active, decay, elapsed)
 	c.partitions.decayUsage(decay)
+	c.stages.decayCounts(elapsed)
 	c.detectSurgesLocked(now, elapsed)
 	if !c.detector.overloaded || c.config.Disabled {
 		c.population.healthyAt = now
@@ -221,7 +224,7 @@ func (c *Controller) advanceLocked(now time.Time) {
 	}
 	step := controlStep{seconds: elapsed.Seconds()}
 	c.visitFlowsLocked(func(_ *flow, share float64) { step.maxShare = max(step.maxShare, share) })
-	step.delayError = c.detector.delayError - c.detector.computeRelief(c.estimateDemandLocked(), c.measureLightFractionLocked(step.maxShare))
+	step.delayError = c.detector.delayError - max(c.computeDemandReliefLocked(), c.computeBatchingReliefLocked(step.maxShare))
 	c.visitFlowsLocked(func(current *flow, share float64) {
 		if current.adjustLevel(step, share); current.level > 0 || current.integral > 0 {
 			c.lastSheddingAt = now
@@ -235,28 +238,6 @@ func (c *Controller) advanceLocked(now time.Time) {
 		// again, and the usage until then would count as healthy.
 		c.detector.overloaded = false
 	}
-}
-
-// measureLightFractionLocked returns the fraction of the usage that belongs to flows which shedding spares.
-func (c *Controller) measureLightFractionLocked(maxShare float64) float64 {
-	if c.population.isDispersed {
-		return 0
-	}
-	var lightUsage float64
-	c.visitFlowsLocked(func(current *flow, share float64) {
-		if share < lightShareRatio*maxShare {
-			lightUsage += current.usage
-		}
-	})
-	return lightUsage / max(c.partitions.callCount, 1)
-}
-
-// estimateDemandLocked returns the usage that the server would have without its shedding.
-func (c *Controller) estimateDemandLocked() float64 {
-	var own, common float64
-	c.visitFlowsLocked(func(current *flow, _ float64) { own += current.estimateDemand() })
-	c.population.common.visitFlows(1, func(current *flow, _ float64) { common += current.estimateDemand() })
-	return max(own, common)
 }
 
 func (c *Controller) visitFlowsLocked(visit func(*flow, float64)) {

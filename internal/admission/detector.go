@@ -11,12 +11,8 @@ const (
 	// delaySmoothing is the time constant of the delay signal.
 	delaySmoothing = 15 * time.Millisecond
 	// backlogDecay is how much, per interval, the delay of a pause stops masking a standing queue.
-	backlogDecay = 0.3
-	// The ratios of demand to healthyUsage between which the relief fades.
-	fullReliefRatio, noReliefRatio = 1.2, 1.6
-	healthyUsageSmoothing          = 2 * time.Second
-	// protectedFraction is the usage of spared flows from which Config.TargetDelay applies in full.
-	protectedFraction = 0.25
+	backlogDecay          = 0.3
+	healthyUsageSmoothing = 2 * time.Second
 	// shortQueueExponent discounts the delay of a queue below MinQueuedCalls: by 16 at a quarter of it.
 	shortQueueExponent = 2
 	// minDelayRatio bounds the logarithm of an empty queue.
@@ -51,8 +47,8 @@ type detector struct {
 	targetDelay    time.Duration
 	interval       time.Duration
 	minQueuedCalls float64
-	// entryError and sharedError are Config.EntryDelay and Config.SharedTargetDelay on the scale of delayError.
-	entryError, sharedError float64
+	// entryError is Config.EntryDelay on the scale of delayError.
+	entryError float64
 
 	windowStart               time.Time
 	requests, workers, writes delayMean
@@ -80,7 +76,6 @@ func newDetector(config Config) detector {
 	return detector{
 		targetDelay: config.TargetDelay, interval: config.Interval, minQueuedCalls: float64(config.MinQueuedCalls),
 		entryError: math.Log(float64(config.EntryDelay) / float64(config.TargetDelay)), delayError: math.Log(minDelayRatio),
-		sharedError: math.Log(float64(config.SharedTargetDelay) / float64(config.TargetDelay)),
 	}
 }
 
@@ -153,14 +148,6 @@ func (d *detector) closeWindow(now time.Time, outstandingCalls int64, networkErr
 	case isDue:
 		d.overloaded = true
 	}
-}
-
-// computeRelief returns how much to lower the error at the given demand. Up to about the usage that
-// needed no shedding before the overload, the target is the entry threshold. Otherwise a server whose
-// usual delay lies between the two would go on shedding after the burst.
-func (d *detector) computeRelief(demand, lightFraction float64) float64 {
-	excess := (demand/max(d.healthyUsage, 1) - fullReliefRatio) / (noReliefRatio - fullReliefRatio)
-	return max(d.entryError*(1-min(max(excess, 0), 1)), d.sharedError*(1-min(lightFraction/protectedFraction, 1)))
 }
 
 func (d *detector) recordHealthyUsage(usage float64, elapsed time.Duration) {

@@ -19,8 +19,6 @@ const (
 	// shareExponent spares light flows: one with half the heaviest flow's share is shed only above
 	// 2^shareExponent times the target delay. In equilibrium all shed flows have equal shares.
 	shareExponent = 5
-	// lightShareRatio is the share, relative to the heaviest flow's, below which a flow counts as spared.
-	lightShareRatio = 0.5
 	// shedShareBonus overstates the share of a flow that is already shed, so that a random peak of a
 	// quiet flow does not make it the heaviest.
 	shedShareBonus = 0.5

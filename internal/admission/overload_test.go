@@ -50,6 +50,24 @@ func TestBurstOfExpensiveCallsIsHeldAtTheTarget(t *testing.T) {
 	}
 }
 
+func TestActionDelayAppliesOnlyWhileNoFlowIsSpared(t *testing.T) {
+	t.Parallel()
+	measureP99 := func(actionDelay time.Duration, streams ...stream) time.Duration {
+		m := newModel(Config{TargetDelay: 500 * time.Microsecond, ActionDelay: actionDelay}, 1)
+		m.run(2*time.Second, streams...)
+		return m.run(4*time.Second, streams...)[0].computeP99()
+	}
+	const actionDelay = stageCount * 4 * time.Millisecond
+	bursting, quiet := stream{tenant: "bursting", load: 4}, stream{tenant: "quiet", load: 0.15}
+	if relaxed, strict := measureP99(actionDelay, bursting), measureP99(0, bursting); relaxed < actionDelay || relaxed < strict*3/2 {
+		t.Errorf("one tenant: p99=%s, expected at least %s and well above %s", relaxed, actionDelay, strict)
+	}
+	streams := []stream{quiet, {tenant: "quiet-2", load: 0.15}, bursting}
+	if relaxed, strict := measureP99(actionDelay, streams...), measureP99(0, streams...); relaxed > strict*5/4 {
+		t.Errorf("quiet tenant: p99=%s, expected about %s", relaxed, strict)
+	}
+}
+
 // The control arm: it shows that the model collapses without the controller.
 func TestBurstCollapsesWhenDisabled(t *testing.T) {
 	t.Parallel()

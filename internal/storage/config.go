@@ -90,7 +90,7 @@ func (c Config) withDefaults() (Config, error) {
 	// Admission measures one of the several waits of a request: for a worker, for the peer's
 	// confirmation and for the reader of that. See journal/admission.md.
 	c.Admission.TargetDelay = cmp.Or(c.Admission.TargetDelay, 250*time.Microsecond)
-	c.Admission.SharedTargetDelay = cmp.Or(c.Admission.SharedTargetDelay, zzTarget())
+	c.Admission.ActionDelay = cmp.Or(c.Admission.ActionDelay, 10*time.Millisecond)
 	c.Admission.Margin = cmp.Or(c.Admission.Margin, math.Ln2)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.FS == nil {

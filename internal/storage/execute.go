@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -95,7 +96,7 @@ func (n *Node) handleExecute(call *transport.Call) {
 		e.ticket = admission.Ticket{
 			Tenant: request.Tenant, Priority: request.Priority, ActionID: request.ActionId, InProgress: request.ActionInProgress,
 			Calls: len(request.Operations), Bytes: len(call.Payload), Timeout: e.deadline.Sub(now),
-			Partition: request.FindDominantPartition(),
+			Partition: request.FindDominantPartition(), HasWrites: slices.ContainsFunc(request.Operations, (*wire.Operation).IsWrite),
 		}
 		decision := n.admission.Admit(now, e.ticket)
 		if e.admitted, e.shedding = decision.Admitted, decision.Shedding; !e.admitted {

@@ -1,3 +1,0 @@
-package storage
-import ("os";"time")
-func zzTarget() time.Duration { d, _ := time.ParseDuration(os.Getenv("ST")); return d }
