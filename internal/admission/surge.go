@@ -24,6 +24,10 @@ const (
 	surgeExcessTime = 250 * time.Millisecond
 	// surgeOnsetTime is how long after the start of an overload a further flow can join the surge.
 	surgeOnsetTime = 200 * time.Millisecond
+	// maxSteadyExcess is relative to the usual starts in excessTimeConstant.
+	maxSteadyExcess = 0.25
+	// Below minSteadyFraction the usual rate gives no capacity: traffic has just begun, or the node has led no shard.
+	minSteadyFraction = 0.6
 	// minExcessDeviations keeps the Poisson noise of a steady flow from counting as its surge.
 	minExcessDeviations = 4
 )
@@ -36,6 +40,8 @@ type startRate struct {
 	recent, usual float64
 	// excess is a decaying count of the starts beyond the usual rate.
 	excess float64
+	// steadyFraction is the share of the recent healthy time in which isSteady held.
+	steadyFraction float64
 }
 
 func (r *startRate) closeWindow(elapsed time.Duration, isHealthy bool) {
@@ -44,8 +50,19 @@ func (r *startRate) closeWindow(elapsed time.Duration, isHealthy bool) {
 	r.excess = r.excess*math.Exp(-float64(elapsed)/float64(excessTimeConstant)) + (sample-r.usual)*min(elapsed, excessTimeConstant).Seconds()
 	r.recent = updateAverage(r.recent, sample, elapsed, startSmoothing)
 	if isHealthy {
+		steadiness := 0.0
+		if r.isSteady() {
+			steadiness = 1
+		}
+		r.steadyFraction = updateAverage(r.steadyFraction, steadiness, elapsed, healthyUsageSmoothing)
 		r.usual = updateAverage(r.usual, sample, elapsed, healthyUsageSmoothing)
 	}
+}
+
+// isSteady reports whether the usual rate explains the recent starts, and is high enough to tell.
+func (r *startRate) isSteady() bool {
+	usualCount := r.usual * excessTimeConstant.Seconds()
+	return usualCount >= minSurgeStarts && math.Abs(r.excess) < maxSteadyExcess*usualCount
 }
 
 func (r *startRate) isElevated() bool {
@@ -56,7 +73,7 @@ func (r *startRate) isElevated() bool {
 // lets a saturated server exceed the estimated capacity, hence surgeFactor.
 func computeCommonSurgeLevel(total startRate, utilization float64) float64 {
 	capacity := total.usual / min(utilization, 1)
-	if utilization < minSurgeUtilization || capacity <= 0 || total.recent-total.usual < surgeFactor*capacity ||
+	if utilization < minSurgeUtilization || total.steadyFraction < minSteadyFraction || total.recent-total.usual < surgeFactor*capacity ||
 		total.excess < max(2*minSurgeStarts, capacity*surgeExcessTime.Seconds()) {
 		return 0
 	}

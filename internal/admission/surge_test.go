@@ -49,13 +49,27 @@ func TestDelayedStartsAreNoSurge(t *testing.T) {
 		}
 		return level
 	}
-	steady := startRate{recent: usualRate, usual: usualRate}
+	steady := startRate{recent: usualRate, usual: usualRate, steadyFraction: 1}
 	paused := steady
 	for range pause / windowLength {
 		paused.closeWindow(windowLength, true)
 	}
 	if afterPause, withoutPause := catchUp(paused), catchUp(steady); afterPause > 0 || withoutPause <= 0 {
 		t.Errorf("level=%v after a pause and %v without one, expected 0 and above 0", afterPause, withoutPause)
+	}
+}
+
+// A follower is busy with replication. It then gains leaderships, and its first requests.
+func TestFirstTrafficIsNoSurge(t *testing.T) {
+	t.Parallel()
+	for _, earlierLoad := range []float64{0, 0.01} {
+		m := newModel(Config{MinQueuedCalls: 1, EntryDelay: 20 * time.Millisecond}, 1)
+		m.controller.ObserveUtilization(0.5)
+		m.extraDelay = 2 * m.controller.Config().TargetDelay
+		m.run(5*time.Second, stream{load: earlierLoad})
+		if m.run(3*time.Second, stream{load: 0.7}); !m.controller.LastSheddingAt().IsZero() {
+			t.Errorf("earlier_load=%v: the server shed at 70%% of its capacity", earlierLoad)
+		}
 	}
 }
 

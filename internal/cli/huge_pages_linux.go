@@ -14,8 +14,8 @@ const (
 	prefaultInterval = 250 * time.Millisecond
 	// minPrefaultHeapBytes keeps an idle node small.
 	minPrefaultHeapBytes = 64 << 20
-	// maxPrefaultMarginBytes has room for the largest memtable, and for as much other growth.
-	maxPrefaultMarginBytes = 256 << 20
+	// maxPrefaultMarginBytes has room for the largest memtable, beyond holes that are too small for it.
+	maxPrefaultMarginBytes = 512 << 20
 )
 
 // adviseHugePages asks for transparent huge pages on the next heapBytes of the heap. Memtable and cache
@@ -63,5 +63,5 @@ func computePrefaultBytes(usedBytes uint64) uint64 {
 	if usedBytes < minPrefaultHeapBytes {
 		return 0
 	}
-	return usedBytes + min(usedBytes, maxPrefaultMarginBytes)
+	return usedBytes + min(2*usedBytes, maxPrefaultMarginBytes)
 }
