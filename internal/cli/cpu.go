@@ -18,6 +18,7 @@ func prepareStorageScheduler() (cpuCount int) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(cpuCount + blockedThreadCount)
 	}
+	go forceCollections(cpuCount)
 	return cpuCount
 }
 
