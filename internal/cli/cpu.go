@@ -18,7 +18,6 @@ func prepareStorageScheduler() (cpuCount int) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(cpuCount + blockedThreadCount)
 	}
-	go forceCollections(cpuCount)
 	return cpuCount
 }
 
