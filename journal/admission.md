@@ -114,8 +114,48 @@ A high gain turns noise into idle time, and a low one drains the first backlog s
 gain is high, and the integral's input capped, only for large errors; the code uses 0.4, 2 and 1 above 1.5. Widening the
 margin for actions in progress from 16 to 64 did not help (0.897 to 0.891 at 10x).
 
+## Third round: writes, the onset and throughput
+
+Traces of the controller every 20 ms showed four faults. The runs had 12 vCPUs of a busy machine, bursts of 10 s, and one run per row.
+
+**A write burst was admitted until actions timed out.** Requests were dequeued at once, and the queue was in front of the replication workers. Moreover a write counts for less than it
+costs, so the admitted usage stayed near that before the burst, and the relief held the target at 5 ms throughout.
+
+| `burst-writes`, each row adding to the one above | Admitted p99 | Refusal p99 | Goodput |
+| --- | --- | --- | --- |
+| Before | 1,991 ms, with thousands of timeouts | 197 to 260 ms | 0.72 to 1.17 |
+| A shard's wait for a worker counts as queue delay | 1,425 and 1,524 ms | 90 ms | 1.3 |
+| Relief by demand, and half of it by usage | 1,466 ms | 114 ms | 1.28 |
+| Relief by demand only: usage times e^level | 1,130 ms, and 300 ms after the first 2 s | 77 ms | 0.96 |
+
+**The onset took 300 to 700 ms.** A saturated node stays at 1 to 3 ms, below the entry threshold, for that long, while new actions start at 8 times the usual rate within 40 ms. That rate
+had been rejected as a signal for all tenants, since the backlog after a pause looks the same. A decaying count of the starts beyond the usual rate tells them apart: a pause first takes from
+it what the backlog then adds.
+
+| With the common surge | Refusal p99 | Admitted p99 |
+| --- | --- | --- |
+| `burst` | 18 to 2.3 ms | 393 to 219 ms |
+| `burst-writes` | 59 to 4.6 ms | 1,065 to 453 ms |
+
+The first version also fired on a restarted node: as a follower it was busy and had no starts, and then it gained leaderships. Shedding lengthens the peer timeout, so the gap after a paused
+leader rose from 240 ms to 1.1 to 1.8 s. The rule now needs about 2 s of steady traffic first. It also ignores single-request actions, where a closed-loop client can multiply its rate harmlessly.
+
+**The 0.25 ms target halved the throughput of an overload** where the processes share CPUs, because short queues make small batches. The old relief had hidden that by accident.
+
+| Target while no tenant is spared | `flat` at 7,000 actions/s, calls/s | `burst` goodput and refusal p99 | `burst-writes` admitted p99 |
+| --- | --- | --- | --- |
+| 0.25 ms | 248,000 | 1.42, 1.1 ms (capacity 500) | |
+| 0.5 ms | 412,000 | 1.14, 3.8 ms (600) | 1,106 ms |
+| 0.75 ms | 461,000 | 1.35, 3.3 ms (600) | 1,294 ms |
+| 1 ms | 527,000 | 2.70, 11 ms (500) | |
+| 2 ms | | 2.78, 46 ms (500) | |
+| 10 ms over the action's stages (chosen) | 929,000 | 1.52, 2.4 ms (550) | 971 ms |
+
+No single value suits both 3 and 12 stages. Commit 4dff13e has the fixed target, and the next commit to that package replaces it. The last row ran while the machine was less busy, which is part of its gain.
+The strict target still applies while light tenants have a quarter of the usage, since their latency is what it buys.
+
 ### What remains
 
-The first half second. Everything is admitted until the queue has stood for 50 ms, and those actions then share the
-servers with everyone for 12 stages. It sets the p99 of refusals and of quiet tenants. Entering sooner was not tried,
-because shares need about 100 ms to show which tenant is bursting; a share of new actions would show it sooner.
+- A node whose hypervisor took half of its CPUs queued requests in the network. The gateways' median round trip over three nodes did not show it, and goodput fell to 5% with almost no shedding
+  ([large-data.md](large-data.md)). The round trip should be judged per node.
+- Tenants share the queues, so a quiet tenant's p99 depends on the target alone.

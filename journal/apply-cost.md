@@ -82,7 +82,7 @@ On data larger than memory this should also save two of three disk reads for suc
 The saturated profiles had 0.5 s in one call of `newMemTable`. Pebble allocates 128 MiB while it blocks commits, Go zeroes it, and this VM's host maps each page on
 first use. All replicas fill their memtables together. Pebble recycles a memtable later, so it happens in a node's first minutes of writes.
 
-Go skips the zeroing only if every page of the allocation is unused or released, which depends on the garbage next to it. Instead, a node whose heap exceeds 64 MiB keeps up to 256 MiB
+Go skips the zeroing only if every page of the allocation is unused or released, which depends on the garbage next to it. Instead, a node whose heap exceeds 64 MiB keeps a margin
 beyond it resident, within its cache size. `chat` at 500 actions/s, three runs each:
 
 | ms | Without | With |

@@ -36,7 +36,30 @@ Commit 5d2569b has the priority variants, and d30a58c removes them.
 - A storage node has two more scheduler slots than CPUs. A thread in `fdatasync` keeps its slot for a while: under overload two CPUs were 80% busy
   with two slots, and 90% with four.
 
+## Slow periods that pacing does not explain
+
+Each run logged every collection, beside a probe that timed an fsync and a sleep every 5 ms.
+
+**Stalls of 500 to 1,100 ms** stopped the writes of all three nodes at the same second of most runs. They looked like the disk, and deleting files
+on a file system with `discard` was the guess. But the probe saw nothing, and deleting 64 MiB delays an fsync by only 14 ms. The cause was the allocation of a
+memtable in the region that has huge pages; [apply-cost.md](apply-cost.md) has the fix. Its margin grew from 256 to 512 MiB after one more stall of 436 ms.
+
+**Collections** are the rest. A storage heap has only 3.5 MB to scan, but at about 300 ns per object, because each is a cache miss. Pebble's block cache
+adds three objects per block, so marking grows from 15 to 50 ms as the cache fills. `burst-none` on 32 idle vCPUs, one run each; the figures are the median and the
+90th percentile of the action p99 in 250 ms intervals, in ms:
+
+| Variant | Marking | Intervals without a collection | With one on a storage node |
+| --- | --- | --- | --- |
+| Default | 26, 36 | 29, 37 | 47, 66 |
+| Forced early, so that no goroutine assists | 22, 33 | 30, 39 | 45, 70 |
+| That, without the two spare scheduler slots meanwhile | 29, 45 | 30, 37 | 58, 88 |
+| Forced early, `GOEXPERIMENT=nogreenteagc` | 24, 40 | 28, 38 | 47, 65 |
+| Forced early, built with cgo | 12, 18 | 29, 38 | 38, 49 |
+
+Commit 968ce79 has the forced collections, and eaf5a80 removes them. Only cgo helps, because Pebble then keeps its blocks outside the heap. Releases stay
+static. Instead blocks are 16 KiB, not 8, which halves their objects. On a busy machine 32 KiB blocks cut the longest marking from 53 to 36 ms, but they would
+quadruple the decompression of an uncached point read. The effect of 16 KiB on such reads is not measured.
+
 ## What remains
 
-Garbage collection. Marking costs 30 to 45 ms of CPU although the heap has only about 65,000 objects, and it occupies every slot. The Raft
-log's entry cache had held most of the objects, and is now bounded by count. With cgo, Pebble's memory would be outside the heap.
+Marking grows with the block cache, so a cache of tens of GiB needs a build with cgo, or an allocator for Pebble outside the heap.
