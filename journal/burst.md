@@ -140,7 +140,7 @@ they do not prove the change. The cause of the 40 elections in `burst-5m` was no
   only 3.3 and recovered in 17 s. `--rate 750` gave the 12.6 above.
 - Commit e274d65 has the pacing experiment, and 62b04ea removes it.
 - Recovery in the full-length run on 32 cores missed 2 s, and the cause was not found. Compactions after the burst are a guess.
-- Refusal p99 and the quiet tenants' p99 are set by the burst's first second; see [admission.md](admission.md#what-remains).
+- Refusal p99 and the quiet tenants' p99 are set by the burst's first second; see [admission.md](admission.md#third-round-writes-the-onset-and-throughput).
 - In a write burst the level oscillates with a period of about 2 s. The wait for a proposal shows the backlog late.
 - With 300 writes per action, goodput is 0.05 to 0.34, and refusals at the baseline load can return 20 to 35 s after the burst.
   An earlier controller, with the geometric mean as its signal, had 99 elections there.

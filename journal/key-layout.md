@@ -63,13 +63,13 @@ a scan over 12,288 such tombstones loads 5,766 of 226,300 bytes. The first test 
 | Variant | Get, 1 GiB cache | Get, 64 MiB cache | Scan, 1 GiB | Scan, 64 MiB |
 | --- | --- | --- | --- | --- |
 | 4 KiB blocks | 6.1–7.0 | 8.3–11.3 | 34–51 | 56–67 |
-| 8 KiB (chosen) | 5.0–6.0 | 7.3–8.6 | 24–35 | 45–58 |
+| 8 KiB (first choice) | 5.0–6.0 | 7.3–8.6 | 24–35 | 45–58 |
 | 32 KiB | 2.7–6.0 | 8.7–10.7 | 22–27 | 82–104 |
 | 8 KiB, values from 512 B in blob files | 3.1–4.0 | 7.2–9.3 | 29–34 | 56–70 |
 
 Those runs lasted 0.7 s and suggested a large gain from bigger blocks when cached. It did not hold up in two runs of 4 s: 3.1–3.4 µs
 for 8 KiB, 3.0 for 16 KiB, 2.9–3.0 for 32 KiB, 3.3 with row-oriented blocks and 3.0–3.3 without read sampling. Production data does
-not fit in the cache, where 8 KiB was best.
+not fit in the cache, where 8 KiB was best. Blocks later became 16 KiB for the garbage collector; see [pacing.md](pacing.md).
 
 Value separation was expected to cut write cost. For 960,000 puts of 1 KB the process used 36–42 s of CPU without it and 34–37 s with
 it, and Pebble reported a write amplification of 2.9–3.3 against 3.6–3.8. That is no clear gain, so it is off. The store was only

@@ -58,7 +58,7 @@ adds three objects per block, so marking grows from 15 to 50 ms as the cache fil
 
 Commit 968ce79 has the forced collections, and eaf5a80 removes them. Only cgo helps, because Pebble then keeps its blocks outside the heap. Releases stay
 static. Instead blocks are 16 KiB, not 8, which halves their objects. On a busy machine 32 KiB blocks cut the longest marking from 53 to 36 ms, but they would
-quadruple the decompression of an uncached point read. The effect of 16 KiB on such reads is not measured.
+quadruple the decompression of an uncached point read. Such a get cost 7 to 9 µs at 8 KiB and 9 to 11 µs at 32 KiB ([key-layout.md](key-layout.md)); 16 KiB was not measured.
 
 ## What remains
 
