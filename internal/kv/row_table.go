@@ -20,11 +20,12 @@ const (
 	positionMask = 1<<positionBits - 1
 	// An entry is three 16-bit lengths (key, value, value capacity), the key and the value.
 	entryHeaderBytes = 6
+	maxEntryKeyBytes = 1<<16 - 1
 )
 
 // A rowTable maps keys to values and evicts the oldest entries. It holds no pointer per entry, and a
-// lookup reads one cache line of the index before the entry itself (journal/row-cache.md). Keys and
-// values must be shorter than 64 KiB.
+// lookup reads one cache line of the index before the entry itself (journal/row-cache.md). Values
+// must be shorter than 64 KiB, and a key above maxEntryKeyBytes is never stored.
 type rowTable struct {
 	segments []rowTableSegment
 	// ringBytes and setCount are the sizes of each segment.
@@ -97,7 +98,7 @@ func (t *rowTable) setValue(key, header, body []byte, mayAdd bool) {
 	hash, valueBytes := xxhash.Sum64(key), len(header)+len(body)
 	segment, slot, entry := t.lockEntry(key, hash)
 	defer segment.mutex.Unlock()
-	if slot == nil && !mayAdd {
+	if slot == nil && (!mayAdd || len(key) > maxEntryKeyBytes) {
 		return
 	}
 	if slot == nil || valueBytes > int(binary.LittleEndian.Uint16(entry[4:])) {

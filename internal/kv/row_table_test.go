@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"testing"
+
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // The table may forget any key, but must return no value other than the latest. The ring wraps many
@@ -44,5 +47,14 @@ func TestRowTableReturnsOnlyLatestValues(t *testing.T) {
 		if ringBytes := len(table.segments[0].ring); hitCount < 10_000 || evictionCount < 10_000 || ringBytes > minRowSegmentBytes {
 			t.Fatalf("hit_count=%d, eviction_count=%d, ring_bytes=%d; expected 10,000 of each within the capacity", hitCount, evictionCount, ringBytes)
 		}
+	}
+}
+
+// Only gateways check key sizes. A write that panics here would do so on every replica, at every replay.
+func TestKeyLargerThanRowTableSegmentIsServed(t *testing.T) {
+	f, sortKey := newFixture(t), strings.Repeat("k", 4*minRowSegmentBytes)
+	requireCode(t, f.apply(newIncrement(sortKey))[0], wire.CodeOK)
+	if result := f.read(newOperation(wire.OpGet, "user", sortKey)); string(result.Value) != "1" {
+		t.Fatalf("get returned code=%s and value=%q, expected 1", result.Code.Name(), result.Value)
 	}
 }
