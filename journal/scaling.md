@@ -201,5 +201,35 @@ Refusing as soon as a replica names an unreachable leader was rejected too, beca
 Half the fleet (60 storage nodes, 200 gateways, 4,000 clients) loaded 1 million keys on 6 cores that other work shared. The CPUs limited it to about 18,000 keys/s, with no stall, no
 handover and about one false suspicion of a peer per second. A longer memory of starvation would remove those, but it would also slow the failover after a pause, so it was not changed.
 
+On all 32 cores the whole fleet then connected and preloaded in 5.6 s, with no election. The earlier attempts had 20 cores and other work on them, so that run does not show which change was needed.
+The smaller subset has a cost at very low rates, because an action's frames go to fewer gateways: in the model at 600 gateways and 480 actions/s, the worst 5 s window's ratio is 2.8 against 2.4.
+Those windows are far below 200 frames per gateway. The 870 machines measured 1.4 to 1.6 over 15 s, so the margin to 2 at that rate may now be thinner; it was not measured.
+
 **A gateway's resident set** was 23 MiB of executable and 8 MiB of its own. One call, cobra's `SetVersionTemplate`, linked `text/template`. Its lookup of methods by name
 makes the linker keep every exported method of every package. Without it the executable's code and constants shrank from 32.0 to 26.3 MB, and its resident pages from 23.1 to 20.3 MB.
+With 120 storage nodes a gateway fell from 36 to 28 MiB, and has 33 with TLS. Each storage connection still holds two goroutines, with about 12 KB of stack each.
+
+## The drill on 150 machines
+
+The ratio after the zone returned was 1.28, with broken links added on purpose, and no action failed. Returning gateways now get their clients within seconds, and that has a price: about 7,000 handshakes at
+once. The generators' lag rose to 180 ms and p99 to 3.5 s for 5 s. Spreading the resampling over a few seconds per client was not tried.
+
+A first merge lacked one generator's file, which was written seconds after the others, and reported 75 violations: reads of that generator's writes. A missing history now makes the check undecided.
+
+## Nagle's algorithm between gateways and storage
+
+At 48 nodes a gateway sends about 30 frames a second to each, so nothing waits to be batched. Nagle's algorithm holds a frame only while an earlier one is unacknowledged, so it batches more as
+the network's queue grows. The experiment was one `SetNoDelay(false)` on the connections that a gateway dials, alternating with the normal build on the same machines.
+
+| Storage nodes, gateways | Capacity | With Nagle | Highest goodput | With Nagle |
+| --- | --- | --- | --- | --- |
+| 3, 1 | 93, 93 | 120, 150 or more | 116, 110 | 146, 147 |
+| 48, 16 | 384 | 384 | 517 | 522 |
+| 3, 3 | 320, 280 | 320, 350 or more | 339, 286 | 407, 358 |
+| 48, 48 | 1,152, 798 | 912, 1,008 | 1,152, 1,170 | 1,630, 1,467 |
+
+It raises the goodput under overload by 20 to 40% in three of the four shapes, but not the capacity at 48 nodes, so the share kept does not improve. It was not adopted as it is: a frame can wait for a delayed
+acknowledgement, and the median at low load was higher in several runs. Enabling it only while admission sees a network queue is the next thing to try.
+
+The share kept fell from 33% to 26% because the small cluster became faster. With 3 nodes, batching cuts the confirmation rounds per action from 27 to 4 as load rises; with 48, from 51 only to 32.
+On a network whose cost is per packet, 70% needs fewer nodes per stage, which means serving shared keys without asking their leaders. That conflicts with linearizable reads without clocks.
