@@ -198,7 +198,7 @@ Refusing as soon as a replica names an unreachable leader was rejected too, beca
 | Step-downs under starvation | None beyond the stall timeout that grows with load | See below |
 | The preload | None. It is closed-loop with 4 batches per generator and backs off to 1 s | |
 
-Half the fleet (60 storage nodes, 200 gateways, 4,000 clients) loaded 1 million keys on 6 cores that other work shared. The CPUs limited it to about 18,000 keys/s, with no stall, no
+Half the fleet (60 storage nodes, 200 gateways, 4,000 clients) was given 1 million keys to load in 50 s, on 6 cores that other work shared. It did not finish: the CPUs limited it to about 18,000 keys/s, with no stall, no
 handover and about one false suspicion of a peer per second. A longer memory of starvation would remove those, but it would also slow the failover after a pause, so it was not changed.
 
 On all 32 cores the whole fleet then connected and preloaded in 5.6 s, with no election. The earlier attempts had 20 cores and other work on them, so that run does not show which change was needed.
@@ -211,7 +211,7 @@ With 120 storage nodes a gateway fell from 36 to 28 MiB, and has 33 with TLS. Ea
 
 ## The drill on 150 machines
 
-The ratio after the zone returned was 1.28, with broken links added on purpose, and no action failed. Returning gateways now get their clients within seconds, and that has a price: about 7,000 handshakes at
+The ratio after the zone returned was 1.28, with broken links added on purpose, and no action failed. Returning gateways now get their clients within seconds, and that has a price: by count about 7,000 handshakes at
 once. The generators' lag rose to 180 ms and p99 to 3.5 s for 5 s. Spreading the resampling over a few seconds per client was not tried.
 
 A first merge lacked one generator's file, which was written seconds after the others, and reported 75 violations: reads of that generator's writes. A missing history now makes the check undecided.
