@@ -24,7 +24,6 @@ type Batch struct {
 	view        view
 	cacheUpdate cacheUpdate
 	memory      *batchMemory
-	previous    previousRows
 	// ttlStartMs is the time at which the TTLs of the current command start.
 	ttlStartMs uint64
 	// childStates are those of the shards that the batch splits off.
@@ -80,7 +79,6 @@ func (b *Batch) Apply(index, term uint64, command *wire.Command, needResults boo
 	defer b.shard.store.release()
 	b.advanceTime(command.TimeMs)
 	b.ttlStartMs = max(b.state.TimeMs, command.TtlStartMs)
-	b.loadPreviousRows(command)
 	results, err := b.applyRequests(command.Requests, needResults)
 	if err = b.view.closeIterator(err); err != nil {
 		return nil, fmt.Errorf("apply index=%d to shard_id=%d: %w", index, b.state.Shard.ShardId, err)
@@ -107,7 +105,6 @@ func (b *Batch) applyRequests(requests []*wire.Request, needResults bool) (resul
 		budget := responseBudget{remainingBytes: request.ResponseBudget()}
 		redisBudgetBytes := request.ResponseBudget()
 		for operationIndex, operation := range request.Operations {
-			b.previous.advance(operation)
 			var result *wire.Result
 			switch {
 			case operation.Type == wire.OpRedisWrite:
@@ -128,24 +125,19 @@ func (b *Batch) applyRequests(requests []*wire.Request, needResults bool) (resul
 	return results, nil
 }
 
-// getRow is view.getRow through the row cache.
+// getRow is view.getRow through the row cache. Only this batch can change the shard, so any
+// iterator is current.
 func (b *Batch) getRow(key []byte) (row, error) {
 	if pending, found := b.view.pendingRows.getRow(key); found {
 		return pending, nil
 	}
-	return b.shard.getCommittedRow(&b.view, key)
-}
-
-// getCommittedRow must be called on the apply goroutine. Nothing else can change the shard, so any
-// iterator is current.
-func (sh *Shard) getCommittedRow(v *view, key []byte) (row, error) {
-	stored, epoch, found := sh.cache.get(key, &sh.applyBuffers)
+	stored, epoch, found := b.shard.cache.get(key, &b.shard.applyBuffers)
 	if found {
 		return stored, nil
 	}
-	stored, err := v.getRow(key)
+	stored, err := b.view.getRow(key)
 	if err == nil {
-		sh.cache.fill(key, stored, epoch, &sh.applyBuffers)
+		b.shard.cache.fill(key, stored, epoch, &b.shard.applyBuffers)
 	}
 	return stored, err
 }

@@ -61,8 +61,8 @@ func (b *Batch) applySingleMutation(target partition, operation *wire.Operation)
 func (b *Batch) applyRowMutation(key []byte, operation *wire.Operation) (*wire.Result, error) {
 	options := operation.Options
 	var previous row
-	if needsPreviousRow(operation) {
-		stored, err := b.getPreviousRow(key, operation)
+	if operation.Type != wire.OpPut || options.GetIfVersion() != 0 || options.GetIfAbsent() || options.GetIfPresent() {
+		stored, err := b.getRow(key)
 		if err != nil {
 			return nil, err
 		}

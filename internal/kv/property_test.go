@@ -42,8 +42,6 @@ type propertyState struct {
 	model            *model
 	// log holds the command of index i at i-1.
 	log []*wire.Command
-	// proposed holds the commands that follow log.
-	proposed []*wire.Command
 	// identifiedWrites holds the earlier writes with a request ID, for retries and lookups.
 	identifiedWrites []*wire.Operation
 }
@@ -149,16 +147,9 @@ func (s *propertyState) drawCommand(t *rapid.T) *wire.Command {
 }
 
 func (s *propertyState) applyBatch(t *rapid.T) {
-	// A command can be proposed before the batches of earlier ones have committed.
-	for range rapid.IntRange(1, 3).Draw(t, "proposal_count") {
-		command := s.drawCommand(t)
-		requireNoError(t, s.leader.shard.AttachPreviousRows(command))
-		s.proposed = append(s.proposed, command)
-	}
 	batch := s.leader.shard.NewBatch()
-	for range rapid.IntRange(1, len(s.proposed)).Draw(t, "command_count") {
-		command := s.proposed[0]
-		s.proposed = s.proposed[1:]
+	for range rapid.IntRange(1, 3).Draw(t, "command_count") {
+		command := s.drawCommand(t)
 		s.log = append(s.log, command)
 		results, err := batch.Apply(uint64(len(s.log)), 1, command, true)
 		requireNoError(t, err)

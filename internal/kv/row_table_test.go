@@ -58,3 +58,7 @@ func TestKeyLargerThanRowTableSegmentIsServed(t *testing.T) {
 		t.Fatalf("get returned code=%s and value=%q, expected 1", result.Code.Name(), result.Value)
 	}
 }
+
+func newIncrement(sortKey string) *wire.Operation {
+	return withOptions(newOperation(wire.OpIncrement, "user", sortKey), &wire.OperationOptions{Delta: 1})
+}

@@ -135,8 +135,6 @@ func setsTTL(operations []*wire.Operation) bool {
 }
 
 func (r *replica) propose(current *leadership, next *proposal) {
-	// The rows are optional, and applying the command repeats a read that fails.
-	_ = r.shard.Load().AttachPreviousRows(next.command)
 	if !r.setProposalTime(current, next) {
 		return
 	}

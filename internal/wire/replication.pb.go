@@ -345,13 +345,9 @@ type Command struct {
 	Requests        []*Request `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`
 	ComputeChecksum bool       `protobuf:"varint,4,opt,name=compute_checksum,json=computeChecksum,proto3" json:"compute_checksum,omitempty"`
 	// The TTLs of this command start at this time, or at replicated time if that is later.
-	TtlStartMs uint64 `protobuf:"varint,5,opt,name=ttl_start_ms,json=ttlStartMs,proto3" json:"ttl_start_ms,omitempty"`
-	// The rows that the writes depend on, as the proposer read them at previous_rows_index. They save the
-	// followers a read and change no result; see internal/kv/previous_rows.go.
-	PreviousRows      []byte `protobuf:"bytes,6,opt,name=previous_rows,json=previousRows,proto3" json:"previous_rows,omitempty"`
-	PreviousRowsIndex uint64 `protobuf:"varint,7,opt,name=previous_rows_index,json=previousRowsIndex,proto3" json:"previous_rows_index,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	TtlStartMs    uint64 `protobuf:"varint,5,opt,name=ttl_start_ms,json=ttlStartMs,proto3" json:"ttl_start_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -408,20 +404,6 @@ func (x *Command) GetComputeChecksum() bool {
 func (x *Command) GetTtlStartMs() uint64 {
 	if x != nil {
 		return x.TtlStartMs
-	}
-	return 0
-}
-
-func (x *Command) GetPreviousRows() []byte {
-	if x != nil {
-		return x.PreviousRows
-	}
-	return nil
-}
-
-func (x *Command) GetPreviousRowsIndex() uint64 {
-	if x != nil {
-		return x.PreviousRowsIndex
 	}
 	return 0
 }
@@ -1465,15 +1447,13 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x120\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12&\n" +
-	"\x05floor\x18\x04 \x01(\v2\x10.kvgate.v1.FloorR\x05floor\"\xf4\x01\n" +
+	"\x05floor\x18\x04 \x01(\v2\x10.kvgate.v1.FloorR\x05floor\"\x9f\x01\n" +
 	"\aCommand\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12.\n" +
 	"\brequests\x18\x03 \x03(\v2\x12.kvgate.v1.RequestR\brequests\x12)\n" +
 	"\x10compute_checksum\x18\x04 \x01(\bR\x0fcomputeChecksum\x12 \n" +
 	"\fttl_start_ms\x18\x05 \x01(\x04R\n" +
-	"ttlStartMs\x12#\n" +
-	"\rprevious_rows\x18\x06 \x01(\fR\fpreviousRows\x12.\n" +
-	"\x13previous_rows_index\x18\a \x01(\x04R\x11previousRowsIndex\"\xad\x01\n" +
+	"ttlStartMs\"\xad\x01\n" +
 	"\x13ConfigurationChange\x122\n" +
 	"\x15expected_config_index\x18\x02 \x01(\x04R\x13expectedConfigIndex\x120\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x120\n" +

@@ -118,18 +118,12 @@ func (m *Command) CloneVT() *Command {
 	r.TimeMs = m.TimeMs
 	r.ComputeChecksum = m.ComputeChecksum
 	r.TtlStartMs = m.TtlStartMs
-	r.PreviousRowsIndex = m.PreviousRowsIndex
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Requests = tmpContainer
-	}
-	if rhs := m.PreviousRows; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.PreviousRows = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -625,12 +619,6 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.TtlStartMs != that.TtlStartMs {
-		return false
-	}
-	if string(this.PreviousRows) != string(that.PreviousRows) {
-		return false
-	}
-	if this.PreviousRowsIndex != that.PreviousRowsIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1409,18 +1397,6 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.PreviousRowsIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousRowsIndex))
-		i--
-		dAtA[i] = 0x38
-	}
-	if len(m.PreviousRows) > 0 {
-		i -= len(m.PreviousRows)
-		copy(dAtA[i:], m.PreviousRows)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PreviousRows)))
-		i--
-		dAtA[i] = 0x32
 	}
 	if m.TtlStartMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TtlStartMs))
@@ -2541,13 +2517,6 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.TtlStartMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TtlStartMs))
-	}
-	l = len(m.PreviousRows)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.PreviousRowsIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousRowsIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3681,59 +3650,6 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TtlStartMs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PreviousRows", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.PreviousRows = append(m.PreviousRows[:0], dAtA[iNdEx:postIndex]...)
-			if m.PreviousRows == nil {
-				m.PreviousRows = []byte{}
-			}
-			iNdEx = postIndex
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PreviousRowsIndex", wireType)
-			}
-			m.PreviousRowsIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PreviousRowsIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6930,56 +6846,6 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TtlStartMs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PreviousRows", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.PreviousRows = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PreviousRowsIndex", wireType)
-			}
-			m.PreviousRowsIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PreviousRowsIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -66,7 +66,7 @@ var (
 		{"keep_stale_row_in_cached_partition", []history.Promise{history.PromiseLinearizability}, []substitution{
 			{"internal/kv/partition_cache.go", "slot.rows.setRow(rowKey[len(slot.prefix):], changed)", ""},
 			// Writes bypass the cache, or the replicas' checksums would end the run before its history is checked.
-			{"internal/kv/batch.go", "sh.cache.get(key, &sh.applyBuffers)", "row{}, uint64(noCacheFill), false"},
+			{"internal/kv/batch.go", "b.shard.cache.get(key, &b.shard.applyBuffers)", "row{}, uint64(noCacheFill), false"},
 		}},
 		{"skip_record_of_redis_write", []history.Promise{history.PromiseAtMostOnce}, []substitution{{
 			"internal/kv/request.go", "digest := computeDigest(operation)",
