@@ -30,7 +30,7 @@ type gcPolicy struct {
 var (
 	gatewayGCPolicy = gcPolicy{maxHeadroomBytes: 80 << 20, minPercent: 100, maxPercent: 2000, memoryLimitBytes: 176 << 20, releasesIdleMemory: true}
 	// Without cgo the block cache is on the Go heap, and GOGC=100 would double its cost.
-	storageGCPolicy = gcPolicy{maxHeadroomBytes: 256 << 20, minPercent: 50, maxPercent: 400}
+	storageGCPolicy = gcPolicy{maxHeadroomBytes: 256 << 20, minPercent: 12, maxPercent: 400}
 )
 
 const (
