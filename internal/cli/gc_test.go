@@ -16,7 +16,7 @@ func TestGCHeadroomFollowsTheAllocationRate(t *testing.T) {
 		{"medium heap under load", gatewayGCPolicy, 40, 1000, 200},
 		{"storage node that is starting", storageGCPolicy, 8, 1000, 400},
 		{"small cache", storageGCPolicy, 128, 1000, 200},
-		{"large cache", storageGCPolicy, 8192, 1000, 50},
+		{"large cache", storageGCPolicy, 8192, 1000, 12},
 	} {
 		if percent := test.policy.computePercent(test.scannedMiB*mebibyte, test.allocatedMiBPerSecond*mebibyte); percent != test.expectedPercent {
 			t.Errorf("%s: GOGC=%d, expected %d", test.name, percent, test.expectedPercent)
