@@ -81,7 +81,7 @@ func newPebbleOptions(options Options, health *health, pacer *pacer, scheduler *
 		// A fixed version, because a newer one is irreversible and would prevent a rollback.
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
-		CacheSize:                   options.CacheBytes - getRowCacheBytes(options.CacheBytes) - getPartitionCacheBytes(options.CacheBytes),
+		Cache:                       pressure.blocks.cache,
 		MemTableSize:                uint64(memTableBytes),
 		MemTableStopWritesThreshold: unreachableThreshold,
 		L0StopWritesThreshold:       unreachableThreshold,
@@ -95,7 +95,10 @@ func newPebbleOptions(options Options, health *health, pacer *pacer, scheduler *
 		EventListener: &pebble.EventListener{
 			BackgroundError: health.handleBackgroundError,
 			DataCorruption:  health.handleCorruption,
-			FlushBegin:      func(pebble.FlushInfo) { pacer.recordFlushStart() },
+			FlushBegin: func(pebble.FlushInfo) {
+				pacer.recordFlushStart()
+				pressure.requestSample()
+			},
 			FlushEnd: func(pebble.FlushInfo) {
 				pacer.recordFlushEnd()
 				pressure.requestSample()
@@ -106,7 +109,6 @@ func newPebbleOptions(options Options, health *health, pacer *pacer, scheduler *
 	}
 	// Later levels inherit these settings, and double the file size.
 	pebbleOptions.TargetFileSizes[0] = memTableBytes / 8
-	// Each cached block is three objects for the garbage collector to mark; see journal/pacing.md.
 	pebbleOptions.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, IndexBlockSize: 64 << 10, FilterPolicy: bloom.FilterPolicy(10)}
 	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	// A long scan, such as a snapshot's, reads at most 256 KiB ahead. By default it would switch to the kernel's
