@@ -54,8 +54,8 @@ func (p *pacer) countMemTablesSince(mark *atomic.Int64) float64 {
 	return float64(p.committedBytes.Load()-mark.Load()) / float64(p.pressure.memTableBytes)
 }
 
-// SetOverloaded tells the store whether its node sheds load. Flushes and compactions then take their
-// share of the CPUs, instead of only idle time, so that the overload leaves no backlog.
+// SetOverloaded tells the store whether its node or a peer sheds load. Flushes and compactions then take
+// their share of the CPUs, instead of only idle time, so that the overload leaves no backlog.
 func (s *Store) SetOverloaded(isOverloaded bool) {
 	s.pacer.isOverloaded.Store(isOverloaded)
 	if isOverloaded {

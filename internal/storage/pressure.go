@@ -21,6 +21,9 @@ const (
 	transferMemory = 3 * time.Second
 	// overloadMemory bridges the periods in which an overloaded node sheds nothing.
 	overloadMemory = 2 * time.Second
+	// sustainedOverloadAge is how long peers must be overloaded before this node compacts as if it were too.
+	// A shorter burst leaves little backlog, and its recovery is not delayed by the peers' overloadMemory.
+	sustainedOverloadAge = 30 * time.Second
 
 	// A disk is also slow if its fsyncs are older than slowSyncAge for most of the time while those of
 	// most peers are not. A leader applies an entry only after its own fsync.
@@ -55,6 +58,8 @@ type pressureHistory struct {
 	// pressureFreeAt is the latest tick without write pressure.
 	pressureFreeAt, backlogUntil     time.Duration
 	uncongestedAt, transferringUntil time.Duration
+	// peerOverloadFreeAt is the latest tick at which no live peer was overloaded.
+	peerOverloadFreeAt time.Duration
 }
 
 // samplePressure runs once per tick.
@@ -78,7 +83,8 @@ func (n *Node) samplePressure() {
 	}
 	sheddingAge := time.Since(n.admission.LastSheddingAt())
 	history.overloaded.Store(now < n.stall.starvedUntil || sheddingAge < overloadMemory)
-	n.store.SetOverloaded(sheddingAge < admission.RetryAfter)
+	hasSustainedPeerOverload := history.recordPeerOverload(now, n.hasOverloadedPeer())
+	n.store.SetOverloaded(sheddingAge < admission.RetryAfter || hasSustainedPeerOverload)
 	if n.store.HasBacklog() {
 		n.admission.ObserveBacklog(time.Now())
 		history.backlogUntil = now + slowDiskMemory
@@ -89,6 +95,25 @@ func (n *Node) samplePressure() {
 		n.tickAllReplicas()
 		n.logger.Warn("disk speed changed", "slow", slow)
 	}
+}
+
+// recordPeerOverload reports whether some peer has been overloaded at every tick for sustainedOverloadAge.
+// The peers' shedding can keep this node's queue short, although it applies the same writes as they do.
+// If its compactions then used only idle time, their backlog would outlast the overload (journal/large-data.md).
+func (h *pressureHistory) recordPeerOverload(now time.Duration, hasOverloadedPeer bool) bool {
+	if !hasOverloadedPeer {
+		h.peerOverloadFreeAt = now
+	}
+	return now-h.peerOverloadFreeAt >= sustainedOverloadAge
+}
+
+func (n *Node) hasOverloadedPeer() bool {
+	for _, remote := range n.peers.load() {
+		if state := remote.state.Load(); state.live && state.overloaded {
+			return true
+		}
+	}
+	return false
 }
 
 func (n *Node) sampleUtilization(now time.Duration) {
