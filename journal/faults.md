@@ -141,3 +141,37 @@ Seeds 606 to 610 had run for about a minute on ff81059, with no failure, when th
 
 The simulation at 403b806, seeds 600001 to 610000, had no failure in 21,600,592 checked operations. Its recovery time was
 0.25 s at the median, 2.0 s at p99 and 10.5 s at most (seed 607761, not analyzed).
+
+## The fifth campaign
+
+This followed the work on apply, the caches, buffer pooling, the Raft log and admission. Each `faults` run had 5 vCPUs of an 8-vCPU machine,
+mostly beside the simulation or other tests. No run failed.
+
+| Seed | Commit | Faults | Checked operations | Slowest service resume | Slowest replication restore |
+| --- | --- | --- | --- | --- | --- |
+| 701 | 8a6e56f | 90 | 1,054,440 | 2,344 ms | 4.0 s |
+| 702, TLS | 8a6e56f | 95 | 1,059,452 | 1,759 ms | 4.9 s |
+| 703 | 8a6e56f | 93 | 1,063,339 | 1,674 ms | 4.1 s |
+| 704 | 8a6e56f | 81 | 1,054,018 | 1,674 ms | 4.8 s |
+| 705, TLS | 8a6e56f | 83 | 1,061,765 | 1,459 ms | 5.5 s |
+| 706 | b386904 | 96 | 1,069,619 | 1,612 ms | 4.0 s |
+| 707, TLS | b386904 | 82 | 1,055,176 | 1,595 ms | 4.2 s |
+| 708 | b386904 | 101 | 1,059,645 | 1,501 ms | 6.0 s |
+| 709 | b386904 | 112 | 1,058,467 | 1,743 ms | 6.5 s |
+
+| Simulation seeds | Commit | Checked operations | Recovery: median, p99, maximum |
+| --- | --- | --- | --- |
+| 10,000 from 800001 | 8a6e56f | 21,517,203 | 0.25, 1.7, 9.5 s (seed 800800, not analyzed) |
+| 3,616 from 820001 | 8a6e56f | 7,817,852 | 0.23, 2.2, 6.8 s |
+| 10,000 from 810001 | b386904 | 21,580,486 | 0.24, 2.0, 7.4 s |
+| 521 from 830001 | 91c5c3a | 1,075,978 | 0.25, 1.5, 5.3 s |
+
+| [Independent check](promise-check.md) | Seeds | Commit | Faults | Events |
+| --- | --- | --- | --- | --- |
+| HTTP | 71, 72 | 8a6e56f | 38 | 206,475 |
+| SDK and Redis | 73, and 74 without TLS | 8a6e56f | 30 | 70,468 |
+| HTTP | 75, 76 | b386904 | 76 | 342,506 |
+| SDK and Redis | 77, 78, and 79 without TLS | b386904 | 60 | 156,440 |
+
+The power losses are in [power-loss.md](power-loss.md#recycled-segments). The campaign's one finding came from the
+[30-minute overload](large-data.md#a-backlog-on-the-node-that-does-not-shed).

@@ -39,3 +39,14 @@ took 114 ms without this and under 25 ms with it.
 
 The same schedule at commit 62b04ea: 1,166,367 operations checked, no violation and nothing undecided. Each slow node handed over
 its shards within 2 s, and action p50 stayed at 130 to 290 ms, against 160 ms with healthy disks.
+
+## Recycled segments
+
+An append now overwrites its last page of a recycled segment with zeros first (871fa9a). Segments are recycled only once the log exceeds
+1 GiB, so the run at 8a6e56f added a load with 20 KB values, which filled a segment about every 5 s, and began with a full log.
+
+The schedule was six losses of one node alternating with six of all three, 22 to 24 s apart, then 20 s with one disk at 20 operations/s.
+At all 24 restarts the newest segment was a recycled file: it had its full size and had been created over a minute earlier.
+
+1,432,778 operations were checked, with no violation, and the load had no wrong answer. No node changed its identity or logged damage.
+After a loss of all nodes, most actions succeeded again 2 to 4 s after the processes were started.
