@@ -133,6 +133,31 @@ A limit of 10,000 calls/s per shard would in time split a busy 3-node cluster fr
 Reads use every core whatever the shard count. So by default a busy shard now splits only for its writes, which one worker applies, or if it has over a
 third of the mean node's calls, so that swaps cannot balance it. The 10-minute window had kept such splits out of every benchmark.
 
+## The result on 32 vCPUs
+
+Commit 1dbeb36 against the baseline, in three alternating pairs on a real disk. [Benchmarks](../docs/benchmarks.md#against-the-baseline) has the method and every figure.
+
+| Median of three | Baseline | 1dbeb36 | Ratio |
+| --- | --- | --- | --- |
+| `chat` capacity, actions/s | 2,023 | 3,467 | 1.7 |
+| `chat` saturated, thousand calls/s | 722 | 1,166 | 1.6 |
+| `flat` saturated, thousand calls/s | 1,203 | 1,969 | 1.6 |
+| `write-heavy` saturated, thousand calls/s | 222 | 445 | 2.0 |
+
+Commit ff81059, on another day, gave 1,018 on `chat` and 1,737 on `flat`, against a baseline of 684 and 1,134: 1.5 times.
+
+A saturated action costs 6.3 to 7.0 ms, against the roofline's 4.6 ms on 6 vCPUs and tmpfs. No profile divides that difference between the disk and the
+larger number of cores. The processes also use only about 25 of the 32 vCPUs, at which 4.6 ms would give 1.6M calls/s.
+
+The 60 s confirmation matters. The 4 s steps and the rate that then held were, in actions/s:
+
+| | Pair 1, contended host | Pair 2 | Pair 3 |
+| --- | --- | --- | --- |
+| Baseline | 2,280 and 1,346 | 2,081 and 2,081 | 2,498 and 2,023 |
+| 1dbeb36 | 2,800 and 2,268 | 3,852 and 3,467 | 3,681 and 3,681 |
+
+At 70% of the capacity the median action takes 21 to 28 ms, about 2 ms for each of its 12 stages. So the p99 target of 20 ms needs faster stages, and not only a shorter tail.
+
 ## What to try next
 
 1. Value separation, with fault tests for its files.

@@ -53,6 +53,18 @@ With the default 1 GiB cache, either change alone meets the target, and the seco
 the cost with huge pages is still about 8 ms per GiB, so a node with 16 GiB would miss the target, and because database hosts often
 turn huge pages off.
 
+## On 32 vCPUs
+
+Commit 1dbeb36, at 70% of the `chat` capacity that each run had just confirmed for 60 s. Every event, with the action p99 of its 3 s in parentheses, in ms:
+
+| Actions/s | Storage node killed: gap | Storage node paused: gap | Gateway killed | Gateway paused |
+| --- | --- | --- | --- | --- |
+| 1,588, on a contended host | 34 (40), 11 (27), 52 (65) | 232 (303), 242 (295), 201 (254) | (50), (30), (26) | (27), (29), (27) |
+| 2,427 | 18 (43), 17 (35), 48 (75) | 183 (258), 169 (215), 214 (281) | (36), (33), (33) | (39), (52), (35) |
+| 2,576 | 18 (41), 58 (84), 56 (89) | 212 (301), 230 (319), 209 (297) | (44), (39), (33) | (42), (44), (37) |
+
+None of the 236,907 actions was refused or failed. One earlier run, at commit ff81059 and 1,700 actions/s, gave 63 and 234 ms.
+
 ## Limits
 
 - Go cannot return from `clone(CLONE_VM)` in the child, so the child is 30 lines of assembly, for x86-64 only.
