@@ -149,6 +149,8 @@ Commit ff81059, on another day, gave 1,018 on `chat` and 1,737 on `flat`, agains
 A saturated action costs 6.3 to 7.0 ms, against the roofline's 4.6 ms on 6 vCPUs and tmpfs. No profile divides that difference between the disk and the
 larger number of cores. The processes also use only about 25 of the 32 vCPUs, at which 4.6 ms would give 1.6M calls/s.
 
+One later run at commit cd00bab, on another machine, gave 1,082,000 calls/s on saturated `chat`, at 18.5 server µs per call.
+
 The 60 s confirmation matters. The 4 s steps and the rate that then held were, in actions/s:
 
 | | Pair 1, contended host | Pair 2 | Pair 3 |

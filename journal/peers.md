@@ -57,3 +57,26 @@ across slots, so only `valkey_best`, the ceiling, uses them.
 The client shards the keys. Cluster mode was not measured: it adds slot checks and gossip, and a run without failures
 gains nothing from it. `WAITAOF` blocks its connection, so a stage with puts takes one from a pool. A stage without puts
 shares a pipelined connection.
+
+## Capacity on 32 vCPUs
+
+Commit cd00bab. A search with a 5 s confirmation chose the shard count of `valkey_best`: 3,447, 4,556 and 4,818 actions/s with 3, 6 and 12 shards, at
+3.2, 4.1 and 5.5 µs per call. 6 and 12 are one step of that search apart. kvgate reached 6,650 actions/s in it, at 10.6 µs.
+
+Three full runs followed. Each cell has the highest 4 s step that passed and the rate that then held for 60 s, in actions/s:
+
+| Seed | vCPU wait, s | kvgate | etcd | `valkey` | `valkey_best` |
+| --- | --- | --- | --- | --- | --- |
+| 3710930147 | 1,116 | 6,838 and 5,539 | 925 and 750 | 3,311 and 1,425 | 1,475 and 1,327 |
+| 3677926507 | 682 | 4,256 and 3,830 | 900 and 729 | 2,241 and 2,241 | 4,376 and 4,376 |
+| 1808724357 | 8 | 7,230 and 5,271 | 875 and 875 | 3,311 and 2,414 | 3,501 and 3,501 |
+
+Contention of the host comes and goes within a run, and so favors one store or another. Both Valkey figures of the first run and kvgate's of the
+second are probably too low; those searches of `valkey_best` and kvgate began with steps that were invalid. On the quiet host, kvgate and `valkey` each lost 27% between the 4 s step and the
+confirmation. kvgate's first confirmation there was invalid, and the next two exceeded the p99 limit after 13 and 36 s. The cause was not profiled.
+
+An earlier `peers-short` at commit ff81059 gave ratios of 5.8 to etcd, 1.8 to `valkey` and 1.2 to 6 shards of `valkey_best`. Its `redis-short` gave unpipelined clients
+239 actions/s from the sidecar and 130 from twemproxy. That ratio did not repeat: at cd00bab the sidecar served 112, 144 and 121, and twemproxy 119, 172 and 144.
+The two commits were not run alternately, so a regression is neither shown nor excluded.
+
+Debian's `nutcracker` exits unless `/var/log/nutcracker` exists, which an extracted package lacks. One more run lost twemproxy to that. Its sidecar served 2,072 actions/s pipelined and 151 unpipelined.
