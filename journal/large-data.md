@@ -122,3 +122,36 @@ no leader change**, no peer was suspected, and no answer was wrong. Recovery too
 
 After minute 10 the admitted p99 rose from 0.6 s to between 1.3 and 2.0 s, against a timeout of 2 s. The cause is not established: each node's data passed its cache of 1 GiB at about
 that time, and the hypervisor's share was not recorded. A storage node's resident set reached 1.3 to 1.5 GiB within 10 minutes and peaked at 1.55 GiB; the largest gateway's peaked at 61 MiB.
+
+### A backlog on the node that does not shed
+
+After the changes to admission, the scenario ran twice on one 8-vCPU machine, with one seed and about 1,130 actions/s, 5 times a capacity of 226. The three
+storage nodes share 2 vCPUs. Neither run had an election or a wrong answer. A p99 is the median over 2 s intervals.
+
+| Minutes | 0 to 5 | 5 to 10 | 10 to 15 | 15 to 20 | 20 to 25 | 25 to 30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8a6e56f: goodput, actions/s | 415 | 451 | 410 | 357 | 334 | 309 |
+| 8a6e56f: admitted p99, ms | 439 | 389 | 406 | 525 | 600 | 668 |
+| 8a6e56f: failed actions | 0 | 0 | 0 | 0 | 0 | 0 |
+| 91c5c3a: goodput, actions/s | 388 | 392 | 329 | 317 | 313 | 355 |
+| 91c5c3a: admitted p99, ms | 528 | 520 | 659 | 643 | 643 | 655 |
+| 91c5c3a: failed actions | 0 | 0 | 0 | 16 | 0 | 0 |
+
+The timeouts are almost gone, but **both runs missed the required recovery**. At 8a6e56f one node ended the overload with 10 sublevels in level 0, and the others with 3 to 5.
+Its compaction kept the storage CPUs 95% busy for another 48 s. That node had refused calls in 31 of 190 periods of 10 s, and the others in 180. Their shedding kept its
+queue short, so its compactions yielded the CPU, and each brief shedding of its own excused the backlog again. A run at b386904 on a slower machine, stopped after 18 minutes,
+had the same pattern: the two nodes that rarely refused reached 8 and 9 sublevels, and the third stayed at 4.
+
+A node now compacts as if it were overloaded once its peers have been for 30 s (91c5c3a). The second run also has the smaller block cache and garbage collection headroom, and b386904.
+
+| | 8a6e56f | 91c5c3a |
+| --- | --- | --- |
+| Most sublevels on any node | 11 | 6 |
+| Storage CPU use before and after the overload | 0.66 to 0.75; 0.87 to 0.98 | 0.74 to 0.83; 0.80 to 0.95 |
+| Median p99 from 2 to 60 s after the overload, over the baseline's | 1.5 | 1.3 |
+| Intervals above 1.5 times the baseline, of 29 | 15 | 10 |
+
+The backlog is gone, and the recovery is still not met. The baseline is measured on 88 MiB of data, and the recovery on 2.8 GiB per node, which costs more CPU on
+cores that were already 80% busy. That is the probable cause; no run has measured a baseline at that size without an overload.
+
+The stopped run also had 8 elections within one period of 10 s, after 5 minutes: one node lost its 4 leaderships and the controller returned them. Its logs were not kept, so the cause is unknown.
