@@ -51,3 +51,7 @@ from the figures and the runtime's source.
 
 The bound reduces the headroom only below a live heap of 64 MiB; its effect on CPU there was not measured. A timer that repeats the adjustment
 would still overshoot by one period's allocation. Gateways were not affected, because they have a memory limit.
+
+## A smaller headroom for storage
+
+The lower bound is now `GOGC=12`; [pacing.md](pacing.md#slow-periods-that-pacing-does-not-explain) has the runs.

@@ -60,6 +60,19 @@ Commit 968ce79 has the forced collections, and eaf5a80 removes them. Only cgo he
 static. Instead blocks are 16 KiB, not 8, which halves their objects. On a busy machine 32 KiB blocks cut the longest marking from 53 to 36 ms, but they would
 quadruple the decompression of an uncached point read. Such a get cost 7 to 9 µs at 8 KiB and 9 to 11 µs at 32 KiB ([key-layout.md](key-layout.md)); 16 KiB was not measured.
 
+That was not enough. After more of the allocations were pooled, a collection came only every 5 to 7 s, too rarely to be part of every window's p99, and took 55 to 110 ms with
+a full cache. On 32 vCPUs `burst` then recovered in 7.25 s and `burst-kill` never. The next attempts ran in pairs on the two halves of one machine, whose host changed p50 by
+a factor of 2 between runs:
+
+| Variant | Intervals with a collection, against the other half | Verdict |
+| --- | --- | --- |
+| Kernel time slices of 100 and 500 µs instead of 2.8 ms, so that a request does not wait behind an idle mark worker | 66, 90 against 65, 79; and 67, 91 | No gain. It was one `sched_setattr` call per thread |
+| Headroom of 12% of the live heap instead of 50%, here capped at 128 MiB | 57, 76 against 67, 91 | Kept. Marking finds more in the CPU caches, and the heap's peak falls from about 1.9 to 1.4 GB. `burst-writes` still failed on one of two seeds |
+| Block cache limited to 32 MiB plus a 24th of the tables (`burst-writes`) | 56, 79 against 74, 92. Marking 26, 50 against 34, 66 | Kept. Saturated, a call costs 3% more CPU on `chat` and 6% on `write-heavy`, one pair each |
+| 12 MiB instead of 32, against 32 KiB blocks | 48, 73 against 55, 78 | Neither kept: a smaller cache costs more reads |
+
+Without the limit, p99 drifted upward for minutes while the cache filled, with or without a burst, and a write burst filled it at once.
+
 ## What remains
 
-Marking grows with the block cache, so a cache of tens of GiB needs a build with cgo, or an allocator for Pebble outside the heap.
+With tens of GiB of tables the block cache is full again, and marking grows with it. Such a node needs a build with cgo, or an allocator for Pebble outside the heap.
