@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"os"
 	"testing"
-	"testing/synctest"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -27,19 +26,23 @@ func TestPrefaultWaitsForLoadAndKeepsContent(t *testing.T) {
 		}
 		return bytes.Count(pageStates, []byte{0})
 	}
-	synctest.Test(t, func(t *testing.T) {
-		sampleCount := 0
-		prefaultHeap(address, uint64(len(region)), func() uint64 {
-			if sampleCount++; sampleCount > 10 {
-				return minPrefaultHeapBytes
-			}
-			if countAbsentPages() < len(pageStates)/2 {
-				t.Errorf("absent_page_count=%d of %d with an idle heap", countAbsentPages(), len(pageStates))
-			}
-			return minPrefaultHeapBytes - 1
-		})
-	})
-	if absentPageCount := countAbsentPages(); absentPageCount != 0 || region[0] != 7 {
+	prefaulter := heapPrefaulter{address: address, regionBytes: uint64(len(region))}
+	prefault := func(usedBytes, releasedBytes uint64) (absentPageCount int) {
+		if err := prefaulter.prefault(usedBytes, releasedBytes); err != nil {
+			t.Fatal(err)
+		}
+		return countAbsentPages()
+	}
+	if absentPageCount := prefault(minPrefaultHeapBytes-1, 0); absentPageCount < len(pageStates)/2 {
+		t.Errorf("absent_page_count=%d of %d with an idle heap", absentPageCount, len(pageStates))
+	}
+	if absentPageCount := prefault(minPrefaultHeapBytes, 0); absentPageCount != 0 || region[0] != 7 {
 		t.Fatalf("absent_page_count=%d and first_byte=%d, expected 0 and 7", absentPageCount, region[0])
+	}
+	if err := unix.Madvise(region[hugePageBytes:], unix.MADV_DONTNEED); err != nil {
+		t.Fatal(err)
+	}
+	if absentPageCount := prefault(minPrefaultHeapBytes, 2*maxReleasedBytes); absentPageCount != 0 {
+		t.Fatalf("absent_page_count=%d after a release, expected 0", absentPageCount)
 	}
 }
