@@ -78,7 +78,7 @@ its own row, as an older release does. The price is that a damaged row on the le
 On data larger than memory this should also save two of three disk reads for such writes. That was not measured.
 
 It was removed all the same. Replicas are compared to find silent damage, and with attached rows one damaged leader could outvote the intact replica. That is a
-promise, and 3 to 7% of a node's CPU does not buy it. Commit 040b07d has the code, and "kv: evaluate every write against the replica's own row" removes it.
+promise, and 3 to 7% of a node's CPU does not buy it. Commit 040b07d has the code, and b386904 removes it.
 
 ## A memtable's allocation stopped every commit
 

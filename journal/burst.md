@@ -168,12 +168,25 @@ Single runs on 32 cores unless stated, with bursts of 10 to 20 s.
   counts only while most peers have none, and the count starts with the burst.
 - Closed-loop Redis clients were refused with 16 calls outstanding. A short queue's delay is now discounted by its square. That case then had no refusal in one run.
 
+## After the third round of admission
+
+[admission.md](admission.md#third-round-writes-the-onset-and-throughput) and [pacing.md](pacing.md#slow-periods-that-pacing-does-not-explain) have the changes, and
+`docs/benchmarks.md` the latest runs. Runs in between:
+
+| Commit | vCPUs | Capacity | `burst` | `burst-writes` | `burst-kill` |
+| --- | --- | --- | --- | --- | --- |
+| Near f82f259 | 32 | 1,145 | 0.75 s | | |
+| Near b386904 | 32 | 1,365 | 7.25 s | 1 s, against a baseline of 114 ms | Never |
+| cd00bab | 16, two seeds | 426 and 357 | 0.75 and 0.25 s | 1.5 s and never | 0.75 and 0.5 s |
+
+**Elections in `burst-5m`.** In both runs a node reported a stalled disk after 4 minutes, while a probe's fsyncs stayed fast. Each stall began at a collection that raised the live heap by 128 MiB:
+a further memtable, zeroed on pages that the runtime had released since they were prefaulted. It blocked all workers for 1.3 to 1.8 s. The region is now prefaulted again after a release. The next two runs
+allocated ten such memtables, with no stall and no election.
+
 ## Open
 
-- Isolated slow periods restart the recovery measure: `burst-writes` did not recover in either full-length run, and `burst-repeated` took
-  29.5 s. With events logged, most slow periods coincided with a storage node's garbage collection, often with the generator's too. In
-  three runs one came about 30 s after the burst, which suggests a timer or a connection age. It was not traced.
-- The first search on a fresh virtual machine found 600 and 636 actions/s, and a second one 1,214. First touches of guest memory are the
-  suspect.
-- The onset of a burst of all tenants still sets the refusal p99. It cannot be told from the backlog after a pause by its rate alone.
-- The variants have one seed each, and `burst-2x`, `burst-1s`, `burst-5m` and `burst-hot-partition` were not rerun on this code.
+- `burst-kill` on 32 vCPUs. Two nodes serve all reads afterwards, and a collection on either adds 20 to 40 ms, against a margin of 21 ms. Cheaper marking or cheaper reads would both help.
+- `burst-writes` on 32 vCPUs stalled for about a second 30 s after the burst. Three earlier runs had a slow period at that time too. Probe the disk in that run: Linux by default writes back dirty pages after 30 s.
+- The measure is relative to a 20 s baseline, and the host changes that p99 by a factor of 2. A run with a slow baseline passes easily, so a pass counts for less than a failure.
+- A write-only burst has a goodput of 0.4 to 0.7 on 32 vCPUs, in actions of another cost than those of the capacity.
+- The variants have two seeds on 16 vCPUs. The `burst-http` scenarios and `config-push` were not rerun.
