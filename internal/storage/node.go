@@ -30,12 +30,13 @@ type Node struct {
 	incarnation uint64
 	startedAt   time.Time
 
-	directory *directory
-	store     *kv.Store
-	log       *raftlog.Store
-	disk      diskHealth
-	stall     stallDetector
-	pressure  pressureHistory
+	directory   *directory
+	store       *kv.Store
+	log         *raftlog.Store
+	disk        diskHealth
+	stall       stallDetector
+	pressure    pressureHistory
+	loadControl loadControl
 
 	// membershipLock serializes changes of the cluster state. It is a channel because it is held
 	// across disk writes.

@@ -3,8 +3,6 @@ package storage
 import (
 	"sync/atomic"
 	"time"
-
-	"github.com/kiwave/kvgate/internal/admission"
 )
 
 const (
@@ -21,9 +19,6 @@ const (
 	transferMemory = 3 * time.Second
 	// overloadMemory bridges the periods in which an overloaded node sheds nothing.
 	overloadMemory = 2 * time.Second
-	// sustainedOverloadAge is how long peers must be overloaded before this node compacts as if it were too.
-	// A shorter burst leaves little backlog, and its recovery is not delayed by the peers' overloadMemory.
-	sustainedOverloadAge = 30 * time.Second
 
 	// A disk is also slow if its fsyncs are older than slowSyncAge for most of the time while those of
 	// most peers are not. A leader applies an entry only after its own fsync.
@@ -31,8 +26,6 @@ const (
 	slowSyncWindow        = 1500 * time.Millisecond
 	minSlowSyncPercent    = 50
 	maxHealthySyncPercent = 15
-
-	utilizationInterval = time.Second
 )
 
 // pressureHistory smooths the node's load signals. Only the ticker writes it.
@@ -54,18 +47,14 @@ type pressureHistory struct {
 	slowSyncFraction          float64
 	pressureDuration          time.Duration
 	slowUntil, congestedUntil time.Duration
-	cpuTime, cpuSampledAt     time.Duration
 	// pressureFreeAt is the latest tick without write pressure.
 	pressureFreeAt, backlogUntil     time.Duration
 	uncongestedAt, transferringUntil time.Duration
-	// peerOverloadFreeAt is the latest tick at which no live peer was overloaded.
-	peerOverloadFreeAt time.Duration
 }
 
 // samplePressure runs once per tick.
 func (n *Node) samplePressure() {
 	history, now := &n.pressure, n.getUptime()
-	n.sampleUtilization(now)
 	hasPressure := n.getWritePressure() != ""
 	if !hasPressure {
 		history.pressureFreeAt = now
@@ -83,10 +72,7 @@ func (n *Node) samplePressure() {
 	}
 	sheddingAge := time.Since(n.admission.LastSheddingAt())
 	history.overloaded.Store(now < n.stall.starvedUntil || sheddingAge < overloadMemory)
-	hasSustainedPeerOverload := history.recordPeerOverload(now, n.hasOverloadedPeer())
-	n.store.SetOverloaded(sheddingAge < admission.RetryAfter || hasSustainedPeerOverload)
 	if n.store.HasBacklog() {
-		n.admission.ObserveBacklog(time.Now())
 		history.backlogUntil = now + slowDiskMemory
 	}
 	history.compactionBacklog.Store(now < history.backlogUntil)
@@ -94,34 +80,6 @@ func (n *Node) samplePressure() {
 	if slow := history.pressureDuration >= n.config.DiskStallTimeout/2; history.slow.Swap(slow) != slow {
 		n.tickAllReplicas()
 		n.logger.Warn("disk speed changed", "slow", slow)
-	}
-}
-
-// recordPeerOverload reports whether some peer has been overloaded at every tick for sustainedOverloadAge.
-// The peers' shedding can keep this node's queue short, although it applies the same writes as they do.
-// If its compactions then used only idle time, their backlog would outlast the overload (journal/large-data.md).
-func (h *pressureHistory) recordPeerOverload(now time.Duration, hasOverloadedPeer bool) bool {
-	if !hasOverloadedPeer {
-		h.peerOverloadFreeAt = now
-	}
-	return now-h.peerOverloadFreeAt >= sustainedOverloadAge
-}
-
-func (n *Node) hasOverloadedPeer() bool {
-	for _, remote := range n.peers.load() {
-		if state := remote.state.Load(); state.live && state.overloaded {
-			return true
-		}
-	}
-	return false
-}
-
-func (n *Node) sampleUtilization(now time.Duration) {
-	history := &n.pressure
-	if elapsed := now - history.cpuSampledAt; elapsed >= utilizationInterval && n.config.ReadCPUTime != nil {
-		cpuTime := n.config.ReadCPUTime()
-		n.admission.ObserveUtilization(float64(cpuTime-history.cpuTime) / float64(elapsed) / float64(n.config.CPUCount))
-		history.cpuTime, history.cpuSampledAt = cpuTime, now
 	}
 }
 

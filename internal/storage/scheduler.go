@@ -86,6 +86,7 @@ func (n *Node) runTicker() {
 		}
 		n.checkDiskStall()
 		n.samplePressure()
+		n.sampleLoad()
 		for _, remote := range n.peers.load() {
 			remote.countSilence()
 			remote.hedgeLateConfirmations()

@@ -6,7 +6,7 @@ import (
 )
 
 func TestOnlyUninterruptedPeerOverloadIsSustained(t *testing.T) {
-	var history pressureHistory
+	var history loadControl
 	var now time.Duration
 	for index, phase := range []struct {
 		duration                    time.Duration
