@@ -7,14 +7,16 @@ PROTOC_GEN_GO_VERSION := v1.36.12
 VTPROTOBUF_VERSION := v0.6.0
 MODULES := $(dir $(shell find . -name go.mod -not -path './.*'))
 GENERATORS := $(TOOLS)/buf $(TOOLS)/protoc-gen-go $(TOOLS)/protoc-gen-go-vtproto
+# Tests are compiled with the tags of a release.
+export GOFLAGS += -tags=$(shell cat scripts/build-tags)
 
-.PHONY: help build release image test-install deploy-tools lint-scripts test test-race test-mutations simulate lint lint-dashboard promtool generate check-generated dev bench peers seaweedfs redis-clients lint-redis-clients clean
+.PHONY: help build release image test-install deploy-tools lint-scripts test test-nocgo test-race test-mutations simulate lint lint-dashboard promtool generate check-generated dev bench peers seaweedfs redis-clients lint-redis-clients clean
 
 help: ## List the commands
 	@grep -E '^[a-z-]+:.*## ' $(MAKEFILE_LIST) | sed -E 's/:.*## /\t/' | expand -t 18
 
 build: ## Build bin/kvgate and bin/kvbench
-	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+	VERSION= scripts/build-executables bin
 
 VERSION ?= $(shell git describe --tags --always --dirty)
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
@@ -30,6 +32,9 @@ test-install: ## Install from an archive and from a local git URL, and run the m
 
 test: ## Run the tests
 	go test ./...
+
+test-nocgo: ## Run the tests of the packages that differ in a build without cgo
+	CGO_ENABLED=0 go test -short ./internal/kv ./internal/runtimetuning ./internal/cli
 
 # The fleet model shares nothing between goroutines and is slow with the detector, so it is left out.
 # With several threads, Go 1.26 can run two timers of one synctest bubble on one race detector context,
@@ -59,7 +64,7 @@ lint-dashboard: internal/dashboard/node_modules ## Type-check and lint the dashb
 	cd internal/dashboard && npm run --silent check
 
 lint-scripts: deploy-tools ## Run shellcheck; needs micromamba
-	$(TOOLS)/peers/shellcheck .ci/run scripts/* deploy/kubernetes/roll-storage
+	$(TOOLS)/peers/shellcheck .ci/run $(filter-out scripts/build-tags,$(wildcard scripts/*)) deploy/kubernetes/roll-storage
 
 deploy-tools: $(TOOLS)/peers/kubectl ## Install kubectl, for test/deploy, and shellcheck; needs micromamba
 

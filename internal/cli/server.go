@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kiwave/kvgate/internal/node"
+	"github.com/kiwave/kvgate/internal/runtimetuning"
 	"github.com/kiwave/kvgate/internal/security"
 	"github.com/kiwave/kvgate/internal/teardown"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -113,7 +114,7 @@ func (f *serverFlags) validate(role security.Role) error {
 }
 
 // runServer starts a node and runs it until it fails or the process is told to stop.
-func (f *serverFlags) runServer(command *cobra.Command, policy gcPolicy, start func(*slog.Logger) (server, error)) error {
+func (f *serverFlags) runServer(command *cobra.Command, start func(*slog.Logger) (server, error)) error {
 	if f.isDryRun {
 		return printSettings(command)
 	}
@@ -129,7 +130,6 @@ func (f *serverFlags) runServer(command *cobra.Command, policy gcPolicy, start f
 	logger := slog.New(handler).With("process", f.name)
 	// Libraries that use package log or the default logger must not block on stderr either.
 	slog.SetDefault(logger)
-	policy.apply()
 	f.instrumentation = startInstrumentation(ctx, command.Name(), f.name, logger, output)
 	defer f.instrumentation.close()
 
@@ -192,9 +192,11 @@ func newStorageCommand() *cobra.Command {
 			config.Name, config.Address, config.Seeds, config.CacheBytes = flags.name, flags.advertise, flags.seeds, int64(cacheSize)
 			config.ListenAddress, config.AdminAddress, config.Credentials = flags.listen, flags.adminListen, flags.credentials
 			config.Admission.Disabled = flags.disableOverloadProtection
-			adviseHugePages(config.CacheBytes)
-			config.CPUCount, config.ReadCPUTime = prepareStorageScheduler(), readProcessCPUTime
-			return flags.runServer(command, storageGCPolicy, func(logger *slog.Logger) (server, error) {
+			return flags.runServer(command, func(logger *slog.Logger) (server, error) {
+				config.CPUCount, config.ReadCPUTime = runtimetuning.TuneStorage(config.CacheBytes), runtimetuning.ReadProcessCPUTime
+				if !runtimetuning.HasOffHeapAllocator {
+					logger.Warn("this executable was built with CGO_ENABLED=0, so garbage collections lengthen as the block cache fills")
+				}
 				config.Logger = logger
 				config.Registerer, config.Tracer = flags.instrumentation.registry, flags.instrumentation.traces.Tracer()
 				if err := teardown.Defer(); err != nil {
@@ -241,7 +243,8 @@ func newGatewayCommand() *cobra.Command {
 				config.MaxConnectionAge, config.MaxConnectionRequests = -1, -1
 				config.HTTP.MaxConnectionAge, config.HTTP.MaxConnectionRequests, config.HTTP.DisableRebalancing = -1, -1, true
 			}
-			return flags.runServer(command, gatewayGCPolicy, func(logger *slog.Logger) (server, error) {
+			return flags.runServer(command, func(logger *slog.Logger) (server, error) {
+				runtimetuning.TuneGateway()
 				config.Logger = logger
 				config.Registerer, config.Tracer = flags.instrumentation.registry, flags.instrumentation.traces.Tracer()
 				return startGateway(command.Context(), config)

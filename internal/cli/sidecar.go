@@ -9,12 +9,11 @@ import (
 
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/resp"
+	"github.com/kiwave/kvgate/internal/runtimetuning"
 	"github.com/kiwave/kvgate/internal/security"
 	"github.com/kiwave/kvgate/internal/sidecar"
 	"github.com/kiwave/kvgate/internal/wire"
 )
-
-var sidecarGCPolicy = gcPolicy{maxHeadroomBytes: 80 << 20, minPercent: 50}
 
 // sidecarFlags are the flags of `kvgate sidecar`.
 type sidecarFlags struct {
@@ -38,7 +37,8 @@ func newSidecarCommand() *cobra.Command {
 			if err := flags.validate(); err != nil {
 				return err
 			}
-			return flags.runServer(command, sidecarGCPolicy, func(logger *slog.Logger) (server, error) {
+			return flags.runServer(command, func(logger *slog.Logger) (server, error) {
+				runtimetuning.TuneSidecar()
 				flags.config.Logger, flags.config.Registerer = logger, flags.instrumentation.registry
 				return node.StartSidecar(flags.config)
 			})

@@ -1,30 +1,24 @@
 package kv
 
-import "github.com/cockroachdb/pebble/v2"
+import (
+	"runtime"
+	_ "unsafe" // For go:linkname.
 
-const (
-	minBlockCacheBytes = 32 << 20
-	// tableBytesPerCachedByte leaves room for every index and filter block, which are about 2% of the tables.
-	tableBytesPerCachedByte = 24
+	"github.com/cockroachdb/pebble/v2"
 )
 
-// A blockCache is Pebble's cache, limited to what the size of the tables needs. Hot rows are in the row and
-// partition caches, and data blocks in the system's page cache. A cached block saves only its
-// decompression, and lengthens every garbage collection by three objects (journal/pacing.md).
-type blockCache struct {
-	cache         *pebble.Cache
-	releaseUnused func()
-}
-
-func newBlockCache(cacheBytes int64) *blockCache {
+// newBlockCache returns Pebble's cache, from which Pebble also subtracts the memtables.
+//
+// A block that is larger than its cache shard is read again at every use, and a table's Bloom filter is
+// one block. So a shard has at least half of getMaxTableBytes, whatever the number of CPUs.
+func newBlockCache(cacheBytes int64) *pebble.Cache {
 	sizeBytes := cacheBytes - getRowCacheBytes(cacheBytes) - getPartitionCacheBytes(cacheBytes)
-	return &blockCache{cache: pebble.NewCache(sizeBytes), releaseUnused: func() {}}
+	shardCount := min(4*runtime.GOMAXPROCS(0), int(sizeBytes/(getMaxTableBytes(cacheBytes)/2)))
+	return newCacheWithShards(sizeBytes, max(shardCount, 1))
 }
 
-// adjustLimit reserves the part of the cache that neither the memtables nor the tables need.
-func (c *blockCache) adjustLimit(metrics *pebble.Metrics) {
-	memTableBytes := int64(metrics.MemTable.Size + metrics.MemTable.ZombieSize)
-	limitBytes := minBlockCacheBytes + metrics.Total().TablesSize/tableBytesPerCachedByte
-	c.releaseUnused()
-	c.releaseUnused = c.cache.Reserve(int(max(c.cache.MaxSize()-memTableBytes-limitBytes, 0)))
-}
+// newCacheWithShards is the constructor behind pebble.NewCache, which always takes the shard count from
+// GOMAXPROCS. TestBlockCacheHoldsTheLargestBloomFilter fails if a release of Pebble changes it.
+//
+//go:linkname newCacheWithShards github.com/cockroachdb/pebble/v2/internal/cache.NewWithShards
+func newCacheWithShards(sizeBytes int64, shardCount int) *pebble.Cache

@@ -1,41 +1,76 @@
 package kv
 
 import (
+	"encoding/binary"
+	"runtime"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func TestBlockCacheLimitFollowsTheTables(t *testing.T) {
-	const tableBytes = 2 * minBlockCacheBytes
-	blocks := newBlockCache(defaultCacheBytes)
-	defer blocks.cache.Unref()
-	options := &pebble.Options{FS: vfs.NewMem(), Cache: blocks.cache, DisableWAL: true}
-	db, err := pebble.Open("", options)
-	requireNoError(t, err)
-	defer func() { requireNoError(t, db.Close()) }()
-	value := make([]byte, tableBytes/1024)
-	for index := range 1024 {
-		requireNoError(t, db.Set([]byte{byte(index >> 8), byte(index)}, value, pebble.NoSync))
-	}
-	requireNoError(t, db.Flush())
-	readAll := func(reportedTableBytes int64) int64 {
-		metrics := db.Metrics()
-		metrics.Levels[6].TablesSize = reportedTableBytes
-		blocks.adjustLimit(metrics)
-		iterator, err := db.NewIter(nil)
+// requireCachedGets fails if a repeated get of key reads a block from a file.
+func requireCachedGets(t *testing.T, db *pebble.DB, key []byte) {
+	t.Helper()
+	countMisses := func() int64 {
+		_, closer, err := db.Get(key)
 		requireNoError(t, err)
-		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-			iterator.Value()
+		requireNoError(t, closer.Close())
+		return db.Metrics().BlockCache.Misses
+	}
+	for range 5 {
+		// Pebble reads each table's statistics in the background, which also counts.
+		if countMisses() == countMisses() {
+			return
 		}
-		requireNoError(t, iterator.Close())
-		return blocks.cache.Size()
 	}
-	if cachedBytes := readAll(0); cachedBytes > minBlockCacheBytes*5/4 {
-		t.Errorf("small tables: cached_bytes=%d, expected about %d", cachedBytes, minBlockCacheBytes)
+	t.Error("every repeated get missed the block cache")
+}
+
+func TestBlockCacheHoldsTheLargestBloomFilter(t *testing.T) {
+	const (
+		cacheBytes = 1 << 30
+		// At 10 bits per key, this is the filter of the largest table if its rows take 12 bytes each.
+		filterBytes = maxMemTableBytes / 12 * 10 / 8
+		keyCount    = 1 << 16
+	)
+	for _, processorCount := range []int{1, 34, 130} {
+		previousCount := runtime.GOMAXPROCS(processorCount)
+		cache := newBlockCache(cacheBytes)
+		runtime.GOMAXPROCS(previousCount)
+		// A mutable, a flushing and a recycled memtable.
+		cache.Reserve(3 * int(getMemTableBytes(cacheBytes)))
+		options := &pebble.Options{FS: vfs.NewMem(), Cache: cache, DisableWAL: true}
+		options.Levels[0].FilterPolicy = bloom.FilterPolicy(8 * filterBytes / keyCount)
+		db, err := pebble.Open("", options)
+		requireNoError(t, err)
+		batch := db.NewBatch()
+		for index := range uint32(keyCount) {
+			requireNoError(t, batch.Set(binary.BigEndian.AppendUint32(nil, index), nil, nil))
+		}
+		requireNoError(t, batch.Commit(pebble.NoSync))
+		requireNoError(t, db.Flush())
+		requireCachedGets(t, db, make([]byte, 4))
+		if cache.Size() < filterBytes*9/10 {
+			t.Errorf("GOMAXPROCS=%d: cached_bytes=%d, expected a filter of about %d", processorCount, cache.Size(), filterBytes)
+		}
+		requireNoError(t, db.Close())
+		cache.Unref()
 	}
-	if cachedBytes := readAll(1 << 40); cachedBytes < tableBytes*3/4 {
-		t.Errorf("large tables: cached_bytes=%d, expected about %d", cachedBytes, tableBytes)
+}
+
+// The memtable doubles at each flush after a start, and Pebble subtracts it from the block cache.
+func TestBlockCacheServesReadsAfterRestart(t *testing.T) {
+	options, key := Options{FS: vfs.NewMem(), CacheBytes: 1 << 30}, []byte{0xff}
+	for range 2 {
+		store, err := Open("store", options)
+		requireNoError(t, err)
+		requireNoError(t, store.commitDurably(func(batch *pebble.Batch) error { return batch.Set(key, key, nil) }))
+		for range 300 {
+			requireNoError(t, store.commit(func(batch *pebble.Batch) error { return batch.Set([]byte{0xfe}, make([]byte, 256<<10), nil) }))
+		}
+		requireCachedGets(t, store.db, key)
+		requireNoError(t, store.Close())
 	}
 }

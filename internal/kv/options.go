@@ -63,6 +63,11 @@ func getMemTableBytes(cacheBytes int64) int64 {
 	return min(max(cacheBytes/8, minMemTableBytes), maxMemTableBytes)
 }
 
+// getMaxTableBytes bounds a table, and with it the table's Bloom filter, which the block cache must hold.
+func getMaxTableBytes(cacheBytes int64) int64 {
+	return getMemTableBytes(cacheBytes)
+}
+
 func getRowCacheBytes(cacheBytes int64) int64 {
 	return cacheBytes / 6
 }
@@ -81,7 +86,7 @@ func newPebbleOptions(options Options, health *health, pacer *pacer, scheduler *
 		// A fixed version, because a newer one is irreversible and would prevent a rollback.
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
-		Cache:                       pressure.blocks.cache,
+		Cache:                       newBlockCache(options.CacheBytes),
 		MemTableSize:                uint64(memTableBytes),
 		MemTableStopWritesThreshold: unreachableThreshold,
 		L0StopWritesThreshold:       unreachableThreshold,
@@ -107,8 +112,10 @@ func newPebbleOptions(options Options, health *health, pacer *pacer, scheduler *
 			TableIngested: func(pebble.TableIngestInfo) { pressure.requestSample() },
 		},
 	}
-	// Later levels inherit these settings, and double the file size.
-	pebbleOptions.TargetFileSizes[0] = memTableBytes / 8
+	for level := range pebbleOptions.TargetFileSizes {
+		pebbleOptions.TargetFileSizes[level] = min(memTableBytes/8<<level, getMaxTableBytes(options.CacheBytes))
+	}
+	// Later levels inherit these settings.
 	pebbleOptions.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, IndexBlockSize: 64 << 10, FilterPolicy: bloom.FilterPolicy(10)}
 	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	// A long scan, such as a snapshot's, reads at most 256 KiB ahead. By default it would switch to the kernel's

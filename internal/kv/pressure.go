@@ -28,7 +28,6 @@ type pressureStatus struct {
 // stall, which cannot be interrupted and would block Close forever on a failed or full disk.
 type pressureMonitor struct {
 	memTableBytes int64
-	blocks        *blockCache
 	status        atomic.Pointer[pressureStatus]
 	// unsampledBytes counts the bytes committed since the last sample.
 	unsampledBytes  atomic.Int64
@@ -66,7 +65,6 @@ func (m *pressureMonitor) takeSample(db *pebble.DB) {
 	// Events fire under Pebble's mutex, which Metrics acquires, so a sample includes its event.
 	metrics := db.Metrics()
 	m.statistics.Store(newStatistics(metrics))
-	m.blocks.adjustLimit(metrics)
 	m.publishStatus(int64(metrics.MemTable.Size)/m.memTableBytes, int64(metrics.Levels[0].Sublevels))
 }
 

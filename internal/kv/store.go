@@ -76,10 +76,9 @@ func Open(directory string, options Options) (*Store, error) {
 	}
 	s.pacer = &pacer{pressure: s.pressure, cpuCount: options.CPUCount}
 	scheduler := newCompactionScheduler(s.health)
-	s.pressure.blocks = newBlockCache(options.CacheBytes)
-	// The database holds its own reference.
-	defer s.pressure.blocks.cache.Unref()
 	s.pebbleOptions = newPebbleOptions(options, s.health, s.pacer, scheduler)
+	// The database holds its own reference.
+	defer s.pebbleOptions.Cache.Unref()
 	if err := removeUnusedFiles(s.fs, s.fs.PathJoin(directory, databaseDirectoryName)); err != nil {
 		return nil, fmt.Errorf("open store in directory=%q: %w", directory, err)
 	}

@@ -15,15 +15,18 @@ const (
 )
 
 // FindBinary returns the absolute path of a kvgate executable. If the working directory is inside
-// the kvgate module, it builds one into buildDirectory. Otherwise it searches the directory of the
+// the kvgate module, it builds one into buildDirectory as a release is built. Otherwise it searches the directory of the
 // running executable, then PATH.
 func FindBinary(ctx context.Context, buildDirectory string) (string, error) {
-	if isInsideModule(ctx) {
+	if moduleDirectory := findModuleDirectory(ctx); moduleDirectory != "" {
 		path, err := filepath.Abs(filepath.Join(buildDirectory, binaryName))
 		if err != nil {
 			return "", err
 		}
-		if output, err := exec.CommandContext(ctx, "go", "build", "-o", path, modulePath+"/cmd/kvgate").CombinedOutput(); err != nil {
+		build := exec.CommandContext(ctx, filepath.Join(moduleDirectory, "scripts", "build-executables"), filepath.Dir(path), "./cmd/kvgate")
+		// An unrelated VERSION variable would strip the executable.
+		build.Env = append(os.Environ(), "VERSION=")
+		if output, err := build.CombinedOutput(); err != nil {
 			return "", fmt.Errorf("build %s: %w\n%s", path, err, output)
 		}
 		return path, nil
@@ -40,9 +43,10 @@ func FindBinary(ctx context.Context, buildDirectory string) (string, error) {
 	return filepath.Abs(path)
 }
 
-func isInsideModule(ctx context.Context) bool {
-	output, err := exec.CommandContext(ctx, "go", "list", "-m").Output()
-	return err == nil && strings.TrimSpace(string(output)) == modulePath
+// findModuleDirectory returns the root of the kvgate module if the working directory is inside it, or "".
+func findModuleDirectory(ctx context.Context) string {
+	output, _ := exec.CommandContext(ctx, "go", "list", "-m", "-f", `{{if eq .Path "`+modulePath+`"}}{{.Dir}}{{end}}`).Output()
+	return strings.TrimSpace(string(output))
 }
 
 // copyBinary copies sourcePath into dataDirectory and returns the path of the copy.

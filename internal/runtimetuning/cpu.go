@@ -1,4 +1,4 @@
-package cli
+package runtimetuning
 
 import (
 	"os"
@@ -11,9 +11,9 @@ import (
 // keeps its scheduler slot for up to 10 ms, which would leave a CPU idle while requests wait.
 const blockedThreadCount = 2
 
-// prepareStorageScheduler returns the CPUs that the process may use, and adds scheduler slots for
+// addSchedulerSlots returns the CPUs that the process may use, and adds scheduler slots for
 // blocked threads unless GOMAXPROCS is set.
-func prepareStorageScheduler() (cpuCount int) {
+func addSchedulerSlots() (cpuCount int) {
 	cpuCount = runtime.GOMAXPROCS(0)
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(cpuCount + blockedThreadCount)
@@ -21,7 +21,8 @@ func prepareStorageScheduler() (cpuCount int) {
 	return cpuCount
 }
 
-func readProcessCPUTime() time.Duration {
+// ReadProcessCPUTime returns the user and system time of the process so far.
+func ReadProcessCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -1,4 +1,4 @@
-package cli
+package runtimetuning
 
 import "testing"
 
@@ -14,9 +14,11 @@ func TestGCHeadroomFollowsTheAllocationRate(t *testing.T) {
 		{"light load", gatewayGCPolicy, 2, 10, 500},
 		{"small heap under load", gatewayGCPolicy, 2, 1000, 2000},
 		{"medium heap under load", gatewayGCPolicy, 40, 1000, 200},
-		{"storage node that is starting", storageGCPolicy, 8, 1000, 400},
-		{"small cache", storageGCPolicy, 128, 1000, 200},
-		{"large cache", storageGCPolicy, 8192, 1000, 12},
+		{"storage node that is starting", newStorageGCPolicy(1 << 30), 8, 1000, 400},
+		{"default cache", newStorageGCPolicy(1 << 30), 128, 1000, 200},
+		{"small cache", newStorageGCPolicy(256 << 20), 128, 1000, 50},
+		{"sidecar under load", sidecarGCPolicy, 40, 1000, 200},
+		{"large cache", newStorageGCPolicy(16 << 30), 8192, 1000, 12},
 	} {
 		if percent := test.policy.computePercent(test.scannedMiB*mebibyte, test.allocatedMiBPerSecond*mebibyte); percent != test.expectedPercent {
 			t.Errorf("%s: GOGC=%d, expected %d", test.name, percent, test.expectedPercent)

@@ -1,5 +1,5 @@
 //go:build !linux
 
-package cli
+package runtimetuning
 
 func adviseHugePages(int64) {}

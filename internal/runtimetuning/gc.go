@@ -1,4 +1,4 @@
-package cli
+package runtimetuning
 
 import (
 	"os"
@@ -29,9 +29,15 @@ type gcPolicy struct {
 
 var (
 	gatewayGCPolicy = gcPolicy{maxHeadroomBytes: 80 << 20, minPercent: 100, maxPercent: 2000, memoryLimitBytes: 176 << 20, releasesIdleMemory: true}
-	// Without cgo the block cache is on the Go heap, and GOGC=100 would double its cost.
-	storageGCPolicy = gcPolicy{maxHeadroomBytes: 256 << 20, minPercent: 12, maxPercent: 400}
+	sidecarGCPolicy = gcPolicy{maxHeadroomBytes: 80 << 20, minPercent: 50, maxPercent: 2000}
 )
+
+// newStorageGCPolicy limits the headroom to a quarter of cacheBytes. A percentage of the live heap
+// cannot express that, because the block cache and the memtables are outside the heap. The row and
+// partition caches are inside it, and GOGC=100 would double their cost.
+func newStorageGCPolicy(cacheBytes int64) gcPolicy {
+	return gcPolicy{maxHeadroomBytes: float64(min(max(cacheBytes/4, 32<<20), 256<<20)), minPercent: 12, maxPercent: 400}
+}
 
 const (
 	targetGCInterval = 2 * time.Second

@@ -1,0 +1,16 @@
+package runtimetuning
+
+// TuneGateway configures a gateway's process.
+func TuneGateway() { gatewayGCPolicy.apply() }
+
+// TuneSidecar configures a sidecar's process.
+func TuneSidecar() { sidecarGCPolicy.apply() }
+
+// TuneStorage configures the process of a storage node whose caches and memtables take cacheBytes. It
+// returns the number of CPUs that the process may use.
+func TuneStorage(cacheBytes int64) (cpuCount int) {
+	policy := newStorageGCPolicy(cacheBytes)
+	adviseHugePages(cacheBytes + int64(policy.maxHeadroomBytes))
+	policy.apply()
+	return addSchedulerSlots()
+}
