@@ -10,6 +10,7 @@ import (
 	"net/http/httptrace"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/bench/target"
@@ -18,19 +19,31 @@ import (
 // baseURL's host is never resolved: the dialer selects the address, and adds TLS.
 const baseURL = "http://kvgate"
 
+// action is shared by all executors of one action.
+type action struct {
+	id           string
+	isInProgress atomic.Bool
+}
+
+type actionContextKey struct{}
+
 type executor struct {
 	target       *Target
 	client       *httpClient
-	actionID     string
-	isInProgress bool
+	action       *action
 	requestBody  []byte
 	responseBody bytes.Buffer
 }
 
 func (e *executor) BeginAction(ctx context.Context, clientKey int) context.Context {
-	e.client, e.isInProgress = e.target.clients[clientKey%len(e.target.clients)], false
-	e.actionID = strconv.FormatUint(rand.Uint64(), 36)
+	ctx = context.WithValue(ctx, actionContextKey{}, &action{id: strconv.FormatUint(rand.Uint64(), 36)})
+	e.JoinAction(ctx, clientKey)
 	return ctx
+}
+
+// JoinAction implements target.ActionJoiner.
+func (e *executor) JoinAction(ctx context.Context, clientKey int) {
+	e.client, e.action = e.target.clients[clientKey%len(e.target.clients)], ctx.Value(actionContextKey{}).(*action)
 }
 
 // ExecuteStage repeats the calls without an answer at once, whatever their retry hint.
@@ -57,7 +70,7 @@ func (e *executor) ExecuteStage(ctx context.Context, calls []target.Call) {
 			break
 		}
 	}
-	e.isInProgress = true
+	e.action.isInProgress.Store(true)
 }
 
 // sendBatch returns callCount results, or nil and the result of every call.
@@ -116,8 +129,8 @@ func (e *executor) newRequest(ctx context.Context) (*http.Request, error) {
 	e.target.config.Access.SetAuthorization(request.Header, e.client.tenant)
 	request.Header.Set(relayClientHeader, e.client.id)
 	if e.target.config.SendActionHeaders {
-		request.Header.Set("Kvgate-Action-Id", e.actionID)
-		request.Header.Set("Kvgate-Action-In-Progress", strconv.FormatBool(e.isInProgress))
+		request.Header.Set("Kvgate-Action-Id", e.action.id)
+		request.Header.Set("Kvgate-Action-In-Progress", strconv.FormatBool(e.action.isInProgress.Load()))
 	}
 	return request, nil
 }

@@ -8,6 +8,7 @@ import (
 // CompactSummary is a Summary in a form for files. Adding it to another Summary loses no precision.
 type CompactSummary struct {
 	SucceededCount, RefusedCount, FailedCount, DroppedCount, CallCount int64
+	MidwayCount, BrokenCount, UnknownWriteCount                        int64
 	Latency, RefusalLatency, Lag                                       CompactHistogram
 	FirstError                                                         string
 }
@@ -21,6 +22,7 @@ func (s *Summary) Compact() CompactSummary {
 	compact := CompactSummary{
 		SucceededCount: s.SucceededCount, RefusedCount: s.RefusedCount, FailedCount: s.FailedCount,
 		DroppedCount: s.DroppedCount, CallCount: s.CallCount,
+		MidwayCount: s.MidwayCount, BrokenCount: s.BrokenCount, UnknownWriteCount: s.UnknownWriteCount,
 		Latency: s.Latency.compactBuckets(), RefusalLatency: s.RefusalLatency.compactBuckets(), Lag: s.Lag.compactBuckets(),
 	}
 	if s.FirstError != nil {
@@ -36,6 +38,9 @@ func (s *Summary) AddCompact(other *CompactSummary) {
 	s.RefusedCount += other.RefusedCount
 	s.FailedCount += other.FailedCount
 	s.DroppedCount += other.DroppedCount
+	s.MidwayCount += other.MidwayCount
+	s.BrokenCount += other.BrokenCount
+	s.UnknownWriteCount += other.UnknownWriteCount
 	s.CallCount += other.CallCount
 	s.Latency.addCompact(other.Latency)
 	s.RefusalLatency.addCompact(other.RefusalLatency)

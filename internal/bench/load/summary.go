@@ -58,6 +58,12 @@ type Summary struct {
 	FailedCount int64
 	// DroppedCount counts the actions that never started because MaxOutstanding was reached.
 	DroppedCount int64
+	// MidwayCount counts the unsuccessful actions that had a call answered or a write of unknown outcome.
+	MidwayCount int64
+	// BrokenCount counts the unsuccessful actions with a write that was applied or may have been.
+	BrokenCount int64
+	// UnknownWriteCount counts the actions with a write of unknown outcome.
+	UnknownWriteCount int64
 	// CallCount counts the calls of successful actions.
 	CallCount int64
 	// Latency runs from the scheduled arrival to the end of each successful action.
@@ -74,6 +80,15 @@ func (s *Summary) recordAction(outcome workload.Outcome, lag, latency time.Durat
 	s.OfferedCount++
 	s.Lag.RecordDuration(lag)
 	s.FirstError = cmp.Or(s.FirstError, outcome.Err)
+	if outcome.Status != target.OK && (outcome.HasAnswer || outcome.HasUnknownWrite) {
+		s.MidwayCount++
+		if outcome.HasAppliedWrite || outcome.HasUnknownWrite {
+			s.BrokenCount++
+		}
+		if outcome.HasUnknownWrite {
+			s.UnknownWriteCount++
+		}
+	}
 	switch outcome.Status {
 	case target.OK:
 		s.SucceededCount++
@@ -100,6 +115,9 @@ func MergeSummaries(periods []*Summary) *Summary {
 		total.RefusedCount += period.RefusedCount
 		total.FailedCount += period.FailedCount
 		total.DroppedCount += period.DroppedCount
+		total.MidwayCount += period.MidwayCount
+		total.BrokenCount += period.BrokenCount
+		total.UnknownWriteCount += period.UnknownWriteCount
 		total.CallCount += period.CallCount
 		total.Latency.mergeHistogram(period.Latency)
 		total.RefusalLatency.mergeHistogram(period.RefusalLatency)
@@ -122,6 +140,16 @@ func (s *Summary) ActionPercentileMs(percentile float64) float64 {
 // SuccessRatio returns the fraction of offered actions that succeeded, or NaN if there were none.
 func (s *Summary) SuccessRatio() float64 {
 	return float64(s.SucceededCount) / float64(s.OfferedCount)
+}
+
+// BrokenRatio returns the broken actions over those that had a request served, or 0 without any.
+func (s *Summary) BrokenRatio() float64 {
+	return float64(s.BrokenCount) / float64(max(s.SucceededCount+s.MidwayCount, 1))
+}
+
+// MidwayFailureRatio returns the share of the refused and failed actions that ended midway, or 0 without any.
+func (s *Summary) MidwayFailureRatio() float64 {
+	return float64(s.MidwayCount) / float64(max(s.RefusedCount+s.FailedCount, 1))
 }
 
 // PerSecond divides count by the length of the period.

@@ -2,6 +2,9 @@ package report
 
 import "fmt"
 
+// maxTenantRows limits the baseline tenants in the text summary. The JSON report has all.
+const maxTenantRows = 8
+
 // Burst is the report of a burst scenario. Its common fields describe the whole timeline: baseline,
 // bursts and the period after them. Times are seconds from the start of the baseline.
 type Burst struct {
@@ -17,6 +20,9 @@ type Burst struct {
 	// FinalConcurrencyRatio is the ratio in the last window of the run.
 	FinalConcurrencyRatio Figure `json:"final_concurrency_ratio"`
 	BurstGoodputRatio     Figure `json:"burst_goodput_ratio"`
+	// BrokenActionRatio and MidwayFailureRatio describe the actions that arrived during the bursts.
+	BrokenActionRatio  Figure `json:"broken_action_ratio"`
+	MidwayFailureRatio Figure `json:"midway_failure_ratio"`
 	// AdmittedP99Ms is the p99 of the actions that succeeded during the bursts.
 	AdmittedP99Ms Figure `json:"burst_admitted_p99_ms"`
 	BaselineP99Ms Figure `json:"baseline_p99_ms"`
@@ -93,6 +99,7 @@ func (b *Burst) ListRows() []Row {
 		{"recovery", b.RecoverySeconds.String() + " s"},
 		{"max concurrency ratio", fmt.Sprintf("%s (last window %s)", b.MaxConcurrencyRatio, b.FinalConcurrencyRatio)},
 		{"burst goodput ratio", b.BurstGoodputRatio.String()},
+		{"broken actions", fmt.Sprintf("%s%% of those served; %s%% of the failures were midway", 100*b.BrokenActionRatio, 100*b.MidwayFailureRatio)},
 		{"refusal p99", b.RefusalP99Ms.String() + " ms"},
 		{"admitted p99", fmt.Sprintf("%s ms in the burst, %s ms before", b.AdmittedP99Ms, b.BaselineP99Ms)},
 		{"noise before the burst", fmt.Sprintf("p99 ratio %s, concurrency ratio %s", b.BaselineP99Ratio, b.BaselineConcurrencyRatio)},
@@ -102,7 +109,10 @@ func (b *Burst) ListRows() []Row {
 		{"refused writes applied", fmt.Sprint(b.RefusedWritesApplied)},
 		{"peak gateway RSS", b.PeakGatewayRSSMiB.String() + " MiB"},
 	}
-	for _, tenant := range b.Tenants {
+	for index, tenant := range b.Tenants {
+		if index >= maxTenantRows && index < len(b.Tenants)-1 {
+			continue
+		}
 		rows = append(rows, Row{"tenant " + tenant.Name, fmt.Sprintf("%.2f%% of %d succeeded, p99 %s ms (%s ms before)",
 			100*float64(tenant.BurstSuccessRatio), tenant.BurstOffered, tenant.BurstP99Ms, tenant.BaselineP99Ms)})
 	}

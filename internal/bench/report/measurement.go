@@ -15,6 +15,8 @@ type Interval struct {
 	Refused           int64  `json:"refused_actions"`
 	Failed            int64  `json:"failed_actions"`
 	Dropped           int64  `json:"dropped_actions"`
+	Broken            int64  `json:"broken_actions"`
+	Midway            int64  `json:"midway_failed_actions"`
 	ActionsPerSecond  Figure `json:"actions_per_second"`
 	CallsPerSecond    Figure `json:"calls_per_second"`
 	ActionP50Ms       Figure `json:"action_p50_ms"`
@@ -33,6 +35,8 @@ func NewInterval(summary *load.Summary) Interval {
 		Refused:           summary.RefusedCount,
 		Failed:            summary.FailedCount,
 		Dropped:           summary.DroppedCount,
+		Broken:            summary.BrokenCount,
+		Midway:            summary.MidwayCount,
 		ActionsPerSecond:  Figure(summary.PerSecond(summary.SucceededCount)),
 		CallsPerSecond:    Figure(summary.PerSecond(summary.CallCount)),
 		ActionP50Ms:       Figure(summary.ActionPercentileMs(50)),

@@ -147,8 +147,11 @@ func (r *burstRun) dialFleets(ctx context.Context) error {
 			return err
 		}
 	}
+	if r.burst.Source.Workload != "" || !r.workload.HasTenants() {
+		addedStore = &rotatingTarget{Target: addedStore}
+	}
 	// The offset gives the added traffic random sequences of its own.
-	r.added = &testbed{environment: r.environment, store: &rotatingTarget{Target: addedStore}, workload: r.workload, scheduleCount: 1 << 15}
+	r.added = &testbed{environment: r.environment, store: addedStore, workload: r.workload, scheduleCount: 1 << 15}
 	return nil
 }
 
@@ -183,7 +186,7 @@ func (r *burstRun) measureTimeline(ctx context.Context) (report.Report, error) {
 			schedule:       load.Schedule{{Rate: baselineRate, Duration: total}},
 			shouldContinue: r.newProgressPrinter("baseline"),
 			selectGroup: func(action workload.Action, offset time.Duration) *load.Group {
-				return r.selectGroup(action.User%r.spec.Clients%r.spec.Tenants, offset)
+				return r.selectGroup(r.workload.GetClientKey(action)%r.spec.Clients%r.spec.Tenants, offset)
 			},
 		})
 		return err

@@ -76,5 +76,13 @@ type rotatingExecutor struct {
 }
 
 func (e rotatingExecutor) BeginAction(ctx context.Context, _ int) context.Context {
-	return e.Executor.BeginAction(ctx, int(e.actionCount.Add(1)))
+	clientKey := int(e.actionCount.Add(1))
+	return context.WithValue(e.Executor.BeginAction(ctx, clientKey), rotationContextKey{}, clientKey)
+}
+
+type rotationContextKey struct{}
+
+// JoinAction keeps the client that BeginAction selected.
+func (e rotatingExecutor) JoinAction(ctx context.Context, _ int) {
+	target.JoinAction(ctx, e.Executor, ctx.Value(rotationContextKey{}).(int))
 }

@@ -174,6 +174,8 @@ func (r *burstRun) buildReport(t *timeline) *report.Burst {
 		MaxConcurrencyRatio:      findMaximum(ratios),
 		FinalConcurrencyRatio:    findMaximum(ratios[max(len(ratios)-1, 0):]),
 		BurstGoodputRatio:        report.Figure(during.PerSecond(during.SucceededCount) / r.capacity),
+		BrokenActionRatio:        report.Figure(during.BrokenRatio()),
+		MidwayFailureRatio:       report.Figure(during.MidwayFailureRatio()),
 		AdmittedP99Ms:            report.Figure(during.Latency.PercentileMs(99)),
 		BaselineP99Ms:            report.Figure(baselineP99),
 		BaselineP99Ratio:         findMaximum(baselineWindowP99s) / report.Figure(baselineP99),

@@ -47,7 +47,9 @@ func (b *testbed) runExperiment(ctx context.Context, run experiment) (result rep
 	}
 	b.printProgress("preloading %d keys, about %d MiB", b.spec.Workload.CountKeys(), b.spec.Workload.EstimateDataBytes()>>20)
 	if err = b.sweepKeys(ctx, "preload", b.workload.Preload); err == nil {
+		stopUpdates := b.workload.StartFlagUpdates(ctx, b.store)
 		result, err = run(ctx, b)
+		stopUpdates()
 	}
 	if err == nil && b.spec.ReadBack {
 		err = b.sweepKeys(ctx, "read-back", b.workload.ReadBack)

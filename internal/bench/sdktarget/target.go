@@ -15,7 +15,7 @@ import (
 	"github.com/kiwave/kvgate/internal/security"
 )
 
-// Submission is how a stage is passed to the SDK.
+// Submission is how a stage is passed to the SDK. A stage of one call is always a single call.
 type Submission string
 
 // The submissions.
@@ -111,17 +111,27 @@ type executor struct {
 }
 
 func (e *executor) BeginAction(ctx context.Context, clientKey int) context.Context {
-	e.client = e.target.clients[clientKey%len(e.target.clients)]
+	e.JoinAction(ctx, clientKey)
 	return client.WithAction(ctx)
 }
 
+// JoinAction implements target.ActionJoiner. The context carries the action from client to client.
+func (e *executor) JoinAction(_ context.Context, clientKey int) {
+	e.client = e.target.clients[clientKey%len(e.target.clients)]
+}
+
 func (e *executor) ExecuteStage(ctx context.Context, calls []target.Call) {
+	e.items = e.items[:0]
+	if e.target != nil && len(calls) == 1 && calls[0].RequestID == "" {
+		result := e.executeCall(ctx, &calls[0])
+		calls[0].Result = e.convertResult(&result)
+		return
+	}
 	submit := e.submitBatch
 	if e.target != nil && e.target.submission == SubmitCalls {
 		submit = e.submitCalls
 	}
 	results, err := submit(ctx, calls)
-	e.items = e.items[:0]
 	for index := range calls {
 		if err != nil {
 			// The batch exceeded a limit, so nothing was sent.

@@ -50,6 +50,22 @@ type Executor interface {
 	ExecuteStage(ctx context.Context, calls []Call)
 }
 
+// ActionJoiner is an Executor whose store identifies actions.
+type ActionJoiner interface {
+	// JoinAction selects a client instance by clientKey for further stages of the action of ctx,
+	// which any executor of the same target may have begun.
+	JoinAction(ctx context.Context, clientKey int)
+}
+
+// JoinAction makes executor continue the action of ctx on the client with clientKey.
+func JoinAction(ctx context.Context, executor Executor, clientKey int) {
+	if joiner, ok := executor.(ActionJoiner); ok {
+		joiner.JoinAction(ctx, clientKey)
+	} else {
+		executor.BeginAction(ctx, clientKey)
+	}
+}
+
 // Kind is the operation of a call.
 type Kind uint8
 

@@ -3,6 +3,9 @@ package workload
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/bench/check"
@@ -19,16 +22,36 @@ type Outcome struct {
 	CallCount int
 	// LastStageDuration is the latency of the final stage executed, such as the refused one.
 	LastStageDuration time.Duration
+	// HasAnswer is true if the store answered any call.
+	HasAnswer bool
+	// HasAppliedWrite is true if a write was acknowledged, and HasUnknownWrite if one has no known outcome.
+	HasAppliedWrite, HasUnknownWrite bool
+}
+
+// mergeOutcome adds calls that ran after, or concurrently with, those of o.
+func (o *Outcome) mergeOutcome(other *Outcome) {
+	if o.Status == target.OK || (o.Status == target.Refused && other.Status == target.Unknown) {
+		o.Status, o.Err, o.LastStageDuration = other.Status, other.Err, other.LastStageDuration
+	}
+	o.CallCount += other.CallCount
+	o.HasAnswer = o.HasAnswer || other.HasAnswer
+	o.HasAppliedWrite = o.HasAppliedWrite || other.HasAppliedWrite
+	o.HasUnknownWrite = o.HasUnknownWrite || other.HasUnknownWrite
 }
 
 // Actor runs one action at a time, reusing its buffers.
 type Actor struct {
 	workload *Workload
+	store    target.Target
 	executor target.Executor
-	source   *rand.PCG
-	random   *rand.Rand
+	// goroutineExecutors has an element for each of ActionSpec.Goroutines.
+	goroutineExecutors []target.Executor
+	source             *rand.PCG
+	random             *rand.Rand
 	// nextKeys walks each table of the user, so that an action repeats no key until it wraps.
 	nextKeys [tableCount]int
+	// tenants has the tenants through which the action passes, in order.
+	tenants []int
 
 	calls   []target.Call
 	tickets []check.Ticket
@@ -38,42 +61,115 @@ type Actor struct {
 // NewActor returns an actor that sends its calls to store.
 func (w *Workload) NewActor(store target.Target) *Actor {
 	source := rand.NewPCG(0, 0)
-	return &Actor{workload: w, executor: store.NewExecutor(), source: source, random: rand.New(source)}
+	return &Actor{workload: w, store: store, executor: store.NewExecutor(), source: source, random: rand.New(source)}
 }
 
-// RunAction executes the stages of action in order, until one fails.
+// RunAction executes the calls of action until one fails.
 func (a *Actor) RunAction(ctx context.Context, action Action) Outcome {
 	w, shape := a.workload, &a.workload.spec.Action
 	a.source.Seed(action.Seed, w.seed)
 	for id := range a.nextKeys {
-		a.nextKeys[id] = a.random.IntN(max(w.tables[id].keyCount, 1))
+		// Without flags, a seed gives the same traffic as in builds that have no such table.
+		if id != int(flagsTable) || w.spec.Flags.Keys > 0 {
+			a.nextKeys[id] = a.random.IntN(max(w.tables[id].keyCount, 1))
+		}
 	}
 	scale := 1 - shape.TailFraction + shape.TailFraction*a.random.ExpFloat64()
-	getCount := roundRandomly(a.random, shape.Gets*scale)
-	scanCount := roundRandomly(a.random, shape.Scans*scale)
-	writeCount := roundRandomly(a.random, shape.Writes*scale)
+	counts := callCounts{roundRandomly(a.random, shape.Gets*scale), roundRandomly(a.random, shape.Scans*scale), roundRandomly(a.random, shape.Writes*scale)}
+	a.drawTenants(action.Tenant)
 
-	ctx = a.executor.BeginAction(ctx, action.User)
+	ctx = a.executor.BeginAction(ctx, w.GetClientKey(action))
 	outcome := Outcome{Status: target.OK}
-	writeStage := 0
+	if shape.StartsWithWrite {
+		a.resetStage()
+		a.addCall(&operation{table: countersTable, kind: target.Increment}, action.User, 0)
+		a.executeCalls(ctx, a.executor, 0, 1, &outcome)
+	}
+	if shape.Goroutines > 0 && outcome.Status == target.OK {
+		a.resetStage()
+		for stage := range shape.Stages {
+			a.addStage(counts, stage, action.User)
+		}
+		outcome.mergeOutcome(a.executeOnGoroutines(ctx, action))
+		return outcome
+	}
 	for stage := 0; stage < shape.Stages && outcome.Status == target.OK; stage++ {
 		a.resetStage()
-		for range splitEvenly(getCount, shape.Stages, stage) {
-			a.addRandomCall(&w.gets, action.User)
+		a.addStage(counts, stage, action.User)
+		if len(a.tenants) > 1 {
+			a.selectClient(ctx, a.executor, action, stage, shape.Stages)
 		}
-		// The stages are counted backwards, so that scans come early and writes late.
-		for range splitEvenly(scanCount, shape.Stages, shape.Stages-1-stage) {
-			a.addCall(&operation{table: messagesTable, kind: target.Scan}, action.User, 0)
-		}
-		if splitEvenly(shape.WriteStages, shape.Stages, stage) > 0 {
-			for range splitEvenly(writeCount, shape.WriteStages, writeStage) {
-				a.addRandomCall(&w.writes, action.User)
-			}
-			writeStage++
-		}
-		a.executeStage(ctx, &outcome)
+		a.executeCalls(ctx, a.executor, 0, len(a.calls), &outcome)
 	}
 	return outcome
+}
+
+// callCounts has the totals of one action.
+type callCounts struct{ gets, scans, writes int }
+
+func (a *Actor) addStage(counts callCounts, stage, user int) {
+	w, shape := a.workload, &a.workload.spec.Action
+	for range splitEvenly(counts.gets, shape.Stages, stage) {
+		a.addRandomCall(&w.gets, user)
+	}
+	// The stages are counted backwards, so that scans come early and writes late.
+	for range splitEvenly(counts.scans, shape.Stages, shape.Stages-1-stage) {
+		a.addCall(&operation{table: messagesTable, kind: target.Scan}, user, 0)
+	}
+	if splitEvenly(shape.WriteStages, shape.Stages, stage) > 0 {
+		for range splitEvenly(counts.writes, shape.WriteStages, shape.WriteStages*stage/shape.Stages) {
+			a.addRandomCall(&w.writes, user)
+		}
+	}
+}
+
+func (a *Actor) drawTenants(first int) {
+	spec := &a.workload.spec.Tenants
+	a.tenants = append(a.tenants[:0], first)
+	if spec.MultiTenantFraction == 0 || a.random.Float64() >= spec.MultiTenantFraction {
+		return
+	}
+	for len(a.tenants) < spec.TenantsPerAction {
+		tenant := a.workload.tenants.drawIndex(a.random)
+		for slices.Contains(a.tenants, tenant) {
+			tenant = (tenant + 1) % spec.Count
+		}
+		a.tenants = append(a.tenants, tenant)
+	}
+}
+
+// selectClient gives each tenant of the action an equal part of stepCount consecutive steps.
+func (a *Actor) selectClient(ctx context.Context, executor target.Executor, action Action, step, stepCount int) {
+	action.Tenant = a.tenants[step*len(a.tenants)/stepCount]
+	target.JoinAction(ctx, executor, a.workload.GetClientKey(action))
+}
+
+// executeOnGoroutines makes the calls added since resetStage one by one. After a failure no goroutine
+// starts another call.
+func (a *Actor) executeOnGoroutines(ctx context.Context, action Action) *Outcome {
+	for len(a.goroutineExecutors) < a.workload.spec.Action.Goroutines {
+		a.goroutineExecutors = append(a.goroutineExecutors, a.store.NewExecutor())
+	}
+	var group sync.WaitGroup
+	var hasFailed atomic.Bool
+	var mutex sync.Mutex
+	total := &Outcome{Status: target.OK}
+	for first, executor := range a.goroutineExecutors {
+		group.Go(func() {
+			outcome := Outcome{Status: target.OK}
+			for index := first; index < len(a.calls) && !hasFailed.Load(); index += len(a.goroutineExecutors) {
+				a.selectClient(ctx, executor, action, index, len(a.calls))
+				if a.executeCalls(ctx, executor, index, index+1, &outcome); outcome.Status != target.OK {
+					hasFailed.Store(true)
+				}
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			total.mergeOutcome(&outcome)
+		})
+	}
+	group.Wait()
+	return total
 }
 
 func (a *Actor) resetStage() {
@@ -117,25 +213,32 @@ func (a *Actor) allocateValue(size int) []byte {
 	return a.values[start : start+size : start+size]
 }
 
-// executeStage sends the calls added since resetStage, checks their results and updates outcome.
-func (a *Actor) executeStage(ctx context.Context, outcome *Outcome) {
-	if len(a.calls) == 0 {
+// executeCalls sends the calls [start, end) as one stage, checks their results and updates outcome.
+func (a *Actor) executeCalls(ctx context.Context, executor target.Executor, start, end int, outcome *Outcome) {
+	if start == end {
 		return
 	}
-	checker := a.workload.checker
+	checker, calls, tickets := a.workload.checker, a.calls[start:end], a.tickets[start:end]
 	startedAt := time.Since(a.workload.origin)
-	for index := range a.calls {
-		checker.Begin(&a.calls[index], &a.tickets[index], startedAt)
+	for index := range calls {
+		checker.Begin(&calls[index], &tickets[index], startedAt)
 	}
-	a.executor.ExecuteStage(ctx, a.calls)
+	executor.ExecuteStage(ctx, calls)
 	finishedAt := time.Since(a.workload.origin)
-	for index := range a.calls {
-		call := &a.calls[index]
-		checker.Finish(call, &a.tickets[index], finishedAt)
-		if !call.Result.Status.IsAnswer() && outcome.Status != target.Unknown {
-			outcome.Status, outcome.Err = call.Result.Status, call.Result.Err
+	for index := range calls {
+		call := &calls[index]
+		checker.Finish(call, &tickets[index], finishedAt)
+		status := call.Result.Status
+		if status.IsAnswer() {
+			outcome.HasAnswer = true
+		} else if outcome.Status != target.Unknown {
+			outcome.Status, outcome.Err = status, call.Result.Err
+		}
+		if call.Kind.IsWrite() {
+			outcome.HasAppliedWrite = outcome.HasAppliedWrite || status == target.OK
+			outcome.HasUnknownWrite = outcome.HasUnknownWrite || status == target.Unknown
 		}
 	}
-	outcome.CallCount += len(a.calls)
+	outcome.CallCount += len(calls)
 	outcome.LastStageDuration = finishedAt - startedAt
 }

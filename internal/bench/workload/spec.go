@@ -28,6 +28,7 @@ type Spec struct {
 	Users                     int          `yaml:"users" range:"1,10000000"`
 	ActionsPerSession         float64      `yaml:"actions_per_session" range:"1,1000000"`
 	ActiveSessions            int          `yaml:"active_sessions" range:"1,1000000"`
+	Tenants                   TenantsSpec  `yaml:"tenants"`
 	Action                    ActionSpec   `yaml:"action"`
 	GetMix                    GetMix       `yaml:"get_mix"`
 	WriteMix                  WriteMix     `yaml:"write_mix"`
@@ -38,7 +39,17 @@ type Spec struct {
 	Counters                  KeyCountSpec `yaml:"counters"`
 	Absent                    KeyCountSpec `yaml:"absent"`
 	Shared                    SharedSpec   `yaml:"shared"`
+	Flags                     FlagsSpec    `yaml:"flags"`
 	MinDataToMemoryRatio      float64      `yaml:"min_data_to_memory_ratio" range:"0,1000"`
+}
+
+// TenantsSpec selects the tenants of an action. With Count 0, the user selects the client.
+type TenantsSpec struct {
+	Count        int     `yaml:"count" range:"0,10000"`
+	ZipfExponent float64 `yaml:"zipf_exponent" range:"0,10"`
+	// MultiTenantFraction of the actions pass through TenantsPerAction distinct tenants.
+	MultiTenantFraction float64 `yaml:"multi_tenant_fraction" range:"0,1"`
+	TenantsPerAction    int     `yaml:"tenants_per_action" range:"1,100"`
 }
 
 // ActionSpec is the shape of an action. Gets, Scans and Writes are means.
@@ -50,6 +61,11 @@ type ActionSpec struct {
 	Writes       float64 `yaml:"writes" range:"0,10000"`
 	TailFraction float64 `yaml:"tail_fraction" range:"0,1"`
 	ScanLimit    int     `yaml:"scan_limit" range:"1,10000"`
+	// Goroutines, if above 0, replaces the stages: their calls are distributed in rotation over this
+	// many goroutines, each of which makes one call at a time.
+	Goroutines int `yaml:"goroutines" range:"0,10000"`
+	// StartsWithWrite adds an increment of a counter, for which all other calls wait.
+	StartsWithWrite bool `yaml:"starts_with_write"`
 }
 
 // GetMix holds the relative weights of the tables that gets read.
@@ -59,6 +75,7 @@ type GetMix struct {
 	Counters float64 `yaml:"counters" range:"0,1000000"`
 	Absent   float64 `yaml:"absent" range:"0,1000000"`
 	Shared   float64 `yaml:"shared" range:"0,1000000"`
+	Flags    float64 `yaml:"flags" range:"0,1000000"`
 }
 
 // WriteMix holds the relative weights of the kinds of write.
@@ -97,6 +114,13 @@ type SharedSpec struct {
 	ZipfExponent float64  `yaml:"zipf_exponent" range:"0,10"`
 }
 
+// FlagsSpec is one partition that all users read. Its updates belong to no action.
+type FlagsSpec struct {
+	Keys             int      `yaml:"keys" range:"0,100000"`
+	Size             SizeSpec `yaml:"size"`
+	UpdatesPerSecond float64  `yaml:"updates_per_second" range:"0,10000"`
+}
+
 // SizeSpec is a distribution of value sizes: uniform within Bytes × (1 ± Spread), except for
 // TailFraction of the values, which are log-uniform between Bytes and TailBytes.
 type SizeSpec struct {
@@ -128,6 +152,15 @@ func (s *Spec) Validate() error {
 	if keyCount := s.CountKeys(); keyCount > maxKeyCount {
 		errs = append(errs, fmt.Errorf("users=%d and shared.keys=%d give %d keys, more than %d", s.Users, s.Shared.Keys, keyCount, maxKeyCount))
 	}
+	if s.Action.StartsWithWrite && s.Counters.Keys == 0 {
+		errs = append(errs, errors.New("action.starts_with_write=true requires counters.keys above 0"))
+	}
+	if s.Flags.UpdatesPerSecond > 0 && s.Flags.Keys == 0 {
+		errs = append(errs, fmt.Errorf("flags.updates_per_second=%v requires flags.keys above 0", s.Flags.UpdatesPerSecond))
+	}
+	if tenants := s.Tenants; tenants.MultiTenantFraction > 0 && tenants.TenantsPerAction > tenants.Count {
+		errs = append(errs, fmt.Errorf("tenants.tenants_per_action=%d must not exceed tenants.count=%d", tenants.TenantsPerAction, tenants.Count))
+	}
 	tables := s.describeTables()
 	for _, table := range tables {
 		if table.size.TailFraction > 0 && table.size.TailBytes < table.size.Bytes {
@@ -156,11 +189,11 @@ func validateMix(name string, operations []operation, callCount float64, tables 
 
 // CountKeys returns the number of keys that Preload writes.
 func (s *Spec) CountKeys() int {
-	return s.Users*(s.Settings.Keys+s.Sessions.Keys+s.Messages.Keys+s.Counters.Keys) + s.Shared.Keys
+	return s.Users*(s.Settings.Keys+s.Sessions.Keys+s.Messages.Keys+s.Counters.Keys) + s.Shared.Keys + s.Flags.Keys
 }
 
 // EstimateDataBytes returns the size of the preloaded values of one replica, without the tail.
 func (s *Spec) EstimateDataBytes() int64 {
 	userBytes := s.Settings.Keys*s.Settings.Size.Bytes + s.Sessions.Keys*s.Sessions.Size.Bytes + s.Messages.Keys*s.Messages.Size.Bytes
-	return int64(s.Users)*int64(userBytes) + int64(s.Shared.Keys)*int64(s.Shared.Size.Bytes)
+	return int64(s.Users)*int64(userBytes) + int64(s.Shared.Keys)*int64(s.Shared.Size.Bytes) + int64(s.Flags.Keys)*int64(s.Flags.Size.Bytes)
 }

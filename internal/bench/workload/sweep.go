@@ -105,7 +105,7 @@ func (w *Workload) produceBatches(plan sweepPlan, yield func([]sweepCall) bool) 
 		t := &w.tables[id]
 		kind, keyCount := plan(t)
 		userCount := w.spec.Users
-		if t.id == sharedTable {
+		if t.id == sharedTable || t.id == flagsTable {
 			userCount = 1
 		}
 		callBytes := t.size.Bytes
@@ -142,7 +142,7 @@ func (a *Actor) executeUntilAnswered(ctx context.Context, clientKey int, batch [
 			a.addCall(&batch[index].operation, batch[index].user, batch[index].key)
 		}
 		outcome := Outcome{Status: target.OK}
-		a.executeStage(a.executor.BeginAction(ctx, clientKey), &outcome)
+		a.executeCalls(a.executor.BeginAction(ctx, clientKey), a.executor, 0, len(a.calls), &outcome)
 		if outcome.Status == target.OK {
 			return nil
 		}

@@ -19,6 +19,7 @@ const (
 	absentTable
 	messagesTable
 	sharedTable
+	flagsTable
 	tableCount
 )
 
@@ -29,7 +30,7 @@ type table struct {
 	// partitionName is shared by the tables that live in the same partition of a user.
 	partitionName string
 	class         check.Class
-	// keyCount is per user, except in sharedTable.
+	// keyCount is per user, except in sharedTable and flagsTable.
 	keyCount int
 	size     SizeSpec
 	ttl      time.Duration
@@ -91,6 +92,10 @@ func (s *Spec) describeTables() [tableCount]table {
 			id: sharedTable, name: "shared", partitionName: "shared", class: check.Register, keyCount: s.Shared.Keys,
 			size: s.Shared.Size, firstIndex: sharedIndex,
 		},
+		{
+			id: flagsTable, name: "flags", partitionName: "flags", class: check.Register, keyCount: s.Flags.Keys,
+			size: s.Flags.Size, firstIndex: sharedIndex + s.Shared.Keys,
+		},
 	}
 }
 
@@ -101,6 +106,7 @@ func (s *Spec) listGets() []operation {
 		{name: "counters", weight: s.GetMix.Counters, table: countersTable},
 		{name: "absent", weight: s.GetMix.Absent, table: absentTable},
 		{name: "shared", weight: s.GetMix.Shared, table: sharedTable},
+		{name: "flags", weight: s.GetMix.Flags, table: flagsTable},
 	}
 }
 
@@ -120,8 +126,11 @@ func (s *Spec) listWrites() []operation {
 // formatKeys builds every key string once, so that generating a call formats nothing.
 func (t *table) formatKeys(keyPrefix string, userCount int) {
 	partitionCount, sortKeyCount := userCount, t.keyCount
-	if t.id == sharedTable {
+	switch t.id {
+	case sharedTable:
 		partitionCount, sortKeyCount = t.keyCount, 1
+	case flagsTable:
+		partitionCount = 1
 	}
 	t.partitions = newKeyList(keyPrefix+"/"+t.partitionName+"/", partitionCount)
 	// The number comes first so that absent keys lie between present ones, where a store cannot
@@ -138,6 +147,8 @@ func (t *table) addressCall(call *target.Call, ticket *check.Ticket, user, key i
 	switch t.id {
 	case sharedTable:
 		call.Partition, call.Sort, ticket.Index = t.partitions.getKey(key), t.sortKeys[0], uint32(t.firstIndex+key)
+	case flagsTable:
+		call.Partition, call.Sort, ticket.Index = t.partitions.getKey(0), t.sortKeys[key], uint32(t.firstIndex+key)
 	case messagesTable:
 		call.Partition, ticket.Index = t.partitions.getKey(user), uint32(user)
 	default:

@@ -21,6 +21,7 @@ type Workload struct {
 	gets       mix
 	writes     mix
 	sharedKeys distribution
+	tenants    distribution
 	checker    *check.Checker
 	origin     time.Time
 	part       Part
@@ -44,6 +45,9 @@ func NewPart(spec Spec, keyPrefix string, seed uint64, part Part) (*Workload, er
 	if part.Count > 1 && spec.WriteMix.SharedPut > 0 {
 		return nil, fmt.Errorf("write_mix.shared_put=%v must be 0 with %d generators: no single checker would see every write", spec.WriteMix.SharedPut, part.Count)
 	}
+	if part.Count > 1 && spec.Flags.Keys > 0 {
+		return nil, fmt.Errorf("flags.keys=%d must be 0 with %d generators: no single checker would see every write", spec.Flags.Keys, part.Count)
+	}
 	spec.Users = (spec.Users + part.Count - 1) / part.Count
 	spec.ActiveSessions = (spec.ActiveSessions + part.Count - 1) / part.Count
 	w := &Workload{
@@ -54,6 +58,7 @@ func NewPart(spec Spec, keyPrefix string, seed uint64, part Part) (*Workload, er
 		gets:       newMix(spec.listGets()),
 		writes:     newMix(spec.listWrites()),
 		sharedKeys: newZipf(spec.Shared.Keys, spec.Shared.ZipfExponent),
+		tenants:    newZipf(spec.Tenants.Count, spec.Tenants.ZipfExponent),
 		origin:     time.Now(),
 	}
 	largestValueBytes := 0
@@ -68,7 +73,7 @@ func NewPart(spec Spec, keyPrefix string, seed uint64, part Part) (*Workload, er
 		largestValueBytes = max(largestValueBytes, w.tables[index].size.getMaxSize())
 	}
 	w.checker = check.New(check.Config{
-		RegisterCount:   w.tables[sharedTable].firstIndex + spec.Shared.Keys,
+		RegisterCount:   w.tables[flagsTable].firstIndex + spec.Flags.Keys,
 		CounterCount:    spec.Users * spec.Counters.Keys,
 		LogCount:        spec.Users,
 		MaxValueBytes:   largestValueBytes,
@@ -91,12 +96,24 @@ func (w *Workload) CountViolations(rule check.Rule) int64 { return w.checker.Cou
 type Action struct {
 	User int
 	Seed uint64
+	// Tenant is the tenant of the first call, if the workload has tenants.
+	Tenant int
+}
+
+// HasTenants reports whether the workload selects the tenant of each action.
+func (w *Workload) HasTenants() bool { return len(w.tenants) > 0 }
+
+// GetClientKey returns the key that selects the client of action's first call. If the workload has
+// tenants, the key modulo their count is the tenant.
+func (w *Workload) GetClientKey(action Action) int {
+	return action.Tenant + action.User*max(len(w.tenants), 1)
 }
 
 // Sessions chooses the user of each action. It is not safe for concurrent use.
 type Sessions struct {
 	spec        *Spec
 	random      *rand.Rand
+	tenants     distribution
 	activeUsers []int
 }
 
@@ -106,7 +123,7 @@ func (w *Workload) NewSessions(random *rand.Rand) *Sessions {
 	for index := range users {
 		users[index] = random.IntN(w.spec.Users)
 	}
-	return &Sessions{spec: &w.spec, random: random, activeUsers: users}
+	return &Sessions{spec: &w.spec, random: random, tenants: w.tenants, activeUsers: users}
 }
 
 // DrawAction continues a random active session. Session lengths are geometric, and a uniformly
@@ -114,6 +131,9 @@ func (w *Workload) NewSessions(random *rand.Rand) *Sessions {
 func (s *Sessions) DrawAction() Action {
 	user := &s.activeUsers[s.random.IntN(len(s.activeUsers))]
 	action := Action{User: *user, Seed: s.random.Uint64()}
+	if len(s.tenants) > 0 {
+		action.Tenant = s.tenants.drawIndex(s.random)
+	}
 	if s.random.Float64()*s.spec.ActionsPerSession < 1 {
 		*user = s.random.IntN(s.spec.Users)
 	}
