@@ -25,7 +25,7 @@ linters:
             - pkg: github.com/kiwave/kvgate
               desc: this package imports no other kvgate package
         wire-only:
-          files: ["**/internal/transport/**", "**/internal/topology/**", "**/internal/httpapi/**", "**/internal/resp/**", "**/internal/rediscmd/**", "**/internal/kv/**", "!$test"]
+          files: ["**/internal/transport/**", "**/internal/batchorder/**", "**/internal/topology/**", "**/internal/httpapi/**", "**/internal/resp/**", "**/internal/rediscmd/**", "**/internal/kv/**", "!$test"]
           list-mode: lax
           allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/rediscmd, github.com/kiwave/kvgate/internal/membudget]
           deny:
@@ -39,6 +39,7 @@ linters:
             - go.opentelemetry.io/otel/trace
             - github.com/kiwave/kvgate/internal/admission
             - github.com/kiwave/kvgate/internal/balancer
+            - github.com/kiwave/kvgate/internal/batchorder
             - github.com/kiwave/kvgate/internal/transport
             - github.com/kiwave/kvgate/internal/wire
         gateway-and-controller:
@@ -47,6 +48,7 @@ linters:
           allow:
             - github.com/kiwave/kvgate/internal/admission
             - github.com/kiwave/kvgate/internal/balancer
+            - github.com/kiwave/kvgate/internal/batchorder
             - github.com/kiwave/kvgate/internal/membudget
             - github.com/kiwave/kvgate/internal/telemetry
             - github.com/kiwave/kvgate/internal/topology

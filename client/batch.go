@@ -58,7 +58,7 @@ func (l *operationList) reset() {
 	l.operations, l.failures, l.values = l.operations[:0], l.failures[:0], l.values[:0]
 }
 
-// Batch is a list of operations that Client.Do sends in one frame. They succeed or fail one by one.
+// Batch is a list of operations that Client.Do sends together. They succeed or fail one by one.
 // Each method that appends an operation copies its arguments and returns the index of its result.
 //
 // The zero value is an empty batch. A Batch is not safe for concurrent use.
@@ -112,10 +112,9 @@ func (b *Batch) ScanPage(partition string, options ScanOptions) int {
 // exceeds a limit, in which case nothing was sent. Every other failure, including a refusal or a
 // timeout of all operations, is in Result.Err. Each call generates new automatic request IDs.
 //
-// Operations on one key take effect in batch order, and the others are concurrent. A write is not
-// retried once a later write to its key is known to have executed. A read that is re-sent still
-// observes the earlier writes of the batch, but may also observe later ones. Use Atomic for writes
-// that depend on each other.
+// Operations on one key take effect in batch order, through every retry, and the others are
+// concurrent. Each change between reading and writing a key costs a round trip. If an operation is
+// refused or unanswered, the later ones that it must precede are refused.
 func (c *Client) Do(ctx context.Context, batch *Batch) ([]Result, error) {
 	operations := batch.list.operations
 	request := c.newRequest(operations)

@@ -73,7 +73,7 @@ type group struct {
 func (c *core) submit(now time.Time, key laneKey, deadline time.Time, state *operationState) *execution {
 	payloadBytes := state.operation.PayloadBytes()
 	// A frame is answered as a whole, so an operation that can take long is not merged.
-	if !hasSingleKey(state.operation) || payloadBytes > maxMergedCallBytes {
+	if !state.operation.HasSingleKey() || payloadBytes > maxMergedCallBytes {
 		run := c.newExecution(key.namespace, key.action, key.traceParent, deadline)
 		run.states = []*operationState{state}
 		run.start(nil)

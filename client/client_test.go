@@ -98,7 +98,7 @@ func TestScanCursor(t *testing.T) {
 	})
 }
 
-func TestBatchIsOneFrameAndReusable(t *testing.T) {
+func TestBatchIsOneFramePerStageAndReusable(t *testing.T) {
 	runWithCluster(t, 2, client.Config{}, func(t *testing.T, cluster *fakeCluster, db *client.Client) {
 		var batch client.Batch
 		var buffer []byte
@@ -119,7 +119,17 @@ func TestBatchIsOneFrameAndReusable(t *testing.T) {
 				expectEqual(t, "capacity", cap(value), len(value))
 			}
 		}
-		expectEqual(t, "frame count", len(cluster.getRequests()), 3)
+		expectEqual(t, "frame count of puts and then gets of the same keys", len(cluster.getRequests()), 3*2)
+
+		batch.Reset()
+		for range 100 {
+			batch.Increment(newKey(0), 1)
+			batch.Get(client.Key{Partition: newKey(0).Partition, Sort: "other"})
+			batch.ScanPage(newKey(0).Partition, client.ScanOptions{Prefix: "other"})
+		}
+		_, err := db.Do(t.Context(), &batch)
+		requireNoError(t, err)
+		expectEqual(t, "frame count after a batch that reads no key that it writes", len(cluster.getRequests()), 3*2+1)
 
 		batch.Reset()
 		batch.Increment(client.Key{Partition: "counter"}, 1)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/batchorder"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -87,6 +88,11 @@ var statePool wire.MessagePool[operationState]
 // argumentFailures is nil or has a result, possibly nil, for each operation.
 func (c *core) executeBatch(ctx context.Context, arena *wire.Arena, request *wire.Request, argumentFailures []*wire.Result, maxResultBytes int) ([]operationState, *execution) {
 	now := time.Now()
+	schedule := batchorder.Plan(request.Operations)
+	if schedule != nil {
+		// A late answer to any stage may still use the states.
+		arena = nil
+	}
 	states := statePool.Structs.Allocate(arena, len(request.Operations))
 	traceParent := cmp.Or(request.TraceParent, findTraceParent(ctx))
 	run := c.newExecution(request.Namespace, findRequestAction(ctx, request), traceParent, computeDeadline(ctx, now, request.TimeoutUs))
@@ -102,15 +108,10 @@ func (c *core) executeBatch(ctx context.Context, arena *wire.Arena, request *wir
 			run.states = append(run.states, state)
 		}
 	}
-	if err := ctx.Err(); err != nil {
-		run.abort(err)
-		return states, run
-	}
-	run.start(nil)
-	select {
-	case <-run.done:
-	case <-ctx.Done():
-		run.abort(ctx.Err())
+	if schedule != nil {
+		run.runInStages(ctx, schedule, states)
+	} else {
+		run.runToCompletion(ctx)
 	}
 	return states, run
 }

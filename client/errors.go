@@ -126,9 +126,3 @@ func newError(failure *wire.Result, requestID []byte, cause error) error {
 func newInvalidArgument(format string, arguments ...any) error {
 	return newError(wire.NewFailure(wire.CodeInvalidArgument, format, arguments...), nil, nil)
 }
-
-// isRetryable reports whether another attempt can give a different answer.
-func isRetryable(code wire.Code) bool {
-	return code.IsRefusal() || code == wire.CodeDeadlineExceeded || code == wire.CodeOutcomeUnknown ||
-		code == wire.CodeResponseFull
-}

@@ -29,10 +29,12 @@ type execution struct {
 	tenant      string
 	action      *action
 	traceParent string
-	// isOrdered is true if operations on one key must take effect in order.
+	// isOrdered is true if writes to one key must take effect in order.
 	isOrdered bool
 	// maxResultBytes, unless 0, is the size of results at which skipped reads are not sent again.
 	maxResultBytes int
+	// earlierResultBytes is the part of maxResultBytes that the batch's earlier stages have used.
+	earlierResultBytes int
 	// done, if set, is closed when every operation is finished.
 	done chan struct{}
 	// arena, unless nil, holds the states and their results, but no value. See releaseArena.
@@ -84,6 +86,20 @@ func (e *execution) start(onFirstEvent func()) {
 	e.stopCloseWatch = context.AfterFunc(e.core.lifetime, func() { e.abort(ErrClosed) })
 	e.prepareTicketLocked()
 	e.sendLocked(now, reasonFirst)
+}
+
+// runToCompletion starts an execution that has a done channel, and returns when every operation is finished.
+func (e *execution) runToCompletion(ctx context.Context) {
+	if err := ctx.Err(); err != nil {
+		e.abort(err)
+		return
+	}
+	e.start(nil)
+	select {
+	case <-e.done:
+	case <-ctx.Done():
+		e.abort(ctx.Err())
+	}
 }
 
 // abort finishes every operation because of cause.

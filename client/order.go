@@ -1,72 +1,66 @@
 package client
 
 import (
-	"slices"
+	"context"
+	"time"
 
+	"github.com/kiwave/kvgate/internal/batchorder"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// finishInOrderLocked finishes the answered operations of a batch in which a write needs a retry,
-// such that the retry cannot reorder operations on one key:
-//   - A write that a later write to its key has overtaken fails instead of being retried.
-//   - A read after a write that may be retried stays unfinished, and is re-sent with it.
-func (e *execution) finishInOrderLocked(states []*operationState) {
-	var executed, possiblyExecuted, retried keySet
-	for _, state := range slices.Backward(states) {
-		if state.isDone || !state.operation.IsWrite() {
-			continue
-		}
-		operation, code := state.operation, state.result.Code
-		switch {
-		case !isRetryable(code):
-			executed.add(operation)
-			e.finishLocked(state, nil)
-		case executed.overlaps(operation) || (code.IsRefusal() && possiblyExecuted.overlaps(operation)):
-			// Its outcome may be unknown, so it can in turn have overtaken an earlier write.
-			executed.add(operation)
-			e.finishLocked(state, nil)
-		case !code.IsRefusal():
-			possiblyExecuted.add(operation)
-		}
+// runInStages finishes states with one execution per stage of schedule. e describes the batch, and is
+// never started itself.
+func (e *execution) runInStages(ctx context.Context, schedule *batchorder.Schedule, states []operationState) {
+	results := make([]*wire.Result, len(states))
+	for index := range states {
+		results[index] = states[index].result
 	}
-	for _, state := range states {
-		switch {
-		case state.isDone:
-		case state.operation.IsWrite():
-			retried.add(state.operation)
-		case !isRetryable(state.result.Code) && !retried.overlaps(state.operation):
-			e.finishLocked(state, nil)
+	if e.action == nil {
+		// Overload would otherwise shed each stage by itself.
+		e.action = findAction(WithAction(ctx))
+	}
+	schedule.Run(results, e.maxResultBytes, func(indexes []int, remainingBytes int) {
+		stage := e.core.newExecution(e.namespace, e.action, e.traceParent, e.deadline)
+		stage.tenant, stage.isOrdered, stage.done = e.tenant, true, make(chan struct{})
+		stage.maxResultBytes, stage.earlierResultBytes = e.maxResultBytes, e.maxResultBytes-remainingBytes
+		for _, index := range indexes {
+			stage.states = append(stage.states, &states[index])
+		}
+		stage.runToCompletion(ctx)
+		for _, index := range indexes {
+			results[index] = states[index].result
+		}
+	})
+	for index := range states {
+		if state := &states[index]; state.result == nil {
+			state.result, state.cause = results[index], e.findCause(ctx)
 		}
 	}
 }
 
-// keySet is the keys that some operations touch. An operation on several keys counts as touching
-// its whole partition. The zero value is empty.
-type keySet struct {
-	keys map[Key]bool
-	// partitions maps each touched partition to whether all of it is touched.
-	partitions map[string]bool
-}
-
-func (s *keySet) add(operation *wire.Operation) {
-	if s.keys == nil {
-		s.keys, s.partitions = map[Key]bool{}, map[string]bool{}
-	}
-	partition := string(operation.PartitionKey)
-	s.partitions[partition] = s.partitions[partition] || !hasSingleKey(operation)
-	s.keys[Key{partition, string(operation.SortKey)}] = true
-}
-
-func (s *keySet) overlaps(operation *wire.Operation) bool {
-	isWhole, isTouched := s.partitions[string(operation.PartitionKey)]
-	return isTouched && (isWhole || !hasSingleKey(operation) || s.keys[Key{string(operation.PartitionKey), string(operation.SortKey)}])
-}
-
-func hasSingleKey(operation *wire.Operation) bool {
-	switch operation.Type {
-	case wire.OpGet, wire.OpPut, wire.OpDelete, wire.OpIncrement:
-		return true
+// findCause returns the error that has ended the call, or nil.
+func (e *execution) findCause(ctx context.Context) error {
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case e.core.lifetime.Err() != nil:
+		return ErrClosed
+	case !time.Now().Before(e.deadline):
+		return context.DeadlineExceeded
 	default:
-		return false
+		return nil
+	}
+}
+
+// finishOvertakenWritesLocked ends the answered writes whose retry would reorder the writes to a key.
+func (e *execution) finishOvertakenWritesLocked(states []*operationState) {
+	operations, results := make([]*wire.Operation, len(states)), make([]*wire.Result, len(states))
+	for index, state := range states {
+		if !state.isDone {
+			operations[index], results[index] = state.operation, state.result
+		}
+	}
+	for _, index := range batchorder.FindOvertakenWrites(operations, results) {
+		e.finishLocked(states[index], nil)
 	}
 }

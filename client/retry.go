@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/batchorder"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -68,7 +69,7 @@ func (e *execution) handleResponseLocked(now time.Time, answered *attempt, respo
 	hasRetryableWrite, isServed, isRefused := false, false, false
 	for index, state := range answered.states {
 		result := response.ResultAt(index)
-		isServed, isRefused = isServed || !isRetryable(result.Code), isRefused || result.Code == wire.CodeOverloaded
+		isServed, isRefused = isServed || !result.Code.IsRetryable(), isRefused || result.Code == wire.CodeOverloaded
 		if state.isDone {
 			continue
 		}
@@ -76,7 +77,7 @@ func (e *execution) handleResponseLocked(now time.Time, answered *attempt, respo
 			e.finishLocked(state, nil)
 			continue
 		}
-		if isRetryable(result.Code) && state.operation.IsWrite() {
+		if result.Code.IsRetryable() && state.operation.IsWrite() {
 			hasRetryableWrite = true
 			state.isUncertain = state.isUncertain || !result.Code.IsRefusal()
 		}
@@ -86,13 +87,12 @@ func (e *execution) handleResponseLocked(now time.Time, answered *attempt, respo
 	if isServed && response.Failure == nil && e.action != nil && !isShed {
 		e.action.inProgress.Store(true)
 	}
-	if hasRetryableWrite && e.isOrdered {
-		e.finishInOrderLocked(answered.states)
-	} else {
-		for _, state := range answered.states {
-			if !state.isDone && !isRetryable(state.result.Code) {
-				e.finishLocked(state, nil)
-			}
+	if hasRetryableWrite && e.isOrdered && response.Failure == nil {
+		e.finishOvertakenWritesLocked(answered.states)
+	}
+	for _, state := range answered.states {
+		if !state.isDone && !state.result.Code.IsRetryable() {
+			e.finishLocked(state, nil)
 		}
 	}
 	if needsDecision && e.unfinishedCount > 0 {
@@ -115,7 +115,7 @@ func (e *execution) retryLocked(now time.Time, hasProgress, isShed bool) {
 	retryableCount, remainderCount, hint := 0, 0, time.Duration(0)
 	for _, state := range e.states {
 		switch {
-		case state.isDone || !isRetryable(state.result.Code):
+		case state.isDone || !state.result.Code.IsRetryable():
 		case isRemainder(state):
 			remainderCount++
 		case isOutOfTime:
@@ -149,14 +149,14 @@ func (e *execution) failReadsPastLimitLocked() {
 	if e.maxResultBytes == 0 {
 		return
 	}
-	resultBytes := 0
+	resultBytes := e.earlierResultBytes
 	for _, state := range e.states {
 		resultBytes += state.result.SizeVT()
 	}
 	if resultBytes < e.maxResultBytes {
 		return
 	}
-	failure := wire.NewFailure(wire.CodeTooLarge, "the batch's results exceed the limit of %d bytes; send this read in another batch", e.maxResultBytes)
+	failure := batchorder.NewResultLimitFailure(e.maxResultBytes)
 	for _, state := range e.states {
 		if !state.isDone && state.result.Code == wire.CodeResponseFull && !state.operation.IsWrite() {
 			state.result = failure

@@ -199,6 +199,6 @@ func TestPartialRetryKeepsKeyOrder(t *testing.T) {
 		expectError(t, results[overtakenByRange].Err, client.ErrRefused)
 		expectEqual(t, "value read after the retried write", string(results[get].Value), "refused once")
 		expectEqual(t, "items scanned after the retried write", len(results[scan].Items), 1)
-		expectEqual(t, "retried operation count", len(cluster.getRequests()[1].Operations), 3)
+		expectEqual(t, "retried operation count", len(cluster.getRequests()[1].Operations), 1)
 	})
 }

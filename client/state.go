@@ -69,16 +69,10 @@ func (s *operationState) settle(cause error) {
 // isConclusive reports whether s.result holds whatever the other attempts do.
 func (s *operationState) isConclusive() bool {
 	code := s.result.Code
-	if code == wire.CodeOK || !s.operation.IsWrite() || s.operation.Type == wire.OpResolve {
-		return !isRetryable(code)
+	if !s.operation.IsWrite() || s.operation.Type == wire.OpResolve {
+		return !code.IsRetryable()
 	}
-	switch code {
-	case wire.CodeConditionFailed, wire.CodeNotAnInteger, wire.CodeIntegerOverflow,
-		wire.CodeRequestFenced, wire.CodeRequestIDConflict:
-		return true
-	default:
-		return false
-	}
+	return code.IsRecordedOutcome()
 }
 
 func (s *operationState) describe(message string) string {

@@ -36,6 +36,7 @@ func (e *execution) dispatchLocked(now time.Time) {
 	e.divideLookupsLocked(view.table)
 	assignments := make([]assignment, 0, e.pendingCount)
 	resentCount := 0
+	var detours detourTable
 	for index := range e.tasks {
 		if e.results[index] != nil {
 			continue
@@ -43,6 +44,9 @@ func (e *execution) dispatchLocked(now time.Time) {
 		task := &e.tasks[index]
 		isResend := task.route != nil
 		if nodeIndex := e.routeTaskLocked(now, view, task, retryDue); nodeIndex != noNode {
+			if detours != nil || view.nodes[nodeIndex].failingSince.Load() != 0 {
+				nodeIndex = detours.selectNode(view, now.Sub(e.gateway.startedAt), task, nodeIndex)
+			}
 			assignments = append(assignments, assignment{taskIndex: int32(index), nodeIndex: nodeIndex})
 			if isResend {
 				resentCount++
@@ -85,8 +89,6 @@ func (e *execution) routeTaskLocked(now time.Time, view *view, task *task, retry
 	if nodeIndex == noNode {
 		e.lastFailure = fmt.Sprintf("no replica of shard=%d is known", route.ShardID)
 		e.recordFailureLocked(now, task)
-	} else if view.nodes[nodeIndex].failingSince.Load() != 0 {
-		return view.selectReachableNode(now.Sub(e.gateway.startedAt), route.ShardID, int(task.failureCount), nodeIndex)
 	}
 	return nodeIndex
 }
@@ -107,14 +109,19 @@ func (e *execution) isParkTimeOverLocked(now time.Time, task *task) bool {
 // refuses those that may not wait any longer.
 func (e *execution) parkUnsentLocked(now time.Time) {
 	var refusal *wire.Result
-	needsRetry, refusedCount := false, 0
+	needsRetry, refusedCount, lacksQuota := false, 0, false
+	// A second request for the quota could succeed, and keep a write whose predecessor was refused.
+	mayPark := func() bool {
+		lacksQuota = lacksQuota || !e.acquireParkedQuotaLocked()
+		return !lacksQuota
+	}
 	for index := range e.tasks {
 		task := &e.tasks[index]
 		switch {
 		case e.results[index] != nil:
 		case task.frame != nil:
 			needsRetry = needsRetry || task.frame.node.id != task.route.LeaderNodeID
-		case !e.isParkTimeOverLocked(now, task) && e.acquireParkedQuotaLocked():
+		case !e.isParkTimeOverLocked(now, task) && mayPark():
 			needsRetry = true
 		default:
 			if refusal == nil {

@@ -6,8 +6,8 @@
 //   - A write is answered with a refusal only if none of its sends can apply. After a send with an
 //     unknown outcome, anything but a recorded result becomes CODE_OUTCOME_UNKNOWN.
 //   - Every forwarded write has a request ID, so sending it again cannot apply it twice.
-//   - Operations of one shard are forwarded in request order. A read that is sent again, after a
-//     failover or CODE_RESPONSE_FULL, may observe a later write of the same request.
+//   - The writes of one partition are forwarded in one frame, in request order, and are sent again or
+//     refused together. Package batchorder relies on that.
 //   - Routing is a cache. A stale route costs a redirect, never a wrong answer, and requests never
 //     wait for a refresh.
 package gateway

@@ -155,22 +155,10 @@ func (e *execution) appendLastFailureLocked(message string) string {
 // settleLocked ends the task at index with result, under the package's safety rule.
 func (e *execution) settleLocked(index int, result *wire.Result) {
 	task := &e.tasks[index]
-	if task.unanswered && task.operation.IsWrite() && !isRecordedOutcome(result.Code) {
+	if task.unanswered && task.operation.IsWrite() && !result.Code.IsRecordedOutcome() {
 		result = wire.NewUnanswered(task.operation, "an attempt was not answered: "+result.GetDetail().GetMessage())
 	}
 	e.setResultLocked(index, result)
-}
-
-// isRecordedOutcome reports whether code comes from the request ID's record, and therefore holds
-// for every send of the write.
-func isRecordedOutcome(code wire.Code) bool {
-	switch code {
-	case wire.CodeOK, wire.CodeNotFound, wire.CodeConditionFailed, wire.CodeNotAnInteger,
-		wire.CodeIntegerOverflow, wire.CodeRequestFenced, wire.CodeRequestIDConflict:
-		return true
-	default:
-		return false
-	}
 }
 
 func (e *execution) setResultLocked(index int, result *wire.Result) {

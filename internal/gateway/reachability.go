@@ -42,6 +42,25 @@ func (m *membership) isUnreachable(age time.Duration, nodeIndex int32) bool {
 	return failingSince != 0 && age-time.Duration(failingSince) >= unreachableDelay && !node.channel.Ready()
 }
 
+// detourTable has the node that one dispatch has selected for the writes of each partition hash. A
+// node's reachability can change during a dispatch, and those writes must stay in one frame.
+type detourTable map[uint64]int32
+
+func (d *detourTable) selectNode(v *view, age time.Duration, task *task, selected int32) int32 {
+	isWrite := task.operation.IsWrite()
+	if nodeIndex, found := (*d)[task.hash]; found && isWrite {
+		return nodeIndex
+	}
+	selected = v.selectReachableNode(age, task.route.ShardID, int(task.failureCount), selected)
+	if isWrite {
+		if *d == nil {
+			*d = detourTable{}
+		}
+		(*d)[task.hash] = selected
+	}
+	return selected
+}
+
 // selectReachableNode replaces an unreachable node, whose dial would hold the operation for seconds, by
 // another replica of the shard.
 func (v *view) selectReachableNode(age time.Duration, shardID uint64, failureCount int, selected int32) int32 {

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// maxExecuteResponseBytes is the size at which Execute stops re-sending skipped reads.
-	maxExecuteResponseBytes = 32 << 20
 	// unavailableRetryAfter is the hint of a refusal whose end the gateway cannot estimate.
 	unavailableRetryAfter = 100 * time.Millisecond
 	spanName              = "kvgate.gateway/Execute"
@@ -53,64 +51,6 @@ func (g *Gateway) handleExecute(call *transport.Call) {
 	default:
 		call.CloseConnection()
 	}
-}
-
-// Execute serves request for a caller in this process and gives every write without a request ID a
-// native one, in place. It returns by the earlier of the request's timeout and the end of ctx.
-// Unlike METHOD_EXECUTE it never answers CODE_RESPONSE_FULL: it reads up to 32 MiB, and answers the
-// remaining reads CODE_TOO_LARGE. The caller accounts for the memory of request and of the response.
-func (g *Gateway) Execute(ctx context.Context, request *wire.Request) *wire.Response {
-	receivedAt := wire.GetReceivedAt(ctx)
-	deadline := receivedAt.Add(request.Timeout())
-	if ctxDeadline, ok := ctx.Deadline(); ok && ctxDeadline.Before(deadline) {
-		deadline = ctxDeadline
-	}
-	results := &membudget.Charge{Budget: g.config.ResponseBudget}
-	defer results.Release()
-	response := g.executeOnce(ctx, request, receivedAt, deadline, results)
-	for {
-		skipped, responseBytes := findSkippedReads(response.Results)
-		if len(skipped) == 0 {
-			return response
-		}
-		remainder := &wire.Response{Load: response.Load}
-		if responseBytes < maxExecuteResponseBytes {
-			remainder = g.executeOnce(ctx, newRemainderRequest(request, skipped, maxExecuteResponseBytes-responseBytes), time.Now(), deadline, results)
-		} else {
-			remainder.Failure = wire.NewFailure(wire.CodeTooLarge,
-				"the batch's results exceed the limit of %d bytes; send this read in another batch", maxExecuteResponseBytes)
-		}
-		for remainderIndex, index := range skipped {
-			response.Results[index] = remainder.ResultAt(remainderIndex)
-		}
-		response.Load = remainder.Load
-	}
-}
-
-func findSkippedReads(results []*wire.Result) (indexes []int, responseBytes int) {
-	for index, result := range results {
-		responseBytes += measureResult(result)
-		if result.Code == wire.CodeResponseFull {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes, responseBytes
-}
-
-func newRemainderRequest(request *wire.Request, indexes []int, budgetBytes int) *wire.Request {
-	remainder := &wire.Request{
-		Namespace:        request.Namespace,
-		Tenant:           request.Tenant,
-		ActionId:         request.ActionId,
-		Priority:         request.Priority,
-		ActionInProgress: true,
-		TraceParent:      request.TraceParent,
-		MaxResponseBytes: uint32(budgetBytes),
-	}
-	for _, index := range indexes {
-		remainder.Operations = append(remainder.Operations, request.Operations[index])
-	}
-	return remainder
 }
 
 func (g *Gateway) executeOnce(ctx context.Context, request *wire.Request, receivedAt, deadline time.Time, results *membudget.Charge) *wire.Response {

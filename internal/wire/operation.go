@@ -45,6 +45,11 @@ func (x *Operation) IsWrite() bool {
 	return x.Type != OpGet && x.Type != OpScan && x.Type != OpLookup && x.Type != OpRedisRead
 }
 
+// HasSingleKey reports whether the operation touches only the key that it names.
+func (x *Operation) HasSingleKey() bool {
+	return x.Type == OpGet || x.Type == OpPut || x.Type == OpDelete || x.Type == OpIncrement
+}
+
 // PayloadBytes returns the size that counts toward MaxBatchBytes.
 func (x *Operation) PayloadBytes() int {
 	size := len(x.PartitionKey) + len(x.SortKey) + len(x.Value) + len(x.RequestId)

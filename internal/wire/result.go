@@ -39,6 +39,22 @@ func (x Code) IsRefusal() bool {
 	return x == CodeOverloaded || x == CodeUnavailable || x == CodeNotLeader
 }
 
+// IsRetryable reports whether another attempt can give a different answer.
+func (x Code) IsRetryable() bool {
+	return x.IsRefusal() || x == CodeDeadlineExceeded || x == CodeOutcomeUnknown || x == CodeResponseFull
+}
+
+// IsRecordedOutcome reports whether a write's code comes from its request record, and therefore holds
+// for every attempt.
+func (x Code) IsRecordedOutcome() bool {
+	switch x {
+	case CodeOK, CodeNotFound, CodeConditionFailed, CodeNotAnInteger, CodeIntegerOverflow, CodeRequestFenced, CodeRequestIDConflict:
+		return true
+	default:
+		return false
+	}
+}
+
 // NewFailure returns a result with code and a formatted message. User bytes must be formatted with
 // %q, because the message must be valid UTF-8.
 func NewFailure(code Code, format string, arguments ...any) *Result {

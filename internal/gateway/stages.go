@@ -1,0 +1,101 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/batchorder"
+	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// maxExecuteResponseBytes is the size at which Execute stops re-sending skipped reads.
+const maxExecuteResponseBytes = 32 << 20
+
+// Execute serves request for a caller in this process and gives every write without a request ID a
+// native one, in place. Operations on one key take effect in request order. It returns by the earlier
+// of the request's timeout and the end of ctx.
+// Unlike METHOD_EXECUTE it never answers CODE_RESPONSE_FULL: it reads up to 32 MiB, and answers the
+// remaining reads CODE_TOO_LARGE. The caller accounts for the memory of request and of the response.
+func (g *Gateway) Execute(ctx context.Context, request *wire.Request) *wire.Response {
+	receivedAt := wire.GetReceivedAt(ctx)
+	deadline := receivedAt.Add(request.Timeout())
+	if ctxDeadline, ok := ctx.Deadline(); ok && ctxDeadline.Before(deadline) {
+		deadline = ctxDeadline
+	}
+	charge := &membudget.Charge{Budget: g.config.ResponseBudget}
+	defer charge.Release()
+	schedule := batchorder.Plan(request.Operations)
+	if schedule == nil || wire.ValidateRequest(request) != nil {
+		return g.executeStage(ctx, request, receivedAt, deadline, maxExecuteResponseBytes, charge)
+	}
+	response, isFirst := &wire.Response{Results: make([]*wire.Result, len(request.Operations))}, true
+	schedule.Run(response.Results, maxExecuteResponseBytes, func(indexes []int, maxResultBytes int) {
+		answer := response
+		if response.Failure == nil {
+			stage := newPartialRequest(request, indexes, int(request.MaxResponseBytes))
+			stage.ActionInProgress = request.ActionInProgress || !isFirst
+			answer = g.executeStage(ctx, stage, receivedAt, deadline, maxResultBytes, charge)
+			request.ActionId, response.Load, receivedAt = stage.ActionId, answer.Load, time.Now()
+		}
+		if isFirst {
+			// The failure of the whole first stage is that of the batch, since nothing has executed.
+			response.Failure, isFirst = answer.Failure, false
+		}
+		for position, index := range indexes {
+			response.Results[index] = answer.ResultAt(position)
+		}
+	})
+	if response.Failure != nil {
+		response.Results = nil
+	}
+	return response
+}
+
+// executeStage executes request, and then its skipped reads until the results have maxResultBytes.
+func (g *Gateway) executeStage(ctx context.Context, request *wire.Request, receivedAt, deadline time.Time, maxResultBytes int, charge *membudget.Charge) *wire.Response {
+	response := g.executeOnce(ctx, request, receivedAt, deadline, charge)
+	for {
+		skipped, responseBytes := findSkippedReads(response.Results)
+		if len(skipped) == 0 {
+			return response
+		}
+		remainder := &wire.Response{Load: response.Load}
+		if responseBytes < maxResultBytes {
+			remainder = g.executeOnce(ctx, newPartialRequest(request, skipped, maxResultBytes-responseBytes), time.Now(), deadline, charge)
+		} else {
+			remainder.Failure = batchorder.NewResultLimitFailure(maxExecuteResponseBytes)
+		}
+		for remainderIndex, index := range skipped {
+			response.Results[index] = remainder.ResultAt(remainderIndex)
+		}
+		response.Load = remainder.Load
+	}
+}
+
+func findSkippedReads(results []*wire.Result) (indexes []int, responseBytes int) {
+	for index, result := range results {
+		responseBytes += measureResult(result)
+		if result.Code == wire.CodeResponseFull {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes, responseBytes
+}
+
+// newPartialRequest returns the operations of request at indexes, as a request of an action in progress.
+func newPartialRequest(request *wire.Request, indexes []int, budgetBytes int) *wire.Request {
+	partial := &wire.Request{
+		Namespace:        request.Namespace,
+		Tenant:           request.Tenant,
+		ActionId:         request.ActionId,
+		Priority:         request.Priority,
+		ActionInProgress: true,
+		TraceParent:      request.TraceParent,
+		MaxResponseBytes: uint32(budgetBytes),
+	}
+	for _, index := range indexes {
+		partial.Operations = append(partial.Operations, request.Operations[index])
+	}
+	return partial
+}
