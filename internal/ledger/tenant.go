@@ -1,0 +1,138 @@
+package ledger
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// hashedTenantCount is the number of accounts that the tenants without a configuration share, by a hash
+// of their names. Clients choose those names, so a table of them would need a lock and an eviction rule.
+const hashedTenantCount = 4096
+
+// A Quota is a tenant's configured limits on one server. 0 means no limit.
+type Quota struct {
+	MaxCallsPerSecond, MaxOutstandingCalls uint32
+}
+
+type namedQuota struct {
+	Quota
+	name string
+}
+
+// A Tenant is one tenant's accounts. It is safe for concurrent use.
+type Tenant struct {
+	Calls, Requests, Responses Account
+
+	// quota is nil without limits.
+	quota atomic.Pointer[namedQuota]
+	// lookupCount is guarded by the mutex of the lookupQueue.
+	lookupCount int
+
+	mutex sync.Mutex
+	// spentCalls is the level of a leaky bucket that drains at the tenant's rate.
+	spentCalls float64
+	drainedAt  time.Time
+}
+
+// GetTenant returns the accounts of name, which it does not retain.
+func (l *Ledger) GetTenant(name string) *Tenant {
+	if tenant := (*l.configuredTenants.Load())[name]; tenant != nil {
+		return tenant
+	}
+	slot := &l.hashedTenants[xxhash.Sum64String(name)%hashedTenantCount]
+	if slot.Load() == nil {
+		slot.CompareAndSwap(nil, &Tenant{})
+	}
+	return slot.Load()
+}
+
+// SetTenants gives each name accounts of its own, and its quota. A tenant that was configured before
+// keeps its usage. Calls must not overlap.
+func (l *Ledger) SetTenants(quotas map[string]Quota) {
+	previous, tenants := *l.configuredTenants.Load(), make(map[string]*Tenant, len(quotas))
+	for name, quota := range quotas {
+		tenant := previous[name]
+		if tenant == nil {
+			tenant = &Tenant{}
+		}
+		if tenants[name] = tenant; quota == (Quota{}) {
+			tenant.quota.Store(nil)
+		} else {
+			tenant.quota.Store(&namedQuota{quota, name})
+		}
+	}
+	l.configuredTenants.Store(&tenants)
+}
+
+// CheckQuota returns the refusal that the tenant's quota would give callCount more calls, or nil. It
+// counts nothing.
+func (t *Tenant) CheckQuota(now time.Time, callCount int, isInProgress bool) *Refusal {
+	quota := t.quota.Load()
+	if quota == nil {
+		return nil
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.checkQuotaLocked(now, quota, int(t.Calls.Used()), callCount, isInProgress)
+}
+
+// spendQuota counts request toward the rate, or returns its refusal. t.Calls already includes it.
+func (t *Tenant) spendQuota(now time.Time, request *Request) *Refusal {
+	quota := t.quota.Load()
+	if quota == nil {
+		return nil
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	refusal := t.checkQuotaLocked(now, quota, int(t.Calls.Used())-request.Calls, request.Calls, request.IsInProgress)
+	if refusal == nil && quota.MaxCallsPerSecond != 0 {
+		t.spentCalls += float64(request.Calls)
+	}
+	return refusal
+}
+
+func (t *Tenant) refundQuota(callCount int) {
+	if t.quota.Load() == nil {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.spentCalls = max(t.spentCalls-float64(callCount), 0)
+}
+
+// checkQuotaLocked checks the usage before the request, so that a request larger than a limit still
+// passes once the tenant has waited.
+func (t *Tenant) checkQuotaLocked(now time.Time, quota *namedQuota, outstandingCalls, callCount int, isInProgress bool) *Refusal {
+	if limit := int(quota.MaxOutstandingCalls); limit != 0 && outstandingCalls > 0 && outstandingCalls+callCount > limit {
+		return quota.newRefusal(outstandingRetryAfter, "max_outstanding_calls", quota.MaxOutstandingCalls)
+	}
+	rate := float64(quota.MaxCallsPerSecond)
+	if rate == 0 {
+		return nil
+	}
+	if now.After(t.drainedAt) {
+		t.spentCalls, t.drainedAt = max(t.spentCalls-rate*now.Sub(t.drainedAt).Seconds(), 0), now
+	}
+	// A new action may use a burst of one second. One in progress may use two, so that the limit
+	// refuses whole actions.
+	burstCalls := rate
+	if isInProgress {
+		burstCalls *= 2
+	}
+	if excessCalls := t.spentCalls + 1 - burstCalls; excessCalls > 0 {
+		retryAfter := time.Duration(excessCalls/rate*float64(time.Second)) + time.Millisecond
+		return quota.newRefusal(retryAfter, "max_calls_per_second", quota.MaxCallsPerSecond)
+	}
+	return nil
+}
+
+// outstandingRetryAfter is the hint at Quota.MaxOutstandingCalls, which the next response lifts.
+const outstandingRetryAfter = 20 * time.Millisecond
+
+func (q *namedQuota) newRefusal(retryAfter time.Duration, key string, limit uint32) *Refusal {
+	return &Refusal{CauseTenantLimit, retryAfter, fmt.Sprintf("tenant %q has reached %s=%d on this gateway", q.name, key, limit)}
+}
