@@ -75,7 +75,15 @@ func newInitialState(reports []*wire.NodeReport, shardCount int) (*wire.ClusterS
 		nodes[index] = report.Node
 		digestInput = binary.BigEndian.AppendUint64(digestInput, report.GetNode().GetId())
 	}
-	return topology.NewClusterState(max(xxhash.Sum64(digestInput), 1), nodes, shardCount)
+	state, err := topology.NewClusterState(max(xxhash.Sum64(digestInput), 1), nodes, shardCount)
+	if err != nil {
+		return nil, err
+	}
+	oldest := slices.MinFunc(reports, func(a, b *wire.NodeReport) int { return cmp.Compare(a.MaxEntryVersion, b.MaxEntryVersion) })
+	if oldest.MaxEntryVersion > wire.EntryVersion1 {
+		state.EntryVersion = oldest.MaxEntryVersion
+	}
+	return state, nil
 }
 
 // waitForReports returns one report per address, in the same order.

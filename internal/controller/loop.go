@@ -33,6 +33,7 @@ type controlLoop struct {
 	*Service
 	history          *history
 	reports          reportCache
+	nodeVersions     nodeVersions
 	nextRoundAt      time.Time
 	stateVersion     uint64
 	shardsSyncedAt   time.Time
@@ -74,6 +75,7 @@ func (l *controlLoop) runRound() {
 	l.metrics.view.Store(view)
 	// A leader must know a node's address before it can add a learner there.
 	l.pushState(l.ctx, view.state, nil, listOutdatedAddresses(view))
+	l.raiseEntryVersion(view)
 
 	now := time.Now()
 	l.logMismatches(l.history.observeView(view, now))

@@ -162,6 +162,8 @@ func describeReplica(view *clusterView, shard *shardView, replica *replicaView) 
 		return "belongs to a retired identity"
 	case !replica.node.isLive():
 		return "is unreachable"
+	case replica.node.needsUpgrade:
+		return fmt.Sprintf("cannot apply the cluster's entry_version=%d; upgrade that node", view.state.EntryVersion)
 	case replica.report == nil:
 		return "does not exist yet"
 	case replica.report.Recovering:

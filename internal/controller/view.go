@@ -31,6 +31,8 @@ type nodeView struct {
 	index int
 	// report is nil if the node is down or retired.
 	report *wire.NodeReport
+	// needsUpgrade is true for a live node that cannot apply the cluster's entry version.
+	needsUpgrade bool
 }
 
 type shardView struct {
@@ -69,6 +71,7 @@ func newClusterView(state *wire.ClusterState, reports []*wire.NodeReport) *clust
 			continue
 		}
 		node.report = report
+		node.needsUpgrade = wire.CheckEntryVersion(state.EntryVersion, report.MaxEntryVersion) != nil
 		for _, replica := range report.Replicas {
 			descriptors.Add(replica.Shard)
 		}
@@ -140,7 +143,7 @@ func (n *nodeView) isDraining() bool { return n.State == wire.NodeState_NODE_STA
 
 // isHealthy reports whether the node may receive replicas and leaders.
 func (n *nodeView) isHealthy() bool {
-	return n.isLive() && !n.isDraining() && !n.report.DiskFull && !n.report.DiskStalled
+	return n.isLive() && !n.needsUpgrade && !n.isDraining() && !n.report.DiskFull && !n.report.DiskStalled
 }
 
 // hasQuorum reports whether the voters selected by include are a quorum.

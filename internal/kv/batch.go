@@ -38,14 +38,16 @@ type Batch struct {
 func (sh *Shard) NewBatch() *Batch {
 	current, memory := sh.State(), batchMemoryPool.Get().(*batchMemory)
 	return &Batch{shard: sh, memory: memory, view: view{db: sh.store.db, pendingRecords: memory.records}, state: &wire.ShardState{
-		Shard:              current.Shard,
-		AppliedIndex:       current.AppliedIndex,
-		AppliedTerm:        current.AppliedTerm,
-		LastVersion:        current.LastVersion,
-		TimeMs:             current.TimeMs,
-		RequestWatermarkMs: current.RequestWatermarkMs,
-		RequestIdEndMs:     current.RequestIdEndMs,
-		Restore:            current.Restore,
+		Shard:                 current.Shard,
+		AppliedIndex:          current.AppliedIndex,
+		AppliedTerm:           current.AppliedTerm,
+		LastVersion:           current.LastVersion,
+		TimeMs:                current.TimeMs,
+		RequestWatermarkMs:    current.RequestWatermarkMs,
+		RequestIdEndMs:        current.RequestIdEndMs,
+		Restore:               current.Restore,
+		EntryVersion:          current.EntryVersion,
+		RecordMigrationCursor: current.RecordMigrationCursor,
 	}}
 }
 
@@ -64,7 +66,8 @@ func (b *Batch) SkipVersions(count uint64) {
 
 // Apply executes the log entry at index. A nil command only advances the applied index. The results
 // are indexed by request, then by operation, and are nil unless needResults is set. The memory of
-// command must stay unchanged until Commit returns. An error means an I/O failure or corruption.
+// command must stay unchanged until Commit returns. An error means an I/O failure, corruption, or a
+// command that this release cannot decode.
 func (b *Batch) Apply(index, term uint64, command *wire.Command, needResults bool) ([][]*wire.Result, error) {
 	if index <= b.state.AppliedIndex {
 		panic(fmt.Sprintf("kv: shard_id=%d: index=%d is not above applied_index=%d", b.state.Shard.ShardId, index, b.state.AppliedIndex))
@@ -79,7 +82,7 @@ func (b *Batch) Apply(index, term uint64, command *wire.Command, needResults boo
 	defer b.shard.store.release()
 	b.advanceTime(command.TimeMs)
 	b.ttlStartMs = max(b.state.TimeMs, command.TtlStartMs)
-	results, err := b.applyRequests(command.Requests, needResults)
+	results, err := b.applyCommand(command, needResults)
 	if err = b.view.closeIterator(err); err != nil {
 		return nil, fmt.Errorf("apply index=%d to shard_id=%d: %w", index, b.state.Shard.ShardId, err)
 	}
@@ -94,11 +97,14 @@ func (b *Batch) advanceTime(timeMs uint64) {
 	}
 }
 
-func (b *Batch) applyRequests(requests []*wire.Request, needResults bool) (results [][]*wire.Result, err error) {
-	if needResults {
-		results = make([][]*wire.Result, len(requests))
+func (b *Batch) applyCommand(command *wire.Command, needResults bool) (results [][]*wire.Result, err error) {
+	if err := b.adoptEntryVersion(command); err != nil {
+		return nil, err
 	}
-	for requestIndex, request := range requests {
+	if needResults {
+		results = make([][]*wire.Result, len(command.Requests))
+	}
+	for requestIndex, request := range command.Requests {
 		if needResults {
 			results[requestIndex] = make([]*wire.Result, len(request.Operations))
 		}
@@ -113,6 +119,9 @@ func (b *Batch) applyRequests(requests []*wire.Request, needResults bool) (resul
 				result, err = b.applyWrite(request.NamespaceId, operation)
 			case needResults:
 				result, err = b.applyRead(request.NamespaceId, operation, &budget)
+			}
+			if err == nil && result.GetCode() == wire.CodeInvalidArgument {
+				err = checkRejectedProgram(command, operation)
 			}
 			if err != nil {
 				return nil, err
@@ -191,6 +200,11 @@ func (b *Batch) writeTo(batch *pebble.Batch) error {
 	}
 	if err := b.writeChildStates(batch); err != nil {
 		return err
+	}
+	if b.state.EntryVersion != b.shard.State().EntryVersion {
+		if err := writeFormatVersion(batch, b.state); err != nil {
+			return err
+		}
 	}
 	return writeMessage(batch, encodeStateKey(b.state.Shard.ShardId), b.state)
 }

@@ -221,6 +221,9 @@ func (r *SnapshotReceiver) ingestTables() error {
 	if err := r.writeStateTable(); err != nil {
 		return err
 	}
+	if err := r.store.persistFormatVersion(r.state); err != nil {
+		return err
+	}
 	// An ingestion that overlaps a memtable waits for its flush, uninterruptibly, while it blocks the
 	// commits of all shards.
 	if replaced != nil {

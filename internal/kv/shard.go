@@ -56,6 +56,9 @@ func (s *Store) CreateShards(states []*wire.ShardState) ([]*Shard, error) {
 			if err := writeMessage(batch, encodeStateKey(state.Shard.ShardId), state); err != nil {
 				return err
 			}
+			if err := writeFormatVersion(batch, state); err != nil {
+				return err
+			}
 			existing = append(existing, state)
 			shards[index] = s.newShard(state.CloneVT())
 		}
@@ -100,7 +103,7 @@ func validateState(state *wire.ShardState) error {
 	if hashRange := state.GetShard().GetHashRange(); hashRange == nil || hashRange.First > hashRange.Last {
 		return fmt.Errorf("shard_id=%d has invalid hash_range=%v", state.GetShard().GetShardId(), hashRange)
 	}
-	return nil
+	return wire.CheckEntryVersion(state.EntryVersion, wire.MaxEntryVersion)
 }
 
 // findReplacedState returns the existing state of state's shard, or nil. Its hash range ends higher if

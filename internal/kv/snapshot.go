@@ -55,7 +55,7 @@ func (s *Snapshot) NextChunk(maxBytes int) ([]byte, error) {
 	if s.stream.isComplete {
 		return nil, io.EOF
 	}
-	chunk, position := newChunk(), s.position
+	chunk, position := s.stream.newChunk(), s.position
 	err := s.visitEntries(&position, maxBytes-chunkHeaderBytes-chunkChecksumBytes, func(key, value []byte) error {
 		chunk = appendChunkEntry(chunk, key, value)
 		return nil
@@ -72,6 +72,10 @@ func (s *Snapshot) Checksum(ctx context.Context) (uint64, error) {
 	digest, state := xxhash.New(), s.state
 	addIntegers(digest, state.Shard.ShardId, state.Shard.ConfigIndex, state.AppliedIndex, state.AppliedTerm,
 		state.LastVersion, state.TimeMs, state.RequestWatermarkMs)
+	if state.EntryVersion >= wire.EntryVersion2 {
+		addIntegers(digest, uint64(state.EntryVersion))
+		addBytes(digest, state.RecordMigrationCursor)
+	}
 	for position := (snapshotPosition{}); !position.isStarted || len(position.segments) > 0; {
 		if err := ctx.Err(); err != nil {
 			return 0, err

@@ -119,7 +119,7 @@ func FuzzSnapshotChunk(f *testing.F) {
 			t.Fatal("installed a chunk without a checksum")
 		}
 		stream := chunkStream{state: state}
-		err := target.installChunks(state, [][]byte{stream.sealChunk(append(newChunk(), entries...), true)})
+		err := target.installChunks(state, [][]byte{stream.sealChunk(append(stream.newChunk(), entries...), true)})
 		if err == nil {
 			target.computeChecksum()
 		} else if IsCorruption(err) || target.countStoredKeys() != 0 {

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,9 +14,6 @@ import (
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
-
-// formatVersion is the version of the keys and values that this release reads and writes.
-const formatVersion = 1
 
 // Subdirectories of the store's directory.
 const (
@@ -46,6 +42,8 @@ type Store struct {
 	ingestionSlot chan struct{}
 	// destructionCount counts the shards whose deletion may be visible but is not durable.
 	destructionCount atomic.Int64
+	// durableFormatVersion is at most the format version on disk.
+	durableFormatVersion atomic.Uint64
 
 	// activeCount counts the calls that use db. Pebble panics on use after Close, so Close waits for them.
 	activeCount atomic.Int64
@@ -169,25 +167,6 @@ func (s *Store) checkSequenceNumbers() error {
 			return markCorruption(fmt.Errorf("table=%s has sequence_number=%d, expected less than the manifest's next_sequence_number=%d",
 				table.FileNum, table.LargestSeqNum, nextNumber))
 		}
-	}
-	return nil
-}
-
-// checkFormat writes the format version to a new store, where it precedes every other write.
-func (s *Store) checkFormat() error {
-	key := []byte{tableFormat}
-	encoded, closer, err := s.db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return s.commit(func(batch *pebble.Batch) error {
-			return batch.Set(key, binary.AppendUvarint(nil, formatVersion), nil)
-		})
-	}
-	if err != nil {
-		return err
-	}
-	defer closer.Close()
-	if version, _, _ := cutUvarint(encoded); version != formatVersion {
-		return fmt.Errorf("format_version=%d is not supported, expected %d; use the release that wrote it or a later one", version, formatVersion)
 	}
 	return nil
 }

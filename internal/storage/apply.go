@@ -66,6 +66,9 @@ func (r *replica) applyCommands(entries []*raftpb.Entry) (int, error) {
 	count, computeChecksum := 0, false
 	for ; count < len(entries) && entries[count].GetType() == raftpb.EntryNormal && !computeChecksum; count++ {
 		entry := entries[count]
+		if err := wire.CheckEntryVersion(getEntryVersion(entry), r.node.config.MaxEntryVersion); err != nil {
+			return 0, err
+		}
 		own := r.proposals.takeInFlight(entry)
 		command, err := assembleCommand(batch, entry, own)
 		if err != nil {

@@ -35,6 +35,9 @@ type Config struct {
 	LogRetainBytes  int64
 	// MaxEntryBytes bounds the requests in one log entry. A larger request is replicated in fragments.
 	MaxEntryBytes int
+	// MaxEntryVersion is the highest entry version that the node announces and applies. The default is
+	// wire.MaxEntryVersion; a lower one simulates an earlier release.
+	MaxEntryVersion uint32
 	// DiskReserveBytes is the free space below which the node takes no writes that add data. The
 	// default is 1 GiB or a fifth of the file system, whichever is less.
 	DiskReserveBytes uint64
@@ -80,6 +83,7 @@ func (c Config) withDefaults() (Config, error) {
 	}
 	c.CacheBytes = cmp.Or(c.CacheBytes, 1<<30)
 	c.MaxEntryBytes = cmp.Or(c.MaxEntryBytes, 1<<20)
+	c.MaxEntryVersion = cmp.Or(c.MaxEntryVersion, wire.MaxEntryVersion)
 	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, 128<<20)
 	c.CallSampleStride = cmp.Or(c.CallSampleStride, 32)
 	c.CPUCount = cmp.Or(c.CPUCount, runtime.GOMAXPROCS(0))

@@ -9,7 +9,7 @@ const (
 	// maxDeferredBytes bounds what a follower has left to apply when it must lead: a few milliseconds of work.
 	maxDeferredBytes = 256 << 10
 	// maxControlEntryBytes is the size of the largest command without requests.
-	maxControlEntryBytes = 24
+	maxControlEntryBytes = 28
 )
 
 // deferredApply holds committed entries that Raft has handed over. No client waits for a follower, so it

@@ -27,9 +27,6 @@ const (
 	maxCampaignInterval = 3200 * time.Millisecond
 	// bootstrapCampaignDelay lets the planned leader of a new shard win.
 	bootstrapCampaignDelay = time.Second
-	// timeAdvanceInterval bounds how far an idle shard's replicated time lags, which delays the
-	// removal of expired rows and request records.
-	timeAdvanceInterval = 10 * time.Minute
 )
 
 type electionState struct {
@@ -222,9 +219,8 @@ func (r *replica) tickLeader() {
 	}
 	if r.node.disk.full.Load() {
 		r.transferToBestVoter(current, func(state *peerState) bool { return !state.diskFull })
-	} else if current.getTimeMs(r.node.readClock()) > r.getState().TimeMs+uint64(timeAdvanceInterval.Milliseconds()) &&
-		len(r.proposals.inFlight) == 0 {
-		r.propose(current, &proposal{command: &wire.Command{}})
+	} else {
+		r.proposeMaintenance(current)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/tracing"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -129,7 +130,7 @@ func (n *Node) runRequestWorker() {
 	}
 }
 
-// run routes each operation to its shard.
+// run validates each operation and routes it to its shard.
 func (e *execution) run() {
 	operations := e.request.Operations
 	e.results = wire.ResultPool.Pointers.Allocate(e.call.Arena, len(operations))
@@ -140,6 +141,9 @@ func (e *execution) run() {
 	reads := readSet{execution: e}
 	var writes writeRouter
 	for index, operation := range operations {
+		if e.results[index] = kv.ValidateOperation(e.request.NamespaceId, operation); e.results[index] != nil {
+			continue
+		}
 		hash := operation.RoutingHash()
 		position := table.findByHash(hash)
 		switch {

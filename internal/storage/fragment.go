@@ -35,7 +35,7 @@ type fragmenter struct {
 }
 
 func newFragmenter(large *proposal) fragmenter {
-	return fragmenter{proposal: large, remaining: mustMarshal(large.command)}
+	return fragmenter{proposal: large, remaining: encodeCommand(nil, large.command)}
 }
 
 func (f *fragmenter) takeFragment(maxPayloadBytes int) (fragment []byte, isLast bool) {
@@ -89,8 +89,7 @@ func assembleCommand(batch *kv.Batch, entry *raftpb.Entry, own *proposal) (*wire
 	if own != nil {
 		return own.command, nil
 	}
-	command := &wire.Command{}
-	return command, command.UnmarshalVTUnsafe(encoded)
+	return decodeCommand(encoded)
 }
 
 // proposeFragments continues with the large requests. Each joins inFlight with its last fragment, and
@@ -99,7 +98,7 @@ func (r *replica) proposeFragments(current *leadership) {
 	state := &r.proposals
 	for state.inFlightFragmentCount < maxInFlightFragments && (state.fragments.proposal != nil || len(state.queuedLarge) > 0) && r.canPropose() {
 		if state.fragments.proposal == nil {
-			if next := r.dequeueProposal(current, &state.queuedLarge); len(next.writes) > 0 && r.setProposalTime(current, next) {
+			if next := r.dequeueProposal(current, &state.queuedLarge); len(next.writes) > 0 && r.completeCommand(current, next) {
 				state.fragments = newFragmenter(next)
 			}
 			continue

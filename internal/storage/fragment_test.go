@@ -70,7 +70,7 @@ func TestFragmentsRestoreCommandAtEverySize(t *testing.T) {
 
 func TestSmallCommandPassesFragments(t *testing.T) {
 	large, small := buildPutCommand('a', 100), buildPutCommand('b', 1)
-	requireCommands(t, slices.Insert(listFragments(large), 2, mustMarshal(small)), small, large)
+	requireCommands(t, slices.Insert(listFragments(large), 2, encodeCommand(nil, small)), small, large)
 }
 
 func TestNewTermDiscardsIncompleteCommand(t *testing.T) {

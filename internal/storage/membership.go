@@ -165,7 +165,9 @@ func (n *Node) bootstrapReplicas(state *wire.ClusterState) error {
 	var states []*wire.ShardState
 	for _, descriptor := range state.Shards {
 		if descriptor.FindReplicaOnNode(n.id) != nil {
-			states = append(states, &wire.ShardState{Shard: descriptor, AppliedIndex: bootstrapIndex, AppliedTerm: bootstrapTerm})
+			states = append(states, &wire.ShardState{
+				Shard: descriptor, AppliedIndex: bootstrapIndex, AppliedTerm: bootstrapTerm, EntryVersion: state.EntryVersion,
+			})
 		}
 	}
 	shards, err := n.store.CreateShards(states)

@@ -48,6 +48,8 @@ type peerState struct {
 	// peakRoundTrip is a decaying maximum over the heartbeats that were answered while the peer was live.
 	peakRoundTrip time.Duration
 	clock         peerClock
+	// maxEntryVersion is 0 until the peer has answered.
+	maxEntryVersion uint32
 	// liveAt is the uptime at the last heartbeat that showed the peer live.
 	liveAt time.Duration
 }
@@ -240,6 +242,7 @@ func (p *peer) recordHeartbeat(heartbeat *wire.Heartbeat, sentAt time.Duration) 
 		state.diskSlow, state.congested, state.overloaded = heartbeat.DiskSlow, heartbeat.Congested, heartbeat.Overloaded
 		state.slowSyncPercent, state.compactionBacklog = heartbeat.SlowSyncPercent, heartbeat.CompactionBacklog
 		state.peakBlockedTime = time.Duration(heartbeat.PeakBlockedMs) * time.Millisecond
+		state.maxEntryVersion = max(heartbeat.MaxEntryVersion, wire.EntryVersion1)
 		state.clock = state.clock.addReading(int64(heartbeat.TimeMs), sentAt, now)
 		if state.live {
 			state.liveAt = now
@@ -315,6 +318,7 @@ func (n *Node) buildHeartbeat(toNodeID uint64) *wire.Heartbeat {
 		Envelope:            n.buildEnvelope(toNodeID),
 		TimeMs:              uint64(n.config.WallClock().UnixMilli()),
 		ClusterStateVersion: n.ClusterState().GetVersion(),
+		MaxEntryVersion:     n.config.MaxEntryVersion,
 		DiskStalled:         n.disk.stalled.Load() || n.isStopped(),
 		DiskFull:            n.disk.full.Load(),
 		WritePressure:       n.getWritePressure(),

@@ -30,6 +30,8 @@ type proposalState struct {
 	// change is the configuration change in flight. Writes wait while there is one, so that no write
 	// is ever committed by the quorum of a configuration that an earlier entry has replaced.
 	change *pendingChange
+	// entryVersion is the highest one that this leadership has proposed.
+	entryVersion uint32
 }
 
 // proposal is one command of this leader.
@@ -135,18 +137,20 @@ func setsTTL(operations []*wire.Operation) bool {
 }
 
 func (r *replica) propose(current *leadership, next *proposal) {
-	if !r.setProposalTime(current, next) {
+	if !r.completeCommand(current, next) {
 		return
 	}
 	buffer := proposalBufferPool.Get().(*[]byte)
 	defer proposalBufferPool.Put(buffer)
-	if *buffer = mustMarshalInto(*buffer, next.command); r.proposeEntry(next, *buffer) {
+	if *buffer = encodeCommand(*buffer, next.command); r.proposeEntry(next, *buffer) {
 		r.proposals.inFlight = append(r.proposals.inFlight, next)
 	}
 }
 
-// setProposalTime refuses next and returns false without a current time, because a TTL would start in the past.
-func (r *replica) setProposalTime(current *leadership, next *proposal) bool {
+// completeCommand sets the entry version and the times. It refuses next and returns false without a
+// current time, because a TTL would start in the past.
+func (r *replica) completeCommand(current *leadership, next *proposal) bool {
+	next.command.EntryVersion = r.selectEntryVersion()
 	next.command.TimeMs, next.command.TtlStartMs = current.getTimesMs(r.node.readClock())
 	if next.command.TimeMs == 0 {
 		next.fail(r.buildNotLeader())
@@ -192,6 +196,7 @@ func (r *replica) abandonProposals() {
 	if incomplete := r.proposals.fragments.proposal; incomplete != nil {
 		incomplete.fail(r.buildNotLeader())
 	}
+	r.proposals.entryVersion = 0
 	r.proposals.inFlight, r.proposals.fragments, r.proposals.inFlightFragmentCount = nil, fragmenter{}, 0
 	r.finishChange(wire.NewAdminFailure(wire.CodeOutcomeUnknown, message))
 }

@@ -129,7 +129,8 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 		return
 	}
 	remote := r.getPeer(message.GetTo())
-	if remote == nil || r.isPausedFollower(remote, message) || !remote.enqueue(encodeRaftMessage(r.shardID, message)) {
+	if remote == nil || !remote.canApply(message.Entries) || r.isPausedFollower(remote, message) ||
+		!remote.enqueue(encodeRaftMessage(r.shardID, message)) {
 		r.rawNode.ReportUnreachable(message.GetTo())
 	}
 }

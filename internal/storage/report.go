@@ -109,6 +109,7 @@ func (n *Node) buildReport() *wire.NodeReport {
 		Incarnation:         n.incarnation,
 		ClusterId:           state.GetClusterId(),
 		ClusterStateVersion: state.GetVersion(),
+		MaxEntryVersion:     n.config.MaxEntryVersion,
 		DiskFreeBytes:       n.disk.freeBytes.Load(),
 		DiskStalled:         n.disk.stalled.Load(),
 		DiskFull:            n.disk.full.Load(),

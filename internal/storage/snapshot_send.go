@@ -106,6 +106,10 @@ func (r *replica) sendSnapshot(remote *peer, followerID, term uint64) error {
 		return errors.New("the leader or the configuration changed")
 	}
 	defer snapshot.Close()
+	if err := wire.CheckEntryVersion(snapshot.State().EntryVersion, remote.state.Load().maxEntryVersion); err != nil && remote.isLive() {
+		node.sleep(idleTickInterval)
+		return err
+	}
 
 	chunk := &wire.SnapshotChunk{
 		Envelope: node.buildEnvelope(remote.id), TransferId: newRandomID(), State: snapshot.State(), ToReplicaId: followerID,

@@ -180,14 +180,13 @@ func computeDigest(message transport.Marshaler) uint64 {
 }
 
 func mustMarshal(message transport.Marshaler) []byte {
-	return mustMarshalInto(nil, message)
+	return mustAppendMessage(nil, message)
 }
 
-// mustMarshalInto overwrites buffer, or allocates a larger one.
-func mustMarshalInto(buffer []byte, message transport.Marshaler) []byte {
-	sizeBytes := message.SizeVT()
-	buffer = slices.Grow(buffer[:0], sizeBytes)[:sizeBytes]
-	if _, err := message.MarshalToSizedBufferVT(buffer); err != nil {
+func mustAppendMessage(buffer []byte, message transport.Marshaler) []byte {
+	offset, sizeBytes := len(buffer), message.SizeVT()
+	buffer = slices.Grow(buffer, sizeBytes)[:offset+sizeBytes]
+	if _, err := message.MarshalToSizedBufferVT(buffer[offset:]); err != nil {
 		panic(err)
 	}
 	return buffer

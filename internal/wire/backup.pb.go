@@ -173,6 +173,8 @@ type BackupRecord struct {
 	OperationType OperationType `protobuf:"varint,5,opt,name=operation_type,json=operationType,proto3,enum=kvgate.v1.OperationType" json:"operation_type,omitempty"`
 	Digest        uint64        `protobuf:"fixed64,6,opt,name=digest,proto3" json:"digest,omitempty"`
 	Result        *Result       `protobuf:"bytes,7,opt,name=result,proto3" json:"result,omitempty"`
+	// For an opaque ID whose result has user data: the Unix millisecond that the watermark must reach to expire it.
+	ResultEndMs   uint64 `protobuf:"varint,8,opt,name=result_end_ms,json=resultEndMs,proto3" json:"result_end_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +256,13 @@ func (x *BackupRecord) GetResult() *Result {
 		return x.Result
 	}
 	return nil
+}
+
+func (x *BackupRecord) GetResultEndMs() uint64 {
+	if x != nil {
+		return x.ResultEndMs
+	}
+	return 0
 }
 
 // OpenRangeRequest asks a shard's leader for a snapshot of a prefix of hash_range.
@@ -770,7 +779,7 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\bsort_key\x18\x03 \x01(\fR\asortKey\x12\x14\n" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\"\n" +
-	"\rexpires_at_ms\x18\x06 \x01(\x04R\vexpiresAtMs\"\x8f\x02\n" +
+	"\rexpires_at_ms\x18\x06 \x01(\x04R\vexpiresAtMs\"\xb3\x02\n" +
 	"\fBackupRecord\x12!\n" +
 	"\fnamespace_id\x18\x01 \x01(\rR\vnamespaceId\x12#\n" +
 	"\rpartition_key\x18\x02 \x01(\fR\fpartitionKey\x12\x1d\n" +
@@ -779,7 +788,8 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x05fence\x18\x04 \x01(\bR\x05fence\x12?\n" +
 	"\x0eoperation_type\x18\x05 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\x12\x16\n" +
 	"\x06digest\x18\x06 \x01(\x06R\x06digest\x12)\n" +
-	"\x06result\x18\a \x01(\v2\x11.kvgate.v1.ResultR\x06result\"\x87\x01\n" +
+	"\x06result\x18\a \x01(\v2\x11.kvgate.v1.ResultR\x06result\x12\"\n" +
+	"\rresult_end_ms\x18\b \x01(\x04R\vresultEndMs\"\x87\x01\n" +
 	"\x10OpenRangeRequest\x123\n" +
 	"\n" +
 	"hash_range\x18\x01 \x01(\v2\x14.kvgate.v1.HashRangeR\thashRange\x12!\n" +

@@ -94,6 +94,7 @@ func (m *BackupRecord) CloneVT() *BackupRecord {
 	r.OperationType = m.OperationType
 	r.Digest = m.Digest
 	r.Result = m.Result.CloneVT()
+	r.ResultEndMs = m.ResultEndMs
 	if rhs := m.PartitionKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -401,6 +402,9 @@ func (this *BackupRecord) EqualVT(that *BackupRecord) bool {
 		return false
 	}
 	if !this.Result.EqualVT(that.Result) {
+		return false
+	}
+	if this.ResultEndMs != that.ResultEndMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -840,6 +844,11 @@ func (m *BackupRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ResultEndMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResultEndMs))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Result != nil {
 		size, err := m.Result.MarshalToSizedBufferVT(dAtA[:i])
@@ -1417,6 +1426,9 @@ func (m *BackupRecord) SizeVT() (n int) {
 	if m.Result != nil {
 		l = m.Result.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ResultEndMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResultEndMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2137,6 +2149,25 @@ func (m *BackupRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResultEndMs", wireType)
+			}
+			m.ResultEndMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResultEndMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3619,6 +3650,25 @@ func (m *BackupRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResultEndMs", wireType)
+			}
+			m.ResultEndMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResultEndMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

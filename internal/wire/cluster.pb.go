@@ -141,8 +141,10 @@ type ClusterState struct {
 	Config *ClusterConfig     `protobuf:"bytes,5,opt,name=config,proto3" json:"config,omitempty"`
 	// The most recent version that changed nodes or shards, or 0 if none has.
 	TopologyVersion uint64 `protobuf:"varint,6,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The entry version that shards may use. It never decreases. 0 means 1.
+	EntryVersion  uint32 `protobuf:"varint,40,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterState) Reset() {
@@ -213,6 +215,13 @@ func (x *ClusterState) GetConfig() *ClusterConfig {
 func (x *ClusterState) GetTopologyVersion() uint64 {
 	if x != nil {
 		return x.TopologyVersion
+	}
+	return 0
+}
+
+func (x *ClusterState) GetEntryVersion() uint32 {
+	if x != nil {
+		return x.EntryVersion
 	}
 	return 0
 }
@@ -1402,8 +1411,10 @@ type NodeReport struct {
 	// Covers the replicas, apart from their usage and log positions. If it equals the request's digest,
 	// replicas and gateway_addresses are omitted.
 	ReplicasDigest uint64 `protobuf:"fixed64,20,opt,name=replicas_digest,json=replicasDigest,proto3" json:"replicas_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The highest entry version that the node can apply. 0 means 1.
+	MaxEntryVersion uint32 `protobuf:"varint,40,opt,name=max_entry_version,json=maxEntryVersion,proto3" json:"max_entry_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -1516,6 +1527,13 @@ func (x *NodeReport) GetDiskSlow() bool {
 func (x *NodeReport) GetReplicasDigest() uint64 {
 	if x != nil {
 		return x.ReplicasDigest
+	}
+	return 0
+}
+
+func (x *NodeReport) GetMaxEntryVersion() uint32 {
+	if x != nil {
+		return x.MaxEntryVersion
 	}
 	return 0
 }
@@ -2982,7 +3000,7 @@ var File_internal_wire_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/cluster.proto\x12\tkvgate.v1\x1a\x18internal/wire/data.proto\"\xff\x01\n" +
+	"\x1binternal/wire/cluster.proto\x12\tkvgate.v1\x1a\x18internal/wire/data.proto\"\xa4\x02\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -2990,7 +3008,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x03(\v2\x0f.kvgate.v1.NodeR\x05nodes\x122\n" +
 	"\x06shards\x18\x04 \x03(\v2\x1a.kvgate.v1.ShardDescriptorR\x06shards\x120\n" +
 	"\x06config\x18\x05 \x01(\v2\x18.kvgate.v1.ClusterConfigR\x06config\x12)\n" +
-	"\x10topology_version\x18\x06 \x01(\x04R\x0ftopologyVersion\"g\n" +
+	"\x10topology_version\x18\x06 \x01(\x04R\x0ftopologyVersion\x12#\n" +
+	"\rentry_version\x18( \x01(\rR\fentryVersion\"g\n" +
 	"\x11ClusterStateDelta\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.kvgate.v1.ClusterStateR\x05state\x12#\n" +
 	"\rshards_digest\x18\x02 \x01(\x06R\fshardsDigest\"\x84\x01\n" +
@@ -3078,7 +3097,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12.\n" +
 	"\x06shards\x18\x02 \x03(\v2\x16.kvgate.v1.ShardLeaderR\x06shards\"G\n" +
 	"\x11NodeReportRequest\x122\n" +
-	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\xe4\x03\n" +
+	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\x90\x04\n" +
 	"\n" +
 	"NodeReport\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12 \n" +
@@ -3094,7 +3113,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x11gateway_addresses\x18\n" +
 	" \x03(\tR\x10gatewayAddresses\x12\x1b\n" +
 	"\tdisk_slow\x18\v \x01(\bR\bdiskSlow\x12'\n" +
-	"\x0freplicas_digest\x18\x14 \x01(\x06R\x0ereplicasDigest\"f\n" +
+	"\x0freplicas_digest\x18\x14 \x01(\x06R\x0ereplicasDigest\x12*\n" +
+	"\x11max_entry_version\x18( \x01(\rR\x0fmaxEntryVersion\"f\n" +
 	"\n" +
 	"PeerReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12%\n" +

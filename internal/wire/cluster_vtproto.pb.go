@@ -30,6 +30,7 @@ func (m *ClusterState) CloneVT() *ClusterState {
 	r.Version = m.Version
 	r.Config = m.Config.CloneVT()
 	r.TopologyVersion = m.TopologyVersion
+	r.EntryVersion = m.EntryVersion
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -467,6 +468,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.DiskFull = m.DiskFull
 	r.DiskSlow = m.DiskSlow
 	r.ReplicasDigest = m.ReplicasDigest
+	r.MaxEntryVersion = m.MaxEntryVersion
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -1061,6 +1063,9 @@ func (this *ClusterState) EqualVT(that *ClusterState) bool {
 		return false
 	}
 	if this.TopologyVersion != that.TopologyVersion {
+		return false
+	}
+	if this.EntryVersion != that.EntryVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1719,6 +1724,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		return false
 	}
 	if this.ReplicasDigest != that.ReplicasDigest {
+		return false
+	}
+	if this.MaxEntryVersion != that.MaxEntryVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2624,6 +2632,13 @@ func (m *ClusterState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EntryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EntryVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.TopologyVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TopologyVersion))
@@ -3728,6 +3743,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxEntryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxEntryVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.ReplicasDigest != 0 {
 		i -= 8
@@ -5178,6 +5200,9 @@ func (m *ClusterState) SizeVT() (n int) {
 	if m.TopologyVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TopologyVersion))
 	}
+	if m.EntryVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EntryVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5633,6 +5658,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.ReplicasDigest != 0 {
 		n += 10
+	}
+	if m.MaxEntryVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxEntryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6370,6 +6398,25 @@ func (m *ClusterState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TopologyVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryVersion", wireType)
+			}
+			m.EntryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EntryVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9024,6 +9071,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReplicasDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxEntryVersion", wireType)
+			}
+			m.MaxEntryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxEntryVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12214,6 +12280,25 @@ func (m *ClusterState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryVersion", wireType)
+			}
+			m.EntryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EntryVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14901,6 +14986,25 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ReplicasDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxEntryVersion", wireType)
+			}
+			m.MaxEntryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxEntryVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

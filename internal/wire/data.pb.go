@@ -181,6 +181,8 @@ const (
 	Code_CODE_RESPONSE_FULL Code = 17
 	// A refusal from a storage node that does not lead the shard. Gateways never pass it on.
 	Code_CODE_NOT_LEADER Code = 18
+	// An earlier attempt with this request ID was applied, and its result is no longer kept.
+	Code_CODE_RESULT_EXPIRED Code = 19
 )
 
 // Enum value maps for Code.
@@ -205,6 +207,7 @@ var (
 		16: "CODE_OUTCOME_UNKNOWN",
 		17: "CODE_RESPONSE_FULL",
 		18: "CODE_NOT_LEADER",
+		19: "CODE_RESULT_EXPIRED",
 	}
 	Code_value = map[string]int32{
 		"CODE_OK":                  0,
@@ -226,6 +229,7 @@ var (
 		"CODE_OUTCOME_UNKNOWN":     16,
 		"CODE_RESPONSE_FULL":       17,
 		"CODE_NOT_LEADER":          18,
+		"CODE_RESULT_EXPIRED":      19,
 	}
 )
 
@@ -703,7 +707,9 @@ type ResultDetail struct {
 	// Successful atomic batch: one result per operation.
 	Results []*Result `protobuf:"bytes,6,rep,name=results,proto3" json:"results,omitempty"`
 	// Lookup and resolve.
-	Outcome       *RequestOutcome `protobuf:"bytes,7,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Outcome *RequestOutcome `protobuf:"bytes,7,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// If a request ID was rejected for the time that it embeds: the shard's time, in Unix milliseconds.
+	ShardTimeMs   uint64 `protobuf:"varint,20,opt,name=shard_time_ms,json=shardTimeMs,proto3" json:"shard_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,6 +793,13 @@ func (x *ResultDetail) GetOutcome() *RequestOutcome {
 	return nil
 }
 
+func (x *ResultDetail) GetShardTimeMs() uint64 {
+	if x != nil {
+		return x.ShardTimeMs
+	}
+	return 0
+}
+
 type Item struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SortKey       []byte                 `protobuf:"bytes,1,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
@@ -849,11 +862,11 @@ func (x *Item) GetVersion() uint64 {
 
 type RequestOutcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// True if the write changed or could have changed data: its result is CODE_OK.
+	// True if the write changed or could have changed data: its result was CODE_OK.
 	Applied bool `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	// True if the outcome can no longer change: a result or a fence is recorded.
 	Final bool `protobuf:"varint,2,opt,name=final,proto3" json:"final,omitempty"`
-	// The original result, if one is recorded.
+	// The original result, if one is recorded. Its code is CODE_RESULT_EXPIRED once its values are gone.
 	Result        *Result       `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
 	OperationType OperationType `protobuf:"varint,4,opt,name=operation_type,json=operationType,proto3,enum=kvgate.v1.OperationType" json:"operation_type,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1571,7 +1584,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.kvgate.v1.CodeR\x04code\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12/\n" +
-	"\x06detail\x18\x04 \x01(\v2\x17.kvgate.v1.ResultDetailR\x06detail\"\xc0\x02\n" +
+	"\x06detail\x18\x04 \x01(\v2\x17.kvgate.v1.ResultDetailR\x06detail\"\xe4\x02\n" +
 	"\fResultDetail\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12.\n" +
@@ -1579,7 +1592,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x05items\x18\x04 \x03(\v2\x0f.kvgate.v1.ItemR\x05items\x12&\n" +
 	"\fresume_after\x18\x05 \x01(\fH\x00R\vresumeAfter\x88\x01\x01\x12+\n" +
 	"\aresults\x18\x06 \x03(\v2\x11.kvgate.v1.ResultR\aresults\x123\n" +
-	"\aoutcome\x18\a \x01(\v2\x19.kvgate.v1.RequestOutcomeR\aoutcomeB\x0f\n" +
+	"\aoutcome\x18\a \x01(\v2\x19.kvgate.v1.RequestOutcomeR\aoutcome\x12\"\n" +
+	"\rshard_time_ms\x18\x14 \x01(\x04R\vshardTimeMsB\x0f\n" +
 	"\r_resume_after\"Q\n" +
 	"\x04Item\x12\x19\n" +
 	"\bsort_key\x18\x01 \x01(\fR\asortKey\x12\x14\n" +
@@ -1666,7 +1680,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x11METHOD_OPEN_RANGE\x10@\x12\x15\n" +
 	"\x11METHOD_READ_RANGE\x10A\x12\x12\n" +
 	"\x0eMETHOD_RESTORE\x10B\x12\x14\n" +
-	"\x10METHOD_TELEMETRY\x10`*\xdb\x03\n" +
+	"\x10METHOD_TELEMETRY\x10`*\xf4\x03\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x01\x12\x19\n" +
@@ -1687,7 +1701,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x16CODE_DEADLINE_EXCEEDED\x10\x0f\x12\x18\n" +
 	"\x14CODE_OUTCOME_UNKNOWN\x10\x10\x12\x16\n" +
 	"\x12CODE_RESPONSE_FULL\x10\x11\x12\x13\n" +
-	"\x0fCODE_NOT_LEADER\x10\x12*\x85\x03\n" +
+	"\x0fCODE_NOT_LEADER\x10\x12\x12\x17\n" +
+	"\x13CODE_RESULT_EXPIRED\x10\x13*\x85\x03\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_GET\x10\x01\x12\x16\n" +

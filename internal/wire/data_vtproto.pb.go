@@ -148,6 +148,7 @@ func (m *ResultDetail) CloneVT() *ResultDetail {
 	r.RetryAfterMs = m.RetryAfterMs
 	r.Leader = m.Leader.CloneVT()
 	r.Outcome = m.Outcome.CloneVT()
+	r.ShardTimeMs = m.ShardTimeMs
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([]*Item, len(rhs))
 		for k, v := range rhs {
@@ -610,6 +611,9 @@ func (this *ResultDetail) EqualVT(that *ResultDetail) bool {
 		}
 	}
 	if !this.Outcome.EqualVT(that.Outcome) {
+		return false
+	}
+	if this.ShardTimeMs != that.ShardTimeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1281,6 +1285,13 @@ func (m *ResultDetail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ShardTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardTimeMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Outcome != nil {
 		size, err := m.Outcome.MarshalToSizedBufferVT(dAtA[:i])
@@ -2146,6 +2157,9 @@ func (m *ResultDetail) SizeVT() (n int) {
 	if m.Outcome != nil {
 		l = m.Outcome.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ShardTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3443,6 +3457,25 @@ func (m *ResultDetail) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardTimeMs", wireType)
+			}
+			m.ShardTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5935,6 +5968,25 @@ func (m *ResultDetail) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardTimeMs", wireType)
+			}
+			m.ShardTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -101,6 +101,10 @@ type ShardState struct {
 	// A Unix millisecond above the embedded time of every recorded request ID, or 0 if unknown. It only saves
 	// lookups, so replicas may differ in it. A release without this field drops it with its first write.
 	RequestIdEndMs uint64 `protobuf:"varint,7,opt,name=request_id_end_ms,json=requestIdEndMs,proto3" json:"request_id_end_ms,omitempty"`
+	// The highest entry version that the shard has applied, which is the version of its rules. 0 means 1.
+	EntryVersion uint32 `protobuf:"varint,8,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
+	// The least key of an opaque ID's record that may still have the format of entry version 1. Empty if none has.
+	RecordMigrationCursor []byte `protobuf:"bytes,9,opt,name=record_migration_cursor,json=recordMigrationCursor,proto3" json:"record_migration_cursor,omitempty"`
 	// Absent unless a backup has been or is being restored. Both halves of a split inherit it.
 	Restore       *RestoreState `protobuf:"bytes,15,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -184,6 +188,20 @@ func (x *ShardState) GetRequestIdEndMs() uint64 {
 		return x.RequestIdEndMs
 	}
 	return 0
+}
+
+func (x *ShardState) GetEntryVersion() uint32 {
+	if x != nil {
+		return x.EntryVersion
+	}
+	return 0
+}
+
+func (x *ShardState) GetRecordMigrationCursor() []byte {
+	if x != nil {
+		return x.RecordMigrationCursor
+	}
+	return nil
 }
 
 func (x *ShardState) GetRestore() *RestoreState {
@@ -345,9 +363,13 @@ type Command struct {
 	Requests        []*Request `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`
 	ComputeChecksum bool       `protobuf:"varint,4,opt,name=compute_checksum,json=computeChecksum,proto3" json:"compute_checksum,omitempty"`
 	// The TTLs of this command start at this time, or at replicated time if that is later.
-	TtlStartMs    uint64 `protobuf:"varint,5,opt,name=ttl_start_ms,json=ttlStartMs,proto3" json:"ttl_start_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TtlStartMs uint64 `protobuf:"varint,5,opt,name=ttl_start_ms,json=ttlStartMs,proto3" json:"ttl_start_ms,omitempty"`
+	// The shard follows the rules of this entry version from this command on. 0 means 1.
+	EntryVersion uint32 `protobuf:"varint,6,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
+	// Converts the next records at ShardState.record_migration_cursor.
+	MigrateRecords bool `protobuf:"varint,7,opt,name=migrate_records,json=migrateRecords,proto3" json:"migrate_records,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -406,6 +428,20 @@ func (x *Command) GetTtlStartMs() uint64 {
 		return x.TtlStartMs
 	}
 	return 0
+}
+
+func (x *Command) GetEntryVersion() uint32 {
+	if x != nil {
+		return x.EntryVersion
+	}
+	return 0
+}
+
+func (x *Command) GetMigrateRecords() bool {
+	if x != nil {
+		return x.MigrateRecords
+	}
+	return false
 }
 
 // ConfigurationChange is the context of a Raft configuration entry.
@@ -563,8 +599,10 @@ type Heartbeat struct {
 	PeakBlockedMs uint32 `protobuf:"varint,21,opt,name=peak_blocked_ms,json=peakBlockedMs,proto3" json:"peak_blocked_ms,omitempty"`
 	// The sender's compactions have recently been well behind.
 	CompactionBacklog bool `protobuf:"varint,22,opt,name=compaction_backlog,json=compactionBacklog,proto3" json:"compaction_backlog,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The highest entry version that the sender can apply. 0 means 1.
+	MaxEntryVersion uint32 `protobuf:"varint,40,opt,name=max_entry_version,json=maxEntryVersion,proto3" json:"max_entry_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -679,6 +717,13 @@ func (x *Heartbeat) GetCompactionBacklog() bool {
 		return x.CompactionBacklog
 	}
 	return false
+}
+
+func (x *Heartbeat) GetMaxEntryVersion() uint32 {
+	if x != nil {
+		return x.MaxEntryVersion
+	}
+	return 0
 }
 
 type PeerBatch struct {
@@ -1426,7 +1471,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12<\n" +
-	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\xd2\x02\n" +
+	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\xaf\x03\n" +
 	"\n" +
 	"ShardState\x120\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -1435,7 +1480,9 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\flast_version\x18\x04 \x01(\x04R\vlastVersion\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs\x120\n" +
 	"\x14request_watermark_ms\x18\x06 \x01(\x04R\x12requestWatermarkMs\x12)\n" +
-	"\x11request_id_end_ms\x18\a \x01(\x04R\x0erequestIdEndMs\x121\n" +
+	"\x11request_id_end_ms\x18\a \x01(\x04R\x0erequestIdEndMs\x12#\n" +
+	"\rentry_version\x18\b \x01(\rR\fentryVersion\x126\n" +
+	"\x17record_migration_cursor\x18\t \x01(\fR\x15recordMigrationCursor\x121\n" +
 	"\arestore\x18\x0f \x01(\v2\x17.kvgate.v1.RestoreStateR\arestore\"\x98\x01\n" +
 	"\fRestoreState\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x06R\bbackupId\x12\x16\n" +
@@ -1447,13 +1494,15 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x120\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12&\n" +
-	"\x05floor\x18\x04 \x01(\v2\x10.kvgate.v1.FloorR\x05floor\"\x9f\x01\n" +
+	"\x05floor\x18\x04 \x01(\v2\x10.kvgate.v1.FloorR\x05floor\"\xed\x01\n" +
 	"\aCommand\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12.\n" +
 	"\brequests\x18\x03 \x03(\v2\x12.kvgate.v1.RequestR\brequests\x12)\n" +
 	"\x10compute_checksum\x18\x04 \x01(\bR\x0fcomputeChecksum\x12 \n" +
 	"\fttl_start_ms\x18\x05 \x01(\x04R\n" +
-	"ttlStartMs\"\xad\x01\n" +
+	"ttlStartMs\x12#\n" +
+	"\rentry_version\x18\x06 \x01(\rR\fentryVersion\x12'\n" +
+	"\x0fmigrate_records\x18\a \x01(\bR\x0emigrateRecords\"\xad\x01\n" +
 	"\x13ConfigurationChange\x122\n" +
 	"\x15expected_config_index\x18\x02 \x01(\x04R\x13expectedConfigIndex\x120\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x120\n" +
@@ -1465,7 +1514,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"fromNodeId\x12)\n" +
 	"\x10from_incarnation\x18\x03 \x01(\x06R\x0ffromIncarnation\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\xce\x03\n" +
+	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\xfa\x03\n" +
 	"\tHeartbeat\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x122\n" +
@@ -1480,7 +1529,8 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"overloaded\x18\t \x01(\bR\n" +
 	"overloaded\x12&\n" +
 	"\x0fpeak_blocked_ms\x18\x15 \x01(\rR\rpeakBlockedMs\x12-\n" +
-	"\x12compaction_backlog\x18\x16 \x01(\bR\x11compactionBacklog\"\x8c\x01\n" +
+	"\x12compaction_backlog\x18\x16 \x01(\bR\x11compactionBacklog\x12*\n" +
+	"\x11max_entry_version\x18( \x01(\rR\x0fmaxEntryVersion\"\x8c\x01\n" +
 	"\tPeerBatch\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x122\n" +

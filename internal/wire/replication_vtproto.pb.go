@@ -52,7 +52,13 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.TimeMs = m.TimeMs
 	r.RequestWatermarkMs = m.RequestWatermarkMs
 	r.RequestIdEndMs = m.RequestIdEndMs
+	r.EntryVersion = m.EntryVersion
 	r.Restore = m.Restore.CloneVT()
+	if rhs := m.RecordMigrationCursor; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RecordMigrationCursor = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -118,6 +124,8 @@ func (m *Command) CloneVT() *Command {
 	r.TimeMs = m.TimeMs
 	r.ComputeChecksum = m.ComputeChecksum
 	r.TtlStartMs = m.TtlStartMs
+	r.EntryVersion = m.EntryVersion
+	r.MigrateRecords = m.MigrateRecords
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -192,6 +200,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.Overloaded = m.Overloaded
 	r.PeakBlockedMs = m.PeakBlockedMs
 	r.CompactionBacklog = m.CompactionBacklog
+	r.MaxEntryVersion = m.MaxEntryVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -506,6 +515,12 @@ func (this *ShardState) EqualVT(that *ShardState) bool {
 	if this.RequestIdEndMs != that.RequestIdEndMs {
 		return false
 	}
+	if this.EntryVersion != that.EntryVersion {
+		return false
+	}
+	if string(this.RecordMigrationCursor) != string(that.RecordMigrationCursor) {
+		return false
+	}
 	if !this.Restore.EqualVT(that.Restore) {
 		return false
 	}
@@ -621,6 +636,12 @@ func (this *Command) EqualVT(that *Command) bool {
 	if this.TtlStartMs != that.TtlStartMs {
 		return false
 	}
+	if this.EntryVersion != that.EntryVersion {
+		return false
+	}
+	if this.MigrateRecords != that.MigrateRecords {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -724,6 +745,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.CompactionBacklog != that.CompactionBacklog {
+		return false
+	}
+	if this.MaxEntryVersion != that.MaxEntryVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1191,6 +1215,18 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if len(m.RecordMigrationCursor) > 0 {
+		i -= len(m.RecordMigrationCursor)
+		copy(dAtA[i:], m.RecordMigrationCursor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RecordMigrationCursor)))
+		i--
+		dAtA[i] = 0x4a
+	}
+	if m.EntryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EntryVersion))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.RequestIdEndMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestIdEndMs))
 		i--
@@ -1398,6 +1434,21 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MigrateRecords {
+		i--
+		if m.MigrateRecords {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.EntryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EntryVersion))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.TtlStartMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TtlStartMs))
 		i--
@@ -1577,6 +1628,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxEntryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxEntryVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.CompactionBacklog {
 		i--
@@ -2440,6 +2498,13 @@ func (m *ShardState) SizeVT() (n int) {
 	if m.RequestIdEndMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestIdEndMs))
 	}
+	if m.EntryVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EntryVersion))
+	}
+	l = len(m.RecordMigrationCursor)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Restore != nil {
 		l = m.Restore.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2517,6 +2582,12 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.TtlStartMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TtlStartMs))
+	}
+	if m.EntryVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EntryVersion))
+	}
+	if m.MigrateRecords {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2608,6 +2679,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.CompactionBacklog {
 		n += 3
+	}
+	if m.MaxEntryVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxEntryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3179,6 +3253,59 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryVersion", wireType)
+			}
+			m.EntryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EntryVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordMigrationCursor", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecordMigrationCursor = append(m.RecordMigrationCursor[:0], dAtA[iNdEx:postIndex]...)
+			if m.RecordMigrationCursor == nil {
+				m.RecordMigrationCursor = []byte{}
+			}
+			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restore", wireType)
@@ -3654,6 +3781,45 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryVersion", wireType)
+			}
+			m.EntryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EntryVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MigrateRecords", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MigrateRecords = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4202,6 +4368,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CompactionBacklog = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxEntryVersion", wireType)
+			}
+			m.MaxEntryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxEntryVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6375,6 +6560,56 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryVersion", wireType)
+			}
+			m.EntryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EntryVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordMigrationCursor", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecordMigrationCursor = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restore", wireType)
@@ -6850,6 +7085,45 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryVersion", wireType)
+			}
+			m.EntryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EntryVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MigrateRecords", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MigrateRecords = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7402,6 +7676,25 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CompactionBacklog = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxEntryVersion", wireType)
+			}
+			m.MaxEntryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxEntryVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

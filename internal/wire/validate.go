@@ -38,6 +38,35 @@ func ValidateOperation(operation *Operation) *Result {
 	if len(operation.PartitionKey) == 0 && operation.Type != OpLookup {
 		return NewFailure(CodeInvalidArgument, "partition_key is empty")
 	}
+	if operation.GetOptions().GetHashRange() != nil {
+		return NewFailure(CodeInvalidArgument, "hash_range is reserved for gateways")
+	}
+	return validateContent(operation)
+}
+
+// ValidateStorageOperation is ValidateOperation for a storage node, which also serves the metadata
+// shard, restores, and the parts of a lookup without a partition key.
+func ValidateStorageOperation(namespaceID uint32, operation *Operation) *Result {
+	if operation.IsWrite() {
+		if err := operation.checkDecodable(); err != nil {
+			return NewFailure(CodeInvalidArgument, "%v", err)
+		}
+	}
+	hashRange := operation.GetOptions().GetHashRange()
+	switch {
+	case hashRange != nil && hashRange.First > hashRange.Last:
+		return NewFailure(CodeInvalidArgument, "hash_range=%v is empty", hashRange)
+	case operation.Type == OpRestore && hashRange == nil:
+		return NewFailure(CodeInvalidArgument, "a restore step has no hash_range")
+	case operation.Type == OpRestore:
+		return nil
+	case len(operation.PartitionKey) == 0 && (namespaceID == MetadataNamespaceID && hashRange == nil || operation.Type == OpLookup):
+		return validateContent(operation)
+	}
+	return ValidateOperation(operation)
+}
+
+func validateContent(operation *Operation) *Result {
 	if failure := checkSize("partition_key", len(operation.PartitionKey), MaxKeyBytes); failure != nil {
 		return failure
 	}
@@ -110,7 +139,7 @@ func validateOptions(operationType OperationType, options *OperationOptions) *Re
 		return NewFailure(CodeInvalidArgument, "if_absent contradicts if_version=%d, if_present=%t", options.IfVersion, options.IfPresent)
 	case len(options.Operations) > 0 && operationType != OpAtomicBatch:
 		return NewFailure(CodeInvalidArgument, "operations is only valid for an atomic batch")
-	case options.HashRange != nil:
+	case options.HashRange != nil && operationType != OpLookup:
 		return NewFailure(CodeInvalidArgument, "hash_range is reserved for gateways")
 	}
 	return checkSize("cursor", len(options.ResumeAfter), MaxKeyBytes)

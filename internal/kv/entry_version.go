@@ -1,0 +1,47 @@
+package kv
+
+import (
+	"fmt"
+
+	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// ValidateOperation returns the failure of an operation that must be neither executed nor proposed, or
+// nil. Batch.Apply can decode every operation that passes.
+func ValidateOperation(namespaceID uint32, operation *wire.Operation) *wire.Result {
+	if namespaceID == stagingNamespaceID && operation.Type != wire.OpRestore {
+		return wire.NewFailure(wire.CodeInvalidArgument, "namespace_id=%d is reserved", namespaceID)
+	}
+	if failure := wire.ValidateStorageOperation(namespaceID, operation); failure != nil || operation.Type != wire.OpRedisWrite {
+		return failure
+	}
+	if err := rediscmd.ValidateProgram(operation); err != nil {
+		return wire.NewFailure(wire.CodeInvalidArgument, "invalid Redis program: %v", err)
+	}
+	return nil
+}
+
+// adoptEntryVersion raises the shard's entry version to that of command. The version never decreases: a
+// command in fragments can take effect after a later one, and then follows the later rules.
+func (b *Batch) adoptEntryVersion(command *wire.Command) error {
+	if err := command.CheckDecodable(); err != nil {
+		return fmt.Errorf("decode command: %w", err)
+	}
+	if command.EntryVersion > max(b.state.EntryVersion, wire.EntryVersion1) {
+		b.state.EntryVersion = command.EntryVersion
+	}
+	return nil
+}
+
+// checkRejectedProgram returns an error if operation, which failed as an invalid argument, is a Redis
+// program that its leader decoded and this release cannot. Checking only then saves decoding it twice.
+func checkRejectedProgram(command *wire.Command, operation *wire.Operation) error {
+	if command.EntryVersion < wire.EntryVersion2 || operation.Type != wire.OpRedisWrite {
+		return nil
+	}
+	if err := rediscmd.ValidateProgram(operation); err != nil {
+		return fmt.Errorf("decode Redis program: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,85 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+)
+
+// An entry version names the rules by which a replica applies a command. Every change to what a write
+// stores or returns needs a new one, and so does a new operation type, field or Redis command. The rules of
+// the earlier versions stay, because logs are replayed. In every message, 0 stands for EntryVersion1.
+const (
+	EntryVersion1 = 1
+	// EntryVersion2 is described in docs/storage-format.md.
+	EntryVersion2 = 2
+	// MaxEntryVersion is the highest version that this release applies.
+	MaxEntryVersion = EntryVersion2
+)
+
+// CheckEntryVersion returns an error unless a node with maxEntryVersion can apply entryVersion.
+func CheckEntryVersion(entryVersion, maxEntryVersion uint32) error {
+	if maxEntryVersion = max(maxEntryVersion, EntryVersion1); entryVersion > maxEntryVersion {
+		return fmt.Errorf("entry_version=%d is above the node's max_entry_version=%d; upgrade the node", entryVersion, maxEntryVersion)
+	}
+	return nil
+}
+
+// CheckDecodable returns an error if the command has a version, or a write has a type or a field, that this
+// release does not know. A command of EntryVersion1 always passes: its leader did not validate it, and an
+// invalid write in it fails alike on every release.
+func (x *Command) CheckDecodable() error {
+	if err := CheckEntryVersion(x.EntryVersion, MaxEntryVersion); err != nil || x.EntryVersion < EntryVersion2 {
+		return err
+	}
+	if len(x.unknownFields) > 0 {
+		return fmt.Errorf("command has unknown fields=%.32x", x.unknownFields)
+	}
+	for _, request := range x.Requests {
+		if len(request.unknownFields) > 0 {
+			return fmt.Errorf("request has unknown fields=%.32x", request.unknownFields)
+		}
+		for _, operation := range request.Operations {
+			if !operation.IsWrite() {
+				continue
+			}
+			if err := operation.checkDecodable(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (x *Operation) checkDecodable() error {
+	switch {
+	case len(x.unknownFields) > 0:
+		return fmt.Errorf("operation has unknown fields=%.32x", x.unknownFields)
+	case x.Options != nil && len(x.Options.unknownFields) > 0:
+		return fmt.Errorf("operation has unknown options=%.32x", x.Options.unknownFields)
+	case x.Type == OpRestore:
+		return checkRestoreStep(x.Value)
+	case x.IsRedis():
+		if failure := validateRedisProgram(x); failure.GetCode() == CodeInvalidArgument {
+			return errors.New(failure.Detail.Message)
+		}
+	case x.Type < OpGet || x.Type > OpResolve:
+		return fmt.Errorf("operation type=%d is unknown", x.Type)
+	}
+	for index, nested := range x.GetOptions().GetOperations() {
+		if err := nested.checkDecodable(); err != nil {
+			return fmt.Errorf("operations[%d]: %w", index, err)
+		}
+	}
+	return nil
+}
+
+func checkRestoreStep(encoded []byte) error {
+	step := &RestoreStep{}
+	if err := step.UnmarshalVTUnsafe(encoded); err != nil {
+		return fmt.Errorf("restore step is malformed: %w", err)
+	}
+	if step.Action == nil || len(step.unknownFields) > 0 {
+		return fmt.Errorf("restore step has no action, or unknown fields=%.32x", step.unknownFields)
+	}
+	return nil
+}
