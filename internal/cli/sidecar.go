@@ -22,10 +22,11 @@ type sidecarFlags struct {
 	files          security.Files
 	passwordFile   string
 	crossPartition *choice
+	ordering       *choice
 }
 
 func newSidecarCommand() *cobra.Command {
-	flags := sidecarFlags{crossPartition: newChoice("atomic", "split")}
+	flags := sidecarFlags{crossPartition: newChoice("atomic", "split"), ordering: newChoice("connection", "partition")}
 	command := &cobra.Command{
 		Use:   "sidecar --seeds ADDRESSES",
 		Short: "Serve the Redis protocol and the HTTP API on top of the SDK",
@@ -60,6 +61,7 @@ func (f *sidecarFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.files.TokenFile, "token-file", "", "`file` with the tenant token that the sidecar presents to gateways")
 	flags.StringVar(&f.passwordFile, "password-file", "", "`file` of passwords, one per line, of which Redis and HTTP clients must present one")
 	flags.Var(f.crossPartition, "cross-partition", "atomic refuses MSET and DEL across partitions; split runs them, MGET and EXISTS partition by partition")
+	flags.Var(f.ordering, "ordering", "connection applies a pipeline's commands in order, as Redis does; partition runs different partitions concurrently")
 	flags.DurationVar(&config.Redis.Timeout, "timeout", resp.DefaultTimeout, "limit of one Redis command, retries included")
 	flags.IntVar(&config.Redis.MaxConnections, "max-connections", resp.DefaultMaxConnections, "limit of Redis connections")
 	flags.DurationVar(&f.drainTimeout, "drain-timeout", defaultDrainTimeout, "how long a shutdown waits for commands in progress")
@@ -93,6 +95,7 @@ func (f *sidecarFlags) validate() error {
 	}
 	config.AdminAddress, config.Credentials = f.adminListen, f.credentials
 	config.Redis.SplitsAcrossPartitions, config.Redis.Version = f.crossPartition.value == "split", describeVersion()
+	config.Redis.OrdersByPartition = f.ordering.value == "partition"
 	return f.loadSecrets()
 }
 

@@ -41,7 +41,7 @@ func (s *session) runCrossPartition(arguments [][]byte) {
 		return
 	}
 	s.settings.splitsAcrossPartitions = isSplit
-	s.reply(okReply)
+	s.confirmState(stateCrossPartition)
 }
 
 func (s *session) runAcrossPartitions(command *rediscmd.Command, arguments [][]byte) {
@@ -90,7 +90,7 @@ func (s *session) collectParts(split *splitCommand) (results []partResult, failu
 	}
 	results = make([]partResult, 0, len(split.parts))
 	collectedBytes := 0
-	err := s.pipeline.execute(slices.Clone(split.parts), func(finished *call) error {
+	err := s.pipeline.execute(slices.Clone(split.parts), false, func(finished *call) error {
 		results = append(results, partResult{finished.reply, finished.fingerprint})
 		switch collectedBytes += len(finished.reply); {
 		case split.command.IsWrite():

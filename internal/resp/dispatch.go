@@ -40,12 +40,13 @@ func init() {
 		"multi":   {arity: 1, run: (*session).runMulti, allowsTransaction: true},
 		"exec":    {arity: 1, run: (*session).runExec, allowsTransaction: true},
 		"discard": {arity: 1, run: (*session).runDiscard, allowsTransaction: true},
-		"unwatch": {arity: 1, run: func(s *session, _ [][]byte) { s.reply(okReply) }},
+		"unwatch": {arity: 1, run: func(s *session, _ [][]byte) { s.confirmState(stateWatch) }},
 
 		"kvgate.once":           {arity: -3, run: (*session).runOnce, allowsTransaction: true},
 		"kvgate.lookup":         {arity: -2, run: (*session).runLookup},
 		"kvgate.resolve":        {arity: 3, run: (*session).runResolve},
 		"kvgate.crosspartition": {arity: 2, run: (*session).runCrossPartition},
+		"kvgate.ordering":       {arity: 2, run: (*session).runOrdering},
 	}
 }
 
@@ -70,10 +71,17 @@ func (s *session) dispatch(arguments [][]byte) {
 		return
 	}
 	command, found := sessionCommands[string(name)]
+	s.refusedStates |= findRequestedState(arguments)
 	switch {
 	case string(name) == "post" || string(name) == "host:":
 		s.fail(errHTTPRequest)
+	case suppressesReplies(arguments):
+		s.replyError("ERR CLIENT REPLY is supported only with ON, because every command can be refused; closing the connection")
+		s.fail(errRepliesExpectedOff)
 	case !s.isAuthenticated && !command.allowsUnauthenticated:
+		if string(name) == "exec" || string(name) == "discard" {
+			s.endTransaction()
+		}
 		s.replyError("NOAUTH Authentication required.")
 	case !found:
 		s.reject(describeUnknownCommand(arguments))
@@ -124,10 +132,12 @@ func (s *session) dispatchData(command *rediscmd.Command, arguments [][]byte, re
 	}
 	partitionKey, isSinglePartition := findPartition(command, arguments)
 	switch {
+	case partitionKey != nil && !s.checkStates(keyCommandStates):
 	case s.transaction != nil:
 		s.queueCommand(command, arguments, partitionKey, isSinglePartition)
 	case !isSinglePartition && requestID != nil:
 		s.replyError("%s; a request ID covers one partition", messageCrossPartition)
+	case !isSinglePartition && !s.checkStates(stateCrossPartition):
 	case !isSinglePartition:
 		s.runAcrossPartitions(command, arguments)
 	case partitionKey == nil:

@@ -62,7 +62,7 @@ func (s *session) applyHelloOptions(options [][]byte, updated *settings) (failur
 }
 
 // authenticate returns nil or an error reply. As in Redis, the default user of a server without a
-// password takes any, and a failure leaves the connection as it was.
+// password takes any.
 func (s *session) authenticate(user, password []byte) []byte {
 	check := s.server.options.CheckPassword
 	if isValid := check == nil || check(password); !isValid || string(user) != defaultUser {
@@ -70,6 +70,7 @@ func (s *session) authenticate(user, password []byte) []byte {
 		return encodeError("WRONGPASS invalid username-password pair or user is disabled.")
 	}
 	s.setAuthenticated(true)
+	s.refusedStates &^= stateUser
 	s.password = append(s.password[:0], password...)
 	return nil
 }
@@ -81,6 +82,8 @@ func (s *session) runAuth(arguments [][]byte) {
 	case len(arguments) == 3:
 		s.replyOKUnless(s.authenticate(arguments[1], arguments[2]))
 	case s.server.options.CheckPassword == nil:
+		// The connection already is the user that the client asks for, so no command depends on this error.
+		s.refusedStates &^= stateUser
 		s.replyError("ERR AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
 	default:
 		s.replyOKUnless(s.authenticate([]byte(defaultUser), arguments[1]))
@@ -114,7 +117,7 @@ func (s *session) runSelect(arguments [][]byte) {
 	case index != 0:
 		s.replyError("ERR DB index is out of range")
 	default:
-		s.reply(okReply)
+		s.confirmState(stateDatabase)
 	}
 }
 
@@ -139,6 +142,10 @@ func (s *session) runClient(arguments [][]byte) {
 		s.reply(encodeVerbatim(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n",
 			s.id, s.connection.RemoteAddr(), s.connection.LocalAddr(), s.settings.name, defaultUser,
 			s.settings.protocolVersion, s.settings.libraryName, s.settings.libraryVersion)))
+	case matches("tracking", 3) && rediscmd.IsKeyword(arguments[2], "off"):
+		s.confirmState(stateTracking)
+	case matches("reply", 3):
+		s.reply(okReply)
 	// kvgate evicts nothing and keeps no access times, so either setting of these holds.
 	case matches("no-evict", 3), matches("no-touch", 3):
 		s.reply(okReply)

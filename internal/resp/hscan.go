@@ -85,6 +85,9 @@ func parseScanOptions(arguments [][]byte) (options scanOptions, message string) 
 
 // runHScan handles HSCAN key cursor [MATCH pattern] [COUNT count] [NOVALUES] with one scan page.
 func (s *session) runHScan(arguments [][]byte) {
+	if !s.checkStates(keyCommandStates) {
+		return
+	}
 	key := arguments[1]
 	options, message := parseScanOptions(arguments[3:])
 	if message = cmp.Or(rediscmd.ValidateKey(key), message); message != "" {
@@ -102,7 +105,9 @@ func (s *session) runHScan(arguments [][]byte) {
 		Options: &wire.OperationOptions{Limit: options.limit, ResumeAfter: position.resumeAfter},
 	}
 	s.flushPending()
-	if result := s.pipeline.executeOperation(scan); result.Code != wire.CodeOK {
+	if cause := s.pipeline.resolveWritesBefore(scan.PartitionKey); cause != nil {
+		s.reply(s.pipeline.refuseAfter(cause))
+	} else if result := s.pipeline.executeOperation(scan); result.Code != wire.CodeOK {
 		s.reply(encodeFailure(result))
 	} else {
 		s.reply(s.encodeScanPage(key, len(scan.SortKey), result.GetDetail(), options))

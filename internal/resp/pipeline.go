@@ -20,9 +20,15 @@ const (
 	maxHeldBytes = 8 << 20
 	// maxUnresolvedWrites bounds a connection's memory of unknown outcomes. Past it, the connection closes.
 	maxUnresolvedWrites = 4 * maxRoundOperations
+	// stepsPerSend is the number of steps after which a long pipeline sends the replies that it has, so
+	// that the client's read timeout does not cover the whole pipeline.
+	stepsPerSend = 16
 )
 
-var errTooManyUnresolved = errors.New("too many writes have an unknown outcome")
+var (
+	errTooManyUnresolved = errors.New("too many writes have an unknown outcome")
+	malformedReply       = encodeError("ERR the storage node's reply is malformed")
+)
 
 // A call is one command or transaction on one partition, or a reply that needs no operation.
 type call struct {
@@ -35,10 +41,16 @@ type call struct {
 	needsReadProgram bool
 	// next is the index of the following call of the same program.
 	next int
+	// readIndex is the index of the call's program in pipeline.plannedReads.
+	readIndex int
 
 	// reply is RESP3, and nil until the call is finished.
 	reply       []byte
 	fingerprint uint64
+}
+
+func (c *call) isWrite() bool {
+	return c.flags&wire.RedisWrites != 0
 }
 
 // isExclusive reports whether the call needs a program of its own.
@@ -61,26 +73,32 @@ type group struct {
 // partition, whose program has that partition's next calls in order.
 type pipeline struct {
 	server *Server
+	// sendReplies sends the replies that have been emitted.
+	sendReplies func()
+	// ordersByPartition is set if commands on different partitions may take effect in any order.
+	ordersByPartition bool
 	// unresolved maps a partition key to the ID of a write whose outcome is unknown. That write could
-	// apply after a later command, so it is resolved before the partition is used again.
+	// apply after a later command, so it is resolved before any command that must follow it.
 	unresolved map[string][]byte
 	heldBytes  int
 	heldCharge membudget.Charge
 
 	groups       []group
+	plannedReads []plannedRead
 	groupIndexes map[uint64]int
 	operations   []*wire.Operation
 	programs     []byte
 	results      []*wire.Result
 }
 
-// execute finishes calls and passes each to emit, in order, until emit returns an error.
-func (p *pipeline) execute(calls []call, emit func(*call) error) error {
+// execute finishes calls and passes each to emit, in order, until emit returns an error. Unless
+// isOrdered is set, calls on different partitions are concurrent.
+func (p *pipeline) execute(calls []call, isOrdered bool, emit func(*call) error) error {
 	defer func() {
 		p.heldBytes = 0
 		p.heldCharge.Release()
 	}()
-	for {
+	for stepCount := 1; ; stepCount++ {
 		for ; len(calls) > 0 && calls[0].reply != nil; calls = calls[1:] {
 			if err := emit(&calls[0]); err != nil {
 				return err
@@ -95,21 +113,38 @@ func (p *pipeline) execute(calls []call, emit func(*call) error) error {
 			return errTooManyUnresolved
 		}
 		p.heldCharge.Add(p.heldBytes - p.heldCharge.SizeBytes())
-		p.runRound(calls)
+		if stepCount%stepsPerSend == 0 {
+			p.sendReplies()
+		}
+		if cause := p.resolveAllWrites(&calls[0]); cause != nil {
+			p.refuseCalls(calls, cause)
+		} else if isOrdered {
+			p.runOrderedStep(calls)
+		} else {
+			p.runRound(calls, len(calls))
+		}
 	}
 }
 
-func (p *pipeline) runRound(calls []call) {
-	p.planGroups(calls)
+// runRound runs calls[:callCount], concurrently across partitions.
+func (p *pipeline) runRound(calls []call, callCount int) {
+	p.planGroups(calls[:callCount])
+	p.executeGroups(calls, func(sent *group, operation *wire.Operation, result *wire.Result) bool {
+		return p.applyResult(calls, sent, operation, result)
+	})
+}
+
+// executeGroups sends p.groups and passes each result to apply, which returns what applyResult does.
+func (p *pipeline) executeGroups(calls []call, apply func(*group, *wire.Operation, *wire.Result) bool) {
 	operations := p.buildOperations(calls)
 	p.results = p.server.executor.ExecuteIndependent(operations, p.server.options.Timeout, p.results[:0])
 	var abandoned map[string]*wire.Result
 	for index, result := range p.results {
-		if !p.applyResult(calls, &p.groups[index], operations[index], result) {
+		if operation := operations[index]; !apply(&p.groups[index], operation, result) {
 			if abandoned == nil {
 				abandoned = map[string]*wire.Result{}
 			}
-			abandoned[string(operations[index].PartitionKey)] = result
+			abandoned[string(operation.PartitionKey)] = result
 		}
 		*operations[index] = wire.Operation{}
 	}
@@ -117,16 +152,26 @@ func (p *pipeline) runRound(calls []call) {
 	if cap(p.programs) > maxRetainedBytes {
 		p.programs = nil
 	}
-	p.refuseFollowingCalls(calls, abandoned)
+	if abandoned != nil {
+		p.refuseFollowingCalls(calls, abandoned)
+	}
+}
+
+func (p *pipeline) isHoldingTooMuch() bool {
+	return p.heldBytes > maxHeldBytes || p.heldCharge.Budget.IsExceeded()
+}
+
+func (p *pipeline) getMaxGroupCount() int {
+	if p.isHoldingTooMuch() {
+		return 1
+	}
+	return maxRoundOperations
 }
 
 func (p *pipeline) planGroups(calls []call) {
 	p.groups = p.groups[:0]
 	clear(p.groupIndexes)
-	maxGroupCount, roundBytes := maxRoundOperations, 0
-	if p.heldBytes > maxHeldBytes || p.heldCharge.Budget.IsExceeded() {
-		maxGroupCount = 1
-	}
+	maxGroupCount, roundBytes := p.getMaxGroupCount(), 0
 	for index := 0; index < len(calls) && roundBytes < maxRoundBytes; index++ {
 		next := &calls[index]
 		if next.reply != nil {
@@ -144,28 +189,28 @@ func (p *pipeline) planGroups(calls []call) {
 			}
 			p.groupIndexes[hash] = len(p.groups)
 		}
-		p.groups = append(p.groups, p.newGroup(next, index))
+		planned := newGroup(next, index)
+		if planned.fenceID = p.findFenceID(next.partitionKey, next); planned.fenceID != nil {
+			planned.isClosed = true
+		}
+		p.groups = append(p.groups, planned)
 	}
 }
 
-func (p *pipeline) newGroup(first *call, index int) group {
-	created := group{first: index, last: index, count: 1, sizeBytes: len(first.commands), flags: first.flags, isClosed: first.isExclusive()}
-	// A retry with the same ID settles the outcome by itself.
-	if requestID := p.unresolved[string(first.partitionKey)]; requestID != nil && !bytes.Equal(requestID, first.requestID) {
-		created.fenceID, created.isClosed = requestID, true
-	}
-	return created
+func newGroup(first *call, index int) group {
+	return group{first: index, last: index, count: 1, sizeBytes: len(first.commands), flags: first.flags, isClosed: first.isExclusive()}
 }
 
 // tryAdd adds the call at index, whose partition has the same hash as the group's, or closes the group.
-func (g *group) tryAdd(calls []call, index int) {
+func (g *group) tryAdd(calls []call, index int) bool {
 	first, next := &calls[g.first], &calls[index]
 	g.isClosed = g.isClosed || next.isExclusive() || g.count == maxProgramCommands || g.sizeBytes+len(next.commands) > maxProgramBytes ||
-		first.needsReadProgram && next.flags&wire.RedisWrites != 0 || !bytes.Equal(first.partitionKey, next.partitionKey)
+		first.needsReadProgram && next.isWrite() || !bytes.Equal(first.partitionKey, next.partitionKey)
 	if !g.isClosed {
 		calls[g.last].next = index
 		g.last, g.count, g.sizeBytes, g.flags = index, g.count+1, g.sizeBytes+len(next.commands), g.flags|next.flags
 	}
+	return !g.isClosed
 }
 
 func (p *pipeline) buildOperations(calls []call) []*wire.Operation {
@@ -201,12 +246,12 @@ func (p *pipeline) applyResult(calls []call, sent *group, operation *wire.Operat
 	if code == wire.CodeResponseFull {
 		return true
 	}
-	if len(p.unresolved) > 0 && (code == wire.CodeOK || code == wire.CodeRequestIDExpired) {
+	if len(p.unresolved) > 0 && isResolved(result) {
 		delete(p.unresolved, string(operation.PartitionKey))
 	}
 	switch {
 	case sent.fenceID != nil:
-		return code == wire.CodeOK || code == wire.CodeRequestIDExpired
+		return isResolved(result)
 	case code == wire.CodeOK:
 		p.distributeReplies(calls, sent, result)
 		return true
@@ -230,10 +275,10 @@ func (p *pipeline) distributeReplies(calls []call, sent *group, result *wire.Res
 			answered.fingerprint = result.Version
 			continue
 		}
-		answered.needsReadProgram = answered.flags&wire.RedisWrites == 0
+		answered.needsReadProgram = !answered.isWrite()
 		// Only a read at the start of a program with writes can leave the program without any reply.
 		if len(replies) > 0 || position == 0 && (!answered.needsReadProgram || sent.flags&wire.RedisWrites == 0) {
-			answered.reply = encodeError("ERR the storage node's reply is malformed")
+			answered.reply = malformedReply
 			continue
 		}
 		return
@@ -248,27 +293,12 @@ func (p *pipeline) failCalls(calls []call, sent *group, operation *wire.Operatio
 	}
 	for index, position := sent.first, 0; position < sent.count; index, position = calls[index].next, position+1 {
 		failed := &calls[index]
-		if failed.reply = reply; failure.Code == wire.CodeOutcomeUnknown && failed.flags&wire.RedisWrites != 0 {
-			failed.reply = encodeUnknownOutcome(failure, operation.RequestId, position)
-		}
-	}
-}
-
-// refuseFollowingCalls refuses the unfinished calls of the partitions in abandoned.
-func (p *pipeline) refuseFollowingCalls(calls []call, abandoned map[string]*wire.Result) {
-	for index := 0; index < len(calls) && abandoned != nil; index++ {
-		skipped := &calls[index]
-		cause := abandoned[string(skipped.partitionKey)]
-		if cause == nil || skipped.reply != nil {
+		if failed.reply != nil {
 			continue
 		}
-		code := wire.CodeUnavailable
-		if cause.Code == wire.CodeOverloaded {
-			code = cause.Code
+		if failed.reply = reply; failure.Code == wire.CodeOutcomeUnknown && failed.isWrite() {
+			failed.reply = encodeUnknownOutcome(failure, operation.RequestId, position)
 		}
-		p.server.stats.countFailure(code, 1)
-		skipped.reply = encodeFailure(wire.NewRefusal(code, cause.RetryAfter(),
-			"an earlier command of this connection on the same partition has failed or is unresolved: "+cause.GetDetail().GetMessage()))
 	}
 }
 

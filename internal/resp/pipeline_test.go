@@ -13,7 +13,7 @@ import (
 )
 
 func TestPipelineIsOneRequestWithOneOperationPerPartition(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixture(t, Options{OrdersByPartition: true})
 	f.dial().exchange("incr a;incr b;ping;incr a;set {c}1 x;get {c}1;select 0;get a", ":1", ":1", "+PONG", ":2", "+OK", "$1", "x", "+OK", "$1", "2")
 	if f.executor.setIntercept(nil); !slices.Equal(f.executor.roundSizes, []int{3}) {
 		t.Errorf("round_sizes=%v, expected [3]", f.executor.roundSizes)
@@ -22,7 +22,12 @@ func TestPipelineIsOneRequestWithOneOperationPerPartition(t *testing.T) {
 
 // The values grow past what a record keeps, so programs also stop early.
 func TestPipelineKeepsOrderWhenOperationsAreSkipped(t *testing.T) {
-	f := newFixture(t, Options{})
+	checkOrderWhenOperationsAreSkipped(t, Options{})
+	checkOrderWhenOperationsAreSkipped(t, Options{OrdersByPartition: true})
+}
+
+func checkOrderWhenOperationsAreSkipped(t *testing.T, options Options) {
+	f := newFixture(t, options)
 	skips, random := rand.New(rand.NewPCG(1, 0)), rand.New(rand.NewPCG(2, 0))
 	f.executor.setIntercept(func(*wire.Operation) *wire.Result {
 		if skips.IntN(3) == 0 {
@@ -48,7 +53,7 @@ func TestPipelineKeepsOrderWhenOperationsAreSkipped(t *testing.T) {
 }
 
 func TestRefusalCoversTheRestOfItsPartitionOnly(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixture(t, Options{OrdersByPartition: true})
 	f.executor.setIntercept(func(operation *wire.Operation) *wire.Result {
 		if string(operation.RequestId) == "refused" {
 			return wire.NewRefusal(wire.CodeOverloaded, 40*time.Millisecond, "busy\r\n+OK")

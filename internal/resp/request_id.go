@@ -42,6 +42,9 @@ func (s *session) runResolve(arguments [][]byte) {
 }
 
 func (s *session) fetchOutcome(operationType wire.OperationType, arguments [][]byte) {
+	if !s.checkStates(keyCommandStates) {
+		return
+	}
 	operation := &wire.Operation{Type: operationType, RequestId: arguments[1]}
 	if len(arguments) == 3 {
 		operation.PartitionKey = rediscmd.GetPartitionKey(arguments[2])

@@ -40,6 +40,11 @@ type Options struct {
 	// Redis do. That serves applications that write across partitions and halves the reads of an MGET,
 	// but such a command is not atomic, so it is off unless the user asks for it. See journal/redis.md.
 	SplitsAcrossPartitions bool
+	// OrdersByPartition runs a connection's pipelined commands on different partitions concurrently, as
+	// proxies for Redis do. A pipeline then takes one round trip instead of one per write, but another
+	// client can see a later write without an earlier one, so it is off unless the user asks for it.
+	// See journal/redis-ordering.md.
+	OrdersByPartition bool
 	// MaxConnections (default DefaultMaxConnections) is the count at which a new connection gets an error.
 	MaxConnections int
 	// StallTimeout (default 30 s) closes a connection that does not authenticate, sends nothing more of

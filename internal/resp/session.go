@@ -58,6 +58,8 @@ type session struct {
 	// password is the one that authenticated the session.
 	password []byte
 	settings settings
+	// refusedStates are those that the client has tried to set without success.
+	refusedStates stateSet
 	// transaction is nil outside MULTI.
 	transaction *transaction
 }
@@ -76,7 +78,7 @@ func newSession(server *Server, connection net.Conn) *session {
 	s.writer.connection, s.writer.stallTimeout, s.writer.charge.Budget = connection, options.StallTimeout, options.ResponseBudget
 	s.writer.progressed.L = &s.writer.mutex
 	s.writer.immediate.attach(connection)
-	s.pipeline = pipeline{server: server, groupIndexes: map[uint64]int{}}
+	s.pipeline = pipeline{server: server, groupIndexes: map[uint64]int{}, sendReplies: s.sendOutput}
 	s.pipeline.heldCharge.Budget = options.ResponseBudget
 	s.emitReply = func(finished *call) error { return s.appendOutput(finished.reply) }
 	s.resetSettings()
@@ -87,6 +89,7 @@ func (s *session) resetSettings() {
 	s.settings = settings{protocolVersion: 2, splitsAcrossPartitions: s.server.options.SplitsAcrossPartitions}
 	s.setAuthenticated(s.server.options.CheckPassword == nil)
 	s.endTransaction()
+	s.refusedStates, s.pipeline.ordersByPartition = 0, s.server.options.OrdersByPartition
 }
 
 func (s *session) setAuthenticated(isAuthenticated bool) {
@@ -177,7 +180,7 @@ func (s *session) fail(err error) {
 // flushPending executes the pending calls and appends their replies to the output.
 func (s *session) flushPending() {
 	if len(s.pending) > 0 {
-		s.fail(s.pipeline.execute(s.pending, s.emitReply))
+		s.fail(s.pipeline.execute(s.pending, !s.pipeline.ordersByPartition, s.emitReply))
 		clear(s.pending)
 	}
 	if s.pending, s.arena = s.pending[:0], s.arena[:0]; cap(s.arena) > maxRetainedBytes {
@@ -225,7 +228,7 @@ func (s *session) finish(cause error) {
 	s.reader.buffer = nil
 	// A TLS connection that has not finished its handshake reads while it writes.
 	_ = s.connection.SetReadDeadline(time.Now().Add(lingerTimeout))
-	needsLinger := len(s.output) > 0 || errors.Is(cause, errQuit) || s.server.isStopping.Load()
+	needsLinger := len(s.output) > 0 || errors.Is(cause, errQuit) || errors.Is(cause, errRepliesExpectedOff) || s.server.isStopping.Load()
 	s.sendOutput()
 	if isTimeout(errors.Join(cause, s.writer.waitUntilDrained())) && !s.server.isStopping.Load() {
 		s.server.stats.stalledConnectionCount.Add(1)

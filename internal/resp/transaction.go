@@ -28,7 +28,7 @@ func (s *session) runMulti([][]byte) {
 		return
 	}
 	s.transaction = &transaction{flags: wire.RedisTransaction, charge: membudget.Charge{Budget: s.server.options.RequestBudget}}
-	s.reply(okReply)
+	s.confirmState(stateMulti)
 }
 
 func (s *session) queueCommand(command *rediscmd.Command, arguments [][]byte, partitionKey []byte, isSinglePartition bool) {
@@ -71,11 +71,14 @@ func (s *session) runExec([][]byte) {
 }
 
 func (s *session) executeTransaction(requestID []byte) {
+	refused := s.refusedStates
 	switch ended := s.endTransaction(); {
+	case refused&stateWatch != 0 && ended != nil:
+		s.replyError("EXECABORT Transaction discarded because the WATCH before it was refused.")
+	case refused&stateMulti != 0 || ended != nil && ended.isDoomed:
+		s.replyError("EXECABORT Transaction discarded because of previous errors.")
 	case ended == nil:
 		s.replyError("ERR EXEC without MULTI")
-	case ended.isDoomed:
-		s.replyError("EXECABORT Transaction discarded because of previous errors.")
 	case ended.partitionKey == nil:
 		s.runWithoutKeys(ended.flags, ended.commands)
 	default:
@@ -84,16 +87,19 @@ func (s *session) executeTransaction(requestID []byte) {
 }
 
 func (s *session) runDiscard([][]byte) {
-	if s.endTransaction() == nil {
+	if isMultiRefused := s.refusedStates&stateMulti != 0; s.endTransaction() == nil && !isMultiRefused {
 		s.replyError("ERR DISCARD without MULTI")
 	} else {
 		s.reply(okReply)
 	}
 }
 
-// endTransaction returns the transaction that was open, or nil.
+// endTransaction returns the transaction that was open, or nil. As in Redis, a WATCH ends only with a transaction.
 func (s *session) endTransaction() *transaction {
 	ended := s.transaction
+	if ended != nil || s.refusedStates&stateMulti != 0 {
+		s.refusedStates &^= stateMulti | stateWatch
+	}
 	if s.transaction = nil; ended != nil {
 		ended.charge.Release()
 	}
