@@ -561,9 +561,13 @@ type RestoreStep struct {
 	//	*RestoreStep_MarkLoaded
 	//	*RestoreStep_Unlock
 	//	*RestoreStep_Cancel
-	Action        isRestoreStep_Action `protobuf_oneof:"action"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Action isRestoreStep_Action `protobuf_oneof:"action"`
+	// Makes the step notice that trust-survivors has discarded earlier ones. A load then returns an encoded
+	// LoadPosition, mark_loaded requires acknowledged_loads, and unlock requires every hash to be loaded.
+	ChecksHistory     bool            `protobuf:"varint,7,opt,name=checks_history,json=checksHistory,proto3" json:"checks_history,omitempty"`
+	AcknowledgedLoads []*LoadPosition `protobuf:"bytes,8,rep,name=acknowledged_loads,json=acknowledgedLoads,proto3" json:"acknowledged_loads,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RestoreStep) Reset() {
@@ -653,6 +657,20 @@ func (x *RestoreStep) GetCancel() bool {
 		}
 	}
 	return false
+}
+
+func (x *RestoreStep) GetChecksHistory() bool {
+	if x != nil {
+		return x.ChecksHistory
+	}
+	return false
+}
+
+func (x *RestoreStep) GetAcknowledgedLoads() []*LoadPosition {
+	if x != nil {
+		return x.AcknowledgedLoads
+	}
+	return nil
 }
 
 type isRestoreStep_Action interface {
@@ -814,7 +832,7 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\trow_count\x18\x03 \x01(\rR\browCount\x12!\n" +
 	"\frecord_count\x18\x04 \x01(\rR\vrecordCount\x12\x1f\n" +
 	"\vnext_cursor\x18\x05 \x01(\fR\n" +
-	"nextCursor\"\xe9\x01\n" +
+	"nextCursor\"\xd8\x02\n" +
 	"\vRestoreStep\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x06R\bbackupId\x12,\n" +
 	"\x04lock\x18\x02 \x01(\v2\x16.kvgate.v1.RestoreLockH\x00R\x04lock\x12.\n" +
@@ -822,7 +840,9 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\vmark_loaded\x18\x04 \x01(\bH\x00R\n" +
 	"markLoaded\x12\x18\n" +
 	"\x06unlock\x18\x05 \x01(\bH\x00R\x06unlock\x12\x18\n" +
-	"\x06cancel\x18\x06 \x01(\bH\x00R\x06cancelB\b\n" +
+	"\x06cancel\x18\x06 \x01(\bH\x00R\x06cancel\x12%\n" +
+	"\x0echecks_history\x18\a \x01(\bR\rchecksHistory\x12F\n" +
+	"\x12acknowledged_loads\x18\b \x03(\v2\x17.kvgate.v1.LoadPositionR\x11acknowledgedLoadsB\b\n" +
 	"\x06action\"\xd4\x01\n" +
 	"\vRestoreLock\x122\n" +
 	"\x15expected_last_version\x18\x01 \x01(\x04R\x13expectedLastVersion\x12(\n" +
@@ -857,6 +877,7 @@ var file_internal_wire_backup_proto_goTypes = []any{
 	(*Result)(nil),            // 10: kvgate.v1.Result
 	(*HashRange)(nil),         // 11: kvgate.v1.HashRange
 	(*ShardState)(nil),        // 12: kvgate.v1.ShardState
+	(*LoadPosition)(nil),      // 13: kvgate.v1.LoadPosition
 }
 var file_internal_wire_backup_proto_depIdxs = []int32{
 	1,  // 0: kvgate.v1.BackupEntries.rows:type_name -> kvgate.v1.BackupRow
@@ -870,11 +891,12 @@ var file_internal_wire_backup_proto_depIdxs = []int32{
 	10, // 8: kvgate.v1.ReadRangeResponse.failure:type_name -> kvgate.v1.Result
 	8,  // 9: kvgate.v1.RestoreStep.lock:type_name -> kvgate.v1.RestoreLock
 	0,  // 10: kvgate.v1.RestoreStep.load:type_name -> kvgate.v1.BackupEntries
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 11: kvgate.v1.RestoreStep.acknowledged_loads:type_name -> kvgate.v1.LoadPosition
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_backup_proto_init() }

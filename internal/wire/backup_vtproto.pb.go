@@ -214,8 +214,16 @@ func (m *RestoreStep) CloneVT() *RestoreStep {
 	}
 	r := new(RestoreStep)
 	r.BackupId = m.BackupId
+	r.ChecksHistory = m.ChecksHistory
 	if m.Action != nil {
 		r.Action = m.Action.(interface{ CloneVT() isRestoreStep_Action }).CloneVT()
+	}
+	if rhs := m.AcknowledgedLoads; rhs != nil {
+		tmpContainer := make([]*LoadPosition, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.AcknowledgedLoads = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -549,6 +557,26 @@ func (this *RestoreStep) EqualVT(that *RestoreStep) bool {
 	}
 	if this.BackupId != that.BackupId {
 		return false
+	}
+	if this.ChecksHistory != that.ChecksHistory {
+		return false
+	}
+	if len(this.AcknowledgedLoads) != len(that.AcknowledgedLoads) {
+		return false
+	}
+	for i, vx := range this.AcknowledgedLoads {
+		vy := that.AcknowledgedLoads[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &LoadPosition{}
+			}
+			if q == nil {
+				q = &LoadPosition{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1192,6 +1220,28 @@ func (m *RestoreStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.AcknowledgedLoads) > 0 {
+		for iNdEx := len(m.AcknowledgedLoads) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.AcknowledgedLoads[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
+	if m.ChecksHistory {
+		i--
+		if m.ChecksHistory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.BackupId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BackupId))
@@ -1541,6 +1591,15 @@ func (m *RestoreStep) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Action.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.ChecksHistory {
+		n += 2
+	}
+	if len(m.AcknowledgedLoads) > 0 {
+		for _, e := range m.AcknowledgedLoads {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2995,6 +3054,60 @@ func (m *RestoreStep) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Action = &RestoreStep_Cancel{Cancel: b}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChecksHistory = bool(v != 0)
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcknowledgedLoads", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AcknowledgedLoads = append(m.AcknowledgedLoads, &LoadPosition{})
+			if err := m.AcknowledgedLoads[len(m.AcknowledgedLoads)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4487,6 +4600,60 @@ func (m *RestoreStep) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Action = &RestoreStep_Cancel{Cancel: b}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChecksHistory = bool(v != 0)
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcknowledgedLoads", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AcknowledgedLoads = append(m.AcknowledgedLoads, &LoadPosition{})
+			if err := m.AcknowledgedLoads[len(m.AcknowledgedLoads)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

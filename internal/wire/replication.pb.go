@@ -220,7 +220,9 @@ type RestoreState struct {
 	// While locked: the hashes that have all their entries. Sorted, disjoint and not adjacent.
 	LoadedRanges []*HashRange `protobuf:"bytes,3,rep,name=loaded_ranges,json=loadedRanges,proto3" json:"loaded_ranges,omitempty"`
 	// While locked: entries have been loaded, so the lock cannot be cancelled.
-	Loading       bool `protobuf:"varint,4,opt,name=loading,proto3" json:"loading,omitempty"`
+	Loading bool `protobuf:"varint,4,opt,name=loading,proto3" json:"loading,omitempty"`
+	// While locked: the last load step with checks_history of each term, without hash_range.
+	LastLoads     []*LoadPosition `protobuf:"bytes,5,rep,name=last_loads,json=lastLoads,proto3" json:"last_loads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +285,75 @@ func (x *RestoreState) GetLoading() bool {
 	return false
 }
 
+func (x *RestoreState) GetLastLoads() []*LoadPosition {
+	if x != nil {
+		return x.LastLoads
+	}
+	return nil
+}
+
+// LoadPosition is the log entry that applied a load step.
+type LoadPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The hashes of the step. After a split, the entry belongs only to the history of their shards.
+	HashRange     *HashRange `protobuf:"bytes,3,opt,name=hash_range,json=hashRange,proto3" json:"hash_range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadPosition) Reset() {
+	*x = LoadPosition{}
+	mi := &file_internal_wire_replication_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadPosition) ProtoMessage() {}
+
+func (x *LoadPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replication_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadPosition.ProtoReflect.Descriptor instead.
+func (*LoadPosition) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LoadPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LoadPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LoadPosition) GetHashRange() *HashRange {
+	if x != nil {
+		return x.HashRange
+	}
+	return nil
+}
+
 // Tombstone is what remains of a removed replica.
 type Tombstone struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -298,7 +369,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_wire_replication_proto_msgTypes[3]
+	mi := &file_internal_wire_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +381,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[3]
+	mi := &file_internal_wire_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +394,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Tombstone) GetShardId() uint64 {
@@ -374,7 +445,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_wire_replication_proto_msgTypes[4]
+	mi := &file_internal_wire_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +457,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[4]
+	mi := &file_internal_wire_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +470,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Command) GetTimeMs() uint64 {
@@ -459,7 +530,7 @@ type ConfigurationChange struct {
 
 func (x *ConfigurationChange) Reset() {
 	*x = ConfigurationChange{}
-	mi := &file_internal_wire_replication_proto_msgTypes[5]
+	mi := &file_internal_wire_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +542,7 @@ func (x *ConfigurationChange) String() string {
 func (*ConfigurationChange) ProtoMessage() {}
 
 func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[5]
+	mi := &file_internal_wire_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +555,7 @@ func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationChange.ProtoReflect.Descriptor instead.
 func (*ConfigurationChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ConfigurationChange) GetExpectedConfigIndex() uint64 {
@@ -521,7 +592,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_internal_wire_replication_proto_msgTypes[6]
+	mi := &file_internal_wire_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +604,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[6]
+	mi := &file_internal_wire_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +617,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Envelope) GetClusterId() uint64 {
@@ -599,6 +670,13 @@ type Heartbeat struct {
 	PeakBlockedMs uint32 `protobuf:"varint,21,opt,name=peak_blocked_ms,json=peakBlockedMs,proto3" json:"peak_blocked_ms,omitempty"`
 	// The sender's compactions have recently been well behind.
 	CompactionBacklog bool `protobuf:"varint,22,opt,name=compaction_backlog,json=compactionBacklog,proto3" json:"compaction_backlog,omitempty"`
+	// The witness that the sender's process writes, or 0, and how many processes have opened it.
+	WitnessId         uint64 `protobuf:"fixed64,50,opt,name=witness_id,json=witnessId,proto3" json:"witness_id,omitempty"`
+	WitnessGeneration uint64 `protobuf:"varint,51,opt,name=witness_generation,json=witnessGeneration,proto3" json:"witness_generation,omitempty"`
+	// The sender's advertised address.
+	Address string `protobuf:"bytes,52,opt,name=address,proto3" json:"address,omitempty"`
+	// The ID and address of each live peer that answers at another address than the sender's cluster state has.
+	MovedNodes []*Node `protobuf:"bytes,53,rep,name=moved_nodes,json=movedNodes,proto3" json:"moved_nodes,omitempty"`
 	// The highest entry version that the sender can apply. 0 means 1.
 	MaxEntryVersion uint32 `protobuf:"varint,40,opt,name=max_entry_version,json=maxEntryVersion,proto3" json:"max_entry_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -607,7 +685,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_wire_replication_proto_msgTypes[7]
+	mi := &file_internal_wire_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +697,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[7]
+	mi := &file_internal_wire_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +710,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Heartbeat) GetEnvelope() *Envelope {
@@ -719,6 +797,34 @@ func (x *Heartbeat) GetCompactionBacklog() bool {
 	return false
 }
 
+func (x *Heartbeat) GetWitnessId() uint64 {
+	if x != nil {
+		return x.WitnessId
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetWitnessGeneration() uint64 {
+	if x != nil {
+		return x.WitnessGeneration
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Heartbeat) GetMovedNodes() []*Node {
+	if x != nil {
+		return x.MovedNodes
+	}
+	return nil
+}
+
 func (x *Heartbeat) GetMaxEntryVersion() uint32 {
 	if x != nil {
 		return x.MaxEntryVersion
@@ -738,7 +844,7 @@ type PeerBatch struct {
 
 func (x *PeerBatch) Reset() {
 	*x = PeerBatch{}
-	mi := &file_internal_wire_replication_proto_msgTypes[8]
+	mi := &file_internal_wire_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +856,7 @@ func (x *PeerBatch) String() string {
 func (*PeerBatch) ProtoMessage() {}
 
 func (x *PeerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[8]
+	mi := &file_internal_wire_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +869,7 @@ func (x *PeerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerBatch.ProtoReflect.Descriptor instead.
 func (*PeerBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerBatch) GetEnvelope() *Envelope {
@@ -804,7 +910,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_wire_replication_proto_msgTypes[9]
+	mi := &file_internal_wire_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +922,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[9]
+	mi := &file_internal_wire_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +935,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerMessage) GetShardId() uint64 {
@@ -900,7 +1006,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_wire_replication_proto_msgTypes[10]
+	mi := &file_internal_wire_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1018,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[10]
+	mi := &file_internal_wire_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1031,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -1004,7 +1110,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_internal_wire_replication_proto_msgTypes[11]
+	mi := &file_internal_wire_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1122,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[11]
+	mi := &file_internal_wire_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1135,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -1072,7 +1178,7 @@ type Floor struct {
 
 func (x *Floor) Reset() {
 	*x = Floor{}
-	mi := &file_internal_wire_replication_proto_msgTypes[12]
+	mi := &file_internal_wire_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1190,7 @@ func (x *Floor) String() string {
 func (*Floor) ProtoMessage() {}
 
 func (x *Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[12]
+	mi := &file_internal_wire_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1203,7 @@ func (x *Floor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Floor.ProtoReflect.Descriptor instead.
 func (*Floor) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Floor) GetTerm() uint64 {
@@ -1130,7 +1236,7 @@ type FloorQuery struct {
 
 func (x *FloorQuery) Reset() {
 	*x = FloorQuery{}
-	mi := &file_internal_wire_replication_proto_msgTypes[13]
+	mi := &file_internal_wire_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1248,7 @@ func (x *FloorQuery) String() string {
 func (*FloorQuery) ProtoMessage() {}
 
 func (x *FloorQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[13]
+	mi := &file_internal_wire_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1261,7 @@ func (x *FloorQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorQuery.ProtoReflect.Descriptor instead.
 func (*FloorQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FloorQuery) GetNonce() uint64 {
@@ -1176,14 +1282,17 @@ type FloorAnswer struct {
 	// The responder's term and its last committed entry.
 	CommittedFloor *Floor `protobuf:"bytes,5,opt,name=committed_floor,json=committedFloor,proto3" json:"committed_floor,omitempty"`
 	// The responder's term and last entry. Unlike floor, it leaves out the responder's own floor.
-	LogFloor      *Floor `protobuf:"bytes,6,opt,name=log_floor,json=logFloor,proto3" json:"log_floor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogFloor *Floor `protobuf:"bytes,6,opt,name=log_floor,json=logFloor,proto3" json:"log_floor,omitempty"`
+	// Every process of the asker that the responder has heard from, since the one with this
+	// witness_generation, had the asker's witness_id. 0 if the asker has no witness.
+	FirstWitnessGeneration uint64 `protobuf:"varint,7,opt,name=first_witness_generation,json=firstWitnessGeneration,proto3" json:"first_witness_generation,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *FloorAnswer) Reset() {
 	*x = FloorAnswer{}
-	mi := &file_internal_wire_replication_proto_msgTypes[14]
+	mi := &file_internal_wire_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1304,7 @@ func (x *FloorAnswer) String() string {
 func (*FloorAnswer) ProtoMessage() {}
 
 func (x *FloorAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[14]
+	mi := &file_internal_wire_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1317,7 @@ func (x *FloorAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorAnswer.ProtoReflect.Descriptor instead.
 func (*FloorAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FloorAnswer) GetNonce() uint64 {
@@ -1253,6 +1362,13 @@ func (x *FloorAnswer) GetLogFloor() *Floor {
 	return nil
 }
 
+func (x *FloorAnswer) GetFirstWitnessGeneration() uint64 {
+	if x != nil {
+		return x.FirstWitnessGeneration
+	}
+	return 0
+}
+
 // ConfirmTermsRequest asks whether the recipient has seen a higher term in each shard. The three
 // lists are parallel.
 type ConfirmTermsRequest struct {
@@ -1267,7 +1383,7 @@ type ConfirmTermsRequest struct {
 
 func (x *ConfirmTermsRequest) Reset() {
 	*x = ConfirmTermsRequest{}
-	mi := &file_internal_wire_replication_proto_msgTypes[15]
+	mi := &file_internal_wire_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1395,7 @@ func (x *ConfirmTermsRequest) String() string {
 func (*ConfirmTermsRequest) ProtoMessage() {}
 
 func (x *ConfirmTermsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[15]
+	mi := &file_internal_wire_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1408,7 @@ func (x *ConfirmTermsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTermsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmTermsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConfirmTermsRequest) GetEnvelope() *Envelope {
@@ -1333,7 +1449,7 @@ type ConfirmTermsResponse struct {
 
 func (x *ConfirmTermsResponse) Reset() {
 	*x = ConfirmTermsResponse{}
-	mi := &file_internal_wire_replication_proto_msgTypes[16]
+	mi := &file_internal_wire_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1461,7 @@ func (x *ConfirmTermsResponse) String() string {
 func (*ConfirmTermsResponse) ProtoMessage() {}
 
 func (x *ConfirmTermsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[16]
+	mi := &file_internal_wire_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1474,7 @@ func (x *ConfirmTermsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTermsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmTermsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ConfirmTermsResponse) GetConfirmed() []bool {
@@ -1386,7 +1502,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_wire_replication_proto_msgTypes[17]
+	mi := &file_internal_wire_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1514,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[17]
+	mi := &file_internal_wire_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1527,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotChunk) GetEnvelope() *Envelope {
@@ -1483,12 +1599,19 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x11request_id_end_ms\x18\a \x01(\x04R\x0erequestIdEndMs\x12#\n" +
 	"\rentry_version\x18\b \x01(\rR\fentryVersion\x126\n" +
 	"\x17record_migration_cursor\x18\t \x01(\fR\x15recordMigrationCursor\x121\n" +
-	"\arestore\x18\x0f \x01(\v2\x17.kvgate.v1.RestoreStateR\arestore\"\x98\x01\n" +
+	"\arestore\x18\x0f \x01(\v2\x17.kvgate.v1.RestoreStateR\arestore\"\xd0\x01\n" +
 	"\fRestoreState\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x06R\bbackupId\x12\x16\n" +
 	"\x06locked\x18\x02 \x01(\bR\x06locked\x129\n" +
 	"\rloaded_ranges\x18\x03 \x03(\v2\x14.kvgate.v1.HashRangeR\floadedRanges\x12\x18\n" +
-	"\aloading\x18\x04 \x01(\bR\aloading\"\x9f\x01\n" +
+	"\aloading\x18\x04 \x01(\bR\aloading\x126\n" +
+	"\n" +
+	"last_loads\x18\x05 \x03(\v2\x17.kvgate.v1.LoadPositionR\tlastLoads\"m\n" +
+	"\fLoadPosition\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x123\n" +
+	"\n" +
+	"hash_range\x18\x03 \x01(\v2\x14.kvgate.v1.HashRangeR\thashRange\"\x9f\x01\n" +
 	"\tTombstone\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -1514,7 +1637,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"fromNodeId\x12)\n" +
 	"\x10from_incarnation\x18\x03 \x01(\x06R\x0ffromIncarnation\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\xfa\x03\n" +
+	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\x94\x05\n" +
 	"\tHeartbeat\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x122\n" +
@@ -1529,7 +1652,13 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"overloaded\x18\t \x01(\bR\n" +
 	"overloaded\x12&\n" +
 	"\x0fpeak_blocked_ms\x18\x15 \x01(\rR\rpeakBlockedMs\x12-\n" +
-	"\x12compaction_backlog\x18\x16 \x01(\bR\x11compactionBacklog\x12*\n" +
+	"\x12compaction_backlog\x18\x16 \x01(\bR\x11compactionBacklog\x12\x1d\n" +
+	"\n" +
+	"witness_id\x182 \x01(\x06R\twitnessId\x12-\n" +
+	"\x12witness_generation\x183 \x01(\x04R\x11witnessGeneration\x12\x18\n" +
+	"\aaddress\x184 \x01(\tR\aaddress\x120\n" +
+	"\vmoved_nodes\x185 \x03(\v2\x0f.kvgate.v1.NodeR\n" +
+	"movedNodes\x12*\n" +
 	"\x11max_entry_version\x18( \x01(\rR\x0fmaxEntryVersion\"\x8c\x01\n" +
 	"\tPeerBatch\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x1a\n" +
@@ -1566,14 +1695,15 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\"\"\n" +
 	"\n" +
 	"FloorQuery\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xa5\x02\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xdf\x02\n" +
 	"\vFloorAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12&\n" +
 	"\x05floor\x18\x02 \x01(\v2\x10.kvgate.v1.FloorR\x05floor\x128\n" +
 	"\tcommitted\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\tcommitted\x124\n" +
 	"\apending\x18\x04 \x03(\v2\x1a.kvgate.v1.ShardDescriptorR\apending\x129\n" +
 	"\x0fcommitted_floor\x18\x05 \x01(\v2\x10.kvgate.v1.FloorR\x0ecommittedFloor\x12-\n" +
-	"\tlog_floor\x18\x06 \x01(\v2\x10.kvgate.v1.FloorR\blogFloor\"\x9a\x01\n" +
+	"\tlog_floor\x18\x06 \x01(\v2\x10.kvgate.v1.FloorR\blogFloor\x128\n" +
+	"\x18first_witness_generation\x18\a \x01(\x04R\x16firstWitnessGeneration\"\x9a\x01\n" +
 	"\x13ConfirmTermsRequest\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x1b\n" +
 	"\tshard_ids\x18\x02 \x03(\x04R\bshardIds\x12\x1f\n" +
@@ -1604,62 +1734,67 @@ func file_internal_wire_replication_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replication_proto_rawDescData
 }
 
-var file_internal_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_wire_replication_proto_goTypes = []any{
 	(*NodeIdentity)(nil),         // 0: kvgate.v1.NodeIdentity
 	(*ShardState)(nil),           // 1: kvgate.v1.ShardState
 	(*RestoreState)(nil),         // 2: kvgate.v1.RestoreState
-	(*Tombstone)(nil),            // 3: kvgate.v1.Tombstone
-	(*Command)(nil),              // 4: kvgate.v1.Command
-	(*ConfigurationChange)(nil),  // 5: kvgate.v1.ConfigurationChange
-	(*Envelope)(nil),             // 6: kvgate.v1.Envelope
-	(*Heartbeat)(nil),            // 7: kvgate.v1.Heartbeat
-	(*PeerBatch)(nil),            // 8: kvgate.v1.PeerBatch
-	(*PeerMessage)(nil),          // 9: kvgate.v1.PeerMessage
-	(*RaftMessage)(nil),          // 10: kvgate.v1.RaftMessage
-	(*LogEntry)(nil),             // 11: kvgate.v1.LogEntry
-	(*Floor)(nil),                // 12: kvgate.v1.Floor
-	(*FloorQuery)(nil),           // 13: kvgate.v1.FloorQuery
-	(*FloorAnswer)(nil),          // 14: kvgate.v1.FloorAnswer
-	(*ConfirmTermsRequest)(nil),  // 15: kvgate.v1.ConfirmTermsRequest
-	(*ConfirmTermsResponse)(nil), // 16: kvgate.v1.ConfirmTermsResponse
-	(*SnapshotChunk)(nil),        // 17: kvgate.v1.SnapshotChunk
-	(*ClusterState)(nil),         // 18: kvgate.v1.ClusterState
-	(*ShardDescriptor)(nil),      // 19: kvgate.v1.ShardDescriptor
-	(*HashRange)(nil),            // 20: kvgate.v1.HashRange
-	(*Request)(nil),              // 21: kvgate.v1.Request
+	(*LoadPosition)(nil),         // 3: kvgate.v1.LoadPosition
+	(*Tombstone)(nil),            // 4: kvgate.v1.Tombstone
+	(*Command)(nil),              // 5: kvgate.v1.Command
+	(*ConfigurationChange)(nil),  // 6: kvgate.v1.ConfigurationChange
+	(*Envelope)(nil),             // 7: kvgate.v1.Envelope
+	(*Heartbeat)(nil),            // 8: kvgate.v1.Heartbeat
+	(*PeerBatch)(nil),            // 9: kvgate.v1.PeerBatch
+	(*PeerMessage)(nil),          // 10: kvgate.v1.PeerMessage
+	(*RaftMessage)(nil),          // 11: kvgate.v1.RaftMessage
+	(*LogEntry)(nil),             // 12: kvgate.v1.LogEntry
+	(*Floor)(nil),                // 13: kvgate.v1.Floor
+	(*FloorQuery)(nil),           // 14: kvgate.v1.FloorQuery
+	(*FloorAnswer)(nil),          // 15: kvgate.v1.FloorAnswer
+	(*ConfirmTermsRequest)(nil),  // 16: kvgate.v1.ConfirmTermsRequest
+	(*ConfirmTermsResponse)(nil), // 17: kvgate.v1.ConfirmTermsResponse
+	(*SnapshotChunk)(nil),        // 18: kvgate.v1.SnapshotChunk
+	(*ClusterState)(nil),         // 19: kvgate.v1.ClusterState
+	(*ShardDescriptor)(nil),      // 20: kvgate.v1.ShardDescriptor
+	(*HashRange)(nil),            // 21: kvgate.v1.HashRange
+	(*Request)(nil),              // 22: kvgate.v1.Request
+	(*Node)(nil),                 // 23: kvgate.v1.Node
 }
 var file_internal_wire_replication_proto_depIdxs = []int32{
-	18, // 0: kvgate.v1.NodeIdentity.cluster_state:type_name -> kvgate.v1.ClusterState
-	19, // 1: kvgate.v1.ShardState.shard:type_name -> kvgate.v1.ShardDescriptor
+	19, // 0: kvgate.v1.NodeIdentity.cluster_state:type_name -> kvgate.v1.ClusterState
+	20, // 1: kvgate.v1.ShardState.shard:type_name -> kvgate.v1.ShardDescriptor
 	2,  // 2: kvgate.v1.ShardState.restore:type_name -> kvgate.v1.RestoreState
-	20, // 3: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
-	19, // 4: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
-	12, // 5: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.Floor
-	21, // 6: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
-	19, // 7: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
-	19, // 8: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
-	6,  // 9: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
-	6,  // 10: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
-	9,  // 11: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
-	10, // 12: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
-	13, // 13: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
-	14, // 14: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
-	19, // 15: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
-	11, // 16: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
-	12, // 17: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.Floor
-	19, // 18: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
-	19, // 19: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
-	12, // 20: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.Floor
-	12, // 21: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.Floor
-	6,  // 22: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
-	6,  // 23: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
-	1,  // 24: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	21, // 3: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
+	3,  // 4: kvgate.v1.RestoreState.last_loads:type_name -> kvgate.v1.LoadPosition
+	21, // 5: kvgate.v1.LoadPosition.hash_range:type_name -> kvgate.v1.HashRange
+	20, // 6: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
+	13, // 7: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.Floor
+	22, // 8: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
+	20, // 9: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
+	20, // 10: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
+	7,  // 11: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
+	23, // 12: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
+	7,  // 13: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
+	10, // 14: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
+	11, // 15: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
+	14, // 16: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
+	15, // 17: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
+	20, // 18: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
+	12, // 19: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
+	13, // 20: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.Floor
+	20, // 21: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
+	20, // 22: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
+	13, // 23: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.Floor
+	13, // 24: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.Floor
+	7,  // 25: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
+	7,  // 26: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
+	1,  // 27: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replication_proto_init() }
@@ -1675,7 +1810,7 @@ func file_internal_wire_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replication_proto_rawDesc), len(file_internal_wire_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
