@@ -931,9 +931,9 @@ func (x *RequestOutcome) GetOperationType() OperationType {
 	return OperationType_OPERATION_TYPE_UNSPECIFIED
 }
 
-// Request carries operations that succeed or fail one by one. Operations on the same key take
-// effect in request order, except that a read that is sent again may see later writes. The others
-// are concurrent.
+// Request carries operations that succeed or fail one by one. Writes to the same key take effect in
+// request order. A gateway may send a read again, which can then see later writes of the request, so
+// package batchorder puts those in another request.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set by clients.
@@ -953,7 +953,7 @@ type Request struct {
 	// 0 means MaxResponseBytes.
 	MaxResponseBytes uint32       `protobuf:"varint,8,opt,name=max_response_bytes,json=maxResponseBytes,proto3" json:"max_response_bytes,omitempty"`
 	Operations       []*Operation `protobuf:"bytes,9,rep,name=operations,proto3" json:"operations,omitempty"`
-	// Set by gateways. A storage node of another cluster executes nothing.
+	// The sender's cluster, once it knows it. A gateway or storage node of another cluster executes nothing.
 	ClusterId uint64 `protobuf:"fixed64,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Set by a gateway a few times per second and storage node.
 	ConcurrencyReport *ConcurrencyReport `protobuf:"bytes,15,opt,name=concurrency_report,json=concurrencyReport,proto3" json:"concurrency_report,omitempty"`
@@ -1159,8 +1159,10 @@ type Load struct {
 	// From a storage node: the time from the request's arrival to this response.
 	ResidenceUs uint32 `protobuf:"varint,6,opt,name=residence_us,json=residenceUs,proto3" json:"residence_us,omitempty"`
 	// From a gateway, in answer to a probe: its process's random ID and monotonic clock.
-	GatewayId     uint64 `protobuf:"fixed64,20,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
-	UptimeUs      uint64 `protobuf:"varint,21,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
+	GatewayId uint64 `protobuf:"fixed64,20,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
+	UptimeUs  uint64 `protobuf:"varint,21,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
+	// From a gateway: its cluster, or 0 until it has reached one.
+	ClusterId     uint64 `protobuf:"fixed64,12,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1268,6 +1270,13 @@ func (x *Load) GetGatewayId() uint64 {
 func (x *Load) GetUptimeUs() uint64 {
 	if x != nil {
 		return x.UptimeUs
+	}
+	return 0
+}
+
+func (x *Load) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
 	}
 	return 0
 }
@@ -1490,8 +1499,15 @@ type GatewayList struct {
 	Addresses []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// From a gateway: the serial numbers of the revoked certificates. Omitted if digest equals known_digest.
 	RevokedSerials []string `protobuf:"bytes,15,rep,name=revoked_serials,json=revokedSerials,proto3" json:"revoked_serials,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The server's cluster, or 0 until it has reached one.
+	ClusterId uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// From a gateway: addresses may lack healthy gateways, so a client only adds them to its list.
+	// Omitted if digest equals known_digest.
+	IsPartial bool `protobuf:"varint,4,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	// From a gateway: it cannot reach most shards. Omitted if digest equals known_digest.
+	IsUnavailable bool `protobuf:"varint,5,opt,name=is_unavailable,json=isUnavailable,proto3" json:"is_unavailable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayList) Reset() {
@@ -1543,6 +1559,27 @@ func (x *GatewayList) GetRevokedSerials() []string {
 		return x.RevokedSerials
 	}
 	return nil
+}
+
+func (x *GatewayList) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *GatewayList) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
+func (x *GatewayList) GetIsUnavailable() bool {
+	if x != nil {
+		return x.IsUnavailable
+	}
+	return false
 }
 
 var File_internal_wire_data_proto protoreflect.FileDescriptor
@@ -1625,7 +1662,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\bResponse\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.kvgate.v1.ResultR\aresults\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.kvgate.v1.ResultR\afailure\x12#\n" +
-	"\x04load\x18\x03 \x01(\v2\x0f.kvgate.v1.LoadR\x04load\"\xb9\x03\n" +
+	"\x04load\x18\x03 \x01(\v2\x0f.kvgate.v1.LoadR\x04load\"\xd8\x03\n" +
 	"\x04Load\x12+\n" +
 	"\x11outstanding_calls\x18\x01 \x01(\rR\x10outstandingCalls\x12$\n" +
 	"\x0equeue_delay_us\x18\x02 \x01(\rR\fqueueDelayUs\x12\x1d\n" +
@@ -1639,7 +1676,9 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\fresidence_us\x18\x06 \x01(\rR\vresidenceUs\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x14 \x01(\x06R\tgatewayId\x12\x1b\n" +
-	"\tuptime_us\x18\x15 \x01(\x04R\buptimeUs\"T\n" +
+	"\tuptime_us\x18\x15 \x01(\x04R\buptimeUs\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\f \x01(\x06R\tclusterId\"T\n" +
 	"\x11ConcurrencyReport\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\x06R\tgatewayId\x12 \n" +
@@ -1653,11 +1692,16 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\anode_id\x18\x04 \x01(\x06R\x06nodeId\"Y\n" +
 	"\x14WatchGatewaysRequest\x12!\n" +
 	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\x12\x1e\n" +
-	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\"l\n" +
+	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\"\xd1\x01\n" +
 	"\vGatewayList\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12'\n" +
-	"\x0frevoked_serials\x18\x0f \x03(\tR\x0erevokedSerials*\x9c\x04\n" +
+	"\x0frevoked_serials\x18\x0f \x03(\tR\x0erevokedSerials\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x04 \x01(\bR\tisPartial\x12%\n" +
+	"\x0eis_unavailable\x18\x05 \x01(\bR\risUnavailable*\x9c\x04\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eMETHOD_EXECUTE\x10\x01\x12\x10\n" +

@@ -301,6 +301,7 @@ func (m *Load) CloneVT() *Load {
 	r.ResidenceUs = m.ResidenceUs
 	r.GatewayId = m.GatewayId
 	r.UptimeUs = m.UptimeUs
+	r.ClusterId = m.ClusterId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -390,6 +391,9 @@ func (m *GatewayList) CloneVT() *GatewayList {
 	}
 	r := new(GatewayList)
 	r.Digest = m.Digest
+	r.ClusterId = m.ClusterId
+	r.IsPartial = m.IsPartial
+	r.IsUnavailable = m.IsUnavailable
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -808,6 +812,9 @@ func (this *Load) EqualVT(that *Load) bool {
 	if this.ResidenceUs != that.ResidenceUs {
 		return false
 	}
+	if this.ClusterId != that.ClusterId {
+		return false
+	}
 	if this.UnavailableRatio != that.UnavailableRatio {
 		return false
 	}
@@ -938,6 +945,15 @@ func (this *GatewayList) EqualVT(that *GatewayList) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ClusterId != that.ClusterId {
+		return false
+	}
+	if this.IsPartial != that.IsPartial {
+		return false
+	}
+	if this.IsUnavailable != that.IsUnavailable {
+		return false
 	}
 	if len(this.RevokedSerials) != len(that.RevokedSerials) {
 		return false
@@ -1726,6 +1742,12 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x6d
 	}
+	if m.ClusterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
+		i--
+		dAtA[i] = 0x61
+	}
 	if m.ResidenceUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResidenceUs))
 		i--
@@ -1981,6 +2003,32 @@ func (m *GatewayList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x7a
 		}
+	}
+	if m.IsUnavailable {
+		i--
+		if m.IsUnavailable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.IsPartial {
+		i--
+		if m.IsPartial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.ClusterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
+		i--
+		dAtA[i] = 0x19
 	}
 	if len(m.Addresses) > 0 {
 		for iNdEx := len(m.Addresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -2310,6 +2358,9 @@ func (m *Load) SizeVT() (n int) {
 	if m.ResidenceUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResidenceUs))
 	}
+	if m.ClusterId != 0 {
+		n += 9
+	}
 	if m.UnavailableRatio != 0 {
 		n += 5
 	}
@@ -2408,6 +2459,15 @@ func (m *GatewayList) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ClusterId != 0 {
+		n += 9
+	}
+	if m.IsPartial {
+		n += 2
+	}
+	if m.IsUnavailable {
+		n += 2
 	}
 	if len(m.RevokedSerials) > 0 {
 		for _, s := range m.RevokedSerials {
@@ -4392,6 +4452,16 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 13:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableRatio", wireType)
@@ -4893,6 +4963,56 @@ func (m *GatewayList) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Addresses = append(m.Addresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPartial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPartial = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnavailable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnavailable = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RevokedSerials", wireType)
@@ -6909,6 +7029,16 @@ func (m *Load) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 13:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableRatio", wireType)
@@ -7414,6 +7544,56 @@ func (m *GatewayList) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Addresses = append(m.Addresses, stringValue)
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPartial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPartial = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnavailable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnavailable = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RevokedSerials", wireType)
