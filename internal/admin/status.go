@@ -19,6 +19,16 @@ type Status struct {
 	Problems             []ShardProblem    `json:"problems"`
 	SharedZoneShards     []SharedZoneShard `json:"shared_zone_shards"`
 	Gateways             []string          `json:"gateways"`
+	Refusals             []Refusal         `json:"refusals"`
+}
+
+// Refusal is a reason, other than overload, for which users' calls are being refused.
+type Refusal struct {
+	Reason      string   `json:"reason"`
+	Description string   `json:"description"`
+	Advice      string   `json:"advice"`
+	ShardIDs    []uint64 `json:"shard_ids"`
+	Nodes       []string `json:"nodes"`
 }
 
 // NodeStatus describes one storage node.
@@ -57,6 +67,7 @@ func NewStatus(status *wire.ClusterStatus) Status {
 		Nodes:                     []NodeStatus{},
 		Problems:                  []ShardProblem{},
 		SharedZoneShards:          []SharedZoneShard{},
+		Refusals:                  []Refusal{},
 		Gateways:                  append([]string{}, status.GatewayAddresses...),
 	}
 	for _, entry := range status.Nodes {
@@ -74,6 +85,15 @@ func NewStatus(status *wire.ClusterStatus) Status {
 	}
 	for _, problem := range status.Problems {
 		converted.Problems = append(converted.Problems, ShardProblem{ShardID: problem.ShardId, Unavailable: problem.Unavailable, Cause: problem.Cause})
+	}
+	for _, refusal := range status.Refusals {
+		converted.Refusals = append(converted.Refusals, Refusal{
+			Reason:      strings.ToLower(strings.TrimPrefix(refusal.Reason.String(), "REFUSAL_REASON_")),
+			Description: refusal.Description,
+			Advice:      refusal.Advice,
+			ShardIDs:    append([]uint64{}, refusal.ShardIds...),
+			Nodes:       append([]string{}, refusal.NodeNames...),
+		})
 	}
 	for _, shard := range status.Shards {
 		if shard.SharedZone != "" {

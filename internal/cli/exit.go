@@ -21,6 +21,7 @@ const (
 	exitOutcomeUnknown = 6
 	exitDegraded       = 7
 	exitDenied         = 8
+	exitRefusing       = 9
 )
 
 const exitCodeHelp = `Exit codes:
@@ -32,7 +33,8 @@ const exitCodeHelp = `Exit codes:
   5  the cluster is unreachable or overloaded; nothing was changed
   6  the change may or may not have applied
   7  the cluster is degraded, or a change has not completed in time
-  8  the credential is missing, invalid or insufficient`
+  8  the credential is missing, invalid or insufficient
+  9  the cluster refuses calls for a reason other than overload`
 
 // usageError is an invalid flag, argument or environment variable.
 type usageError struct{ error }

@@ -75,24 +75,34 @@ func isFullyReplicated(status admin.Status) bool {
 
 func newStatusCommand() *cobra.Command {
 	var flags clientFlags
-	var check bool
+	var check, checkService bool
 	var waitTimeout positiveDuration
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the health of the cluster",
-		Long:  "Show the shards, the storage nodes and the gateways. --address may name gateways or storage nodes.",
+		Long: "Show the shards, the storage nodes and the gateways, and why calls are being refused, if they are.\n" +
+			"--address may name gateways or storage nodes.",
 		Example: `  kvgate status
   kvgate status --wait 10m    # between the steps of a rolling restart`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			status, err := flags.waitForStatus(command, time.Duration(waitTimeout), isFullyReplicated)
+			isRefusing := func(status admin.Status) bool { return checkService && len(status.Refusals) > 0 }
+			// With --check-service alone, --wait does not also require full replication.
+			requiresReplication := check || waitTimeout > 0 && !checkService
+			isDegraded := func(status admin.Status) bool { return requiresReplication && !isFullyReplicated(status) }
+			status, err := flags.waitForStatus(command, time.Duration(waitTimeout), func(status admin.Status) bool {
+				return !isRefusing(status) && !isDegraded(status)
+			})
 			if err != nil {
 				return err
 			}
 			if err := flags.printResult(command.OutOrStdout(), status, formatStatus(status)); err != nil {
 				return err
 			}
-			if (check || waitTimeout > 0) && !isFullyReplicated(status) {
+			if isRefusing(status) {
+				return exitError{fmt.Errorf("the cluster refuses calls: reason=%s", status.Refusals[0].Reason), exitRefusing, status.Refusals[0].Advice}
+			}
+			if isDegraded(status) {
 				return exitError{
 					errors.New("the cluster has unavailable or under-replicated shards"), exitDegraded,
 					"Start the nodes that are not live, and restart no other storage node until repair has finished.",
@@ -103,7 +113,8 @@ func newStatusCommand() *cobra.Command {
 	}
 	flags.register(command)
 	command.Flags().BoolVar(&check, "check", false, "exit with code 7 if a shard is unavailable or under-replicated")
-	command.Flags().Var(&waitTimeout, "wait", "like --check, but first wait up to this long for full replication")
+	command.Flags().BoolVar(&checkService, "check-service", false, "exit with code 9 if calls are being refused for a reason other than overload")
+	command.Flags().Var(&waitTimeout, "wait", "wait up to this long for the checks to pass; without a check flag, implies --check")
 	return command
 }
 
@@ -134,20 +145,41 @@ func formatStatus(status admin.Status) string {
 		fmt.Fprintf(&text, "\nShard %d is %s: %s", problem.ShardID, kind, problem.Cause)
 	}
 	formatSharedZones(&text, status.SharedZoneShards)
+	formatRefusals(&text, status.Refusals)
 	return strings.TrimRight(text.String(), "\n")
 }
 
 func formatSharedZones(text *strings.Builder, shards []admin.SharedZoneShard) {
-	shardIDsByZone := map[string][]string{}
+	shardIDsByZone := map[string][]uint64{}
 	for _, shard := range shards {
-		shardIDsByZone[shard.Zone] = append(shardIDsByZone[shard.Zone], strconv.FormatUint(shard.ShardID, 10))
+		shardIDsByZone[shard.Zone] = append(shardIDsByZone[shard.Zone], shard.ShardID)
 	}
 	for _, zone := range slices.Sorted(maps.Keys(shardIDsByZone)) {
-		shardIDs := shardIDsByZone[zone]
-		list := strings.Join(shardIDs[:min(len(shardIDs), maxPrintedProblemCount)], ", ")
-		if len(shardIDs) > maxPrintedProblemCount {
-			list += fmt.Sprintf(" and %d more", len(shardIDs)-maxPrintedProblemCount)
-		}
-		fmt.Fprintf(text, "\nShards with two voters in zone %s, which stop if it fails: %s", quoteIfNeeded(zone), list)
+		fmt.Fprintf(text, "\nShards with two voters in zone %s, which stop if it fails: %s", quoteIfNeeded(zone), formatShardIDs(shardIDsByZone[zone]))
 	}
+}
+
+func formatRefusals(text *strings.Builder, refusals []admin.Refusal) {
+	if len(refusals) > 0 && !strings.HasSuffix(text.String(), "\n") {
+		text.WriteString("\n")
+	}
+	for _, refusal := range refusals {
+		fmt.Fprintf(text, "\nRefusing calls (%s)", refusal.Reason)
+		if len(refusal.ShardIDs) > 0 {
+			fmt.Fprintf(text, " on shards %s", formatShardIDs(refusal.ShardIDs))
+		}
+		fmt.Fprintf(text, "\n  %s\n  %s\n", refusal.Description, refusal.Advice)
+	}
+}
+
+func formatShardIDs(shardIDs []uint64) string {
+	var printed []string
+	for _, shardID := range shardIDs[:min(len(shardIDs), maxPrintedProblemCount)] {
+		printed = append(printed, strconv.FormatUint(shardID, 10))
+	}
+	list := strings.Join(printed, ", ")
+	if len(shardIDs) > len(printed) {
+		list += fmt.Sprintf(" and %d more", len(shardIDs)-len(printed))
+	}
+	return list
 }

@@ -75,6 +75,7 @@ func summarizeStatus(view *clusterView) *wire.ClusterStatus {
 			Cause:       describeShard(view, shard),
 		})
 	}
+	status.Refusals = listRefusals(view)
 	status.Nodes = slices.DeleteFunc(status.Nodes, func(node *wire.NodeStatus) bool {
 		return node.Node.IsRetired() && node.ReplicaCount == 0 && !isAwaited[node.Node.Id]
 	})

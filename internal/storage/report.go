@@ -119,6 +119,7 @@ func (n *Node) buildReport() *wire.NodeReport {
 	for _, member := range n.replicas.load().byShard {
 		replicaReport := member.report.Load().CloneVT()
 		replicaReport.Usage = member.usage.getUsage(replicaReport.Shard.GetHashRange())
+		replicaReport.RefusalReasons = member.listRefusalReasons()
 		if checksum := member.checksum.Load(); checksum != nil {
 			replicaReport.ChecksumIndex, replicaReport.Checksum = checksum.index, checksum.value
 		}

@@ -1633,9 +1633,11 @@ type ReplicaReport struct {
 	LastLogTerm  uint64 `protobuf:"varint,16,opt,name=last_log_term,json=lastLogTerm,proto3" json:"last_log_term,omitempty"`
 	LastLogIndex uint64 `protobuf:"varint,17,opt,name=last_log_index,json=lastLogIndex,proto3" json:"last_log_index,omitempty"`
 	// Absent until the replica has measured its current hash range.
-	Usage         *ShardUsage `protobuf:"bytes,25,opt,name=usage,proto3" json:"usage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Usage *ShardUsage `protobuf:"bytes,25,opt,name=usage,proto3" json:"usage,omitempty"`
+	// Leader: why it refuses calls, apart from overload.
+	RefusalReasons []RefusalReason `protobuf:"varint,50,rep,packed,name=refusal_reasons,json=refusalReasons,proto3,enum=kvgate.v1.RefusalReason" json:"refusal_reasons,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -1790,6 +1792,13 @@ func (x *ReplicaReport) GetLastLogIndex() uint64 {
 func (x *ReplicaReport) GetUsage() *ShardUsage {
 	if x != nil {
 		return x.Usage
+	}
+	return nil
+}
+
+func (x *ReplicaReport) GetRefusalReasons() []RefusalReason {
+	if x != nil {
+		return x.RefusalReasons
 	}
 	return nil
 }
@@ -2683,7 +2692,9 @@ type ClusterStatus struct {
 	GatewayAddresses          []string        `protobuf:"bytes,7,rep,name=gateway_addresses,json=gatewayAddresses,proto3" json:"gateway_addresses,omitempty"`
 	ConfigRevision            uint64          `protobuf:"varint,8,opt,name=config_revision,json=configRevision,proto3" json:"config_revision,omitempty"`
 	// In hash order, the metadata shard first.
-	Shards        []*ShardSummary `protobuf:"bytes,20,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards []*ShardSummary `protobuf:"bytes,20,rep,name=shards,proto3" json:"shards,omitempty"`
+	// Why users' calls are being refused, apart from overload. Ordered by reason.
+	Refusals      []*Refusal `protobuf:"bytes,50,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2777,6 +2788,13 @@ func (x *ClusterStatus) GetConfigRevision() uint64 {
 func (x *ClusterStatus) GetShards() []*ShardSummary {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetRefusals() []*Refusal {
+	if x != nil {
+		return x.Refusals
 	}
 	return nil
 }
@@ -3000,7 +3018,7 @@ var File_internal_wire_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/cluster.proto\x12\tkvgate.v1\x1a\x18internal/wire/data.proto\"\xa4\x02\n" +
+	"\x1binternal/wire/cluster.proto\x12\tkvgate.v1\x1a\x18internal/wire/data.proto\x1a\x1binternal/wire/refusal.proto\"\xa4\x02\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -3119,7 +3137,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"PeerReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12%\n" +
 	"\x0eunreachable_ms\x18\x02 \x01(\x04R\runreachableMs\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\bR\arefused\"\xa0\x05\n" +
+	"\arefused\x18\x03 \x01(\bR\arefused\"\xe3\x05\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -3142,7 +3160,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x13lagging_replica_ids\x18\x0f \x03(\x04R\x11laggingReplicaIds\x12\"\n" +
 	"\rlast_log_term\x18\x10 \x01(\x04R\vlastLogTerm\x12$\n" +
 	"\x0elast_log_index\x18\x11 \x01(\x04R\flastLogIndex\x12+\n" +
-	"\x05usage\x18\x19 \x01(\v2\x15.kvgate.v1.ShardUsageR\x05usage\"\xd1\x01\n" +
+	"\x05usage\x18\x19 \x01(\v2\x15.kvgate.v1.ShardUsageR\x05usage\x12A\n" +
+	"\x0frefusal_reasons\x182 \x03(\x0e2\x18.kvgate.v1.RefusalReasonR\x0erefusalReasons\"\xd1\x01\n" +
 	"\n" +
 	"ShardUsage\x12\x1d\n" +
 	"\n" +
@@ -3203,7 +3222,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\rchange_access\x18\x10 \x01(\v2\x17.kvgate.v1.AccessPolicyH\x00R\fchangeAccess\x12+\n" +
 	"\x11expected_revision\x18\b \x01(\x04R\x10expectedRevisionB\b\n" +
 	"\x06action\"\x16\n" +
-	"\x14ClusterStatusRequest\"\xa8\x03\n" +
+	"\x14ClusterStatusRequest\"\xd8\x03\n" +
 	"\rClusterStatus\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -3214,7 +3233,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\bproblems\x18\x06 \x03(\v2\x17.kvgate.v1.ShardProblemR\bproblems\x12+\n" +
 	"\x11gateway_addresses\x18\a \x03(\tR\x10gatewayAddresses\x12'\n" +
 	"\x0fconfig_revision\x18\b \x01(\x04R\x0econfigRevision\x12/\n" +
-	"\x06shards\x18\x14 \x03(\v2\x17.kvgate.v1.ShardSummaryR\x06shards\"\xb7\x01\n" +
+	"\x06shards\x18\x14 \x03(\v2\x17.kvgate.v1.ShardSummaryR\x06shards\x12.\n" +
+	"\brefusals\x182 \x03(\v2\x12.kvgate.v1.RefusalR\brefusals\"\xb7\x01\n" +
 	"\fShardSummary\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1b\n" +
 	"\tlast_hash\x18\x02 \x01(\x06R\blastHash\x12$\n" +
@@ -3299,7 +3319,9 @@ var file_internal_wire_cluster_proto_goTypes = []any{
 	(*ShardProblem)(nil),              // 38: kvgate.v1.ShardProblem
 	(*HashRange)(nil),                 // 39: kvgate.v1.HashRange
 	(*ShardLeader)(nil),               // 40: kvgate.v1.ShardLeader
-	(Code)(0),                         // 41: kvgate.v1.Code
+	(RefusalReason)(0),                // 41: kvgate.v1.RefusalReason
+	(Code)(0),                         // 42: kvgate.v1.Code
+	(*Refusal)(nil),                   // 43: kvgate.v1.Refusal
 }
 var file_internal_wire_cluster_proto_depIdxs = []int32{
 	4,  // 0: kvgate.v1.ClusterState.nodes:type_name -> kvgate.v1.Node
@@ -3326,27 +3348,29 @@ var file_internal_wire_cluster_proto_depIdxs = []int32{
 	22, // 21: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
 	14, // 22: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
 	24, // 23: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
-	2,  // 24: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
-	28, // 25: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
-	14, // 26: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
-	29, // 27: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
-	30, // 28: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
-	27, // 29: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
-	14, // 30: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
-	41, // 31: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
-	2,  // 32: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
-	4,  // 33: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
-	5,  // 34: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
-	8,  // 35: kvgate.v1.ClusterAdminRequest.change_access:type_name -> kvgate.v1.AccessPolicy
-	37, // 36: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
-	38, // 37: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
-	36, // 38: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
-	4,  // 39: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	41, // 24: kvgate.v1.ReplicaReport.refusal_reasons:type_name -> kvgate.v1.RefusalReason
+	2,  // 25: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
+	28, // 26: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
+	14, // 27: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
+	29, // 28: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
+	30, // 29: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
+	27, // 30: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
+	14, // 31: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
+	42, // 32: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
+	2,  // 33: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
+	4,  // 34: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
+	5,  // 35: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
+	8,  // 36: kvgate.v1.ClusterAdminRequest.change_access:type_name -> kvgate.v1.AccessPolicy
+	37, // 37: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
+	38, // 38: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
+	36, // 39: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
+	43, // 40: kvgate.v1.ClusterStatus.refusals:type_name -> kvgate.v1.Refusal
+	4,  // 41: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_cluster_proto_init() }
@@ -3355,6 +3379,7 @@ func file_internal_wire_cluster_proto_init() {
 		return
 	}
 	file_internal_wire_data_proto_init()
+	file_internal_wire_refusal_proto_init()
 	file_internal_wire_cluster_proto_msgTypes[24].OneofWrappers = []any{
 		(*ShardAdminRequest_ChangeReplicas)(nil),
 		(*ShardAdminRequest_TransferLeadershipTo)(nil),

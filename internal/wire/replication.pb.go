@@ -658,6 +658,8 @@ type Heartbeat struct {
 	// Why the sender cannot accept more writes, or empty.
 	WritePressure string `protobuf:"bytes,5,opt,name=write_pressure,json=writePressure,proto3" json:"write_pressure,omitempty"`
 	DiskFull      bool   `protobuf:"varint,6,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// The sender has used most of its disk reserve, and accepts no entries.
+	DiskExhausted bool `protobuf:"varint,70,opt,name=disk_exhausted,json=diskExhausted,proto3" json:"disk_exhausted,omitempty"`
 	// The sender's write pressure is lasting or recurring, so it should not lead.
 	DiskSlow bool `protobuf:"varint,7,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
 	// The percentage of recent time for which an fsync had been running too long.
@@ -751,6 +753,13 @@ func (x *Heartbeat) GetWritePressure() string {
 func (x *Heartbeat) GetDiskFull() bool {
 	if x != nil {
 		return x.DiskFull
+	}
+	return false
+}
+
+func (x *Heartbeat) GetDiskExhausted() bool {
+	if x != nil {
+		return x.DiskExhausted
 	}
 	return false
 }
@@ -1637,14 +1646,15 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"fromNodeId\x12)\n" +
 	"\x10from_incarnation\x18\x03 \x01(\x06R\x0ffromIncarnation\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\x94\x05\n" +
+	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\xbb\x05\n" +
 	"\tHeartbeat\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x122\n" +
 	"\x15cluster_state_version\x18\x03 \x01(\x04R\x13clusterStateVersion\x12!\n" +
 	"\fdisk_stalled\x18\x04 \x01(\bR\vdiskStalled\x12%\n" +
 	"\x0ewrite_pressure\x18\x05 \x01(\tR\rwritePressure\x12\x1b\n" +
-	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12\x1b\n" +
+	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12%\n" +
+	"\x0edisk_exhausted\x18F \x01(\bR\rdiskExhausted\x12\x1b\n" +
 	"\tdisk_slow\x18\a \x01(\bR\bdiskSlow\x12*\n" +
 	"\x11slow_sync_percent\x18\x14 \x01(\rR\x0fslowSyncPercent\x12\x1c\n" +
 	"\tcongested\x18\b \x01(\bR\tcongested\x12\x1e\n" +

@@ -220,6 +220,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.DiskStalled = m.DiskStalled
 	r.WritePressure = m.WritePressure
 	r.DiskFull = m.DiskFull
+	r.DiskExhausted = m.DiskExhausted
 	r.DiskSlow = m.DiskSlow
 	r.SlowSyncPercent = m.SlowSyncPercent
 	r.Congested = m.Congested
@@ -854,6 +855,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 				return false
 			}
 		}
+	}
+	if this.DiskExhausted != that.DiskExhausted {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1801,6 +1805,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskExhausted {
+		i--
+		if m.DiskExhausted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.MovedNodes) > 0 {
 		for iNdEx := len(m.MovedNodes) - 1; iNdEx >= 0; iNdEx-- {
@@ -2940,6 +2956,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.DiskExhausted {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4902,6 +4921,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskExhausted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskExhausted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8487,6 +8526,26 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskExhausted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskExhausted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

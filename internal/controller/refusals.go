@@ -1,0 +1,161 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// refusalTexts has the description and the advice of each reason. NODES stands for Refusal.NodeNames.
+var refusalTexts = map[wire.RefusalReason]struct{ description, advice string }{
+	wire.RefusalReason_REFUSAL_REASON_NO_GATEWAY: {
+		"No gateway is connected to the storage nodes, so no call is served.",
+		"Start a gateway with 'kvgate gateway --seeds ADDRESSES'. If one is running, its log says why it cannot connect.",
+	},
+	wire.RefusalReason_REFUSAL_REASON_NO_QUORUM: {
+		"All calls are refused, because a majority of the replicas is unreachable.",
+		"Start or reconnect these nodes: NODES. " + trustSurvivorsAdvice,
+	},
+	wire.RefusalReason_REFUSAL_REASON_AWAITED_NODES: {
+		"All calls are refused, because a restarted replica must first confirm that its disk is not an older copy.",
+		"Start or reconnect these nodes: NODES. " + trustSurvivorsAdvice,
+	},
+	wire.RefusalReason_REFUSAL_REASON_NO_LEADER: {
+		"All calls are refused, because no leader serves although a majority of the replicas is running.",
+		"An election takes about a second. If this lasts, check the network between these nodes, and their logs: NODES.",
+	},
+	wire.RefusalReason_REFUSAL_REASON_DISK_STALLED: {
+		"All calls are refused, because too many replicas have a disk that does not complete its writes.",
+		"Check the disks and the kernel logs of these nodes: NODES.",
+	},
+	wire.RefusalReason_REFUSAL_REASON_DISK_FULL: {
+		"Writes that add data are refused, because the disks are full. Reads and deletes continue.",
+		"Delete rows, add storage nodes, or enlarge the disks of these nodes: NODES.",
+	},
+	wire.RefusalReason_REFUSAL_REASON_DISK_EXHAUSTED: {
+		"All writes are refused, deletes included, because the disks' reserve is used up. Reads continue.",
+		"Remove other programs' files from the disks of these nodes, or enlarge the disks: NODES.",
+	},
+	wire.RefusalReason_REFUSAL_REASON_RESTORE_UNFINISHED: {
+		"All calls are refused, because a restore has not finished.",
+		"Wait for 'kvgate restore' to finish. If it was interrupted, run it again.",
+	},
+	wire.RefusalReason_REFUSAL_REASON_CLOCKS_DISAGREE: {
+		"Writes that set a TTL are refused, because only two replicas are live and their clocks disagree.",
+		"Synchronize the clocks of these nodes, or start the third replica's node: NODES.",
+	},
+	wire.RefusalReason_REFUSAL_REASON_UPGRADE_REQUIRED: {
+		"All calls are refused, because too many replicas run a release that cannot apply the cluster's log entries.",
+		"Upgrade these nodes: NODES.",
+	},
+}
+
+const trustSurvivorsAdvice = "If they will never return, stop them and run 'kvgate node trust-survivors NODES --accept-data-loss'."
+
+// A refusalSet collects one Refusal for each reason.
+type refusalSet map[wire.RefusalReason]*wire.Refusal
+
+// listRefusals returns why users' calls are being refused. To add a reason, give it an entry in
+// refusalTexts and add it to the set here, or let a shard's leader report it.
+func listRefusals(view *clusterView) []*wire.Refusal {
+	set := refusalSet{}
+	if !slices.ContainsFunc(view.nodes, func(node *nodeView) bool { return len(node.report.GetGatewayAddresses()) > 0 }) {
+		set.add(wire.RefusalReason_REFUSAL_REASON_NO_GATEWAY, nil, nil)
+	}
+	for _, shard := range view.shards {
+		switch {
+		case shard.descriptor.ShardId == wire.MetadataShardID:
+			// It is off the data path.
+		case !shard.isAvailable():
+			reason, nodes := explainUnavailability(view, shard)
+			set.add(reason, shard, nodes)
+		default:
+			for _, reason := range shard.leader.report.RefusalReasons {
+				set.add(reason, shard, shard.listVoterNodes(func(node *nodeView) bool { return isCauseOfRefusal(node, reason) }))
+			}
+		}
+	}
+	return set.listRefusals()
+}
+
+// explainUnavailability returns the first condition that keeps the shard from having a leader with a quorum.
+func explainUnavailability(view *clusterView, shard *shardView) (wire.RefusalReason, []*nodeView) {
+	lacksQuorum := func(isFaulty func(*nodeView) bool) bool {
+		return !shard.hasQuorum(func(voter *replicaView) bool { return voter.node.isLive() && !isFaulty(voter.node) })
+	}
+	isDown := func(node *nodeView) bool { return !node.isLive() }
+	isStalled := func(node *nodeView) bool { return node.report.GetDiskStalled() }
+	needsUpgrade := func(node *nodeView) bool { return node.needsUpgrade }
+	var awaitedNodes []*nodeView
+	for _, voter := range shard.voters {
+		for _, nodeID := range voter.report.GetAwaitedNodeIds() {
+			// A live node is about to answer.
+			if node := view.nodeByID[nodeID]; node != nil && isDown(node) {
+				awaitedNodes = append(awaitedNodes, node)
+			}
+		}
+	}
+	switch {
+	case lacksQuorum(isDown):
+		return wire.RefusalReason_REFUSAL_REASON_NO_QUORUM, shard.listVoterNodes(isDown)
+	case len(awaitedNodes) > 0:
+		return wire.RefusalReason_REFUSAL_REASON_AWAITED_NODES, awaitedNodes
+	case lacksQuorum(isStalled):
+		return wire.RefusalReason_REFUSAL_REASON_DISK_STALLED, shard.listVoterNodes(isStalled)
+	case lacksQuorum(needsUpgrade):
+		return wire.RefusalReason_REFUSAL_REASON_UPGRADE_REQUIRED, shard.listVoterNodes(needsUpgrade)
+	default:
+		return wire.RefusalReason_REFUSAL_REASON_NO_LEADER, shard.listVoterNodes((*nodeView).isLive)
+	}
+}
+
+// isCauseOfRefusal selects the voters' nodes to name for a reason that their leader reports.
+func isCauseOfRefusal(node *nodeView, reason wire.RefusalReason) bool {
+	switch reason {
+	case wire.RefusalReason_REFUSAL_REASON_DISK_FULL, wire.RefusalReason_REFUSAL_REASON_DISK_EXHAUSTED:
+		return node.report.GetDiskFull()
+	case wire.RefusalReason_REFUSAL_REASON_CLOCKS_DISAGREE:
+		return node.isLive()
+	default:
+		return false
+	}
+}
+
+func (s *shardView) listVoterNodes(include func(*nodeView) bool) (nodes []*nodeView) {
+	for _, voter := range s.voters {
+		if include(voter.node) {
+			nodes = append(nodes, voter.node)
+		}
+	}
+	return nodes
+}
+
+// add takes a nil shard for a reason that is not a shard's.
+func (s refusalSet) add(reason wire.RefusalReason, shard *shardView, nodes []*nodeView) {
+	refusal := s[reason]
+	if refusal == nil {
+		refusal = &wire.Refusal{Reason: reason}
+		s[reason] = refusal
+	}
+	if shard != nil {
+		refusal.ShardIds = append(refusal.ShardIds, shard.descriptor.ShardId)
+	}
+	for _, node := range nodes {
+		refusal.NodeNames = append(refusal.NodeNames, node.Name)
+	}
+}
+
+func (s refusalSet) listRefusals() (refusals []*wire.Refusal) {
+	for _, reason := range slices.Sorted(maps.Keys(s)) {
+		refusal, texts := s[reason], refusalTexts[reason]
+		slices.Sort(refusal.ShardIds)
+		slices.Sort(refusal.NodeNames)
+		refusal.ShardIds, refusal.NodeNames = slices.Compact(refusal.ShardIds), slices.Compact(refusal.NodeNames)
+		refusal.Description = texts.description
+		refusal.Advice = strings.ReplaceAll(texts.advice, "NODES", strings.Join(refusal.NodeNames, " "))
+		refusals = append(refusals, refusal)
+	}
+	return refusals
+}

@@ -1,0 +1,35 @@
+package storage
+
+import "github.com/kiwave/kvgate/internal/wire"
+
+// listRefusalReasons returns why the replica refuses calls although it leads, apart from overload. It
+// is safe to call from any goroutine.
+func (r *replica) listRefusalReasons() (reasons []wire.RefusalReason) {
+	current := r.leadership.Load()
+	if current == nil {
+		return nil
+	}
+	if reason := r.node.findDiskRefusalReason(current); reason != wire.RefusalReason_REFUSAL_REASON_UNSPECIFIED {
+		reasons = append(reasons, reason)
+	}
+	if r.getState().GetRestore().GetLocked() {
+		reasons = append(reasons, wire.RefusalReason_REFUSAL_REASON_RESTORE_UNFINISHED)
+	}
+	if current.hasAmbiguousTime(r.node.readClock()) {
+		reasons = append(reasons, wire.RefusalReason_REFUSAL_REASON_CLOCKS_DISAGREE)
+	}
+	return reasons
+}
+
+// findDiskRefusalReason returns DISK_EXHAUSTED if the shard takes no write, and DISK_FULL if it takes
+// only those that add no data.
+func (n *Node) findDiskRefusalReason(current *leadership) wire.RefusalReason {
+	switch {
+	case n.disk.exhausted.Load():
+		return wire.RefusalReason_REFUSAL_REASON_DISK_EXHAUSTED
+	case n.disk.full.Load() || !current.hasQuorumWithDiskSpace():
+		return wire.RefusalReason_REFUSAL_REASON_DISK_FULL
+	default:
+		return wire.RefusalReason_REFUSAL_REASON_UNSPECIFIED
+	}
+}
