@@ -1223,7 +1223,9 @@ type WatchLeadershipRequest struct {
 	// Random per gateway process.
 	GatewayId uint64 `protobuf:"fixed64,4,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
 	// The gateway's cluster. A storage node of another one does not list the gateway.
-	ClusterId     uint64 `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId uint64 `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The gateway's zone, or empty.
+	GatewayZone   string `protobuf:"bytes,60,opt,name=gateway_zone,json=gatewayZone,proto3" json:"gateway_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1293,13 +1295,22 @@ func (x *WatchLeadershipRequest) GetClusterId() uint64 {
 	return 0
 }
 
+func (x *WatchLeadershipRequest) GetGatewayZone() string {
+	if x != nil {
+		return x.GatewayZone
+	}
+	return ""
+}
+
 type Leadership struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Digest uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The shards that this node leads. Omitted if digest equals known_digest.
-	Shards        []*ShardLeader `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shards []*ShardLeader `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The peers that this node asks gateways to probe. Never omitted.
+	SuspectedNodeIds []uint64 `protobuf:"fixed64,60,rep,packed,name=suspected_node_ids,json=suspectedNodeIds,proto3" json:"suspected_node_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Leadership) Reset() {
@@ -1342,6 +1353,13 @@ func (x *Leadership) GetDigest() uint64 {
 func (x *Leadership) GetShards() []*ShardLeader {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *Leadership) GetSuspectedNodeIds() []uint64 {
+	if x != nil {
+		return x.SuspectedNodeIds
 	}
 	return nil
 }
@@ -1412,7 +1430,8 @@ type NodeReport struct {
 	// replicas and gateway_addresses are omitted.
 	ReplicasDigest uint64 `protobuf:"fixed64,20,opt,name=replicas_digest,json=replicasDigest,proto3" json:"replicas_digest,omitempty"`
 	// The highest entry version that the node can apply. 0 means 1.
-	MaxEntryVersion uint32 `protobuf:"varint,40,opt,name=max_entry_version,json=maxEntryVersion,proto3" json:"max_entry_version,omitempty"`
+	MaxEntryVersion uint32        `protobuf:"varint,40,opt,name=max_entry_version,json=maxEntryVersion,proto3" json:"max_entry_version,omitempty"`
+	Condition       NodeCondition `protobuf:"varint,60,opt,name=condition,proto3,enum=kvgate.v1.NodeCondition" json:"condition,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1538,6 +1557,13 @@ func (x *NodeReport) GetMaxEntryVersion() uint32 {
 	return 0
 }
 
+func (x *NodeReport) GetCondition() NodeCondition {
+	if x != nil {
+		return x.Condition
+	}
+	return NodeCondition_NODE_CONDITION_HEALTHY
+}
+
 // PeerReport is one node's view of another with which it shares a shard.
 type PeerReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1545,7 +1571,9 @@ type PeerReport struct {
 	// The time since the last heartbeat response; 0 while the peer is live.
 	UnreachableMs uint64 `protobuf:"varint,2,opt,name=unreachable_ms,json=unreachableMs,proto3" json:"unreachable_ms,omitempty"`
 	// The peer's port refuses connections, or another identity answers there.
-	Refused       bool `protobuf:"varint,3,opt,name=refused,proto3" json:"refused,omitempty"`
+	Refused bool `protobuf:"varint,3,opt,name=refused,proto3" json:"refused,omitempty"`
+	// The peer's condition according to the gateways.
+	Judgement     NodeCondition `protobuf:"varint,60,opt,name=judgement,proto3,enum=kvgate.v1.NodeCondition" json:"judgement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1599,6 +1627,13 @@ func (x *PeerReport) GetRefused() bool {
 		return x.Refused
 	}
 	return false
+}
+
+func (x *PeerReport) GetJudgement() NodeCondition {
+	if x != nil {
+		return x.Judgement
+	}
+	return NodeCondition_NODE_CONDITION_HEALTHY
 }
 
 type ReplicaReport struct {
@@ -2885,6 +2920,8 @@ type NodeStatus struct {
 	ReplicaCount  uint32                 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	LeaderCount   uint32                 `protobuf:"varint,4,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	DiskFreeBytes uint64                 `protobuf:"varint,5,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
+	// The worst of the node's own report and its peers' judgements.
+	Condition     NodeCondition `protobuf:"varint,60,opt,name=condition,proto3,enum=kvgate.v1.NodeCondition" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2954,6 +2991,13 @@ func (x *NodeStatus) GetDiskFreeBytes() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetCondition() NodeCondition {
+	if x != nil {
+		return x.Condition
+	}
+	return NodeCondition_NODE_CONDITION_HEALTHY
+}
+
 type ShardProblem struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
@@ -3018,7 +3062,7 @@ var File_internal_wire_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/cluster.proto\x12\tkvgate.v1\x1a\x18internal/wire/data.proto\x1a\x1binternal/wire/refusal.proto\"\xa4\x02\n" +
+	"\x1binternal/wire/cluster.proto\x12\tkvgate.v1\x1a\x18internal/wire/data.proto\x1a\x1ainternal/wire/health.proto\x1a\x1binternal/wire/refusal.proto\"\xa4\x02\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -3101,7 +3145,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\"y\n" +
 	"\x19WatchClusterStateResponse\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.kvgate.v1.ClusterStateR\x05state\x12-\n" +
-	"\x12topology_unchanged\x18\x02 \x01(\bR\x11topologyUnchanged\"\xc2\x01\n" +
+	"\x12topology_unchanged\x18\x02 \x01(\bR\x11topologyUnchanged\"\xe5\x01\n" +
 	"\x16WatchLeadershipRequest\x12!\n" +
 	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\x12\x1e\n" +
 	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\x12'\n" +
@@ -3109,13 +3153,15 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\n" +
 	"gateway_id\x18\x04 \x01(\x06R\tgatewayId\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x05 \x01(\x06R\tclusterId\"T\n" +
+	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12!\n" +
+	"\fgateway_zone\x18< \x01(\tR\vgatewayZone\"\x82\x01\n" +
 	"\n" +
 	"Leadership\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12.\n" +
-	"\x06shards\x18\x02 \x03(\v2\x16.kvgate.v1.ShardLeaderR\x06shards\"G\n" +
+	"\x06shards\x18\x02 \x03(\v2\x16.kvgate.v1.ShardLeaderR\x06shards\x12,\n" +
+	"\x12suspected_node_ids\x18< \x03(\x06R\x10suspectedNodeIds\"G\n" +
 	"\x11NodeReportRequest\x122\n" +
-	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\x90\x04\n" +
+	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\xc8\x04\n" +
 	"\n" +
 	"NodeReport\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12 \n" +
@@ -3132,12 +3178,14 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	" \x03(\tR\x10gatewayAddresses\x12\x1b\n" +
 	"\tdisk_slow\x18\v \x01(\bR\bdiskSlow\x12'\n" +
 	"\x0freplicas_digest\x18\x14 \x01(\x06R\x0ereplicasDigest\x12*\n" +
-	"\x11max_entry_version\x18( \x01(\rR\x0fmaxEntryVersion\"f\n" +
+	"\x11max_entry_version\x18( \x01(\rR\x0fmaxEntryVersion\x126\n" +
+	"\tcondition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tcondition\"\x9e\x01\n" +
 	"\n" +
 	"PeerReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12%\n" +
 	"\x0eunreachable_ms\x18\x02 \x01(\x04R\runreachableMs\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\bR\arefused\"\xe3\x05\n" +
+	"\arefused\x18\x03 \x01(\bR\arefused\x126\n" +
+	"\tjudgement\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tjudgement\"\xe3\x05\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -3241,14 +3289,15 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x0eleader_node_id\x18\x03 \x01(\x06R\fleaderNodeId\x12(\n" +
 	"\x10learner_node_ids\x18\x04 \x03(\x06R\x0elearnerNodeIds\x12\x1f\n" +
 	"\vshared_zone\x18\x05 \x01(\tR\n" +
-	"sharedZone\"\xb5\x01\n" +
+	"sharedZone\"\xed\x01\n" +
 	"\n" +
 	"NodeStatus\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x04 \x01(\rR\vleaderCount\x12&\n" +
-	"\x0fdisk_free_bytes\x18\x05 \x01(\x04R\rdiskFreeBytes\"a\n" +
+	"\x0fdisk_free_bytes\x18\x05 \x01(\x04R\rdiskFreeBytes\x126\n" +
+	"\tcondition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tcondition\"a\n" +
 	"\fShardProblem\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12 \n" +
 	"\vunavailable\x18\x02 \x01(\bR\vunavailable\x12\x14\n" +
@@ -3319,9 +3368,10 @@ var file_internal_wire_cluster_proto_goTypes = []any{
 	(*ShardProblem)(nil),              // 38: kvgate.v1.ShardProblem
 	(*HashRange)(nil),                 // 39: kvgate.v1.HashRange
 	(*ShardLeader)(nil),               // 40: kvgate.v1.ShardLeader
-	(RefusalReason)(0),                // 41: kvgate.v1.RefusalReason
-	(Code)(0),                         // 42: kvgate.v1.Code
-	(*Refusal)(nil),                   // 43: kvgate.v1.Refusal
+	(NodeCondition)(0),                // 41: kvgate.v1.NodeCondition
+	(RefusalReason)(0),                // 42: kvgate.v1.RefusalReason
+	(Code)(0),                         // 43: kvgate.v1.Code
+	(*Refusal)(nil),                   // 44: kvgate.v1.Refusal
 }
 var file_internal_wire_cluster_proto_depIdxs = []int32{
 	4,  // 0: kvgate.v1.ClusterState.nodes:type_name -> kvgate.v1.Node
@@ -3346,31 +3396,34 @@ var file_internal_wire_cluster_proto_depIdxs = []int32{
 	4,  // 19: kvgate.v1.NodeReport.node:type_name -> kvgate.v1.Node
 	23, // 20: kvgate.v1.NodeReport.replicas:type_name -> kvgate.v1.ReplicaReport
 	22, // 21: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
-	14, // 22: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
-	24, // 23: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
-	41, // 24: kvgate.v1.ReplicaReport.refusal_reasons:type_name -> kvgate.v1.RefusalReason
-	2,  // 25: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
-	28, // 26: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
-	14, // 27: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
-	29, // 28: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
-	30, // 29: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
-	27, // 30: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
-	14, // 31: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
-	42, // 32: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
-	2,  // 33: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
-	4,  // 34: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
-	5,  // 35: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
-	8,  // 36: kvgate.v1.ClusterAdminRequest.change_access:type_name -> kvgate.v1.AccessPolicy
-	37, // 37: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
-	38, // 38: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
-	36, // 39: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
-	43, // 40: kvgate.v1.ClusterStatus.refusals:type_name -> kvgate.v1.Refusal
-	4,  // 41: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	41, // 22: kvgate.v1.NodeReport.condition:type_name -> kvgate.v1.NodeCondition
+	41, // 23: kvgate.v1.PeerReport.judgement:type_name -> kvgate.v1.NodeCondition
+	14, // 24: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
+	24, // 25: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
+	42, // 26: kvgate.v1.ReplicaReport.refusal_reasons:type_name -> kvgate.v1.RefusalReason
+	2,  // 27: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
+	28, // 28: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
+	14, // 29: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
+	29, // 30: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
+	30, // 31: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
+	27, // 32: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
+	14, // 33: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
+	43, // 34: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
+	2,  // 35: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
+	4,  // 36: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
+	5,  // 37: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
+	8,  // 38: kvgate.v1.ClusterAdminRequest.change_access:type_name -> kvgate.v1.AccessPolicy
+	37, // 39: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
+	38, // 40: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
+	36, // 41: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
+	44, // 42: kvgate.v1.ClusterStatus.refusals:type_name -> kvgate.v1.Refusal
+	4,  // 43: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
+	41, // 44: kvgate.v1.NodeStatus.condition:type_name -> kvgate.v1.NodeCondition
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_cluster_proto_init() }
@@ -3379,6 +3432,7 @@ func file_internal_wire_cluster_proto_init() {
 		return
 	}
 	file_internal_wire_data_proto_init()
+	file_internal_wire_health_proto_init()
 	file_internal_wire_refusal_proto_init()
 	file_internal_wire_cluster_proto_msgTypes[24].OneofWrappers = []any{
 		(*ShardAdminRequest_ChangeReplicas)(nil),

@@ -38,6 +38,8 @@ const (
 	Method_METHOD_WATCH_CLUSTER_STATE Method = 4
 	// WatchLeadershipRequest, Leadership. A long poll, served by storage nodes.
 	Method_METHOD_WATCH_LEADERSHIP Method = 5
+	// StorageProbe, StorageProbeResponse. From gateways to storage nodes.
+	Method_METHOD_PROBE_STORAGE Method = 12
 	// Heartbeat, Heartbeat. Between storage nodes.
 	Method_METHOD_HEARTBEAT Method = 16
 	// PeerBatch, one-way. Between storage nodes.
@@ -81,6 +83,7 @@ var (
 		3:  "METHOD_WATCH_GATEWAYS",
 		4:  "METHOD_WATCH_CLUSTER_STATE",
 		5:  "METHOD_WATCH_LEADERSHIP",
+		12: "METHOD_PROBE_STORAGE",
 		16: "METHOD_HEARTBEAT",
 		17: "METHOD_PEER_BATCH",
 		18: "METHOD_CONFIRM_TERMS",
@@ -105,6 +108,7 @@ var (
 		"METHOD_WATCH_GATEWAYS":      3,
 		"METHOD_WATCH_CLUSTER_STATE": 4,
 		"METHOD_WATCH_LEADERSHIP":    5,
+		"METHOD_PROBE_STORAGE":       12,
 		"METHOD_HEARTBEAT":           16,
 		"METHOD_PEER_BATCH":          17,
 		"METHOD_CONFIRM_TERMS":       18,
@@ -1701,14 +1705,15 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\x04 \x01(\bR\tisPartial\x12%\n" +
-	"\x0eis_unavailable\x18\x05 \x01(\bR\risUnavailable*\x9c\x04\n" +
+	"\x0eis_unavailable\x18\x05 \x01(\bR\risUnavailable*\xb6\x04\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eMETHOD_EXECUTE\x10\x01\x12\x10\n" +
 	"\fMETHOD_PROBE\x10\x02\x12\x19\n" +
 	"\x15METHOD_WATCH_GATEWAYS\x10\x03\x12\x1e\n" +
 	"\x1aMETHOD_WATCH_CLUSTER_STATE\x10\x04\x12\x1b\n" +
-	"\x17METHOD_WATCH_LEADERSHIP\x10\x05\x12\x14\n" +
+	"\x17METHOD_WATCH_LEADERSHIP\x10\x05\x12\x18\n" +
+	"\x14METHOD_PROBE_STORAGE\x10\f\x12\x14\n" +
 	"\x10METHOD_HEARTBEAT\x10\x10\x12\x15\n" +
 	"\x11METHOD_PEER_BATCH\x10\x11\x12\x18\n" +
 	"\x14METHOD_CONFIRM_TERMS\x10\x12\x12\x13\n" +

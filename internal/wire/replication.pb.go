@@ -681,8 +681,14 @@ type Heartbeat struct {
 	MovedNodes []*Node `protobuf:"bytes,53,rep,name=moved_nodes,json=movedNodes,proto3" json:"moved_nodes,omitempty"`
 	// The highest entry version that the sender can apply. 0 means 1.
 	MaxEntryVersion uint32 `protobuf:"varint,40,opt,name=max_entry_version,json=maxEntryVersion,proto3" json:"max_entry_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender has recently shed load with its CPUs in use.
+	Saturated bool `protobuf:"varint,60,opt,name=saturated,proto3" json:"saturated,omitempty"`
+	// The worst of the sender's judgement of its disk and its peers' judgements of it.
+	Condition NodeCondition `protobuf:"varint,61,opt,name=condition,proto3,enum=kvgate.v1.NodeCondition" json:"condition,omitempty"`
+	// The recipient's condition according to the gateways that reach the sender.
+	Judgement     NodeCondition `protobuf:"varint,62,opt,name=judgement,proto3,enum=kvgate.v1.NodeCondition" json:"judgement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -839,6 +845,27 @@ func (x *Heartbeat) GetMaxEntryVersion() uint32 {
 		return x.MaxEntryVersion
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetSaturated() bool {
+	if x != nil {
+		return x.Saturated
+	}
+	return false
+}
+
+func (x *Heartbeat) GetCondition() NodeCondition {
+	if x != nil {
+		return x.Condition
+	}
+	return NodeCondition_NODE_CONDITION_HEALTHY
+}
+
+func (x *Heartbeat) GetJudgement() NodeCondition {
+	if x != nil {
+		return x.Judgement
+	}
+	return NodeCondition_NODE_CONDITION_HEALTHY
 }
 
 type PeerBatch struct {
@@ -1592,7 +1619,7 @@ var File_internal_wire_replication_proto protoreflect.FileDescriptor
 
 const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/wire/replication.proto\x12\tkvgate.v1\x1a\x1binternal/wire/cluster.proto\x1a\x18internal/wire/data.proto\"\x8c\x01\n" +
+	"\x1finternal/wire/replication.proto\x12\tkvgate.v1\x1a\x1binternal/wire/cluster.proto\x1a\x18internal/wire/data.proto\x1a\x1ainternal/wire/health.proto\"\x8c\x01\n" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12<\n" +
@@ -1646,7 +1673,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"fromNodeId\x12)\n" +
 	"\x10from_incarnation\x18\x03 \x01(\x06R\x0ffromIncarnation\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\xbb\x05\n" +
+	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\xc9\x06\n" +
 	"\tHeartbeat\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x122\n" +
@@ -1669,7 +1696,10 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\aaddress\x184 \x01(\tR\aaddress\x120\n" +
 	"\vmoved_nodes\x185 \x03(\v2\x0f.kvgate.v1.NodeR\n" +
 	"movedNodes\x12*\n" +
-	"\x11max_entry_version\x18( \x01(\rR\x0fmaxEntryVersion\"\x8c\x01\n" +
+	"\x11max_entry_version\x18( \x01(\rR\x0fmaxEntryVersion\x12\x1c\n" +
+	"\tsaturated\x18< \x01(\bR\tsaturated\x126\n" +
+	"\tcondition\x18= \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tcondition\x126\n" +
+	"\tjudgement\x18> \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tjudgement\"\x8c\x01\n" +
 	"\tPeerBatch\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x122\n" +
@@ -1770,6 +1800,7 @@ var file_internal_wire_replication_proto_goTypes = []any{
 	(*HashRange)(nil),            // 21: kvgate.v1.HashRange
 	(*Request)(nil),              // 22: kvgate.v1.Request
 	(*Node)(nil),                 // 23: kvgate.v1.Node
+	(NodeCondition)(0),           // 24: kvgate.v1.NodeCondition
 }
 var file_internal_wire_replication_proto_depIdxs = []int32{
 	19, // 0: kvgate.v1.NodeIdentity.cluster_state:type_name -> kvgate.v1.ClusterState
@@ -1785,26 +1816,28 @@ var file_internal_wire_replication_proto_depIdxs = []int32{
 	20, // 10: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
 	7,  // 11: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
 	23, // 12: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
-	7,  // 13: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
-	10, // 14: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
-	11, // 15: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
-	14, // 16: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
-	15, // 17: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
-	20, // 18: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
-	12, // 19: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
-	13, // 20: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.Floor
-	20, // 21: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
-	20, // 22: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
-	13, // 23: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.Floor
-	13, // 24: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.Floor
-	7,  // 25: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
-	7,  // 26: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
-	1,  // 27: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	24, // 13: kvgate.v1.Heartbeat.condition:type_name -> kvgate.v1.NodeCondition
+	24, // 14: kvgate.v1.Heartbeat.judgement:type_name -> kvgate.v1.NodeCondition
+	7,  // 15: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
+	10, // 16: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
+	11, // 17: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
+	14, // 18: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
+	15, // 19: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
+	20, // 20: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
+	12, // 21: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
+	13, // 22: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.Floor
+	20, // 23: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
+	20, // 24: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
+	13, // 25: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.Floor
+	13, // 26: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.Floor
+	7,  // 27: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
+	7,  // 28: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
+	1,  // 29: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replication_proto_init() }
@@ -1814,6 +1847,7 @@ func file_internal_wire_replication_proto_init() {
 	}
 	file_internal_wire_cluster_proto_init()
 	file_internal_wire_data_proto_init()
+	file_internal_wire_health_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
