@@ -143,13 +143,13 @@ func (e *execution) parkUnsentLocked(now time.Time) {
 }
 
 func (e *execution) acquireParkedQuotaLocked() bool {
-	e.holdsParkedQuota = e.holdsParkedQuota || e.gateway.parkedQuota.tryAcquire(&e.ticket, e.gateway.admission.Config())
+	e.holdsParkedQuota = e.holdsParkedQuota || e.resources.reservation.TryWaitFor(&e.gateway.parked)
 	return e.holdsParkedQuota
 }
 
 func (e *execution) releaseParkedQuotaLocked() {
 	if e.holdsParkedQuota {
-		e.gateway.parkedQuota.release(&e.ticket)
+		e.resources.reservation.StopWaitingFor(&e.gateway.parked)
 		e.holdsParkedQuota = false
 	}
 }

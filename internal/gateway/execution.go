@@ -205,7 +205,7 @@ func (e *execution) finish(now time.Time) {
 		e.results[fanOut.index] = mergeLookup(e.request.Operations[fanOut.index], fanOut.listResults(e.results))
 	}
 	g.removeExecution(e)
-	e.releaseResources(true)
+	e.resources.reservation.Release()
 	g.admission.Release(now, e.ticket, now.Sub(e.startedAt))
 	g.concurrency.RecordCompletion(e.ticket.Calls, now.Sub(e.receivedAt)+e.schedulerDelay)
 	results := e.results[:len(e.request.Operations)]

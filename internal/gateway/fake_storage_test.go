@@ -338,15 +338,15 @@ func (c *fakeCluster) callGateway(operations ...*wire.Operation) timedResponse {
 func (c *fakeCluster) requireNothingOutstanding() {
 	c.t.Helper()
 	g := c.gateway
-	heldCalls := g.parkedQuota.calls.Load()
+	heldCalls := g.parked.Calls.Used()
 	for _, node := range g.view.Load().nodes {
-		heldCalls += node.quota.calls.Load()
+		heldCalls += node.waiting.Calls.Used()
 	}
-	if heldBytes := g.config.RequestBudget.UsedBytes() + g.config.ResponseBudget.UsedBytes(); heldBytes != 0 {
+	if heldBytes := g.ledger.Requests.Used() + g.ledger.Responses.Used(); heldBytes != 0 {
 		c.t.Errorf("leaked %d bytes of the memory budgets", heldBytes)
 	}
-	if g.admission.OutstandingCalls() != 0 || len(g.listExecutions()) != 0 || heldCalls != 0 {
-		c.t.Errorf("leaked %d admitted calls, %d executions and %d calls of quota", g.admission.OutstandingCalls(), len(g.listExecutions()), heldCalls)
+	if g.ledger.OutstandingCalls() != 0 || len(g.listExecutions()) != 0 || heldCalls != 0 {
+		c.t.Errorf("leaked %d admitted calls, %d executions and %d calls of quota", g.ledger.OutstandingCalls(), len(g.listExecutions()), heldCalls)
 	}
 }
 

@@ -89,7 +89,7 @@ func (e *execution) newStorageRequest(now time.Time, clusterID uint64) *wire.Req
 
 func (e *execution) sendFrameLocked(now time.Time, node *storageNode, request *wire.Request, taskIndexes []int32) {
 	g := e.gateway
-	if !node.quota.tryAcquire(&e.ticket, g.admission.Config()) {
+	if !e.resources.reservation.TryWaitFor(&node.waiting) {
 		refusal := wire.NewRefusal(wire.CodeOverloaded, unavailableRetryAfter, "too many requests are waiting for storage node "+node.address)
 		for _, index := range taskIndexes {
 			e.settleLocked(int(index), refusal)
@@ -118,7 +118,7 @@ func (e *execution) detachLocked(task *task) bool {
 	if frame.taskCount--; frame.taskCount > 0 {
 		return false
 	}
-	frame.node.quota.release(&e.ticket)
+	e.resources.reservation.StopWaitingFor(&frame.node.waiting)
 	return true
 }
 

@@ -15,11 +15,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"go.opentelemetry.io/otel/trace"
-	"golang.org/x/time/rate"
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/balancer"
-	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/telemetry"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
@@ -38,33 +37,32 @@ type Config struct {
 	Registerer prometheus.Registerer
 	// Tracer records the spans of sampled requests. If it is nil, their trace parent is only passed on.
 	Tracer trace.Tracer
-	// Admission bounds the whole gateway. Requests that wait for one storage node may use half of
-	// its MaxCalls and MaxBytes, and so may requests that wait for a leader.
+	// Admission tunes the shedding. Its Disabled also turns off Limits.
 	Admission admission.Config
 	// MaxParkTime is how long an operation waits for a usable leader. The default is 1 s.
 	MaxParkTime time.Duration
 	// OnConfig, if set, receives each cluster configuration before requests use it, one at a time.
 	OnConfig func(*wire.ClusterConfig)
-	// RequestBudget and ResponseBudget bound the memory of requests and of results. The servers in
-	// front of the gateway share them. nil means no limit.
-	RequestBudget, ResponseBudget *membudget.Budget
+	// Limits bounds the calls and bytes of the gateway and of the servers in front of it. A zero field
+	// selects that of ledger.GatewayLimits.
+	Limits ledger.Limits
 	// Cork is that of the server that calls Handle, or nil.
 	Cork *transport.Cork
 }
 
 // Gateway serves client requests. It is safe for concurrent use.
 type Gateway struct {
-	config        Config
-	id            uint64
-	admission     *admission.Controller
-	unavailable   balancer.UnavailabilityMeter
-	metrics       *metrics
-	telemetry     telemetry.Recorder
-	scheduler     schedulerMonitor
-	fanOutLimiter *rate.Limiter
-	directory     *directory
-	concurrency   balancer.ConcurrencyMeter
-	startedAt     time.Time
+	config      Config
+	id          uint64
+	admission   *admission.Controller
+	unavailable balancer.UnavailabilityMeter
+	metrics     *metrics
+	telemetry   telemetry.Recorder
+	scheduler   schedulerMonitor
+	ledger      *ledger.Ledger
+	directory   *directory
+	concurrency balancer.ConcurrencyMeter
+	startedAt   time.Time
 
 	view atomic.Pointer[view]
 	// viewMutex serializes the writers of view.
@@ -74,7 +72,8 @@ type Gateway struct {
 	seedChannels *transport.Pool
 	// storageSheddingUntil is when every node's advice has expired, relative to startedAt.
 	storageSheddingUntil atomic.Int64
-	parkedQuota          quota
+	// parked counts the requests that wait for a leader.
+	parked ledger.Destination
 
 	// ctx ends at Close, and announcement at Withdraw or Close.
 	ctx              context.Context
@@ -91,6 +90,8 @@ type Gateway struct {
 
 // New starts a gateway. It does not wait for the cluster; see Ready.
 func New(config Config) (*Gateway, error) {
+	config.Limits = config.Limits.WithDefaults(ledger.GatewayLimits)
+	config.Limits.Disabled = config.Admission.Disabled
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
@@ -101,15 +102,15 @@ func New(config Config) (*Gateway, error) {
 		config.Network = transport.TCP
 	}
 	g := &Gateway{
-		config:        config,
-		id:            rand.Uint64() | 1,
-		admission:     admission.New(config.Admission),
-		scheduler:     schedulerMonitor{sampleDue: make(chan struct{}, 1)},
-		fanOutLimiter: newFanOutLimiter(),
-		directory:     newDirectory(config.Address),
-		viewChanged:   make(chan struct{}, 1),
-		seedChannels:  transport.NewPool(transport.ChannelOptions{Network: config.Network}),
-		executions:    map[*execution]struct{}{},
+		config:       config,
+		id:           rand.Uint64() | 1,
+		admission:    admission.New(config.Admission),
+		scheduler:    schedulerMonitor{sampleDue: make(chan struct{}, 1)},
+		ledger:       ledger.New(config.Limits),
+		directory:    newDirectory(config.Address),
+		viewChanged:  make(chan struct{}, 1),
+		seedChannels: transport.NewPool(transport.ChannelOptions{Network: config.Network}),
+		executions:   map[*execution]struct{}{},
 	}
 	g.startedAt = time.Now()
 	g.view.Store(&view{&membership{}, topology.NewRoutingTable()})
@@ -138,11 +139,7 @@ func (c *Config) validate() error {
 	if c.MaxParkTime < 0 {
 		return fmt.Errorf("gateway: MaxParkTime=%s is negative", c.MaxParkTime)
 	}
-	if c.Admission.MaxCalls < 0 || c.Admission.MaxBytes < 0 {
-		return fmt.Errorf("gateway: Admission.MaxCalls=%d and Admission.MaxBytes=%d must not be negative",
-			c.Admission.MaxCalls, c.Admission.MaxBytes)
-	}
-	return nil
+	return c.Limits.Validate()
 }
 
 // Handle is the transport.Handler of the gateway's listener.
@@ -164,6 +161,9 @@ func (g *Gateway) Handle(call *transport.Call) {
 		call.Fail(fmt.Errorf("method=%s is not served by a gateway", call.Method))
 	}
 }
+
+// Ledger returns the ledger that the servers in front of the gateway must share.
+func (g *Gateway) Ledger() *ledger.Ledger { return g.ledger }
 
 // StorageAddresses returns the addresses of the storage nodes, or the seeds until they are known.
 func (g *Gateway) StorageAddresses() []string {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/balancer"
-	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -81,10 +81,10 @@ func TestTenantOutstandingLimit(t *testing.T) {
 
 func TestUsedResponseBudgetNeverReportsAnAppliedWriteAsRefused(t *testing.T) {
 	const limitBytes = 1 << 20
-	budget := membudget.New(limitBytes)
-	runWithCluster(t, Config{RequestBudget: membudget.New(limitBytes), ResponseBudget: budget}, func(t *testing.T, c *fakeCluster) {
+	limits := ledger.Limits{RequestBytes: limitBytes, ResponseBytes: limitBytes}
+	runWithCluster(t, Config{Limits: limits}, func(t *testing.T, c *fakeCluster) {
 		c.callGateway(newPut(1, strings.Repeat("x", limitBytes/2)), newPut(2, "small")).requireCodes(t, wire.CodeOK, wire.CodeOK)
-		large, small := membudget.Charge{Budget: budget}, membudget.Charge{Budget: budget}
+		large, small := ledger.Charge{Pool: c.gateway.ledger.Responses}, ledger.Charge{Pool: c.gateway.ledger.Responses}
 		large.Add(limitBytes)
 		c.callGateway(newGet(2)).requireCodes(t, wire.CodeOK)
 		// The transport discards this response, and the write's result with it.

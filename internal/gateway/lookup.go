@@ -5,26 +5,14 @@ import (
 	"math"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/wire"
-)
-
-// A lookup by an ID that does not embed its partition hash costs a linearizable read on every shard.
-const (
-	fanOutsPerSecond = 50
-	fanOutBurst      = 100
 )
 
 // fanOut is the lookup at index. The hash ranges of the tasks at partIndexes cover every hash once.
 type fanOut struct {
 	index       int
 	partIndexes []int
-}
-
-func newFanOutLimiter() *rate.Limiter {
-	return rate.NewLimiter(fanOutsPerSecond, fanOutBurst)
 }
 
 // prepareLookupLocked routes the lookup at index, which has no partition key.
@@ -36,10 +24,8 @@ func (e *execution) prepareLookupLocked(now time.Time, index int) {
 		e.tasks[index] = newLookupTask(requestID, info.Hash, info.Hash)
 		return
 	}
-	if !g.fanOutLimiter.AllowN(now, 1) {
-		e.countRefusals(causeLookupRate, 1)
-		e.setResultLocked(index, wire.NewRefusal(wire.CodeOverloaded, time.Second/fanOutsPerSecond,
-			fmt.Sprintf("lookups without partition_key are limited to %d per second", fanOutsPerSecond)))
+	if refusal := g.ledger.SpendLookup(now, e.resources.tenant); refusal != nil {
+		e.setResultLocked(index, g.refuseAtLimit(e.request.Tenant, refusal, 1))
 		return
 	}
 	// divideLookupsLocked turns this part into one per shard.

@@ -8,21 +8,20 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/telemetry"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// The causes of refusals, besides the reasons of the admission package.
+// The causes of refusals, besides the reasons of the admission and ledger packages.
 const (
-	causeNotReady    = "not_ready"
-	causeCancelled   = "cancelled"
-	causeNoLeader    = "no_leader"
-	causeNodeLimit   = "node_limit"
-	causeLookupRate  = "lookup_rate"
-	causeStorage     = "storage"
-	causeTenantLimit = "tenant_limit"
-	causeMemory      = "memory"
+	causeNotReady  = "not_ready"
+	causeCancelled = "cancelled"
+	causeNoLeader  = "no_leader"
+	causeNodeLimit = "node_limit"
+	causeStorage   = "storage"
+	causeMemory    = "memory"
 )
 
 // metrics are updated once per frame, never per call.
@@ -72,20 +71,20 @@ func newMetrics(g *Gateway) *metrics {
 	m.tenantRefusals.WithLabelValues("")
 	refusals := prometheus.NewCounterVec(prometheus.CounterOpts{Name: prefix + "refused_calls_total", Help: "Calls refused, by cause."}, []string{"cause"})
 	for _, cause := range []string{
-		admission.ReasonCallLimit, admission.ReasonByteLimit, admission.ReasonDeadline, admission.ReasonOverload,
-		causeNotReady, causeCancelled, causeNoLeader, causeNodeLimit, causeLookupRate, causeStorage, causeTenantLimit, causeMemory,
+		ledger.CauseCallLimit, ledger.CauseByteLimit, ledger.CauseTenantLimit, ledger.CauseLookupRate, admission.ReasonDeadline, admission.ReasonOverload,
+		causeNotReady, causeCancelled, causeNoLeader, causeNodeLimit, causeStorage, causeMemory,
 	} {
 		m.refusals[cause] = refusals.WithLabelValues(cause)
 	}
 	m.collectors = append(m.collectors, m.latency, m.queueWait, unanswered, m.tenantRefusals, refusals)
-	addGauge("outstanding_calls", "Calls admitted and not yet answered.", func() float64 { return float64(g.admission.OutstandingCalls()) })
+	addGauge("outstanding_calls", "Calls admitted and not yet answered.", func() float64 { return float64(g.ledger.OutstandingCalls()) })
 	addGauge("queue_delay_seconds", "Recent wait of a request before the gateway began to work on it.", func() float64 {
 		return g.admission.QueueDelay(time.Now()).Seconds()
 	})
 	addGauge("config_revision", "Revision of the configuration in use.", func() float64 { return float64(g.view.Load().settings.revision) })
 	addGauge("concurrency_ratio", "Recent concurrency over the fleet's mean; 0 if that is unknown.", func() float64 { return g.ConcurrencyRatio(time.Now()) })
-	addGauge("request_buffer_bytes", "Memory held by requests.", func() float64 { return float64(g.config.RequestBudget.UsedBytes()) })
-	addGauge("response_buffer_bytes", "Memory held by responses.", func() float64 { return float64(g.config.ResponseBudget.UsedBytes()) })
+	addGauge("request_buffer_bytes", "Memory held by requests.", func() float64 { return float64(g.ledger.Requests.Used()) })
+	addGauge("response_buffer_bytes", "Memory held by responses.", func() float64 { return float64(g.ledger.Responses.Used()) })
 	addGauge("cluster_state_version", "Version of the cluster state in use.", func() float64 { return float64(g.view.Load().version) })
 	return m
 }
@@ -162,5 +161,5 @@ func (g *Gateway) handleTelemetry(call *transport.Call) {
 		call.CloseConnection()
 		return
 	}
-	call.Reply(g.telemetry.Report(time.Now(), g.admission.OutstandingCalls(), int(min(request.MaxSampleCount, telemetry.MaxSampleCount))))
+	call.Reply(g.telemetry.Report(time.Now(), g.ledger.OutstandingCalls(), int(min(request.MaxSampleCount, telemetry.MaxSampleCount))))
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
-	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/tracing"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -20,7 +20,7 @@ const (
 )
 
 func (g *Gateway) handleExecute(call *transport.Call) {
-	decoding := membudget.Charge{Budget: g.config.RequestBudget}
+	decoding := ledger.Charge{Pool: g.ledger.Requests}
 	if refusal := g.reserveDecoding(call, &decoding); refusal != nil {
 		call.Reply(g.newFailureResponse(time.Now(), refusal))
 		return
@@ -33,12 +33,13 @@ func (g *Gateway) handleExecute(call *transport.Call) {
 			call.Reply(g.newFailureResponse(time.Now(), failure))
 			return
 		}
-		results := &membudget.Charge{Budget: g.config.ResponseBudget}
+		tenant := g.ledger.GetTenant(request.Tenant)
+		results := &ledger.Charge{Pool: g.ledger.Responses, Tenant: &tenant.Responses, Peer: call.AssignTenant(&tenant.Responses), IsInProgress: request.ActionInProgress}
 		arena := call.Arena
 		if arena == nil {
 			arena = &wire.Arena{}
 		}
-		held := resources{requestCharge: membudget.Charge{Budget: g.config.RequestBudget}, resultCharge: results, arena: arena}
+		held := resources{tenant: tenant, resultCharge: results, arena: arena}
 		g.startRequest(request, call.ReceivedAt, call.ReceivedAt.Add(request.Timeout()), len(call.Payload), held, func(response *wire.Response) {
 			call.Reply(response)
 			results.Release()
@@ -53,12 +54,14 @@ func (g *Gateway) handleExecute(call *transport.Call) {
 	}
 }
 
-func (g *Gateway) executeOnce(ctx context.Context, request *wire.Request, receivedAt, deadline time.Time, results *membudget.Charge) *wire.Response {
+func (g *Gateway) executeOnce(ctx context.Context, request *wire.Request, receivedAt, deadline time.Time, results *ledger.Charge) *wire.Response {
 	if ctx.Err() != nil {
 		return g.refuseAsUnavailable(time.Now(), request.Tenant, causeCancelled, len(request.Operations), "the request was cancelled before it was sent")
 	}
 	responses := make(chan *wire.Response, 1)
-	execution := g.startRequest(request, receivedAt, deadline, request.SizeVT(), resources{resultCharge: results}, func(response *wire.Response) { responses <- response })
+	sizeBytes := request.SizeVT()
+	held := resources{tenant: g.ledger.GetTenant(request.Tenant), isRequestCharged: sizeBytes > ledger.MaxSmallBytes, resultCharge: results}
+	execution := g.startRequest(request, receivedAt, deadline, sizeBytes, held, func(response *wire.Response) { responses <- response })
 	select {
 	case response := <-responses:
 		return response
@@ -126,14 +129,14 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 		e.shedding = shedding
 		return e.refuseAsOverloaded(now, causeStorage, admission.RetryAfter, "storage is overloaded: "+admission.ReasonOverload)
 	}
-	if refusal := g.acquireResources(now, e, members.settings.tenantLimits[request.Tenant]); refusal != nil {
+	if refusal := e.reserveRequest(now, callCount, sizeBytes); refusal != nil {
 		return g.newFailureResponse(now, refusal)
 	}
 	decision := g.admission.Admit(now, e.ticket)
 	if e.shedding = decision.Shedding; decision.Admitted {
 		return nil
 	}
-	e.releaseResources(false)
+	e.resources.reservation.Cancel()
 	return e.refuseAsOverloaded(now, decision.Reason, decision.RetryAfter, "the gateway is overloaded: reason="+decision.Reason)
 }
 
@@ -153,7 +156,7 @@ func (g *Gateway) getLoad(now time.Time) *wire.Load {
 	return &wire.Load{
 		UnavailableRatio:  float32(g.unavailable.GetRatio(now)),
 		ConcurrencyExcess: float32(g.concurrency.GetComparison(now).Excess),
-		OutstandingCalls:  uint32(g.admission.OutstandingCalls()),
+		OutstandingCalls:  uint32(g.ledger.OutstandingCalls()),
 		QueueDelayUs:      uint32(min(g.admission.QueueDelay(now), wire.MaxTimeout).Microseconds()),
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -60,7 +60,7 @@ func TestBadRequestsFailAsAWhole(t *testing.T) {
 }
 
 func TestLoneMaximalBatchIsServedPastEveryLimit(t *testing.T) {
-	runWithCluster(t, Config{Admission: admission.Config{MaxCalls: 100}}, func(t *testing.T, c *fakeCluster) {
+	runWithCluster(t, Config{Limits: ledger.Limits{Calls: 100}}, func(t *testing.T, c *fakeCluster) {
 		response := c.callGateway(slices.Repeat([]*wire.Operation{newGet(1), newGet(2)}, wire.MaxBatchOperations/2)...)
 		response.requireCodes(t, slices.Repeat([]wire.Code{wire.CodeNotFound}, wire.MaxBatchOperations)...)
 	})
@@ -68,18 +68,18 @@ func TestLoneMaximalBatchIsServedPastEveryLimit(t *testing.T) {
 
 func TestSlowNodeLeavesCapacityForOthers(t *testing.T) {
 	registry := prometheus.NewRegistry()
-	runWithCluster(t, Config{Admission: admission.Config{MaxCalls: 20}, Registerer: registry}, func(t *testing.T, c *fakeCluster) {
+	runWithCluster(t, Config{Limits: ledger.Limits{Calls: 20}, Registerer: registry}, func(t *testing.T, c *fakeCluster) {
 		c.network.Pause(formatHost(1))
 		var waiting []<-chan timedResponse
-		for range 5 {
+		for range 6 {
 			waiting = append(waiting, c.startCall(newRequest(newGet(1), newGet(2))))
 		}
 		advanceTime(100 * time.Millisecond)
 		response := c.callGateway(newPut(1, "refused"), newPut(2, "applied"))
 		response.requireCodes(t, wire.CodeOverloaded, wire.CodeOK)
 		load := &wire.Load{}
-		if err := c.client.Call(t.Context(), wire.Method_METHOD_PROBE, &wire.ProbeRequest{}, load); err != nil || load.OutstandingCalls != 10 {
-			t.Errorf("probe: load=%v error=%v, expected 10 outstanding calls", load, err)
+		if err := c.client.Call(t.Context(), wire.Method_METHOD_PROBE, &wire.ProbeRequest{}, load); err != nil || load.OutstandingCalls != 12 {
+			t.Errorf("probe: load=%v error=%v, expected 12 outstanding calls", load, err)
 		}
 		c.callGateway(slices.Repeat([]*wire.Operation{newPut(2, "refused")}, 11)...).requireCodes(t, wire.CodeOverloaded)
 		c.network.Resume(formatHost(1))

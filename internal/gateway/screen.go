@@ -33,10 +33,8 @@ func (g *Gateway) findEarlyRefusal(now time.Time, ticket *admission.Ticket) (cau
 	if g.findCommonStorageShedding(now, ticket).Refuses(ticket) {
 		return causeStorage, wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, "storage is overloaded: "+admission.ReasonOverload)
 	}
-	if limit := g.view.Load().settings.tenantLimits[ticket.Tenant]; limit != nil {
-		if refusal := limit.findRefusal(now, ticket); refusal != nil {
-			return causeTenantLimit, refusal
-		}
+	if refusal := g.ledger.GetTenant(ticket.Tenant).CheckQuota(now, ticket.Calls, ticket.InProgress); refusal != nil {
+		return refusal.Cause, convertRefusal(refusal)
 	}
 	if decision := g.admission.Screen(now, *ticket); !decision.Admitted {
 		return decision.Reason, wire.NewRefusal(wire.CodeOverloaded, decision.RetryAfter, "the gateway is overloaded: reason="+decision.Reason)

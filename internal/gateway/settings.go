@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -11,9 +12,7 @@ type settings struct {
 	namespaceIDs map[string]uint32
 	// tenantWeights has every configured tenant.
 	tenantWeights map[string]uint32
-	// tenantLimits has only the tenants with a limit.
-	tenantLimits map[string]*tenantLimit
-	connections  *wire.ConnectionCaps
+	connections   *wire.ConnectionCaps
 }
 
 // ConnectionCaps returns the configured caps of client connections. It may be nil.
@@ -24,7 +23,7 @@ func (g *Gateway) ConnectionCaps() *wire.ConnectionCaps {
 // applyConfig replaces the settings and keeps the routes. Only watchClusterState calls it.
 func (g *Gateway) applyConfig(state *wire.ClusterState) {
 	members := *g.view.Load().membership
-	members.version, members.settings = state.Version, g.parseSettings(state.Config, members.settings)
+	members.version, members.settings = state.Version, g.parseSettings(state.Config)
 	g.viewMutex.Lock()
 	defer g.viewMutex.Unlock()
 	next := *g.view.Load()
@@ -33,24 +32,24 @@ func (g *Gateway) applyConfig(state *wire.ClusterState) {
 	g.view.Store(&next)
 }
 
-// parseSettings also passes the tenants' weights to admission, the revocations to the directory, and config to Config.OnConfig.
-func (g *Gateway) parseSettings(config *wire.ClusterConfig, previous settings) settings {
+// parseSettings also passes the tenants' weights to admission, their quotas to the ledger, the revocations to the directory,
+// and config to Config.OnConfig.
+func (g *Gateway) parseSettings(config *wire.ClusterConfig) settings {
 	parsed := settings{
 		revision:     config.GetRevision(),
 		namespaceIDs: make(map[string]uint32, len(config.GetNamespaces())),
-		tenantLimits: map[string]*tenantLimit{},
 		connections:  config.GetConnections(),
 	}
 	for _, namespace := range config.GetNamespaces() {
 		parsed.namespaceIDs[namespace.Name] = namespace.Id
 	}
 	weights := make(map[string]uint32, len(config.GetTenants()))
+	quotas := make(map[string]ledger.Quota, len(config.GetTenants()))
 	for _, tenant := range config.GetTenants() {
 		weights[tenant.Name] = tenant.Weight
-		if tenant.MaxCallsPerSecond != 0 || tenant.MaxOutstandingCalls != 0 {
-			parsed.tenantLimits[tenant.Name] = newTenantLimit(tenant, previous.tenantLimits[tenant.Name])
-		}
+		quotas[tenant.Name] = ledger.Quota{MaxCallsPerSecond: tenant.MaxCallsPerSecond, MaxOutstandingCalls: tenant.MaxOutstandingCalls}
 	}
+	g.ledger.SetTenants(quotas)
 	parsed.tenantWeights = weights
 	g.admission.SetTenantWeights(weights)
 	g.directory.setRevocations(config.GetAccess())

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/batchorder"
-	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -16,14 +16,15 @@ const maxExecuteResponseBytes = 32 << 20
 // native one, in place. Operations on one key take effect in request order. It returns by the earlier
 // of the request's timeout and the end of ctx.
 // Unlike METHOD_EXECUTE it never answers CODE_RESPONSE_FULL: it reads up to 32 MiB, and answers the
-// remaining reads CODE_TOO_LARGE. The caller accounts for the memory of request and of the response.
+// remaining reads CODE_TOO_LARGE. The caller accounts for the memory of the response, and of a request
+// above ledger.MaxSmallBytes.
 func (g *Gateway) Execute(ctx context.Context, request *wire.Request) *wire.Response {
 	receivedAt := wire.GetReceivedAt(ctx)
 	deadline := receivedAt.Add(request.Timeout())
 	if ctxDeadline, ok := ctx.Deadline(); ok && ctxDeadline.Before(deadline) {
 		deadline = ctxDeadline
 	}
-	charge := &membudget.Charge{Budget: g.config.ResponseBudget}
+	charge := &ledger.Charge{Pool: g.ledger.Responses, Tenant: &g.ledger.GetTenant(request.Tenant).Responses, IsInProgress: request.ActionInProgress}
 	defer charge.Release()
 	schedule := batchorder.Plan(request.Operations)
 	if schedule == nil || wire.ValidateRequest(request) != nil {
@@ -53,7 +54,7 @@ func (g *Gateway) Execute(ctx context.Context, request *wire.Request) *wire.Resp
 }
 
 // executeStage executes request, and then its skipped reads until the results have maxResultBytes.
-func (g *Gateway) executeStage(ctx context.Context, request *wire.Request, receivedAt, deadline time.Time, maxResultBytes int, charge *membudget.Charge) *wire.Response {
+func (g *Gateway) executeStage(ctx context.Context, request *wire.Request, receivedAt, deadline time.Time, maxResultBytes int, charge *ledger.Charge) *wire.Response {
 	response := g.executeOnce(ctx, request, receivedAt, deadline, charge)
 	for {
 		skipped, responseBytes := findSkippedReads(response.Results)

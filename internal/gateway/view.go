@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -19,7 +20,7 @@ type storageNode struct {
 	id        uint64
 	address   string
 	channel   *transport.Channel
-	quota     quota
+	waiting   ledger.Destination
 	advice    admission.Advice
 	stopWatch context.CancelFunc
 	// reportedAt is the gateway's age at the last report to this node.
@@ -108,7 +109,7 @@ func (g *Gateway) publishViewLocked(v *view) {
 func (g *Gateway) applyClusterState(state *wire.ClusterState) {
 	previous := g.view.Load().membership
 	members := g.parseMembership(state, previous)
-	members.settings = g.parseSettings(state.Config, previous.settings)
+	members.settings = g.parseSettings(state.Config)
 
 	g.viewMutex.Lock()
 	g.publishViewLocked(&view{members, g.view.Load().table.WithShards(state.Shards)})
@@ -154,15 +155,11 @@ func (g *Gateway) reuseOrOpenNode(described *wire.Node, previous *membership, cl
 		return previous.nodes[index]
 	}
 	ctx, cancel := context.WithCancel(g.ctx)
-	node := &storageNode{
-		id:      described.Id,
-		address: described.Address,
-		channel: transport.NewChannel(described.Address, transport.ChannelOptions{
-			Network: g.config.Network, MaxBacklogBytes: maxNodeBacklogBytes, LendsPayloads: true, Cork: g.config.Cork,
-			RequestBudget: g.config.RequestBudget, ResponseBudget: g.config.ResponseBudget,
-		}),
-		stopWatch: cancel,
-	}
+	node := &storageNode{id: described.Id, address: described.Address, stopWatch: cancel}
+	node.channel = transport.NewChannel(described.Address, transport.ChannelOptions{
+		Network: g.config.Network, LendsPayloads: true, Cork: g.config.Cork,
+		RequestPool: g.ledger.Requests, RequestPeer: &node.waiting.Requests, ResponsePool: g.ledger.Responses,
+	})
 	g.startGoroutine(func() { g.watchLeadership(ctx, node, clusterID) })
 	return node
 }

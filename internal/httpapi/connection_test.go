@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/membudget"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -99,11 +98,11 @@ func TestConnectionLimit(t *testing.T) {
 func TestSlowReaderIsEvictedOnceOthersAreRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const getLine = "GET /v1/kv/n/p/s"
-		budget := membudget.New(1 << 20)
-		f := startFixture(t, Options{ResponseBudget: budget}, respondWith(&wire.Result{Value: make([]byte, 16<<20), Version: 1}))
+		limits := newSmallLedger()
+		f := startFixture(t, Options{Ledger: limits}, respondWith(&wire.Result{Value: make([]byte, 16<<20), Version: 1}))
 		f.dialServer().writeText(formatHead(getLine, 0))
 		time.Sleep(10 * time.Second)
-		if budget.UsedBytes() == 0 {
+		if limits.Responses.Used() == 0 {
 			t.Fatal("a slow reader that harms no other was evicted")
 		}
 		requireProblem(t, f.sendRequest(getLine, ""), 429, "overloaded", "response bodies")

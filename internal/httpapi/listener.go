@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -32,7 +33,7 @@ type limitedListener struct {
 
 func newLimitedListener(listener net.Listener, server *Server) *limitedListener {
 	message := fmt.Sprintf("the gateway has reached its limit of %d HTTP connections", server.options.MaxConnections)
-	problem := newResultProblem(wire.NewRefusal(wire.CodeOverloaded, bufferRetryAfter, message), nil)
+	problem := newResultProblem(wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, message), nil)
 	l := &limitedListener{Listener: listener, server: server, response: formatLastResponse(problem), refusalSlots: make(chan struct{}, maxConcurrentRefusals)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l

@@ -91,6 +91,7 @@ func (e *exchange) dispatch() *problem {
 	if problem := e.authorize(); problem != nil {
 		return problem
 	}
+	e.openTransfers()
 	return endpoint.serve(e)
 }
 

@@ -5,7 +5,7 @@
 //     request that this package rejects has changed nothing.
 //   - Keys are bytes. Paths are never cleaned, and no key is converted lossily to or from JSON.
 //   - Every write has a request ID before it is executed, so an unknown outcome can be looked up.
-//   - Memory is bounded: connections by their count, and bodies by a budget across all connections.
+//   - Memory is bounded: connections by their count, and bodies by a ledger across all connections.
 package httpapi
 
 import (
@@ -17,7 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -57,9 +57,8 @@ type Options struct {
 	HeaderTimeout time.Duration
 	// TransferTimeout (default 30 s) bounds the receipt of a whole request, and the sending of a large response.
 	TransferTimeout time.Duration
-	// RequestBudget and ResponseBudget bound the bodies held at once. They are separate, so that slow
-	// readers cannot block writes. nil means no limit.
-	RequestBudget, ResponseBudget *membudget.Budget
+	// Ledger bounds the bodies held at once. The default has ledger.GatewayLimits.
+	Ledger *ledger.Ledger
 	// AuthenticateToken returns the grant of a bearer token, or else a failure. nil allows every request.
 	AuthenticateToken func(token string, now time.Time) (*wire.Grant, *wire.Result)
 	// Fleet may be nil.
@@ -87,9 +86,12 @@ func NewServer(executor Executor, options Options) *Server {
 	options.HeaderTimeout = cmp.Or(options.HeaderTimeout, 10*time.Second)
 	options.TransferTimeout = cmp.Or(options.TransferTimeout, 30*time.Second)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.Ledger == nil {
+		options.Ledger = ledger.New(ledger.GatewayLimits)
+	}
 	s := &Server{executor: executor, options: options}
-	options.RequestBudget.AddEvictor(s.uploads.evictSlowConnections)
-	options.ResponseBudget.AddEvictor(s.downloads.evictSlowConnections)
+	options.Ledger.Requests.AddEvictor(s.uploads.evictSlowConnections)
+	options.Ledger.Responses.AddEvictor(s.downloads.evictSlowConnections)
 	s.server = http.Server{
 		Handler:           http.HandlerFunc(s.serveHTTP),
 		ConnContext:       attachConnection,
@@ -128,8 +130,6 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 	connection := request.Context().Value(connectionKey{}).(*connection)
 	connection.stream.hasHandler = true
 	e := &exchange{server: s, connection: connection, writer: writer, request: request, startedAt: time.Now()}
-	e.upload = newTransfer(&s.uploads, connection, s.options.RequestBudget)
-	e.download = newTransfer(&s.downloads, connection, s.options.ResponseBudget)
 	defer e.upload.release()
 	defer e.download.release()
 	if s.shouldRetire(connection, e.startedAt) {
@@ -148,6 +148,8 @@ type exchange struct {
 	request    *http.Request
 	startedAt  time.Time
 	grant      *wire.Grant
+	// tenant is set once the headers are accepted.
+	tenant *ledger.Tenant
 
 	query      query
 	headers    writeHeaders

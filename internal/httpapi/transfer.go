@@ -4,15 +4,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
 	// unchargedBytes of each body are free. That is the order of a connection's own buffers, and it
-	// keeps ordinary requests working whatever uses up the budget.
-	unchargedBytes   = 16 << 10
-	bufferRetryAfter = 100 * time.Millisecond
+	// keeps ordinary requests working whatever uses up the pool.
+	unchargedBytes = 16 << 10
 	// operationOverheadBytes is the memory of a batch's operation and its result, besides their payloads.
 	operationOverheadBytes = 256
 )
@@ -21,16 +20,22 @@ const (
 type transfer struct {
 	set        *transferSet
 	connection *connection
-	charge     membudget.Charge
+	charge     ledger.Charge
 	totalBytes int
 	isListed   bool
 }
 
-func newTransfer(set *transferSet, connection *connection, budget *membudget.Budget) transfer {
-	return transfer{set: set, connection: connection, charge: membudget.Charge{Budget: budget}}
+// openTransfers sets e.tenant, and charges it for the bodies.
+func (e *exchange) openTransfers() {
+	s, isInProgress := e.server, e.call.ActionInProgress
+	e.tenant = s.options.Ledger.GetTenant(e.call.Tenant)
+	e.upload = transfer{set: &s.uploads, connection: e.connection,
+		charge: ledger.Charge{Pool: s.options.Ledger.Requests, Tenant: &e.tenant.Requests, IsInProgress: isInProgress}}
+	e.download = transfer{set: &s.downloads, connection: e.connection,
+		charge: ledger.Charge{Pool: s.options.Ledger.Responses, Tenant: &e.tenant.Responses, IsInProgress: isInProgress}}
 }
 
-// tryAdd records sizeBytes more if the budget covers them, and reports whether it did.
+// tryAdd records sizeBytes more if the pool covers them, and reports whether it did.
 func (t *transfer) tryAdd(sizeBytes int) bool {
 	if !t.charge.TryAdd(t.countChargedBytes(sizeBytes)) {
 		return false
@@ -39,7 +44,7 @@ func (t *transfer) tryAdd(sizeBytes int) bool {
 	return true
 }
 
-// add records sizeBytes more, whatever the budget.
+// add records sizeBytes more, whatever the pool.
 func (t *transfer) add(sizeBytes int) {
 	t.charge.Add(t.countChargedBytes(sizeBytes))
 	t.recordBytes(sizeBytes)
@@ -51,9 +56,9 @@ func (t *transfer) countChargedBytes(sizeBytes int) int {
 
 func (t *transfer) recordBytes(sizeBytes int) {
 	t.totalBytes += sizeBytes
-	if !t.isListed && t.charge.SizeBytes() > 0 {
+	if !t.isListed && t.charge.Size() > 0 {
 		t.isListed = true
-		t.set.addConnection(t.connection)
+		t.set.addTransfer(t)
 	}
 }
 
@@ -61,7 +66,7 @@ func (t *transfer) recordBytes(sizeBytes int) {
 func (t *transfer) finish() {
 	if t.isListed {
 		t.isListed = false
-		t.set.removeConnection(t.connection)
+		t.set.removeTransfer(t)
 	}
 }
 
@@ -71,39 +76,39 @@ func (t *transfer) release() {
 	t.totalBytes = 0
 }
 
-// transferSet has the connections that hold a charge while they wait for their clients.
+// transferSet has the transfers that hold a charge while they wait for their clients.
 type transferSet struct {
 	mutex     sync.Mutex
-	startedAt map[*connection]time.Time
+	startedAt map[*transfer]time.Time
 }
 
-func (s *transferSet) addConnection(c *connection) {
+func (s *transferSet) addTransfer(t *transfer) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.startedAt == nil {
-		s.startedAt = map[*connection]time.Time{}
+		s.startedAt = map[*transfer]time.Time{}
 	}
-	s.startedAt[c] = time.Now()
+	s.startedAt[t] = time.Now()
 }
 
-func (s *transferSet) removeConnection(c *connection) {
+func (s *transferSet) removeTransfer(t *transfer) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.startedAt, c)
+	delete(s.startedAt, t)
 }
 
-// evictSlowConnections runs while the budget refuses other transfers.
+// evictSlowConnections runs while the pool refuses other transfers. It spares the tenants that hold little.
 func (s *transferSet) evictSlowConnections() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
-	for c, startedAt := range s.startedAt {
-		if now.Sub(startedAt) >= membudget.EvictionInterval {
-			_ = c.Close() // An error means that the connection is already closed.
+	for t, startedAt := range s.startedAt {
+		if now.Sub(startedAt) >= ledger.EvictionInterval && t.charge.Pool.IsHeavy(t.charge.Tenant, nil) {
+			_ = t.connection.Close() // An error means that the connection is already closed.
 		}
 	}
 }
 
 func newBufferRefusal(bodyKind string) *problem {
-	return newResultProblem(wire.NewRefusal(wire.CodeOverloaded, bufferRetryAfter, "too many large "+bodyKind+" bodies are in transfer"), nil)
+	return newResultProblem(wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, "too many large "+bodyKind+" bodies are in transfer"), nil)
 }

@@ -56,8 +56,9 @@ func (l Limits) WithDefaults(defaults Limits) Limits {
 	return l
 }
 
-// validate needs no relation between a holder and its pool, because every share is derived from the pool.
-func (l Limits) validate() error {
+// Validate reports limits that cannot work. It needs no relation between a holder and its pool,
+// because every share is derived from the pool.
+func (l Limits) Validate() error {
 	const minBytes = MaxSmallBytes * reserveDivisor
 	switch {
 	case l.Calls <= 0:
@@ -78,18 +79,15 @@ type Ledger struct {
 	lookups           lookupQueue
 }
 
-// New returns a ledger that holds nothing.
-func New(limits Limits) (*Ledger, error) {
-	if err := limits.validate(); err != nil {
-		return nil, err
-	}
+// New returns a ledger that holds nothing. limits must be valid.
+func New(limits Limits) *Ledger {
 	if limits.Disabled {
 		const unlimited = math.MaxInt64 / (shareFactor + 1)
 		limits = Limits{Calls: unlimited, RequestBytes: unlimited, ResponseBytes: unlimited}
 	}
 	l := &Ledger{Calls: NewPool(limits.Calls), Requests: NewPool(limits.RequestBytes), Responses: NewPool(limits.ResponseBytes)}
 	l.configuredTenants.Store(&map[string]*Tenant{})
-	return l, nil
+	return l
 }
 
 // OutstandingCalls returns the calls that are reserved and not released.

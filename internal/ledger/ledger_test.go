@@ -12,15 +12,6 @@ const mebibyte = 1 << 20
 
 var startTime = time.Unix(1, 0)
 
-func newLedger(t *testing.T, limits Limits) *Ledger {
-	t.Helper()
-	l, err := New(limits)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return l
-}
-
 // fillPool adds charges of size until one is refused, and returns their sum.
 func fillPool(pool *Pool, tenant *Account, size int, isInProgress bool) (totalSize int) {
 	for (&Charge{Pool: pool, Tenant: tenant, IsInProgress: isInProgress}).TryAdd(size) {
@@ -93,7 +84,7 @@ func TestRandomChargesStayWithinTheLimit(t *testing.T) {
 
 func TestSlowDestinationSparesOtherTenantsAndDestinations(t *testing.T) {
 	for _, request := range []Request{{Calls: 1, Bytes: 16 << 10}, {Calls: 100, Bytes: 3000}, {Calls: 1, Bytes: mebibyte}} {
-		l := newLedger(t, GatewayLimits)
+		l := New(GatewayLimits)
 		var slow, healthy Destination
 		trySend := func(tenant string, destination *Destination, isInProgress bool) bool {
 			var reservation Reservation
@@ -120,7 +111,7 @@ func TestSlowDestinationSparesOtherTenantsAndDestinations(t *testing.T) {
 }
 
 func TestCancelledRequestSpendsNoQuota(t *testing.T) {
-	l := newLedger(t, GatewayLimits)
+	l := New(GatewayLimits)
 	l.SetTenants(map[string]Quota{"limited": {MaxCallsPerSecond: 10}})
 	request := Request{Tenant: l.GetTenant("limited"), Calls: 10}
 	var reservation Reservation
@@ -136,7 +127,7 @@ func TestCancelledRequestSpendsNoQuota(t *testing.T) {
 }
 
 func TestLookupsAreSharedFairly(t *testing.T) {
-	l, now := newLedger(t, GatewayLimits), startTime
+	l, now := New(GatewayLimits), startTime
 	countServed := func(tenant string, lookupCount int) (servedCount int) {
 		for range lookupCount {
 			if l.SpendLookup(now, l.GetTenant(tenant)) == nil {
@@ -160,14 +151,14 @@ func TestLookupsAreSharedFairly(t *testing.T) {
 
 func TestLimitsAreValidated(t *testing.T) {
 	for expected, limits := range map[string]Limits{"Calls=-1": {Calls: -1}, "RequestBytes=4096": {RequestBytes: 4096}} {
-		if _, err := New(limits.WithDefaults(GatewayLimits)); err == nil || !strings.Contains(err.Error(), expected) {
+		if err := limits.WithDefaults(GatewayLimits).Validate(); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error=%v, expected %q", err, expected)
 		}
 	}
 }
 
 func TestDisabledLimitsOnlyCount(t *testing.T) {
-	l := newLedger(t, Limits{Calls: 1, Disabled: true}.WithDefaults(GatewayLimits))
+	l := New(Limits{Calls: 1, Disabled: true}.WithDefaults(GatewayLimits))
 	for index := range 3 {
 		if refusal := l.Reserve(startTime, Request{Tenant: l.GetTenant(fmt.Sprint(index)), Calls: 5, Bytes: 1 << 30, IsInProgress: true}, &Reservation{}); refusal != nil {
 			t.Fatal(refusal)
@@ -179,7 +170,7 @@ func TestDisabledLimitsOnlyCount(t *testing.T) {
 }
 
 func BenchmarkReserve(b *testing.B) {
-	l, _ := New(GatewayLimits)
+	l := New(GatewayLimits)
 	var reservation Reservation
 	var destination Destination
 	for b.Loop() {

@@ -84,6 +84,9 @@ func (p *Pool) Used() int64 {
 	return p.total.Used()
 }
 
+// Limit returns the pool's size without its reserve.
+func (p *Pool) Limit() int64 { return p.limit }
+
 // IsExceeded reports whether the charges exceed the limit.
 func (p *Pool) IsExceeded() bool {
 	return p != nil && p.Used() > p.limit

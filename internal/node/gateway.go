@@ -14,7 +14,6 @@ import (
 	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/gateway"
 	"github.com/kiwave/kvgate/internal/httpapi"
-	"github.com/kiwave/kvgate/internal/membudget"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -26,11 +25,9 @@ const (
 	// maxRequestBytes is the largest valid batch plus its field tags, lengths and options.
 	maxRequestBytes = wire.MaxBatchBytes + 2<<20
 
-	// These bounds and the HTTP API's connection limit keep a gateway under 256 MiB; see
+	// maxConnections, the HTTP API's connection limit and the ledger keep a gateway under 256 MiB; see
 	// journal/gateway-memory.md.
-	requestBudgetBytes  = 24 << 20
-	responseBudgetBytes = 48 << 20
-	maxConnections      = 4096
+	maxConnections = 4096
 
 	maxStatusRequestCount = 16
 	statusTimeout         = 3 * time.Second
@@ -48,7 +45,7 @@ type GatewayConfig struct {
 	// 0 selects the default, and a negative value means no cap.
 	MaxConnectionAge      time.Duration
 	MaxConnectionRequests int
-	// HTTP tunes the HTTP API. StartGateway sets its Logger, Fleet and budgets.
+	// HTTP tunes the HTTP API. StartGateway sets its Logger, Fleet and Ledger.
 	HTTP httpapi.Options
 }
 
@@ -87,8 +84,6 @@ func (g *Gateway) start(config GatewayConfig) error {
 	if g.credentials != nil {
 		config.OnConfig, config.HTTP.AuthenticateToken = g.credentials.SetPolicy, g.credentials.AuthenticateToken
 	}
-	config.RequestBudget = cmp.Or(config.RequestBudget, membudget.New(requestBudgetBytes))
-	config.ResponseBudget = cmp.Or(config.ResponseBudget, membudget.New(responseBudgetBytes))
 	config.Cork = &transport.Cork{}
 	if g.gateway, err = gateway.New(config.Config); err != nil {
 		_ = listener.Close()
@@ -100,8 +95,8 @@ func (g *Gateway) start(config GatewayConfig) error {
 		MaxMessageBytes: maxRequestBytes,
 		GetMaxAge:       func() time.Duration { return g.gateway.ConnectionCaps().MaxAge() },
 		MaxConnections:  maxConnections,
-		RequestBudget:   config.RequestBudget,
-		ResponseBudget:  config.ResponseBudget,
+		RequestPool:     g.gateway.Ledger().Requests,
+		ResponsePool:    g.gateway.Ledger().Responses,
 		Cork:            config.Cork,
 		Logger:          g.logger,
 	})
@@ -110,8 +105,7 @@ func (g *Gateway) start(config GatewayConfig) error {
 		if listener, g.httpAddress, err = listen(g.plainNetwork, "http-listen", config.HTTPAddress); err != nil {
 			return err
 		}
-		config.HTTP.Logger, config.HTTP.Fleet = g.logger, g.gateway
-		config.HTTP.RequestBudget, config.HTTP.ResponseBudget = config.RequestBudget, config.ResponseBudget
+		config.HTTP.Logger, config.HTTP.Fleet, config.HTTP.Ledger = g.logger, g.gateway, g.gateway.Ledger()
 		g.httpServer = httpapi.NewServer(g.gateway, config.HTTP)
 		g.startServing(g.httpServer.Serve, addTLS(transport.AddTimestamps(listener), g.credentials.NewServerTLS()))
 	}

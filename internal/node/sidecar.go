@@ -110,10 +110,7 @@ func (s *Sidecar) startHTTP(config SidecarConfig) error {
 		return err
 	}
 	// The SDK balances each request, so there is nothing to gain from closing a client's connection.
-	options := httpapi.Options{
-		MaxConnectionAge: -1, MaxConnectionRequests: -1, Logger: s.logger,
-		RequestBudget: membudget.New(requestBudgetBytes), ResponseBudget: membudget.New(responseBudgetBytes),
-	}
+	options := httpapi.Options{MaxConnectionAge: -1, MaxConnectionRequests: -1, Logger: s.logger}
 	if config.Passwords != nil {
 		options.AuthenticateToken = config.Passwords.AuthenticateToken
 	}

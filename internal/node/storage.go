@@ -151,7 +151,9 @@ func (s *Storage) openInstance() error {
 	controllerConfig.Node, controllerConfig.Network, controllerConfig.Logger = instance.node, s.network, s.logger
 	controllerConfig.Registerer = s.config.Registerer
 	instance.controller = controller.Start(controllerConfig)
-	instance.server = transport.NewServer(instance.handleCall, transport.ServerOptions{Cork: nodeConfig.Cork, Logger: s.logger})
+	instance.server = transport.NewServer(instance.handleCall, transport.ServerOptions{
+		ResponsePool: instance.node.Ledger().Responses, Cork: nodeConfig.Cork, Logger: s.logger,
+	})
 	s.current.Store(instance)
 	s.startServing(instance.server.Serve, listener)
 	return nil

@@ -13,6 +13,7 @@ import (
 	"go.opentelemetry.io/otel/trace"
 
 	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -61,7 +62,10 @@ type Config struct {
 	// which the node gives up its leaderships. Load extends it by up to maxStallTimeoutFactor.
 	DiskStallTimeout time.Duration
 
+	// Admission tunes the shedding. Its Disabled also turns off Limits.
 	Admission admission.Config
+	// Limits bounds the calls and bytes of requests. A zero field selects that of ledger.StorageLimits.
+	Limits ledger.Limits
 	// OnConfig, if set, receives each cluster configuration before it is published, one at a time.
 	OnConfig func(*wire.ClusterConfig)
 
@@ -106,5 +110,7 @@ func (c Config) withDefaults() (Config, error) {
 	if c.WallClock == nil {
 		c.WallClock = time.Now
 	}
-	return c, nil
+	c.Limits = c.Limits.WithDefaults(ledger.StorageLimits)
+	c.Limits.Disabled = c.Admission.Disabled
+	return c, c.Limits.Validate()
 }

@@ -7,13 +7,13 @@ import (
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/tracing"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
-	maxQueuedRequests  = 8192
 	overloadRetryAfter = 50 * time.Millisecond
 	diskFullRetryAfter = time.Second
 )
@@ -22,14 +22,15 @@ const (
 // which fill disjoint results; the last one to finish sends the response and releases call.Arena.
 // Only the request worker allocates in that arena, and nothing in it reaches a replica.
 type execution struct {
-	node     *Node
-	call     *transport.Call
-	request  *wire.Request
-	ticket   admission.Ticket
-	admitted bool
-	shedding admission.Shedding
-	deadline time.Time
-	span     *tracing.Span
+	node        *Node
+	call        *transport.Call
+	request     *wire.Request
+	ticket      admission.Ticket
+	admitted    bool
+	reservation ledger.Reservation
+	shedding    admission.Shedding
+	deadline    time.Time
+	span        *tracing.Span
 	// queueDelay is the time from the request's arrival until a worker took it.
 	queueDelay time.Duration
 	results    []*wire.Result
@@ -70,6 +71,9 @@ func (w *writeSet) fail(failure *wire.Result) {
 	w.execution.finishPart()
 }
 
+// Ledger returns the ledger that the node's server must share.
+func (n *Node) Ledger() *ledger.Ledger { return n.ledger }
+
 func (n *Node) handleExecute(call *transport.Call) {
 	request, err := call.Arena.DecodeRequest(call.Payload)
 	if err != nil {
@@ -98,6 +102,12 @@ func (n *Node) handleExecute(call *transport.Call) {
 			Tenant: request.Tenant, Priority: request.Priority, ActionID: request.ActionId, InProgress: request.ActionInProgress,
 			Calls: len(request.Operations), Bytes: len(call.Payload), Timeout: e.deadline.Sub(now),
 			Partition: request.FindDominantPartition(), HasWrites: slices.ContainsFunc(request.Operations, (*wire.Operation).IsWrite),
+		}
+		// A request without operations counts as one call, so that the limit on calls also bounds the queue.
+		demand := ledger.Request{Tenant: n.ledger.GetTenant(request.Tenant), Calls: max(len(request.Operations), 1), Bytes: len(call.Payload), IsInProgress: request.ActionInProgress}
+		if refusal := n.ledger.Reserve(now, demand, &e.reservation); refusal != nil {
+			e.refuse(refusal.RetryAfter, refusal.Cause)
+			return
 		}
 		decision := n.admission.Admit(now, e.ticket)
 		if e.admitted, e.shedding = decision.Admitted, decision.Shedding; !e.admitted {
@@ -175,6 +185,7 @@ func (e *execution) refuse(retryAfter time.Duration, reason string) {
 func (e *execution) reply(response *wire.Response) {
 	now := time.Now()
 	controller := e.node.admission
+	e.reservation.Release()
 	if e.admitted {
 		controller.Release(now, e.ticket, now.Sub(e.call.ReceivedAt)-e.queueDelay)
 		e.node.metrics.latency.Observe(now.Sub(e.call.ReceivedAt).Seconds())
@@ -182,7 +193,7 @@ func (e *execution) reply(response *wire.Response) {
 	}
 	e.span.End(response, e.queueDelay)
 	response.Load = &wire.Load{
-		OutstandingCalls: uint32(controller.OutstandingCalls()),
+		OutstandingCalls: uint32(e.node.ledger.OutstandingCalls()),
 		QueueDelayUs:     uint32(controller.QueueDelay(now).Microseconds()),
 		ResidenceUs:      uint32(now.Sub(e.call.ReceivedAt).Microseconds()),
 		ShedLevel:        e.shedding.Level,

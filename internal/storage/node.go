@@ -11,6 +11,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/raftlog"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -60,6 +61,7 @@ type Node struct {
 	pool *transport.Pool
 
 	admission *admission.Controller
+	ledger    *ledger.Ledger
 	requests  chan *execution
 	metrics   *metrics
 
@@ -104,7 +106,8 @@ func openNode(config Config) (*Node, error) {
 		ranges:            newRangeSessions(config.SnapshotBytesPerSecond),
 		pool:              transport.NewPool(transport.ChannelOptions{Network: config.Network}),
 		admission:         admission.New(config.Admission),
-		requests:          make(chan *execution, maxQueuedRequests),
+		requests:          make(chan *execution, config.Limits.Calls),
+		ledger:            ledger.New(config.Limits),
 		metrics:           newMetrics(),
 	}
 	node.context, node.cancel = context.WithCancelCause(context.Background())

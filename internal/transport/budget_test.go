@@ -6,21 +6,21 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/ledger"
 )
 
 const testBudgetBytes = 1 << 20
 
 func TestRequestPastTheBudgetIsDiscardedAndItsHolderEvicted(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
-		budget := membudget.New(testBudgetBytes)
+		budget := ledger.NewPool(testBudgetBytes)
 		server := f.startServer(func(call *Call) {
 			if call.IsDiscarded {
 				call.Fail(errors.New("discarded"))
 				return
 			}
 			echoPayload(call)
-		}, ServerOptions{RequestBudget: budget})
+		}, ServerOptions{RequestPool: budget})
 		stalled := dialRaw(t, f.client, serverAddress)
 		for range testBudgetBytes / maxFramePayloadBytes {
 			_, err := stalled.Write(encodeFrame(kindRequest, flagFragment, 1, make([]byte, maxFramePayloadBytes)))
@@ -28,7 +28,7 @@ func TestRequestPastTheBudgetIsDiscardedAndItsHolderEvicted(t *testing.T) {
 		}
 		channel := f.newConnectedChannel(ChannelOptions{})
 		for range 2 {
-			time.Sleep(membudget.EvictionInterval)
+			time.Sleep(ledger.EvictionInterval)
 			requireEqual(t, "connection count", server.ConnectionCount(), 2)
 			if err := callEcho(t.Context(), channel, newPayload(1, testBudgetBytes)); !errors.As(err, new(*RemoteError)) {
 				t.Fatalf("error=%v, expected a discarded request", err)
@@ -38,27 +38,27 @@ func TestRequestPastTheBudgetIsDiscardedAndItsHolderEvicted(t *testing.T) {
 		synctest.Wait()
 		requireEqual(t, "connection count", server.ConnectionCount(), 1)
 		requireError(t, callEcho(t.Context(), channel, newPayload(1, 4*testBudgetBytes)), nil)
-		requireEqual(t, "used bytes", budget.UsedBytes(), 0)
+		requireEqual(t, "used bytes", budget.Used(), 0)
 	})
 }
 
 func TestSlowReaderHoldsItsWholeResponseUntilEvicted(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		const responseBytes = 16 << 20
-		budget := membudget.New(testBudgetBytes)
-		server := f.startServer(func(call *Call) { call.Reply(make(blob, responseBytes)) }, ServerOptions{ResponseBudget: budget})
+		budget := ledger.NewPool(testBudgetBytes)
+		server := f.startServer(func(call *Call) { call.Reply(make(blob, responseBytes)) }, ServerOptions{ResponsePool: budget})
 		_, err := dialRaw(t, f.client, serverAddress).Write(encodeFrame(kindRequest, 0, 1, nil))
 		requireError(t, err, nil)
 		for range 2 {
-			time.Sleep(membudget.EvictionInterval)
-			if usedBytes := budget.UsedBytes(); usedBytes < responseBytes {
+			time.Sleep(ledger.EvictionInterval)
+			if usedBytes := budget.Used(); usedBytes < responseBytes {
 				t.Fatalf("usedBytes=%d, expected the whole response", usedBytes)
 			}
 			budget.RecordRefusal()
 		}
 		synctest.Wait()
 		requireEqual(t, "connection count", server.ConnectionCount(), 0)
-		requireEqual(t, "used bytes", budget.UsedBytes(), 0)
+		requireEqual(t, "used bytes", budget.Used(), 0)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -22,7 +23,7 @@ type Call struct {
 	// ReceivedAt is when the end of the message arrived. With TCP on Linux it is the kernel's
 	// timestamp, so the time since then includes the wait in the socket buffer.
 	ReceivedAt time.Time
-	// IsDiscarded means that Payload is missing, because ServerOptions.RequestBudget did not cover it.
+	// IsDiscarded means that Payload is missing, because ServerOptions.RequestPool did not cover it.
 	IsDiscarded bool
 	// Grant is what the caller may do. It is nil without TLS. The server has checked Method against it.
 	Grant *wire.Grant
@@ -30,6 +31,7 @@ type Call struct {
 	connection *serverConnection
 	callID     uint64
 	oneWay     bool
+	tenant     *ledger.Account
 }
 
 // Reply sends response, which it marshals before returning. It does nothing for a one-way message.
@@ -38,12 +40,13 @@ func (c *Call) Reply(response Marshaler) {
 		return
 	}
 	output := c.connection.output
-	if output.backlogBytes.Load() >= int64(c.connection.server.options.MaxBacklogBytes) {
+	if output.isBacklogFull() {
 		_ = output.send(&message{header: header{kind: kindDropped, callID: c.callID}})
 		return
 	}
 	m, err := newMessage(header{kind: kindResponse, callID: c.callID}, response)
 	if err == nil {
+		m.tenant = c.tenant
 		err = output.send(&m)
 	}
 	if err != nil {
@@ -81,8 +84,12 @@ func (c *Call) CloseConnection() {
 	_ = c.connection.output.close(newMalformedError("the payload of method=%s is invalid", c.Method))
 }
 
-// IsBacklogged reports whether the call's connection has more than a frame of unwritten responses.
-func (c *Call) IsBacklogged() bool { return c.connection.output.backlogBytes.Load() > largeBufferBytes }
+// AssignTenant charges the response to tenant until it is written, and returns the account of the call's
+// connection. The handler must keep a large response within the share of these two. It must not overlap Reply.
+func (c *Call) AssignTenant(tenant *ledger.Account) (peer *ledger.Account) {
+	c.tenant = tenant
+	return &c.connection.responses
+}
 
 // Context returns the connection's context, which is done once the connection closes.
 func (c *Call) Context() context.Context { return c.connection.ctx }

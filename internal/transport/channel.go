@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -32,9 +32,11 @@ type ChannelOptions struct {
 	// MaxBacklogBytes is the amount of unwritten data at which further messages fail with ErrNotSent.
 	// The default is 256 MiB.
 	MaxBacklogBytes int
-	// RequestBudget is charged for unwritten data, and ResponseBudget for the fragments of incomplete
+	// RequestPool is charged for unwritten data, and ResponsePool for the fragments of incomplete
 	// responses. A response that it does not cover fails with ErrDiscarded. nil means no limit.
-	RequestBudget, ResponseBudget *membudget.Budget
+	RequestPool, ResponsePool *ledger.Pool
+	// RequestPeer is the peer of the charges to RequestPool, or nil.
+	RequestPeer *ledger.Account
 	// LendsPayloads means that a callback of Start gets its payload in the connection's read buffer, and
 	// must pass it to RetainPayload to use it after returning.
 	LendsPayloads bool
@@ -63,8 +65,9 @@ type Channel struct {
 	calls       map[uint64]pendingCall
 	lastCallID  uint64
 	// waiting holds encoded messages that no connection can take yet.
-	waiting      []message
-	waitingBytes int
+	waiting       []message
+	waitingBytes  int
+	waitingCharge ledger.Charge
 	// barrierCount is the number of draining connections that may hold undelivered one-way messages.
 	// Later one-way messages wait until it is 0, or they could overtake those.
 	barrierCount int
@@ -90,12 +93,23 @@ func NewChannel(address string, options ChannelOptions) *Channel {
 	}
 	options.DialTimeout = cmp.Or(options.DialTimeout, defaultDialTimeout)
 	options.MaxBacklogBytes = cmp.Or(options.MaxBacklogBytes, defaultClientBacklogBytes)
-	return &Channel{
+	c := &Channel{
 		address:     address,
 		options:     options,
 		connections: map[*clientConnection]struct{}{},
 		calls:       map[uint64]pendingCall{},
 	}
+	c.waitingCharge = c.newRequestCharge()
+	return c
+}
+
+func (c *Channel) newRequestCharge() ledger.Charge {
+	return ledger.Charge{Pool: c.options.RequestPool, Peer: c.options.RequestPeer}
+}
+
+func (c *Channel) setWaitingBytesLocked(sizeBytes int) {
+	c.waitingCharge.Add(sizeBytes - c.waitingBytes)
+	c.waitingBytes = sizeBytes
 }
 
 // Address returns the address that the channel dials.
@@ -268,7 +282,7 @@ func (c *Channel) addWaitingLocked(m *message, callback func([]byte, error)) err
 		return err
 	}
 	c.waiting = append(c.waiting, *m)
-	c.waitingBytes += m.size
+	c.setWaitingBytesLocked(c.waitingBytes + m.size)
 	if m.kind == kindRequest {
 		c.calls[m.callID] = pendingCall{callback: callback}
 	}
@@ -280,7 +294,8 @@ func (c *Channel) addWaitingLocked(m *message, callback func([]byte, error)) err
 func (c *Channel) dispatchWaitingLocked() failures {
 	var failed failures
 	waiting, outputToFlush := c.waiting, (*output)(nil)
-	c.waiting, c.waitingBytes = nil, 0
+	c.waiting = nil
+	c.setWaitingBytesLocked(0)
 	for index := range waiting {
 		m := &waiting[index]
 		call, isPending := c.calls[m.callID]

@@ -41,7 +41,7 @@ func newClientConnection(channel *Channel, conn net.Conn, limits preface) *clien
 	}
 	c := &clientConnection{
 		channel:              channel,
-		output:               newOutput(newSocket(conn, false), false, channel.options.RequestBudget),
+		output:               newOutput(newSocket(conn, false), false, channel.newRequestCharge()),
 		maxMessageBytes:      int(min(limits.maxMessageBytes, MaxMessageBytes)),
 		rotationRequestCount: maxRequests - maxRequests/10 - rand.N(maxRequests/5+1),
 		maxRequests:          maxRequests,
@@ -134,7 +134,7 @@ func (c *clientConnection) readResponses() {
 		joins.startJoin(fragments, func(payload []byte) { c.completeCall(h.callID, payload, nil) })
 		return nil
 	}
-	frames.fragments.charge.Budget = c.channel.options.ResponseBudget
+	frames.fragments.charge.Pool = c.channel.options.ResponsePool
 	err := c.output.socket.readLoop(func(data []byte, _ time.Time) error { return frames.decode(data) })
 	frames.release()
 	joins.waitUntilIdle()

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -48,7 +49,7 @@ func TestReaderThatWaitsForItsBacklogHoldsNoCork(t *testing.T) {
 			} else {
 				call.Reply(make(blob, 1<<20))
 			}
-		}, ServerOptions{MaxBacklogBytes: 64 << 20, Cork: &Cork{}})
+		}, ServerOptions{ResponsePool: ledger.NewPool(8 << 20), Cork: &Cork{}})
 		result := startCall(t, f.newChannel(ChannelOptions{}), blob{1})
 		call := <-calls
 		_, err := dialRaw(t, f.client, serverAddress).Write(bytes.Repeat(encodeFrame(kindRequest, 0, 1, nil), 100))

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"sync/atomic"
 
-	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/ledger"
 )
 
 // decoder turns a byte stream, split at arbitrary offsets, into messages. It does no I/O and keeps
@@ -33,7 +33,7 @@ type decoder struct {
 	remainingBytes int
 	payload        []byte
 	// frameCharge covers payload, if that takes several reads.
-	frameCharge      membudget.Charge
+	frameCharge      ledger.Charge
 	isFrameDiscarded bool
 
 	// The fragmented message in progress. Its kind is 0 if there is none.
@@ -109,7 +109,7 @@ func (d *decoder) consumePayload(data []byte) {
 		d.payload = d.retainPayload(d.frame, data)
 	case d.payload == nil && d.remainingBytes == 0:
 		d.payload = bytes.Clone(data)
-	case d.frameCharge.SizeBytes() == 0 && !d.frameCharge.TryAdd(len(data)+d.remainingBytes):
+	case d.frameCharge.Size() == 0 && !d.frameCharge.TryAdd(len(data)+d.remainingBytes):
 		d.isFrameDiscarded = true
 	default:
 		d.payload = appendBounded(d.payload, data, d.remainingBytes)
@@ -118,7 +118,7 @@ func (d *decoder) consumePayload(data []byte) {
 }
 
 func (d *decoder) publishHeldMessage() {
-	if d.frameCharge.SizeBytes()+d.fragments.charge.SizeBytes() == 0 {
+	if d.frameCharge.Size()+d.fragments.charge.Size() == 0 {
 		d.heldMessageID.Store(0)
 	} else if d.heldMessageID.Load() == 0 {
 		d.messageCount++

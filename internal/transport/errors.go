@@ -16,7 +16,7 @@ var (
 	ErrRefused = errors.New("port refuses connections")
 	// ErrTooLarge accompanies ErrNotSent when a message exceeds the server's size limit.
 	ErrTooLarge = errors.New("message too large")
-	// ErrDiscarded means that the server answered, but ChannelOptions.ResponseBudget did not cover the response.
+	// ErrDiscarded means that the server answered, but ChannelOptions.ResponsePool did not cover the response.
 	ErrDiscarded = errors.New("response discarded for lack of memory")
 
 	errClosed         = errors.New("closed locally")

@@ -5,14 +5,14 @@ import (
 	"slices"
 )
 
-// An evictor runs while its budget refuses other transfers, at most once per
-// membudget.EvictionInterval. It closes the connections that still hold what they held at its
+// An evictor runs while its pool refuses other transfers, at most once per
+// ledger.EvictionInterval. It closes the heavy connections that still hold what they held at its
 // previous run.
 
 func (s *Server) evictSlowSenders() {
 	s.evictConnections(func(c *serverConnection) bool {
 		messageID := c.decoder.heldMessageID.Load()
-		return c.markedMessageID.Swap(messageID) == messageID && messageID != 0
+		return c.markedMessageID.Swap(messageID) == messageID && messageID != 0 && s.options.RequestPool.IsHeavy(&s.incomplete, nil)
 	})
 }
 
@@ -32,11 +32,15 @@ func (s *Server) evictConnections(isSlow func(*serverConnection) bool) {
 }
 
 // markBacklog records the end of the backlog, and reports whether data before the previous mark is
-// still unwritten.
+// still unwritten and the connection is heavy.
 func (o *output) markBacklog() (isOverdue bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	isOverdue = o.writtenBytes < o.markedBytes
 	o.markedBytes = o.writtenBytes + o.backlogBytes.Load()
-	return isOverdue
+	tenant := o.charge.Tenant
+	if len(o.bulk) > 0 {
+		tenant = o.bulk[len(o.bulk)-1].tenant
+	}
+	return isOverdue && o.charge.Pool.IsHeavy(tenant, o.charge.Peer)
 }

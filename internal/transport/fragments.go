@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"sync"
 
-	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/ledger"
 )
 
 // fragmentBuffer collects a fragmented message in pooled chunks. Its memory follows the bytes
 // received, and the message is copied once, into a slice of its exact size.
 type fragmentBuffer struct {
-	charge membudget.Charge
+	charge ledger.Charge
 	chunks []*frameBuffer
 	// sizeBytes also counts the bytes of a discarded message.
 	sizeBytes   int
@@ -49,7 +49,7 @@ func (f *fragmentBuffer) takeMessage() (payload []byte, isDiscarded bool) {
 // moveMessage returns a buffer with the message and its charge, and empties f.
 func (f *fragmentBuffer) moveMessage() *fragmentBuffer {
 	moved := *f
-	*f = fragmentBuffer{charge: membudget.Charge{Budget: moved.charge.Budget}}
+	*f = fragmentBuffer{charge: ledger.Charge{Pool: moved.charge.Pool, Tenant: moved.charge.Tenant}}
 	return &moved
 }
 

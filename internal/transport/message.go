@@ -1,6 +1,10 @@
 package transport
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/kiwave/kvgate/internal/ledger"
+)
 
 // message is an outgoing message. Its payload is in body until it is encoded.
 type message struct {
@@ -8,6 +12,8 @@ type message struct {
 	size    int
 	body    Marshaler
 	encoded []byte
+	// tenant is set on a response whose size the handler has reserved.
+	tenant *ledger.Account
 }
 
 // newMessage encodes a message that needs several frames at once, so that no lock is held meanwhile.

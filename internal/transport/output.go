@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/ledger"
 )
 
 const (
@@ -39,7 +39,7 @@ type output struct {
 	mutex          sync.Mutex
 	backlogChanged sync.Cond
 	queue          []*frameBuffer
-	bulk           []message
+	bulk           []bulkMessage
 	// bulkOffset is how much of bulk[0] has moved to queue.
 	bulkOffset      int
 	bulkOneWayCount int
@@ -47,8 +47,9 @@ type output struct {
 	lastWriteAt     time.Duration
 	stallTimer      *time.Timer
 	progressed      bool
-	// charge is backlogBytes plus bulkOffset: a bulk message stays in memory until its last fragment.
-	charge                    membudget.Charge
+	// charge is backlogBytes plus bulkOffset, because a bulk message stays in memory until its last
+	// fragment, less the messages that have a charge of their own.
+	charge                    ledger.Charge
 	writtenBytes, markedBytes int64
 	// closeCause is non-nil once the connection is closed.
 	closeCause error
@@ -57,15 +58,22 @@ type output struct {
 	round []*frameBuffer
 }
 
-func newOutput(socket *socket, detectStalls bool, budget *membudget.Budget) *output {
-	o := &output{socket: socket, detectStalls: detectStalls, createdAt: time.Now(), lastWriteAt: -inlineWriteGap}
-	o.backlogChanged.L, o.charge.Budget = &o.mutex, budget
+// A bulkMessage has a charge if it has a tenant, since one connection can carry the responses of many.
+type bulkMessage struct {
+	message
+	charge ledger.Charge
+}
+
+// newOutput takes the pool and the peer of its backlog from the empty charge.
+func newOutput(socket *socket, detectStalls bool, charge ledger.Charge) *output {
+	o := &output{socket: socket, detectStalls: detectStalls, createdAt: time.Now(), lastWriteAt: -inlineWriteGap, charge: charge}
+	o.backlogChanged.L = &o.mutex
 	return o
 }
 
-func (o *output) addBacklogLocked(deltaBytes int) int64 {
+func (o *output) addBacklogLocked(deltaBytes int) {
 	o.charge.Add(deltaBytes)
-	return o.backlogBytes.Add(int64(deltaBytes))
+	o.backlogBytes.Add(int64(deltaBytes))
 }
 
 // enqueuePreface must precede every other use of the output. Nothing is written until resumeWriting.
@@ -107,7 +115,15 @@ func (o *output) enqueue(m *message) error {
 	if err != nil {
 		return err
 	}
-	backlogBytes := o.addBacklogLocked(headerBytes + m.size)
+	chargedBytes := headerBytes + m.size
+	if m.tenant != nil && m.size > maxFramePayloadBytes {
+		chargedBytes = headerBytes
+	} else if m.tenant != nil && o.charge.Size() > largeBufferBytes {
+		// Small responses share buffers, so a backlog of them counts for the tenant that last added to it.
+		o.charge.SetTenant(m.tenant)
+	}
+	o.charge.Add(chargedBytes)
+	backlogBytes := o.backlogBytes.Add(int64(headerBytes + m.size))
 	if o.detectStalls && backlogBytes > stallBacklogBytes && o.stallTimer == nil {
 		o.progressed = false
 		o.stallTimer = time.AfterFunc(stallTimeout, o.checkStall)
@@ -125,7 +141,12 @@ func (o *output) appendBulkLocked(m *message) error {
 	if err := m.encode(); err != nil {
 		return err
 	}
-	o.bulk = append(o.bulk, *m)
+	queued := bulkMessage{message: *m}
+	if m.tenant != nil {
+		queued.charge = ledger.Charge{Pool: o.charge.Pool, Tenant: m.tenant, Peer: o.charge.Peer}
+		queued.charge.Add(m.size)
+	}
+	o.bulk = append(o.bulk, queued)
 	if m.kind == kindOneWay {
 		o.bulkOneWayCount++
 	}
@@ -227,6 +248,9 @@ func (o *output) continueWritingLocked() bool {
 
 // moveBulkFrameLocked moves the next frame of bulk[0] to queue and returns the frame's size.
 func (o *output) moveBulkFrameLocked() int {
+	if o.bulkOffset == 0 && o.bulk[0].tenant != nil {
+		o.promoteLightestTenantLocked()
+	}
 	source := &o.bulk[0]
 	end := min(o.bulkOffset+maxFramePayloadBytes, source.size)
 	frame := message{header: source.header, size: end - o.bulkOffset, encoded: source.encoded[o.bulkOffset:end]}
@@ -243,13 +267,28 @@ func (o *output) moveBulkFrameLocked() int {
 	}
 	o.charge.Add(frame.size)
 	if o.bulkOffset = end; end == source.size {
-		o.charge.Add(-source.size)
+		o.charge.Add(source.charge.Size() - source.size)
+		source.charge.Release()
 		if source.kind == kindOneWay {
 			o.bulkOneWayCount--
 		}
-		o.bulk[0], o.bulk, o.bulkOffset = message{}, o.bulk[1:], 0
+		o.bulk[0], o.bulk, o.bulkOffset = bulkMessage{}, o.bulk[1:], 0
 	}
 	return headerBytes + frame.size
+}
+
+// promoteLightestTenantLocked moves the oldest response of the tenant that holds the least to the front of
+// bulk, so that it does not wait for another tenant's backlog.
+func (o *output) promoteLightestTenantLocked() {
+	lightest := 0
+	for index := range o.bulk {
+		if tenant, lightestTenant := o.bulk[index].tenant, o.bulk[lightest].tenant; tenant != lightestTenant && tenant.Used() < lightestTenant.Used() {
+			lightest = index
+		}
+	}
+	promoted := o.bulk[lightest]
+	copy(o.bulk[1:], o.bulk[:lightest])
+	o.bulk[0] = promoted
 }
 
 func (o *output) finishWrite(buffer *frameBuffer, err error) {
@@ -287,14 +326,25 @@ func (o *output) checkStall() {
 	}
 }
 
-// waitForBacklog blocks the connection's reader while the backlog exceeds limitBytes.
-func (o *output) waitForBacklog(limitBytes int) error {
+// waitForBacklog blocks a server connection's reader while a backlog that no handler has reserved makes
+// the connection heavy.
+func (o *output) waitForBacklog() error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	for o.closeCause == nil && o.backlogBytes.Load() > int64(limitBytes) {
+	for o.closeCause == nil && o.charge.Size() > ledger.MaxSmallBytes && o.charge.Pool.IsHeavy(o.charge.Tenant, o.charge.Peer) {
 		o.backlogChanged.Wait()
 	}
 	return o.closeCause
+}
+
+// isBacklogFull reports whether the backlog that no handler has reserved is the size of the whole pool.
+func (o *output) isBacklogFull() bool {
+	if o.backlogBytes.Load() <= ledger.MaxSmallBytes {
+		return false
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.closeCause == nil && int64(o.charge.Size()) >= o.charge.Pool.Limit()
 }
 
 // close closes the socket, which ends the connection's reader, and returns the first cause given.
@@ -331,7 +381,10 @@ func (o *output) discardBacklog(unsentCallIDs map[uint64]bool) {
 			unsentCallIDs[m.callID] = true
 		}
 	}
+	for index := range o.bulk {
+		o.bulk[index].charge.Release()
+	}
 	o.queue, o.bulk = nil, nil
 	o.charge.Release()
-	o.charge.Budget = nil // A write in progress must not change the charge again.
+	o.charge.Pool = nil // A write in progress must not change the charge again.
 }

@@ -12,13 +12,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/ledger"
 )
 
 const (
-	defaultServerBacklogBytes = 512 << 20
-	minAcceptBackoff          = 5 * time.Millisecond
-	maxAcceptBackoff          = 250 * time.Millisecond
+	minAcceptBackoff = 5 * time.Millisecond
+	maxAcceptBackoff = 250 * time.Millisecond
 )
 
 // Handler receives each call on its connection's reader goroutine, and must not block. It may reply
@@ -37,16 +36,15 @@ type ServerOptions struct {
 	MaxRequests int
 	// MaxMessageBytes limits a request. The default and the maximum are the constant MaxMessageBytes.
 	MaxMessageBytes int
-	// MaxBacklogBytes is the amount of unwritten data on one connection at which further responses are
-	// dropped. The server stops reading that connection at a sixteenth of it. The default is 512 MiB.
-	MaxBacklogBytes int
 	// MaxConnections is the count at which further connections are closed before the preface, so
 	// that their calls fail with ErrNotSent. 0 means no limit.
 	MaxConnections int
-	// RequestBudget is charged for incomplete requests (see Call.IsDiscarded), and ResponseBudget for
-	// unwritten responses. While one of them refuses transfers, the peers that hold it for more than
-	// membudget.EvictionInterval are disconnected. nil means no limit.
-	RequestBudget, ResponseBudget *membudget.Budget
+	// RequestPool is charged for incomplete requests (see Call.IsDiscarded); nil means no limit.
+	// ResponsePool is charged for unwritten responses, and defaults to one of a storage node's size. The
+	// server stops reading a connection whose backlog makes it heavy, and drops further responses once that
+	// backlog is the size of the pool. While a pool refuses transfers, the heavy peers that hold it for more
+	// than ledger.EvictionInterval are disconnected.
+	RequestPool, ResponsePool *ledger.Pool
 	// Cork, if set, is shared with the channels on which the handler sends, and whose callbacks reply.
 	Cork *Cork
 	// Logger receives the reasons of abnormal disconnections. nil discards them.
@@ -60,6 +58,8 @@ type Server struct {
 	// stopping is closed when the server stops accepting, and stopped once it also has no connection.
 	stopping chan struct{}
 	stopped  chan struct{}
+	// incomplete stands for the tenants of all incomplete requests, which are not known yet.
+	incomplete ledger.Account
 
 	mutex       sync.Mutex
 	isStopping  bool
@@ -70,7 +70,7 @@ type Server struct {
 // NewServer returns a server that has no listener yet.
 func NewServer(handler Handler, options ServerOptions) *Server {
 	options.MaxMessageBytes = min(cmp.Or(options.MaxMessageBytes, MaxMessageBytes), MaxMessageBytes)
-	options.MaxBacklogBytes = cmp.Or(options.MaxBacklogBytes, defaultServerBacklogBytes)
+	options.ResponsePool = cmp.Or(options.ResponsePool, ledger.NewPool(ledger.StorageLimits.ResponseBytes))
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{
 		handler:     handler,
@@ -79,8 +79,8 @@ func NewServer(handler Handler, options ServerOptions) *Server {
 		stopped:     make(chan struct{}),
 		connections: map[*serverConnection]struct{}{},
 	}
-	options.RequestBudget.AddEvictor(s.evictSlowSenders)
-	options.ResponseBudget.AddEvictor(s.evictSlowReaders)
+	options.RequestPool.AddEvictor(s.evictSlowSenders)
+	options.ResponsePool.AddEvictor(s.evictSlowReaders)
 	return s
 }
 

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -21,8 +22,10 @@ const prefaceTimeout = 10 * time.Second
 type serverConnection struct {
 	server *Server
 	output *output
-	ctx    context.Context
-	cancel context.CancelFunc
+	// responses is the peer of the connection's charges to the response pool.
+	responses ledger.Account
+	ctx       context.Context
+	cancel    context.CancelFunc
 	// pollCtx ends when long polls should reply; see Call.Draining.
 	pollCtx      context.Context
 	releasePolls context.CancelFunc
@@ -46,10 +49,12 @@ type serverConnection struct {
 }
 
 func newServerConnection(server *Server, conn net.Conn) *serverConnection {
-	c := &serverConnection{server: server, output: newOutput(newSocket(conn, true), true, server.options.ResponseBudget)}
+	c := &serverConnection{server: server}
+	c.output = newOutput(newSocket(conn, true), true, ledger.Charge{Pool: server.options.ResponsePool, Peer: &c.responses})
 	c.output.cork, c.decoder.cork.cork = server.options.Cork, server.options.Cork
 	c.decoder.maxMessageBytes = server.options.MaxMessageBytes
-	c.decoder.frameCharge.Budget, c.decoder.fragments.charge.Budget = server.options.RequestBudget, server.options.RequestBudget
+	c.decoder.frameCharge = ledger.Charge{Pool: server.options.RequestPool, Tenant: &server.incomplete}
+	c.decoder.fragments.charge = c.decoder.frameCharge
 	c.decoder.retainPayload = c.copyPayload
 	c.decoder.deliver = func(h header, payload []byte) error {
 		call := &Call{Payload: payload, Arena: c.payloadArena}
@@ -143,9 +148,9 @@ func (c *serverConnection) acceptCall(h header, call *Call) (bool, error) {
 	case h.kind != kindRequest && h.kind != kindOneWay:
 		return false, newMalformedError("kind=%d is not valid from a client", h.kind)
 	}
-	if limitBytes := c.server.options.MaxBacklogBytes / 16; c.output.backlogBytes.Load() > int64(limitBytes) {
+	if c.output.backlogBytes.Load() > ledger.MaxSmallBytes {
 		c.decoder.cork.release()
-		if err := c.output.waitForBacklog(limitBytes); err != nil {
+		if err := c.output.waitForBacklog(); err != nil {
 			return false, err
 		}
 	}

@@ -3,74 +3,64 @@ package gateway
 import (
 	"time"
 
-	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
-	// maxNodeBacklogBytes bounds the unwritten requests to one storage node, which outlive their
-	// executions when the node is paused.
-	maxNodeBacklogBytes = 16 << 20
-	// A call takes callOverheadBytes besides its payload. That is charged for long batches only, so
-	// that admission, which sheds whole actions, is what limits ordinary ones.
-	callOverheadBytes         = 400
-	unchargedCallCount        = 1000
-	minCallBytes              = 8
+	// A decoded call takes callOverheadBytes besides its payload, which has at least minCallBytes.
+	callOverheadBytes = 400
+	minCallBytes      = 8
+	// maxUnreservedPayloadBytes is the longest payload that is decoded without a charge.
 	maxUnreservedPayloadBytes = 64 << 10
 )
 
-// resources is what an execution holds besides its admission ticket.
+// resources is what an execution holds in the ledger and in memory.
 type resources struct {
-	// tenantLimit is nil for a tenant without limits.
-	tenantLimit *tenantLimit
-	// requestCharge has no budget if the caller of Execute accounts for the request.
-	requestCharge membudget.Charge
+	tenant      *ledger.Tenant
+	reservation ledger.Reservation
+	// isRequestCharged means that the caller of Execute accounts for the request's bytes.
+	isRequestCharged bool
 	// resultCharge covers the storage responses that the results alias. Its owner releases it once
 	// the response has been passed on.
-	resultCharge *membudget.Charge
+	resultCharge *ledger.Charge
 	// arena holds the request, the tasks and those responses, and has the owner of resultCharge. It is nil
 	// for a caller of Execute, who keeps the results.
 	arena *wire.Arena
 }
 
-// acquireResources returns a refusal, or nil if the caller must call releaseResources.
-func (g *Gateway) acquireResources(now time.Time, e *execution, limit *tenantLimit) *wire.Result {
-	if !e.resources.requestCharge.TryAdd(e.ticket.Bytes + max(e.ticket.Calls-unchargedCallCount, 0)*callOverheadBytes) {
-		return g.refuseForMemory(e.request.Tenant, "requests", e.ticket.Calls)
+// reserveRequest returns a refusal, or nil if the caller must end e.resources.reservation.
+func (e *execution) reserveRequest(now time.Time, callCount, sizeBytes int) *wire.Result {
+	refusal := e.gateway.ledger.Reserve(now, ledger.Request{
+		Tenant: e.resources.tenant, Calls: callCount, IsInProgress: e.request.ActionInProgress, IsCharged: e.resources.isRequestCharged,
+		// The limit on calls bounds the overhead of short batches.
+		Bytes: sizeBytes + max(callCount*callOverheadBytes-ledger.MaxSmallBytes, 0),
+	}, &e.resources.reservation)
+	if refusal == nil {
+		return nil
 	}
-	if limit != nil {
-		if refusal := limit.acquire(now, &e.ticket); refusal != nil {
-			e.resources.requestCharge.Release()
-			e.countRefusals(causeTenantLimit, e.ticket.Calls)
-			return refusal
-		}
-	}
-	e.resources.tenantLimit = limit
-	return nil
+	return e.gateway.refuseAtLimit(e.request.Tenant, refusal, callCount)
 }
 
-func (e *execution) releaseResources(isServed bool) {
-	e.resources.requestCharge.Release()
-	if limit := e.resources.tenantLimit; limit != nil {
-		limit.release(&e.ticket, isServed)
-	}
+func (g *Gateway) refuseAtLimit(tenant string, refusal *ledger.Refusal, callCount int) *wire.Result {
+	g.countRefusals(tenant, refusal.Cause, callCount)
+	return convertRefusal(refusal)
+}
+
+func convertRefusal(refusal *ledger.Refusal) *wire.Result {
+	return wire.NewRefusal(wire.CodeOverloaded, min(refusal.RetryAfter, wire.MaxTimeout), refusal.Message)
 }
 
 func (g *Gateway) refuseForMemory(tenant, transferKind string, callCount int) *wire.Result {
 	g.countRefusals(tenant, causeMemory, callCount)
-	return wire.NewRefusal(wire.CodeOverloaded, unavailableRetryAfter, "the gateway's memory for "+transferKind+" is in use")
+	return wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, "the gateway's memory for "+transferKind+" is in use")
 }
 
 // reserveDecoding charges the worst case of decoding a long payload, which every connection could
-// otherwise do at once. It refuses a call that it cannot charge, that was not kept in memory, or whose
-// response would only join the backlog of a client that does not read. The call count is unknown then,
-// and is taken as 1.
-func (g *Gateway) reserveDecoding(call *transport.Call, charge *membudget.Charge) *wire.Result {
-	if call.IsBacklogged() && g.config.ResponseBudget.IsExceeded() {
-		g.config.ResponseBudget.RecordRefusal()
-		return g.refuseForMemory("", "responses", 1)
-	}
+// otherwise do at once. It refuses a call that it cannot charge or that was not kept in memory. The call
+// count is unknown then, and is taken as 1.
+func (g *Gateway) reserveDecoding(call *transport.Call, charge *ledger.Charge) *wire.Result {
 	maxCallCount := min(len(call.Payload)/minCallBytes, wire.MaxBatchOperations)
 	if call.IsDiscarded || len(call.Payload) > maxUnreservedPayloadBytes && !charge.TryAdd(len(call.Payload)+maxCallCount*callOverheadBytes) {
 		return g.refuseForMemory("", "requests", 1)
