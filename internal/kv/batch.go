@@ -32,6 +32,8 @@ type Batch struct {
 	redisWorkBytes int
 	// discard is nil unless the batch discards an unfinished restore.
 	discard *discard
+	// hasMigratedRecords is set if the batch ends the migration of the shard's records.
+	hasMigratedRecords bool
 }
 
 // NewBatch returns an empty batch. A shard has at most one batch at a time.
@@ -100,6 +102,11 @@ func (b *Batch) advanceTime(timeMs uint64) {
 func (b *Batch) applyCommand(command *wire.Command, needResults bool) (results [][]*wire.Result, err error) {
 	if err := b.adoptEntryVersion(command); err != nil {
 		return nil, err
+	}
+	if command.MigrateRecords {
+		if err := b.migrateRecords(); err != nil {
+			return nil, err
+		}
 	}
 	if needResults {
 		results = make([][]*wire.Result, len(command.Requests))
@@ -198,6 +205,11 @@ func (b *Batch) writeTo(batch *pebble.Batch) error {
 	if err := b.writeRecordExpiry(batch); err != nil {
 		return err
 	}
+	if b.hasMigratedRecords {
+		if err := b.requestPurge(batch, opaqueRecordSegment); err != nil {
+			return err
+		}
+	}
 	if err := b.writeChildStates(batch); err != nil {
 		return err
 	}
@@ -259,7 +271,15 @@ func (b *Batch) writeRecordExpiry(batch *pebble.Batch) error {
 			}
 		}
 	}
-	return b.shard.store.deleteSegments(batch, b.state.Shard.HashRange, func(current segment) bool {
+	var expired []segment
+	err := b.shard.store.deleteSegments(batch, b.state.Shard.HashRange, func(current segment) bool {
+		if current.isExpired(watermarkMs) {
+			expired = append(expired, current)
+		}
 		return current.isExpired(watermarkMs)
 	})
+	if err != nil {
+		return err
+	}
+	return b.requestPurge(batch, expired...)
 }

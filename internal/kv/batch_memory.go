@@ -50,6 +50,16 @@ func (t recordTree) getRecord(key []byte) (encoded []byte, found bool) {
 	return encoded, found
 }
 
+// seekKey returns the least key at or above lower, or nil.
+func (t recordTree) seekKey(lower []byte) []byte {
+	if t.BTreeMap != nil {
+		for key := range t.Ascend(btreemap.GE(lower), btreemap.Max[[]byte]()) {
+			return key
+		}
+	}
+	return nil
+}
+
 func (t recordTree) listRecords() iter.Seq2[[]byte, []byte] {
 	if t.BTreeMap == nil {
 		return func(func(key, encoded []byte) bool) {}

@@ -28,10 +28,11 @@ func (b *Batch) adoptEntryVersion(command *wire.Command) error {
 	if err := command.CheckDecodable(); err != nil {
 		return fmt.Errorf("decode command: %w", err)
 	}
-	if command.EntryVersion > max(b.state.EntryVersion, wire.EntryVersion1) {
-		b.state.EntryVersion = command.EntryVersion
+	if command.EntryVersion <= max(b.state.EntryVersion, wire.EntryVersion1) {
+		return nil
 	}
-	return nil
+	b.state.EntryVersion = command.EntryVersion
+	return b.startRecordMigration()
 }
 
 // checkRejectedProgram returns an error if operation, which failed as an invalid argument, is a Redis

@@ -15,10 +15,12 @@ const (
 	tableFormat        byte = 0x01
 	tableShardState    byte = 0x02
 	tableTombstone     byte = 0x03
+	tablePurges        byte = 0x04
 	tableRows          byte = 0x10
 	tableNativeRecords byte = 0x20
 	tableTimedRecords  byte = 0x21
 	tableOpaqueRecords byte = 0x22
+	tableOpaqueResults byte = 0x23
 )
 
 const (
@@ -38,13 +40,16 @@ type segment struct {
 	hour uint32
 }
 
-var rowSegment = segment{table: tableRows}
+var (
+	rowSegment          = segment{table: tableRows}
+	opaqueRecordSegment = segment{table: tableOpaqueRecords}
+)
 
 func (s segment) isHourly() bool {
-	return s.table == tableNativeRecords || s.table == tableTimedRecords
+	return s.table == tableNativeRecords || s.table == tableTimedRecords || s.table == tableOpaqueResults
 }
 
-// isExpired reports whether every request ID of the segment was created before watermarkMs.
+// isExpired reports whether the segment is an hour that ends at or before watermarkMs.
 func (s segment) isExpired(watermarkMs uint64) bool {
 	return s.isHourly() && s.getEndMs() <= watermarkMs
 }
@@ -118,10 +123,16 @@ func (p partition) encodeRowKey(sortKey []byte) []byte {
 type requestID struct {
 	wire.RequestIDInfo
 	raw []byte
+	// ignoresCase is set if the ID also names the records of its other spellings.
+	ignoresCase bool
 }
 
-func parseRequestID(raw []byte) requestID {
-	return requestID{RequestIDInfo: wire.ParseRequestID(raw), raw: raw}
+func parseRequestID(raw []byte, entryVersion uint32) requestID {
+	if entryVersion < wire.EntryVersion2 {
+		return requestID{RequestIDInfo: wire.ParseVersion1RequestID(raw), raw: raw}
+	}
+	info := wire.ParseRequestID(raw)
+	return requestID{RequestIDInfo: info, raw: raw, ignoresCase: info.Kind == wire.RequestIDTimed}
 }
 
 func (id requestID) getSegment() segment {
@@ -131,7 +142,7 @@ func (id requestID) getSegment() segment {
 	case wire.RequestIDTimed:
 		return segment{table: tableTimedRecords, hour: uint32(id.TimeMs / hourMs)}
 	default:
-		return segment{table: tableOpaqueRecords}
+		return opaqueRecordSegment
 	}
 }
 
@@ -166,7 +177,7 @@ type dataKey struct {
 }
 
 func decodeDataKey(key []byte) (dataKey, error) {
-	if len(key) == 0 || key[0] != tableRows && (key[0] < tableNativeRecords || key[0] > tableOpaqueRecords) {
+	if len(key) == 0 || key[0] != tableRows && (key[0] < tableNativeRecords || key[0] > tableOpaqueResults) {
 		return dataKey{}, fmt.Errorf("key=%x is not in a data table", key)
 	}
 	decoded, rest := dataKey{segment: segment{table: key[0]}}, key[1:]

@@ -2,8 +2,7 @@ package kv
 
 import (
 	"bytes"
-
-	"github.com/cockroachdb/pebble/v2"
+	"slices"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -18,7 +17,7 @@ func (v *view) executeLookup(target partition, step readStep) error {
 
 func (v *view) lookUpOutcome(target partition, step readStep) (*wire.Result, error) {
 	operation, shardRange := step.call.Operation, step.state.Shard.HashRange
-	id := parseRequestID(operation.RequestId)
+	id := parseRequestID(operation.RequestId, step.state.EntryVersion)
 	searchRange := operation.GetOptions().GetHashRange()
 	isSearch := searchRange != nil && len(target.key) == 0
 	if isSearch {
@@ -30,24 +29,25 @@ func (v *view) lookUpOutcome(target partition, step readStep) (*wire.Result, err
 	if _, err := v.openIterator(); err != nil {
 		return nil, err
 	}
-	if failure := checkExpiry(id, max(step.state.RequestWatermarkMs, step.call.Shard.deletionWatermarkMs.Load())); failure != nil {
+	watermarkMs := max(step.state.RequestWatermarkMs, step.call.Shard.deletionWatermarkMs.Load())
+	if failure := checkExpiry(id, watermarkMs); failure != nil {
 		return failure, nil
 	}
 	if isSearch {
-		search := recordSearch{id: id, namespaceID: target.namespaceID, searchRange: searchRange, shardRange: shardRange}
-		if err := search.run(v); err != nil {
+		matches, err := v.findPartitions(id, target.namespaceID, searchRange, shardRange)
+		if err != nil {
 			return nil, err
 		}
-		switch len(search.matches) {
+		switch len(matches) {
 		case 0:
 			return newOutcomeResult(nil), nil
 		case 1:
-			target = search.matches[0]
+			target = matches[0]
 		default:
 			return wire.NewFailure(wire.CodeInvalidArgument, "request_id=%q matches several partitions; set partition_key", id.raw), nil
 		}
 	}
-	stored, err := v.getRecord(id.appendRecordKey(nil, target, shardRange))
+	stored, err := v.findRecord(id, id.appendRecordKey(nil, target, shardRange), 0, watermarkMs)
 	return newOutcomeResult(stored), err
 }
 
@@ -60,65 +60,22 @@ func checkExpiry(id requestID, watermarkMs uint64) *wire.Result {
 		id.raw, formatTime(id.TimeMs), formatTime(watermarkMs))
 }
 
-// A recordSearch finds the partitions in searchRange that have a record of id. It stops at two.
-type recordSearch struct {
-	id          requestID
-	namespaceID uint32
-	searchRange *wire.HashRange
-	shardRange  *wire.HashRange
-	matches     []partition
-}
-
-func (s *recordSearch) run(v *view) error {
-	for key := range v.pendingRecords.listRecords() {
-		if err := s.considerKey(key); err != nil {
-			return err
+// findPartitions returns the partitions in searchRange that have a record of id. It stops at two.
+func (v *view) findPartitions(id requestID, namespaceID uint32, searchRange, shardRange *wire.HashRange) (matches []partition, err error) {
+	first, last := searchRange.First, searchRange.Last
+	if id.Kind == wire.RequestIDNative {
+		first, last = max(first, id.Hash), min(last, id.Hash)
+	}
+	if first > last {
+		return nil, nil
+	}
+	search := recordSearch{id: id, namespaceID: namespaceID, first: id.getPosition(first, shardRange), last: last}
+	err = search.run(v, func(_ []byte, decoded dataKey) bool {
+		isKnown := slices.ContainsFunc(matches, func(match partition) bool { return bytes.Equal(match.key, decoded.suffix) })
+		if !isKnown && searchRange.Contains(wire.PartitionHash(decoded.suffix)) {
+			matches = append(matches, newPartition(namespaceID, bytes.Clone(decoded.suffix)))
 		}
-	}
-	first, last := s.searchRange.First, s.searchRange.Last
-	if s.id.Kind == wire.RequestIDNative {
-		first, last = max(first, s.id.Hash), min(last, s.id.Hash)
-	}
-	if first > last || v.hidesStoredRecords {
-		return nil
-	}
-	first = s.id.getPosition(first, s.shardRange)
-	iterator := v.cursor.iterator
-	iterator.SetBounds(s.id.getSegment().getBounds(&wire.HashRange{First: first, Last: last}))
-	defer iterator.SetBounds(nil, nil)
-	return s.searchPositions(iterator, first, last)
-}
-
-// searchPositions seeks at most once per non-empty bucket, and once for a native ID.
-func (s *recordSearch) searchPositions(iterator *pebble.Iterator, position, last uint64) error {
-	var prefix []byte
-	for {
-		prefix = s.id.appendRecordPrefix(prefix[:0], position, s.namespaceID)
-		isValid := iterator.SeekGE(prefix)
-		for ; isValid && len(s.matches) < 2 && bytes.HasPrefix(iterator.Key(), prefix); isValid = iterator.Next() {
-			if err := s.considerKey(iterator.Key()); err != nil {
-				return err
-			}
-		}
-		if !isValid || len(s.matches) >= 2 || position|bucketMask >= last {
-			return iterator.Error()
-		}
-		next, err := decodeDataKey(iterator.Key())
-		if err != nil {
-			return markCorruption(err)
-		}
-		position = max(next.position, (position|bucketMask)+1)
-	}
-}
-
-func (s *recordSearch) considerKey(key []byte) error {
-	decoded, err := decodeDataKey(key)
-	if err != nil {
-		return markCorruption(err)
-	}
-	hash := wire.PartitionHash(decoded.suffix)
-	if decoded.namespaceID == s.namespaceID && bytes.Equal(decoded.name, s.id.raw) && s.searchRange.Contains(hash) {
-		s.matches = append(s.matches, partition{hash: hash, namespaceID: s.namespaceID, key: bytes.Clone(decoded.suffix)})
-	}
-	return nil
+		return len(matches) < 2
+	})
+	return matches, err
 }

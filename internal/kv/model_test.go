@@ -25,6 +25,7 @@ type modelRecord struct {
 	// operation is nil for a fence.
 	operation *wire.Operation
 	result    *wire.Result
+	timeMs    uint64
 }
 
 // A model is the specification of a shard, on maps. Its failures have no message.
@@ -33,6 +34,7 @@ type model struct {
 	rows                map[modelKey]modelRow
 	records             map[modelKey]modelRecord
 	lastVersion, timeMs uint64
+	entryVersion        uint32
 }
 
 func newModel(hashRange *wire.HashRange) *model {
@@ -41,6 +43,17 @@ func newModel(hashRange *wire.HashRange) *model {
 
 func (m *model) advanceTime(timeMs uint64) {
 	m.timeMs = max(m.timeMs, timeMs)
+	for key, stored := range m.records {
+		isOpaque := wire.ParseRequestID([]byte(key.name)).Kind == wire.RequestIDOpaque
+		if m.entryVersion == 0 || !isOpaque || stored.result == nil || stored.timeMs/hourMs+24 >= m.timeMs/hourMs {
+			continue
+		}
+		hasValue := func(result *wire.Result) bool { return len(result.Value) > 0 }
+		if hasValue(stored.result) || slices.ContainsFunc(stored.result.GetDetail().GetResults(), hasValue) {
+			stored.result = &wire.Result{Code: wire.CodeResultExpired}
+			m.records[key] = stored
+		}
+	}
 	maps.DeleteFunc(m.rows, func(_ modelKey, stored modelRow) bool {
 		return stored.expiresAtMs != 0 && stored.expiresAtMs <= m.timeMs
 	})
@@ -74,6 +87,11 @@ func (m *model) executeWithRequestID(key modelKey, operation *wire.Operation) *w
 		}
 	}
 	recordKey := modelKey{key.namespaceID, key.partition, string(operation.RequestId)}
+	if m.entryVersion != 0 && wire.ParseRequestID(operation.RequestId).Kind == wire.RequestIDTimed {
+		recordKey.name = strings.ToLower(recordKey.name)
+	}
+	operation = operation.CloneVT()
+	operation.RequestId = nil
 	stored, found := m.records[recordKey]
 	switch {
 	case operation.Type == wire.OpResolve:
@@ -82,7 +100,7 @@ func (m *model) executeWithRequestID(key modelKey, operation *wire.Operation) *w
 	case operation.Type == wire.OpLookup:
 		return m.lookUpOutcome(recordKey)
 	case !found:
-		m.records[recordKey] = modelRecord{operation, m.mutateRows(key, operation)}
+		m.records[recordKey] = modelRecord{operation, m.mutateRows(key, operation), m.timeMs}
 		return m.records[recordKey].result
 	case stored.operation == nil:
 		return &wire.Result{Code: wire.CodeRequestFenced}
@@ -102,7 +120,7 @@ func (m *model) lookUpOutcome(key modelKey) *wire.Result {
 			return &wire.Result{Code: wire.CodeInvalidArgument}
 		}
 		outcome = &wire.RequestOutcome{
-			Final: true, Applied: stored.result != nil && stored.result.Code == wire.CodeOK,
+			Final: true, Applied: stored.result != nil && (stored.result.Code == wire.CodeOK || stored.result.Code == wire.CodeResultExpired),
 			Result: stored.result, OperationType: stored.operation.GetType(),
 		}
 	}

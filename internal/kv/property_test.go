@@ -3,6 +3,7 @@ package kv
 import (
 	"flag"
 	"math"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -26,6 +27,7 @@ func TestShardMatchesModel(t *testing.T) {
 			follower: newEmptyFixture(t).withShard(1, hashRange.First, hashRange.Last),
 			model:    newModel(hashRange),
 		}
+		state.model.entryVersion = drawFrom[uint32](t, "entry_version", wire.EntryVersion2, wire.EntryVersion2, 0)
 		t.Repeat(map[string]func(*rapid.T){
 			"apply":        state.applyBatch,
 			"apply again":  state.applyBatch,
@@ -85,7 +87,8 @@ func (s *propertyState) drawMutation(t *rapid.T) *wire.Operation {
 
 func (s *propertyState) drawRequestID(t *rapid.T, partitionKey string) string {
 	timeMs := s.leader.timeMs + drawFrom[uint64](t, "id_hours", 30, 30, 32, 33, 7, 6, 5)*hourMs - 30*hourMs
-	return drawFrom(t, "request_id", "", newNativeID(timeMs, partitionKey), newTimedID(timeMs, 1), "opaque", "opaque-2")
+	return drawFrom(t, "request_id", "", newNativeID(timeMs, partitionKey), newTimedID(timeMs, 0xab), strings.ToUpper(newTimedID(timeMs, 0xab)),
+		newTimedID(timeMs, 0xaa), "opaque", "Opaque")
 }
 
 func (s *propertyState) drawWrite(t *rapid.T) *wire.Operation {
@@ -132,6 +135,8 @@ func (s *propertyState) drawRead(t *rapid.T) *wire.Operation {
 func (s *propertyState) drawCommand(t *rapid.T) *wire.Command {
 	s.leader.timeMs += drawFrom[uint64](t, "elapsed", 0, 0, 1, 9, hourMs, 13*hourMs)
 	command := &wire.Command{TimeMs: s.leader.timeMs - drawFrom[uint64](t, "clock_lag", 0, 0, 5)}
+	command.EntryVersion = s.model.entryVersion
+	command.MigrateRecords = command.EntryVersion != 0 && rapid.Bool().Draw(t, "migrate")
 	for range rapid.IntRange(1, 2).Draw(t, "request_count") {
 		request := &wire.Request{NamespaceId: drawFrom[uint32](t, "namespace", 1, 1, 1, 2)}
 		for range rapid.IntRange(0, 12).Draw(t, "operation_count") {

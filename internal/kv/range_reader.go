@@ -2,9 +2,11 @@ package kv
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/kiwave/kvgate/internal/wire"
@@ -52,6 +54,8 @@ func (s *Snapshot) NewRangeReader(request *wire.OpenRangeRequest) (*RangeReader,
 	var err error
 	if !request.RowsOnly {
 		reader.segments, err = listSegments(s.snapshot, positions)
+		// A detached result is read with its record.
+		reader.segments = slices.DeleteFunc(reader.segments, func(listed segment) bool { return listed.table == tableOpaqueResults })
 	}
 	return reader, err
 }
@@ -78,7 +82,7 @@ func (r *RangeReader) ReadEntries(cursor []byte, maxBytes int) (*wire.ReadRangeR
 			response.Entries = make([]byte, 0, maxBytes+maxBytes/16)
 		}
 		if err := r.appendEntry(response, &scratch, key, value); err != nil {
-			return markCorruption(fmt.Errorf("key=%x: %w", key, err))
+			return fmt.Errorf("key=%x: %w", key, err)
 		}
 		return nil
 	})
@@ -92,29 +96,52 @@ func (r *RangeReader) appendEntry(response *wire.ReadRangeResponse, scratch *wir
 	decoded, err := decodeDataKey(key)
 	switch {
 	case err != nil:
-		return err
+		return markCorruption(err)
 	case decoded.namespaceID == stagingNamespaceID:
 	case decoded.segment == rowSegment && r.hashRange.Contains(decoded.position):
 		stored, err := decodeRow(value)
 		if err != nil {
-			return err
+			return markCorruption(err)
 		}
 		scratch.NamespaceId, scratch.PartitionKey, scratch.SortKey = decoded.namespaceID, decoded.name, decoded.suffix
 		scratch.Value, scratch.Version, scratch.ExpiresAtMs = stored.value, stored.version, stored.expiresAtMs
 		response.RowCount++
 		return appendEntryField(response, rowsFieldNumber, scratch)
 	case decoded.segment != rowSegment && r.hashRange.Contains(wire.PartitionHash(decoded.suffix)):
-		stored, err := decodeRecord(value)
+		entry, err := r.readRecord(key, value)
 		if err != nil {
 			return err
 		}
+		entry.NamespaceId, entry.PartitionKey, entry.RequestId = decoded.namespaceID, decoded.suffix, decoded.name
 		response.RecordCount++
-		return appendEntryField(response, recordsFieldNumber, &wire.BackupRecord{
-			NamespaceId: decoded.namespaceID, PartitionKey: decoded.suffix, RequestId: decoded.name,
-			Fence: stored.isFence, OperationType: stored.operationType, Digest: stored.digest, Result: stored.result,
-		})
+		return appendEntryField(response, recordsFieldNumber, entry)
 	}
 	return nil
+}
+
+// readRecord returns the fields of a backup's record that are not in its key.
+func (r *RangeReader) readRecord(key, value []byte) (*wire.BackupRecord, error) {
+	stored, err := decodeRecord(value)
+	if err != nil {
+		return nil, markCorruption(err)
+	}
+	entry := &wire.BackupRecord{Fence: stored.isFence, OperationType: stored.operationType, Digest: stored.digest, Result: stored.result}
+	if !stored.isDetached {
+		return entry, nil
+	}
+	entry.ResultEndMs = stored.getResultSegment().getEndMs()
+	encoded, closer, err := r.snapshot.snapshot.Get(stored.encodeResultKey(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return entry, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	if stored, err = decodeRecord(encoded); err != nil {
+		return nil, markCorruption(err)
+	}
+	entry.Result = stored.result
+	return entry, nil
 }
 
 func appendEntryField(response *wire.ReadRangeResponse, number protowire.Number, entry marshaler) error {

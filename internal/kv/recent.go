@@ -29,7 +29,7 @@ type idGeneration struct {
 func newRecentIDs(stored []segment, endMs uint64) *recentIDs {
 	recent := &recentIDs{}
 	for _, current := range stored {
-		if current.isHourly() {
+		if current.table == tableNativeRecords || current.table == tableTimedRecords {
 			recent.floorMs = max(recent.floorMs, current.getEndMs())
 		}
 	}
@@ -49,7 +49,7 @@ func (r *recentIDs) add(id requestID) (isNew bool) {
 	if id.Kind == wire.RequestIDOpaque || id.TimeMs < r.floorMs {
 		return false
 	}
-	fingerprint := xxhash.Sum64(id.raw)
+	fingerprint := id.computeFingerprint()
 	_, isInCurrent := r.current.fingerprints[fingerprint]
 	_, isInPrevious := r.previous.fingerprints[fingerprint]
 	if len(r.current.fingerprints) >= recentGenerationSize {
@@ -63,4 +63,13 @@ func (r *recentIDs) add(id requestID) (isNew bool) {
 	r.current.fingerprints[fingerprint] = struct{}{}
 	r.current.endMs = max(r.current.endMs, id.TimeMs+1)
 	return !isInCurrent && !isInPrevious
+}
+
+// computeFingerprint returns the same value for every spelling of the ID.
+func (id requestID) computeFingerprint() uint64 {
+	if id.Kind != wire.RequestIDTimed {
+		return xxhash.Sum64(id.raw)
+	}
+	var buffer [wire.MaxRequestIDBytes]byte
+	return xxhash.Sum64(appendUpperCase(buffer[:0], id.raw))
 }

@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// recordFlagFence marks a fence, which has no other field. The other bits are reserved.
+	// recordFlagFence marks a fence, which has no other field.
 	recordFlagFence byte = 1 << 0
+	// recordFlagDetached marks a record whose header is followed by record.resultHour. The other bits are reserved.
+	recordFlagDetached byte = 1 << 1
 	// recordHeaderBytes covers the flags, the operation type and the digest.
 	recordHeaderBytes = 10
 )
@@ -22,13 +24,25 @@ type record struct {
 	operationType wire.OperationType
 	digest        uint64
 	result        *wire.Result
+	// isDetached means that result is redacted, and that resultHour of tableOpaqueResults has the whole one until it expires.
+	isDetached bool
+	resultHour uint32
+}
+
+func (r *record) isApplied() bool {
+	return !r.isFence && (r.result.Code == wire.CodeOK || r.result.Code == wire.CodeResultExpired)
 }
 
 func (r *record) appendEncoding(buffer []byte) ([]byte, error) {
 	if r.isFence {
 		return append(buffer, recordFlagFence), nil
 	}
+	flagsOffset := len(buffer)
 	buffer = binary.BigEndian.AppendUint64(append(buffer, 0, byte(r.operationType)), r.digest)
+	if r.isDetached {
+		buffer[flagsOffset] = recordFlagDetached
+		buffer = binary.BigEndian.AppendUint32(buffer, r.resultHour)
+	}
 	resultOffset := len(buffer)
 	buffer = append(buffer, make([]byte, r.result.SizeVT())...)
 	_, err := r.result.MarshalToSizedBufferVT(buffer[resultOffset:])
@@ -40,15 +54,20 @@ func decodeRecord(encoded []byte) (*record, error) {
 	if len(encoded) == 1 && encoded[0] == recordFlagFence {
 		return &record{isFence: true}, nil
 	}
-	if len(encoded) < recordHeaderBytes || encoded[0] != 0 {
+	isDetached := len(encoded) >= recordHeaderBytes+hourBytes && encoded[0] == recordFlagDetached
+	if !isDetached && (len(encoded) < recordHeaderBytes || encoded[0] != 0) {
 		return nil, fmt.Errorf("request record has invalid header=%x", encoded[:min(len(encoded), recordHeaderBytes)])
 	}
 	decoded := &record{
 		operationType: wire.OperationType(encoded[1]),
 		digest:        binary.BigEndian.Uint64(encoded[2:]),
 		result:        &wire.Result{},
+		isDetached:    isDetached,
 	}
-	if err := decoded.result.UnmarshalVT(encoded[recordHeaderBytes:]); err != nil {
+	if encoded = encoded[recordHeaderBytes:]; isDetached {
+		decoded.resultHour, encoded = binary.BigEndian.Uint32(encoded), encoded[hourBytes:]
+	}
+	if err := decoded.result.UnmarshalVT(encoded); err != nil {
 		return nil, fmt.Errorf("decode the result of a request record: %w", err)
 	}
 	return decoded, nil
@@ -58,7 +77,7 @@ func decodeRecord(encoded []byte) (*record, error) {
 func newOutcomeResult(stored *record) *wire.Result {
 	outcome := &wire.RequestOutcome{Final: stored != nil}
 	if stored != nil && !stored.isFence {
-		outcome.Applied = stored.result.Code == wire.CodeOK
+		outcome.Applied = stored.isApplied()
 		outcome.Result = stored.result
 		outcome.OperationType = stored.operationType
 	}

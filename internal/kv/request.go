@@ -18,13 +18,15 @@ func (b *Batch) applyWrite(namespaceID uint32, operation *wire.Operation) (*wire
 	if len(operation.RequestId) == 0 {
 		return b.applyMutation(target, operation)
 	}
-	id := parseRequestID(operation.RequestId)
+	id := parseRequestID(operation.RequestId, b.state.EntryVersion)
 	if failure := b.checkRequestTime(id); failure != nil {
+		failure.Detail.ShardTimeMs = b.state.TimeMs
 		return failure, nil
 	}
 	key := id.appendRecordKey(b.view.keyBuffer[:0], target, b.state.Shard.HashRange)
 	b.view.keyBuffer = key
-	stored, err := b.findRecord(id, key)
+	digest := computeDigest(operation)
+	stored, err := b.findRecord(id, key, digest)
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +37,6 @@ func (b *Batch) applyWrite(namespaceID uint32, operation *wire.Operation) (*wire
 		}
 		return newOutcomeResult(stored), err
 	}
-	digest := computeDigest(operation)
 	if stored != nil {
 		return getRetryResult(id, stored, digest), nil
 	}
@@ -43,15 +44,15 @@ func (b *Batch) applyWrite(namespaceID uint32, operation *wire.Operation) (*wire
 	if err != nil {
 		return nil, err
 	}
-	return result, b.addRecord(key, &record{operationType: operation.Type, digest: digest, result: result})
+	return result, b.recordResult(key, &record{operationType: operation.Type, digest: digest, result: result}, b.state.TimeMs)
 }
 
-// findRecord returns the record of id at key, or nil, in which case the caller may add one.
-func (b *Batch) findRecord(id requestID, key []byte) (*record, error) {
+// findRecord is view.findRecord. If it returns nil, the caller may add a record at key.
+func (b *Batch) findRecord(id requestID, key []byte, digest uint64) (*record, error) {
 	if isNew, err := b.trackRequestID(id); err != nil || isNew {
 		return nil, err
 	}
-	return b.view.getRecord(key)
+	return b.view.findRecord(id, key, digest, b.state.RequestWatermarkMs)
 }
 
 // trackRequestID must be called for each id that the batch records. It reports whether id certainly had no record.
@@ -74,7 +75,7 @@ func (b *Batch) trackRequestID(id requestID) (isNew bool, err error) {
 func (b *Batch) checkRequestTime(id requestID) *wire.Result {
 	const maxSkewMs = uint64(wire.MaxRequestIDClockSkew / time.Millisecond)
 	if id.Kind != wire.RequestIDOpaque && id.TimeMs > b.state.TimeMs+maxSkewMs {
-		return wire.NewFailure(wire.CodeInvalidArgument, "request_id=%q was created at %s, more than %s after the current time %s",
+		return wire.NewFailure(wire.CodeInvalidArgument, "request_id=%q was created at %s, more than %s after the current time %s; check the clock of its creator",
 			id.raw, formatTime(id.TimeMs), wire.MaxRequestIDClockSkew, formatTime(b.state.TimeMs))
 	}
 	return checkExpiry(id, b.state.RequestWatermarkMs)

@@ -1,7 +1,9 @@
 package kv
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -99,13 +101,14 @@ func (b *Batch) loadEntries(entries *wire.BackupEntries, hashRange *wire.HashRan
 		}
 	}
 	for _, entry := range entries.GetRecords() {
-		id := parseRequestID(entry.RequestId)
+		id := parseRequestID(entry.RequestId, b.state.EntryVersion)
 		if id.getSegment().isExpired(b.state.RequestWatermarkMs) {
 			continue
 		}
 		b.view.keyBuffer = id.appendRecordKey(b.view.keyBuffer[:0], newPartition(entry.NamespaceId, entry.PartitionKey), b.state.Shard.HashRange)
 		loaded := &record{isFence: entry.Fence, operationType: entry.OperationType, digest: entry.Digest, result: entry.Result}
-		if err := b.addRecord(b.view.keyBuffer, loaded); err != nil {
+		// The result expires when it would have in the cluster that recorded it.
+		if err := b.recordResult(b.view.keyBuffer, loaded, min(cmp.Or(entry.ResultEndMs, math.MaxUint64)-1, b.state.TimeMs)); err != nil {
 			return nil, err
 		}
 		if _, err := b.trackRequestID(id); err != nil {

@@ -18,7 +18,7 @@ type RequestIDKind uint8
 const (
 	// RequestIDOpaque reveals nothing. Its record is kept for good.
 	RequestIDOpaque RequestIDKind = iota
-	// RequestIDTimed is a UUIDv7 or a ULID, which embeds its creation time.
+	// RequestIDTimed is a UUIDv7 or a ULID, which embeds its creation time. The case of its letters is not significant.
 	RequestIDTimed
 	// RequestIDNative comes from NewRequestID and embeds its creation time and partition hash.
 	RequestIDNative
@@ -53,8 +53,22 @@ func NewRequestID(now time.Time, partitionHash uint64) []byte {
 	return base64.RawURLEncoding.AppendEncode(requestID, raw[:])
 }
 
-// ParseRequestID classifies requestID. Anything that is not recognized is opaque.
+// ParseRequestID classifies requestID by its bytes alone. Anything that is not recognized is opaque, and so
+// is an ID of only hexadecimal digits: a random one can look like a ULID, but a ULID of our time has other letters.
 func ParseRequestID(requestID []byte) RequestIDInfo {
+	if len(requestID) == ulid.EncodedSize && IsHexadecimal(requestID) {
+		return RequestIDInfo{Kind: RequestIDOpaque}
+	}
+	return ParseVersion1RequestID(requestID)
+}
+
+// IsHexadecimal reports whether text has only hexadecimal digits, of either case.
+func IsHexadecimal(text []byte) bool {
+	return len(bytes.TrimLeft(text, "0123456789abcdefABCDEF")) == 0
+}
+
+// ParseVersion1RequestID is the classification of EntryVersion1, for which hexadecimal digits can form a ULID.
+func ParseVersion1RequestID(requestID []byte) RequestIDInfo {
 	switch {
 	case len(requestID) == nativeIDBytes && bytes.HasPrefix(requestID, []byte(nativeIDPrefix)):
 		var raw [nativeIDBinaryBytes]byte

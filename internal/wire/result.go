@@ -27,6 +27,7 @@ const (
 	CodeOutcomeUnknown    = Code_CODE_OUTCOME_UNKNOWN
 	CodeResponseFull      = Code_CODE_RESPONSE_FULL
 	CodeNotLeader         = Code_CODE_NOT_LEADER
+	CodeResultExpired     = Code_CODE_RESULT_EXPIRED
 )
 
 // Name returns the code's stable public name, such as "not_found".
@@ -48,7 +49,8 @@ func (x Code) IsRetryable() bool {
 // for every attempt.
 func (x Code) IsRecordedOutcome() bool {
 	switch x {
-	case CodeOK, CodeNotFound, CodeConditionFailed, CodeNotAnInteger, CodeIntegerOverflow, CodeRequestFenced, CodeRequestIDConflict:
+	case CodeOK, CodeNotFound, CodeConditionFailed, CodeNotAnInteger, CodeIntegerOverflow, CodeRequestFenced, CodeRequestIDConflict,
+		CodeResultExpired:
 		return true
 	default:
 		return false

@@ -31,7 +31,7 @@ var (
 			{"internal/storage/read.go", "case read.superseded || !read.leadership.isQuorum(read.confirmed):", "case read.superseded:"},
 		}},
 		{"skip_request_record", []history.Promise{history.PromiseAtMostOnce}, []substitution{{
-			"internal/kv/request.go", "return result, b.addRecord(key, ", "return result, func(*record) error { return nil }(",
+			"internal/kv/request.go", "return result, b.recordResult(key, ", "return result, func(*record, uint64) error { return nil }(",
 		}}},
 		{"vote_below_floor", lostWritePromises, []substitution{{
 			"internal/storage/election.go", "return !r.isBelowFloor() || !isLogBefore(candidate, r.floor), nil", "return true, nil",
@@ -69,8 +69,8 @@ var (
 			{"internal/kv/batch.go", "b.shard.cache.get(key, &b.shard.applyBuffers)", "row{}, uint64(noCacheFill), false"},
 		}},
 		{"skip_record_of_redis_write", []history.Promise{history.PromiseAtMostOnce}, []substitution{{
-			"internal/kv/request.go", "digest := computeDigest(operation)",
-			"digest := computeDigest(operation); if operation.IsRedis() { stored = nil }",
+			"internal/kv/request.go", "stored, err := b.findRecord(id, key, digest)",
+			"stored, err := b.findRecord(id, key, digest); if operation.IsRedis() { stored = nil }",
 		}}},
 		{"apply_part_of_atomic_batch", []history.Promise{history.PromiseLinearizability}, []substitution{{
 			"internal/kv/mutation.go", "b.state.LastVersion = lastVersion", "_, _ = lastVersion, changes.mergeIntoParent()",
