@@ -712,6 +712,8 @@ type ResultDetail struct {
 	Results []*Result `protobuf:"bytes,6,rep,name=results,proto3" json:"results,omitempty"`
 	// Lookup and resolve.
 	Outcome *RequestOutcome `protobuf:"bytes,7,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// From a storage node, with CODE_OVERLOADED: the size of the read's result, for which no memory was reserved.
+	RequiredBytes uint32 `protobuf:"varint,30,opt,name=required_bytes,json=requiredBytes,proto3" json:"required_bytes,omitempty"`
 	// If a request ID was rejected for the time that it embeds: the shard's time, in Unix milliseconds.
 	ShardTimeMs   uint64 `protobuf:"varint,20,opt,name=shard_time_ms,json=shardTimeMs,proto3" json:"shard_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -795,6 +797,13 @@ func (x *ResultDetail) GetOutcome() *RequestOutcome {
 		return x.Outcome
 	}
 	return nil
+}
+
+func (x *ResultDetail) GetRequiredBytes() uint32 {
+	if x != nil {
+		return x.RequiredBytes
+	}
+	return 0
 }
 
 func (x *ResultDetail) GetShardTimeMs() uint64 {
@@ -959,6 +968,9 @@ type Request struct {
 	Operations       []*Operation `protobuf:"bytes,9,rep,name=operations,proto3" json:"operations,omitempty"`
 	// The sender's cluster, once it knows it. A gateway or storage node of another cluster executes nothing.
 	ClusterId uint64 `protobuf:"fixed64,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Set by a gateway that is short of memory for the tenant's responses: the size of the results that it
+	// can take. The reads that do not fit are refused, with required_bytes. 0 means no such limit.
+	ReservedResponseBytes uint32 `protobuf:"varint,30,opt,name=reserved_response_bytes,json=reservedResponseBytes,proto3" json:"reserved_response_bytes,omitempty"`
 	// Set by a gateway a few times per second and storage node.
 	ConcurrencyReport *ConcurrencyReport `protobuf:"bytes,15,opt,name=concurrency_report,json=concurrencyReport,proto3" json:"concurrency_report,omitempty"`
 	// The W3C traceparent of the sender's span, only if that is sampled. An invalid one is ignored.
@@ -1063,6 +1075,13 @@ func (x *Request) GetOperations() []*Operation {
 func (x *Request) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *Request) GetReservedResponseBytes() uint32 {
+	if x != nil {
+		return x.ReservedResponseBytes
 	}
 	return 0
 }
@@ -1625,7 +1644,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.kvgate.v1.CodeR\x04code\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12/\n" +
-	"\x06detail\x18\x04 \x01(\v2\x17.kvgate.v1.ResultDetailR\x06detail\"\xe4\x02\n" +
+	"\x06detail\x18\x04 \x01(\v2\x17.kvgate.v1.ResultDetailR\x06detail\"\x8b\x03\n" +
 	"\fResultDetail\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12.\n" +
@@ -1633,7 +1652,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x05items\x18\x04 \x03(\v2\x0f.kvgate.v1.ItemR\x05items\x12&\n" +
 	"\fresume_after\x18\x05 \x01(\fH\x00R\vresumeAfter\x88\x01\x01\x12+\n" +
 	"\aresults\x18\x06 \x03(\v2\x11.kvgate.v1.ResultR\aresults\x123\n" +
-	"\aoutcome\x18\a \x01(\v2\x19.kvgate.v1.RequestOutcomeR\aoutcome\x12\"\n" +
+	"\aoutcome\x18\a \x01(\v2\x19.kvgate.v1.RequestOutcomeR\aoutcome\x12%\n" +
+	"\x0erequired_bytes\x18\x1e \x01(\rR\rrequiredBytes\x12\"\n" +
 	"\rshard_time_ms\x18\x14 \x01(\x04R\vshardTimeMsB\x0f\n" +
 	"\r_resume_after\"Q\n" +
 	"\x04Item\x12\x19\n" +
@@ -1644,7 +1664,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x14\n" +
 	"\x05final\x18\x02 \x01(\bR\x05final\x12)\n" +
 	"\x06result\x18\x03 \x01(\v2\x11.kvgate.v1.ResultR\x06result\x12?\n" +
-	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\"\xdb\x03\n" +
+	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\"\x93\x04\n" +
 	"\aRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12!\n" +
 	"\fnamespace_id\x18\x02 \x01(\rR\vnamespaceId\x12\x1d\n" +
@@ -1660,7 +1680,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"operations\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\n" +
-	" \x01(\x06R\tclusterId\x12K\n" +
+	" \x01(\x06R\tclusterId\x126\n" +
+	"\x17reserved_response_bytes\x18\x1e \x01(\rR\x15reservedResponseBytes\x12K\n" +
 	"\x12concurrency_report\x18\x0f \x01(\v2\x1c.kvgate.v1.ConcurrencyReportR\x11concurrencyReport\x12!\n" +
 	"\ftrace_parent\x18\x14 \x01(\tR\vtraceParent\"\x89\x01\n" +
 	"\bResponse\x12+\n" +

@@ -148,6 +148,7 @@ func (m *ResultDetail) CloneVT() *ResultDetail {
 	r.RetryAfterMs = m.RetryAfterMs
 	r.Leader = m.Leader.CloneVT()
 	r.Outcome = m.Outcome.CloneVT()
+	r.RequiredBytes = m.RequiredBytes
 	r.ShardTimeMs = m.ShardTimeMs
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([]*Item, len(rhs))
@@ -240,6 +241,7 @@ func (m *Request) CloneVT() *Request {
 	r.ActionInProgress = m.ActionInProgress
 	r.MaxResponseBytes = m.MaxResponseBytes
 	r.ClusterId = m.ClusterId
+	r.ReservedResponseBytes = m.ReservedResponseBytes
 	r.ConcurrencyReport = m.ConcurrencyReport.CloneVT()
 	r.TraceParent = m.TraceParent
 	if rhs := m.Operations; rhs != nil {
@@ -620,6 +622,9 @@ func (this *ResultDetail) EqualVT(that *ResultDetail) bool {
 	if this.ShardTimeMs != that.ShardTimeMs {
 		return false
 	}
+	if this.RequiredBytes != that.RequiredBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -737,6 +742,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.TraceParent != that.TraceParent {
+		return false
+	}
+	if this.ReservedResponseBytes != that.ReservedResponseBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1302,6 +1310,13 @@ func (m *ResultDetail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequiredBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ShardTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardTimeMs))
 		i--
@@ -1524,6 +1539,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReservedResponseBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedResponseBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.TraceParent) > 0 {
 		i -= len(m.TraceParent)
@@ -2209,6 +2231,9 @@ func (m *ResultDetail) SizeVT() (n int) {
 	if m.ShardTimeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardTimeMs))
 	}
+	if m.RequiredBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2305,6 +2330,9 @@ func (m *Request) SizeVT() (n int) {
 	l = len(m.TraceParent)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReservedResponseBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReservedResponseBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3536,6 +3564,25 @@ func (m *ResultDetail) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredBytes", wireType)
+			}
+			m.RequiredBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4155,6 +4202,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TraceParent = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedResponseBytes", wireType)
+			}
+			m.ReservedResponseBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedResponseBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6107,6 +6173,25 @@ func (m *ResultDetail) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredBytes", wireType)
+			}
+			m.RequiredBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6732,6 +6817,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TraceParent = stringValue
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedResponseBytes", wireType)
+			}
+			m.ReservedResponseBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedResponseBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
