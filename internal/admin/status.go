@@ -42,6 +42,8 @@ type NodeStatus struct {
 	ReplicaCount  uint32 `json:"replica_count"`
 	LeaderCount   uint32 `json:"leader_count"`
 	DiskFreeBytes uint64 `json:"disk_free_bytes"`
+	// Condition is "healthy", or says why the node gives up its leaderships.
+	Condition string `json:"condition"`
 }
 
 // ShardProblem says why a shard is unavailable or under-replicated.
@@ -81,6 +83,7 @@ func NewStatus(status *wire.ClusterStatus) Status {
 			ReplicaCount:  entry.ReplicaCount,
 			LeaderCount:   entry.LeaderCount,
 			DiskFreeBytes: entry.DiskFreeBytes,
+			Condition:     entry.Condition.Name(),
 		})
 	}
 	for _, problem := range status.Problems {

@@ -144,9 +144,26 @@ func formatStatus(status admin.Status) string {
 		}
 		fmt.Fprintf(&text, "\nShard %d is %s: %s", problem.ShardID, kind, problem.Cause)
 	}
+	formatConditions(&text, status.Nodes)
 	formatSharedZones(&text, status.SharedZoneShards)
 	formatRefusals(&text, status.Refusals)
 	return strings.TrimRight(text.String(), "\n")
+}
+
+// conditionTexts explains each admin.NodeStatus.Condition but "healthy".
+var conditionTexts = map[string]string{
+	"probation":   "its fault has ended, and it leads again once it has worked well for long enough",
+	"slow_disk":   "its disk is much slower than its peers' disks",
+	"slow":        "it answers most gateways much later than its peers do; check its CPU limit and its network",
+	"unreachable": "its peers reach it, but most gateways do not; check the firewalls and routes between them",
+}
+
+func formatConditions(text *strings.Builder, nodes []admin.NodeStatus) {
+	for _, node := range nodes {
+		if explanation, found := conditionTexts[node.Condition]; found {
+			fmt.Fprintf(text, "\nNode %s gives up its leaderships (%s): %s", quoteIfNeeded(node.Name), node.Condition, explanation)
+		}
+	}
 }
 
 func formatSharedZones(text *strings.Builder, shards []admin.SharedZoneShard) {

@@ -43,7 +43,7 @@ type planner struct {
 type nodePlan struct {
 	*nodeView
 	zoneIndex int
-	// isStable is true if the node has been healthy for StableDelay and its disk is not slow.
+	// isStable is true if the node has been healthy for StableDelay and is not evicted.
 	isStable bool
 	// voterCount, peerCount and leaderCount are projected. leaderCount omits the metadata shard, which
 	// has no client traffic.
@@ -112,7 +112,7 @@ func newPlanner(view *clusterView, past *history, now time.Time) *planner {
 		p.nodes = append(p.nodes, &nodePlan{
 			nodeView:  node,
 			zoneIndex: slices.Index(zones, node.Zone),
-			isStable:  hasLasted(past.nodes[node.Id].healthySince, p.config.StableDelay, now) && !node.report.GetDiskSlow(),
+			isStable:  hasLasted(past.nodes[node.Id].healthySince, p.config.StableDelay, now) && !node.isEvicted(),
 		})
 	}
 	for _, shardView := range view.shards {

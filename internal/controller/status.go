@@ -48,7 +48,9 @@ func summarizeStatus(view *clusterView) *wire.ClusterStatus {
 				isAwaited[nodeID] = true
 			}
 		}
-		status.Nodes = append(status.Nodes, &wire.NodeStatus{Node: node.Node, Live: node.isLive(), DiskFreeBytes: node.report.GetDiskFreeBytes()})
+		status.Nodes = append(status.Nodes, &wire.NodeStatus{
+			Node: node.Node, Live: node.isLive(), DiskFreeBytes: node.report.GetDiskFreeBytes(), Condition: node.condition,
+		})
 		status.GatewayAddresses = append(status.GatewayAddresses, node.report.GetGatewayAddresses()...)
 	}
 	slices.Sort(status.GatewayAddresses)

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -100,5 +101,18 @@ func TestStatusFindsTwoVotersInOneZone(t *testing.T) {
 			status := summarizeStatus(newClusterView(state, []*wire.NodeReport{{Node: state.Nodes[0]}}))
 			requireEqual(t, "shared_zone is a", status.Shards[0].SharedZone == "a", test.isReported)
 		})
+	}
+}
+
+// The report of a slow node may not arrive, and an unreachable one may not know its condition.
+func TestOnePeersJudgementShowsInStatusAndStopsRebalancing(t *testing.T) {
+	m := newModelCluster(t, 1, 3, 3, 6, Config{})
+	m.runFor(time.Minute)
+	reports := m.buildReports()
+	reports[0].Peers = []*wire.PeerReport{{NodeId: reports[1].Node.Id, Judgement: wire.NodeCondition_NODE_CONDITION_UNREACHABLE}}
+	view := newClusterView(m.state, reports)
+	for index, expected := range []string{"healthy", "unreachable", "healthy"} {
+		requireEqual(t, "condition", summarizeStatus(view).Nodes[index].Condition.Name(), expected)
+		requireEqual(t, "is_stable", newPlanner(view, m.history, m.now).nodes[index].isStable, expected == "healthy")
 	}
 }

@@ -31,6 +31,8 @@ type nodeView struct {
 	index int
 	// report is nil if the node is down or retired.
 	report *wire.NodeReport
+	// condition is the worst of the node's own report and its peers' judgements.
+	condition wire.NodeCondition
 	// needsUpgrade is true for a live node that cannot apply the cluster's entry version.
 	needsUpgrade bool
 }
@@ -76,11 +78,24 @@ func newClusterView(state *wire.ClusterState, reports []*wire.NodeReport) *clust
 			descriptors.Add(replica.Shard)
 		}
 	}
+	view.resolveConditions()
 	view.addShards(descriptors)
 	for _, shard := range view.shards {
 		view.resolveReplicas(shard)
 	}
 	return view
+}
+
+// resolveConditions uses the peers' reports too, because that of a slow node may not arrive in time.
+func (v *clusterView) resolveConditions() {
+	for _, node := range v.nodes {
+		node.condition = max(node.condition, node.report.GetCondition())
+		for _, peer := range node.report.GetPeers() {
+			if judged := v.nodeByID[peer.NodeId]; judged != nil {
+				judged.condition = max(judged.condition, peer.Judgement)
+			}
+		}
+	}
 }
 
 // addShards lists every reported replica as a stray of its shard, or as superseded.
@@ -140,6 +155,11 @@ func (v *clusterView) resolveReplicas(shard *shardView) {
 func (n *nodeView) isLive() bool { return n.report != nil }
 
 func (n *nodeView) isDraining() bool { return n.State == wire.NodeState_NODE_STATE_DRAINING }
+
+// isEvicted reports whether the node gives its leaderships to other voters.
+func (n *nodeView) isEvicted() bool {
+	return n.condition != wire.NodeCondition_NODE_CONDITION_HEALTHY || n.report.GetDiskSlow()
+}
 
 // isHealthy reports whether the node may receive replicas and leaders.
 func (n *nodeView) isHealthy() bool {

@@ -1,0 +1,133 @@
+package health
+
+import (
+	"maps"
+	"time"
+)
+
+// Assessment is a Monitor's view of one peer.
+type Assessment struct {
+	// Judgement follows from the gateways' verdicts that have reached this node.
+	Judgement Condition
+	// IsSuspected asks all gateways to probe the peer, also those that send it no request.
+	IsSuspected bool
+	// IsAvoided means that reads should be confirmed by other voters.
+	IsAvoided bool
+}
+
+// peerRecord has the evidence on one peer.
+type peerRecord struct {
+	eviction
+	// reports has each gateway's most recent verdict, by gateway ID.
+	reports     map[uint64]report
+	incarnation uint64
+	// restarted hides the verdicts on the peer's previous process.
+	restarted  latch
+	listedAt   time.Duration
+	assessment Assessment
+}
+
+type report struct {
+	zone       string
+	verdict    Verdict
+	receivedAt time.Duration
+}
+
+// RecordVerdict takes the verdict of a gateway in zone on nodeID. It ignores a node that is no peer.
+func (m *Monitor) RecordVerdict(now time.Duration, gatewayID uint64, zone string, nodeID uint64, verdict Verdict) {
+	if record := m.peers[nodeID]; record != nil {
+		record.reports[gatewayID] = report{zone, verdict, now}
+	}
+}
+
+// GetAssessment returns the view of a peer as of the last Advance.
+func (m *Monitor) GetAssessment(nodeID uint64) Assessment {
+	if record := m.peers[nodeID]; record != nil {
+		return record.assessment
+	}
+	return Assessment{}
+}
+
+func (m *Monitor) judgePeers(now time.Duration, gatewayCounts map[string]int, peers []Peer) {
+	m.referenceRoundTrip = m.computeTypicalDelay(peers, func(peer Peer) time.Duration { return peer.PeakRoundTrip })
+	for _, peer := range peers {
+		record := m.peers[peer.ID]
+		if record == nil {
+			record = &peerRecord{reports: map[uint64]report{}}
+			m.peers[peer.ID] = record
+		}
+		record.listedAt = now
+		m.judgePeer(now, gatewayCounts, peer, record)
+	}
+	maps.DeleteFunc(m.peers, func(_ uint64, record *peerRecord) bool { return record.listedAt != now })
+}
+
+func (m *Monitor) judgePeer(now time.Duration, gatewayCounts map[string]int, peer Peer, record *peerRecord) {
+	hasRestarted := record.restarted.update(now, record.incarnation != 0 && record.incarnation != peer.Incarnation, signalWindow)
+	record.incarnation = peer.Incarnation
+	counts := record.countVerdicts(now)
+	// A node that is silent towards its peers too is the failure detector's case. A node that gateways
+	// cannot use hears from only some of them, so it judges no other.
+	isEvidenceValid := peer.IsLive && peer.Silence <= minFaultDuration/2 && !hasRestarted && !IsUnusable(m.status.Condition)
+	observed := observation{isWell: peer.IsLive && 2*counts.promptCount > len(record.reports)}
+	if isEvidenceValid && !peer.Status.IsSaturated && counts.isConclusive(gatewayCounts) {
+		observed = observation{fault: Slow}
+		if counts.unansweredCount > counts.lateCount {
+			observed.fault = Unreachable
+		}
+	}
+	// The delay outlasts the verdicts that gateways withdraw when a paused node resumes.
+	record.advance(now, m.config.TickInterval, minFaultDuration/2, observed)
+	record.assessment = Assessment{
+		Judgement:   record.condition,
+		IsSuspected: peer.IsLive && (record.condition != Healthy || isEvidenceValid && len(counts.complaintsByZone) > 0),
+		IsAvoided:   max(record.condition, peer.Status.Condition) == Slow || isOutlier(peer.PeakRoundTrip, m.referenceRoundTrip),
+	}
+}
+
+// verdictCounts sums the gateways' verdicts on one node. A complaint is Late or Unanswered.
+type verdictCounts struct {
+	promptCount, lateCount, unansweredCount int
+	complaintsByZone                        map[string]int
+}
+
+// countVerdicts also discards the reports that have expired.
+func (r *peerRecord) countVerdicts(now time.Duration) (counts verdictCounts) {
+	for gatewayID, report := range r.reports {
+		switch {
+		case now-report.receivedAt > signalWindow:
+			delete(r.reports, gatewayID)
+			continue
+		case report.verdict == Late:
+			counts.lateCount++
+		case report.verdict == Unanswered:
+			counts.unansweredCount++
+		case report.verdict == Prompt:
+			counts.promptCount++
+			continue
+		default:
+			continue
+		}
+		if counts.complaintsByZone == nil {
+			counts.complaintsByZone = map[string]int{}
+		}
+		counts.complaintsByZone[report.zone]++
+	}
+	return counts
+}
+
+// isConclusive reports whether most gateways complain, in the fleet and in each of two zones. A fleet
+// in one zone needs only the former.
+func (c verdictCounts) isConclusive(gatewayCounts map[string]int) bool {
+	if len(c.complaintsByZone) == 0 {
+		return false
+	}
+	gatewayCount, zoneCount := 0, 0
+	for zone, count := range gatewayCounts {
+		gatewayCount += count
+		if 2*c.complaintsByZone[zone] > count {
+			zoneCount++
+		}
+	}
+	return 2*(c.lateCount+c.unansweredCount) > gatewayCount && zoneCount >= max(min(len(gatewayCounts), 2), 1)
+}

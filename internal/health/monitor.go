@@ -1,0 +1,208 @@
+package health
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// CongestionWindow is how long a node stays congested after foreground traffic has waited.
+	CongestionWindow = signalWindow / 2
+	// saturatedUtilization is the fraction of its CPUs from which a node that sheds load is late because
+	// of its load. Its leaderships would take that load with them.
+	saturatedUtilization = 0.75
+)
+
+// Config has the settings of a Monitor.
+type Config struct {
+	// TickInterval is the period of Advance. Waits are counted in ticks, so time in which the process
+	// did not run is no fault of its disk or of its peers.
+	TickInterval time.Duration
+	// StallTimeout is the shortest time after which a blocked disk is stalled.
+	StallTimeout time.Duration
+}
+
+// Sample has a storage node's own signals at one tick.
+type Sample struct {
+	// SyncAge is the age of the log's running fsync, and BlockedAge that of the oldest blocked operation.
+	SyncAge, BlockedAge time.Duration
+	// QueueDelay is the recent wait of a request, and SheddingAge the time since one was last refused.
+	QueueDelay, SheddingAge time.Duration
+	// CPUTime is the CPU time that the process has used, divided by its CPU count.
+	CPUTime                                  time.Duration
+	IsDiskFull, HasWritePressure, HasBacklog bool
+	// IsDelayedBySnapshots means that requests take longer than they did without snapshots.
+	IsDelayedBySnapshots bool
+	// GatewayCounts has the number of gateways in each zone. Those without a zone are in zone "".
+	GatewayCounts map[string]int
+}
+
+// Status is what a node tells its peers about itself.
+type Status struct {
+	// Condition is the worst of the node's judgement of its disk and its peers' judgements of it.
+	Condition Condition
+	// IsStalled makes peers treat the node as failed, although it still answers.
+	IsStalled                    bool
+	IsDiskFull, HasWritePressure bool
+	// HasBacklog means that compactions were recently well behind.
+	HasBacklog bool
+	// IsCongested makes the snapshots from and to the node yield.
+	IsCongested bool
+	// IsOverloaded means that the node recently shed load or was starved of CPU. IsSaturated means that it
+	// shed load with its CPUs in use.
+	IsOverloaded, IsSaturated bool
+	// SlowSyncPercent is the part of recent time for which an fsync had been running too long.
+	SlowSyncPercent uint32
+	// PeakBlockedTime is a decaying maximum of the time for which an operation has been blocked.
+	PeakBlockedTime time.Duration
+}
+
+// Peer is what the heartbeats show about a node that shares a shard with this one.
+type Peer struct {
+	ID, Incarnation uint64
+	IsLive          bool
+	// Silence is the time since the last heartbeat, and PeakRoundTrip a decaying maximum.
+	Silence, PeakRoundTrip time.Duration
+	Status                 Status
+	// Judgement is the peer's judgement of this node.
+	Judgement Condition
+}
+
+// Monitor is the health state machine of one storage node. It is not safe for concurrent use.
+type Monitor struct {
+	config Config
+	status Status
+	disk   eviction
+	peers  map[uint64]*peerRecord
+
+	tickAt, cpuTime, blockedTime time.Duration
+	// pressureFreeAt is the latest tick without write pressure.
+	pressureFreeAt                         time.Duration
+	slowSyncFraction, utilization          float64
+	starved, saturated, congested, backlog latch
+	// referenceRoundTrip is the live peers' typical PeakRoundTrip.
+	referenceRoundTrip time.Duration
+	delays             []time.Duration
+}
+
+// NewMonitor returns the monitor of a healthy node.
+func NewMonitor(config Config) *Monitor {
+	return &Monitor{config: config, peers: map[uint64]*peerRecord{}}
+}
+
+// Advance takes one tick, and returns the node's status. It does not retain its arguments.
+func (m *Monitor) Advance(now time.Duration, sample Sample, peers []Peer) Status {
+	isStarved := m.observeLoad(now, sample)
+	m.observeStall(sample.BlockedAge, isStarved, peers)
+	m.observeDisk(now, sample, peers)
+	m.status.Condition = m.disk.condition
+	for _, peer := range peers {
+		if peer.IsLive {
+			m.status.Condition = max(m.status.Condition, peer.Judgement)
+		}
+	}
+	m.judgePeers(now, sample.GatewayCounts, peers)
+	return m.status
+}
+
+// IsDiskSlow reports whether the node is evicted because of its own disk, probation included.
+func (m *Monitor) IsDiskSlow() bool {
+	return m.disk.condition != Healthy
+}
+
+func (m *Monitor) observeLoad(now time.Duration, sample Sample) (isStarved bool) {
+	elapsed := m.config.TickInterval
+	if m.tickAt != 0 {
+		elapsed = max(now-m.tickAt, elapsed)
+		m.utilization = updateMean(m.utilization, float64(sample.CPUTime-m.cpuTime)/float64(elapsed), elapsed, minFaultDuration/2)
+	}
+	m.tickAt, m.cpuTime = now, sample.CPUTime
+	isStarved = m.starved.update(now, elapsed-m.config.TickInterval > longDelay, signalWindow)
+	isShedding := sample.SheddingAge < signalWindow
+	isCongested := sample.IsDelayedBySnapshots || sample.HasWritePressure || sample.SyncAge > longDelay || sample.QueueDelay > shortDelay
+
+	m.status.IsDiskFull, m.status.HasWritePressure = sample.IsDiskFull, sample.HasWritePressure
+	m.status.IsOverloaded = isStarved || isShedding
+	m.status.IsSaturated = m.saturated.update(now, isShedding && m.utilization >= saturatedUtilization, signalWindow)
+	m.status.IsCongested = m.congested.update(now, isCongested, CongestionWindow)
+	m.status.HasBacklog = m.backlog.update(now, sample.HasBacklog, minProbation)
+	return isStarved
+}
+
+// observeStall extends the timeout if other leaders would not help: a starved process sees its fsyncs
+// return late, and a write load that saturates one disk saturates its peers' too.
+func (m *Monitor) observeStall(blockedAge time.Duration, isStarved bool, peers []Peer) {
+	m.blockedTime = min(blockedAge, m.blockedTime+m.config.TickInterval)
+	m.status.PeakBlockedTime = UpdatePeak(m.status.PeakBlockedTime, m.blockedTime, m.config.TickInterval)
+	timeout := m.config.StallTimeout
+	// A stall ends only with its cause, whatever happens to the timeout.
+	if !m.status.IsStalled {
+		typicalTime := m.computeTypicalDelay(peers, func(peer Peer) time.Duration { return peer.Status.PeakBlockedTime })
+		timeout = ScaleTimeout(timeout, typicalTime, isStarved)
+	}
+	m.status.IsStalled = m.blockedTime > timeout
+}
+
+// observeDisk evicts a node with write pressure, because it has to refuse writes, and one with slow
+// fsyncs, because a leader applies an entry only after its own. Neither counts if most peers have it too.
+func (m *Monitor) observeDisk(now time.Duration, sample Sample, peers []Peer) {
+	slowSyncSample := 0.0
+	if sample.SyncAge > shortDelay {
+		slowSyncSample = 1
+	}
+	m.slowSyncFraction = updateMean(m.slowSyncFraction, slowSyncSample, m.config.TickInterval, signalWindow)
+	m.status.SlowSyncPercent = uint32(100 * m.slowSyncFraction)
+	hasSlowSyncs := 2*m.slowSyncFraction >= 1 &&
+		holdsForMost(peers, func(peer Status) bool { return outlierFactor*peer.SlowSyncPercent <= m.status.SlowSyncPercent })
+
+	if !sample.HasWritePressure {
+		m.pressureFreeAt = now
+	}
+	// A bulk load keeps the compactions of all replicas behind, and each reaches write pressure in turn for
+	// a few seconds. So a peer with a backlog is no better leader unless the pressure lasts much longer.
+	mayShareBacklog := sample.HasBacklog && now-m.pressureFreeAt < outlierFactor*m.config.StallTimeout
+	hasLocalPressure := sample.HasWritePressure && holdsForMost(peers, func(peer Status) bool {
+		return !peer.HasWritePressure && !peer.IsOverloaded && (!mayShareBacklog || !peer.HasBacklog)
+	})
+
+	observed := observation{isWell: true}
+	if hasSlowSyncs || hasLocalPressure {
+		observed = observation{fault: SlowDisk}
+	}
+	m.disk.advance(now, m.config.TickInterval, m.config.StallTimeout/2, observed)
+}
+
+// holdsForMost reports whether predicate holds for most live peers.
+func holdsForMost(peers []Peer, predicate func(Status) bool) bool {
+	margin := 0
+	for _, peer := range peers {
+		switch {
+		case !peer.IsLive:
+		case predicate(peer.Status):
+			margin++
+		default:
+			margin--
+		}
+	}
+	return margin > 0
+}
+
+func (m *Monitor) computeTypicalDelay(peers []Peer, getDelay func(Peer) time.Duration) time.Duration {
+	m.delays = m.delays[:0]
+	for _, peer := range peers {
+		if peer.IsLive {
+			m.delays = append(m.delays, getDelay(peer))
+		}
+	}
+	return computeLowerMedian(m.delays)
+}
+
+// computeLowerMedian sorts delays, and returns 0 if there is none. Of two it returns the shorter, so that
+// one healthy node is reference enough.
+func computeLowerMedian(delays []time.Duration) time.Duration {
+	if len(delays) == 0 {
+		return 0
+	}
+	slices.Sort(delays)
+	return delays[(len(delays)-1)/2]
+}

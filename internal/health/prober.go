@@ -1,0 +1,259 @@
+package health
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	// ProbeInterval is the period of Prober.Advance, and of the probes until there is a verdict.
+	ProbeInterval = 50 * time.Millisecond
+	// probeWindowCount is the number of recent probes from which a verdict follows.
+	probeWindowCount = 16
+	// minFaultDuration is how long a node's probes must have been late in total before it is Late, and how
+	// long one must wait before it is Unanswered. It is also the period of the probes after a verdict.
+	minFaultDuration = 400 * time.Millisecond
+	// MaxCallDelay is the wait for a response after which a node is probed, whatever the others' delay.
+	MaxCallDelay = minFaultDuration
+	// maxUndecidedCount limits the inquiries that a gateway starts by itself, so that it adds few probes
+	// to an overload.
+	maxUndecidedCount = 2
+)
+
+// Verdict is what a gateway concludes from its recent probes of a node.
+type Verdict = wire.ProbeVerdict
+
+// The verdicts.
+const (
+	Undecided  = wire.ProbeVerdict_PROBE_VERDICT_UNDECIDED
+	Prompt     = wire.ProbeVerdict_PROBE_VERDICT_PROMPT
+	Late       = wire.ProbeVerdict_PROBE_VERDICT_LATE
+	Unanswered = wire.ProbeVerdict_PROBE_VERDICT_UNANSWERED
+)
+
+// NodeSample is what a gateway has seen of one storage node since the last tick.
+type NodeSample struct {
+	ID uint64
+	// CallDelay is the longest time that a request has spent outside the node's queues, or has waited for
+	// a response. It is 0 without traffic.
+	CallDelay time.Duration
+	// IsSuspected means that a storage node asks for probes of this one.
+	IsSuspected bool
+}
+
+// Prober decides which storage nodes a gateway probes, and turns the round trips into verdicts. It
+// probes nothing while no node is suspected. The zero value is ready. It is not safe for concurrent use.
+type Prober struct {
+	targets map[uint64]*target
+	delays  []time.Duration
+}
+
+// target is one storage node. It has at most one probe in flight, so one stall is one late probe.
+type target struct {
+	id uint64
+	// isUnanswered holds from a probe's sentAt until an answer, also across failed attempts.
+	isDue, isInFlight, isUnanswered bool
+	sentAt, roundTrip, sampledAt    time.Duration
+	inquiry                         *inquiry
+}
+
+// inquiry times a suspect in rounds. Each round probes it together with two of its peers, the references.
+type inquiry struct {
+	// lateDelays has, for each recent round, the suspect's delay if that was an outlier, and otherwise 0.
+	lateDelays  [probeWindowCount]time.Duration
+	roundCount  int
+	isRoundOpen bool
+	verdict     Verdict
+
+	peers, references []*target
+	nextPeerIndex     int
+
+	suspectedAt, probedAt, reportedAt time.Duration
+}
+
+// Advance takes one tick, and returns the nodes to probe now. Each probe must carry ListVerdicts and end
+// in RecordProbe. nodes has all storage nodes, and listPeers returns those that share a shard with one.
+func (p *Prober) Advance(now time.Duration, nodes []NodeSample, listPeers func(nodeID uint64) []uint64) (nodeIDs []uint64) {
+	p.updateTargets(now, nodes)
+	p.startInquiries(now, nodes)
+	for _, node := range nodes {
+		if suspect := p.targets[node.ID]; suspect.inquiry != nil {
+			p.advanceInquiry(now, suspect, node.IsSuspected, listPeers)
+		}
+	}
+	for _, node := range nodes {
+		if due := p.targets[node.ID]; due.isDue && !due.isInFlight {
+			if !due.isUnanswered {
+				due.sentAt = now
+			}
+			due.isDue, due.isInFlight, due.isUnanswered = false, true, true
+			nodeIDs = append(nodeIDs, node.ID)
+		}
+	}
+	return nodeIDs
+}
+
+// RecordProbe takes the end of a probe, which failed unless isAnswered.
+func (p *Prober) RecordProbe(now time.Duration, nodeID uint64, isAnswered bool) {
+	if probed := p.targets[nodeID]; probed != nil {
+		probed.isInFlight = false
+		if isAnswered {
+			probed.isUnanswered, probed.roundTrip = false, now-probed.sentAt
+		}
+	}
+}
+
+// ListVerdicts returns the verdict of each inquiry. While there is none, Advance need not run without traffic.
+func (p *Prober) ListVerdicts() (verdicts []*wire.NodeVerdict) {
+	for _, suspect := range p.targets {
+		if suspect.inquiry != nil {
+			verdicts = append(verdicts, &wire.NodeVerdict{NodeId: suspect.id, Verdict: suspect.inquiry.verdict})
+		}
+	}
+	return verdicts
+}
+
+func (p *Prober) updateTargets(now time.Duration, nodes []NodeSample) {
+	if p.targets == nil {
+		p.targets = map[uint64]*target{}
+	}
+	for _, node := range nodes {
+		sampled := p.targets[node.ID]
+		if sampled == nil {
+			sampled = &target{id: node.ID}
+			p.targets[node.ID] = sampled
+		}
+		sampled.sampledAt = now
+		sampled.isDue = sampled.isDue || node.CallDelay >= MaxCallDelay
+	}
+	if len(p.targets) > len(nodes) {
+		maps.DeleteFunc(p.targets, func(_ uint64, known *target) bool { return known.sampledAt != now })
+	}
+}
+
+// startInquiries starts or prolongs those that storage nodes ask for, and those of the nodes whose
+// requests are much later than the others'.
+func (p *Prober) startInquiries(now time.Duration, nodes []NodeSample) {
+	var delayed []NodeSample
+	undecidedCount := 0
+	p.delays = p.delays[:0]
+	for _, node := range nodes {
+		suspect := p.targets[node.ID]
+		if node.IsSuspected {
+			suspect.markSuspected(now)
+		} else if suspect.inquiry != nil && suspect.inquiry.verdict == Undecided {
+			undecidedCount++
+		}
+		if node.CallDelay > 0 {
+			p.delays = append(p.delays, node.CallDelay)
+		}
+		// No shorter delay could add up to a verdict.
+		if node.CallDelay > minFaultDuration/probeWindowCount {
+			delayed = append(delayed, node)
+		}
+	}
+	if len(delayed) == 0 {
+		return
+	}
+	// The worst node is no reference for itself, which matters if few nodes have traffic.
+	slices.Sort(p.delays)
+	referenceDelay := computeLowerMedian(p.delays[:len(p.delays)-1])
+	slices.SortFunc(delayed, func(left, right NodeSample) int { return cmp.Compare(right.CallDelay, left.CallDelay) })
+	for _, node := range delayed {
+		switch suspect := p.targets[node.ID]; {
+		case !isOutlier(node.CallDelay, referenceDelay):
+		case suspect.inquiry != nil:
+			suspect.markSuspected(now)
+		case undecidedCount < maxUndecidedCount:
+			suspect.markSuspected(now)
+			undecidedCount++
+		}
+	}
+}
+
+func (t *target) markSuspected(now time.Duration) {
+	if t.inquiry == nil {
+		t.inquiry = &inquiry{reportedAt: now - signalWindow}
+		t.isUnanswered = t.isInFlight
+	}
+	t.inquiry.suspectedAt = now
+}
+
+func (p *Prober) advanceInquiry(now time.Duration, suspect *target, isRequested bool, listPeers func(uint64) []uint64) {
+	current := suspect.inquiry
+	if now-current.suspectedAt > signalWindow {
+		suspect.inquiry = nil
+		return
+	}
+	previousVerdict := current.verdict
+	if current.isRoundOpen {
+		current.evaluateRound(now, suspect)
+	}
+	if current.verdict != previousVerdict || now-current.reportedAt >= signalWindow/2 {
+		// Peers that have not asked hear only of a complaint and of its withdrawal.
+		isOfInterest := isRequested || max(current.verdict, previousVerdict) >= Late
+		current.reportedAt, current.peers = now, current.peers[:0]
+		for _, peerID := range listPeers(suspect.id) {
+			if peer := p.targets[peerID]; peer != nil {
+				current.peers, peer.isDue = append(current.peers, peer), peer.isDue || isOfInterest
+			}
+		}
+	}
+	if now-current.probedAt >= minFaultDuration || !current.isRoundOpen && current.verdict == Undecided {
+		current.isRoundOpen, current.probedAt = true, now
+		current.selectReferences(now)
+	}
+	suspect.isDue = suspect.isDue || current.isRoundOpen && !suspect.isInFlight
+}
+
+// selectReferences takes the peers in turn. It passes over a peer that is down, but probes it too.
+func (i *inquiry) selectReferences(now time.Duration) {
+	i.references = i.references[:0]
+	for count := 0; count < len(i.peers) && len(i.references) < 2; count++ {
+		i.nextPeerIndex++
+		peer := i.peers[i.nextPeerIndex%len(i.peers)]
+		peer.isDue = true
+		if !peer.isUnanswered || now-peer.sentAt < minFaultDuration {
+			i.references = append(i.references, peer)
+		}
+	}
+}
+
+// evaluateRound counts the suspect as late only if every reference has answered much sooner. A gateway
+// that is itself slow or isolated, and an overload of all nodes, delay the references too.
+func (i *inquiry) evaluateRound(now time.Duration, suspect *target) {
+	delay := suspect.roundTrip
+	if suspect.isUnanswered {
+		delay = now - suspect.sentAt
+	}
+	isLate := len(i.references) > 0 && !slices.ContainsFunc(i.references, func(reference *target) bool {
+		return reference.isUnanswered || !isOutlier(delay, reference.roundTrip)
+	})
+	lateDelay := &i.lateDelays[i.roundCount%probeWindowCount]
+	if *lateDelay = 0; isLate {
+		// The bound keeps one stall from deciding.
+		*lateDelay = min(delay, minFaultDuration/2)
+	}
+	if !suspect.isUnanswered {
+		i.isRoundOpen = false
+		i.roundCount++
+	}
+	var totalDelay time.Duration
+	for _, delay := range i.lateDelays {
+		totalDelay += delay
+	}
+	switch {
+	case isLate && suspect.isUnanswered && delay >= minFaultDuration:
+		i.verdict = Unanswered
+	case totalDelay >= minFaultDuration:
+		i.verdict = Late
+	case totalDelay < longDelay && i.roundCount >= probeWindowCount && delay < minFaultDuration:
+		i.verdict = Prompt
+	default:
+		i.verdict = Undecided
+	}
+}

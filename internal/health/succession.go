@@ -1,0 +1,27 @@
+package health
+
+// TakeoverDelay is how long the followers of a leader that gateways cannot use wait for it to transfer
+// the leadership. Its messages may be late or lost, so they then elect one of themselves.
+const TakeoverDelay = minFaultDuration / 2
+
+// IsEvicted reports whether a voter must give up a shard in which the worst condition of the other live
+// voters is worstOther. Only the single worst voter does, so that one node never gets the load of three.
+func IsEvicted(voter, worstOther Condition) bool {
+	// A lossy node alternates between Slow and Unreachable, so those two rank equally.
+	return min(voter, Slow) > min(worstOther, Slow)
+}
+
+// IsUnusable reports whether any leader is better for the gateways than a node in condition.
+func IsUnusable(condition Condition) bool {
+	return condition >= Slow
+}
+
+// ShouldTransfer reports whether a leader should give a shard to the live voter successor. worstOther is
+// as in IsEvicted.
+func ShouldTransfer(leader, successor Status, worstOther Condition) bool {
+	hasCapacity := !successor.IsDiskFull && !successor.HasWritePressure && !successor.IsOverloaded
+	if IsEvicted(leader.Condition, worstOther) && (hasCapacity || IsUnusable(leader.Condition)) {
+		return true
+	}
+	return leader.IsDiskFull && !successor.IsDiskFull && !IsUnusable(successor.Condition)
+}
