@@ -63,6 +63,9 @@ type task struct {
 	failureCount int32
 	// unanswered means that an earlier send may have been executed, or may be yet.
 	unanswered bool
+	// isResized means that the read has been sent again with a reservation, of which reservedBytes is unused.
+	isResized     bool
+	reservedBytes int32
 }
 
 var taskPool wire.SlicePool[task]

@@ -236,6 +236,11 @@ func (c *fakeCluster) executeLocked(nodeID uint64, request *wire.Request) *wire.
 		if operation.IsWrite() || responseBytes < request.ResponseBudget() {
 			result = c.executeOperationLocked(nodeID, operation)
 		}
+		if limit := int(request.ReservedResponseBytes); limit != 0 && responseBytes+len(result.Value) > limit {
+			requiredBytes := len(result.Value)
+			result = wire.NewRefusal(wire.CodeOverloaded, time.Millisecond, "no memory is reserved")
+			result.Detail.RequiredBytes = uint32(requiredBytes)
+		}
 		responseBytes += len(result.Value)
 		response.Results = append(response.Results, result)
 	}

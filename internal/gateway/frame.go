@@ -56,6 +56,7 @@ func (e *execution) sendAssignmentsLocked(now time.Time, view *view, assignments
 			end := start + countFittingOperations(operations[start:nodeEnd])
 			request.Operations = operations[start:end]
 			request.MaxResponseBytes = uint32(max(e.request.ResponseBudget()*(end-start)/len(e.tasks), 1))
+			e.announceReservationLocked(now, request, taskIndexes[start:end])
 			e.sendFrameLocked(now, node, request, taskIndexes[start:end])
 			start = end
 		}
@@ -150,7 +151,7 @@ func (e *execution) handleResponse(frame *frame, payload []byte, err error) {
 	switch {
 	case frame.taskCount == 0:
 	case errors.Is(err, transport.ErrDiscarded):
-		e.refuseDiscardedLocked(frame)
+		e.refuseDiscardedLocked(now, frame)
 	case err != nil:
 		e.failFrameLocked(now, frame, err)
 		e.dispatchLocked(now)
@@ -159,7 +160,7 @@ func (e *execution) handleResponse(frame *frame, payload []byte, err error) {
 		if residenceUs := response.Load.GetResidenceUs(); residenceUs > 0 {
 			e.gateway.admission.ObserveRoundTrip(now.Sub(frame.sentAt) - time.Duration(residenceUs)*time.Microsecond)
 		}
-		isRetained, pendingCount := e.retainResponseLocked(frame, response, len(payload)), e.pendingCount
+		isRetained, pendingCount := e.retainResponseLocked(now, frame, response, len(payload)), e.pendingCount
 		hasParked := e.applyResponseLocked(now, frame, response)
 		if isRetained && e.pendingCount < pendingCount {
 			e.resources.arena.Adopt(arena)
@@ -189,7 +190,7 @@ func (e *execution) applyResponseLocked(now time.Time, frame *frame, response *w
 	e.recordSheddingLocked(now, frame.node, response.Load)
 	var hints []*wire.ShardLeader
 	var lastFailure *wire.Result
-	refusedCount := 0
+	refusedCount, hasResized := 0, false
 	for resultIndex, index := range frame.taskIndexes {
 		task := &e.tasks[index]
 		if task.frame != frame {
@@ -209,6 +210,10 @@ func (e *execution) applyResponseLocked(now time.Time, frame *frame, response *w
 			}
 			continue
 		}
+		if result.Code.IsRefusal() && result.Detail.GetRequiredBytes() > 0 {
+			hasResized = e.resizeReadLocked(now, int(index), result) || hasResized
+			continue
+		}
 		if result.Code.IsRefusal() {
 			refusedCount++
 		}
@@ -216,7 +221,7 @@ func (e *execution) applyResponseLocked(now time.Time, frame *frame, response *w
 	}
 	e.countRefusals(causeStorage, refusedCount)
 	if lastFailure == nil {
-		return false
+		return hasResized
 	}
 	e.lastFailure = fmt.Sprintf("storage node %s: %s %s", frame.node.address, lastFailure.Code.Name(), lastFailure.GetDetail().GetMessage())
 	e.gateway.learnLeaders(hints)

@@ -22,6 +22,8 @@ type resources struct {
 	reservation ledger.Reservation
 	// isRequestCharged means that the caller of Execute accounts for the request's bytes.
 	isRequestCharged bool
+	// hasReservedReads is set once a task has had reservedBytes.
+	hasReservedReads bool
 	// resultCharge covers the storage responses that the results alias. Its owner releases it once
 	// the response has been passed on.
 	resultCharge *ledger.Charge
@@ -68,15 +70,63 @@ func (g *Gateway) reserveDecoding(call *transport.Call, charge *ledger.Charge) *
 	return nil
 }
 
+// announceReservationLocked tells the node how much the gateway can take for the tasks. The size of a
+// result is unknown before the read, so a tenant that has room is sent whatever it reads, in one round
+// trip. A contended one gets small results, and those that resizeReadLocked has reserved.
+func (e *execution) announceReservationLocked(now time.Time, request *wire.Request, taskIndexes []int32) {
+	if !e.resources.hasReservedReads && !e.resources.tenant.IsContended(now) {
+		return
+	}
+	var reservedBytes uint32
+	for _, index := range taskIndexes {
+		reservedBytes += uint32(e.tasks[index].reservedBytes)
+	}
+	request.ReservedResponseBytes = reservedBytes + ledger.MaxSmallBytes
+	request.MaxResponseBytes = max(request.MaxResponseBytes, reservedBytes)
+}
+
+// resizeReadLocked handles a read that a node has refused for its size. It reserves that size and
+// reports that the task must be dispatched again, or else settles it with refusal.
+func (e *execution) resizeReadLocked(now time.Time, index int, refusal *wire.Result) bool {
+	task, sizeBytes := &e.tasks[index], int(min(refusal.Detail.RequiredBytes, transport.MaxMessageBytes))
+	e.resources.tenant.MarkContended(now)
+	if task.isResized || !e.resources.resultCharge.TryAdd(sizeBytes) {
+		e.countRefusals(causeMemory, 1)
+		e.settleLocked(index, refusal)
+		return false
+	}
+	task.isResized, task.reservedBytes, task.route, e.resources.hasReservedReads = true, int32(sizeBytes), nil, true
+	return true
+}
+
+// chargeResponseLocked replaces the reservations of frame with payloadBytes, if the tenant's share covers that.
+func (e *execution) chargeResponseLocked(frame *frame, payloadBytes int) bool {
+	charge, reservedBytes := e.resources.resultCharge, 0
+	if e.resources.hasReservedReads {
+		for _, index := range frame.taskIndexes {
+			if task := &e.tasks[index]; task.frame == frame {
+				reservedBytes, task.reservedBytes = reservedBytes+int(task.reservedBytes), 0
+			}
+		}
+	}
+	if reservedBytes == 0 {
+		return charge.TryAdd(payloadBytes)
+	}
+	// The node has kept the payload within a small allowance of the reservation.
+	charge.Add(payloadBytes - reservedBytes)
+	return true
+}
+
 // retainResponseLocked charges a response of payloadBytes. If its reads cannot be kept, it replaces
 // them, copies the other results and returns false: no result then refers to the payload or its arena.
-func (e *execution) retainResponseLocked(frame *frame, response *wire.Response, payloadBytes int) bool {
+func (e *execution) retainResponseLocked(now time.Time, frame *frame, response *wire.Response, payloadBytes int) bool {
 	isFull := e.responseBytes >= e.request.ResponseBudget()
-	if response.Failure != nil || !isFull && e.resources.resultCharge.TryAdd(payloadBytes) {
+	if response.Failure != nil || !isFull && e.chargeResponseLocked(frame, payloadBytes) {
 		return true
 	}
 	replacement, replacedCount := &wire.Result{Code: wire.CodeResponseFull}, 0
 	if !isFull {
+		e.resources.tenant.MarkContended(now)
 		replacement = e.gateway.refuseForMemory(e.request.Tenant, "responses", 0)
 	}
 	for position, result := range response.Results {
@@ -99,7 +149,8 @@ func returnsData(operation *wire.Operation, result *wire.Result) bool {
 
 // refuseDiscardedLocked ends the tasks of a frame whose response the transport discarded. Sending
 // them again would add to the overload. The node has executed them, so a write's outcome is unknown.
-func (e *execution) refuseDiscardedLocked(frame *frame) {
+func (e *execution) refuseDiscardedLocked(now time.Time, frame *frame) {
+	e.resources.tenant.MarkContended(now)
 	refusal := e.gateway.refuseForMemory(e.request.Tenant, "responses", frame.taskCount)
 	for _, index := range frame.taskIndexes {
 		if task := &e.tasks[index]; task.frame == frame {

@@ -25,6 +25,8 @@ type ReadCall struct {
 	// NeedsLog is set if the read met a row that is expired by NowMs but not by replicated time. Result
 	// is then meaningless, and the caller must send the read through the log.
 	NeedsLog bool
+	// Reserver may be nil.
+	Reserver Reserver
 }
 
 // A readStep is a ReadCall with the shard state that it executes against.
@@ -176,7 +178,7 @@ type responseBudget struct {
 
 func (b *responseBudget) charge(result *wire.Result) {
 	b.hasServedRead = true
-	b.remainingBytes -= resultOverheadBytes + len(result.Value) + result.Detail.SizeVT()
+	b.remainingBytes -= resultOverheadBytes + len(result.Value) + result.Detail.SizeVT() + int(result.Detail.GetRequiredBytes())
 }
 
 // executeCachedRead reports whether the row cache has answered the call.
@@ -256,7 +258,7 @@ func (v *view) executeGet(target partition, step readStep) (err error) {
 	} else if stored, err = v.getRow(v.keyBuffer); err == nil {
 		call.Shard.cache.fill(v.keyBuffer, stored, step.cacheEpoch, &v.cacheBuffers)
 	}
-	if err != nil {
+	if err != nil || !step.reserveValue(stored) {
 		return err
 	}
 	stored.value = v.arena.copyBytes(stored.value)

@@ -29,6 +29,8 @@ type Tenant struct {
 
 	// quota is nil without limits.
 	quota atomic.Pointer[namedQuota]
+	// contendedUntil is in Unix nanoseconds.
+	contendedUntil atomic.Int64
 	// lookupCount is guarded by the mutex of the lookupQueue.
 	lookupCount int
 
@@ -66,6 +68,17 @@ func (l *Ledger) SetTenants(quotas map[string]Quota) {
 		}
 	}
 	l.configuredTenants.Store(&tenants)
+}
+
+// MarkContended records that a response of the tenant did not fit. The mark outlasts the next eviction,
+// which frees memory that all its waiting requests would otherwise claim at once.
+func (t *Tenant) MarkContended(now time.Time) {
+	t.contendedUntil.Store(now.Add(2 * EvictionInterval).UnixNano())
+}
+
+// IsContended reports whether the tenant's large responses must be reserved before they are requested.
+func (t *Tenant) IsContended(now time.Time) bool {
+	return now.UnixNano() < t.contendedUntil.Load()
 }
 
 // CheckQuota returns the refusal that the tenant's quota would give callCount more calls, or nil. It

@@ -28,9 +28,12 @@ type execution struct {
 	ticket      admission.Ticket
 	admitted    bool
 	reservation ledger.Reservation
-	shedding    admission.Shedding
-	deadline    time.Time
-	span        *tracing.Span
+	memory      resultMemory
+	// usesLog is set once a part goes through a log.
+	usesLog  bool
+	shedding admission.Shedding
+	deadline time.Time
+	span     *tracing.Span
 	// queueDelay is the time from the request's arrival until a worker took it.
 	queueDelay time.Duration
 	results    []*wire.Result
@@ -109,6 +112,7 @@ func (n *Node) handleExecute(call *transport.Call) {
 			e.refuse(refusal.RetryAfter, refusal.Cause)
 			return
 		}
+		e.openResultMemory(demand.Tenant)
 		decision := n.admission.Admit(now, e.ticket)
 		if e.admitted, e.shedding = decision.Admitted, decision.Shedding; !e.admitted {
 			e.refuse(decision.RetryAfter, decision.Reason)
@@ -173,8 +177,16 @@ func (e *execution) run() {
 func (e *execution) finishPart() {
 	if e.unfinished.Add(-1) == 0 {
 		e.node.metrics.calls.Add(float64(len(e.results)))
+		if e.usesLog && !e.memory.coverResults(len(e.results), e.getResult) {
+			// The transport then limits the backlog itself.
+			e.call.AssignTenant(nil)
+		}
 		e.reply(&wire.Response{Results: e.results})
 	}
+}
+
+func (e *execution) getResult(index int) (*wire.Operation, *wire.Result) {
+	return e.request.Operations[index], e.results[index]
 }
 
 func (e *execution) refuse(retryAfter time.Duration, reason string) {
@@ -203,6 +215,7 @@ func (e *execution) reply(response *wire.Response) {
 		response.Load.FleetMeanConcurrency = e.node.gateways.load.exchangeReport(now, report, len(e.node.gateways.list.load().GetAddresses()))
 	}
 	e.call.Reply(response)
+	e.memory.charge.Release()
 	e.call.Arena.Release()
 }
 
@@ -211,7 +224,7 @@ type writeRouter map[*replica]*writeSet
 
 func (w *writeRouter) add(e *execution, member *replica, index int) {
 	if *w == nil {
-		*w = make(writeRouter)
+		*w, e.usesLog = make(writeRouter), true
 	}
 	writes := (*w)[member]
 	if writes == nil {

@@ -78,7 +78,7 @@ func (s *readSet) add(table *replicaTable, position int, hash uint64, operationI
 	shardIndex := s.shardSlots[position] - 1
 	read := &s.shards[shardIndex]
 	s.calls = append(s.calls, kv.ReadCall{
-		Shard: read.shard, Hash: hash, Operation: e.request.Operations[operationIndex], NowMs: read.nowMs,
+		Shard: read.shard, Hash: hash, Operation: e.request.Operations[operationIndex], NowMs: read.nowMs, Reserver: &e.memory,
 	})
 	s.targets = append(s.targets, readTarget{int32(operationIndex), shardIndex})
 }
@@ -100,6 +100,7 @@ func (s *readSet) execute() {
 	if err != nil {
 		e.node.fail(err)
 	}
+	e.memory.coverResults(len(s.calls), func(index int) (*wire.Operation, *wire.Result) { return s.calls[index].Operation, &results[index] })
 
 	s.mutex.Lock()
 	for index := range s.shards {

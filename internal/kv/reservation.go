@@ -1,0 +1,26 @@
+package kv
+
+import "github.com/kiwave/kvgate/internal/wire"
+
+// minReservedValueBytes is the length from which a get reserves its value before it copies it. The caller
+// of Read accounts for shorter ones together.
+const minReservedValueBytes = 16 << 10
+
+// A Reserver grants the memory of read results.
+type Reserver interface {
+	// Reserve returns nil if it grants sizeBytes more, and otherwise the read's result.
+	Reserve(sizeBytes int) (refusal *wire.Result)
+}
+
+// reserveValue reports whether the get may copy the value of stored. Otherwise it has set the result.
+func (step *readStep) reserveValue(stored row) bool {
+	call := step.call
+	if len(stored.value) < minReservedValueBytes || call.Reserver == nil || !stored.isLive(step.state.TimeMs) || stored.isExpired(call.NowMs) {
+		return true
+	}
+	refusal := call.Reserver.Reserve(len(stored.value))
+	if refusal != nil {
+		setResult(call.Result, refusal)
+	}
+	return refusal == nil
+}

@@ -1,0 +1,73 @@
+package storage
+
+import (
+	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// resultMemory is the charge of one request's results, from the read until the transport has them. The
+// request worker uses it, and then the part that finishes last.
+type resultMemory struct {
+	charge ledger.Charge
+	// limitBytes is what the gateway has reserved, or 0.
+	limitBytes int
+}
+
+// openResultMemory charges the results to the request's tenant and to the gateway's connection.
+func (e *execution) openResultMemory(tenant *ledger.Tenant) {
+	e.memory.limitBytes = int(e.request.ReservedResponseBytes)
+	e.memory.charge = ledger.Charge{
+		Pool: e.node.ledger.Responses, Tenant: &tenant.Responses, Peer: e.call.AssignTenant(&tenant.Responses), IsInProgress: e.request.ActionInProgress,
+	}
+}
+
+// Reserve implements kv.Reserver. The refusal tells the gateway how much to reserve for a second attempt.
+func (m *resultMemory) Reserve(sizeBytes int) *wire.Result {
+	if m.tryAdd(sizeBytes) {
+		return nil
+	}
+	refusal := wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, "the tenant has its share of the memory for responses")
+	refusal.Detail.RequiredBytes = uint32(sizeBytes)
+	return refusal
+}
+
+func (m *resultMemory) tryAdd(sizeBytes int) bool {
+	return (m.limitBytes == 0 || m.charge.Size()+sizeBytes <= m.limitBytes) && m.charge.TryAdd(sizeBytes)
+}
+
+// coverResults raises the charge to the size of count results, which the store has not reserved if they
+// are short or of a size that only the read could tell. It refuses the reads that do not fit, and reports
+// whether that was enough: the result of a write cannot be refused.
+func (m *resultMemory) coverResults(count int, getResult func(index int) (*wire.Operation, *wire.Result)) bool {
+	totalBytes := 0
+	for index := range count {
+		_, result := getResult(index)
+		totalBytes += measureResult(result)
+	}
+	if m.charge.Pool == nil || totalBytes <= m.charge.Size() || m.tryAdd(totalBytes-m.charge.Size()) {
+		return true
+	}
+	m.charge.Release()
+	isCovered := true
+	for index := range count {
+		operation, result := getResult(index)
+		switch sizeBytes := measureResult(result); {
+		case sizeBytes == 0:
+		case operation.IsWrite():
+			isCovered = m.charge.TryAdd(sizeBytes) && isCovered
+		default:
+			if refusal := m.Reserve(sizeBytes); refusal != nil {
+				result.Code, result.Value, result.Version, result.Detail = refusal.Code, nil, 0, refusal.Detail
+			}
+		}
+	}
+	return isCovered
+}
+
+// measureResult returns the bytes of the data in result.
+func measureResult(result *wire.Result) int {
+	if result.Code != wire.CodeOK {
+		return 0
+	}
+	return len(result.Value) + result.Detail.SizeVT()
+}
