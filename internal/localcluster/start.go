@@ -54,6 +54,9 @@ type Options struct {
 	StorageEnv, GatewayEnv []string
 	// CPUsByNode restricts the named nodes to those CPUs. It needs Linux.
 	CPUsByNode map[string][]int
+	// AddArguments, if set, returns further arguments for the command of node. It is called once per
+	// node, before any starts.
+	AddArguments func(node NodeInfo) ([]string, error)
 	// OnExit, if set, is called when a node exits before Stop.
 	OnExit func(node NodeInfo, exitStatus string)
 	// OnSlowStart, if set, is told the cause when Start has waited for a few seconds.
@@ -139,6 +142,14 @@ func (c *Cluster) planLayout(ctx context.Context) (err error) {
 		return err
 	}
 	c.processes = c.layout.planProcesses(c.options)
+	for index := 0; c.options.AddArguments != nil && index < len(c.processes); index++ {
+		node := &c.processes[index].info
+		arguments, err := c.options.AddArguments(*node)
+		if err != nil {
+			return err
+		}
+		node.Command = append(node.Command, arguments...)
+	}
 	if c.layout.Bootstrapped {
 		if err := c.inspectDisks(); err != nil {
 			return err

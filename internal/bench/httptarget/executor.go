@@ -125,8 +125,7 @@ func (e *executor) newRequest(ctx context.Context) (*http.Request, error) {
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Kvgate-Tenant", e.client.tenant)
-	e.target.config.Access.SetAuthorization(request.Header, e.client.tenant)
+	e.target.setTenant(request.Header, e.client.tenant)
 	request.Header.Set(relayClientHeader, e.client.id)
 	if e.target.config.SendActionHeaders {
 		request.Header.Set("Kvgate-Action-Id", e.action.id)

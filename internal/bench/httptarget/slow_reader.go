@@ -28,7 +28,7 @@ func (t *Target) startSlowReaders(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	t.config.Access.SetAuthorization(request.Header, t.clients[0].tenant)
+	t.setTenant(request.Header, t.clients[0].tenant)
 	response, err := t.clients[0].transport.RoundTrip(request)
 	if err != nil {
 		return fmt.Errorf("store the slow readers' value: %w", err)
@@ -58,7 +58,7 @@ func (t *Target) readSlowly(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	t.config.Access.SetAuthorization(request.Header, t.clients[0].tenant)
+	t.setTenant(request.Header, t.clients[0].tenant)
 	for index := 0; index < slowReaderRequestCount && err == nil; index++ {
 		err = request.Write(conn)
 	}

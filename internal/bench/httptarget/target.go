@@ -106,6 +106,11 @@ func (t *Target) newClient(index int) *httpClient {
 	return &httpClient{transport: transport, id: strconv.Itoa(index), tenant: t.config.TenantPrefix + strconv.Itoa(index%t.config.TenantCount)}
 }
 
+func (t *Target) setTenant(header http.Header, tenant string) {
+	header.Set("Kvgate-Tenant", tenant)
+	t.config.Access.SetAuthorization(header, tenant)
+}
+
 func (t *Target) dialGateway(ctx context.Context) (net.Conn, error) {
 	address := t.addresses[rand.IntN(len(t.addresses))]
 	if config := t.config.Access.TLS; config != nil {

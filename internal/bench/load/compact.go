@@ -7,10 +7,10 @@ import (
 
 // CompactSummary is a Summary in a form for files. Adding it to another Summary loses no precision.
 type CompactSummary struct {
-	SucceededCount, RefusedCount, FailedCount, DroppedCount, CallCount int64
-	MidwayCount, BrokenCount, UnknownWriteCount                        int64
-	Latency, RefusalLatency, Lag                                       CompactHistogram
-	FirstError                                                         string
+	SucceededCount, RefusedCount, FailedCount, DroppedCount, CallCount                int64
+	MidwayCount, BrokenCount, UnknownWriteCount, HintedRefusalCount, LateRefusalCount int64
+	Latency, RefusalLatency, Lag                                                      CompactHistogram
+	FirstError                                                                        string
 }
 
 // CompactHistogram has, for each bucket with samples, the distance in microseconds from the previous
@@ -23,6 +23,7 @@ func (s *Summary) Compact() CompactSummary {
 		SucceededCount: s.SucceededCount, RefusedCount: s.RefusedCount, FailedCount: s.FailedCount,
 		DroppedCount: s.DroppedCount, CallCount: s.CallCount,
 		MidwayCount: s.MidwayCount, BrokenCount: s.BrokenCount, UnknownWriteCount: s.UnknownWriteCount,
+		HintedRefusalCount: s.HintedRefusalCount, LateRefusalCount: s.LateRefusalCount,
 		Latency: s.Latency.compactBuckets(), RefusalLatency: s.RefusalLatency.compactBuckets(), Lag: s.Lag.compactBuckets(),
 	}
 	if s.FirstError != nil {
@@ -41,6 +42,8 @@ func (s *Summary) AddCompact(other *CompactSummary) {
 	s.MidwayCount += other.MidwayCount
 	s.BrokenCount += other.BrokenCount
 	s.UnknownWriteCount += other.UnknownWriteCount
+	s.HintedRefusalCount += other.HintedRefusalCount
+	s.LateRefusalCount += other.LateRefusalCount
 	s.CallCount += other.CallCount
 	s.Latency.addCompact(other.Latency)
 	s.RefusalLatency.addCompact(other.RefusalLatency)

@@ -174,7 +174,7 @@ func (r *runner) runAction(ctx context.Context, actor *workload.Actor, next arri
 	outcome := actor.RunAction(ctx, next.action)
 	cancel()
 	latency := time.Since(next.scheduledAt)
-	if outcome.Status == target.OK && latency > r.ActionTimeout {
+	if outcome.IsLate = latency > r.ActionTimeout; outcome.Status == target.OK && outcome.IsLate {
 		outcome.Status, outcome.Err = target.Unknown, errActionTimeout
 	}
 	if r.SelectGroup != nil {

@@ -64,6 +64,9 @@ type Summary struct {
 	BrokenCount int64
 	// UnknownWriteCount counts the actions with a write of unknown outcome.
 	UnknownWriteCount int64
+	// HintedRefusalCount and LateRefusalCount count the refused actions that had a retry hint, and those
+	// that ended after their timeout.
+	HintedRefusalCount, LateRefusalCount int64
 	// CallCount counts the calls of successful actions.
 	CallCount int64
 	// Latency runs from the scheduled arrival to the end of each successful action.
@@ -96,6 +99,12 @@ func (s *Summary) recordAction(outcome workload.Outcome, lag, latency time.Durat
 		s.Latency.RecordDuration(latency)
 	case target.Refused:
 		s.RefusedCount++
+		if outcome.HasRetryHint {
+			s.HintedRefusalCount++
+		}
+		if outcome.IsLate {
+			s.LateRefusalCount++
+		}
 		s.RefusalLatency.RecordDuration(outcome.LastStageDuration)
 	default:
 		s.FailedCount++
@@ -118,6 +127,8 @@ func MergeSummaries(periods []*Summary) *Summary {
 		total.MidwayCount += period.MidwayCount
 		total.BrokenCount += period.BrokenCount
 		total.UnknownWriteCount += period.UnknownWriteCount
+		total.HintedRefusalCount += period.HintedRefusalCount
+		total.LateRefusalCount += period.LateRefusalCount
 		total.CallCount += period.CallCount
 		total.Latency.mergeHistogram(period.Latency)
 		total.RefusalLatency.mergeHistogram(period.RefusalLatency)

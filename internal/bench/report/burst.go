@@ -1,6 +1,9 @@
 package report
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // maxTenantRows limits the baseline tenants in the text summary. The JSON report has all.
 const maxTenantRows = 8
@@ -41,6 +44,11 @@ type Burst struct {
 	Elections            Figure `json:"elections"`
 	RefusedWritesApplied int64  `json:"refused_writes_applied"`
 	PeakGatewayRSSMiB    Figure `json:"peak_gateway_rss_mib"`
+
+	// Targets has the figures of burst.targets. Passed is true if the run is valid and met all of them. Both
+	// are absent for a scenario without targets.
+	Targets []Target `json:"targets,omitempty"`
+	Passed  *bool    `json:"passed,omitempty"`
 
 	// Tenants has one entry per tenant of the baseline traffic, then one for the added traffic.
 	Tenants []Tenant `json:"tenants"`
@@ -92,6 +100,13 @@ type BurstInterval struct {
 	MaxQueueDelayMs Figure `json:"max_gateway_queue_delay_ms"`
 }
 
+// SetTargets sets Targets and Passed. The common fields must be set.
+func (b *Burst) SetTargets(targets []Target) {
+	if b.Targets = targets; len(targets) > 0 {
+		b.Passed = new(b.Valid && !slices.ContainsFunc(targets, func(target Target) bool { return !target.Passed }))
+	}
+}
+
 // ListRows implements Report.
 func (b *Burst) ListRows() []Row {
 	rows := []Row{
@@ -116,5 +131,12 @@ func (b *Burst) ListRows() []Row {
 		rows = append(rows, Row{"tenant " + tenant.Name, fmt.Sprintf("%.2f%% of %d succeeded, p99 %s ms (%s ms before)",
 			100*float64(tenant.BurstSuccessRatio), tenant.BurstOffered, tenant.BurstP99Ms, tenant.BaselineP99Ms)})
 	}
-	return append(rows, b.Common.ListRows()...)
+	rows = append(rows, b.Common.ListRows()...)
+	for _, target := range b.Targets {
+		rows = append(rows, target.formatRow())
+	}
+	if b.Passed != nil {
+		rows = append(rows, Row{"verdict", formatVerdict(*b.Passed)})
+	}
+	return rows
 }

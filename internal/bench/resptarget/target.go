@@ -66,6 +66,9 @@ func (t *Target) NewExecutor() target.Executor { return &executor{target: t} }
 // FrameCount implements target.Target.
 func (t *Target) FrameCount() uint64 { return t.pipelineCount.Load() }
 
+// AddGatewayLoads implements target.Fleet. It adds nothing, because the endpoint selects the gateways.
+func (t *Target) AddGatewayLoads(map[string]target.GatewayLoad) {}
+
 // Close implements target.Target. No stage may be in progress.
 func (t *Target) Close() error {
 	close(t.jobs)

@@ -42,7 +42,10 @@ func (s clientSetup) dialSDK(ctx context.Context) (*sdktarget.Target, error) {
 		return nil, err
 	}
 	return sdktarget.Dial(ctx, sdktarget.Config{
-		Client: client.Config{Seeds: s.manifest.Addresses(localcluster.RoleGateway), Tenant: s.tenantPrefix, MaxConnectionAge: s.spec.MaxConnectionAge},
+		Client: client.Config{
+			Seeds: s.manifest.Addresses(localcluster.RoleGateway), Tenant: s.tenantPrefix,
+			MaxAttempts: s.spec.MaxAttempts, MaxConnectionAge: s.spec.MaxConnectionAge,
+		},
 		Access: access, ClientCount: s.clientCount, TenantCount: s.tenantCount, Submission: s.spec.Submission,
 	})
 }

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,12 +19,13 @@ import (
 )
 
 const (
-	baselineTenantPrefix = "kvbench-"
-	burstingTenantPrefix = "bursting-"
-	settlePeriod         = 500 * time.Millisecond
-	idleCPUsPerNode      = 0.1
-	electionLeadTime     = time.Second
-	burstProgressPeriod  = 2 * time.Second
+	baselineTenantPrefix   = "kvbench-"
+	burstingTenantPrefix   = "bursting-"
+	slowReaderTenantPrefix = "slow-reader-"
+	settlePeriod           = 500 * time.Millisecond
+	idleCPUsPerNode        = 0.1
+	electionLeadTime       = time.Second
+	burstProgressPeriod    = 2 * time.Second
 )
 
 // burstRun is one run of a burst scenario. The baseline traffic never changes; each burst adds a
@@ -44,6 +46,9 @@ type burstRun struct {
 type tenantGroups struct{ before, during load.Group }
 
 func runBurst(ctx context.Context, bed *testbed) (result report.Report, err error) {
+	if bed.spec.Burst.Disturbance.impairsNetwork() && bed.cluster.network == nil {
+		return nil, errors.New("burst.disturbance.delay, loss_ratio and block_gateways need a cluster that kvbench starts, not --cluster")
+	}
 	// The copy may replace the clients, while the read-back keeps those of bed.
 	baseline := *bed
 	run := &burstRun{testbed: &baseline, burst: bed.spec.Burst, tenants: make([]tenantGroups, bed.spec.Tenants+1)}
@@ -77,6 +82,9 @@ func runBurst(ctx context.Context, bed *testbed) (result report.Report, err erro
 	}
 	// The other workload has its own keys and checker, which the SDK preloads and reads back.
 	other := &testbed{environment: &environment{Options: bed.Options, spec: &addedSpec}, store: bed.store}
+	if _, other.acceptPartition, err = bed.separateShards(ctx); err != nil {
+		return nil, err
+	}
 	return other.runExperiment(ctx, func(ctx context.Context, other *testbed) (report.Report, error) {
 		run.added.workload = other.workload
 		run.waitForIdleStorage(ctx)
@@ -123,8 +131,8 @@ func (r *burstRun) findCapacity(ctx context.Context) (float64, error) {
 }
 
 func (r *burstRun) dialFleets(ctx context.Context) error {
-	dial := func(setup clientSetup) (target.Fleet, error) {
-		fleet, err := clientKinds[r.burst.ClientKind](ctx, setup)
+	dial := func(kind string, setup clientSetup) (target.Fleet, error) {
+		fleet, err := clientKinds[kind](ctx, setup)
 		if err == nil {
 			r.fleets = append(r.fleets, fleet)
 		}
@@ -132,9 +140,9 @@ func (r *burstRun) dialFleets(ctx context.Context) error {
 	}
 	setup := clientSetup{r.spec, r.manifest, baselineTenantPrefix, r.spec.Clients, r.spec.Tenants}
 	var err error
-	if r.burst.ClientKind == sdkClientKind {
+	if r.burst.ClientKind == sdkClientKind || r.burst.ClientKind == redisClientKind {
 		r.fleets = append(r.fleets, r.store.(target.Fleet))
-	} else if r.store, err = dial(setup); err != nil {
+	} else if r.store, err = dial(r.burst.ClientKind, setup); err != nil {
 		return err
 	}
 	addedStore := r.store
@@ -143,15 +151,17 @@ func (r *burstRun) dialFleets(ctx context.Context) error {
 		if source.OwnTenant {
 			setup.tenantPrefix, setup.tenantCount = burstingTenantPrefix, 1
 		}
-		if addedStore, err = dial(setup); err != nil {
+		if addedStore, err = dial(r.burst.getAddedClientKind(), setup); err != nil {
 			return err
 		}
 	}
 	if r.burst.Source.Workload != "" || !r.workload.HasTenants() {
 		addedStore = &rotatingTarget{Target: addedStore}
 	}
+	addedEnvironment, addedSpec := *r.environment, *r.spec
+	addedEnvironment.spec, addedSpec.MaxOutstandingActions = &addedSpec, cmp.Or(r.burst.Source.MaxOutstandingActions, r.spec.MaxOutstandingActions)
 	// The offset gives the added traffic random sequences of its own.
-	r.added = &testbed{environment: r.environment, store: addedStore, workload: r.workload, scheduleCount: 1 << 15}
+	r.added = &testbed{environment: &addedEnvironment, store: addedStore, workload: r.workload, scheduleCount: 1 << 15}
 	return nil
 }
 
@@ -212,18 +222,31 @@ func (r *burstRun) measureTimeline(ctx context.Context) (report.Report, error) {
 		electionsBefore = monitor.readElectionCounts(taskContext)
 		return nil
 	})
+	measured := &burstMeasurement{}
+	tasks.Go(func() error { return r.observeBursts(taskContext, monitor, startedAt, measured) })
 	r.startDisturbances(taskContext, tasks, processes, startedAt)
 	if err := errors.Join(tasks.Wait(), stopProfile()); err != nil {
 		return nil, err
 	}
 
+	measured.baseline, measured.added = slices.Clone(baselineSeries), addedSeries
 	for index, added := range addedSeries {
+		if r.burst.Source.MaxOutstandingActions > 0 {
+			// The source is a closed loop, whose limit is no fault of the generator.
+			added.OfferedCount, added.DroppedCount = added.OfferedCount-added.DroppedCount, 0
+		}
 		merged := load.MergeSummaries([]*load.Summary{baselineSeries[index], added})
 		merged.Duration, baselineSeries[index] = added.Duration, merged
 	}
-	result := r.buildReport(&timeline{spec: r.burst, interval: r.spec.Interval, series: baselineSeries, samples: samples})
+	measured.timeline = &timeline{spec: r.burst, interval: r.spec.Interval, series: baselineSeries, samples: samples}
+	result := r.buildReport(measured.timeline)
 	result.Elections = report.Figure(countElections(electionsBefore, monitor.readElectionCounts(ctx)))
 	result.PeakGatewayRSSMiB = report.Figure(monitor.readPeakGatewayRSSMiB())
+	if measured.controlGoodput, err = r.measureControlGoodput(ctx); err != nil {
+		return nil, err
+	}
+	measured.report = result
+	result.SetTargets(measured.evaluateTargets())
 	result.RefusedWritesApplied = r.workload.CountViolations(check.RuleRefusedApplied)
 	if r.added.workload != r.workload {
 		result.RefusedWritesApplied += r.added.workload.CountViolations(check.RuleRefusedApplied)

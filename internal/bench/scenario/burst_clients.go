@@ -6,11 +6,27 @@ import (
 
 	"github.com/kiwave/kvgate/internal/bench/httptarget"
 	"github.com/kiwave/kvgate/internal/bench/lifotarget"
+	"github.com/kiwave/kvgate/internal/bench/resptarget"
 	"github.com/kiwave/kvgate/internal/bench/target"
 	"github.com/kiwave/kvgate/internal/localcluster"
 )
 
-const sdkClientKind = "sdk"
+const (
+	sdkClientKind = "sdk"
+	// redisClientKind is not in clientKinds: its keys differ from those of the others, so it also preloads.
+	redisClientKind = "redis"
+)
+
+// dialBurstStore returns the clients that preload and read back.
+func dialBurstStore(ctx context.Context, cluster *kvgateCluster, spec *Spec) (target.Target, error) {
+	if spec.Burst.ClientKind != redisClientKind {
+		return cluster.dialClients(ctx, spec)
+	}
+	if err := checkPeerWorkload(&spec.Workload.Spec); err != nil {
+		return nil, err
+	}
+	return cluster.dialSidecar(resptarget.Options{ConnectionCount: spec.Burst.RedisConnections, IsPipelined: true})
+}
 
 // clientSetup describes a set of clients. Client i belongs to the tenant named tenantPrefix followed
 // by i modulo tenantCount.
@@ -45,6 +61,10 @@ func dialLIFOClients(ctx context.Context, setup clientSetup) (target.Fleet, erro
 }
 
 func newHTTPClients(ctx context.Context, setup clientSetup) (target.Fleet, error) {
+	return startHTTPClients(ctx, setup, setup.spec.Burst.HTTP)
+}
+
+func startHTTPClients(ctx context.Context, setup clientSetup, spec httptarget.Spec) (target.Fleet, error) {
 	gateways := map[string]string{}
 	for _, gateway := range listNodes(setup.manifest, localcluster.RoleGateway) {
 		gateways[gateway.HTTPAddress] = gateway.Address
@@ -54,7 +74,7 @@ func newHTTPClients(ctx context.Context, setup clientSetup) (target.Fleet, error
 		return nil, err
 	}
 	return httptarget.New(ctx, httptarget.Config{
-		Spec: setup.spec.Burst.HTTP, Access: access, Gateways: gateways,
+		Spec: spec, Access: access, Gateways: gateways,
 		TenantPrefix: setup.tenantPrefix, ClientCount: setup.clientCount, TenantCount: setup.tenantCount,
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kiwave/kvgate/internal/bench/fault"
+	"github.com/kiwave/kvgate/internal/bench/httptarget"
 	"github.com/kiwave/kvgate/internal/localcluster"
 )
 
@@ -26,7 +27,7 @@ func (s *SlowdownSpec) countSlowed(gatewayCount int) int {
 	return int(math.Ceil(s.GatewayFraction * float64(gatewayCount)))
 }
 
-// startDisturbances schedules the pauses of gateways and the death of a storage node.
+// startDisturbances schedules everything that happens during a burst apart from its traffic.
 func (r *burstRun) startDisturbances(ctx context.Context, tasks *errgroup.Group, processes fault.Processes, startedAt time.Time) {
 	slowdown, gateways := &r.burst.Slowdown, listNodes(r.manifest, localcluster.RoleGateway)
 	slowed := gateways[:slowdown.countSlowed(len(gateways))]
@@ -36,15 +37,31 @@ func (r *burstRun) startDisturbances(ctx context.Context, tasks *errgroup.Group,
 			phase = slowdown.Period * time.Duration(index) / time.Duration(len(slowed))
 		}
 		tasks.Go(func() error {
-			for _, burst := range r.burst.listBursts() {
-				burst.end += slowdown.Linger
-				for offset := burst.start + phase; offset < burst.end && sleepUntilTime(ctx, startedAt.Add(offset)); offset += slowdown.Period {
-					if err := pauseProcess(ctx, processes, gateway.Name, startedAt.Add(min(offset+slowdown.Pause, burst.end))); err != nil {
-						return err
-					}
-				}
-			}
-			return nil
+			return r.pausePeriodically(ctx, processes, gateway.Name, startedAt, pauseSchedule{phase, slowdown.Period, slowdown.Pause, slowdown.Linger})
+		})
+	}
+	disturbance, isDisturbed := &r.burst.Disturbance, map[string]bool{}
+	for _, node := range r.listDisturbedNodes(r.manifest) {
+		if isDisturbed[node.Name] = true; disturbance.Pause > 0 {
+			tasks.Go(func() error {
+				return r.pausePeriodically(ctx, processes, node.Name, startedAt, pauseSchedule{period: disturbance.Period, pause: disturbance.Pause})
+			})
+		}
+	}
+	if disturbance.impairsNetwork() {
+		tasks.Go(func() error {
+			return r.applyDuringBursts(ctx, startedAt, func() (func() error, error) {
+				r.cluster.network.SetRule(disturbance.buildNetworkRule(isDisturbed))
+				return func() error { r.cluster.network.SetRule(nil); return nil }, nil
+			})
+		})
+	}
+	if disturbance.SlowReaders > 0 {
+		tasks.Go(func() error {
+			return r.applyDuringBursts(ctx, startedAt, func() (func() error, error) {
+				readers, err := startHTTPClients(ctx, clientSetup{r.spec, r.manifest, slowReaderTenantPrefix, 1, 1}, httptarget.Spec{SlowReaders: disturbance.SlowReaders})
+				return func() error { return readers.Close() }, err
+			})
 		})
 	}
 	if r.burst.KillStorageNode {
@@ -56,6 +73,40 @@ func (r *burstRun) startDisturbances(ctx context.Context, tasks *errgroup.Group,
 			return processes.Kill(nodes[r.Seed%uint64(len(nodes))].Name)
 		})
 	}
+}
+
+// applyDuringBursts calls apply at the start of each burst, and its result at the end.
+func (r *burstRun) applyDuringBursts(ctx context.Context, startedAt time.Time, apply func() (undo func() error, err error)) error {
+	for _, burst := range r.burst.listBursts() {
+		if !sleepUntilTime(ctx, startedAt.Add(burst.start)) {
+			return nil
+		}
+		undo, err := apply()
+		if err != nil {
+			return err
+		}
+		sleepUntilTime(ctx, startedAt.Add(burst.end))
+		if err := undo(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pauseSchedule stops a process for pause in every period, from phase after a burst's start until linger
+// after its end.
+type pauseSchedule struct{ phase, period, pause, linger time.Duration }
+
+func (r *burstRun) pausePeriodically(ctx context.Context, processes fault.Processes, name string, startedAt time.Time, schedule pauseSchedule) error {
+	for _, burst := range r.burst.listBursts() {
+		burst.end += schedule.linger
+		for offset := burst.start + schedule.phase; offset < burst.end && sleepUntilTime(ctx, startedAt.Add(offset)); offset += schedule.period {
+			if err := pauseProcess(ctx, processes, name, startedAt.Add(min(offset+schedule.pause, burst.end))); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // pauseProcess resumes the node with name at resumeAt or when ctx ends.

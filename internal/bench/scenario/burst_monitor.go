@@ -1,8 +1,8 @@
 package scenario
 
 import (
-	"bufio"
 	"context"
+	"io"
 	"math"
 	"net/http"
 	"os"
@@ -128,18 +128,26 @@ func countElections(before, after map[string]float64) float64 {
 	return total
 }
 
-func (m *fleetMonitor) scrapeCounter(ctx context.Context, address, name string) (value float64, found bool) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.credentials.FormatURL(address, "/metrics"), nil)
+func (m *fleetMonitor) fetchAdminPath(ctx context.Context, address, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.credentials.FormatURL(address, path), nil)
 	if err != nil {
-		return 0, false
+		return nil, err
 	}
 	response, err := m.credentials.NewHTTPClient(scrapeTimeout).Do(request)
 	if err != nil {
-		return 0, false
+		return nil, err
 	}
 	defer response.Body.Close()
-	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
-		if text, isMatch := strings.CutPrefix(lines.Text(), name+" "); isMatch {
+	return io.ReadAll(response.Body)
+}
+
+func (m *fleetMonitor) scrapeCounter(ctx context.Context, address, name string) (value float64, found bool) {
+	body, err := m.fetchAdminPath(ctx, address, "/metrics")
+	if err != nil {
+		return 0, false
+	}
+	for line := range strings.SplitSeq(string(body), "\n") {
+		if text, isMatch := strings.CutPrefix(line, name+" "); isMatch {
 			value, err = strconv.ParseFloat(text, 64)
 			return value, err == nil
 		}

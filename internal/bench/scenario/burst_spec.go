@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -27,21 +28,53 @@ type BurstSpec struct {
 
 	Source          BurstSourceSpec `yaml:"source"`
 	Slowdown        SlowdownSpec    `yaml:"slowdown"`
+	Disturbance     DisturbanceSpec `yaml:"disturbance"`
 	KillStorageNode bool            `yaml:"kill_storage_node"`
 
-	ClientKind  string          `yaml:"client_kind"`
-	LIFO        lifotarget.Spec `yaml:"lifo"`
-	HTTP        httptarget.Spec `yaml:"http"`
-	OwnCapacity bool            `yaml:"own_capacity"`
+	ClientKind       string          `yaml:"client_kind"`
+	LIFO             lifotarget.Spec `yaml:"lifo"`
+	HTTP             httptarget.Spec `yaml:"http"`
+	RedisConnections int             `yaml:"redis_connections" range:"1,9000"`
+	OwnCapacity      bool            `yaml:"own_capacity"`
 
 	Recovery RecoverySpec `yaml:"recovery"`
+
+	// Targets maps the name of a figure to its bounds.
+	Targets     map[string]TargetSpec `yaml:"targets,omitempty"`
+	TargetDelay time.Duration         `yaml:"target_delay" range:"0s,1h"`
 }
 
 // BurstSourceSpec describes the traffic that a burst adds to the baseline.
 type BurstSourceSpec struct {
-	Clients   int    `yaml:"clients" range:"0,10000"`
-	OwnTenant bool   `yaml:"own_tenant"`
-	Workload  string `yaml:"workload"`
+	Clients               int           `yaml:"clients" range:"0,10000"`
+	OwnTenant             bool          `yaml:"own_tenant"`
+	Workload              string        `yaml:"workload"`
+	ClientKind            string        `yaml:"client_kind"`
+	Rate                  float64       `yaml:"rate" range:"0,1000000"`
+	Duration              time.Duration `yaml:"duration" range:"0s,1h"`
+	MaxOutstandingActions int           `yaml:"max_outstanding_actions" range:"0,1000000"`
+}
+
+// DisturbanceSpec describes what happens to storage nodes and gateways during each burst.
+type DisturbanceSpec struct {
+	StorageNodes   int           `yaml:"storage_nodes" range:"0,1000"`
+	Pause          time.Duration `yaml:"pause" range:"0s,1h"`
+	Period         time.Duration `yaml:"period" range:"1ms,1h"`
+	Delay          time.Duration `yaml:"delay" range:"0s,1m"`
+	LossRatio      float64       `yaml:"loss_ratio" range:"0,0.9"`
+	BlockGateways  bool          `yaml:"block_gateways"`
+	SeparateShards bool          `yaml:"separate_shards"`
+	SlowReaders    int           `yaml:"slow_readers" range:"0,10000"`
+}
+
+func (s *DisturbanceSpec) impairsNetwork() bool {
+	return s.Delay > 0 || s.LossRatio > 0 || s.BlockGateways
+}
+
+// TargetSpec bounds a figure. A figure without bounds is only reported.
+type TargetSpec struct {
+	Min *float64 `yaml:"min,omitempty"`
+	Max *float64 `yaml:"max,omitempty"`
 }
 
 // SlowdownSpec pauses gateways periodically during each burst.
@@ -59,6 +92,7 @@ type RecoverySpec struct {
 	Hold                 time.Duration `yaml:"hold" range:"100ms,1h"`
 	MinWindow            time.Duration `yaml:"min_window" range:"10ms,1h"`
 	MinWindowActions     int           `yaml:"min_window_actions" range:"1,1000000"`
+	MaxWindow            time.Duration `yaml:"max_window" range:"10ms,168h"`
 	ConcurrencyDelay     time.Duration `yaml:"concurrency_delay" range:"0s,1h"`
 	MinConcurrencyWindow time.Duration `yaml:"min_concurrency_window" range:"10ms,1h"`
 	MaxConcurrencyWindow time.Duration `yaml:"max_concurrency_window" range:"10ms,1h"`
@@ -77,17 +111,52 @@ func (s *BurstSpec) listBursts() []span {
 	return bursts
 }
 
+func (s *BurstSpec) getAddedClientKind() string { return cmp.Or(s.Source.ClientKind, s.ClientKind) }
+
 // getEnd returns when the last burst and its slowdown have ended.
 func (s *BurstSpec) getEnd() time.Duration { return s.listBursts()[s.Count-1].end + s.Slowdown.Linger }
 
 // buildAddedSchedule returns the arrivals that the bursts add to the baseline.
 func (s *BurstSpec) buildAddedSchedule(capacity float64) (schedule load.Schedule) {
+	rate, duration := cmp.Or(s.Source.Rate, (s.Load-s.BaselineLoad)*capacity), cmp.Or(s.Source.Duration, s.Duration)
 	for _, burst := range s.listBursts() {
 		schedule = append(schedule,
 			load.Phase{Duration: burst.start - schedule.TotalDuration()},
-			load.Phase{Rate: (s.Load - s.BaselineLoad) * capacity, Duration: s.Duration})
+			load.Phase{Rate: rate, Duration: duration})
+	}
+	if duration < s.Duration {
+		schedule = append(schedule, load.Phase{Duration: s.Duration - duration})
 	}
 	return schedule
+}
+
+func (s *Spec) validateBurstClients() error {
+	var errs []error
+	burst, source, names := s.Burst, &s.Burst.Source, slices.Sorted(maps.Keys(clientKinds))
+	if kinds := append(slices.Clone(names), redisClientKind); !slices.Contains(kinds, burst.ClientKind) {
+		errs = append(errs, fmt.Errorf("burst.client_kind=%q must be one of %s", burst.ClientKind, strings.Join(kinds, ", ")))
+	}
+	if source.ClientKind != "" && !slices.Contains(names, source.ClientKind) {
+		errs = append(errs, fmt.Errorf("burst.source.client_kind=%q must be empty or one of %s", source.ClientKind, strings.Join(names, ", ")))
+	}
+	if (source.OwnTenant || source.ClientKind != "") && source.Clients == 0 {
+		errs = append(errs, fmt.Errorf("burst.source.own_tenant=%t and burst.source.client_kind=%q need burst.source.clients above 0", source.OwnTenant, source.ClientKind))
+	}
+	if burst.ClientKind == redisClientKind && (s.Cluster.Sidecars == 0 || s.Cluster.Secure || source.Clients > 0 || source.Workload != "") {
+		errs = append(errs, errors.New(`burst.client_kind=redis needs cluster.sidecars above 0, cluster.secure=false, burst.source.clients=0 and burst.source.workload=""`))
+	}
+	return errors.Join(errs...)
+}
+
+func (s *DisturbanceSpec) validateDisturbance(storageCount int) error {
+	needsNodes := s.Pause > 0 || s.impairsNetwork() || s.SeparateShards
+	switch {
+	case s.StorageNodes > storageCount || (needsNodes && s.StorageNodes == 0):
+		return fmt.Errorf("burst.disturbance.storage_nodes=%d must be from 1 to cluster.storage=%d", s.StorageNodes, storageCount)
+	case s.Pause > s.Period:
+		return fmt.Errorf("burst.disturbance.pause=%s must not exceed burst.disturbance.period=%s", s.Pause, s.Period)
+	}
+	return nil
 }
 
 func (s *Spec) validateBurst() error {
@@ -103,9 +172,9 @@ func (s *Spec) validateBurst() error {
 	}{*burst}); err != nil {
 		return err
 	}
-	var errs []error
-	if _, exists := clientKinds[burst.ClientKind]; !exists {
-		errs = append(errs, fmt.Errorf("burst.client_kind=%q must be one of %s", burst.ClientKind, strings.Join(slices.Sorted(maps.Keys(clientKinds)), ", ")))
+	errs := []error{s.validateBurstClients(), burst.Disturbance.validateDisturbance(s.Cluster.Storage), s.validateTargets()}
+	if burst.Source.Duration > burst.Duration {
+		errs = append(errs, fmt.Errorf("burst.source.duration=%s must not exceed burst.duration=%s", burst.Source.Duration, burst.Duration))
 	}
 	if burst.Load < burst.BaselineLoad {
 		errs = append(errs, fmt.Errorf("burst.load=%v must be at least burst.baseline_load=%v", burst.Load, burst.BaselineLoad))
@@ -113,10 +182,7 @@ func (s *Spec) validateBurst() error {
 	if burst.Slowdown.Pause >= burst.Slowdown.Period {
 		errs = append(errs, fmt.Errorf("burst.slowdown.pause=%s must be less than burst.slowdown.period=%s", burst.Slowdown.Pause, burst.Slowdown.Period))
 	}
-	if burst.Source.OwnTenant && burst.Source.Clients == 0 {
-		errs = append(errs, errors.New("burst.source.own_tenant=true needs burst.source.clients above 0"))
-	}
-	for _, duration := range []time.Duration{burst.BaselineDuration, burst.Duration, burst.Gap, burst.Slowdown.Linger, s.Duration} {
+	for _, duration := range []time.Duration{burst.BaselineDuration, burst.Duration, burst.Gap, burst.Slowdown.Linger, burst.TargetDelay, s.Duration} {
 		if duration%s.Interval != 0 {
 			errs = append(errs, fmt.Errorf("the period of %s must be a multiple of interval=%s", duration, s.Interval))
 		}

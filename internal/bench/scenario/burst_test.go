@@ -136,6 +136,11 @@ func TestInvalidBurstNamesTheParameter(t *testing.T) {
 		`burst.client_kind="fifo"`: func(s *Spec) { s.Burst.ClientKind = "fifo" },
 		"burst.slowdown.pause=1s":  func(s *Spec) { s.Burst.Slowdown.Pause = time.Second },
 		"interval=250ms":           func(s *Spec) { s.Burst.Duration = 1100 * time.Millisecond },
+		`figure "goodput"`:         func(s *Spec) { s.Burst.Targets = map[string]TargetSpec{"goodput": {}} },
+		"burst.target_delay=20s":   func(s *Spec) { s.Burst.TargetDelay = 20 * time.Second },
+		"storage_nodes=0":          func(s *Spec) { s.Burst.Disturbance.Delay = time.Second },
+		"needs cluster.sidecars":   func(s *Spec) { s.Burst.ClientKind = "redis" },
+		"burst.source.duration=1m": func(s *Spec) { s.Burst.Source.Duration = time.Minute },
 		"needs the key burst":      func(s *Spec) { s.Burst = nil },
 	} {
 		spec, err := LoadSpec("burst")

@@ -30,7 +30,8 @@ func (t *timeline) countIntervals(duration time.Duration) int {
 func (t *timeline) listWindowP99s(first, end int) (p99s []float64, windowEnds []int) {
 	for start := first; start < end; start++ {
 		windowEnd, actionCount := start, int64(0)
-		for windowEnd-start < t.countIntervals(t.spec.Recovery.MinWindow) || actionCount < int64(t.spec.Recovery.MinWindowActions) {
+		for windowEnd-start < t.countIntervals(t.spec.Recovery.MinWindow) ||
+			(actionCount < int64(t.spec.Recovery.MinWindowActions) && windowEnd-start < t.countIntervals(t.spec.Recovery.MaxWindow)) {
 			if windowEnd == end {
 				return p99s, windowEnds
 			}
@@ -115,11 +116,15 @@ func (t *timeline) listRatiosAfterBursts() []float64 {
 
 // mergeBursts returns the summary of the actions that arrived during a burst.
 func (t *timeline) mergeBursts() *load.Summary {
-	var during []*load.Summary
+	return load.MergeSummaries(t.selectBursts(t.series, 0))
+}
+
+// selectBursts returns the intervals of series from delay after the start of each burst until its end.
+func (t *timeline) selectBursts(series []*load.Summary, delay time.Duration) (during []*load.Summary) {
 	for _, burst := range t.spec.listBursts() {
-		during = append(during, t.series[t.countIntervals(burst.start):t.countIntervals(burst.end)]...)
+		during = append(during, series[t.countIntervals(burst.start+delay):t.countIntervals(burst.end)]...)
 	}
-	return load.MergeSummaries(during)
+	return during
 }
 
 func (t *timeline) computeWriteRate(start, end int) float64 {

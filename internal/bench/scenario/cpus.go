@@ -17,6 +17,11 @@ type CPUSpec struct {
 	// GatewaysPerCPU, if not empty, replaces Gateways: it has an element for each gateway CPU, the
 	// number of consecutive gateways that share it.
 	GatewaysPerCPU []int `yaml:"gateways_per_cpu,omitempty"`
+	// SidecarCount, if above 0, is the number of CPUs that the sidecars take from the generator. Otherwise
+	// they share those of the gateways.
+	SidecarCount int `yaml:"sidecar_count,omitempty" range:"0,4096"`
+	// GeneratorCount, if above 0, limits the CPUs of the generator.
+	GeneratorCount int `yaml:"generator_count,omitempty" range:"0,4096"`
 }
 
 func (s *ClusterSpec) validateCPUs() error {
@@ -88,14 +93,19 @@ func divideCPUs(allowed []int, spec ClusterSpec) cpuPlan {
 		cpu := plan.gateways[spec.findGatewayCPUIndex(index, len(plan.gateways))]
 		plan.byNode[fmt.Sprintf("%s-%d", localcluster.RoleGateway, index)] = []int{cpu}
 	}
+	sidecarCPUs := plan.gateways
+	if sidecarCount := min(spec.CPUs.SidecarCount, len(plan.generator)-1); sidecarCount > 0 {
+		sidecarCPUs, plan.generator = plan.generator[:sidecarCount], plan.generator[sidecarCount:]
+	}
+	plan.generator = plan.generator[:min(cmp.Or(spec.CPUs.GeneratorCount, count), len(plan.generator))]
 	for index := range spec.Sidecars {
-		plan.byNode[fmt.Sprintf("%s-%d", localcluster.RoleSidecar, index)] = plan.gateways
+		plan.byNode[fmt.Sprintf("%s-%d", localcluster.RoleSidecar, index)] = sidecarCPUs
 	}
 	return plan
 }
 
-// buildStorageEnvironment lets a pinned storage node size itself by its affinity, as on a machine of its own.
-func (p *cpuPlan) buildStorageEnvironment() []string {
+// buildAffinityEnvironment lets a pinned storage node or sidecar size itself by its affinity, as on a machine of its own.
+func (p *cpuPlan) buildAffinityEnvironment() []string {
 	if p.byNode != nil {
 		return []string{"GOMAXPROCS="}
 	}

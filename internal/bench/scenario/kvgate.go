@@ -23,6 +23,8 @@ type kvgateCluster struct {
 	// directory is the run's temporary directory, or empty.
 	directory string
 	cpus      cpuPlan
+	// network is nil unless a disturbance impairs the network.
+	network *storageNetwork
 }
 
 // onKvgate returns a scenario kind that runs experiment against a preloaded kvgate cluster.
@@ -50,6 +52,9 @@ func onKvgateThrough(experiment experiment, dial dialFunc) func(context.Context,
 		}
 		defer func() { err = errors.Join(err, store.Close()) }()
 		bed := &testbed{environment: env, store: store, listServerPIDs: cluster.listServerPIDs, cluster: cluster}
+		if bed.acceptPartition, _, err = bed.separateShards(ctx); err != nil {
+			return nil, err
+		}
 		return bed.runExperiment(ctx, experiment)
 	}
 }
@@ -91,12 +96,23 @@ func (c *kvgateCluster) startCluster(ctx context.Context, env *environment) (err
 	if c.cpus, err = planCPUs(spec); err != nil {
 		return err
 	}
-	c.processes, err = localcluster.Start(ctx, localcluster.Options{
+	options := localcluster.Options{
 		Binary: binary, DataDir: filepath.Join(c.directory, "cluster"),
 		StorageCount: spec.Storage, GatewayCount: spec.Gateways, SidecarCount: spec.Sidecars, ShardCount: spec.Shards, Secure: spec.Secure,
 		StorageArgs: spec.StorageArgs, GatewayArgs: spec.GatewayArgs,
-		StorageEnv: slices.Concat(c.cpus.buildStorageEnvironment(), spec.StorageEnv), GatewayEnv: spec.GatewayEnv, CPUsByNode: c.cpus.byNode,
-	})
+		StorageEnv: slices.Concat(c.cpus.buildAffinityEnvironment(), spec.StorageEnv), GatewayEnv: spec.GatewayEnv, CPUsByNode: c.cpus.byNode,
+	}
+	if spec.CPUs.SidecarCount > 0 {
+		options.SidecarEnv = c.cpus.buildAffinityEnvironment()
+	}
+	if env.spec.Burst != nil && env.spec.Burst.Disturbance.impairsNetwork() {
+		c.network = newStorageNetwork()
+		options.AddArguments = c.network.interceptNode
+	}
+	c.processes, err = localcluster.Start(ctx, options)
+	if c.network != nil {
+		c.network.setProcesses(c.processes)
+	}
 	if err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
 	}
@@ -108,6 +124,9 @@ func (c *kvgateCluster) startCluster(ctx context.Context, env *environment) (err
 func (c *kvgateCluster) stopCluster() (err error) {
 	if c.processes != nil {
 		err = errors.Join(c.processes.Stop(), c.cpus.unpinGenerator())
+	}
+	if c.network != nil {
+		c.network.Close()
 	}
 	if c.directory != "" {
 		err = errors.Join(err, os.RemoveAll(c.directory))

@@ -21,7 +21,7 @@ import (
 var kinds = map[string]func(context.Context, *environment) (report.Report, error){
 	"steady":      onKvgate(runSteady),
 	"capacity":    onKvgate(runCapacity),
-	"burst":       onKvgate(runBurst),
+	"burst":       onKvgateThrough(runBurst, dialBurstStore),
 	"model":       runModel,
 	"config-push": onKvgate(runConfigPush),
 	"distributed": runDistributed,

@@ -44,6 +44,7 @@ type Spec struct {
 	Clients               int                  `yaml:"clients" range:"1,10000"`
 	Tenants               int                  `yaml:"tenants" range:"1,10000"`
 	Submission            sdktarget.Submission `yaml:"submission"`
+	MaxAttempts           int                  `yaml:"max_attempts" range:"0,100"`
 	MaxConnectionAge      time.Duration        `yaml:"max_connection_age" range:"0s,24h"`
 	ActionTimeout         time.Duration        `yaml:"action_timeout" range:"1ms,60s"`
 	MaxOutstandingActions int                  `yaml:"max_outstanding_actions" range:"1,1000000"`

@@ -31,7 +31,9 @@ type testbed struct {
 	// cluster is nil unless the store is kvgate.
 	cluster *kvgateCluster
 
-	workload *workload.Workload
+	// acceptPartition, if set, restricts the partition keys of the workload.
+	acceptPartition func(string) bool
+	workload        *workload.Workload
 	// scheduleCount gives each schedule of a run its own random sequence.
 	scheduleCount uint64
 }
@@ -42,7 +44,8 @@ type experiment func(context.Context, *testbed) (report.Report, error)
 // runExperiment preloads the store, runs run, reads the data back and adds the checker's verdict.
 func (b *testbed) runExperiment(ctx context.Context, run experiment) (result report.Report, err error) {
 	// The prefix is independent of the seed, so that runs with one seed can share a cluster.
-	if b.workload, err = workload.New(b.spec.Workload.Spec, rand.Text()[:keyPrefixLength], b.Seed); err != nil {
+	part := workload.Part{Count: 1, AcceptPartition: b.acceptPartition}
+	if b.workload, err = workload.NewPart(b.spec.Workload.Spec, rand.Text()[:keyPrefixLength], b.Seed, part); err != nil {
 		return nil, err
 	}
 	b.printProgress("preloading %d keys, about %d MiB", b.spec.Workload.CountKeys(), b.spec.Workload.EstimateDataBytes()>>20)

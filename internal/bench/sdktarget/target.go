@@ -71,6 +71,15 @@ func (t *Target) FrameCount() (count uint64) {
 	return count
 }
 
+// CountCalls returns the calls so far, and how many of them the SDK hedged.
+func (t *Target) CountCalls() (callCount, hedgeCount uint64) {
+	for _, instance := range t.clients {
+		stats := instance.Stats()
+		callCount, hedgeCount = callCount+stats.Calls, hedgeCount+stats.Hedges
+	}
+	return callCount, hedgeCount
+}
+
 // AddGatewayLoads implements target.Fleet.
 func (t *Target) AddGatewayLoads(loads map[string]target.GatewayLoad) {
 	for _, instance := range t.clients {
@@ -225,7 +234,8 @@ func (e *executor) convertResult(result *client.Result) target.Result {
 	case errors.Is(err, client.ErrConditionFailed):
 		return target.Result{Status: target.ConditionFailed}
 	case errors.Is(err, client.ErrRefused):
-		return target.Result{Status: target.Refused, Err: err}
+		refusal, ok := errors.AsType[*client.Error](err)
+		return target.Result{Status: target.Refused, Err: err, HasRetryHint: ok && refusal.RetryAfter > 0}
 	default:
 		return target.Result{Status: target.Unknown, Err: err}
 	}

@@ -127,6 +127,8 @@ type Result struct {
 	Status Status
 	// HasMore is true if further items may follow a scan's page.
 	HasMore bool
+	// HasRetryHint is true if a refusal says when to try again. Only the SDK's target reports it.
+	HasRetryHint bool
 	// Value is the value of a get, or the new value of an increment as ASCII decimal.
 	Value []byte
 	// Version is the key's version after a get, put or increment; 0 if the store has no versions.

@@ -22,6 +22,10 @@ type Outcome struct {
 	CallCount int
 	// LastStageDuration is the latency of the final stage executed, such as the refused one.
 	LastStageDuration time.Duration
+	// HasRetryHint is true if Err says when to try again.
+	HasRetryHint bool
+	// IsLate is true if the action ended after its timeout. The caller of RunAction sets it.
+	IsLate bool
 	// HasAnswer is true if the store answered any call.
 	HasAnswer bool
 	// HasAppliedWrite is true if a write was acknowledged, and HasUnknownWrite if one has no known outcome.
@@ -31,7 +35,7 @@ type Outcome struct {
 // mergeOutcome adds calls that ran after, or concurrently with, those of o.
 func (o *Outcome) mergeOutcome(other *Outcome) {
 	if o.Status == target.OK || (o.Status == target.Refused && other.Status == target.Unknown) {
-		o.Status, o.Err, o.LastStageDuration = other.Status, other.Err, other.LastStageDuration
+		o.Status, o.Err, o.HasRetryHint, o.LastStageDuration = other.Status, other.Err, other.HasRetryHint, other.LastStageDuration
 	}
 	o.CallCount += other.CallCount
 	o.HasAnswer = o.HasAnswer || other.HasAnswer
@@ -232,7 +236,7 @@ func (a *Actor) executeCalls(ctx context.Context, executor target.Executor, star
 		if status.IsAnswer() {
 			outcome.HasAnswer = true
 		} else if outcome.Status != target.Unknown {
-			outcome.Status, outcome.Err = status, call.Result.Err
+			outcome.Status, outcome.Err, outcome.HasRetryHint = status, call.Result.Err, call.Result.HasRetryHint
 		}
 		if call.Kind.IsWrite() {
 			outcome.HasAppliedWrite = outcome.HasAppliedWrite || status == target.OK

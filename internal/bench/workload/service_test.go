@@ -98,6 +98,28 @@ func TestLostFlagUpdatesAreDetected(t *testing.T) {
 	})
 }
 
+func TestWorkloadOmitsRejectedPartitionsAndFlagReads(t *testing.T) {
+	spec, store := loadSpec(t, "service"), memtarget.New()
+	spec.Users, spec.Shared.Keys = 20, 100
+	accept := func(partition string) bool { return strings.HasSuffix(partition, "7") }
+	w, err := workload.NewPart(spec, "test", 1, workload.Part{Count: 1, AcceptPartition: accept})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := w.Preload(t.Context(), store, workload.SweepOptions{}); err != nil {
+		t.Fatal(err)
+	}
+	store.Intercept = func(_ context.Context, calls []target.Call) {
+		if store.Apply(&calls[0]); !accept(calls[0].Partition) || strings.Contains(calls[0].Partition, "flags") {
+			t.Errorf("partition=%q, expected one that ends in 7 and holds no flags", calls[0].Partition)
+		}
+	}
+	outcome := w.OmitFlagReads().NewActor(store).RunAction(t.Context(), workload.Action{User: 19, Seed: 1})
+	if count, samples := w.Violations(); count > 0 || outcome.CallCount < 200 {
+		t.Errorf("outcome=%+v, violations=%v; expected a whole action and none", outcome, samples)
+	}
+}
+
 func TestOutcomeRecordsTheFirstWrite(t *testing.T) {
 	for _, expected := range []struct {
 		firstStatus, status                         target.Status

@@ -47,6 +47,8 @@ type table struct {
 type keyList struct {
 	text                     string
 	prefixBytes, strideBytes int
+	// isFixedWidth is true if every key fills its stride.
+	isFixedWidth bool
 }
 
 func newKeyList(prefix string, count int) keyList {
@@ -59,7 +61,23 @@ func newKeyList(prefix string, count int) keyList {
 	return keyList{text: text.String(), prefixBytes: len(prefix), strideBytes: strideBytes}
 }
 
+// newFilteredKeyList returns the first count keys with prefix that accept returns true for.
+func newFilteredKeyList(prefix string, count int, accept func(string) bool) keyList {
+	const digitCount = 12
+	var text strings.Builder
+	for number, acceptedCount := 0, 0; acceptedCount < count; number++ {
+		if key := fmt.Sprintf("%s%0*d", prefix, digitCount, number); accept(key) {
+			text.WriteString(key)
+			acceptedCount++
+		}
+	}
+	return keyList{text: text.String(), strideBytes: len(prefix) + digitCount, isFixedWidth: true}
+}
+
 func (l *keyList) getKey(index int) string {
+	if l.isFixedWidth {
+		return l.text[index*l.strideBytes:][:l.strideBytes]
+	}
 	sizeBytes := l.prefixBytes + 1
 	for limit := 10; limit <= index; limit *= 10 {
 		sizeBytes++
@@ -124,7 +142,7 @@ func (s *Spec) listWrites() []operation {
 }
 
 // formatKeys builds every key string once, so that generating a call formats nothing.
-func (t *table) formatKeys(keyPrefix string, userCount int) {
+func (t *table) formatKeys(keyPrefix string, userCount int, acceptPartition func(string) bool) {
 	partitionCount, sortKeyCount := userCount, t.keyCount
 	switch t.id {
 	case sharedTable:
@@ -132,7 +150,11 @@ func (t *table) formatKeys(keyPrefix string, userCount int) {
 	case flagsTable:
 		partitionCount = 1
 	}
-	t.partitions = newKeyList(keyPrefix+"/"+t.partitionName+"/", partitionCount)
+	if prefix := keyPrefix + "/" + t.partitionName + "/"; acceptPartition == nil {
+		t.partitions = newKeyList(prefix, partitionCount)
+	} else {
+		t.partitions = newFilteredKeyList(prefix, partitionCount, acceptPartition)
+	}
 	// The number comes first so that absent keys lie between present ones, where a store cannot
 	// exclude them by key range.
 	t.sortKeys = make([]string, sortKeyCount)

@@ -29,7 +29,11 @@ type Workload struct {
 
 // Part is one of Count workloads that run in different processes. Each has users of its own, and
 // all read the same shared keys.
-type Part struct{ Index, Count int }
+type Part struct {
+	Index, Count int
+	// AcceptPartition, if set, restricts the workload to the partition keys that it accepts.
+	AcceptPartition func(partition string) bool
+}
 
 // New returns a workload whose partition keys start with keyPrefix. The store must hold no such key.
 func New(spec Spec, keyPrefix string, seed uint64) (*Workload, error) {
@@ -69,7 +73,7 @@ func NewPart(spec Spec, keyPrefix string, seed uint64, part Part) (*Workload, er
 		} else if part.Count > 1 {
 			tablePrefix += "-" + strconv.Itoa(part.Index)
 		}
-		w.tables[index].formatKeys(tablePrefix, spec.Users)
+		w.tables[index].formatKeys(tablePrefix, spec.Users, part.AcceptPartition)
 		largestValueBytes = max(largestValueBytes, w.tables[index].size.getMaxSize())
 	}
 	w.checker = check.New(check.Config{
@@ -82,6 +86,14 @@ func NewPart(spec Spec, keyPrefix string, seed uint64, part Part) (*Workload, er
 		Owner:           uint64(part.Index),
 	})
 	return w, nil
+}
+
+// OmitFlagReads returns a workload with the same keys and checker, whose gets go to the other tables only.
+func (w *Workload) OmitFlagReads() *Workload {
+	other := *w
+	other.spec.GetMix.Flags = 0
+	other.gets = newMix(other.spec.listGets())
+	return &other
 }
 
 // Violations returns the number of wrong answers so far, and the first few of them.

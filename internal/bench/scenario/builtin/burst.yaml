@@ -40,13 +40,38 @@ burst:
     own_tenant: false
     # A built-in workload or a file, with keys of its own; "" uses the baseline's.
     workload: ""
+    # The kind of its own clients; "" uses the baseline's.
+    client_kind: ""
+    # Actions per second, in place of the rate that `load` gives; 0 uses `load`.
+    rate: 0
+    # How long it arrives after the start of a burst; 0s is the whole burst.
+    duration: 0s
+    # Above 0, the traffic is a closed loop of this many callers, and arrivals that find none idle are omitted.
+    max_outstanding_actions: 0
 
   # During a burst this fraction of the gateways is stopped for `pause` in every `period`, and for
   # `linger` after it. Recovery is timed from the end of both.
   slowdown: {gateway_fraction: 0.1, period: 100ms, pause: 80ms, linger: 0s, synchronized: false}
+  # What else happens during a burst.
+  disturbance:
+    # The number of storage nodes to which the following apply. The seed selects them.
+    storage_nodes: 0
+    # They are stopped for `pause` in every `period`.
+    pause: 0s
+    period: 1h
+    # What they send is delayed, or lost and retransmitted. With block_gateways, nothing passes between them and
+    # the gateways. With any of these three, all connections to storage nodes pass through a proxy in kvbench.
+    delay: 0s
+    loss_ratio: 0
+    block_gateways: false
+    # The baseline uses only shards without a replica on those nodes, and source.workload only shards that they lead.
+    separate_shards: false
+    # HTTP connections of one more tenant, which request 4 MiB values and read 4 KiB/s.
+    slow_readers: 0
   # SIGKILL in the middle of the first burst. The node stays down.
   kill_storage_node: false
 
+  # sdk, lifo, http or redis.
   client_kind: sdk
   # The pool of each client of kind lifo.
   lifo: {initial_connections: 0, max_connections: 48, request_timeout: 10s, max_attempts: 1}
@@ -65,6 +90,8 @@ burst:
     slow_readers: 0
     # Above 0, the pools are those of Node's http.Agent, in this many processes.
     node_processes: 0
+  # The connections of kind redis to the first sidecar. Each has one pipeline in flight.
+  redis_connections: 2048
   # Whether the capacity search uses client_kind instead of the SDK.
   own_capacity: false
 
@@ -74,9 +101,15 @@ burst:
     hold: 30s
     min_window: 2s
     min_window_actions: 2000
+    # At a low rate a window ends after this long, even with fewer actions.
+    max_window: 168h
     # Concurrency is compared from this long after the burst, in windows that are long enough to give
     # the average gateway min_gateway_frames.
     concurrency_delay: 2s
     min_concurrency_window: 5s
     max_concurrency_window: 15s
     min_gateway_frames: 200
+
+  # `targets` maps figures to their bounds, as in `targets: {goodput_ratio: {min: 0.9}}`. The figures omit this
+  # much of the start of each burst.
+  target_delay: 0s

@@ -24,7 +24,8 @@ cluster:
   gateway_env: []
   # The fractions of kvbench's CPUs to which the servers are pinned; the generator gets the rest.
   # 0 for both pins nothing. `gateways_per_cpu: [3, 1]` replaces the gateways' fraction with two CPUs,
-  # of which three gateways share the first.
+  # of which three gateways share the first. `sidecar_count` gives the sidecars that many of the
+  # generator's CPUs in place of the gateways', and `generator_count` limits the generator's.
   cpus: {storage: 0, gateways: 0}
   # The memory limit of all storage nodes together, page cache included. kvbench does not impose it;
   # it only compares it with the workload's min_data_to_memory_ratio. 0 means the machine's memory.
@@ -33,6 +34,8 @@ cluster:
 clients: 4
 tenants: 4
 submission: batch
+# The SDK's attempts of a refused call. 0 selects the SDK's default.
+max_attempts: 0
 # The age cap of the SDK's connections. 0s selects the SDK's default.
 max_connection_age: 0s
 action_timeout: 2s

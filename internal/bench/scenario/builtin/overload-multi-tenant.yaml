@@ -1,0 +1,11 @@
+# Overload in which every action starts with a write and passes through three tenants.
+extends: overload
+tenants: 12
+workload:
+  tenants: {count: 12, multi_tenant_fraction: 1}
+  action: {starts_with_write: true}
+burst:
+  targets:
+    broken_action_ratio: {max: 0.01}
+    goodput_ratio: {}
+    midway_failure_ratio: {}

@@ -1,0 +1,11 @@
+# One tenant sends 1,600 puts of 16 KiB through one gateway to a leader that has just been paused. The other
+# tenants use only healthy nodes.
+extends: overload
+cluster: {storage: 6, gateways: 1}
+burst:
+  duration: 3s
+  source: {clients: 16, own_tenant: true, workload: large-put, rate: 16000, duration: 100ms}
+  disturbance: {storage_nodes: 1, pause: 1h, separate_shards: true}
+  targets:
+    baseline_traffic_success_ratio: {min: 0.999}
+    baseline_traffic_p99_ratio: {max: 2}

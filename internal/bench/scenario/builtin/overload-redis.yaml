@@ -1,0 +1,16 @@
+# Pipelining Redis clients, which know nothing of actions or hints, at five times their peak rate.
+extends: overload
+workload:
+  extends: flat
+  shared: {keys: 50000}
+cluster:
+  sidecars: 1
+  cpus: {sidecar_count: 6}
+burst:
+  client_kind: redis
+  targets:
+    goodput_ratio: {min: 0.5}
+    timeout_ratio: {max: 0.01}
+    hint_ignoring_refusal_p99_ms: {}
+    # The clients cannot observe the gateways behind the sidecar.
+    max_concurrency_ratio: {}

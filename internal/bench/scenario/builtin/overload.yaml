@@ -1,0 +1,23 @@
+# A short burst on a small fleet, with the targets that hold in every situation. The scenarios named
+# overload-* extend it, except overload-30m.
+extends: burst
+rate: 500
+warmup: 2s
+duration: 20s
+clients: 48
+scale: {users_cpus: 64}
+cluster:
+  gateways: 12
+  cpus: {storage: 0.1875, gateways: 0.1875}
+search: {step_duration: 2s, cooldown: 500ms, precision: 0.15}
+
+burst:
+  max_settle_time: 5s
+  baseline_duration: 8s
+  duration: 15s
+  slowdown: {gateway_fraction: 0}
+  recovery: {hold: 10s, max_window: 5s}
+  targets:
+    recovery_seconds: {max: 30}
+    max_concurrency_ratio: {max: 2}
+    sdk_refusal_p99_ms: {max: 10}
