@@ -35,6 +35,9 @@ var (
 	ErrRequestFenced     = errors.New("kvgate: request ID was resolved as not applied")
 	ErrRequestIDExpired  = errors.New("kvgate: request ID expired")
 	ErrRequestIDConflict = errors.New("kvgate: request ID was used for a different operation")
+	// ErrResultExpired means that an earlier call with the request ID was applied, over 24 hours ago, and
+	// that the value which it returned is no longer kept. The write is not applied again.
+	ErrResultExpired = errors.New("kvgate: applied, result expired")
 
 	// ErrClosed is the cause of a call that Client.Close ended or prevented.
 	ErrClosed = errors.New("kvgate: client is closed")
@@ -92,6 +95,7 @@ var sentinels = map[wire.Code]error{
 	wire.CodeRequestIDExpired:  ErrRequestIDExpired,
 	wire.CodeConditionFailed:   ErrConditionFailed,
 	wire.CodeRequestIDConflict: ErrRequestIDConflict,
+	wire.CodeResultExpired:     ErrResultExpired,
 	wire.CodeOverloaded:        ErrOverloaded,
 	wire.CodeUnavailable:       ErrUnavailable,
 	wire.CodeOutcomeUnknown:    ErrOutcomeUnknown,

@@ -55,7 +55,8 @@ type Outcome struct {
 	Applied bool
 	// Final is true if the outcome can no longer change. It is always true after Client.Resolve.
 	Final bool
-	// Result is the write's original result, or nil if none is recorded.
+	// Result is the write's original result, or nil if none is recorded. Its Err matches
+	// ErrResultExpired if the write was applied and its values are no longer kept.
 	Result *Result
 	// AtomicResults are the results of the writes of an applied atomic batch.
 	AtomicResults []Result

@@ -15,8 +15,13 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// formatVersion is the version of the files that this release reads and writes.
-const formatVersion = 1
+const (
+	// formatVersion is the version of the files that this release writes. An earlier release would restore a
+	// record whose result has expired as a write that was not applied, so it must not read them.
+	formatVersion = 2
+	// minFormatVersion is the oldest version that it reads.
+	minFormatVersion = 1
+)
 
 const (
 	headerName     = "backup.json"
@@ -172,8 +177,8 @@ func readDocument(ctx context.Context, store objectstore.Store, name string, doc
 	if err := json.Unmarshal(encoded, &outer); err != nil {
 		return newDamageError(store, name, "the file is truncated or corrupt: %v", err)
 	}
-	if outer.FormatVersion != formatVersion {
-		return newDamageError(store, name, "format_version=%d is not supported, expected %d", outer.FormatVersion, formatVersion)
+	if outer.FormatVersion < minFormatVersion || outer.FormatVersion > formatVersion {
+		return newDamageError(store, name, "format_version=%d is not supported, expected %d to %d", outer.FormatVersion, minFormatVersion, formatVersion)
 	}
 	if actual := computeChecksum(outer.Content); actual != outer.SHA256 {
 		return newDamageError(store, name, "the content has sha256=%s, expected %.64q", actual, outer.SHA256)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -13,7 +14,8 @@ type outcomeJSON struct {
 	Outcome string `json:"outcome"`
 	Final   bool   `json:"final"`
 	writeJSON
-	Error string `json:"error,omitempty"`
+	ResultExpired bool   `json:"result_expired,omitempty"`
+	Error         string `json:"error,omitempty"`
 }
 
 func newLookupCommand() *cobra.Command {
@@ -58,9 +60,13 @@ func newOutcomeJSON(outcome client.Outcome) outcomeJSON {
 	if outcome.Applied {
 		document.Outcome = "applied"
 	}
-	if result := outcome.Result; result != nil && result.Err != nil {
+	switch result := outcome.Result; {
+	case result == nil:
+	case errors.Is(result.Err, client.ErrResultExpired):
+		document.ResultExpired = true
+	case result.Err != nil:
 		document.Error = result.Err.Error()
-	} else if result != nil {
+	default:
 		document.Value, document.Version = result.Value, result.Version
 	}
 	return document
@@ -73,6 +79,9 @@ func (o outcomeJSON) formatText() string {
 	}
 	if len(o.Value) > 0 {
 		text += " value=" + quoteIfNeeded(string(o.Value))
+	}
+	if o.ResultExpired {
+		text += " result_expired=true"
 	}
 	if o.Error != "" {
 		text += fmt.Sprintf(" error=%q", o.Error)

@@ -501,12 +501,14 @@ components:
             allOf: [{$ref: "#/components/schemas/Problem"}]
             properties: {code: {type: string, enum: [request_fenced, not_an_integer, integer_overflow]}}
     Gone:
-      description: The request ID is too old. This attempt was not applied, but an earlier one may have been.
+      description: >-
+        This attempt was not applied. With `request_id_expired` the ID is too old, and an earlier attempt may have been applied.
+        With `result_expired` an earlier attempt was applied, and its result is no longer kept.
       content:
         application/problem+json:
           schema:
             allOf: [{$ref: "#/components/schemas/Problem"}]
-            properties: {code: {type: string, enum: [request_id_expired]}}
+            properties: {code: {type: string, enum: [request_id_expired, result_expired]}}
     PreconditionFailed:
       description: The condition does not hold. The request was not applied.
       content:
@@ -591,6 +593,7 @@ components:
             - not_an_integer
             - integer_overflow
             - request_id_expired
+            - result_expired
             - condition_failed
             - too_large
             - request_id_conflict

@@ -86,7 +86,7 @@ func getHTTPStatus(code wire.Code) int {
 		return http.StatusNotFound
 	case wire.CodeRequestFenced, wire.CodeNotAnInteger, wire.CodeIntegerOverflow:
 		return http.StatusConflict
-	case wire.CodeRequestIDExpired:
+	case wire.CodeRequestIDExpired, wire.CodeResultExpired:
 		return http.StatusGone
 	case wire.CodeConditionFailed:
 		return http.StatusPreconditionFailed

@@ -133,7 +133,8 @@ func TestCodesMapToStatuses(t *testing.T) {
 	for code, status := range map[wire.Code]int{
 		wire.CodeInvalidArgument: 400, wire.CodeUnauthenticated: 401, wire.CodePermissionDenied: 403, wire.CodeNotFound: 404,
 		wire.CodeNamespaceNotFound: 404, wire.CodeRequestFenced: 409, wire.CodeNotAnInteger: 409, wire.CodeIntegerOverflow: 409,
-		wire.CodeRequestIDExpired: 410, wire.CodeConditionFailed: 412, wire.CodeTooLarge: 413, wire.CodeRequestIDConflict: 422,
+		wire.CodeRequestIDExpired: 410, wire.CodeResultExpired: 410,
+		wire.CodeConditionFailed: 412, wire.CodeTooLarge: 413, wire.CodeRequestIDConflict: 422,
 		wire.CodeOverloaded: 429, wire.CodeUnavailable: 503, wire.CodeOutcomeUnknown: 504,
 	} {
 		f := startFixture(t, Options{}, respondWith(wire.NewRefusal(code, 1001*time.Millisecond, "cause")))

@@ -130,6 +130,7 @@ var errorPrefixes = map[wire.Code]string{
 	wire.CodeRequestFenced:     "FENCED",
 	wire.CodeRequestIDConflict: "IDCONFLICT",
 	wire.CodeRequestIDExpired:  "IDEXPIRED",
+	wire.CodeResultExpired:     "RESULTEXPIRED",
 	wire.CodeUnauthenticated:   "NOPERM",
 	wire.CodePermissionDenied:  "NOPERM",
 }

@@ -69,5 +69,10 @@ func (s *session) fetchOutcome(operationType wire.OperationType, arguments [][]b
 			replies = append(replies, reply)
 		}
 	}
-	s.reply(encodeAggregate(rediscmd.TypeMap, "outcome", outcome, "final", finality, "replies", encodeAggregate(rediscmd.TypeArray, replies...)))
+	fields := []any{"outcome", outcome, "final", finality, "replies", encodeAggregate(rediscmd.TypeArray, replies...)}
+	// An error inside the reply would make most clients raise it, and so hide the outcome.
+	if recorded.GetResult().GetCode() == wire.CodeResultExpired {
+		fields = append(fields, "result_expired", 1)
+	}
+	s.reply(encodeAggregate(rediscmd.TypeMap, fields...))
 }
