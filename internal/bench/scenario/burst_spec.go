@@ -92,7 +92,7 @@ type RecoverySpec struct {
 	Hold                 time.Duration `yaml:"hold" range:"100ms,1h"`
 	MinWindow            time.Duration `yaml:"min_window" range:"10ms,1h"`
 	MinWindowActions     int           `yaml:"min_window_actions" range:"1,1000000"`
-	MaxWindow            time.Duration `yaml:"max_window" range:"10ms,168h"`
+	MaxWindow            time.Duration `yaml:"max_window" range:"0s,1h"`
 	ConcurrencyDelay     time.Duration `yaml:"concurrency_delay" range:"0s,1h"`
 	MinConcurrencyWindow time.Duration `yaml:"min_concurrency_window" range:"10ms,1h"`
 	MaxConcurrencyWindow time.Duration `yaml:"max_concurrency_window" range:"10ms,1h"`

@@ -28,10 +28,11 @@ func (t *timeline) countIntervals(duration time.Duration) int {
 // listWindowP99s returns the action p99 of the window at each start in [first, end) that ends by end,
 // and the end of each window.
 func (t *timeline) listWindowP99s(first, end int) (p99s []float64, windowEnds []int) {
+	maxCount := cmp.Or(t.countIntervals(t.spec.Recovery.MaxWindow), math.MaxInt)
 	for start := first; start < end; start++ {
 		windowEnd, actionCount := start, int64(0)
 		for windowEnd-start < t.countIntervals(t.spec.Recovery.MinWindow) ||
-			(actionCount < int64(t.spec.Recovery.MinWindowActions) && windowEnd-start < t.countIntervals(t.spec.Recovery.MaxWindow)) {
+			(actionCount < int64(t.spec.Recovery.MinWindowActions) && windowEnd-start < maxCount) {
 			if windowEnd == end {
 				return p99s, windowEnds
 			}

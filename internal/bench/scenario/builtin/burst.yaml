@@ -101,8 +101,8 @@ burst:
     hold: 30s
     min_window: 2s
     min_window_actions: 2000
-    # At a low rate a window ends after this long, even with fewer actions.
-    max_window: 168h
+    # At a low rate a window ends after this long, even with fewer actions; 0s never.
+    max_window: 0s
     # Concurrency is compared from this long after the burst, in windows that are long enough to give
     # the average gateway min_gateway_frames.
     concurrency_delay: 2s
