@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -23,12 +24,20 @@ type hashedEntry struct {
 }
 
 func (r *restoration) loadPart(ctx context.Context, listed *part) error {
+	var mutex sync.Mutex
+	mark := &wire.RestoreStep{Action: &wire.RestoreStep_MarkLoaded{MarkLoaded: true}}
 	err := r.source.readPart(ctx, listed, r.progress, func(entries *wire.BackupEntries) error {
 		groups := groupEntries(r.prepareEntries(entries))
-		return runConcurrently(ctx, len(groups), stepsPerPart, func(ctx context.Context, index int) error { return r.loadEntries(ctx, groups[index]) })
+		return runConcurrently(ctx, len(groups), stepsPerPart, func(ctx context.Context, index int) error {
+			positions, err := r.loadEntries(ctx, groups[index])
+			mutex.Lock()
+			defer mutex.Unlock()
+			mark.AcknowledgedLoads = append(mark.AcknowledgedLoads, positions...)
+			return err
+		})
 	})
 	if err == nil {
-		err = r.applyToRange(ctx, listed.getHashRange(), &wire.RestoreStep{Action: &wire.RestoreStep_MarkLoaded{MarkLoaded: true}})
+		err = r.applyToRange(ctx, listed.getHashRange(), mark)
 	}
 	if err == nil {
 		r.progress.finishRange(listed.getHashRange())
@@ -63,10 +72,11 @@ func groupEntries(entries []hashedEntry) (groups [][]hashedEntry) {
 	return groups
 }
 
-// loadEntries sends one step to each shard that entries, in hash order, belong to.
-func (r *restoration) loadEntries(ctx context.Context, entries []hashedEntry) error {
+// loadEntries sends one step to each shard that entries, in hash order, belong to, and returns
+// the log entries that applied the steps.
+func (r *restoration) loadEntries(ctx context.Context, entries []hashedEntry) (positions []*wire.LoadPosition, err error) {
 	for len(entries) > 0 {
-		last, err := r.applyToPrefix(ctx, &wire.HashRange{First: entries[0].hash, Last: entries[len(entries)-1].hash}, func(last uint64) *wire.RestoreStep {
+		last, value, err := r.applyToPrefix(ctx, &wire.HashRange{First: entries[0].hash, Last: entries[len(entries)-1].hash}, func(last uint64) *wire.RestoreStep {
 			load := &wire.BackupEntries{}
 			for _, current := range entries[:countEntries(entries, last)] {
 				switch typed := current.entry.(type) {
@@ -79,11 +89,19 @@ func (r *restoration) loadEntries(ctx context.Context, entries []hashedEntry) er
 			return &wire.RestoreStep{Action: &wire.RestoreStep_Load{Load: load}}
 		})
 		if err != nil {
-			return err
+			return nil, err
+		}
+		// The value is empty if the shard is complete, or is in the middle of a rolling upgrade.
+		if len(value) > 0 {
+			position := &wire.LoadPosition{HashRange: &wire.HashRange{First: entries[0].hash, Last: last}}
+			if err := position.UnmarshalVT(value); err != nil {
+				return nil, fmt.Errorf("decode the position of the load from hash=%016x: %w", entries[0].hash, err)
+			}
+			positions = append(positions, position)
 		}
 		entries = entries[countEntries(entries, last):]
 	}
-	return nil
+	return positions, nil
 }
 
 // countEntries returns the number of entries with a hash up to last.
@@ -97,7 +115,7 @@ func countEntries(entries []hashedEntry, last uint64) int {
 // applyToRange applies step to each shard that overlaps hashRange.
 func (r *restoration) applyToRange(ctx context.Context, hashRange *wire.HashRange, step *wire.RestoreStep) error {
 	for hashRange != nil {
-		last, err := r.applyToPrefix(ctx, hashRange, func(uint64) *wire.RestoreStep { return step })
+		last, _, err := r.applyToPrefix(ctx, hashRange, func(uint64) *wire.RestoreStep { return step })
 		if err != nil {
 			return err
 		}
@@ -106,14 +124,20 @@ func (r *restoration) applyToRange(ctx context.Context, hashRange *wire.HashRang
 	return nil
 }
 
-// applyToPrefix applies a step to the shard of the first hash, and returns the last hash that it covered.
+// applyToPrefix applies a step to the shard of the first hash, unless an earlier run has completed that
+// shard. It returns the last hash that it covered and the value of the step's result.
 // Each attempt builds the step again, because a split can shorten the prefix.
-func (r *restoration) applyToPrefix(ctx context.Context, hashRange *wire.HashRange, newStep func(last uint64) *wire.RestoreStep) (last uint64, err error) {
+func (r *restoration) applyToPrefix(ctx context.Context, hashRange *wire.HashRange, newStep func(last uint64) *wire.RestoreStep) (last uint64, resultValue []byte, err error) {
+	for _, unlocked := range r.unlockedRanges {
+		if unlocked.Contains(hashRange.First) {
+			return min(unlocked.Last, hashRange.Last), nil, nil
+		}
+	}
 	err = r.cluster.retryCall(ctx, func() (*wire.Result, error) {
 		shardLast, address := r.cluster.findRoute(hashRange.First)
 		last = min(shardLast, hashRange.Last)
 		step := newStep(last)
-		step.BackupId = cmp.Or(step.BackupId, r.backupID)
+		step.BackupId, step.ChecksHistory = cmp.Or(step.BackupId, r.backupID), true
 		value, err := step.MarshalVT()
 		if err == nil {
 			err = r.cluster.limiter.WaitN(ctx, min(len(value), maxMessageBytes))
@@ -132,10 +156,11 @@ func (r *restoration) applyToPrefix(ctx context.Context, hashRange *wire.HashRan
 		if response.Failure == nil && len(response.Results) != 1 {
 			return nil, fmt.Errorf("address=%s returned %d results, expected 1", address, len(response.Results))
 		}
+		resultValue = response.ResultAt(0).Value
 		return response.ResultAt(0), nil
 	})
 	if err != nil {
-		return 0, fmt.Errorf("restore from hash=%016x: %w", hashRange.First, err)
+		return 0, nil, fmt.Errorf("restore from hash=%016x: %w", hashRange.First, err)
 	}
-	return last, nil
+	return last, resultValue, nil
 }

@@ -43,6 +43,8 @@ type restoration struct {
 	backupID uint64
 	// shards has the state of every shard at the start of the run.
 	shards []*wire.OpenRangeResponse
+	// unlockedRanges belong to the shards that an earlier run has completed. They may have new writes.
+	unlockedRanges []*wire.HashRange
 	// namespaceIDs maps the backup's namespace IDs to the cluster's.
 	namespaceIDs map[uint32]uint32
 	mayHoldLocks bool
@@ -67,20 +69,32 @@ func (r *restoration) runPhases(ctx context.Context) (revision uint64, err error
 	if foundRow != nil {
 		return 0, r.refuseNonEmptyCluster(ctx, foundRow)
 	}
-	lockedCount, unlockedCount := r.countOwnShards()
-	if r.mayHoldLocks = lockedCount > 0; lockedCount == 0 && unlockedCount > 0 {
+	if r.inspectOwnShards(); len(r.unlockedRanges) == len(r.shards) {
 		return 0, fmt.Errorf("%w: backup_id=%016x has already been restored into this cluster", ErrConflict, r.backupID)
 	}
-	// An unlocked shard proves that an earlier run has loaded everything, and it may have new writes.
-	if unlockedCount == 0 {
-		if revision, err = r.loadBackup(ctx); err != nil {
-			return 0, err
-		}
+	// An unlocked shard proves that an earlier run has applied the configuration, which may have changed since.
+	r.KeepConfig = r.KeepConfig || len(r.unlockedRanges) > 0
+	if revision, err = r.loadBackup(ctx); err != nil {
+		return 0, err
 	}
 	r.progress.StartPhase("unlock")
-	return revision, r.applyToShards(ctx, func(*wire.ShardState) *wire.RestoreStep {
+	if err := r.applyToShards(ctx, func(*wire.ShardState) *wire.RestoreStep {
 		return &wire.RestoreStep{Action: &wire.RestoreStep_Unlock{Unlock: true}}
-	})
+	}); err != nil {
+		return 0, err
+	}
+	return revision, r.verifyUnlocked(ctx)
+}
+
+// verifyUnlocked finds a shard whose unlock trust-survivors discarded while the restore waited for another.
+func (r *restoration) verifyUnlocked(ctx context.Context) error {
+	visit := func(_ context.Context, shard *snapshot) error {
+		if restore := shard.State.Restore; restore.GetBackupId() != r.backupID || restore.Locked {
+			return fmt.Errorf("%w: shard_id=%d has lost entries that the restore had loaded", ErrConflict, shard.State.Shard.GetShardId())
+		}
+		return nil
+	}
+	return r.cluster.traverseRanges(ctx, []*wire.HashRange{newFullRange()}, traversal{rowsOnly: true, acceptsLocked: true, visit: visit})
 }
 
 // surveyShards returns a row that clients can see, or nil. It changes nothing, so a restore that is aimed at
@@ -147,15 +161,14 @@ func (r *restoration) refuseNonEmptyCluster(ctx context.Context, foundRow *wire.
 	return fmt.Errorf("%w; restore into a new cluster", refusal)
 }
 
-func (r *restoration) countOwnShards() (lockedCount, unlockedCount int) {
+func (r *restoration) inspectOwnShards() {
 	for _, shard := range r.shards {
 		if restore := shard.State.Restore; restore.GetBackupId() == r.backupID && restore.Locked {
-			lockedCount++
+			r.mayHoldLocks = true
 		} else if restore.GetBackupId() == r.backupID {
-			unlockedCount++
+			r.unlockedRanges = append(r.unlockedRanges, shard.HashRange)
 		}
 	}
-	return lockedCount, unlockedCount
 }
 
 func (r *restoration) loadBackup(ctx context.Context) (revision uint64, err error) {
@@ -184,7 +197,7 @@ func (r *restoration) loadBackup(ctx context.Context) (revision uint64, err erro
 
 // findPendingParts returns the parts that earlier runs have not loaded, and the ranges of the others.
 func (r *restoration) findPendingParts() (pending []*part, loaded []*wire.HashRange) {
-	var marked []*wire.HashRange
+	marked := slices.Clone(r.unlockedRanges)
 	for _, shard := range r.shards {
 		if restore := shard.State.Restore; restore.GetBackupId() == r.backupID {
 			// After a split both halves list all ranges of the parent, and each half has only its own entries.
