@@ -43,7 +43,7 @@ const (
 var deliveryNames = [...]string{"", " drop-response", " delay-response", " delay-request"}
 
 // action is one step by node. argument is the last index of an append, the node that a swap
-// demotes, or an index into state.delayed.
+// demotes, the host of a restart, or an index into state.delayed.
 type action struct {
 	kind                   actionKind
 	node, target, argument uint8
@@ -59,6 +59,8 @@ func (a action) String() string {
 		text += fmt.Sprintf(" promote=n%d demote=n%d", a.target, a.argument)
 	case actionAppend:
 		text += fmt.Sprintf(" n%d last_index=%d", a.target, a.argument)
+	case actionRestart, actionRestoreBackup, actionRestoreEmpty:
+		text += hostNames[a.argument]
 	case actionDropDelayed, actionDeliverDelayed:
 		text += fmt.Sprintf(" n%d slot=%d", a.target, a.argument)
 	default:
@@ -90,14 +92,19 @@ func (s *system) listLocalActions(actions []action, id uint8) []action {
 			actions = append(actions, action{kind: kind, node: id})
 		}
 	}
+	addRestartsIf := func(isEnabled bool, kind actionKind) {
+		for where := hostRebooted; isEnabled && where <= s.getLastHost(); where++ {
+			actions = append(actions, action{kind: kind, node: id, argument: uint8(where)})
+		}
+	}
 	hasRollback := s.used.rollbacks < limit.rollbacks
 	addIf(r.disk != r.durableState, actionSync)
 	addIf(s.used.elections < limit.elections && s.mayCampaign(id), actionCampaign)
 	addIf(s.mayRefreshFloor(id), actionRefreshFloor)
-	addIf(s.used.restarts < limit.restarts, actionRestart)
+	addRestartsIf(s.used.restarts < limit.restarts, actionRestart)
 	addIf(hasRollback && s.backupOwner == 0, actionBackUp)
-	addIf(hasRollback && s.backupOwner == id+1 && s.mayRollBack(id), actionRestoreBackup)
-	addIf(hasRollback && s.backupOwner == 0 && s.mayRollBack(id), actionRestoreEmpty)
+	addRestartsIf(hasRollback && s.backupOwner == id+1 && s.mayRollBack(id), actionRestoreBackup)
+	addRestartsIf(hasRollback && s.backupOwner == 0 && s.mayRollBack(id), actionRestoreEmpty)
 	return actions
 }
 
@@ -183,11 +190,13 @@ func (s *system) applyAction(a action) {
 	case actionRestart:
 		s.used.restarts++
 		s.restartNode(a.node, r.disk, false)
+		s.openWitness(a.node, host(a.argument))
 	case actionBackUp:
 		s.backup, s.backupOwner = r.disk, a.node+1
 	case actionRestoreBackup, actionRestoreEmpty:
 		s.used.rollbacks++
 		s.restartNode(a.node, s.backup, true)
+		s.openWitness(a.node, host(a.argument))
 		s.backup, s.backupOwner = durableState{}, 0
 	case actionRefreshFloor:
 		s.refreshFloor(a.node)

@@ -14,6 +14,8 @@
 //   - Any replica may campaign at any time, which covers timeouts, pre-votes and transfers.
 //   - A wiped node has a new identity, so the shard sees a node whose messages are all dropped. The
 //     empty disk here is the harder case: the same identity, from before the replica existed.
+//   - A node has one host with a witness. A process on any other host has none, and a reboot stands for
+//     a move to a host with a new one.
 //
 // Run the large scopes with -large, and search for the recorded counterexamples again with -update.
 package model

@@ -74,6 +74,12 @@ var exhaustiveCases = []struct {
 	{"election, write, change, rollback", sizeLarge, scope{limit: budget{elections: 1, writes: 1, changes: 1, rollbacks: 1}}},
 	{"2 voters, election, write, change, rollback", sizeLarge, scope{voterCount: 2, limit: budget{elections: 1, writes: 1, changes: 1, rollbacks: 1}}},
 	{"4 nodes, write, change, rollback", sizeLarge, scope{nodeCount: 4, limit: budget{writes: 1, changes: 1, rollbacks: 1}}},
+	{"witnesses, write, restart, rollback", sizeDefault, scope{hasWitnesses: true, limit: budget{writes: 1, restarts: 1, rollbacks: 1}}},
+	{"witnesses, election, rollback", sizeDefault, scope{hasWitnesses: true, limit: budget{elections: 1, rollbacks: 1}}},
+	{"witnesses, election, write, rollback", sizeLarge, scope{hasWitnesses: true, limit: budget{elections: 1, writes: 1, rollbacks: 1}}},
+	{"witnesses, election, restart, rollback", sizeLarge, scope{hasWitnesses: true, limit: budget{elections: 1, restarts: 1, rollbacks: 1}}},
+	{"witnesses, change, restart, rollback", sizeLarge, scope{hasWitnesses: true, limit: budget{changes: 1, restarts: 1, rollbacks: 1}}},
+	{"witnesses, election, change, restart", sizeLarge, scope{hasWitnesses: true, limit: budget{elections: 1, changes: 1, restarts: 1}}},
 	// These mutations have no known counterexample.
 	{"no fencing, election, write, rollback, delay", sizeLarge, scope{mutations: skipFencing, delayedCount: 1, limit: budget{elections: 1, writes: 1, rollbacks: 1}}},
 	{"counted incarnations, election, rollback, delay", sizeLarge, scope{mutations: countIncarnations, delayedCount: 1, limit: budget{elections: 1, rollbacks: 1}}},
@@ -127,6 +133,11 @@ func TestRandomWalks(t *testing.T) {
 		t.Run(fmt.Sprintf("%d nodes", nodeCount), func(t *testing.T) {
 			requireNoViolation(t, walkRandomly(newWalkScope(nodeCount, singleLoss, allProperties, 0), walkCount))
 		})
+		t.Run(fmt.Sprintf("%d nodes, witnesses", nodeCount), func(t *testing.T) {
+			bounds := newWalkScope(nodeCount, singleLoss, allProperties, 0)
+			bounds.hasWitnesses = true
+			requireNoViolation(t, walkRandomly(bounds, walkCount))
+		})
 	}
 }
 
@@ -140,6 +151,7 @@ type counterexampleCase struct {
 	expected            property
 	// isHandwritten marks a trace that the random walks do not find.
 	isHandwritten bool
+	hasWitnesses  bool
 }
 
 var counterexampleCases = []counterexampleCase{
@@ -170,6 +182,12 @@ var counterexampleCases = []counterexampleCase{
 	{name: "forget-committed-floor", mutations: forgetCommittedFloor, faults: concurrentLoss, expected: durability, isHandwritten: true},
 	{name: "refresh-after-concurrent-rollbacks", faults: concurrentLoss, expected: durability, isHandwritten: true},
 	{name: "concurrent-rollbacks", faults: concurrentLoss, expected: durability},
+	{name: "ignore-witnessed-entry", mutations: ignoreWitnessedEntry, expected: durability, hasWitnesses: true},
+	{name: "ignore-witnessed-term", mutations: ignoreWitnessedTerm, expected: singleLeader, hasWitnesses: true},
+	{name: "ignore-witnessed-descriptor", mutations: ignoreWitnessedDescriptor, expected: durability, nodeCount: 4, isHandwritten: true, hasWitnesses: true},
+	{name: "ignore-other-hosts", mutations: ignoreOtherHosts, expected: durability, hasWitnesses: true},
+	{name: "keep-term-when-witnessed", mutations: keepTermWhenWitnessed, expected: singleLeader, hasWitnesses: true},
+	{name: "witness-below-floor", mutations: witnessBelowFloor, expected: durability, hasWitnesses: true},
 }
 
 // parseTrace returns the actions that lines name. Each must be enabled in its turn.
@@ -193,6 +211,7 @@ func TestCounterexamples(t *testing.T) {
 	for _, test := range counterexampleCases {
 		t.Run(test.name, func(t *testing.T) {
 			bounds := newWalkScope(max(test.nodeCount, 3), test.faults, test.expected, test.mutations)
+			bounds.hasWitnesses = test.hasWitnesses
 			tracePath := filepath.Join("testdata", test.name+".txt")
 			if *updatesTraces && !test.isHandwritten {
 				outcome := walkRandomly(bounds, maxWalkCount)

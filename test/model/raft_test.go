@@ -6,8 +6,10 @@ func (s *system) syncDisk(id uint8) {
 	r.disk = r.durableState
 	switch r.role {
 	case roleCandidate:
+		s.writeWitness(id)
 		s.recordVote(id, id)
 	case roleLeader:
+		s.writeWitness(id)
 		r.match[id] = r.length
 		s.advanceCommit(id)
 	default:
@@ -136,6 +138,9 @@ func (s *system) receiveRaftMessage(m *message) (response message) {
 	}
 	if r.role == roleFollower {
 		s.syncDisk(m.to)
+	}
+	if response.kind != messageNone {
+		s.writeWitness(m.to)
 	}
 	response.term = r.term
 	return response

@@ -69,6 +69,9 @@ func (s *system) destroyIfRemoved(id uint8, proof descriptor) {
 // receiveMessage returns the response, whose kind may be messageNone.
 func (s *system) receiveMessage(m *message) (response message) {
 	r := &s.replicas[m.to]
+	if !m.hasOldSender {
+		s.recordSighting(m.to, m.from)
+	}
 	switch {
 	case r.isRemoved():
 		if m.kind == messageFloorQuery && !s.hasMutation(skipTombstoneAnswer) {
@@ -85,6 +88,7 @@ func (s *system) receiveMessage(m *message) (response message) {
 			break
 		}
 		response = message{kind: messageFloorAnswer, answer: s.buildFloorAnswer(m.to), hasOldNonce: m.hasOldNonce}
+		response.answer.witnessGeneration = uint16(r.sightings[m.from].generation)
 		if !s.hasMutation(answerBeforeSync | answerFromDisk) {
 			s.syncDisk(m.to)
 		}
@@ -165,7 +169,19 @@ func (s *system) finishRecoveryIfCovered(id uint8) {
 			committed = answer.committed
 		}
 	}
-	if committed.index == 0 || !s.isCovered(id, committed) {
+	if committed.index == 0 {
+		return
+	}
+	if s.isDiskWitnessed(id, committed) {
+		// The replica's own log is its floor. The terms still count, because the others' votes can have
+		// elected it before its own vote was synced.
+		for other, answer := range r.answers {
+			r.answers[other] = floorAnswer{}
+			if uint8(other) == id || !s.hasMutation(keepTermWhenWitnessed) {
+				r.answers[other].term = answer.term
+			}
+		}
+	} else if !s.isCovered(id, committed) {
 		return
 	}
 	var floor, committedFloor position
@@ -192,6 +208,7 @@ func (s *system) finishRecoveryIfCovered(id uint8) {
 	}
 	r.clearReachedFloor()
 	s.syncDisk(id)
+	s.writeWitness(id)
 }
 
 // isFenced reports whether the recipient can tell that m precedes the sender's newer messages.

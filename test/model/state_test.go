@@ -104,6 +104,8 @@ type floorAnswer struct {
 	committed, pending              descriptor
 	floor, logFloor, committedFloor position
 	term                            uint16
+	// witnessGeneration is that of the responder's sighting of the asker.
+	witnessGeneration uint16
 }
 
 type role uint8
@@ -131,6 +133,8 @@ type replica struct {
 	hasLoss bool
 	// isRefreshing makes a recovery ignore the responders' own floors.
 	isRefreshing bool
+	isElsewhere  bool
+	sightings    [maxNodeCount]sighting
 }
 
 func (r *replica) setRole(next role) {
@@ -173,7 +177,8 @@ type message struct {
 
 // state is comparable and has no pointers, so that it can be copied and hashed as memory.
 type state struct {
-	replicas [maxNodeCount]replica
+	replicas  [maxNodeCount]replica
+	witnesses [maxNodeCount]witness
 	// delayed is in sending order.
 	delayed [maxDelayedCount]message
 	backup  durableState
@@ -243,6 +248,12 @@ const (
 	skipCommitQuery
 	skipFloorRefresh
 	forgetCommittedFloor
+	ignoreWitnessedEntry
+	ignoreWitnessedTerm
+	ignoreWitnessedDescriptor
+	ignoreOtherHosts
+	witnessBelowFloor
+	keepTermWhenWitnessed
 )
 
 // scope bounds a search. Node 0 starts as the leader of term 1. Nodes from voterCount on are learners.
@@ -252,6 +263,8 @@ type scope struct {
 	faults                              faultModel
 	properties                          property
 	mutations                           mutation
+	// hasWitnesses adds the restarts that are not reboots.
+	hasWitnesses bool
 }
 
 // system is a state and the scope that gives its transitions.
@@ -272,6 +285,9 @@ func newSystem(bounds *scope) system {
 		s.replicas[0].match[id] = 1
 	}
 	s.replicas[0].role = roleLeader
+	if bounds.hasWitnesses {
+		s.initializeWitnesses()
+	}
 	return s
 }
 
