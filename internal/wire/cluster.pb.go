@@ -1307,6 +1307,8 @@ type Leadership struct {
 	Digest uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The shards that this node leads. Omitted if digest equals known_digest.
 	Shards []*ShardLeader `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The time that a write to one of those shards would get, in Unix milliseconds, or 0.
+	TimeMs uint64 `protobuf:"varint,40,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// The peers that this node asks gateways to probe. Never omitted.
 	SuspectedNodeIds []uint64 `protobuf:"fixed64,60,rep,packed,name=suspected_node_ids,json=suspectedNodeIds,proto3" json:"suspected_node_ids,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1355,6 +1357,13 @@ func (x *Leadership) GetShards() []*ShardLeader {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *Leadership) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
 }
 
 func (x *Leadership) GetSuspectedNodeIds() []uint64 {
@@ -3154,11 +3163,12 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"gateway_id\x18\x04 \x01(\x06R\tgatewayId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12!\n" +
-	"\fgateway_zone\x18< \x01(\tR\vgatewayZone\"\x82\x01\n" +
+	"\fgateway_zone\x18< \x01(\tR\vgatewayZone\"\x9b\x01\n" +
 	"\n" +
 	"Leadership\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12.\n" +
-	"\x06shards\x18\x02 \x03(\v2\x16.kvgate.v1.ShardLeaderR\x06shards\x12,\n" +
+	"\x06shards\x18\x02 \x03(\v2\x16.kvgate.v1.ShardLeaderR\x06shards\x12\x17\n" +
+	"\atime_ms\x18( \x01(\x04R\x06timeMs\x12,\n" +
 	"\x12suspected_node_ids\x18< \x03(\x06R\x10suspectedNodeIds\"G\n" +
 	"\x11NodeReportRequest\x122\n" +
 	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\xc8\x04\n" +

@@ -420,6 +420,7 @@ func (m *Leadership) CloneVT() *Leadership {
 	}
 	r := new(Leadership)
 	r.Digest = m.Digest
+	r.TimeMs = m.TimeMs
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardLeader, len(rhs))
 		for k, v := range rhs {
@@ -1644,6 +1645,9 @@ func (this *Leadership) EqualVT(that *Leadership) bool {
 				return false
 			}
 		}
+	}
+	if this.TimeMs != that.TimeMs {
+		return false
 	}
 	if len(this.SuspectedNodeIds) != len(that.SuspectedNodeIds) {
 		return false
@@ -3742,6 +3746,13 @@ func (m *Leadership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.TimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Shards) > 0 {
 		for iNdEx := len(m.Shards) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Shards[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5739,6 +5750,9 @@ func (m *Leadership) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.TimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
 	}
 	if len(m.SuspectedNodeIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SuspectedNodeIds)*8)) + len(m.SuspectedNodeIds)*8
@@ -8902,6 +8916,25 @@ func (m *Leadership) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeMs", wireType)
+			}
+			m.TimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType == 1 {
 				var v uint64
@@ -15061,6 +15094,25 @@ func (m *Leadership) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeMs", wireType)
+			}
+			m.TimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType == 1 {
 				var v uint64

@@ -1522,6 +1522,8 @@ type GatewayList struct {
 	Addresses []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// From a gateway: the serial numbers of the revoked certificates. Omitted if digest equals known_digest.
 	RevokedSerials []string `protobuf:"bytes,15,rep,name=revoked_serials,json=revokedSerials,proto3" json:"revoked_serials,omitempty"`
+	// From a gateway: its estimate of the cluster's time in Unix milliseconds, or 0 if it has none.
+	TimeMs uint64 `protobuf:"varint,40,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// The server's cluster, or 0 until it has reached one.
 	ClusterId uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// From a gateway: addresses may lack healthy gateways, so a client only adds them to its list.
@@ -1582,6 +1584,13 @@ func (x *GatewayList) GetRevokedSerials() []string {
 		return x.RevokedSerials
 	}
 	return nil
+}
+
+func (x *GatewayList) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
 }
 
 func (x *GatewayList) GetClusterId() uint64 {
@@ -1717,11 +1726,12 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\anode_id\x18\x04 \x01(\x06R\x06nodeId\"Y\n" +
 	"\x14WatchGatewaysRequest\x12!\n" +
 	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\x12\x1e\n" +
-	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\"\xd1\x01\n" +
+	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\"\xea\x01\n" +
 	"\vGatewayList\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12'\n" +
-	"\x0frevoked_serials\x18\x0f \x03(\tR\x0erevokedSerials\x12\x1d\n" +
+	"\x0frevoked_serials\x18\x0f \x03(\tR\x0erevokedSerials\x12\x17\n" +
+	"\atime_ms\x18( \x01(\x04R\x06timeMs\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x1d\n" +
 	"\n" +

@@ -393,6 +393,7 @@ func (m *GatewayList) CloneVT() *GatewayList {
 	}
 	r := new(GatewayList)
 	r.Digest = m.Digest
+	r.TimeMs = m.TimeMs
 	r.ClusterId = m.ClusterId
 	r.IsPartial = m.IsPartial
 	r.IsUnavailable = m.IsUnavailable
@@ -971,6 +972,9 @@ func (this *GatewayList) EqualVT(that *GatewayList) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.TimeMs != that.TimeMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2017,6 +2021,13 @@ func (m *GatewayList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.RevokedSerials) > 0 {
 		for iNdEx := len(m.RevokedSerials) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RevokedSerials[iNdEx])
@@ -2502,6 +2513,9 @@ func (m *GatewayList) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.TimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5111,6 +5125,25 @@ func (m *GatewayList) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RevokedSerials = append(m.RevokedSerials, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeMs", wireType)
+			}
+			m.TimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7734,6 +7767,25 @@ func (m *GatewayList) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RevokedSerials = append(m.RevokedSerials, stringValue)
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeMs", wireType)
+			}
+			m.TimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
