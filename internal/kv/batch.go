@@ -191,12 +191,16 @@ func (b *Batch) Commit() error {
 }
 
 func (b *Batch) writeTo(batch *pebble.Batch) error {
+	if err := b.verifyDeadRange(); err != nil {
+		return err
+	}
 	if err := b.writeDiscard(batch); err != nil {
 		return err
 	}
 	if err := b.writeOverlay(batch, b.view.pendingRows); err != nil {
 		return err
 	}
+	b.cacheUpdate.updateDeadRanges()
 	for key, encoded := range b.view.pendingRecords.listRecords() {
 		if err := batch.Set(key, encoded, nil); err != nil {
 			return err
@@ -238,7 +242,7 @@ func (b *Batch) writePrefixDeletion(batch *pebble.Batch, prefix []byte) error {
 	}
 	var keys [][]byte
 	end := getPrefixEnd(prefix)
-	next, err := b.view.visitRows(prefix, end, maxPointDeletions, func(key []byte, _ row) {
+	next, err := b.visitCommittedRows(prefix, end, maxPointDeletions, func(key []byte) {
 		keys = append(keys, bytes.Clone(key))
 	})
 	if err != nil {
@@ -246,6 +250,7 @@ func (b *Batch) writePrefixDeletion(batch *pebble.Batch, prefix []byte) error {
 	}
 	if next != nil {
 		b.cacheUpdate.dropPrefix(prefix)
+		b.cacheUpdate.deletedRanges = append(b.cacheUpdate.deletedRanges, deadRange{lower: bytes.Clone(prefix), upper: end})
 		return batch.DeleteRange(prefix, end, nil)
 	}
 	for _, key := range keys {

@@ -109,21 +109,30 @@ func (c *storedCursor) stepIterator() pebble.IterValidityState {
 	}
 }
 
-// A mergedCursor iterates over a storedCursor's rows as an overlay changes them. It returns a row
+// A mergedCursor iterates over the committed rows as an overlay changes them. It returns a row
 // that the overlay deletes as an absent row, so that the caller can count it.
 type mergedCursor struct {
-	stored  *storedCursor
+	stored  segmentCursor
 	pending *overlay
 	// lower and upper bound the overlay's rows that have not been returned.
 	lower, upper []byte
 	head         cursorPosition
 	hasHead      bool
+	reverse      bool
+	advanceCount uint64
+}
+
+func (c *mergedCursor) startSegment(lower, upper []byte, reverse bool) {
+	c.lower, c.upper, c.reverse, c.hasHead = lower, upper, reverse, false
+	c.stored.startSegment(lower, upper, reverse)
+}
+
+func (c *mergedCursor) countSteps() uint64 {
+	return c.stored.countSteps() + c.advanceCount
 }
 
 func (c *mergedCursor) advance() (cursorPosition, error) {
-	if c.pending == nil {
-		return c.stored.advance()
-	}
+	c.advanceCount++
 	if !c.hasHead {
 		var err error
 		if c.head, err = c.stored.advance(); err != nil {
@@ -131,7 +140,7 @@ func (c *mergedCursor) advance() (cursorPosition, error) {
 		}
 		c.hasHead = true
 	}
-	key, pending := c.pending.findFirstRow(c.lower, c.upper, c.stored.reverse)
+	key, pending := c.pending.findFirstRow(c.lower, c.upper, c.reverse)
 	if key == nil || c.isHeadBefore(key) {
 		c.hasHead = false
 		if c.pending.hasDeletedPrefixOf(c.head.key) {
@@ -139,7 +148,7 @@ func (c *mergedCursor) advance() (cursorPosition, error) {
 		}
 		return c.head, nil
 	}
-	if c.stored.reverse {
+	if c.reverse {
 		c.upper = key
 	} else {
 		c.lower = getSuccessor(key)
@@ -152,7 +161,7 @@ func (c *mergedCursor) isHeadBefore(key []byte) bool {
 	if c.head.state == cursorExhausted {
 		return false
 	}
-	if c.stored.reverse {
+	if c.reverse {
 		return bytes.Compare(c.head.key, key) > 0
 	}
 	return bytes.Compare(c.head.key, key) < 0

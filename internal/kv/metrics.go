@@ -14,6 +14,11 @@ func (s *Store) Statistics() Statistics {
 	return *s.pressure.statistics.Load()
 }
 
+// CountScanSteps returns the number of keys and versions, live or dead, that scans have passed.
+func (s *Store) CountScanSteps() uint64 {
+	return s.rowCache.scanStepCount.Load()
+}
+
 func newStatistics(metrics *pebble.Metrics) *Statistics {
 	return &Statistics{
 		DiskBytes:           metrics.DiskSpaceUsage(),

@@ -17,6 +17,8 @@ type overlay struct {
 	rows *btreemap.BTreeMap[[]byte, row]
 	// deletedPrefixes is nil until the first range deletion. No element is a prefix of another.
 	deletedPrefixes *btreemap.BTreeMap[[]byte, struct{}]
+	// deadRanges have no live row, whether stored or pending.
+	deadRanges deadRangeSet
 	// parent holds older changes, for the overlay of an atomic batch.
 	parent *overlay
 }
@@ -30,11 +32,20 @@ func newOverlay(parent *overlay) *overlay {
 	return o
 }
 
+// clone takes constant time, because the trees copy their nodes on write.
+func (o *overlay) clone() *overlay {
+	cloned := &overlay{rows: o.rows.Clone(), deadRanges: o.deadRanges.clone(), parent: o.parent}
+	if o.deletedPrefixes != nil {
+		cloned.deletedPrefixes = o.deletedPrefixes.Clone()
+	}
+	return cloned
+}
+
 // release makes the overlay's memory reusable. The overlay must not be used again.
 func (o *overlay) release() {
 	if o != nil {
 		o.rows.Clear(true)
-		o.deletedPrefixes, o.parent = nil, nil
+		o.deletedPrefixes, o.deadRanges, o.parent = nil, deadRangeSet{}, nil
 		overlayPool.Put(o)
 	}
 }
@@ -58,6 +69,9 @@ func (o *overlay) getRow(key []byte) (row, bool) {
 
 func (o *overlay) setRow(key []byte, pending row) {
 	o.rows.ReplaceOrInsert(key, pending)
+	if pending.version != 0 {
+		o.deadRanges.removeKey(key)
+	}
 }
 
 func (o *overlay) hasDeletedPrefixOf(key []byte) bool {
@@ -72,6 +86,7 @@ func (o *overlay) hasDeletedPrefixOf(key []byte) bool {
 
 func (o *overlay) deletePrefix(prefix []byte) {
 	removePrefix(o.rows, prefix)
+	o.deadRanges.addRange(deadRange{lower: prefix, upper: getPrefixEnd(prefix)})
 	if o.hasDeletedPrefixOf(prefix) {
 		return
 	}

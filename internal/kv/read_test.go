@@ -80,7 +80,8 @@ func TestScanBoundsWorkOverDeadRows(t *testing.T) {
 	const rowCount, limit = 3 * maxScanSkippedRows, 100
 	const budget = maxScanSkippedRows + limit
 	liveIndexes := []int{0, budget - 1, budget, rowCount - budget - 1, rowCount - budget, rowCount - 1}
-	for _, cause := range []string{"deleted", "expired", "deleted in the same command"} {
+	for index, cause := range slices.Repeat([]string{"deleted", "expired", "deleted in the same command"}, 2) {
+		reverse := index%2 == 1
 		t.Run(cause, func(t *testing.T) {
 			f := newUnflushedFixture(t)
 			var removals []*wire.Operation
@@ -107,12 +108,12 @@ func TestScanBoundsWorkOverDeadRows(t *testing.T) {
 			} else {
 				f.apply(removals...)
 			}
-			for _, reverse := range []bool{false, true} {
-				sortKeys, pageCount := scanAllPages(execute, &wire.OperationOptions{Limit: limit, Reverse: reverse})
-				if !slices.Equal(sortKeys, expected) || pageCount < 3 || pageCount > 4 {
-					t.Fatalf("reverse=%t: %d pages with %v, expected 3 or 4 pages with %v", reverse, pageCount, sortKeys, expected)
-				}
+			if reverse {
 				slices.Reverse(expected)
+			}
+			sortKeys, pageCount := scanAllPages(execute, &wire.OperationOptions{Limit: limit, Reverse: reverse})
+			if !slices.Equal(sortKeys, expected) || pageCount < 3 || pageCount > 4 {
+				t.Fatalf("reverse=%t: %d pages with %v, expected 3 or 4 pages with %v", reverse, pageCount, sortKeys, expected)
 			}
 		})
 	}
@@ -138,27 +139,27 @@ func newTombstoneFixture(t *testing.T) *fixture {
 }
 
 func TestScanPausesInsideRunOfTombstones(t *testing.T) {
-	f := newTombstoneFixture(t)
 	for _, reverse := range []bool{false, true} {
-		if sortKeys, pageCount := scanAllPages(f.read, &wire.OperationOptions{Reverse: reverse}); len(sortKeys) != 0 || pageCount != 3 {
-			t.Fatalf("reverse=%t: %d pages with %v, expected 3 empty pages", reverse, pageCount, sortKeys)
+		f := newTombstoneFixture(t)
+		// The second traversal skips what the first has found dead.
+		for _, expectedCount := range []int{3, 1} {
+			if sortKeys, pageCount := scanAllPages(f.read, &wire.OperationOptions{Reverse: reverse}); len(sortKeys) != 0 || pageCount != expectedCount {
+				t.Fatalf("reverse=%t: %d pages with %v, expected %d empty pages", reverse, pageCount, sortKeys, expectedCount)
+			}
 		}
 	}
 }
 
 func TestBatchOfScansOverTombstonesSpendsBudget(t *testing.T) {
+	const budgetBytes = maxScanSkippedRows * skippedKeyBytes
 	f := newTombstoneFixture(t)
 	calls := f.newCalls(generateOperations(wire.MaxBatchOperations, func(int) *wire.Operation { return newOperation(wire.OpScan, "user", "") })...)
-	requireNoError(t, f.store.Read(nil, testNamespaceID, calls, wire.MaxResponseBytes))
+	requireNoError(t, f.store.Read(nil, testNamespaceID, calls, budgetBytes))
 	requireCode(t, calls[0].Result, wire.CodeOK)
-	servedCount := 0
-	for _, call := range calls {
-		if call.Result.Code != wire.CodeResponseFull {
-			servedCount++
-		}
-	}
-	if limit := wire.MaxResponseBytes / (maxScanSkippedRows * skippedKeyBytes); servedCount > limit || servedCount < limit/2 {
-		t.Errorf("served_count=%d, expected %d to %d", servedCount, limit/2, limit)
+	requireCode(t, calls[1].Result, wire.CodeResponseFull)
+	requireNoError(t, f.store.Read(nil, testNamespaceID, calls, wire.MaxResponseBytes))
+	if stepCount := f.store.CountScanSteps(); stepCount > wire.MaxResponseBytes/skippedKeyBytes {
+		t.Errorf("step_count=%d, expected at most %d", stepCount, wire.MaxResponseBytes/skippedKeyBytes)
 	}
 }
 

@@ -41,7 +41,7 @@ func (b *Batch) applyRedisProgram(target partition, operation *wire.Operation) (
 		b.view.pendingRows = savedRows.clone()
 	}
 	state := b.view.getRedisState()
-	state.rows = redisRows{view: &b.view, target: target, step: readStep{state: b.state}, batch: b}
+	state.rows = redisRows{view: &b.view, cache: b.shard.cache, target: target, step: readStep{state: b.state, batch: b}}
 	outcome := state.machine.Run(operation, &state.rows, b.ttlStartMs)
 	b.redisWorkBytes = outcome.WorkBytes
 	if outcome.Failure != nil {
@@ -49,15 +49,6 @@ func (b *Batch) applyRedisProgram(target partition, operation *wire.Operation) (
 		return outcome.Failure, state.rows.err
 	}
 	return &wire.Result{Value: bytes.Clone(outcome.Replies)}, state.rows.err
-}
-
-// clone takes constant time, because the trees copy their nodes on write.
-func (o *overlay) clone() *overlay {
-	cloned := &overlay{rows: o.rows.Clone(), parent: o.parent}
-	if o.deletedPrefixes != nil {
-		cloned.deletedPrefixes = o.deletedPrefixes.Clone()
-	}
-	return cloned
 }
 
 // executeCachedRedisRead reports whether the row cache has answered the call. The cached rows are of
@@ -100,7 +91,7 @@ func (v *view) executeRedisRead(target partition, step readStep, budget *respons
 }
 
 func (s *redisState) startRead(v *view, target partition, step readStep) *redisRows {
-	s.rows = redisRows{view: v, target: target, step: step, nowMs: step.call.NowMs}
+	s.rows = redisRows{view: v, cache: step.call.Shard.cache, target: target, step: step, nowMs: step.call.NowMs}
 	return &s.rows
 }
 
@@ -135,7 +126,7 @@ func (r *redisRows) computeFingerprint() uint64 {
 		return r.rowFingerprint
 	}
 	// A read through the log has no mark from before it started.
-	mark := r.step.call.Shard.cache.getStripeByHash(r.target.hash).getRemovalMark()
+	mark := r.cache.getStripeByHash(r.target.hash).getRemovalMark()
 	if mark != r.step.removalMark {
 		return 0
 	}

@@ -1,19 +1,18 @@
 package kv
 
 import (
-	"math"
 	"math/bits"
 
 	"github.com/kiwave/kvgate/internal/rediscmd"
 )
 
-// redisRows shows one partition to a Redis program. It reads from batch if that is set, from the row
+// redisRows shows one partition to a Redis program. It reads from step.batch if that is set, from the row
 // cache alone if isCacheOnly is, and otherwise from the view's iterator.
 type redisRows struct {
 	view        *view
+	cache       *shardCache
 	target      partition
 	step        readStep
-	batch       *Batch
 	isCacheOnly bool
 	// nowMs is the time by which a row that replicated time has not expired sets needsLog, or 0.
 	nowMs uint64
@@ -62,15 +61,15 @@ func (r *redisRows) Get(sortKey []byte) (rediscmd.Row, bool) {
 	r.view.redis.keyBuffer = key
 	var stored row
 	switch {
-	case r.batch != nil:
-		stored, r.err = r.batch.getRow(key)
+	case r.step.batch != nil:
+		stored, r.err = r.step.batch.getRow(key)
 	case r.isCacheOnly:
 		var found bool
-		stored, _, found = r.step.call.Shard.cache.get(key, &r.view.cacheBuffers)
+		stored, _, found = r.cache.get(key, &r.view.cacheBuffers)
 		r.hasCacheMiss = !found
 	default:
 		if stored, r.err = r.view.getRow(key); r.err == nil {
-			r.step.call.Shard.cache.fill(key, stored, r.step.cacheEpoch, &r.view.cacheBuffers)
+			r.cache.fill(key, stored, r.step.cacheEpoch, &r.view.cacheBuffers)
 		}
 	}
 	if !r.observeRow(stored) {
@@ -80,25 +79,21 @@ func (r *redisRows) Get(sortKey []byte) (rediscmd.Row, bool) {
 }
 
 // Scan cannot stop after some number of deleted or expired keys, as a scan page does: replicas hold
-// different ones, and a write must have the same result on all of them.
+// different ones, and a write must have the same result on all of them. It relies on dead ranges instead.
 func (r *redisRows) Scan(prefix []byte, visit func(sortKey []byte, row rediscmd.Row) bool) {
 	if r.hasCacheMiss = r.hasCacheMiss || r.isCacheOnly; r.isVoid() {
 		return
 	}
-	v := r.view
-	if _, r.err = v.openIterator(); r.err != nil {
+	lower := r.target.encodeRowKey(prefix)
+	scanner, err := r.view.startScan(r.cache, r.step, scanRange{lower: lower, upper: getPrefixEnd(lower), maxKeyCount: unlimitedKeyCount})
+	if r.err = err; err != nil {
 		return
 	}
-	const maxKeyCount = math.MaxInt - 1
-	lower := r.target.encodeRowKey(prefix)
-	upper := getPrefixEnd(lower)
-	v.cursor.start(lower, upper, false, maxKeyCount)
-	defer v.cursor.stop()
-	cursor := mergedCursor{stored: &v.cursor, pending: v.pendingRows, lower: lower, upper: upper}
+	defer scanner.stop()
 	liveCount := 0
 	for {
 		var position cursorPosition
-		if position, r.err = cursor.advance(); r.isVoid() || position.state != cursorAtRow {
+		if position, r.err = scanner.advance(); r.isVoid() || position.state != cursorAtRow {
 			break
 		}
 		if !r.observeRow(position.row) {
@@ -109,16 +104,11 @@ func (r *redisRows) Scan(prefix []byte, visit func(sortKey []byte, row rediscmd.
 			break
 		}
 	}
-	skippedKeyCount := max(maxKeyCount-v.cursor.remainingKeyCount-liveCount, 0)
-	r.skippedBytes += skippedKeyCount * skippedKeyBytes
-	// A range deletion of dead keys changes no live row, and spares later commands this scan.
-	if r.batch != nil && liveCount == 0 && skippedKeyCount > maxScanSkippedRows && !r.isVoid() {
-		v.pendingRows.deletePrefix(lower)
-	}
+	r.skippedBytes += max(scanner.countSteps()-liveCount, 0) * skippedKeyBytes
 }
 
 func (r *redisRows) Put(sortKey []byte, updated rediscmd.Row) {
-	r.batch.putRow(r.target.encodeRowKey(sortKey), row{value: updated.Value, expiresAtMs: updated.ExpiresAtMs}, 0)
+	r.step.batch.putRow(r.target.encodeRowKey(sortKey), row{value: updated.Value, expiresAtMs: updated.ExpiresAtMs}, 0)
 }
 
 func (r *redisRows) Delete(sortKey []byte) {

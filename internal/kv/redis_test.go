@@ -114,6 +114,11 @@ func TestRedisFingerprintDetectsEveryChange(t *testing.T) {
 			f.advanceTime(time.Second)
 			requireNoError(t, f.shard.DeleteExpired(f.findExpiredKeys(100)))
 		},
+		"created, expired and skipped": func(f *fixture) {
+			f.apply(newProgram(0, "hset k"+formatFields("v")), newProgram(0, "pexpire k 1"))
+			f.advanceTime(time.Second)
+			f.read(newProgram(0, "exists k"))
+		},
 		"created and range deleted": func(f *fixture) {
 			f.apply(generateOperations(2*maxPointDeletions, func(index int) *wire.Operation { return newPut("k", formatSortKey(index), "v") })...)
 			f.apply(newProgram(0, "del k"))
@@ -143,9 +148,6 @@ func TestRedisWritesIgnoreWhichDeadRowsAReplicaHolds(t *testing.T) {
 			requireNoError(t, f.shard.DeleteExpired(f.findExpiredKeys(1000)))
 		}
 		requireReplies(t, f.apply(withRequestID(newProgram(0, "hset k z 1", "hlen k", "expire k 5"), "id"))[0], ":1 :1 :1")
-		if count := len(f.findExpiredKeys(1000)); count != 0 {
-			t.Errorf("expired_key_count=%d, expected the write to remove them", count)
-		}
 	}
 	if replicas[0].computeChecksum() != replicas[1].computeChecksum() {
 		t.Error("the checksums differ")

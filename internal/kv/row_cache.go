@@ -19,6 +19,8 @@ type rowCache struct {
 	entries        *rowTable
 	partitions     *partitionCache
 	lastGeneration atomic.Uint64
+	// scanStepCount counts the work of the scans that the cache has not answered.
+	scanStepCount atomic.Uint64
 }
 
 func newRowCache(cacheBytes int64) *rowCache {
@@ -38,6 +40,10 @@ type shardCache struct {
 	// mutex orders fills against the start of a commit.
 	mutex   sync.Mutex
 	stripes [cacheStripeCount]cacheStripe
+	// deadRanges is guarded by mutex; see committedDeadRanges.
+	deadRanges deadRangeSet
+	// unverifiedRange is nil, or was dead for a read that could not add it to deadRanges.
+	unverifiedRange atomic.Pointer[deadRange]
 }
 
 type cacheStripe struct {
@@ -46,6 +52,8 @@ type cacheStripe struct {
 	generation atomic.Uint64
 	// removalCount grows before a row is deleted from Pebble, unless generation changes instead.
 	removalCount atomic.Uint64
+	// hasDeadRanges is false until the stripe gets a dead range, and spares scans and commits the mutex.
+	hasDeadRanges atomic.Bool
 }
 
 func (c *rowCache) newShardCache() *shardCache {
@@ -136,6 +144,8 @@ type cacheUpdate struct {
 	cache   *shardCache
 	stripes []*cacheStripe
 	rows    []changedRow
+	// deletedRanges are those of range tombstones. They precede rows.
+	deletedRanges []deadRange
 }
 
 type changedRow struct {

@@ -54,20 +54,19 @@ func (v *view) executeScan(target partition, step readStep, budget *responseBudg
 	if bytes.Compare(page.lower, page.upper) >= 0 {
 		return nil
 	}
-	if _, err := v.openIterator(); err != nil {
+	scanner, err := v.startScan(step.call.Shard.cache, step,
+		scanRange{lower: page.lower, upper: page.upper, reverse: page.isReverse, maxKeyCount: page.limit + maxScanSkippedRows})
+	if err != nil {
 		return err
 	}
-	maxKeyCount := page.limit + maxScanSkippedRows
-	v.cursor.start(page.lower, page.upper, page.isReverse, maxKeyCount)
-	defer v.cursor.stop()
+	defer scanner.stop()
 	v.arena.expectedValueCount += page.limit
-	cursor := mergedCursor{stored: &v.cursor, pending: v.pendingRows, lower: page.lower, upper: page.upper}
 	var recorder scanRecorder
 	if step.cacheEpoch%2 == 0 && (options == nil || options.ResumeAfter == nil) {
 		recorder.rows = v.scratch.reset()
 	}
-	err := page.fill(func() (cursorPosition, error) {
-		position, err := cursor.advance()
+	err = page.fill(func() (cursorPosition, error) {
+		position, err := scanner.advance()
 		if err == nil && position.state != cursorExhausted {
 			position.key = position.key[len(page.prefix):]
 		}
@@ -77,8 +76,7 @@ func (v *view) executeScan(target partition, step readStep, budget *responseBudg
 	if err == nil && recorder.rows != nil {
 		step.call.Shard.cache.fillPartition(recorder.buildSlot(target, &page), step.cacheEpoch)
 	}
-	// Only the cursor counts tombstones, and only the page counts the overlay's deletions.
-	skippedKeyCount := max(maxKeyCount-v.cursor.remainingKeyCount-len(page.detail.Items), page.skippedRowCount)
+	skippedKeyCount := max(scanner.countSteps()-len(page.detail.Items), 0)
 	budget.remainingBytes -= skippedKeyCount*skippedKeyBytes + page.skippedBytes
 	return err
 }

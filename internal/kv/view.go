@@ -23,6 +23,8 @@ type view struct {
 	arena              arena
 	cacheBuffers       cacheBuffers
 	redis              *redisState
+	// scanner is nil until the first scan.
+	scanner *rowScanner
 	// scratch collects rows for the partition cache.
 	scratch cachedPartition
 }
@@ -43,7 +45,9 @@ func (v *view) closeIterator(cause error) error {
 	if iterator == nil {
 		return cause
 	}
-	v.cursor.iterator = nil
+	if v.cursor.iterator = nil; v.scanner != nil {
+		v.scanner.releaseReferences()
+	}
 	return errors.Join(cause, iterator.Close())
 }
 
@@ -102,8 +106,13 @@ func (v *view) visitRows(lower, upper []byte, maxKeyCount int, visit func(key []
 	}
 	v.cursor.start(lower, upper, false, maxKeyCount)
 	defer v.cursor.stop()
+	return visitPositions(v.cursor.advance, visit)
+}
+
+// visitPositions calls visit for each row of a forward cursor. If that pauses, it returns the lower bound of the rest.
+func visitPositions(advance func() (cursorPosition, error), visit func(key []byte, stored row)) (next []byte, err error) {
 	for {
-		position, err := v.cursor.advance()
+		position, err := advance()
 		if err != nil || position.state == cursorExhausted {
 			return nil, err
 		}

@@ -1,0 +1,92 @@
+package kv
+
+import "math"
+
+// unlimitedKeyCount is the key budget of a scan that must not pause.
+const unlimitedKeyCount = math.MaxInt - 1
+
+// A rowScanner iterates over the rows of a view within one partition, at a cost that does not grow with
+// the dead rows that earlier scans have passed. It may omit any row that is not live.
+type rowScanner struct {
+	stored          storedSegments
+	committedRanges committedDeadRanges
+	committed       skippingCursor
+	// merged and pending are used if the view has uncommitted rows.
+	merged  mergedCursor
+	pending skippingCursor
+	// top is &committed or &pending.
+	top        *skippingCursor
+	startSteps uint64
+}
+
+// A scanRange is the argument of view.startScan.
+type scanRange struct {
+	lower, upper []byte
+	reverse      bool
+	// maxKeyCount is the number of stored keys after which the scan pauses.
+	maxKeyCount int
+	// ignoresPendingRows selects the committed rows alone.
+	ignoresPendingRows bool
+}
+
+// startScan returns the view's scanner, which must be stopped before the view is used again. It reads
+// the shard at the time of step.state, as step.batch if that is set and otherwise as of step.cacheEpoch.
+func (v *view) startScan(cache *shardCache, step readStep, keys scanRange) (*rowScanner, error) {
+	if _, err := v.openIterator(); err != nil {
+		return nil, err
+	}
+	if v.scanner == nil {
+		v.scanner = &rowScanner{}
+	}
+	s, stripe, epoch := v.scanner, cache.getStripe(keys.lower), step.cacheEpoch
+	if step.batch != nil {
+		// The batch's own commit may have made the epoch odd, but has changed nothing yet.
+		epoch = stripe.epoch.Load() &^ 1
+	}
+	s.stored.storedCursor, v.cursor.remainingKeyCount = &v.cursor, keys.maxKeyCount+1
+	s.committedRanges.cache, s.committedRanges.stripe, s.committedRanges.isApplying = cache, stripe, step.batch != nil
+	s.committed.reset(&s.stored, &s.committedRanges, epoch, step.state.TimeMs)
+	if s.top = &s.committed; v.pendingRows != nil && !keys.ignoresPendingRows {
+		s.merged = mergedCursor{stored: &s.committed, pending: v.pendingRows}
+		s.pending.reset(&s.merged, &v.pendingRows.deadRanges, 0, step.state.TimeMs)
+		s.top = &s.pending
+	}
+	s.startSteps = s.top.countSteps()
+	s.top.startSegment(keys.lower, keys.upper, keys.reverse)
+	return s, nil
+}
+
+func (s *rowScanner) advance() (cursorPosition, error) {
+	return s.top.advance()
+}
+
+// countSteps returns about the number of keys and versions that the scan has passed, live ones included.
+func (s *rowScanner) countSteps() int {
+	return int(s.top.countSteps() - s.startSteps)
+}
+
+func (s *rowScanner) stop() {
+	s.committedRanges.cache.scanStepCount.Add(uint64(s.countSteps()))
+	s.top.finishRun()
+	s.committed.finishRun()
+	s.stored.stop()
+}
+
+// releaseReferences must be called when the view closes its iterator.
+func (s *rowScanner) releaseReferences() {
+	s.committedRanges, s.merged = committedDeadRanges{}, mergedCursor{}
+	s.pending.reset(nil, nil, 0, 0)
+}
+
+// storedSegments is a storedCursor whose key budget covers all its segments.
+type storedSegments struct {
+	*storedCursor
+}
+
+func (s *storedSegments) startSegment(lower, upper []byte, reverse bool) {
+	s.start(lower, upper, reverse, max(s.remainingKeyCount-1, 1))
+}
+
+func (s *storedSegments) countSteps() uint64 {
+	return s.iterator.Stats().InternalStats.PointCount
+}

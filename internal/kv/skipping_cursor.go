@@ -1,0 +1,157 @@
+package kv
+
+import (
+	"bytes"
+	"slices"
+)
+
+const (
+	// minDeadRangeSteps is the cost from which a run of dead keys is remembered.
+	minDeadRangeSteps = 64
+	// seekSteps is the cost of a seek past a known range. Counting it merges ranges that touch.
+	seekSteps = 8
+)
+
+// A segmentCursor iterates over one key range after another.
+type segmentCursor interface {
+	startSegment(lower, upper []byte, reverse bool)
+	advance() (cursorPosition, error)
+	// countSteps returns a counter of the keys and versions that have been passed.
+	countSteps() uint64
+}
+
+// A deadRangeIndex is where a skippingCursor finds and records the dead ranges of its source.
+type deadRangeIndex interface {
+	findRange(query deadRange, reverse bool) (deadRange, bool)
+	addRange(added deadRange)
+}
+
+// A skippingCursor returns the positions of source outside the known dead ranges, and records the
+// costly ones that it finds. So only the first scan that meets a dead key pays for it.
+type skippingCursor struct {
+	source segmentCursor
+	index  deadRangeIndex
+	// remaining has the keys after the current segment, and the epoch and time at which source is read.
+	remaining deadRange
+	reverse   bool
+	// segmentUpper is nil between segments.
+	segmentUpper []byte
+	seekCount    uint64
+
+	// The current run of dead keys is between the keys runStart and runEnd. hasRunEnd is false if it is empty.
+	runStart, runEnd []byte
+	hasRunEnd        bool
+	runTimeMs        uint64
+	runStartSteps    uint64
+	// end is the bound of the traversal at which the last run ends.
+	end []byte
+}
+
+// reset keeps the cursor's buffers.
+func (c *skippingCursor) reset(source segmentCursor, index deadRangeIndex, epoch, timeMs uint64) {
+	*c = skippingCursor{source: source, index: index, remaining: deadRange{epoch: epoch, timeMs: timeMs}, runStart: c.runStart, runEnd: c.runEnd}
+}
+
+func (c *skippingCursor) startSegment(lower, upper []byte, reverse bool) {
+	c.finishRun()
+	c.remaining.lower, c.remaining.upper, c.reverse, c.segmentUpper = lower, upper, reverse, nil
+	if reverse {
+		lower, upper = upper, lower
+	}
+	c.runStart, c.end, c.runStartSteps = append(c.runStart[:0], lower...), upper, c.countSteps()
+}
+
+func (c *skippingCursor) countSteps() uint64 {
+	return c.source.countSteps() + c.seekCount*seekSteps
+}
+
+func (c *skippingCursor) advance() (cursorPosition, error) {
+	for c.segmentUpper != nil || c.startNextSegment() {
+		position, err := c.source.advance()
+		if err != nil {
+			c.hasRunEnd = false
+			return position, err
+		}
+		if position.state != cursorExhausted {
+			c.observePosition(position)
+			return position, nil
+		}
+		c.segmentUpper = nil
+	}
+	c.runEnd, c.hasRunEnd = append(c.runEnd[:0], c.end...), true
+	c.finishRun()
+	return cursorPosition{state: cursorExhausted}, nil
+}
+
+// startNextSegment starts the source on the keys up to the next dead range. It returns false at the end.
+func (c *skippingCursor) startNextSegment() bool {
+	for !c.remaining.isEmpty() {
+		segment := c.remaining
+		dead, found := c.index.findRange(c.remaining, c.reverse)
+		switch {
+		case !found:
+			c.remaining.lower = c.remaining.upper
+		case c.reverse && bytes.Compare(dead.upper, segment.upper) < 0:
+			segment.lower, c.remaining.upper = dead.upper, dead.upper
+		case !c.reverse && bytes.Compare(dead.lower, segment.lower) > 0:
+			segment.upper, c.remaining.lower = dead.lower, dead.lower
+		default:
+			c.skipRange(dead)
+			continue
+		}
+		c.source.startSegment(segment.lower, segment.upper, c.reverse)
+		c.segmentUpper = segment.upper
+		return true
+	}
+	return false
+}
+
+func (c *skippingCursor) skipRange(dead deadRange) {
+	if c.reverse {
+		c.remaining.upper = dead.lower
+	} else {
+		c.remaining.lower = dead.upper
+	}
+	c.seekCount++
+	c.runTimeMs = max(c.runTimeMs, dead.timeMs)
+}
+
+func (c *skippingCursor) observePosition(position cursorPosition) {
+	isLive := position.row.isLive(c.remaining.timeMs)
+	c.runEnd, c.hasRunEnd = c.appendBound(c.runEnd[:0], position.key, !isLive), true
+	if isLive {
+		c.finishRun()
+		c.runStart = c.appendBound(c.runStart[:0], position.key, true)
+	} else {
+		c.runTimeMs = max(c.runTimeMs, position.row.expiresAtMs)
+	}
+	// Another step of the source would pass every old version of the key, only to find the segment's end.
+	if !c.reverse && position.state == cursorAtRow && isSuccessor(c.segmentUpper, position.key) {
+		c.segmentUpper = nil
+	}
+}
+
+// appendBound appends the range bound that lies before key in the cursor's direction, or after it.
+func (c *skippingCursor) appendBound(buffer, key []byte, isAfter bool) []byte {
+	if buffer = append(buffer, key...); isAfter != c.reverse {
+		return append(buffer, 0)
+	}
+	return buffer
+}
+
+// finishRun records the current run if it was costly. It must be called when the traversal is abandoned.
+func (c *skippingCursor) finishRun() {
+	if !c.hasRunEnd {
+		return
+	}
+	steps := c.countSteps()
+	run := deadRange{lower: c.runStart, upper: c.runEnd, epoch: c.remaining.epoch, timeMs: c.runTimeMs}
+	if c.reverse {
+		run.lower, run.upper = run.upper, run.lower
+	}
+	if steps-c.runStartSteps >= minDeadRangeSteps && !run.isEmpty() {
+		run.lower, run.upper = slices.Clone(run.lower), slices.Clone(run.upper)
+		c.index.addRange(run)
+	}
+	c.hasRunEnd, c.runTimeMs, c.runStartSteps = false, 0, steps
+}
