@@ -16,9 +16,10 @@ type cachedPartition struct {
 }
 
 type partitionEntry struct {
-	version, expiresAtMs     uint64
-	keyOffset, keyLength     uint32
-	valueOffset, valueLength uint32
+	version, expiresAtMs                uint64
+	keyOffset, valueOffset, valueLength uint32
+	keyLength                           uint16
+	isHashExpiry                        bool
 }
 
 // omittedValue is the valueLength of a row whose value exceeds maxCachedValueBytes.
@@ -52,7 +53,7 @@ func (p *cachedPartition) getRow(sortKey []byte) (stored row, isKnown bool) {
 }
 
 func (p *cachedPartition) decodeEntry(entry *partitionEntry) row {
-	return row{version: entry.version, expiresAtMs: entry.expiresAtMs, value: p.getValue(entry)}
+	return row{version: entry.version, expiresAtMs: entry.expiresAtMs, isHashExpiry: entry.isHashExpiry, value: p.getValue(entry)}
 }
 
 // reset removes all rows and keeps the memory, so no result may refer to it.
@@ -68,8 +69,8 @@ func (p *cachedPartition) appendRow(sortKey []byte, stored row) {
 
 func (p *cachedPartition) storeRow(sortKey []byte, stored row) partitionEntry {
 	entry := partitionEntry{
-		version: stored.version, expiresAtMs: stored.expiresAtMs,
-		keyOffset: uint32(len(p.sortKeys)), keyLength: uint32(len(sortKey)),
+		version: stored.version, expiresAtMs: stored.expiresAtMs, isHashExpiry: stored.isHashExpiry,
+		keyOffset: uint32(len(p.sortKeys)), keyLength: uint16(len(sortKey)),
 		valueOffset: uint32(len(p.values)), valueLength: omittedValue,
 	}
 	p.sortKeys = append(p.sortKeys, sortKey...)

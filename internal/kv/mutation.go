@@ -94,7 +94,7 @@ func (b *Batch) putRow(key []byte, updated row, ttlMs uint64) uint64 {
 	b.state.LastVersion++
 	updated.version = b.state.LastVersion
 	if ttlMs != 0 {
-		updated.expiresAtMs = b.ttlStartMs + ttlMs
+		updated.expiresAtMs, updated.isHashExpiry = b.ttlStartMs+ttlMs, false
 	}
 	b.view.pendingRows.setRow(key, updated)
 	return updated.version
@@ -130,7 +130,7 @@ func (b *Batch) applyIncrement(key []byte, operation *wire.Operation, previous r
 		return wire.NewFailure(wire.CodeIntegerOverflow, "increment=%d overflows value=%d of sort_key=%q", delta, current, operation.SortKey)
 	}
 	value := strconv.AppendInt(nil, sum, 10)
-	version := b.putRow(key, row{value: value, expiresAtMs: previous.expiresAtMs}, operation.GetOptions().GetTtlMs())
+	version := b.putRow(key, row{value: value, expiresAtMs: previous.expiresAtMs, isHashExpiry: previous.isHashExpiry}, operation.GetOptions().GetTtlMs())
 	return &wire.Result{Value: value, Version: version}
 }
 

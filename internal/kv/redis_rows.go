@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // redisRows shows one partition to a Redis program. It reads from step.batch if that is set, from the row
@@ -75,7 +76,17 @@ func (r *redisRows) Get(sortKey []byte) (rediscmd.Row, bool) {
 	if !r.observeRow(stored) {
 		return rediscmd.Row{}, false
 	}
-	return rediscmd.Row{Value: stored.value, ExpiresAtMs: stored.expiresAtMs}, true
+	return r.convertRow(stored), true
+}
+
+// marksHashExpiry is false under wire.EntryVersion1, in which every expiry time counts as the hash's.
+func (r *redisRows) marksHashExpiry() bool {
+	return r.step.state.EntryVersion >= wire.EntryVersion2
+}
+
+func (r *redisRows) convertRow(stored row) rediscmd.Row {
+	isHashExpiry := stored.isHashExpiry || stored.expiresAtMs != 0 && !r.marksHashExpiry()
+	return rediscmd.Row{Value: stored.value, ExpiresAtMs: stored.expiresAtMs, IsHashExpiry: isHashExpiry}
 }
 
 // Scan cannot stop after some number of deleted or expired keys, as a scan page does: replicas hold
@@ -100,7 +111,7 @@ func (r *redisRows) Scan(prefix []byte, visit func(sortKey []byte, row rediscmd.
 			continue
 		}
 		liveCount++
-		if !visit(position.key[len(lower)-len(prefix):], rediscmd.Row{Value: position.row.value, ExpiresAtMs: position.row.expiresAtMs}) {
+		if !visit(position.key[len(lower)-len(prefix):], r.convertRow(position.row)) {
 			break
 		}
 	}
@@ -108,7 +119,8 @@ func (r *redisRows) Scan(prefix []byte, visit func(sortKey []byte, row rediscmd.
 }
 
 func (r *redisRows) Put(sortKey []byte, updated rediscmd.Row) {
-	r.step.batch.putRow(r.target.encodeRowKey(sortKey), row{value: updated.Value, expiresAtMs: updated.ExpiresAtMs}, 0)
+	stored := row{value: updated.Value, expiresAtMs: updated.ExpiresAtMs, isHashExpiry: updated.IsHashExpiry && r.marksHashExpiry()}
+	r.step.batch.putRow(r.target.encodeRowKey(sortKey), stored, 0)
 }
 
 func (r *redisRows) Delete(sortKey []byte) {

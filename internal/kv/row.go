@@ -7,8 +7,13 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// rowFlagExpires marks a row with an expiry time. The other bits of the flags byte are reserved.
-const rowFlagExpires byte = 1 << 0
+// The other bits of a row's flags byte are reserved.
+const (
+	// rowFlagExpires marks a row with an expiry time.
+	rowFlagExpires byte = 1 << iota
+	// rowFlagHashExpiry is row.isHashExpiry. It requires rowFlagExpires and wire.EntryVersion2.
+	rowFlagHashExpiry
+)
 
 const maxRowHeaderBytes = 1 + 2*binary.MaxVarintLen64
 
@@ -17,7 +22,9 @@ type row struct {
 	version uint64
 	// expiresAtMs is the replicated time from which the row is absent, or 0 for no expiry.
 	expiresAtMs uint64
-	value       []byte
+	// isHashExpiry is rediscmd.Row.IsHashExpiry.
+	isHashExpiry bool
+	value        []byte
 }
 
 func (r row) isExpired(timeMs uint64) bool {
@@ -47,15 +54,19 @@ func (r row) appendHeader(buffer []byte) []byte {
 	if r.expiresAtMs == 0 {
 		return binary.AppendUvarint(append(buffer, 0), r.version)
 	}
-	return binary.AppendUvarint(binary.AppendUvarint(append(buffer, rowFlagExpires), r.version), r.expiresAtMs)
+	flags := rowFlagExpires
+	if r.isHashExpiry {
+		flags |= rowFlagHashExpiry
+	}
+	return binary.AppendUvarint(binary.AppendUvarint(append(buffer, flags), r.version), r.expiresAtMs)
 }
 
 // decodeRow returns a row whose value aliases encoded.
 func decodeRow(encoded []byte) (row, error) {
-	if len(encoded) == 0 || encoded[0]&^rowFlagExpires != 0 {
+	if len(encoded) == 0 || encoded[0]&^rowFlagExpires != 0 && encoded[0] != rowFlagExpires|rowFlagHashExpiry {
 		return row{}, fmt.Errorf("row has invalid flags=%x", encoded[:min(len(encoded), 1)])
 	}
-	var decoded row
+	decoded := row{isHashExpiry: encoded[0]&rowFlagHashExpiry != 0}
 	var ok bool
 	decoded.version, decoded.value, ok = cutUvarint(encoded[1:])
 	if ok && encoded[0]&rowFlagExpires != 0 {

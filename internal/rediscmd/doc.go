@@ -6,7 +6,7 @@
 //
 //   - The replies and writes of a program depend only on the program, the live rows and the time that
 //     the caller passes. Programs are stored in the Raft log, so the meaning of an encoded command
-//     may change only with wire.RedisProgramVersion.
+//     may change only with a new entry version.
 //   - A command that replies with an error has changed nothing.
 //   - Replies are RESP3, whatever the client speaks.
 package rediscmd

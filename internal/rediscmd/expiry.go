@@ -38,6 +38,23 @@ func (m *Machine) parseExpiry(commandName, text []byte, format timeFormat, minim
 	return baseMs + value*format.unitMs, true
 }
 
+// loadKeyExpiry is loadKey with ExpiresAtMs as the time at which the key expires. If no command has set
+// that for a hash, it is the time that all its fields share, or else 0. It returns false after an error.
+func (m *Machine) loadKeyExpiry() (state keyState, ok bool) {
+	if state, ok = m.loadKey(), true; state.ExpiresAtMs == state.getInheritedExpiry() {
+		return state, true
+	}
+	m.scanFields(func(_ []byte, row Row) bool {
+		if row.ExpiresAtMs != state.ExpiresAtMs {
+			state.ExpiresAtMs = 0
+			return false
+		}
+		ok = m.charge(0)
+		return ok
+	})
+	return state, ok
+}
+
 // expireKey makes an existing key expire at timeMs, or deletes it if that time has come.
 func (m *Machine) expireKey(state keyState, timeMs int64) bool {
 	if timeMs <= m.nowMs {
@@ -58,14 +75,15 @@ func (m *Machine) rewriteExpiry(state keyState, expiresAtMs uint64) bool {
 	}
 	var fields, values [][]byte
 	isWithinLimit := true
+	isCurrent := func(row Row) bool { return row.ExpiresAtMs == expiresAtMs && (row.IsHashExpiry || expiresAtMs == 0) }
 	m.scanFields(func(field []byte, row Row) bool {
-		if isWithinLimit = m.charge(len(field) + len(row.Value)); isWithinLimit && row.ExpiresAtMs != expiresAtMs {
+		if isWithinLimit = m.charge(len(field) + len(row.Value)); isWithinLimit && !isCurrent(row) {
 			fields, values = append(fields, bytes.Clone(field)), append(values, bytes.Clone(row.Value))
 		}
 		return isWithinLimit
 	})
 	for index := 0; isWithinLimit && index < len(fields); index++ {
-		m.rows.Put(m.getSortKey(fields[index]), Row{values[index], expiresAtMs})
+		m.rows.Put(m.getSortKey(fields[index]), Row{values[index], expiresAtMs, expiresAtMs != 0})
 	}
 	return isWithinLimit
 }
@@ -119,7 +137,12 @@ func newExpire(format timeFormat) func(*Machine, [][]byte) {
 		if !ok {
 			return
 		}
-		state := m.loadKey()
+		var state keyState
+		if conditions == (expireConditions{}) {
+			state = m.loadKey()
+		} else if state, ok = m.loadKeyExpiry(); !ok {
+			return
+		}
 		if state.keyType == typeNone || !conditions.allowChange(int64(state.ExpiresAtMs), timeMs) {
 			m.replyInteger(0)
 		} else if m.expireKey(state, timeMs) {
@@ -130,7 +153,8 @@ func newExpire(format timeFormat) func(*Machine, [][]byte) {
 
 func newTTL(format timeFormat) func(*Machine, [][]byte) {
 	return func(m *Machine, _ [][]byte) {
-		switch state := m.loadKey(); {
+		switch state, ok := m.loadKeyExpiry(); {
+		case !ok:
 		case state.keyType == typeNone:
 			m.replyInteger(-2)
 		case state.ExpiresAtMs == 0:
@@ -146,9 +170,11 @@ func newTTL(format timeFormat) func(*Machine, [][]byte) {
 }
 
 func runPersist(m *Machine, _ [][]byte) {
-	if state := m.loadKey(); state.ExpiresAtMs == 0 {
+	switch state, ok := m.loadKeyExpiry(); {
+	case !ok:
+	case state.ExpiresAtMs == 0:
 		m.replyInteger(0)
-	} else if m.rewriteExpiry(state, 0) {
+	case m.rewriteExpiry(state, 0):
 		m.replyInteger(1)
 	}
 }

@@ -130,17 +130,21 @@ func (m *Machine) putFields(arguments [][]byte) (addedCount int64, ok bool) {
 			return 0, false
 		}
 	}
-	var hash keyState
+	var hash *keyState
 	for index := 2; index < len(arguments); index += 2 {
 		row, exists := m.getField(arguments[index])
 		if !exists {
-			if addedCount == 0 {
-				hash = m.loadHash()
-			}
-			row.ExpiresAtMs = hash.ExpiresAtMs
 			addedCount++
 		}
-		m.rows.Put(m.getSortKey(arguments[index]), Row{arguments[index+1], row.ExpiresAtMs})
+		// As in Redis, replacing a field ends an expiry of its own.
+		if row.Value = arguments[index+1]; !exists || row.ExpiresAtMs != 0 && !row.IsHashExpiry {
+			if hash == nil {
+				loaded := m.loadHash()
+				hash = &loaded
+			}
+			row = hash.newField(row.Value)
+		}
+		m.rows.Put(m.getSortKey(arguments[index]), row)
 	}
 	return addedCount, true
 }
@@ -167,10 +171,10 @@ func (m *Machine) updateField(field []byte, update func(stored []byte, exists bo
 	if value == nil {
 		return
 	}
-	if !exists {
-		row = m.loadHash().Row
+	if row.Value = value; !exists {
+		row = m.loadHash().newField(value)
 	}
-	m.rows.Put(m.getSortKey(field), Row{value, row.ExpiresAtMs})
+	m.rows.Put(m.getSortKey(field), row)
 }
 
 func runHSetNX(m *Machine, arguments [][]byte) {

@@ -10,11 +10,27 @@ const (
 
 var keyTypeNames = [...]string{typeNone: "none", typeString: "string", typeHash: "hash"}
 
-// A keyState is what the rows say about a key. Every field of a hash carries the hash's expiry time,
-// so the first one stands for all. Value is set for a string only.
+// A keyState is what the rows say about a key. Row is the string, or the first field of a hash
+// without its value. Every field carries the hash's expiry time, so the first one stands for all.
 type keyState struct {
 	keyType keyType
 	Row
+}
+
+// newField returns a row with value for a field that is added to the key.
+func (s keyState) newField(value []byte) Row {
+	if !s.IsHashExpiry {
+		return Row{Value: value}
+	}
+	return Row{value, s.ExpiresAtMs, true}
+}
+
+// getInheritedExpiry returns the expiry time that was set on the key itself, and not on one of its fields.
+func (s keyState) getInheritedExpiry() uint64 {
+	if s.keyType == typeString {
+		return s.ExpiresAtMs
+	}
+	return s.newField(nil).ExpiresAtMs
 }
 
 // selectKey makes key the subject of the methods below.
@@ -39,7 +55,7 @@ func (m *Machine) loadKey() keyState {
 
 func (m *Machine) loadHash() (state keyState) {
 	m.rows.Scan(m.getSortKey(nil), func(_ []byte, row Row) bool {
-		state = keyState{typeHash, Row{ExpiresAtMs: row.ExpiresAtMs}}
+		state = keyState{typeHash, Row{nil, row.ExpiresAtMs, row.IsHashExpiry}}
 		return false
 	})
 	return state

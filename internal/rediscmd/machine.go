@@ -27,6 +27,9 @@ type Row struct {
 	Value []byte
 	// ExpiresAtMs is in Unix milliseconds, or 0 for no expiry.
 	ExpiresAtMs uint64
+	// IsHashExpiry means that a Redis command has set ExpiresAtMs for the row's whole hash. Other
+	// interfaces set it for the one row.
+	IsHashExpiry bool
 }
 
 // Rows is one partition at one moment. No method retains a sort key. After a failure an implementation

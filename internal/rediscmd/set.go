@@ -116,7 +116,7 @@ func (m *Machine) setString(value []byte, options setOptions, timeMs int64) {
 	switch {
 	case !isAllowed:
 	case options.expiry == "keepttl":
-		m.putString(state, value, state.ExpiresAtMs)
+		m.putString(state, value, state.getInheritedExpiry())
 	case timeMs == 0 || timeMs > m.nowMs:
 		m.putString(state, value, uint64(timeMs))
 	default:
@@ -129,7 +129,7 @@ func (m *Machine) putString(previous keyState, value []byte, expiresAtMs uint64)
 	if previous.keyType == typeHash {
 		m.deleteKey()
 	}
-	m.rows.Put(m.getSortKey(nil), Row{value, expiresAtMs})
+	m.rows.Put(m.getSortKey(nil), Row{Value: value, ExpiresAtMs: expiresAtMs})
 }
 
 func newSetEx(format timeFormat) func(*Machine, [][]byte) {
