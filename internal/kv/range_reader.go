@@ -105,6 +105,7 @@ func (r *RangeReader) appendEntry(response *wire.ReadRangeResponse, scratch *wir
 		}
 		scratch.NamespaceId, scratch.PartitionKey, scratch.SortKey = decoded.namespaceID, decoded.name, decoded.suffix
 		scratch.Value, scratch.Version, scratch.ExpiresAtMs = stored.value, stored.version, stored.expiresAtMs
+		scratch.IsHashExpiry = stored.isHashExpiry
 		response.RowCount++
 		return appendEntryField(response, rowsFieldNumber, scratch)
 	case decoded.segment != rowSegment && r.hashRange.Contains(wire.PartitionHash(decoded.suffix)):

@@ -96,7 +96,8 @@ func (b *Batch) loadEntries(entries *wire.BackupEntries, hashRange *wire.HashRan
 		b.view.pendingRows = newOverlay(nil)
 	}
 	for _, entry := range entries.GetRows() {
-		if loaded := (row{version: entry.Version, expiresAtMs: entry.ExpiresAtMs, value: entry.Value}); loaded.isLive(b.state.TimeMs) {
+		loaded := row{version: entry.Version, expiresAtMs: entry.ExpiresAtMs, value: entry.Value}
+		if loaded.isHashExpiry = entry.IsHashExpiry && b.state.EntryVersion >= wire.EntryVersion2; loaded.isLive(b.state.TimeMs) {
 			b.view.pendingRows.setRow(newPartition(entry.NamespaceId, entry.PartitionKey).encodeRowKey(entry.SortKey), loaded)
 		}
 	}

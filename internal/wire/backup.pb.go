@@ -85,7 +85,9 @@ type BackupRow struct {
 	Value        []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
 	Version      uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	// Unix milliseconds, or 0 for no expiry.
-	ExpiresAtMs   uint64 `protobuf:"varint,6,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	ExpiresAtMs uint64 `protobuf:"varint,6,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// A Redis command has set expires_at_ms for the row's whole hash.
+	IsHashExpiry  bool `protobuf:"varint,7,opt,name=is_hash_expiry,json=isHashExpiry,proto3" json:"is_hash_expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +162,13 @@ func (x *BackupRow) GetExpiresAtMs() uint64 {
 		return x.ExpiresAtMs
 	}
 	return 0
+}
+
+func (x *BackupRow) GetIsHashExpiry() bool {
+	if x != nil {
+		return x.IsHashExpiry
+	}
+	return false
 }
 
 // BackupRecord is the outcome of a request ID in one partition.
@@ -790,14 +799,15 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x1ainternal/wire/backup.proto\x12\tkvgate.v1\x1a\x18internal/wire/data.proto\x1a\x1finternal/wire/replication.proto\"l\n" +
 	"\rBackupEntries\x12(\n" +
 	"\x04rows\x18\x01 \x03(\v2\x14.kvgate.v1.BackupRowR\x04rows\x121\n" +
-	"\arecords\x18\x02 \x03(\v2\x17.kvgate.v1.BackupRecordR\arecords\"\xc2\x01\n" +
+	"\arecords\x18\x02 \x03(\v2\x17.kvgate.v1.BackupRecordR\arecords\"\xe8\x01\n" +
 	"\tBackupRow\x12!\n" +
 	"\fnamespace_id\x18\x01 \x01(\rR\vnamespaceId\x12#\n" +
 	"\rpartition_key\x18\x02 \x01(\fR\fpartitionKey\x12\x19\n" +
 	"\bsort_key\x18\x03 \x01(\fR\asortKey\x12\x14\n" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\"\n" +
-	"\rexpires_at_ms\x18\x06 \x01(\x04R\vexpiresAtMs\"\xb3\x02\n" +
+	"\rexpires_at_ms\x18\x06 \x01(\x04R\vexpiresAtMs\x12$\n" +
+	"\x0eis_hash_expiry\x18\a \x01(\bR\fisHashExpiry\"\xb3\x02\n" +
 	"\fBackupRecord\x12!\n" +
 	"\fnamespace_id\x18\x01 \x01(\rR\vnamespaceId\x12#\n" +
 	"\rpartition_key\x18\x02 \x01(\fR\fpartitionKey\x12\x1d\n" +
