@@ -152,7 +152,7 @@ func (s *Storage) openInstance() error {
 	controllerConfig.Registerer = s.config.Registerer
 	instance.controller = controller.Start(controllerConfig)
 	instance.server = transport.NewServer(instance.handleCall, transport.ServerOptions{
-		ResponsePool: instance.node.Ledger().Responses, Cork: nodeConfig.Cork, Logger: s.logger,
+		ResponsePool: instance.node.Ledger().Responses, KeepsSlowPeers: true, Cork: nodeConfig.Cork, Logger: s.logger,
 	})
 	s.current.Store(instance)
 	s.startServing(instance.server.Serve, listener)

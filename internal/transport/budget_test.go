@@ -62,6 +62,37 @@ func TestSlowReaderHoldsItsWholeResponseUntilEvicted(t *testing.T) {
 	})
 }
 
+func TestResponsesAreChargedToTheirTenantsAndTheLightestGoesFirst(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		const responseBytes, heavyCount = 4 << 20, 5
+		pool := ledger.NewPool(32 << 20)
+		var heavy, light ledger.Account
+		f.startServer(func(call *Call) {
+			if call.AssignTenant(&heavy); len(call.Payload) > 0 {
+				call.AssignTenant(&light)
+			}
+			call.Reply(make(blob, responseBytes))
+		}, ServerOptions{ResponsePool: pool})
+		channel := f.newConnectedChannel(ChannelOptions{})
+		f.network.SetLinkLatency("server", "client", time.Second, 0)
+		var heavyResults []<-chan error
+		for range heavyCount {
+			heavyResults = append(heavyResults, startCall(t, channel, nil))
+		}
+		time.Sleep(100 * time.Millisecond)
+		lightResult := startCall(t, channel, blob{1})
+		time.Sleep(100 * time.Millisecond)
+		requireEqual(t, "bytes of the heavy tenant", heavy.Used(), heavyCount*responseBytes)
+		requireEqual(t, "bytes of the light tenant", light.Used(), responseBytes)
+		requireError(t, <-lightResult, nil)
+		requireEqual(t, "second result of the heavy tenant", len(heavyResults[1]), 0)
+		for _, result := range heavyResults {
+			requireError(t, <-result, nil)
+		}
+		requireEqual(t, "used bytes", pool.Used()+heavy.Used()+light.Used(), 0)
+	})
+}
+
 func TestConnectionsPastTheLimitSendNothing(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		f.startServer(echoPayload, ServerOptions{MaxConnections: 1})

@@ -42,9 +42,11 @@ type ServerOptions struct {
 	// RequestPool is charged for incomplete requests (see Call.IsDiscarded); nil means no limit.
 	// ResponsePool is charged for unwritten responses, and defaults to one of a storage node's size. The
 	// server stops reading a connection whose backlog makes it heavy, and drops further responses once that
-	// backlog is the size of the pool. While a pool refuses transfers, the heavy peers that hold it for more
-	// than ledger.EvictionInterval are disconnected.
+	// backlog is the size of the pool.
 	RequestPool, ResponsePool *ledger.Pool
+	// While a pool refuses transfers, the heavy peers that hold it for more than ledger.EvictionInterval are
+	// disconnected, unless KeepsSlowPeers is set because many tenants share each connection.
+	KeepsSlowPeers bool
 	// Cork, if set, is shared with the channels on which the handler sends, and whose callbacks reply.
 	Cork *Cork
 	// Logger receives the reasons of abnormal disconnections. nil discards them.
@@ -79,8 +81,10 @@ func NewServer(handler Handler, options ServerOptions) *Server {
 		stopped:     make(chan struct{}),
 		connections: map[*serverConnection]struct{}{},
 	}
-	options.RequestPool.AddEvictor(s.evictSlowSenders)
-	options.ResponsePool.AddEvictor(s.evictSlowReaders)
+	if !options.KeepsSlowPeers {
+		options.RequestPool.AddEvictor(s.evictSlowSenders)
+		options.ResponsePool.AddEvictor(s.evictSlowReaders)
+	}
 	return s
 }
 
