@@ -31,6 +31,9 @@ func (e *exchange) serveBatch() *problem {
 		if failure := response.Failure; failure != nil && getHTTPStatus(failure.Code) != http.StatusGatewayTimeout {
 			return newResultProblem(failure, nil)
 		}
+		if response.Failure == nil && !slices.ContainsFunc(response.Results, func(result *wire.Result) bool { return result.Code != wire.CodeOverloaded }) {
+			e.recordHint(response.Results[0].RetryAfter())
+		}
 	}
 	heldBytes := response.SizeVT() + dropValues(operations)
 	return e.writeJSON(heldBytes, !slices.ContainsFunc(operations, (*wire.Operation).IsWrite), func(w *jsonWriter) {

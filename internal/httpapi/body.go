@@ -92,7 +92,7 @@ func (e *exchange) screenRequest(callCount int) *problem {
 	}
 	// With an action ID, the executor repeats this decision instead of drawing a second one.
 	e.call.ActionId = cmp.Or(e.call.ActionId, rand.Uint64()|1)
-	if refusal := fleet.Screen(e.connection.getReceivedAt(), &e.call, callCount); refusal != nil {
+	if refusal := fleet.Screen(e.getReceivedAt(), &e.call, callCount); refusal != nil {
 		return newResultProblem(refusal, nil)
 	}
 	return nil

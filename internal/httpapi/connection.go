@@ -27,6 +27,7 @@ type connection struct {
 	requestCount            int
 	// capFraction is this connection's share of the caps, from 0.5 to 1.
 	capFraction float64
+	pauseState
 }
 
 // getReceivedAt returns when the data read last arrived, if the connection can tell. A process that
@@ -48,8 +49,12 @@ func attachConnection(ctx context.Context, conn net.Conn) context.Context {
 		conn = secured.NetConn()
 	}
 	now := time.Now()
-	return context.WithValue(ctx, connectionKey{}, &connection{Conn: conn, stream: stream, openedAt: now, lastRequestAt: now, capFraction: 1 - rand.Float64()/2})
+	stream.connection = &connection{Conn: conn, stream: stream, openedAt: now, lastRequestAt: now, capFraction: 1 - rand.Float64()/2}
+	return context.WithValue(ctx, connectionKey{}, stream.connection)
 }
+
+// getSoftConnectionLimit returns how many connections may be idle or paused.
+func (s *Server) getSoftConnectionLimit() int64 { return int64(s.options.MaxConnections * 3 / 4) }
 
 func (s *Server) trackConnection(conn net.Conn, state http.ConnState) {
 	switch state {
@@ -59,6 +64,7 @@ func (s *Server) trackConnection(conn net.Conn, state http.ConnState) {
 		conn.(*rejectingConn).hasHandler = false
 	case http.StateClosed:
 		s.connectionCount.Add(-1)
+		conn.(*rejectingConn).connection.recordClose(time.Now())
 	}
 }
 
@@ -79,7 +85,7 @@ func (s *Server) shouldRetire(c *connection, now time.Time) bool {
 		return true
 	case maxRequests > 0 && float64(c.requestCount) >= c.capFraction*float64(maxRequests):
 		return true
-	case s.connectionCount.Load() > int64(s.options.MaxConnections*3/4):
+	case s.connectionCount.Load() > s.getSoftConnectionLimit():
 		// Idle connections never take the last quarter, so none has to be closed under its client.
 		return true
 	case ratio > rebalanceThreshold && !s.options.DisableRebalancing:

@@ -18,6 +18,7 @@ type rejectingConn struct {
 	// hasHandler is set from the start of a handler until the connection is idle, so that a stored value
 	// that looks like such an error is never replaced. Only the connection's goroutine uses it.
 	hasHandler bool
+	connection *connection
 }
 
 func (c *rejectingConn) Write(data []byte) (int, error) {

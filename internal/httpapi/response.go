@@ -49,6 +49,9 @@ func (e *exchange) writeProblem(problem *problem) {
 		header.Set("Retry-After", strconv.FormatInt((problem.RetryAfterMs+999)/1000, 10))
 		header.Set("Retry-After-Ms", strconv.FormatInt(problem.RetryAfterMs, 10))
 	}
+	if problem.Status == http.StatusTooManyRequests {
+		e.recordHint(time.Duration(problem.RetryAfterMs) * time.Millisecond)
+	}
 	// Before it responds, net/http discards a short body itself, and the connection stays usable.
 	hasLongUnreadBody := !e.isBodyRead && (e.request.ContentLength < 0 || e.request.ContentLength > maxImplicitDiscardBytes)
 	if hasLongUnreadBody {

@@ -92,6 +92,9 @@ func (e *exchange) dispatch() *problem {
 		return problem
 	}
 	e.openTransfers()
+	if problem := e.waitForHint(); problem != nil {
+		return problem
+	}
 	return endpoint.serve(e)
 }
 

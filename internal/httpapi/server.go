@@ -76,6 +76,11 @@ type Server struct {
 	server             http.Server
 	connectionCount    atomic.Int64
 	uploads, downloads transferSet
+	pausedCount        atomic.Int64
+	proxies            proxySet
+	// draining ends at Shutdown.
+	draining   context.Context
+	startDrain context.CancelFunc
 }
 
 // NewServer returns a server that passes requests to executor.
@@ -90,6 +95,7 @@ func NewServer(executor Executor, options Options) *Server {
 		options.Ledger = ledger.New(ledger.GatewayLimits)
 	}
 	s := &Server{executor: executor, options: options}
+	s.draining, s.startDrain = context.WithCancel(context.Background())
 	options.Ledger.Requests.AddEvictor(s.uploads.evictSlowConnections)
 	options.Ledger.Responses.AddEvictor(s.downloads.evictSlowConnections)
 	s.server = http.Server{
@@ -118,11 +124,13 @@ func (s *Server) Serve(listener net.Listener) error {
 
 // Shutdown stops accepting connections and waits for the requests in progress.
 func (s *Server) Shutdown(ctx context.Context) error {
+	s.startDrain()
 	return s.server.Shutdown(ctx)
 }
 
 // Close drops every connection.
 func (s *Server) Close() error {
+	s.startDrain()
 	return s.server.Close()
 }
 
@@ -147,7 +155,9 @@ type exchange struct {
 	writer     http.ResponseWriter
 	request    *http.Request
 	startedAt  time.Time
-	grant      *wire.Grant
+	// resumedAt is the end of the request's pause, or zero.
+	resumedAt time.Time
+	grant     *wire.Grant
 	// tenant is set once the headers are accepted.
 	tenant *ledger.Tenant
 
@@ -163,6 +173,14 @@ type exchange struct {
 	call       wire.Request
 	operation  wire.Operation
 	operations [1]*wire.Operation
+}
+
+// getReceivedAt returns the start of the request's queue delay, which a pause is no part of.
+func (e *exchange) getReceivedAt() time.Time {
+	if receivedAt := e.connection.getReceivedAt(); receivedAt.After(e.resumedAt) {
+		return receivedAt
+	}
+	return e.resumedAt
 }
 
 // executeOperation validates and executes e.operation, and returns its result if that is CODE_OK.
@@ -190,7 +208,7 @@ func (e *exchange) executeCall() (*wire.Response, *problem) {
 	e.assignRequestIDs()
 	ctx := e.request.Context()
 	if !e.hasExecuted {
-		e.hasExecuted, ctx = true, wire.WithReceivedAt(ctx, e.connection.getReceivedAt())
+		e.hasExecuted, ctx = true, wire.WithReceivedAt(ctx, e.getReceivedAt())
 	}
 	return e.server.executor.Execute(ctx, &e.call), nil
 }

@@ -77,18 +77,23 @@ type Ledger struct {
 	configuredTenants atomic.Pointer[map[string]*Tenant]
 	hashedTenants     [hashedTenantCount]atomic.Pointer[Tenant]
 	lookups           lookupQueue
+	isDisabled        bool
 }
 
 // New returns a ledger that holds nothing. limits must be valid.
 func New(limits Limits) *Ledger {
-	if limits.Disabled {
+	isDisabled := limits.Disabled
+	if isDisabled {
 		const unlimited = math.MaxInt64 / (shareFactor + 1)
 		limits = Limits{Calls: unlimited, RequestBytes: unlimited, ResponseBytes: unlimited}
 	}
-	l := &Ledger{Calls: NewPool(limits.Calls), Requests: NewPool(limits.RequestBytes), Responses: NewPool(limits.ResponseBytes)}
+	l := &Ledger{Calls: NewPool(limits.Calls), Requests: NewPool(limits.RequestBytes), Responses: NewPool(limits.ResponseBytes), isDisabled: isDisabled}
 	l.configuredTenants.Store(&map[string]*Tenant{})
 	return l
 }
+
+// IsDisabled returns Limits.Disabled.
+func (l *Ledger) IsDisabled() bool { return l.isDisabled }
 
 // OutstandingCalls returns the calls that are reserved and not released.
 func (l *Ledger) OutstandingCalls() int { return int(l.Calls.Used()) }

@@ -26,6 +26,9 @@ type namedQuota struct {
 // A Tenant is one tenant's accounts. It is safe for concurrent use.
 type Tenant struct {
 	Calls, Requests, Responses Account
+	// EarlyReturns counts the connections that came back before their hint had passed, and EarlyCloses
+	// those that were closed instead.
+	EarlyReturns, EarlyCloses HintMeter
 
 	// quota is nil without limits.
 	quota atomic.Pointer[namedQuota]

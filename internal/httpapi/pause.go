@@ -1,0 +1,141 @@
+package httpapi
+
+import (
+	"maps"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// A refusal costs about as much as a served call, so clients that ignore retry hints could take the CPU
+// from other tenants. Their requests wait, unread beyond the headers, until the hint has passed. The
+// headers come first because they name the tenant: a request never waits for another tenant's hint.
+
+// proxyLifetime is how long an address counts as a shared proxy. It spans the replacement of the proxy's
+// connections at their age cap.
+const proxyLifetime = time.Minute
+
+// pauseState is what a connection remembers of its tenants and refusals.
+type pauseState struct {
+	// tenant is that of the previous request.
+	tenant *ledger.Tenant
+	// isShared means that the connection has carried several tenants.
+	isShared bool
+	// retryAt is the end of the previous response's hint, or zero.
+	retryAt time.Time
+	// wasInProgress means that the refused request belonged to an action in progress.
+	wasInProgress bool
+}
+
+// waitForHint pauses the request of a client that ignores hints. The pause counts toward the request's
+// timeout, and the request is refused if that ends first.
+func (e *exchange) waitForHint() *problem {
+	s := e.server
+	resumeAt := e.findResumeTime()
+	if !resumeAt.After(e.startedAt) || s.options.Ledger.IsDisabled() || s.proxies.contains(e.connection, e.startedAt) {
+		return nil
+	}
+	// Paused connections leave a quarter of the limit to others, as idle ones do.
+	defer s.pausedCount.Add(-1)
+	if s.pausedCount.Add(1) > s.getSoftConnectionLimit() {
+		return nil
+	}
+	deadline := e.getReceivedAt().Add(e.call.Timeout())
+	timer := time.NewTimer(min(time.Until(resumeAt), time.Until(deadline)))
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-s.draining.Done():
+	case <-e.request.Context().Done():
+	}
+	e.startedAt = time.Now()
+	e.resumedAt = e.startedAt
+	if !e.startedAt.Before(deadline) {
+		return newResultProblem(wire.NewRefusal(wire.CodeOverloaded, resumeAt.Sub(e.startedAt), "the timeout ended before the previous refusal's Retry-After"), nil)
+	}
+	e.call.SetTimeout(deadline.Sub(e.startedAt))
+	return nil
+}
+
+// findResumeTime records the request's tenant, and returns when the request may go on.
+func (e *exchange) findResumeTime() (resumeAt time.Time) {
+	c, now := e.connection, e.startedAt
+	previous := c.pauseState
+	c.pauseState = pauseState{tenant: e.tenant, isShared: previous.isShared}
+	switch {
+	case previous.tenant != nil && previous.tenant != e.tenant:
+		if !previous.isShared {
+			e.server.proxies.add(c, now)
+		}
+		c.isShared = true
+	case previous.isShared:
+	case previous.tenant == nil:
+		// A client that opens a connection per call cannot be told from its tenant's other new connections.
+		if e.tenant.EarlyCloses.IsAboveShare(now) && !e.call.ActionInProgress {
+			resumeAt = now.Add(ledger.RetryAfter)
+		}
+	// A pooled connection may go on to another action, which has been admitted.
+	case now.Before(previous.retryAt) && (!e.call.ActionInProgress || previous.wasInProgress):
+		if e.tenant.EarlyReturns.RecordIgnoredHint(now); e.tenant.EarlyReturns.IsAboveShare(now) {
+			resumeAt = previous.retryAt
+		}
+	}
+	if !resumeAt.IsZero() && e.hasProxyHeader() {
+		return time.Time{}
+	}
+	return resumeAt
+}
+
+func (e *exchange) hasProxyHeader() bool {
+	header := e.request.Header
+	return header["Forwarded"] != nil || header["X-Forwarded-For"] != nil || header["Via"] != nil
+}
+
+// recordHint notes that the response tells the client to wait because of overload.
+func (e *exchange) recordHint(retryAfter time.Duration) {
+	if e.tenant != nil {
+		e.connection.retryAt, e.connection.wasInProgress = time.Now().Add(retryAfter), e.call.ActionInProgress
+	}
+}
+
+// recordClose counts a connection that has carried nothing but one refusal, and so has escaped its hint.
+func (c *connection) recordClose(now time.Time) {
+	if c.requestCount == 1 && now.Before(c.retryAt) {
+		c.tenant.EarlyCloses.RecordIgnoredHint(now)
+	}
+}
+
+// proxySet has the hosts whose connections have carried several tenants. Pausing a new connection of
+// such a host, before it has done the same, could exhaust the pool that its other tenants need.
+type proxySet struct {
+	mutex     sync.Mutex
+	expiresAt map[string]time.Time
+	prunedAt  time.Time
+}
+
+func (s *proxySet) add(c *connection, now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.expiresAt == nil {
+		s.expiresAt = map[string]time.Time{}
+	}
+	if now.Sub(s.prunedAt) >= proxyLifetime {
+		s.prunedAt = now
+		maps.DeleteFunc(s.expiresAt, func(_ string, expiresAt time.Time) bool { return !now.Before(expiresAt) })
+	}
+	s.expiresAt[c.getRemoteHost()] = now.Add(proxyLifetime)
+}
+
+func (s *proxySet) contains(c *connection, now time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.expiresAt) > 0 && now.Before(s.expiresAt[c.getRemoteHost()])
+}
+
+func (c *connection) getRemoteHost() string {
+	host, _, _ := net.SplitHostPort(c.RemoteAddr().String()) // Addresses without a port share the empty host.
+	return host
+}

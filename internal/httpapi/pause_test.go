@@ -1,0 +1,174 @@
+package httpapi
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	testHint    = 100 * time.Millisecond
+	testGetLine = "GET /v1/kv/n/p/s"
+	heavyHeader = "Kvgate-Tenant: heavy"
+	lightHeader = "Kvgate-Tenant: light"
+	// serviceTime is that of every response of startRefusing.
+	serviceTime = 500 * time.Microsecond
+)
+
+// startRefusing starts a server that refuses the tenant "heavy", and counts those refusals.
+func startRefusing(t *testing.T) (*fixture, *atomic.Int64) {
+	refusalCount := &atomic.Int64{}
+	return startFixture(t, Options{MaxConnectionRequests: 200}, func(request *wire.Request) *wire.Response {
+		time.Sleep(serviceTime)
+		if request.Tenant != "heavy" {
+			return respondWith(&wire.Result{Value: []byte("7"), Version: 1})(request)
+		}
+		refusalCount.Add(1)
+		return &wire.Response{Failure: wire.NewRefusal(wire.CodeOverloaded, testHint, "shed")}
+	}), refusalCount
+}
+
+// startFlood calls send in a loop on clientCount goroutines, until the test ends.
+func startFlood(t *testing.T, clientCount int, newClient func() (send func())) {
+	var clients sync.WaitGroup
+	for range clientCount {
+		clients.Go(func() {
+			for send := newClient(); t.Context().Err() == nil; {
+				send()
+			}
+		})
+	}
+	t.Cleanup(clients.Wait)
+}
+
+func (f *fixture) startKeepAliveFlood(clientCount int) {
+	startFlood(f.t, clientCount, func() func() {
+		transport := f.newTransport(0)
+		return func() { sendThrough(transport, "heavy") }
+	})
+}
+
+func (f *fixture) newTransport(maxConnections int) *http.Transport {
+	transport := &http.Transport{MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: 100, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return f.host.Dial(ctx, serverAddress)
+	}}
+	f.t.Cleanup(transport.CloseIdleConnections)
+	return transport
+}
+
+func newTenantGet(tenant string) *http.Request {
+	request, _ := http.NewRequest(http.MethodGet, "http://gateway/v1/kv/n/p/s", nil)
+	request.Header.Set(headerTenant, tenant)
+	return request
+}
+
+func sendThrough(transport *http.Transport, tenant string) {
+	if response, err := transport.RoundTrip(newTenantGet(tenant)); err == nil {
+		_, _ = io.Copy(io.Discard, response.Body)
+		_ = response.Body.Close()
+	}
+}
+
+func requireDuration(t *testing.T, description string, minDuration, maxDuration time.Duration, run func()) {
+	t.Helper()
+	start := time.Now()
+	if run(); time.Since(start) < minDuration || time.Since(start) > maxDuration {
+		t.Errorf("%s took %s, expected %s to %s", description, time.Since(start), minDuration, maxDuration)
+	}
+}
+
+func TestConnectionThatIgnoresItsHintIsPaused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, refusalCount := startRefusing(t)
+		probe := f.dialServer()
+		send := func(line string, headers ...string) func() { return func() { probe.sendRequest(line, "", headers...) } }
+		send(testGetLine, heavyHeader)()
+		requireDuration(t, "an early return within the tenant's share", 0, serviceTime, send(testGetLine, heavyHeader))
+
+		f.startKeepAliveFlood(100)
+		time.Sleep(time.Second)
+		if count := refusalCount.Load(); count > 1500 {
+			t.Errorf("%d refusals in a second, expected about 10 per connection", count)
+		}
+		probe = f.dialServer()
+		requireDuration(t, "the first refusal", 0, serviceTime, send(testGetLine, heavyHeader))
+		requireDuration(t, "an early return", testHint, testHint+serviceTime, send(testGetLine+"?timeout=1s", heavyHeader))
+		isShortened := false
+		for _, request := range f.takeRequests() {
+			isShortened = isShortened || request.Timeout() == time.Second-testHint
+		}
+		if !isShortened {
+			t.Error("the pause did not count toward the timeout")
+		}
+		requireDuration(t, "an early return with a short timeout", 10*time.Millisecond, 10*time.Millisecond, func() {
+			requireProblem(t, probe.sendRequest(testGetLine+"?timeout=10ms", "", heavyHeader), 429, "overloaded", "Retry-After")
+		})
+		time.Sleep(testHint)
+		requireDuration(t, "a return after the hint", 0, serviceTime, send(testGetLine, heavyHeader))
+		requireDuration(t, "an action in progress", 0, serviceTime, send(testGetLine, heavyHeader, "Kvgate-Action-In-Progress: true"))
+		requireDuration(t, "another tenant on the connection", 0, serviceTime, send(testGetLine, lightHeader))
+	})
+}
+
+func TestClientsWithOneConnectionPerCallArePaused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, refusalCount := startRefusing(t)
+		transport := f.newTransport(0)
+		transport.DisableKeepAlives = true
+		startFlood(t, 100, func() func() { return func() { sendThrough(transport, "heavy") } })
+		time.Sleep(time.Second)
+		if count := refusalCount.Load(); count > 2500 {
+			t.Errorf("%d refusals in a second, expected about 10 per client", count)
+		}
+		requireDuration(t, "another tenant's call", 0, serviceTime, func() { requireBody(t, f.sendRequest(testGetLine, "", lightHeader), "7") })
+	})
+}
+
+// The proxy has 4 connections, which the server replaces several times. A pause would block them all.
+func TestSharedProxyIsNeverPaused(t *testing.T) {
+	for _, hasHeader := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			f, _ := startRefusing(t)
+			proxy := &httputil.ReverseProxy{Transport: f.newTransport(4), Rewrite: func(request *httputil.ProxyRequest) {
+				if hasHeader {
+					request.Out.Header.Set("X-Forwarded-For", "192.0.2.1")
+				}
+			}}
+			send := func(tenant string) { proxy.ServeHTTP(httptest.NewRecorder(), newTenantGet(tenant)) }
+			if !hasHeader {
+				send("heavy")
+				send("light")
+			}
+			startFlood(t, 16, func() func() { return func() { send("heavy") } })
+			for range 3 {
+				time.Sleep(300 * time.Millisecond)
+				requireDuration(t, "another tenant's call", 0, 10*serviceTime, func() { send("light") })
+			}
+		})
+	}
+}
+
+func TestPauseIsNoQueueDelay(t *testing.T) {
+	now := time.Now()
+	e := &exchange{connection: &connection{Conn: timestampedConn{receivedAt: now}}, resumedAt: now.Add(testHint)}
+	if receivedAt := e.getReceivedAt(); !receivedAt.Equal(e.resumedAt) {
+		t.Errorf("the queue delay starts %s before the end of the pause", e.resumedAt.Sub(receivedAt))
+	}
+}
+
+type timestampedConn struct {
+	net.Conn
+	receivedAt time.Time
+}
+
+func (c timestampedConn) ReceivedAt() time.Time { return c.receivedAt }
