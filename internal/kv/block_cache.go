@@ -10,10 +10,11 @@ import (
 // newBlockCache returns Pebble's cache, from which Pebble also subtracts the memtables.
 //
 // A block that is larger than its cache shard is read again at every use, and a table's Bloom filter is
-// one block. So a shard has at least half of getMaxTableBytes, whatever the number of CPUs.
-func newBlockCache(cacheBytes int64) *pebble.Cache {
-	sizeBytes := cacheBytes - getRowCacheBytes(cacheBytes) - getPartitionCacheBytes(cacheBytes)
-	shardCount := min(4*runtime.GOMAXPROCS(0), int(sizeBytes/(getMaxTableBytes(cacheBytes)/2)))
+// one block. So a shard has at least half the size of a memtable, which no table exceeds, whatever the
+// number of CPUs.
+func newBlockCache(options Options) *pebble.Cache {
+	sizeBytes := options.CacheBytes - getRowCacheBytes(options.CacheBytes) - getPartitionCacheBytes(options.CacheBytes)
+	shardCount := min(4*runtime.GOMAXPROCS(0), int(sizeBytes/(options.getMemTableBytes()/2)))
 	return newCacheWithShards(sizeBytes, max(shardCount, 1))
 }
 

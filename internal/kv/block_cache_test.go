@@ -30,17 +30,16 @@ func requireCachedGets(t *testing.T, db *pebble.DB, key []byte) {
 
 func TestBlockCacheHoldsTheLargestBloomFilter(t *testing.T) {
 	const (
-		cacheBytes = 1 << 30
 		// At 10 bits per key, this is the filter of the largest table if its rows take 12 bytes each.
 		filterBytes = maxMemTableBytes / 12 * 10 / 8
 		keyCount    = 1 << 16
 	)
 	for _, processorCount := range []int{1, 34, 130} {
 		previousCount := runtime.GOMAXPROCS(processorCount)
-		cache := newBlockCache(cacheBytes)
+		cache := newBlockCache(Options{CacheBytes: 1 << 30, DiskReserveBytes: 8 << 30})
 		runtime.GOMAXPROCS(previousCount)
 		// A mutable, a flushing and a recycled memtable.
-		cache.Reserve(3 * int(getMemTableBytes(cacheBytes)))
+		cache.Reserve(3 * maxMemTableBytes)
 		options := &pebble.Options{FS: vfs.NewMem(), Cache: cache, DisableWAL: true}
 		options.Levels[0].FilterPolicy = bloom.FilterPolicy(8 * filterBytes / keyCount)
 		db, err := pebble.Open("", options)

@@ -118,12 +118,16 @@ func isInRetryLoop(kind errorfs.OpKind, failure error) bool {
 func (h *health) handleBackgroundError(err error) {
 	switch {
 	case errors.Is(err, pebble.ErrCancelledCompaction):
-	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT), errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
+	case isOutOfResources(err):
 		h.isRetrying.Store(true)
 		h.logger.Warn("flush or compaction failed and will be retried", "error", err)
 	default:
 		h.recordFailure(err)
 	}
+}
+
+func isOutOfResources(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
 
 func (h *health) handleCorruption(info pebble.DataCorruptionInfo) {

@@ -3,6 +3,7 @@ package kv
 import (
 	"fmt"
 	"log/slog"
+	"math"
 	"runtime"
 	"time"
 
@@ -28,6 +29,11 @@ type Options struct {
 	FS vfs.FS
 	// CacheBytes is the memory for the row cache, the block cache and the memtables. The default is 256 MiB.
 	CacheBytes int64
+	// DiskReserveBytes is the most free space that flushes and compactions can count on. It limits the size of
+	// memtables and tables. The default is no limit.
+	DiskReserveBytes int64
+	// MinFreeBytes is the free space below which a compaction fails and is retried.
+	MinFreeBytes int64
 	// CPUCount is the number of CPUs that flushes and compactions share with requests. The default is GOMAXPROCS.
 	CPUCount int
 	// Logger defaults to discarding.
@@ -44,6 +50,9 @@ func (o Options) withDefaults() (Options, error) {
 	if o.CacheBytes == 0 {
 		o.CacheBytes = defaultCacheBytes
 	}
+	if o.DiskReserveBytes == 0 {
+		o.DiskReserveBytes = math.MaxInt64
+	}
 	if o.CPUCount == 0 {
 		o.CPUCount = runtime.GOMAXPROCS(0)
 	}
@@ -59,13 +68,15 @@ func (o Options) withDefaults() (Options, error) {
 	return o, nil
 }
 
-func getMemTableBytes(cacheBytes int64) int64 {
-	return min(max(cacheBytes/8, minMemTableBytes), maxMemTableBytes)
+// getMemTableBytes lets a compaction of level 0, about 7 memtables, fit in half of the disk's reserve.
+func (o Options) getMemTableBytes() int64 {
+	return min(max(min(o.CacheBytes/8, o.DiskReserveBytes/16), minMemTableBytes), maxMemTableBytes)
 }
 
 // getMaxTableBytes bounds a table, and with it the table's Bloom filter, which the block cache must hold.
-func getMaxTableBytes(cacheBytes int64) int64 {
-	return getMemTableBytes(cacheBytes)
+// A compaction below level 0 rewrites up to 12 tables, which fit in a fifth of the disk's reserve.
+func (o Options) getMaxTableBytes() int64 {
+	return min(o.getMemTableBytes(), max(o.DiskReserveBytes/64, minMemTableBytes/8))
 }
 
 func getRowCacheBytes(cacheBytes int64) int64 {
@@ -77,16 +88,17 @@ func getPartitionCacheBytes(cacheBytes int64) int64 {
 }
 
 func newPebbleOptions(options Options, health *health, pacer *pacer, scheduler *compactionScheduler) *pebble.Options {
-	memTableBytes := getMemTableBytes(options.CacheBytes)
+	memTableBytes := options.getMemTableBytes()
 	pressure := pacer.pressure
 	maxCompactions := min(max(options.CPUCount/4, 2), 8)
+	spaceFS := &compactionSpaceFS{FS: options.FS, minFreeBytes: uint64(options.MinFreeBytes)}
 	pebbleOptions := &pebble.Options{
-		FS:     pacingFS{manifestGuardFS{health.guardFS(options.FS), health}, pacer},
+		FS:     pacingFS{manifestGuardFS{health.guardFS(spaceFS), health}, pacer},
 		Logger: health,
 		// A fixed version, because a newer one is irreversible and would prevent a rollback.
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
-		Cache:                       newBlockCache(options.CacheBytes),
+		Cache:                       newBlockCache(options),
 		MemTableSize:                uint64(memTableBytes),
 		MemTableStopWritesThreshold: unreachableThreshold,
 		L0StopWritesThreshold:       unreachableThreshold,
@@ -108,12 +120,15 @@ func newPebbleOptions(options Options, health *health, pacer *pacer, scheduler *
 				pacer.recordFlushEnd()
 				pressure.requestSample()
 			},
-			CompactionEnd: func(pebble.CompactionInfo) { pressure.requestSample() },
+			CompactionEnd: func(pebble.CompactionInfo) {
+				spaceFS.hasOutput.Store(false)
+				pressure.requestSample()
+			},
 			TableIngested: func(pebble.TableIngestInfo) { pressure.requestSample() },
 		},
 	}
 	for level := range pebbleOptions.TargetFileSizes {
-		pebbleOptions.TargetFileSizes[level] = min(memTableBytes/8<<level, getMaxTableBytes(options.CacheBytes))
+		pebbleOptions.TargetFileSizes[level] = min(memTableBytes/8<<level, options.getMaxTableBytes())
 	}
 	// Later levels inherit these settings.
 	pebbleOptions.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, IndexBlockSize: 64 << 10, FilterPolicy: bloom.FilterPolicy(10)}

@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	compactionWriteCategory vfs.DiskWriteCategory = "pebble-compaction"
+
 	// pacingSlice is how long a job works between two sleeps.
 	pacingSlice = 300 * time.Microsecond
 	// maxChargedSlice keeps a wait for the disk or for a CPU from counting as work.
@@ -32,8 +34,10 @@ type pacer struct {
 	// callCount counts reads and commits. A job is not paced while it stands still.
 	callCount atomic.Uint64
 	// waiterCount counts the calls that wait for a flush.
-	waiterCount  atomic.Int64
-	isOverloaded atomic.Bool
+	waiterCount atomic.Int64
+	// compactionWaiterCount counts the calls that wait for a compaction to free disk space.
+	compactionWaiterCount atomic.Int64
+	isOverloaded          atomic.Bool
 	// debtRepaidAt is the Unix time, in nanoseconds, from which the last overload excuses no backlog.
 	debtRepaidAt atomic.Int64
 	// flushingBytes and flushedBytes are the values of committedBytes at the start of the latest flush
@@ -81,7 +85,7 @@ func (p *pacer) isUrgent(isFlush bool) bool {
 	if isFlush {
 		return status.memTableCount > 2 || p.waiterCount.Load() > 0
 	}
-	return status.sublevelCount >= urgentSublevelCount
+	return status.sublevelCount >= urgentSublevelCount || p.compactionWaiterCount.Load() > 0
 }
 
 // computeDutyCycle returns the fraction of the time for which a job may work. It can exceed 1.
@@ -107,7 +111,7 @@ type pacingFS struct {
 func (fs pacingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
 	isFlush := category == "pebble-memtable-flush"
-	if err != nil || !isFlush && category != "pebble-compaction" {
+	if err != nil || !isFlush && category != compactionWriteCategory {
 		return file, err
 	}
 	return &pacedFile{File: file, pacer: fs.pacer, isFlush: isFlush, sliceStart: time.Now()}, nil

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -63,7 +64,7 @@ func Open(directory string, options Options) (*Store, error) {
 		fs:                options.FS,
 		incomingDirectory: options.FS.PathJoin(directory, incomingDirectoryName),
 		health:            newHealth(options),
-		pressure:          newPressureMonitor(getMemTableBytes(options.CacheBytes)),
+		pressure:          newPressureMonitor(options.getMemTableBytes()),
 		rowCache:          newRowCache(options.CacheBytes),
 		ingestionSlot:     make(chan struct{}, 1),
 		idle:              make(chan struct{}, 1),
@@ -88,6 +89,7 @@ func Open(directory string, options Options) (*Store, error) {
 		}
 		return nil, fmt.Errorf("open store in directory=%q: %w", directory, err)
 	}
+	s.pressure.takeSample(s.db)
 	s.background.Go(func() { s.monitorTree(scheduler) })
 	if err := s.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("load store in directory=%q: %w", directory, err), s.Close())
@@ -196,9 +198,11 @@ func (s *Store) release() {
 	}
 }
 
-// waitFor blocks until done is closed, or the store fails or closes.
-func (s *Store) waitFor(done <-chan struct{}) error {
+// waitFor blocks until done is closed, ctx ends, or the store fails or closes.
+func (s *Store) waitFor(ctx context.Context, done <-chan struct{}) error {
 	select {
+	case <-ctx.Done():
+		return ctx.Err()
 	case <-done:
 	case <-s.health.failed:
 	case <-s.closed:
@@ -214,7 +218,7 @@ func (s *Store) commit(build func(*pebble.Batch) error) error {
 	}
 	defer s.release()
 	if stallEnded := s.pressure.status.Load().stallEnded; stallEnded != nil {
-		if err := s.waitFor(stallEnded); err != nil {
+		if err := s.waitFor(context.Background(), stallEnded); err != nil {
 			return err
 		}
 	}
@@ -242,6 +246,11 @@ func (s *Store) commitDurably(build func(*pebble.Batch) error) error {
 // Flush makes everything that was committed before the call durable. On a full disk it waits for
 // free space or for Close.
 func (s *Store) Flush() error {
+	return s.FlushContext(context.Background())
+}
+
+// FlushContext is Flush that also stops waiting at the end of ctx.
+func (s *Store) FlushContext(ctx context.Context) error {
 	if err := s.acquire(); err != nil {
 		return err
 	}
@@ -252,7 +261,7 @@ func (s *Store) Flush() error {
 	if err != nil {
 		return err
 	}
-	return s.waitFor(flushed)
+	return s.waitFor(ctx, flushed)
 }
 
 // WritePressure returns why the store is close to a write stall, or an empty string.

@@ -38,6 +38,8 @@ type Store struct {
 	stopped bool
 
 	acceptedBytes, durableBytes atomic.Int64
+	// retainBytes is Options.RetainBytes, or less after LimitRetainBytes.
+	retainBytes atomic.Int64
 	// syncStart is one more than the nanoseconds from openedAt to the running write, or 0 if idle.
 	syncStart atomic.Int64
 	failure   atomic.Pointer[error]
@@ -71,6 +73,7 @@ func openStore(path string, options Options) (*Store, error) {
 		wakeWriter: make(chan struct{}, 1), wakeTruncator: make(chan struct{}, 1),
 		closing: make(chan struct{}), writerDone: make(chan struct{}), truncatorDone: make(chan struct{}),
 	}
+	s.retainBytes.Store(options.RetainBytes)
 	s.closeOnce = sync.OnceValue(s.shutDown)
 	w := &writer{store: s, group: &group{}}
 	if err = s.recoverLogs(); err == nil {
@@ -121,6 +124,27 @@ func (s *Store) SyncAge() time.Duration {
 func (s *Store) PendingBytes() int64 {
 	durableBytes := s.durableBytes.Load() // Loaded first, so that the difference is never negative.
 	return s.acceptedBytes.Load() - durableBytes
+}
+
+// AcceptedBytes returns the size of all records accepted since Open.
+func (s *Store) AcceptedBytes() int64 { return s.acceptedBytes.Load() }
+
+// DurableBytes returns the part of AcceptedBytes that is on the disk.
+func (s *Store) DurableBytes() int64 { return s.durableBytes.Load() }
+
+// SizeBytes returns the size of the segments.
+func (s *Store) SizeBytes() int64 {
+	_, totalBytes := s.findOldestSealedSegment()
+	return totalBytes
+}
+
+// LimitRetainBytes replaces Options.RetainBytes with limitBytes if that is less. The store then drops
+// segments without waiting for further writes.
+func (s *Store) LimitRetainBytes(limitBytes int64) {
+	s.retainBytes.Store(min(limitBytes, s.options.RetainBytes))
+	if limitBytes < s.options.RetainBytes {
+		notify(s.wakeTruncator)
+	}
 }
 
 // Close makes the accepted records durable, runs their callbacks and stops the store's goroutines.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -12,8 +13,12 @@ import (
 const (
 	// retainHintFactor times RetainBytes is the size up to which Retain is honored.
 	retainHintFactor = 4
+	// A dropped segment above oversizedSegmentFactor times SegmentBytes is not recycled.
+	oversizedSegmentFactor = 2
 	// relocationBatchBytes bounds what a relocation adds to one group commit.
 	relocationBatchBytes = 1 << 20
+	// maxLimitedDropDelay bounds the wait for resumeAtBytes under LimitRetainBytes, because a full disk gets no new bytes.
+	maxLimitedDropDelay = 5 * time.Second
 )
 
 // truncator is the state of the goroutine that drops the oldest segments.
@@ -22,6 +27,7 @@ type truncator struct {
 	// resumeAtBytes delays the next drop until the store has accepted as many bytes as the last drop
 	// relocated. Otherwise more than RetainBytes of unapplied entries would be rewritten endlessly.
 	resumeAtBytes int64
+	droppedAt     time.Time
 	// relocatedBytes counts for the drop in progress.
 	relocatedBytes int64
 }
@@ -52,11 +58,13 @@ func (t *truncator) run() {
 func (t *truncator) dropOldestSegment() (dropped bool, err error) {
 	s := t.store
 	oldest, totalBytes := s.findOldestSealedSegment()
-	if oldest == nil || totalBytes <= s.options.RetainBytes || s.acceptedBytes.Load() < t.resumeAtBytes {
+	retainBytes := s.retainBytes.Load()
+	isOverdue := retainBytes < s.options.RetainBytes && time.Since(t.droppedAt) >= maxLimitedDropDelay
+	if oldest == nil || totalBytes <= retainBytes || s.acceptedBytes.Load() < t.resumeAtBytes && !isOverdue {
 		return false, nil
 	}
 	logs := s.Logs()
-	honorHints := totalBytes/retainHintFactor <= s.options.RetainBytes
+	honorHints := totalBytes/retainHintFactor <= retainBytes
 	if honorHints && slices.ContainsFunc(logs, func(l *Log) bool { return l.isRetaining(oldest.sequence) }) {
 		return false, nil
 	}
@@ -69,7 +77,7 @@ func (t *truncator) dropOldestSegment() (dropped bool, err error) {
 			return false, err
 		}
 	}
-	t.resumeAtBytes = s.acceptedBytes.Load() + t.relocatedBytes
+	t.resumeAtBytes, t.droppedAt = s.acceptedBytes.Load()+t.relocatedBytes, time.Now()
 	// The next segment's checkpoint, and every record that superseded an entry, must be durable first.
 	if err := s.waitForDurability(); err != nil {
 		return false, err
@@ -81,11 +89,11 @@ func (t *truncator) dropOldestSegment() (dropped bool, err error) {
 func (s *Store) findOldestSealedSegment() (oldest *segment, totalBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.segments) < 2 {
-		return nil, 0
-	}
 	for _, segment := range s.segments {
 		totalBytes += segment.fileBytes.Load()
+	}
+	if len(s.segments) < 2 {
+		return nil, totalBytes
 	}
 	return s.segments[0], totalBytes
 }
@@ -99,7 +107,8 @@ func (s *Store) releaseOldestSegment() error {
 	oldest.readers.Wait()
 
 	d := s.directory
-	if hasSpare {
+	// An earlier run may have had larger segments than the disk can spare.
+	if hasSpare || oldest.fileBytes.Load() > oversizedSegmentFactor*s.options.SegmentBytes {
 		return errors.Join(oldest.file.Close(), d.removeFile(oldest.sequence, segmentSuffix))
 	}
 	err := d.renameFile(d.makePath(oldest.sequence, segmentSuffix), d.makePath(oldest.sequence, temporarySuffix))

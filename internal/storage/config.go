@@ -31,7 +31,7 @@ type Config struct {
 	// CacheBytes is the state machine's memory budget.
 	CacheBytes int64
 	// LogSegmentBytes and LogRetainBytes size the Raft log. A follower that falls further behind
-	// than LogRetainBytes needs a snapshot.
+	// than LogRetainBytes needs a snapshot. Their defaults follow the size of the file system.
 	LogSegmentBytes int64
 	LogRetainBytes  int64
 	// MaxEntryBytes bounds the requests in one log entry. A larger request is replicated in fragments.
@@ -40,7 +40,7 @@ type Config struct {
 	// wire.MaxEntryVersion; a lower one simulates an earlier release.
 	MaxEntryVersion uint32
 	// DiskReserveBytes is the free space below which the node takes no writes that add data. The
-	// default is 1 GiB or a fifth of the file system, whichever is less.
+	// default follows the size of the store and of the file system; see minDiskReserveBytes.
 	DiskReserveBytes uint64
 	// SnapshotBytesPerSecond limits the outgoing snapshots together. Foreground latency lowers
 	// the rate, down to an eighth of this one.

@@ -56,6 +56,9 @@ type electionState struct {
 	isProbing      bool
 	reportOutdated bool
 	commitSamples  commitSamples
+	// isReplacing and nextReplacementAt pace sendReplacementSnapshot.
+	isReplacing       bool
+	nextReplacementAt time.Duration
 }
 
 // observeRoleChange runs when the term, the role or the leader has changed.
@@ -218,8 +221,11 @@ func (r *replica) tickLeader() {
 		}
 	}
 	if r.node.disk.full.Load() {
-		r.transferToBestVoter(current, func(state *peerState) bool { return !state.diskFull })
-	} else {
+		r.transferToBestVoter(current, func(state *peerState) bool {
+			return !state.diskFull || r.node.disk.exhausted.Load() && !state.diskExhausted
+		})
+	}
+	if r.canPropose() && !r.node.disk.exhausted.Load() {
 		r.proposeMaintenance(current)
 	}
 }

@@ -76,6 +76,11 @@ func (l *leadership) hasLiveQuorum() bool {
 	return l.hasQuorum(func(*peerState) bool { return true })
 }
 
+// lacksQuorum reports whether the leader needs a voter that is down or satisfies isFaulty.
+func (l *leadership) lacksQuorum(isFaulty func(*peerState) bool) bool {
+	return !l.hasQuorum(func(state *peerState) bool { return !isFaulty(state) })
+}
+
 func (l *leadership) hasQuorumWithDiskSpace() bool {
-	return l.hasQuorum(func(state *peerState) bool { return !state.diskFull })
+	return !l.lacksQuorum(func(state *peerState) bool { return state.diskFull })
 }

@@ -126,8 +126,10 @@ func (n *Node) load() error {
 	}
 	n.id = identity.NodeId
 	n.publishClusterState(identity.ClusterState)
+	n.fitToDisk()
 	n.store, err = kv.Open(n.directory.getPath("state"), kv.Options{
 		FS: n.config.FS, CacheBytes: n.config.CacheBytes, CPUCount: n.config.CPUCount, Logger: n.logger, OnFailure: n.fail,
+		DiskReserveBytes: n.disk.maxReserveBytes, MinFreeBytes: diskBudget{n.disk.minReserveBytes}.getCompactionFloorBytes(),
 	})
 	if err != nil {
 		return err
@@ -164,6 +166,7 @@ func (n *Node) start() {
 	n.spawn(n.runTicker)
 	n.spawn(n.runLeadershipPublisher)
 	n.spawn(n.runDiskMonitor)
+	n.spawn(n.runSpaceReclamation)
 	n.spawn(n.runExpiry)
 	n.spawn(n.runUsageMonitor)
 	n.spawn(n.runJoin)

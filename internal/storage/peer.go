@@ -38,6 +38,7 @@ type peerState struct {
 	// epoch counts the transitions to live. Messages may have been lost between two epochs.
 	epoch         uint64
 	diskFull      bool
+	diskExhausted bool
 	writePressure string
 	// These fields are those of the peer's pressureHistory.
 	diskSlow, congested, overloaded bool
@@ -238,7 +239,7 @@ func (p *peer) recordHeartbeat(heartbeat *wire.Heartbeat, sentAt time.Duration) 
 		}
 		state.incarnation = heartbeat.Envelope.FromIncarnation
 		state.live, state.refused = !heartbeat.DiskStalled, false
-		state.diskFull, state.writePressure = heartbeat.DiskFull, heartbeat.WritePressure
+		state.diskFull, state.diskExhausted, state.writePressure = heartbeat.DiskFull, heartbeat.DiskExhausted, heartbeat.WritePressure
 		state.diskSlow, state.congested, state.overloaded = heartbeat.DiskSlow, heartbeat.Congested, heartbeat.Overloaded
 		state.slowSyncPercent, state.compactionBacklog = heartbeat.SlowSyncPercent, heartbeat.CompactionBacklog
 		state.peakBlockedTime = time.Duration(heartbeat.PeakBlockedMs) * time.Millisecond
@@ -275,7 +276,8 @@ func (p *peer) updateState(change func(*peerState)) {
 	p.state.Store(&state)
 	p.stateMutex.Unlock()
 
-	if state.live == previous.live && state.incarnation == previous.incarnation && state.diskFull == previous.diskFull {
+	if state.live == previous.live && state.incarnation == previous.incarnation &&
+		state.diskFull == previous.diskFull && state.diskExhausted == previous.diskExhausted {
 		return
 	}
 	p.node.logger.Info("peer changed", "peer", p.node.ClusterState().FindNode(p.id).GetName(),
@@ -321,6 +323,7 @@ func (n *Node) buildHeartbeat(toNodeID uint64) *wire.Heartbeat {
 		MaxEntryVersion:     n.config.MaxEntryVersion,
 		DiskStalled:         n.disk.stalled.Load() || n.isStopped(),
 		DiskFull:            n.disk.full.Load(),
+		DiskExhausted:       n.disk.exhausted.Load(),
 		WritePressure:       n.getWritePressure(),
 		SlowSyncPercent:     n.pressure.slowSyncPercent.Load(),
 		PeakBlockedMs:       uint32(time.Duration(n.stall.peakBlockedTime.Load()).Milliseconds()),

@@ -121,16 +121,22 @@ func (n *Node) isPressureLocal(pressureAge time.Duration) bool {
 	})
 }
 
-// acceptsWrites reports whether the peer can take new entries at once.
+// acceptsWrites reports whether the peer can take any new entry at once.
 func (s *peerState) acceptsWrites() bool {
 	return !s.diskFull && s.writePressure == ""
+}
+
+// acceptsEntries is acceptsWrites for a follower. One with a full disk still needs the deletes, and the
+// entries before them.
+func (s *peerState) acceptsEntries() bool {
+	return !s.diskExhausted && s.writePressure == ""
 }
 
 // getFollowerPressure returns why the followers cannot take more writes, or "". A minority under
 // pressure is left behind instead; see isPausedFollower.
 func (l *leadership) getFollowerPressure() string {
 	for _, voter := range l.voters {
-		if state := voter.peer.state.Load(); state.live && state.writePressure != "" && !l.hasQuorum((*peerState).acceptsWrites) {
+		if state := voter.peer.state.Load(); state.live && state.writePressure != "" && !l.hasQuorum((*peerState).acceptsEntries) {
 			return state.writePressure
 		}
 	}

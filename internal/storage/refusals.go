@@ -6,7 +6,7 @@ import "github.com/kiwave/kvgate/internal/wire"
 // is safe to call from any goroutine.
 func (r *replica) listRefusalReasons() (reasons []wire.RefusalReason) {
 	current := r.leadership.Load()
-	if current == nil {
+	if current == nil || !current.hasLiveQuorum() {
 		return nil
 	}
 	if reason := r.node.findDiskRefusalReason(current); reason != wire.RefusalReason_REFUSAL_REASON_UNSPECIFIED {
@@ -24,10 +24,10 @@ func (r *replica) listRefusalReasons() (reasons []wire.RefusalReason) {
 // findDiskRefusalReason returns DISK_EXHAUSTED if the shard takes no write, and DISK_FULL if it takes
 // only those that add no data.
 func (n *Node) findDiskRefusalReason(current *leadership) wire.RefusalReason {
-	switch {
-	case n.disk.exhausted.Load():
+	switch freeBytes, budget := n.estimateFreeBytes(), n.disk.getBudget(); {
+	case freeBytes < budget.getExhaustedBytes() || current.lacksQuorum(func(state *peerState) bool { return state.diskExhausted }):
 		return wire.RefusalReason_REFUSAL_REASON_DISK_EXHAUSTED
-	case n.disk.full.Load() || !current.hasQuorumWithDiskSpace():
+	case freeBytes < budget.reserveBytes || current.lacksQuorum(func(state *peerState) bool { return state.diskFull }):
 		return wire.RefusalReason_REFUSAL_REASON_DISK_FULL
 	default:
 		return wire.RefusalReason_REFUSAL_REASON_UNSPECIFIED

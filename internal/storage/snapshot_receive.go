@@ -42,9 +42,6 @@ func (n *Node) routeSnapshotChunk(chunk incomingChunk) error {
 	if !n.isAddressedHere(chunk.Envelope) {
 		return errors.New("it is addressed to another node")
 	}
-	if n.disk.full.Load() {
-		return errors.New("the disk is full")
-	}
 	transfers := n.snapshots
 	transfers.mutex.Lock()
 	defer transfers.mutex.Unlock()
@@ -87,6 +84,8 @@ func (n *Node) runSnapshotTransfer(first *wire.SnapshotChunk, chunks <-chan inco
 		return
 	}
 	defer receiver.Abort()
+	member := n.replicas.load().byShard[first.State.Shard.ShardId]
+	isNewReplica := member == nil || member.shard.Load() == nil
 	var chunk incomingChunk
 	for sequence := uint64(0); ; sequence++ {
 		select {
@@ -99,7 +98,8 @@ func (n *Node) runSnapshotTransfer(first *wire.SnapshotChunk, chunks <-chan inco
 		case <-n.context.Done():
 			return
 		}
-		switch {
+		switch err = n.checkSnapshotSpace(len(chunk.Data), isNewReplica); {
+		case err != nil:
 		case chunk.Sequence != sequence:
 			err = fmt.Errorf("sequence=%d, expected %d", chunk.Sequence, sequence)
 		case chunk.Last:

@@ -1,0 +1,111 @@
+package storage
+
+import (
+	"errors"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/kv"
+)
+
+const (
+	// reclamationDuration is how long a node goes on reclaiming after its disk was low, so that the rest of
+	// a bulk deletion also returns its space.
+	reclamationDuration = 10 * time.Minute
+	// The memtable is flushed at these intervals while the disk is low, and afterwards.
+	urgentFlushInterval, reclamationFlushInterval = time.Second, 20 * time.Second
+	// reclamationTimeAdvanceInterval replaces timeAdvanceInterval, because rows and request records expire
+	// only by replicated time, and a full disk refuses the puts that would advance it.
+	reclamationTimeAdvanceInterval = 5 * time.Second
+	// replacementSnapshotInterval separates the snapshots to a full disk, which may not fit.
+	replacementSnapshotInterval = 10 * time.Second
+)
+
+// isReclaimingSpace reports whether the disk is low, or was within reclamationDuration.
+func (n *Node) isReclaimingSpace() bool {
+	return n.getUptime() < time.Duration(n.disk.reclaimUntil.Load())
+}
+
+// runSpaceReclamation turns deleted and overwritten rows into free space.
+func (n *Node) runSpaceReclamation() {
+	// The previous process may have stopped while it reclaimed.
+	if n.store.Statistics().DiskBytes > n.disk.freeBytes.Load()/diskBytesPerReserveByte {
+		n.disk.reclaimUntil.CompareAndSwap(0, int64(n.getUptime()+3*reclamationFlushInterval))
+	}
+	var flushedAt time.Duration
+	// failureCount moves on from a table whose compaction does not fit.
+	var failureCount int
+	for interval := time.Duration(0); n.sleep(interval); {
+		if interval = urgentFlushInterval; !n.isReclaimingSpace() {
+			continue
+		}
+		isLow, flushInterval := n.disk.low.Load(), reclamationFlushInterval
+		if isLow {
+			flushInterval = urgentFlushInterval
+		}
+		if n.getUptime()-flushedAt >= flushInterval {
+			// A tombstone in the memtable frees nothing, and deletes alone may never fill it.
+			if n.store.FlushContext(n.context) != nil {
+				return
+			}
+			flushedAt = n.getUptime()
+		}
+		switch foundTable, err := n.store.ReclaimSpace(n.context, isLow, failureCount); {
+		case errors.Is(err, kv.ErrNoSpaceToCompact):
+			failureCount++
+		case err != nil:
+			n.fail(err)
+			return
+		case foundTable:
+			failureCount, interval = 0, time.Millisecond
+		}
+	}
+}
+
+// getTimeAdvanceInterval bounds how far the replicated time of an idle shard lags.
+func (n *Node) getTimeAdvanceInterval(current *leadership) time.Duration {
+	for _, voter := range current.voters {
+		if state := voter.peer.state.Load(); state.live && state.diskFull {
+			return reclamationTimeAdvanceInterval
+		}
+	}
+	if n.isReclaimingSpace() {
+		return reclamationTimeAdvanceInterval
+	}
+	return timeAdvanceInterval
+}
+
+// sendReplacementSnapshot offers the shard's current rows to a follower whose disk is exhausted. That
+// follower accepts no entries, so it would otherwise never receive the deletes that free its disk.
+func (r *replica) sendReplacementSnapshot(remote *peer, followerID uint64) {
+	if r.election.isReplacing || r.now < r.election.nextReplacementAt {
+		return
+	}
+	r.election.isReplacing = true
+	term := r.status.GetTerm()
+	r.node.spawn(func() {
+		if err := r.sendSnapshot(remote, followerID, term); err != nil {
+			r.logger.Debug("replacement snapshot failed", "follower_replica_id", followerID, "error", err)
+		}
+		r.enqueueTask(func() {
+			r.election.isReplacing, r.election.nextReplacementAt = false, r.now+replacementSnapshotInterval
+		})
+	})
+}
+
+// checkSnapshotSpace returns nil if the disk has room for the next chunk of a snapshot. A full disk takes
+// no new replica, but it may use its reserve to replace one, because the snapshot may have fewer rows.
+func (n *Node) checkSnapshotSpace(chunkBytes int, isNewReplica bool) error {
+	disk, now := &n.disk, n.getUptime()
+	switch {
+	case !disk.full.Load():
+		return nil
+	case isNewReplica || now < time.Duration(disk.snapshotsRefusedUntil.Load()):
+		return errors.New("the disk is full")
+	}
+	usage, err := n.config.FS.GetDiskUsage(n.config.DataDir)
+	if err == nil && usage.AvailBytes < uint64(disk.getBudget().getSnapshotFloorBytes())+uint64(chunkBytes) {
+		disk.snapshotsRefusedUntil.Store(int64(now + replacementSnapshotInterval/2))
+		return errors.New("the snapshot does not fit in the disk's reserve")
+	}
+	return err
+}
