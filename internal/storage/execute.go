@@ -258,10 +258,9 @@ func (r *replica) admitWrites(request *wire.Request) *wire.Result {
 	if request.NamespaceId == wire.MetadataNamespaceID {
 		return nil
 	}
-	if r.node.disk.full.Load() || !current.hasQuorumWithDiskSpace() {
-		if r.node.disk.exhausted.Load() || addsData(request.Operations) {
-			return wire.NewRefusal(wire.CodeUnavailable, diskFullRetryAfter, "the shard's disks are full")
-		}
+	if reason := r.node.findDiskRefusalReason(current); reason == wire.RefusalReason_REFUSAL_REASON_DISK_EXHAUSTED ||
+		reason == wire.RefusalReason_REFUSAL_REASON_DISK_FULL && addsData(request.Operations) {
+		return wire.NewRefusal(wire.CodeUnavailable, diskFullRetryAfter, "the shard's disks are full")
 	}
 	pressure := r.node.getWritePressure()
 	if pressure == "" {

@@ -3,7 +3,8 @@ package storage
 import "time"
 
 const (
-	// Each step examines expiryStepRows rows. The pause is short while steps find many expired rows.
+	// Each step examines expiryStepRows rows. The pause is short while steps find many expired rows,
+	// or the disk is low.
 	expiryStepRows     = 2000
 	idleExpiryInterval = time.Second
 	busyExpiryInterval = 20 * time.Millisecond
@@ -32,7 +33,7 @@ func (n *Node) runExpiry() {
 			shardIndex++
 		}
 		interval = idleExpiryInterval
-		if expiredCount > expiryStepRows/10 {
+		if expiredCount > expiryStepRows/10 || n.disk.low.Load() || expiredCount > 0 && n.isReclaimingSpace() {
 			interval = busyExpiryInterval
 		}
 	}

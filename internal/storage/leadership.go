@@ -80,7 +80,3 @@ func (l *leadership) hasLiveQuorum() bool {
 func (l *leadership) lacksQuorum(isFaulty func(*peerState) bool) bool {
 	return !l.hasQuorum(func(state *peerState) bool { return !isFaulty(state) })
 }
-
-func (l *leadership) hasQuorumWithDiskSpace() bool {
-	return !l.lacksQuorum(func(state *peerState) bool { return state.diskFull })
-}

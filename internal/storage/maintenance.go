@@ -19,7 +19,7 @@ const (
 // the time and the entry version, so a shard with writes in flight does not.
 func (r *replica) proposeMaintenance(current *leadership) {
 	state := r.getState()
-	if len(state.RecordMigrationCursor) > 0 {
+	if len(state.RecordMigrationCursor) > 0 && !r.node.disk.full.Load() {
 		r.scheduleTick(activeTickInterval)
 		isMigrating := slices.ContainsFunc(r.proposals.inFlight, func(own *proposal) bool { return own.command.MigrateRecords })
 		if !isMigrating && !r.node.pressure.congested.Load() {
@@ -27,7 +27,7 @@ func (r *replica) proposeMaintenance(current *leadership) {
 			return
 		}
 	}
-	isTimeOutdated := current.getTimeMs(r.node.readClock()) > state.TimeMs+uint64(timeAdvanceInterval.Milliseconds())
+	isTimeOutdated := current.getTimeMs(r.node.readClock()) > state.TimeMs+uint64(r.node.getTimeAdvanceInterval(current).Milliseconds())
 	if len(r.proposals.inFlight) == 0 && (isTimeOutdated || r.selectEntryVersion() > state.EntryVersion) {
 		r.propose(current, &proposal{command: &wire.Command{}})
 	}
