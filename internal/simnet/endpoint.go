@@ -41,6 +41,8 @@ type endpoint struct {
 	writeErr error
 	// timeoutAt is when the connection breaks, if the peer has crashed silently.
 	timeoutAt time.Time
+	// isDropped is true if no further segment arrives.
+	isDropped bool
 
 	closed        bool
 	resetSent     bool
@@ -207,7 +209,7 @@ func (e *endpoint) receiveLocked() {
 
 // getNextArrivalLocked returns zero if no segment can arrive under the current faults.
 func (e *endpoint) getNextArrivalLocked() time.Time {
-	if len(e.inTransit) == 0 || e.host.network.isHeldLocked(e.peer.getOutboundLink()) {
+	if len(e.inTransit) == 0 || e.isDropped || e.host.network.isHeldLocked(e.peer.getOutboundLink()) {
 		return time.Time{}
 	}
 	return e.inTransit[0].arrivesAt

@@ -131,6 +131,18 @@ func (n *Network) ResetConnections(first, second string) {
 	})
 }
 
+// DropFlows loses all further bytes of the connections that exist between two hosts, as when a NAT loses
+// its state. New connections work. Each end breaks after DeadPeerTimeout.
+func (n *Network) DropFlows(first, second string) {
+	n.applyChange(func() {
+		for e := range n.endpoints {
+			if outbound := e.getOutboundLink(); !e.isDropped && (outbound == (link{first, second}) || outbound == (link{second, first})) {
+				e.isDropped, e.timeoutAt = true, time.Now().Add(DeadPeerTimeout)
+			}
+		}
+	})
+}
+
 // Crash kills a host's process: peers get a reset after the bytes in transit, dials are refused, and
 // every operation on the old handle, its listeners and its connections fails.
 func (n *Network) Crash(name string) { n.crash(name, false) }
