@@ -47,6 +47,17 @@ func TestSystemdUnitsFormACluster(t *testing.T) {
 	s.runAdminCommand(hosts[0]+":7400", "get", "counter", "")
 }
 
+// A panic exits with 2, like an invalid configuration, so no exit code may prevent a restart.
+func TestSystemdUnitsRestartAfterEveryExit(t *testing.T) {
+	s := newSite(t)
+	for _, role := range []string{"storage", "gateway", "sidecar"} {
+		unit := s.readFile(systemdDirectory, "kvgate-"+role+".service") + s.readFile(systemdDirectory, "kvgate-.service.d/hardening.conf")
+		if !strings.Contains(unit, "\nRestart=always\n") || !strings.Contains(unit, "\nStartLimitIntervalSec=0\n") || strings.Contains(unit, "RestartPreventExitStatus") {
+			t.Errorf("the unit of role=%s does not restart its process after every exit:\n%s", role, unit)
+		}
+	}
+}
+
 func TestSystemdAcceptsTheUnitsAsHardened(t *testing.T) {
 	if _, err := exec.LookPath("systemd-analyze"); err != nil {
 		t.Skip("systemd-analyze is not on PATH")
