@@ -45,6 +45,9 @@ type ChannelOptions struct {
 	// OnDisconnect runs on a transport goroutine after the connection in use broke. A drain, Reset
 	// and Close do not trigger it. It must not block.
 	OnDisconnect func()
+	// OnSilence runs on its own goroutine when the connection in use first leaves a ping unanswered. What drops
+	// one flow usually drops the others too, so it should call CheckLiveness on the related channels.
+	OnSilence func()
 }
 
 // Channel is one logical multiplexed connection to an address. It dials on first use, and replaces
@@ -78,6 +81,7 @@ type pendingCall struct {
 	callback func(payload []byte, err error)
 	// connection is nil while the request is in Channel.waiting.
 	connection *clientConnection
+	isLongPoll bool
 }
 
 // Pending is a call in progress. The zero value is a completed call.
@@ -330,6 +334,9 @@ func (c *Channel) removeCall(callID uint64) (pendingCall, bool) {
 	delete(c.calls, callID)
 	if call.connection != nil {
 		call.connection.pendingCount--
+		if !call.isLongPoll {
+			call.connection.liveness.promptCallCount--
+		}
 		call.connection.closeIfDrainedLocked()
 	}
 	return call, true

@@ -29,7 +29,8 @@ type clientConnection struct {
 	holdsBarrier       bool
 	finishAcknowledged bool
 	// timer is the age cap while the connection is current, and then the drain timeout.
-	timer *time.Timer
+	timer    *time.Timer
+	liveness liveness
 }
 
 func newClientConnection(channel *Channel, conn net.Conn, limits preface) *clientConnection {
@@ -62,10 +63,15 @@ func (c *clientConnection) enqueueLocked(m *message, callback func([]byte, error
 		return err
 	}
 	if m.kind == kindRequest {
-		c.channel.calls[m.callID] = pendingCall{callback: callback, connection: c}
+		c.channel.calls[m.callID] = pendingCall{callback: callback, connection: c, isLongPoll: isLongPoll(m.method)}
 		c.pendingCount++
+		if !isLongPoll(m.method) {
+			c.liveness.promptCallCount++
+			c.expectDataLocked()
+		}
 	} else {
 		c.carriedOneWay = true
+		c.expectDataLocked()
 	}
 	if c.requestCount++; c.expired || c.requestCount >= c.rotationRequestCount {
 		_ = c.channel.startDialLocked() // During a backoff, a later message tries again.
@@ -99,6 +105,7 @@ func (c *clientConnection) finishLocked() {
 	// This fails only on a closed connection, whose reader then cleans up.
 	_ = c.output.enqueue(&message{header: header{kind: kindFinish}})
 	go c.output.flush()
+	c.expectDataLocked()
 }
 
 func (c *clientConnection) releaseBarrierLocked() {
@@ -135,7 +142,10 @@ func (c *clientConnection) readResponses() {
 		return nil
 	}
 	frames.fragments.charge.Pool = c.channel.options.ResponsePool
-	err := c.output.socket.readLoop(func(data []byte, _ time.Time) error { return frames.decode(data) })
+	err := c.output.socket.readLoop(func(data []byte, _ time.Time) error {
+		c.liveness.readCount.Add(1)
+		return frames.decode(data)
+	})
 	frames.release()
 	joins.waitUntilIdle()
 	failed, wasCurrent := c.detach(c.output.close(err))
@@ -216,6 +226,7 @@ func (c *clientConnection) detach(cause error) (failed failures, wasCurrent bool
 	}
 	delete(channel.connections, c)
 	stopTimer(c.timer)
+	stopTimer(c.liveness.timer)
 	c.releaseBarrierLocked()
 	for callID, call := range channel.calls {
 		if call.connection != c {

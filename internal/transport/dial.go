@@ -44,12 +44,14 @@ func (c *Channel) startDialLocked() error {
 
 // runConnection dials, and then becomes the connection's reader.
 func (c *Channel) runConnection(ctx context.Context) {
+	startedAt := time.Now()
 	conn, limits, err := c.openConnection(ctx)
 	if err != nil {
 		c.recordDialFailure(err).runCallbacks()
 		return
 	}
 	connection := newClientConnection(c, conn, limits)
+	connection.liveness.dialTime = time.Since(startedAt)
 	c.installConnection(connection).runCallbacks()
 	connection.output.socket.tls.setRotation(connection.expire)
 	connection.readResponses()

@@ -154,6 +154,9 @@ func (c *serverConnection) acceptCall(h header, call *Call) (bool, error) {
 			return false, err
 		}
 	}
+	if h.kind == kindRequest && h.method == pingMethod {
+		return false, c.output.send(&message{header: header{kind: kindResponse, callID: h.callID}})
+	}
 	if c.requestCount++; c.requestCount == c.server.options.MaxRequests {
 		c.startDrain(kindGoAway)
 	}

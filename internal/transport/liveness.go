@@ -1,0 +1,149 @@
+package transport
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// A client checks a connection while it expects data on it. After one silent check it sends a ping, and
+// after checksUntilDial it dials a replacement. Only a replacement that works tells a dropped flow from a peer that
+// is slow, paused or cut off, so only then is the silent connection closed. Silence is counted in checks,
+// so a client that is starved itself suspects nothing. An idle connection has no timer (journal/liveness.md).
+const (
+	livenessInterval = 500 * time.Millisecond
+	// checksUntilDial counts the silent checks, and checksUntilClose those since the replacement works.
+	checksUntilDial  = 4
+	checksUntilClose = 2
+	// dialTimeFactor extends the wait on a congested link, where a dial is slow too.
+	dialTimeFactor = 4
+
+	// A ping is a request that the transport answers itself. Any answer will do, so the error of a server
+	// without pings is one too. No call has its ID.
+	pingMethod        = wire.Method_METHOD_UNSPECIFIED
+	pingCallID uint64 = 0
+)
+
+var errFlowDropped = errors.New("silent while a new connection to the same address works")
+
+// liveness is the state of a connection's checks. Channel.mutex guards all of it but readCount.
+type liveness struct {
+	// readCount counts the reads that returned data.
+	readCount atomic.Uint64
+	timer     *time.Timer
+	isArmed   bool
+	// promptCallCount is the number of pending calls other than long polls.
+	promptCallCount int
+	// sentAtReadCount and checkedAtReadCount are readCount at the last message and the last check.
+	sentAtReadCount, checkedAtReadCount  uint64
+	hasSentSinceCheck                    bool
+	silentCheckCount, replacedCheckCount int
+	// pingOffset is the position of the ping's end in the output, and writtenBytes that of the last check.
+	pingOffset, writtenBytes int64
+	dialTime                 time.Duration
+}
+
+// isLongPoll reports whether the server may withhold its answer for long.
+func isLongPoll(method wire.Method) bool {
+	return method == wire.Method_METHOD_WATCH_GATEWAYS || method == wire.Method_METHOD_WATCH_CLUSTER_STATE ||
+		method == wire.Method_METHOD_WATCH_LEADERSHIP
+}
+
+// IsSilent reports whether the connection in use has left a ping unanswered.
+func (c *Channel) IsSilent() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.current == nil {
+		return false
+	}
+	l := &c.current.liveness
+	return l.silentCheckCount >= checksUntilDial && l.readCount.Load() == l.checkedAtReadCount
+}
+
+// CheckLiveness makes an idle connection prove that it works, as a message would.
+func (c *Channel) CheckLiveness() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.current != nil && !c.current.liveness.isArmed {
+		c.current.expectDataLocked()
+	}
+}
+
+// expectDataLocked starts the checks after a message, unless they are running.
+func (c *clientConnection) expectDataLocked() {
+	l := &c.liveness
+	l.sentAtReadCount, l.hasSentSinceCheck = l.readCount.Load(), true
+	if l.isArmed {
+		return
+	}
+	if l.isArmed = true; l.checkedAtReadCount != l.sentAtReadCount {
+		l.checkedAtReadCount, l.silentCheckCount, l.replacedCheckCount = l.sentAtReadCount, 0, 0
+	}
+	if l.timer == nil {
+		l.timer = time.AfterFunc(livenessInterval, c.checkLiveness)
+	} else {
+		l.timer.Reset(livenessInterval)
+	}
+}
+
+func (c *clientConnection) checkLiveness() {
+	c.channel.mutex.Lock()
+	defer c.channel.mutex.Unlock()
+	l := &c.liveness
+	// After its finish is acknowledged, a client has no way to ask for data.
+	if _, isOpen := c.channel.connections[c]; !isOpen || c.finishAcknowledged {
+		return
+	}
+	readCount, isCurrent := l.readCount.Load(), c.channel.current == c
+	if readCount != l.checkedAtReadCount {
+		l.checkedAtReadCount, l.silentCheckCount, l.replacedCheckCount = readCount, 0, 0
+		l.isArmed = !isCurrent || l.promptCallCount > 0 || l.sentAtReadCount == readCount
+	} else {
+		c.handleSilenceLocked()
+		// Nobody needs further dials to a silent peer until the next message.
+		l.isArmed = !isCurrent || l.promptCallCount > 0 || l.hasSentSinceCheck || l.silentCheckCount < checksUntilDial
+	}
+	if l.hasSentSinceCheck = false; l.isArmed {
+		l.timer.Reset(livenessInterval)
+	}
+}
+
+func (c *clientConnection) handleSilenceLocked() {
+	l, current := &c.liveness, c.channel.current
+	previousBytes := l.writtenBytes
+	writtenBytes, endOffset := c.output.getOffsets()
+	switch l.writtenBytes = writtenBytes; {
+	case l.silentCheckCount == 0:
+		l.silentCheckCount, l.pingOffset = 1, endOffset
+		// On a draining connection, the finish stands for the ping.
+		if current == c {
+			_ = c.output.enqueue(&message{header: header{kind: kindRequest, method: pingMethod, callID: pingCallID}})
+			go c.output.flush()
+		}
+	case writtenBytes < l.pingOffset && writtenBytes > previousBytes:
+		// The peer is taking the backlog that precedes the ping.
+	case current == c:
+		if l.silentCheckCount++; l.silentCheckCount == 2 && c.channel.options.OnSilence != nil {
+			go c.channel.options.OnSilence()
+		} else if l.silentCheckCount >= checksUntilDial {
+			_ = c.channel.startDialLocked() // During a backoff, the next check tries again.
+		}
+	case l.silentCheckCount < checksUntilDial:
+		l.silentCheckCount++
+	case current != nil:
+		if l.replacedCheckCount++; l.replacedCheckCount >= checksUntilClose+int(dialTimeFactor*current.liveness.dialTime/livenessInterval) {
+			c.closeInBackground(errFlowDropped)
+		}
+	case l.promptCallCount > 0 || c.holdsBarrier:
+		_ = c.channel.startDialLocked()
+	}
+}
+
+// getOffsets returns the bytes written so far, and what they will be after the present backlog.
+func (o *output) getOffsets() (writtenBytes, endOffset int64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.writtenBytes, o.writtenBytes + o.backlogBytes.Load()
+}
