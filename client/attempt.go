@@ -59,7 +59,7 @@ func (e *execution) transmitLocked(now time.Time, next *attempt) {
 	defer scratch.Release()
 	request := &wire.Request{Namespace: e.namespace, Tenant: e.tenant, Operations: wire.OperationPool.Pointers.Allocate(&scratch, len(next.states))}
 	request.SetTimeout(e.deadline.Sub(now))
-	request.TraceParent = e.traceParent
+	request.TraceParent, request.ClusterId = e.traceParent, e.core.fleet.cluster.id.Load()
 	request.ActionId, request.Priority, request.ActionInProgress = e.ticket.ActionID, e.ticket.Priority, e.ticket.InProgress
 	for index, state := range next.states {
 		request.Operations[index] = state.operation
@@ -83,6 +83,9 @@ func (e *execution) handleCallback(answered *attempt, payload []byte, err error)
 	var response *wire.Response
 	if err == nil {
 		response, err = decodeResponse(arena, payload, len(answered.states))
+	}
+	if err == nil {
+		err = e.core.fleet.cluster.checkResponse(response)
 	}
 	e.mutex.Lock()
 	now := time.Now()

@@ -14,9 +14,10 @@ import (
 // core is the state that the clients of all namespaces share. A call passes through it in this
 // order: batcher (single calls only), execution, fleet, transport.
 type core struct {
-	config  Config
-	fleet   *fleet
-	batcher batcher
+	config    Config
+	fleet     *fleet
+	batcher   batcher
+	discovery *discovery
 	// lifetime ends when the client is closed.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -31,17 +32,15 @@ func startCore(ctx context.Context, config Config) (*core, error) {
 		ctx, cancel = context.WithTimeout(ctx, wire.DefaultTimeout)
 		defer cancel()
 	}
-	gateways := &discovery{fleet: c.fleet, seeds: config.Seeds, usesSeedsOnly: config.DisableDiscovery}
-	if err := gateways.fetchFirstList(ctx); err != nil {
+	c.discovery = &discovery{fleet: c.fleet, seeds: config.Seeds, usesSeedsOnly: config.DisableDiscovery}
+	if err := c.discovery.fetchFirstList(ctx); err != nil {
 		c.close()
 		if denial := transport.FindDenial(err); denial != nil {
 			return nil, newError(wire.NewFailure(denial.Code, "%s", denial.Message), nil, nil)
 		}
 		return nil, newError(wire.NewFailure(wire.CodeUnavailable, "no gateway in Seeds=%q answered: %v", config.Seeds, err), nil, ctx.Err())
 	}
-	if !config.DisableDiscovery || config.usesTLS() {
-		c.watcher.Go(func() { gateways.watch(c.lifetime) })
-	}
+	c.watcher.Go(func() { c.discovery.watch(c.lifetime) })
 	return c, nil
 }
 

@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/transport"
@@ -22,14 +24,46 @@ const (
 	// maxSecureWatchDuration is how long a client with TLS polls one gateway. A revoked gateway is cut off
 	// from storage, so only another can report its revocation.
 	maxSecureWatchDuration = time.Minute
+	// listedCandidateCount is the number of listed gateways that are asked before the seeds.
+	listedCandidateCount = 3
 )
 
-// discovery keeps the fleet's gateway list current, through a long poll on one gateway at a time.
+// discovery keeps the fleet's gateway list current, through a long poll on one gateway at a time. A
+// gateway that may be isolated marks its list as partial. Such a list only adds gateways, and the client
+// looks for a better source.
 type discovery struct {
 	fleet         *fleet
 	seeds         []string
 	usesSeedsOnly bool
 	listed        []string
+	// failure says why no gateway that was last asked can serve the client, or is nil.
+	failure atomic.Pointer[error]
+}
+
+// listSource is a gateway that has answered, and its latest list.
+type listSource struct {
+	channel *transport.Channel
+	list    *wire.GatewayList
+}
+
+// computeRank is 0 for a complete list, and higher for a worse source.
+func (s *listSource) computeRank() int {
+	switch {
+	case s == nil:
+		return 3
+	case s.list.IsUnavailable:
+		return 2
+	case s.list.IsPartial:
+		return 1
+	default:
+		return 0
+	}
+}
+
+func (s *listSource) close() {
+	if s != nil {
+		s.channel.Close()
+	}
 }
 
 // fetchFirstList asks the seeds until one answers, a round ends in a denial or ctx ends, and then returns the last error.
@@ -37,10 +71,9 @@ func (d *discovery) fetchFirstList(ctx context.Context) error {
 	var lastErr error
 	for backoff := minWatchInterval; ; backoff = min(2*backoff, maxDiscoveryBackoff) {
 		for _, seed := range shuffleAddresses(d.seeds) {
-			channel := d.openChannel(seed)
-			_, err := d.fetchList(ctx, channel, 0, time.Millisecond)
-			channel.Close()
-			if err == nil {
+			source, err := d.openSource(ctx, seed)
+			if source.close(); err == nil {
+				d.recordSource(source, nil)
 				return nil
 			}
 			if (ctx.Err() == nil || lastErr == nil) && transport.FindDenial(lastErr) == nil {
@@ -53,17 +86,14 @@ func (d *discovery) fetchFirstList(ctx context.Context) error {
 	}
 }
 
-// watch follows the list until ctx ends. It starts at a random gateway, so that the polls of many
-// clients do not collect on the seeds.
+// watch follows the list until ctx ends.
 func (d *discovery) watch(ctx context.Context) {
 	for backoff := minWatchInterval; ; backoff = min(2*backoff, maxDiscoveryBackoff) {
-		addresses := shuffleAddresses(d.listed)
-		// The seeds come after a few listed gateways, in case the whole list is obsolete.
-		for _, address := range append(addresses[:min(len(addresses), 3)], shuffleAddresses(d.seeds)...) {
-			if d.watchGateway(ctx, address) {
-				backoff = minWatchInterval
-				break
-			}
+		source, err := d.selectSource(ctx)
+		if d.recordSource(source, err); source != nil {
+			d.followSource(ctx, source)
+			source.close()
+			backoff = minWatchInterval
 		}
 		if !sleepWithJitter(ctx, backoff) {
 			return
@@ -71,51 +101,112 @@ func (d *discovery) watch(ctx context.Context) {
 	}
 }
 
-// watchGateway polls one gateway until it fails or maxSecureWatchDuration ends, and reports whether it ever answered.
-func (d *discovery) watchGateway(ctx context.Context, address string) (hasAnswered bool) {
-	channel := d.openChannel(address)
-	defer channel.Close()
-	digest, err := d.fetchList(ctx, channel, 0, time.Millisecond)
-	hasAnswered = err == nil
-	endsAt := time.Now().Add(addJitter(maxSecureWatchDuration))
-	for err == nil && (d.fleet.revocations == nil || time.Now().Before(endsAt)) && sleepWithJitter(ctx, minWatchInterval) {
-		digest, err = d.fetchList(ctx, channel, digest, addJitter(watchWait))
+// selectSource returns the first candidate with a complete list, or else the best one that has answered.
+// It starts at a random gateway, so that the polls of many clients do not collect on the seeds. Those come
+// last, in case the whole list is obsolete.
+func (d *discovery) selectSource(ctx context.Context) (best *listSource, lastErr error) {
+	candidates := shuffleAddresses(d.listed)
+	candidates = candidates[:min(len(candidates), listedCandidateCount)]
+	for _, seed := range shuffleAddresses(d.seeds) {
+		if !slices.Contains(candidates, seed) {
+			candidates = append(candidates, seed)
+		}
 	}
-	return hasAnswered
+	for _, address := range candidates {
+		source, err := d.openSource(ctx, address)
+		if err != nil {
+			lastErr = err
+		} else if source.computeRank() < best.computeRank() {
+			best, source = source, best
+		}
+		if source.close(); best.computeRank() == 0 {
+			break
+		}
+	}
+	return best, lastErr
 }
 
-// openChannel returns a channel apart from those that carry data, so that the subset can rotate
-// without ending a poll.
-func (d *discovery) openChannel(address string) *transport.Channel {
-	return transport.NewChannel(address, transport.ChannelOptions{Network: d.fleet.channelOptions.Network})
+// followSource polls source until it fails or gets worse. It keeps a source of partial lists for about
+// one poll, so that clients do not dial in a loop while every gateway has lost the storage nodes.
+func (d *discovery) followSource(ctx context.Context, source *listSource) {
+	startedAt, secureDuration := time.Now(), addJitter(maxSecureWatchDuration)
+	for sleepWithJitter(ctx, minWatchInterval) {
+		rank := source.computeRank()
+		if d.fetchList(ctx, source, addJitter(watchWait)) != nil || source.computeRank() > rank {
+			return
+		}
+		d.recordSource(source, nil)
+		if age := time.Since(startedAt); source.computeRank() > 0 && age >= watchWait || d.fleet.revocations != nil && age >= secureDuration {
+			return
+		}
+	}
 }
 
-// fetchList makes one poll, applies the list if it has changed, and returns its digest.
-func (d *discovery) fetchList(ctx context.Context, channel *transport.Channel, knownDigest uint64, wait time.Duration) (uint64, error) {
+// recordSource sets failure from the best source, which is nil after err.
+func (d *discovery) recordSource(best *listSource, err error) {
+	switch {
+	case best == nil:
+		err = fmt.Errorf("no gateway of the cluster answers: %w", err)
+	case best.list.IsUnavailable:
+		err = fmt.Errorf("gateway=%s cannot reach most shards, and no other that answers can", best.channel.Address())
+	default:
+		d.failure.Store(nil)
+		return
+	}
+	d.failure.Store(&err)
+}
+
+// openSource fetches the list at address. Its channel is apart from those that carry data, so that the
+// subset can rotate without ending a poll.
+func (d *discovery) openSource(ctx context.Context, address string) (*listSource, error) {
+	channel := transport.NewChannel(address, transport.ChannelOptions{Network: d.fleet.channelOptions.Network})
+	source := &listSource{channel: channel, list: &wire.GatewayList{}}
+	if err := d.fetchList(ctx, source, time.Millisecond); err != nil {
+		source.close()
+		return nil, err
+	}
+	return source, nil
+}
+
+// fetchList makes one poll, and applies the list if it has changed.
+func (d *discovery) fetchList(ctx context.Context, source *listSource, wait time.Duration) error {
 	if err := ctx.Err(); err != nil {
-		return 0, err
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait+listTimeout)
 	defer cancel()
-	request := &wire.WatchGatewaysRequest{KnownDigest: knownDigest, MaxWaitMs: uint32(wait.Milliseconds())}
+	request := &wire.WatchGatewaysRequest{KnownDigest: source.list.Digest, MaxWaitMs: uint32(wait.Milliseconds())}
 	list := &wire.GatewayList{}
-	if err := channel.Call(ctx, wire.Method_METHOD_WATCH_GATEWAYS, request, list); err != nil {
-		return 0, err
+	if err := source.channel.Call(ctx, wire.Method_METHOD_WATCH_GATEWAYS, request, list); err != nil {
+		return err
 	}
+	if err := d.fleet.cluster.check(list.ClusterId); err != nil {
+		return fmt.Errorf("gateway=%s: %w", source.channel.Address(), err)
+	}
+	if list.Digest != request.KnownDigest || d.listed == nil {
+		source.list = list
+		d.applyList(list)
+	}
+	return nil
+}
+
+func (d *discovery) applyList(list *wire.GatewayList) {
 	if d.fleet.revocations != nil {
 		d.fleet.revocations.addSerials(list.RevokedSerials)
 	}
 	switch {
-	case len(list.Addresses) > 0 && !d.usesSeedsOnly:
-		d.listed = list.Addresses
-	case d.listed == nil:
+	case len(list.Addresses) == 0 || d.usesSeedsOnly:
+		// An empty list comes from a gateway that has no contact with storage.
+		if d.listed != nil {
+			return
+		}
 		d.listed = d.seeds
+	case list.IsPartial:
+		d.listed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(d.listed, list.Addresses))))
 	default:
-		// An empty list is unchanged, or comes from a gateway that has no contact with storage.
-		return list.Digest, nil
+		d.listed = list.Addresses
 	}
 	d.fleet.setAddresses(d.listed)
-	return list.Digest, nil
 }
 
 func shuffleAddresses(addresses []string) []string {

@@ -26,6 +26,7 @@ const (
 type fleet struct {
 	channelOptions transport.ChannelOptions
 	advice         admission.Advice
+	cluster        clusterIdentity
 	// revocations is nil without TLS.
 	revocations *revocationList
 
@@ -93,6 +94,7 @@ func newFleet(config Config) *fleet {
 		retryBudget: balancer.NewRetryBudget(),
 		hedgeBudget: balancer.NewHedgeBudget(),
 	}
+	f.channelOptions.OnSilence = f.checkConnections
 	if config.Network != nil {
 		f.channelOptions.Network = dialOnlyNetwork{config.Network}
 	}
@@ -113,6 +115,16 @@ func newFleet(config Config) *fleet {
 		OnRelease:  func(backend *balancer.Backend) { f.releaseLocked(f.gateways[backend.Address()]) },
 	})
 	return f
+}
+
+func (f *fleet) checkConnections() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, entry := range f.gateways {
+		if entry.channel != nil {
+			entry.channel.CheckLiveness()
+		}
+	}
 }
 
 func (f *fleet) isReadyLocked(backend *balancer.Backend) bool {
@@ -246,6 +258,9 @@ func (f *fleet) sendProbeLocked(now time.Time, backend *balancer.Backend) {
 		load := &wire.Load{}
 		if err == nil {
 			err = load.UnmarshalVTUnsafe(payload)
+		}
+		if err == nil {
+			err = f.cluster.check(load.ClusterId)
 		}
 		f.mutex.Lock()
 		defer f.mutex.Unlock()

@@ -23,9 +23,11 @@ const (
 type directory struct {
 	ownAddress   string
 	watcherCount atomic.Int64
+	sources      listSources
 
 	mutex          sync.Mutex
 	announced      []string
+	state          listState
 	withdrawn      bool
 	revokedSerials []string
 	// list is immutable. changed is closed when it is replaced.
@@ -33,18 +35,26 @@ type directory struct {
 	changed chan struct{}
 }
 
+// listState is what a list says about its gateway; see wire.GatewayList.
+type listState struct {
+	clusterID                uint64
+	isPartial, isUnavailable bool
+}
+
 func newDirectory(ownAddress string) *directory {
 	d := &directory{ownAddress: ownAddress, changed: make(chan struct{})}
-	d.setAnnounced(nil)
+	d.setAnnounced(nil, listState{isPartial: true, isUnavailable: true})
 	return d
 }
 
-// setAnnounced stores a storage node's list.
-func (d *directory) setAnnounced(addresses []string) {
+// setAnnounced stores the merged list of the storage nodes.
+func (d *directory) setAnnounced(addresses []string, state listState) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.announced = addresses
-	d.publishLocked()
+	if state != d.state || !slices.Equal(addresses, d.announced) {
+		d.announced, d.state = addresses, state
+		d.publishLocked()
+	}
 }
 
 // setRevocations stores the revoked certificates of access, which may be nil.
@@ -76,9 +86,12 @@ func (d *directory) publishLocked() {
 	slices.Sort(addresses)
 	addresses = slices.Compact(addresses)
 	// Digest 0 is that of a client that knows no list.
-	digest := max(xxhash.Sum64String(strings.Join(slices.Concat(addresses, d.revokedSerials), "\n")), 1)
+	digest := max(xxhash.Sum64String(fmt.Sprint(d.state)+strings.Join(slices.Concat(addresses, d.revokedSerials), "\n")), 1)
 	if digest != d.list.GetDigest() {
-		d.list = &wire.GatewayList{Digest: digest, Addresses: addresses, RevokedSerials: d.revokedSerials}
+		d.list = &wire.GatewayList{
+			Digest: digest, Addresses: addresses, RevokedSerials: d.revokedSerials,
+			ClusterId: d.state.clusterID, IsPartial: d.state.isPartial, IsUnavailable: d.state.isUnavailable,
+		}
 		close(d.changed)
 		d.changed = make(chan struct{})
 	}
@@ -110,7 +123,7 @@ func (g *Gateway) handleWatchGateways(call *transport.Call) {
 		defer g.directory.watcherCount.Add(-1)
 		g.waitForListChange(call, changed, time.Duration(request.MaxWaitMs)*time.Millisecond)
 		if list, _ = g.directory.getList(); list.Digest == request.KnownDigest {
-			list = &wire.GatewayList{Digest: list.Digest}
+			list = &wire.GatewayList{Digest: list.Digest, ClusterId: list.ClusterId}
 		}
 		call.Reply(list)
 	})

@@ -151,6 +151,7 @@ func (g *Gateway) Handle(call *transport.Call) {
 		now := time.Now()
 		load := g.getLoad(now)
 		load.GatewayId, load.UptimeUs = g.id, uint64(now.Sub(g.startedAt).Microseconds())
+		load.ClusterId = g.ClusterID()
 		load.ConfigRevision = g.view.Load().settings.revision
 		call.Reply(load)
 	case wire.Method_METHOD_WATCH_GATEWAYS:
@@ -178,9 +179,15 @@ func (g *Gateway) StorageAddresses() []string {
 	return addresses
 }
 
-// Ready reports whether the gateway knows the cluster state and a leader for every data shard.
+// Ready reports whether the gateway knows a leader for every data shard, and reaches most of them.
 func (g *Gateway) Ready() bool {
-	return g.ctx.Err() == nil && g.view.Load().knowsAllLeaders()
+	current := g.view.Load()
+	return g.ctx.Err() == nil && current.knowsAllLeaders() && current.reachesMostLeaders()
+}
+
+// ClusterID returns the ID of the first cluster that the gateway has reached, or 0.
+func (g *Gateway) ClusterID() uint64 {
+	return g.view.Load().clusterID
 }
 
 // Withdraw removes the gateway from the gateway list. It goes on serving requests.

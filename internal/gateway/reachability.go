@@ -14,9 +14,10 @@ import (
 // help, and another gateway can serve the operation.
 const unreachableDelay = 3 * time.Second
 
-// recordPoll takes the outcome of a leadership poll, which dials whenever there is no connection.
+// recordPoll takes the outcome of a leadership poll, which dials whenever there is no connection. A node
+// of another cluster fails the poll itself.
 func (g *Gateway) recordPoll(node *storageNode, err error) {
-	if errors.Is(err, transport.ErrNotSent) {
+	if _, isRejected := errors.AsType[*transport.RemoteError](err); isRejected || errors.Is(err, transport.ErrNotSent) {
 		node.failingSince.CompareAndSwap(0, int64(time.Since(g.startedAt))+1)
 	} else {
 		node.failingSince.Store(0)
@@ -81,5 +82,11 @@ func (e *execution) expireIfLeaderUnreachableLocked(now time.Time, task *task, h
 	members := e.gateway.view.Load().membership
 	if hint.Term == task.route.Term && hint.NodeId == task.route.LeaderNodeID && members.isUnreachable(now.Sub(e.gateway.startedAt), members.findNode(hint.NodeId)) {
 		task.giveUpAfter = max(now.Sub(e.startedAt), 1)
+	}
+}
+
+func (g *Gateway) checkNodeConnections() {
+	for _, node := range g.view.Load().nodes {
+		node.channel.CheckLiveness()
 	}
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -41,6 +42,7 @@ func (g *Gateway) handleExecute(call *transport.Call) {
 		}
 		held := resources{tenant: tenant, resultCharge: results, arena: arena}
 		g.startRequest(request, call.ReceivedAt, call.ReceivedAt.Add(request.Timeout()), len(call.Payload), held, func(response *wire.Response) {
+			response.Load.ClusterId = g.ClusterID()
 			call.Reply(response)
 			results.Release()
 			arena.Release()
@@ -105,6 +107,10 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 	members := g.view.Load().membership
 	if members.version == 0 {
 		return g.refuseAsUnavailable(now, request.Tenant, causeNotReady, callCount, "the gateway has not reached the cluster yet")
+	}
+	if request.ClusterId != 0 && request.ClusterId != members.clusterID {
+		return g.newFailureResponse(now, wire.NewRefusal(wire.CodeUnavailable, unavailableRetryAfter,
+			fmt.Sprintf("the gateway belongs to cluster_id=%016x, not %016x", members.clusterID, request.ClusterId)))
 	}
 	namespaceID, found := members.settings.namespaceIDs[request.Namespace]
 	if !found {

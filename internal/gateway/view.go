@@ -19,6 +19,7 @@ const noNode int32 = -1
 type storageNode struct {
 	id        uint64
 	address   string
+	zone      string
 	channel   *transport.Channel
 	waiting   ledger.Destination
 	advice    admission.Advice
@@ -155,9 +156,10 @@ func (g *Gateway) reuseOrOpenNode(described *wire.Node, previous *membership, cl
 		return previous.nodes[index]
 	}
 	ctx, cancel := context.WithCancel(g.ctx)
-	node := &storageNode{id: described.Id, address: described.Address, stopWatch: cancel}
+	node := &storageNode{id: described.Id, address: described.Address, zone: described.Zone, stopWatch: cancel}
 	node.channel = transport.NewChannel(described.Address, transport.ChannelOptions{
-		Network: g.config.Network, LendsPayloads: true, Cork: g.config.Cork,
+		OnSilence: g.checkNodeConnections,
+		Network:   g.config.Network, LendsPayloads: true, Cork: g.config.Cork,
 		RequestPool: g.ledger.Requests, RequestPeer: &node.waiting.Requests, ResponsePool: g.ledger.Responses,
 	})
 	g.startGoroutine(func() { g.watchLeadership(ctx, node, clusterID) })

@@ -25,10 +25,6 @@ const (
 	leadershipGrace = 5 * time.Second
 	minPollBackoff  = 10 * time.Millisecond
 	maxPollBackoff  = 500 * time.Millisecond
-	// listIntervalPerGateway spaces the changes of the gateway list in proportion to its length. Each
-	// change sends the whole list to every gateway and client, so while a fleet starts or restarts this
-	// bounds what each receives per second, whatever the fleet's size.
-	listIntervalPerGateway = 4 * time.Millisecond
 )
 
 // repeatPoll calls poll until ctx ends, backs off after errors, and logs the start of an outage.
@@ -89,12 +85,16 @@ func (g *Gateway) watchLeadership(ctx context.Context, node *storageNode, cluste
 		if pollCtx.Err() != nil {
 			return nil
 		}
+		wasFailing := node.isFailing()
 		g.recordPoll(node, err)
 		if errors.Is(err, context.DeadlineExceeded) {
 			node.channel.Reset()
 		}
-		digest = response.Digest
 		g.learnLeaders(response.Shards)
+		if len(response.Shards) > 0 || node.isFailing() != wasFailing {
+			g.refreshDirectory()
+		}
+		digest = response.Digest
 		return err
 	})
 }
@@ -127,28 +127,7 @@ func (g *Gateway) watchClusterState() {
 			g.applyConfig(state)
 		} else {
 			g.applyClusterState(state)
-		}
-		return nil
-	})
-}
-
-// watchGateways stays with one node until it fails: the nodes' lists may differ for a moment, and
-// alternating between them would wake every client each time.
-func (g *Gateway) watchGateways() {
-	sourceIndex := rand.IntN(1 << 30)
-	var digest uint64
-	g.repeatPoll(g.ctx, "gateways", func() error {
-		wait := addJitter(singleSourceWait)
-		request := &wire.WatchGatewaysRequest{KnownDigest: digest, MaxWaitMs: uint32(wait.Milliseconds())}
-		response := &wire.GatewayList{}
-		if err := g.pollSource(wait, g.selectSource(sourceIndex), wire.Method_METHOD_WATCH_GATEWAYS, request, response); err != nil {
-			sourceIndex++
-			return err
-		}
-		if response.Digest != digest {
-			digest = response.Digest
-			g.directory.setAnnounced(response.Addresses)
-			sleepContext(g.ctx, addJitter(time.Duration(1+len(response.Addresses))*listIntervalPerGateway))
+			g.refreshDirectory()
 		}
 		return nil
 	})

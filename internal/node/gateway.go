@@ -193,7 +193,7 @@ func (g *Gateway) checkReady() error {
 		return errShuttingDown
 	}
 	if !g.gateway.Ready() {
-		return errors.New("the gateway does not know a leader for every shard")
+		return errors.New("the gateway does not know a leader for every shard, or cannot reach most of them in its cluster")
 	}
 	return nil
 }

@@ -164,7 +164,7 @@ func (s *Sidecar) checkReady() error {
 	if s.stopping.Load() {
 		return errShuttingDown
 	}
-	return s.upstream.CheckConnected()
+	return s.upstream.CheckReady()
 }
 
 // fetchStatus asks the gateways in use as well as the seeds, which may be gone.

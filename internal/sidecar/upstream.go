@@ -93,6 +93,22 @@ func (u *Upstream) CheckConnected() error {
 	return errors.New(message)
 }
 
+// CheckReady returns nil while a gateway of the sidecar's cluster can serve it.
+func (u *Upstream) CheckReady() error {
+	if err := u.CheckConnected(); err != nil {
+		return err
+	}
+	return u.client.CheckReady()
+}
+
+// GetClusterID returns the ID of the sidecar's cluster, or 0 until it is known.
+func (u *Upstream) GetClusterID() uint64 {
+	if !u.isConnected() {
+		return 0
+	}
+	return u.client.ClusterID()
+}
+
 // waitForConnection returns the rest of timeout, or else a refusal. Waiting covers an application that
 // starts together with its sidecar.
 func (u *Upstream) waitForConnection(timeout time.Duration) (time.Duration, *wire.Result) {

@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -81,11 +82,12 @@ func (n *Node) handleWatchGateways(call *transport.Call, request *wire.WatchGate
 	list, changed := n.gateways.list.waitUntil(call, n.Done(), request.MaxWaitMs, func(list *wire.GatewayList) bool {
 		return list.Digest != request.KnownDigest
 	})
-	if !changed {
-		list = &wire.GatewayList{Digest: list.Digest}
+	response := &wire.GatewayList{Digest: list.Digest, ClusterId: n.ClusterState().GetClusterId()}
+	if changed {
+		response.Addresses = list.Addresses
 	}
-	n.metrics.countWatchReply(list)
-	return list
+	n.metrics.countWatchReply(response)
+	return response
 }
 
 // handleWatchLeadership records the announcement on the reader goroutine, so that a withdrawal is
@@ -93,6 +95,10 @@ func (n *Node) handleWatchGateways(call *transport.Call, request *wire.WatchGate
 func (n *Node) handleWatchLeadership(call *transport.Call, request *wire.WatchLeadershipRequest) {
 	if err := n.checkClusterID(request.ClusterId); err != nil {
 		call.Fail(err)
+		return
+	}
+	if n.ClusterState() == nil {
+		call.Fail(errors.New("the node belongs to no cluster"))
 		return
 	}
 	n.gateways.announce(call.Context(), request, time.Now())

@@ -1,0 +1,156 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// listIntervalPerGateway spaces the changes of the gateway list in proportion to its length. Each
+// change sends the whole list to every gateway and client, so while a fleet starts or restarts this
+// bounds what each receives per second, whatever the fleet's size.
+const listIntervalPerGateway = 4 * time.Millisecond
+
+var errNoListSource = errors.New("no other storage node is reachable")
+
+// listSources merges the gateway lists of two storage nodes in different zones. A node lists only the
+// gateways that reach it, so a gateway is removed only when both agree, and only while this gateway
+// reaches most of the cluster itself. Otherwise the merged list only grows, and is marked as partial.
+type listSources struct {
+	mutex   sync.Mutex
+	sources [2]listSource
+	merged  []string
+}
+
+type listSource struct {
+	// node is nil between a failed poll and the selection of another node.
+	node *storageNode
+	// failed is the node of the last failed poll, which is selected only if there is no other.
+	failed *storageNode
+	// isCurrent is true if addresses is from node, and not from its predecessor.
+	isCurrent bool
+	addresses []string
+}
+
+// watchGateways follows the gateway list until the gateway is closed.
+func (g *Gateway) watchGateways() {
+	g.startGoroutine(func() { g.watchListSource(0) })
+	g.watchListSource(1)
+}
+
+// watchListSource stays with one node until it fails, so that a change is received once.
+func (g *Gateway) watchListSource(index int) {
+	var digest uint64
+	g.repeatPoll(g.ctx, "gateways", func() error {
+		members := g.view.Load().membership
+		if members.version == 0 {
+			sleepContext(g.ctx, minPollBackoff)
+			return nil
+		}
+		node, isNew := g.directory.sources.selectNode(index, members)
+		if node == nil {
+			g.refreshDirectory()
+			return errNoListSource
+		}
+		if isNew {
+			digest = 0
+		}
+		wait := addJitter(singleSourceWait)
+		request := &wire.WatchGatewaysRequest{KnownDigest: digest, MaxWaitMs: uint32(wait.Milliseconds())}
+		response := &wire.GatewayList{}
+		err := callWithTimeout(g.ctx, wait+pollGrace, node.channel, wire.Method_METHOD_WATCH_GATEWAYS, request, response)
+		if err == nil && response.ClusterId != 0 && response.ClusterId != members.clusterID {
+			err = fmt.Errorf("storage node %s has cluster_id=%016x, expected %016x", node.address, response.ClusterId, members.clusterID)
+		}
+		isChanged := err == nil && response.Digest != digest
+		if err != nil || isChanged {
+			digest = response.Digest
+			g.directory.sources.recordPoll(index, response.Addresses, err)
+		}
+		if g.refreshDirectory(); isChanged {
+			sleepContext(g.ctx, addJitter(time.Duration(1+len(response.Addresses))*listIntervalPerGateway))
+		}
+		return err
+	})
+}
+
+// selectNode returns the node of the source at index, or nil if no reachable one is independent of the
+// other source's.
+func (l *listSources) selectNode(index int, members *membership) (node *storageNode, isNew bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	source, other := &l.sources[index], l.sources[1-index].node
+	hasSeveralZones := slices.ContainsFunc(members.nodes, func(node *storageNode) bool { return node.zone != members.nodes[0].zone })
+	isExcluded := func(node *storageNode) bool {
+		return node.isFailing() || other != nil && len(members.nodes) > 1 && (node == other || hasSeveralZones && node.zone == other.zone)
+	}
+	if source.node != nil && !isExcluded(source.node) {
+		return source.node, false
+	}
+	source.node, source.isCurrent = nil, false
+	candidates := slices.DeleteFunc(slices.Clone(members.nodes), isExcluded)
+	if len(candidates) > 1 {
+		candidates = slices.DeleteFunc(candidates, func(node *storageNode) bool { return node == source.failed })
+	}
+	if len(candidates) > 0 {
+		source.node = candidates[rand.IntN(len(candidates))]
+	}
+	return source.node, true
+}
+
+func (l *listSources) recordPoll(index int, addresses []string, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	source := &l.sources[index]
+	if source.isCurrent = err == nil; source.isCurrent {
+		source.addresses = addresses
+	} else {
+		source.node, source.failed = nil, source.node
+	}
+}
+
+// refreshDirectory publishes what the sources and the gateway's own reach of the cluster now imply.
+func (g *Gateway) refreshDirectory() {
+	l := &g.directory.sources
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	current := g.view.Load()
+	state := listState{clusterID: current.clusterID, isUnavailable: !current.reachesMostLeaders()}
+	state.isPartial = state.isUnavailable || !l.sources[0].isCurrent || !l.sources[1].isCurrent
+	if !state.isPartial {
+		l.merged = nil
+	}
+	l.merged = slices.Concat(l.merged, l.sources[0].addresses, l.sources[1].addresses)
+	slices.Sort(l.merged)
+	l.merged = slices.Compact(l.merged)
+	g.directory.setAnnounced(l.merged, state)
+}
+
+// isFailing reports whether the node's leadership poll fails, or its connection has gone silent.
+func (n *storageNode) isFailing() bool {
+	return n.failingSince.Load() != 0 || n.channel.IsSilent()
+}
+
+// reachesMostLeaders reports whether over half of the data shards have a leader that answers this gateway.
+func (v *view) reachesMostLeaders() bool {
+	isFailing := make([]bool, len(v.nodes))
+	for index, node := range v.nodes {
+		isFailing[index] = node.isFailing()
+	}
+	surplus := 0
+	for route := range v.table.Routes() {
+		switch index := v.findNode(route.LeaderNodeID); {
+		case route.Last == wire.MetadataHash:
+		case index != noNode && !isFailing[index]:
+			surplus++
+		default:
+			surplus--
+		}
+	}
+	return surplus > 0
+}
