@@ -49,6 +49,8 @@ var faultKinds = []faultKind{
 	{"power_loss_during_stall", 2, (*activeFault).cutPowerDuringStall},
 	{"old_disk_with_lagging_follower", 2, (*activeFault).offerVoteToLaggingFollower},
 	{"all_gateways_crash", 1, (*activeFault).crashGatewaysWithUndeliveredResponses},
+	{droppedFlowsKind, 1, (*activeFault).dropFlows},
+	{groupedPartitionKind, 1, (*activeFault).partitionGatewaysWithStorage},
 	{"isolated_leader_with_clients", 1, (*activeFault).isolateLeaderWithClients},
 }
 

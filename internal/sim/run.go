@@ -123,6 +123,7 @@ func runSchedule(t *testing.T, drawn *schedule, recorder *history.Recorder) Seed
 	if err := recorder.Settle(settleContext, cluster.NewClient("settler")); err != nil {
 		t.Errorf("settle the history: %v", err)
 	}
+	faults.checkResumption(drawn)
 	cluster.CompareChecksums()
 	faults.requireRunning(cluster.StorageNames())
 
