@@ -90,6 +90,8 @@ type manifest struct {
 	Config json.RawMessage `json:"config"`
 	// Parts tile the hashes of the data shards, in order.
 	Parts []*part `json:"parts"`
+	// formatVersion is that of the file from which the manifest was read.
+	formatVersion int
 }
 
 // part is one snapshot of a hash range.
@@ -185,6 +187,9 @@ func readDocument(ctx context.Context, store objectstore.Store, name string, doc
 	}
 	if err := json.Unmarshal(outer.Content, document); err != nil {
 		return newDamageError(store, name, "the content is invalid: %v", err)
+	}
+	if read, isManifest := document.(*manifest); isManifest {
+		read.formatVersion = outer.FormatVersion
 	}
 	return nil
 }

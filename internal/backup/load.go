@@ -54,6 +54,10 @@ func (r *restoration) prepareEntries(entries *wire.BackupEntries) []hashedEntry 
 	}
 	for _, record := range entries.Records {
 		record.NamespaceId = r.namespaceIDs[record.NamespaceId]
+		if record.ResultEndMs == 0 && wire.ParseRequestID(record.RequestId).Kind == wire.RequestIDOpaque {
+			// Entry version 1 did not record when a result was written, but that was before the backup ended.
+			record.ResultEndMs = uint64(r.source.manifest.FinishedAt.UnixMilli())
+		}
 		prepared = append(prepared, hashedEntry{wire.PartitionHash(record.PartitionKey), record})
 	}
 	slices.SortFunc(prepared, func(a, b hashedEntry) int { return cmp.Compare(a.hash, b.hash) })

@@ -69,6 +69,9 @@ func (r *restoration) runPhases(ctx context.Context) (revision uint64, err error
 	if foundRow != nil {
 		return 0, r.refuseNonEmptyCluster(ctx, foundRow)
 	}
+	if err := r.checkEntryVersions(); err != nil {
+		return 0, err
+	}
 	if r.inspectOwnShards(); len(r.unlockedRanges) == len(r.shards) {
 		return 0, fmt.Errorf("%w: backup_id=%016x has already been restored into this cluster", ErrConflict, r.backupID)
 	}
@@ -274,4 +277,15 @@ func (r *restoration) applyToShards(ctx context.Context, newStep func(*wire.Shar
 		return err
 	})
 	return cmp.Or(append([]error{err}, conflicts...)...)
+}
+
+// checkEntryVersions refuses shards that would load the entries of a later format by the rules of the first.
+func (r *restoration) checkEntryVersions() error {
+	for _, shard := range r.shards {
+		if formatVersion := r.source.manifest.formatVersion; formatVersion > minFormatVersion && shard.State.EntryVersion < wire.EntryVersion2 {
+			return fmt.Errorf("%w: a backup of format_version=%d needs entry_version=%d, which shard_id=%d does not have; upgrade every storage node first",
+				ErrConflict, formatVersion, wire.EntryVersion2, shard.State.Shard.ShardId)
+		}
+	}
+	return nil
 }

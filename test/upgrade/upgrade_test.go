@@ -122,11 +122,11 @@ func (a archive) checkContent(t *testing.T, store *client.Client) {
 	for _, partitionKey := range partitionKeys {
 		counter := client.Key{Partition: partitionKey, Sort: "counter"}
 		for requestID, expected := range expectedValues {
-			if value, err := store.Increment(t.Context(), counter, 1, client.WithRequestID(requestID)); err != nil || value != expected {
+			if value, _, err := store.Increment(t.Context(), counter, 1, client.WithRequestID(requestID)); err != nil || value != expected {
 				t.Errorf("retry of request_id=%s in %s: value=%d, error=%v, expected %d", requestID, partitionKey, value, err, expected)
 			}
 		}
-		if _, err := store.Increment(t.Context(), counter, 1, client.WithRequestID(strings.ToUpper(a.formatUUID("d")))); !errors.Is(err, client.ErrRequestFenced) {
+		if _, _, err := store.Increment(t.Context(), counter, 1, client.WithRequestID(strings.ToUpper(a.formatUUID("d")))); !errors.Is(err, client.ErrRequestFenced) {
 			t.Errorf("write with a resolved ID in %s: error=%v, expected ErrRequestFenced", partitionKey, err)
 		}
 		if result := runRedisCommand(t, store, "order-8", "getdel {"+partitionKey+"}draft"); string(result.Value) != "$6\r\nsecret\r\n" {
@@ -144,7 +144,7 @@ func (a archive) checkExpiredContent(t *testing.T, store *client.Client) {
 	}
 	for _, partitionKey := range partitionKeys {
 		for requestID, expected := range expectedErrors {
-			if _, err := store.Increment(t.Context(), client.Key{Partition: partitionKey, Sort: "counter"}, 1, client.WithRequestID(requestID)); !errors.Is(err, expected) {
+			if _, _, err := store.Increment(t.Context(), client.Key{Partition: partitionKey, Sort: "counter"}, 1, client.WithRequestID(requestID)); !errors.Is(err, expected) {
 				t.Errorf("retry of request_id=%s in %s: error=%v, expected %v", requestID, partitionKey, err, expected)
 			}
 		}
