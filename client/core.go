@@ -103,7 +103,7 @@ func (c *core) executeBatch(ctx context.Context, arena *wire.Arena, request *wir
 		if argumentFailures != nil {
 			state.result = argumentFailures[index]
 		}
-		if state.prepare(now, operation) {
+		if state.prepare(&c.fleet.clock, now, operation) {
 			run.states = append(run.states, state)
 		}
 	}
@@ -128,7 +128,7 @@ func (c *core) executeSingle(ctx context.Context, namespace string, call *single
 		// Only these can exceed the limits of a whole request.
 		state.result = wire.ValidateRequest(&wire.Request{Namespace: namespace, Operations: []*wire.Operation{&call.operation}})
 	}
-	if !state.prepare(now, &call.operation) {
+	if !state.prepare(&c.fleet.clock, now, &call.operation) {
 		return
 	}
 	if err := ctx.Err(); err != nil {

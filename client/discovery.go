@@ -183,6 +183,7 @@ func (d *discovery) fetchList(ctx context.Context, source *listSource, wait time
 	if err := d.fleet.cluster.check(list.ClusterId); err != nil {
 		return fmt.Errorf("gateway=%s: %w", source.channel.Address(), err)
 	}
+	d.fleet.clock.ObserveTime(time.Now(), list.TimeMs)
 	if list.Digest != request.KnownDigest || d.listed == nil {
 		source.list = list
 		d.applyList(list)

@@ -145,7 +145,7 @@ func ExampleClient_Resolve() {
 	ctx, key := context.Background(), client.Key{Partition: "user:42", Sort: "credits"}
 
 	// An ID that is saved before the write lets any process settle the outcome later.
-	requestID := client.NewRequestID(key.Partition)
+	requestID := db.NewRequestID(key.Partition)
 	_, _, err := db.Increment(ctx, key, 100, client.WithRequestID(requestID))
 	if !errors.Is(err, client.ErrOutcomeUnknown) {
 		exitOnError(err)

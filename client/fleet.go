@@ -27,6 +27,7 @@ type fleet struct {
 	channelOptions transport.ChannelOptions
 	advice         admission.Advice
 	cluster        clusterIdentity
+	clock          wire.ClusterClock
 	// revocations is nil without TLS.
 	revocations *revocationList
 

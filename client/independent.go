@@ -29,7 +29,7 @@ func (c *Client) ExecuteIndependent(operations []*wire.Operation, timeout time.D
 	sendable := make([]*operationState, 0, len(operations))
 	key, payloadBytes := laneKey{namespace: c.namespace, window: adapterLaneWindow}, 0
 	for index, operation := range operations {
-		if state := &states[index]; state.prepare(now, operation) {
+		if state := &states[index]; state.prepare(&c.core.fleet.clock, now, operation) {
 			state.waiter, sendable = &waiter, append(sendable, state)
 			key.isWrite = key.isWrite || operation.IsWrite()
 			payloadBytes += operation.PayloadBytes()

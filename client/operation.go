@@ -57,13 +57,20 @@ func IfAbsent() WriteOption { return WriteOption{kind: optionIfAbsent} }
 func IfPresent() WriteOption { return WriteOption{kind: optionIfPresent} }
 
 // WithRequestID replaces the automatic request ID, so that the write applies at most once across
-// calls and processes. Prefer an ID from NewRequestID, a UUIDv7 or a ULID: the cluster keeps the
+// calls and processes. Prefer an ID from Client.NewRequestID, a UUIDv7 or a ULID: the cluster keeps the
 // record of any other ID permanently.
 func WithRequestID(requestID string) WriteOption {
 	return WriteOption{kind: optionRequestID, requestID: requestID}
 }
 
-// NewRequestID returns a new request ID for one write to partition.
+// NewRequestID returns a new request ID for one write to partition. It embeds the cluster's time, so it is
+// valid whatever the local clock says.
+func (c *Client) NewRequestID(partition string) string {
+	return string(c.core.fleet.clock.NewRequestID(time.Now(), wire.PartitionHash(viewBytes(partition))))
+}
+
+// NewRequestID is Client.NewRequestID by the local clock. The cluster rejects the ID if that is over 2 hours
+// ahead or 24 hours behind.
 func NewRequestID(partition string) string {
 	return string(wire.NewRequestID(time.Now(), wire.PartitionHash(viewBytes(partition))))
 }

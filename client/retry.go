@@ -70,6 +70,8 @@ func (e *execution) handleResponseLocked(now time.Time, answered *attempt, respo
 	for index, state := range answered.states {
 		result := response.ResultAt(index)
 		isServed, isRefused = isServed || !result.Code.IsRetryable(), isRefused || result.Code == wire.CodeOverloaded
+		// A client that polls no list learns only here that its estimate is wrong, as after a long suspension.
+		e.core.fleet.clock.ObserveTime(now, result.Detail.GetShardTimeMs())
 		if state.isDone {
 			continue
 		}

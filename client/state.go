@@ -29,7 +29,7 @@ type operationState struct {
 
 // prepare validates operation and gives a write its request ID. It returns false if the operation
 // must not be sent, in which case s.result has the failure.
-func (s *operationState) prepare(now time.Time, operation *wire.Operation) bool {
+func (s *operationState) prepare(clock *wire.ClusterClock, now time.Time, operation *wire.Operation) bool {
 	s.operation = operation
 	if s.result == nil {
 		s.result = wire.ValidateOperation(operation)
@@ -38,7 +38,7 @@ func (s *operationState) prepare(now time.Time, operation *wire.Operation) bool 
 		return false
 	}
 	if operation.IsWrite() && len(operation.RequestId) == 0 {
-		operation.RequestId = wire.NewRequestID(now, wire.PartitionHash(operation.PartitionKey))
+		operation.RequestId = clock.NewRequestID(now, wire.PartitionHash(operation.PartitionKey))
 		s.hasGeneratedID = true
 	}
 	return true

@@ -111,7 +111,7 @@ func (g *Gateway) handleWatchGateways(call *transport.Call) {
 	}
 	list, changed := g.directory.getList()
 	if list.Digest != request.KnownDigest {
-		call.Reply(list)
+		g.replyWithList(call, list)
 		return
 	}
 	if g.directory.watcherCount.Add(1) > maxDirectoryWatchers {
@@ -125,12 +125,19 @@ func (g *Gateway) handleWatchGateways(call *transport.Call) {
 		if list, _ = g.directory.getList(); list.Digest == request.KnownDigest {
 			list = &wire.GatewayList{Digest: list.Digest, ClusterId: list.ClusterId}
 		}
-		call.Reply(list)
+		g.replyWithList(call, list)
 	})
 	if !isStarted {
 		g.directory.watcherCount.Add(-1)
 		call.Fail(errors.New("the gateway shut down"))
 	}
+}
+
+// replyWithList adds the cluster's time to list, which is shared.
+func (g *Gateway) replyWithList(call *transport.Call, list *wire.GatewayList) {
+	response := list.CloneVT()
+	response.TimeMs = g.clock.EstimateTimeMs(time.Now())
+	call.Reply(response)
 }
 
 func (g *Gateway) waitForListChange(call *transport.Call, changed <-chan struct{}, maxWait time.Duration) {

@@ -106,7 +106,7 @@ func (e *execution) prepareTaskLocked(now time.Time, index int, operation *wire.
 	}
 	task.hash = wire.PartitionHash(operation.PartitionKey)
 	if len(operation.RequestId) == 0 && operation.IsWrite() {
-		operation.RequestId = wire.NewRequestID(now, task.hash)
+		operation.RequestId = e.gateway.clock.NewRequestID(now, task.hash)
 	}
 }
 

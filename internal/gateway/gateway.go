@@ -61,6 +61,7 @@ type Gateway struct {
 	scheduler   schedulerMonitor
 	ledger      *ledger.Ledger
 	directory   *directory
+	clock       wire.ClusterClock
 	concurrency balancer.ConcurrencyMeter
 	startedAt   time.Time
 

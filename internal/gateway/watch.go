@@ -90,6 +90,7 @@ func (g *Gateway) watchLeadership(ctx context.Context, node *storageNode, cluste
 		if errors.Is(err, context.DeadlineExceeded) {
 			node.channel.Reset()
 		}
+		g.clock.ObserveTime(time.Now(), response.TimeMs)
 		g.learnLeaders(response.Shards)
 		if len(response.Shards) > 0 || node.isFailing() != wasFailing {
 			g.refreshDirectory()

@@ -106,15 +106,28 @@ func (n *Node) handleWatchLeadership(call *transport.Call, request *wire.WatchLe
 		leadership, changed := n.leadership.waitUntil(call, n.Done(), request.MaxWaitMs, func(leadership *wire.Leadership) bool {
 			return leadership.Digest != request.KnownDigest
 		})
-		if !changed {
-			leadership = &wire.Leadership{Digest: leadership.Digest}
+		response := &wire.Leadership{Digest: leadership.Digest, TimeMs: n.getShardTimeMs(leadership)}
+		if changed {
+			response.Shards = leadership.Shards
 		}
-		n.metrics.countWatchReply(leadership)
-		call.Reply(leadership)
+		n.metrics.countWatchReply(response)
+		call.Reply(response)
 	})
 	if !started {
 		call.Fail(errClosed)
 	}
+}
+
+// getShardTimeMs returns the time of one of the announced shards, on which one wrong clock has no effect, or 0.
+func (n *Node) getShardTimeMs(announced *wire.Leadership) uint64 {
+	for _, shard := range announced.Shards {
+		if member := n.replicas.load().byShard[shard.ShardId]; member != nil {
+			if current := member.leadership.Load(); current != nil {
+				return current.getTimeMs(n.readClock())
+			}
+		}
+	}
+	return 0
 }
 
 // Every announcement wakes every gateway. Without a limit, elections on starved nodes cause
