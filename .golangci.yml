@@ -20,17 +20,17 @@ linters:
     depguard:
       rules:
         leaves:
-          files: ["**/internal/wire/**", "**/internal/balancer/**", "**/internal/admission/**", "**/internal/raftlog/**", "**/internal/membudget/**", "!$test"]
+          files: ["**/internal/wire/**", "**/internal/connlimit/**", "**/internal/fdlimit/**", "**/internal/balancer/**", "**/internal/admission/**", "**/internal/raftlog/**", "**/internal/membudget/**", "!$test"]
           deny:
             - pkg: github.com/kiwave/kvgate
               desc: this package imports no other kvgate package
         wire-only:
           files: ["**/internal/transport/**", "**/internal/batchorder/**", "**/internal/topology/**", "**/internal/httpapi/**", "**/internal/resp/**", "**/internal/rediscmd/**", "**/internal/kv/**", "!$test"]
           list-mode: lax
-          allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/rediscmd, github.com/kiwave/kvgate/internal/membudget]
+          allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/connlimit, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/rediscmd, github.com/kiwave/kvgate/internal/membudget]
           deny:
             - pkg: github.com/kiwave/kvgate
-              desc: this package imports only wire, rediscmd and membudget
+              desc: this package imports only wire, connlimit, fdlimit, rediscmd and membudget
         client:
           files: ["**/client/**", "!$test"]
           list-mode: strict

@@ -9,6 +9,7 @@ const bearerScheme = "Bearer"
 func (e *exchange) authenticate() *problem {
 	authenticateToken := e.server.options.AuthenticateToken
 	if authenticateToken == nil {
+		e.protectConnection()
 		return nil
 	}
 	var token string
@@ -19,12 +20,19 @@ func (e *exchange) authenticate() *problem {
 	}
 	grant, failure := authenticateToken(token, e.startedAt)
 	if e.grant = grant; failure == nil {
+		e.protectConnection()
 		return nil
 	}
 	// A caller without a credential must not keep one of the limited connections.
 	e.writer.Header()["Connection"] = connectionClose
 	e.writer.Header().Set("WWW-Authenticate", bearerScheme)
 	return newResultProblem(failure, nil)
+}
+
+func (e *exchange) protectConnection() {
+	if c := e.connection; !c.isProtected {
+		c.isProtected = e.server.limiter.Protect(c.stream.Conn, 0)
+	}
 }
 
 // authorize assigns the token's tenant, and checks the namespace once that is known.

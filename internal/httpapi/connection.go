@@ -27,6 +27,8 @@ type connection struct {
 	requestCount            int
 	// capFraction is this connection's share of the caps, from 0.5 to 1.
 	capFraction float64
+	// isProtected is set once a request has authenticated, which exempts the connection from eviction.
+	isProtected bool
 	pauseState
 }
 
@@ -64,6 +66,7 @@ func (s *Server) trackConnection(conn net.Conn, state http.ConnState) {
 		conn.(*rejectingConn).hasHandler = false
 	case http.StateClosed:
 		s.connectionCount.Add(-1)
+		s.limiter.Release(conn.(*rejectingConn).Conn)
 		conn.(*rejectingConn).connection.recordClose(time.Now())
 	}
 }

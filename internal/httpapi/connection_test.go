@@ -83,7 +83,15 @@ func TestConnectionLimit(t *testing.T) {
 			synctest.Wait()
 		}
 		f.takeRequests()
+		// Connections without a request give way to a new one, but one with an upload in progress does not.
+		for range 10 {
+			f.dialServer()
+		}
+		requireBody(t, f.sendRequest(putLine, ""), "")
+		f.takeRequests()
 		silent := f.dialServer()
+		silent.writeText(formatHead(putLine, 1))
+		time.Sleep(time.Millisecond)
 		synctest.Wait()
 		refused := f.sendRequest(putLine, "value")
 		if f.requireRejection(refused, 429, "overloaded", "4 HTTP connections"); refused.header.Get("Retry-After-Ms") == "" {

@@ -8,15 +8,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-const (
-	maxConcurrentRefusals = 512
-	// refusalTimeout bounds the wait for a refused connection's request, and then for its close.
-	refusalTimeout = 250 * time.Millisecond
-)
+// refusalTimeout bounds the wait for a refused connection's request, and then for its close.
+const refusalTimeout = 250 * time.Millisecond
 
 // limitedListener answers the connections beyond Options.MaxConnections with 429 itself, which
 // takes a fraction of the memory that net/http would.
@@ -34,7 +32,7 @@ type limitedListener struct {
 func newLimitedListener(listener net.Listener, server *Server) *limitedListener {
 	message := fmt.Sprintf("the gateway has reached its limit of %d HTTP connections", server.options.MaxConnections)
 	problem := newResultProblem(wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, message), nil)
-	l := &limitedListener{Listener: listener, server: server, response: formatLastResponse(problem), refusalSlots: make(chan struct{}, maxConcurrentRefusals)}
+	l := &limitedListener{Listener: listener, server: server, response: formatLastResponse(problem), refusalSlots: make(chan struct{}, fdlimit.HTTPRefusals.GetCount())}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l
 }
@@ -45,7 +43,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if l.server.connectionCount.Load() < int64(l.server.options.MaxConnections) {
+		if l.server.limiter.Admit(conn) {
 			return &rejectingConn{Conn: conn}, nil
 		}
 		l.refusalSlots <- struct{}{}

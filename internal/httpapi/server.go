@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/connlimit"
+	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -50,8 +52,9 @@ type Options struct {
 	// saves a few reconnections where each client is bound to one gateway, but pooled clients then take
 	// up to MaxConnectionAge to leave a hot gateway. See journal/http-clients.md.
 	DisableRebalancing bool
-	// MaxConnections (default 2,048) is the count at which a new connection gets 429. Above three
-	// quarters of it, every response closes its connection.
+	// MaxConnections (default 2,048, or less with few file descriptors) is the count at which a new connection
+	// replaces the oldest without an authenticated request, or else gets 429. Above three quarters of it,
+	// every response closes its connection.
 	MaxConnections int
 	// HeaderTimeout (default 10 s) bounds the receipt of a request's headers.
 	HeaderTimeout time.Duration
@@ -74,6 +77,7 @@ type Server struct {
 	executor           Executor
 	options            Options
 	server             http.Server
+	limiter            *connlimit.Limiter
 	connectionCount    atomic.Int64
 	uploads, downloads transferSet
 	pausedCount        atomic.Int64
@@ -87,14 +91,14 @@ type Server struct {
 func NewServer(executor Executor, options Options) *Server {
 	options.MaxConnectionAge = cmp.Or(options.MaxConnectionAge, 20*time.Second)
 	options.MaxConnectionRequests = cmp.Or(options.MaxConnectionRequests, 10_000)
-	options.MaxConnections = cmp.Or(options.MaxConnections, 2048)
+	options.MaxConnections = cmp.Or(options.MaxConnections, fdlimit.HTTPPort.GetCount())
 	options.HeaderTimeout = cmp.Or(options.HeaderTimeout, 10*time.Second)
 	options.TransferTimeout = cmp.Or(options.TransferTimeout, 30*time.Second)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.Ledger == nil {
 		options.Ledger = ledger.New(ledger.GatewayLimits)
 	}
-	s := &Server{executor: executor, options: options}
+	s := &Server{executor: executor, options: options, limiter: connlimit.New(options.MaxConnections)}
 	s.draining, s.startDrain = context.WithCancel(context.Background())
 	options.Ledger.Requests.AddEvictor(s.uploads.evictSlowConnections)
 	options.Ledger.Responses.AddEvictor(s.downloads.evictSlowConnections)

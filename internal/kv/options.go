@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kiwave/kvgate/internal/fdlimit"
 )
 
 const (
@@ -106,7 +108,7 @@ func newPebbleOptions(options Options, health *health, pacer *pacer, scheduler *
 		L0CompactionThreshold:      2 * compactionSublevelCount,
 		LBaseMaxBytes:              4 * memTableBytes,
 		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactions },
-		MaxOpenFiles:               16384,
+		MaxOpenFiles:               fdlimit.StoreFiles.GetCount(),
 		// Reads step over every memtable key under a range tombstone until it is flushed.
 		FlushDelayDeleteRange: time.Second,
 		EventListener: &pebble.EventListener{

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/admin"
 	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/gateway"
 	"github.com/kiwave/kvgate/internal/httpapi"
 	"github.com/kiwave/kvgate/internal/transport"
@@ -24,10 +25,6 @@ const (
 	defaultMaxConnectionRequests = 1_000_000
 	// maxRequestBytes is the largest valid batch plus its field tags, lengths and options.
 	maxRequestBytes = wire.MaxBatchBytes + 2<<20
-
-	// maxConnections, the HTTP API's connection limit and the ledger keep a gateway under 256 MiB; see
-	// journal/gateway-memory.md.
-	maxConnections = 4096
 
 	maxStatusRequestCount = 16
 	statusTimeout         = 3 * time.Second
@@ -94,7 +91,7 @@ func (g *Gateway) start(config GatewayConfig) error {
 		MaxRequests:     max(cmp.Or(config.MaxConnectionRequests, defaultMaxConnectionRequests), 0),
 		MaxMessageBytes: maxRequestBytes,
 		GetMaxAge:       func() time.Duration { return g.gateway.ConnectionCaps().MaxAge() },
-		MaxConnections:  maxConnections,
+		MaxConnections:  fdlimit.GatewayPort.GetCount(),
 		RequestPool:     g.gateway.Ledger().Requests,
 		ResponsePool:    g.gateway.Ledger().Responses,
 		Cork:            config.Cork,

@@ -19,7 +19,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kiwave/kvgate/internal/admin"
+	"github.com/kiwave/kvgate/internal/connlimit"
 	"github.com/kiwave/kvgate/internal/dashboard"
+	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/security"
 	"github.com/kiwave/kvgate/internal/transport"
 )
@@ -66,6 +68,9 @@ func (l *lifecycle) initialize(network *transport.Network, logger **slog.Logger,
 		*network = secured.WrapNetwork(*network)
 	}
 	l.network, l.logger, l.failed = *network, *logger, make(chan struct{})
+	if limit := fdlimit.GetLimit(); limit < fdlimit.FullLimit {
+		l.logger.Warn("the limit on open files may lower the connection limits", "limit", limit, "recommended", fdlimit.FullLimit)
+	}
 	l.statusPool = transport.NewPool(transport.ChannelOptions{Network: l.network})
 	ctx, cancel := context.WithCancel(context.Background())
 	l.stopReloading = cancel
@@ -103,6 +108,9 @@ func (l *lifecycle) fail(err error) {
 func listen(network transport.Network, parameter, address string) (net.Listener, string, error) {
 	if address == "" {
 		return nil, "", fmt.Errorf("%s is empty, expected host:port", parameter)
+	}
+	if err := fdlimit.CheckLimit(); err != nil {
+		return nil, "", err
 	}
 	listener, err := network.Listen(address)
 	if err != nil {
@@ -151,6 +159,7 @@ func (l *lifecycle) startAdmin(address string, config admin.Config) error {
 	}
 	l.adminServer, l.adminAddress = admin.NewServer(config, listener.Addr()), address
 	l.adminServer.Handler = l.credentials.ProtectAdminHandler(l.adminServer.Handler)
+	connlimit.LimitHTTP(l.adminServer, fdlimit.AdminPort.GetCount())
 	l.startServing(l.adminServer.Serve, addTLS(listener, l.credentials.NewAdminServerTLS()))
 	return nil
 }

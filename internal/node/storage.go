@@ -12,6 +12,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/admin"
 	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/storage"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -151,7 +152,9 @@ func (s *Storage) openInstance() error {
 	controllerConfig.Node, controllerConfig.Network, controllerConfig.Logger = instance.node, s.network, s.logger
 	controllerConfig.Registerer = s.config.Registerer
 	instance.controller = controller.Start(controllerConfig)
+	maxConnections := fdlimit.StoragePort.GetCount()
 	instance.server = transport.NewServer(instance.handleCall, transport.ServerOptions{
+		MaxConnections: maxConnections, ReservedConnections: maxConnections / 4,
 		ResponsePool: instance.node.Ledger().Responses, KeepsSlowPeers: true, Cork: nodeConfig.Cork, Logger: s.logger,
 	})
 	s.current.Store(instance)

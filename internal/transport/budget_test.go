@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const testBudgetBytes = 1 << 20
@@ -97,9 +98,26 @@ func TestConnectionsPastTheLimitSendNothing(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		f.startServer(echoPayload, ServerOptions{MaxConnections: 1})
 		first := f.newConnectedChannel(ChannelOptions{})
+		requireError(t, callEcho(t.Context(), first, nil), nil)
 		requireError(t, callEcho(t.Context(), f.newChannel(ChannelOptions{}), nil), ErrNotSent)
 		first.Close()
 		synctest.Wait()
 		requireError(t, callEcho(t.Context(), f.newChannel(ChannelOptions{}), nil), nil)
+	})
+}
+
+func TestIdleConnectionsLockOutNeitherClientsNorPeers(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		server := f.startServer(echoPayload, ServerOptions{MaxConnections: 4, ReservedConnections: 1})
+		for range 20 {
+			dialRaw(t, f.client, serverAddress)
+		}
+		for range 3 {
+			requireError(t, callEcho(t.Context(), f.newChannel(ChannelOptions{}), nil), nil)
+		}
+		requireError(t, callEcho(t.Context(), f.newChannel(ChannelOptions{}), nil), ErrConnectionLost)
+		requireError(t, f.newChannel(ChannelOptions{}).Call(t.Context(), wire.Method_METHOD_HEARTBEAT, blob(nil), nil), nil)
+		synctest.Wait()
+		requireEqual(t, "connection_count", server.ConnectionCount(), 4)
 	})
 }

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"net"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/connlimit"
 	"github.com/kiwave/kvgate/internal/ledger"
 )
 
@@ -36,9 +38,12 @@ type ServerOptions struct {
 	MaxRequests int
 	// MaxMessageBytes limits a request. The default and the maximum are the constant MaxMessageBytes.
 	MaxMessageBytes int
-	// MaxConnections is the count at which further connections are closed before the preface, so
-	// that their calls fail with ErrNotSent. 0 means no limit.
+	// MaxConnections is the count at which a new connection replaces the oldest that has made no call. If
+	// there is none, it is closed before the preface, so that its calls fail with ErrNotSent. 0 means no limit.
 	MaxConnections int
+	// ReservedConnections of MaxConnections are for storage nodes and operators: a connection that would take
+	// one is closed if its first call is a method of the data path.
+	ReservedConnections int
 	// RequestPool is charged for incomplete requests (see Call.IsDiscarded); nil means no limit.
 	// ResponsePool is charged for unwritten responses, and defaults to one of a storage node's size. The
 	// server stops reading a connection whose backlog makes it heavy, and drops further responses once that
@@ -57,6 +62,7 @@ type ServerOptions struct {
 type Server struct {
 	handler Handler
 	options ServerOptions
+	limiter *connlimit.Limiter
 	// stopping is closed when the server stops accepting, and stopped once it also has no connection.
 	stopping chan struct{}
 	stopped  chan struct{}
@@ -77,6 +83,7 @@ func NewServer(handler Handler, options ServerOptions) *Server {
 	s := &Server{
 		handler:     handler,
 		options:     options,
+		limiter:     connlimit.New(cmp.Or(options.MaxConnections, math.MaxInt32)),
 		stopping:    make(chan struct{}),
 		stopped:     make(chan struct{}),
 		connections: map[*serverConnection]struct{}{},
@@ -182,7 +189,7 @@ func (s *Server) addListener(listener net.Listener) bool {
 }
 
 func (s *Server) addConnection(conn net.Conn) {
-	if limit := s.options.MaxConnections; limit > 0 && s.ConnectionCount() >= limit {
+	if !s.limiter.Admit(conn) {
 		_ = conn.Close()
 		return
 	}

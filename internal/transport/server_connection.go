@@ -17,6 +17,8 @@ import (
 // prefaceTimeout is how long the server waits for a client's preface.
 const prefaceTimeout = 10 * time.Second
 
+var errTooManyConnections = errors.New("the port has reached its limit of connections")
+
 // serverConnection is one accepted connection. A drain ends when the client closes it, because only
 // the client knows that no request is in transit and that it has received every response it needs.
 type serverConnection struct {
@@ -35,6 +37,7 @@ type serverConnection struct {
 	grant        *wire.Grant
 	requestCount int
 	finished     bool
+	isProtected  bool
 	decoder      decoder
 	joins        joiner
 	// payloadArena holds the payload that the decoder is about to deliver, or is nil.
@@ -165,7 +168,23 @@ func (c *serverConnection) acceptCall(h header, call *Call) (bool, error) {
 	if !c.grant.AllowsMethod(h.method) {
 		return false, call.deny()
 	}
+	if !c.isProtected {
+		err := c.protect(h.method)
+		return err == nil, err
+	}
 	return true, nil
+}
+
+// protect exempts the connection from eviction, at its first call.
+func (c *serverConnection) protect(method wire.Method) error {
+	reservedCount := 0
+	if method < wire.Method_METHOD_HEARTBEAT {
+		reservedCount = c.server.options.ReservedConnections
+	}
+	if c.isProtected = c.server.limiter.Protect(c.output.socket.conn, reservedCount); !c.isProtected {
+		return errTooManyConnections
+	}
+	return nil
 }
 
 // startDrain sends a control frame, and bounds the connection's remaining life the first time.
@@ -188,13 +207,14 @@ func (c *serverConnection) startDrain(kind frameKind) {
 func (c *serverConnection) release(cause error) {
 	cause = c.output.close(cause)
 	c.output.discardBacklog(nil)
+	c.server.limiter.Release(c.output.socket.conn)
 	c.cancel()
 	c.mutex.Lock()
 	c.isDraining = true // No later call of startDrain starts a timer.
 	stopTimer(c.timer)
 	c.mutex.Unlock()
 	if errors.Is(cause, errMalformedFrame) || errors.Is(cause, errWriteStalled) || errors.Is(cause, errEvicted) || errors.Is(cause, errDrainTimeout) ||
-		errors.Is(cause, errDeniedOneWay) {
+		errors.Is(cause, errDeniedOneWay) || errors.Is(cause, errTooManyConnections) {
 		c.server.options.Logger.Warn("closed a connection", "peer", c.output.socket.conn.RemoteAddr().String(), "error", cause)
 	}
 }

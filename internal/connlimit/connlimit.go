@@ -1,0 +1,121 @@
+// Package connlimit caps the connections of a port, such that strangers cannot lock out its users. A
+// connection is evictable until its server protects it, which it does once the peer has authenticated
+// and sent a request. At the cap, a new connection replaces the oldest evictable one.
+package connlimit
+
+import (
+	"container/list"
+	"net"
+	"sync"
+	"time"
+)
+
+// gracePerConnection times the cap is the age below which a connection is not evicted, so that a burst of
+// real clients does not evict its own members. A port of any size then evicts up to 4,000 a second.
+const gracePerConnection = 250 * time.Microsecond
+
+// Limiter is safe for concurrent use.
+type Limiter struct {
+	maxCount int
+	// changed wakes an Admit that waits.
+	changed chan struct{}
+
+	mutex sync.Mutex
+	// connections has each connection's element of evictable, or nil if it is protected.
+	connections map[net.Conn]*list.Element
+	// evictable has values of type candidate, oldest first.
+	evictable list.List
+}
+
+type candidate struct {
+	conn        net.Conn
+	evictableAt time.Time
+}
+
+// New returns a limiter for maxCount connections.
+func New(maxCount int) *Limiter {
+	return &Limiter{maxCount: maxCount, changed: make(chan struct{}, 1), connections: map[net.Conn]*list.Element{}}
+}
+
+// Admit counts conn, or returns false if the port is full of protected connections. It is called by the
+// accept loop, and may wait for the oldest evictable connection to reach its grace period.
+func (l *Limiter) Admit(conn net.Conn) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for len(l.connections) >= l.maxCount {
+		if l.evictable.Len() == 0 {
+			return false
+		}
+		oldest := l.evictable.Front().Value.(candidate)
+		if delay := time.Until(oldest.evictableAt); delay > 0 {
+			l.mutex.Unlock()
+			select {
+			case <-l.changed:
+			case <-time.After(delay):
+			}
+		} else {
+			l.removeLocked(oldest.conn)
+			l.mutex.Unlock()
+			closeSocket(oldest.conn)
+		}
+		l.mutex.Lock()
+	}
+	l.addEvictableLocked(conn)
+	return true
+}
+
+// closeSocket bypasses TLS, whose Close can wait for the peer.
+func closeSocket(conn net.Conn) {
+	for wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok; wrapper, ok = conn.(interface{ NetConn() net.Conn }) {
+		conn = wrapper.NetConn()
+	}
+	_ = conn.Close()
+}
+
+// Protect exempts conn from eviction. It returns false if conn has been evicted, or if that would leave
+// fewer than reservedCount slots that are free or evictable.
+func (l *Limiter) Protect(conn net.Conn, reservedCount int) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	element, isAdmitted := l.connections[conn]
+	if element == nil {
+		return isAdmitted
+	}
+	if len(l.connections)-l.evictable.Len() >= l.maxCount-reservedCount {
+		return false
+	}
+	l.removeLocked(conn)
+	l.connections[conn] = nil
+	return true
+}
+
+// Unprotect makes conn evictable again.
+func (l *Limiter) Unprotect(conn net.Conn) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if element, isAdmitted := l.connections[conn]; isAdmitted && element == nil {
+		l.addEvictableLocked(conn)
+	}
+}
+
+// Release forgets a closed connection, which need not have been admitted.
+func (l *Limiter) Release(conn net.Conn) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.removeLocked(conn)
+}
+
+func (l *Limiter) addEvictableLocked(conn net.Conn) {
+	l.connections[conn] = l.evictable.PushBack(candidate{conn, time.Now().Add(time.Duration(l.maxCount) * gracePerConnection)})
+}
+
+func (l *Limiter) removeLocked(conn net.Conn) {
+	if element := l.connections[conn]; element != nil {
+		l.evictable.Remove(element)
+	}
+	delete(l.connections, conn)
+	select {
+	case l.changed <- struct{}{}:
+	default:
+	}
+}
