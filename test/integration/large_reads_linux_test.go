@@ -1,0 +1,75 @@
+package integration
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/localcluster"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// TestManyReadersOfOneLargeValue has 2,000 HTTP connections get one value of 4 MiB in a loop. Every
+// node must stay within its memory, and the same tenant's small calls must all succeed meanwhile.
+func TestManyReadersOfOneLargeValue(t *testing.T) {
+	var files syscall.Rlimit
+	requireNoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files))
+	ctx := newTestContext(t)
+	cluster := startCluster(ctx, t, localcluster.Options{StorageCount: 3, GatewayCount: 1, ShardCount: 6})
+	kv, value := dialCluster(ctx, t, cluster), bytes.Repeat([]byte{7}, wire.MaxValueBytes)
+	waitUntil(ctx, t, "a put succeeds", func() bool {
+		_, err := kv.Put(ctx, client.Key{Partition: "p", Sort: "large"}, value)
+		return err == nil
+	})
+	var gateway localcluster.NodeInfo
+	for _, node := range cluster.Manifest().Nodes {
+		if node.Role == localcluster.RoleGateway {
+			gateway = node
+		}
+	}
+
+	readersCtx, stopCalls := context.WithCancel(ctx)
+	var readers sync.WaitGroup
+	var servedCount int64
+	readers.Go(func() {
+		defer stopCalls()
+		reader := newHTTPOverload("HTTP connections", int(min(2000, files.Cur/3)), true, http.MethodGet, "/v1/kv/default/p/large", nil)
+		servedCount = runOverloads(ctx, gateway, []overload{reader}, max(*overloadDuration, 2*time.Second))
+	})
+	callCount, failureCount, maxLatency := 0, 0, time.Duration(0)
+	for ; readersCtx.Err() == nil; callCount++ {
+		key, start := client.Key{Partition: fmt.Sprint(callCount % 50), Sort: "small"}, time.Now()
+		_, err := kv.Put(ctx, key, value[:100])
+		if err == nil {
+			_, err = kv.Get(ctx, key)
+		}
+		if maxLatency = max(maxLatency, time.Since(start)); err != nil {
+			if failureCount++; failureCount == 1 {
+				t.Errorf("an unrelated call failed: %v", err)
+			}
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+	readers.Wait()
+	t.Logf("%d large reads served; %d of %d small actions failed, the slowest took %s", servedCount, failureCount, callCount, maxLatency)
+	if servedCount == 0 {
+		t.Error("no large read was served")
+	}
+	// A result and its encoding exist together for a moment, and the collector's headroom is a third pool.
+	maxBytes := map[string]uint64{localcluster.RoleGateway: maxGatewayRSSBytes, localcluster.RoleStorage: 3 * uint64(ledger.StorageLimits.ResponseBytes)}
+	for _, node := range cluster.Manifest().Nodes {
+		if limit, isLimited := maxBytes[string(node.Role)]; isLimited {
+			peakBytes := readPeakRSSBytes(t, node.PID)
+			if t.Logf("%s: peak RSS %d MiB", node.Name, peakBytes>>20); peakBytes > limit {
+				t.Errorf("%s: peak RSS is %d MiB, the limit is %d", node.Name, peakBytes>>20, limit>>20)
+			}
+		}
+	}
+}
