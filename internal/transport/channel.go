@@ -82,6 +82,7 @@ type pendingCall struct {
 	// connection is nil while the request is in Channel.waiting.
 	connection *clientConnection
 	isLongPoll bool
+	isReserved bool
 }
 
 // Pending is a call in progress. The zero value is a completed call.
@@ -195,6 +196,28 @@ func (p Pending) Cancel() bool {
 	}
 	_, cancelled := p.channel.removeCall(p.callID)
 	return cancelled
+}
+
+// MarkReserved says that the caller has reserved the response's memory, so the channel does not charge it again.
+func (p Pending) MarkReserved() {
+	if p.channel == nil {
+		return
+	}
+	p.channel.mutex.Lock()
+	defer p.channel.mutex.Unlock()
+	if call, found := p.channel.calls[p.callID]; found {
+		call.isReserved = true
+		p.channel.calls[p.callID] = call
+	}
+}
+
+func (c *Channel) selectResponsePool(h header) *ledger.Pool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.calls[h.callID].isReserved {
+		return nil
+	}
+	return c.options.ResponsePool
 }
 
 // Connect starts a dial, unless the channel is connected, dialing or backing off.

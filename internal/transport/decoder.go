@@ -21,6 +21,8 @@ type decoder struct {
 	deliverFragments func(h header, fragments *fragmentBuffer) error
 	// discard replaces deliver for a message that the budget of the charges did not cover.
 	discard func(h header) error
+	// selectPool, if set, returns the pool of a fragmented message at its first fragment.
+	selectPool func(h header) *ledger.Pool
 	// cork is held while unfragmented messages are delivered, and never after decode returns.
 	cork corkHolder
 
@@ -87,6 +89,9 @@ func (d *decoder) beginFrame() error {
 	if flags != 0 {
 		if d.fragmented.kind != 0 && d.fragmented != frame {
 			return newMalformedError("fragment of call_id=%d interrupts call_id=%d", frame.callID, d.fragmented.callID)
+		}
+		if d.fragmented.kind == 0 && d.selectPool != nil {
+			d.fragments.charge.Pool = d.selectPool(frame)
 		}
 		d.fragmented = frame
 		messageBytes += d.fragments.sizeBytes
