@@ -72,6 +72,14 @@ func TestFaultsOnOwnCluster(t *testing.T) {
 	}
 }
 
+func TestFullDisksThenDeletesOnOwnCluster(t *testing.T) {
+	skipWithoutProcesses(t)
+	fields := runForReport(t, shortFaultsScenario+"  kinds: [full-disk-deletes]\n  during_moves: false")
+	if faultCount, _ := fields["fault_count"].(float64); faultCount < 1 || fields["violations"] != 0.0 {
+		t.Errorf("fault_count=%v and violations=%v, expected at least 1 and 0", faultCount, fields["violations"])
+	}
+}
+
 func TestFaultsAndFailoverOnGivenCluster(t *testing.T) {
 	skipWithoutProcesses(t)
 	binary, err := os.Executable()

@@ -76,6 +76,7 @@ func (a *agent) configureStorage(config *node.StorageConfig) error {
 	a.disk.SetDelayFilter(a.countStalledSync)
 	config.WrapNetwork, config.FS, config.WallClock = a.wrapNetwork, a.disk, a.readClock
 	config.LogSegmentBytes, config.LogRetainBytes, config.Controller = logSegmentBytes, logRetainBytes, controllerTiming
+	config.DiskReserveBytes = diskReserveBytes
 	return a.startServer(config.ListenAddress)
 }
 
@@ -125,24 +126,28 @@ func (a *agent) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
+	previous := a.network.getRules()
 	a.network.setRules(rules)
-	a.applyDiskRules(rules)
+	a.applyDiskRules(rules, previous.LimitDisk)
 	values := a.network.readCounters()
 	values[diskErrors] = a.disk.InjectedErrorCount()
 	_ = json.NewEncoder(writer).Encode(values)
 }
 
-func (a *agent) applyDiskRules(rules Rules) {
+func (a *agent) applyDiskRules(rules Rules, wasLimited bool) {
 	var syncErr error
 	if rules.FailSyncs {
 		syncErr = syscall.EIO
 	}
 	a.disk.FailSyncs(syncErr)
-	freeBytes := int64(-1)
-	if rules.FillDisk {
-		freeBytes = 0
+	switch {
+	case rules.FillDisk:
+		a.disk.SetFreeBytes(0)
+	case !rules.LimitDisk:
+		a.disk.SetFreeBytes(-1)
+	case !wasLimited:
+		a.disk.SetFreeBytes(diskReserveBytes + diskFillBytes)
 	}
-	a.disk.SetFreeBytes(freeBytes)
 	if rules.StallSyncs {
 		a.disk.Stall()
 	} else {

@@ -54,6 +54,7 @@ var kinds = []kind{
 
 	{name: "stalled-disk", inject: (*injection).stallDisk, confirm: (*injection).confirmStall, needsRules: true},
 	{name: "full-disk", inject: (*injection).fillDisk, confirm: (*injection).confirmFullDisk, needsRules: true},
+	{name: "full-disk-deletes", inject: (*injection).fillDisksThenDelete, needsRules: true},
 	{name: "failed-sync", inject: (*injection).failSyncs, confirm: (*injection).waitForExit, needsRules: true},
 	{name: "old-disk", prepare: (*injection).copyRecentDisk, inject: (*injection).restoreRecentDisk, isMomentary: true, losesDisk: true},
 	{name: backupKindName, inject: (*injection).restoreBackup, isMomentary: true, losesDisk: true},

@@ -18,6 +18,8 @@ type Rules struct {
 
 	StallSyncs, FailSyncs, FillDisk bool
 	ClockOffset                     time.Duration
+	// LimitDisk leaves diskFillBytes of free space beyond the reserve, counted from when the rule starts.
+	LimitDisk bool
 }
 
 // counter identifies an effect of Rules.
