@@ -95,7 +95,7 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 	request := e.request
 	callCount := 0
 	for _, operation := range request.Operations {
-		callCount += operation.CallCount()
+		callCount += operation.CountCommands()
 	}
 	e.schedulerDelay = g.scheduler.recordCalls(callCount)
 	g.admission.ObserveQueueDelay(now, e.getQueueDelay(now))

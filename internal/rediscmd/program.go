@@ -9,9 +9,6 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// MaxArguments bounds the arguments of one command or one program, the names included.
-const MaxArguments = 1 << 16
-
 var errMalformedProgram = errors.New("a length is invalid or past a limit")
 
 // AppendProgramHeader appends the start of a program, which AppendCommand continues.
@@ -44,7 +41,7 @@ func (m *Machine) decodeProgram(operation *wire.Operation) error {
 	}
 	for rest := operation.Value[wire.RedisProgramHeaderBytes:]; len(rest) > 0; {
 		count, size := binary.Uvarint(rest)
-		if size <= 0 || count == 0 || count > uint64(MaxArguments-len(m.arguments)) {
+		if size <= 0 || count == 0 || count > uint64(wire.MaxRedisArguments-len(m.arguments)) {
 			return errMalformedProgram
 		}
 		rest = rest[size:]

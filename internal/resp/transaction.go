@@ -57,8 +57,8 @@ func (t *transaction) add(command *rediscmd.Command, arguments [][]byte) string 
 	t.commands = rediscmd.AppendCommand(t.commands, arguments)
 	t.flags |= command.GetFlags(arguments)
 	t.argumentCount += len(arguments)
-	if wire.RedisProgramHeaderBytes+len(t.commands) > wire.MaxRedisProgramBytes || t.argumentCount > rediscmd.MaxArguments {
-		return fmt.Sprintf("ERR the transaction exceeds the limit of %d bytes or %d arguments", wire.MaxRedisProgramBytes, rediscmd.MaxArguments)
+	if wire.RedisProgramHeaderBytes+len(t.commands) > wire.MaxRedisProgramBytes || t.argumentCount > wire.MaxRedisArguments {
+		return fmt.Sprintf("ERR the transaction exceeds the limit of %d bytes or %d arguments", wire.MaxRedisProgramBytes, wire.MaxRedisArguments)
 	}
 	if !t.charge.TryAdd(len(t.commands) - previousBytes) {
 		return describeRefusal(wire.NewRefusal(wire.CodeOverloaded, memoryRetryAfter, errInputBudget.Error()))

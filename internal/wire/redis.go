@@ -1,5 +1,7 @@
 package wire
 
+import "encoding/binary"
+
 // Short names of the operation types that carry Redis commands.
 const (
 	OpRedisRead  = OperationType_OPERATION_TYPE_REDIS_READ
@@ -12,6 +14,8 @@ const (
 	RedisProgramVersion     = 1
 	RedisProgramHeaderBytes = 2
 	MaxRedisProgramBytes    = 8 << 20
+	// MaxRedisArguments bounds the arguments of one command or one program, the names included.
+	MaxRedisArguments = 1 << 16
 )
 
 // RedisFlags describe a program, so that only the state machine has to decode its commands.
@@ -42,6 +46,35 @@ func (x *Operation) IsRedis() bool {
 // HasRedisFlag reports whether the operation is a Redis program with every bit of flag.
 func (x *Operation) HasRedisFlag(flag RedisFlags) bool {
 	return x.IsRedis() && len(x.Value) >= RedisProgramHeaderBytes && RedisFlags(x.Value[1])&flag == flag
+}
+
+// CountCommands is CallCount, except that each command of a Redis program counts. Quotas and fair shares
+// use it. It stops at the first malformed command, which the storage node rejects.
+func (x *Operation) CountCommands() int {
+	if !x.IsRedis() {
+		return x.CallCount()
+	}
+	commandCount := 0
+	for rest := x.Value[min(len(x.Value), RedisProgramHeaderBytes):]; len(rest) > 0 && commandCount < MaxRedisArguments; commandCount++ {
+		rest = skipRedisCommand(rest)
+	}
+	return max(commandCount, 1)
+}
+
+// skipRedisCommand returns what follows the first of commands, or nil if that is malformed.
+func skipRedisCommand(commands []byte) []byte {
+	argumentCount, size := binary.Uvarint(commands)
+	if size <= 0 || argumentCount == 0 {
+		return nil
+	}
+	for commands = commands[size:]; argumentCount > 0; argumentCount-- {
+		length, size := binary.Uvarint(commands)
+		if size <= 0 || length > uint64(len(commands)-size) {
+			return nil
+		}
+		commands = commands[size+int(length):]
+	}
+	return commands
 }
 
 func validateRedisProgram(operation *Operation) *Result {
