@@ -48,6 +48,9 @@ func (b *Batch) applyRestoreStep(operation *wire.Operation) (*wire.Result, error
 	case step.GetLock() != nil:
 		return b.lockForRestore(step.BackupId, step.GetLock())
 	case step.GetUnlock() && isOwnBackup:
+		if b.checksHistory(step) && current.Locked && !isFullyLoaded(b.state) {
+			return newLostLoadFailure(b.state), nil
+		}
 		b.state.Restore = &wire.RestoreState{BackupId: step.BackupId}
 	case step.GetCancel():
 		if isOwnBackup && current.Locked && !current.Loading {
@@ -56,11 +59,18 @@ func (b *Batch) applyRestoreStep(operation *wire.Operation) (*wire.Result, error
 	case !isOwnBackup || !current.Locked:
 		return wire.NewFailure(wire.CodeConditionFailed, "shard_id=%d is not locked for backup_id=%016x", b.state.Shard.ShardId, step.BackupId), nil
 	case step.GetMarkLoaded():
+		if b.checksHistory(step) && !hasAppliedLoads(current, step.AcknowledgedLoads, hashRange) {
+			return newLostLoadFailure(b.state), nil
+		}
 		loaded := wire.MergeHashRanges(append(slices.Clone(current.LoadedRanges), hashRange))
-		b.state.Restore = &wire.RestoreState{BackupId: step.BackupId, Locked: true, Loading: true, LoadedRanges: loaded}
+		b.state.Restore = &wire.RestoreState{BackupId: step.BackupId, Locked: true, Loading: true, LoadedRanges: loaded, LastLoads: current.LastLoads}
 	default:
-		b.state.Restore = &wire.RestoreState{BackupId: step.BackupId, Locked: true, Loading: true, LoadedRanges: current.LoadedRanges}
-		return b.loadEntries(step.GetLoad(), hashRange)
+		b.state.Restore = &wire.RestoreState{BackupId: step.BackupId, Locked: true, Loading: true, LoadedRanges: current.LoadedRanges, LastLoads: current.LastLoads}
+		result, err := b.loadEntries(step.GetLoad(), hashRange)
+		if err == nil && result.Code == wire.CodeOK && b.checksHistory(step) {
+			result.Value, err = b.recordLoad(b.state.Restore)
+		}
+		return result, err
 	}
 	return &wire.Result{}, nil
 }
