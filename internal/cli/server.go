@@ -172,6 +172,7 @@ func newStorageCommand() *cobra.Command {
 	flags := serverFlags{drainTimeout: defaultDrainTimeout}
 	var config node.StorageConfig
 	cacheSize := byteSize(defaultCacheBytes)
+	var witnessDirectory string
 	command := &cobra.Command{
 		Use:   "storage --data-dir DIRECTORY",
 		Short: "Run a storage node",
@@ -188,6 +189,9 @@ func newStorageCommand() *cobra.Command {
 			}
 			if config.Zone == "" || len(config.Zone) > wire.MaxNameBytes {
 				return newUsageError("--zone=%q must have 1 to %d bytes", config.Zone, wire.MaxNameBytes)
+			}
+			if err := configureWitness(&config.Config, witnessDirectory); err != nil {
+				return err
 			}
 			config.Name, config.Address, config.Seeds, config.CacheBytes = flags.name, flags.advertise, flags.seeds, int64(cacheSize)
 			config.ListenAddress, config.AdminAddress, config.Credentials = flags.listen, flags.adminListen, flags.credentials
@@ -210,6 +214,7 @@ func newStorageCommand() *cobra.Command {
 	command.Flags().StringVar(&config.Zone, "zone", "default", "failure domain; a shard's replicas are placed in different zones")
 	command.Flags().StringVar(&config.DataDir, "data-dir", "", "directory of the node's data, created if missing (required)")
 	command.Flags().Var(&cacheSize, "cache-size", "memory for cached data")
+	registerWitnessFlag(command, &witnessDirectory)
 	return command
 }
 

@@ -15,6 +15,8 @@ type LocalNode interface {
 	// ClusterState returns the cached, immutable state, or nil until the node belongs to a cluster.
 	ClusterState() *wire.ClusterState
 	IsMetadataLeader() bool
+	// FindAddress returns where member answers, which the cluster state may not have yet.
+	FindAddress(member *wire.Node) string
 }
 
 // Config configures a Service. Only Node is required; other fields that are not positive or are nil
@@ -40,7 +42,7 @@ type Config struct {
 	// DemoteRefusedDelay is how long a voter's port must refuse connections before the voter becomes a
 	// learner. Default: 10 s.
 	DemoteRefusedDelay time.Duration
-	// DemoteSilentDelay is the same for a voter that does not answer. Default: 2 min.
+	// DemoteSilentDelay is the same for a voter that does not answer. Default: 30 s.
 	DemoteSilentDelay time.Duration
 	// ReplaceRefusedDelay is how long a replica's port must refuse connections before another node gets
 	// a replacement. Default: 30 s.
@@ -73,7 +75,7 @@ func (c Config) withDefaults() Config {
 	setDefault(&c.StepTimeout, 2*time.Second)
 	setDefault(&c.ShardSyncInterval, 5*time.Second)
 	setDefault(&c.DemoteRefusedDelay, 10*time.Second)
-	setDefault(&c.DemoteSilentDelay, 2*time.Minute)
+	setDefault(&c.DemoteSilentDelay, 30*time.Second)
 	setDefault(&c.ReplaceRefusedDelay, 30*time.Second)
 	setDefault(&c.ReplaceSilentDelay, 2*time.Minute)
 	setDefault(&c.LearnerTimeout, 30*time.Minute)

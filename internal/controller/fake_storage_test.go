@@ -235,3 +235,5 @@ func (n *fakeNode) executeOperation(operation *wire.Operation) *wire.Result {
 	}
 	return &wire.Result{Version: c.keyVersion}
 }
+
+func (*fakeNode) FindAddress(member *wire.Node) string { return member.Address }

@@ -84,15 +84,15 @@ func (s *Service) verifyJoiner(ctx context.Context, joiner *wire.Node) error {
 	return nil
 }
 
-// admitNode adds joiner or updates its attributes. Only a new identity retires the previous holder
-// of its address: known nodes that exchange addresses all keep their data.
+// admitNode adds joiner or updates its attributes. A new identity retires only the node that had both its
+// address and its name. An address alone may have been left by a node whose move is not recorded yet.
 func admitNode(state *wire.ClusterState, joiner *wire.Node) {
 	if known := state.FindNode(joiner.Id); known != nil {
 		known.Name, known.Zone, known.Address = joiner.Name, joiner.Zone, joiner.Address
 		return
 	}
 	for _, node := range state.Nodes {
-		if node.Address == joiner.Address {
+		if node.Address == joiner.Address && node.Name == joiner.Name {
 			node.State = wire.NodeState_NODE_STATE_RETIRED
 		}
 	}

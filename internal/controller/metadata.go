@@ -169,7 +169,7 @@ func (m *metadataStore) executeOperation(ctx context.Context, operation *wire.Op
 				continue
 			}
 			tried[node.Id] = true
-			result := m.sendOperation(ctx, node.Address, operation)
+			result := m.sendOperation(ctx, m.node.FindAddress(node), operation)
 			if !result.Code.IsRefusal() && result.Code != wire.CodeDeadlineExceeded {
 				m.leaderNodeID.Store(node.Id)
 				m.failedNodeID.Store(0)

@@ -61,7 +61,7 @@ func TestUnreachableVoterIsDemotedThenReplaced(t *testing.T) {
 	for _, isSilent := range []bool{false, true} {
 		demoteDelay, replaceDelay := 10*time.Second, 30*time.Second
 		if isSilent {
-			demoteDelay, replaceDelay = 2*time.Minute, 2*time.Minute
+			demoteDelay, replaceDelay = 30*time.Second, 2*time.Minute
 		}
 		m := newModelCluster(t, 1, 6, 3, 48, Config{})
 		replicaCount := m.requireRepaired().replicaCounts[m.state.Nodes[0].Id]
@@ -70,7 +70,7 @@ func TestUnreachableVoterIsDemotedThenReplaced(t *testing.T) {
 		m.runFor(demoteDelay - time.Second)
 		requireEqual(t, "demote_count before the delay", m.demoteCount, 0)
 		m.runFor(stoppedAt.Add(replaceDelay - time.Second).Sub(m.now))
-		requireEqual(t, "demote_count before the replacement", m.demoteCount, replicaCount*toInt(!isSilent))
+		requireEqual(t, "demote_count before the replacement", m.demoteCount, replicaCount)
 		requireEqual(t, "add_count before the delay", m.addCount, 0)
 		m.runUntilIdle()
 		m.requireRepaired()

@@ -28,7 +28,7 @@ func (s *Service) serveStatusCalls() {
 		}
 		status := &wire.ClusterStatus{Error: errNotMember.Error()}
 		if state := s.config.Node.ClusterState(); state != nil {
-			status = summarizeStatus(s.collectView(s.ctx, state))
+			status = summarizeStatus(s.collectView(s.ctx, relocateNodes(state, s.config.Node.FindAddress)))
 		}
 		for _, call := range calls {
 			call.Reply(status)

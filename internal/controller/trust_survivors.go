@@ -104,7 +104,7 @@ func resolveLostNodes(status *wire.ClusterStatus, names []string) ([]uint64, err
 	return nodeIDs, nil
 }
 
-// fetchNewestState returns the highest version that a live node has cached.
+// fetchNewestState returns the highest version that a live node has cached, with the addresses of status.
 func fetchNewestState(ctx context.Context, pool *transport.Pool, status *wire.ClusterStatus) (*wire.ClusterState, error) {
 	var newest *wire.ClusterState
 	for _, node := range status.Nodes {
@@ -125,7 +125,14 @@ func fetchNewestState(ctx context.Context, pool *transport.Pool, status *wire.Cl
 	if newest == nil {
 		return nil, errors.New("no live node has a cluster state")
 	}
-	return newest, nil
+	return relocateNodes(newest, func(node *wire.Node) string {
+		for _, listed := range status.Nodes {
+			if listed.Live && listed.Node.Id == node.Id {
+				return listed.Node.Address
+			}
+		}
+		return node.Address
+	}), nil
 }
 
 func (r *survivorRecovery) isLost(nodeID uint64) bool { return slices.Contains(r.lostNodeIDs, nodeID) }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/security"
+	"github.com/kiwave/kvgate/internal/witness"
 )
 
 // stopTimeout is how long the nodes of one role have between SIGTERM and SIGKILL.
@@ -116,6 +117,18 @@ func (c *Cluster) Restart(name string) error {
 	return writeJSONFile(c.ManifestPath(), c.buildManifestLocked())
 }
 
+// SetAddress changes the address at which the next process of the node with name listens and is advertised.
+func (c *Cluster) SetAddress(name, address string) error {
+	process, _, err := c.findProcess(name)
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	process.info.SetAddress(address)
+	return nil
+}
+
 // Stop ends every node and releases the data directory, whose contents stay.
 func (c *Cluster) Stop() error {
 	c.stopOnce.Do(func() {
@@ -125,12 +138,22 @@ func (c *Cluster) Stop() error {
 		c.mutex.Unlock()
 		// Gateways need the storage nodes to finish their requests.
 		c.stopErr = errors.Join(c.stopRole(RoleSidecar), c.stopRole(RoleGateway), c.stopRole(RoleStorage), c.recordFingerprints(currentDisks))
+		c.removeWitnesses()
 		c.ports.release()
 		if c.lockFile != nil {
 			c.stopErr = errors.Join(c.stopErr, c.lockFile.Close())
 		}
 	})
 	return c.stopErr
+}
+
+// removeWitnesses follows the exit of all nodes, after which no process could confirm a witness.
+func (c *Cluster) removeWitnesses() {
+	var dataDirectories []string
+	for _, process := range c.processes {
+		dataDirectories = append(dataDirectories, process.info.DataDir)
+	}
+	witness.RemoveFiles(witness.DefaultDirectory, dataDirectories...)
 }
 
 // stopRole needs no lock: children do not change once stopping is set.

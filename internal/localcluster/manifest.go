@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/kiwave/kvgate/internal/security"
 )
@@ -43,6 +44,17 @@ type NodeInfo struct {
 	LogFile      string `json:"log_file,omitempty"`
 	// Command starts the node again. It depends on no environment variable or working directory.
 	Command []string `json:"command"`
+}
+
+// SetAddress changes Address, and the flags of Command that have it. The seeds stay.
+func (n *NodeInfo) SetAddress(address string) {
+	n.Command = slices.Clone(n.Command)
+	for index := 1; index < len(n.Command); index++ {
+		if flag := n.Command[index-1]; flag == "--listen" || flag == "--advertise" {
+			n.Command[index] = address
+		}
+	}
+	n.Address = address
 }
 
 // ReadManifest parses the cluster.json file at path.

@@ -147,6 +147,7 @@ func TestShardWaitsForLostVoterUntilOperatorTrustsSurvivors(t *testing.T) {
 	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
 		s.putValues(10, 100, 0)
 		s.Crash("s2")
+		s.CutPower("s1")
 		s.Restart("s1")
 		time.Sleep(15 * time.Second)
 		s.requireCause(0, "is recovering and awaits s2")

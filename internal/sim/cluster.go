@@ -73,6 +73,8 @@ type Cluster struct {
 	machines                   map[string]*machine
 	storageNames, gatewayNames []string
 	clients                    []*client.Client
+	// routes has the listening address behind each address that MoveStorage has changed.
+	routes map[string]string
 }
 
 // Start creates a cluster and returns once it is healthy.
@@ -91,10 +93,11 @@ func Start(t testing.TB, options Options) *Cluster {
 		log:      &logSink{output: options.LogOutput},
 		random:   rand.New(rand.NewPCG(options.Seed, 0)),
 		machines: map[string]*machine{},
+		routes:   map[string]string{},
 	}
 	c.logger = c.log.newLogger("harness")
 	c.Network.SetLatency(options.NetworkLatency, options.NetworkJitter)
-	c.Pool = transport.NewPool(transport.ChannelOptions{Network: c.Network.Host(OperatorHost)})
+	c.Pool = transport.NewPool(transport.ChannelOptions{Network: c.getNetwork(OperatorHost)})
 	t.Cleanup(c.close)
 	for range options.StorageCount {
 		c.AddStorage()
@@ -187,9 +190,12 @@ func (c *Cluster) NodeNames() []string {
 	return append(c.StorageNames(), c.GatewayNames()...)
 }
 
-// StorageAddresses returns the addresses of StorageNames.
-func (c *Cluster) StorageAddresses() []string {
-	return getAddresses(c.StorageNames())
+// StorageAddresses returns the advertised addresses of StorageNames.
+func (c *Cluster) StorageAddresses() (addresses []string) {
+	for _, name := range c.StorageNames() {
+		addresses = append(addresses, c.GetAdvertisedAddress(name))
+	}
+	return addresses
 }
 
 // GetAddress returns the address of a node.

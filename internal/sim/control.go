@@ -23,7 +23,7 @@ const (
 func (c *Cluster) Call(name string, method wire.Method, request transport.Marshaler, response transport.Unmarshaler) error {
 	ctx, cancel := context.WithTimeout(c.t.Context(), callTimeout)
 	defer cancel()
-	return c.Pool.Get(GetAddress(name)).Call(ctx, method, request, response)
+	return c.Pool.Get(c.GetAdvertisedAddress(name)).Call(ctx, method, request, response)
 }
 
 // Execute sends one operation in the default namespace to a storage node or a gateway, without retries.
@@ -75,7 +75,7 @@ func (c *Cluster) GetReport(name string) (*wire.NodeReport, error) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), reportTimeout)
 	defer cancel()
 	report := &wire.NodeReport{}
-	if err := c.Pool.Get(GetAddress(name)).Call(ctx, wire.Method_METHOD_NODE_REPORT, &wire.NodeReportRequest{}, report); err != nil {
+	if err := c.Pool.Get(c.GetAdvertisedAddress(name)).Call(ctx, wire.Method_METHOD_NODE_REPORT, &wire.NodeReportRequest{}, report); err != nil {
 		return nil, fmt.Errorf("report of node=%s: %w", name, err)
 	}
 	return report, nil

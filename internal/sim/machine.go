@@ -10,6 +10,7 @@ import (
 	"github.com/kiwave/kvgate/internal/gateway"
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/storage"
+	"github.com/kiwave/kvgate/internal/witness"
 )
 
 var errKilled = errors.New("the simulated process was killed")
@@ -20,6 +21,10 @@ type machine struct {
 	// disk is nil for a gateway.
 	disk        *DiskImage
 	clockOffset atomic.Int64
+	// witnesses has the memory of the current boot, by node ID.
+	witnesses map[uint64]witness.HeapMemory
+	// movedAddress is empty until MoveStorage.
+	movedAddress string
 	// syncHook, if set, runs at the start of each sync.
 	syncHook atomic.Pointer[func(path string)]
 
@@ -91,11 +96,12 @@ func (c *Cluster) startStorage(m *machine) error {
 	})
 	// Pebble panics if this sync fails. That stops a real process, but here it would stop all of them.
 	faults.SetFailureFilter(func(path string) bool { return !strings.HasSuffix(path, "/pebble") })
-	config := node.StorageConfig{Config: storage.Config{
-		Name: m.name, Zone: m.zone, Address: GetAddress(m.name), DataDir: DataDirectory, Seeds: c.listSeeds(),
+	config := node.StorageConfig{ListenAddress: GetAddress(m.name), Config: storage.Config{
+		Name: m.name, Zone: m.zone, Address: c.GetAdvertisedAddress(m.name), DataDir: DataDirectory, Seeds: c.listSeeds(),
 		CacheBytes: 1 << 20, LogSegmentBytes: 32 << 10, LogRetainBytes: 1 << 20, DiskReserveBytes: DiskReserveBytes, WorkerCount: 2,
-		MaxEntryBytes: 3 << 10, CallSampleStride: 1, FS: faults, Network: c.Network.Host(m.name), Logger: c.log.newLogger(m.name),
-		WallClock: func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
+		MaxEntryBytes: 3 << 10, CallSampleStride: 1, FS: faults, Network: c.getNetwork(m.name), Logger: c.log.newLogger(m.name),
+		OpenWitness: func(nodeID uint64) (witness.Memory, error) { return c.getWitnessMemory(m, nodeID), nil },
+		WallClock:   func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
 	}}
 	if c.options.ConfigureStorage != nil {
 		c.options.ConfigureStorage(m.name, &config)
@@ -109,7 +115,7 @@ func (c *Cluster) startStorage(m *machine) error {
 
 func (c *Cluster) startGateway(m *machine) error {
 	config := node.GatewayConfig{Config: gateway.Config{
-		Address: GetAddress(m.name), Seeds: c.listSeeds(), Network: c.Network.Host(m.name), Logger: c.log.newLogger(m.name),
+		Address: GetAddress(m.name), Seeds: c.listSeeds(), Network: c.getNetwork(m.name), Logger: c.log.newLogger(m.name),
 	}}
 	if c.options.ConfigureGateway != nil {
 		c.options.ConfigureGateway(m.name, &config)
@@ -127,7 +133,7 @@ func (*Cluster) listSeeds() []string {
 }
 
 // Crash kills the processes of nodes at one instant, as SIGKILL does: their ports refuse connections,
-// and unsynced writes stay in the page cache.
+// and unsynced writes and witnesses stay in memory.
 func (c *Cluster) Crash(names ...string) {
 	for _, name := range names {
 		if c.Storage(name) != nil || c.Gateway(name) != nil {
@@ -185,7 +191,7 @@ func (c *Cluster) disconnectAndCloneDisk(name string) {
 	survivalPercent := []int{0, 0, 30, 70, 100}[c.random.IntN(5)]
 	c.logger.Info("cut power", "node", name, "survival_percent", survivalPercent)
 	if m := c.machines[name]; m.disk != nil {
-		m.disk = m.disk.clone(survivalPercent, c.random.Uint64())
+		m.disk, m.witnesses = m.disk.clone(survivalPercent, c.random.Uint64()), nil
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
+	"github.com/kiwave/kvgate/internal/witness"
 )
 
 // Config describes a storage node. Only Name, Address and DataDir are required.
@@ -68,6 +69,9 @@ type Config struct {
 	Limits ledger.Limits
 	// OnConfig, if set, receives each cluster configuration before it is published, one at a time.
 	OnConfig func(*wire.ClusterConfig)
+
+	// OpenWitness, if set, returns the node's memory that outlasts the process and ends with the machine's boot.
+	OpenWitness func(nodeID uint64) (witness.Memory, error)
 
 	FS      vfs.FS
 	Network transport.Network

@@ -12,7 +12,9 @@
 //   - A write is refused only before it is proposed. Afterwards its result is the applied one or
 //     CODE_OUTCOME_UNKNOWN.
 //   - Every start is treated as a start from an older copy of the disk: a replica takes no part in
-//     Raft until it knows its floor (floor.go, recovery.go).
+//     Raft until it knows its floor (floor.go, recovery.go). Without a reboot it can prove that its
+//     own log is that floor (witness.go).
+//   - A node ID names a node. An address is only where that ID may answer (address.go).
 //   - The hash ranges of a node's replicas with data never overlap. Every replica whose log has a
 //     committed split applies it, so a majority holds the child's data (split.go).
 //   - Heartbeats are per node pair (peer.go). They start elections (election.go), but no clock

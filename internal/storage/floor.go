@@ -40,9 +40,9 @@ func (e floorEvidence) getCommitted() *wire.ShardDescriptor {
 	return newest
 }
 
-// listMissing returns the replicas whose answer is still needed. An earlier incarnation may have
-// voted or acknowledged under the newest committed descriptor or under any later one.
-func (e floorEvidence) listMissing() []*wire.Replica {
+// listDescriptors returns the newest committed descriptor and the later ones. An earlier incarnation may
+// have voted or acknowledged under any of them.
+func (e floorEvidence) listDescriptors() []*wire.ShardDescriptor {
 	committed := e.getCommitted()
 	descriptors := []*wire.ShardDescriptor{committed}
 	for _, answer := range e.answers {
@@ -52,9 +52,14 @@ func (e floorEvidence) listMissing() []*wire.Replica {
 			}
 		}
 	}
+	return descriptors
+}
+
+// listMissing returns the replicas whose answer is still needed.
+func (e floorEvidence) listMissing() []*wire.Replica {
 	hasAnswered := func(member *wire.Replica) bool { return e.answers[member.Id] != nil || e.isLost(member) }
 	var missing []*wire.Replica
-	for _, descriptor := range descriptors {
+	for _, descriptor := range e.listDescriptors() {
 		// A non-voter took part in no quorum. It needs only a quorum's word that no later
 		// descriptor has made it a voter.
 		if !descriptor.FindReplica(e.selfID).IsVoter() && descriptor.HasQuorum(hasAnswered) {

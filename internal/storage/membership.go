@@ -53,8 +53,8 @@ func (n *Node) runJoin() {
 func (n *Node) listJoinAddresses() []string {
 	addresses := slices.Clone(n.config.Seeds)
 	for _, member := range n.ClusterState().GetNodes() {
-		if !member.IsRetired() && !slices.Contains(addresses, member.Address) {
-			addresses = append(addresses, member.Address)
+		if address := n.FindAddress(member); !member.IsRetired() && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
 		}
 	}
 	return addresses
@@ -182,6 +182,7 @@ func (n *Node) bootstrapReplicas(state *wire.ClusterState) error {
 		log.Reset(raftlog.HardState{Term: bootstrapTerm, Commit: bootstrapIndex}, bootstrapIndex, bootstrapTerm)
 		member := newReplica(n, log, shard)
 		member.recovery = nil
+		member.updateWitness()
 		member.startRaft()
 		member.scheduleFirstCampaign()
 		created = append(created, member)

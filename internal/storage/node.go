@@ -15,6 +15,7 @@ import (
 	"github.com/kiwave/kvgate/internal/raftlog"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
+	"github.com/kiwave/kvgate/internal/witness"
 )
 
 // ErrRejoin means that the node's identity is retired or its data is corrupt. Close quarantines the
@@ -34,6 +35,7 @@ type Node struct {
 	directory   *directory
 	store       *kv.Store
 	log         *raftlog.Store
+	witness     *witness.Witness
 	disk        diskHealth
 	stall       stallDetector
 	pressure    pressureHistory
@@ -125,6 +127,7 @@ func (n *Node) load() error {
 		return err
 	}
 	n.id = identity.NodeId
+	n.openWitness()
 	n.publishClusterState(identity.ClusterState)
 	n.fitToDisk()
 	n.store, err = kv.Open(n.directory.getPath("state"), kv.Options{
@@ -170,6 +173,7 @@ func (n *Node) start() {
 	n.spawn(n.runExpiry)
 	n.spawn(n.runUsageMonitor)
 	n.spawn(n.runJoin)
+	n.spawn(n.runAnnouncer)
 }
 
 // Handle serves one call. It does not block.
@@ -338,7 +342,7 @@ func (n *Node) Close() error {
 		// Errors from closing corrupt stores do not keep the node from rejoining.
 		closeErrors = []error{err}
 	}
-	return errors.Join(append(closeErrors, n.directory.lock.Close())...)
+	return errors.Join(append(closeErrors, n.witness.Close(), n.directory.lock.Close())...)
 }
 
 func formatID(id uint64) string {

@@ -51,6 +51,7 @@ type peerState struct {
 	clock         peerClock
 	// maxEntryVersion is 0 until the peer has answered.
 	maxEntryVersion uint32
+	witness         witnessSighting
 	// liveAt is the uptime at the last heartbeat that showed the peer live.
 	liveAt time.Duration
 }
@@ -71,6 +72,8 @@ type peer struct {
 	// doubted is the last unverified incarnation, so that each one causes one extra heartbeat.
 	doubted atomic.Uint64
 	pushing atomic.Bool
+	// announcedAddress is nil unless heartbeats give another address than the cluster state.
+	announcedAddress atomic.Pointer[string]
 
 	outbox    outbox
 	confirmer confirmer
@@ -187,13 +190,14 @@ func (p *peer) connect() *peerLinks {
 	if member == nil {
 		return nil
 	}
-	if links := p.links.Load(); links != nil && links.control.Address() == member.Address {
+	address := p.selectAddress(member)
+	if links := p.links.Load(); links != nil && links.control.Address() == address {
 		return links
 	}
 	options := transport.ChannelOptions{Network: p.node.config.Network, Cork: p.node.config.Cork, OnDisconnect: p.requestHeartbeat}
 	links := &peerLinks{
-		control: transport.NewChannel(member.Address, options),
-		raft:    transport.NewChannel(member.Address, options),
+		control: transport.NewChannel(address, options),
+		raft:    transport.NewChannel(address, options),
 	}
 	p.links.Swap(links).close()
 	return links
@@ -205,6 +209,12 @@ func (p *peer) exchangeHeartbeat(links *peerLinks) {
 	request, response := p.node.buildHeartbeat(p.id), &wire.Heartbeat{}
 	sentAt := p.node.getUptime()
 	err := links.control.Call(ctx, wire.Method_METHOD_HEARTBEAT, request, response)
+	if err != nil || response.Envelope.GetFromNodeId() != p.id {
+		p.forgetAddress(links.control.Address())
+	}
+	if err == nil {
+		defer p.node.learnAddresses(response)
+	}
 	switch {
 	case errors.Is(err, context.DeadlineExceeded):
 		links.control.Reset()
@@ -237,7 +247,9 @@ func (p *peer) recordHeartbeat(heartbeat *wire.Heartbeat, sentAt time.Duration) 
 		} else {
 			state.peakRoundTrip = max(now-sentAt, time.Duration(peakRoundTripDecay*float64(state.peakRoundTrip)))
 		}
-		state.incarnation = heartbeat.Envelope.FromIncarnation
+		if state.incarnation != heartbeat.Envelope.FromIncarnation {
+			state.incarnation, state.witness = heartbeat.Envelope.FromIncarnation, state.witness.addProcess(heartbeat)
+		}
 		state.live, state.refused = !heartbeat.DiskStalled, false
 		state.diskFull, state.diskExhausted, state.writePressure = heartbeat.DiskFull, heartbeat.DiskExhausted, heartbeat.WritePressure
 		state.diskSlow, state.congested, state.overloaded = heartbeat.DiskSlow, heartbeat.Congested, heartbeat.Overloaded
@@ -316,8 +328,13 @@ func (n *Node) isAddressedHere(envelope *wire.Envelope) bool {
 }
 
 func (n *Node) buildHeartbeat(toNodeID uint64) *wire.Heartbeat {
+	witnessID, witnessGeneration := n.witness.GetIdentity()
 	return &wire.Heartbeat{
 		Envelope:            n.buildEnvelope(toNodeID),
+		Address:             n.config.Address,
+		MovedNodes:          n.listMovedNodes(),
+		WitnessId:           witnessID,
+		WitnessGeneration:   witnessGeneration,
 		TimeMs:              uint64(n.config.WallClock().UnixMilli()),
 		ClusterStateVersion: n.ClusterState().GetVersion(),
 		MaxEntryVersion:     n.config.MaxEntryVersion,
@@ -340,6 +357,7 @@ func (n *Node) handleHeartbeat(call *transport.Call, heartbeat *wire.Heartbeat) 
 		return
 	}
 	call.Reply(n.buildHeartbeat(heartbeat.Envelope.GetFromNodeId()))
+	n.learnAddresses(heartbeat)
 	if n.isAddressedHere(heartbeat.Envelope) {
 		n.verifySender(heartbeat.Envelope)
 	}

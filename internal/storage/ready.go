@@ -86,8 +86,8 @@ func (r *replica) endLeadership() {
 	r.abandonProposals()
 }
 
-// appendToLog writes the entries and the hard state. Raft's responses wait for the fsync: they are
-// the acknowledgements and votes, this replica's own included.
+// appendToLog writes the entries and the hard state. Raft's responses wait for the fsync and the
+// witness: they are the acknowledgements and votes, this replica's own included.
 func (r *replica) appendToLog(hardState *raftpb.HardState, message *raftpb.Message) {
 	state := r.log.HardState()
 	if !raft.IsEmptyHardState(hardState) {
@@ -110,7 +110,9 @@ func (r *replica) appendToLog(hardState *raftpb.HardState, message *raftpb.Messa
 			deliveries = append(deliveries, delivery{remote, encodeRaftMessage(r.shardID, response)})
 		}
 	}
+	record := r.buildWitnessRecord(state.Term, message.Entries)
 	r.log.Append(state, message.Entries, func() {
+		r.witnessSlot.Store(record)
 		for _, outgoing := range deliveries {
 			outgoing.remote.enqueue(outgoing.message)
 		}

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/kiwave/kvgate/internal/wire"
+	"github.com/kiwave/kvgate/internal/witness"
 )
 
 const (
@@ -27,6 +28,8 @@ type recovery struct {
 	lostNodeIDs []uint64
 	// ignoresInheritedFloors makes only the responders' own logs count, apart from committed positions.
 	ignoresInheritedFloors bool
+	// witnessed is the last record of an earlier process on this machine. A repeated recovery has none.
+	witnessed witness.Record
 	// awaitedNodeIDs is for status reports.
 	awaitedNodeIDs []uint64
 }
@@ -83,7 +86,7 @@ func (r *replica) answerFloorQuery(query inboundMessage) error {
 	if err != nil {
 		return err
 	}
-	answer.Nonce = query.FloorQuery.Nonce
+	answer.Nonce, answer.FirstWitnessGeneration = query.FloorQuery.Nonce, query.sender.state.Load().witness.firstGeneration
 	reply := buildReply(query.PeerMessage, &wire.PeerMessage{FloorAnswer: answer})
 	remote := r.node.getPeer(query.sender.id)
 	r.log.Append(r.log.HardState(), nil, func() { remote.enqueue(reply) })
@@ -174,7 +177,10 @@ func (r *replica) finishRecoveryIfCovered() error {
 	evidence := floorEvidence{selfID: r.id, answers: r.recovery.answers, isLost: func(member *wire.Replica) bool {
 		return slices.Contains(r.recovery.lostNodeIDs, member.NodeId)
 	}}
-	floor := evidence.computeFloor()
+	floor := r.computeWitnessedFloor(evidence)
+	if floor == nil {
+		floor = evidence.computeFloor()
+	}
 	if evidence.getCommitted().FindReplica(r.id).GetFirstIncarnation() == r.node.incarnation {
 		// The shard is younger than this process, so no earlier incarnation has promised anything in it.
 		floor = &wire.Floor{Term: bootstrapTerm}
@@ -200,6 +206,7 @@ func (r *replica) finishRecoveryIfCovered() error {
 		r.committedFloor = mergeFloors(r.committedFloor, answer.CommittedFloor)
 	}
 	r.recovery, r.floor = nil, floor
+	r.updateWitness()
 	r.startRaft()
 	r.scheduleTick(0)
 	return nil

@@ -101,6 +101,7 @@ func (n *Node) loadReplicas() error {
 			}
 		}
 	})
+	n.witness.ReleaseUnclaimedSlots()
 	return nil
 }
 

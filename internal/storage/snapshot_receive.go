@@ -163,6 +163,7 @@ func (r *replica) replaceShard(shard *kv.Shard) {
 	r.reconcileLog()
 	r.node.replicas.update(func(*replicaTable) {})
 	if r.rawNode != nil {
+		r.updateWitness()
 		r.startRaft()
 	}
 }

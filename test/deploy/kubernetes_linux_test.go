@@ -101,7 +101,7 @@ func (k *kubernetes) createPod(object workload) *pod {
 	}
 	for _, mount := range created.Mounts {
 		for _, volume := range template.Spec.Volumes {
-			if volume.Name == mount.Name {
+			if volume.Name == mount.Name && volume.Secret.Name != "" {
 				k.linkPath(k.directoryBySecret[volume.Secret.Name], root+mount.Path)
 			}
 		}

@@ -68,6 +68,13 @@ func (p *attachedProcesses) Kill(name string) error {
 	})
 }
 
+func (p *attachedProcesses) SetAddress(name, address string) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.nodes[slices.IndexFunc(p.nodes, func(node localcluster.NodeInfo) bool { return node.Name == name })].SetAddress(address)
+	return nil
+}
+
 func (p *attachedProcesses) Restart(name string) error {
 	if err := p.Kill(name); err != nil {
 		return err

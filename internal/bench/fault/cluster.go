@@ -25,6 +25,8 @@ type Processes interface {
 	// Kill returns once the process has exited.
 	Kill(name string) error
 	Restart(name string) error
+	// SetAddress takes effect at the next Restart.
+	SetAddress(name, address string) error
 }
 
 // Cluster applies faults to nodes and remembers them. It is not safe for concurrent use.

@@ -77,9 +77,12 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /var/lib/kvgate}
+            - {name: witness, mountPath: /dev/shm}
             - {name: credentials, mountPath: /etc/kvgate/storage, readOnly: true}
             - {name: monitor, mountPath: /etc/kvgate/monitor, readOnly: true}
       volumes:
+        # The witness must outlast the container, and must not be on a disk.
+        - {name: witness, emptyDir: {medium: Memory, sizeLimit: 16Mi}}
         - {name: credentials, secret: {secretName: kvgate-storage, defaultMode: 0440}}
         - {name: monitor, secret: {secretName: kvgate-monitor, defaultMode: 0440}}
   volumeClaimTemplates:

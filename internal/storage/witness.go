@@ -1,0 +1,109 @@
+package storage
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kiwave/kvgate/internal/wire"
+	"github.com/kiwave/kvgate/internal/witness"
+)
+
+// A replica that restarts without a reboot can prove that its disk has all its promises, and then needs
+// one voter's answer instead of all. The witness shows the promises that were made on this machine, and the
+// voter confirms that no process has run elsewhere since. See journal/old-disks.md.
+
+// openWitness leaves the node without a witness if there is none to be had, which is as safe as a reboot.
+func (n *Node) openWitness() {
+	if n.config.OpenWitness == nil {
+		return
+	}
+	memory, err := n.config.OpenWitness(n.id)
+	if err == nil {
+		n.witness, err = witness.Open(memory)
+	}
+	if err != nil {
+		n.logger.Warn("the node has no witness, so after a restart its replicas wait for all other voters", "error", err)
+	}
+}
+
+// witnessSighting is what this process has seen of a peer's witness. It is in no file, so neither an old
+// disk nor an earlier release can falsify it.
+type witnessSighting struct {
+	id uint64
+	// Every process that has answered a heartbeat, from the one with firstGeneration to the one with
+	// lastGeneration, had the witness with id. Both are 0 if the peer has no witness.
+	firstGeneration, lastGeneration uint64
+}
+
+// addProcess takes the first heartbeat of each of the peer's incarnations.
+func (s witnessSighting) addProcess(heartbeat *wire.Heartbeat) witnessSighting {
+	if heartbeat.WitnessId != s.id || heartbeat.WitnessGeneration <= s.lastGeneration {
+		s.id, s.firstGeneration = heartbeat.WitnessId, heartbeat.WitnessGeneration
+	}
+	s.lastGeneration = heartbeat.WitnessGeneration
+	return s
+}
+
+// buildWitnessRecord describes the log once it has term and entries. A replica below its floor gets the
+// invalid record, because its disk lacks promises that it has yet to keep.
+func (r *replica) buildWitnessRecord(term uint64, entries []*raftpb.Entry) witness.Record {
+	record := witness.Record{Term: term}
+	if len(entries) > 0 {
+		record.LogTerm, record.LogIndex = entries[len(entries)-1].GetTerm(), entries[len(entries)-1].GetIndex()
+	} else {
+		record.LogIndex = r.getLastIndex()
+		record.LogTerm, _ = r.log.Term(record.LogIndex) // The last entry always has a term.
+	}
+	if r.recovery != nil || r.floor != nil && isLogBefore(&wire.Floor{LogTerm: record.LogTerm, LogIndex: record.LogIndex}, r.floor) {
+		return witness.Record{}
+	}
+	_, record.Generation = r.node.witness.GetIdentity()
+	return record
+}
+
+// updateWitness records the log once it is durable. Only the log's callbacks write the slot, which orders the records.
+func (r *replica) updateWitness() {
+	state := r.log.HardState()
+	record := r.buildWitnessRecord(state.Term, nil)
+	r.log.Append(state, nil, func() { r.witnessSlot.Store(record) })
+}
+
+// computeWitnessedFloor returns the floor if the disk provably has every promise of the earlier
+// incarnations, and otherwise nil.
+func (r *replica) computeWitnessedFloor(evidence floorEvidence) *wire.Floor {
+	witnessed := r.recovery.witnessed
+	term, err := r.log.Term(witnessed.LogIndex)
+	if witnessed.Generation == 0 || err != nil || term != witnessed.LogTerm || r.log.HardState().Term < witnessed.Term || !evidence.confirmsWitness(witnessed) {
+		return nil
+	}
+	// The other voters can have elected an earlier incarnation before its own vote was synced, so their terms count.
+	floor := &wire.Floor{}
+	for _, answer := range evidence.answers {
+		floor.Term = max(floor.Term, answer.Floor.GetTerm())
+	}
+	return floor
+}
+
+// confirmsWitness reports whether no process without the witness has taken part in the shard since witnessed
+// was written. Such a process would have asked every voter of the configuration at that time for its floor.
+func (e floorEvidence) confirmsWitness(witnessed witness.Record) bool {
+	committed, own := e.getCommitted(), e.answers[e.selfID]
+	// The voters of a later configuration may have joined after that process had asked.
+	if committed == nil || committed.ConfigIndex > witnessed.LogIndex ||
+		committed.ConfigIndex != own.Committed.GetConfigIndex() && !slices.ContainsFunc(own.Pending, committed.EqualVT) {
+		return false
+	}
+	isConfirmer := func(member *wire.Replica) bool {
+		firstGeneration := e.answers[member.Id].GetFirstWitnessGeneration()
+		return member.IsVoter() && firstGeneration != 0 && firstGeneration <= witnessed.Generation
+	}
+	isSilent := func(member *wire.Replica) bool { return e.answers[member.Id] == nil }
+	for _, descriptor := range e.listDescriptors() {
+		// A quorum of silent voters could have committed a configuration that no answer shows.
+		if !descriptor.FindReplica(e.selfID).IsVoter() || !slices.ContainsFunc(descriptor.Replicas, isConfirmer) || descriptor.HasQuorum(isSilent) {
+			return false
+		}
+	}
+	return true
+}
