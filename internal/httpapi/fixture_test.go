@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"go.uber.org/goleak"
 	"google.golang.org/protobuf/proto"
@@ -63,6 +64,11 @@ func respondWith(result *wire.Result) func(*wire.Request) *wire.Response {
 }
 
 func (f *fixture) Execute(_ context.Context, request *wire.Request) *wire.Response {
+	for _, operation := range request.Operations {
+		if operation.IsWrite() && len(operation.RequestId) == 0 {
+			operation.RequestId = wire.NewRequestID(time.Now(), operation.RoutingHash())
+		}
+	}
 	f.mutex.Lock()
 	f.requests = append(f.requests, proto.CloneOf(request))
 	f.mutex.Unlock()

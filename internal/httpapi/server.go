@@ -25,6 +25,7 @@ import (
 
 // Executor runs requests. Execute returns within the request's timeout, with either Failure set or
 // one result per operation. It gives a write without a request ID one, in place.
+// It gives every write that it sends without a request ID a native one, in place.
 type Executor interface {
 	Execute(context.Context, *wire.Request) *wire.Response
 }
@@ -209,25 +210,9 @@ func (e *exchange) executeCall() (*wire.Response, *problem) {
 	if failure := cmp.Or(wire.ValidateRequest(&e.call), e.grant.AuthorizeRequest(&e.call)); failure != nil {
 		return nil, newResultProblem(failure, nil)
 	}
-	e.assignRequestIDs()
 	ctx := e.request.Context()
 	if !e.hasExecuted {
 		e.hasExecuted, ctx = true, wire.WithReceivedAt(ctx, e.getReceivedAt())
 	}
 	return e.server.executor.Execute(ctx, &e.call), nil
-}
-
-// assignRequestIDs gives each write a native ID. IDs count toward the batch's size, so those that
-// would take a valid batch past the limit are left to the executor, which adds them after its check.
-func (e *exchange) assignRequestIDs() {
-	remainingBytes := wire.MaxBatchBytes
-	for _, operation := range e.call.Operations {
-		remainingBytes -= operation.PayloadBytes()
-	}
-	for _, operation := range e.call.Operations {
-		if operation.IsWrite() && len(operation.RequestId) == 0 && remainingBytes >= wire.MaxRequestIDBytes {
-			operation.RequestId = wire.NewRequestID(e.startedAt, wire.PartitionHash(operation.PartitionKey))
-			remainingBytes -= len(operation.RequestId)
-		}
-	}
 }
