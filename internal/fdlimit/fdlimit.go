@@ -17,16 +17,17 @@ const (
 // A Share is one user's part of the descriptors.
 type Share struct{ sixteenths, maxCount int }
 
-// The shares of a role add up to at most 12 sixteenths. The maxima of a gateway, with its ledger, keep it
+// The shares of a role add up to at most 13 sixteenths. The maxima of a gateway, with its ledger, keep it
 // under 256 MiB; see journal/gateway-memory.md.
 var (
-	AdminPort    = Share{1, 256}
-	StoragePort  = Share{4, 16_384}
-	StoreFiles   = Share{4, 16_384}
-	GatewayPort  = Share{5, 4096}
-	HTTPPort     = Share{4, 2048}
-	HTTPRefusals = Share{1, 512}
-	RedisPort    = Share{6, math.MaxInt}
+	AdminPort     = Share{1, 256}
+	StoragePort   = Share{4, 16_384}
+	StoreFiles    = Share{4, 16_384}
+	GatewayPort   = Share{5, 4096}
+	HTTPPort      = Share{4, 2048}
+	HTTPRefusals  = Share{1, 512}
+	RedisRefusals = Share{1, 64}
+	RedisPort     = Share{6, math.MaxInt}
 )
 
 // GetCount returns the number of descriptors that the share's user may hold.

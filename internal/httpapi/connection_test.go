@@ -88,10 +88,10 @@ func TestConnectionLimit(t *testing.T) {
 			f.dialServer()
 		}
 		requireBody(t, f.sendRequest(putLine, ""), "")
+		synctest.Wait()
 		f.takeRequests()
 		silent := f.dialServer()
 		silent.writeText(formatHead(putLine, 1))
-		time.Sleep(time.Millisecond)
 		synctest.Wait()
 		refused := f.sendRequest(putLine, "value")
 		if f.requireRejection(refused, 429, "overloaded", "4 HTTP connections"); refused.header.Get("Retry-After-Ms") == "" {

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/connlimit"
+	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/membudget"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -45,7 +47,8 @@ type Options struct {
 	// client can see a later write without an earlier one, so it is off unless the user asks for it.
 	// See journal/redis-ordering.md.
 	OrdersByPartition bool
-	// MaxConnections (default DefaultMaxConnections) is the count at which a new connection gets an error.
+	// MaxConnections (default DefaultMaxConnections) is the count at which a new connection replaces
+	// the oldest without an authenticated command, or else gets an error. Few file descriptors lower it.
 	MaxConnections int
 	// StallTimeout (default 30 s) closes a connection that does not authenticate, sends nothing more of
 	// an incomplete command, or takes none of its pending output.
@@ -61,6 +64,7 @@ type Options struct {
 type Server struct {
 	executor  Executor
 	options   Options
+	limiter   *connlimit.Limiter
 	startedAt time.Time
 	stats     stats
 	cursors   cursorTable
@@ -75,10 +79,10 @@ type Server struct {
 // NewServer returns a server that passes operations to executor.
 func NewServer(executor Executor, options Options) *Server {
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
-	options.MaxConnections = cmp.Or(options.MaxConnections, DefaultMaxConnections)
+	options.MaxConnections = fdlimit.RedisPort.Limit(cmp.Or(options.MaxConnections, DefaultMaxConnections))
 	options.StallTimeout = cmp.Or(options.StallTimeout, 30*time.Second)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	return &Server{executor: executor, options: options, startedAt: time.Now(), sessions: map[*session]struct{}{}}
+	return &Server{executor: executor, limiter: connlimit.New(options.MaxConnections), options: options, startedAt: time.Now(), sessions: map[*session]struct{}{}}
 }
 
 // Serve accepts connections until Shutdown or Close, and then returns net.ErrClosed.
@@ -103,14 +107,14 @@ func (s *Server) Serve(listener net.Listener) error {
 }
 
 func (s *Server) startSession(connection net.Conn) {
-	// Sessions that only deliver the refusal have this much room above the limit.
-	const maxRefusingCount = 64
-	s.mutex.Lock()
-	excessCount := len(s.sessions) + 1 - s.options.MaxConnections
-	if excessCount > 0 {
+	isAdmitted := s.limiter.Admit(connection)
+	if !isAdmitted {
 		s.stats.refusedConnectionCount.Add(1)
 	}
-	if s.isStopping.Load() || excessCount > maxRefusingCount {
+	s.mutex.Lock()
+	// Sessions that only deliver the refusal have some room above the limit.
+	if s.isStopping.Load() || !isAdmitted && len(s.sessions) >= s.options.MaxConnections+fdlimit.RedisRefusals.GetCount() {
+		s.limiter.Release(connection)
 		s.mutex.Unlock()
 		_ = connection.Close()
 		return
@@ -119,11 +123,12 @@ func (s *Server) startSession(connection net.Conn) {
 	started := newSession(s, connection)
 	s.sessions[started] = struct{}{}
 	s.running.Go(func() {
-		if excessCount > 0 {
+		if !isAdmitted {
 			started.finish(protocolError("ERR max number of clients reached"))
 		} else {
 			started.finish(started.serve())
 		}
+		s.limiter.Release(connection)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		delete(s.sessions, started)

@@ -55,6 +55,8 @@ type session struct {
 	connectedAt     time.Time
 	hasReadDeadline bool
 	isAuthenticated bool
+	// isProtected exempts the connection from eviction at the limit of connections.
+	isProtected bool
 	// password is the one that authenticated the session.
 	password []byte
 	settings settings
@@ -110,6 +112,9 @@ func (s *session) serve() error {
 			return errPasswordRemoved
 		}
 		parseErr := s.handleInput()
+		if !s.isProtected && s.isAuthenticated {
+			s.isProtected = s.server.limiter.Protect(s.connection, 0)
+		}
 		s.flushPending()
 		s.sendOutput()
 		if err := errors.Join(s.err, parseErr); err != nil {
