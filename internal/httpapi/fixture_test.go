@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"go.uber.org/goleak"
 	"google.golang.org/protobuf/proto"
@@ -63,15 +62,18 @@ func respondWith(result *wire.Result) func(*wire.Request) *wire.Response {
 	}
 }
 
+// generatedRequestID is what the executor gives a write without a request ID.
+const generatedRequestID = "generated"
+
 func (f *fixture) Execute(_ context.Context, request *wire.Request) *wire.Response {
-	for _, operation := range request.Operations {
-		if operation.IsWrite() && len(operation.RequestId) == 0 {
-			operation.RequestId = wire.NewRequestID(time.Now(), operation.RoutingHash())
-		}
-	}
 	f.mutex.Lock()
 	f.requests = append(f.requests, proto.CloneOf(request))
 	f.mutex.Unlock()
+	for _, operation := range request.Operations {
+		if operation.IsWrite() && len(operation.RequestId) == 0 {
+			operation.RequestId = []byte(generatedRequestID)
+		}
+	}
 	return f.respond(request)
 }
 
@@ -197,15 +199,8 @@ func (f *fixture) requireRejection(actual reply, status int, code, detailPart st
 	}
 }
 
-// requireOperation compares operations. A write that expected leaves without an ID must have a native one.
 func requireOperation(t *testing.T, actual, expected *wire.Operation) {
 	t.Helper()
-	if expected.IsWrite() && expected.RequestId == nil {
-		if info := wire.ParseRequestID(actual.RequestId); info.Kind != wire.RequestIDNative || info.Hash != wire.PartitionHash(actual.PartitionKey) {
-			t.Fatalf("request_id=%q, expected a native ID of the partition", actual.RequestId)
-		}
-		actual.RequestId = nil
-	}
 	if !proto.Equal(actual, expected) {
 		t.Fatalf("executed %v, expected %v", actual, expected)
 	}

@@ -143,9 +143,9 @@ func TestCodesMapToStatuses(t *testing.T) {
 		if hint := actual.header.Get("Retry-After") + "/" + actual.header.Get("Retry-After-Ms"); (hint == "2/1001") != code.IsRefusal() {
 			t.Errorf("code=%s has retry hint %q", code, hint)
 		}
-		requestID := string(f.takeOnlyRequest().Operations[0].RequestId)
-		if status == http.StatusGatewayTimeout && (decoded.RequestID == nil || *decoded.RequestID != requestID) {
-			t.Errorf("body=%s, expected request_id=%s", actual.body, requestID)
+		f.takeOnlyRequest()
+		if status == http.StatusGatewayTimeout && (decoded.RequestID == nil || *decoded.RequestID != generatedRequestID) {
+			t.Errorf("body=%s, expected request_id=%s", actual.body, generatedRequestID)
 		}
 	}
 }

@@ -171,6 +171,7 @@ func (n *Node) start() {
 	n.spawn(n.runDiskMonitor)
 	n.spawn(n.runSpaceReclamation)
 	n.spawn(n.runExpiry)
+	n.spawn(n.runRecordPurge)
 	n.spawn(n.runUsageMonitor)
 	n.spawn(n.runJoin)
 	n.spawn(n.runAnnouncer)
