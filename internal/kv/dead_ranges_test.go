@@ -46,6 +46,11 @@ func listDeadRowCauses() map[string]func(f *fixture) []*wire.Operation {
 			f.advanceTime(time.Second)
 			return nil
 		},
+		"large values": func(f *fixture) []*wire.Operation {
+			f.apply(newProgram(0, "hset k a "+strings.Repeat("v", 1<<20)), newProgram(0, "pexpire k 1"), newPut("k", "z", "v"))
+			f.advanceTime(time.Second)
+			return nil
+		},
 		"old versions": func(f *fixture) []*wire.Operation {
 			for range deadRowCount / 2 {
 				f.apply(newPut("k", "a", "v"), newPut("k", "z", "v"))

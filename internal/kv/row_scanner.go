@@ -2,8 +2,12 @@ package kv
 
 import "math"
 
-// unlimitedKeyCount is the key budget of a scan that must not pause.
-const unlimitedKeyCount = math.MaxInt - 1
+const (
+	// unlimitedKeyCount is the key budget of a scan that must not pause.
+	unlimitedKeyCount = math.MaxInt - 1
+	// valueBytesPerStep makes a few large dead values, whose blocks must be read, count as many keys.
+	valueBytesPerStep = 4 << 10
+)
 
 // A rowScanner iterates over the rows of a view within one partition, at a cost that does not grow with
 // the dead rows that earlier scans have passed. It may omit any row that is not live.
@@ -88,5 +92,6 @@ func (s *storedSegments) startSegment(lower, upper []byte, reverse bool) {
 }
 
 func (s *storedSegments) countSteps() uint64 {
-	return s.iterator.Stats().InternalStats.PointCount
+	stats := s.iterator.Stats().InternalStats
+	return stats.PointCount + stats.ValueBytes/valueBytesPerStep
 }

@@ -37,3 +37,21 @@ for (const enableAutoPipelining of [false, true]) {
     }
   });
 }
+
+test("a client of another database cannot write to database 0", async (context) => {
+  const [first, second] = [0, 1].map((db) => new Redis(process.env.REDIS_URL, { db }));
+  context.after(() => Promise.all([first.quit(), second.quit()]));
+  // ioredis only emits the error of SELECT, and continues.
+  second.on("error", () => {});
+  await first.set("ioredis:database", "0");
+  await assert.rejects(second.set("ioredis:database", "1"), /SELECT of this connection was refused/);
+  assert.equal(await first.get("ioredis:database"), "0");
+});
+
+test("a transaction after a refused WATCH aborts", async (context) => {
+  const redis = new Redis(process.env.REDIS_URL);
+  context.after(() => redis.quit());
+  await assert.rejects(redis.watch("ioredis:watched"), /unknown command/);
+  await assert.rejects(redis.multi().set("ioredis:watched", "lost update").exec(), /EXECABORT/);
+  assert.equal(await redis.get("ioredis:watched"), null);
+});
