@@ -17,7 +17,7 @@ import (
 	"github.com/kiwave/kvgate/internal/admin"
 	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/httpapi"
-	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/resp"
 	"github.com/kiwave/kvgate/internal/sidecar"
 	"github.com/kiwave/kvgate/internal/transport"
@@ -95,7 +95,7 @@ func (s *Sidecar) startRedis(config SidecarConfig) error {
 	}
 	options := config.Redis
 	options.Logger = s.logger
-	options.RequestBudget, options.ResponseBudget = membudget.New(redisRequestBudgetBytes), membudget.New(redisResponseBudgetBytes)
+	options.RequestPool, options.ResponsePool = ledger.NewPool(redisRequestBudgetBytes), ledger.NewPool(redisResponseBudgetBytes)
 	if config.Passwords != nil {
 		options.CheckPassword = func(password []byte) bool { return config.Passwords.Check(password, time.Now()) }
 	}

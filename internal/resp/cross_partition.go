@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -26,6 +27,8 @@ type splitCommand struct {
 	parts   []call
 	// partIndexes has the index in parts of each key.
 	partIndexes []int
+	// charge covers the replies of the parts.
+	charge ledger.Charge
 }
 
 // A partResult is the outcome of one part.
@@ -51,14 +54,19 @@ func (s *session) runAcrossPartitions(command *rediscmd.Command, arguments [][]b
 	case command.Name == "msetnx":
 		s.replyError(messageCrossPartition)
 	case isSplit:
-		s.flushPending()
-		s.reply(s.runParts(splitByPartition(command, arguments, 0)))
+		s.runSplit(splitByPartition(command, arguments, 0), s.runParts)
 	case command.IsWrite():
 		s.replyError("%s, or accept a non-atomic write with kvgate sidecar --cross-partition=split", messageCrossPartition)
 	default:
-		s.flushPending()
-		s.reply(s.readSnapshot(splitByPartition(command, arguments, wire.RedisFingerprint)))
+		s.runSplit(splitByPartition(command, arguments, wire.RedisFingerprint), s.readSnapshot)
 	}
+}
+
+func (s *session) runSplit(split *splitCommand, run func(*splitCommand) []byte) {
+	s.flushPending()
+	split.charge = s.newResponseCharge()
+	defer split.charge.Release()
+	s.reply(run(split))
 }
 
 func splitByPartition(command *rediscmd.Command, arguments [][]byte, flags wire.RedisFlags) *splitCommand {
@@ -91,7 +99,7 @@ func (s *session) collectParts(split *splitCommand) (results []partResult, failu
 	results = make([]partResult, 0, len(split.parts))
 	collectedBytes := 0
 	err := s.pipeline.execute(slices.Clone(split.parts), false, func(finished *call) error {
-		results = append(results, partResult{finished.reply, finished.fingerprint})
+		results = append(results, partResult{bytes.Clone(finished.reply), finished.fingerprint})
 		switch collectedBytes += len(finished.reply); {
 		case split.command.IsWrite():
 			return nil
@@ -99,6 +107,8 @@ func (s *session) collectParts(split *splitCommand) (results []partResult, failu
 			failure = finished.reply
 		case collectedBytes > maxCollectedBytes:
 			failure = encodeError("ERR the reply exceeds the limit of %d bytes; ask for fewer keys", maxCollectedBytes)
+		case collectedBytes > unchargedResultBytes && !split.charge.TryAdd(len(finished.reply)):
+			failure = encodeFailure(replyMemoryRefusal)
 		default:
 			return nil
 		}
@@ -144,6 +154,11 @@ func (s *session) readSnapshot(split *splitCommand) []byte {
 		case beforePrevious != nil && countChangedParts(beforePrevious, current) <= 1:
 			return split.mergeReplies(previous)
 		}
+		keptBytes := 0
+		for index := range current {
+			keptBytes += len(current[index].reply)
+		}
+		split.charge.Add(min(keptBytes-split.charge.Size(), 0))
 		for index := range previous {
 			previous[index].reply = nil
 		}

@@ -9,5 +9,5 @@
 //   - Unless the user has asked for ordering by partition, so do its commands on different partitions.
 //   - A command fails if it depends on connection state that the client has tried in vain to set.
 //   - A command is atomic or gets an error, unless the user has asked for splitting across partitions.
-//   - Memory is bounded: connections by their count, and buffers per connection and by shared budgets.
+//   - Memory is bounded: connections by their count, and buffers per connection and by shared pools.
 package resp

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"errors"
 
-	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -73,6 +73,7 @@ type group struct {
 // partition, whose program has that partition's next calls in order.
 type pipeline struct {
 	server *Server
+	writer *writer
 	// sendReplies sends the replies that have been emitted.
 	sendReplies func()
 	// ordersByPartition is set if commands on different partitions may take effect in any order.
@@ -81,7 +82,7 @@ type pipeline struct {
 	// apply after a later command, so it is resolved before any command that must follow it.
 	unresolved map[string][]byte
 	heldBytes  int
-	heldCharge membudget.Charge
+	heldCharge ledger.Charge
 
 	groups       []group
 	plannedReads []plannedRead
@@ -112,7 +113,9 @@ func (p *pipeline) execute(calls []call, isOrdered bool, emit func(*call) error)
 		if len(p.unresolved) > maxUnresolvedWrites {
 			return errTooManyUnresolved
 		}
-		p.heldCharge.Add(p.heldBytes - p.heldCharge.SizeBytes())
+		if err := p.waitForClient(calls); err != nil {
+			return err
+		}
 		if stepCount%stepsPerSend == 0 {
 			p.sendReplies()
 		}
@@ -126,6 +129,18 @@ func (p *pipeline) execute(calls []call, isOrdered bool, emit func(*call) error)
 	}
 }
 
+// waitForClient blocks while the client has too many unread replies.
+func (p *pipeline) waitForClient(calls []call) error {
+	if p.updateHeldCharge(); p.writer.hasCapacity() {
+		return nil
+	}
+	// A reply refers to its whole frame, which no charge covers.
+	for index := range calls {
+		calls[index].reply = bytes.Clone(calls[index].reply)
+	}
+	return p.writer.waitForCapacity()
+}
+
 // runRound runs calls[:callCount], concurrently across partitions.
 func (p *pipeline) runRound(calls []call, callCount int) {
 	p.planGroups(calls[:callCount])
@@ -137,9 +152,8 @@ func (p *pipeline) runRound(calls []call, callCount int) {
 // executeGroups sends p.groups and passes each result to apply, which returns what applyResult does.
 func (p *pipeline) executeGroups(calls []call, apply func(*group, *wire.Operation, *wire.Result) bool) {
 	operations := p.buildOperations(calls)
-	p.results = p.server.executor.ExecuteIndependent(operations, p.server.options.Timeout, p.results[:0])
 	var abandoned map[string]*wire.Result
-	for index, result := range p.results {
+	for index, result := range p.executeOperations(operations) {
 		if operation := operations[index]; !apply(&p.groups[index], operation, result) {
 			if abandoned == nil {
 				abandoned = map[string]*wire.Result{}
@@ -158,7 +172,7 @@ func (p *pipeline) executeGroups(calls []call, apply func(*group, *wire.Operatio
 }
 
 func (p *pipeline) isHoldingTooMuch() bool {
-	return p.heldBytes > maxHeldBytes || p.heldCharge.Budget.IsExceeded()
+	return p.heldBytes > maxHeldBytes || p.heldCharge.Pool.IsHeavy(nil, p.heldCharge.Peer)
 }
 
 func (p *pipeline) getMaxGroupCount() int {
@@ -298,16 +312,6 @@ func (p *pipeline) failCalls(calls []call, sent *group, operation *wire.Operatio
 		}
 		if failed.reply = reply; failure.Code == wire.CodeOutcomeUnknown && failed.isWrite() {
 			failed.reply = encodeUnknownOutcome(failure, operation.RequestId, position)
-		}
-	}
-}
-
-// executeOperation runs an operation that is not a Redis program.
-func (p *pipeline) executeOperation(operation *wire.Operation) *wire.Result {
-	for {
-		result := p.server.executor.ExecuteIndependent([]*wire.Operation{operation}, p.server.options.Timeout, nil)[0]
-		if result.Code != wire.CodeResponseFull {
-			return result
 		}
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -51,7 +51,7 @@ func newProtocolError(format string, arguments ...any) error {
 type reader struct {
 	source io.Reader
 	limits inputLimits
-	charge membudget.Charge
+	charge ledger.Charge
 
 	buffer []byte
 	// start is where the current command starts in buffer, and parsedBytes how much of it is parsed.

@@ -67,9 +67,6 @@ func cutReply(input []byte) (reply, rest []byte) {
 
 // appendAsRESP2 converts a well-formed RESP3 reply.
 func appendAsRESP2(output, reply []byte) []byte {
-	if reply[0] == rediscmd.TypeBulk {
-		return append(output, reply...)
-	}
 	for next := parseToken(reply); next.size > 0; next = parseToken(reply) {
 		switch next.replyType {
 		case rediscmd.TypeNull:

@@ -13,7 +13,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/connlimit"
 	"github.com/kiwave/kvgate/internal/fdlimit"
-	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -53,8 +53,8 @@ type Options struct {
 	// StallTimeout (default 30 s) closes a connection that does not authenticate, sends nothing more of
 	// an incomplete command, or takes none of its pending output.
 	StallTimeout time.Duration
-	// RequestBudget and ResponseBudget bound the input and the output of all connections. nil means no limit.
-	RequestBudget, ResponseBudget *membudget.Budget
+	// RequestPool and ResponsePool bound the input and the output of all connections. nil means no limit.
+	RequestPool, ResponsePool *ledger.Pool
 	// Version is kvgate's version, for INFO.
 	Version string
 	Logger  *slog.Logger
@@ -82,7 +82,9 @@ func NewServer(executor Executor, options Options) *Server {
 	options.MaxConnections = fdlimit.RedisPort.Limit(cmp.Or(options.MaxConnections, DefaultMaxConnections))
 	options.StallTimeout = cmp.Or(options.StallTimeout, 30*time.Second)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	return &Server{executor: executor, limiter: connlimit.New(options.MaxConnections), options: options, startedAt: time.Now(), sessions: map[*session]struct{}{}}
+	s := &Server{executor: executor, limiter: connlimit.New(options.MaxConnections), options: options, startedAt: time.Now(), sessions: map[*session]struct{}{}}
+	options.ResponsePool.AddEvictor(s.evictSlowReaders)
+	return s
 }
 
 // Serve accepts connections until Shutdown or Close, and then returns net.ErrClosed.

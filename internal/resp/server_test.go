@@ -11,7 +11,7 @@ import (
 	"testing/iotest"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -83,13 +83,13 @@ func TestConnectionLimit(t *testing.T) {
 }
 
 func TestStalledClientsAreClosedAndReleaseTheirMemory(t *testing.T) {
-	input, output := membudget.New(1<<20), membudget.New(1<<20)
-	f := newFixture(t, Options{StallTimeout: 300 * time.Millisecond, RequestBudget: input, ResponseBudget: output})
+	input, output := ledger.NewPool(1<<20), ledger.NewPool(1<<20)
+	f := newFixture(t, Options{StallTimeout: 300 * time.Millisecond, RequestPool: input, ResponsePool: output})
 	idle := f.dial()
 	idle.exchange("setrange a 1000000 x", ":1000001")
 	f.dial().exchange("multi;set b 1;*2;$3;get;$500000;"+strings.Repeat("x", 400_000), "+OK", "+QUEUED")
 	f.executor.setIntercept(func(*wire.Operation) *wire.Result {
-		if used := output.UsedBytes(); used > 16<<20 {
+		if used := output.Used(); used > 16<<20 {
 			t.Errorf("output_bytes=%d, expected at most 16 MiB", used)
 		}
 		return nil
@@ -98,8 +98,8 @@ func TestStalledClientsAreClosedAndReleaseTheirMemory(t *testing.T) {
 	waitUntil(t, "both stalled connections are closed", func() bool {
 		return f.server.stats.stalledConnectionCount.Load() == 2 && f.server.countConnections() == 1
 	})
-	if input.UsedBytes() != 0 || output.UsedBytes() != 0 {
-		t.Errorf("input_bytes=%d and output_bytes=%d, expected 0", input.UsedBytes(), output.UsedBytes())
+	if input.Used() != 0 || output.Used() != 0 {
+		t.Errorf("input_bytes=%d and output_bytes=%d, expected 0", input.Used(), output.Used())
 	}
 	idle.exchange("get b", "$-1")
 }

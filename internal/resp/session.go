@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -19,8 +20,6 @@ const (
 	maxOutputBytes = 64 << 10
 	// maxRetainedBytes bounds each buffer that a session keeps between commands.
 	maxRetainedBytes = 128 << 10
-	// memoryRetryAfter is the hint of a refusal for lack of memory.
-	memoryRetryAfter = 100 * time.Millisecond
 	// lingerTimeout bounds the wait for a client to close after its last reply.
 	lingerTimeout = time.Second
 )
@@ -39,6 +38,8 @@ type session struct {
 	reader     reader
 	writer     writer
 	pipeline   pipeline
+	// requestAccount and responseAccount are the connection's shares of the server's pools.
+	requestAccount, responseAccount ledger.Account
 	// machine runs the commands that have no key.
 	machine rediscmd.Machine
 
@@ -76,15 +77,22 @@ type settings struct {
 func newSession(server *Server, connection net.Conn) *session {
 	options := &server.options
 	s := &session{server: server, connection: connection, id: server.stats.connectionCount.Add(1), connectedAt: time.Now()}
-	s.reader.source, s.reader.charge.Budget = connection, options.RequestBudget
-	s.writer.connection, s.writer.stallTimeout, s.writer.charge.Budget = connection, options.StallTimeout, options.ResponseBudget
-	s.writer.progressed.L = &s.writer.mutex
+	s.reader.source, s.reader.charge = connection, s.newRequestCharge()
+	s.writer.connection, s.writer.stallTimeout, s.writer.charge = connection, options.StallTimeout, s.newResponseCharge()
+	s.writer.drained.L = &s.writer.mutex
 	s.writer.immediate.attach(connection)
-	s.pipeline = pipeline{server: server, groupIndexes: map[uint64]int{}, sendReplies: s.sendOutput}
-	s.pipeline.heldCharge.Budget = options.ResponseBudget
+	s.pipeline = pipeline{server: server, groupIndexes: map[uint64]int{}, sendReplies: s.sendOutput, writer: &s.writer, heldCharge: s.newResponseCharge()}
 	s.emitReply = func(finished *call) error { return s.appendOutput(finished.reply) }
 	s.resetSettings()
 	return s
+}
+
+func (s *session) newRequestCharge() ledger.Charge {
+	return ledger.Charge{Pool: s.server.options.RequestPool, Peer: &s.requestAccount}
+}
+
+func (s *session) newResponseCharge() ledger.Charge {
+	return ledger.Charge{Pool: s.server.options.ResponsePool, Peer: &s.responseAccount}
 }
 
 func (s *session) resetSettings() {
@@ -156,6 +164,8 @@ func (s *session) handleInput() error {
 		if s.dispatch(arguments); len(s.pending) >= maxPendingCalls {
 			s.flushPending()
 		}
+		s.pipeline.heldCharge.Release()
+		s.fail(s.writer.waitForCapacity())
 	}
 	return nil
 }
@@ -194,7 +204,11 @@ func (s *session) flushPending() {
 }
 
 func (s *session) appendOutput(reply []byte) error {
-	if s.settings.protocolVersion == 2 {
+	isUnchanged := s.settings.protocolVersion == 3 || reply[0] == rediscmd.TypeBulk
+	if isUnchanged && len(reply) >= maxOutputBytes {
+		return errors.Join(s.writeOutput(), s.writer.write(reply))
+	}
+	if !isUnchanged {
 		s.output = appendAsRESP2(s.output, reply)
 	} else {
 		s.output = append(s.output, reply...)
@@ -226,7 +240,7 @@ func (s *session) finish(cause error) {
 	case errors.As(cause, &violation):
 		s.output = rediscmd.AppendError(s.output, string(violation))
 	case errors.Is(cause, errInputBudget):
-		s.output = append(s.output, encodeFailure(wire.NewRefusal(wire.CodeOverloaded, memoryRetryAfter, cause.Error()))...)
+		s.output = append(s.output, encodeFailure(wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, cause.Error()))...)
 	}
 	s.endTransaction()
 	s.reader.charge.Release()

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -17,7 +17,7 @@ type transaction struct {
 	commands      []byte
 	flags         wire.RedisFlags
 	argumentCount int
-	charge        membudget.Charge
+	charge        ledger.Charge
 	// isDoomed is set once a command has been rejected. EXEC then runs nothing.
 	isDoomed bool
 }
@@ -27,7 +27,7 @@ func (s *session) runMulti([][]byte) {
 		s.reject("ERR Command 'multi' not allowed inside a transaction")
 		return
 	}
-	s.transaction = &transaction{flags: wire.RedisTransaction, charge: membudget.Charge{Budget: s.server.options.RequestBudget}}
+	s.transaction = &transaction{flags: wire.RedisTransaction, charge: s.newRequestCharge()}
 	s.confirmState(stateMulti)
 }
 
@@ -61,7 +61,7 @@ func (t *transaction) add(command *rediscmd.Command, arguments [][]byte) string 
 		return fmt.Sprintf("ERR the transaction exceeds the limit of %d bytes or %d arguments", wire.MaxRedisProgramBytes, wire.MaxRedisArguments)
 	}
 	if !t.charge.TryAdd(len(t.commands) - previousBytes) {
-		return describeRefusal(wire.NewRefusal(wire.CodeOverloaded, memoryRetryAfter, errInputBudget.Error()))
+		return describeRefusal(wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, errInputBudget.Error()))
 	}
 	return ""
 }

@@ -3,17 +3,16 @@ package resp
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/membudget"
+	"github.com/kiwave/kvgate/internal/ledger"
 )
 
 const (
 	// maxBacklogBytes is the unsent output at which a connection executes no further command. It is
 	// large because many clients read nothing until they have sent a whole pipeline.
 	maxBacklogBytes = 64 << 20
-	// minBacklogBytes is that limit while the budget of all connections is exceeded.
-	minBacklogBytes = 64 << 10
 	// writeChunkBytes is the progress that a client must allow within each stall timeout.
 	writeChunkBytes = 64 << 10
 )
@@ -26,16 +25,18 @@ type writer struct {
 	stallTimeout time.Duration
 
 	mutex sync.Mutex
-	// progressed is signalled when backlogBytes falls or isDraining ends.
-	progressed   sync.Cond
+	// drained is signalled when isDraining ends.
+	drained sync.Cond
+	// progressedAt is when the backlog started or last fell.
+	progressedAt time.Time
 	backlog      [][]byte
-	backlogBytes int
-	charge       membudget.Charge
+	backlogBytes atomic.Int64
+	charge       ledger.Charge
 	isDraining   bool
 	err          error
 }
 
-// write does not retain data. It blocks while the backlog is past its limit.
+// write does not retain data. It never blocks; see waitForCapacity.
 func (w *writer) write(data []byte) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -47,18 +48,44 @@ func (w *writer) write(data []byte) error {
 	}
 	w.appendBacklogLocked(data)
 	if !w.isDraining {
-		w.isDraining = true
+		w.isDraining, w.progressedAt = true, time.Now()
 		go w.drain()
 	}
-	for w.err == nil && (w.backlogBytes > maxBacklogBytes || w.backlogBytes > minBacklogBytes && w.charge.Budget.IsExceeded()) {
-		w.progressed.Wait()
+	return nil
+}
+
+// hasCapacity reports whether the connection may execute further commands. It may not while it has unread
+// replies and holds more of the pool than is free.
+func (w *writer) hasCapacity() bool {
+	backlogBytes := w.backlogBytes.Load()
+	return backlogBytes == 0 || backlogBytes <= maxBacklogBytes && !w.charge.Pool.IsHeavy(nil, w.charge.Peer)
+}
+
+// waitForCapacity blocks until hasCapacity is true, which a failed connection also makes it.
+func (w *writer) waitForCapacity() error {
+	if w.hasCapacity() {
+		return nil
 	}
+	for !w.hasCapacity() {
+		time.Sleep(memoryPollInterval)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	return w.err
+}
+
+// evictIfSlow makes the pending write time out if the client holds much of the pool and is not reading.
+func (w *writer) evictIfSlow(now time.Time) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isDraining && now.Sub(w.progressedAt) >= ledger.EvictionInterval && w.charge.Pool.IsHeavy(nil, w.charge.Peer) {
+		_ = w.connection.SetWriteDeadline(now) // An error means that the connection is already closed.
+	}
 }
 
 // appendBacklogLocked joins small writes, so that they cost neither a chunk nor a system call each.
 func (w *writer) appendBacklogLocked(data []byte) {
-	w.backlogBytes += len(data)
+	w.backlogBytes.Add(int64(len(data)))
 	w.charge.Add(len(data))
 	for len(data) > 0 {
 		if len(w.backlog) == 0 || len(w.backlog[len(w.backlog)-1]) == writeChunkBytes {
@@ -79,13 +106,14 @@ func (w *writer) drain() {
 		w.mutex.Unlock()
 		err := w.writeChunk(chunk)
 		w.mutex.Lock()
-		w.backlogBytes, w.err = w.backlogBytes-len(chunk), err
+		w.progressedAt, w.err = time.Now(), err
+		w.backlogBytes.Add(-int64(len(chunk)))
 		w.charge.Add(-len(chunk))
-		w.progressed.Broadcast()
 	}
-	w.backlog, w.backlogBytes, w.isDraining = nil, 0, false
+	w.backlog, w.isDraining = nil, false
+	w.backlogBytes.Store(0)
 	w.charge.Release()
-	w.progressed.Broadcast()
+	w.drained.Broadcast()
 }
 
 // writeChunk closes the connection after an error, which ends a read in progress.
@@ -106,7 +134,7 @@ func (w *writer) waitUntilDrained() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for w.isDraining {
-		w.progressed.Wait()
+		w.drained.Wait()
 	}
 	return w.err
 }
