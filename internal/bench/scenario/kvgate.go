@@ -99,7 +99,7 @@ func (c *kvgateCluster) startCluster(ctx context.Context, env *environment) (err
 	options := localcluster.Options{
 		Binary: binary, DataDir: filepath.Join(c.directory, "cluster"),
 		StorageCount: spec.Storage, GatewayCount: spec.Gateways, SidecarCount: spec.Sidecars, ShardCount: spec.Shards, Secure: spec.Secure,
-		StorageArgs: spec.StorageArgs, GatewayArgs: spec.GatewayArgs,
+		StorageArgs: spec.StorageArgs, GatewayArgs: spec.GatewayArgs, SidecarArgs: spec.SidecarArgs,
 		StorageEnv: slices.Concat(c.cpus.buildAffinityEnvironment(), spec.StorageEnv), GatewayEnv: spec.GatewayEnv, CPUsByNode: c.cpus.byNode,
 	}
 	if spec.CPUs.SidecarCount > 0 {

@@ -87,6 +87,7 @@ type ClusterSpec struct {
 	Secure           bool     `yaml:"secure"`
 	StorageArgs      []string `yaml:"storage_args"`
 	GatewayArgs      []string `yaml:"gateway_args"`
+	SidecarArgs      []string `yaml:"sidecar_args,omitempty"`
 	StorageEnv       []string `yaml:"storage_env"`
 	GatewayEnv       []string `yaml:"gateway_env"`
 	CPUs             CPUSpec  `yaml:"cpus"`

@@ -2,7 +2,8 @@
 extends: capacity
 kind: redis
 workload: flat
-cluster: {sidecars: 1}
+# twemproxy orders a pipeline only within a server, so the sidecar gets the same meaning.
+cluster: {sidecars: 1, sidecar_args: [--ordering=partition]}
 
 redis:
   # Each stage of 100 calls is one pipeline. The search starts at `rate`.
