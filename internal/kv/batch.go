@@ -50,6 +50,7 @@ func (sh *Shard) NewBatch() *Batch {
 		Restore:               current.Restore,
 		EntryVersion:          current.EntryVersion,
 		RecordMigrationCursor: current.RecordMigrationCursor,
+		CanonicalIdStartMs:    current.CanonicalIdStartMs,
 	}}
 }
 

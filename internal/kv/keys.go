@@ -5,7 +5,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"time"
+
+	"github.com/oklog/ulid/v2"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -122,17 +125,36 @@ func (p partition) encodeRowKey(sortKey []byte) []byte {
 // A requestID is a request ID with its parsed content.
 type requestID struct {
 	wire.RequestIDInfo
+	// raw is the spelling under which a record is added.
 	raw []byte
-	// ignoresCase is set if the ID also names the records of its other spellings.
+	// ignoresCase is set if the ID may also have records under other spellings.
 	ignoresCase bool
 }
 
-func parseRequestID(raw []byte, entryVersion uint32) requestID {
-	if entryVersion < wire.EntryVersion2 {
+func parseRequestID(raw []byte, state *wire.ShardState) requestID {
+	if state.EntryVersion < wire.EntryVersion2 {
 		return requestID{RequestIDInfo: wire.ParseVersion1RequestID(raw), raw: raw}
 	}
-	info := wire.ParseRequestID(raw)
-	return requestID{RequestIDInfo: info, raw: raw, ignoresCase: info.Kind == wire.RequestIDTimed}
+	id := requestID{RequestIDInfo: wire.ParseRequestID(raw), raw: raw}
+	if id.Kind == wire.RequestIDTimed {
+		if id.ignoresCase = id.TimeMs < state.CanonicalIdStartMs; !id.ignoresCase {
+			id.raw = canonicalizeTimedID(raw)
+		}
+	}
+	return id
+}
+
+// canonicalizeTimedID returns a UUID in lower case and a ULID in upper case. Libraries write them so, and
+// then it does not allocate.
+func canonicalizeTimedID(raw []byte) []byte {
+	isULID := len(raw) == ulid.EncodedSize
+	switch {
+	case isULID && slices.ContainsFunc(raw, func(character byte) bool { return character >= 'a' }):
+		return bytes.ToUpper(raw)
+	case !isULID && slices.ContainsFunc(raw, func(character byte) bool { return 'A' <= character && character <= 'F' }):
+		return bytes.ToLower(raw)
+	}
+	return raw
 }
 
 func (id requestID) getSegment() segment {

@@ -17,7 +17,7 @@ func (v *view) executeLookup(target partition, step readStep) error {
 
 func (v *view) lookUpOutcome(target partition, step readStep) (*wire.Result, error) {
 	operation, shardRange := step.call.Operation, step.state.Shard.HashRange
-	id := parseRequestID(operation.RequestId, step.state.EntryVersion)
+	id := parseRequestID(operation.RequestId, step.state)
 	searchRange := operation.GetOptions().GetHashRange()
 	isSearch := searchRange != nil && len(target.key) == 0
 	if isSearch {

@@ -16,6 +16,7 @@ const (
 // startRecordMigration runs when the shard reaches wire.EntryVersion2.
 func (b *Batch) startRecordMigration() error {
 	b.state.RecordMigrationCursor = opaqueRecordSegment.appendPrefix(nil)
+	b.state.CanonicalIdStartMs = b.state.TimeMs + uint64(wire.MaxRequestIDClockSkew.Milliseconds()) + 1
 	for next := []byte{tableTimedRecords}; ; {
 		key, err := b.view.seekRecordKey(next)
 		if err != nil || len(key) == 0 || key[0] != tableTimedRecords {

@@ -68,9 +68,14 @@ func TestEverySpellingOfTimedIDNamesOneRecord(t *testing.T) {
 		if index == 60 {
 			f.upgradeRecords()
 		}
-		id := newTimedID(startTimeMs, 0xabcd00+index)
+		if index == 90 {
+			f.advanceTime(3 * time.Hour)
+		}
+		// The time is the latest that the shard accepts.
+		timeMs := f.timeMs + 2*hourMs
+		id := newTimedID(timeMs, 0xabcd00+index)
 		if index%2 == 0 {
-			id = ulid.MustNew(startTimeMs, strings.NewReader(fmt.Sprintf("abcdefg%03d", index))).String()
+			id = ulid.MustNew(timeMs, strings.NewReader(fmt.Sprintf("abcdefg%03d", index))).String()
 		}
 		ids = append(ids, id)
 		requireCode(t, f.apply(newIdentifiedIncrement([]func(string) string{strings.ToLower, strings.ToUpper, mixCase}[index%3](id)))[0], wire.CodeOK)
@@ -80,7 +85,7 @@ func TestEverySpellingOfTimedIDNamesOneRecord(t *testing.T) {
 			f.requireApplied(newIdentifiedIncrement(spelling), wire.CodeOK, fmt.Sprint(index+1))
 		}
 	}
-	id := newTimedID(startTimeMs+1, 0xfff)
+	id := newTimedID(f.timeMs, 0xfff)
 	results := f.apply(newIdentifiedIncrement(id), newIdentifiedIncrement(strings.ToUpper(id)), newIdentifiedIncrement("opaque"), newIdentifiedIncrement("OPAQUE"))
 	if actual := fmt.Sprintf("%s %s %s %s", results[0].Value, results[1].Value, results[2].Value, results[3].Value); actual != "121 121 122 123" {
 		t.Fatalf("values=%q, expected one increment for the UUID and two for the opaque IDs", actual)

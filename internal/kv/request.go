@@ -18,7 +18,7 @@ func (b *Batch) applyWrite(namespaceID uint32, operation *wire.Operation) (*wire
 	if len(operation.RequestId) == 0 {
 		return b.applyMutation(target, operation)
 	}
-	id := parseRequestID(operation.RequestId, b.state.EntryVersion)
+	id := parseRequestID(operation.RequestId, b.state)
 	if failure := b.checkRequestTime(id); failure != nil {
 		failure.Detail.ShardTimeMs = b.state.TimeMs
 		return failure, nil

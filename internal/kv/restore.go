@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -112,7 +113,12 @@ func (b *Batch) loadEntries(entries *wire.BackupEntries, hashRange *wire.HashRan
 		}
 	}
 	for _, entry := range entries.GetRecords() {
-		id := parseRequestID(entry.RequestId, b.state.EntryVersion)
+		id := parseRequestID(entry.RequestId, b.state)
+		if !bytes.Equal(id.raw, entry.RequestId) {
+			// The backup may have a record for each of several spellings, so this one keeps its own.
+			b.state.CanonicalIdStartMs = id.TimeMs + 1
+			id = parseRequestID(entry.RequestId, b.state)
+		}
 		if id.getSegment().isExpired(b.state.RequestWatermarkMs) {
 			continue
 		}

@@ -73,7 +73,7 @@ func (s *Snapshot) Checksum(ctx context.Context) (uint64, error) {
 	addIntegers(digest, state.Shard.ShardId, state.Shard.ConfigIndex, state.AppliedIndex, state.AppliedTerm,
 		state.LastVersion, state.TimeMs, state.RequestWatermarkMs)
 	if state.EntryVersion >= wire.EntryVersion2 {
-		addIntegers(digest, uint64(state.EntryVersion))
+		addIntegers(digest, uint64(state.EntryVersion), state.CanonicalIdStartMs)
 		addBytes(digest, state.RecordMigrationCursor)
 	}
 	for position := (snapshotPosition{}); !position.isStarted || len(position.segments) > 0; {

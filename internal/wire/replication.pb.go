@@ -105,6 +105,9 @@ type ShardState struct {
 	EntryVersion uint32 `protobuf:"varint,8,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
 	// The least key of an opaque ID's record that may still have the format of entry version 1. Empty if none has.
 	RecordMigrationCursor []byte `protobuf:"bytes,9,opt,name=record_migration_cursor,json=recordMigrationCursor,proto3" json:"record_migration_cursor,omitempty"`
+	// From entry version 2 on: the record of a UUIDv7 or ULID from this Unix millisecond or later has the ID's
+	// canonical spelling. That of an earlier ID may have any.
+	CanonicalIdStartMs uint64 `protobuf:"varint,40,opt,name=canonical_id_start_ms,json=canonicalIdStartMs,proto3" json:"canonical_id_start_ms,omitempty"`
 	// Absent unless a backup has been or is being restored. Both halves of a split inherit it.
 	Restore       *RestoreState `protobuf:"bytes,15,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -202,6 +205,13 @@ func (x *ShardState) GetRecordMigrationCursor() []byte {
 		return x.RecordMigrationCursor
 	}
 	return nil
+}
+
+func (x *ShardState) GetCanonicalIdStartMs() uint64 {
+	if x != nil {
+		return x.CanonicalIdStartMs
+	}
+	return 0
 }
 
 func (x *ShardState) GetRestore() *RestoreState {
@@ -1623,7 +1633,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12<\n" +
-	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\xaf\x03\n" +
+	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\xe2\x03\n" +
 	"\n" +
 	"ShardState\x120\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -1635,6 +1645,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x11request_id_end_ms\x18\a \x01(\x04R\x0erequestIdEndMs\x12#\n" +
 	"\rentry_version\x18\b \x01(\rR\fentryVersion\x126\n" +
 	"\x17record_migration_cursor\x18\t \x01(\fR\x15recordMigrationCursor\x121\n" +
+	"\x15canonical_id_start_ms\x18( \x01(\x04R\x12canonicalIdStartMs\x121\n" +
 	"\arestore\x18\x0f \x01(\v2\x17.kvgate.v1.RestoreStateR\arestore\"\xd0\x01\n" +
 	"\fRestoreState\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x06R\bbackupId\x12\x16\n" +

@@ -53,6 +53,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.RequestWatermarkMs = m.RequestWatermarkMs
 	r.RequestIdEndMs = m.RequestIdEndMs
 	r.EntryVersion = m.EntryVersion
+	r.CanonicalIdStartMs = m.CanonicalIdStartMs
 	r.Restore = m.Restore.CloneVT()
 	if rhs := m.RecordMigrationCursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -563,6 +564,9 @@ func (this *ShardState) EqualVT(that *ShardState) bool {
 		return false
 	}
 	if !this.Restore.EqualVT(that.Restore) {
+		return false
+	}
+	if this.CanonicalIdStartMs != that.CanonicalIdStartMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1328,6 +1332,13 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CanonicalIdStartMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CanonicalIdStartMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Restore != nil {
 		size, err := m.Restore.MarshalToSizedBufferVT(dAtA[:i])
@@ -2779,6 +2790,9 @@ func (m *ShardState) SizeVT() (n int) {
 		l = m.Restore.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CanonicalIdStartMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CanonicalIdStartMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3669,6 +3683,25 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CanonicalIdStartMs", wireType)
+			}
+			m.CanonicalIdStartMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CanonicalIdStartMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7324,6 +7357,25 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CanonicalIdStartMs", wireType)
+			}
+			m.CanonicalIdStartMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CanonicalIdStartMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
