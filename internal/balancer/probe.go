@@ -54,8 +54,12 @@ func (b *Backend) recordProbe(now time.Time) {
 }
 
 // IsStalled reports whether backend has answered nothing since a probe that is now overdue. A probe
-// does not wait for storage, so the gateway itself is paused, saturated or unreachable.
+// does not wait for storage, so the gateway itself is paused, saturated or unreachable. One that has just
+// reported that it can serve nothing counts as stalled too.
 func (b *Balancer) IsStalled(now time.Time, backend *Backend) bool {
+	if backend.report.UnavailableRatio >= 1 && isWithin(now, backend.reportedAt, reportLifetime) && !b.ignores(SignalUnavailability) {
+		return true
+	}
 	return !backend.unansweredProbeAt.IsZero() && now.Sub(backend.unansweredProbeAt) >= b.HedgeDelay(now) &&
 		isWithin(now, backend.probedAt, stallLifetime)
 }

@@ -183,7 +183,7 @@ func (g *Gateway) StorageAddresses() []string {
 // Ready reports whether the gateway knows a leader for every data shard, and reaches most of them.
 func (g *Gateway) Ready() bool {
 	current := g.view.Load()
-	return g.ctx.Err() == nil && current.knowsAllLeaders() && current.reachesMostLeaders()
+	return g.ctx.Err() == nil && current.knowsAllLeaders() && current.reachesCluster()
 }
 
 // ClusterID returns the ID of the first cluster that the gateway has reached, or 0.

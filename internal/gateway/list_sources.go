@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
@@ -25,6 +26,8 @@ type listSources struct {
 	mutex   sync.Mutex
 	sources [2]listSource
 	merged  []string
+	// isUnavailable is that of the published list.
+	isUnavailable atomic.Bool
 }
 
 type listSource struct {
@@ -120,7 +123,8 @@ func (g *Gateway) refreshDirectory() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	current := g.view.Load()
-	state := listState{clusterID: current.clusterID, isUnavailable: !current.reachesMostLeaders()}
+	state := listState{clusterID: current.clusterID, isUnavailable: !current.reachesCluster()}
+	l.isUnavailable.Store(state.isUnavailable)
 	state.isPartial = state.isUnavailable || !l.sources[0].isCurrent || !l.sources[1].isCurrent
 	if !state.isPartial {
 		l.merged = nil
@@ -129,28 +133,4 @@ func (g *Gateway) refreshDirectory() {
 	slices.Sort(l.merged)
 	l.merged = slices.Compact(l.merged)
 	g.directory.setAnnounced(l.merged, state)
-}
-
-// isFailing reports whether the node's leadership poll fails, or its connection has gone silent.
-func (n *storageNode) isFailing() bool {
-	return n.failingSince.Load() != 0 || n.channel.IsSilent()
-}
-
-// reachesMostLeaders reports whether over half of the data shards have a leader that answers this gateway.
-func (v *view) reachesMostLeaders() bool {
-	isFailing := make([]bool, len(v.nodes))
-	for index, node := range v.nodes {
-		isFailing[index] = node.isFailing()
-	}
-	surplus := 0
-	for route := range v.table.Routes() {
-		switch index := v.findNode(route.LeaderNodeID); {
-		case route.Last == wire.MetadataHash:
-		case index != noNode && !isFailing[index]:
-			surplus++
-		default:
-			surplus--
-		}
-	}
-	return surplus > 0
 }

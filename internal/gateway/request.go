@@ -160,7 +160,7 @@ func (g *Gateway) newFailureResponse(now time.Time, failure *wire.Result) *wire.
 
 func (g *Gateway) getLoad(now time.Time) *wire.Load {
 	return &wire.Load{
-		UnavailableRatio:  float32(g.unavailable.GetRatio(now)),
+		UnavailableRatio:  float32(g.getUnavailableRatio(now)),
 		ConcurrencyExcess: float32(g.concurrency.GetComparison(now).Excess),
 		OutstandingCalls:  uint32(g.ledger.OutstandingCalls()),
 		QueueDelayUs:      uint32(min(g.admission.QueueDelay(now), wire.MaxTimeout).Microseconds()),

@@ -158,7 +158,7 @@ func (g *Gateway) reuseOrOpenNode(described *wire.Node, previous *membership, cl
 	ctx, cancel := context.WithCancel(g.ctx)
 	node := &storageNode{id: described.Id, address: described.Address, zone: described.Zone, stopWatch: cancel}
 	node.channel = transport.NewChannel(described.Address, transport.ChannelOptions{
-		OnSilence: g.checkNodeConnections,
+		OnSilence: g.handleSilence,
 		Network:   g.config.Network, LendsPayloads: true, Cork: g.config.Cork,
 		RequestPool: g.ledger.Requests, RequestPeer: &node.waiting.Requests, ResponsePool: g.ledger.Responses,
 	})

@@ -125,9 +125,11 @@ func (c *clientConnection) handleSilenceLocked() {
 	case writtenBytes < l.pingOffset && writtenBytes > previousBytes:
 		// The peer is taking the backlog that precedes the ping.
 	case current == c:
-		if l.silentCheckCount++; l.silentCheckCount == 2 && c.channel.options.OnSilence != nil {
-			go c.channel.options.OnSilence()
-		} else if l.silentCheckCount >= checksUntilDial {
+		l.silentCheckCount++
+		if onSilence := c.channel.options.OnSilence; onSilence != nil && l.silentCheckCount <= checksUntilDial {
+			go onSilence()
+		}
+		if l.silentCheckCount >= checksUntilDial {
 			_ = c.channel.startDialLocked() // During a backoff, the next check tries again.
 		}
 	case l.silentCheckCount < checksUntilDial:
