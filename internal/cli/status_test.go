@@ -25,3 +25,18 @@ func TestStatusListsShardsWithTwoVotersInOneZone(t *testing.T) {
 		t.Errorf("got\n%s\nexpected the suffix\n%s", text, expected)
 	}
 }
+
+func TestCheckServiceFailsOnlyWhileCallsAreRefused(t *testing.T) {
+	nodes := startTestCluster(t)
+	requireResult(t, "status --check-service --wait 30s", exitOK, "Shards:")
+	if err := nodes[2].Close(); err != nil {
+		t.Fatal(err)
+	}
+	requireResult(t, "status --check-service --wait 30s", exitOK, "under-replicated")
+	if err := nodes[1].Close(); err != nil {
+		t.Fatal(err)
+	}
+	address := " --address " + nodes[0].Address()
+	requireResult(t, "status --check-service"+address, exitRefusing, "kvgate node trust-survivors storage-1 storage-2 --accept-data-loss")
+	requireResult(t, "status --output json"+address, exitOK, `"no_quorum"`)
+}

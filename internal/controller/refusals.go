@@ -36,7 +36,7 @@ var refusalTexts = map[wire.RefusalReason]struct{ description, advice string }{
 	},
 	wire.RefusalReason_REFUSAL_REASON_DISK_EXHAUSTED: {
 		"All writes are refused, deletes included, because the disks' reserve is used up. Reads continue.",
-		"Remove other programs' files from the disks of these nodes, or enlarge the disks: NODES.",
+		"Enlarge the disks of these nodes, or remove other programs' files from them: NODES. Rows and request records still expire.",
 	},
 	wire.RefusalReason_REFUSAL_REASON_RESTORE_UNFINISHED: {
 		"All calls are refused, because a restore has not finished.",

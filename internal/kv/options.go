@@ -19,6 +19,8 @@ const (
 	defaultCacheBytes = 256 << 20
 	minMemTableBytes  = 64 << 10
 	maxMemTableBytes  = 128 << 20
+	// maxManifestBytes is Pebble's default, which could exceed a small disk's reserve.
+	maxManifestBytes = 128 << 20
 	// compactionSublevelCount is the depth of level 0 at which its compaction starts.
 	compactionSublevelCount = 3
 	// unreachableThreshold disables Pebble's own write stalls; see pressureMonitor.
@@ -109,6 +111,7 @@ func newPebbleOptions(options Options, health *health, pacer *pacer, scheduler *
 		LBaseMaxBytes:              4 * memTableBytes,
 		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactions },
 		MaxOpenFiles:               fdlimit.StoreFiles.GetCount(),
+		MaxManifestFileSize:        min(options.DiskReserveBytes/64, maxManifestBytes),
 		// Reads step over every memtable key under a range tombstone until it is flushed.
 		FlushDelayDeleteRange: time.Second,
 		EventListener: &pebble.EventListener{

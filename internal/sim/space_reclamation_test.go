@@ -109,7 +109,7 @@ func (s *scenario) waitForSpace(slackBytes int64) {
 }
 
 func TestSpaceReturnsAfterDisksWereFull(t *testing.T) {
-	const ttl = 90 * time.Second
+	const ttl = 40 * time.Second
 	for name, test := range map[string]struct {
 		partitionCount int
 		options        []client.WriteOption
@@ -127,6 +127,14 @@ func TestSpaceReturnsAfterDisksWereFull(t *testing.T) {
 			clear(s.acknowledged)
 		}},
 		"expiry": {partitionCount: 1000, options: []client.WriteOption{client.WithTTL(ttl)}, removeRows: func(s *scenario, _ []client.Key) {
+			time.Sleep(ttl)
+			clear(s.acknowledged)
+		}},
+		"expiry after the reserve is used up": {partitionCount: 1000, options: []client.WriteOption{client.WithTTL(ttl)}, removeRows: func(s *scenario, _ []client.Key) {
+			for _, name := range s.StorageNames() {
+				s.DiskFaults(name).SetFreeBytes(smallReserveBytes / 5)
+			}
+			s.waitForRefusals(time.Second, wire.RefusalReason_REFUSAL_REASON_DISK_EXHAUSTED)
 			time.Sleep(ttl)
 			clear(s.acknowledged)
 		}},

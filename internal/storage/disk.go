@@ -32,11 +32,15 @@ func (b diskBudget) getLogShrinkBytes() int64 { return 2 * b.reserveBytes }
 // getLowBytes is the free space below which the node reclaims the space of dead rows at once.
 func (b diskBudget) getLowBytes() int64 { return b.reserveBytes * 3 / 2 }
 
-// getExhaustedBytes is the free space below which the node accepts no entry.
+// getCriticalBytes is the free space below which leaders send the node only the entries that need its vote.
+func (b diskBudget) getCriticalBytes() int64 { return b.reserveBytes / 2 }
+
+// getExhaustedBytes is the free space below which the node takes no write of a client.
 func (b diskBudget) getExhaustedBytes() int64 { return b.reserveBytes / 4 }
 
-// getSnapshotFloorBytes is the free space below which the node accepts no snapshot of a replica that it has.
-func (b diskBudget) getSnapshotFloorBytes() int64 { return b.reserveBytes / 8 }
+// getReplicationFloorBytes is the free space below which the node accepts no entry and no snapshot. Above
+// it, a shard can still elect a leader and advance its time, which expires rows and request records.
+func (b diskBudget) getReplicationFloorBytes() int64 { return b.reserveBytes / 8 }
 
 // getCompactionFloorBytes is the free space below which compactions fail, so that the log and the flushes do not.
 func (b diskBudget) getCompactionFloorBytes() int64 { return b.reserveBytes / 16 }
@@ -55,7 +59,7 @@ type diskHealth struct {
 	reclaimUntil atomic.Int64
 	// full means that the reserve is in use. It is kept for deletes, flushes and compactions.
 	full atomic.Bool
-	// exhausted means that three quarters of the reserve are used, and no entry is accepted.
+	// exhausted means that three quarters of the reserve are used, and deletes are refused too.
 	exhausted atomic.Bool
 	// snapshotsRefusedUntil is the uptime until which a full disk accepts no snapshot.
 	snapshotsRefusedUntil atomic.Int64
@@ -130,7 +134,7 @@ func (n *Node) getWritePressure() string {
 	return n.store.WritePressure()
 }
 
-// canAppend reports whether a follower may accept entries.
+// canAppend reports whether the node may add entries to its log.
 func (n *Node) canAppend() bool {
-	return n.estimateFreeBytes() >= n.disk.getBudget().getExhaustedBytes() && n.log.PendingBytes() < maxPendingLogBytes
+	return n.estimateFreeBytes() >= n.disk.getBudget().getReplicationFloorBytes() && n.log.PendingBytes() < maxPendingLogBytes
 }

@@ -225,7 +225,7 @@ func (r *replica) tickLeader() {
 			return !state.diskFull || r.node.disk.exhausted.Load() && !state.diskExhausted
 		})
 	}
-	if r.canPropose() && !r.node.disk.exhausted.Load() {
+	if r.canPropose() && r.node.canAppend() {
 		r.proposeMaintenance(current)
 	}
 }

@@ -38,6 +38,7 @@ type peerState struct {
 	// epoch counts the transitions to live. Messages may have been lost between two epochs.
 	epoch         uint64
 	diskFull      bool
+	diskCritical  bool
 	diskExhausted bool
 	writePressure string
 	// These fields are those of the peer's pressureHistory.
@@ -251,7 +252,8 @@ func (p *peer) recordHeartbeat(heartbeat *wire.Heartbeat, sentAt time.Duration) 
 			state.incarnation, state.witness = heartbeat.Envelope.FromIncarnation, state.witness.addProcess(heartbeat)
 		}
 		state.live, state.refused = !heartbeat.DiskStalled, false
-		state.diskFull, state.diskExhausted, state.writePressure = heartbeat.DiskFull, heartbeat.DiskExhausted, heartbeat.WritePressure
+		state.diskFull, state.diskCritical, state.diskExhausted = heartbeat.DiskFull, heartbeat.DiskCritical, heartbeat.DiskExhausted
+		state.writePressure = heartbeat.WritePressure
 		state.diskSlow, state.congested, state.overloaded = heartbeat.DiskSlow, heartbeat.Congested, heartbeat.Overloaded
 		state.slowSyncPercent, state.compactionBacklog = heartbeat.SlowSyncPercent, heartbeat.CompactionBacklog
 		state.peakBlockedTime = time.Duration(heartbeat.PeakBlockedMs) * time.Millisecond
@@ -289,7 +291,7 @@ func (p *peer) updateState(change func(*peerState)) {
 	p.stateMutex.Unlock()
 
 	if state.live == previous.live && state.incarnation == previous.incarnation &&
-		state.diskFull == previous.diskFull && state.diskExhausted == previous.diskExhausted {
+		state.diskFull == previous.diskFull && state.diskCritical == previous.diskCritical && state.diskExhausted == previous.diskExhausted {
 		return
 	}
 	p.node.logger.Info("peer changed", "peer", p.node.ClusterState().FindNode(p.id).GetName(),
@@ -340,6 +342,7 @@ func (n *Node) buildHeartbeat(toNodeID uint64) *wire.Heartbeat {
 		MaxEntryVersion:     n.config.MaxEntryVersion,
 		DiskStalled:         n.disk.stalled.Load() || n.isStopped(),
 		DiskFull:            n.disk.full.Load(),
+		DiskCritical:        n.estimateFreeBytes() < n.disk.getBudget().getCriticalBytes(),
 		DiskExhausted:       n.disk.exhausted.Load(),
 		WritePressure:       n.getWritePressure(),
 		SlowSyncPercent:     n.pressure.slowSyncPercent.Load(),

@@ -143,16 +143,15 @@ func (r *replica) isCommitNotice(message *raftpb.Message) bool {
 	return message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !r.election.isProbing && r.canPropose()
 }
 
-// isPausedFollower reports whether entries are withheld from a follower. One with an exhausted disk would
-// drop them. One with write pressure is left behind only while the other voters can commit without it.
+// isPausedFollower reports whether entries are withheld from a follower with a critical disk or
+// write pressure. That is done only while the other voters can commit without it.
 func (r *replica) isPausedFollower(remote *peer, message *raftpb.Message) bool {
 	state, current := remote.state.Load(), r.leadership.Load()
-	if len(message.Entries) == 0 || state.acceptsEntries() || current == nil {
+	if len(message.Entries) == 0 || state.acceptsEntries() || current == nil || !current.hasQuorum((*peerState).acceptsEntries) {
 		return false
 	}
-	if state.diskExhausted {
+	if state.diskCritical {
 		r.sendReplacementSnapshot(remote, message.GetTo())
-		return true
 	}
-	return current.hasQuorum((*peerState).acceptsEntries)
+	return true
 }

@@ -74,8 +74,8 @@ func (n *Node) getTimeAdvanceInterval(current *leadership) time.Duration {
 	return timeAdvanceInterval
 }
 
-// sendReplacementSnapshot offers the shard's current rows to a follower whose disk is exhausted. That
-// follower accepts no entries, so it would otherwise never receive the deletes that free its disk.
+// sendReplacementSnapshot offers the shard's current rows to a follower whose disk is critical. That
+// follower is sent no entries, so it would otherwise never receive the deletes that free its disk.
 func (r *replica) sendReplacementSnapshot(remote *peer, followerID uint64) {
 	if r.election.isReplacing || r.now < r.election.nextReplacementAt {
 		return
@@ -103,7 +103,7 @@ func (n *Node) checkSnapshotSpace(chunkBytes int, isNewReplica bool) error {
 		return errors.New("the disk is full")
 	}
 	usage, err := n.config.FS.GetDiskUsage(n.config.DataDir)
-	if err == nil && usage.AvailBytes < uint64(disk.getBudget().getSnapshotFloorBytes())+uint64(chunkBytes) {
+	if err == nil && usage.AvailBytes < uint64(disk.getBudget().getReplicationFloorBytes())+uint64(chunkBytes) {
 		disk.snapshotsRefusedUntil.Store(int64(now + replacementSnapshotInterval/2))
 		return errors.New("the snapshot does not fit in the disk's reserve")
 	}

@@ -668,7 +668,9 @@ type Heartbeat struct {
 	// Why the sender cannot accept more writes, or empty.
 	WritePressure string `protobuf:"bytes,5,opt,name=write_pressure,json=writePressure,proto3" json:"write_pressure,omitempty"`
 	DiskFull      bool   `protobuf:"varint,6,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
-	// The sender has used most of its disk reserve, and accepts no entries.
+	// The sender has used half of its disk reserve, and needs the rest for compactions and snapshots.
+	DiskCritical bool `protobuf:"varint,71,opt,name=disk_critical,json=diskCritical,proto3" json:"disk_critical,omitempty"`
+	// The sender has used three quarters of its disk reserve, so deletes are refused too.
 	DiskExhausted bool `protobuf:"varint,70,opt,name=disk_exhausted,json=diskExhausted,proto3" json:"disk_exhausted,omitempty"`
 	// The sender's write pressure is lasting or recurring, so it should not lead.
 	DiskSlow bool `protobuf:"varint,7,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
@@ -769,6 +771,13 @@ func (x *Heartbeat) GetWritePressure() string {
 func (x *Heartbeat) GetDiskFull() bool {
 	if x != nil {
 		return x.DiskFull
+	}
+	return false
+}
+
+func (x *Heartbeat) GetDiskCritical() bool {
+	if x != nil {
+		return x.DiskCritical
 	}
 	return false
 }
@@ -1684,14 +1693,15 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"fromNodeId\x12)\n" +
 	"\x10from_incarnation\x18\x03 \x01(\x06R\x0ffromIncarnation\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\xc9\x06\n" +
+	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\xee\x06\n" +
 	"\tHeartbeat\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x122\n" +
 	"\x15cluster_state_version\x18\x03 \x01(\x04R\x13clusterStateVersion\x12!\n" +
 	"\fdisk_stalled\x18\x04 \x01(\bR\vdiskStalled\x12%\n" +
 	"\x0ewrite_pressure\x18\x05 \x01(\tR\rwritePressure\x12\x1b\n" +
-	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12%\n" +
+	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12#\n" +
+	"\rdisk_critical\x18G \x01(\bR\fdiskCritical\x12%\n" +
 	"\x0edisk_exhausted\x18F \x01(\bR\rdiskExhausted\x12\x1b\n" +
 	"\tdisk_slow\x18\a \x01(\bR\bdiskSlow\x12*\n" +
 	"\x11slow_sync_percent\x18\x14 \x01(\rR\x0fslowSyncPercent\x12\x1c\n" +

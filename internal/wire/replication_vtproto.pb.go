@@ -221,6 +221,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.DiskStalled = m.DiskStalled
 	r.WritePressure = m.WritePressure
 	r.DiskFull = m.DiskFull
+	r.DiskCritical = m.DiskCritical
 	r.DiskExhausted = m.DiskExhausted
 	r.DiskSlow = m.DiskSlow
 	r.SlowSyncPercent = m.SlowSyncPercent
@@ -873,6 +874,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.DiskExhausted != that.DiskExhausted {
+		return false
+	}
+	if this.DiskCritical != that.DiskCritical {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1828,6 +1832,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskCritical {
+		i--
+		if m.DiskCritical {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.DiskExhausted {
 		i--
@@ -3019,6 +3035,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Judgement))
 	}
 	if m.DiskExhausted {
+		n += 3
+	}
+	if m.DiskCritical {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5079,6 +5098,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DiskExhausted = bool(v != 0)
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskCritical", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskCritical = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8761,6 +8800,26 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DiskExhausted = bool(v != 0)
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskCritical", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskCritical = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

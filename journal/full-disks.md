@@ -1,0 +1,53 @@
+# Getting space back from a full disk
+
+## Problem
+
+Three nodes on 256 MiB file systems were filled until puts were refused, and then every row was deleted. Puts were still refused 120 s
+later, and the status was healthy. 209 MiB of each disk were the Raft log, and the nodes retried a flush 300 times for lack of space.
+
+There were five separate causes:
+
+1. The log kept 1 GiB and the memtable 128 MiB, whatever the size of the disk.
+2. Tombstones are small. They never filled a memtable or a level, so Pebble had no reason to flush or compact.
+3. A compaction needs space for its output, and nothing related its size to the reserve.
+4. A leader with a full disk proposed nothing, so replicated time stood still and nothing expired.
+5. A follower with a full disk was sent no entries and refused snapshots, so it never learned of the deletes.
+
+## Design
+
+Every size follows from the reserve, R. [Operations](../docs/operations.md#full-disks) has the thresholds.
+
+| Question | Chosen | Rejected, by reasoning unless it says otherwise |
+| --- | --- | --- |
+| When does the log give up its space? | Continuously, so that 2 R stay free | Only once the disk is full. That frees almost R at once, the log grows again, and the leaderships move at every cycle |
+| What is compacted? | The table whose tombstones cover the most, by a manual compaction of its first key. That takes one table per level | A manual compaction of a key range, which rewrites a whole level in one job and needs as much space as the live rows |
+| How does a step fit? | Memtables of at most R/16 and tables of at most R/64. R grows with the store, to 8 GiB | A fixed 8 GiB, which would refuse writes on a nearly full laptop. Small tables everywhere, which would give a 1 TB node 60,000 files |
+| And if it does not? | It fails at R/16, before the log and the flushes do | |
+| How is a burst of writes kept out of the reserve? | Admission subtracts twice the log bytes accepted since the last `statfs` | Faster polling. A 64 MiB disk has a reserve of 13 MiB, which one batch can exceed |
+| What does a lone full follower get? | Entries until R/2, then a snapshot every 10 s, which it aborts if it does not fit | Entries until R/4. Tried: the follower overshot, and had no room for even an empty shard's request records |
+
+A first version forgot at a restart that it was reclaiming, and left 1.7 of 4 MiB of dead rows in the simulation. A node with a
+large store now reclaims for its first minute.
+
+## Measurements
+
+Three nodes on tmpfs, filled through the SDK until refusals lasted 4 s. One run each, on 3 cores of a busy machine. The time runs from the
+last delete until 50 puts had succeeded, and the store's size is 25 s after that.
+
+| Disk, MiB | Values | Removal | Puts resumed after | Store, MiB |
+| --- | --- | --- | --- | --- |
+| 256 | 64 KiB | Every row | 1.1 s | 199 to 1 |
+| 256 | 1 KB | `kill -9` of all nodes, then every row | 0.06 s | 200 to 24 |
+| 64 | 1 MB | Every row | 1.4 s | 47 to 1 |
+| 128 | 100 B | Every row | 1.3 s | 64 remain, as request records |
+| 512 | 1 KB | Partition deletes | 1.1 s | 399 to 15 |
+| 256 | 4 KB | A TTL of 50 s | Before the last row had expired | 200 to 4 |
+| 1,024 | 16 KB | Half of the rows | 0.14 s | 414 remain |
+
+No node stopped for lack of space. Disks above 1 GiB were not measured.
+
+## What remains
+
+- A replica that was left behind returns only if its shard fits in 3/8 of the reserve, or with space from outside.
+- A backup or snapshot in progress keeps the rows that it reads until it ends.
+- Rows smaller than a request record cannot be deleted one by one for a gain within 24 hours.
