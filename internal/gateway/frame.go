@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -109,6 +110,8 @@ func (e *execution) sendFrameLocked(now time.Time, node *storageNode, request *w
 	})
 	if err != nil {
 		e.failFrameLocked(now, frame, err)
+	} else if request.ReservedResponseBytes > ledger.MaxSmallBytes {
+		frame.pending.MarkReserved()
 	}
 }
 

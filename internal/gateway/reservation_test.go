@@ -36,8 +36,12 @@ func TestContendedTenantReservesLargeReadsFirst(t *testing.T) {
 		}
 		(<-c.startTenantCall("slow", newGet(4), newPut(4, "written"))).requireCodes(t, wire.CodeOK, wire.CodeOK)
 		requireRead("other", 1, wire.CodeOK)
+		// Room for the result once is enough, although its fragments arrive while it is reserved.
 		unread.Release()
+		others := ledger.Charge{Pool: c.gateway.ledger.Responses}
+		others.Add(int(ledger.GatewayLimits.ResponseBytes) - 2<<20)
 		requireRead("slow", 2, wire.CodeOK)
+		others.Release()
 		advanceTime(2 * ledger.EvictionInterval)
 		requireRead("slow", 1, wire.CodeOK)
 	})
