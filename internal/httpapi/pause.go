@@ -94,11 +94,18 @@ func (e *exchange) hasProxyHeader() bool {
 	return header["Forwarded"] != nil || header["X-Forwarded-For"] != nil || header["Via"] != nil
 }
 
-// recordHint notes that the response tells the client to wait because of overload.
-func (e *exchange) recordHint(retryAfter time.Duration) {
-	if e.tenant != nil {
-		e.connection.retryAt, e.connection.wasInProgress = time.Now().Add(retryAfter), e.call.ActionInProgress
+// recordHint notes that the response tells the client to wait because of overload, and returns the hint to
+// send. A quota's hint can be a millisecond, which is too short a pause to slow a tenant that ignores it.
+func (e *exchange) recordHint(retryAfter time.Duration) time.Duration {
+	if e.tenant == nil {
+		return retryAfter
 	}
+	now := time.Now()
+	if e.tenant.EarlyReturns.IsAboveShare(now) {
+		retryAfter = max(retryAfter, ledger.RetryAfter)
+	}
+	e.connection.retryAt, e.connection.wasInProgress = now.Add(retryAfter), e.call.ActionInProgress
+	return retryAfter
 }
 
 // recordClose counts a connection that has carried nothing but one refusal, and so has escaped its hint.

@@ -134,6 +134,23 @@ func TestClientsWithOneConnectionPerCallArePaused(t *testing.T) {
 	})
 }
 
+func TestShortHintIsRaisedForATenantThatIgnoresIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Options{}, func(*wire.Request) *wire.Response {
+			time.Sleep(serviceTime)
+			return &wire.Response{Failure: wire.NewRefusal(wire.CodeOverloaded, 2*time.Millisecond, "quota")}
+		})
+		f.startKeepAliveFlood(100)
+		time.Sleep(time.Second)
+		if count := len(f.takeRequests()); count > 1500 {
+			t.Errorf("%d refusals in a second, expected about 10 per connection", count)
+		}
+		if hint := requireProblem(t, f.sendRequest(testGetLine, "", lightHeader), 429, "overloaded", "quota").RetryAfterMs; hint != 2 {
+			t.Errorf("another tenant got retry_after_ms=%d, expected 2", hint)
+		}
+	})
+}
+
 // The proxy has 4 connections, which the server replaces several times. A pause would block them all.
 func TestSharedProxyIsNeverPaused(t *testing.T) {
 	for _, hasHeader := range []bool{true, false} {

@@ -45,12 +45,12 @@ func (e *exchange) writeHeader(status int, contentType []string, payloadBytes in
 
 func (e *exchange) writeProblem(problem *problem) {
 	header := e.writer.Header()
+	if problem.Status == http.StatusTooManyRequests {
+		problem.RetryAfterMs = e.recordHint(time.Duration(problem.RetryAfterMs) * time.Millisecond).Milliseconds()
+	}
 	if problem.RetryAfterMs > 0 {
 		header.Set("Retry-After", strconv.FormatInt((problem.RetryAfterMs+999)/1000, 10))
 		header.Set("Retry-After-Ms", strconv.FormatInt(problem.RetryAfterMs, 10))
-	}
-	if problem.Status == http.StatusTooManyRequests {
-		e.recordHint(time.Duration(problem.RetryAfterMs) * time.Millisecond)
 	}
 	// Before it responds, net/http discards a short body itself, and the connection stays usable.
 	hasLongUnreadBody := !e.isBodyRead && (e.request.ContentLength < 0 || e.request.ContentLength > maxImplicitDiscardBytes)
