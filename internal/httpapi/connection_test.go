@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -117,6 +118,25 @@ func TestSlowReaderIsEvictedOnceOthersAreRefused(t *testing.T) {
 		synctest.Wait()
 		if actual := f.sendRequest(getLine, ""); actual.status != 200 {
 			t.Errorf("status=%d after the eviction", actual.status)
+		}
+	})
+}
+
+func TestEvictionTakesTheOldestSlowReaderOfAHeavyTenant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := ledger.New(ledger.GatewayLimits)
+		f := startFixture(t, Options{Ledger: limits}, respondWith(&wire.Result{Value: make([]byte, wire.MaxValueBytes), Version: 1}))
+		f.dialServer().writeText(formatHead(testGetLine, 0, lightHeader))
+		for range 8 {
+			time.Sleep(time.Second)
+			f.dialServer().writeText(formatHead(testGetLine, 0, heavyHeader))
+		}
+		time.Sleep(2 * time.Second)
+		requireProblem(t, f.sendRequest(testGetLine, "", heavyHeader), 429, "overloaded", "response bodies")
+		synctest.Wait()
+		const transferBytes = wire.MaxValueBytes - unchargedBytes
+		if light, heavy := limits.GetTenant("light").Responses.Used(), limits.GetTenant("heavy").Responses.Used(); light != transferBytes || heavy != 7*transferBytes {
+			t.Errorf("the tenants hold %d and %d bytes, expected 1 and 7 transfers", light, heavy)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"container/list"
 	"sync"
 	"time"
 
@@ -22,7 +23,8 @@ type transfer struct {
 	connection *connection
 	charge     ledger.Charge
 	totalBytes int
-	isListed   bool
+	// element is the transfer's entry in set, or nil.
+	element *list.Element
 }
 
 // openTransfers sets e.tenant, and charges it for the bodies.
@@ -56,16 +58,14 @@ func (t *transfer) countChargedBytes(sizeBytes int) int {
 
 func (t *transfer) recordBytes(sizeBytes int) {
 	t.totalBytes += sizeBytes
-	if !t.isListed && t.charge.Size() > 0 {
-		t.isListed = true
-		t.set.addTransfer(t)
+	if sizeBytes > 0 && t.charge.Size() > 0 {
+		t.set.updateTransfer(t)
 	}
 }
 
 // finish ends the wait for the client, and keeps the charge.
 func (t *transfer) finish() {
-	if t.isListed {
-		t.isListed = false
+	if t.element != nil {
 		t.set.removeTransfer(t)
 	}
 }
@@ -78,33 +78,49 @@ func (t *transfer) release() {
 
 // transferSet has the transfers that hold a charge while they wait for their clients.
 type transferSet struct {
-	mutex     sync.Mutex
-	startedAt map[*transfer]time.Time
+	mutex sync.Mutex
+	// oldest lists *waitingTransfer, oldest first.
+	oldest list.List
 }
 
-func (s *transferSet) addTransfer(t *transfer) {
+type waitingTransfer struct {
+	connection *connection
+	// charge is a copy, because the exchange changes the original without a lock.
+	charge    ledger.Charge
+	startedAt time.Time
+}
+
+// updateTransfer lists t, or records its new size.
+func (s *transferSet) updateTransfer(t *transfer) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.startedAt == nil {
-		s.startedAt = map[*transfer]time.Time{}
+	if t.element == nil {
+		t.element = s.oldest.PushBack(&waitingTransfer{connection: t.connection, startedAt: time.Now()})
 	}
-	s.startedAt[t] = time.Now()
+	t.element.Value.(*waitingTransfer).charge = t.charge
 }
 
 func (s *transferSet) removeTransfer(t *transfer) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.startedAt, t)
+	s.oldest.Remove(t.element)
+	t.element = nil
 }
 
 // evictSlowConnections runs while the pool refuses other transfers. It spares the tenants that hold little.
 func (s *transferSet) evictSlowConnections() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := time.Now()
-	for t, startedAt := range s.startedAt {
-		if now.Sub(startedAt) >= ledger.EvictionInterval && t.charge.Pool.IsHeavy(t.charge.Tenant, nil) {
-			_ = t.connection.Close() // An error means that the connection is already closed.
+	var evictedBytes int64
+	for element := s.oldest.Front(); element != nil; element = element.Next() {
+		waiting := element.Value.(*waitingTransfer)
+		pool := waiting.charge.Pool
+		if time.Since(waiting.startedAt) < ledger.EvictionInterval || evictedBytes >= pool.GetEvictionSize() {
+			return
+		}
+		if pool.IsHeavy(waiting.charge.Tenant, nil) {
+			evictedBytes += int64(waiting.charge.Size())
+			_ = waiting.connection.Close() // An error means that the connection is already closed.
 		}
 	}
 }

@@ -45,7 +45,7 @@ type Limits struct {
 // journal/gateway-memory.md.
 var (
 	GatewayLimits = Limits{Calls: 128 << 10, RequestBytes: 32 << 20, ResponseBytes: 48 << 20}
-	StorageLimits = Limits{Calls: 128 << 10, RequestBytes: 64 << 20, ResponseBytes: 256 << 20}
+	StorageLimits = Limits{Calls: 128 << 10, RequestBytes: 64 << 20, ResponseBytes: 128 << 20}
 )
 
 // WithDefaults replaces each limit that is 0.

@@ -16,6 +16,8 @@ const (
 	reserveDivisor = 4
 	// EvictionInterval is the shortest time between two runs of an evictor.
 	EvictionInterval = time.Second
+	// evictionDivisor is a pool's limit divided by what one run of an evictor frees.
+	evictionDivisor = 16
 )
 
 // An Account counts what one holder, such as a tenant or a connection, has of one Pool. The zero value
@@ -126,6 +128,10 @@ func (p *Pool) AddEvictor(evict func()) {
 	defer p.mutex.Unlock()
 	p.evictors = append(p.evictors, evict)
 }
+
+// GetEvictionSize returns the amount after which an evictor of slow readers stops. Waiting clients claim
+// freed memory at once, and reading a whole share again would delay every tenant.
+func (p *Pool) GetEvictionSize() int64 { return p.limit / evictionDivisor }
 
 // RecordRefusal runs the evictors unless they ran within EvictionInterval.
 func (p *Pool) RecordRefusal() {

@@ -17,7 +17,14 @@ func (s *Server) evictSlowSenders() {
 }
 
 func (s *Server) evictSlowReaders() {
-	s.evictConnections(func(c *serverConnection) bool { return c.output.markBacklog() })
+	remainingBytes := s.options.ResponsePool.GetEvictionSize()
+	s.evictConnections(func(c *serverConnection) bool {
+		if !c.output.markBacklog() || remainingBytes <= 0 {
+			return false
+		}
+		remainingBytes -= c.responses.Used()
+		return true
+	})
 }
 
 func (s *Server) evictConnections(isSlow func(*serverConnection) bool) {

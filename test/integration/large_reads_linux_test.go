@@ -62,8 +62,8 @@ func TestManyReadersOfOneLargeValue(t *testing.T) {
 	if servedCount == 0 {
 		t.Error("no large read was served")
 	}
-	// A result and its encoding exist together for a moment, and the collector's headroom is a third pool.
-	maxBytes := map[string]uint64{localcluster.RoleGateway: maxGatewayRSSBytes, localcluster.RoleStorage: 3 * uint64(ledger.StorageLimits.ResponseBytes)}
+	// A result and its encoding exist together for a moment, and the collector's headroom is two more pools.
+	maxBytes := map[string]uint64{localcluster.RoleGateway: maxGatewayRSSBytes, localcluster.RoleStorage: 4 * uint64(ledger.StorageLimits.ResponseBytes)}
 	for _, node := range cluster.Manifest().Nodes {
 		if limit, isLimited := maxBytes[string(node.Role)]; isLimited {
 			peakBytes := readPeakRSSBytes(t, node.PID)
