@@ -155,6 +155,10 @@ func (g *Gateway) selectSource(index int) source {
 	seeds := slices.DeleteFunc(slices.Clone(g.config.Seeds), func(seed string) bool {
 		return slices.ContainsFunc(nodes, func(node *storageNode) bool { return node.address == seed })
 	})
+	// Each silent address takes seconds, and after a move most of them can be silent.
+	if reachable := slices.DeleteFunc(slices.Clone(nodes), (*storageNode).isFailing); len(reachable)+len(seeds) > 0 {
+		nodes = reachable
+	}
 	index %= len(nodes) + len(seeds)
 	if index < len(nodes) {
 		return source{Channel: nodes[index].channel}

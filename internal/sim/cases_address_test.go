@@ -50,28 +50,31 @@ func (s *scenario) listNodeIDs() map[string]uint64 {
 }
 
 func TestNodesRestartAtOtherAddresses(t *testing.T) {
+	manyAddresses := map[string]string{}
+	for index := range 6 {
+		manyAddresses[fmt.Sprint("s", index)] = fmt.Sprintf("new%d:7000", index)
+	}
 	for name, test := range map[string]struct {
 		storageCount  int
 		addressByName map[string]string
 	}{
-		"two move":              {3, map[string]string{"s1": "new1:7000", "s2": "new2:7000"}},
-		"two swap":              {3, map[string]string{"s1": "s2:7000", "s2": "s1:7000"}},
-		"all move":              {3, map[string]string{"s0": movedSeed, "s1": "new1:7000", "s2": "new2:7000"}},
-		"all rotate":            {3, map[string]string{"s0": "s1:7000", "s1": "s2:7000", "s2": "s0:7000"}},
-		"one takes a vacancy":   {3, map[string]string{"s0": "new3:7000", "s1": "s0:7000", "s2": "new2:7000"}},
-		"all the seeds move":    {4, map[string]string{"s0": "new3:7000", "s1": "new1:7000", "s2": "new2:7000"}},
-		"all of six nodes move": {6, map[string]string{"s0": movedSeed, "s1": "new1:7000", "s2": "new2:7000", "s3": "new3:7000", "s4": "new4:7000", "s5": "new5:7000"}},
+		"two move":            {3, map[string]string{"s1": "new1:7000", "s2": "new2:7000"}},
+		"two swap":            {3, map[string]string{"s1": "s2:7000", "s2": "s1:7000"}},
+		"all move":            {3, map[string]string{"s0": movedSeed, "s1": "new1:7000", "s2": "new2:7000"}},
+		"all rotate":          {3, map[string]string{"s0": "s1:7000", "s1": "s2:7000", "s2": "s0:7000"}},
+		"one takes a vacancy": {3, map[string]string{"s0": "new3:7000", "s1": "s0:7000", "s2": "new2:7000"}},
+		"all the seeds move":  {4, map[string]string{"s0": "new3:7000", "s1": "new1:7000", "s2": "new2:7000"}},
+		"all of many move":    {len(manyAddresses), manyAddresses},
 	} {
 		t.Run(name, func(t *testing.T) {
 			options := sim.Options{StorageCount: test.storageCount, ShardCount: 4, ConfigureGateway: func(_ string, config *node.GatewayConfig) {
 				config.Seeds = append(config.Seeds, movedSeed)
 			}}
-			runScenario(t, options, func(t *testing.T, s *scenario) {
+			runScenario(t, options, func(_ *testing.T, s *scenario) {
 				s.putValues(20, 100, 0)
-				nodeIDs, movedAt := s.listNodeIDs(), time.Now()
+				nodeIDs := s.listNodeIDs()
 				s.restartAt(test.addressByName)
 				s.requireService(moveServiceTimeout)
-				t.Logf("service resumed after %v", time.Since(movedAt))
 				s.requireRecordedAddresses(nodeIDs)
 
 				originalAddresses := map[string]string{}

@@ -109,6 +109,7 @@ func runSchedule(t *testing.T, drawn *schedule, recorder *history.Recorder) Seed
 		t.Fatalf("the cluster did not recover: %v", err)
 	}
 	result := SeedResult{Counts: faults.injectedCounts, RecoveryDuration: time.Since(healedAt)}
+	faults.checkServiceAfterRestarts(drawn)
 	expectedCount := recorder.AcknowledgedWriteCount() + minWriteCount
 	cluster.WaitUntil(servingTimeout, func() error {
 		if count := recorder.AcknowledgedWriteCount(); count < expectedCount {

@@ -39,6 +39,12 @@ var (
 		{"ignore_floor", lostWritePromises, []substitution{{
 			"internal/storage/recovery.go", "r.recovery, r.floor = nil, floor", "r.recovery, r.floor = nil, nil",
 		}}},
+		{"ignore_witnessed_entry", lostWritePromises, []substitution{{
+			"internal/storage/witness.go", "err != nil || term != witnessed.LogTerm ||", "err != nil && term != 0 ||",
+		}}},
+		{"trust_witness_after_other_host", lostWritePromises, []substitution{{
+			"internal/storage/witness.go", "firstGeneration != 0 && firstGeneration <= witnessed.Generation", "firstGeneration != 0",
+		}}},
 		{"refuse_after_proposing", []history.Promise{history.PromiseRefusal}, []substitution{{
 			"internal/storage/proposal.go", "wire.NewUnanswered(operation, message)", "wire.NewRefusal(wire.CodeUnavailable, overloadRetryAfter, message)",
 		}}},

@@ -42,6 +42,8 @@ var kinds = []kind{
 	{name: "node-loss", inject: (*injection).killVictim, needsRules: true, isPermanent: true},
 	{name: "zone-kill", inject: (*injection).killZone},
 	{name: "all-nodes", inject: (*injection).restartAllNodes, isMomentary: true},
+	{name: "restart-beside-dead-node", inject: (*injection).restartBesideDeadVictim, confirm: (*injection).confirmServiceBesideDeadVictim},
+	{name: "changed-addresses", inject: (*injection).changeAddresses, confirm: (*injection).confirmChangedAddresses, isMomentary: true},
 	{name: "gateway-kill", prepare: (*injection).selectGateway, inject: (*injection).killVictim, needsSpareGateway: true},
 	{name: "gateway-pause", prepare: (*injection).selectGateway, inject: (*injection).pauseVictim, needsSpareGateway: true, keepsProcess: true},
 
@@ -95,6 +97,8 @@ type injection struct {
 	moveTarget string
 	// splitParent is the shard whose split the fault interrupts, as it was before, or nil.
 	splitParent *wire.ShardDescriptor
+	// originalAddresses has, by name, the addresses of the nodes that the fault moves.
+	originalAddresses map[string]string
 	// logOffset is the size of the victim's log file when it was last stopped.
 	logOffset int64
 }
