@@ -56,3 +56,50 @@ if a client reuses an ID within a partition, and a collision returns the first r
 
 A recorded failure keeps its message, so that a retry returns the same body. Replica checksums cover only its code, since two releases
 in a rolling upgrade may word it differently.
+
+## Spellings
+
+A UUIDv7 in upper and in lower case applied twice, and resolving one spelling answered a final `not_applied` for a write that the other
+had applied. Existing records can have any mixture of cases, so probing an upper and a lower key would miss some.
+
+The first fix kept each spelling as written and always searched: it seeks to the least spelling, and from each key that it finds to the
+next spelling above it. That needs no new state, but costs a seek for each letter that the ID shares with its neighbors, without Bloom
+filters. The second stores one spelling, and searches only for IDs from before the upgrade plus the allowed clock skew.
+
+| µs per retried put, 48,000 UUIDs in batches of 16, on a loaded machine | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Exact match, as before | 10.0 | 9.2 | 10.0 |
+| Always search | 29.9 | 33.7 | 42.3 |
+| Exact match, measured again | 12.2 | 13.7 | 12.3 |
+| One stored spelling | 12.9 | 13.2 | 13.2 |
+
+## Hexadecimal IDs
+
+Random IDs of 26 hexadecimal digits that start with `01`, `02` or `03` parsed as ULIDs, and were rejected as expired or as from the future.
+Treating a ULID with an implausible time as opaque would let an expired ULID apply again, so the rule depends on the bytes alone. From
+2022 until 2039 the first five characters of a real ULID always include a letter above F. No record of a hexadecimal ID can have been
+stored as a ULID in those years; for other clocks the upgrade copies such records to the opaque table.
+
+## Results of opaque IDs
+
+The permanent record of `KVGATE.ONCE order-7 GETDEL draft` kept the deleted text for good. A time in the record plus a sweep would scan all
+opaque records forever. Instead the result moves to a table that is grouped by hour, and the existing range deletion expires it. That
+costs a second key: an increment with an opaque ID took 2.7 to 3.6 µs to apply, against 1.4 to 2.0 µs. Puts, deletes and `+OK` need none.
+
+Old records have no time, so they are converted after the upgrade and kept for a day from then. The conversion goes through the log, 500
+records per entry, which took 3 to 4 ms. A local sweep would have needed snapshots, checksums and backups to hide its progress.
+
+A range deletion only hides bytes, so the batch also leaves a local request to compact the range. On three real nodes whose clocks were
+moved 26 hours ahead, the value was in three table files before and in none a minute afterwards. The Raft log still had the `SET` that
+wrote it, since the log is truncated by size.
+
+## Wrong clocks
+
+A client whose clock was 3 hours ahead had every write rejected, for the ID that the SDK had generated itself.
+
+- Accepting any future time would let one client create any number of hours, each of which costs a seek whenever segments are listed. It
+  also does nothing for a clock that is a day behind.
+- Retrying with a new ID is safe only once every hedge has been answered, and it would reorder a batch.
+- So IDs take the cluster's time from the start. Storage nodes give gateways the time that a write would get, which one wrong clock does
+  not affect, and gateways pass it on with the gateway list. A local clock within a minute of it is still used, because an ID that lags
+  behind those of other clients falls below the floor of the recent fingerprints.
