@@ -21,7 +21,7 @@ func requireCachedGets(t *testing.T, db *pebble.DB, key []byte) {
 	}
 	for range 5 {
 		// Pebble reads each table's statistics in the background, which also counts.
-		if countMisses() == countMisses() {
+		if previousCount := countMisses(); countMisses() == previousCount {
 			return
 		}
 	}

@@ -256,6 +256,7 @@ func TestBackupAndRestoreSurviveKilledCommandsAndNodes(t *testing.T) {
 	command.requireExit(-1, "")
 	requireNoError(t, target.WaitHealthy(ctx))
 	target.startCommand("", "export").requireExit(4, "has not finished")
+	target.startCommand("", "status", "--check-service").requireExit(9, "restore_unfinished")
 	if _, err := target.kv.Put(ctx, newCounterKey(0), nil); !errors.Is(err, client.ErrUnavailable) {
 		t.Fatalf("a write during the restore returned %v", err)
 	}
