@@ -13,7 +13,7 @@ const roleClient = "client"
 
 var counterNames = [counterCount]string{
 	"blocked frame", "lost response", "duplicated request", "duplicated peer message",
-	"held snapshot chunk", "offset clock reading", "stalled sync", "disk error",
+	"held snapshot chunk", "offset clock reading", "stalled sync", "disk error", "dropped frame",
 }
 
 func (i *injection) readCounters(ctx context.Context, role string) (counters, error) {

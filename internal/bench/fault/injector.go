@@ -20,7 +20,7 @@ const (
 	minHoldDuration = 250 * time.Millisecond
 )
 
-// Options configures an Injector. Every field but KindNames and NeverRestartedNames is required.
+// Options configures an Injector. Every field but KindNames, FaultedClient and NeverRestartedNames is required.
 type Options struct {
 	Seed uint64
 	// KindNames selects the kinds. If it is empty, all that the cluster allows are used.
@@ -41,6 +41,8 @@ type Options struct {
 	// ProbeClient sends the writes that measure service. ClientNetwork carries the checked clients.
 	ProbeClient   *client.Client
 	ClientNetwork *Network
+	// FaultedClient, if set, is a client on ClientNetwork.
+	FaultedClient *client.Client
 	// ScratchDirectory receives copies of data directories.
 	ScratchDirectory string
 	// Note receives a line at the start and the end of each fault.

@@ -50,6 +50,8 @@ var kinds = []kind{
 	{name: "partition", inject: (*injection).isolateVictim, confirm: (*injection).confirmPartition, needsRules: true},
 	{name: "one-way-partition", inject: (*injection).blockOneDirection, confirm: (*injection).confirmPartition, needsRules: true},
 	{name: "zone-partition", inject: (*injection).isolateZone, confirm: (*injection).confirmPartition, needsRules: true},
+	{name: "grouped-partition", inject: (*injection).isolateGatewayWithVictim, confirm: (*injection).confirmGroupedPartition, needsRules: true, needsSpareGateway: true},
+	{name: "dropped-flows", inject: (*injection).dropFlows, confirm: (*injection).confirmDroppedFlows, needsRules: true},
 	{name: "lost-responses", inject: (*injection).loseResponses, confirm: (*injection).confirmLostResponses, needsRules: true},
 	{name: "duplicates", inject: (*injection).duplicateMessages, confirm: (*injection).confirmDuplicates, needsRules: true},
 	{name: "clock-step", inject: (*injection).stepClock, confirm: (*injection).confirmClockStep, needsRules: true},

@@ -7,6 +7,8 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -22,12 +24,14 @@ type relay struct {
 	// interceptors maps a call ID to a func(frame) bool that sees each frame of the response and
 	// reports whether to forward it.
 	interceptors sync.Map
+	dialedAt     time.Time
+	isDropped    atomic.Bool
 }
 
 // startRelay returns the dialer's end of a relayed connection to server.
 func startRelay(network *Network, address string, server net.Conn) net.Conn {
 	dialerEnd, relayEnd := net.Pipe()
-	r := &relay{network: network, address: address, dialer: relayEnd, server: server}
+	r := &relay{network: network, address: address, dialer: relayEnd, server: server, dialedAt: time.Now()}
 	go r.copyFrames(r.server, r.dialer, r.filterRequest, func(rules *Rules) bool { return slices.Contains(rules.BlockedTo, address) })
 	go r.copyFrames(r.dialer, r.server, r.filterResponse, func(rules *Rules) bool { return slices.Contains(rules.BlockedFrom, address) })
 	return dialerEnd
@@ -39,13 +43,27 @@ func (r *relay) closeConnections() {
 
 // copyFrames runs one direction. The end of the stream is blocked like data.
 func (r *relay) copyFrames(destination, source net.Conn, shouldForward func(frame) bool, isBlocked func(*Rules) bool) {
-	defer r.closeConnections()
+	defer func() {
+		// The server's close is lost with the rest of a dropped flow.
+		if source == r.dialer || !r.isDropped.Load() {
+			r.closeConnections()
+		}
+	}()
 	reader, buffer := bufio.NewReader(source), make([]byte, maxFrameBytes)
 	if _, err := io.CopyN(destination, reader, prefaceBytes); err != nil {
 		return
 	}
 	for {
 		next, err := readFrame(reader, buffer)
+		if r.dialedAt.Before(r.network.getRules().FlowsDroppedAt) {
+			r.isDropped.Store(true)
+		}
+		if r.isDropped.Load() {
+			if r.network.counts[droppedFrames].Add(1); err != nil {
+				return
+			}
+			continue
+		}
 		r.network.waitWhile(nil, blockedFrames, isBlocked)
 		if err == nil && shouldForward(next) {
 			_, err = destination.Write(next)

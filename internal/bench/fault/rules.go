@@ -7,6 +7,9 @@ type Rules struct {
 	// BlockedTo and BlockedFrom are addresses to and from which no data passes, on the connections
 	// that this process dialed. As with TCP, the data arrives once the rule is lifted.
 	BlockedTo, BlockedFrom []string
+	// FlowsDroppedAt makes the connections that this process dialed before it lose all further data, also
+	// after the rule is lifted.
+	FlowsDroppedAt time.Time
 	// ResponseLossRatio is the fraction of requests that are delivered but never answered.
 	ResponseLossRatio float64
 	// DuplicateRatio is the fraction of messages that are delivered again, later.
@@ -34,6 +37,7 @@ const (
 	offsetClockReadings
 	stalledSyncs
 	diskErrors
+	droppedFrames
 	counterCount
 )
 

@@ -105,7 +105,9 @@ func (r *faultsRun) runExperiment(ctx context.Context, bed *testbed) (_ report.R
 		}
 		defer clients[index].Close()
 	}
-	injector, err := fault.StartInjector(ctx, cluster, r.buildInjectorOptions(clients[0], network, r.directory, r.recorder.Note))
+	options := r.buildInjectorOptions(clients[0], network, r.directory, r.recorder.Note)
+	options.FaultedClient = clients[1]
+	injector, err := fault.StartInjector(ctx, cluster, options)
 	if err != nil {
 		return nil, err
 	}
