@@ -75,6 +75,7 @@ linters:
           list-mode: lax
           allow:
             - github.com/kiwave/kvgate/internal/admission
+            - github.com/kiwave/kvgate/internal/batchorder
             - github.com/kiwave/kvgate/internal/kv
             - github.com/kiwave/kvgate/internal/raftlog
             - github.com/kiwave/kvgate/internal/topology

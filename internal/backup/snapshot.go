@@ -96,6 +96,7 @@ func (c *Cluster) traversePrefix(ctx context.Context, t traversal, hashRange *wi
 
 func (c *Cluster) openSnapshot(ctx context.Context, request *wire.OpenRangeRequest) (*snapshot, error) {
 	opened := &snapshot{cluster: c}
+	request.ClusterId = c.routing.Load().clusterID
 	return opened, c.retryCall(ctx, func() (*wire.Result, error) {
 		_, opened.address = c.findRoute(request.HashRange.First)
 		opened.OpenRangeResponse = &wire.OpenRangeResponse{}

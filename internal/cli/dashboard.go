@@ -52,14 +52,18 @@ func (f *clientFlags) serveDashboard(command *cobra.Command, listen string) erro
 	if _, err := security.Load(f.files.Credentials, security.RoleAdmin); err != nil {
 		return usageError{err}
 	}
+	// The dashboard stays with the first cluster that answers.
+	var clusterID uint64
 	fetchStatus := func(ctx context.Context) (*wire.ClusterStatus, error) {
-		return controller.FetchStatus(ctx, pool, addresses)
+		return controller.FetchClusterStatus(ctx, pool, addresses, clusterID)
 	}
 	checkContext, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
-	if _, err := fetchStatus(checkContext); err != nil {
+	status, err := fetchStatus(checkContext)
+	if err != nil {
 		return newUnreachableError(err)
 	}
+	clusterID = status.ClusterId
 	listener, err := listenOnLoopback(listen)
 	if err != nil {
 		return err

@@ -24,6 +24,11 @@ var errNoAddresses = errors.New("no storage address is known")
 // FetchStatus returns the status from the first of storageAddresses that can tell. It asks the next
 // address when one fails or is slow. The Error field of the returned status is empty.
 func FetchStatus(ctx context.Context, pool *transport.Pool, storageAddresses []string) (*wire.ClusterStatus, error) {
+	return FetchClusterStatus(ctx, pool, storageAddresses, 0)
+}
+
+// FetchClusterStatus is FetchStatus, but unless clusterID is 0 it skips the nodes of other clusters.
+func FetchClusterStatus(ctx context.Context, pool *transport.Pool, storageAddresses []string, clusterID uint64) (*wire.ClusterStatus, error) {
 	type outcome struct {
 		status *wire.ClusterStatus
 		err    error
@@ -40,6 +45,9 @@ func FetchStatus(ctx context.Context, pool *transport.Pool, storageAddresses []s
 			startedCount++
 			group.Go(func() {
 				status, err := fetchStatusFrom(ctx, pool, address)
+				if otherID := status.GetClusterId(); clusterID != 0 && otherID != 0 && otherID != clusterID {
+					err = fmt.Errorf("address=%s belongs to cluster_id=%016x, expected %016x", address, otherID, clusterID)
+				}
 				outcomes <- outcome{status, err}
 			})
 		}

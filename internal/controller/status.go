@@ -40,7 +40,7 @@ func summarizeStatus(view *clusterView) *wire.ClusterStatus {
 	if !slices.ContainsFunc(view.nodes, (*nodeView).isLive) {
 		return &wire.ClusterStatus{Error: "no storage node sent a report in time"}
 	}
-	status := &wire.ClusterStatus{ShardCount: uint32(len(view.shards) - 1), ConfigRevision: view.state.GetConfig().GetRevision()}
+	status := &wire.ClusterStatus{ClusterId: view.state.GetClusterId(), ShardCount: uint32(len(view.shards) - 1), ConfigRevision: view.state.GetConfig().GetRevision()}
 	isAwaited := map[uint64]bool{}
 	for _, node := range view.nodes {
 		for _, replica := range node.report.GetReplicas() {

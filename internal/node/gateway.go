@@ -199,5 +199,5 @@ func (g *Gateway) checkReady() error {
 func (g *Gateway) fetchStatus(ctx context.Context) (*wire.ClusterStatus, error) {
 	addresses := slices.Clone(g.gateway.StorageAddresses())
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	return controller.FetchStatus(ctx, g.statusPool, addresses)
+	return controller.FetchClusterStatus(ctx, g.statusPool, addresses, g.gateway.ClusterID())
 }

@@ -174,5 +174,5 @@ func (s *Sidecar) fetchStatus(ctx context.Context) (*wire.ClusterStatus, error) 
 	}
 	addresses := slices.AppendSeq(slices.Clone(s.seeds), maps.Keys(s.upstream.GetStats().Gateways))
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	return controller.FetchStatus(ctx, s.statusPool, addresses)
+	return controller.FetchClusterStatus(ctx, s.statusPool, addresses, s.upstream.GetClusterID())
 }

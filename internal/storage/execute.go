@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/batchorder"
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/tracing"
@@ -151,7 +152,9 @@ func (e *execution) run() {
 	e.unfinished.Store(1)
 	table := e.node.replicas.load()
 	table.sampleCalls(operations, e.node.config.CallSampleStride)
-	footprint := buildWriteFootprint(operations)
+	// A read that may overlap a write goes through the log with it, which keeps them in request order.
+	footprint := batchorder.NewFootprint(operations)
+	defer footprint.Release()
 	reads := readSet{execution: e}
 	var writes writeRouter
 	for index, operation := range operations {
@@ -163,7 +166,7 @@ func (e *execution) run() {
 		switch {
 		case position < 0:
 			e.results[index] = &wire.Result{Code: wire.CodeNotLeader}
-		case operation.IsWrite() || footprint.mustFollowLog(operation):
+		case operation.IsWrite() || footprint.MayOverlap(operation):
 			writes.add(e, table.byHash[position], index)
 		default:
 			reads.add(table, position, hash, index)

@@ -52,6 +52,9 @@ func newRangeSessions(snapshotBytesPerSecond int) *rangeSessions {
 }
 
 func (n *Node) handleOpenRange(_ *transport.Call, request *wire.OpenRangeRequest) *wire.OpenRangeResponse {
+	if err := n.checkClusterID(request.ClusterId); err != nil {
+		return &wire.OpenRangeResponse{Failure: wire.NewFailure(wire.CodeNotLeader, "%v", err)}
+	}
 	if hashRange := request.HashRange; hashRange.GetFirst() == wire.MetadataHash || hashRange.First > hashRange.Last {
 		return &wire.OpenRangeResponse{Failure: wire.NewFailure(wire.CodeInvalidArgument, "hash_range=%v is empty or starts at 0", hashRange)}
 	}

@@ -24,7 +24,7 @@ type Unmarshaler interface {
 }
 
 // TCP is the operating system's network. Its connections break about 30 s after a peer has stopped
-// acknowledging data or keepalive probes.
+// acknowledging data or keepalive probes. That frees a server's end; a Channel replaces its own sooner.
 var TCP Network = tcpNetwork{}
 
 const deadPeerTimeout = 30 * time.Second
@@ -36,7 +36,7 @@ func newKeepAliveConfig() net.KeepAliveConfig {
 }
 
 func (tcpNetwork) Listen(address string) (net.Listener, error) {
-	config := net.ListenConfig{KeepAliveConfig: newKeepAliveConfig()}
+	config := net.ListenConfig{KeepAliveConfig: newKeepAliveConfig(), Control: setDeadPeerTimeout}
 	// Go listens with Multipath TCP by default, which lacks several socket options used here.
 	config.SetMultipathTCP(false)
 	return config.Listen(context.Background(), "tcp", address)

@@ -40,6 +40,14 @@ type timestampMessage struct {
 	timestamp unix.Timespec
 }
 
+// setDeadPeerTimeout applies to a listener, whose connections inherit it. Keepalive alone does not end a
+// connection that has unacknowledged data.
+func setDeadPeerTimeout(_, _ string, conn syscall.RawConn) error {
+	return conn.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(deadPeerTimeout.Milliseconds()))
+	})
+}
+
 func newRawSocket(conn net.Conn, timestamps bool) *rawSocket {
 	tcpConn, ok := conn.(*net.TCPConn)
 	if !ok {
@@ -50,8 +58,8 @@ func newRawSocket(conn net.Conn, timestamps bool) *rawSocket {
 		return nil
 	}
 	// The connection works without these options, so a kernel that lacks one is not an error.
+	_ = setDeadPeerTimeout("", "", rawConn)
 	_ = rawConn.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(deadPeerTimeout.Milliseconds()))
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 		if timestamps {
 			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)

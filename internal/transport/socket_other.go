@@ -5,11 +5,14 @@ package transport
 import (
 	"errors"
 	"net"
+	"syscall"
 	"time"
 )
 
 // rawSocket exists only on Linux. Elsewhere socket uses the net.Conn, and never calls these methods.
 type rawSocket struct{}
+
+func setDeadPeerTimeout(string, string, syscall.RawConn) error { return nil }
 
 func newRawSocket(net.Conn, bool) *rawSocket { return nil }
 

@@ -281,7 +281,9 @@ type OpenRangeRequest struct {
 	// The approximate size of the prefix on disk. 0 means up to the end of the shard.
 	TargetBytes uint64 `protobuf:"varint,2,opt,name=target_bytes,json=targetBytes,proto3" json:"target_bytes,omitempty"`
 	// Leaves out the request records.
-	RowsOnly      bool `protobuf:"varint,3,opt,name=rows_only,json=rowsOnly,proto3" json:"rows_only,omitempty"`
+	RowsOnly bool `protobuf:"varint,3,opt,name=rows_only,json=rowsOnly,proto3" json:"rows_only,omitempty"`
+	// Unless 0, a node of another cluster opens nothing.
+	ClusterId     uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +337,13 @@ func (x *OpenRangeRequest) GetRowsOnly() bool {
 		return x.RowsOnly
 	}
 	return false
+}
+
+func (x *OpenRangeRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
 }
 
 type OpenRangeResponse struct {
@@ -817,12 +826,14 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x0eoperation_type\x18\x05 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\x12\x16\n" +
 	"\x06digest\x18\x06 \x01(\x06R\x06digest\x12)\n" +
 	"\x06result\x18\a \x01(\v2\x11.kvgate.v1.ResultR\x06result\x12\"\n" +
-	"\rresult_end_ms\x18\b \x01(\x04R\vresultEndMs\"\x87\x01\n" +
+	"\rresult_end_ms\x18\b \x01(\x04R\vresultEndMs\"\xa6\x01\n" +
 	"\x10OpenRangeRequest\x123\n" +
 	"\n" +
 	"hash_range\x18\x01 \x01(\v2\x14.kvgate.v1.HashRangeR\thashRange\x12!\n" +
 	"\ftarget_bytes\x18\x02 \x01(\x04R\vtargetBytes\x12\x1b\n" +
-	"\trows_only\x18\x03 \x01(\bR\browsOnly\"\xda\x01\n" +
+	"\trows_only\x18\x03 \x01(\bR\browsOnly\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x04 \x01(\x06R\tclusterId\"\xda\x01\n" +
 	"\x11OpenRangeResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.kvgate.v1.ResultR\afailure\x12\x1f\n" +
 	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +

@@ -125,6 +125,7 @@ func (m *OpenRangeRequest) CloneVT() *OpenRangeRequest {
 	r.HashRange = m.HashRange.CloneVT()
 	r.TargetBytes = m.TargetBytes
 	r.RowsOnly = m.RowsOnly
+	r.ClusterId = m.ClusterId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -442,6 +443,9 @@ func (this *OpenRangeRequest) EqualVT(that *OpenRangeRequest) bool {
 		return false
 	}
 	if this.RowsOnly != that.RowsOnly {
+		return false
+	}
+	if this.ClusterId != that.ClusterId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -974,6 +978,12 @@ func (m *OpenRangeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.RowsOnly {
 		i--
@@ -1516,6 +1526,9 @@ func (m *OpenRangeRequest) SizeVT() (n int) {
 	}
 	if m.RowsOnly {
 		n += 2
+	}
+	if m.ClusterId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2390,6 +2403,16 @@ func (m *OpenRangeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RowsOnly = bool(v != 0)
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3965,6 +3988,16 @@ func (m *OpenRangeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RowsOnly = bool(v != 0)
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2735,6 +2735,7 @@ type ClusterStatus struct {
 	Problems                  []*ShardProblem `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
 	GatewayAddresses          []string        `protobuf:"bytes,7,rep,name=gateway_addresses,json=gatewayAddresses,proto3" json:"gateway_addresses,omitempty"`
 	ConfigRevision            uint64          `protobuf:"varint,8,opt,name=config_revision,json=configRevision,proto3" json:"config_revision,omitempty"`
+	ClusterId                 uint64          `protobuf:"fixed64,15,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// In hash order, the metadata shard first.
 	Shards []*ShardSummary `protobuf:"bytes,20,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Why users' calls are being refused, apart from overload. Ordered by reason.
@@ -2825,6 +2826,13 @@ func (x *ClusterStatus) GetGatewayAddresses() []string {
 func (x *ClusterStatus) GetConfigRevision() uint64 {
 	if x != nil {
 		return x.ConfigRevision
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
 	}
 	return 0
 }
@@ -3280,7 +3288,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\rchange_access\x18\x10 \x01(\v2\x17.kvgate.v1.AccessPolicyH\x00R\fchangeAccess\x12+\n" +
 	"\x11expected_revision\x18\b \x01(\x04R\x10expectedRevisionB\b\n" +
 	"\x06action\"\x16\n" +
-	"\x14ClusterStatusRequest\"\xd8\x03\n" +
+	"\x14ClusterStatusRequest\"\xf7\x03\n" +
 	"\rClusterStatus\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -3290,7 +3298,9 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x05nodes\x18\x05 \x03(\v2\x15.kvgate.v1.NodeStatusR\x05nodes\x123\n" +
 	"\bproblems\x18\x06 \x03(\v2\x17.kvgate.v1.ShardProblemR\bproblems\x12+\n" +
 	"\x11gateway_addresses\x18\a \x03(\tR\x10gatewayAddresses\x12'\n" +
-	"\x0fconfig_revision\x18\b \x01(\x04R\x0econfigRevision\x12/\n" +
+	"\x0fconfig_revision\x18\b \x01(\x04R\x0econfigRevision\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x0f \x01(\x06R\tclusterId\x12/\n" +
 	"\x06shards\x18\x14 \x03(\v2\x17.kvgate.v1.ShardSummaryR\x06shards\x12.\n" +
 	"\brefusals\x182 \x03(\v2\x12.kvgate.v1.RefusalR\brefusals\"\xb7\x01\n" +
 	"\fShardSummary\x12\x19\n" +

@@ -925,6 +925,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.UnavailableShardCount = m.UnavailableShardCount
 	r.UnderReplicatedShardCount = m.UnderReplicatedShardCount
 	r.ConfigRevision = m.ConfigRevision
+	r.ClusterId = m.ClusterId
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeStatus, len(rhs))
 		for k, v := range rhs {
@@ -2533,6 +2534,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		}
 	}
 	if this.ConfigRevision != that.ConfigRevision {
+		return false
+	}
+	if this.ClusterId != that.ClusterId {
 		return false
 	}
 	if len(this.Shards) != len(that.Shards) {
@@ -5067,6 +5071,12 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
+	if m.ClusterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
+		i--
+		dAtA[i] = 0x79
+	}
 	if m.ConfigRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigRevision))
 		i--
@@ -6318,6 +6328,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.ConfigRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigRevision))
+	}
+	if m.ClusterId != 0 {
+		n += 9
 	}
 	if len(m.Shards) > 0 {
 		for _, e := range m.Shards {
@@ -11982,6 +11995,16 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Shards", wireType)
@@ -18188,6 +18211,16 @@ func (m *ClusterStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Shards", wireType)

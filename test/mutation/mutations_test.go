@@ -58,7 +58,7 @@ var (
 			"internal/storage/clock.go", "clocks[len(clocks)-2]", "now.wallMs",
 		}}},
 		{"read_before_write_of_same_batch", []history.Promise{history.PromiseBatchOrder}, []substitution{{
-			"internal/storage/ordering.go", "if writeCount == 0 || writeCount == len(operations) {", "if true {",
+			"internal/batchorder/footprint.go", "if writeCount == 0 || !hasRead {", "if true {",
 		}}},
 		{"discard_log_of_unflushed_child", lostWritePromises, []substitution{{
 			"internal/storage/split.go", "for hasLogWithEntries(n.unpairedLogs) {", "for false {",

@@ -1,8 +1,9 @@
-package storage
+package batchorder_test
 
 import (
 	"testing"
 
+	"github.com/kiwave/kvgate/internal/batchorder"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -10,7 +11,7 @@ func newOperation(operationType wire.OperationType, partitionKey, sortKey string
 	return &wire.Operation{Type: operationType, PartitionKey: []byte(partitionKey), SortKey: []byte(sortKey)}
 }
 
-func TestOnlyOverlappingReadsFollowTheLog(t *testing.T) {
+func TestFootprintFindsOnlyOverlappingReads(t *testing.T) {
 	writes := []*wire.Operation{newOperation(wire.OpPut, "a", "x"), newOperation(wire.OpDeleteRange, "b", "p")}
 	for read, expected := range map[*wire.Operation]bool{
 		newOperation(wire.OpGet, "a", "x"):  true,
@@ -20,8 +21,8 @@ func TestOnlyOverlappingReadsFollowTheLog(t *testing.T) {
 		newOperation(wire.OpGet, "c", "x"):  false,
 		newOperation(wire.OpScan, "c", ""):  false,
 	} {
-		if actual := buildWriteFootprint(append(writes, read)).mustFollowLog(read); actual != expected {
-			t.Errorf("mustFollowLog(%v) = %t, expected %t", read, actual, expected)
+		if actual := batchorder.NewFootprint(append(writes, read)).MayOverlap(read); actual != expected {
+			t.Errorf("MayOverlap(%v) = %t, expected %t", read, actual, expected)
 		}
 	}
 }
