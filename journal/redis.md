@@ -28,7 +28,8 @@ field carries the expiry time. With 100,000 fields `HLEN` took 16 ms, `EXPIRE` 3
 an absent key and an `HSET` of a new field cost a seek.
 
 A write's scan cannot stop after some number of dead keys, as a scan page does, because replicas hold different ones.
-A write that passes over 4,096 of them without finding a live row deletes the range, which changes no logical content.
+At first, a write that passed over 4,096 of them without finding a live row deleted the range. One live row defeated that; see
+[dead rows](dead-rows.md).
 
 ## Several keys
 
@@ -46,6 +47,8 @@ rarely fit between the reads of one frame. The present test applies the writes b
 the second read, and without the removal count.
 
 ## Order in a pipeline
+
+This is about one partition; [order across partitions](redis-ordering.md) came later.
 
 The SDK's ordered batch lets a re-sent read see later writes, which Redis clients would notice. One command per key and
 round trip would make a pipeline of 100 `INCR` take 100 fsyncs. So a partition's commands become one program. Reads among writes then

@@ -1,0 +1,59 @@
+# Order across partitions, and refused connection state
+
+## The problem
+
+The sidecar ran a pipeline's partitions concurrently, as twemproxy does. With `SET data n` and `SET ready n` in one
+pipeline, readers saw `ready` ahead of `data`. Redis never shows that, and clients that pipeline automatically give an
+application no sign that two of its commands have shared a pipeline.
+
+## Writes
+
+A write cannot be undone, so it must wait for every earlier command on another partition, and later ones must wait for it.
+Consecutive commands on one partition still share a program. A write with an unknown outcome could apply at any later time,
+so it is resolved before the connection's next command on any partition. The cost is that one shard without a majority
+stops a connection that had a write in flight to it. Sending writes of the same shard together would save round trips, but
+the sidecar does not know the shards.
+
+## Reads
+
+| Option | Rounds for n reads | Why not |
+| --- | --- | --- |
+| One read at a time | n | Slow |
+| The loop of `MGET`, which wants one moment for all keys | 2 to 16 | Two hot keys can make it fail with `TRYAGAIN`, which a `GET` must not |
+| **Finish the unchanged prefix, and the first changed read** | 2, plus 1 per key that changes meanwhile | Chosen |
+
+The first two were not built. Order needs only non-decreasing moments. A read whose fingerprint equals that of an earlier
+round held at the start of this round. The first changed read takes effect at its own, later moment, and the reads after it
+need another round. So every round finishes a read. If all keys change all the time, repeating every remaining read would
+be quadratic, so a round repeats only 8 times as many as the previous one finished.
+
+The second round returns the values again. A read that returns only its fingerprint would save those bytes, but needs a
+new program flag, and was not built.
+
+## Cost
+
+`redis-benchmark -r 10000 -d 100`, against two sidecars of one cluster of 3 storage nodes and 2 gateways, alternately. All
+processes shared 3 cores of a machine with a load average of 50 to 100, so only the ratios mean something. Thousands of
+commands per second, in three runs:
+
+| Command | Connections | Pipeline | `connection` | `partition` |
+| --- | --- | --- | --- | --- |
+| `GET` | 16 | 1 | 11.9, 11.2, 13.4 | 12.3, 13.2, 11.2 |
+| `GET` | 1 | 16 | 11.0, 11.1, 13.5 | 18.2, 17.9, 26.1 |
+| `GET` | 16 | 16 | 56.6, 71.4, 59.5 | 81.2, 102.1, 79.4 |
+| `SET` | 16 | 1 | 3.2, 3.0, 3.1 | 2.9, 2.6, 3.0 |
+| `SET` | 1 | 16 | 0.57, 0.48, 0.48 | 3.7, 3.5, 3.5 |
+| `SET` | 16 | 16 | 3.1, 4.1, 3.3 | 21.3, 22.1, 30.2 |
+
+Without pipelining there is no difference. Pipelined reads keep 52 to 75% of their rate. Pipelined writes to random keys
+are no faster than unpipelined ones, which is why the opt-out exists per connection: a bulk load can use it alone.
+
+## Refused connection state
+
+ioredis with `db: 1` only logs the error of `SELECT 1`, and then wrote to database 0. A refused `WATCH` was followed by a
+transaction that committed. Adding a flag at each error would miss some, since a command can also be refused for its arity,
+inside `MULTI` or before `AUTH`. So dispatch marks the state as refused before it runs the command, and only success removes the mark.
+
+Two refusals deliberately fail nothing. `HELLO 4` is the protocol's negotiation, after which clients speak RESP2. `AUTH password`
+without a configured password asks for the user that the connection already is, and ioredis continues after it as with Redis.
+`CLIENT REPLY OFF` closes the connection: with error replies instead, the client would match them to later commands.

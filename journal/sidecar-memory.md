@@ -1,0 +1,22 @@
+# The sidecar's memory for replies
+
+200 connections that pipelined three `GET` of a 4 MiB value and read nothing took 2.7 GiB. The budget was consulted only
+after a reply had been fetched and copied twice, and a blocked connection also kept the whole frame that its reply was part of.
+
+A reply's size is unknown before the read. Reserving the worst case, 8 MiB, for every command would allow 16 commands in
+flight. So a result is charged when it arrives, and one that does not fit is dropped at once and fetched again after its size
+has been reserved. For a write, the second fetch is a retry with the same request ID, which returns the recorded reply.
+A connection with unread replies runs no command while it holds more than is free, and is closed if others are refused meanwhile.
+
+Peak resident memory of the sidecar, one run each, with the cluster on 3 cores of a loaded machine and before the soft limit of
+the Go heap was added:
+
+| Input | Peak | Other commands through the same sidecar |
+| --- | --- | --- |
+| 200 Redis connections, three `GET` each, no reads | 419 MiB | 1 of 1,115 refused by the cluster |
+| The same with `GETEX` | 265 MiB | 1 of 621 timed out |
+| 2,000 HTTP connections, one get each, no reads | 204 MiB | None of 1,508 failed |
+| 40 Redis connections that read five replies each | 178 MiB | All 200 were served |
+
+The first read of a large value is still made without a reservation in the sidecar. Gateways bound how many of those are in
+flight. Passing the sidecar's reservation on to the storage node would avoid that read, and was not built.
