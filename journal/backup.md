@@ -110,3 +110,17 @@ only while no handler is active, because a stored value may contain the same byt
 Import first turned `expires_at` into a TTL when it sent a batch. A key then outlived its time by the write's duration, retries included,
 which can be two minutes. It also rejected an exported key that a Redis `EXPIRE` had given more than 100 years. A put can now carry an
 absolute time, and the round trip is exact.
+
+## Lost loads
+
+`trust-survivors` can cut acknowledged entries off a shard's log. A restore went on, marked the part as loaded and reported success. A repeated restore
+also took one unlocked shard as proof that all were complete.
+
+| Option | Verdict |
+| --- | --- |
+| A flag that the forced reconfiguration sets | Misses the loss that a trusted older disk causes without any reconfiguration |
+| Read everything back | Doubles the traffic, and rows expire in between |
+| Reload a part whenever the term changes | Every election and split would repeat up to 128 MiB |
+| **The mark names the log positions of its loads** | Chosen. A shard keeps the last load of each term, and a log with that entry has the earlier ones of the term |
+
+An unlock then requires marks for the shard's whole range. A repeated restore locks and loads whichever shards are not complete, and skips the others.

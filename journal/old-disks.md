@@ -59,6 +59,51 @@ the survivor had every acknowledged write and could never be elected. The comman
 Two lost voters that never restarted remain a quorum of the old configuration, and no rule on the survivor's side can stop
 them. The model does not cover any of this; `internal/sim/cases_quorum_loss_test.go` does.
 
+## A restart without a reboot
+
+Kill one node, and restart the process of a second within the demotion delay: every shared shard was down until the first returned. The second
+node's disk was intact, but it had no way to know. Now a witness in a tmpfs proves it (`internal/witness`, `storage/witness.go`). On `kvgate dev`, 120
+puts succeeded 0.58 s after the restart, and the earlier release was still down after 12 s.
+
+The starting design had a witness of the position, term and vote, and one recovered voter that confirms from a durable record that no later
+incarnation asked it for a floor. What changed:
+
+- **The voter's record is in its memory, not on its disk.** A durable record can itself be rolled back, and a release without witnesses would
+  not update it. A process has seen, by a heartbeat, every incarnation whose query it has answered, whatever that one's release. So heartbeats
+  carry the witness's random ID and its generation, which counts the processes that opened it. A voter reports the first generation of the
+  unbroken run of that ID. The price is that a voter cannot confirm a process that ended before its own began.
+- **Two voters that restart together cannot confirm each other.** That would also let two lost voters form a second group after `trust-survivors`.
+- **The vote is not witnessed.** Recovery treats the term's vote as used anyway.
+- **The answers' terms still count.** The model found this within 3,000 walks (`keep-term-when-witnessed`). A candidate sends its requests before
+  it syncs, so the other two can elect it in a term that its disk never had. After a restart it would win that term again.
+- **The committed configuration must be in the witnessed log.** A voter that was promoted later was never asked by the process on the other
+  host, so its confirmation means nothing (`ignore-witnessed-descriptor`, written by hand; 250,000 walks missed it).
+- **Two records per slot and a selector**, so that SIGKILL cannot tear one. The log's callback stores five words before it releases the responses.
+
+System V shared memory and `/dev/shm` are erased by `RemoveIPC`, so the unit uses `RuntimeDirectory` with `RuntimeDirectoryPreserve`. A pod uses a
+memory volume. A `hostPath` would outlast the pod, but the `restricted` standard forbids it. A directory that is not a tmpfs is refused, because it
+could be restored together with the data. Each file names its data directory, so any node's start removes the files of deleted clusters.
+
+The waits that remain:
+
+| Idea | Verdict |
+| --- | --- |
+| Demote a silent voter after 30 s, not 2 min | Done. A reboot waits only in that time. It is not 10 s because a demotion has a price: if the first voter returns as a second fails, the shard has no quorum |
+| Stop waiting for a voter once an empty node has replaced it | Unsafe. The rebooted disk may be an old copy, and the replaced disk may come back. A replacement that arrives before the reboot already causes the demotion at once |
+| Stop waiting for the outgoing voter of a committed joint configuration | Unsafe. It can have been elected under the previous configuration with the old incarnation's vote (deviation 5) |
+
+With witnesses, each restart in the model is a reboot, a restart in the same boot, or a start on another host. No violation was found in these scopes,
+nor in 500,000 random walks each on 3 and 4 nodes. Turning off any one of six rules gives a recorded counterexample.
+
+| Scope | States |
+| --- | ---: |
+| write, restart, rollback | 1,028,353 |
+| election, rollback | 315,839 |
+| election, write, rollback | 5,600,239 |
+| election, restart, rollback | 26,633,013 |
+| change, restart, rollback | 21,243,480 |
+| election, change, restart | 11,609,817 |
+
 ## Model checking
 
 `test/model` is an explicit-state search of one shard: Raft with separate memory and disk, stale `Match`, restarts on an

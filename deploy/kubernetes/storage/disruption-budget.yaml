@@ -1,4 +1,4 @@
-# One budget for all zones, because a restarted replica needs both other voters.
+# One budget for all zones, because the replicas of a replaced pod need both other voters.
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
