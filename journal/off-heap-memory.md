@@ -36,9 +36,13 @@ of a busy machine. Each figure is 6 s of uniform random gets after a restart; th
 | Default `GOMAXPROCS` | 74,800 and 73,500 | 148,200 and 138,600 | 1,056 to 1,217 | 640 to 659 |
 | `GOMAXPROCS=34` | 12,300 and 7,900 | 123,700 and 146,000 | 1,080 to 1,203 | 653 to 658 |
 
-The empty cache did not occur in these runs: the earlier build served 60,000 gets/s before the restart.
+The empty cache did not occur in these runs: the earlier build served 60,000 gets/s before the restart. It needs a replay of 16 to
+32 MiB, which `TestBlockCacheServesReadsAfterRestart` has.
 
-An idle gateway has 8 threads in both builds, and 3.7 MiB of anonymous memory against 3.5.
+With `--cache-size 256MiB`, 600,000 puts of 1 KB and then 15 s of gets, one run each, the peak RSS fell from 569 to 581 MiB to 335 to 343 MiB.
+
+An idle gateway has 8 threads in both builds, and 3.7 MiB of anonymous memory against 3.5. Its resident part of the
+executable is 19 MiB against 18 for a copied file, but was 27 MiB for the file that the linker had just written.
 
 Moving the policies into `runtimetuning` showed that the sidecar's had no upper bound for `GOGC`, which made the bound 0. A sidecar
 therefore ran with `GOGC=0`.

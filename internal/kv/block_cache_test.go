@@ -59,17 +59,32 @@ func TestBlockCacheHoldsTheLargestBloomFilter(t *testing.T) {
 	}
 }
 
-// The memtable doubles at each flush after a start, and Pebble subtracts it from the block cache.
+// The replay of the Raft log grows the memtables without a flush, and Pebble subtracts them from the block cache.
 func TestBlockCacheServesReadsAfterRestart(t *testing.T) {
-	options, key := Options{FS: vfs.NewMem(), CacheBytes: 1 << 30}, []byte{0xff}
-	for range 2 {
+	const valueBytes, rowCount, replayedRowCount = 16 << 10, 1024, 1800
+	options := Options{FS: vfs.NewMem(), CacheBytes: 1 << 30}
+	writeRows := func(table byte, count uint32) *Store {
 		store, err := Open("store", options)
 		requireNoError(t, err)
-		requireNoError(t, store.commitDurably(func(batch *pebble.Batch) error { return batch.Set(key, key, nil) }))
-		for range 300 {
-			requireNoError(t, store.commit(func(batch *pebble.Batch) error { return batch.Set([]byte{0xfe}, make([]byte, 256<<10), nil) }))
+		for index := range count {
+			requireNoError(t, store.commit(func(batch *pebble.Batch) error {
+				return batch.Set(binary.BigEndian.AppendUint32([]byte{table}, index), make([]byte, valueBytes), nil)
+			}))
 		}
-		requireCachedGets(t, store.db, key)
-		requireNoError(t, store.Close())
+		return store
 	}
+	store := writeRows(0xfe, rowCount)
+	requireNoError(t, store.Flush())
+	requireNoError(t, store.Close())
+
+	store = writeRows(0xfd, replayedRowCount)
+	for index := range uint32(rowCount) {
+		_, closer, err := store.db.Get(binary.BigEndian.AppendUint32([]byte{0xfe}, index))
+		requireNoError(t, err)
+		requireNoError(t, closer.Close())
+	}
+	if cachedBytes := store.db.Metrics().BlockCache.Size; cachedBytes < rowCount*valueBytes {
+		t.Errorf("cached_bytes=%d, expected all %d that were read", cachedBytes, rowCount*valueBytes)
+	}
+	requireNoError(t, store.Close())
 }
