@@ -15,12 +15,13 @@ import (
 const unreachableDelay = 3 * time.Second
 
 // recordPoll takes the outcome of a leadership poll, which dials whenever there is no connection. A node
-// of another cluster fails the poll itself.
+// of another cluster fails the poll itself. One lost connection says nothing, and the next poll follows at once.
 func (g *Gateway) recordPoll(node *storageNode, err error) {
-	if _, isRejected := errors.AsType[*transport.RemoteError](err); isRejected || errors.Is(err, transport.ErrNotSent) {
-		node.failingSince.CompareAndSwap(0, int64(time.Since(g.startedAt))+1)
-	} else {
+	switch {
+	case err == nil:
 		node.failingSince.Store(0)
+	case !errors.Is(err, transport.ErrConnectionLost):
+		node.failingSince.CompareAndSwap(0, int64(time.Since(g.startedAt))+1)
 	}
 }
 
