@@ -232,8 +232,8 @@ func (r *burstRun) measureTimeline(ctx context.Context) (report.Report, error) {
 	measured.baseline, measured.added = slices.Clone(baselineSeries), addedSeries
 	for index, added := range addedSeries {
 		if r.burst.Source.MaxOutstandingActions > 0 {
-			// The source is a closed loop, whose limit is no fault of the generator.
-			added.OfferedCount, added.DroppedCount = added.OfferedCount-added.DroppedCount, 0
+			// The source is a closed loop, whose omitted and late arrivals do not invalidate the run.
+			added.OfferedCount, added.DroppedCount, added.Lag = added.OfferedCount-added.DroppedCount, 0, load.Histogram{}
 		}
 		merged := load.MergeSummaries([]*load.Summary{baselineSeries[index], added})
 		merged.Duration, baselineSeries[index] = added.Duration, merged

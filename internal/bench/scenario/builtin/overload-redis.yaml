@@ -1,5 +1,7 @@
 # Pipelining Redis clients, which know nothing of actions or hints, at five times their peak rate.
 extends: overload
+# The peak rate is limited by throughput, not by latency.
+search: {max_action_p99: 400ms}
 workload:
   extends: flat
   shared: {keys: 50000}
