@@ -168,7 +168,7 @@ func (r *burstRun) dialFleets(ctx context.Context) error {
 func (r *burstRun) measureTimeline(ctx context.Context) (report.Report, error) {
 	baselineRate := r.burst.BaselineLoad * r.capacity
 	r.printProgress("capacity is %.0f actions/s: %.0f for %s, %d × %.0f for %s, %.0f for %s", r.capacity, baselineRate,
-		r.burst.BaselineDuration, r.burst.Count, r.burst.Load*r.capacity, r.burst.Duration, baselineRate, r.spec.Duration)
+		r.burst.BaselineDuration, r.burst.Count, baselineRate+r.burst.getAddedRate(r.capacity), cmp.Or(r.burst.Source.Duration, r.burst.Duration), baselineRate, r.spec.Duration)
 	if err := r.warmUp(ctx, baselineRate); err != nil {
 		return nil, err
 	}

@@ -113,12 +113,16 @@ func (s *BurstSpec) listBursts() []span {
 
 func (s *BurstSpec) getAddedClientKind() string { return cmp.Or(s.Source.ClientKind, s.ClientKind) }
 
+func (s *BurstSpec) getAddedRate(capacity float64) float64 {
+	return cmp.Or(s.Source.Rate, (s.Load-s.BaselineLoad)*capacity)
+}
+
 // getEnd returns when the last burst and its slowdown have ended.
 func (s *BurstSpec) getEnd() time.Duration { return s.listBursts()[s.Count-1].end + s.Slowdown.Linger }
 
 // buildAddedSchedule returns the arrivals that the bursts add to the baseline.
 func (s *BurstSpec) buildAddedSchedule(capacity float64) (schedule load.Schedule) {
-	rate, duration := cmp.Or(s.Source.Rate, (s.Load-s.BaselineLoad)*capacity), cmp.Or(s.Source.Duration, s.Duration)
+	rate, duration := s.getAddedRate(capacity), cmp.Or(s.Source.Duration, s.Duration)
 	for _, burst := range s.listBursts() {
 		schedule = append(schedule,
 			load.Phase{Duration: burst.start - schedule.TotalDuration()},

@@ -1,8 +1,14 @@
 # One tenant sends 1,600 puts of 16 KiB through one gateway to a leader that has just been paused. The other
 # tenants use only healthy nodes.
 extends: overload
-cluster: {storage: 6, gateways: 1}
+# The gateway has CPU to spare, so that only its budgets can affect the other tenants.
+cluster:
+  storage: 6
+  gateways: 1
+  gateway_env: []
+  cpus: {storage: 0, gateways: 0}
 burst:
+  baseline_load: 0.3
   duration: 3s
   source: {clients: 16, own_tenant: true, workload: large-put, rate: 16000, duration: 100ms}
   disturbance: {storage_nodes: 1, pause: 1h, separate_shards: true}
