@@ -97,7 +97,7 @@ func (r *RangeReader) appendEntry(response *wire.ReadRangeResponse, scratch *wir
 	switch {
 	case err != nil:
 		return markCorruption(err)
-	case decoded.namespaceID == stagingNamespaceID:
+	case decoded.namespaceID == stagingNamespaceID || decoded.isSharedResult():
 	case decoded.segment == rowSegment && r.hashRange.Contains(decoded.position):
 		stored, err := decodeRow(value)
 		if err != nil {
@@ -126,23 +126,35 @@ func (r *RangeReader) readRecord(key, value []byte) (*wire.BackupRecord, error) 
 	if err != nil {
 		return nil, markCorruption(err)
 	}
+	if err := stored.loadSharedResult(key, r.getRecord); err != nil {
+		return nil, err
+	}
 	entry := &wire.BackupRecord{Fence: stored.isFence, OperationType: stored.operationType, Digest: stored.digest, Result: stored.result}
 	if !stored.isDetached {
 		return entry, nil
 	}
 	entry.ResultEndMs = stored.getResultSegment().getEndMs()
-	encoded, closer, err := r.snapshot.snapshot.Get(stored.encodeResultKey(key))
+	whole, err := r.getRecord(stored.encodeResultKey(key))
+	if whole != nil {
+		entry.Result = whole.result
+	}
+	return entry, err
+}
+
+// getRecord returns the record at key, or nil.
+func (r *RangeReader) getRecord(key []byte) (*record, error) {
+	encoded, closer, err := r.snapshot.snapshot.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return entry, nil
+		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
 	defer closer.Close()
-	if stored, err = decodeRecord(encoded); err != nil {
+	stored, err := decodeRecord(encoded)
+	if err != nil {
 		return nil, markCorruption(err)
 	}
-	entry.Result = stored.result
-	return entry, nil
+	return stored, nil
 }
 
 func appendEntryField(response *wire.ReadRangeResponse, number protowire.Number, entry marshaler) error {

@@ -12,8 +12,10 @@ import (
 const (
 	// recordFlagFence marks a fence, which has no other field.
 	recordFlagFence byte = 1 << 0
-	// recordFlagDetached marks a record whose header is followed by record.resultHour. The other bits are reserved.
+	// recordFlagDetached marks a record whose header is followed by record.resultHour.
 	recordFlagDetached byte = 1 << 1
+	// recordFlagShared is record.isShared. The other bits are reserved.
+	recordFlagShared byte = 1 << 2
 	// recordHeaderBytes covers the flags, the operation type and the digest.
 	recordHeaderBytes = 10
 )
@@ -27,6 +29,8 @@ type record struct {
 	// isDetached means that result is redacted, and that resultHour of tableOpaqueResults has the whole one until it expires.
 	isDetached bool
 	resultHour uint32
+	// isShared means that the value of result is the checksum of a shared result.
+	isShared bool
 }
 
 func (r *record) isApplied() bool {
@@ -39,7 +43,9 @@ func (r *record) appendEncoding(buffer []byte) ([]byte, error) {
 	}
 	flagsOffset := len(buffer)
 	buffer = binary.BigEndian.AppendUint64(append(buffer, 0, byte(r.operationType)), r.digest)
-	if r.isDetached {
+	if r.isShared {
+		buffer[flagsOffset] = recordFlagShared
+	} else if r.isDetached {
 		buffer[flagsOffset] = recordFlagDetached
 		buffer = binary.BigEndian.AppendUint32(buffer, r.resultHour)
 	}
@@ -55,7 +61,7 @@ func decodeRecord(encoded []byte) (*record, error) {
 		return &record{isFence: true}, nil
 	}
 	isDetached := len(encoded) >= recordHeaderBytes+hourBytes && encoded[0] == recordFlagDetached
-	if !isDetached && (len(encoded) < recordHeaderBytes || encoded[0] != 0) {
+	if !isDetached && (len(encoded) < recordHeaderBytes || encoded[0]&^recordFlagShared != 0) {
 		return nil, fmt.Errorf("request record has invalid header=%x", encoded[:min(len(encoded), recordHeaderBytes)])
 	}
 	decoded := &record{
@@ -63,6 +69,7 @@ func decodeRecord(encoded []byte) (*record, error) {
 		digest:        binary.BigEndian.Uint64(encoded[2:]),
 		result:        &wire.Result{},
 		isDetached:    isDetached,
+		isShared:      encoded[0] == recordFlagShared,
 	}
 	if encoded = encoded[recordHeaderBytes:]; isDetached {
 		decoded.resultHour, encoded = binary.BigEndian.Uint32(encoded), encoded[hourBytes:]

@@ -79,9 +79,13 @@ func (r *redisRows) Get(sortKey []byte) (rediscmd.Row, bool) {
 	return r.convertRow(stored), true
 }
 
+func (r *redisRows) GetEntryVersion() uint32 {
+	return r.step.state.EntryVersion
+}
+
 // marksHashExpiry is false under wire.EntryVersion1, in which every expiry time counts as the hash's.
 func (r *redisRows) marksHashExpiry() bool {
-	return r.step.state.EntryVersion >= wire.EntryVersion2
+	return r.GetEntryVersion() >= wire.EntryVersion2
 }
 
 func (r *redisRows) convertRow(stored row) rediscmd.Row {

@@ -35,6 +35,9 @@ func (r *record) encodeResultKey(recordKey []byte) []byte {
 
 // recordResult is addRecord for a write that was applied at timeMs.
 func (b *Batch) recordResult(key []byte, added *record, timeMs uint64) error {
+	if b.isShareable(key, added) {
+		return b.addSharedRecord(key, added)
+	}
 	if key[0] != tableOpaqueRecords || b.state.EntryVersion < wire.EntryVersion2 || added.isFence || !hasUserData(added.result) {
 		return b.addRecord(key, added)
 	}

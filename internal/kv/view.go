@@ -76,26 +76,30 @@ func (v *view) getRow(key []byte) (row, error) {
 	return readRow(iterator)
 }
 
+// getEncodedRecord returns the value of a record's key. It is valid until the view's next read.
+func (v *view) getEncodedRecord(key []byte) (encoded []byte, found bool, err error) {
+	if encoded, found = v.pendingRecords.getRecord(key); found || v.hidesStoredRecords {
+		return encoded, found, nil
+	}
+	iterator, err := v.seekExact(key)
+	if iterator == nil {
+		return nil, false, err
+	}
+	encoded, err = iterator.ValueAndErr()
+	return encoded, err == nil, err
+}
+
 // getRecord returns the request record of key, or nil.
 func (v *view) getRecord(key []byte) (*record, error) {
-	encoded, found := v.pendingRecords.getRecord(key)
-	if !found && v.hidesStoredRecords {
-		return nil, nil
-	}
+	encoded, found, err := v.getEncodedRecord(key)
 	if !found {
-		iterator, err := v.seekExact(key)
-		if iterator == nil {
-			return nil, err
-		}
-		if encoded, err = iterator.ValueAndErr(); err != nil {
-			return nil, err
-		}
+		return nil, err
 	}
 	decoded, err := decodeRecord(encoded)
 	if err != nil {
 		return nil, markCorruption(fmt.Errorf("key=%x: %w", key, err))
 	}
-	return decoded, nil
+	return decoded, decoded.loadSharedResult(key, v.getRecord)
 }
 
 // visitRows calls visit for the committed rows from lower up to but excluding upper. If it stops

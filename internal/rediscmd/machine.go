@@ -43,6 +43,8 @@ type Rows interface {
 	Put(sortKey []byte, row Row)
 	Delete(sortKey []byte)
 	DeletePrefix(prefix []byte)
+	// GetEntryVersion returns the entry version whose rules apply.
+	GetEntryVersion() uint32
 }
 
 // An Outcome is the result of a program.
@@ -70,6 +72,9 @@ type Machine struct {
 	sortKey     []byte
 	prefixBytes int
 
+	// edited is the string that the latest write has built, if that was an APPEND or a SETRANGE.
+	edited editedString
+
 	replies []byte
 	// replyStart is where the current command's reply starts in replies.
 	replyStart int
@@ -89,14 +94,14 @@ func (m *Machine) Run(operation *wire.Operation, rows Rows, nowMs uint64) Outcom
 	if operation.HasRedisFlag(wire.RedisTransaction) {
 		return m.runTransaction()
 	}
-	for _, next := range m.invocations {
+	for index, next := range m.invocations {
 		m.workLimitBytes = m.workBytes + MaxWorkBytes
 		m.runCommand(next)
 		if operation.IsWrite() && !next.command.IsWrite() && len(m.replies) > maxRecordedReadBytes {
 			m.replies = m.replies[:m.replyStart]
 			break
 		}
-		if m.workBytes >= pauseWorkBytes {
+		if m.workBytes >= pauseWorkBytes && !m.continuesEdit(m.invocations[index+1:]) {
 			break
 		}
 	}
@@ -122,7 +127,7 @@ func (m *Machine) reset(rows Rows, nowMs uint64) {
 func (m *Machine) releaseReferences() {
 	clear(m.arguments)
 	clear(m.invocations)
-	m.rows = nil
+	m.rows, m.edited = nil, editedString{}
 	if cap(m.replies) > maxRetainedBytes || cap(m.arguments) > maxRetainedArguments {
 		*m = Machine{}
 	}
@@ -132,6 +137,9 @@ func (m *Machine) runCommand(next invocation) {
 	m.replyStart = len(m.replies)
 	if next.command.KeyStep != NoKeys {
 		m.selectKey(next.arguments[1])
+	}
+	if next.command.IsWrite() && !m.edited.isContinuedBy(next) {
+		m.edited = editedString{}
 	}
 	next.command.run(m, next.arguments)
 }

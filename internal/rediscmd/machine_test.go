@@ -29,6 +29,7 @@ func (r mapRows) Scan(prefix []byte, visit func([]byte, Row) bool) {
 }
 
 func (r mapRows) Put(sortKey []byte, row Row) { r[string(sortKey)] = row }
+func (mapRows) GetEntryVersion() uint32       { return wire.EntryVersion2 }
 func (r mapRows) Delete(sortKey []byte)       { delete(r, string(sortKey)) }
 
 func (r mapRows) DeletePrefix(prefix []byte) {
@@ -84,5 +85,21 @@ func TestWritesInheritOnlyTheExpiryOfTheirHash(t *testing.T) {
 		if replies != test.expectedReplies || !maps.Equal(actual, test.expectedRows) {
 			t.Errorf("commands=%q on %v returned %q and left %v, expected %q and %v", test.commands, test.rows, replies, actual, test.expectedReplies, test.expectedRows)
 		}
+	}
+}
+
+func TestRunOfEditsCostsOneRewrite(t *testing.T) {
+	const length = 2 * pauseWorkBytes
+	stored := make([]byte, length, length+1)
+	rows := mapRows{"": {Value: stored}}
+	replies := runCommands(t, rows, strings.Repeat("append k x;", 200)+"setrange k 0 y;setrange k 2097353 z;del k")
+	if expected := ":2097352 :2097352 :2097354"; !strings.HasSuffix(replies, expected) {
+		t.Errorf("replies end with %q, expected %q and a pause before DEL", replies[max(len(replies)-50, 0):], expected)
+	}
+	if value := string(rows[""].Value); value != "y"+strings.Repeat("\x00", length-1)+strings.Repeat("x", 200)+"\x00z" || stored[0] != 0 || stored[:length+1][length] != 0 {
+		t.Error("the value is wrong, or the stored value's memory has changed")
+	}
+	if replies := runCommands(t, mapRows{}, "append k ab;set k c;append k d;get k;setrange k 0 e;get k"); replies != ":2 +OK :2 $2 cd :2 $2 ed" {
+		t.Errorf("replies=%q after another write has ended the run", replies)
 	}
 }

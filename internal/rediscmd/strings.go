@@ -75,7 +75,7 @@ func sliceRange(value []byte, first, last int64) []byte {
 
 func runAppend(m *Machine, arguments [][]byte) {
 	if state, ok := m.loadString(); ok {
-		m.overwriteRange(state, int64(len(state.Value)), arguments[2])
+		m.overwriteRange(state, arguments[1], int64(len(state.Value)), arguments[2])
 	}
 }
 
@@ -94,23 +94,46 @@ func runSetRange(m *Machine, arguments [][]byte) {
 	case len(arguments[3]) == 0:
 		m.replyInteger(int64(len(state.Value)))
 	default:
-		m.overwriteRange(state, offset, arguments[3])
+		m.overwriteRange(state, arguments[1], offset, arguments[3])
 	}
 }
 
+// An editedString is the value of key in memory that the program has allocated. A run of APPEND and SETRANGE
+// on one key changes it in place, so that only the first of them costs the string's length.
+type editedString struct {
+	key, value []byte
+}
+
+func (s editedString) isContinuedBy(next invocation) bool {
+	return s.value != nil && (next.command.Name == "append" || next.command.Name == "setrange") && bytes.Equal(next.arguments[1], s.key)
+}
+
+// continuesEdit reports whether the first of remaining changes m.edited. Stopping before it would rewrite the string twice.
+func (m *Machine) continuesEdit(remaining []invocation) bool {
+	return len(remaining) > 0 && m.workBytes < MaxWorkBytes && m.edited.isContinuedBy(remaining[0])
+}
+
 // overwriteRange writes data at offset, after zeros if the string is shorter, and replies with its length.
-func (m *Machine) overwriteRange(state keyState, offset int64, data []byte) {
+func (m *Machine) overwriteRange(state keyState, key []byte, offset int64, data []byte) {
 	if offset > int64(wire.MaxValueBytes-len(data)) {
 		m.replyLimitError("ERR string exceeds maximum allowed size of %d bytes", wire.MaxValueBytes)
 		return
 	}
 	length := max(len(state.Value), int(offset)+len(data))
-	if !m.charge(length) {
+	value := m.edited.value
+	if value == nil {
+		if !m.charge(length) {
+			return
+		}
+		value = append(make([]byte, 0, length), state.Value...)
+	} else if !m.charge(max(length-len(value), len(data))) {
 		return
 	}
-	value := make([]byte, length)
-	copy(value, state.Value)
+	value = append(value, make([]byte, length-len(value))...)
 	copy(value[offset:], data)
+	if m.rows.GetEntryVersion() >= wire.EntryVersion2 {
+		m.edited = editedString{key, value}
+	}
 	m.putString(state, value, state.ExpiresAtMs)
 	m.replyInteger(int64(length))
 }
