@@ -6,7 +6,9 @@ after a reply had been fetched and copied twice, and a blocked connection also k
 A reply's size is unknown before the read. Reserving the worst case, 8 MiB, for every command would allow 16 commands in
 flight. So a result is charged when it arrives, and one that does not fit is dropped at once and fetched again after its size
 has been reserved. For a write, the second fetch is a retry with the same request ID, which returns the recorded reply.
-A connection with unread replies runs no command while it holds more than is free, and is closed if others are refused meanwhile.
+A connection with unread replies runs no command while it holds more than is free. One that has read nothing for 1 s is closed
+when others are refused. At first that also required it to hold more than was free. A test then hung now and again: connections
+that are each below that can together leave no room for a reply of 4 MiB.
 
 Peak resident memory of the sidecar, one run each, with the cluster on 3 cores of a loaded machine and before the soft limit of
 the Go heap was added:

@@ -93,7 +93,7 @@ func (p *pipeline) updateHeldCharge() {
 	p.heldCharge.Add(p.heldBytes - p.heldCharge.Size())
 }
 
-// evictSlowReaders runs while the pool refuses other replies. It spares the connections that hold little.
+// evictSlowReaders runs while the pool refuses other replies.
 func (s *Server) evictSlowReaders() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

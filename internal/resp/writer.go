@@ -74,11 +74,12 @@ func (w *writer) waitForCapacity() error {
 	return w.err
 }
 
-// evictIfSlow makes the pending write time out if the client holds much of the pool and is not reading.
+// evictIfSlow makes the pending write time out if the client is not reading. Its share of the pool does not
+// matter, because many clients below their shares can together leave no room for a large reply.
 func (w *writer) evictIfSlow(now time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.isDraining && now.Sub(w.progressedAt) >= ledger.EvictionInterval && w.charge.Pool.IsHeavy(nil, w.charge.Peer) {
+	if w.isDraining && now.Sub(w.progressedAt) >= ledger.EvictionInterval && w.backlogBytes.Load() > unchargedResultBytes {
 		_ = w.connection.SetWriteDeadline(now) // An error means that the connection is already closed.
 	}
 }
