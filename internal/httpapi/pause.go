@@ -75,7 +75,7 @@ func (e *exchange) findResumeTime() (resumeAt time.Time) {
 	case previous.tenant == nil:
 		// A client that opens a connection per call cannot be told from its tenant's other new connections.
 		if e.tenant.EarlyCloses.IsAboveShare(now) && !e.call.ActionInProgress {
-			resumeAt = now.Add(ledger.RetryAfter)
+			resumeAt = now.Add(e.server.computePause())
 		}
 	// A pooled connection may go on to another action, which has been admitted.
 	case now.Before(previous.retryAt) && (!e.call.ActionInProgress || previous.wasInProgress):
@@ -87,6 +87,15 @@ func (e *exchange) findResumeTime() (resumeAt time.Time) {
 		return time.Time{}
 	}
 	return resumeAt
+}
+
+// computePause returns the shortest pause near the connection limit, because clients that open another
+// connection for each waiting call would otherwise use it up.
+func (s *Server) computePause() time.Duration {
+	if s.connectionCount.Load() > s.getSoftConnectionLimit() {
+		return ledger.RetryAfter
+	}
+	return ledger.ComputePause(s.pausedCount.Load())
 }
 
 func (e *exchange) hasProxyHeader() bool {
@@ -102,7 +111,7 @@ func (e *exchange) recordHint(retryAfter time.Duration) time.Duration {
 	}
 	now := time.Now()
 	if e.tenant.EarlyReturns.IsAboveShare(now) {
-		retryAfter = max(retryAfter, ledger.RetryAfter)
+		retryAfter = max(retryAfter, e.server.computePause())
 	}
 	e.connection.retryAt, e.connection.wasInProgress = now.Add(retryAfter), e.call.ActionInProgress
 	return retryAfter

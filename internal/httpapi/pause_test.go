@@ -98,14 +98,17 @@ func TestConnectionThatIgnoresItsHintIsPaused(t *testing.T) {
 		f.startKeepAliveFlood(100)
 		time.Sleep(time.Second)
 		if count := refusalCount.Load(); count > 1500 {
-			t.Errorf("%d refusals in a second, expected about 10 per connection", count)
+			t.Errorf("%d refusals in a second, expected about 500", count)
 		}
 		probe = f.dialServer()
-		requireDuration(t, "the first refusal", 0, serviceTime, send(testGetLine, heavyHeader))
-		requireDuration(t, "an early return", testHint, testHint+serviceTime, send(testGetLine+"?timeout=1s", heavyHeader))
+		var hint time.Duration
+		requireDuration(t, "the first refusal", 0, serviceTime, func() {
+			hint = time.Duration(requireProblem(t, probe.sendRequest(testGetLine, "", heavyHeader), 429, "overloaded", "shed").RetryAfterMs) * time.Millisecond
+		})
+		requireDuration(t, "an early return", hint, hint+serviceTime, send(testGetLine+"?timeout=1s", heavyHeader))
 		isShortened := false
 		for _, request := range f.takeRequests() {
-			isShortened = isShortened || request.Timeout() == time.Second-testHint
+			isShortened = isShortened || request.Timeout() == time.Second-hint
 		}
 		if !isShortened {
 			t.Error("the pause did not count toward the timeout")
@@ -113,7 +116,7 @@ func TestConnectionThatIgnoresItsHintIsPaused(t *testing.T) {
 		requireDuration(t, "an early return with a short timeout", 10*time.Millisecond, 10*time.Millisecond, func() {
 			requireProblem(t, probe.sendRequest(testGetLine+"?timeout=10ms", "", heavyHeader), 429, "overloaded", "Retry-After")
 		})
-		time.Sleep(testHint)
+		time.Sleep(time.Second)
 		requireDuration(t, "a return after the hint", 0, serviceTime, send(testGetLine, heavyHeader))
 		requireDuration(t, "an action in progress", 0, serviceTime, send(testGetLine, heavyHeader, "Kvgate-Action-In-Progress: true"))
 		requireDuration(t, "another tenant on the connection", 0, serviceTime, send(testGetLine, lightHeader))
@@ -128,7 +131,7 @@ func TestClientsWithOneConnectionPerCallArePaused(t *testing.T) {
 		startFlood(t, 100, func() func() { return func() { sendThrough(transport, "heavy") } })
 		time.Sleep(time.Second)
 		if count := refusalCount.Load(); count > 2500 {
-			t.Errorf("%d refusals in a second, expected about 10 per client", count)
+			t.Errorf("%d refusals in a second, expected about 500", count)
 		}
 		requireDuration(t, "another tenant's call", 0, serviceTime, func() { requireBody(t, f.sendRequest(testGetLine, "", lightHeader), "7") })
 	})
@@ -143,10 +146,23 @@ func TestShortHintIsRaisedForATenantThatIgnoresIt(t *testing.T) {
 		f.startKeepAliveFlood(100)
 		time.Sleep(time.Second)
 		if count := len(f.takeRequests()); count > 1500 {
-			t.Errorf("%d refusals in a second, expected about 10 per connection", count)
+			t.Errorf("%d refusals in a second, expected about 500", count)
 		}
 		if hint := requireProblem(t, f.sendRequest(testGetLine, "", lightHeader), 429, "overloaded", "quota").RetryAfterMs; hint != 2 {
 			t.Errorf("another tenant got retry_after_ms=%d, expected 2", hint)
+		}
+	})
+}
+
+func TestPauseGrowsWithTheNumberOfConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, refusalCount := startRefusing(t)
+		f.startKeepAliveFlood(500)
+		time.Sleep(time.Second)
+		refusalCount.Store(0)
+		time.Sleep(4 * time.Second)
+		if rate := refusalCount.Load() / 4; rate > 1000 {
+			t.Errorf("%d refusals per second, expected about 500", rate)
 		}
 	})
 }

@@ -9,6 +9,12 @@ import (
 // costs about as much as a served call, so this is a few percent of a core.
 const ignoredHintsPerSecond = 500
 
+// ComputePause returns how long each of pausedCount connections must wait, so that together they stay
+// within a tenant's share. It is at most a second, which bounds how long a pause outlasts an overload.
+func ComputePause(pausedCount int64) time.Duration {
+	return min(max(time.Duration(pausedCount)*time.Second/ignoredHintsPerSecond, RetryAfter), time.Second)
+}
+
 // A HintMeter is a leaky bucket of the retry hints that one tenant has ignored in one way. The zero value
 // is empty. It is safe for concurrent use.
 type HintMeter struct {
