@@ -20,17 +20,17 @@ linters:
     depguard:
       rules:
         leaves:
-          files: ["**/internal/wire/**", "**/internal/connlimit/**", "**/internal/fdlimit/**", "**/internal/balancer/**", "**/internal/admission/**", "**/internal/raftlog/**", "**/internal/membudget/**", "!$test"]
+          files: ["**/internal/wire/**", "**/internal/connlimit/**", "**/internal/fdlimit/**", "**/internal/balancer/**", "**/internal/admission/**", "**/internal/raftlog/**", "**/internal/ledger/**", "!$test"]
           deny:
             - pkg: github.com/kiwave/kvgate
               desc: this package imports no other kvgate package
         wire-only:
           files: ["**/internal/transport/**", "**/internal/batchorder/**", "**/internal/topology/**", "**/internal/httpapi/**", "**/internal/resp/**", "**/internal/rediscmd/**", "**/internal/kv/**", "!$test"]
           list-mode: lax
-          allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/connlimit, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/rediscmd, github.com/kiwave/kvgate/internal/membudget]
+          allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/connlimit, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/rediscmd, github.com/kiwave/kvgate/internal/ledger]
           deny:
             - pkg: github.com/kiwave/kvgate
-              desc: this package imports only wire, connlimit, fdlimit, rediscmd and membudget
+              desc: this package imports only wire, connlimit, fdlimit, rediscmd and ledger
         client:
           files: ["**/client/**", "!$test"]
           list-mode: strict
@@ -49,7 +49,7 @@ linters:
             - github.com/kiwave/kvgate/internal/admission
             - github.com/kiwave/kvgate/internal/balancer
             - github.com/kiwave/kvgate/internal/batchorder
-            - github.com/kiwave/kvgate/internal/membudget
+            - github.com/kiwave/kvgate/internal/ledger
             - github.com/kiwave/kvgate/internal/telemetry
             - github.com/kiwave/kvgate/internal/topology
             - github.com/kiwave/kvgate/internal/tracing
@@ -77,11 +77,13 @@ linters:
             - github.com/kiwave/kvgate/internal/admission
             - github.com/kiwave/kvgate/internal/batchorder
             - github.com/kiwave/kvgate/internal/kv
+            - github.com/kiwave/kvgate/internal/ledger
             - github.com/kiwave/kvgate/internal/raftlog
             - github.com/kiwave/kvgate/internal/topology
             - github.com/kiwave/kvgate/internal/tracing
             - github.com/kiwave/kvgate/internal/transport
             - github.com/kiwave/kvgate/internal/wire
+            - github.com/kiwave/kvgate/internal/witness
           deny:
             - pkg: github.com/kiwave/kvgate
               desc: storage does not depend on the layers above it

@@ -11,10 +11,12 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
-	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/localcluster"
 	"github.com/kiwave/kvgate/internal/wire"
 )
+
+// maxStorageRSSBytes is the allowance for traffic in docs/limits.md. The cache is nearly empty here.
+const maxStorageRSSBytes = 640 << 20
 
 // TestManyReadersOfOneLargeValue has 2,000 HTTP connections get one value of 4 MiB in a loop. Every
 // node must stay within its memory, and the same tenant's small calls must all succeed meanwhile.
@@ -62,10 +64,9 @@ func TestManyReadersOfOneLargeValue(t *testing.T) {
 	if servedCount == 0 {
 		t.Error("no large read was served")
 	}
-	// A result and its encoding exist together for a moment, and the collector's headroom is two more pools.
-	maxBytes := map[string]uint64{localcluster.RoleGateway: maxGatewayRSSBytes, localcluster.RoleStorage: 4 * uint64(ledger.StorageLimits.ResponseBytes)}
+	maxBytes := map[string]uint64{localcluster.RoleGateway: maxGatewayRSSBytes, localcluster.RoleStorage: maxStorageRSSBytes}
 	for _, node := range cluster.Manifest().Nodes {
-		if limit, isLimited := maxBytes[string(node.Role)]; isLimited {
+		if limit, isLimited := maxBytes[node.Role]; isLimited {
 			peakBytes := readPeakRSSBytes(t, node.PID)
 			if t.Logf("%s: peak RSS %d MiB", node.Name, peakBytes>>20); peakBytes > limit {
 				t.Errorf("%s: peak RSS is %d MiB, the limit is %d", node.Name, peakBytes>>20, limit>>20)
