@@ -2,15 +2,55 @@ package client
 
 import (
 	"context"
+	"encoding/base64"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// action is the state that the calls of one user action share.
+// An admission ends at either bound, so that a job that lives in one action is shed like any other traffic.
+const (
+	maxAdmissionAge   = 2 * time.Minute
+	maxAdmissionCalls = wire.MaxBatchOperations
+)
+
+// action is the state that the calls of one user action share, whichever clients they use.
 type action struct {
-	id         uint64
-	priority   int32
-	inProgress atomic.Bool
+	id       uint64
+	priority int32
+	// admission is nil until a gateway has admitted a request.
+	admission atomic.Pointer[actionAdmission]
+	// renewalCount counts the admissions that have ended. Each one gives the action another rank.
+	renewalCount atomic.Uint64
+	// pendingStartCount counts the executions that wait for a gateway's decision on the action.
+	pendingStartCount atomic.Int32
+	// refusedUntil, in Unix nanoseconds, makes a refusal hold for the concurrent calls of the action.
+	refusedUntil atomic.Int64
+}
+
+// actionAdmission has what the later requests of an action repeat, so that they are charged to the flow that started it.
+type actionAdmission struct {
+	origin, partition uint64
+	expiresAt         time.Time
+	callCount         atomic.Int64
+}
+
+func (a *action) recordAdmission(now time.Time, origin, partition uint64) {
+	a.admission.CompareAndSwap(nil, &actionAdmission{origin: origin, partition: partition, expiresAt: now.Add(maxAdmissionAge)})
+}
+
+// spendAdmission returns the admission that covers callCount more calls, or nil.
+func (a *action) spendAdmission(now time.Time, callCount int) *actionAdmission {
+	current := a.admission.Load()
+	if current == nil || current.callCount.Add(int64(callCount))-int64(callCount) < maxAdmissionCalls && now.Before(current.expiresAt) {
+		return current
+	}
+	if a.admission.CompareAndSwap(current, nil) {
+		a.renewalCount.Add(1)
+	}
+	return nil
 }
 
 type actionContextKey struct{}
@@ -23,14 +63,56 @@ func WithPriority(priority int32) ActionOption {
 	return func(a *action) { a.priority = priority }
 }
 
-// WithAction returns a context whose calls belong to one new user action. Under overload the
-// cluster sheds whole actions instead of a few calls of each, and prefers those already under way.
+// WithAction returns a context whose calls belong to one new user action. Under overload the cluster
+// admits or refuses an action at its first call, and then lets it finish, for up to 10,000 calls and
+// 2 minutes. The context may be used with several clients, whatever their tenants.
 func WithAction(ctx context.Context, options ...ActionOption) context.Context {
 	created := &action{id: max(rand.Uint64(), 1)}
 	for _, option := range options {
 		option(created)
 	}
 	return context.WithValue(ctx, actionContextKey{}, created)
+}
+
+// EncodeAction returns the action of ctx as a short URL-safe string for ResumeAction, or "" if ctx has none.
+// Send it to the services that the action calls. They can then charge load to the tenant that started it.
+func EncodeAction(ctx context.Context) string {
+	current := findAction(ctx)
+	if current == nil {
+		return ""
+	}
+	header := &wire.Request{ActionId: current.id + current.renewalCount.Load(), Priority: current.priority}
+	if admitted := current.admission.Load(); admitted != nil {
+		header.ActionInProgress, header.ActionOrigin, header.ActionPartition = true, admitted.origin, admitted.partition
+	}
+	encoded, _ := header.MarshalVT() // Marshaling into a new buffer cannot fail.
+	return base64.RawURLEncoding.EncodeToString(encoded)
+}
+
+// ResumeAction returns a context whose calls continue an action of another process. encoded is a result of
+// EncodeAction. If it is empty, they belong to a new action.
+func ResumeAction(ctx context.Context, encoded string) (context.Context, error) {
+	if encoded == "" {
+		return WithAction(ctx), nil
+	}
+	var header *wire.Request
+	data, err := base64.RawURLEncoding.DecodeString(encoded)
+	if err == nil {
+		header, err = wire.DecodeRequest(data)
+	}
+	if err != nil || header.ActionId == 0 {
+		return ctx, newInvalidArgument("encoded=%.100q is not a result of EncodeAction", encoded)
+	}
+	return context.WithValue(ctx, actionContextKey{}, convertToAction(header)), nil
+}
+
+// convertToAction returns the action that header describes.
+func convertToAction(header *wire.Request) *action {
+	described := &action{id: header.ActionId, priority: header.Priority}
+	if header.ActionInProgress {
+		described.recordAdmission(time.Now(), header.ActionOrigin, header.ActionPartition)
+	}
+	return described
 }
 
 // findAction returns the action of ctx, or nil.

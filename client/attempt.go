@@ -15,6 +15,8 @@ type attempt struct {
 	// states is nil until the frame is handed to the channel.
 	states  []*operationState
 	pending transport.Pending
+	// isInProgress means that the frame belongs to an admitted action.
+	isInProgress bool
 }
 
 // startAttemptLocked sends the frame, or first waits for a connection by means of a probe. A frame
@@ -60,7 +62,8 @@ func (e *execution) transmitLocked(now time.Time, next *attempt) {
 	request := &wire.Request{Namespace: e.namespace, Tenant: e.tenant, Operations: wire.OperationPool.Pointers.Allocate(&scratch, len(next.states))}
 	request.SetTimeout(e.deadline.Sub(now))
 	request.TraceParent, request.ClusterId = e.traceParent, e.core.fleet.cluster.id.Load()
-	request.ActionId, request.Priority, request.ActionInProgress = e.ticket.ActionID, e.ticket.Priority, e.ticket.InProgress
+	e.describeActionLocked(request)
+	next.isInProgress = request.ActionInProgress
 	for index, state := range next.states {
 		request.Operations[index] = state.operation
 		state.inFlightCount++

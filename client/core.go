@@ -148,9 +148,7 @@ func findRequestAction(ctx context.Context, request *wire.Request) *action {
 	if request.ActionId == 0 && request.Priority == 0 {
 		return findAction(ctx)
 	}
-	explicit := &action{id: request.ActionId, priority: request.Priority}
-	explicit.inProgress.Store(request.ActionInProgress)
-	return explicit
+	return convertToAction(request)
 }
 
 // computeDeadline returns the earlier of the deadline of ctx and timeoutUs, where 0 means none.

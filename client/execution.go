@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/balancer"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -44,10 +43,10 @@ type execution struct {
 	states   []*operationState
 	deadline time.Time
 
-	mutex           sync.Mutex
-	onFirstEvent    func()
-	startedAt       time.Time
-	ticket          admission.Ticket
+	mutex        sync.Mutex
+	onFirstEvent func()
+	startedAt    time.Time
+	sheddingState
 	unfinishedCount int
 	hasEvent        bool
 	isComplete      bool
@@ -84,7 +83,7 @@ func (e *execution) start(onFirstEvent func()) {
 		}
 	}
 	e.stopCloseWatch = context.AfterFunc(e.core.lifetime, func() { e.abort(ErrClosed) })
-	e.prepareTicketLocked()
+	e.prepareTicketLocked(now)
 	e.sendLocked(now, reasonFirst)
 }
 
@@ -183,6 +182,7 @@ func (e *execution) setTimerLocked(now time.Time) {
 func (e *execution) completeLocked(now time.Time) {
 	e.isComplete, e.hasEvent = true, true
 	e.stopCloseWatch()
+	e.setPendingStartLocked(false)
 	if e.timer != nil {
 		e.timer.Stop()
 	}
@@ -221,7 +221,7 @@ func (e *execution) sendLocked(now time.Time, reason sendReason) {
 	if e.unfinishedCount == 0 || (reason == reasonHedge && len(e.attempts) >= maxAttemptsInFlight) {
 		return
 	}
-	if (reason == reasonFirst || reason == reasonRetry) && e.refuseIfShedLocked(now) {
+	if (reason == reasonFirst || reason == reasonRetry) && e.withholdIfShedLocked(now) {
 		return
 	}
 	if reason == reasonHedge && (now.Sub(e.startedAt) < e.nextHedgeAge || e.countUnfinishedBytesLocked() > maxSpeculativeBytes) {

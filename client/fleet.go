@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
@@ -26,8 +27,10 @@ const (
 type fleet struct {
 	channelOptions transport.ChannelOptions
 	advice         admission.Advice
-	cluster        clusterIdentity
-	clock          wire.ClusterClock
+	// origin is the gateways' latest reference to the tenant of this client.
+	origin  atomic.Uint64
+	cluster clusterIdentity
+	clock   wire.ClusterClock
 	// revocations is nil without TLS.
 	revocations *revocationList
 
@@ -90,7 +93,6 @@ func newFleet(config Config) *fleet {
 			MaxAge:      config.MaxConnectionAge,
 			MaxRequests: config.MaxConnectionRequests,
 		},
-		advice:      admission.Advice{NeedsTwoSources: true},
 		gateways:    map[string]*gateway{},
 		retryBudget: balancer.NewRetryBudget(),
 		hedgeBudget: balancer.NewHedgeBudget(),
@@ -208,9 +210,8 @@ func (f *fleet) allowRetry(now time.Time, callCount int) bool {
 	return f.retryBudget.Withdraw(now, callCount)
 }
 
-// completeFrame ends a frame that got response to resultCount operations. isShed is true if the
-// reported shedding excludes the frame's action.
-func (f *fleet) completeFrame(now time.Time, selected *route, response *wire.Response, resultCount int, isShed bool) {
+// completeFrame ends a frame that got response to resultCount operations.
+func (f *fleet) completeFrame(now time.Time, selected *route, response *wire.Response, resultCount int) {
 	refusedCount, isOverloaded := 0, false
 	for index := range resultCount {
 		if code := response.ResultAt(index).Code; code.IsRefusal() {
@@ -224,7 +225,7 @@ func (f *fleet) completeFrame(now time.Time, selected *route, response *wire.Res
 		f.overloadedAt = now
 	}
 	selected.gateway.addOutstandingCalls(now, -selected.callCount)
-	if isShed && isOverloaded {
+	if response.Load.GetIsShed() {
 		// Every gateway sheds on behalf of storage, and one that is overloaded itself reports its queue
 		// delay. A penalty would only steer traffic to the gateways that are too slow to answer.
 		f.balancer.RecordReport(now, selected.backend, convertLoad(response.Load))

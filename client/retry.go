@@ -63,13 +63,13 @@ func (e *execution) handleFailureLocked(now time.Time, failed *attempt, err erro
 }
 
 func (e *execution) handleResponseLocked(now time.Time, answered *attempt, response *wire.Response) {
-	isShed := e.recordSheddingLocked(now, answered, response.Load)
-	e.core.fleet.completeFrame(now, &answered.route, response, len(answered.states), isShed)
+	e.recordSheddingLocked(now, answered, response)
+	e.core.fleet.completeFrame(now, &answered.route, response, len(answered.states))
 	needsDecision := e.removeAttemptLocked(answered)
-	hasRetryableWrite, isServed, isRefused := false, false, false
+	hasRetryableWrite, isServed := false, false
 	for index, state := range answered.states {
 		result := response.ResultAt(index)
-		isServed, isRefused = isServed || !result.Code.IsRetryable(), isRefused || result.Code == wire.CodeOverloaded
+		isServed = isServed || !result.Code.IsRetryable()
 		// A client that polls no list learns only here that its estimate is wrong, as after a long suspension.
 		e.core.fleet.clock.ObserveTime(now, result.Detail.GetShardTimeMs())
 		if state.isDone {
@@ -84,11 +84,6 @@ func (e *execution) handleResponseLocked(now time.Time, answered *attempt, respo
 			state.isUncertain = state.isUncertain || !result.Code.IsRefusal()
 		}
 	}
-	isShed = isShed && isRefused
-	// An action that one storage node sheds has not started, even if another node served its part.
-	if isServed && response.Failure == nil && e.action != nil && !isShed {
-		e.action.inProgress.Store(true)
-	}
 	if hasRetryableWrite && e.isOrdered && response.Failure == nil {
 		e.finishOvertakenWritesLocked(answered.states)
 	}
@@ -97,18 +92,18 @@ func (e *execution) handleResponseLocked(now time.Time, answered *attempt, respo
 			e.finishLocked(state, nil)
 		}
 	}
-	if needsDecision && e.unfinishedCount > 0 {
-		e.retryLocked(now, isServed, isShed)
+	switch {
+	case !needsDecision || e.unfinishedCount == 0:
+	case response.Load.GetIsShed():
+		e.handleSheddingLocked(now, answered.isInProgress)
+	default:
+		e.retryLocked(now, isServed)
 	}
 }
 
 // retryLocked re-sends the unfinished operations that may be retried, and finishes the others.
-// hasProgress is true if the last response served at least one operation, and isShed if it shed
-// the action. Only another gateway can decide otherwise on that, so one is asked at once.
-func (e *execution) retryLocked(now time.Time, hasProgress, isShed bool) {
-	if isShed && !hasProgress && e.refuseIfShedLocked(now) {
-		return
-	}
+// hasProgress is true if the last response served at least one operation.
+func (e *execution) retryLocked(now time.Time, hasProgress bool) {
 	e.failReadsPastLimitLocked()
 	remaining := e.deadline.Sub(now)
 	// An attempt that used nearly all the time has timed out, and so would the next.
@@ -122,9 +117,7 @@ func (e *execution) retryLocked(now time.Time, hasProgress, isShed bool) {
 			remainderCount++
 		case isOutOfTime:
 			e.stopRetryingLocked(state, context.DeadlineExceeded)
-		case isShed && e.retryCount == 0 && !hasProgress:
-			retryableCount++
-		case isShed || state.result.RetryAfter() >= remaining:
+		case state.result.RetryAfter() >= remaining:
 			e.stopRetryingLocked(state, nil)
 		default:
 			retryableCount++

@@ -8,42 +8,137 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
+// siblingPollInterval is how often a refused execution checks whether a concurrent one got its action admitted.
+const siblingPollInterval = time.Millisecond
+
 // localRefusal is the result of an operation that the cluster would refuse if it were sent.
 var localRefusal = wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, "the cluster is shedding this action, so the request was not sent")
 
+// sheddingState is what an execution knows about the admission of its action.
+type sheddingState struct {
+	ticket admission.Ticket
+	// origin is the action's reference to the tenant that started it, or 0.
+	origin uint64
+	// isPendingStart means that the execution counts in action.pendingStartCount.
+	isPendingStart bool
+	// isShed means that the gateways have refused the execution for good, unless its action is admitted after all.
+	isShed bool
+}
+
 // prepareTicketLocked describes the execution for shedding. It reads only unfinished operations.
-func (e *execution) prepareTicketLocked() {
-	e.ticket = admission.Ticket{Tenant: e.tenant}
+func (e *execution) prepareTicketLocked(now time.Time) {
+	e.ticket = admission.Ticket{Flow: admission.Flow{Tenant: admission.HashTenant(e.tenant)}}
 	if e.action != nil {
+		e.adoptAdmissionLocked(now)
 		e.ticket.ActionID, e.ticket.Priority = e.action.id, e.action.priority
 	}
 	if e.ticket.ActionID == 0 {
-		e.ticket.ActionID = max(rand.Uint64(), 1)
+		e.ticket.ActionID, e.ticket.IsStandalone = max(rand.Uint64(), 1), true
+	} else {
+		e.ticket.ActionID += e.action.renewalCount.Load()
 	}
-	if e.unfinishedCount == len(e.states) {
+	if !e.ticket.InProgress && e.unfinishedCount == len(e.states) {
 		e.ticket.Partition = wire.FindDominantPartition(len(e.states), func(index int) *wire.Operation { return e.states[index].operation })
 	}
 }
 
-// refuseIfShedLocked finishes the operations that no attempt can still answer, if gateways agree
-// that they shed this action. It reports whether they do.
-func (e *execution) refuseIfShedLocked(now time.Time) bool {
-	e.ticket.InProgress = e.action != nil && e.action.inProgress.Load()
-	if !e.core.fleet.advice.Lookup(now, &e.ticket).Refuses(&e.ticket) {
+// adoptAdmissionLocked marks the execution as in progress if its action has been admitted.
+func (e *execution) adoptAdmissionLocked(now time.Time) {
+	if admitted := e.action.spendAdmission(now, e.unfinishedCount); admitted != nil {
+		e.ticket.InProgress, e.ticket.Partition, e.origin = true, admitted.partition, admitted.origin
+	}
+}
+
+func (e *execution) setPendingStartLocked(isPending bool) {
+	if e.action == nil || e.isPendingStart == isPending {
+		return
+	}
+	if e.isPendingStart = isPending; isPending {
+		e.action.pendingStartCount.Add(1)
+	} else {
+		e.action.pendingStartCount.Add(-1)
+	}
+}
+
+// withholdIfShedLocked reports whether the execution must not be sent, because its action is shed. It then
+// finishes the operations that no attempt can still answer.
+//
+// An action can begin with concurrent requests, on which gateways may disagree. If one is admitted, all
+// are, so a refusal waits for the decisions on the others.
+func (e *execution) withholdIfShedLocked(now time.Time) bool {
+	if e.ticket.InProgress {
 		return false
+	}
+	isShed, hasPendingSibling := e.isShed || e.core.fleet.advice.Refuses(now, &e.ticket), false
+	if e.action != nil {
+		isShed = isShed || now.UnixNano() < e.action.refusedUntil.Load()
+		e.setPendingStartLocked(!isShed)
+		// A sibling records its admission before it stops counting, so the count is read first.
+		hasPendingSibling = e.action.pendingStartCount.Load() > 0
+		if e.adoptAdmissionLocked(now); e.ticket.InProgress {
+			e.setPendingStartLocked(false)
+			return false
+		}
+	}
+	if !isShed {
+		return false
+	}
+	if hasPendingSibling {
+		e.scheduleLocked(now.Add(siblingPollInterval), reasonRetry)
+	} else if e.action != nil && now.UnixNano() >= e.action.refusedUntil.Load() {
+		e.action.refusedUntil.Store(now.Add(admission.RetryAfter).UnixNano())
 	}
 	for _, state := range e.states {
 		if !state.isDone && state.result == nil {
 			state.result = localRefusal
 		}
-		e.stopRetryingLocked(state, nil)
+		if !hasPendingSibling {
+			e.stopRetryingLocked(state, nil)
+		}
 	}
 	return true
 }
 
-// recordSheddingLocked keeps a gateway's report, and returns whether it excludes this action.
-func (e *execution) recordSheddingLocked(now time.Time, answered *attempt, load *wire.Load) (isShed bool) {
-	shedding := admission.Shedding{Level: load.GetShedLevel(), Partition: load.GetShedPartition()}
-	e.core.fleet.advice.Record(now, answered.route.backend.Address(), &e.ticket, shedding)
-	return shedding.Refuses(&e.ticket)
+// handleSheddingLocked continues after a gateway has shed the execution. Only another gateway can decide
+// otherwise, so one is asked at once, unless the gateways are known to agree.
+func (e *execution) handleSheddingLocked(now time.Time, wasInProgress bool) {
+	if wasInProgress {
+		for _, state := range e.states {
+			e.stopRetryingLocked(state, nil)
+		}
+		return
+	}
+	e.isShed = e.retryCount > 0 || e.core.config.MaxAttempts == 1 || e.core.fleet.advice.Refuses(now, &e.ticket) ||
+		!e.core.fleet.allowRetry(now, e.unfinishedCount)
+	e.retryCount++
+	e.sendLocked(now, reasonRetry)
+}
+
+// recordSheddingLocked keeps a gateway's level and its decision on the action.
+func (e *execution) recordSheddingLocked(now time.Time, answered *attempt, response *wire.Response) {
+	load := response.Load
+	// The level of an action in progress is that of the tenant that started it, which may be another.
+	if e.origin == 0 || e.origin == e.core.fleet.origin.Load() {
+		shedding := admission.Shedding{Level: load.GetShedLevel(), IsHotPartition: load.GetShedPartition() != 0}
+		e.core.fleet.advice.Record(now, answered.route.backend.Address(), &e.ticket, shedding)
+	}
+	if response.Failure != nil || e.ticket.InProgress {
+		return
+	}
+	e.ticket.InProgress = true
+	if e.action != nil {
+		if e.origin = load.GetActionOrigin(); e.origin != e.core.fleet.origin.Load() {
+			e.core.fleet.origin.Store(e.origin)
+		}
+		e.action.recordAdmission(now, e.origin, e.ticket.Partition)
+		e.setPendingStartLocked(false)
+	}
+}
+
+// describeActionLocked adds the action to request.
+func (e *execution) describeActionLocked(request *wire.Request) {
+	request.ActionId, request.Priority, request.IsStandalone = e.ticket.ActionID, e.ticket.Priority, e.ticket.IsStandalone
+	if request.ActionInProgress = e.ticket.InProgress; e.ticket.InProgress {
+		request.ActionOrigin, request.ActionPartition = e.origin, e.ticket.Partition
+	}
 }

@@ -2,101 +2,78 @@ package admission
 
 import (
 	"maps"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// AdviceLifetime is the age at which a report has faded completely.
-const AdviceLifetime = estimateLifetime
-
-// maxAdviceEntries bounds an Advice. Traffic without an entry is refused one hop later.
+// maxAdviceEntries bounds an Advice. Traffic without an entry is refused by the gateway.
 const maxAdviceEntries = 4096
 
-// Advice remembers the Shedding that the next hop reported, so that a request is refused before it
-// is sent. A report fades within estimateLifetime, and actions of low rank always pass and renew
-// it. The zero value is empty. It is safe for concurrent use, and takes no lock while empty.
+// Advice remembers the levels that gateways returned to one client, so that it refuses a new action
+// without sending. A level counts only as far as the last two distinct gateways agree, so that one
+// overloaded gateway does not keep the client from using the others. A level fades within
+// ReportLifetime, and actions of low rank always pass and renew it.
+//
+// The zero value is empty. It is safe for concurrent use, and takes no lock while empty.
 type Advice struct {
-	// NeedsTwoSources makes a level count only as far as the last two distinct sources agree, so that
-	// one overloaded gateway does not keep a client from using the others.
-	NeedsTwoSources bool
-
 	isActive atomic.Bool
 	mutex    sync.Mutex
 	entries  map[adviceKey]*adviceEntry
 	sweptAt  time.Time
 }
 
+// adviceKey has a partition only if that is hot.
 type adviceKey struct {
-	tenant    string
-	priority  int32
-	partition uint64
+	Flow
+	isStandalone bool
 }
 
-type adviceEntry struct{ latest, previous report }
+type adviceEntry struct{ latest, previous gatewayLevel }
 
-type report struct {
-	source     string
+type gatewayLevel struct {
+	gateway    string
 	level      float32
 	receivedAt time.Time
 }
 
-// getLevel fades slowly at first, since most reports are renewed long before they expire.
-func (r *report) getLevel(now time.Time) float32 {
-	age := float32(min(max(now.Sub(r.receivedAt), 0), estimateLifetime)) / float32(estimateLifetime)
-	return r.level * (1 - age*age)
+func (g *gatewayLevel) getLevel(now time.Time) float32 {
+	return fadeLevel(g.level, now.Sub(g.receivedAt))
 }
 
-func newTenantKey(ticket *Ticket) adviceKey {
-	return adviceKey{tenant: ticket.Tenant, priority: clampPriority(ticket.Priority)}
-}
-
-// IsActive reports whether any level may be above 0.
-func (a *Advice) IsActive() bool { return a.isActive.Load() }
-
-// Record stores what source reported in its answer to ticket.
-func (a *Advice) Record(now time.Time, source string, ticket *Ticket, shedding Shedding) {
-	if !(shedding.Level > 0) { // Also NaN, which can arrive from the network.
-		if shedding = (Shedding{}); !a.IsActive() {
-			return
-		}
+// Record stores what gateway returned in its answer to ticket.
+func (a *Advice) Record(now time.Time, gateway string, ticket *Ticket, shedding Shedding) {
+	if !(shedding.Level > 0) && !a.isActive.Load() {
+		return
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.sweepLocked(now)
-	latest := report{source, min(shedding.Level, maxLevel), now}
-	if shedding.Partition != 0 {
-		a.storeLocked(adviceKey{partition: shedding.Partition}, latest)
-		return
+	key := adviceKey{ticket.Flow, ticket.IsStandalone}
+	if !shedding.IsHotPartition {
+		delete(a.entries, adviceKey{Flow{ticket.Tenant, ticket.Priority, max(ticket.Partition, 1)}, ticket.IsStandalone})
+		key.Partition = 0
 	}
-	a.storeLocked(newTenantKey(ticket), latest)
-	if ticket.Partition != 0 {
-		a.storeLocked(adviceKey{partition: ticket.Partition}, report{source, 0, now})
-	}
-}
-
-func (a *Advice) storeLocked(key adviceKey, latest report) {
 	entry := a.entries[key]
 	if entry == nil {
-		if latest.level == 0 || len(a.entries) >= maxAdviceEntries {
+		if !(shedding.Level > 0) || len(a.entries) >= maxAdviceEntries {
 			return
 		}
 		if a.entries == nil {
 			a.entries = map[adviceKey]*adviceEntry{}
 		}
-		entry, key.tenant = &adviceEntry{}, strings.Clone(key.tenant)
+		entry = &adviceEntry{}
 		a.entries[key] = entry
 		a.isActive.Store(true)
 	}
-	if entry.latest.source != latest.source {
+	if entry.latest.gateway != gateway {
 		entry.previous = entry.latest
 	}
-	entry.latest = latest
+	entry.latest = gatewayLevel{gateway, shedding.Level, now}
 }
 
 func (a *Advice) sweepLocked(now time.Time) {
-	if now.Sub(a.sweptAt) < estimateLifetime {
+	if now.Sub(a.sweptAt) < ReportLifetime {
 		return
 	}
 	a.sweptAt = now
@@ -104,28 +81,23 @@ func (a *Advice) sweepLocked(now time.Time) {
 	a.isActive.Store(len(a.entries) > 0)
 }
 
-// Lookup returns the highest level that applies to ticket.
-func (a *Advice) Lookup(now time.Time, ticket *Ticket) Shedding {
-	if !a.IsActive() {
-		return Shedding{}
+// Refuses reports whether gateways would refuse ticket. It never refuses an action in progress.
+func (a *Advice) Refuses(now time.Time, ticket *Ticket) bool {
+	if ticket.InProgress || !a.isActive.Load() {
+		return false
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.sweepLocked(now)
-	shedding := Shedding{Level: a.getLevelLocked(now, newTenantKey(ticket))}
-	if ticket.Partition != 0 {
-		shedding = shedding.Max(Shedding{a.getLevelLocked(now, adviceKey{partition: ticket.Partition}), ticket.Partition})
+	key := adviceKey{ticket.Flow, ticket.IsStandalone}
+	entry := a.entries[key]
+	shedding := Shedding{IsHotPartition: entry != nil && key.Partition != 0}
+	if entry == nil {
+		key.Partition = 0
+		entry = a.entries[key]
 	}
-	return shedding
-}
-
-func (a *Advice) getLevelLocked(now time.Time, key adviceKey) float32 {
-	switch entry := a.entries[key]; {
-	case entry == nil:
-		return 0
-	case a.NeedsTwoSources:
-		return min(entry.latest.getLevel(now), entry.previous.getLevel(now))
-	default:
-		return entry.latest.getLevel(now)
+	if entry != nil {
+		shedding.Level = min(entry.latest.getLevel(now), entry.previous.getLevel(now))
 	}
+	return shedding.Refuses(now, ticket)
 }

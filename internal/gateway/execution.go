@@ -17,9 +17,12 @@ type execution struct {
 	gateway     *Gateway
 	request     *wire.Request
 	namespaceID uint32
+	callCount   int
 	ticket      admission.Ticket
-	resources   resources
-	receivedAt  time.Time
+	// level is the shedding level under which the request was admitted.
+	level      float32
+	resources  resources
+	receivedAt time.Time
 	// schedulerDelay estimates the wait before receivedAt.
 	schedulerDelay time.Duration
 	deadline       time.Time
@@ -35,9 +38,7 @@ type execution struct {
 	// pendingCount is the number of nil results.
 	pendingCount  int
 	responseBytes int
-	// shedding is the highest level that the gateway or a storage node applied to the request.
-	shedding admission.Shedding
-	finished bool
+	finished      bool
 
 	timer   *time.Timer
 	timerAt time.Time
@@ -209,10 +210,9 @@ func (e *execution) finish(now time.Time) {
 	}
 	g.removeExecution(e)
 	e.resources.reservation.Release()
-	g.admission.Release(now, e.ticket, now.Sub(e.startedAt))
-	g.concurrency.RecordCompletion(e.ticket.Calls, now.Sub(e.receivedAt)+e.schedulerDelay)
+	g.concurrency.RecordCompletion(e.callCount, now.Sub(e.receivedAt)+e.schedulerDelay)
 	results := e.results[:len(e.request.Operations)]
-	g.countCompletion(e.ticket.Calls, now.Sub(e.receivedAt), results)
+	g.countCompletion(e.callCount, now.Sub(e.receivedAt), results)
 	g.unavailable.RecordFrame(now, countUnavailable(results), len(results))
 	response := &wire.Response{Results: results, Load: e.buildLoad(now)}
 	e.span.End(response, e.getQueueDelay(e.startedAt))

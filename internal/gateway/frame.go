@@ -76,14 +76,12 @@ func countFittingOperations(operations []*wire.Operation) int {
 
 func (e *execution) newStorageRequest(now time.Time, clusterID uint64) *wire.Request {
 	request := &wire.Request{
-		ClusterId:        clusterID,
-		NamespaceId:      e.namespaceID,
-		Tenant:           e.request.Tenant,
-		ActionId:         e.request.ActionId,
-		Priority:         e.request.Priority,
-		ActionInProgress: e.request.ActionInProgress,
-		TraceParent:      e.span.TraceParent(),
+		ClusterId:   clusterID,
+		NamespaceId: e.namespaceID,
+		Tenant:      e.request.Tenant,
+		TraceParent: e.span.TraceParent(),
 	}
+	e.describeAction(request)
 	remaining := e.deadline.Sub(now)
 	request.SetTimeout(remaining - min(remaining/10, maxTimeoutMargin))
 	return request
@@ -161,7 +159,7 @@ func (e *execution) handleResponse(frame *frame, payload []byte, err error) {
 	default:
 		e.gateway.concurrency.ObserveFleetMean(now, float64(response.Load.GetFleetMeanConcurrency()))
 		if residenceUs := response.Load.GetResidenceUs(); residenceUs > 0 {
-			e.gateway.admission.ObserveRoundTrip(now.Sub(frame.sentAt) - time.Duration(residenceUs)*time.Microsecond)
+			e.gateway.admission.ObserveRoundTrip(now, now.Sub(frame.sentAt), time.Duration(residenceUs)*time.Microsecond)
 		}
 		isRetained, pendingCount := e.retainResponseLocked(now, frame, response, len(payload)), e.pendingCount
 		hasParked := e.applyResponseLocked(now, frame, response)
@@ -190,7 +188,7 @@ func (e *execution) failFrameLocked(now time.Time, frame *frame, err error) {
 
 // applyResponseLocked settles the frame's tasks or parks them, and reports whether it parked any.
 func (e *execution) applyResponseLocked(now time.Time, frame *frame, response *wire.Response) bool {
-	e.recordSheddingLocked(now, frame.node, response.Load)
+	e.gateway.recordStorageReport(now, frame.node, response.Load.GetShedReport())
 	var hints []*wire.ShardLeader
 	var lastFailure *wire.Result
 	refusedCount, hasResized := 0, false

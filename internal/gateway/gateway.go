@@ -37,7 +37,7 @@ type Config struct {
 	Registerer prometheus.Registerer
 	// Tracer records the spans of sampled requests. If it is nil, their trace parent is only passed on.
 	Tracer trace.Tracer
-	// Admission tunes the shedding. Its Disabled also turns off Limits.
+	// Admission.Disabled also turns off Limits.
 	Admission admission.Config
 	// MaxParkTime is how long an operation waits for a usable leader. The default is 1 s.
 	MaxParkTime time.Duration
@@ -71,7 +71,7 @@ type Gateway struct {
 	viewChanged chan struct{}
 	// seedChannels reach the seeds that the cluster state does not list under the same address.
 	seedChannels *transport.Pool
-	// storageSheddingUntil is when every node's advice has expired, relative to startedAt.
+	// storageSheddingUntil is when every node's report has expired, relative to startedAt.
 	storageSheddingUntil atomic.Int64
 	// parked counts the requests that wait for a leader.
 	parked ledger.Destination

@@ -14,8 +14,10 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// The causes of refusals, besides the reasons of the admission and ledger packages.
+// The causes of refusals, besides those of package ledger.
 const (
+	causeDeadline  = "deadline"
+	causeOverload  = "overload"
 	causeNotReady  = "not_ready"
 	causeCancelled = "cancelled"
 	causeNoLeader  = "no_leader"
@@ -71,7 +73,7 @@ func newMetrics(g *Gateway) *metrics {
 	m.tenantRefusals.WithLabelValues("")
 	refusals := prometheus.NewCounterVec(prometheus.CounterOpts{Name: prefix + "refused_calls_total", Help: "Calls refused, by cause."}, []string{"cause"})
 	for _, cause := range []string{
-		ledger.CauseCallLimit, ledger.CauseByteLimit, ledger.CauseTenantLimit, ledger.CauseLookupRate, admission.ReasonDeadline, admission.ReasonOverload,
+		ledger.CauseCallLimit, ledger.CauseByteLimit, ledger.CauseTenantLimit, ledger.CauseLookupRate, causeDeadline, causeOverload,
 		causeNotReady, causeCancelled, causeNoLeader, causeNodeLimit, causeStorage, causeMemory,
 	} {
 		m.refusals[cause] = refusals.WithLabelValues(cause)
@@ -79,7 +81,7 @@ func newMetrics(g *Gateway) *metrics {
 	m.collectors = append(m.collectors, m.latency, m.queueWait, unanswered, m.tenantRefusals, refusals)
 	addGauge("outstanding_calls", "Calls admitted and not yet answered.", func() float64 { return float64(g.ledger.OutstandingCalls()) })
 	addGauge("queue_delay_seconds", "Recent wait of a request before the gateway began to work on it.", func() float64 {
-		return g.admission.QueueDelay(time.Now()).Seconds()
+		return g.admission.GetDelay(time.Now(), admission.Queue).Seconds()
 	})
 	addGauge("config_revision", "Revision of the configuration in use.", func() float64 { return float64(g.view.Load().settings.revision) })
 	addGauge("concurrency_ratio", "Recent concurrency over the fleet's mean; 0 if that is unknown.", func() float64 { return g.ConcurrencyRatio(time.Now()) })

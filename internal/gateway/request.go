@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
@@ -98,13 +97,14 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 		callCount += operation.CountCommands()
 	}
 	e.schedulerDelay = g.scheduler.recordCalls(callCount)
-	g.admission.ObserveQueueDelay(now, e.getQueueDelay(now))
+	g.admission.ObserveDelay(now, admission.Queue, e.getQueueDelay(now))
 	g.countArrival(now, request, callCount, e.getQueueDelay(now))
 
 	if failure := wire.ValidateRequest(request); failure != nil {
 		return g.newFailureResponse(now, failure)
 	}
-	members := g.view.Load().membership
+	view := g.view.Load()
+	members := view.membership
 	if members.version == 0 {
 		return g.refuseAsUnavailable(now, request.Tenant, causeNotReady, callCount, "the gateway has not reached the cluster yet")
 	}
@@ -116,34 +116,20 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 	if !found {
 		return g.newFailureResponse(now, wire.NewFailure(wire.CodeNamespaceNotFound, "namespace=%q does not exist", request.Namespace))
 	}
-	e.namespaceID = namespaceID
-	if request.ActionId == 0 {
-		// All storage nodes must decide alike on a request that is an action by itself.
-		request.ActionId = rand.Uint64()
-	}
-	e.ticket = admission.Ticket{
-		Partition:  request.FindDominantPartition(),
-		Tenant:     request.Tenant,
-		Priority:   request.Priority,
-		ActionID:   request.ActionId,
-		InProgress: request.ActionInProgress,
-		Calls:      callCount,
-		Bytes:      sizeBytes,
-		Timeout:    e.deadline.Sub(now),
-	}
-	if shedding := e.findStorageShedding(now); shedding.Refuses(&e.ticket) {
-		e.shedding = shedding
-		return e.refuseAsOverloaded(now, causeStorage, admission.RetryAfter, "storage is overloaded: "+admission.ReasonOverload)
+	e.namespaceID, e.callCount, e.ticket = namespaceID, callCount, view.newTicket(request)
+	shedding, timeout := g.judgeTicket(now, view, &e.ticket, request.Operations), e.deadline.Sub(now)
+	if cause, refusal := g.findRefusal(now, &e.ticket, shedding, timeout); refusal != nil {
+		e.countRefusals(cause, callCount)
+		load := e.addShedding(g.getLoad(now), view, shedding.advised)
+		load.IsShed = cause != causeDeadline
+		return &wire.Response{Failure: refusal, Load: load}
 	}
 	if refusal := e.reserveRequest(now, callCount, sizeBytes); refusal != nil {
 		return g.newFailureResponse(now, refusal)
 	}
-	decision := g.admission.Admit(now, e.ticket)
-	if e.shedding = decision.Shedding; decision.Admitted {
-		return nil
-	}
-	e.resources.reservation.Cancel()
-	return e.refuseAsOverloaded(now, decision.Reason, decision.RetryAfter, "the gateway is overloaded: reason="+decision.Reason)
+	e.level = shedding.applied.Level
+	g.admission.RecordWork(now, &e.ticket, admission.Work{Calls: callCount, Bytes: sizeBytes, Timeout: timeout, Level: e.level})
+	return nil
 }
 
 func (g *Gateway) refuseAsUnavailable(now time.Time, tenant, cause string, callCount int, message string) *wire.Response {
@@ -163,7 +149,7 @@ func (g *Gateway) getLoad(now time.Time) *wire.Load {
 		UnavailableRatio:  float32(g.getUnavailableRatio(now)),
 		ConcurrencyExcess: float32(g.concurrency.GetComparison(now).Excess),
 		OutstandingCalls:  uint32(g.ledger.OutstandingCalls()),
-		QueueDelayUs:      uint32(min(g.admission.QueueDelay(now), wire.MaxTimeout).Microseconds()),
+		QueueDelayUs:      uint32(min(g.admission.GetDelay(now, admission.Queue), wire.MaxTimeout).Microseconds()),
 	}
 }
 

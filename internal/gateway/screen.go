@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
@@ -10,18 +11,14 @@ import (
 
 // Screen returns the refusal that Execute would give a request with the tenant, priority, action and
 // timeout of header and about callCount calls, or nil. It spares the caller the decoding of a request
-// that would be refused. header.ActionId must be set, so that Execute decides alike.
+// that would be refused. It may set header.ActionId, so that Execute decides alike.
 func (g *Gateway) Screen(receivedAt time.Time, header *wire.Request, callCount int) *wire.Result {
 	now := time.Now()
-	ticket := admission.Ticket{
-		Tenant: header.Tenant, Priority: header.Priority, ActionID: header.ActionId, InProgress: header.ActionInProgress,
-		Calls: callCount, Timeout: header.Timeout() - now.Sub(receivedAt),
-	}
-	cause, refusal := g.findEarlyRefusal(now, &ticket)
+	cause, refusal := g.findEarlyRefusal(now, header, callCount, header.Timeout()-now.Sub(receivedAt))
 	if refusal != nil {
 		// Refusals use the CPU too, so the queue delay must stay measured.
 		queueDelay := now.Sub(receivedAt) + g.scheduler.recordCalls(callCount)
-		g.admission.ObserveQueueDelay(now, queueDelay)
+		g.admission.ObserveDelay(now, admission.Queue, queueDelay)
 		g.countArrival(now, header, callCount, queueDelay)
 		g.countRefusals(header.Tenant, cause, callCount)
 		tracing.StartSpan(g.config.Tracer, spanName, header, receivedAt).End(&wire.Response{Failure: refusal}, queueDelay)
@@ -29,29 +26,18 @@ func (g *Gateway) Screen(receivedAt time.Time, header *wire.Request, callCount i
 	return refusal
 }
 
-func (g *Gateway) findEarlyRefusal(now time.Time, ticket *admission.Ticket) (cause string, refusal *wire.Result) {
-	if g.findCommonStorageShedding(now, ticket).Refuses(ticket) {
-		return causeStorage, wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, "storage is overloaded: "+admission.ReasonOverload)
-	}
-	if refusal := g.ledger.GetTenant(ticket.Tenant).CheckQuota(now, ticket.Calls, ticket.InProgress); refusal != nil {
+func (g *Gateway) findEarlyRefusal(now time.Time, header *wire.Request, callCount int, timeout time.Duration) (cause string, refusal *wire.Result) {
+	if refusal := g.ledger.GetTenant(header.Tenant).CheckQuota(now, callCount, header.ActionInProgress); refusal != nil {
 		return refusal.Cause, convertRefusal(refusal)
 	}
-	if decision := g.admission.Screen(now, *ticket); !decision.Admitted {
-		return decision.Reason, wire.NewRefusal(wire.CodeOverloaded, decision.RetryAfter, "the gateway is overloaded: reason="+decision.Reason)
-	}
-	return "", nil
-}
-
-// findCommonStorageShedding returns the lowest level of any storage node, which applies to a request
-// whatever its keys.
-func (g *Gateway) findCommonStorageShedding(now time.Time, ticket *admission.Ticket) (lowest admission.Shedding) {
-	for index, node := range g.view.Load().nodes {
-		if shedding := node.advice.Lookup(now, ticket); index == 0 || shedding.Level < lowest.Level {
-			lowest = shedding
+	if header.ActionId == 0 {
+		// A request without an action is ranked by its partition, which is worth decoding unless this gateway's own CPU is short.
+		if g.admission.GetReport() == nil {
+			return "", nil
 		}
-		if lowest.Level == 0 {
-			break
-		}
+		header.ActionId = rand.Uint64() | 1
 	}
-	return lowest
+	view := g.view.Load()
+	ticket := view.newTicket(header)
+	return g.findRefusal(now, &ticket, g.judgeTicket(now, view, &ticket, nil), timeout)
 }

@@ -13,6 +13,7 @@ type settings struct {
 	// tenantWeights has every configured tenant.
 	tenantWeights map[string]uint32
 	connections   *wire.ConnectionCaps
+	origins       originTable
 }
 
 // ConnectionCaps returns the configured caps of client connections. It may be nil.
@@ -39,6 +40,7 @@ func (g *Gateway) parseSettings(config *wire.ClusterConfig) settings {
 		revision:     config.GetRevision(),
 		namespaceIDs: make(map[string]uint32, len(config.GetNamespaces())),
 		connections:  config.GetConnections(),
+		origins:      newOriginTable(config.GetAccess().GetTokens()),
 	}
 	for _, namespace := range config.GetNamespaces() {
 		parsed.namespaceIDs[namespace.Name] = namespace.Id

@@ -1,48 +1,159 @@
 package gateway
 
 import (
+	"encoding/binary"
+	"math/rand/v2"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// findStorageShedding returns the highest level among the storage nodes that lead the request's
-// shards. A request that one of them would refuse is sent to none, and the others' traffic is spared.
-func (e *execution) findStorageShedding(now time.Time) (highest admission.Shedding) {
-	if now.Sub(e.gateway.startedAt) >= time.Duration(e.gateway.storageSheddingUntil.Load()) {
-		return highest
+// originTable translates between tenants and the references by which an action names the tenant that started
+// it. Without tokens a reference is the hash of the name. With tokens it is part of a token's hash, which
+// another tenant cannot guess, so that no tenant can have its load charged to another.
+type originTable struct {
+	// referenceByTenant and tenantByReference are empty without tokens. A tenant is an admission.HashTenant.
+	referenceByTenant, tenantByReference map[uint64]uint64
+}
+
+func newOriginTable(tokens []*wire.Token) originTable {
+	table := originTable{map[uint64]uint64{}, map[uint64]uint64{}}
+	for _, token := range tokens {
+		if len(token.Hash) >= 8 {
+			tenant, reference := admission.HashTenant(token.Tenant), binary.LittleEndian.Uint64(token.Hash)
+			table.referenceByTenant[tenant], table.tenantByReference[reference] = reference, tenant
+		}
 	}
-	view, previousNode := e.gateway.view.Load(), noNode
-	for _, operation := range e.request.Operations {
+	return table
+}
+
+func (t *originTable) getReference(tenant uint64) uint64 {
+	if len(t.referenceByTenant) == 0 {
+		return tenant
+	}
+	return t.referenceByTenant[tenant]
+}
+
+// findTenant returns 0 for an unknown reference.
+func (t *originTable) findTenant(reference uint64) uint64 {
+	if len(t.tenantByReference) == 0 {
+		return reference
+	}
+	return t.tenantByReference[reference]
+}
+
+// newTicket describes request for shedding, and gives it an action ID if it has none.
+func (v *view) newTicket(request *wire.Request) admission.Ticket {
+	if request.ActionId == 0 {
+		request.ActionId, request.IsStandalone = rand.Uint64()|1, true
+	}
+	ticket := admission.Ticket{
+		Flow:     admission.Flow{Priority: request.Priority, Partition: request.ActionPartition},
+		ActionID: request.ActionId, InProgress: request.ActionInProgress, IsStandalone: request.IsStandalone,
+	}
+	if !ticket.InProgress {
+		ticket.Partition = request.FindDominantPartition()
+	} else if request.ActionOrigin != 0 {
+		ticket.Tenant = v.settings.origins.findTenant(request.ActionOrigin)
+	}
+	if ticket.Tenant == 0 {
+		ticket.Tenant = admission.HashTenant(request.Tenant)
+	}
+	return ticket
+}
+
+// verdict is the shedding that applies to one request.
+type verdict struct {
+	// own is that of the gateway's controller, and applied the highest that concerns the request.
+	own, applied admission.Shedding
+	// advised is what the client may apply to further requests of the flow, whatever their keys.
+	advised admission.Shedding
+}
+
+// judgeTicket combines the levels of the gateway and of the storage nodes. A named action can reach any node
+// later, so all of them count. For a standalone request, only those that lead the shards of operations do.
+func (g *Gateway) judgeTicket(now time.Time, view *view, ticket *admission.Ticket, operations []*wire.Operation) verdict {
+	own := g.admission.GetReport().Lookup(now, &ticket.Flow)
+	result := verdict{own, own, own}
+	if now.Sub(g.startedAt) >= time.Duration(g.storageSheddingUntil.Load()) {
+		return result
+	}
+	var lowest, highest admission.Shedding
+	for index, node := range view.nodes {
+		shedding := node.report.Load().Lookup(now, &ticket.Flow)
+		if highest = highest.Max(shedding); index == 0 || shedding.Level < lowest.Level {
+			lowest = shedding
+		}
+	}
+	if !ticket.IsStandalone {
+		return verdict{own, own.Max(highest), own.Max(highest)}
+	}
+	previousNode := noNode
+	for _, operation := range operations {
 		if nodeIndex := view.findNode(view.table.FindRoute(operation.RoutingHash()).LeaderNodeID); nodeIndex != noNode && nodeIndex != previousNode {
-			highest, previousNode = highest.Max(view.nodes[nodeIndex].advice.Lookup(now, &e.ticket)), nodeIndex
+			result.applied, previousNode = result.applied.Max(view.nodes[nodeIndex].report.Load().Lookup(now, &ticket.Flow)), nodeIndex
 		}
 	}
-	return highest
+	if result.advised = own.Max(lowest); result.applied.IsHotPartition {
+		result.advised = result.applied
+	}
+	return result
 }
 
-// recordSheddingLocked keeps what node reported, for later requests and for this one's response.
-func (e *execution) recordSheddingLocked(now time.Time, node *storageNode, load *wire.Load) {
-	shedding := admission.Shedding{Level: load.GetShedLevel(), Partition: load.GetShedPartition()}
-	node.advice.Record(now, node.address, &e.ticket, shedding)
-	if shedding.Level > 0 {
-		e.gateway.storageSheddingUntil.Store(int64(now.Sub(e.gateway.startedAt) + admission.AdviceLifetime))
-		// The client cannot apply the level of a partition that dominates only one node's frame.
-		if shedding.Partition == 0 || shedding.Partition == e.ticket.Partition {
-			e.shedding = e.shedding.Max(shedding)
-		}
+// findRefusal returns the cause and the result of a refusal, or nil. timeout is the remaining time.
+func (g *Gateway) findRefusal(now time.Time, ticket *admission.Ticket, shedding verdict, timeout time.Duration) (cause string, refusal *wire.Result) {
+	switch {
+	case g.config.Admission.Disabled:
+		return "", nil
+	case timeout < 0 || shedding.applied.Level > 0 && timeout < g.admission.GetDelay(now, admission.Downstream):
+		return causeDeadline, deadlineRefusal
+	case shedding.own.Refuses(now, ticket):
+		return causeOverload, gatewayOverloadRefusal
+	case shedding.applied.Refuses(now, ticket):
+		return causeStorage, storageOverloadRefusal
+	}
+	return "", nil
+}
+
+var (
+	deadlineRefusal        = wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, "the gateway is overloaded: reason="+causeDeadline)
+	gatewayOverloadRefusal = wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, "the gateway is overloaded: reason="+causeOverload)
+	storageOverloadRefusal = wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, "storage is overloaded: "+causeOverload)
+)
+
+// recordStorageReport keeps what node returned with a response. report is nil if the node sheds nothing.
+func (g *Gateway) recordStorageReport(now time.Time, node *storageNode, report *wire.ShedReport) {
+	if report != nil {
+		node.report.Store(&admission.Report{Keys: report.Keys, Levels: report.Levels, RunningMargin: report.RunningMargin, CreatedAt: now})
+		g.storageSheddingUntil.Store(int64(now.Sub(g.startedAt) + admission.ReportLifetime))
+	} else if node.report.Load() != nil {
+		node.report.Store(nil)
 	}
 }
 
-// buildLoad returns the gateway's load and the shedding that applies to the request.
+// describeAction adds to a storage request what the node needs to charge the action's flow.
+func (e *execution) describeAction(request *wire.Request) {
+	request.ActionId, request.Priority, request.ActionInProgress = e.ticket.ActionID, e.ticket.Priority, e.ticket.InProgress
+	request.IsStandalone, request.ActionPartition, request.ShedLevel = e.ticket.IsStandalone, e.ticket.Partition, e.level
+	if e.request.ActionOrigin != 0 {
+		request.ActionOrigin = e.ticket.Tenant
+	}
+}
+
+// buildLoad returns the gateway's load and the current shedding of the request's flow.
 func (e *execution) buildLoad(now time.Time) *wire.Load {
-	load := e.gateway.getLoad(now)
-	load.ShedLevel, load.ShedPartition = e.shedding.Level, e.shedding.Partition
-	return load
+	g := e.gateway
+	view := g.view.Load()
+	return e.addShedding(g.getLoad(now), view, g.judgeTicket(now, view, &e.ticket, e.request.Operations).advised)
 }
 
-func (e *execution) refuseAsOverloaded(now time.Time, cause string, retryAfter time.Duration, message string) *wire.Response {
-	e.countRefusals(cause, e.ticket.Calls)
-	return &wire.Response{Failure: wire.NewRefusal(wire.CodeOverloaded, retryAfter, message), Load: e.buildLoad(now)}
+func (e *execution) addShedding(load *wire.Load, view *view, advised admission.Shedding) *wire.Load {
+	if load.ShedLevel = advised.Level; advised.IsHotPartition {
+		load.ShedPartition = e.ticket.Partition
+	}
+	if !e.ticket.InProgress && !e.ticket.IsStandalone {
+		load.ActionOrigin = view.settings.origins.getReference(e.ticket.Tenant)
+	}
+	return load
 }

@@ -2,29 +2,75 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-func TestGatewayShedsOnBehalfOfOneStorageNode(t *testing.T) {
+// newRefusingLoad returns the load of a storage node that is overloaded by new actions of tenant.
+func newRefusingLoad(t *testing.T, tenant string) *wire.Load {
+	controller, now := admission.New(admission.Config{}), time.Now()
+	controller.ObserveDebt(100)
+	for index := range uint64(200) {
+		ticket := &admission.Ticket{Flow: admission.Flow{Tenant: admission.HashTenant(tenant)}, ActionID: index}
+		controller.RecordWork(now.Add(time.Duration(index)*time.Millisecond), ticket, admission.Work{Calls: 1, Level: 7})
+	}
+	report := controller.GetReport()
+	if report == nil {
+		t.Fatal("the controller sheds nothing")
+	}
+	return &wire.Load{ShedReport: &wire.ShedReport{Keys: report.Keys, Levels: report.Levels, RunningMargin: 7}}
+}
+
+func TestGatewayDecidesOncePerActionForAllStorageNodes(t *testing.T) {
 	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
-		const level = 10
-		callAsAction := func(operations ...*wire.Operation) timedResponse {
-			request := newRequest(operations...)
-			request.ActionId = 1
-			return <-c.startCall(request)
+		call := func(header *wire.Request, operations ...*wire.Operation) timedResponse {
+			header.Namespace, header.Operations = "default", operations
+			return <-c.startCall(header)
 		}
-		c.update(func() { c.loads = map[uint64]*wire.Load{1: {ShedLevel: level}} })
-		if reported := callAsAction(newGet(1)).Load.GetShedLevel(); reported != level {
-			t.Errorf("shed_level=%v, expected %v", reported, level)
+		c.update(func() { c.loads = map[uint64]*wire.Load{1: newRefusingLoad(t, "heavy")} })
+		if level := call(&wire.Request{Tenant: "heavy", ActionId: 1}, newGet(1)).Load.GetShedLevel(); level < 6 {
+			t.Errorf("shed_level=%v, expected the level of node 1", level)
 		}
-		callAsAction(newGet(1), newPut(2, "refused")).requireCodes(t, wire.CodeOverloaded)
-		if frameCount := len(c.getFrames(1)) + len(c.getFrames(2)); frameCount != 1 {
-			t.Errorf("storage received %d frames, expected only the first", frameCount)
+		// The action could reach node 1 later, so it does not start on node 2.
+		refused := call(&wire.Request{Tenant: "heavy", ActionId: 1}, newPut(2, "refused"))
+		if refused.requireCodes(t, wire.CodeOverloaded); !refused.Load.GetIsShed() || len(c.getFrames(2)) != 0 {
+			t.Errorf("load=%v and node 2 received %d frames, expected is_shed and no frame", refused.Load, len(c.getFrames(2)))
 		}
-		callAsAction(newGet(2)).requireCodes(t, wire.CodeNotFound)
-		advanceTime(admission.AdviceLifetime)
-		callAsAction(newGet(1)).requireCodes(t, wire.CodeNotFound)
+		call(&wire.Request{Tenant: "heavy", ActionId: 1, ActionInProgress: true}, newGet(1)).requireCodes(t, wire.CodeNotFound)
+		call(&wire.Request{Tenant: "quiet", ActionId: 1}, newGet(1)).requireCodes(t, wire.CodeNotFound)
+		// A standalone request is judged by the nodes that it reaches.
+		call(&wire.Request{Tenant: "heavy"}, newGet(2)).requireCodes(t, wire.CodeNotFound)
+		call(&wire.Request{Tenant: "heavy"}, newGet(1)).requireCodes(t, wire.CodeOverloaded)
+		if refusal := c.gateway.Screen(time.Now(), &wire.Request{Tenant: "heavy", ActionId: 1}, 1); refusal.GetCode() != wire.CodeOverloaded {
+			t.Errorf("Screen returned %v, expected the refusal of Execute", refusal)
+		}
+		advanceTime(admission.ReportLifetime)
+		call(&wire.Request{Tenant: "heavy", ActionId: 1}, newGet(1)).requireCodes(t, wire.CodeNotFound)
+	})
+}
+
+func TestOnlyHolderOfActionCanChargeItsTenant(t *testing.T) {
+	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
+		c.update(func() {
+			c.state.Version++
+			c.state.Config.Access = &wire.AccessPolicy{Tokens: []*wire.Token{{Tenant: "first", Hash: []byte("a secret hash")}}}
+		})
+		advanceTime(time.Second)
+		findChargedTenant := func(request *wire.Request) (tenant uint64, load *wire.Load) {
+			request.Namespace, request.ActionId, request.Operations = "default", 1, []*wire.Operation{newGet(1)}
+			load = (<-c.startCall(request)).Load
+			frames := c.getFrames(1)
+			return frames[len(frames)-1].ActionOrigin, load
+		}
+		first, second := admission.HashTenant("first"), admission.HashTenant("second")
+		_, load := findChargedTenant(&wire.Request{Tenant: "first"})
+		if tenant, _ := findChargedTenant(&wire.Request{Tenant: "second", ActionInProgress: true, ActionOrigin: load.ActionOrigin}); tenant != first {
+			t.Errorf("the action was charged to tenant=%x, expected the first tenant, %x", tenant, first)
+		}
+		if tenant, _ := findChargedTenant(&wire.Request{Tenant: "second", ActionInProgress: true, ActionOrigin: first}); tenant != second {
+			t.Errorf("a guessed origin was charged to tenant=%x, expected the caller, %x", tenant, second)
+		}
 	})
 }

@@ -92,6 +92,8 @@ func newPartialRequest(request *wire.Request, indexes []int, budgetBytes int) *w
 		ActionId:         request.ActionId,
 		Priority:         request.Priority,
 		ActionInProgress: true,
+		IsStandalone:     request.IsStandalone,
+		ActionOrigin:     request.ActionOrigin,
 		TraceParent:      request.TraceParent,
 		MaxResponseBytes: uint32(budgetBytes),
 	}

@@ -22,7 +22,7 @@ type storageNode struct {
 	zone      string
 	channel   *transport.Channel
 	waiting   ledger.Destination
-	advice    admission.Advice
+	report    atomic.Pointer[admission.Report]
 	stopWatch context.CancelFunc
 	// reportedAt is the gateway's age at the last report to this node.
 	reportedAt atomic.Int64

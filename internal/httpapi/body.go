@@ -1,10 +1,8 @@
 package httpapi
 
 import (
-	"cmp"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"time"
@@ -90,8 +88,6 @@ func (e *exchange) screenRequest(callCount int) *problem {
 	if fleet == nil {
 		return nil
 	}
-	// With an action ID, the executor repeats this decision instead of drawing a second one.
-	e.call.ActionId = cmp.Or(e.call.ActionId, rand.Uint64()|1)
 	if refusal := fleet.Screen(e.getReceivedAt(), &e.call, callCount); refusal != nil {
 		return newResultProblem(refusal, nil)
 	}

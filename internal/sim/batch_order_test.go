@@ -57,7 +57,7 @@ func TestBatchOrderSurvivesResends(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			options := sim.Options{Seed: seed, GatewayCount: 3, ConfigureGateway: func(_ string, config *node.GatewayConfig) {
-				config.Admission.MaxCalls, config.MaxParkTime = 24, 150*time.Millisecond
+				config.Limits.Calls, config.MaxParkTime = 24, 150*time.Millisecond
 			}}
 			runScenario(t, options, func(t *testing.T, s *scenario) {
 				var batches sync.Map

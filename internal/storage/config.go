@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
-	"math"
 	"runtime"
 	"time"
 
@@ -50,8 +49,6 @@ type Config struct {
 	CallSampleStride int
 	// CPUCount is the number of CPUs that the node may use. The default is GOMAXPROCS.
 	CPUCount int
-	// ReadCPUTime, if set, returns the CPU time that the node has used.
-	ReadCPUTime func() time.Duration
 	// WorkerCount sizes the Raft and request worker pools.
 	WorkerCount int
 
@@ -63,7 +60,7 @@ type Config struct {
 	// which the node gives up its leaderships. Load extends it by up to maxStallTimeoutFactor.
 	DiskStallTimeout time.Duration
 
-	// Admission tunes the shedding. Its Disabled also turns off Limits.
+	// Admission.Disabled also turns off Limits.
 	Admission admission.Config
 	// Limits bounds the calls and bytes of requests. A zero field selects that of ledger.StorageLimits.
 	Limits ledger.Limits
@@ -99,11 +96,6 @@ func (c Config) withDefaults() (Config, error) {
 	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, 50*time.Millisecond)
 	c.PeerTimeout = cmp.Or(c.PeerTimeout, 200*time.Millisecond)
 	c.DiskStallTimeout = cmp.Or(c.DiskStallTimeout, time.Second)
-	// Admission measures one of the several waits of a request: for a worker, for the peer's
-	// confirmation and for the reader of that. See journal/admission.md.
-	c.Admission.TargetDelay = cmp.Or(c.Admission.TargetDelay, 250*time.Microsecond)
-	c.Admission.ActionDelay = cmp.Or(c.Admission.ActionDelay, 10*time.Millisecond)
-	c.Admission.Margin = cmp.Or(c.Admission.Margin, math.Ln2)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.FS == nil {
 		c.FS = vfs.Default

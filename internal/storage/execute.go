@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,13 +25,11 @@ type execution struct {
 	node        *Node
 	call        *transport.Call
 	request     *wire.Request
-	ticket      admission.Ticket
 	admitted    bool
 	reservation ledger.Reservation
 	memory      resultMemory
 	// usesLog is set once a part goes through a log.
 	usesLog  bool
-	shedding admission.Shedding
 	deadline time.Time
 	span     *tracing.Span
 	// queueDelay is the time from the request's arrival until a worker took it.
@@ -102,11 +99,6 @@ func (n *Node) handleExecute(call *transport.Call) {
 	// The controller must keep working during an overload.
 	if request.NamespaceId != wire.MetadataNamespaceID {
 		now := time.Now()
-		e.ticket = admission.Ticket{
-			Tenant: request.Tenant, Priority: request.Priority, ActionID: request.ActionId, InProgress: request.ActionInProgress,
-			Calls: len(request.Operations), Bytes: len(call.Payload), Timeout: e.deadline.Sub(now),
-			Partition: request.FindDominantPartition(), HasWrites: slices.ContainsFunc(request.Operations, (*wire.Operation).IsWrite),
-		}
 		// A request without operations counts as one call, so that the limit on calls also bounds the queue.
 		demand := ledger.Request{Tenant: n.ledger.GetTenant(request.Tenant), Calls: max(len(request.Operations), 1), Bytes: len(call.Payload), IsInProgress: request.ActionInProgress}
 		if refusal := n.ledger.Reserve(now, demand, &e.reservation); refusal != nil {
@@ -114,11 +106,8 @@ func (n *Node) handleExecute(call *transport.Call) {
 			return
 		}
 		e.openResultMemory(demand.Tenant)
-		decision := n.admission.Admit(now, e.ticket)
-		if e.admitted, e.shedding = decision.Admitted, decision.Shedding; !e.admitted {
-			e.refuse(decision.RetryAfter, decision.Reason)
-			return
-		}
+		e.admitted = true
+		n.chargeFlow(now, request, len(call.Payload), e.deadline.Sub(now))
 	}
 	select {
 	case n.requests <- e:
@@ -133,7 +122,7 @@ func (n *Node) runRequestWorker() {
 		case e := <-n.requests:
 			now := time.Now()
 			e.queueDelay = now.Sub(e.call.ReceivedAt)
-			n.admission.ObserveQueueDelay(now, e.queueDelay)
+			n.admission.ObserveDelay(now, admission.Queue, e.queueDelay)
 			if now.After(e.deadline) {
 				e.refuse(overloadRetryAfter, "the deadline passed in the request queue")
 			} else {
@@ -202,17 +191,20 @@ func (e *execution) reply(response *wire.Response) {
 	controller := e.node.admission
 	e.reservation.Release()
 	if e.admitted {
-		controller.Release(now, e.ticket, now.Sub(e.call.ReceivedAt)-e.queueDelay)
+		resource := admission.Reads
+		if e.usesLog {
+			resource = admission.Writes
+		}
+		controller.ObserveDelay(now, resource, now.Sub(e.call.ReceivedAt))
 		e.node.metrics.latency.Observe(now.Sub(e.call.ReceivedAt).Seconds())
 		e.node.pressure.latency.observeRequest(now.Sub(e.call.ReceivedAt))
 	}
 	e.span.End(response, e.queueDelay)
 	response.Load = &wire.Load{
 		OutstandingCalls: uint32(e.node.ledger.OutstandingCalls()),
-		QueueDelayUs:     uint32(controller.QueueDelay(now).Microseconds()),
+		QueueDelayUs:     uint32(controller.GetDelay(now, admission.Queue).Microseconds()),
 		ResidenceUs:      uint32(now.Sub(e.call.ReceivedAt).Microseconds()),
-		ShedLevel:        e.shedding.Level,
-		ShedPartition:    e.shedding.Partition,
+		ShedReport:       convertReport(controller.GetReport()),
 	}
 	if report := e.request.ConcurrencyReport; report != nil {
 		response.Load.FleetMeanConcurrency = e.node.gateways.load.exchangeReport(now, report, len(e.node.gateways.list.load().GetAddresses()))

@@ -4,19 +4,17 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
 	// sustainedOverloadAge is how long peers must be overloaded before this node compacts as if it were too.
 	// A shorter burst leaves little backlog, and its recovery is not delayed by the peers' overloadMemory.
 	sustainedOverloadAge = 30 * time.Second
-
-	utilizationInterval = time.Second
 )
 
 // loadControl connects admission control with the compaction pacing. Only the ticker uses it.
 type loadControl struct {
-	cpuTime, cpuSampledAt time.Duration
 	// peerOverloadFreeAt is the latest tick at which no live peer was overloaded.
 	peerOverloadFreeAt time.Duration
 }
@@ -24,12 +22,8 @@ type loadControl struct {
 // sampleLoad runs once per tick.
 func (n *Node) sampleLoad() {
 	now := n.getUptime()
-	n.sampleUtilization(now)
 	hasSustainedPeerOverload := n.loadControl.recordPeerOverload(now, n.hasOverloadedPeer())
 	n.store.SetOverloaded(time.Since(n.admission.LastSheddingAt()) < admission.RetryAfter || hasSustainedPeerOverload)
-	if n.store.HasBacklog() {
-		n.admission.ObserveBacklog(time.Now())
-	}
 }
 
 // recordPeerOverload reports whether some peer has been overloaded at every tick for sustainedOverloadAge.
@@ -51,11 +45,22 @@ func (n *Node) hasOverloadedPeer() bool {
 	return false
 }
 
-func (n *Node) sampleUtilization(now time.Duration) {
-	history := &n.loadControl
-	if elapsed := now - history.cpuSampledAt; elapsed >= utilizationInterval && n.config.ReadCPUTime != nil {
-		cpuTime := n.config.ReadCPUTime()
-		n.admission.ObserveUtilization(float64(cpuTime-history.cpuTime) / float64(elapsed) / float64(n.config.CPUCount))
-		history.cpuTime, history.cpuSampledAt = cpuTime, now
+// chargeFlow counts a request that a gateway has admitted. A storage node refuses none by its levels,
+// because another node may already be executing the rest of the request.
+func (n *Node) chargeFlow(now time.Time, request *wire.Request, sizeBytes int, timeout time.Duration) {
+	ticket := admission.Ticket{
+		Flow:     admission.Flow{Tenant: request.ActionOrigin, Priority: request.Priority, Partition: request.ActionPartition},
+		ActionID: request.ActionId, InProgress: request.ActionInProgress, IsStandalone: request.IsStandalone,
 	}
+	if ticket.Tenant == 0 {
+		ticket.Tenant = admission.HashTenant(request.Tenant)
+	}
+	n.admission.RecordWork(now, &ticket, admission.Work{Calls: len(request.Operations), Bytes: sizeBytes, Timeout: timeout, Level: request.ShedLevel})
+}
+
+func convertReport(report *admission.Report) *wire.ShedReport {
+	if report == nil {
+		return nil
+	}
+	return &wire.ShedReport{Keys: report.Keys, Levels: report.Levels, RunningMargin: report.RunningMargin}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -109,7 +110,7 @@ func (m *metrics) register(n *Node) {
 	addFlag("disk_slow", "1 if the node hands its shards to other voters because its disk is slow.", n.pressure.slow.Load)
 	m.collectors = append(m.collectors, prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "kvgate_storage_queue_delay_seconds", Help: "Recent wait of a request for a worker."},
-		func() float64 { return n.admission.QueueDelay(time.Now()).Seconds() }))
+		func() float64 { return n.admission.GetDelay(time.Now(), admission.Queue).Seconds() }))
 	m.registerer.MustRegister(m.collectors...)
 }
 

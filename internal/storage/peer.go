@@ -240,7 +240,6 @@ func (p *peer) exchangeHeartbeat(links *peerLinks) {
 func (p *peer) recordHeartbeat(heartbeat *wire.Heartbeat, sentAt time.Duration) {
 	p.silentTicks.Store(0)
 	now := p.node.getUptime()
-	p.node.admission.ObserveRoundTrip(now - sentAt)
 	p.updateState(func(state *peerState) {
 		if !state.live || state.incarnation != heartbeat.Envelope.FromIncarnation {
 			state.epoch++

@@ -3,6 +3,8 @@ package storage
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/admission"
 )
 
 const (
@@ -65,7 +67,7 @@ func (n *Node) samplePressure() {
 	} else if now >= history.slowUntil {
 		history.pressureDuration = 0
 	}
-	if n.sampleLatency(now) || hasPressure || n.log.SyncAge() > congestedSyncAge || n.admission.QueueDelay(time.Now()) > congestedQueueDelay {
+	if n.sampleLatency(now) || hasPressure || n.log.SyncAge() > congestedSyncAge || n.admission.GetDelay(time.Now(), admission.Queue) > congestedQueueDelay {
 		history.congestedUntil = now + congestionMemory
 	} else if now >= history.congestedUntil {
 		history.uncongestedAt = now

@@ -121,9 +121,6 @@ func (r *replica) dequeueProposal(current *leadership, queue *[]*writeSet) *prop
 		next.writes = append(next.writes, writes)
 		next.command.Requests = append(next.command.Requests, writes.request)
 	}
-	if len(next.writes) > 0 {
-		r.node.admission.ObserveWriteDelay(now, now.Sub(next.writes[len(next.writes)/2].execution.call.ReceivedAt))
-	}
 	clear((*queue)[:count])
 	*queue = (*queue)[count:]
 	return next

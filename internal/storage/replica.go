@@ -48,8 +48,6 @@ type replica struct {
 	inbox      inbox
 	// scheduled is true while the replica is in the scheduler's queue or being processed.
 	scheduled bool
-	// scheduledAt belongs to the goroutine that set scheduled, and then to the worker.
-	scheduledAt time.Time
 
 	// The remaining fields belong to the worker that is processing the replica.
 

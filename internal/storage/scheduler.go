@@ -24,7 +24,6 @@ func (s *scheduler) initialize() {
 }
 
 func (s *scheduler) push(member *replica) {
-	member.scheduledAt = time.Now()
 	s.mutex.Lock()
 	s.queue = append(s.queue, member)
 	s.mutex.Unlock()
@@ -67,8 +66,6 @@ func (s *scheduler) close() {
 func (n *Node) runRaftWorker() {
 	var spare inbox
 	for member := n.scheduler.pop(); member != nil && !n.isStopped(); member = n.scheduler.pop() {
-		now := time.Now()
-		n.admission.ObserveWorkerDelay(now, now.Sub(member.scheduledAt))
 		member.processInbox(&spare)
 	}
 }

@@ -72,11 +72,14 @@ func (s *socket) readLoop(consume func(data []byte, receivedAt time.Time) error)
 	if s.raw != nil {
 		return s.raw.readLoop(consume)
 	}
-	idleBuffer := make([]byte, idleReadBytes)
+	idleBuffer, getArrivalTime := make([]byte, idleReadBytes), time.Now
+	if timestamped, ok := conn.(interface{ ReceivedAt() time.Time }); ok {
+		getArrivalTime = timestamped.ReceivedAt
+	}
 	readOnce := func(buffer []byte) (size int, err error) {
 		size, err = conn.Read(buffer)
 		if size > 0 {
-			if consumeErr := consume(buffer[:size], time.Now()); consumeErr != nil {
+			if consumeErr := consume(buffer[:size], getArrivalTime()); consumeErr != nil {
 				return size, consumeErr
 			}
 		}

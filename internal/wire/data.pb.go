@@ -960,8 +960,17 @@ type Request struct {
 	ActionId uint64 `protobuf:"fixed64,5,opt,name=action_id,json=actionId,proto3" json:"action_id,omitempty"`
 	// Lower priorities are shed first. 0 is the default.
 	Priority int32 `protobuf:"zigzag32,6,opt,name=priority,proto3" json:"priority,omitempty"`
-	// True once an earlier request of this action has been served.
+	// True once an earlier request of this action has been admitted.
 	ActionInProgress bool `protobuf:"varint,7,opt,name=action_in_progress,json=actionInProgress,proto3" json:"action_in_progress,omitempty"`
+	// The caller named no action, so action_id is random and no further request follows.
+	IsStandalone bool `protobuf:"varint,11,opt,name=is_standalone,json=isStandalone,proto3" json:"is_standalone,omitempty"`
+	// The tenant that started the action, if that is another one. From a client it is the Load.action_origin
+	// of the action's first response, and from a gateway the hash of the tenant's name.
+	ActionOrigin uint64 `protobuf:"fixed64,12,opt,name=action_origin,json=actionOrigin,proto3" json:"action_origin,omitempty"`
+	// The hash of the partition that most calls of the action's first request used, or 0.
+	ActionPartition uint64 `protobuf:"fixed64,13,opt,name=action_partition,json=actionPartition,proto3" json:"action_partition,omitempty"`
+	// Set by gateways: the level under which the request was admitted. It tells how much was refused beside it.
+	ShedLevel float32 `protobuf:"fixed32,14,opt,name=shed_level,json=shedLevel,proto3" json:"shed_level,omitempty"`
 	// Reads past this many bytes of results get CODE_RESPONSE_FULL; the first read is always served.
 	// 0 means MaxResponseBytes.
 	MaxResponseBytes uint32       `protobuf:"varint,8,opt,name=max_response_bytes,json=maxResponseBytes,proto3" json:"max_response_bytes,omitempty"`
@@ -1056,6 +1065,34 @@ func (x *Request) GetActionInProgress() bool {
 		return x.ActionInProgress
 	}
 	return false
+}
+
+func (x *Request) GetIsStandalone() bool {
+	if x != nil {
+		return x.IsStandalone
+	}
+	return false
+}
+
+func (x *Request) GetActionOrigin() uint64 {
+	if x != nil {
+		return x.ActionOrigin
+	}
+	return 0
+}
+
+func (x *Request) GetActionPartition() uint64 {
+	if x != nil {
+		return x.ActionPartition
+	}
+	return 0
+}
+
+func (x *Request) GetShedLevel() float32 {
+	if x != nil {
+		return x.ShedLevel
+	}
+	return 0
 }
 
 func (x *Request) GetMaxResponseBytes() uint32 {
@@ -1167,10 +1204,17 @@ type Load struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	OutstandingCalls uint32                 `protobuf:"varint,1,opt,name=outstanding_calls,json=outstandingCalls,proto3" json:"outstanding_calls,omitempty"`
 	QueueDelayUs     uint32                 `protobuf:"varint,2,opt,name=queue_delay_us,json=queueDelayUs,proto3" json:"queue_delay_us,omitempty"`
-	// Under overload: the fraction exp(-shed_level) of new actions like this request is admitted.
+	// From a gateway under overload: the fraction exp(-shed_level) of new actions like this request's is admitted.
 	ShedLevel float32 `protobuf:"fixed32,3,opt,name=shed_level,json=shedLevel,proto3" json:"shed_level,omitempty"`
-	// If not 0, shed_level applies to the partition with this hash, and not to the tenant and priority.
+	// If not 0, shed_level applies only to the actions that start on the partition with this hash.
 	ShedPartition uint64 `protobuf:"fixed64,4,opt,name=shed_partition,json=shedPartition,proto3" json:"shed_partition,omitempty"`
+	// From a gateway, in answer to an action's first request: a reference to the caller's tenant. On a secure
+	// cluster it cannot be guessed, so only those who were handed the action can charge that tenant.
+	ActionOrigin uint64 `protobuf:"fixed64,7,opt,name=action_origin,json=actionOrigin,proto3" json:"action_origin,omitempty"`
+	// From a gateway: shedding has refused this request.
+	IsShed bool `protobuf:"varint,9,opt,name=is_shed,json=isShed,proto3" json:"is_shed,omitempty"`
+	// From a storage node that sheds.
+	ShedReport *ShedReport `protobuf:"bytes,8,opt,name=shed_report,json=shedReport,proto3" json:"shed_report,omitempty"`
 	// From a gateway: its concurrency over the fleet's mean, minus 1, averaged over about a second.
 	ConcurrencyExcess float32 `protobuf:"fixed32,5,opt,name=concurrency_excess,json=concurrencyExcess,proto3" json:"concurrency_excess,omitempty"`
 	// From a gateway: the recent fraction of calls that it refused as CODE_UNAVAILABLE.
@@ -1248,6 +1292,27 @@ func (x *Load) GetShedPartition() uint64 {
 	return 0
 }
 
+func (x *Load) GetActionOrigin() uint64 {
+	if x != nil {
+		return x.ActionOrigin
+	}
+	return 0
+}
+
+func (x *Load) GetIsShed() bool {
+	if x != nil {
+		return x.IsShed
+	}
+	return false
+}
+
+func (x *Load) GetShedReport() *ShedReport {
+	if x != nil {
+		return x.ShedReport
+	}
+	return nil
+}
+
 func (x *Load) GetConcurrencyExcess() float32 {
 	if x != nil {
 		return x.ConcurrencyExcess
@@ -1304,6 +1369,68 @@ func (x *Load) GetClusterId() uint64 {
 	return 0
 }
 
+// ShedReport has the levels that a storage node asks the gateways to apply; see package admission.
+type ShedReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// keys and levels are parallel.
+	Keys          []uint64  `protobuf:"fixed64,1,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	Levels        []float32 `protobuf:"fixed32,2,rep,packed,name=levels,proto3" json:"levels,omitempty"`
+	RunningMargin float32   `protobuf:"fixed32,3,opt,name=running_margin,json=runningMargin,proto3" json:"running_margin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShedReport) Reset() {
+	*x = ShedReport{}
+	mi := &file_internal_wire_data_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShedReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShedReport) ProtoMessage() {}
+
+func (x *ShedReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_data_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShedReport.ProtoReflect.Descriptor instead.
+func (*ShedReport) Descriptor() ([]byte, []int) {
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ShedReport) GetKeys() []uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ShedReport) GetLevels() []float32 {
+	if x != nil {
+		return x.Levels
+	}
+	return nil
+}
+
+func (x *ShedReport) GetRunningMargin() float32 {
+	if x != nil {
+		return x.RunningMargin
+	}
+	return 0
+}
+
 // ConcurrencyReport is a gateway's recent mean of outstanding calls.
 type ConcurrencyReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1315,7 +1442,7 @@ type ConcurrencyReport struct {
 
 func (x *ConcurrencyReport) Reset() {
 	*x = ConcurrencyReport{}
-	mi := &file_internal_wire_data_proto_msgTypes[10]
+	mi := &file_internal_wire_data_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1454,7 @@ func (x *ConcurrencyReport) String() string {
 func (*ConcurrencyReport) ProtoMessage() {}
 
 func (x *ConcurrencyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[10]
+	mi := &file_internal_wire_data_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1467,7 @@ func (x *ConcurrencyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcurrencyReport.ProtoReflect.Descriptor instead.
 func (*ConcurrencyReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ConcurrencyReport) GetGatewayId() uint64 {
@@ -1365,7 +1492,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_wire_data_proto_msgTypes[11]
+	mi := &file_internal_wire_data_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1504,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[11]
+	mi := &file_internal_wire_data_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1517,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{12}
 }
 
 // ShardLeader says which node led a shard in a term. The highest term is the most recent.
@@ -1406,7 +1533,7 @@ type ShardLeader struct {
 
 func (x *ShardLeader) Reset() {
 	*x = ShardLeader{}
-	mi := &file_internal_wire_data_proto_msgTypes[12]
+	mi := &file_internal_wire_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1545,7 @@ func (x *ShardLeader) String() string {
 func (*ShardLeader) ProtoMessage() {}
 
 func (x *ShardLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[12]
+	mi := &file_internal_wire_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1558,7 @@ func (x *ShardLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLeader.ProtoReflect.Descriptor instead.
 func (*ShardLeader) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardLeader) GetShardId() uint64 {
@@ -1473,7 +1600,7 @@ type WatchGatewaysRequest struct {
 
 func (x *WatchGatewaysRequest) Reset() {
 	*x = WatchGatewaysRequest{}
-	mi := &file_internal_wire_data_proto_msgTypes[13]
+	mi := &file_internal_wire_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1612,7 @@ func (x *WatchGatewaysRequest) String() string {
 func (*WatchGatewaysRequest) ProtoMessage() {}
 
 func (x *WatchGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[13]
+	mi := &file_internal_wire_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1625,7 @@ func (x *WatchGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*WatchGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchGatewaysRequest) GetKnownDigest() uint64 {
@@ -1537,7 +1664,7 @@ type GatewayList struct {
 
 func (x *GatewayList) Reset() {
 	*x = GatewayList{}
-	mi := &file_internal_wire_data_proto_msgTypes[14]
+	mi := &file_internal_wire_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1676,7 @@ func (x *GatewayList) String() string {
 func (*GatewayList) ProtoMessage() {}
 
 func (x *GatewayList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[14]
+	mi := &file_internal_wire_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1689,7 @@ func (x *GatewayList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayList.ProtoReflect.Descriptor instead.
 func (*GatewayList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GatewayList) GetDigest() uint64 {
@@ -1673,7 +1800,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x14\n" +
 	"\x05final\x18\x02 \x01(\bR\x05final\x12)\n" +
 	"\x06result\x18\x03 \x01(\v2\x11.kvgate.v1.ResultR\x06result\x12?\n" +
-	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\"\x93\x04\n" +
+	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\"\xa7\x05\n" +
 	"\aRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12!\n" +
 	"\fnamespace_id\x18\x02 \x01(\rR\vnamespaceId\x12\x1d\n" +
@@ -1682,7 +1809,12 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\taction_id\x18\x05 \x01(\x06R\bactionId\x12\x1a\n" +
 	"\bpriority\x18\x06 \x01(\x11R\bpriority\x12,\n" +
-	"\x12action_in_progress\x18\a \x01(\bR\x10actionInProgress\x12,\n" +
+	"\x12action_in_progress\x18\a \x01(\bR\x10actionInProgress\x12#\n" +
+	"\ris_standalone\x18\v \x01(\bR\fisStandalone\x12#\n" +
+	"\raction_origin\x18\f \x01(\x06R\factionOrigin\x12)\n" +
+	"\x10action_partition\x18\r \x01(\x06R\x0factionPartition\x12\x1d\n" +
+	"\n" +
+	"shed_level\x18\x0e \x01(\x02R\tshedLevel\x12,\n" +
 	"\x12max_response_bytes\x18\b \x01(\rR\x10maxResponseBytes\x124\n" +
 	"\n" +
 	"operations\x18\t \x03(\v2\x14.kvgate.v1.OperationR\n" +
@@ -1696,13 +1828,17 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\bResponse\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.kvgate.v1.ResultR\aresults\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.kvgate.v1.ResultR\afailure\x12#\n" +
-	"\x04load\x18\x03 \x01(\v2\x0f.kvgate.v1.LoadR\x04load\"\xd8\x03\n" +
+	"\x04load\x18\x03 \x01(\v2\x0f.kvgate.v1.LoadR\x04load\"\xce\x04\n" +
 	"\x04Load\x12+\n" +
 	"\x11outstanding_calls\x18\x01 \x01(\rR\x10outstandingCalls\x12$\n" +
 	"\x0equeue_delay_us\x18\x02 \x01(\rR\fqueueDelayUs\x12\x1d\n" +
 	"\n" +
 	"shed_level\x18\x03 \x01(\x02R\tshedLevel\x12%\n" +
-	"\x0eshed_partition\x18\x04 \x01(\x06R\rshedPartition\x12-\n" +
+	"\x0eshed_partition\x18\x04 \x01(\x06R\rshedPartition\x12#\n" +
+	"\raction_origin\x18\a \x01(\x06R\factionOrigin\x12\x17\n" +
+	"\ais_shed\x18\t \x01(\bR\x06isShed\x126\n" +
+	"\vshed_report\x18\b \x01(\v2\x15.kvgate.v1.ShedReportR\n" +
+	"shedReport\x12-\n" +
 	"\x12concurrency_excess\x18\x05 \x01(\x02R\x11concurrencyExcess\x12+\n" +
 	"\x11unavailable_ratio\x18\r \x01(\x02R\x10unavailableRatio\x124\n" +
 	"\x16fleet_mean_concurrency\x18\x0e \x01(\x02R\x14fleetMeanConcurrency\x12'\n" +
@@ -1712,7 +1848,12 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"gateway_id\x18\x14 \x01(\x06R\tgatewayId\x12\x1b\n" +
 	"\tuptime_us\x18\x15 \x01(\x04R\buptimeUs\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\f \x01(\x06R\tclusterId\"T\n" +
+	"cluster_id\x18\f \x01(\x06R\tclusterId\"_\n" +
+	"\n" +
+	"ShedReport\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\x06R\x04keys\x12\x16\n" +
+	"\x06levels\x18\x02 \x03(\x02R\x06levels\x12%\n" +
+	"\x0erunning_margin\x18\x03 \x01(\x02R\rrunningMargin\"T\n" +
 	"\x11ConcurrencyReport\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\x06R\tgatewayId\x12 \n" +
@@ -1812,7 +1953,7 @@ func file_internal_wire_data_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_data_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_data_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_wire_data_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_wire_data_proto_goTypes = []any{
 	(Method)(0),                  // 0: kvgate.v1.Method
 	(Code)(0),                    // 1: kvgate.v1.Code
@@ -1827,11 +1968,12 @@ var file_internal_wire_data_proto_goTypes = []any{
 	(*Request)(nil),              // 10: kvgate.v1.Request
 	(*Response)(nil),             // 11: kvgate.v1.Response
 	(*Load)(nil),                 // 12: kvgate.v1.Load
-	(*ConcurrencyReport)(nil),    // 13: kvgate.v1.ConcurrencyReport
-	(*ProbeRequest)(nil),         // 14: kvgate.v1.ProbeRequest
-	(*ShardLeader)(nil),          // 15: kvgate.v1.ShardLeader
-	(*WatchGatewaysRequest)(nil), // 16: kvgate.v1.WatchGatewaysRequest
-	(*GatewayList)(nil),          // 17: kvgate.v1.GatewayList
+	(*ShedReport)(nil),           // 13: kvgate.v1.ShedReport
+	(*ConcurrencyReport)(nil),    // 14: kvgate.v1.ConcurrencyReport
+	(*ProbeRequest)(nil),         // 15: kvgate.v1.ProbeRequest
+	(*ShardLeader)(nil),          // 16: kvgate.v1.ShardLeader
+	(*WatchGatewaysRequest)(nil), // 17: kvgate.v1.WatchGatewaysRequest
+	(*GatewayList)(nil),          // 18: kvgate.v1.GatewayList
 }
 var file_internal_wire_data_proto_depIdxs = []int32{
 	2,  // 0: kvgate.v1.Operation.type:type_name -> kvgate.v1.OperationType
@@ -1840,23 +1982,24 @@ var file_internal_wire_data_proto_depIdxs = []int32{
 	5,  // 3: kvgate.v1.OperationOptions.hash_range:type_name -> kvgate.v1.HashRange
 	1,  // 4: kvgate.v1.Result.code:type_name -> kvgate.v1.Code
 	7,  // 5: kvgate.v1.Result.detail:type_name -> kvgate.v1.ResultDetail
-	15, // 6: kvgate.v1.ResultDetail.leader:type_name -> kvgate.v1.ShardLeader
+	16, // 6: kvgate.v1.ResultDetail.leader:type_name -> kvgate.v1.ShardLeader
 	8,  // 7: kvgate.v1.ResultDetail.items:type_name -> kvgate.v1.Item
 	6,  // 8: kvgate.v1.ResultDetail.results:type_name -> kvgate.v1.Result
 	9,  // 9: kvgate.v1.ResultDetail.outcome:type_name -> kvgate.v1.RequestOutcome
 	6,  // 10: kvgate.v1.RequestOutcome.result:type_name -> kvgate.v1.Result
 	2,  // 11: kvgate.v1.RequestOutcome.operation_type:type_name -> kvgate.v1.OperationType
 	3,  // 12: kvgate.v1.Request.operations:type_name -> kvgate.v1.Operation
-	13, // 13: kvgate.v1.Request.concurrency_report:type_name -> kvgate.v1.ConcurrencyReport
+	14, // 13: kvgate.v1.Request.concurrency_report:type_name -> kvgate.v1.ConcurrencyReport
 	6,  // 14: kvgate.v1.Response.results:type_name -> kvgate.v1.Result
 	6,  // 15: kvgate.v1.Response.failure:type_name -> kvgate.v1.Result
 	12, // 16: kvgate.v1.Response.load:type_name -> kvgate.v1.Load
-	5,  // 17: kvgate.v1.ShardLeader.hash_range:type_name -> kvgate.v1.HashRange
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	13, // 17: kvgate.v1.Load.shed_report:type_name -> kvgate.v1.ShedReport
+	5,  // 18: kvgate.v1.ShardLeader.hash_range:type_name -> kvgate.v1.HashRange
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_data_proto_init() }
@@ -1872,7 +2015,7 @@ func file_internal_wire_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_data_proto_rawDesc), len(file_internal_wire_data_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

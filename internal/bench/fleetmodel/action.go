@@ -75,7 +75,7 @@ func (a *action) startStage() {
 
 func (a *action) newTicket() admission.Ticket {
 	v := &a.client.model.variant
-	ticket := admission.Ticket{ActionID: a.id, InProgress: a.stageIndex > 0 && !v.noInProgress, Calls: a.callCount, Bytes: 64 * a.callCount}
+	ticket := admission.Ticket{ActionID: a.id, InProgress: a.stageIndex > 0 && !v.noInProgress}
 	if v.noActionHash {
 		ticket.ActionID += uint64(a.stageIndex)
 	}
@@ -85,7 +85,7 @@ func (a *action) newTicket() admission.Ticket {
 // refuseIfShed sends nothing more for an action that gateways agree to shed, and reports whether they do.
 func (a *action) refuseIfShed() bool {
 	ticket := a.newTicket()
-	isShed := a.client.advice.Lookup(a.client.model.getTime(), &ticket).Refuses(&ticket)
+	isShed := a.client.advice.Refuses(a.client.model.getTime(), &ticket)
 	if isShed && len(a.inFlight) == 0 {
 		a.finishAction(false)
 	}

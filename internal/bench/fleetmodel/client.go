@@ -27,7 +27,6 @@ func newClient(m *model) *client {
 	if m.variant.pool != poolNone {
 		return c
 	}
-	c.advice.NeedsTwoSources = true
 	options := balancer.Options{Random: m.random, Ignored: m.variant.ignored, OnJoin: func(*balancer.Backend) { m.recordDial() }}
 	if m.variant.newPolicy != nil {
 		options.Policy = m.variant.newPolicy(c)
@@ -88,6 +87,7 @@ func (m *model) findGateway(backend *balancer.Backend) *gateway {
 
 func (c *client) sendFrame(a *action, f *frame) {
 	m := c.model
+	f.callCount = a.callCount
 	f.client, f.action, f.ticket, f.storageDelay = c, a, a.newTicket(), a.storageDelay
 	a.inFlight = append(a.inFlight, f)
 	f.gateway.concurrency.addToLevel(m.now, a.callCount)
@@ -115,7 +115,7 @@ func (c *client) handleResponse(f *frame) {
 		c.balancer.RecordReport(m.getTime(), f.backend, f.load)
 		c.balancer.Abandon(&f.tracked)
 	case f.isRefused:
-		c.balancer.Complete(m.getTime(), &f.tracked, f.load, f.ticket.Calls)
+		c.balancer.Complete(m.getTime(), &f.tracked, f.load, f.callCount)
 	default:
 		c.balancer.Complete(m.getTime(), &f.tracked, f.load, 0)
 	}
@@ -125,14 +125,14 @@ func (c *client) handleResponse(f *frame) {
 	if f.isOverloaded {
 		c.overloadedUntil = m.now + overloadLifetime
 	}
-	f.gateway.concurrency.addToLevel(m.now, -f.ticket.Calls)
+	f.gateway.concurrency.addToLevel(m.now, -f.callCount)
 	f.action.handleAnswer(f)
 }
 
 // abandonFrame discards the response to f. A pool closes the connection, as HTTP/1.1 clients do.
 func (c *client) abandonFrame(f *frame) {
 	f.isAbandoned = true
-	f.gateway.concurrency.addToLevel(c.model.now, -f.ticket.Calls)
+	f.gateway.concurrency.addToLevel(c.model.now, -f.callCount)
 	if c.balancer != nil {
 		c.balancer.Abandon(&f.tracked)
 	}

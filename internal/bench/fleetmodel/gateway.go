@@ -36,6 +36,7 @@ type frame struct {
 	connection *connection
 
 	ticket       admission.Ticket
+	callCount    int
 	storageDelay time.Duration
 	phase        phase
 	queuedAt     time.Duration
@@ -49,7 +50,7 @@ type frame struct {
 }
 
 // isShed reports whether the gateway refused the frame because it sheds the action.
-func (f *frame) isShed() bool { return f.isOverloaded && f.shedding.Refuses(&f.ticket) }
+func (f *frame) isShed() bool { return f.isOverloaded }
 
 func (f *frame) handleEvent(m *model) {
 	if f.phase == phaseResponse {
@@ -66,12 +67,13 @@ func (f *frame) handleEvent(m *model) {
 // gateway is one thread with one FIFO queue of requests, probes and storage replies. It spends half
 // of a call's cost on the request and half on the reply.
 type gateway struct {
-	admission   *admission.Controller
-	queue       []*frame
-	isBusy      bool
-	unavailable balancer.UnavailabilityMeter
-	meter       balancer.ConcurrencyMeter
-	comparedAt  time.Duration
+	admission        *admission.Controller
+	queue            []*frame
+	isBusy           bool
+	outstandingCalls int
+	unavailable      balancer.UnavailabilityMeter
+	meter            balancer.ConcurrencyMeter
+	comparedAt       time.Duration
 
 	slowedUntil, pausedUntil, refusingUntil time.Duration
 	concurrency                             integral
@@ -92,10 +94,11 @@ func (g *gateway) handleEvent(m *model) {
 	}
 	f := g.queue[0]
 	g.queue[0], g.queue = nil, g.queue[1:]
-	cost, delay := float64(f.ticket.Calls)*float64(m.spec.CallCost)/2, networkDelay
+	cost, delay := float64(f.callCount)*float64(m.spec.CallCost)/2, networkDelay
 	switch {
 	case f.phase == phaseStorageReply:
-		g.admission.Release(m.getTime(), f.ticket, m.now-f.admittedAt)
+		g.outstandingCalls -= f.callCount
+		g.admission.ObserveRoundTrip(m.getTime(), m.now-f.admittedAt, f.storageDelay)
 		g.unavailable.RecordFrame(m.getTime(), 0, 1)
 		g.recordCompletion(m, f)
 		f.phase = phaseResponse
@@ -107,7 +110,7 @@ func (g *gateway) handleEvent(m *model) {
 		cost = float64(messageCost) + 2*cost*refusalCostRatio
 	}
 	if f.phase == phaseResponse {
-		f.load = balancer.Load{OutstandingCalls: g.admission.OutstandingCalls(), QueueDelay: g.admission.QueueDelay(m.getTime())}
+		f.load = balancer.Load{OutstandingCalls: g.outstandingCalls, QueueDelay: g.admission.GetDelay(m.getTime(), admission.Queue)}
 		f.load.UnavailableRatio = g.unavailable.GetRatio(m.getTime())
 		f.load.ConcurrencyExcess = g.meter.GetComparison(m.getTime()).Excess
 	}
@@ -120,7 +123,7 @@ func (g *gateway) handleEvent(m *model) {
 
 // recordCompletion stands for the exchange of concurrency reports with storage.
 func (g *gateway) recordCompletion(m *model, f *frame) {
-	g.meter.RecordCompletion(f.ticket.Calls, m.now-f.admittedAt)
+	g.meter.RecordCompletion(f.callCount, m.now-f.admittedAt)
 	if m.now-m.meanComputedAt >= balancer.ConcurrencyReportInterval {
 		m.meanConcurrency, m.meanComputedAt = 0, m.now
 		for _, listed := range m.gateways[:m.listedCount] {
@@ -134,17 +137,22 @@ func (g *gateway) recordCompletion(m *model, f *frame) {
 }
 
 func (g *gateway) admitFrame(m *model, f *frame) bool {
-	g.admission.ObserveQueueDelay(m.getTime(), m.now-f.queuedAt)
+	g.admission.ObserveDelay(m.getTime(), admission.Queue, m.now-f.queuedAt)
 	if m.now < g.refusingUntil {
 		f.retryAfter = unavailableRetryAfter
 		g.unavailable.RecordFrame(m.getTime(), 1, 1)
 		return false
 	}
 	// Even without shedding, a gateway sends nothing to storage after the deadline.
-	if f.ticket.Timeout = f.action.deadline - m.now; f.ticket.Timeout <= 0 {
+	timeout := f.action.deadline - m.now
+	if timeout <= 0 {
 		return false
 	}
-	decision := g.admission.Admit(m.getTime(), f.ticket)
-	f.isOverloaded, f.retryAfter, f.shedding = !decision.Admitted, decision.RetryAfter, decision.Shedding
-	return decision.Admitted
+	f.shedding, f.retryAfter = g.admission.GetReport().Lookup(m.getTime(), &f.ticket.Flow), admission.RetryAfter
+	if f.isOverloaded = f.shedding.Refuses(m.getTime(), &f.ticket); f.isOverloaded {
+		return false
+	}
+	g.outstandingCalls += f.callCount
+	g.admission.RecordWork(m.getTime(), &f.ticket, admission.Work{Calls: f.callCount, Timeout: timeout, Level: f.shedding.Level})
+	return true
 }

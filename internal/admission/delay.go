@@ -1,0 +1,103 @@
+package admission
+
+import (
+	"time"
+)
+
+// Resource is a part of a server at which requests spend time.
+type Resource int
+
+const (
+	// Queue is the wait for a server's CPU, and Link a gateway's round trip to a storage node outside that node.
+	Queue Resource = iota
+	Link
+	// Reads and Writes are the whole time that a storage node holds a request without and with a log entry.
+	Reads
+	Writes
+	// Downstream is that time as a gateway sees it. It has no target, because the storage node judges it.
+	Downstream
+	resourceCount
+)
+
+const (
+	// delayTimeConstant smooths the delay.
+	delayTimeConstant = 25 * time.Millisecond
+	// minDelayLimit is the lowest delay that is an overload by itself. Longer timeouts raise it to their timeoutFraction.
+	minDelayLimit   = 25 * time.Millisecond
+	timeoutFraction = 1.0 / 64
+	// protectedSlowdown is how much of the usual latency a burst may add to that of the other flows.
+	protectedSlowdown = 0.7
+	// holdRatio is a limit over the delay at which shedding holds it. The gap keeps noise from starting an overload.
+	holdRatio = 4
+	// standingTime is how long a delay above the limit is watched, unless a surge explains it.
+	standingTime = 250 * time.Millisecond
+	// standingGrowth is how much it must then have grown.
+	standingGrowth = 1.5
+)
+
+// decayingMean is a mean whose samples lose weight with age.
+type decayingMean struct{ sum, count float64 }
+
+func (m *decayingMean) add(sum, count float64) { m.sum, m.count = m.sum+sum, m.count+count }
+
+func (m *decayingMean) decay(factor float64) { m.sum, m.count = m.sum*factor, m.count*factor }
+
+// get tends to 0 once the samples have decayed.
+func (m *decayingMean) get() float64 { return m.sum / (m.count + 1.0/minSampleCount) }
+
+// delayMeter measures one resource, in seconds. The mean is arithmetic, because the delays of a saturated
+// Go process are bimodal and an action waits for the sum of its stages.
+type delayMeter struct {
+	window, recent, usual decayingMean
+	// standingFor is how long the delay has been above the limit, and standingPeak its peak in the first standingTime.
+	standingFor  time.Duration
+	standingPeak float64
+}
+
+// targets are the delays that one resource is compared with, from the strictest on.
+type targets struct {
+	// protected applies while steady flows share the server with a burst, and hold during any other overload.
+	protected, hold float64
+	// limit is the longest delay of a healthy server.
+	limit float64
+}
+
+// computeTargets takes the usual latency of a whole request, of which the resource may be a small part.
+func (d *delayMeter) computeTargets(baseLimit, usualLatency float64) targets {
+	usual := d.usual.get()
+	hold := max(minDelayLimit.Seconds()/holdRatio, 2*usual)
+	return targets{protected: min(usual+protectedSlowdown*usualLatency, hold), hold: hold, limit: max(baseLimit, hold)}
+}
+
+// hasLongQueue reports whether, by Little's law, enough requests wait for their number to explain the delay.
+// Otherwise it comes from outside, such as from a busy machine or a slow disk, and shedding would not lower it.
+func (d *delayMeter) hasLongQueue() bool {
+	return d.recent.sum/delayTimeConstant.Seconds() >= minSampleCount
+}
+
+// closeWindow moves the window's samples to recent, and to usual if they describe the healthy server. A delay
+// above maxUsual counts as maxUsual there.
+func (d *delayMeter) closeWindow(elapsed time.Duration, isUsual bool, maxUsual float64) {
+	d.recent.decay(computeDecay(elapsed, delayTimeConstant))
+	d.recent.add(d.window.sum, d.window.count)
+	if isUsual && d.window.count > 0 {
+		d.usual.decay(computeDecay(elapsed, usualTimeConstant))
+		d.usual.add(min(d.window.sum, maxUsual*d.window.count), d.window.count)
+	}
+	d.window = decayingMean{}
+}
+
+// isStanding reports whether a delay above limit keeps growing, or stays far above it. The backlog of a
+// pause shrinks, and a slower disk or route adds a constant delay, so neither is an overload.
+func (d *delayMeter) isStanding(elapsed time.Duration, limit float64) bool {
+	delay := d.recent.get()
+	if delay <= limit || !d.hasLongQueue() {
+		d.standingFor, d.standingPeak = 0, 0
+		return false
+	}
+	if d.standingFor <= standingTime {
+		d.standingPeak = max(d.standingPeak, delay)
+	}
+	d.standingFor += min(elapsed, delayTimeConstant)
+	return delay > standingGrowth*d.standingPeak || d.standingFor > ReportLifetime && delay > holdRatio*limit
+}

@@ -1,0 +1,16 @@
+// Package admission decides which user actions start while the cluster is overloaded.
+//
+// Every gateway and storage node has a Controller. It compares the time that requests spend in the
+// server with a target, divides the throughput among the flows of traffic, and publishes the result as
+// a Report of levels. A gateway applies the highest level of any report to an action's first request,
+// and the SDK's Advice repeats that decision without sending. docs/overload.md describes the design.
+//
+// Invariants:
+//   - An action is admitted or refused at its first request. Its later requests are refused only after
+//     its flow has kept a server far above the target for seconds, although no new action was admitted.
+//   - Every process gives an action the same rank, so all of them refuse the same actions.
+//   - Work is charged to the flow that started the action, wherever the work lands.
+//   - A report fades within ReportLifetime, and every flow keeps a share, so refusals cannot sustain themselves.
+//
+// The package does no I/O and reads no clock. Limits on calls and bytes belong to package ledger.
+package admission
