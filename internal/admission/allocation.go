@@ -22,11 +22,10 @@ type claim struct {
 	total   float64
 }
 
-func (c *claim) addTenant(tenant *tenantMeter, costPerStart float64) {
+func (c *claim) addTenant(tenant *tenantMeter) {
 	for index := range tenant {
-		demand := tenant[index].predictDemand(costPerStart)
-		c.demands[index] += demand
-		c.total += demand
+		c.demands[index] += tenant[index].demand
+		c.total += tenant[index].demand
 	}
 }
 
@@ -70,15 +69,15 @@ func (a *allocation) compute(table *demandTable, capacity float64) {
 func (a *allocation) collectClaims(table *demandTable, capacity float64) {
 	costPerStart, minWeight := table.getCostPerStart(), math.Inf(1)
 	a.floor, a.claims, a.light = minShare*capacity, a.claims[:0], claim{key: otherTenants}
-	a.light.addTenant(&table.overflow, costPerStart)
+	a.light.addTenant(&table.overflow)
 	for key, tenant := range table.tenants {
-		weight, total := max(table.weights[key], 1), tenant.computeTotal()
-		if minWeight = min(minWeight, weight); total.predictDemand(costPerStart) <= a.floor {
-			a.light.addTenant(tenant, costPerStart)
+		weight := max(table.weights[key], 1)
+		if minWeight = min(minWeight, weight); tenant.predictDemand(costPerStart) <= a.floor {
+			a.light.addTenant(tenant)
 			continue
 		}
 		a.claims = append(a.claims, claim{key: key, weight: weight})
-		a.claims[len(a.claims)-1].addTenant(tenant, costPerStart)
+		a.claims[len(a.claims)-1].addTenant(tenant)
 	}
 	for index := range table.partitions {
 		if slot := &table.partitions[index]; slot.isCulprit {
@@ -105,7 +104,7 @@ func (a *allocation) computeAllowance(c *claim, share float64) float64 {
 // findFairShare returns the share at which the flows use capacity. If they cannot, it lies as far above
 // the heaviest flow's demand as capacity lies above the total.
 func (a *allocation) findFairShare(capacity float64) float64 {
-	low, high := a.floor*math.Exp(-maxLevel), a.floor
+	low, high := a.floor*math.Exp(-runningMargin), a.floor
 	for index := range a.claims {
 		high = max(high, a.claims[index].total/max(a.claims[index].weight, minShare))
 	}

@@ -16,8 +16,8 @@ const (
 	maxError = 2
 	// fullStrictnessRatio is the demand over the capacity from which the strictest target applies in full.
 	fullStrictnessRatio = 1.5
-	// runningTimeout is how long the delay must exceed twice the target until actions in progress lose all their protection.
-	runningTimeout = 4 * time.Second
+	// pressureReleaseRatio is how much faster the pressure falls than it rises, so that noise builds up none.
+	pressureReleaseRatio = 3
 )
 
 // Config configures a Controller. The zero value is the default.
@@ -45,8 +45,9 @@ type Controller struct {
 	// capacity is the usage that the server sustains at the target, in the unit of meter.usage.
 	capacity   float64
 	allocation allocation
-	// excessTime grows while the delay exceeds twice the target, and shrinks otherwise.
-	excessTime time.Duration
+	// pressure is the error's integral over seconds. It raises the levels while they do not lower the delay, because
+	// other gateways admit the actions or because the requests claim to be in progress.
+	pressure float64
 }
 
 // New returns the controller of a healthy server.
@@ -142,7 +143,7 @@ func (c *Controller) closeDueWindowLocked(now time.Time) {
 	}
 	c.windowStart = now
 	if now.Sub(c.lastSheddingAt) >= ReportLifetime {
-		c.isOverloaded, c.excessTime = false, 0
+		c.isOverloaded, c.pressure = false, 0
 	}
 	isSurging := c.demand.isSurging()
 	c.closeDelayWindowsLocked(elapsed, isSurging)
@@ -161,44 +162,52 @@ func (c *Controller) closeDueWindowLocked(now time.Time) {
 	c.report.Store(report)
 }
 
-// closeDelayWindowsLocked also decides which delays are the usual ones, from which the targets follow.
+// closeDelayWindowsLocked also decides which delays are the usual ones, from which the targets follow. A delay
+// that the load does not explain is accepted, because shedding would refuse everything without lowering it.
 func (c *Controller) closeDelayWindowsLocked(elapsed time.Duration, isSurging bool) {
 	baseLimit := c.computeBaseLimitLocked()
-	isShedDeeply := c.isOverloaded && c.demand.total.usage < c.demand.usual.demand/2
+	isShedDeeply := c.demand.total.usage < c.demand.usual.demand/2
 	for index := range c.delays {
 		meter := &c.delays[index]
-		if isShedDeeply || !meter.hasLongQueue() && meter.recent.get() > baseLimit {
-			// A delay that the load cannot explain is accepted, as far as actions can still meet their deadlines.
-			meter.closeWindow(elapsed, true, holdRatio*baseLimit)
-		} else {
-			meter.closeWindow(elapsed, !c.isOverloaded && !isSurging, max(meter.usual.get(), baseLimit/2))
+		switch {
+		case c.isOverloaded:
+			meter.excuseDelay(elapsed, c.pressure > gain && isShedDeeply || c.pressure > maxError && !meter.hasLongQueue())
+		case !meter.hasLongQueue() || meter.standingFor > standingTime && meter.standingPeak > 2*baseLimit:
+			meter.learnUsualDelay(elapsed, !isSurging || meter.recent.get() > baseLimit, maxLimitRatio*baseLimit)
+		default:
+			meter.learnUsualDelay(elapsed, !isSurging, max(meter.usual.get(), baseLimit/entryRatio))
 		}
+		meter.closeWindow(elapsed)
 	}
 }
 
 func (c *Controller) computeTargetsLocked(resource Resource) targets {
-	usualLatency := c.delays[resource].usual.get()
+	var usualLatency float64
 	for other := Queue; resource < Reads && other < resourceCount; other++ {
 		usualLatency = max(usualLatency, c.delays[other].usual.get())
 	}
 	return c.delays[resource].computeTargets(c.computeBaseLimitLocked(), usualLatency)
 }
 
-// detectOverloadLocked reports whether a healthy server must begin to shed.
+// detectOverloadLocked reports whether a healthy server must begin to shed. A surge of new actions on a busy
+// server does not have to reach the limit, because every action that is admitted meanwhile prolongs the queue.
 func (c *Controller) detectOverloadLocked(elapsed time.Duration, isSurging bool) bool {
-	c.capacity = c.demand.total.usage
-	isOverloaded, harmsOthers := c.debtRatio > 1, false
+	c.capacity = max(c.demand.total.usage, 1)
+	isOverloaded := c.debtRatio > 1
 	for resource := range Downstream {
-		meter, target := &c.delays[resource], c.computeTargetsLocked(resource)
-		isOverloaded = meter.isStanding(elapsed, target.limit) || isOverloaded || isSurging && meter.standingFor > 0
-		usual := meter.usual.get()
-		harmsOthers = harmsOthers || usual > 0 && meter.recent.get()-usual > holdRatio*(target.protected-usual)
+		meter := &c.delays[resource]
+		isOverloaded = meter.isStanding(elapsed, c.computeTargetsLocked(resource).limit) || isOverloaded || isSurging && meter.standingFor > 0
 	}
-	if isOverloaded || !isSurging || !harmsOthers {
+	if isOverloaded || !isSurging || c.demand.usual.demand < c.capacity/maxLimitRatio {
 		return isOverloaded
 	}
 	c.allocation.compute(&c.demand, c.capacity)
-	return c.computeProtectionLocked() == 1 && c.computeStrictnessLocked() == 1
+	protection := c.computeProtectionLocked()
+	for resource := range Downstream {
+		usual, target := c.delays[resource].usual.get(), c.computeTargetsLocked(resource).interpolate(protection, 1)
+		isOverloaded = isOverloaded || usual > 0 && c.delays[resource].recent.get()-usual > entryRatio*(target-usual)
+	}
+	return isOverloaded && c.computeStrictnessLocked() == 1
 }
 
 // computeProtectionLocked returns, from 0 to 1, how much of the server is used by flows that have not grown.
@@ -220,9 +229,7 @@ func (c *Controller) computeErrorLocked() float64 {
 	protection, strictness := c.computeProtectionLocked(), c.computeStrictnessLocked()
 	ratio := c.debtRatio
 	for resource := range Downstream {
-		target := c.computeTargetsLocked(resource)
-		strictest := interpolateGeometrically(target.hold, target.protected, protection)
-		ratio = max(ratio, c.delays[resource].recent.get()/max(interpolateGeometrically(target.limit, strictest, strictness), 1e-9))
+		ratio = max(ratio, c.delays[resource].recent.get()/c.computeTargetsLocked(resource).interpolate(protection, strictness))
 	}
 	return min(max(math.Log(ratio), -maxError), maxError)
 }
@@ -238,18 +245,7 @@ func (c *Controller) computeLevelsLocked(elapsed time.Duration) *Report {
 		// Below the target the usage says nothing about the capacity, which therefore outlasts the burst.
 		c.capacity += (usage - c.capacity) * (1 - computeDecay(elapsed, delayTimeConstant))
 	}
-	if delayError < math.Ln2 {
-		elapsed = -elapsed
-	}
-	c.excessTime = min(max(c.excessTime+elapsed, 0), runningTimeout)
-	report := c.allocation.buildReport(&c.demand, gain*delayError)
-	if report != nil {
-		report.RunningMargin = maxLevel * (1 - float32(c.excessTime)/float32(runningTimeout))
-	}
-	return report
-}
-
-// interpolateGeometrically returns from at fraction 0 and to at fraction 1.
-func interpolateGeometrically(from, to, fraction float64) float64 {
-	return from * math.Pow(to/from, fraction)
+	change := delayError * elapsed.Seconds()
+	c.pressure = min(max(c.pressure+min(change, pressureReleaseRatio*change), 0), runningMargin)
+	return c.allocation.buildReport(&c.demand, gain*delayError+c.pressure)
 }

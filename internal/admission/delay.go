@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"cmp"
+	"math"
 	"time"
 )
 
@@ -27,8 +29,13 @@ const (
 	timeoutFraction = 1.0 / 64
 	// protectedSlowdown is how much of the usual latency a burst may add to that of the other flows.
 	protectedSlowdown = 0.7
-	// holdRatio is a limit over the delay at which shedding holds it. The gap keeps noise from starting an overload.
-	holdRatio = 4
+	// holdSlowdown is the same for the admitted actions of any other overload, and minHoldDelay its lower bound.
+	holdSlowdown = 2 * protectedSlowdown
+	minHoldDelay = minDelayLimit / 8
+	// entryRatio is how much more than a target's slowdown starts an overload. The gap keeps noise from doing so.
+	entryRatio = 3
+	// maxLimitRatio times the limit is the longest delay at which actions can still meet their deadlines.
+	maxLimitRatio = 4
 	// standingTime is how long a delay above the limit is watched, unless a surge explains it.
 	standingTime = 250 * time.Millisecond
 	// standingGrowth is how much it must then have grown.
@@ -49,6 +56,8 @@ func (m *decayingMean) get() float64 { return m.sum / (m.count + 1.0/minSampleCo
 // Go process are bimodal and an action waits for the sum of its stages.
 type delayMeter struct {
 	window, recent, usual decayingMean
+	// excused replaces the usual delay during an overload, if it is higher.
+	excused float64
 	// standingFor is how long the delay has been above the limit, and standingPeak its peak in the first standingTime.
 	standingFor  time.Duration
 	standingPeak float64
@@ -64,9 +73,16 @@ type targets struct {
 
 // computeTargets takes the usual latency of a whole request, of which the resource may be a small part.
 func (d *delayMeter) computeTargets(baseLimit, usualLatency float64) targets {
-	usual := d.usual.get()
-	hold := max(minDelayLimit.Seconds()/holdRatio, 2*usual)
-	return targets{protected: min(usual+protectedSlowdown*usualLatency, hold), hold: hold, limit: max(baseLimit, hold)}
+	usual := max(d.usual.get(), min(d.excused, maxLimitRatio*baseLimit))
+	usualLatency = max(usualLatency, usual)
+	hold := max(minHoldDelay.Seconds(), usual+holdSlowdown*usualLatency)
+	return targets{protected: cmp.Or(usual+protectedSlowdown*usualLatency, hold), hold: hold, limit: max(baseLimit, hold)}
+}
+
+// interpolate returns the limit at strictness 0. At strictness 1 it returns hold or protected, as protection is 0 or 1.
+func (t targets) interpolate(protection, strictness float64) float64 {
+	strictest := t.hold * math.Pow(t.protected/t.hold, protection)
+	return t.limit * math.Pow(strictest/t.limit, strictness)
 }
 
 // hasLongQueue reports whether, by Little's law, enough requests wait for their number to explain the delay.
@@ -75,16 +91,27 @@ func (d *delayMeter) hasLongQueue() bool {
 	return d.recent.sum/delayTimeConstant.Seconds() >= minSampleCount
 }
 
-// closeWindow moves the window's samples to recent, and to usual if they describe the healthy server. A delay
-// above maxUsual counts as maxUsual there.
-func (d *delayMeter) closeWindow(elapsed time.Duration, isUsual bool, maxUsual float64) {
+func (d *delayMeter) closeWindow(elapsed time.Duration) {
 	d.recent.decay(computeDecay(elapsed, delayTimeConstant))
 	d.recent.add(d.window.sum, d.window.count)
-	if isUsual && d.window.count > 0 {
-		d.usual.decay(computeDecay(elapsed, usualTimeConstant))
-		d.usual.add(min(d.window.sum, maxUsual*d.window.count), d.window.count)
-	}
 	d.window = decayingMean{}
+}
+
+// learnUsualDelay takes a window of a healthy server. A delay above maxDelay counts as maxDelay.
+func (d *delayMeter) learnUsualDelay(elapsed time.Duration, isUsual bool, maxDelay float64) {
+	if d.excused = 0; isUsual && d.window.count > 0 {
+		d.usual.decay(computeDecay(elapsed, usualTimeConstant))
+		d.usual.add(min(d.window.sum, maxDelay*d.window.count), d.window.count)
+	}
+}
+
+// excuseDelay takes a window of an overloaded server. isIndependent means that shedding has not lowered the delay.
+func (d *delayMeter) excuseDelay(elapsed time.Duration, isIndependent bool) {
+	if isIndependent {
+		d.excused += (d.recent.get() - d.excused) * (1 - computeDecay(elapsed, standingTime))
+	} else {
+		d.excused *= computeDecay(elapsed, usualTimeConstant)
+	}
 }
 
 // isStanding reports whether a delay above limit keeps growing, or stays far above it. The backlog of a
@@ -99,5 +126,5 @@ func (d *delayMeter) isStanding(elapsed time.Duration, limit float64) bool {
 		d.standingPeak = max(d.standingPeak, delay)
 	}
 	d.standingFor += min(elapsed, delayTimeConstant)
-	return delay > standingGrowth*d.standingPeak || d.standingFor > ReportLifetime && delay > holdRatio*limit
+	return delay > standingGrowth*d.standingPeak || d.standingFor > ReportLifetime && delay > maxLimitRatio*limit
 }

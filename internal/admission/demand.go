@@ -9,6 +9,8 @@ import (
 const (
 	// demandTimeConstant smooths the demand. The levels follow from it, so it is also the loop's integral time.
 	demandTimeConstant = 200 * time.Millisecond
+	startTimeConstant  = 40 * time.Millisecond
+	startScale         = float64(demandTimeConstant / startTimeConstant)
 	// usualTimeConstant smooths whatever is measured to describe the healthy server.
 	usualTimeConstant = 2 * time.Second
 	// bytesPerCall bytes of a request cost as much as one more call, which makes writes dearer.
@@ -25,32 +27,38 @@ const (
 type meter struct {
 	// usage is the admitted cost, and demand the offered cost that it stands for.
 	usage, demand float64
-	// starts counts the offered actions that announce further requests. laggingStarts follows it.
-	starts, laggingStarts float64
+	// starts counts the offered actions that announce further requests. It has the scale of the other sums,
+	// but reacts within startTimeConstant. usualStarts follows it slowly.
+	starts, usualStarts float64
 }
 
 func (m *meter) add(other meter) {
-	m.usage, m.demand = m.usage+other.usage, m.demand+other.demand
-	m.starts, m.laggingStarts = m.starts+other.starts, m.laggingStarts+other.laggingStarts
+	m.usage, m.demand, m.starts = m.usage+other.usage, m.demand+other.demand, m.starts+other.starts
 }
 
-func (m *meter) decay(factor float64) {
-	m.laggingStarts = m.starts + (m.laggingStarts-m.starts)*factor
-	m.usage, m.demand, m.starts = m.usage*factor, m.demand*factor, m.starts*factor
+// decayFactors are the factors of one window.
+type decayFactors struct{ demand, starts, usualStarts float64 }
+
+func (m *meter) decay(factors decayFactors) {
+	m.usage, m.demand, m.starts = m.usage*factors.demand, m.demand*factors.demand, m.starts*factors.starts
+	m.usualStarts = m.starts + (m.usualStarts-m.starts)*factors.usualStarts
 }
 
-// predictDemand adds the later requests of the actions that have just started, if those have doubled.
-// A saturated server serves no more than its capacity, so the usage shows a burst only in part.
+// predictDemand raises the demand to what the starts announce, if those have doubled. A saturated server
+// serves no more than its capacity, so the usage shows a burst only in part.
 func (m *meter) predictDemand(costPerStart float64) float64 {
-	return m.demand + max(m.starts-2*m.laggingStarts, 0)*costPerStart
+	if m.starts > 2*m.usualStarts+minSampleCount*startScale/2 {
+		m.demand = max(m.demand, m.starts*costPerStart)
+	}
+	return m.demand
 }
 
 // tenantMeter has one meter per priority, the highest first.
 type tenantMeter [priorityCount]meter
 
-func (t *tenantMeter) computeTotal() (total meter) {
+func (t *tenantMeter) predictDemand(costPerStart float64) (total float64) {
 	for index := range t {
-		total.add(t[index])
+		total += t[index].predictDemand(costPerStart)
 	}
 	return total
 }
@@ -90,7 +98,7 @@ func (t *demandTable) record(ticket *Ticket, cost, offeredCount float64) {
 	if !ticket.InProgress {
 		t.arrivals += offeredCount
 		if !ticket.IsStandalone {
-			sample.starts = offeredCount
+			sample.starts = offeredCount * startScale
 		}
 	}
 	t.total.add(sample)
@@ -143,25 +151,26 @@ func (t *demandTable) countPartition(ticket *Ticket, demand float64) *partitionS
 
 // closeWindow ages every sum by elapsed. isHealthy lets the usual values follow.
 func (t *demandTable) closeWindow(elapsed time.Duration, isHealthy bool) {
-	factor, usualWeight := computeDecay(elapsed, demandTimeConstant), 0.0
-	if isHealthy {
-		usualWeight = 1 - computeDecay(elapsed, usualTimeConstant)
+	factors, usualWeight := decayFactors{demand: computeDecay(elapsed, demandTimeConstant), starts: computeDecay(elapsed, startTimeConstant)}, 0.0
+	if factors.usualStarts = factors.demand; isHealthy {
+		factors.usualStarts = computeDecay(elapsed, usualTimeConstant)
+		usualWeight = 1 - factors.usualStarts
 	}
 	// The actions that a pause delays are first missing and then in excess, so they cancel out.
 	t.excessArrivals = t.excessArrivals*computeDecay(elapsed, usualTimeConstant) + t.arrivals - t.usualArrivalRate*min(elapsed, usualTimeConstant).Seconds()
 	t.usualArrivalRate += (t.arrivals/elapsed.Seconds() - t.usualArrivalRate) * usualWeight
 	t.arrivals = 0
-	t.total.decay(factor)
+	t.total.decay(factors)
 	t.usual.demand += (t.total.demand - t.usual.demand) * usualWeight
 	t.usual.starts += (t.total.starts - t.usual.starts) * usualWeight
 	for index := range t.partitions {
-		t.partitions[index].closeWindow(t, factor, usualWeight)
+		t.partitions[index].closeWindow(t, factors, usualWeight)
 	}
 	decayTenant := func(_ uint64, tenant *tenantMeter) (isIdle bool) {
 		isIdle = true
 		for index := range tenant {
 			if current := &tenant[index]; current.demand > 1.0/minSampleCount {
-				current.decay(factor)
+				current.decay(factors)
 				isIdle = false
 			} else {
 				*current = meter{}
@@ -173,10 +182,10 @@ func (t *demandTable) closeWindow(elapsed time.Duration, isHealthy bool) {
 	maps.DeleteFunc(t.tenants, decayTenant)
 }
 
-func (s *partitionSlot) closeWindow(t *demandTable, factor, usualWeight float64) {
-	s.demand, s.actionCount = s.demand*factor, s.actionCount*factor
+func (s *partitionSlot) closeWindow(t *demandTable, factors decayFactors, usualWeight float64) {
+	s.demand, s.actionCount = s.demand*factors.demand, s.actionCount*factors.demand
 	s.usualDemand += (s.demand - s.usualDemand) * usualWeight
-	s.meter.decay(factor)
+	s.meter.decay(factors)
 	share := s.demand * partitionSlotCount / t.total.demand
 	if !s.isHot {
 		s.isHot = share > 1 && s.actionCount > minSampleCount

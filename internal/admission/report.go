@@ -10,8 +10,10 @@ const (
 	ReportLifetime = time.Second
 	// RetryAfter is the hint of a refusal by shedding. The level may have changed by then.
 	RetryAfter = 100 * time.Millisecond
-	// maxLevel admits one new action in about 1,000.
-	maxLevel = 7
+	// runningMargin is how far the level of an action in progress lies below its flow's. Such an action is
+	// therefore safe until fewer than 1 in 1,000 new ones are admitted.
+	runningMargin = 7
+	maxLevel      = 12
 	// otherTenants stands for every tenant that a report does not list.
 	otherTenants = 0
 )
@@ -22,8 +24,6 @@ type Report struct {
 	// Keys and Levels are parallel. A key is a partition's hash or a result of makeFlowKey.
 	Keys   []uint64
 	Levels []float32
-	// RunningMargin is how far a flow's RunningLevel lies below its Level.
-	RunningMargin float32
 	// CreatedAt is on the clock of the process that holds the report.
 	CreatedAt time.Time
 }
@@ -55,11 +55,7 @@ func (r *Report) Lookup(now time.Time, flow *Flow) Shedding {
 	}
 	partitionLevel, isHot := r.findLevel(flow.Partition)
 	level = fadeLevel(max(level, partitionLevel), now.Sub(r.CreatedAt))
-	shedding := Shedding{Level: level, IsHotPartition: isHot}
-	if level > r.RunningMargin {
-		shedding.RunningLevel = min(level-r.RunningMargin, level)
-	}
-	return shedding
+	return Shedding{Level: level, IsHotPartition: isHot}
 }
 
 // fadeLevel fades slowly at first, since most reports are renewed long before they expire. It also bounds

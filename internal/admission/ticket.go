@@ -48,22 +48,20 @@ type Ticket struct {
 type Shedding struct {
 	// Level admits the fraction exp(-Level) of the new actions.
 	Level float32
-	// RunningLevel does the same for the requests of actions in progress. It is nearly always 0.
-	RunningLevel float32
 	// IsHotPartition means that Level is specific to the flow's partition.
 	IsHotPartition bool
 }
 
 // Max returns the shedding that refuses whatever s or other refuses.
 func (s Shedding) Max(other Shedding) Shedding {
-	return Shedding{max(s.Level, other.Level), max(s.RunningLevel, other.RunningLevel), s.IsHotPartition || other.IsHotPartition}
+	return Shedding{max(s.Level, other.Level), s.IsHotPartition || other.IsHotPartition}
 }
 
 // Refuses reports whether s excludes ticket.
 func (s Shedding) Refuses(now time.Time, ticket *Ticket) bool {
 	level := s.Level
 	if ticket.InProgress {
-		level = s.RunningLevel
+		level -= runningMargin
 	}
 	if level <= 0 {
 		return false
@@ -83,7 +81,7 @@ func (t *Ticket) estimateOfferedCount(level float32) float64 {
 	if !(level > 0) { // Also NaN, which can arrive from the network.
 		return 1
 	}
-	count := math.Exp(min(float64(level), maxLevel))
+	count := math.Exp(min(float64(level), runningMargin))
 	if t.InProgress {
 		count = min(count, 1/convertToRank(t.ActionID))
 	}

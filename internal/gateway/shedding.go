@@ -125,7 +125,7 @@ var (
 // recordStorageReport keeps what node returned with a response. report is nil if the node sheds nothing.
 func (g *Gateway) recordStorageReport(now time.Time, node *storageNode, report *wire.ShedReport) {
 	if report != nil {
-		node.report.Store(&admission.Report{Keys: report.Keys, Levels: report.Levels, RunningMargin: report.RunningMargin, CreatedAt: now})
+		node.report.Store(&admission.Report{Keys: report.Keys, Levels: report.Levels, CreatedAt: now})
 		g.storageSheddingUntil.Store(int64(now.Sub(g.startedAt) + admission.ReportLifetime))
 	} else if node.report.Load() != nil {
 		node.report.Store(nil)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -20,7 +21,7 @@ func newRefusingLoad(t *testing.T, tenant string) *wire.Load {
 	if report == nil {
 		t.Fatal("the controller sheds nothing")
 	}
-	return &wire.Load{ShedReport: &wire.ShedReport{Keys: report.Keys, Levels: report.Levels, RunningMargin: 7}}
+	return &wire.Load{ShedReport: &wire.ShedReport{Keys: report.Keys, Levels: slices.Repeat([]float32{7}, len(report.Keys))}}
 }
 
 func TestGatewayDecidesOncePerActionForAllStorageNodes(t *testing.T) {

@@ -62,5 +62,5 @@ func convertReport(report *admission.Report) *wire.ShedReport {
 	if report == nil {
 		return nil
 	}
-	return &wire.ShedReport{Keys: report.Keys, Levels: report.Levels, RunningMargin: report.RunningMargin}
+	return &wire.ShedReport{Keys: report.Keys, Levels: report.Levels}
 }

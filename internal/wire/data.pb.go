@@ -1375,7 +1375,6 @@ type ShedReport struct {
 	// keys and levels are parallel.
 	Keys          []uint64  `protobuf:"fixed64,1,rep,packed,name=keys,proto3" json:"keys,omitempty"`
 	Levels        []float32 `protobuf:"fixed32,2,rep,packed,name=levels,proto3" json:"levels,omitempty"`
-	RunningMargin float32   `protobuf:"fixed32,3,opt,name=running_margin,json=runningMargin,proto3" json:"running_margin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1422,13 +1421,6 @@ func (x *ShedReport) GetLevels() []float32 {
 		return x.Levels
 	}
 	return nil
-}
-
-func (x *ShedReport) GetRunningMargin() float32 {
-	if x != nil {
-		return x.RunningMargin
-	}
-	return 0
 }
 
 // ConcurrencyReport is a gateway's recent mean of outstanding calls.
@@ -1848,12 +1840,11 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"gateway_id\x18\x14 \x01(\x06R\tgatewayId\x12\x1b\n" +
 	"\tuptime_us\x18\x15 \x01(\x04R\buptimeUs\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\f \x01(\x06R\tclusterId\"_\n" +
+	"cluster_id\x18\f \x01(\x06R\tclusterId\"8\n" +
 	"\n" +
 	"ShedReport\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\x06R\x04keys\x12\x16\n" +
-	"\x06levels\x18\x02 \x03(\x02R\x06levels\x12%\n" +
-	"\x0erunning_margin\x18\x03 \x01(\x02R\rrunningMargin\"T\n" +
+	"\x06levels\x18\x02 \x03(\x02R\x06levels\"T\n" +
 	"\x11ConcurrencyReport\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\x06R\tgatewayId\x12 \n" +

@@ -327,7 +327,6 @@ func (m *ShedReport) CloneVT() *ShedReport {
 		return (*ShedReport)(nil)
 	}
 	r := new(ShedReport)
-	r.RunningMargin = m.RunningMargin
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -927,9 +926,6 @@ func (this *ShedReport) EqualVT(that *ShedReport) bool {
 		if vx != vy {
 			return false
 		}
-	}
-	if this.RunningMargin != that.RunningMargin {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1986,12 +1982,6 @@ func (m *ShedReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RunningMargin != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.RunningMargin))))
-		i--
-		dAtA[i] = 0x1d
-	}
 	if len(m.Levels) > 0 {
 		for iNdEx := len(m.Levels) - 1; iNdEx >= 0; iNdEx-- {
 			f1 := math.Float32bits(float32(m.Levels[iNdEx]))
@@ -2656,9 +2646,6 @@ func (m *ShedReport) SizeVT() (n int) {
 	}
 	if len(m.Levels) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Levels)*4)) + len(m.Levels)*4
-	}
-	if m.RunningMargin != 0 {
-		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5131,17 +5118,6 @@ func (m *ShedReport) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Levels", wireType)
 			}
-		case 3:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RunningMargin", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.RunningMargin = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8050,17 +8026,6 @@ func (m *ShedReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Levels", wireType)
 			}
-		case 3:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RunningMargin", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.RunningMargin = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
