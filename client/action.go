@@ -30,15 +30,25 @@ type action struct {
 	refusedUntil atomic.Int64
 }
 
-// actionAdmission has what the later requests of an action repeat, so that they are charged to the flow that started it.
-type actionAdmission struct {
+// actionStart is what the later requests of an action repeat, so that they are charged to the flow that started it.
+type actionStart struct {
+	// origin refers to the tenant.
 	origin, partition uint64
-	expiresAt         time.Time
-	callCount         atomic.Int64
+	level             float32
 }
 
-func (a *action) recordAdmission(now time.Time, origin, partition uint64) {
-	a.admission.CompareAndSwap(nil, &actionAdmission{origin: origin, partition: partition, expiresAt: now.Add(maxAdmissionAge)})
+func (s *actionStart) describeInProgress(request *wire.Request) {
+	request.ActionInProgress, request.ActionOrigin, request.ActionPartition, request.ShedLevel = true, s.origin, s.partition, s.level
+}
+
+type actionAdmission struct {
+	actionStart
+	expiresAt time.Time
+	callCount atomic.Int64
+}
+
+func (a *action) recordAdmission(now time.Time, start actionStart) {
+	a.admission.CompareAndSwap(nil, &actionAdmission{actionStart: start, expiresAt: now.Add(maxAdmissionAge)})
 }
 
 // spendAdmission returns the admission that covers callCount more calls, or nil.
@@ -83,7 +93,7 @@ func EncodeAction(ctx context.Context) string {
 	}
 	header := &wire.Request{ActionId: current.id + current.renewalCount.Load(), Priority: current.priority}
 	if admitted := current.admission.Load(); admitted != nil {
-		header.ActionInProgress, header.ActionOrigin, header.ActionPartition = true, admitted.origin, admitted.partition
+		admitted.describeInProgress(header)
 	}
 	encoded, _ := header.MarshalVT() // Marshaling into a new buffer cannot fail.
 	return base64.RawURLEncoding.EncodeToString(encoded)
@@ -110,7 +120,7 @@ func ResumeAction(ctx context.Context, encoded string) (context.Context, error) 
 func convertToAction(header *wire.Request) *action {
 	described := &action{id: header.ActionId, priority: header.Priority}
 	if header.ActionInProgress {
-		described.recordAdmission(time.Now(), header.ActionOrigin, header.ActionPartition)
+		described.recordAdmission(time.Now(), actionStart{header.ActionOrigin, header.ActionPartition, header.ShedLevel})
 	}
 	return described
 }

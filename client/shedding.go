@@ -17,8 +17,8 @@ var localRefusal = wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, "t
 // sheddingState is what an execution knows about the admission of its action.
 type sheddingState struct {
 	ticket admission.Ticket
-	// origin is the action's reference to the tenant that started it, or 0.
-	origin uint64
+	// actionStart has only the level that the client has applied, until the action is in progress.
+	actionStart
 	// isPendingStart means that the execution counts in action.pendingStartCount.
 	isPendingStart bool
 	// isShed means that the gateways have refused the execution for good, unless its action is admitted after all.
@@ -45,7 +45,7 @@ func (e *execution) prepareTicketLocked(now time.Time) {
 // adoptAdmissionLocked marks the execution as in progress if its action has been admitted.
 func (e *execution) adoptAdmissionLocked(now time.Time) {
 	if admitted := e.action.spendAdmission(now, e.unfinishedCount); admitted != nil {
-		e.ticket.InProgress, e.ticket.Partition, e.origin = true, admitted.partition, admitted.origin
+		e.ticket.InProgress, e.ticket.Partition, e.actionStart = true, admitted.partition, admitted.actionStart
 	}
 }
 
@@ -69,7 +69,9 @@ func (e *execution) withholdIfShedLocked(now time.Time) bool {
 	if e.ticket.InProgress {
 		return false
 	}
-	isShed, hasPendingSibling := e.isShed || e.core.fleet.advice.Refuses(now, &e.ticket), false
+	shedding := e.core.fleet.advice.Lookup(now, &e.ticket)
+	e.level = shedding.Level
+	isShed, hasPendingSibling := e.isShed || shedding.Refuses(now, &e.ticket), false
 	if e.action != nil {
 		isShed = isShed || now.UnixNano() < e.action.refusedUntil.Load()
 		e.setPendingStartLocked(!isShed)
@@ -108,7 +110,7 @@ func (e *execution) handleSheddingLocked(now time.Time, wasInProgress bool) {
 		}
 		return
 	}
-	e.isShed = e.retryCount > 0 || e.core.config.MaxAttempts == 1 || e.core.fleet.advice.Refuses(now, &e.ticket) ||
+	e.isShed = e.retryCount > 0 || e.core.config.MaxAttempts == 1 || e.core.fleet.advice.Lookup(now, &e.ticket).Refuses(now, &e.ticket) ||
 		!e.core.fleet.allowRetry(now, e.unfinishedCount)
 	e.retryCount++
 	e.sendLocked(now, reasonRetry)
@@ -125,12 +127,12 @@ func (e *execution) recordSheddingLocked(now time.Time, answered *attempt, respo
 	if response.Failure != nil || e.ticket.InProgress {
 		return
 	}
-	e.ticket.InProgress = true
+	e.ticket.InProgress, e.actionStart = true, actionStart{load.GetActionOrigin(), e.ticket.Partition, load.GetAdmissionLevel()}
 	if e.action != nil {
-		if e.origin = load.GetActionOrigin(); e.origin != e.core.fleet.origin.Load() {
+		if e.origin != e.core.fleet.origin.Load() {
 			e.core.fleet.origin.Store(e.origin)
 		}
-		e.action.recordAdmission(now, e.origin, e.ticket.Partition)
+		e.action.recordAdmission(now, e.actionStart)
 		e.setPendingStartLocked(false)
 	}
 }
@@ -138,7 +140,7 @@ func (e *execution) recordSheddingLocked(now time.Time, answered *attempt, respo
 // describeActionLocked adds the action to request.
 func (e *execution) describeActionLocked(request *wire.Request) {
 	request.ActionId, request.Priority, request.IsStandalone = e.ticket.ActionID, e.ticket.Priority, e.ticket.IsStandalone
-	if request.ActionInProgress = e.ticket.InProgress; e.ticket.InProgress {
-		request.ActionOrigin, request.ActionPartition = e.origin, e.ticket.Partition
+	if request.ShedLevel = e.level; e.ticket.InProgress {
+		e.describeInProgress(request)
 	}
 }

@@ -81,10 +81,10 @@ func (a *Advice) sweepLocked(now time.Time) {
 	a.isActive.Store(len(a.entries) > 0)
 }
 
-// Refuses reports whether gateways would refuse ticket. It never refuses an action in progress.
-func (a *Advice) Refuses(now time.Time, ticket *Ticket) bool {
+// Lookup returns the shedding that gateways would apply to ticket. It has none for an action in progress.
+func (a *Advice) Lookup(now time.Time, ticket *Ticket) Shedding {
 	if ticket.InProgress || !a.isActive.Load() {
-		return false
+		return Shedding{}
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -99,5 +99,5 @@ func (a *Advice) Refuses(now time.Time, ticket *Ticket) bool {
 	if entry != nil {
 		shedding.Level = min(entry.latest.getLevel(now), entry.previous.getLevel(now))
 	}
-	return shedding.Refuses(now, ticket)
+	return shedding
 }

@@ -60,7 +60,7 @@ type Work struct {
 	Calls, Bytes int
 	// Timeout is the remaining time.
 	Timeout time.Duration
-	// Level is the highest level that a gateway applied to the request's flow.
+	// Level is the highest level that was applied to the action's first request.
 	Level float32
 }
 

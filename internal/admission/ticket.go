@@ -76,7 +76,7 @@ func (s Shedding) Refuses(now time.Time, ticket *Ticket) bool {
 }
 
 // estimateOfferedCount returns how many offered requests one that was admitted under level stands for.
-// An action that started under a lower level than today's has a rank that proves it.
+// If level is higher than the one under which the action started, its rank may prove that.
 func (t *Ticket) estimateOfferedCount(level float32) float64 {
 	if !(level > 0) { // Also NaN, which can arrive from the network.
 		return 1

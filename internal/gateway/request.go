@@ -127,7 +127,10 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 	if refusal := e.reserveRequest(now, callCount, sizeBytes); refusal != nil {
 		return g.newFailureResponse(now, refusal)
 	}
-	e.level = shedding.applied.Level
+	// Only a client that repeats the origin also repeats the level. For another, today's level is the best estimate.
+	if e.level = request.ShedLevel; request.ActionOrigin == 0 {
+		e.level = max(e.level, shedding.applied.Level)
+	}
 	g.admission.RecordWork(now, &e.ticket, admission.Work{Calls: callCount, Bytes: sizeBytes, Timeout: timeout, Level: e.level})
 	return nil
 }

@@ -153,7 +153,7 @@ func (e *execution) addShedding(load *wire.Load, view *view, advised admission.S
 		load.ShedPartition = e.ticket.Partition
 	}
 	if !e.ticket.InProgress && !e.ticket.IsStandalone {
-		load.ActionOrigin = view.settings.origins.getReference(e.ticket.Tenant)
+		load.ActionOrigin, load.AdmissionLevel = view.settings.origins.getReference(e.ticket.Tenant), e.level
 	}
 	return load
 }

@@ -94,6 +94,7 @@ func newPartialRequest(request *wire.Request, indexes []int, budgetBytes int) *w
 		ActionInProgress: true,
 		IsStandalone:     request.IsStandalone,
 		ActionOrigin:     request.ActionOrigin,
+		ShedLevel:        request.ShedLevel,
 		TraceParent:      request.TraceParent,
 		MaxResponseBytes: uint32(budgetBytes),
 	}

@@ -969,7 +969,7 @@ type Request struct {
 	ActionOrigin uint64 `protobuf:"fixed64,12,opt,name=action_origin,json=actionOrigin,proto3" json:"action_origin,omitempty"`
 	// The hash of the partition that most calls of the action's first request used, or 0.
 	ActionPartition uint64 `protobuf:"fixed64,13,opt,name=action_partition,json=actionPartition,proto3" json:"action_partition,omitempty"`
-	// Set by gateways: the level under which the request was admitted. It tells how much was refused beside it.
+	// The highest level that was applied to the action's first request. It tells how much was refused beside it.
 	ShedLevel float32 `protobuf:"fixed32,14,opt,name=shed_level,json=shedLevel,proto3" json:"shed_level,omitempty"`
 	// Reads past this many bytes of results get CODE_RESPONSE_FULL; the first read is always served.
 	// 0 means MaxResponseBytes.
@@ -1211,6 +1211,8 @@ type Load struct {
 	// From a gateway, in answer to an action's first request: a reference to the caller's tenant. On a secure
 	// cluster it cannot be guessed, so only those who were handed the action can charge that tenant.
 	ActionOrigin uint64 `protobuf:"fixed64,7,opt,name=action_origin,json=actionOrigin,proto3" json:"action_origin,omitempty"`
+	// From a gateway, in the same answer: the Request.shed_level of the action's later requests.
+	AdmissionLevel float32 `protobuf:"fixed32,10,opt,name=admission_level,json=admissionLevel,proto3" json:"admission_level,omitempty"`
 	// From a gateway: shedding has refused this request.
 	IsShed bool `protobuf:"varint,9,opt,name=is_shed,json=isShed,proto3" json:"is_shed,omitempty"`
 	// From a storage node that sheds.
@@ -1295,6 +1297,13 @@ func (x *Load) GetShedPartition() uint64 {
 func (x *Load) GetActionOrigin() uint64 {
 	if x != nil {
 		return x.ActionOrigin
+	}
+	return 0
+}
+
+func (x *Load) GetAdmissionLevel() float32 {
+	if x != nil {
+		return x.AdmissionLevel
 	}
 	return 0
 }
@@ -1820,14 +1829,16 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\bResponse\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.kvgate.v1.ResultR\aresults\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.kvgate.v1.ResultR\afailure\x12#\n" +
-	"\x04load\x18\x03 \x01(\v2\x0f.kvgate.v1.LoadR\x04load\"\xce\x04\n" +
+	"\x04load\x18\x03 \x01(\v2\x0f.kvgate.v1.LoadR\x04load\"\xf7\x04\n" +
 	"\x04Load\x12+\n" +
 	"\x11outstanding_calls\x18\x01 \x01(\rR\x10outstandingCalls\x12$\n" +
 	"\x0equeue_delay_us\x18\x02 \x01(\rR\fqueueDelayUs\x12\x1d\n" +
 	"\n" +
 	"shed_level\x18\x03 \x01(\x02R\tshedLevel\x12%\n" +
 	"\x0eshed_partition\x18\x04 \x01(\x06R\rshedPartition\x12#\n" +
-	"\raction_origin\x18\a \x01(\x06R\factionOrigin\x12\x17\n" +
+	"\raction_origin\x18\a \x01(\x06R\factionOrigin\x12'\n" +
+	"\x0fadmission_level\x18\n" +
+	" \x01(\x02R\x0eadmissionLevel\x12\x17\n" +
 	"\ais_shed\x18\t \x01(\bR\x06isShed\x126\n" +
 	"\vshed_report\x18\b \x01(\v2\x15.kvgate.v1.ShedReportR\n" +
 	"shedReport\x12-\n" +

@@ -301,6 +301,7 @@ func (m *Load) CloneVT() *Load {
 	r.ShedLevel = m.ShedLevel
 	r.ShedPartition = m.ShedPartition
 	r.ActionOrigin = m.ActionOrigin
+	r.AdmissionLevel = m.AdmissionLevel
 	r.IsShed = m.IsShed
 	r.ShedReport = m.ShedReport.CloneVT()
 	r.ConcurrencyExcess = m.ConcurrencyExcess
@@ -873,6 +874,9 @@ func (this *Load) EqualVT(that *Load) bool {
 		return false
 	}
 	if this.IsShed != that.IsShed {
+		return false
+	}
+	if this.AdmissionLevel != that.AdmissionLevel {
 		return false
 	}
 	if this.ClusterId != that.ClusterId {
@@ -1890,6 +1894,12 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x61
 	}
+	if m.AdmissionLevel != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.AdmissionLevel))))
+		i--
+		dAtA[i] = 0x55
+	}
 	if m.IsShed {
 		i--
 		if m.IsShed {
@@ -2612,6 +2622,9 @@ func (m *Load) SizeVT() (n int) {
 	}
 	if m.IsShed {
 		n += 2
+	}
+	if m.AdmissionLevel != 0 {
+		n += 5
 	}
 	if m.ClusterId != 0 {
 		n += 9
@@ -4881,6 +4894,17 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsShed = bool(v != 0)
+		case 10:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmissionLevel", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.AdmissionLevel = float32(math.Float32frombits(v))
 		case 12:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
@@ -7789,6 +7813,17 @@ func (m *Load) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsShed = bool(v != 0)
+		case 10:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmissionLevel", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.AdmissionLevel = float32(math.Float32frombits(v))
 		case 12:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)

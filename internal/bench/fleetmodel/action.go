@@ -31,6 +31,8 @@ type action struct {
 	deadline    time.Duration
 	stageSource rand.PCG
 	isDone      bool
+	// level is the highest that was applied to the first stage.
+	level float32
 
 	stageIndex     int
 	stageStart     time.Duration
@@ -85,7 +87,7 @@ func (a *action) newTicket() admission.Ticket {
 // refuseIfShed sends nothing more for an action that gateways agree to shed, and reports whether they do.
 func (a *action) refuseIfShed() bool {
 	ticket := a.newTicket()
-	isShed := a.client.advice.Refuses(a.client.model.getTime(), &ticket)
+	isShed := a.client.advice.Lookup(a.client.model.getTime(), &ticket).Refuses(a.client.model.getTime(), &ticket)
 	if isShed && len(a.inFlight) == 0 {
 		a.finishAction(false)
 	}

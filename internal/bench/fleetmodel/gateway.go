@@ -153,6 +153,9 @@ func (g *gateway) admitFrame(m *model, f *frame) bool {
 		return false
 	}
 	g.outstandingCalls += f.callCount
-	g.admission.RecordWork(m.getTime(), &f.ticket, admission.Work{Calls: f.callCount, Timeout: timeout, Level: f.shedding.Level})
+	if !f.ticket.InProgress {
+		f.action.level = max(f.shedding.Level, f.client.advice.Lookup(m.getTime(), &f.ticket).Level)
+	}
+	g.admission.RecordWork(m.getTime(), &f.ticket, admission.Work{Calls: f.callCount, Timeout: timeout, Level: f.action.level})
 	return true
 }
