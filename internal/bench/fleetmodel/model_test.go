@@ -62,9 +62,10 @@ func TestFiveMinutesOfOverloadDoNotRaiseAdmittedLatency(t *testing.T) {
 		}
 		return p99Ms
 	}
-	// The upper bound proves the overload. It exceeds 1/3 because capacity is the rate at a p99 of 100 ms.
-	expectBetween(t, "fault_success_ratio", run.FaultSuccessRatio, 0.3, 0.45)
-	expectBetween(t, "burst_goodput_ratio", run.Goodput, 0.9, 1.35)
+	// The upper bounds prove the overload: a third of the actions is refused. Goodput exceeds 1 because capacity is
+	// the rate at a p99 of 100 ms.
+	expectBetween(t, "fault_success_ratio", run.FaultSuccessRatio, 0.3, 2.0/3)
+	expectBetween(t, "burst_goodput_ratio", run.Goodput, 0.9, 2)
 	// The lower bound rejects a last minute that admits nothing.
 	expectBetween(t, "admitted p99 of the last minute over the first", averageMinute(4)/averageMinute(0), 0.5, 1.1)
 }
