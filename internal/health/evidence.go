@@ -66,18 +66,20 @@ func (m *Monitor) judgePeer(now time.Duration, gatewayCounts map[string]int, pee
 	hasRestarted := record.restarted.update(now, record.incarnation != 0 && record.incarnation != peer.Incarnation, signalWindow)
 	record.incarnation = peer.Incarnation
 	counts := record.countVerdicts(now)
-	// A node that is silent towards its peers too is the failure detector's case. A node that gateways
-	// cannot use hears from only some of them, so it judges no other.
-	isEvidenceValid := peer.IsLive && peer.Silence <= minFaultDuration/2 && !hasRestarted && !IsUnusable(m.status.Condition)
+	// A node that gateways cannot use hears from only some of them, so it judges no other.
+	isEvidenceValid := peer.IsLive && !hasRestarted && !IsUnusable(m.status.Condition)
+	fault, minFaultTime := Slow, time.Duration(0)
+	if counts.unansweredCount > counts.lateCount {
+		// A node that is silent towards its peers too is the failure detector's case. minFaultTime outlasts
+		// the verdicts that gateways withdraw when such a node resumes.
+		fault, minFaultTime = Unreachable, minFaultDuration/2
+		isEvidenceValid = isEvidenceValid && peer.Silence <= minFaultTime
+	}
 	observed := observation{isWell: peer.IsLive && 2*counts.promptCount > len(record.reports)}
 	if isEvidenceValid && !peer.Status.IsSaturated && counts.isConclusive(gatewayCounts) {
-		observed = observation{fault: Slow}
-		if counts.unansweredCount > counts.lateCount {
-			observed.fault = Unreachable
-		}
+		observed = observation{fault: fault}
 	}
-	// The delay outlasts the verdicts that gateways withdraw when a paused node resumes.
-	record.advance(now, m.config.TickInterval, minFaultDuration/2, observed)
+	record.advance(now, m.config.TickInterval, minFaultTime, observed)
 	record.assessment = Assessment{
 		Judgement:   record.condition,
 		IsSuspected: peer.IsLive && (record.condition != Healthy || isEvidenceValid && len(counts.complaintsByZone) > 0),

@@ -247,7 +247,8 @@ func (i *inquiry) evaluateRound(now time.Duration, suspect *target) {
 		totalDelay += delay
 	}
 	switch {
-	case isLate && suspect.isUnanswered && delay >= minFaultDuration:
+	// A node that has been answering late stays Late through a retransmission timeout.
+	case isLate && suspect.isUnanswered && delay >= minFaultDuration && (totalDelay < minFaultDuration || delay >= signalWindow):
 		i.verdict = Unanswered
 	case totalDelay >= minFaultDuration:
 		i.verdict = Late
