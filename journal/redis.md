@@ -94,3 +94,19 @@ Fewer frames in flight make fuller ones. With 180 connections of `GET` and 76 of
 | 2 | 142, 144, 144 | 56, 72, 63 |
 
 2 would make a third concurrent write wait for an fsync even on an idle cluster, for little further gain.
+
+## Large strings
+
+8,000 `GETEX` of one 100 KB value left 702 MiB of request records, each with the reply. Leaving the value out of the record would
+break a retry, which must return the first reply after the key has changed. So replies of 1 KiB or more are stored once per hour and partition, under
+their SHA-256. The same run now leaves 2 MiB in a storage node's directory, in one run. Each `GETEX` still rewrites the row, and a backup
+holds each record's reply in full.
+
+100,000 `APPEND` of 40 B took 201 s. Each copied the string, and past 1 MiB each also ended its program. A run of them on one key now
+edits one buffer, and in pipelines of 1,000 they took 3.1 s. Without pipelining each still rewrites the string. Avoiding that needs a
+string in several rows, which the SDK's get of the same row would have to assemble; it was not built.
+
+## Quotas
+
+A program counted as one call, so a tenant with 500 calls per second and gateway was served 30,000 pipelined `HGET` per second. Gateways
+now count its commands. With two gateways, 1,220 per second were served over 5 s, which includes the burst of one second.

@@ -10,15 +10,17 @@ A connection with unread replies runs no command while it holds more than is fre
 when others are refused. At first that also required it to hold more than was free. A test then hung now and again: connections
 that are each below that can together leave no room for a reply of 4 MiB.
 
-Peak resident memory of the sidecar, one run each, with the cluster on 3 cores of a loaded machine and before the soft limit of
-the Go heap was added:
+Peak resident memory of the sidecar in two runs, with the cluster on 3 cores of a loaded machine. The second has the present eviction,
+the soft limit of the Go heap, and shared `GETEX` replies.
 
-| Input | Peak | Other commands through the same sidecar |
+| Input | Peak, MiB | Failures of small commands through the same sidecar |
 | --- | --- | --- |
-| 200 Redis connections, three `GET` each, no reads | 419 MiB | 1 of 1,115 refused by the cluster |
-| The same with `GETEX` | 265 MiB | 1 of 621 timed out |
-| 2,000 HTTP connections, one get each, no reads | 204 MiB | None of 1,508 failed |
-| 40 Redis connections that read five replies each | 178 MiB | All 200 were served |
+| 200 Redis connections, three `GET` each, no reads | 419, 431 | 1 of 1,115; none of 1,131, the slowest in 1.3 s |
+| The same with `GETEX` | 265, 431 | 1 of 621; none of 501 |
+| 2,000 HTTP connections, one get each, no reads | 204, 193 | None of 1,508; none of 1,668 |
+| 40 Redis connections that read five replies each, first run only | 178 | Not measured. All 200 replies were served |
+
+In both runs of the first input, a gateway refused the first of four 4 MiB reads of a healthy client, since it has the same tenant.
 
 The first read of a large value is still made without a reservation in the sidecar. Gateways bound how many of those are in
 flight. Passing the sidecar's reservation on to the storage node would avoid that read, and was not built.
