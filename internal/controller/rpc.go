@@ -51,7 +51,13 @@ func updateReports(ctx context.Context, pool *transport.Pool, addresses []string
 	var group sync.WaitGroup
 	for index, address := range addresses {
 		// A missing report is the signal that the node is down, whatever the error.
-		group.Go(func() { results[index], _ = fetchReport(ctx, pool, address, timeout, known[address]) })
+		group.Go(func() {
+			results[index], _ = fetchReport(ctx, pool, address, timeout, known[address])
+			// A host name that still resolved to its previous IP address has led to another node.
+			if node := results[index].GetNode(); node != nil && node.Address != address {
+				pool.Get(address).Reset()
+			}
+		})
 	}
 	group.Wait()
 	var reports []*wire.NodeReport

@@ -72,7 +72,7 @@ func (g *Gateway) watchLeadership(ctx context.Context, node *storageNode, cluste
 	var digest uint64
 	g.repeatPoll(ctx, "leadership", func() error {
 		wait := addJitter(leadershipWait)
-		request := &wire.WatchLeadershipRequest{KnownDigest: digest, MaxWaitMs: uint32(wait.Milliseconds()), GatewayId: g.id, ClusterId: clusterID}
+		request := &wire.WatchLeadershipRequest{KnownDigest: digest, MaxWaitMs: uint32(wait.Milliseconds()), GatewayId: g.id, ClusterId: clusterID, NodeId: node.id}
 		pollCtx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		if g.announcement.Err() == nil {

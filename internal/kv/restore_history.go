@@ -16,8 +16,8 @@ func (b *Batch) checksHistory(step *wire.RestoreStep) bool {
 // recordLoad adds the current entry to restore, which must not be published yet, and returns its encoded position.
 func (b *Batch) recordLoad(restore *wire.RestoreState) ([]byte, error) {
 	position := &wire.LoadPosition{Term: b.state.AppliedTerm, Index: b.state.AppliedIndex}
-	earlierTerms := slices.DeleteFunc(slices.Clone(restore.LastLoads), func(last *wire.LoadPosition) bool { return last.Term == position.Term })
-	restore.LastLoads = append(earlierTerms, position)
+	restore.LastLoads = slices.DeleteFunc(slices.Clone(restore.LastLoads), func(last *wire.LoadPosition) bool { return last.Term == position.Term })
+	restore.LastLoads = append(restore.LastLoads, position)
 	return position.MarshalVT()
 }
 

@@ -23,7 +23,8 @@ func (c *Cluster) getNetwork(name string) transport.Network {
 	return routedHost{c.Network.Host(name), c}
 }
 
-// Dial implements transport.Network.
+// Dial implements transport.Network. It looks the route up before it connects, as with a host name, so a dial
+// that is in progress during a move reaches the address's previous holder.
 func (h routedHost) Dial(ctx context.Context, address string) (net.Conn, error) {
 	h.cluster.mutex.Lock()
 	address = cmp.Or(h.cluster.routes[address], address)
@@ -39,6 +40,13 @@ func (c *Cluster) GetAdvertisedAddress(name string) string {
 		return m.movedAddress
 	}
 	return GetAddress(name)
+}
+
+// MisrouteAddress makes new connections to address reach the node with name, as an outdated DNS record does.
+func (c *Cluster) MisrouteAddress(address, name string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.routes[address] = GetAddress(name)
 }
 
 // MoveStorage gives stopped storage nodes the addresses in addressByName. An address that a node leaves and no

@@ -121,3 +121,21 @@ func TestTrustSurvivorsReachesMovedNode(t *testing.T) {
 		s.requireService(moveServiceTimeout)
 	})
 }
+
+func TestConnectionsDoNotOutlastOutdatedHostName(t *testing.T) {
+	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
+		s.putValues(10, 100, 0)
+		s.Crash("s1")
+		s.MisrouteAddress(sim.GetAddress("s1"), "s2")
+		for range 10 {
+			time.Sleep(300 * time.Millisecond)
+			_, _ = s.GetStatus() // It only makes s0 connect.
+		}
+		s.MoveStorage(map[string]string{"s1": sim.GetAddress("s1")})
+		s.Restart("s1")
+		s.Pool.Get(sim.GetAddress("s1")).Reset()
+		s.WaitHealthy(recoveryTimeout)
+		s.TransferLeadership(1, "s1")
+		s.requireService(restartServiceTimeout)
+	}, disableController)
+}

@@ -84,7 +84,7 @@ func TestRestoreNoticesLoadsThatTrustSurvivorsDiscards(t *testing.T) {
 func TestRepeatedRestoreReloadsShardThatLostItsUnlock(t *testing.T) {
 	for name, delay := range map[string]time.Duration{"lock is lost": 0, "lock survives": 500 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, sim.Options{ShardCount: 2}, func(t *testing.T, s *scenario) {
+			runScenario(t, sim.Options{ShardCount: 2}, func(_ *testing.T, s *scenario) {
 				const valueBytes = 100
 				reader := s.createBackup(valueBytes)
 				s.addReadyStorage()

@@ -33,7 +33,7 @@ func (f *activeFault) restartBesideDeadNode(whileDead func()) {
 	if !found {
 		return
 	}
-	voters := append(followers, leader)
+	voters := append([]string{leader}, followers...)
 	dead := drawElement(f.random, voters)
 	restarted := drawElement(f.random, excludeNames(voters, dead))
 	f.withNodes([]string{dead, restarted}, func() {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -43,6 +44,26 @@ func (p *peer) selectAddress(member *wire.Node) string {
 func (p *peer) forgetAddress(address string) {
 	if announced := p.announcedAddress.Load(); announced != nil && *announced == address {
 		p.announcedAddress.CompareAndSwap(announced, nil)
+	}
+}
+
+// closeIfMisrouted ends a connection that was meant for another node, and reports whether it did. A host name can
+// resolve to its previous IP address for a while, and the connection would otherwise outlast that.
+func (n *Node) closeIfMisrouted(call *transport.Call, expectedNodeID uint64) bool {
+	isMisrouted := expectedNodeID != 0 && expectedNodeID != n.id
+	if isMisrouted {
+		call.CloseConnection()
+	}
+	return isMisrouted
+}
+
+// redialMisroutedLinks is closeIfMisrouted for heartbeats, whose answer the sender needs. It is paced because the
+// other node may have the address for good.
+func (p *peer) redialMisroutedLinks(links *peerLinks) {
+	if now := p.node.getUptime(); now >= links.redialAt {
+		links.redialAt = now + heartbeatTimeout
+		links.control.Reset()
+		links.raft.Reset()
 	}
 }
 

@@ -88,8 +88,9 @@ func (p *peer) runSender() {
 
 // handlePeerBatch passes the messages to their replicas. Batches are accepted only in order: a
 // leader takes a rejection below a follower's acknowledged index as proof of lost entries.
-func (n *Node) handlePeerBatch(_ *transport.Call, batch *wire.PeerBatch) {
+func (n *Node) handlePeerBatch(call *transport.Call, batch *wire.PeerBatch) {
 	if !n.isAddressedHere(batch.Envelope) {
+		n.closeIfMisrouted(call, batch.Envelope.GetToNodeId())
 		return
 	}
 	remote := n.verifySender(batch.Envelope)

@@ -84,6 +84,8 @@ type peer struct {
 // that log entries never delay them.
 type peerLinks struct {
 	control, raft *transport.Channel
+	// redialAt belongs to the heartbeat goroutine.
+	redialAt time.Duration
 }
 
 func (l *peerLinks) close() {
@@ -224,6 +226,9 @@ func (p *peer) exchangeHeartbeat(links *peerLinks) {
 		p.updateState(func(state *peerState) { state.refused = false })
 	case errors.Is(err, transport.ErrRefused), err == nil && response.Envelope.GetFromNodeId() != p.id:
 		p.updateState(func(state *peerState) { state.live, state.refused = false, true })
+		if err == nil {
+			p.redialMisroutedLinks(links)
+		}
 	case err == nil && response.Envelope.ClusterId == request.Envelope.ClusterId:
 		links.raft.Connect()
 		// A power loss sends no reset, so a snapshot chunk would wait out its timeout for the old process.

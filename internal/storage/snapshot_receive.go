@@ -21,6 +21,7 @@ type incomingChunk struct {
 
 // handleSnapshotChunk passes the chunk to its transfer's goroutine and returns that one's verdict.
 func (n *Node) handleSnapshotChunk(call *transport.Call, chunk *wire.SnapshotChunk) *wire.AdminResponse {
+	n.closeIfMisrouted(call, chunk.Envelope.GetToNodeId())
 	incoming := incomingChunk{chunk, make(chan error, 1), call.Context().Done()}
 	err := n.routeSnapshotChunk(incoming)
 	if err == nil {

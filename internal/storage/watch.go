@@ -101,6 +101,9 @@ func (n *Node) handleWatchLeadership(call *transport.Call, request *wire.WatchLe
 		call.Fail(errors.New("the node belongs to no cluster"))
 		return
 	}
+	if n.closeIfMisrouted(call, request.NodeId) {
+		return
+	}
 	n.gateways.announce(call.Context(), request, time.Now())
 	started := n.spawn(func() {
 		leadership, changed := n.leadership.waitUntil(call, n.Done(), request.MaxWaitMs, func(leadership *wire.Leadership) bool {

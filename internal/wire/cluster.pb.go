@@ -1224,6 +1224,8 @@ type WatchLeadershipRequest struct {
 	GatewayId uint64 `protobuf:"fixed64,4,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
 	// The gateway's cluster. A storage node of another one does not list the gateway.
 	ClusterId uint64 `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The node that the gateway expects, or 0. Any other closes the connection, so that the gateway dials again.
+	NodeId uint64 `protobuf:"fixed64,6,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// The gateway's zone, or empty.
 	GatewayZone   string `protobuf:"bytes,60,opt,name=gateway_zone,json=gatewayZone,proto3" json:"gateway_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1291,6 +1293,13 @@ func (x *WatchLeadershipRequest) GetGatewayId() uint64 {
 func (x *WatchLeadershipRequest) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *WatchLeadershipRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
 	}
 	return 0
 }
@@ -3162,7 +3171,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\"y\n" +
 	"\x19WatchClusterStateResponse\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.kvgate.v1.ClusterStateR\x05state\x12-\n" +
-	"\x12topology_unchanged\x18\x02 \x01(\bR\x11topologyUnchanged\"\xe5\x01\n" +
+	"\x12topology_unchanged\x18\x02 \x01(\bR\x11topologyUnchanged\"\xfe\x01\n" +
 	"\x16WatchLeadershipRequest\x12!\n" +
 	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\x12\x1e\n" +
 	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\x12'\n" +
@@ -3170,7 +3179,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\n" +
 	"gateway_id\x18\x04 \x01(\x06R\tgatewayId\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12!\n" +
+	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12\x17\n" +
+	"\anode_id\x18\x06 \x01(\x06R\x06nodeId\x12!\n" +
 	"\fgateway_zone\x18< \x01(\tR\vgatewayZone\"\x9b\x01\n" +
 	"\n" +
 	"Leadership\x12\x16\n" +

@@ -402,6 +402,7 @@ func (m *WatchLeadershipRequest) CloneVT() *WatchLeadershipRequest {
 	r.GatewayAddress = m.GatewayAddress
 	r.GatewayId = m.GatewayId
 	r.ClusterId = m.ClusterId
+	r.NodeId = m.NodeId
 	r.GatewayZone = m.GatewayZone
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1606,6 +1607,9 @@ func (this *WatchLeadershipRequest) EqualVT(that *WatchLeadershipRequest) bool {
 		return false
 	}
 	if this.ClusterId != that.ClusterId {
+		return false
+	}
+	if this.NodeId != that.NodeId {
 		return false
 	}
 	if this.GatewayZone != that.GatewayZone {
@@ -3676,6 +3680,12 @@ func (m *WatchLeadershipRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.NodeId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NodeId))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.ClusterId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
@@ -5736,6 +5746,9 @@ func (m *WatchLeadershipRequest) SizeVT() (n int) {
 		n += 9
 	}
 	if m.ClusterId != 0 {
+		n += 9
+	}
+	if m.NodeId != 0 {
 		n += 9
 	}
 	l = len(m.GatewayZone)
@@ -8801,6 +8814,16 @@ func (m *WatchLeadershipRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeId", wireType)
+			}
+			m.NodeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 60:
 			if wireType != 2 {
@@ -14985,6 +15008,16 @@ func (m *WatchLeadershipRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeId", wireType)
+			}
+			m.NodeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 60:
 			if wireType != 2 {

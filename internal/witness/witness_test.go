@@ -50,8 +50,10 @@ func TestReusedSlotHasNoRecord(t *testing.T) {
 	w.ReleaseSlot(released)
 	requireRecord(t, w, 3, 1, Record{})
 
+	// Another replica of shard 2 does not inherit the record, and neither does one that is created after the load.
+	w.ReleaseSlot(released)
 	w = requireOpen(t, memory)
-	requireRecord(t, w, 3, 1, Record{})
+	requireRecord(t, w, 2, 2, Record{})
 	w.ReleaseUnclaimedSlots()
 	requireRecord(t, w, 2, 1, Record{})
 }
