@@ -229,16 +229,14 @@ func (r *burstRun) measureTimeline(ctx context.Context) (report.Report, error) {
 		return nil, err
 	}
 
-	measured.baseline, measured.added = slices.Clone(baselineSeries), addedSeries
-	for index, added := range addedSeries {
-		if r.burst.Source.MaxOutstandingActions > 0 {
-			// The source is a closed loop, whose omitted and late arrivals do not invalidate the run.
-			added.OfferedCount, added.DroppedCount, added.Lag = added.OfferedCount-added.DroppedCount, 0, load.Histogram{}
+	measured.baseline, measured.added = baselineSeries, addedSeries
+	if r.burst.Source.MaxOutstandingActions > 0 {
+		for _, added := range addedSeries {
+			// The source is a closed loop, whose limit is no fault of the generator.
+			added.OfferedCount, added.DroppedCount = added.OfferedCount-added.DroppedCount, 0
 		}
-		merged := load.MergeSummaries([]*load.Summary{baselineSeries[index], added})
-		merged.Duration, baselineSeries[index] = added.Duration, merged
 	}
-	measured.timeline = &timeline{spec: r.burst, interval: r.spec.Interval, series: baselineSeries, samples: samples}
+	measured.timeline = &timeline{spec: r.burst, interval: r.spec.Interval, series: mergeStreams(baselineSeries, addedSeries), samples: samples}
 	result := r.buildReport(measured.timeline)
 	result.Elections = report.Figure(countElections(electionsBefore, monitor.readElectionCounts(ctx)))
 	result.PeakGatewayRSSMiB = report.Figure(monitor.readPeakGatewayRSSMiB())
@@ -252,6 +250,16 @@ func (r *burstRun) measureTimeline(ctx context.Context) (report.Report, error) {
 		result.RefusedWritesApplied += r.added.workload.CountViolations(check.RuleRefusedApplied)
 	}
 	return result, nil
+}
+
+// mergeStreams returns the intervals of both streams together. added may end before baseline.
+func mergeStreams(baseline, added []*load.Summary) []*load.Summary {
+	series := slices.Clone(baseline)
+	for index, interval := range added {
+		series[index] = load.MergeSummaries([]*load.Summary{baseline[index], interval})
+		series[index].Duration = interval.Duration
+	}
+	return series
 }
 
 func (r *burstRun) selectGroup(tenantIndex int, offset time.Duration) *load.Group {

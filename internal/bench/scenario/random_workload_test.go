@@ -1,0 +1,88 @@
+package scenario
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/bench/sdktarget"
+	"github.com/kiwave/kvgate/internal/simnet"
+)
+
+var (
+	firstWorkloadSeed = flag.Uint64("workloads.first-seed", 1, "the seed of the first random workload")
+	workloadCount     = flag.Int("workloads.count", 1, "the number of random workloads")
+	logsSeries        = flag.Bool("workloads.series", false, "print every interval of a random workload")
+)
+
+func drawOneOf[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
+
+func drawLogUniform(random *rand.Rand, low, high float64) float64 {
+	return low * math.Pow(high/low, random.Float64())
+}
+
+// drawVirtualBurst draws the workload, the clients, the burst and the machines from seed.
+func drawVirtualBurst(t *testing.T, seed uint64) (burst *virtualBurst, description string) {
+	burst, random := newVirtualBurst(t, seed), rand.New(rand.NewPCG(seed, 2))
+	spec, shape := burst.spec, &burst.spec.Workload.Spec
+
+	action, callCount, writeShare := &shape.Action, drawLogUniform(random, 20, 400), drawLogUniform(random, 0.02, 0.5)
+	action.Gets, action.Writes, action.Scans = callCount*(1-writeShare), callCount*writeShare, drawOneOf(random, 0.0, 3)
+	action.Stages = drawOneOf(random, 1, 3, 6, 12, 20)
+	action.WriteStages, action.StartsWithWrite = 1+random.IntN(min(action.Stages, 4)), random.IntN(2) == 0
+	clientKind := drawOneOf(random, "batches", "batches", "concurrent calls", "goroutines")
+	if clientKind == "goroutines" {
+		action.Goroutines = int(callCount)/action.Stages + 1
+	} else if clientKind == "concurrent calls" {
+		spec.Submission = sdktarget.SubmitCalls
+	}
+
+	shape.GetMix.Shared, shape.Shared.ZipfExponent = drawOneOf(random, 0.0, 10, 100), drawOneOf(random, 0, 0.99, 1.5)
+	shape.GetMix.Flags, shape.Flags.Keys = drawOneOf(random, 0.0, 0, 25, 50), 20
+	valueBytes := int(drawLogUniform(random, 50, 2000))
+	shape.Settings.Size.Bytes, shape.Shared.Size.Bytes, shape.Flags.Size.Bytes = valueBytes, valueBytes, valueBytes
+
+	spec.Tenants = drawOneOf(random, 1, 4, 12, 48)
+	spec.Clients, shape.Tenants.Count, shape.Tenants.ZipfExponent = max(spec.Tenants, 24), spec.Tenants, drawOneOf(random, 0, 0.99)
+	shape.Tenants.TenantsPerAction = min(spec.Tenants, 3)
+	shape.Tenants.MultiTenantFraction = drawOneOf(random, 0, 0.1, 1)
+	spec.Burst.Load = drawOneOf(random, 2.0, 5, 10)
+	if spec.Tenants > 1 && random.IntN(3) == 0 {
+		spec.Burst.Source.OwnTenant, spec.Burst.Source.Clients = true, 6
+	}
+
+	// The cost of a frame varies ninefold, and either tier can be the bottleneck.
+	frameFactor, bottleneck := drawOneOf(random, 1.0/3, 1, 3), drawOneOf(random, "storage", "storage", "storage", "gateways")
+	if bottleneck == "gateways" {
+		burst.gatewayCosts = simnet.Costs{Call: 5 * burst.gatewayCosts.Call, Kilobyte: 5 * burst.gatewayCosts.Kilobyte}
+	}
+	burst.storageCosts.Call = time.Duration(frameFactor * float64(burst.storageCosts.Call))
+	burst.gatewayCosts.Call = time.Duration(frameFactor * float64(burst.gatewayCosts.Call))
+	burst.slowMachine, burst.slowFactor = drawOneOf(random, "", "", "g1", "s1"), 2
+	return burst, fmt.Sprintf("%.0f calls, %.0f%% writes, %d stages, first_write=%t, %s, %d B, shared=%.0f flags=%.0f, %d tenants, multi=%.1f, load=%.0f own_tenant=%t, frames x%.1f, %s, slow=%q",
+		callCount, 100*writeShare, action.Stages, action.StartsWithWrite, clientKind, valueBytes, shape.GetMix.Shared, shape.GetMix.Flags, spec.Tenants,
+		shape.Tenants.MultiTenantFraction, spec.Burst.Load, spec.Burst.Source.OwnTenant, frameFactor, bottleneck, burst.slowMachine)
+}
+
+// TestRandomWorkloadsRecover requires the mandatory bounds of every workload, and the targets of 95 in 100.
+func TestRandomWorkloadsRecover(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a workload takes minutes with the race detector")
+	}
+	for seed := *firstWorkloadSeed; seed < *firstWorkloadSeed+uint64(*workloadCount); seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			burst, description := drawVirtualBurst(t, seed)
+			figures := burst.run(t)
+			t.Logf("RESULT %d %s | %s", seed, &figures, description)
+			if *logsSeries {
+				figures.logSeries(t)
+			}
+			if !(figures.recoverySeconds <= 2) || figures.goodputRatio < 0.9 || figures.brokenRatio > 0.01 {
+				t.Errorf("%s, expected recovery within 2 s, goodput of 0.9 and at most 1%% broken actions", &figures)
+			}
+		})
+	}
+}
