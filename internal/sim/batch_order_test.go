@@ -25,6 +25,9 @@ func (s *scenario) listBatchExecutors() map[string]batchExecutor {
 }
 
 func TestReadSkippedForSizePrecedesLaterWrite(t *testing.T) {
+	if testing.Short() {
+		t.Skip("replicates and reads 4 MiB values")
+	}
 	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
 		partition := []byte("partition")
 		large := &wire.Operation{Type: wire.OpGet, PartitionKey: partition, SortKey: []byte("large")}
@@ -55,6 +58,9 @@ func TestReadSkippedForSizePrecedesLaterWrite(t *testing.T) {
 // leaders change and the gateways refuse calls. Their results must be those of a sequential execution.
 func TestBatchOrderSurvivesResends(t *testing.T) {
 	for seed := range uint64(3) {
+		if testing.Short() && seed > 0 {
+			break
+		}
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			options := sim.Options{Seed: seed, GatewayCount: 3, ConfigureGateway: func(_ string, config *node.GatewayConfig) {
 				config.Limits.Calls, config.MaxParkTime = 24, 150*time.Millisecond

@@ -53,6 +53,9 @@ func TestIsolatedSourcesRemoveNoHealthyGateway(t *testing.T) {
 		"zone":                        {storageCount: 6, isolated: []string{"g0", "s0", "s3"}},
 		"storage node that one gateway still reaches": {storageCount: 3, isolated: []string{"s0"}, reaching: []string{"g0"}},
 	} {
+		if testing.Short() && !scenarioOptions.restartsGateway {
+			continue
+		}
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, sim.Options{StorageCount: scenarioOptions.storageCount, GatewayCount: 4, ShardCount: 6}, func(t *testing.T, s *scenario) {
 				failureCount := s.startWriters()
