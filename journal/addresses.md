@@ -31,6 +31,12 @@ address costs seconds.
 A new identity used to retire whichever node had its address. Where addresses are reused, an empty node can get the address of one that is
 in the middle of its move, which would then quarantine its intact data (`TestEmptyNodeAtVacatedAddressRetiresNoOtherNode`). Now the name must match too.
 
+## Connections to the wrong node
+
+Three of 600 simulation seeds left a node unreachable for good. A dial had looked up its address before a swap and connected after it, so a
+connection that worked led to another identity, and nothing ever replaced it. A cached DNS record does the same. Now a node closes a connection that
+was meant for another ID, and heartbeats and the controller dial again when another node answers (`TestConnectionsDoNotOutlastOutdatedHostName`).
+
 ## Measured
 
 The time from the restart until 60 partitions accepted a put through each of 2 gateways, on `kvgate dev` with 3 storage nodes, 4 shared cores and

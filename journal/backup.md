@@ -114,7 +114,8 @@ absolute time, and the round trip is exact.
 ## Lost loads
 
 `trust-survivors` can cut acknowledged entries off a shard's log. A restore went on, marked the part as loaded and reported success. A repeated restore
-also took one unlocked shard as proof that all were complete.
+also took one unlocked shard as proof that all were complete. On `kvgate dev`, such a restore of 400 rows exited with 0 and left 295. Now it exits
+with 4, and the repeated command leaves 400.
 
 | Option | Verdict |
 | --- | --- |

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/localcluster"
+	"github.com/kiwave/kvgate/internal/witness"
 )
 
 // testTimeout ends a test that hangs. It is not a speed requirement.
@@ -28,6 +29,7 @@ func TestMain(m *testing.M) {
 	}
 	exitCode := m.Run()
 	_ = os.RemoveAll(buildDirectory)
+	witness.RemoveFiles(witness.DefaultDirectory)
 	os.Exit(exitCode)
 }
 
