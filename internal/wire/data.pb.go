@@ -983,7 +983,10 @@ type Request struct {
 	// Set by a gateway a few times per second and storage node.
 	ConcurrencyReport *ConcurrencyReport `protobuf:"bytes,15,opt,name=concurrency_report,json=concurrencyReport,proto3" json:"concurrency_report,omitempty"`
 	// The W3C traceparent of the sender's span, only if that is sampled. An invalid one is ignored.
-	TraceParent   string `protobuf:"bytes,20,opt,name=trace_parent,json=traceParent,proto3" json:"trace_parent,omitempty"`
+	TraceParent string `protobuf:"bytes,20,opt,name=trace_parent,json=traceParent,proto3" json:"trace_parent,omitempty"`
+	// Set by a gateway for a quorum read. The node reads the operations, if there are any, from its own
+	// replicas and asks no other node. The results are valid only with the evidence of a second replica.
+	ReadQuery     *ReadQuery `protobuf:"bytes,50,opt,name=read_query,json=readQuery,proto3" json:"read_query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1137,20 +1140,201 @@ func (x *Request) GetTraceParent() string {
 	return ""
 }
 
+func (x *Request) GetReadQuery() *ReadQuery {
+	if x != nil {
+		return x.ReadQuery
+	}
+	return nil
+}
+
+// ReadQuery asks a node for the ReadEvidence of its replicas of shard_ids.
+type ReadQuery struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ShardIds []uint64               `protobuf:"varint,1,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
+	// Parallel to shard_ids: how many of touch_hashes belong to the shard. 0 selects every key.
+	TouchHashCounts []uint32 `protobuf:"varint,2,rep,packed,name=touch_hash_counts,json=touchHashCounts,proto3" json:"touch_hash_counts,omitempty"`
+	// See AppendReadHashes.
+	TouchHashes   []uint64 `protobuf:"fixed64,3,rep,packed,name=touch_hashes,json=touchHashes,proto3" json:"touch_hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadQuery) Reset() {
+	*x = ReadQuery{}
+	mi := &file_internal_wire_data_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadQuery) ProtoMessage() {}
+
+func (x *ReadQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_data_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadQuery.ProtoReflect.Descriptor instead.
+func (*ReadQuery) Descriptor() ([]byte, []int) {
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReadQuery) GetShardIds() []uint64 {
+	if x != nil {
+		return x.ShardIds
+	}
+	return nil
+}
+
+func (x *ReadQuery) GetTouchHashCounts() []uint32 {
+	if x != nil {
+		return x.TouchHashCounts
+	}
+	return nil
+}
+
+func (x *ReadQuery) GetTouchHashes() []uint64 {
+	if x != nil {
+		return x.TouchHashes
+	}
+	return nil
+}
+
+// ReadEvidence is the state of one replica after a ReadQuery arrived. It is empty unless the replica has
+// reached its floor and is a quorum together with any other voter of its configuration.
+type ReadEvidence struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId   uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	ConfigIndex uint64                 `protobuf:"varint,2,opt,name=config_index,json=configIndex,proto3" json:"config_index,omitempty"`
+	// The highest term that the replica has seen.
+	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// At least the highest index in the replica's log, applied or not, that touches the query's keys.
+	TouchIndex uint64 `protobuf:"varint,4,opt,name=touch_index,json=touchIndex,proto3" json:"touch_index,omitempty"`
+	// The later of the voters' clocks and the highest time in the replica's log, in Unix milliseconds.
+	TimeMs uint64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The remaining fields describe the results of the shard's reads, if the request has any.
+	// The results contain every entry up to this index, and a leader has applied those entries too.
+	DataIndex uint64 `protobuf:"varint,6,opt,name=data_index,json=dataIndex,proto3" json:"data_index,omitempty"`
+	// The term in which the replica served as the leader throughout the reads, or 0.
+	LeaderTerm uint64 `protobuf:"varint,7,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
+	// The earliest expiry time of a row in the results, or 0 if none expires.
+	ExpiresAtMs   uint64 `protobuf:"varint,8,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadEvidence) Reset() {
+	*x = ReadEvidence{}
+	mi := &file_internal_wire_data_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadEvidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadEvidence) ProtoMessage() {}
+
+func (x *ReadEvidence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_data_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadEvidence.ProtoReflect.Descriptor instead.
+func (*ReadEvidence) Descriptor() ([]byte, []int) {
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReadEvidence) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *ReadEvidence) GetConfigIndex() uint64 {
+	if x != nil {
+		return x.ConfigIndex
+	}
+	return 0
+}
+
+func (x *ReadEvidence) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReadEvidence) GetTouchIndex() uint64 {
+	if x != nil {
+		return x.TouchIndex
+	}
+	return 0
+}
+
+func (x *ReadEvidence) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *ReadEvidence) GetDataIndex() uint64 {
+	if x != nil {
+		return x.DataIndex
+	}
+	return 0
+}
+
+func (x *ReadEvidence) GetLeaderTerm() uint64 {
+	if x != nil {
+		return x.LeaderTerm
+	}
+	return 0
+}
+
+func (x *ReadEvidence) GetExpiresAtMs() uint64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One per operation, in request order. Empty if failure is set.
 	Results []*Result `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// The result of every operation, when the whole request was rejected or refused.
-	Failure       *Result `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
-	Load          *Load   `protobuf:"bytes,3,opt,name=load,proto3" json:"load,omitempty"`
+	Failure *Result `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	Load    *Load   `protobuf:"bytes,3,opt,name=load,proto3" json:"load,omitempty"`
+	// From a storage node: parallel to the shard_ids of the request's read_query.
+	ReadEvidence  []*ReadEvidence `protobuf:"bytes,50,rep,name=read_evidence,json=readEvidence,proto3" json:"read_evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_wire_data_proto_msgTypes[8]
+	mi := &file_internal_wire_data_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1346,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[8]
+	mi := &file_internal_wire_data_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1359,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Response) GetResults() []*Result {
@@ -1195,6 +1379,13 @@ func (x *Response) GetFailure() *Result {
 func (x *Response) GetLoad() *Load {
 	if x != nil {
 		return x.Load
+	}
+	return nil
+}
+
+func (x *Response) GetReadEvidence() []*ReadEvidence {
+	if x != nil {
+		return x.ReadEvidence
 	}
 	return nil
 }
@@ -1238,7 +1429,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_wire_data_proto_msgTypes[9]
+	mi := &file_internal_wire_data_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1441,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[9]
+	mi := &file_internal_wire_data_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1454,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Load) GetOutstandingCalls() uint32 {
@@ -1390,7 +1581,7 @@ type ShedReport struct {
 
 func (x *ShedReport) Reset() {
 	*x = ShedReport{}
-	mi := &file_internal_wire_data_proto_msgTypes[10]
+	mi := &file_internal_wire_data_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1593,7 @@ func (x *ShedReport) String() string {
 func (*ShedReport) ProtoMessage() {}
 
 func (x *ShedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[10]
+	mi := &file_internal_wire_data_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1606,7 @@ func (x *ShedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShedReport.ProtoReflect.Descriptor instead.
 func (*ShedReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShedReport) GetKeys() []uint64 {
@@ -1443,7 +1634,7 @@ type ConcurrencyReport struct {
 
 func (x *ConcurrencyReport) Reset() {
 	*x = ConcurrencyReport{}
-	mi := &file_internal_wire_data_proto_msgTypes[11]
+	mi := &file_internal_wire_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1646,7 @@ func (x *ConcurrencyReport) String() string {
 func (*ConcurrencyReport) ProtoMessage() {}
 
 func (x *ConcurrencyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[11]
+	mi := &file_internal_wire_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1659,7 @@ func (x *ConcurrencyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcurrencyReport.ProtoReflect.Descriptor instead.
 func (*ConcurrencyReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ConcurrencyReport) GetGatewayId() uint64 {
@@ -1493,7 +1684,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_wire_data_proto_msgTypes[12]
+	mi := &file_internal_wire_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1696,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[12]
+	mi := &file_internal_wire_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1709,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{14}
 }
 
 // ShardLeader says which node led a shard in a term. The highest term is the most recent.
@@ -1534,7 +1725,7 @@ type ShardLeader struct {
 
 func (x *ShardLeader) Reset() {
 	*x = ShardLeader{}
-	mi := &file_internal_wire_data_proto_msgTypes[13]
+	mi := &file_internal_wire_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1737,7 @@ func (x *ShardLeader) String() string {
 func (*ShardLeader) ProtoMessage() {}
 
 func (x *ShardLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[13]
+	mi := &file_internal_wire_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1750,7 @@ func (x *ShardLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLeader.ProtoReflect.Descriptor instead.
 func (*ShardLeader) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardLeader) GetShardId() uint64 {
@@ -1601,7 +1792,7 @@ type WatchGatewaysRequest struct {
 
 func (x *WatchGatewaysRequest) Reset() {
 	*x = WatchGatewaysRequest{}
-	mi := &file_internal_wire_data_proto_msgTypes[14]
+	mi := &file_internal_wire_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1804,7 @@ func (x *WatchGatewaysRequest) String() string {
 func (*WatchGatewaysRequest) ProtoMessage() {}
 
 func (x *WatchGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[14]
+	mi := &file_internal_wire_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1817,7 @@ func (x *WatchGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*WatchGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchGatewaysRequest) GetKnownDigest() uint64 {
@@ -1659,13 +1850,17 @@ type GatewayList struct {
 	IsPartial bool `protobuf:"varint,4,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	// From a gateway: it cannot reach most shards. Omitted if digest equals known_digest.
 	IsUnavailable bool `protobuf:"varint,5,opt,name=is_unavailable,json=isUnavailable,proto3" json:"is_unavailable,omitempty"`
+	// The distinct zones of the gateways, and the index in it of each address's zone. Both are empty if no
+	// gateway has a zone. Omitted if digest equals known_digest.
+	Zones         []string `protobuf:"bytes,50,rep,name=zones,proto3" json:"zones,omitempty"`
+	ZoneIndexes   []uint32 `protobuf:"varint,51,rep,packed,name=zone_indexes,json=zoneIndexes,proto3" json:"zone_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayList) Reset() {
 	*x = GatewayList{}
-	mi := &file_internal_wire_data_proto_msgTypes[15]
+	mi := &file_internal_wire_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1872,7 @@ func (x *GatewayList) String() string {
 func (*GatewayList) ProtoMessage() {}
 
 func (x *GatewayList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[15]
+	mi := &file_internal_wire_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1885,7 @@ func (x *GatewayList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayList.ProtoReflect.Descriptor instead.
 func (*GatewayList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GatewayList) GetDigest() uint64 {
@@ -1740,6 +1935,20 @@ func (x *GatewayList) GetIsUnavailable() bool {
 		return x.IsUnavailable
 	}
 	return false
+}
+
+func (x *GatewayList) GetZones() []string {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+func (x *GatewayList) GetZoneIndexes() []uint32 {
+	if x != nil {
+		return x.ZoneIndexes
+	}
+	return nil
 }
 
 var File_internal_wire_data_proto protoreflect.FileDescriptor
@@ -1801,7 +2010,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x14\n" +
 	"\x05final\x18\x02 \x01(\bR\x05final\x12)\n" +
 	"\x06result\x18\x03 \x01(\v2\x11.kvgate.v1.ResultR\x06result\x12?\n" +
-	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\"\xa7\x05\n" +
+	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\"\xdc\x05\n" +
 	"\aRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12!\n" +
 	"\fnamespace_id\x18\x02 \x01(\rR\vnamespaceId\x12\x1d\n" +
@@ -1825,11 +2034,31 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	" \x01(\x06R\tclusterId\x126\n" +
 	"\x17reserved_response_bytes\x18\x1e \x01(\rR\x15reservedResponseBytes\x12K\n" +
 	"\x12concurrency_report\x18\x0f \x01(\v2\x1c.kvgate.v1.ConcurrencyReportR\x11concurrencyReport\x12!\n" +
-	"\ftrace_parent\x18\x14 \x01(\tR\vtraceParent\"\x89\x01\n" +
+	"\ftrace_parent\x18\x14 \x01(\tR\vtraceParent\x123\n" +
+	"\n" +
+	"read_query\x182 \x01(\v2\x14.kvgate.v1.ReadQueryR\treadQuery\"w\n" +
+	"\tReadQuery\x12\x1b\n" +
+	"\tshard_ids\x18\x01 \x03(\x04R\bshardIds\x12*\n" +
+	"\x11touch_hash_counts\x18\x02 \x03(\rR\x0ftouchHashCounts\x12!\n" +
+	"\ftouch_hashes\x18\x03 \x03(\x06R\vtouchHashes\"\x82\x02\n" +
+	"\fReadEvidence\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12!\n" +
+	"\fconfig_index\x18\x02 \x01(\x04R\vconfigIndex\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1f\n" +
+	"\vtouch_index\x18\x04 \x01(\x04R\n" +
+	"touchIndex\x12\x17\n" +
+	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs\x12\x1d\n" +
+	"\n" +
+	"data_index\x18\x06 \x01(\x04R\tdataIndex\x12\x1f\n" +
+	"\vleader_term\x18\a \x01(\x04R\n" +
+	"leaderTerm\x12\"\n" +
+	"\rexpires_at_ms\x18\b \x01(\x04R\vexpiresAtMs\"\xc7\x01\n" +
 	"\bResponse\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.kvgate.v1.ResultR\aresults\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.kvgate.v1.ResultR\afailure\x12#\n" +
-	"\x04load\x18\x03 \x01(\v2\x0f.kvgate.v1.LoadR\x04load\"\xf7\x04\n" +
+	"\x04load\x18\x03 \x01(\v2\x0f.kvgate.v1.LoadR\x04load\x12<\n" +
+	"\rread_evidence\x182 \x03(\v2\x17.kvgate.v1.ReadEvidenceR\freadEvidence\"\xf7\x04\n" +
 	"\x04Load\x12+\n" +
 	"\x11outstanding_calls\x18\x01 \x01(\rR\x10outstandingCalls\x12$\n" +
 	"\x0equeue_delay_us\x18\x02 \x01(\rR\fqueueDelayUs\x12\x1d\n" +
@@ -1869,7 +2098,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\anode_id\x18\x04 \x01(\x06R\x06nodeId\"Y\n" +
 	"\x14WatchGatewaysRequest\x12!\n" +
 	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\x12\x1e\n" +
-	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\"\xea\x01\n" +
+	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\"\xa3\x02\n" +
 	"\vGatewayList\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12'\n" +
@@ -1879,7 +2108,9 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\x04 \x01(\bR\tisPartial\x12%\n" +
-	"\x0eis_unavailable\x18\x05 \x01(\bR\risUnavailable*\xb6\x04\n" +
+	"\x0eis_unavailable\x18\x05 \x01(\bR\risUnavailable\x12\x14\n" +
+	"\x05zones\x182 \x03(\tR\x05zones\x12!\n" +
+	"\fzone_indexes\x183 \x03(\rR\vzoneIndexes*\xb6\x04\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eMETHOD_EXECUTE\x10\x01\x12\x10\n" +
@@ -1955,7 +2186,7 @@ func file_internal_wire_data_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_data_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_data_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_wire_data_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_wire_data_proto_goTypes = []any{
 	(Method)(0),                  // 0: kvgate.v1.Method
 	(Code)(0),                    // 1: kvgate.v1.Code
@@ -1968,14 +2199,16 @@ var file_internal_wire_data_proto_goTypes = []any{
 	(*Item)(nil),                 // 8: kvgate.v1.Item
 	(*RequestOutcome)(nil),       // 9: kvgate.v1.RequestOutcome
 	(*Request)(nil),              // 10: kvgate.v1.Request
-	(*Response)(nil),             // 11: kvgate.v1.Response
-	(*Load)(nil),                 // 12: kvgate.v1.Load
-	(*ShedReport)(nil),           // 13: kvgate.v1.ShedReport
-	(*ConcurrencyReport)(nil),    // 14: kvgate.v1.ConcurrencyReport
-	(*ProbeRequest)(nil),         // 15: kvgate.v1.ProbeRequest
-	(*ShardLeader)(nil),          // 16: kvgate.v1.ShardLeader
-	(*WatchGatewaysRequest)(nil), // 17: kvgate.v1.WatchGatewaysRequest
-	(*GatewayList)(nil),          // 18: kvgate.v1.GatewayList
+	(*ReadQuery)(nil),            // 11: kvgate.v1.ReadQuery
+	(*ReadEvidence)(nil),         // 12: kvgate.v1.ReadEvidence
+	(*Response)(nil),             // 13: kvgate.v1.Response
+	(*Load)(nil),                 // 14: kvgate.v1.Load
+	(*ShedReport)(nil),           // 15: kvgate.v1.ShedReport
+	(*ConcurrencyReport)(nil),    // 16: kvgate.v1.ConcurrencyReport
+	(*ProbeRequest)(nil),         // 17: kvgate.v1.ProbeRequest
+	(*ShardLeader)(nil),          // 18: kvgate.v1.ShardLeader
+	(*WatchGatewaysRequest)(nil), // 19: kvgate.v1.WatchGatewaysRequest
+	(*GatewayList)(nil),          // 20: kvgate.v1.GatewayList
 }
 var file_internal_wire_data_proto_depIdxs = []int32{
 	2,  // 0: kvgate.v1.Operation.type:type_name -> kvgate.v1.OperationType
@@ -1984,24 +2217,26 @@ var file_internal_wire_data_proto_depIdxs = []int32{
 	5,  // 3: kvgate.v1.OperationOptions.hash_range:type_name -> kvgate.v1.HashRange
 	1,  // 4: kvgate.v1.Result.code:type_name -> kvgate.v1.Code
 	7,  // 5: kvgate.v1.Result.detail:type_name -> kvgate.v1.ResultDetail
-	16, // 6: kvgate.v1.ResultDetail.leader:type_name -> kvgate.v1.ShardLeader
+	18, // 6: kvgate.v1.ResultDetail.leader:type_name -> kvgate.v1.ShardLeader
 	8,  // 7: kvgate.v1.ResultDetail.items:type_name -> kvgate.v1.Item
 	6,  // 8: kvgate.v1.ResultDetail.results:type_name -> kvgate.v1.Result
 	9,  // 9: kvgate.v1.ResultDetail.outcome:type_name -> kvgate.v1.RequestOutcome
 	6,  // 10: kvgate.v1.RequestOutcome.result:type_name -> kvgate.v1.Result
 	2,  // 11: kvgate.v1.RequestOutcome.operation_type:type_name -> kvgate.v1.OperationType
 	3,  // 12: kvgate.v1.Request.operations:type_name -> kvgate.v1.Operation
-	14, // 13: kvgate.v1.Request.concurrency_report:type_name -> kvgate.v1.ConcurrencyReport
-	6,  // 14: kvgate.v1.Response.results:type_name -> kvgate.v1.Result
-	6,  // 15: kvgate.v1.Response.failure:type_name -> kvgate.v1.Result
-	12, // 16: kvgate.v1.Response.load:type_name -> kvgate.v1.Load
-	13, // 17: kvgate.v1.Load.shed_report:type_name -> kvgate.v1.ShedReport
-	5,  // 18: kvgate.v1.ShardLeader.hash_range:type_name -> kvgate.v1.HashRange
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	16, // 13: kvgate.v1.Request.concurrency_report:type_name -> kvgate.v1.ConcurrencyReport
+	11, // 14: kvgate.v1.Request.read_query:type_name -> kvgate.v1.ReadQuery
+	6,  // 15: kvgate.v1.Response.results:type_name -> kvgate.v1.Result
+	6,  // 16: kvgate.v1.Response.failure:type_name -> kvgate.v1.Result
+	14, // 17: kvgate.v1.Response.load:type_name -> kvgate.v1.Load
+	12, // 18: kvgate.v1.Response.read_evidence:type_name -> kvgate.v1.ReadEvidence
+	15, // 19: kvgate.v1.Load.shed_report:type_name -> kvgate.v1.ShedReport
+	5,  // 20: kvgate.v1.ShardLeader.hash_range:type_name -> kvgate.v1.HashRange
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_data_proto_init() }
@@ -2017,7 +2252,7 @@ func file_internal_wire_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_data_proto_rawDesc), len(file_internal_wire_data_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1046,17 +1046,19 @@ func (x *PeerMessage) GetRemovalProof() *ShardDescriptor {
 type RaftMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A raftpb.MessageType.
-	Type          int32       `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
-	Term          uint64      `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	LogTerm       uint64      `protobuf:"varint,3,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	Index         uint64      `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	Commit        uint64      `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
-	Reject        bool        `protobuf:"varint,6,opt,name=reject,proto3" json:"reject,omitempty"`
-	RejectHint    uint64      `protobuf:"varint,7,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
-	Context       []byte      `protobuf:"bytes,8,opt,name=context,proto3" json:"context,omitempty"`
-	Entries       []*LogEntry `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Type       int32       `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
+	Term       uint64      `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	LogTerm    uint64      `protobuf:"varint,3,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index      uint64      `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Commit     uint64      `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
+	Reject     bool        `protobuf:"varint,6,opt,name=reject,proto3" json:"reject,omitempty"`
+	RejectHint uint64      `protobuf:"varint,7,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
+	Context    []byte      `protobuf:"bytes,8,opt,name=context,proto3" json:"context,omitempty"`
+	Entries    []*LogEntry `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
+	// With an append or a heartbeat: an index that a leader has applied.
+	LeaderAppliedIndex uint64 `protobuf:"varint,50,opt,name=leader_applied_index,json=leaderAppliedIndex,proto3" json:"leader_applied_index,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -1150,6 +1152,13 @@ func (x *RaftMessage) GetEntries() []*LogEntry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetLeaderAppliedIndex() uint64 {
+	if x != nil {
+		return x.LeaderAppliedIndex
+	}
+	return 0
 }
 
 type LogEntry struct {
@@ -1733,7 +1742,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\vfloor_query\x18\x06 \x01(\v2\x15.kvgate.v1.FloorQueryR\n" +
 	"floorQuery\x129\n" +
 	"\ffloor_answer\x18\a \x01(\v2\x16.kvgate.v1.FloorAnswerR\vfloorAnswer\x12?\n" +
-	"\rremoval_proof\x18\b \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\fremovalProof\"\x80\x02\n" +
+	"\rremoval_proof\x18\b \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\fremovalProof\"\xb2\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1744,7 +1753,8 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\vreject_hint\x18\a \x01(\x04R\n" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\b \x01(\fR\acontext\x12-\n" +
-	"\aentries\x18\t \x03(\v2\x13.kvgate.v1.LogEntryR\aentries\"\\\n" +
+	"\aentries\x18\t \x03(\v2\x13.kvgate.v1.LogEntryR\aentries\x120\n" +
+	"\x14leader_applied_index\x182 \x01(\x04R\x12leaderAppliedIndex\"\\\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

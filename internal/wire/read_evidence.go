@@ -1,0 +1,23 @@
+package wire
+
+// IsWitness reports whether the evidence is from a replica that may take part in a quorum read.
+func (x *ReadEvidence) IsWitness() bool { return x.GetReplicaId() != 0 }
+
+// ProvesCurrent reports whether the results that data describes are linearizable. first and second are the
+// evidence of two replicas of data's shard, sampled after the read arrived. One of them is data itself, unless
+// the results are a gateway's copy from an earlier read. See journal/quorum-reads.md.
+func ProvesCurrent(data, first, second *ReadEvidence) bool {
+	switch {
+	case !first.IsWitness() || !second.IsWitness() || first.ReplicaId == second.ReplicaId:
+		return false
+	case first.ConfigIndex != data.ConfigIndex || second.ConfigIndex != data.ConfigIndex:
+		return false
+	case data.ExpiresAtMs != 0 && data.ExpiresAtMs <= max(first.TimeMs, second.TimeMs):
+		return false
+	case data == first && data.LeaderTerm != 0 && second.Term <= data.LeaderTerm:
+		// No later leader existed when the read arrived, so writes that are still in flight do not matter.
+		return true
+	}
+	// Every committed entry is in the log of one of the two.
+	return data.DataIndex != 0 && data.DataIndex >= max(first.TouchIndex, second.TouchIndex)
+}

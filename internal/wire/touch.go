@@ -1,0 +1,101 @@
+package wire
+
+import (
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// A touch hash names a set of keys, so that a replica can tell which of its log entries may affect a read.
+// A write and a read that can share a key have a touch hash in common; a collision only sends a read to the
+// leader. Gateways and storage nodes must agree on these hashes, so they never change.
+//
+// The touch hash of a key is that of its partition plus that of its sort key. These offsets replace the latter.
+const (
+	// rangeWriteOffset is for a write that may change any key of the partition.
+	rangeWriteOffset = 1
+	// anyWriteOffset is for every write to the partition.
+	anyWriteOffset = 2
+)
+
+const (
+	tagCommandTimeMs   = 2<<3 | varintType
+	tagCommandRequests = 3<<3 | bytesType
+)
+
+func hashTouchedKey(partitionHash uint64, sortKey []byte) uint64 {
+	return partitionHash + bits.RotateLeft64(xxhash.Sum64(sortKey), 32)
+}
+
+// HashTouchedPartition returns the touch hash of a read of the whole partition.
+func HashTouchedPartition(partitionHash uint64) uint64 { return partitionHash + anyWriteOffset }
+
+// AllowsQuorumRead reports whether any replica can serve the operation. A lookup reads request records, which
+// have no touch hash, and a Redis fingerprint is local to the leader's process.
+func (x *Operation) AllowsQuorumRead() bool {
+	return x.Type == OpGet || x.Type == OpScan || x.Type == OpRedisRead && !x.HasRedisFlag(RedisFingerprint)
+}
+
+// AppendReadHashes appends the touch hashes of a read in the partition with partitionHash.
+func AppendReadHashes(hashes []uint64, partitionHash uint64, read *Operation) []uint64 {
+	if read.Type != OpGet {
+		return append(hashes, HashTouchedPartition(partitionHash))
+	}
+	return append(hashes, hashTouchedKey(partitionHash, read.SortKey), partitionHash+rangeWriteOffset)
+}
+
+// CommandFootprint is what a Command may change.
+type CommandFootprint struct {
+	// Hashes are the touch hashes of the writes.
+	Hashes []uint64
+	// TouchesAll is set for a command that may change any key, or that cannot be parsed.
+	TouchesAll bool
+	TimeMs     uint64
+}
+
+// Parse replaces f with the footprint of an encoded Command. It reuses Hashes and decodes no message.
+func (f *CommandFootprint) Parse(encoded []byte) {
+	*f = CommandFootprint{Hashes: f.Hashes[:0]}
+	command := fieldReader{data: encoded}
+	for command.next() {
+		switch command.tag {
+		case tagCommandTimeMs:
+			f.TimeMs = command.varint
+		case tagCommandRequests:
+			request := fieldReader{data: command.bytes}
+			for request.next() {
+				if request.tag == tagRequestOperations {
+					request.err = f.addOperation(request.bytes)
+				}
+			}
+			command.err = request.err
+		}
+	}
+	f.TouchesAll = f.TouchesAll || command.err != nil
+}
+
+func (f *CommandFootprint) addOperation(encoded []byte) error {
+	var operationType OperationType
+	var partitionKey, sortKey []byte
+	reader := fieldReader{data: encoded}
+	for reader.next() {
+		switch reader.tag {
+		case tagOperationType:
+			operationType = OperationType(reader.varint)
+		case tagOperationPartitionKey:
+			partitionKey = reader.bytes
+		case tagOperationSortKey:
+			sortKey = reader.bytes
+		}
+	}
+	switch hash := PartitionHash(partitionKey); operationType {
+	case OpGet, OpScan, OpRedisRead, OpLookup, OpResolve:
+	case OpPut, OpDelete, OpIncrement:
+		f.Hashes = append(f.Hashes, hashTouchedKey(hash, sortKey), hash+anyWriteOffset)
+	case OpDeleteRange, OpAtomicBatch, OpRedisWrite:
+		f.Hashes = append(f.Hashes, hash+rangeWriteOffset, hash+anyWriteOffset)
+	default:
+		f.TouchesAll = true
+	}
+	return reader.err
+}
