@@ -25,7 +25,7 @@ linters:
             - pkg: github.com/kiwave/kvgate
               desc: this package imports no other kvgate package
         wire-only:
-          files: ["**/internal/transport/**", "**/internal/batchorder/**", "**/internal/topology/**", "**/internal/httpapi/**", "**/internal/resp/**", "**/internal/rediscmd/**", "**/internal/kv/**", "!$test"]
+          files: ["**/internal/transport/**", "**/internal/batchorder/**", "**/internal/topology/**", "**/internal/httpapi/**", "**/internal/resp/**", "**/internal/rediscmd/**", "**/internal/kv/**", "**/internal/health/**", "!$test"]
           list-mode: lax
           allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/connlimit, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/rediscmd, github.com/kiwave/kvgate/internal/ledger]
           deny:
@@ -50,6 +50,7 @@ linters:
             - github.com/kiwave/kvgate/internal/balancer
             - github.com/kiwave/kvgate/internal/batchorder
             - github.com/kiwave/kvgate/internal/ledger
+            - github.com/kiwave/kvgate/internal/health
             - github.com/kiwave/kvgate/internal/telemetry
             - github.com/kiwave/kvgate/internal/topology
             - github.com/kiwave/kvgate/internal/tracing
@@ -76,6 +77,7 @@ linters:
           allow:
             - github.com/kiwave/kvgate/internal/admission
             - github.com/kiwave/kvgate/internal/batchorder
+            - github.com/kiwave/kvgate/internal/health
             - github.com/kiwave/kvgate/internal/kv
             - github.com/kiwave/kvgate/internal/ledger
             - github.com/kiwave/kvgate/internal/raftlog

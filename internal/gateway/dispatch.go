@@ -44,8 +44,10 @@ func (e *execution) dispatchLocked(now time.Time) {
 		task := &e.tasks[index]
 		isResend := task.route != nil
 		if nodeIndex := e.routeTaskLocked(now, view, task, retryDue); nodeIndex != noNode {
-			if detours != nil || view.nodes[nodeIndex].failingSince.Load() != 0 {
-				nodeIndex = detours.selectNode(view, now.Sub(e.gateway.startedAt), task, nodeIndex)
+			if detours != nil || view.nodes[nodeIndex].isDoubted() {
+				if nodeIndex = e.selectDetourLocked(now, view, &detours, task, nodeIndex); nodeIndex == noNode {
+					continue
+				}
 			}
 			assignments = append(assignments, assignment{taskIndex: int32(index), nodeIndex: nodeIndex})
 			if isResend {
@@ -57,7 +59,7 @@ func (e *execution) dispatchLocked(now time.Time) {
 		e.gateway.metrics.resends.Add(float64(resentCount))
 	}
 	e.sendAssignmentsLocked(now, view, assignments)
-	e.parkUnsentLocked(now)
+	e.parkUnsentLocked(now, view)
 }
 
 // routeTaskLocked returns the index of the node to send task to now, or noNode.
@@ -107,7 +109,7 @@ func (e *execution) isParkTimeOverLocked(now time.Time, task *task) bool {
 
 // parkUnsentLocked schedules the next attempt of the tasks that are not in flight to a leader, and
 // refuses those that may not wait any longer.
-func (e *execution) parkUnsentLocked(now time.Time) {
+func (e *execution) parkUnsentLocked(now time.Time, view *view) {
 	var refusal *wire.Result
 	needsRetry, refusedCount, lacksQuota := false, 0, false
 	// A second request for the quota could succeed, and keep a write whose predecessor was refused.
@@ -115,13 +117,14 @@ func (e *execution) parkUnsentLocked(now time.Time) {
 		lacksQuota = lacksQuota || !e.acquireParkedQuotaLocked()
 		return !lacksQuota
 	}
+	var verdicts outageVerdicts
 	for index := range e.tasks {
 		task := &e.tasks[index]
 		switch {
 		case e.results[index] != nil:
 		case task.frame != nil:
 			needsRetry = needsRetry || task.frame.node.id != task.route.LeaderNodeID
-		case !e.isParkTimeOverLocked(now, task) && mayPark():
+		case !verdicts.isLongOutage(e.gateway, now, view, task.route) && !e.isParkTimeOverLocked(now, task) && mayPark():
 			needsRetry = true
 		default:
 			if refusal == nil {

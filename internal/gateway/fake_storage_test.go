@@ -176,6 +176,8 @@ func (c *fakeCluster) handleCall(nodeID uint64, call *transport.Call) {
 			return
 		}
 		call.Reply(c.executeLocked(nodeID, request))
+	case wire.Method_METHOD_PROBE_STORAGE:
+		call.Reply(&wire.StorageProbeResponse{})
 	case wire.Method_METHOD_WATCH_CLUSTER_STATE:
 		request := &wire.WatchClusterStateRequest{}
 		c.decodePayload(call, request)

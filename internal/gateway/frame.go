@@ -101,6 +101,7 @@ func (e *execution) sendFrameLocked(now time.Time, node *storageNode, request *w
 	for _, index := range taskIndexes {
 		e.tasks[index].frame = frame
 	}
+	g.recordRequest(now, node)
 	request.ConcurrencyReport = g.buildConcurrencyReport(now, node)
 	var err error
 	frame.pending, err = node.channel.Start(wire.Method_METHOD_EXECUTE, request, func(payload []byte, err error) {
@@ -157,6 +158,7 @@ func (e *execution) handleResponse(frame *frame, payload []byte, err error) {
 		e.failFrameLocked(now, frame, err)
 		e.dispatchLocked(now)
 	default:
+		frame.node.recordResponse(now.Sub(frame.sentAt) - time.Duration(response.Load.GetResidenceUs())*time.Microsecond)
 		e.gateway.concurrency.ObserveFleetMean(now, float64(response.Load.GetFleetMeanConcurrency()))
 		if residenceUs := response.Load.GetResidenceUs(); residenceUs > 0 {
 			e.gateway.admission.ObserveRoundTrip(now, now.Sub(frame.sentAt), time.Duration(residenceUs)*time.Microsecond)
@@ -207,7 +209,6 @@ func (e *execution) applyResponseLocked(now time.Time, frame *frame, response *w
 			lastFailure = result
 			if hint := result.GetDetail().GetLeader(); hint != nil {
 				hints = append(hints, hint)
-				e.expireIfLeaderUnreachableLocked(now, task, hint)
 			}
 			continue
 		}
@@ -217,6 +218,8 @@ func (e *execution) applyResponseLocked(now time.Time, frame *frame, response *w
 		}
 		if result.Code.IsRefusal() {
 			refusedCount++
+		} else if !isUnanswered {
+			e.gateway.outages.recordSuccess(task.route.ShardID)
 		}
 		e.settleLocked(int(index), e.chargeResponseBudgetLocked(task.operation, result))
 	}

@@ -29,6 +29,8 @@ import (
 type Config struct {
 	// Address is advertised to clients. If it is empty, the gateway is not listed.
 	Address string
+	// Zone is the failure domain. A storage node is evicted only if gateways of two zones find it slow.
+	Zone string
 	// Seeds are addresses of storage nodes.
 	Seeds []string
 	// Network defaults to transport.TCP.
@@ -61,6 +63,8 @@ type Gateway struct {
 	scheduler   schedulerMonitor
 	ledger      *ledger.Ledger
 	directory   *directory
+	prober      nodeProber
+	outages     outageTable
 	clock       wire.ClusterClock
 	concurrency balancer.ConcurrencyMeter
 	startedAt   time.Time
@@ -109,6 +113,7 @@ func New(config Config) (*Gateway, error) {
 		scheduler:    schedulerMonitor{sampleDue: make(chan struct{}, 1)},
 		ledger:       ledger.New(config.Limits),
 		directory:    newDirectory(config.Address),
+		prober:       nodeProber{tickDue: make(chan struct{}, 1)},
 		viewChanged:  make(chan struct{}, 1),
 		seedChannels: transport.NewPool(transport.ChannelOptions{Network: config.Network}),
 		executions:   map[*execution]struct{}{},
@@ -124,6 +129,7 @@ func New(config Config) (*Gateway, error) {
 	g.startGoroutine(g.watchClusterState)
 	g.startGoroutine(g.watchGateways)
 	g.startGoroutine(g.rerouteOnViewChange)
+	g.startGoroutine(g.runProber)
 	g.startGoroutine(func() { g.scheduler.run(g.ctx) })
 	return g, nil
 }

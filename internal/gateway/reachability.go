@@ -2,17 +2,17 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// unreachableDelay is how long dials must have failed before a node counts as unreachable. It exceeds
-// one dial with its backoff, and the time in which storage nodes replace a failed leader. So if they
-// still name such a node as the leader, only this gateway's link to it is broken. Waiting would not
-// help, and another gateway can serve the operation.
-const unreachableDelay = 3 * time.Second
+// unreachableDelay is how long dials must have failed, or a probe have waited, before a node counts as
+// unreachable. It exceeds the time in which storage nodes replace a failed leader. Waiting would then not
+// help, and another gateway may be able to serve the operation.
+const unreachableDelay = time.Second
 
 // recordPoll takes the outcome of a leadership poll, which dials whenever there is no connection. A node
 // of another cluster fails the poll itself. One lost connection says nothing, and the next poll follows at once.
@@ -20,16 +20,18 @@ func (g *Gateway) recordPoll(node *storageNode, err error) {
 	switch {
 	case err == nil:
 		node.failingSince.Store(0)
+		node.silentSince.Store(0)
 	case !errors.Is(err, transport.ErrConnectionLost):
 		node.failingSince.CompareAndSwap(0, int64(time.Since(g.startedAt))+1)
 	}
 }
 
-// recordElections discards the failed dials to new leaders, which may just have restarted or returned.
+// recordElections discards the failed dials and probes of new leaders, which may just have restarted or returned.
 func (m *membership) recordElections(leaders []*wire.ShardLeader) {
 	for _, leader := range leaders {
 		if index := m.findNode(leader.GetNodeId()); index != noNode {
 			m.nodes[index].failingSince.Store(0)
+			m.nodes[index].silentSince.Store(0)
 		}
 	}
 }
@@ -40,31 +42,43 @@ func (m *membership) isUnreachable(age time.Duration, nodeIndex int32) bool {
 		return false
 	}
 	node := m.nodes[nodeIndex]
-	failingSince := node.failingSince.Load()
-	return failingSince != 0 && age-time.Duration(failingSince) >= unreachableDelay && !node.channel.Ready()
+	hasLasted := func(since int64) bool { return since != 0 && age-time.Duration(since) >= unreachableDelay }
+	return hasLasted(node.silentSince.Load()) || hasLasted(node.failingSince.Load()) && !node.channel.Ready()
+}
+
+// isDoubted is a cheap precondition of isUnreachable.
+func (n *storageNode) isDoubted() bool {
+	return n.failingSince.Load()|n.silentSince.Load() != 0
 }
 
 // detourTable has the node that one dispatch has selected for the writes of each partition hash. A
 // node's reachability can change during a dispatch, and those writes must stay in one frame.
 type detourTable map[uint64]int32
 
-func (d *detourTable) selectNode(v *view, age time.Duration, task *task, selected int32) int32 {
+// selectDetourLocked returns the node for task in place of selected, or records a failure and returns noNode.
+func (e *execution) selectDetourLocked(now time.Time, v *view, detours *detourTable, task *task, selected int32) int32 {
+	// The node is probed even if it gets no request, so that its recovery is noticed.
+	e.gateway.recordRequest(now, v.nodes[selected])
 	isWrite := task.operation.IsWrite()
-	if nodeIndex, found := (*d)[task.hash]; found && isWrite {
-		return nodeIndex
+	nodeIndex, found := (*detours)[task.hash]
+	if !found || !isWrite {
+		nodeIndex = v.selectReachableNode(e.gateway.getAge(now), task.route.ShardID, int(task.failureCount), selected)
 	}
-	selected = v.selectReachableNode(age, task.route.ShardID, int(task.failureCount), selected)
-	if isWrite {
-		if *d == nil {
-			*d = detourTable{}
+	if isWrite && !found {
+		if *detours == nil {
+			*detours = detourTable{}
 		}
-		(*d)[task.hash] = selected
+		(*detours)[task.hash] = nodeIndex
 	}
-	return selected
+	if nodeIndex == noNode {
+		e.lastFailure = fmt.Sprintf("no replica of shard=%d answers", task.route.ShardID)
+		e.recordFailureLocked(now, task)
+	}
+	return nodeIndex
 }
 
-// selectReachableNode replaces an unreachable node, whose dial would hold the operation for seconds, by
-// another replica of the shard.
+// selectReachableNode replaces an unreachable node, which would hold the operation for seconds and leave
+// its outcome unknown, by another replica of the shard or by noNode.
 func (v *view) selectReachableNode(age time.Duration, shardID uint64, failureCount int, selected int32) int32 {
 	if !v.isUnreachable(age, selected) {
 		return selected
@@ -75,15 +89,7 @@ func (v *view) selectReachableNode(age time.Duration, shardID uint64, failureCou
 			return candidate
 		}
 	}
-	return selected
-}
-
-// expireIfLeaderUnreachableLocked ends the park time of a task that was redirected to an unreachable leader.
-func (e *execution) expireIfLeaderUnreachableLocked(now time.Time, task *task, hint *wire.ShardLeader) {
-	members := e.gateway.view.Load().membership
-	if hint.Term == task.route.Term && hint.NodeId == task.route.LeaderNodeID && members.isUnreachable(now.Sub(e.gateway.startedAt), members.findNode(hint.NodeId)) {
-		task.giveUpAfter = max(now.Sub(e.startedAt), 1)
-	}
+	return noNode
 }
 
 func (g *Gateway) checkNodeConnections() {

@@ -28,6 +28,7 @@ type storageNode struct {
 	reportedAt atomic.Int64
 	// failingSince is the gateway's age at the first of consecutive failed dials, or 0.
 	failingSince atomic.Int64
+	nodeTiming
 }
 
 // membership is the parsed form of one wire.ClusterState. It is immutable.

@@ -76,7 +76,7 @@ func (g *Gateway) watchLeadership(ctx context.Context, node *storageNode, cluste
 		pollCtx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		if g.announcement.Err() == nil {
-			request.GatewayAddress = g.config.Address
+			request.GatewayAddress, request.GatewayZone = g.config.Address, g.config.Zone
 			// Withdraw interrupts the poll, so that the next one tells the node at once.
 			defer context.AfterFunc(g.announcement, cancel)()
 		}
@@ -87,6 +87,7 @@ func (g *Gateway) watchLeadership(ctx context.Context, node *storageNode, cluste
 		}
 		wasFailing := node.isFailing()
 		g.recordPoll(node, err)
+		g.recordSuspects(node, response.SuspectedNodeIds)
 		if errors.Is(err, context.DeadlineExceeded) {
 			node.channel.Reset()
 		}
