@@ -197,7 +197,7 @@ func newStorageCommand() *cobra.Command {
 			config.ListenAddress, config.AdminAddress, config.Credentials = flags.listen, flags.adminListen, flags.credentials
 			config.Admission.Disabled = flags.disableOverloadProtection
 			return flags.runServer(command, func(logger *slog.Logger) (server, error) {
-				config.CPUCount = runtimetuning.TuneStorage(config.CacheBytes)
+				config.CPUCount, config.ReadCPUTime = runtimetuning.TuneStorage(config.CacheBytes), runtimetuning.ReadProcessCPUTime
 				if !runtimetuning.HasOffHeapAllocator {
 					logger.Warn("this executable was built with CGO_ENABLED=0, so garbage collections lengthen as the block cache fills")
 				}
@@ -239,6 +239,9 @@ func newGatewayCommand() *cobra.Command {
 			if len(flags.seeds) == 0 {
 				return newUsageError("--seeds is required: the addresses of a few storage nodes")
 			}
+			if len(config.Zone) > wire.MaxNameBytes {
+				return newUsageError("--zone=%q must have at most %d bytes", config.Zone, wire.MaxNameBytes)
+			}
 			if flags.drainTimeout <= 0 {
 				return newUsageError("--drain-timeout=%s must be positive", flags.drainTimeout)
 			}
@@ -257,6 +260,7 @@ func newGatewayCommand() *cobra.Command {
 		},
 	}
 	flags.register(command, "127.0.0.1:7406", "127.0.0.1:7407")
+	command.Flags().StringVar(&config.Zone, "zone", "", "failure domain; a slow storage node loses its leaderships only if gateways in two zones find it slow")
 	command.Flags().StringVar(&config.HTTPAddress, "http-listen", "127.0.0.1:7408", `host:port of the HTTP API; "" for none`)
 	command.Flags().BoolVar(&config.HTTP.DisableRebalancing, "http-disable-rebalancing", false, "keep HTTP connections while this gateway is busier than the fleet's mean")
 	command.Flags().DurationVar(&flags.drainTimeout, "drain-timeout", defaultDrainTimeout, "how long a shutdown waits for requests in progress")

@@ -225,7 +225,8 @@ func TestOnlyNodeThatUsesItsCPUsIsSaturated(t *testing.T) {
 func TestTransfersEndAndEvictAtMostOneVoter(t *testing.T) {
 	var statuses []Status
 	for condition := range Unreachable + 1 {
-		statuses = append(statuses, Status{Condition: condition}, Status{Condition: condition, IsDiskFull: true}, Status{Condition: condition, IsOverloaded: true})
+		statuses = append(statuses, Status{Condition: condition}, Status{Condition: condition, IsDiskFull: true},
+			Status{Condition: condition, IsDiskFull: true, IsDiskExhausted: true}, Status{Condition: condition, IsOverloaded: true})
 	}
 	for index := range len(statuses) * len(statuses) * len(statuses) {
 		count := len(statuses)

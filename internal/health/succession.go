@@ -23,5 +23,6 @@ func ShouldTransfer(leader, successor Status, worstOther Condition) bool {
 	if IsEvicted(leader.Condition, worstOther) && (hasCapacity || IsUnusable(leader.Condition)) {
 		return true
 	}
-	return leader.IsDiskFull && !successor.IsDiskFull && !IsUnusable(successor.Condition)
+	hasMoreSpace := leader.IsDiskFull && !successor.IsDiskFull || leader.IsDiskExhausted && !successor.IsDiskExhausted
+	return hasMoreSpace && !IsUnusable(successor.Condition)
 }

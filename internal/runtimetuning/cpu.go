@@ -3,6 +3,8 @@ package runtimetuning
 import (
 	"os"
 	"runtime"
+	"syscall"
+	"time"
 )
 
 // blockedThreadCount is how many threads of a storage node are usually in a disk call. Such a thread
@@ -17,4 +19,11 @@ func addSchedulerSlots() (cpuCount int) {
 		runtime.GOMAXPROCS(cpuCount + blockedThreadCount)
 	}
 	return cpuCount
+}
+
+// ReadProcessCPUTime returns the user and system time of the process so far.
+func ReadProcessCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

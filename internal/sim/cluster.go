@@ -23,7 +23,7 @@ import (
 const (
 	// OperatorHost is the host of Call, GetStatus and the other control requests.
 	OperatorHost = "operator"
-	// ZoneCount is the number of zones. Storage node i is in zone i modulo ZoneCount.
+	// ZoneCount is the number of zones. Storage node i and gateway i are in zone i modulo ZoneCount.
 	ZoneCount = 3
 
 	port         = "7000"
@@ -145,8 +145,8 @@ func formatStorageName(index int) string {
 func (c *Cluster) AddGateway() string {
 	c.mutex.Lock()
 	name := fmt.Sprintf("g%d", len(c.gatewayNames))
+	c.machines[name] = &machine{name: name, zone: fmt.Sprintf("zone%d", len(c.gatewayNames)%ZoneCount)}
 	c.gatewayNames = append(c.gatewayNames, name)
-	c.machines[name] = &machine{name: name}
 	c.mutex.Unlock()
 	c.Restart(name)
 	return name

@@ -115,7 +115,7 @@ func (c *Cluster) startStorage(m *machine) error {
 
 func (c *Cluster) startGateway(m *machine) error {
 	config := node.GatewayConfig{Config: gateway.Config{
-		Address: GetAddress(m.name), Seeds: c.listSeeds(), Network: c.getNetwork(m.name), Logger: c.log.newLogger(m.name),
+		Zone: m.zone, Address: GetAddress(m.name), Seeds: c.listSeeds(), Network: c.getNetwork(m.name), Logger: c.log.newLogger(m.name),
 	}}
 	if c.options.ConfigureGateway != nil {
 		c.options.ConfigureGateway(m.name, &config)

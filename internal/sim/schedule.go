@@ -66,6 +66,7 @@ func drawSchedule(seed uint64) *schedule {
 	}
 	s.drawFaults(random)
 	s.drawSplits(rand.New(rand.NewPCG(seed, 2)))
+	s.drawSlowNodes(rand.New(rand.NewPCG(seed, 60)))
 	s.drawDiskFill(rand.New(rand.NewPCG(seed, 70)))
 	return s
 }

@@ -41,7 +41,7 @@ func TestEquallySlowDisksMoveNoLeader(t *testing.T) {
 			s.DiskFaults(name).SetSyncLatency(100 * time.Millisecond)
 		}
 		s.putValues(100, 100, time.Millisecond)
-		if count := s.CountLogs("disk speed changed"); count != 0 {
+		if count := s.CountLogs("node condition changed"); count != 0 {
 			t.Errorf("%d nodes changed their disk speed, expected none", count)
 		}
 	})

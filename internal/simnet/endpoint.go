@@ -170,6 +170,10 @@ func (e *endpoint) sendLocked(s segment) {
 	}
 	latency := e.host.network.getLatencyLocked(e.getOutboundLink())
 	s.arrivesAt = time.Now().Add(latency.delay + time.Duration(e.random.Int64N(int64(latency.jitter)+1)))
+	lossRatio := e.host.network.lossRatios[e.getOutboundLink()]
+	for timeout := RetransmissionTimeout; lossRatio > 0 && e.random.Float64() < lossRatio; timeout *= 2 {
+		s.arrivesAt = s.arrivesAt.Add(timeout)
+	}
 	e.peer.inTransit = append(e.peer.inTransit, s)
 	e.peer.changed.Broadcast()
 }

@@ -17,6 +17,9 @@ import (
 // DeadPeerTimeout is how long a connection outlives a peer that crashed silently, as with TCP keepalive.
 const DeadPeerTimeout = 30 * time.Second
 
+// RetransmissionTimeout is the minimum of Linux.
+const RetransmissionTimeout = 200 * time.Millisecond
+
 // Network is a set of hosts and the links between them. It is safe for concurrent use.
 type Network struct {
 	seed uint64
@@ -33,6 +36,7 @@ type Network struct {
 	poweredOff     map[string]bool
 	defaultLatency latency
 	latencies      map[link]latency
+	lossRatios     map[link]float64
 	dialCounts     map[link]uint64
 }
 
@@ -52,6 +56,7 @@ func New(seed uint64) *Network {
 		paused:     map[string]bool{},
 		poweredOff: map[string]bool{},
 		latencies:  map[link]latency{},
+		lossRatios: map[link]float64{},
 		dialCounts: map[link]uint64{},
 	}
 	n.faultsChanged.L = &n.mutex
@@ -88,6 +93,12 @@ func (n *Network) SetLatency(delay, jitter time.Duration) {
 // SetLinkLatency is SetLatency for one direction between two hosts.
 func (n *Network) SetLinkLatency(from, to string, delay, jitter time.Duration) {
 	n.applyChange(func() { n.latencies[link{from, to}] = latency{delay, jitter} })
+}
+
+// SetLinkLoss loses each transmission of a write in one direction with probability lossRatio, which must be
+// below 1. The write is sent again after RetransmissionTimeout, which doubles each time, and delays later ones.
+func (n *Network) SetLinkLoss(from, to string, lossRatio float64) {
+	n.applyChange(func() { n.lossRatios[link{from, to}] = lossRatio })
 }
 
 // Block holds all bytes in one direction until Unblock or Heal. Dials in either direction hang.

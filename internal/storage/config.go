@@ -49,15 +49,17 @@ type Config struct {
 	CallSampleStride int
 	// CPUCount is the number of CPUs that the node may use. The default is GOMAXPROCS.
 	CPUCount int
+	// ReadCPUTime, if set, returns the CPU time that the node has used.
+	ReadCPUTime func() time.Duration
 	// WorkerCount sizes the Raft and request worker pools.
 	WorkerCount int
 
 	HeartbeatInterval time.Duration
 	// PeerTimeout is the silence after which a peer's shards elect other leaders. Load extends it
-	// by up to maxPeerTimeoutFactor.
+	// by up to 8 times.
 	PeerTimeout time.Duration
 	// DiskStallTimeout is the duration of one fsync, or of a write stall of the state machine, after
-	// which the node gives up its leaderships. Load extends it by up to maxStallTimeoutFactor.
+	// which the node gives up its leaderships. Load extends it by up to 8 times.
 	DiskStallTimeout time.Duration
 
 	// Admission.Disabled also turns off Limits.

@@ -63,9 +63,6 @@ type diskHealth struct {
 	exhausted atomic.Bool
 	// snapshotsRefusedUntil is the uptime until which a full disk accepts no snapshot.
 	snapshotsRefusedUntil atomic.Int64
-	// stalled means that one fsync, the state machine's commits or every Raft worker has been blocked
-	// for the stall timeout. Peers then treat the node as failed, although it still answers.
-	stalled atomic.Bool
 }
 
 func (d *diskHealth) getBudget() diskBudget { return diskBudget{d.reserveBytes.Load()} }

@@ -44,6 +44,8 @@ type electionState struct {
 	// firstCampaignAt delays the voters of a new shard that are not its planned leader.
 	firstCampaignAt time.Duration
 	hadLiveQuorum   bool
+	// takeoverAt is 0 unless the replica waits to replace an evicted leader, and never before minTakeoverAt.
+	takeoverAt, minTakeoverAt time.Duration
 	// floorRefreshAt is 0 unless the replica is below its floor, with every voter live and no leader.
 	floorRefreshAt time.Duration
 
@@ -63,7 +65,7 @@ type electionState struct {
 
 // observeRoleChange runs when the term, the role or the leader has changed.
 func (r *replica) observeRoleChange() {
-	r.election.reportOutdated = true
+	r.election.reportOutdated, r.election.takeoverAt = true, 0
 	r.scheduleTick(0)
 	var hint *wire.ShardLeader
 	switch r.status.Lead {
@@ -87,7 +89,7 @@ func (r *replica) observeRoleChange() {
 
 func (r *replica) postponeCampaign() {
 	interval := max(r.election.campaignInterval, minCampaignInterval)
-	r.election.campaignAt = max(r.election.campaignAt, r.now+interval+rand.N(interval))
+	r.election.campaignAt = max(r.election.campaignAt, r.now+interval+rand.N(interval)+r.getEvictionDelay())
 }
 
 func (r *replica) scheduleFirstCampaign() {
@@ -109,17 +111,18 @@ func (r *replica) getCampaignTurn() time.Duration {
 	if index < 0 {
 		return 0
 	}
-	return time.Duration((uint64(index)+r.shardID)%uint64(len(voterIDs))) * campaignStagger
+	return time.Duration((uint64(index)+r.shardID)%uint64(len(voterIDs)))*campaignStagger + r.getEvictionDelay()
 }
 
 func (r *replica) tickFollower() error {
 	r.scheduleTick(idleTickInterval)
 	r.keepHeartbeatsRunning()
 	// A stalled disk postpones the campaigns as a lost quorum does, so that their backoff ends with it.
-	hasLiveQuorum := r.getDescriptor().HasQuorum(r.isReplicaLive) && !r.node.disk.stalled.Load()
+	hasLiveQuorum := r.getDescriptor().HasQuorum(r.isReplicaLive) && !r.node.getHealth().IsStalled
 	if r.status.Lead != raft.None {
 		if r.isLeaderLive() {
 			r.election.hadLiveQuorum, r.election.floorRefreshAt = hasLiveQuorum, 0
+			r.takeOverFromUnusableLeader()
 			return nil
 		}
 		if err := r.forgetLeader(); err != nil {
@@ -187,11 +190,11 @@ func (r *replica) campaign() {
 }
 
 func (r *replica) mayCampaign() bool {
-	return r.getDescriptor().FindReplica(r.id).IsVoter() && !r.isBelowFloor() && !r.node.disk.stalled.Load()
+	return r.getDescriptor().FindReplica(r.id).IsVoter() && !r.isBelowFloor() && !r.node.getHealth().IsStalled
 }
 
 func (r *replica) tickLeader() {
-	if r.node.disk.stalled.Load() {
+	if r.node.getHealth().IsStalled {
 		r.logger.Warn("leader steps down because its disk is stalled")
 		r.startRaft()
 		return
@@ -212,19 +215,7 @@ func (r *replica) tickLeader() {
 	if !r.canPropose() {
 		return
 	}
-	if r.node.pressure.slow.Load() {
-		r.transferToBestVoter(current, func(state *peerState) bool {
-			return state.acceptsWrites() && !state.diskSlow && !state.overloaded
-		})
-		if !r.canPropose() {
-			return
-		}
-	}
-	if r.node.disk.full.Load() {
-		r.transferToBestVoter(current, func(state *peerState) bool {
-			return !state.diskFull || r.node.disk.exhausted.Load() && !state.diskExhausted
-		})
-	}
+	r.transferIfUnfit(current)
 	if r.canPropose() && r.node.canAppend() {
 		r.proposeMaintenance(current)
 	}

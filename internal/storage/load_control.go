@@ -9,7 +9,7 @@ import (
 
 const (
 	// sustainedOverloadAge is how long peers must be overloaded before this node compacts as if it were too.
-	// A shorter burst leaves little backlog, and its recovery is not delayed by the peers' overloadMemory.
+	// A shorter burst leaves little backlog, and its recovery is not delayed by the 2 s for which peers stay overloaded.
 	sustainedOverloadAge = 30 * time.Second
 )
 
@@ -38,7 +38,7 @@ func (h *loadControl) recordPeerOverload(now time.Duration, hasOverloadedPeer bo
 
 func (n *Node) hasOverloadedPeer() bool {
 	for _, remote := range n.peers.load() {
-		if state := remote.state.Load(); state.live && state.overloaded {
+		if state := remote.state.Load(); state.live && state.health.IsOverloaded {
 			return true
 		}
 	}

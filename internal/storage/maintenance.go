@@ -22,7 +22,7 @@ func (r *replica) proposeMaintenance(current *leadership) {
 	if len(state.RecordMigrationCursor) > 0 && !r.node.disk.full.Load() {
 		r.scheduleTick(activeTickInterval)
 		isMigrating := slices.ContainsFunc(r.proposals.inFlight, func(own *proposal) bool { return own.command.MigrateRecords })
-		if !isMigrating && !r.node.pressure.congested.Load() {
+		if !isMigrating && !r.node.getHealth().IsCongested {
 			r.propose(current, &proposal{command: &wire.Command{MigrateRecords: true}})
 			return
 		}

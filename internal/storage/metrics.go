@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -106,8 +107,10 @@ func (m *metrics) register(n *Node) {
 		})
 	}
 	addFlag("disk_full", "1 if only the reserve of the disk is free.", n.disk.full.Load)
-	addFlag("disk_stalled", "1 if the disk is blocked, so that peers treat the node as failed.", n.disk.stalled.Load)
-	addFlag("disk_slow", "1 if the node hands its shards to other voters because its disk is slow.", n.pressure.slow.Load)
+	addFlag("disk_stalled", "1 if the disk is blocked, so that peers treat the node as failed.", func() bool { return n.getHealth().IsStalled })
+	addFlag("evicted", "1 if the node gives up its leaderships because it is slow or gateways cannot reach it.",
+		func() bool { return n.getHealth().Condition != health.Healthy })
+	addFlag("disk_slow", "1 if the node hands its shards to other voters because its disk is slow.", n.health.isDiskSlow.Load)
 	m.collectors = append(m.collectors, prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "kvgate_storage_queue_delay_seconds", Help: "Recent wait of a request for a worker."},
 		func() float64 { return n.admission.GetDelay(time.Now(), admission.Queue).Seconds() }))

@@ -37,8 +37,8 @@ type Node struct {
 	log         *raftlog.Store
 	witness     *witness.Witness
 	disk        diskHealth
-	stall       stallDetector
-	pressure    pressureHistory
+	health      nodeHealth
+	pressure    struct{ latency latencyMonitor }
 	loadControl loadControl
 
 	// membershipLock serializes changes of the cluster state. It is a channel because it is held
@@ -114,6 +114,7 @@ func openNode(config Config) (*Node, error) {
 	}
 	node.context, node.cancel = context.WithCancelCause(context.Background())
 	node.scheduler.initialize()
+	node.health.initialize(config)
 	if err := node.load(); err != nil {
 		node.fail(err)
 		return nil, errors.Join(node.Err(), node.Close())
@@ -192,6 +193,8 @@ func (n *Node) Handle(call *transport.Call) {
 		serveAsync(n, call, n.handleSnapshotChunk)
 	case wire.Method_METHOD_WATCH_LEADERSHIP:
 		serveInline(call, n.handleWatchLeadership)
+	case wire.Method_METHOD_PROBE_STORAGE:
+		serveInline(call, n.handleProbe)
 	case wire.Method_METHOD_WATCH_GATEWAYS:
 		serveAsync(n, call, n.handleWatchGateways)
 	case wire.Method_METHOD_WATCH_CLUSTER_STATE:

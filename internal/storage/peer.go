@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -16,13 +17,6 @@ const (
 	// heartbeatTimeout ends the wait for one heartbeat and replaces the connections, so that a
 	// healed partition is not prolonged by TCP's retransmission backoff.
 	heartbeatTimeout = 2 * time.Second
-	// A loaded node answers late, and an election would add to its load. So the silence timeout is
-	// roundTripTimeoutFactor times the recent peak round trip, from PeerTimeout up to maxPeerTimeoutFactor
-	// times that, and is at its maximum while either node is overloaded.
-	roundTripTimeoutFactor = 8
-	maxPeerTimeoutFactor   = 8
-	// peakRoundTripDecay is the fraction of the peak that remains after each heartbeat.
-	peakRoundTripDecay = 0.95
 	// peerIdleTimeout stops the heartbeats to a node that no replica refers to any more.
 	peerIdleTimeout = 30 * time.Second
 )
@@ -41,12 +35,11 @@ type peerState struct {
 	diskCritical  bool
 	diskExhausted bool
 	writePressure string
-	// These fields are those of the peer's pressureHistory.
-	diskSlow, congested, overloaded bool
-	compactionBacklog               bool
-	slowSyncPercent                 uint32
-	// peakBlockedTime is that of the peer's stallDetector.
-	peakBlockedTime time.Duration
+	// health is what the peer says of itself, and judgement what it says of this node.
+	health    health.Status
+	judgement health.Condition
+	// assessment is what this node's monitor says of the peer.
+	assessment health.Assessment
 	// peakRoundTrip is a decaying maximum over the heartbeats that were answered while the peer was live.
 	peakRoundTrip time.Duration
 	clock         peerClock
@@ -250,7 +243,7 @@ func (p *peer) recordHeartbeat(heartbeat *wire.Heartbeat, sentAt time.Duration) 
 			state.epoch++
 			state.peakRoundTrip = 0
 		} else {
-			state.peakRoundTrip = max(now-sentAt, time.Duration(peakRoundTripDecay*float64(state.peakRoundTrip)))
+			state.peakRoundTrip = health.UpdatePeak(state.peakRoundTrip, now-sentAt, max(now-state.liveAt, p.node.config.HeartbeatInterval))
 		}
 		if state.incarnation != heartbeat.Envelope.FromIncarnation {
 			state.incarnation, state.witness = heartbeat.Envelope.FromIncarnation, state.witness.addProcess(heartbeat)
@@ -258,9 +251,7 @@ func (p *peer) recordHeartbeat(heartbeat *wire.Heartbeat, sentAt time.Duration) 
 		state.live, state.refused = !heartbeat.DiskStalled, false
 		state.diskFull, state.diskCritical, state.diskExhausted = heartbeat.DiskFull, heartbeat.DiskCritical, heartbeat.DiskExhausted
 		state.writePressure = heartbeat.WritePressure
-		state.diskSlow, state.congested, state.overloaded = heartbeat.DiskSlow, heartbeat.Congested, heartbeat.Overloaded
-		state.slowSyncPercent, state.compactionBacklog = heartbeat.SlowSyncPercent, heartbeat.CompactionBacklog
-		state.peakBlockedTime = time.Duration(heartbeat.PeakBlockedMs) * time.Millisecond
+		state.health, state.judgement = decodeHealth(heartbeat), heartbeat.Judgement
 		state.maxEntryVersion = max(heartbeat.MaxEntryVersion, wire.EntryVersion1)
 		state.clock = state.clock.addReading(int64(heartbeat.TimeMs), sentAt, now)
 		if state.live {
@@ -271,16 +262,12 @@ func (p *peer) recordHeartbeat(heartbeat *wire.Heartbeat, sentAt time.Duration) 
 
 // computeSilenceTimeout returns the silence after which the peer is no longer live.
 func (s *peerState) computeSilenceTimeout(minTimeout time.Duration, isLocalOverloaded bool) time.Duration {
-	maxTimeout := maxPeerTimeoutFactor * minTimeout
-	if s.overloaded || isLocalOverloaded {
-		return maxTimeout
-	}
-	return min(max(roundTripTimeoutFactor*s.peakRoundTrip, minTimeout), maxTimeout)
+	return health.ScaleTimeout(minTimeout, s.peakRoundTrip, s.health.IsOverloaded || isLocalOverloaded)
 }
 
 // countSilence runs once per tick.
 func (p *peer) countSilence() {
-	timeout := p.state.Load().computeSilenceTimeout(p.node.config.PeerTimeout, p.node.pressure.overloaded.Load())
+	timeout := p.state.Load().computeSilenceTimeout(p.node.config.PeerTimeout, p.node.getHealth().IsOverloaded)
 	if p.silentTicks.Add(1) > int64(timeout/tickResolution) && p.isLive() {
 		p.updateState(func(state *peerState) { state.live = false })
 	}
@@ -294,6 +281,9 @@ func (p *peer) updateState(change func(*peerState)) {
 	p.state.Store(&state)
 	p.stateMutex.Unlock()
 
+	if state.getCondition() != previous.getCondition() {
+		p.node.tickAllReplicas()
+	}
 	if state.live == previous.live && state.incarnation == previous.incarnation &&
 		state.diskFull == previous.diskFull && state.diskCritical == previous.diskCritical && state.diskExhausted == previous.diskExhausted {
 		return
@@ -335,7 +325,7 @@ func (n *Node) isAddressedHere(envelope *wire.Envelope) bool {
 
 func (n *Node) buildHeartbeat(toNodeID uint64) *wire.Heartbeat {
 	witnessID, witnessGeneration := n.witness.GetIdentity()
-	return &wire.Heartbeat{
+	return n.addHealth(&wire.Heartbeat{
 		Envelope:            n.buildEnvelope(toNodeID),
 		Address:             n.config.Address,
 		MovedNodes:          n.listMovedNodes(),
@@ -344,18 +334,11 @@ func (n *Node) buildHeartbeat(toNodeID uint64) *wire.Heartbeat {
 		TimeMs:              uint64(n.config.WallClock().UnixMilli()),
 		ClusterStateVersion: n.ClusterState().GetVersion(),
 		MaxEntryVersion:     n.config.MaxEntryVersion,
-		DiskStalled:         n.disk.stalled.Load() || n.isStopped(),
 		DiskFull:            n.disk.full.Load(),
 		DiskCritical:        n.estimateFreeBytes() < n.disk.getBudget().getCriticalBytes(),
 		DiskExhausted:       n.disk.exhausted.Load(),
 		WritePressure:       n.getWritePressure(),
-		SlowSyncPercent:     n.pressure.slowSyncPercent.Load(),
-		PeakBlockedMs:       uint32(time.Duration(n.stall.peakBlockedTime.Load()).Milliseconds()),
-		DiskSlow:            n.pressure.slow.Load(),
-		Congested:           n.pressure.congested.Load(),
-		Overloaded:          n.pressure.overloaded.Load(),
-		CompactionBacklog:   n.pressure.compactionBacklog.Load(),
-	}
+	})
 }
 
 func (n *Node) handleHeartbeat(call *transport.Call, heartbeat *wire.Heartbeat) {

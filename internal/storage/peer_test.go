@@ -3,6 +3,8 @@ package storage
 import (
 	"testing"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/health"
 )
 
 func TestSilenceTimeoutGrowsWithLoad(t *testing.T) {
@@ -15,7 +17,7 @@ func TestSilenceTimeoutGrowsWithLoad(t *testing.T) {
 		"short round trip":     {state: peerState{peakRoundTrip: 20 * time.Millisecond}, expected: minTimeout},
 		"long round trip":      {state: peerState{peakRoundTrip: 60 * time.Millisecond}, expected: 480 * time.Millisecond},
 		"very long round trip": {state: peerState{peakRoundTrip: time.Second}, expected: 1600 * time.Millisecond},
-		"peer overloaded":      {state: peerState{overloaded: true}, expected: 1600 * time.Millisecond},
+		"peer overloaded":      {state: peerState{health: health.Status{IsOverloaded: true}}, expected: 1600 * time.Millisecond},
 		"node overloaded":      {isLocalOverloaded: true, expected: 1600 * time.Millisecond},
 	} {
 		if timeout := test.state.computeSilenceTimeout(minTimeout, test.isLocalOverloaded); timeout != test.expected {

@@ -172,7 +172,7 @@ func (n *Node) serveRangeReads(session *rangeSession, reader *kv.RangeReader) {
 			n.fail(err)
 			return
 		}
-		if n.pressure.congested.Load() && waitForBytes(n.context, n.ranges.yieldLimiter, len(response.Entries)) != nil {
+		if n.getHealth().IsCongested && waitForBytes(n.context, n.ranges.yieldLimiter, len(response.Entries)) != nil {
 			return
 		}
 		read.response <- response

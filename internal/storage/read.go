@@ -115,7 +115,7 @@ func (s *readSet) execute() {
 	s.unlockAndFinishIfDone()
 }
 
-// requestConfirmations asks just enough voters for a quorum of each shard, or all of them.
+// requestConfirmations asks just enough prompt voters for a quorum of each shard, or all voters.
 func (s *readSet) requestConfirmations(askAll bool) {
 	s.mutex.Lock()
 	previousCount := len(s.askedPeers)
@@ -123,7 +123,7 @@ func (s *readSet) requestConfirmations(askAll bool) {
 		current := s.shards[index].leadership
 		var expected voterMask
 		for voterIndex, voter := range current.voters {
-			if !voter.peer.isLive() || !askAll && current.isQuorum(expected) {
+			if state := voter.peer.state.Load(); !state.live || !askAll && (state.assessment.IsAvoided || current.isQuorum(expected)) {
 				continue
 			}
 			if !slices.Contains(s.askedPeers, voter.peer) {

@@ -111,9 +111,10 @@ func (n *Node) buildReport() *wire.NodeReport {
 		ClusterStateVersion: state.GetVersion(),
 		MaxEntryVersion:     n.config.MaxEntryVersion,
 		DiskFreeBytes:       n.disk.freeBytes.Load(),
-		DiskStalled:         n.disk.stalled.Load(),
+		DiskStalled:         n.getHealth().IsStalled,
 		DiskFull:            n.disk.full.Load(),
-		DiskSlow:            n.pressure.slow.Load(),
+		DiskSlow:            n.health.isDiskSlow.Load(),
+		Condition:           n.getHealth().Condition,
 		GatewayAddresses:    n.gateways.list.load().GetAddresses(),
 	}
 	for _, member := range n.replicas.load().byShard {
@@ -133,7 +134,7 @@ func (n *Node) buildReport() *wire.NodeReport {
 		if remote.isIdle() {
 			continue
 		}
-		peerReport := &wire.PeerReport{NodeId: remote.id}
+		peerReport := &wire.PeerReport{NodeId: remote.id, Judgement: remote.state.Load().assessment.Judgement}
 		if peerState := remote.state.Load(); !peerState.live {
 			peerReport.UnreachableMs = uint64(max((now - peerState.liveAt).Milliseconds(), 1))
 			peerReport.Refused = peerState.refused

@@ -81,8 +81,7 @@ func (n *Node) runTicker() {
 		case <-n.context.Done():
 			return
 		}
-		n.checkDiskStall()
-		n.samplePressure()
+		n.advanceHealth()
 		n.sampleLoad()
 		for _, remote := range n.peers.load() {
 			remote.countSilence()

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/kiwave/kvgate/internal/health"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 	minChunkBytes, maxChunkBytes       = 128 << 10, 1 << 20
 	latencyWindow, latencyBaselineTime = 500 * time.Millisecond, 10 * time.Second
 	minLatencySampleCount              = 16
+	// transferMemory bridges the gaps between the snapshots of one repair.
+	transferMemory = 3 * time.Second
 	// maxLatencyRatio leaves a margin to the target of 1.5, because the tail grows faster than the mean.
 	maxLatencyRatio = 1.25
 )
@@ -57,7 +61,7 @@ func (p *snapshotPacer) advance(isTransferring, hasForeground bool) {
 func (p *snapshotPacer) decreaseRate(now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if now.Sub(p.decreasedAt) >= congestionMemory {
+	if now.Sub(p.decreasedAt) >= health.CongestionWindow {
 		p.decreasedAt = now
 		p.setRateLocked(p.limiter.Limit() / 2)
 	}
@@ -84,7 +88,7 @@ type latencyMonitor struct {
 	totalDuration, requestCount atomic.Int64
 
 	// The other fields belong to the ticker.
-	windowEnd time.Duration
+	windowEnd, uncongestedAt, transferringUntil time.Duration
 	// baseline is 0 before the first window with enough requests.
 	baseline float64
 }
@@ -113,16 +117,19 @@ func (m *latencyMonitor) closeWindow(isUndisturbed bool) (hasForeground, isEleva
 
 // sampleLatency runs once per tick, and reports whether snapshots seem to delay requests.
 func (n *Node) sampleLatency(now time.Duration) (isDelayed bool) {
-	history := &n.pressure
+	monitor := &n.pressure.latency
 	if n.snapshots.isTransferring() {
-		history.transferringUntil = now + transferMemory
+		monitor.transferringUntil = now + transferMemory
 	}
-	if now < history.latency.windowEnd {
+	if !n.getHealth().IsCongested {
+		monitor.uncongestedAt = now
+	}
+	if now < monitor.windowEnd {
 		return false
 	}
-	history.latency.windowEnd = now + latencyWindow
-	isTransferring := now < history.transferringUntil
-	hasForeground, isElevated := history.latency.closeWindow(!isTransferring || now-history.uncongestedAt > congestionMemory)
+	monitor.windowEnd = now + latencyWindow
+	isTransferring := now < monitor.transferringUntil
+	hasForeground, isElevated := monitor.closeWindow(!isTransferring || now-monitor.uncongestedAt > health.CongestionWindow)
 	n.snapshots.pacer.advance(isTransferring, hasForeground)
 	return isTransferring && isElevated
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/kiwave/kvgate/internal/health"
 )
 
 func TestSnapshotRateFollowsForegroundTraffic(t *testing.T) {
@@ -29,7 +31,7 @@ func TestSnapshotRateFollowsForegroundTraffic(t *testing.T) {
 	}
 	requireRate("after one period of congestion", maxRate/2, maxChunkBytes/2)
 	for range 10 {
-		now = now.Add(congestionMemory)
+		now = now.Add(health.CongestionWindow)
 		pacer.decreaseRate(now)
 	}
 	requireRate("after repeated congestion", minRate, minChunkBytes)

@@ -115,7 +115,7 @@ func (r *replica) sendSnapshot(remote *peer, followerID, term uint64) error {
 		Envelope: node.buildEnvelope(remote.id), TransferId: newRandomID(), State: snapshot.State(), ToReplicaId: followerID,
 	}
 	for wasCongested := true; !chunk.Last; chunk.Sequence++ {
-		isCongested := node.pressure.congested.Load() || remote.state.Load().congested
+		isCongested := node.getHealth().IsCongested || remote.state.Load().health.IsCongested
 		// Only the onset counts, so that one congested follower does not slow the transfers to the others.
 		if isCongested && !wasCongested {
 			node.snapshots.pacer.decreaseRate(time.Now())

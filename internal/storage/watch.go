@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -109,7 +110,7 @@ func (n *Node) handleWatchLeadership(call *transport.Call, request *wire.WatchLe
 		leadership, changed := n.leadership.waitUntil(call, n.Done(), request.MaxWaitMs, func(leadership *wire.Leadership) bool {
 			return leadership.Digest != request.KnownDigest
 		})
-		response := &wire.Leadership{Digest: leadership.Digest, TimeMs: n.getShardTimeMs(leadership)}
+		response := &wire.Leadership{Digest: leadership.Digest, SuspectedNodeIds: leadership.SuspectedNodeIds, TimeMs: n.getShardTimeMs(leadership)}
 		if changed {
 			response.Shards = leadership.Shards
 		}
@@ -163,10 +164,11 @@ func (n *Node) runLeadershipPublisher() {
 }
 
 // rebuildLeadership changes the digest, and returns true, only if the node has gained a leadership.
-// A gateway has no use for the loss of one: it waits for the next leader's announcement.
+// A gateway has no use for the loss of one: it waits for the next leader's announcement. A new suspect
+// also changes the digest in a small fleet, where most gateways may have no traffic that shows it.
 func (n *Node) rebuildLeadership() (hasGained bool) {
 	previous := n.leadership.load()
-	leadership := &wire.Leadership{Digest: previous.GetDigest()}
+	leadership := &wire.Leadership{Digest: previous.GetDigest(), SuspectedNodeIds: n.listSuspectedNodeIDs()}
 	for _, member := range n.replicas.load().byHash {
 		if current := member.leadership.Load(); current != nil {
 			leadership.Shards = append(leadership.Shards, &wire.ShardLeader{
@@ -174,7 +176,9 @@ func (n *Node) rebuildLeadership() (hasGained bool) {
 			})
 		}
 	}
-	if hasGained = previous == nil || !containsLeaders(previous.Shards, leadership.Shards); hasGained {
+	announcesSuspect := len(n.gateways.list.load().GetAddresses()) < minPacedGatewayCount &&
+		slices.ContainsFunc(leadership.SuspectedNodeIds, func(nodeID uint64) bool { return !slices.Contains(previous.GetSuspectedNodeIds(), nodeID) })
+	if hasGained = previous == nil || !containsLeaders(previous.Shards, leadership.Shards); hasGained || announcesSuspect {
 		// The previous digest is part of the input, so a set that returns gets a new digest.
 		leadership.Digest = computeDigest(leadership)
 	}
@@ -225,13 +229,15 @@ type gatewayRegistry struct {
 	// isModified is true if entries has addresses that list may lack, or the reverse.
 	isModified bool
 	list       watchable[*wire.GatewayList]
-	load       fleetLoad
+	// countsByZone counts the entries as of list.
+	countsByZone atomic.Pointer[map[string]int]
+	load         fleetLoad
 }
 
 type announcement struct {
-	address    string
-	connection context.Context
-	expiresAt  time.Time
+	address, zone string
+	connection    context.Context
+	expiresAt     time.Time
 }
 
 func (g *gatewayRegistry) announce(connection context.Context, request *wire.WatchLeadershipRequest, now time.Time) {
@@ -242,6 +248,7 @@ func (g *gatewayRegistry) announce(connection context.Context, request *wire.Wat
 	previous := g.entries[request.GatewayId]
 	g.entries[request.GatewayId] = announcement{
 		address:    request.GatewayAddress,
+		zone:       strings.Clone(request.GatewayZone),
 		connection: connection,
 		expiresAt:  now.Add(getMaxWait(request.MaxWaitMs) + announcementGrace),
 	}
@@ -253,6 +260,14 @@ func (g *gatewayRegistry) announce(connection context.Context, request *wire.Wat
 	if isChanged && isUrgent {
 		g.prune(now)
 	}
+}
+
+// findZone returns false for a gateway that is not listed.
+func (g *gatewayRegistry) findZone(gatewayID uint64) (string, bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	entry := g.entries[gatewayID]
+	return entry.zone, entry.address != ""
 }
 
 // prune drops the gateways that have disconnected or gone silent, and publishes any change.
@@ -270,9 +285,12 @@ func (g *gatewayRegistry) prune(now time.Time) {
 	}
 	g.isModified = false
 	list := &wire.GatewayList{Addresses: make([]string, 0, len(g.entries))}
+	countsByZone := map[string]int{}
 	for _, entry := range g.entries {
 		list.Addresses = append(list.Addresses, entry.address)
+		countsByZone[entry.zone]++
 	}
+	g.countsByZone.Store(&countsByZone)
 	slices.SortFunc(list.Addresses, cmp.Compare)
 	list.Addresses = slices.Compact(list.Addresses)
 	list.Digest = computeDigest(list)

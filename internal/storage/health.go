@@ -1,0 +1,165 @@
+package storage
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/health"
+	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// nodeHealth feeds a health.Monitor and publishes its decisions.
+type nodeHealth struct {
+	// mutex guards monitor.
+	mutex   sync.Mutex
+	monitor *health.Monitor
+
+	status     atomic.Pointer[health.Status]
+	isDiskSlow atomic.Bool
+	// peers is the ticker's buffer.
+	peers []health.Peer
+}
+
+func (h *nodeHealth) initialize(config Config) {
+	h.monitor = health.NewMonitor(health.Config{TickInterval: tickResolution, StallTimeout: config.DiskStallTimeout})
+	h.status.Store(&health.Status{})
+}
+
+// getHealth returns the status as of the last tick. The caller must not modify it.
+func (n *Node) getHealth() *health.Status {
+	return n.health.status.Load()
+}
+
+// advanceHealth runs once per tick.
+func (n *Node) advanceHealth() {
+	h, now, previous := &n.health, n.getUptime(), n.getHealth()
+	sample, remotes := n.sampleHealth(now), n.peers.load()
+	h.peers = h.peers[:0]
+	for _, remote := range remotes {
+		if state := remote.state.Load(); state.live || !remote.isIdle() {
+			h.peers = append(h.peers, health.Peer{
+				ID: remote.id, Incarnation: state.incarnation, IsLive: state.live, Status: state.health, Judgement: state.judgement,
+				Silence: time.Duration(remote.silentTicks.Load()) * tickResolution, PeakRoundTrip: state.peakRoundTrip,
+			})
+		}
+	}
+	h.mutex.Lock()
+	status := h.monitor.Advance(now, sample, h.peers)
+	h.isDiskSlow.Store(h.monitor.IsDiskSlow())
+	h.mutex.Unlock()
+
+	if status != *previous {
+		h.status.Store(new(status))
+	}
+	if status.IsStalled != previous.IsStalled {
+		n.tickAllReplicas()
+		n.logger.Warn("disk stall changed", "stalled", status.IsStalled)
+	}
+	if status.Condition != previous.Condition {
+		n.tickAllReplicas()
+		n.logger.Warn("node condition changed", "condition", status.Condition.Name())
+	}
+	for _, remote := range remotes {
+		n.publishAssessment(remote)
+	}
+}
+
+func (n *Node) sampleHealth(now time.Duration) health.Sample {
+	syncAge, wallTime := n.log.SyncAge(), time.Now()
+	sample := health.Sample{
+		SyncAge: syncAge,
+		// Workers wait for flushes, which never finish on a full disk although the log may still work.
+		BlockedAge:           max(syncAge, n.scheduler.countBlockedTime(), n.store.StallAge()),
+		QueueDelay:           n.admission.GetDelay(wallTime, admission.Queue),
+		SheddingAge:          wallTime.Sub(n.admission.LastSheddingAt()),
+		IsDiskFull:           n.disk.full.Load(),
+		IsDiskExhausted:      n.disk.exhausted.Load(),
+		HasWritePressure:     n.getWritePressure() != "",
+		HasBacklog:           n.store.HasBacklog(),
+		IsDelayedBySnapshots: n.sampleLatency(now),
+		GatewayCounts:        *n.gateways.countsByZone.Load(),
+	}
+	if n.config.ReadCPUTime != nil {
+		sample.CPUTime = n.config.ReadCPUTime() / time.Duration(n.config.CPUCount)
+	}
+	return sample
+}
+
+func (n *Node) publishAssessment(remote *peer) {
+	n.health.mutex.Lock()
+	assessment := n.health.monitor.GetAssessment(remote.id)
+	n.health.mutex.Unlock()
+	previous := remote.state.Load().assessment
+	if assessment == previous {
+		return
+	}
+	remote.updateState(func(state *peerState) { state.assessment = assessment })
+	if assessment.IsSuspected != previous.IsSuspected {
+		signal(n.leadershipChanged)
+	}
+	if assessment.Judgement != previous.Judgement {
+		n.logger.Warn("gateways' judgement of a peer changed", "peer", n.ClusterState().FindNode(remote.id).GetName(), "condition", assessment.Judgement.Name())
+	}
+}
+
+func (n *Node) listSuspectedNodeIDs() (nodeIDs []uint64) {
+	for _, remote := range n.peers.load() {
+		if remote.state.Load().assessment.IsSuspected {
+			nodeIDs = append(nodeIDs, remote.id)
+		}
+	}
+	return nodeIDs
+}
+
+// handleProbe answers on the connection's reader, so that the round trip includes no request queue. Only a
+// listed gateway's verdicts count, because the majority is one of the listed gateways.
+func (n *Node) handleProbe(call *transport.Call, probe *wire.StorageProbe) {
+	call.Reply(&wire.StorageProbeResponse{})
+	zone, isListed := n.gateways.findZone(probe.GatewayId)
+	if !isListed {
+		return
+	}
+	now := n.getUptime()
+	n.health.mutex.Lock()
+	defer n.health.mutex.Unlock()
+	for _, verdict := range probe.Verdicts {
+		n.health.monitor.RecordVerdict(now, probe.GatewayId, zone, verdict.NodeId, verdict.Verdict)
+	}
+}
+
+// decodeHealth returns the sender's status.
+func decodeHealth(heartbeat *wire.Heartbeat) health.Status {
+	status := health.Status{
+		Condition: heartbeat.Condition, IsStalled: heartbeat.DiskStalled,
+		IsDiskFull: heartbeat.DiskFull, IsDiskExhausted: heartbeat.DiskExhausted,
+		HasWritePressure: heartbeat.WritePressure != "", HasBacklog: heartbeat.CompactionBacklog,
+		IsCongested: heartbeat.Congested, IsOverloaded: heartbeat.Overloaded, IsSaturated: heartbeat.Saturated,
+		SlowSyncPercent: heartbeat.SlowSyncPercent, PeakBlockedTime: time.Duration(heartbeat.PeakBlockedMs) * time.Millisecond,
+	}
+	if heartbeat.DiskSlow {
+		// An earlier release sends no condition.
+		status.Condition = max(status.Condition, health.Probation)
+	}
+	return status
+}
+
+// addHealth sets the fields of heartbeat that come from the monitor.
+func (n *Node) addHealth(heartbeat *wire.Heartbeat) *wire.Heartbeat {
+	status := n.getHealth()
+	heartbeat.Condition, heartbeat.DiskSlow = status.Condition, n.health.isDiskSlow.Load()
+	heartbeat.DiskStalled, heartbeat.CompactionBacklog = status.IsStalled || n.isStopped(), status.HasBacklog
+	heartbeat.Congested, heartbeat.Overloaded, heartbeat.Saturated = status.IsCongested, status.IsOverloaded, status.IsSaturated
+	heartbeat.SlowSyncPercent, heartbeat.PeakBlockedMs = status.SlowSyncPercent, uint32(status.PeakBlockedTime.Milliseconds())
+	if recipient := n.peers.load()[heartbeat.Envelope.ToNodeId]; recipient != nil {
+		heartbeat.Judgement = recipient.state.Load().assessment.Judgement
+	}
+	return heartbeat
+}
+
+// getCondition includes this node's judgement, which the peer may not have heard yet.
+func (s *peerState) getCondition() health.Condition {
+	return max(s.health.Condition, s.assessment.Judgement)
+}
