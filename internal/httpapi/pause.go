@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"maps"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
@@ -74,12 +75,12 @@ func (e *exchange) findResumeTime() (resumeAt time.Time) {
 	case previous.isShared:
 	case previous.tenant == nil:
 		// A client that opens a connection per call cannot be told from its tenant's other new connections.
-		if e.tenant.EarlyCloses.IsAboveShare(now) && !e.call.ActionInProgress {
-			resumeAt = now.Add(e.server.computePause())
+		if backoff := e.server.getBackoff(now, &e.tenant.EarlyCloses); backoff > 0 && !e.call.ActionInProgress {
+			resumeAt = now.Add(backoff)
 		}
 	// A pooled connection may go on to another action, which has been admitted.
 	case now.Before(previous.retryAt) && (!e.call.ActionInProgress || previous.wasInProgress):
-		if e.tenant.EarlyReturns.RecordIgnoredHint(now); e.tenant.EarlyReturns.IsAboveShare(now) {
+		if e.tenant.Refusals.GetBackoff(now) > 0 {
 			resumeAt = previous.retryAt
 		}
 	}
@@ -89,13 +90,14 @@ func (e *exchange) findResumeTime() (resumeAt time.Time) {
 	return resumeAt
 }
 
-// computePause returns the shortest pause near the connection limit, because clients that open another
-// connection for each waiting call would otherwise use it up.
-func (s *Server) computePause() time.Duration {
+// getBackoff adds jitter, so that the paused connections do not resume together. It shortens the backoff near
+// the connection limit, because clients that open another connection for each waiting call would use that up.
+func (s *Server) getBackoff(now time.Time, meter *ledger.RefusalMeter) time.Duration {
+	backoff := meter.GetBackoff(now)
 	if s.connectionCount.Load() > s.getSoftConnectionLimit() {
-		return ledger.RetryAfter
+		backoff = min(backoff, ledger.RetryAfter)
 	}
-	return ledger.ComputePause(s.pausedCount.Load())
+	return backoff - rand.N(backoff/2+1)
 }
 
 func (e *exchange) hasProxyHeader() bool {
@@ -104,14 +106,16 @@ func (e *exchange) hasProxyHeader() bool {
 }
 
 // recordHint notes that the response tells the client to wait because of overload, and returns the hint to
-// send. A quota's hint can be a millisecond, which is too short a pause to slow a tenant that ignores it.
+// send. Above the tenant's share of refusals that is longer, since the executor's hint may be shorter than
+// the queue that the refusals themselves cause.
 func (e *exchange) recordHint(retryAfter time.Duration) time.Duration {
 	if e.tenant == nil {
 		return retryAfter
 	}
 	now := time.Now()
-	if e.tenant.EarlyReturns.IsAboveShare(now) {
-		retryAfter = max(retryAfter, e.server.computePause())
+	e.tenant.Refusals.RecordRefusal(now)
+	if !e.server.options.Ledger.IsDisabled() {
+		retryAfter = max(retryAfter, e.server.getBackoff(now, &e.tenant.Refusals).Truncate(time.Millisecond))
 	}
 	e.connection.retryAt, e.connection.wasInProgress = now.Add(retryAfter), e.call.ActionInProgress
 	return retryAfter
@@ -120,7 +124,7 @@ func (e *exchange) recordHint(retryAfter time.Duration) time.Duration {
 // recordClose counts a connection that has carried nothing but one refusal, and so has escaped its hint.
 func (c *connection) recordClose(now time.Time) {
 	if c.requestCount == 1 && now.Before(c.retryAt) {
-		c.tenant.EarlyCloses.RecordIgnoredHint(now)
+		c.tenant.EarlyCloses.RecordRefusal(now)
 	}
 }
 

@@ -105,10 +105,10 @@ func TestConnectionThatIgnoresItsHintIsPaused(t *testing.T) {
 		requireDuration(t, "the first refusal", 0, serviceTime, func() {
 			hint = time.Duration(requireProblem(t, probe.sendRequest(testGetLine, "", heavyHeader), 429, "overloaded", "shed").RetryAfterMs) * time.Millisecond
 		})
-		requireDuration(t, "an early return", hint, hint+serviceTime, send(testGetLine+"?timeout=1s", heavyHeader))
+		requireDuration(t, "an early return", hint, hint+serviceTime, send(testGetLine+"?timeout=2s", heavyHeader))
 		isShortened := false
 		for _, request := range f.takeRequests() {
-			isShortened = isShortened || request.Timeout() == time.Second-hint
+			isShortened = isShortened || request.Timeout() == 2*time.Second-hint
 		}
 		if !isShortened {
 			t.Error("the pause did not count toward the timeout")
@@ -137,7 +137,7 @@ func TestClientsWithOneConnectionPerCallArePaused(t *testing.T) {
 	})
 }
 
-func TestShortHintIsRaisedForATenantThatIgnoresIt(t *testing.T) {
+func TestShortHintIsRaisedAboveTheTenantsShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, Options{}, func(*wire.Request) *wire.Response {
 			time.Sleep(serviceTime)
@@ -160,8 +160,8 @@ func TestPauseGrowsWithTheNumberOfConnections(t *testing.T) {
 		f.startKeepAliveFlood(500)
 		time.Sleep(time.Second)
 		refusalCount.Store(0)
-		time.Sleep(4 * time.Second)
-		if rate := refusalCount.Load() / 4; rate > 1000 {
+		time.Sleep(2 * time.Second)
+		if rate := refusalCount.Load() / 2; rate > 1000 {
 			t.Errorf("%d refusals per second, expected about 500", rate)
 		}
 	})

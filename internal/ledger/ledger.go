@@ -44,7 +44,7 @@ type Limits struct {
 // The limits of each role. With its connection limits, they keep a gateway under 256 MiB; see
 // journal/gateway-memory.md.
 var (
-	GatewayLimits = Limits{Calls: 128 << 10, RequestBytes: 32 << 20, ResponseBytes: 48 << 20}
+	GatewayLimits = Limits{Calls: 128 << 10, RequestBytes: 40 << 20, ResponseBytes: 48 << 20}
 	StorageLimits = Limits{Calls: 128 << 10, RequestBytes: 64 << 20, ResponseBytes: 128 << 20}
 )
 

@@ -26,9 +26,9 @@ type namedQuota struct {
 // A Tenant is one tenant's accounts. It is safe for concurrent use.
 type Tenant struct {
 	Calls, Requests, Responses Account
-	// EarlyReturns counts the connections that came back before their hint had passed, and EarlyCloses
-	// those that were closed instead.
-	EarlyReturns, EarlyCloses HintMeter
+	// Refusals counts the tenant's HTTP refusals, and EarlyCloses those whose connection was opened for
+	// that one request and closed before its hint had passed.
+	Refusals, EarlyCloses RefusalMeter
 
 	// quota is nil without limits.
 	quota atomic.Pointer[namedQuota]
