@@ -67,12 +67,12 @@ func (a *allocation) compute(table *demandTable, capacity float64) {
 }
 
 func (a *allocation) collectClaims(table *demandTable, capacity float64) {
-	costPerStart, minWeight := table.getCostPerStart(), math.Inf(1)
+	minWeight := math.Inf(1)
 	a.floor, a.claims, a.light = minShare*capacity, a.claims[:0], claim{key: otherTenants}
 	a.light.addTenant(&table.overflow)
 	for key, tenant := range table.tenants {
 		weight := max(table.weights[key], 1)
-		if minWeight = min(minWeight, weight); tenant.predictDemand(costPerStart) <= a.floor {
+		if minWeight = min(minWeight, weight); tenant.sumDemand() <= a.floor {
 			a.light.addTenant(tenant)
 			continue
 		}
@@ -81,7 +81,7 @@ func (a *allocation) collectClaims(table *demandTable, capacity float64) {
 	}
 	for index := range table.partitions {
 		if slot := &table.partitions[index]; slot.isCulprit {
-			a.claims = append(a.claims, claim{key: slot.partition, total: slot.meter.predictDemand(costPerStart)})
+			a.claims = append(a.claims, claim{key: slot.partition, total: slot.meter.demand})
 		}
 	}
 	a.totalDemand = a.light.total

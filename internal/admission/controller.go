@@ -166,7 +166,7 @@ func (c *Controller) closeDueWindowLocked(now time.Time) {
 // that the load does not explain is accepted, because shedding would refuse everything without lowering it.
 func (c *Controller) closeDelayWindowsLocked(elapsed time.Duration, isSurging bool) {
 	baseLimit := c.computeBaseLimitLocked()
-	isShedDeeply := c.demand.total.usage < c.demand.usual.demand/2
+	isShedDeeply := c.demand.usage < c.demand.usualUsage/2
 	for index := range c.delays {
 		meter := &c.delays[index]
 		switch {
@@ -192,14 +192,17 @@ func (c *Controller) computeTargetsLocked(resource Resource) targets {
 // detectOverloadLocked reports whether a healthy server must begin to shed. A surge of new actions on a busy
 // server does not have to reach the limit, because every action that is admitted meanwhile prolongs the queue.
 func (c *Controller) detectOverloadLocked(elapsed time.Duration, isSurging bool) bool {
-	c.capacity = max(c.demand.total.usage, 1)
+	c.capacity = max(c.demand.usage, 1)
 	isOverloaded := c.debtRatio > 1
 	for resource := range Downstream {
 		meter := &c.delays[resource]
 		isOverloaded = meter.isStanding(elapsed, c.computeTargetsLocked(resource).limit) || isOverloaded || isSurging && meter.standingFor > 0
 	}
-	if isOverloaded || !isSurging || c.demand.usual.demand < c.capacity/maxLimitRatio {
+	if !isSurging || c.demand.usualUsage < c.capacity/maxLimitRatio {
 		return isOverloaded
+	}
+	if c.demand.predictDemand(); isOverloaded {
+		return true
 	}
 	c.allocation.compute(&c.demand, c.capacity)
 	protection := c.computeProtectionLocked()
@@ -212,7 +215,7 @@ func (c *Controller) detectOverloadLocked(elapsed time.Duration, isSurging bool)
 
 // computeProtectionLocked returns, from 0 to 1, how much of the server is used by flows that have not grown.
 func (c *Controller) computeProtectionLocked() float64 {
-	if c.allocation.sparedDemand > 2*c.demand.usual.demand {
+	if c.allocation.sparedDemand > 2*c.demand.usualUsage {
 		return 0
 	}
 	return min(c.allocation.sparedDemand/(2*minShare*c.capacity), 1)
@@ -221,7 +224,7 @@ func (c *Controller) computeProtectionLocked() float64 {
 // computeStrictnessLocked returns, from 0 to 1, how far the demand exceeds the capacity. A demand that nearly
 // fits is held only to the limit, so the end of a burst ends the refusals whatever the usual delay is.
 func (c *Controller) computeStrictnessLocked() float64 {
-	return min(max(math.Log(c.allocation.totalDemand/c.capacity)/math.Log(fullStrictnessRatio), 0), 1)
+	return min(max(math.Log(c.demand.total.demand/c.capacity)/math.Log(fullStrictnessRatio), 0), 1)
 }
 
 // computeErrorLocked returns the largest logarithm of a resource's delay over its target.
@@ -237,7 +240,7 @@ func (c *Controller) computeErrorLocked() float64 {
 // computeLevelsLocked fits the demand into the capacity, and adds a correction in proportion to the error.
 // The usage that results becomes the next capacity, which is the integral part of the loop.
 func (c *Controller) computeLevelsLocked(elapsed time.Duration) *Report {
-	usage := c.demand.total.usage
+	usage := c.demand.usage
 	c.capacity = max(c.capacity, usage, 1)
 	c.allocation.compute(&c.demand, c.capacity)
 	delayError := c.computeErrorLocked()
@@ -247,5 +250,7 @@ func (c *Controller) computeLevelsLocked(elapsed time.Duration) *Report {
 	}
 	change := delayError * elapsed.Seconds()
 	c.pressure = min(max(c.pressure+min(change, pressureReleaseRatio*change), 0), runningMargin)
-	return c.allocation.buildReport(&c.demand, gain*delayError+c.pressure)
+	// The demands of the flows lag behind the total.
+	growth := math.Log(max(c.demand.total.demand, 1) / max(c.allocation.totalDemand, 1))
+	return c.allocation.buildReport(&c.demand, growth+gain*delayError+c.pressure)
 }

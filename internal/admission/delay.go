@@ -28,12 +28,12 @@ const (
 	minDelayLimit   = 25 * time.Millisecond
 	timeoutFraction = 1.0 / 64
 	// protectedSlowdown is how much of the usual latency a burst may add to that of the other flows.
-	protectedSlowdown = 0.7
+	protectedSlowdown = 0.9
 	// holdSlowdown is the same for the admitted actions of any other overload, and minHoldDelay its lower bound.
 	holdSlowdown = 2 * protectedSlowdown
-	minHoldDelay = minDelayLimit / 8
+	minHoldDelay = minDelayLimit / 5
 	// entryRatio is how much more than a target's slowdown starts an overload. The gap keeps noise from doing so.
-	entryRatio = 3
+	entryRatio = 2
 	// maxLimitRatio times the limit is the longest delay at which actions can still meet their deadlines.
 	maxLimitRatio = 4
 	// standingTime is how long a delay above the limit is watched, unless a surge explains it.
@@ -55,7 +55,9 @@ func (m *decayingMean) get() float64 { return m.sum / (m.count + 1.0/minSampleCo
 // delayMeter measures one resource, in seconds. The mean is arithmetic, because the delays of a saturated
 // Go process are bimodal and an action waits for the sum of its stages.
 type delayMeter struct {
-	window, recent, usual decayingMean
+	window, recent decayingMean
+	// usual follows healthy, which follows the windows. Two stages keep the start of a burst out of it.
+	healthy, usual decayingMean
 	// excused replaces the usual delay during an overload, if it is higher.
 	excused float64
 	// standingFor is how long the delay has been above the limit, and standingPeak its peak in the first standingTime.
@@ -100,8 +102,11 @@ func (d *delayMeter) closeWindow(elapsed time.Duration) {
 // learnUsualDelay takes a window of a healthy server. A delay above maxDelay counts as maxDelay.
 func (d *delayMeter) learnUsualDelay(elapsed time.Duration, isUsual bool, maxDelay float64) {
 	if d.excused = 0; isUsual && d.window.count > 0 {
-		d.usual.decay(computeDecay(elapsed, usualTimeConstant))
-		d.usual.add(min(d.window.sum, maxDelay*d.window.count), d.window.count)
+		factor := computeDecay(2*elapsed, usualTimeConstant)
+		d.healthy.decay(factor)
+		d.healthy.add(min(d.window.sum, maxDelay*d.window.count), d.window.count)
+		d.usual.decay(factor)
+		d.usual.add(d.healthy.sum*(1-factor), d.healthy.count*(1-factor))
 	}
 }
 

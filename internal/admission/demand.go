@@ -7,11 +7,13 @@ import (
 )
 
 const (
-	// demandTimeConstant smooths the demand. The levels follow from it, so it is also the loop's integral time.
+	// demandTimeConstant smooths the total demand. The levels follow from it, so it is also the loop's integral time.
 	demandTimeConstant = 200 * time.Millisecond
-	startTimeConstant  = 40 * time.Millisecond
-	startScale         = float64(demandTimeConstant / startTimeConstant)
-	// usualTimeConstant smooths whatever is measured to describe the healthy server.
+	// timeScaleRatio separates two other time constants from it. The starts of all actions are measured that much
+	// faster, because they announce a burst. In a long overload a flow is measured that much slower, because few
+	// of its actions are admitted.
+	timeScaleRatio = 5
+	// usualTimeConstant smooths whatever describes the healthy server.
 	usualTimeConstant = 2 * time.Second
 	// bytesPerCall bytes of a request cost as much as one more call, which makes writes dearer.
 	bytesPerCall = 128
@@ -23,44 +25,33 @@ const (
 	minSampleCount = 16
 )
 
-// meter has sums that decay with demandTimeConstant.
+// meter has decaying sums, each scaled to what arrives in one demandTimeConstant.
 type meter struct {
-	// usage is the admitted cost, and demand the offered cost that it stands for.
-	usage, demand float64
-	// starts counts the offered actions that announce further requests. It has the scale of the other sums,
-	// but reacts within startTimeConstant. usualStarts follows it slowly.
+	// demand is the cost of the offered requests, refused ones included.
+	demand float64
+	// starts counts the offered actions that announce further requests. usualStarts follows it while the server is healthy.
 	starts, usualStarts float64
 }
 
-func (m *meter) add(other meter) {
-	m.usage, m.demand, m.starts = m.usage+other.usage, m.demand+other.demand, m.starts+other.starts
-}
-
-// decayFactors are the factors of one window.
-type decayFactors struct{ demand, starts, usualStarts float64 }
+// decayFactors are the factors by which the sums of a meter shrink in one window.
+type decayFactors struct{ demand, starts, usual float64 }
 
 func (m *meter) decay(factors decayFactors) {
-	m.usage, m.demand, m.starts = m.usage*factors.demand, m.demand*factors.demand, m.starts*factors.starts
-	m.usualStarts = m.starts + (m.usualStarts-m.starts)*factors.usualStarts
+	m.demand, m.starts = m.demand*factors.demand, m.starts*factors.starts
+	m.usualStarts = m.starts + (m.usualStarts-m.starts)*factors.usual
 }
 
-// predictDemand raises the demand to what the starts announce, if those have doubled. A saturated server
-// serves no more than its capacity, so the usage shows a burst only in part.
-func (m *meter) predictDemand(costPerStart float64) float64 {
-	if m.starts > 2*m.usualStarts+minSampleCount*startScale/2 {
-		m.demand = max(m.demand, m.starts*costPerStart)
-	}
-	return m.demand
-}
+// countExcessStarts returns the starts beyond twice the usual ones, which noise rarely reaches.
+func (m *meter) countExcessStarts() float64 { return max(m.starts-2*m.usualStarts, 0) }
 
 // tenantMeter has one meter per priority, the highest first.
 type tenantMeter [priorityCount]meter
 
-func (t *tenantMeter) predictDemand(costPerStart float64) (total float64) {
+func (t *tenantMeter) sumDemand() (demand float64) {
 	for index := range t {
-		total += t[index].predictDemand(costPerStart)
+		demand += t[index].demand
 	}
-	return total
+	return demand
 }
 
 // partitionSlot is a counter of the Misra-Gries summary of the partitions on which actions start.
@@ -85,8 +76,10 @@ type demandTable struct {
 	partitions [partitionSlotCount]partitionSlot
 	// weights has the configured tenants.
 	weights map[uint64]float64
-	// usual follows total while the server is healthy.
-	usual meter
+	// usage is the cost of the admitted requests, on the scale of total. usualUsage follows it while the server is healthy.
+	usage, usualUsage float64
+	// flowSlowdown is what the time constant of a flow adds to demandTimeConstant, as a multiple of that.
+	flowSlowdown float64
 	// arrivals counts the offered actions of the current window.
 	arrivals float64
 	// usualArrivalRate is per second. excessArrivals is a decaying count of the actions beyond that rate.
@@ -94,17 +87,21 @@ type demandTable struct {
 }
 
 func (t *demandTable) record(ticket *Ticket, cost, offeredCount float64) {
-	sample := meter{usage: cost, demand: cost * offeredCount}
+	demand, starts := cost*offeredCount, 0.0
 	if !ticket.InProgress {
-		t.arrivals += offeredCount
-		if !ticket.IsStandalone {
-			sample.starts = offeredCount * startScale
+		if t.arrivals += offeredCount; !ticket.IsStandalone {
+			starts = offeredCount
 		}
 	}
-	t.total.add(sample)
-	if slot := t.countPartition(ticket, sample.demand); slot != nil && slot.isCulprit {
-		slot.meter.add(sample)
-		return
+	t.usage, t.total.demand, t.total.starts = t.usage+cost, t.total.demand+demand, t.total.starts+starts*timeScaleRatio
+	flow := t.findMeter(ticket, t.countPartition(ticket, demand))
+	flow.demand, flow.starts = flow.demand+demand/(1+t.flowSlowdown), flow.starts+starts
+}
+
+// findMeter returns the meter of the ticket's flow. slot is that of its partition, or nil.
+func (t *demandTable) findMeter(ticket *Ticket, slot *partitionSlot) *meter {
+	if slot != nil && slot.isCulprit {
+		return &slot.meter
 	}
 	tenant := t.tenants[ticket.Tenant]
 	if tenant == nil {
@@ -116,7 +113,38 @@ func (t *demandTable) record(ticket *Ticket, cost, offeredCount float64) {
 			tenant = &t.overflow
 		}
 	}
-	tenant[ticket.getPriorityIndex()].add(sample)
+	return &tenant[ticket.getPriorityIndex()]
+}
+
+// visitFlows calls visit with the meter of every flow that has demand.
+func (t *demandTable) visitFlows(visit func(*meter)) {
+	visitTenant := func(tenant *tenantMeter) {
+		for index := range tenant {
+			if tenant[index].demand > 0 {
+				visit(&tenant[index])
+			}
+		}
+	}
+	visitTenant(&t.overflow)
+	for _, tenant := range t.tenants {
+		visitTenant(tenant)
+	}
+	for index := range t.partitions {
+		visit(&t.partitions[index].meter)
+	}
+}
+
+// predictDemand counts the later requests of the actions that have just started. A saturated server serves
+// no more than its capacity, so the usage shows a burst only in part.
+func (t *demandTable) predictDemand() {
+	surplus := t.total.starts*t.usualUsage/max(t.total.usualStarts, 1) - t.total.demand
+	if surplus <= 0 || t.total.countExcessStarts() < minSampleCount {
+		return
+	}
+	var excessStarts float64
+	t.visitFlows(func(flow *meter) { excessStarts += flow.countExcessStarts() })
+	t.visitFlows(func(flow *meter) { flow.demand += surplus * flow.countExcessStarts() / max(excessStarts, 1) })
+	t.total.demand += surplus
 }
 
 // countPartition returns the slot of the ticket's partition, or nil if it has none.
@@ -151,49 +179,35 @@ func (t *demandTable) countPartition(ticket *Ticket, demand float64) *partitionS
 
 // closeWindow ages every sum by elapsed. isHealthy lets the usual values follow.
 func (t *demandTable) closeWindow(elapsed time.Duration, isHealthy bool) {
-	factors, usualWeight := decayFactors{demand: computeDecay(elapsed, demandTimeConstant), starts: computeDecay(elapsed, startTimeConstant)}, 0.0
-	if factors.usualStarts = factors.demand; isHealthy {
-		factors.usualStarts = computeDecay(elapsed, usualTimeConstant)
-		usualWeight = 1 - factors.usualStarts
+	factors := decayFactors{demand: computeDecay(elapsed, demandTimeConstant), starts: computeDecay(elapsed*timeScaleRatio, demandTimeConstant), usual: 1}
+	if t.flowSlowdown = min(t.flowSlowdown+elapsed.Seconds()/demandTimeConstant.Seconds()/2, timeScaleRatio-1); isHealthy {
+		factors.usual, t.flowSlowdown = computeDecay(elapsed, usualTimeConstant), 0
 	}
 	// The actions that a pause delays are first missing and then in excess, so they cancel out.
 	t.excessArrivals = t.excessArrivals*computeDecay(elapsed, usualTimeConstant) + t.arrivals - t.usualArrivalRate*min(elapsed, usualTimeConstant).Seconds()
-	t.usualArrivalRate += (t.arrivals/elapsed.Seconds() - t.usualArrivalRate) * usualWeight
-	t.arrivals = 0
+	t.usualArrivalRate += (t.arrivals/elapsed.Seconds() - t.usualArrivalRate) * (1 - factors.usual)
+	t.arrivals, t.usage = 0, t.usage*factors.demand
+	t.usualUsage += (t.usage - t.usualUsage) * (1 - factors.usual)
 	t.total.decay(factors)
-	t.usual.demand += (t.total.demand - t.usual.demand) * usualWeight
-	t.usual.starts += (t.total.starts - t.usual.starts) * usualWeight
 	for index := range t.partitions {
-		t.partitions[index].closeWindow(t, factors, usualWeight)
+		t.partitions[index].closeWindow(t, factors)
 	}
-	decayTenant := func(_ uint64, tenant *tenantMeter) (isIdle bool) {
-		isIdle = true
-		for index := range tenant {
-			if current := &tenant[index]; current.demand > 1.0/minSampleCount {
-				current.decay(factors)
-				isIdle = false
-			} else {
-				*current = meter{}
-			}
+	factors.starts, factors.demand = factors.demand, math.Pow(factors.demand, 1/(1+t.flowSlowdown))
+	t.visitFlows(func(flow *meter) {
+		if flow.decay(factors); flow.demand < 1.0/minSampleCount {
+			*flow = meter{}
 		}
-		return isIdle
-	}
-	decayTenant(otherTenants, &t.overflow)
-	maps.DeleteFunc(t.tenants, decayTenant)
+	})
+	maps.DeleteFunc(t.tenants, func(_ uint64, tenant *tenantMeter) bool { return tenant.sumDemand() == 0 })
 }
 
-func (s *partitionSlot) closeWindow(t *demandTable, factors decayFactors, usualWeight float64) {
+func (s *partitionSlot) closeWindow(t *demandTable, factors decayFactors) {
 	s.demand, s.actionCount = s.demand*factors.demand, s.actionCount*factors.demand
-	s.usualDemand += (s.demand - s.usualDemand) * usualWeight
-	s.meter.decay(factors)
-	share := s.demand * partitionSlotCount / t.total.demand
-	if !s.isHot {
-		s.isHot = share > 1 && s.actionCount > minSampleCount
-	} else if !(share > 0.5) {
-		s.isHot = false
-	}
+	s.usualDemand += (s.demand - s.usualDemand) * (1 - factors.usual)
+	share := s.demand / t.total.demand
+	s.isHot = share*partitionSlotCount > 1 && s.actionCount > minSampleCount || s.isHot && share*partitionSlotCount > 0.5
 	// A partition that the actions always read has kept its share, so it is not the cause of an overload.
-	s.isCulprit = s.isHot && s.demand/t.total.demand > 2*s.usualDemand/max(t.usual.demand, 1)
+	s.isCulprit = s.isHot && share > 2*s.usualDemand/max(t.usualUsage, 1)
 }
 
 // isSurging reports whether clearly more actions have been offered lately than usual.
@@ -201,9 +215,6 @@ func (t *demandTable) isSurging() bool {
 	usualCount := t.usualArrivalRate * usualTimeConstant.Seconds()
 	return t.excessArrivals > max(t.usualArrivalRate*demandTimeConstant.Seconds(), math.Sqrt(minSampleCount*usualCount/2), minSampleCount)
 }
-
-// getCostPerStart returns the usual cost of an action.
-func (t *demandTable) getCostPerStart() float64 { return t.usual.demand / max(t.usual.starts, 1) }
 
 // computeDecay returns the factor by which a sum with timeConstant shrinks in elapsed.
 func computeDecay(elapsed, timeConstant time.Duration) float64 {
