@@ -37,8 +37,8 @@ For the others, a `goodput_ratio` well above 1 shows that `--rate` is needed.
 ## Results on the servers of 8f21311
 
 One run each, seed 1, `--duration 12s`, on 6 cores of a 32-vCPU machine whose load average was 22 to 98, because other work ran on the same
-cores. Only large differences mean anything. kvbench, and so the SDK, was newer than 8f21311 in every run, but still had that release's
-shedding, hedging and balancing. The Redis rows use the release's SDK, inside its sidecar. Capacities marked * were searched for; the others were given.
+cores. Only large differences mean anything. kvbench, and so the SDK, was newer than 8f21311 in every run (builds from 68be720 to
+bcaaedf). The Redis rows use the release's SDK, inside its sidecar. Capacities marked * were searched for; the others were given.
 
 | `overload-` | Capacity | Measured | Target |
 | --- | --- | --- | --- |
@@ -60,6 +60,7 @@ shedding, hedging and balancing. The Redis rows use the release's SDK, inside it
 | `compaction`, 4 minutes | 200 | Goodput falls to 42 of 130 offered actions/s; stability 0.45; 14% broken | 0.8; 1% |
 
 As a control, `overload-delayed-node` with a delay of 1 µs met every target under the same conditions, so the proxy alone causes no miss.
+With servers that evict an unreachable node, `overload-unreachable-node` met every target too: all actions succeeded, and the status named the node.
 
 What these runs do not show:
 
