@@ -195,11 +195,12 @@ func (f *fleet) beginFrame(now time.Time, selected *route, previous *balancer.Ba
 }
 
 // allowHedgeLocked admits every hedge away from a stalled gateway while others answer, which moves load
-// rather than adding it. If none answers, such hedges need the budget. Any other hedge is speculative: an execution gets one at a time, if the budget allows it and
+// rather than adding it. If none answers, such hedges need the budget, unless the gateway itself says that it is
+// cut off. Any other hedge is speculative: an execution gets one at a time, if the budget allows it and
 // the cluster is not shedding.
 func (f *fleet) allowHedgeLocked(now time.Time, slow *balancer.Backend, reason sendReason, callCount int) bool {
 	if f.balancer.IsStalled(now, slow) {
-		return f.balancer.HasPromptBackend(now) || f.hedgeBudget.Withdraw(now, callCount)
+		return f.balancer.IsCutOff(now, slow) || f.balancer.HasPromptBackend(now) || f.hedgeBudget.Withdraw(now, callCount)
 	}
 	return reason == reasonHedge && now.Sub(f.overloadedAt) >= overloadLifetime && f.hedgeBudget.Withdraw(now, callCount)
 }
@@ -214,7 +215,9 @@ func (f *fleet) allowRetry(now time.Time, callCount int) bool {
 func (f *fleet) completeFrame(now time.Time, selected *route, response *wire.Response, resultCount int) {
 	refusedCount, isOverloaded := 0, false
 	for index := range resultCount {
-		if code := response.ResultAt(index).Code; code.IsRefusal() {
+		// A gateway that reaches no leader answers a write that it has sent as unknown. Taken as a latency
+		// sample, that would delay the hedges away from it.
+		if code := response.ResultAt(index).Code; code.IsRefusal() || code == wire.CodeOutcomeUnknown {
 			refusedCount++
 			isOverloaded = isOverloaded || code == wire.CodeOverloaded
 		}

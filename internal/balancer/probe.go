@@ -15,6 +15,9 @@ const (
 	minHedgeDelay     = 25 * time.Millisecond
 	maxHedgeDelay     = time.Second
 	initialHedgeDelay = 100 * time.Millisecond
+
+	// cutOffLifetime outlasts the wait for a hedge, during which a client with one frame sends no probe.
+	cutOffLifetime = 2 * maxHedgeDelay
 )
 
 // NextProbe returns a member of the subset that needs a fresh report, or nil. The caller sends it a
@@ -54,14 +57,19 @@ func (b *Backend) recordProbe(now time.Time) {
 }
 
 // IsStalled reports whether backend has answered nothing since a probe that is now overdue. A probe
-// does not wait for storage, so the gateway itself is paused, saturated or unreachable. One that has just
-// reported that it can serve nothing counts as stalled too.
+// does not wait for storage, so the gateway itself is paused, saturated or unreachable. One that is cut off
+// counts as stalled too.
 func (b *Balancer) IsStalled(now time.Time, backend *Backend) bool {
-	if backend.report.UnavailableRatio >= 1 && isWithin(now, backend.reportedAt, reportLifetime) && !b.ignores(SignalUnavailability) {
+	if b.IsCutOff(now, backend) {
 		return true
 	}
 	return !backend.unansweredProbeAt.IsZero() && now.Sub(backend.unansweredProbeAt) >= b.HedgeDelay(now) &&
 		isWithin(now, backend.probedAt, stallLifetime)
+}
+
+// IsCutOff reports whether backend has just reported that it can serve nothing.
+func (b *Balancer) IsCutOff(now time.Time, backend *Backend) bool {
+	return backend.report.UnavailableRatio >= 1 && isWithin(now, backend.reportedAt, cutOffLifetime) && !b.ignores(SignalUnavailability)
 }
 
 // HasPromptBackend reports whether any backend has recently answered a frame in time. If none has, the

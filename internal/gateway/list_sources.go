@@ -124,7 +124,9 @@ func (g *Gateway) refreshDirectory() {
 	defer l.mutex.Unlock()
 	current := g.view.Load()
 	state := listState{clusterID: current.clusterID, isUnavailable: !current.reachesCluster()}
-	l.isUnavailable.Store(state.isUnavailable)
+	if l.isUnavailable.Swap(state.isUnavailable) != state.isUnavailable {
+		g.config.Logger.Info("reachability of the cluster changed", "reaches_most_leaders", !state.isUnavailable)
+	}
 	state.isPartial = state.isUnavailable || !l.sources[0].isCurrent || !l.sources[1].isCurrent
 	if !state.isPartial {
 		l.merged = nil
