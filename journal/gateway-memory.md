@@ -10,6 +10,8 @@ connections themselves. `TestGatewayMemory` overloads one real gateway process a
 
 ## Design
 
+This was the first design. [The ledger](limits.md) has replaced its budgets, and addresses "What remains" below.
+
 Two budgets (`internal/membudget`), for requests and for responses, are shared by both servers, the executions and the
 storage channels. A transfer that does not fit is refused or discarded; nothing waits for memory, because a wait would
 stop the multiplexed connection that also carries small frames. Connections are bounded by count.

@@ -9,9 +9,8 @@ import (
 )
 
 const (
-	// A decoded call takes callOverheadBytes besides its payload, which has at least minCallBytes.
+	// A decoded call takes callOverheadBytes besides its payload.
 	callOverheadBytes = 400
-	minCallBytes      = 8
 	// maxUnreservedPayloadBytes is the longest payload that is decoded without a charge.
 	maxUnreservedPayloadBytes = 64 << 10
 )
@@ -63,8 +62,7 @@ func (g *Gateway) refuseForMemory(tenant, transferKind string, callCount int) *w
 // otherwise do at once. It refuses a call that it cannot charge or that was not kept in memory. The call
 // count is unknown then, and is taken as 1.
 func (g *Gateway) reserveDecoding(call *transport.Call, charge *ledger.Charge) *wire.Result {
-	maxCallCount := min(len(call.Payload)/minCallBytes, wire.MaxBatchOperations)
-	if call.IsDiscarded || len(call.Payload) > maxUnreservedPayloadBytes && !charge.TryAdd(len(call.Payload)+maxCallCount*callOverheadBytes) {
+	if call.IsDiscarded || len(call.Payload) > maxUnreservedPayloadBytes && !charge.TryAdd(len(call.Payload)+wire.MaxBatchOperations*callOverheadBytes) {
 		return g.refuseForMemory("", "requests", 1)
 	}
 	return nil
