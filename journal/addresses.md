@@ -37,6 +37,10 @@ Three of 600 simulation seeds left a node unreachable for good. A dial had looke
 connection that worked led to another identity, and nothing ever replaced it. A cached DNS record does the same. Now a node closes a connection that
 was meant for another ID, and heartbeats and the controller dial again when another node answers (`TestConnectionsDoNotOutlastOutdatedHostName`).
 
+Five of the next 600 seeds showed the converse. The heartbeats' connection reached the right node under an address that it had left, so the peer stayed live
+and hints were ignored, while Raft's connection went elsewhere. A heartbeat whose answer has another address now causes a new dial too. A relayed hint
+no longer replaces one that is being tried.
+
 ## Measured
 
 The time from the restart until 60 partitions accepted a put through each of 2 gateways, on `kvgate dev` with 3 storage nodes, 4 shared cores and

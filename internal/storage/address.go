@@ -57,10 +57,12 @@ func (n *Node) closeIfMisrouted(call *transport.Call, expectedNodeID uint64) boo
 	return isMisrouted
 }
 
-// redialMisroutedLinks is closeIfMisrouted for heartbeats, whose answer the sender needs. It is paced because the
-// other node may have the address for good.
-func (p *peer) redialMisroutedLinks(links *peerLinks) {
-	if now := p.node.getUptime(); now >= links.redialAt {
+// redialIfMisrouted is closeIfMisrouted for heartbeats, whose answer the sender needs. It also covers the right
+// node under an address that it has left, where the peer would stay live although no new connection reaches it.
+// It is paced because either can last.
+func (p *peer) redialIfMisrouted(links *peerLinks, response *wire.Heartbeat) {
+	isMisrouted := response.Envelope.GetFromNodeId() != p.id || response.Address != "" && response.Address != links.control.Address()
+	if now := p.node.getUptime(); isMisrouted && now >= links.redialAt {
 		links.redialAt = now + heartbeatTimeout
 		links.control.Reset()
 		links.raft.Reset()
@@ -82,7 +84,10 @@ func (n *Node) learnAddresses(heartbeat *wire.Heartbeat) {
 	if state := n.ClusterState(); state != nil && heartbeat.Envelope.GetClusterId() == state.ClusterId {
 		n.learnAddress(state, heartbeat.Envelope.FromNodeId, heartbeat.Address)
 		for _, moved := range heartbeat.MovedNodes {
-			n.learnAddress(state, moved.Id, moved.Address)
+			// Conflicting reports would otherwise interrupt each other's dials.
+			if remote := n.peers.load()[moved.Id]; remote == nil || remote.announcedAddress.Load() == nil {
+				n.learnAddress(state, moved.Id, moved.Address)
+			}
 		}
 	}
 }

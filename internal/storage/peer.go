@@ -210,6 +210,7 @@ func (p *peer) exchangeHeartbeat(links *peerLinks) {
 	}
 	if err == nil {
 		defer p.node.learnAddresses(response)
+		defer p.redialIfMisrouted(links, response)
 	}
 	switch {
 	case errors.Is(err, context.DeadlineExceeded):
@@ -219,9 +220,6 @@ func (p *peer) exchangeHeartbeat(links *peerLinks) {
 		p.updateState(func(state *peerState) { state.refused = false })
 	case errors.Is(err, transport.ErrRefused), err == nil && response.Envelope.GetFromNodeId() != p.id:
 		p.updateState(func(state *peerState) { state.live, state.refused = false, true })
-		if err == nil {
-			p.redialMisroutedLinks(links)
-		}
 	case err == nil && response.Envelope.ClusterId == request.Envelope.ClusterId:
 		links.raft.Connect()
 		// A power loss sends no reset, so a snapshot chunk would wait out its timeout for the old process.
