@@ -140,6 +140,13 @@ groups:
         annotations:
           summary: The disk of {{ $labels.instance }} is slow or stalled.
           runbook_url: https://github.com/kiwave/kvgate/blob/main/docs/monitoring.md#kvgatediskslow
+      - alert: KvgateNodeEvicted
+        expr: kvgate_storage_evicted - kvgate_storage_disk_slow > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Gateways find {{ $labels.instance }} slow or cannot reach it.
+          runbook_url: https://github.com/kiwave/kvgate/blob/main/docs/monitoring.md#kvgatenodeevicted
   - name: kvgate-processes
     rules:
       - alert: KvgateProcessDown

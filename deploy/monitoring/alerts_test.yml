@@ -245,6 +245,20 @@ tests:
             exp_annotations:
               summary: The disk of n1 is slow or stalled.
               runbook_url: https://github.com/kiwave/kvgate/blob/main/docs/monitoring.md#kvgatediskslow
+  - name: KvgateNodeEvicted
+    interval: 1m
+    input_series:
+      - {series: 'kvgate_storage_evicted{cluster="a", instance="n1"}', values: 1x60}
+      - {series: 'kvgate_storage_disk_slow{cluster="a", instance="n1"}', values: 1x19 0x40}
+    alert_rule_test:
+      - {eval_time: 19m, alertname: KvgateNodeEvicted}
+      - eval_time: 58m
+        alertname: KvgateNodeEvicted
+        exp_alerts:
+          - exp_labels: {cluster: a, instance: n1, severity: ticket}
+            exp_annotations:
+              summary: Gateways find n1 slow or cannot reach it.
+              runbook_url: https://github.com/kiwave/kvgate/blob/main/docs/monitoring.md#kvgatenodeevicted
   - name: KvgateProcessDown
     interval: 1m
     input_series:

@@ -1,4 +1,5 @@
 # /etc/kvgate/gateway.yaml. The keys are the flags of `kvgate gateway --help`.
+zone: zone-a
 listen: 10.0.1.1:7406
 admin-listen: 10.0.1.1:7407
 http-listen: 10.0.1.1:7408

@@ -286,6 +286,34 @@ func TestPauseAndRestartEvictNothing(t *testing.T) {
 	})
 }
 
+func TestProbesEndWithTheFault(t *testing.T) {
+	options, filter := evictionOptions, &frameFilter{}
+	options.ConfigureGateway = func(_ string, config *node.GatewayConfig) { config.Network = filteredNetwork{config.Network, filter} }
+	runScenario(t, options, func(t *testing.T, s *scenario) {
+		countProbes := func(duration time.Duration) (probeCount int) {
+			filter.setFilter(func(sent frame) frameAction {
+				if sent.getMethod() == wire.Method_METHOD_PROBE_STORAGE {
+					probeCount++
+				}
+				return deliverFrame
+			})
+			time.Sleep(duration)
+			filter.setFilter(nil)
+			return probeCount
+		}
+		s.startActions(500*time.Millisecond, options.ShardCount)
+		before := countProbes(3 * time.Second)
+		restore := sim.SlowNodeFaults["delayed_node"](s.Cluster, s.FindLeader(1))
+		during := countProbes(3 * time.Second)
+		restore()
+		// The probation, the last probes, and one poll of the gateways.
+		time.Sleep(35 * time.Second)
+		if after := countProbes(3 * time.Second); before != 0 || during == 0 || after != 0 {
+			t.Errorf("%d probes before the fault, %d during it and %d afterwards, expected them only during it", before, during, after)
+		}
+	})
+}
+
 func TestShardWithoutQuorumRefusesAtOnce(t *testing.T) {
 	t.Parallel()
 	for name, injectFault := range map[string]func(*scenario){

@@ -19,4 +19,5 @@
 //     committed split applies it, so a majority holds the child's data (split.go).
 //   - Heartbeats are per node pair (peer.go). They start elections (election.go), but no clock
 //     decides whether a read is current.
+//   - Package health decides whether the node and its peers may lead (health.go, eviction.go).
 package storage
