@@ -1,0 +1,47 @@
+# Batch order through resends
+
+## Problem
+
+A batch of four gets of a 4 MiB value, a get of `k` and a delete of `k` found no `k`, in 10 runs of 10 through the SDK, and through the
+HTTP ports of a gateway and a sidecar too. The response was full after the fourth get, the delete applied, and the skipped get was sent again.
+A lost response and a failover did the same. A write can be sent again safely, because its request record answers the copy. A read has no record.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Record the results of reads in the state machine | Not built. It writes every value that such a batch reads to disk, and needs a new entry version |
+| Skip the writes that follow a skipped read | Not built. It covers a full response but not a lost one |
+| Send everything, and fail a resent read that a write may have overtaken | Not built. One round trip, but the batch above would lose the value that it was written to save |
+| One stage per conflicting operation | Not built. It needs no assumption about the servers, but 10,000 increments of one counter would take 10,000 fsyncs and pass the default deadline |
+| Stages that separate only reads from writes | Chosen |
+
+The writes of one key share a stage. That is safe because a storage node puts a frame's writes to one shard into one entry, so the
+first copy that executes applies all of them in order. The gateway broke that in two races, which were found by reading: it asked for the
+parking quota once per operation, and it looked at a node's reachability once per operation. Both are now decided once per dispatch.
+
+A write and a later read could share a stage too. That would tie the read's refusal to the write's in every layer, so they do not.
+
+`batchorder.Schedule` drives the SDK and the gateway from above their retry loops, which stay unaware of it. A gateway does not stage
+`METHOD_EXECUTE`: the SDK has done it, and an older SDK would reorder its own resends anyway.
+
+## Cost
+
+The first conflict test filtered by partition and then sorted the rest. For 100 calls in one partition, a tenth of them writes and none in
+conflict, that took 23 µs, and `chat` has this shape. A hash set of the written keys takes 2.7 µs, with no allocation, and a batch without
+writes takes 0.1 µs (`BenchmarkPlanWithoutConflicts`). Storage nodes built the same set in a Go map for each request, and now share this one.
+
+On a local cluster, on three loaded cores, one run each:
+
+| Batch | Before | After |
+| --- | --- | --- |
+| 10,000 increments of one key | 133 ms | 205 ms, still one frame |
+| 100 pairs of a get and a put of one key | 12 ms | 547 ms |
+| 1,000 such pairs | 42 ms | 1,972 ms |
+
+So a batch that alternates on one key a few thousand times needs more than the default deadline of 5 s. That is the price of this design.
+
+## Checks
+
+`TestBatchOrderSurvivesResends` requires a sequential explanation for random batches under lost responses, refusals and elections. With the
+planning disabled it fails on each of its three seeds. `TestScheduleMatchesDefinition` compares the plan with a quadratic definition.
