@@ -20,21 +20,25 @@ type claim struct {
 	// demands is in the order of tenantMeter, and total is their sum.
 	demands [priorityCount]float64
 	total   float64
+	// usualTotal is the total of the healthy server.
+	usualTotal float64
 }
 
 func (c *claim) addTenant(tenant *tenantMeter) {
 	for index := range tenant {
 		c.demands[index] += tenant[index].demand
 		c.total += tenant[index].demand
+		c.usualTotal += tenant[index].usualDemand
 	}
 }
 
 // flowShare is one flow's result.
 type flowShare struct {
-	key    uint64
-	demand float64
+	key uint64
 	// excess is the logarithm of the demand over the flow's allowance. It is negative if that is not used up.
 	excess float64
+	// isSpared means that the flow is within its allowance and has not grown.
+	isSpared bool
 }
 
 // allocation divides a server's capacity among its flows: hot partitions get what is left, tenants get their
@@ -45,7 +49,7 @@ type allocation struct {
 	light  claim
 	claims []claim
 	flows  []flowShare
-	// totalDemand is that of all flows. sparedDemand is that of the flows that use under half of their allowance.
+	// totalDemand is that of all flows. sparedDemand is that of the flows within their allowance that have not grown.
 	totalDemand, sparedDemand float64
 }
 
@@ -59,7 +63,7 @@ func (a *allocation) compute(table *demandTable, capacity float64) {
 		current := &a.claims[index]
 		switch allowance := a.computeAllowance(current, share); {
 		case current.weight == 0:
-			a.addFlow(current.key, current.total, allowance)
+			a.addFlow(current, current.key, current.total, allowance)
 		case share > a.floor || allowance > current.total*share/a.floor || allowance == a.floor:
 			a.divideByPriority(current, allowance)
 		}
@@ -84,10 +88,12 @@ func (a *allocation) collectClaims(table *demandTable, capacity float64) {
 			a.claims = append(a.claims, claim{key: slot.partition, total: slot.meter.demand})
 		}
 	}
-	a.totalDemand = a.light.total
+	// The meters of light tenants come and go, so their usual demand is what the others leave.
+	a.totalDemand, a.light.usualTotal = a.light.total, table.usualUsage
 	for index := range a.claims {
 		a.claims[index].weight /= minWeight
 		a.totalDemand += a.claims[index].total
+		a.light.usualTotal -= a.claims[index].usualTotal
 	}
 }
 
@@ -101,15 +107,14 @@ func (a *allocation) computeAllowance(c *claim, share float64) float64 {
 	return max(weight*share, min(c.total*share/a.floor, a.floor))
 }
 
-// findFairShare returns the share at which the flows use capacity. If they cannot, it lies as far above
-// the heaviest flow's demand as capacity lies above the total.
+// findFairShare returns the share at which the flows use capacity. If they cannot, it is the heaviest flow's.
 func (a *allocation) findFairShare(capacity float64) float64 {
 	low, high := a.floor*math.Exp(-runningMargin), a.floor
 	for index := range a.claims {
 		high = max(high, a.claims[index].total/max(a.claims[index].weight, minShare))
 	}
 	if a.totalDemand <= capacity {
-		return high * capacity / max(a.totalDemand, a.floor)
+		return high
 	}
 	for range bisectionStepCount {
 		share := math.Sqrt(low * high)
@@ -131,25 +136,29 @@ func (a *allocation) divideByPriority(c *claim, allowance float64) {
 	remaining := allowance
 	for index, demand := range c.demands {
 		if demand > 0 {
-			a.addFlow(makeFlowKey(c.key, index), demand, max(remaining, minShare*allowance))
+			a.addFlow(c, makeFlowKey(c.key, index), demand, max(remaining, minShare*allowance))
 			remaining -= demand
 		}
 	}
 }
 
-func (a *allocation) addFlow(key uint64, demand, allowance float64) {
-	if demand < allowance/2 {
+func (a *allocation) addFlow(parent *claim, key uint64, demand, allowance float64) {
+	flow := flowShare{key: key, excess: math.Log(demand / allowance), isSpared: demand < min(allowance, standingGrowth*parent.usualTotal)}
+	if a.flows = append(a.flows, flow); flow.isSpared {
 		a.sparedDemand += demand
 	}
-	a.flows = append(a.flows, flowShare{key: key, demand: demand, excess: math.Log(demand / allowance)})
 }
 
-// buildReport adds correction to every flow's level. A flow that does not use its allowance gets less
-// of it, so that draining a queue costs those that filled it. It returns nil if no flow is shed.
-func (a *allocation) buildReport(table *demandTable, correction float64) *Report {
+// buildReport adds correction and pressure to every flow's level. A flow that does not use its allowance gets
+// less of them, and a spared one none, so that draining a queue costs those that filled it. It returns nil if no flow is shed.
+func (a *allocation) buildReport(table *demandTable, correction, pressure float64) *Report {
 	report, isShedding := &Report{}, false
 	for _, flow := range a.flows {
-		level := flow.excess + correction*math.Exp(2*min(flow.excess, 0))
+		weight := math.Exp(2 * min(flow.excess, 0))
+		if flow.isSpared {
+			weight = 0
+		}
+		level := flow.excess + (correction+pressure)*weight
 		report.add(flow.key, level)
 		isShedding = isShedding || level > 0
 	}

@@ -11,13 +11,11 @@ const (
 	// windowLength is the period of the control loop.
 	windowLength = 10 * time.Millisecond
 	// gain is the level that one unit of error adds. journal/overload.md has the tuning.
-	gain = 0.7
+	gain = 0.5
 	// maxError bounds the error in both directions, so that a pause or an empty queue causes no overshoot.
 	maxError = 2
 	// fullStrictnessRatio is the demand over the capacity from which the strictest target applies in full.
 	fullStrictnessRatio = 1.5
-	// pressureReleaseRatio is how much faster the pressure falls than it rises, so that noise builds up none.
-	pressureReleaseRatio = 3
 )
 
 // Config configures a Controller. The zero value is the default.
@@ -43,8 +41,13 @@ type Controller struct {
 	isOverloaded   bool
 	lastSheddingAt time.Time
 	// capacity is the usage that the server sustains at the target, in the unit of meter.usage.
-	capacity   float64
-	allocation allocation
+	capacity float64
+	// peakCapacity is the highest capacity of this overload, and falls only while the delay is far too long. The
+	// shares are those of it, so that a strict target costs only the flows above their share.
+	peakCapacity float64
+	allocation   allocation
+	// delayError is that of the previous window, and limitRatio a moving average.
+	delayError, limitRatio float64
 	// pressure is the error's integral over seconds. It raises the levels while they do not lower the delay, because
 	// other gateways admit the actions or because the requests claim to be in progress.
 	pressure float64
@@ -142,15 +145,15 @@ func (c *Controller) closeDueWindowLocked(now time.Time) {
 		return
 	}
 	c.windowStart = now
-	if now.Sub(c.lastSheddingAt) >= ReportLifetime {
-		c.isOverloaded, c.pressure = false, 0
+	if c.isOverloaded && now.Sub(c.lastSheddingAt) >= ReportLifetime {
+		c.isOverloaded, c.pressure, c.demand.excessArrivals = false, 0, 0
 	}
 	isSurging := c.demand.isSurging()
 	c.closeDelayWindowsLocked(elapsed, isSurging)
 	c.demand.closeWindow(elapsed, !c.isOverloaded)
 	c.timeouts.decay(computeDecay(elapsed, demandTimeConstant))
 	if !c.isOverloaded && !c.config.Disabled && c.detectOverloadLocked(elapsed, isSurging) {
-		c.isOverloaded, c.lastSheddingAt = true, now
+		c.isOverloaded, c.lastSheddingAt, c.peakCapacity = true, now, 0
 	}
 	var report *Report
 	if c.isOverloaded {
@@ -166,12 +169,10 @@ func (c *Controller) closeDueWindowLocked(now time.Time) {
 // that the load does not explain is accepted, because shedding would refuse everything without lowering it.
 func (c *Controller) closeDelayWindowsLocked(elapsed time.Duration, isSurging bool) {
 	baseLimit := c.computeBaseLimitLocked()
-	isShedDeeply := c.demand.usage < c.demand.usualUsage/2
 	for index := range c.delays {
 		meter := &c.delays[index]
-		switch {
+		switch meter.excuseDelay(elapsed, c.isOverloaded, c.delayError > 0); {
 		case c.isOverloaded:
-			meter.excuseDelay(elapsed, c.pressure > gain && isShedDeeply || c.pressure > maxError && !meter.hasLongQueue())
 		case !meter.hasLongQueue() || meter.standingFor > standingTime && meter.standingPeak > 2*baseLimit:
 			meter.learnUsualDelay(elapsed, !isSurging || meter.recent.get() > baseLimit, maxLimitRatio*baseLimit)
 		default:
@@ -186,7 +187,7 @@ func (c *Controller) computeTargetsLocked(resource Resource) targets {
 	for other := Queue; resource < Reads && other < resourceCount; other++ {
 		usualLatency = max(usualLatency, c.delays[other].usual.get())
 	}
-	return c.delays[resource].computeTargets(c.computeBaseLimitLocked(), usualLatency)
+	return c.delays[resource].computeTargets(c.computeBaseLimitLocked(), usualLatency, max(c.demand.requestCount, 1)/max(c.demand.actionCount, 1))
 }
 
 // detectOverloadLocked reports whether a healthy server must begin to shed. A surge of new actions on a busy
@@ -196,7 +197,7 @@ func (c *Controller) detectOverloadLocked(elapsed time.Duration, isSurging bool)
 	isOverloaded := c.debtRatio > 1
 	for resource := range Downstream {
 		meter := &c.delays[resource]
-		isOverloaded = meter.isStanding(elapsed, c.computeTargetsLocked(resource).limit) || isOverloaded || isSurging && meter.standingFor > 0
+		isOverloaded = meter.isStanding(elapsed, c.computeTargetsLocked(resource).limit) || isOverloaded || isSurging && meter.standingFor > delayTimeConstant
 	}
 	if !isSurging || c.demand.usualUsage < c.capacity/maxLimitRatio {
 		return isOverloaded
@@ -215,9 +216,6 @@ func (c *Controller) detectOverloadLocked(elapsed time.Duration, isSurging bool)
 
 // computeProtectionLocked returns, from 0 to 1, how much of the server is used by flows that have not grown.
 func (c *Controller) computeProtectionLocked() float64 {
-	if c.allocation.sparedDemand > 2*c.demand.usualUsage {
-		return 0
-	}
 	return min(c.allocation.sparedDemand/(2*minShare*c.capacity), 1)
 }
 
@@ -227,14 +225,16 @@ func (c *Controller) computeStrictnessLocked() float64 {
 	return min(max(math.Log(c.demand.total.demand/c.capacity)/math.Log(fullStrictnessRatio), 0), 1)
 }
 
-// computeErrorLocked returns the largest logarithm of a resource's delay over its target.
-func (c *Controller) computeErrorLocked() float64 {
+// computeErrorLocked returns the largest logarithm of a resource's delay over its target, and the largest
+// ratio of a delay to its limit.
+func (c *Controller) computeErrorLocked() (delayError, limitRatio float64) {
 	protection, strictness := c.computeProtectionLocked(), c.computeStrictnessLocked()
-	ratio := c.debtRatio
+	targetRatio := c.debtRatio
 	for resource := range Downstream {
-		ratio = max(ratio, c.delays[resource].recent.get()/c.computeTargetsLocked(resource).interpolate(protection, strictness))
+		delay, target := c.delays[resource].recent.get(), c.computeTargetsLocked(resource)
+		targetRatio, limitRatio = max(targetRatio, delay/target.interpolate(protection, strictness)), max(limitRatio, delay/target.limit)
 	}
-	return min(max(math.Log(ratio), -maxError), maxError)
+	return min(max(math.Log(targetRatio), -maxError), maxError), limitRatio
 }
 
 // computeLevelsLocked fits the demand into the capacity, and adds a correction in proportion to the error.
@@ -242,15 +242,26 @@ func (c *Controller) computeErrorLocked() float64 {
 func (c *Controller) computeLevelsLocked(elapsed time.Duration) *Report {
 	usage := c.demand.usage
 	c.capacity = max(c.capacity, usage, 1)
-	c.allocation.compute(&c.demand, c.capacity)
-	delayError := c.computeErrorLocked()
-	if delayError > 0 {
-		// Below the target the usage says nothing about the capacity, which therefore outlasts the burst.
-		c.capacity += (usage - c.capacity) * (1 - computeDecay(elapsed, delayTimeConstant))
+	if c.delayError > 1 {
+		c.peakCapacity *= computeDecay(elapsed, usualTimeConstant)
 	}
-	change := delayError * elapsed.Seconds()
-	c.pressure = min(max(c.pressure+min(change, pressureReleaseRatio*change), 0), runningMargin)
-	// The demands of the flows lag behind the total.
-	growth := math.Log(max(c.demand.total.demand, 1) / max(c.allocation.totalDemand, 1))
-	return c.allocation.buildReport(&c.demand, growth+gain*delayError+c.pressure)
+	c.peakCapacity = max(c.peakCapacity, c.capacity)
+	c.allocation.compute(&c.demand, c.peakCapacity)
+	delayError, limitRatio := c.computeErrorLocked()
+	if c.delayError = delayError; delayError > 0 {
+		// Below the target the usage says nothing about the capacity, which therefore outlasts the burst.
+		c.capacity += (max(usage, c.peakCapacity/2) - c.capacity) * (1 - computeDecay(elapsed, delayTimeConstant))
+	}
+	isDraining := limitRatio < c.limitRatio
+	c.limitRatio += (limitRatio - c.limitRatio) * (1 - computeDecay(elapsed, demandTimeConstant))
+	if delayError < 0 {
+		c.pressure *= math.Pow(computeDecay(elapsed, demandTimeConstant), -delayError)
+	} else if usage > c.peakCapacity/2 && !isDraining {
+		// Levels that have halved the usage, or that drain the queue, work. Higher ones would only outlast the backlog.
+		c.pressure = min(c.pressure+(delayError+max(limitRatio-1, 0))*elapsed.Seconds(), runningMargin)
+	}
+	// The allocation has fitted the flows' demands, which lag behind the total, into peakCapacity.
+	allocatedLevel := math.Log(max(c.allocation.totalDemand/c.peakCapacity, 1))
+	correction := math.Log(max(c.demand.total.demand, 1)/c.capacity) - allocatedLevel + gain*delayError
+	return c.allocation.buildReport(&c.demand, correction, c.pressure)
 }

@@ -28,9 +28,9 @@ const (
 	minDelayLimit   = 25 * time.Millisecond
 	timeoutFraction = 1.0 / 64
 	// protectedSlowdown is how much of the usual latency a burst may add to that of the other flows.
-	protectedSlowdown = 0.9
+	protectedSlowdown = 0.5
 	// holdSlowdown is the same for the admitted actions of any other overload, and minHoldDelay its lower bound.
-	holdSlowdown = 2 * protectedSlowdown
+	holdSlowdown = 4 * protectedSlowdown
 	minHoldDelay = minDelayLimit / 5
 	// entryRatio is how much more than a target's slowdown starts an overload. The gap keeps noise from doing so.
 	entryRatio = 2
@@ -58,8 +58,10 @@ type delayMeter struct {
 	window, recent decayingMean
 	// usual follows healthy, which follows the windows. Two stages keep the start of a burst out of it.
 	healthy, usual decayingMean
-	// excused replaces the usual delay during an overload, if it is higher.
+	// excused is a delay that shedding has recently failed to lower. Every target lies above it.
 	excused float64
+	// completions is a decaying count of the samples, and peakCompletions its recent peak within an overload.
+	completions, peakCompletions float64
 	// standingFor is how long the delay has been above the limit, and standingPeak its peak in the first standingTime.
 	standingFor  time.Duration
 	standingPeak float64
@@ -74,11 +76,13 @@ type targets struct {
 }
 
 // computeTargets takes the usual latency of a whole request, of which the resource may be a small part.
-func (d *delayMeter) computeTargets(baseLimit, usualLatency float64) targets {
-	usual := max(d.usual.get(), min(d.excused, maxLimitRatio*baseLimit))
+func (d *delayMeter) computeTargets(baseLimit, usualLatency, stageCount float64) targets {
+	usual, excused := d.usual.get(), standingGrowth*min(d.excused, 2*maxLimitRatio*baseLimit)
 	usualLatency = max(usualLatency, usual)
-	hold := max(minHoldDelay.Seconds(), usual+holdSlowdown*usualLatency)
-	return targets{protected: cmp.Or(usual+protectedSlowdown*usualLatency, hold), hold: hold, limit: max(baseLimit, hold)}
+	// An action waits once per stage, so a shorter one can afford a longer queue, which keeps the server busy.
+	minHold := min(max(2*minDelayLimit.Seconds()/stageCount, minHoldDelay.Seconds()), minDelayLimit.Seconds())
+	hold := max(minHold, usual+holdSlowdown*usualLatency, excused)
+	return targets{protected: cmp.Or(max(usual+protectedSlowdown*usualLatency, excused), hold), hold: hold, limit: max(baseLimit, hold)}
 }
 
 // interpolate returns the limit at strictness 0. At strictness 1 it returns hold or protected, as protection is 0 or 1.
@@ -101,7 +105,7 @@ func (d *delayMeter) closeWindow(elapsed time.Duration) {
 
 // learnUsualDelay takes a window of a healthy server. A delay above maxDelay counts as maxDelay.
 func (d *delayMeter) learnUsualDelay(elapsed time.Duration, isUsual bool, maxDelay float64) {
-	if d.excused = 0; isUsual && d.window.count > 0 {
+	if isUsual && d.window.count > 0 {
 		factor := computeDecay(2*elapsed, usualTimeConstant)
 		d.healthy.decay(factor)
 		d.healthy.add(min(d.window.sum, maxDelay*d.window.count), d.window.count)
@@ -110,12 +114,17 @@ func (d *delayMeter) learnUsualDelay(elapsed time.Duration, isUsual bool, maxDel
 	}
 }
 
-// excuseDelay takes a window of an overloaded server. isIndependent means that shedding has not lowered the delay.
-func (d *delayMeter) excuseDelay(elapsed time.Duration, isIndependent bool) {
-	if isIndependent {
+// excuseDelay takes every window. A server with a backlog stays busy. If shedding has halved its completions
+// and the delay is still too long, that delay does not come from the load.
+func (d *delayMeter) excuseDelay(elapsed time.Duration, isOverloaded, isAboveTarget bool) {
+	d.completions = d.completions*computeDecay(elapsed, demandTimeConstant) + d.window.count
+	if d.peakCompletions *= computeDecay(elapsed/timeScaleRatio, usualTimeConstant); !isOverloaded || d.completions > d.peakCompletions {
+		d.peakCompletions = d.completions
+	}
+	if isAboveTarget && d.completions < d.peakCompletions/2 {
 		d.excused += (d.recent.get() - d.excused) * (1 - computeDecay(elapsed, standingTime))
 	} else {
-		d.excused *= computeDecay(elapsed, usualTimeConstant)
+		d.excused *= computeDecay(elapsed/timeScaleRatio, usualTimeConstant)
 	}
 }
 

@@ -29,8 +29,10 @@ const (
 type meter struct {
 	// demand is the cost of the offered requests, refused ones included.
 	demand float64
-	// starts counts the offered actions that announce further requests. usualStarts follows it while the server is healthy.
-	starts, usualStarts float64
+	// starts counts the offered actions that announce further requests.
+	starts float64
+	// usualDemand and usualStarts follow both while the server is healthy.
+	usualDemand, usualStarts float64
 }
 
 // decayFactors are the factors by which the sums of a meter shrink in one window.
@@ -38,11 +40,12 @@ type decayFactors struct{ demand, starts, usual float64 }
 
 func (m *meter) decay(factors decayFactors) {
 	m.demand, m.starts = m.demand*factors.demand, m.starts*factors.starts
+	m.usualDemand = m.demand + (m.usualDemand-m.demand)*factors.usual
 	m.usualStarts = m.starts + (m.usualStarts-m.starts)*factors.usual
 }
 
-// countExcessStarts returns the starts beyond twice the usual ones, which noise rarely reaches.
-func (m *meter) countExcessStarts() float64 { return max(m.starts-2*m.usualStarts, 0) }
+// countExcessStarts returns the starts beyond what noise reaches.
+func (m *meter) countExcessStarts() float64 { return max(m.starts-2*m.usualStarts-2, 0) }
 
 // tenantMeter has one meter per priority, the highest first.
 type tenantMeter [priorityCount]meter
@@ -78,17 +81,20 @@ type demandTable struct {
 	weights map[uint64]float64
 	// usage is the cost of the admitted requests, on the scale of total. usualUsage follows it while the server is healthy.
 	usage, usualUsage float64
+	// requestCount and actionCount are decaying counts of what was admitted.
+	requestCount, actionCount float64
 	// flowSlowdown is what the time constant of a flow adds to demandTimeConstant, as a multiple of that.
 	flowSlowdown float64
 	// arrivals counts the offered actions of the current window.
 	arrivals float64
-	// usualArrivalRate is per second. excessArrivals is a decaying count of the actions beyond that rate.
-	usualArrivalRate, excessArrivals float64
+	// Both rates are per second. excessArrivals is a decaying count of the actions beyond the usual rate.
+	arrivalRate, usualArrivalRate, excessArrivals float64
 }
 
 func (t *demandTable) record(ticket *Ticket, cost, offeredCount float64) {
 	demand, starts := cost*offeredCount, 0.0
-	if !ticket.InProgress {
+	if t.requestCount++; !ticket.InProgress {
+		t.actionCount++
 		if t.arrivals += offeredCount; !ticket.IsStandalone {
 			starts = offeredCount
 		}
@@ -142,8 +148,9 @@ func (t *demandTable) predictDemand() {
 		return
 	}
 	var excessStarts float64
-	t.visitFlows(func(flow *meter) { excessStarts += flow.countExcessStarts() })
-	t.visitFlows(func(flow *meter) { flow.demand += surplus * flow.countExcessStarts() / max(excessStarts, 1) })
+	t.visitFlows(func(flow *meter) { excessStarts += flow.starts })
+	excessStarts -= t.total.usualStarts
+	t.visitFlows(func(flow *meter) { flow.demand += surplus * min(flow.countExcessStarts()/max(excessStarts, 1), 1) })
 	t.total.demand += surplus
 }
 
@@ -179,14 +186,17 @@ func (t *demandTable) countPartition(ticket *Ticket, demand float64) *partitionS
 
 // closeWindow ages every sum by elapsed. isHealthy lets the usual values follow.
 func (t *demandTable) closeWindow(elapsed time.Duration, isHealthy bool) {
+	usualDecay := computeDecay(elapsed, usualTimeConstant)
 	factors := decayFactors{demand: computeDecay(elapsed, demandTimeConstant), starts: computeDecay(elapsed*timeScaleRatio, demandTimeConstant), usual: 1}
 	if t.flowSlowdown = min(t.flowSlowdown+elapsed.Seconds()/demandTimeConstant.Seconds()/2, timeScaleRatio-1); isHealthy {
-		factors.usual, t.flowSlowdown = computeDecay(elapsed, usualTimeConstant), 0
+		factors.usual, t.flowSlowdown = usualDecay, 0
 	}
 	// The actions that a pause delays are first missing and then in excess, so they cancel out.
-	t.excessArrivals = t.excessArrivals*computeDecay(elapsed, usualTimeConstant) + t.arrivals - t.usualArrivalRate*min(elapsed, usualTimeConstant).Seconds()
+	t.excessArrivals = t.excessArrivals*usualDecay + t.arrivals - t.usualArrivalRate*min(elapsed, usualTimeConstant).Seconds()
 	t.usualArrivalRate += (t.arrivals/elapsed.Seconds() - t.usualArrivalRate) * (1 - factors.usual)
+	t.arrivalRate += (t.arrivals/elapsed.Seconds() - t.arrivalRate) * (1 - factors.starts)
 	t.arrivals, t.usage = 0, t.usage*factors.demand
+	t.requestCount, t.actionCount = t.requestCount*usualDecay, t.actionCount*usualDecay
 	t.usualUsage += (t.usage - t.usualUsage) * (1 - factors.usual)
 	t.total.decay(factors)
 	for index := range t.partitions {
@@ -213,7 +223,7 @@ func (s *partitionSlot) closeWindow(t *demandTable, factors decayFactors) {
 // isSurging reports whether clearly more actions have been offered lately than usual.
 func (t *demandTable) isSurging() bool {
 	usualCount := t.usualArrivalRate * usualTimeConstant.Seconds()
-	return t.excessArrivals > max(t.usualArrivalRate*demandTimeConstant.Seconds(), math.Sqrt(minSampleCount*usualCount/2), minSampleCount)
+	return t.arrivalRate > standingGrowth*t.usualArrivalRate && t.excessArrivals > max(t.usualArrivalRate*demandTimeConstant.Seconds(), math.Sqrt(minSampleCount*usualCount/2), minSampleCount)
 }
 
 // computeDecay returns the factor by which a sum with timeConstant shrinks in elapsed.

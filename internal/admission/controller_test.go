@@ -1,0 +1,177 @@
+package admission
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+	"time"
+)
+
+// spreadOverTenants gives each action one of tenantCount tenants.
+func spreadOverTenants(tenantCount int) func(*Flow, *rand.Rand) {
+	return func(flow *Flow, random *rand.Rand) { flow.Tenant = HashTenant(strconv.Itoa(random.IntN(tenantCount))) }
+}
+
+func TestBurstKeepsGoodputAndRecovers(t *testing.T) {
+	for _, shape := range []struct {
+		load                      float64
+		tenantCount, gatewayCount int
+	}{{1.2, 1, 4}, {2, 4, 4}, {5, 4, 48}, {10, 1, 48}, {5, 2000, 48}, {5, 400, 600}} {
+		t.Run(fmt.Sprintf("%+v", shape), func(t *testing.T) {
+			baseline := newSource("", 0.6, 0, 20).editFlow(spreadOverTenants(shape.tenantCount))
+			burst := newSource("", shape.load-0.6, 5, 15).editFlow(spreadOverTenants(shape.tenantCount))
+			newModel(Config{}, shape.gatewayCount).run(baseline, burst)
+			before, during, after := summarize(1, 5, baseline), summarize(5, 15, baseline, burst), summarize(16.25, 20, baseline)
+			t.Logf("before=%+v during=%+v after=%+v", before, during, after)
+			expectBetween(t, "goodput", during.goodput, 0.9, 1.1)
+			expectBetween(t, "broken actions", float64(during.brokenCount), 0, 0)
+			expectBetween(t, "success ratio afterwards", after.successRatio, 1, 1)
+			expectBetween(t, "p99 afterwards over that before", after.p99Ms/before.p99Ms, 0, 1.5)
+		})
+	}
+}
+
+func TestBurstCollapsesWithoutShedding(t *testing.T) {
+	burst := newSource("", 5, 0, 10)
+	newModel(Config{Disabled: true}, 4).run(burst)
+	expectBetween(t, "goodput", summarize(0, 10, burst).goodput, 0, 0.2)
+}
+
+func TestSustainedOverloadDoesNotDrift(t *testing.T) {
+	baseline, overload := newSource("", 0.6, 0, 305), newSource("", 2.4, 5, 305)
+	newModel(Config{}, 4).run(baseline, overload)
+	first, last := summarize(10, 65, baseline, overload), summarize(250, 305, baseline, overload)
+	expectBetween(t, "p99 of the last minute over the first", last.p99Ms/first.p99Ms, 0.5, 1.1)
+	expectBetween(t, "goodput", last.goodput, 0.9, 1.1)
+}
+
+// Each case has a burst that must be shed alone.
+func TestBurstSparesOtherFlows(t *testing.T) {
+	keep := func(*Flow, *rand.Rand) {}
+	startOnFlags := func(flow *Flow, _ *rand.Rand) { flow.Partition = 1 }
+	for name, edit := range map[string]struct{ quiet, burst func(*Flow, *rand.Rand) }{
+		"4 tenants":      {spreadOverTenants(4), keep},
+		"2000 tenants":   {spreadOverTenants(2000), keep},
+		"lower priority": {keep, func(flow *Flow, _ *rand.Rand) { flow.Priority = -1 }},
+		"hot partition":  {keep, startOnFlags},
+		"shared partition": {func(flow *Flow, random *rand.Rand) {
+			spreadOverTenants(4)(flow, random)
+			startOnFlags(flow, random)
+		}, startOnFlags},
+	} {
+		t.Run(name, func(t *testing.T) {
+			quiet, burst := newSource("first", 0.6, 0, 30).editFlow(edit.quiet), newSource("first", 4.4, 10, 30).editFlow(edit.burst)
+			newModel(Config{}, 12).run(quiet, burst)
+			before, during := summarize(1, 10, quiet), summarize(10, 30, quiet)
+			t.Logf("before=%+v during=%+v burst=%+v", before, during, summarize(10, 30, burst))
+			expectBetween(t, "quiet success ratio", during.successRatio, 0.999, 1)
+			expectBetween(t, "quiet p99 after the first second over that before", summarize(11, 30, quiet).p99Ms/before.p99Ms, 0, 2)
+			expectBetween(t, "goodput of the burst", summarize(10, 30, burst).goodput, 0.1, 0.4)
+		})
+	}
+}
+
+func TestTenantsShareByWeight(t *testing.T) {
+	heavy, light := newSource("heavy", 2, 0, 20), newSource("light", 4, 0, 20)
+	m := newModel(Config{}, 4)
+	m.controller.SetTenantWeights(map[string]uint32{"heavy": 3})
+	m.run(heavy, light)
+	expectBetween(t, "goodput of weight 3 over weight 1", summarize(5, 20, heavy).goodput/summarize(5, 20, light).goodput, 2.5, 3.5)
+}
+
+func TestFlowThatOnlyClaimsProgressLosesRunningActions(t *testing.T) {
+	quiet, claiming := newSource("", 0.5, 0, 20).editFlow(spreadOverTenants(4)), newSource("claiming", 3, 5, 20)
+	claiming.claimsInProgress = true
+	newModel(Config{}, 4).run(quiet, claiming)
+	during := summarize(12, 20, quiet)
+	t.Logf("%+v %+v", summarize(5, 12, quiet), during)
+	expectBetween(t, "quiet success ratio", during.successRatio, 0.999, 1)
+	expectBetween(t, "quiet p99 in ms", during.p99Ms, 0, 200)
+}
+
+func TestDelayThatLoadDoesNotCauseRefusesNothing(t *testing.T) {
+	for name, disturb := range map[string]func(*model){
+		"pause of 100 ms": func(m *model) { m.idleAt = m.now + 100*time.Millisecond },
+		"pause of 500 ms": func(m *model) { m.idleAt = m.now + 500*time.Millisecond },
+		"5 ms more":       func(m *model) { m.extraDelay = func() time.Duration { return 5 * time.Millisecond } },
+		"80 ms more":      func(m *model) { m.extraDelay = func() time.Duration { return 80 * time.Millisecond } },
+		"0 to 100 ms more": func(m *model) {
+			m.extraDelay = func() time.Duration { return time.Duration(m.random.Int64N(int64(100 * time.Millisecond))) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, steady := newModel(Config{}, 4), newSource("", 0.5, 0, 20)
+			m.schedule(8*time.Second, func() { disturb(m) })
+			m.run(steady)
+			expectBetween(t, "success ratio", summarize(0, 20, steady).successRatio, 1, 1)
+		})
+	}
+}
+
+func TestDelayThatAppearsDuringBurstDoesNotOutlastIt(t *testing.T) {
+	m, steady, burst := newModel(Config{}, 4), newSource("", 0.5, 0, 20), newSource("", 3, 5, 10)
+	m.schedule(7*time.Second, func() { m.extraDelay = func() time.Duration { return 60 * time.Millisecond } })
+	m.run(steady, burst)
+	expectBetween(t, "broken actions", float64(summarize(0, 20, steady, burst).brokenCount), 0, 0)
+	expectBetween(t, "success ratio afterwards", summarize(13, 20, steady).successRatio, 1, 1)
+}
+
+func TestLostCapacityIsShedWithoutSurge(t *testing.T) {
+	for _, costFactor := range []float64{1.35, 2, 5} {
+		m, steady := newModel(Config{}, 4), newSource("", 0.8, 0, 30)
+		m.schedule(5*time.Second, func() { m.costFactor = costFactor })
+		m.run(steady)
+		after := summarize(12, 30, steady)
+		t.Logf("%v: %+v %+v", costFactor, summarize(5, 12, steady), after)
+		expectBetween(t, "goodput over the remaining capacity", after.goodput*costFactor, 0.9, 1.1)
+		expectBetween(t, "p99 in ms", after.p99Ms, 0, 1000)
+	}
+}
+
+func TestLoadThatGrowsWithinCapacityRefusesNothing(t *testing.T) {
+	for _, initialLoad := range []float64{0.01, 0.25} {
+		steady, added := newSource("steady", initialLoad, 0, 20), newSource("added", 0.8-initialLoad, 10, 20)
+		newModel(Config{}, 4).run(steady, added)
+		expectBetween(t, fmt.Sprint("success ratio from load ", initialLoad), summarize(0, 20, steady, added).successRatio, 0.999, 1)
+	}
+}
+
+func TestStandaloneRequestsOfOnePartitionPassTogetherAndInTurn(t *testing.T) {
+	shedding, admittedCount := Shedding{Level: math.Ln2}, 0
+	for step := range 100 {
+		now := modelEpoch.Add(time.Duration(step) * rankRotationPeriod / 100)
+		first := shedding.Refuses(now, &Ticket{Flow: Flow{Partition: 7}, ActionID: rand.Uint64(), IsStandalone: true})
+		if second := shedding.Refuses(now, &Ticket{Flow: Flow{Partition: 7}, ActionID: rand.Uint64(), IsStandalone: true}); first != second {
+			t.Fatalf("step=%d: two requests of one partition got different decisions", step)
+		} else if !first {
+			admittedCount++
+		}
+	}
+	expectBetween(t, "admitted steps of 100", float64(admittedCount), 49, 51)
+}
+
+func TestInvalidLevelsFromTheNetworkAreBounded(t *testing.T) {
+	flow, notANumber := &Flow{Tenant: 1}, float32(math.NaN())
+	key := makeFlowKey(flow.Tenant, flow.getPriorityIndex())
+	for _, levels := range [][]float32{nil, {notANumber}, {-1}, {float32(math.Inf(1))}} {
+		report := &Report{Keys: []uint64{key}, Levels: levels, CreatedAt: modelEpoch}
+		expectBetween(t, fmt.Sprint("level of ", levels), float64(report.Lookup(modelEpoch, flow).Level), 0, maxLevel)
+		expectBetween(t, "level of an expired report", float64(report.Lookup(modelEpoch.Add(ReportLifetime), flow).Level), 0, 0)
+	}
+	expectBetween(t, "offered count", (&Ticket{}).estimateOfferedCount(notANumber), 1, 1)
+}
+
+func TestAdviceNeedsTwoGatewaysAndSeparatesHotPartition(t *testing.T) {
+	var advice Advice
+	hot, other := &Ticket{Flow: Flow{Tenant: 1, Partition: 7}}, &Ticket{Flow: Flow{Tenant: 1, Partition: 8}}
+	for _, gateway := range []string{"first", "first", "second"} {
+		expectBetween(t, "level before two gateways agree", float64(advice.Lookup(modelEpoch, hot).Level), 0, 0)
+		advice.Record(modelEpoch, gateway, hot, Shedding{Level: 3, IsHotPartition: true})
+		advice.Record(modelEpoch, gateway, other, Shedding{})
+	}
+	expectBetween(t, "level of the hot partition", float64(advice.Lookup(modelEpoch, hot).Level), 3, 3)
+	expectBetween(t, "level of another partition", float64(advice.Lookup(modelEpoch, other).Level), 0, 0)
+	expectBetween(t, "faded level", float64(advice.Lookup(modelEpoch.Add(ReportLifetime), hot).Level), 0, 0)
+}
