@@ -14,6 +14,8 @@ const (
 	gain = 0.5
 	// maxError bounds the error in both directions, so that a pause or an empty queue causes no overshoot.
 	maxError = 2
+	// minCapacityShare of the peak is the lowest capacity that the loop assumes, which bounds its wind-up.
+	minCapacityShare = 0.25
 	// fullStrictnessRatio is the demand over the capacity from which the strictest target applies in full.
 	fullStrictnessRatio = 1.5
 )
@@ -250,14 +252,14 @@ func (c *Controller) computeLevelsLocked(elapsed time.Duration) *Report {
 	delayError, limitRatio := c.computeErrorLocked()
 	if c.delayError = delayError; delayError > 0 {
 		// Below the target the usage says nothing about the capacity, which therefore outlasts the burst.
-		c.capacity += (max(usage, c.peakCapacity/2) - c.capacity) * (1 - computeDecay(elapsed, delayTimeConstant))
+		c.capacity += (max(usage, minCapacityShare*c.peakCapacity) - c.capacity) * (1 - computeDecay(elapsed, delayTimeConstant))
 	}
 	isDraining := limitRatio < c.limitRatio
 	c.limitRatio += (limitRatio - c.limitRatio) * (1 - computeDecay(elapsed, demandTimeConstant))
 	if delayError < 0 {
 		c.pressure *= math.Pow(computeDecay(elapsed, demandTimeConstant), -delayError)
-	} else if usage > c.peakCapacity/2 && !isDraining {
-		// Levels that have halved the usage, or that drain the queue, work. Higher ones would only outlast the backlog.
+	} else if usage > minCapacityShare*c.peakCapacity && !isDraining {
+		// Levels that have cut the usage that far, or that drain the queue, work. Higher ones would only outlast the backlog.
 		c.pressure = min(c.pressure+(delayError+max(limitRatio-1, 0))*elapsed.Seconds(), runningMargin)
 	}
 	// The allocation has fitted the flows' demands, which lag behind the total, into peakCapacity.

@@ -114,15 +114,15 @@ func (d *delayMeter) learnUsualDelay(elapsed time.Duration, isUsual bool, maxDel
 	}
 }
 
-// excuseDelay takes every window. A server with a backlog stays busy. If shedding has halved its completions
+// excuseDelay takes every window. A server with a backlog stays busy. If shedding has cut its completions to a third
 // and the delay is still too long, that delay does not come from the load.
 func (d *delayMeter) excuseDelay(elapsed time.Duration, isOverloaded, isAboveTarget bool) {
 	d.completions = d.completions*computeDecay(elapsed, demandTimeConstant) + d.window.count
 	if d.peakCompletions *= computeDecay(elapsed/timeScaleRatio, usualTimeConstant); !isOverloaded || d.completions > d.peakCompletions {
 		d.peakCompletions = d.completions
 	}
-	if isAboveTarget && d.completions < d.peakCompletions/2 {
-		d.excused += (d.recent.get() - d.excused) * (1 - computeDecay(elapsed, standingTime))
+	if isAboveTarget && d.completions < d.peakCompletions/3 {
+		d.excused = max(d.excused, d.recent.get())
 	} else {
 		d.excused *= computeDecay(elapsed/timeScaleRatio, usualTimeConstant)
 	}
