@@ -109,7 +109,7 @@ func (a *allocation) computeAllowance(c *claim, share float64) float64 {
 
 // findFairShare returns the share at which the flows use capacity. If they cannot, it is the heaviest flow's.
 func (a *allocation) findFairShare(capacity float64) float64 {
-	low, high := a.floor*math.Exp(-runningMargin), a.floor
+	low, high := a.floor*math.Exp(-maxDemandLevel), a.floor
 	for index := range a.claims {
 		high = max(high, a.claims[index].total/max(a.claims[index].weight, minShare))
 	}

@@ -11,7 +11,7 @@ const (
 	// windowLength is the period of the control loop.
 	windowLength = 10 * time.Millisecond
 	// gain is the level that one unit of error adds. journal/overload.md has the tuning.
-	gain = 0.5
+	gain = 0.6
 	// maxError bounds the error in both directions, so that a pause or an empty queue causes no overshoot.
 	maxError = 2
 	// minCapacityShare of the peak is the lowest capacity that the loop assumes, which bounds its wind-up.
@@ -175,7 +175,7 @@ func (c *Controller) closeDelayWindowsLocked(elapsed time.Duration, isSurging bo
 		meter := &c.delays[index]
 		switch meter.excuseDelay(elapsed, c.isOverloaded, c.delayError > 0); {
 		case c.isOverloaded:
-		case !meter.hasLongQueue() || meter.standingFor > standingTime && meter.standingPeak > 2*baseLimit:
+		case !meter.hasLongQueue() || meter.standingFor > standingTime && meter.standingPeak > 2*c.computeTargetsLocked(Resource(index)).limit:
 			meter.learnUsualDelay(elapsed, !isSurging || meter.recent.get() > baseLimit, maxLimitRatio*baseLimit)
 		default:
 			meter.learnUsualDelay(elapsed, !isSurging, max(meter.usual.get(), baseLimit/entryRatio))
@@ -264,6 +264,10 @@ func (c *Controller) computeLevelsLocked(elapsed time.Duration) *Report {
 	}
 	// The allocation has fitted the flows' demands, which lag behind the total, into peakCapacity.
 	allocatedLevel := math.Log(max(c.allocation.totalDemand/c.peakCapacity, 1))
+	if delayError < 0 {
+		// A level that falls too far lets the whole burst in for a moment, at the cost of the protected flows.
+		delayError *= 1 - c.computeProtectionLocked()*c.computeStrictnessLocked()/2
+	}
 	correction := math.Log(max(c.demand.total.demand, 1)/c.capacity) - allocatedLevel + gain*delayError
 	return c.allocation.buildReport(&c.demand, correction, c.pressure)
 }

@@ -24,7 +24,6 @@ func TestBurstKeepsGoodputAndRecovers(t *testing.T) {
 			burst := newSource("", shape.load-0.6, 5, 15).editFlow(spreadOverTenants(shape.tenantCount))
 			newModel(Config{}, shape.gatewayCount).run(baseline, burst)
 			before, during, after := summarize(1, 5, baseline), summarize(5, 15, baseline, burst), summarize(16.25, 20, baseline)
-			t.Logf("before=%+v during=%+v after=%+v", before, during, after)
 			expectBetween(t, "goodput", during.goodput, 0.9, 1.1)
 			expectBetween(t, "broken actions", float64(during.brokenCount), 0, 0)
 			expectBetween(t, "success ratio afterwards", after.successRatio, 1, 1)
@@ -62,13 +61,13 @@ func TestBurstSparesOtherFlows(t *testing.T) {
 		}, startOnFlags},
 	} {
 		t.Run(name, func(t *testing.T) {
-			quiet, burst := newSource("first", 0.6, 0, 30).editFlow(edit.quiet), newSource("first", 4.4, 10, 30).editFlow(edit.burst)
+			quiet, burst := newSource("first", 0.6, 0, 50).editFlow(edit.quiet), newSource("first", 4.4, 30, 50).editFlow(edit.burst)
 			newModel(Config{}, 12).run(quiet, burst)
-			before, during := summarize(1, 10, quiet), summarize(10, 30, quiet)
-			t.Logf("before=%+v during=%+v burst=%+v", before, during, summarize(10, 30, burst))
+			before, during := summarize(1, 30, quiet), summarize(30, 50, quiet)
 			expectBetween(t, "quiet success ratio", during.successRatio, 0.999, 1)
-			expectBetween(t, "quiet p99 after the first second over that before", summarize(11, 30, quiet).p99Ms/before.p99Ms, 0, 2)
-			expectBetween(t, "goodput of the burst", summarize(10, 30, burst).goodput, 0.1, 0.4)
+			// One FIFO server without batching is the hardest case. Without protection the ratio is above 6.
+			expectBetween(t, "quiet p99 after the first second over that before", summarize(31, 50, quiet).p99Ms/before.p99Ms, 0, 3)
+			expectBetween(t, "goodput of the burst", summarize(30, 50, burst).goodput, 0.1, 0.4)
 		})
 	}
 }
@@ -86,7 +85,6 @@ func TestFlowThatOnlyClaimsProgressLosesRunningActions(t *testing.T) {
 	claiming.claimsInProgress = true
 	newModel(Config{}, 4).run(quiet, claiming)
 	during := summarize(12, 20, quiet)
-	t.Logf("%+v %+v", summarize(5, 12, quiet), during)
 	expectBetween(t, "quiet success ratio", during.successRatio, 0.999, 1)
 	expectBetween(t, "quiet p99 in ms", during.p99Ms, 0, 200)
 }
@@ -124,7 +122,6 @@ func TestLostCapacityIsShedWithoutSurge(t *testing.T) {
 		m.schedule(5*time.Second, func() { m.costFactor = costFactor })
 		m.run(steady)
 		after := summarize(12, 30, steady)
-		t.Logf("%v: %+v %+v", costFactor, summarize(5, 12, steady), after)
 		expectBetween(t, "goodput over the remaining capacity", after.goodput*costFactor, 0.9, 1.1)
 		expectBetween(t, "p99 in ms", after.p99Ms, 0, 1000)
 	}

@@ -62,6 +62,7 @@ type delayMeter struct {
 	excused float64
 	// completions is a decaying count of the samples, and peakCompletions its recent peak within an overload.
 	completions, peakCompletions float64
+	independentFor               time.Duration
 	// standingFor is how long the delay has been above the limit, and standingPeak its peak in the first standingTime.
 	standingFor  time.Duration
 	standingPeak float64
@@ -77,7 +78,7 @@ type targets struct {
 
 // computeTargets takes the usual latency of a whole request, of which the resource may be a small part.
 func (d *delayMeter) computeTargets(baseLimit, usualLatency, stageCount float64) targets {
-	usual, excused := d.usual.get(), standingGrowth*min(d.excused, 2*maxLimitRatio*baseLimit)
+	usual, excused := d.usual.get(), 2*min(d.excused, maxLimitRatio*baseLimit)
 	usualLatency = max(usualLatency, usual)
 	// An action waits once per stage, so a shorter one can afford a longer queue, which keeps the server busy.
 	minHold := min(max(2*minDelayLimit.Seconds()/stageCount, minHoldDelay.Seconds()), minDelayLimit.Seconds())
@@ -118,12 +119,20 @@ func (d *delayMeter) learnUsualDelay(elapsed time.Duration, isUsual bool, maxDel
 // and the delay is still too long, that delay does not come from the load.
 func (d *delayMeter) excuseDelay(elapsed time.Duration, isOverloaded, isAboveTarget bool) {
 	d.completions = d.completions*computeDecay(elapsed, demandTimeConstant) + d.window.count
+	if !isOverloaded {
+		// The overload may begin with a loss of capacity, which the slower count does not show yet.
+		d.completions = min(d.completions, d.recent.count*float64(demandTimeConstant/delayTimeConstant))
+	}
 	if d.peakCompletions *= computeDecay(elapsed/timeScaleRatio, usualTimeConstant); !isOverloaded || d.completions > d.peakCompletions {
 		d.peakCompletions = d.completions
 	}
-	if isAboveTarget && d.completions < d.peakCompletions/3 {
+	if d.independentFor += min(elapsed, delayTimeConstant); !isAboveTarget || d.completions > d.peakCompletions/3 {
+		d.independentFor = 0
+	}
+	// The last requests of a backlog look the same for a moment.
+	if d.independentFor > demandTimeConstant {
 		d.excused = max(d.excused, d.recent.get())
-	} else {
+	} else if d.completions > d.peakCompletions/standingGrowth {
 		d.excused *= computeDecay(elapsed/timeScaleRatio, usualTimeConstant)
 	}
 }

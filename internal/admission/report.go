@@ -11,9 +11,11 @@ const (
 	// RetryAfter is the hint of a refusal by shedding. The level may have changed by then.
 	RetryAfter = 100 * time.Millisecond
 	// runningMargin is how far the level of an action in progress lies below its flow's. Such an action is
-	// therefore safe until fewer than 1 in 1,000 new ones are admitted.
-	runningMargin = 7
-	maxLevel      = 12
+	// therefore safe until fewer than 1 in 8,000 new ones are admitted.
+	runningMargin = 9
+	// maxDemandLevel bounds how many refused actions an admitted one stands for, and with it the noise of a demand.
+	maxDemandLevel = 6
+	maxLevel       = runningMargin + maxDemandLevel
 	// otherTenants stands for every tenant that a report does not list.
 	otherTenants = 0
 )

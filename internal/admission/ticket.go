@@ -81,7 +81,7 @@ func (t *Ticket) estimateOfferedCount(level float32) float64 {
 	if !(level > 0) { // Also NaN, which can arrive from the network.
 		return 1
 	}
-	count := math.Exp(min(float64(level), runningMargin))
+	count := math.Exp(min(float64(level), maxDemandLevel))
 	if t.InProgress {
 		count = min(count, 1/convertToRank(t.ActionID))
 	}

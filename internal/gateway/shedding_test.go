@@ -15,7 +15,7 @@ func newRefusingLoad(t *testing.T, tenant string) *wire.Load {
 	controller.ObserveDebt(100)
 	for index := range uint64(200) {
 		ticket := &admission.Ticket{Flow: admission.Flow{Tenant: admission.HashTenant(tenant)}, ActionID: index}
-		controller.RecordWork(now.Add(time.Duration(index)*time.Millisecond), ticket, admission.Work{Calls: 1, Level: 7})
+		controller.RecordWork(now.Add(time.Duration(index)*time.Millisecond), ticket, admission.Work{Calls: 1, Level: 6})
 	}
 	report := controller.GetReport()
 	if report == nil {

@@ -195,7 +195,10 @@ func (e *execution) reply(response *wire.Response) {
 		if e.usesLog {
 			resource = admission.Writes
 		}
-		controller.ObserveDelay(now, resource, now.Sub(e.call.ReceivedAt))
+		// A request that waited for a lost leader or quorum says nothing about the load.
+		if len(response.Results) > 0 && !response.Results[0].Code.IsRetryable() {
+			controller.ObserveDelay(now, resource, now.Sub(e.call.ReceivedAt))
+		}
 		e.node.metrics.latency.Observe(now.Sub(e.call.ReceivedAt).Seconds())
 		e.node.pressure.latency.observeRequest(now.Sub(e.call.ReceivedAt))
 	}
