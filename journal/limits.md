@@ -76,3 +76,5 @@ Each cell is one run; the quiet p99 alone was 10 to 16 ms.
 - Scan pages and Redis replies are built before they are reserved.
 - A sidecar's HTTP API reserves a response only after its SDK client has received it.
 - Under a flood of 4 MiB puts fewer were served than before, in runs of 3 s with small counts: 9 to 17 against 26 on the binary protocol.
+- Where the readers saturate the CPU, shedding also refuses small calls of their own tenant: 0 to 40% in ten runs of `TestManyReadersOfOneLargeValue`
+  on two cores shared with three busy loops. No limit of the ledger refused one.
