@@ -98,7 +98,8 @@ func (m *Monitor) Advance(now time.Duration, sample Sample, peers []Peer) Status
 	m.observeDisk(now, sample, peers)
 	m.status.Condition = m.disk.condition
 	for _, peer := range peers {
-		if peer.IsLive {
+		// The peers of a lossy node are often not live for a moment.
+		if peer.IsLive || peer.Silence < signalWindow {
 			m.status.Condition = max(m.status.Condition, peer.Judgement)
 		}
 	}

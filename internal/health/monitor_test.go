@@ -139,6 +139,16 @@ func TestLeadershipsReturnOnlyAfterPromptProbesWithBackoff(t *testing.T) {
 	}
 }
 
+func TestPeersJudgementOutlastsShortSilence(t *testing.T) {
+	f := newMonitorFixture(t)
+	for silence, expected := range map[time.Duration]Condition{time.Second: Slow, time.Minute: Healthy} {
+		f.peers[1].IsLive, f.peers[1].Silence, f.peers[1].Judgement = false, silence, Slow
+		if f.advanceBy(testTickInterval); f.status.Condition != expected {
+			t.Errorf("silence=%s: condition=%s, expected %s", silence, f.status.Condition.Name(), expected.Name())
+		}
+	}
+}
+
 func TestPeerWithLateHeartbeatsIsAvoided(t *testing.T) {
 	f := newMonitorFixture(t)
 	f.peers[0].PeakRoundTrip = 100 * time.Millisecond

@@ -88,7 +88,7 @@ func (s *scenario) checkNode(name, expectedCondition string, expectsLeaders bool
 			return nil
 		}
 	}
-	return fmt.Errorf("nodes=%v, error=%v, expected node=%s with condition=%s and has_leaders=%t", status.GetNodes(), err, name, expectedCondition, expectsLeaders)
+	return errors.Join(err, fmt.Errorf("nodes=%v, expected node=%s with condition=%s and has_leaders=%t", status.GetNodes(), name, expectedCondition, expectsLeaders))
 }
 
 // requireNoEviction runs during, and fails if a leadership moves or a node is evicted meanwhile.
@@ -216,7 +216,7 @@ func TestFaultOfOneGatewayZoneMovesNoLeader(t *testing.T) {
 	}}
 	for _, storageNames := range [][]string{{"s1"}, {"s1", "s2"}} {
 		t.Run(fmt.Sprint("unreachable=", storageNames), func(t *testing.T) {
-			runScenario(t, options, func(t *testing.T, s *scenario) {
+			runScenario(t, options, func(_ *testing.T, s *scenario) {
 				for _, partition := range findPartitionPerShard(s, options.ShardCount) {
 					for _, name := range s.GatewayNames() {
 						// Any outcome is valid.
@@ -235,7 +235,7 @@ func TestFaultOfOneGatewayZoneMovesNoLeader(t *testing.T) {
 }
 
 func TestUniformlySlowResponsesMoveNoLeader(t *testing.T) {
-	runScenario(t, evictionOptions, func(t *testing.T, s *scenario) {
+	runScenario(t, evictionOptions, func(_ *testing.T, s *scenario) {
 		s.startActions(100*time.Millisecond, evictionOptions.ShardCount)
 		s.requireNoEviction(func() {
 			for _, storageName := range s.StorageNames() {
@@ -252,7 +252,7 @@ func TestUniformlySlowResponsesMoveNoLeader(t *testing.T) {
 func TestHotShardMovesNoLeader(t *testing.T) {
 	options := evictionOptions
 	options.SyncLatency = 60 * time.Millisecond
-	runScenario(t, options, func(t *testing.T, s *scenario) {
+	runScenario(t, options, func(_ *testing.T, s *scenario) {
 		s.requireNoEviction(func() {
 			for shardID, partition := range findPartitionPerShard(s, options.ShardCount) {
 				operation := &wire.Operation{Type: wire.OpGet, PartitionKey: []byte(partition)}

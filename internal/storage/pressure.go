@@ -1,11 +1,6 @@
 package storage
 
-// acceptsWrites reports whether the peer can take any new entry at once.
-func (s *peerState) acceptsWrites() bool {
-	return !s.diskFull && s.writePressure == ""
-}
-
-// acceptsEntries is acceptsWrites for a follower. One with a full disk still needs the deletes, and the
+// acceptsEntries reports whether a follower can take a new entry at once. One with a full disk still needs the deletes, and the
 // entries before them.
 func (s *peerState) acceptsEntries() bool {
 	return !s.diskCritical && s.writePressure == ""
