@@ -25,6 +25,8 @@ type ReadCall struct {
 	// NeedsLog is set if the read met a row that is expired by NowMs but not by replicated time. Result
 	// is then meaningless, and the caller must send the read through the log.
 	NeedsLog bool
+	// ExpiresAtMs is set to the earliest expiry time of the live rows that the read met, or to 0.
+	ExpiresAtMs uint64
 	// Reserver may be nil.
 	Reserver Reserver
 }
@@ -211,7 +213,7 @@ func (v *view) executeCachedRead(namespaceID uint32, step *readStep, budget *res
 }
 
 func (c *ReadCall) resetResult() {
-	c.NeedsLog = false
+	c.NeedsLog, c.ExpiresAtMs = false, 0
 	setResult(c.Result, &wire.Result{})
 }
 
@@ -275,6 +277,7 @@ func (step *readStep) setGetResult(stored row) {
 		call.NeedsLog = true
 	default:
 		call.Result.Value, call.Result.Version = stored.value, stored.version
+		call.observeExpiry(stored)
 	}
 }
 

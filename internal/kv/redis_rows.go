@@ -40,6 +40,7 @@ func (r *redisRows) observeRow(stored row) bool {
 	if isLive {
 		mark |= 1
 		r.needsLog = r.needsLog || stored.isExpired(r.nowMs)
+		r.step.call.observeExpiry(stored)
 	} else {
 		r.hasAbsentRow = true
 		r.skippedBytes += len(stored.value)

@@ -121,9 +121,11 @@ func (p *scanPage) fill(advance func() (cursorPosition, error), step readStep, v
 			step.call.NeedsLog = true
 			return nil
 		case len(p.detail.Items) == p.limit || p.sizeBytes >= wire.MaxScanPageBytes:
+			step.call.observeExpiry(position.row)
 			p.setResumeAfter(p.detail.Items[len(p.detail.Items)-1].SortKey)
 			return nil
 		default:
+			step.call.observeExpiry(position.row)
 			p.addItem(sortKey, position.row, values)
 		}
 	}

@@ -269,6 +269,7 @@ func (r *replica) receiveRaftMessage(inbound inboundMessage) error {
 	message := decodeRaftMessage(inbound.PeerMessage)
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		r.quorumReads.raiseLeaderAppliedIndex(inbound.Raft.LeaderAppliedIndex)
 		if !r.admitLeaderMessage(inbound, message) {
 			return nil
 		}

@@ -35,6 +35,8 @@ type execution struct {
 	// queueDelay is the time from the request's arrival until a worker took it.
 	queueDelay time.Duration
 	results    []*wire.Result
+	// evidence answers request.ReadQuery.
+	evidence []*wire.ReadEvidence
 	// unfinished counts the parts, plus one while they are being created.
 	unfinished atomic.Int32
 }
@@ -92,6 +94,10 @@ func (n *Node) handleExecute(call *transport.Call) {
 	}
 	if err := n.checkClusterID(request.ClusterId); err != nil {
 		call.Reply(&wire.Response{Failure: wire.NewFailure(wire.CodeNotLeader, "%v", err)})
+		return
+	}
+	if request.ReadQuery != nil && len(request.Operations) == 0 {
+		n.answerReadQuery(call, request.ReadQuery)
 		return
 	}
 	e := &execution{node: n, call: call, request: request, deadline: call.ReceivedAt.Add(request.Timeout())}
@@ -173,7 +179,7 @@ func (e *execution) finishPart() {
 			// The transport then limits the backlog itself.
 			e.call.AssignTenant(nil)
 		}
-		e.reply(&wire.Response{Results: e.results})
+		e.reply(&wire.Response{Results: e.results, ReadEvidence: e.evidence})
 	}
 }
 

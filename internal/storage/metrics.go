@@ -13,6 +13,7 @@ import (
 type metrics struct {
 	calls, refusedCalls               prometheus.Counter
 	proposals, appliedEntries         prometheus.Counter
+	readQueries                       prometheus.Counter
 	confirmRounds, elections          prometheus.Counter
 	snapshotsSent, snapshotsInstalled prometheus.Counter
 	watchReplies, watchReplyBytes     prometheus.Counter
@@ -36,6 +37,7 @@ func newMetrics() *metrics {
 	m.proposals = newCounter("proposals", "Log entries proposed by this node's leaders.")
 	m.appliedEntries = newCounter("applied_entries", "Log entries applied by this node's replicas.")
 	m.confirmRounds = newCounter("confirm_rounds", "Messages sent to confirm leadership for reads.")
+	m.readQueries = newCounter("read_queries", "Requests of gateways that only validate a read from another replica or from their cache.")
 	m.elections = newCounter("elections_won", "Leaderships that this node's replicas have started.")
 	m.snapshotsSent = newCounter("snapshots_sent", "Snapshots sent completely.")
 	m.snapshotsInstalled = newCounter("snapshots_installed", "Snapshots installed.")

@@ -45,6 +45,7 @@ func (r *replica) startRaft() {
 		panic(fmt.Sprintf("shard_id=%d: %v", r.shardID, err))
 	}
 	r.rawNode, r.deferred = rawNode, deferredApply{}
+	r.quorumReads.touches.reset(r.getLastIndex())
 	r.publishStatus()
 }
 

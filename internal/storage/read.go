@@ -10,7 +10,8 @@ import (
 
 // readSet is the part of a request that is read from the leader's applied state. The read and the
 // confirmation of the leader's term run side by side, since each only has to start after the
-// request arrived. The results are released when both are done.
+// request arrived. The results are released when both are done. For a request with a ReadQuery any voter
+// reads, and the gateway takes the place of the confirmation.
 type readSet struct {
 	execution *execution
 	shards    []shardRead
@@ -35,13 +36,17 @@ type readSet struct {
 }
 
 type shardRead struct {
-	replica    *replica
-	shard      *kv.Shard
+	replica *replica
+	shard   *kv.Shard
+	// state is from before the read.
+	state *wire.ShardState
+	// leadership is nil for a follower's quorum read.
 	leadership *leadership
 	nowMs      uint64
 	confirmed  voterMask
 	// superseded means that the leadership ended before the read did.
 	superseded bool
+	hasFailed  bool
 	// lastHash is the end of the hashes that the shard still owned after the read.
 	lastHash uint64
 }
@@ -66,12 +71,17 @@ func (s *readSet) add(table *replicaTable, position int, hash uint64, operationI
 	if s.shardSlots[position] == 0 {
 		member := table.byHash[position]
 		current := member.leadership.Load()
-		if current == nil {
+		voters := current
+		if e.request.ReadQuery != nil {
+			voters = member.quorumReads.voters.Load()
+		}
+		if voters == nil {
 			e.results[operationIndex] = member.buildNotLeader()
 			return
 		}
+		shard := member.shard.Load()
 		s.shards = append(s.shards, shardRead{
-			replica: member, shard: member.shard.Load(), leadership: current, nowMs: current.getTimeMs(s.clock),
+			replica: member, shard: shard, state: shard.State(), leadership: current, nowMs: member.getReadTimeMs(voters, s.clock),
 		})
 		s.shardSlots[position] = int32(len(s.shards))
 	}
@@ -84,13 +94,15 @@ func (s *readSet) add(table *replicaTable, position int, hash uint64, operationI
 }
 
 func (s *readSet) execute() {
-	if len(s.calls) == 0 {
+	e := s.execution
+	if len(s.calls) == 0 && e.request.ReadQuery == nil {
 		return
 	}
-	e := s.execution
 	e.unfinished.Add(1)
-	s.unconfirmedCount = len(s.shards)
-	s.requestConfirmations(false)
+	if e.request.ReadQuery == nil {
+		s.unconfirmedCount = len(s.shards)
+		s.requestConfirmations(false)
+	}
 
 	results := wire.ResultPool.Structs.Allocate(e.call.Arena, len(s.calls))
 	for index := range s.calls {
@@ -109,7 +121,8 @@ func (s *readSet) execute() {
 		read := &s.shards[index]
 		read.lastHash = read.replica.getLastReadableHash()
 		current := read.replica.leadership.Load()
-		read.superseded = err != nil || current == nil || current.term != read.leadership.term
+		read.hasFailed = err != nil
+		read.superseded = read.hasFailed || current == nil || read.leadership == nil || current.term != read.leadership.term
 	}
 	s.readDone = true
 	s.unlockAndFinishIfDone()
@@ -173,6 +186,10 @@ func (s *readSet) unlockAndFinishIfDone() {
 
 func (s *readSet) finish() {
 	e := s.execution
+	if e.request.ReadQuery != nil {
+		s.finishQuorumRead()
+		return
+	}
 	var throughLog writeRouter
 	for index, target := range s.targets {
 		switch read := &s.shards[target.shardIndex]; {

@@ -69,10 +69,16 @@ func (r *replica) publishStatus() {
 		signal(r.node.leadershipChanged)
 		r.election.reportOutdated = true
 		if current == nil {
+			// The log has been applied, so a time from a truncated entry can be forgotten.
+			r.quorumReads.touches.timeMs.Store(state.TimeMs)
 			r.node.metrics.elections.Inc()
 			r.logger.Debug("leadership started", "term", term)
 		}
 	}
+	if serving {
+		r.quorumReads.raiseLeaderAppliedIndex(state.AppliedIndex)
+	}
+	r.publishReadVoters(state)
 	r.term.Store(term)
 	if previous.SoftState != r.status.SoftState || previous.GetTerm() != term {
 		r.observeRoleChange()
@@ -89,6 +95,7 @@ func (r *replica) endLeadership() {
 // appendToLog writes the entries and the hard state. Raft's responses wait for the fsync and the
 // witness: they are the acknowledgements and votes, this replica's own included.
 func (r *replica) appendToLog(hardState *raftpb.HardState, message *raftpb.Message) {
+	r.quorumReads.touches.recordEntries(message.Entries)
 	state := r.log.HardState()
 	if !raft.IsEmptyHardState(hardState) {
 		state = toHardState(hardState)
@@ -125,14 +132,18 @@ func (r *replica) appendToLog(hardState *raftpb.HardState, message *raftpb.Messa
 }
 
 func (r *replica) sendRaftMessage(message *raftpb.Message) {
-	if r.isCommitNotice(message) {
+	isDeferred, appliedIndex := r.isCommitNotice(message), r.quorumReads.leaderAppliedIndex.Load()
+	if isDeferred || message.GetCommit() > appliedIndex {
+		// A heartbeat tells the follower what has been committed and applied.
 		r.election.needsHeartbeat = true
 		r.scheduleTick(activeTickInterval)
+	}
+	if isDeferred {
 		return
 	}
-	remote := r.getPeer(message.GetTo())
-	if remote == nil || !remote.canApply(message.Entries) || r.isPausedFollower(remote, message) ||
-		!remote.enqueue(encodeRaftMessage(r.shardID, message)) {
+	remote, encoded := r.getPeer(message.GetTo()), encodeRaftMessage(r.shardID, message)
+	encoded.Raft.LeaderAppliedIndex = appliedIndex
+	if remote == nil || !remote.canApply(message.Entries) || r.isPausedFollower(remote, message) || !remote.enqueue(encoded) {
 		r.rawNode.ReportUnreachable(message.GetTo())
 	}
 }

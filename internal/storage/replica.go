@@ -41,6 +41,7 @@ type replica struct {
 	// proposedSplitHash is the split point of the split that this leader has in flight, or 0.
 	proposedSplitHash atomic.Uint64
 	usage             usageTracker
+	quorumReads       quorumReadState
 	// nextTickAt is the uptime at which the ticker wakes the replica.
 	nextTickAt atomic.Int64
 

@@ -148,6 +148,8 @@ func (r *replica) installSnapshot(state *wire.ShardState, receiver *kv.SnapshotR
 	if err := r.applyCommittedSplits(state.Shard); err != nil || r.isDestroyed() {
 		return err
 	}
+	// A quorum read that overlaps the installation has arbitrary results.
+	r.quorumReads.touches.touchAll(state.AppliedIndex)
 	shard, err := receiver.Install()
 	if err != nil {
 		return err
