@@ -38,10 +38,10 @@ func (e *execution) dispatchLocked(now time.Time) {
 	resentCount := 0
 	var detours detourTable
 	for index := range e.tasks {
-		if e.results[index] != nil {
+		task := &e.tasks[index]
+		if e.results[index] != nil || task.holder != nil {
 			continue
 		}
-		task := &e.tasks[index]
 		isResend := task.route != nil
 		if nodeIndex := e.routeTaskLocked(now, view, task, retryDue); nodeIndex != noNode {
 			if detours != nil || view.nodes[nodeIndex].isDoubted() {
@@ -121,7 +121,7 @@ func (e *execution) parkUnsentLocked(now time.Time, view *view) {
 	for index := range e.tasks {
 		task := &e.tasks[index]
 		switch {
-		case e.results[index] != nil:
+		case e.results[index] != nil || task.holder != nil:
 		case task.frame != nil:
 			needsRetry = needsRetry || task.frame.node.id != task.route.LeaderNodeID
 		case !verdicts.isLongOutage(e.gateway, now, view, task.route) && !e.isParkTimeOverLocked(now, task) && mayPark():

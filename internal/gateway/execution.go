@@ -48,14 +48,16 @@ type execution struct {
 	holdsParkedQuota bool
 	// lastFailure says why a task was most recently parked.
 	lastFailure string
+	quorum      quorumState
 }
 
-// task is one operation on its way to one shard. Until it has a result, it is either in flight in
-// exactly one frame or parked.
+// task is one operation on its way to one shard. Until it has a result, it is in flight in
+// exactly one frame, held by a quorum read, or parked.
 type task struct {
 	operation *wire.Operation
 	hash      uint64
 	frame     *frame
+	holder    *readGroup
 	// route is what the last dispatch saw; nil before the first.
 	route *topology.Route
 	// giveUpAfter is the time since startedAt at which a parked task is refused; 0 until it fails.
@@ -64,6 +66,8 @@ type task struct {
 	failureCount int32
 	// unanswered means that an earlier send may have been executed, or may be yet.
 	unanswered bool
+	// isLeaderOnly means that the task counts in quorumState.leaderOnlyCount, and isLate that it is hedged.
+	isLeaderOnly, isLate bool
 	// isResized means that the read has been sent again with a reservation, of which reservedBytes is unused.
 	isResized     bool
 	reservedBytes int32
@@ -79,9 +83,13 @@ func (e *execution) start(now time.Time) {
 	e.results = wire.ResultPool.Pointers.Allocate(e.resources.arena, len(operations))
 	e.pendingCount = len(operations)
 	for index, operation := range operations {
-		e.prepareTaskLocked(now, index, operation)
+		if e.prepareTaskLocked(now, index, operation); e.results[index] == nil && !operation.AllowsQuorumRead() {
+			e.tasks[index].isLeaderOnly, e.quorum.hasLeaderOnly = true, true
+			e.quorum.leaderOnlyCount++
+		}
 	}
 	if e.gateway.addExecution(e) {
+		e.startQuorumReadsLocked(now)
 		e.dispatchLocked(now)
 	} else {
 		e.abortLocked("the gateway shut down")
@@ -116,6 +124,7 @@ func (e *execution) advance() {
 	e.mutex.Lock()
 	now := time.Now()
 	if !e.finished {
+		e.checkLateReadsLocked(now)
 		e.dispatchLocked(now)
 	}
 	e.unlockAndContinue(now)
@@ -137,6 +146,8 @@ func (e *execution) abortLocked(reason string) {
 		task := &e.tasks[index]
 		switch {
 		case e.results[index] != nil:
+		case task.holder != nil:
+			e.setResultLocked(index, wire.NewUnanswered(task.operation, reason+" before two replicas answered"))
 		case task.frame != nil:
 			message := fmt.Sprintf("%s before storage node %s answered", reason, task.frame.node.address)
 			e.abandonSendLocked(task)
@@ -168,6 +179,9 @@ func (e *execution) settleLocked(index int, result *wire.Result) {
 func (e *execution) setResultLocked(index int, result *wire.Result) {
 	e.results[index] = result
 	e.pendingCount--
+	if e.tasks[index].isLeaderOnly {
+		e.quorum.leaderOnlyCount--
+	}
 }
 
 // unlockAndContinue replies if every task has a result, and otherwise arms the timer.
@@ -186,14 +200,17 @@ func (e *execution) unlockAndContinue(now time.Time) {
 		e.timer.Stop()
 	}
 	e.releaseParkedQuotaLocked()
+	e.cancelQuorumFramesLocked()
 	e.mutex.Unlock()
 	e.finish(now)
 }
 
 func (e *execution) armTimerLocked(now time.Time) {
 	wakeAt := e.deadline
-	if !e.retryAt.IsZero() && e.retryAt.Before(wakeAt) {
-		wakeAt = e.retryAt
+	for _, dueAt := range [...]time.Time{e.retryAt, e.getCheckTimeLocked()} {
+		if !dueAt.IsZero() && dueAt.Before(wakeAt) {
+			wakeAt = dueAt
+		}
 	}
 	if e.timer == nil {
 		e.timer = time.AfterFunc(wakeAt.Sub(now), e.advance)

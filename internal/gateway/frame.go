@@ -102,6 +102,7 @@ func (e *execution) sendFrameLocked(now time.Time, node *storageNode, request *w
 		e.tasks[index].frame = frame
 	}
 	g.recordRequest(now, node)
+	e.scheduleCheckLocked(now.Add(node.timing.getHedgeDelay()))
 	request.ConcurrencyReport = g.buildConcurrencyReport(now, node)
 	var err error
 	frame.pending, err = node.channel.Start(wire.Method_METHOD_EXECUTE, request, func(payload []byte, err error) {
@@ -158,11 +159,7 @@ func (e *execution) handleResponse(frame *frame, payload []byte, err error) {
 		e.failFrameLocked(now, frame, err)
 		e.dispatchLocked(now)
 	default:
-		frame.node.recordResponse(now.Sub(frame.sentAt) - time.Duration(response.Load.GetResidenceUs())*time.Microsecond)
-		e.gateway.concurrency.ObserveFleetMean(now, float64(response.Load.GetFleetMeanConcurrency()))
-		if residenceUs := response.Load.GetResidenceUs(); residenceUs > 0 {
-			e.gateway.admission.ObserveRoundTrip(now, now.Sub(frame.sentAt), time.Duration(residenceUs)*time.Microsecond)
-		}
+		e.gateway.recordResponse(now, frame.node, frame.sentAt, response.Load, !e.quorum.hasLeaderOnly)
 		isRetained, pendingCount := e.retainResponseLocked(now, frame, response, len(payload)), e.pendingCount
 		hasParked := e.applyResponseLocked(now, frame, response)
 		if isRetained && e.pendingCount < pendingCount {
@@ -173,6 +170,24 @@ func (e *execution) handleResponse(frame *frame, payload []byte, err error) {
 		}
 	}
 	e.unlockAndContinue(now)
+}
+
+// recordResponse takes the measurements and the load in a node's response to a frame that was sent at sentAt.
+func (g *Gateway) recordResponse(now time.Time, node *storageNode, sentAt time.Time, load *wire.Load, hasOnlyReads bool) {
+	age, latency, residence := g.getAge(now), now.Sub(sentAt), time.Duration(load.GetResidenceUs())*time.Microsecond
+	node.recordResponse(latency - residence)
+	node.timing.recordResponse(age, latency, residence)
+	if hasOnlyReads {
+		node.timing.recordReadLatency(latency)
+	}
+	if node.timing.getRoundTrip() >= minParallelRoundTrip && age+roundTripWindow > time.Duration(g.distantNodeUntil.Load()) {
+		g.distantNodeUntil.Store(int64(age + 2*roundTripWindow))
+	}
+	if residence > 0 {
+		g.admission.ObserveRoundTrip(now, latency, residence)
+	}
+	g.concurrency.ObserveFleetMean(now, float64(load.GetFleetMeanConcurrency()))
+	g.recordStorageReport(now, node, load.GetShedReport())
 }
 
 // failFrameLocked parks the tasks of a frame that got no response.
@@ -190,7 +205,6 @@ func (e *execution) failFrameLocked(now time.Time, frame *frame, err error) {
 
 // applyResponseLocked settles the frame's tasks or parks them, and reports whether it parked any.
 func (e *execution) applyResponseLocked(now time.Time, frame *frame, response *wire.Response) bool {
-	e.gateway.recordStorageReport(now, frame.node, response.Load.GetShedReport())
 	var hints []*wire.ShardLeader
 	var lastFailure *wire.Result
 	refusedCount, hasResized := 0, false

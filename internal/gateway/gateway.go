@@ -30,6 +30,7 @@ type Config struct {
 	// Address is advertised to clients. If it is empty, the gateway is not listed.
 	Address string
 	// Zone is the failure domain. A storage node is evicted only if gateways of two zones find it slow.
+	// Clients in the zone prefer the gateway, and it prefers the zone's replicas to validate reads.
 	Zone string
 	// Seeds are addresses of storage nodes.
 	Seeds []string
@@ -43,6 +44,8 @@ type Config struct {
 	Admission admission.Config
 	// MaxParkTime is how long an operation waits for a usable leader. The default is 1 s.
 	MaxParkTime time.Duration
+	// Reads selects among the ways to read.
+	Reads ReadConfig
 	// OnConfig, if set, receives each cluster configuration before requests use it, one at a time.
 	OnConfig func(*wire.ClusterConfig)
 	// Limits bounds the calls and bytes of the gateway and of the servers in front of it. A zero field
@@ -77,6 +80,9 @@ type Gateway struct {
 	seedChannels *transport.Pool
 	// storageSheddingUntil is when every node's report has expired, relative to startedAt.
 	storageSheddingUntil atomic.Int64
+	// distantNodeUntil is the age until which some node is known to be minParallelRoundTrip away.
+	distantNodeUntil atomic.Int64
+	hotPartitions    hotPartitionSet
 	// parked counts the requests that wait for a leader.
 	parked ledger.Destination
 
@@ -118,7 +124,7 @@ func New(config Config) (*Gateway, error) {
 		seedChannels: transport.NewPool(transport.ChannelOptions{Network: config.Network}),
 		executions:   map[*execution]struct{}{},
 	}
-	g.startedAt = time.Now()
+	g.startedAt, g.hotPartitions.policy = time.Now(), config.Reads.HotPartitions
 	g.view.Store(&view{&membership{}, topology.NewRoutingTable()})
 	g.metrics = newMetrics(g)
 	if err := g.metrics.register(config.Registerer); err != nil {
@@ -213,6 +219,7 @@ func (g *Gateway) Close() {
 			execution.abort("the gateway shut down")
 		}
 		g.goroutines.Wait()
+		g.hotPartitions.expireWindow(nil)
 		g.seedChannels.Close()
 		for _, node := range g.view.Load().nodes {
 			node.channel.Close()

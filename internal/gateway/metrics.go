@@ -35,6 +35,7 @@ type metrics struct {
 	unansweredReads, unansweredWrites prometheus.Counter
 	tenantRefusals                    *prometheus.CounterVec
 	refusals                          map[string]prometheus.Counter
+	quorumReads                       [len(readKindNames)]struct{ served, unproven prometheus.Counter }
 	collectors                        []prometheus.Collector
 }
 
@@ -78,7 +79,13 @@ func newMetrics(g *Gateway) *metrics {
 	} {
 		m.refusals[cause] = refusals.WithLabelValues(cause)
 	}
-	m.collectors = append(m.collectors, m.latency, m.queueWait, unanswered, m.tenantRefusals, refusals)
+	quorumReads := prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: prefix + "quorum_reads_total", Help: "Reads that were sent to two replicas at once, by the source of the data and by outcome.",
+	}, []string{"source", "outcome"})
+	for kind, source := range readKindNames {
+		m.quorumReads[kind].served, m.quorumReads[kind].unproven = quorumReads.WithLabelValues(source, "served"), quorumReads.WithLabelValues(source, "unproven")
+	}
+	m.collectors = append(m.collectors, quorumReads, m.latency, m.queueWait, unanswered, m.tenantRefusals, refusals)
 	addGauge("outstanding_calls", "Calls admitted and not yet answered.", func() float64 { return float64(g.ledger.OutstandingCalls()) })
 	addGauge("queue_delay_seconds", "Recent wait of a request before the gateway began to work on it.", func() float64 {
 		return g.admission.GetDelay(time.Now(), admission.Queue).Seconds()

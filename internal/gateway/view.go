@@ -21,6 +21,7 @@ type storageNode struct {
 	address   string
 	zone      string
 	channel   *transport.Channel
+	timing    readTiming
 	waiting   ledger.Destination
 	report    atomic.Pointer[admission.Report]
 	stopWatch context.CancelFunc

@@ -1,0 +1,158 @@
+package gateway
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	// A larger partition gets no snapshot, so all of them together take under 3 MiB.
+	maxSnapshotRows  = 1024
+	maxSnapshotBytes = 128 << 10
+	// minHitsPerLoad is about the number of requests that a snapshot must answer to be worth its load. After
+	// fewer, the wait before the next load doubles.
+	minHitsPerLoad  = 8
+	minLoadBackoff  = 2 * time.Millisecond
+	maxLoadBackoff  = 8 * time.Second
+	snapshotTimeout = time.Second
+)
+
+// hotPartition is a partition of which the gateway tries to keep a current snapshot.
+type hotPartition struct {
+	id         partitionID
+	key        []byte
+	hasBackoff bool
+	snapshot   atomic.Pointer[partitionSnapshot]
+	// loadAt is the gateway's age from which a load may start.
+	loadAt atomic.Int64
+
+	mutex        sync.Mutex
+	load         transport.Pending
+	failureCount int
+}
+
+// partitionSnapshot has all rows of a partition at evidence.DataIndex. It is immutable, apart from hitCount.
+type partitionSnapshot struct {
+	partition   *hotPartition
+	shardID     uint64
+	evidence    *wire.ReadEvidence
+	touchHashes []uint64
+	// items is in sort key order.
+	items    []*wire.Item
+	hitCount atomic.Int64
+}
+
+// groupCachedReadsLocked returns the request's gets of partition if its snapshot may answer them, or nil. Any
+// other operation on the partition sends them all to the leader, which keeps their order.
+func (e *execution) groupCachedReadsLocked(now time.Time, view *view, partition *hotPartition) *readGroup {
+	if partition.id.namespaceID != e.namespaceID {
+		return nil
+	}
+	var taskIndexes []int32
+	for index := range e.tasks {
+		switch task := &e.tasks[index]; {
+		case task.hash != partition.id.hash || e.results[index] != nil:
+		case task.operation.Type != wire.OpGet || !bytes.Equal(task.operation.PartitionKey, partition.key):
+			return nil
+		default:
+			taskIndexes = append(taskIndexes, int32(index))
+		}
+	}
+	if len(taskIndexes) == 0 {
+		return nil
+	}
+	route, snapshot := view.table.FindRoute(partition.id.hash), partition.snapshot.Load()
+	if snapshot == nil || snapshot.shardID != route.ShardID {
+		e.startSnapshotLoad(now, view, partition)
+		return nil
+	}
+	return &readGroup{kind: readKindCached, route: route, taskIndexes: taskIndexes, touchHashes: snapshot.touchHashes, snapshot: snapshot}
+}
+
+// readSnapshotLocked returns the results of the group's gets, or nil if the tenant has no memory for them.
+func (e *execution) readSnapshotLocked(group *readGroup) []*wire.Result {
+	items, sizeBytes := group.snapshot.items, 0
+	results := wire.ResultPool.Allocate(e.resources.arena, len(group.taskIndexes))
+	for position, index := range group.taskIndexes {
+		found, isPresent := slices.BinarySearchFunc(items, e.tasks[index].operation.SortKey, func(item *wire.Item, sortKey []byte) int {
+			return bytes.Compare(item.SortKey, sortKey)
+		})
+		if result := results[position]; isPresent {
+			result.Value, result.Version = items[found].Value, items[found].Version
+			sizeBytes += len(result.Value)
+		} else {
+			result.Code = wire.CodeNotFound
+		}
+	}
+	if !e.resources.resultCharge.TryAdd(min(sizeBytes, e.request.ResponseBudget())) {
+		return nil
+	}
+	group.snapshot.hitCount.Add(1)
+	return results
+}
+
+// startSnapshotLoad scans the partition on its leader, on behalf of the request's tenant. The scan needs no
+// confirmation, because every use of the snapshot is validated.
+func (e *execution) startSnapshotLoad(now time.Time, view *view, partition *hotPartition) {
+	g, route := e.gateway, view.table.FindRoute(partition.id.hash)
+	age, loadAt, nodeIndex := now.Sub(g.startedAt), partition.loadAt.Load(), view.findNode(route.LeaderNodeID)
+	if int64(age) < loadAt || nodeIndex == noNode || view.nodes[nodeIndex].isAvoided(age) || !partition.loadAt.CompareAndSwap(loadAt, int64(age+snapshotTimeout)) {
+		return
+	}
+	snapshot := &partitionSnapshot{partition: partition, shardID: route.ShardID, touchHashes: []uint64{wire.HashTouchedPartition(partition.id.hash)}}
+	request := e.newStorageRequest(now, view.clusterID)
+	request.SetTimeout(snapshotTimeout)
+	request.ReservedResponseBytes = maxSnapshotBytes
+	request.Operations = []*wire.Operation{{Type: wire.OpScan, PartitionKey: partition.key, Options: &wire.OperationOptions{Limit: maxSnapshotRows}}}
+	request.ReadQuery = &wire.ReadQuery{ShardIds: []uint64{route.ShardID}, TouchHashCounts: []uint32{1}, TouchHashes: snapshot.touchHashes}
+	partition.mutex.Lock()
+	defer partition.mutex.Unlock()
+	partition.load.Cancel()
+	// After an error, the next load starts when this one would have timed out.
+	partition.load, _ = view.nodes[nodeIndex].channel.Start(wire.Method_METHOD_EXECUTE, request, func(payload []byte, err error) {
+		if err == nil && snapshot.parseResponse(bytes.Clone(payload)) {
+			partition.snapshot.Store(snapshot)
+		} else {
+			partition.scheduleLoad(time.Since(g.startedAt), false)
+		}
+	})
+}
+
+// parseResponse reports whether payload has the whole partition, with no write to it in flight.
+func (s *partitionSnapshot) parseResponse(payload []byte) bool {
+	response, err := wire.DecodeResponse(payload)
+	if err != nil || len(response.Results) != 1 || len(response.ReadEvidence) != 1 {
+		return false
+	}
+	page := response.Results[0]
+	s.evidence, s.items = response.ReadEvidence[0], page.GetDetail().GetItems()
+	return page.Code == wire.CodeOK && page.GetDetail().GetResumeAfter() == nil && s.evidence.DataIndex >= max(s.evidence.TouchIndex, 1)
+}
+
+// discard runs when a validation has failed.
+func (s *partitionSnapshot) discard(age time.Duration) {
+	if s.partition.snapshot.CompareAndSwap(s, nil) {
+		s.partition.scheduleLoad(age, s.hitCount.Load() >= minHitsPerLoad)
+	}
+}
+
+func (p *hotPartition) scheduleLoad(age time.Duration, wasUseful bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.failureCount++; wasUseful || !p.hasBackoff {
+		p.failureCount = 0
+	}
+	p.loadAt.Store(int64(age + computeBackoff(p.failureCount, minLoadBackoff, maxLoadBackoff)))
+}
+
+func (p *hotPartition) cancelLoad() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.load.Cancel()
+}

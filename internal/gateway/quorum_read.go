@@ -1,0 +1,298 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/topology"
+	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// A quorum read asks two replicas of a shard at once, and uses the results only if wire.ProvesCurrent accepts
+// their evidence. It runs beside the leader's path, which takes over whatever it cannot prove. A first attempt
+// holds its tasks back from that path until it fails or is late. A hedge holds none.
+
+// readKind is where the results of a quorum read come from.
+type readKind int
+
+const (
+	readKindParallel readKind = iota
+	readKindFollower
+	readKindCached
+)
+
+var readKindNames = [...]string{"leader", "follower", "cache"}
+
+// quorumState is an execution's quorum reads.
+type quorumState struct {
+	frames []*quorumFrame
+	// checkAt is when a read may be late, or zero.
+	checkAt time.Time
+	// leaderOnlyCount counts the unfinished tasks that no quorum read can serve.
+	leaderOnlyCount int32
+	// heldCount counts the tasks that have a holder.
+	heldCount  int32
+	hedgeCount int32
+	// hasLeaderOnly is set if leaderOnlyCount has been positive.
+	hasLeaderOnly bool
+}
+
+// readGroup is one attempt at reads of one shard. They finish together, which keeps the reads of a key in order.
+type readGroup struct {
+	kind        readKind
+	route       *topology.Route
+	taskIndexes []int32
+	// touchHashes is empty if only the leader's term can prove the results.
+	touchHashes []uint64
+	// snapshot is set for readKindCached.
+	snapshot *partitionSnapshot
+	answers  []readAnswer
+	// awaitedCount counts the replicas that have not answered, and awaitedDataCount those of them that read.
+	awaitedCount, awaitedDataCount int
+	isHolder, isOver               bool
+}
+
+type readAnswer struct {
+	evidence *wire.ReadEvidence
+	// results is parallel to readGroup.taskIndexes, or nil.
+	results []*wire.Result
+}
+
+// quorumFrame is one request with a ReadQuery. parts is parallel to the query's shards.
+type quorumFrame struct {
+	node      *storageNode
+	parts     []framePart
+	readCount int
+	pending   transport.Pending
+	sentAt    time.Time
+	// isWaiting means that the frame counts at node.waiting.
+	isInFlight, isWaiting bool
+}
+
+type framePart struct {
+	group    *readGroup
+	hasReads bool
+}
+
+func (e *execution) holdLocked(group *readGroup) {
+	group.isHolder = true
+	e.quorum.heldCount += int32(len(group.taskIndexes))
+	for _, index := range group.taskIndexes {
+		e.tasks[index].holder = group
+	}
+}
+
+// releaseLocked leaves the group's tasks to the next dispatch, and reports whether it held them.
+func (e *execution) releaseLocked(group *readGroup) bool {
+	if !group.isHolder {
+		return false
+	}
+	group.isHolder = false
+	e.quorum.heldCount -= int32(len(group.taskIndexes))
+	for _, index := range group.taskIndexes {
+		e.tasks[index].holder = nil
+	}
+	return true
+}
+
+// sendPlanLocked may release tasks, so a dispatch must follow a first attempt.
+func (e *execution) sendPlanLocked(now time.Time, plan *readPlan) {
+	if len(plan.frames) == 0 {
+		return
+	}
+	var scratch wire.Arena
+	defer scratch.Release()
+	request, query := e.newStorageRequest(now, plan.view.clusterID), &wire.ReadQuery{}
+	operations := wire.OperationPool.Pointers.Allocate(&scratch, len(e.tasks))
+	if request.ReadQuery = query; e.quorum.hedgeCount > 0 {
+		// A large result is late because of its size, and copies of it would only be later.
+		request.ReservedResponseBytes = ledger.MaxSmallBytes
+	}
+	e.quorum.frames = append(e.quorum.frames, plan.frames...)
+	for _, frame := range plan.frames {
+		query.ShardIds, query.TouchHashCounts, query.TouchHashes = query.ShardIds[:0], query.TouchHashCounts[:0], query.TouchHashes[:0]
+		request.Operations = operations[:0]
+		for _, part := range frame.parts {
+			query.ShardIds = append(query.ShardIds, part.group.route.ShardID)
+			query.TouchHashCounts = append(query.TouchHashCounts, uint32(len(part.group.touchHashes)))
+			query.TouchHashes = append(query.TouchHashes, part.group.touchHashes...)
+			for position := 0; part.hasReads && position < len(part.group.taskIndexes); position++ {
+				request.Operations = append(request.Operations, e.tasks[part.group.taskIndexes[position]].operation)
+			}
+		}
+		request.MaxResponseBytes = uint32(max(e.request.ResponseBudget()*frame.readCount/len(e.tasks), 1))
+		if !e.sendQuorumFrameLocked(now, frame, request) {
+			e.endQuorumFrameLocked(frame)
+			e.recordAnswersLocked(now, frame, nil, 0)
+		}
+	}
+}
+
+func (e *execution) sendQuorumFrameLocked(now time.Time, frame *quorumFrame, request *wire.Request) bool {
+	node := frame.node
+	if request.ConcurrencyReport = nil; frame.readCount > 0 {
+		if frame.isWaiting = e.resources.reservation.TryWaitFor(&node.waiting); !frame.isWaiting {
+			return false
+		}
+		request.ConcurrencyReport = e.gateway.buildConcurrencyReport(now, node)
+	}
+	e.gateway.recordRequest(now, node)
+	var err error
+	frame.pending, err = node.channel.Start(wire.Method_METHOD_EXECUTE, request, func(payload []byte, err error) {
+		e.handleQuorumResponse(frame, payload, err)
+	})
+	frame.sentAt, frame.isInFlight = now, err == nil
+	e.scheduleCheckLocked(now.Add(node.timing.getHedgeDelay() << e.quorum.hedgeCount))
+	return frame.isInFlight
+}
+
+func (e *execution) endQuorumFrameLocked(frame *quorumFrame) {
+	if frame.isWaiting {
+		e.resources.reservation.StopWaitingFor(&frame.node.waiting)
+	}
+	frame.isInFlight, frame.isWaiting = false, false
+}
+
+// cancelQuorumFramesLocked runs when the execution has finished.
+func (e *execution) cancelQuorumFramesLocked() {
+	for _, frame := range e.quorum.frames {
+		if frame.isInFlight {
+			frame.pending.Cancel()
+			e.endQuorumFrameLocked(frame)
+		}
+	}
+	e.quorum.frames = nil
+}
+
+func (e *execution) handleQuorumResponse(frame *quorumFrame, payload []byte, err error) {
+	var arena *wire.Arena
+	if e.resources.arena != nil {
+		arena = &wire.Arena{}
+		defer arena.Release()
+	}
+	var response *wire.Response
+	if err == nil {
+		payload = frame.node.channel.RetainPayload(arena, payload)
+		response, _ = arena.DecodeResponse(payload) // A malformed response is no answer.
+	}
+	e.mutex.Lock()
+	now := time.Now()
+	if frame.isInFlight {
+		e.endQuorumFrameLocked(frame)
+		if response != nil {
+			e.gateway.recordResponse(now, frame.node, frame.sentAt, response.Load, frame.readCount > 0)
+		}
+		isRetained, hasReleased := e.recordAnswersLocked(now, frame, response, len(payload))
+		if isRetained {
+			e.resources.arena.Adopt(arena)
+		}
+		if hasReleased {
+			e.dispatchLocked(now)
+		}
+	}
+	e.unlockAndContinue(now)
+}
+
+// recordAnswersLocked takes a response of payloadBytes, or nil. It reports whether results of the response
+// are in use, and whether tasks have been released.
+func (e *execution) recordAnswersLocked(now time.Time, frame *quorumFrame, response *wire.Response, payloadBytes int) (isRetained, hasReleased bool) {
+	// A node of a release without quorum reads ignores the query, and so never counts.
+	evidence, results := response.GetReadEvidence(), response.GetResults()
+	isComplete := len(evidence) == len(frame.parts) && len(results) == frame.readCount
+	for position, part := range frame.parts {
+		group, answer := part.group, readAnswer{}
+		if isComplete {
+			answer.evidence = evidence[position]
+		}
+		if group.awaitedCount--; part.hasReads {
+			group.awaitedDataCount--
+		}
+		if part.hasReads && isComplete {
+			answer.results, results = results[:len(group.taskIndexes)], results[len(group.taskIndexes):]
+		}
+		if group.isOver {
+			continue
+		}
+		if !answer.evidence.IsWitness() {
+			frame.node.timing.startAvoidance(now.Sub(e.gateway.startedAt))
+		}
+		if answer.evidence.GetDataIndex() == 0 || slices.ContainsFunc(answer.results, needsLeader) {
+			answer.results = nil
+		}
+		if answer.results != nil && !isRetained {
+			if isRetained = e.resources.resultCharge.TryAdd(payloadBytes); !isRetained {
+				e.resources.tenant.MarkContended(now)
+				answer.results = nil
+			}
+		}
+		group.answers = append(group.answers, answer)
+		hasReleased = e.judgeGroupLocked(now, group) || hasReleased
+	}
+	return isRetained, hasReleased
+}
+
+func needsLeader(result *wire.Result) bool {
+	return result.Code == wire.CodeNotLeader || result.Code == wire.CodeDeadlineExceeded || result.Code.IsRefusal()
+}
+
+// findProvenResults returns the results that the answers so far prove current, or nil.
+func (e *execution) findProvenResults(group *readGroup) []*wire.Result {
+	for _, first := range group.answers {
+		for _, second := range group.answers {
+			if group.snapshot != nil && wire.ProvesCurrent(group.snapshot.evidence, first.evidence, second.evidence) {
+				return e.readSnapshotLocked(group)
+			}
+			if first.results != nil && wire.ProvesCurrent(first.evidence, first.evidence, second.evidence) {
+				return first.results
+			}
+		}
+	}
+	return nil
+}
+
+// judgeGroupLocked ends the group if it has succeeded or no longer can, and reports whether that released tasks.
+func (e *execution) judgeGroupLocked(now time.Time, group *readGroup) (hasReleased bool) {
+	if slices.ContainsFunc(group.taskIndexes, func(index int32) bool { return e.results[index] != nil }) {
+		group.isOver = true
+		return false
+	}
+	if results := e.findProvenResults(group); results != nil {
+		group.isOver = true
+		e.releaseLocked(group)
+		for position, index := range group.taskIndexes {
+			e.settleReadLocked(int(index), results[position])
+		}
+		if group.kind == readKindParallel {
+			e.gateway.outages.recordSuccess(group.route.ShardID)
+		}
+		e.gateway.metrics.quorumReads[group.kind].served.Add(float64(len(results)))
+		return false
+	}
+	mayGetData := group.snapshot != nil || group.awaitedDataCount > 0 ||
+		slices.ContainsFunc(group.answers, func(answer readAnswer) bool { return answer.results != nil })
+	if mayGetData && group.awaitedCount > 0 {
+		return false
+	}
+	group.isOver = true
+	e.gateway.metrics.quorumReads[group.kind].unproven.Add(float64(len(group.taskIndexes)))
+	if group.snapshot != nil {
+		group.snapshot.discard(now.Sub(e.gateway.startedAt))
+	}
+	// A follower that had deferred the entries is applying them now.
+	e.scheduleCheckLocked(now.Add(minHedgeBackoff << e.quorum.hedgeCount))
+	return e.releaseLocked(group)
+}
+
+// settleReadLocked ends a task wherever its other attempts are.
+func (e *execution) settleReadLocked(index int, result *wire.Result) {
+	task := &e.tasks[index]
+	if task.holder != nil {
+		e.releaseLocked(task.holder)
+	}
+	if task.frame != nil {
+		e.abandonSendLocked(task)
+	}
+	e.setResultLocked(index, e.chargeResponseBudgetLocked(task.operation, result))
+}

@@ -1,0 +1,217 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/topology"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// ReadPath selects the replicas that get the first attempt of a request without writes. Every path is
+// linearizable, and on every path the followers answer if the leader is late. journal/quorum-reads.md has the
+// measurements.
+type ReadPath int
+
+const (
+	// ReadPathAuto is ReadPathParallel for a shard with a replica that is minParallelRoundTrip away, and
+	// otherwise ReadPathLeader.
+	ReadPathAuto ReadPath = iota
+	// ReadPathLeader asks the leader, which then asks a follower. It needs the fewest messages, since one
+	// confirmation covers the reads of all gateways.
+	ReadPathLeader
+	// ReadPathParallel asks the leader for the data and a follower for its term at once, which saves a round trip.
+	ReadPathParallel
+	// ReadPathFollowers starts with the hedge. It gains nothing while the leader answers, because followers
+	// apply late and recent writes send the read to the leader after all. It lets the simulation serve most
+	// reads from followers.
+	ReadPathFollowers
+)
+
+// minParallelRoundTrip separates the networks within a zone from those between zones.
+const minParallelRoundTrip = 400 * time.Microsecond
+
+// ReadConfig selects among the ways to read. Production uses the zero value.
+type ReadConfig struct {
+	Path          ReadPath
+	HotPartitions HotPartitionPolicy
+}
+
+// readPlan collects the frames of one attempt, one for each node.
+type readPlan struct {
+	view   *view
+	age    time.Duration
+	zone   string
+	frames []*quorumFrame
+}
+
+func (e *execution) newReadPlan(now time.Time) readPlan {
+	return readPlan{view: e.gateway.view.Load(), age: now.Sub(e.gateway.startedAt), zone: e.gateway.config.Zone}
+}
+
+// startQuorumReadsLocked holds the reads that a hot partition or a pair of replicas should answer first.
+func (e *execution) startQuorumReadsLocked(now time.Time) {
+	g := e.gateway
+	if e.pendingCount == 0 || len(e.fanOuts) > 0 {
+		return
+	}
+	g.hotPartitions.sampleRequest(e.namespaceID, e.tasks)
+	hotPartitions := g.hotPartitions.list()
+	// A write takes longer than a read on any path.
+	mayPair := e.quorum.leaderOnlyCount == 0 && g.config.Reads.Path != ReadPathLeader &&
+		(g.config.Reads.Path != ReadPathAuto || now.Sub(g.startedAt) < time.Duration(g.distantNodeUntil.Load()))
+	// A contended tenant needs the reservations of the leader's path.
+	if len(hotPartitions) == 0 && !mayPair || e.resources.tenant.IsContended(now) {
+		return
+	}
+	plan := e.newReadPlan(now)
+	var cached []*readGroup
+	for _, partition := range hotPartitions {
+		if group := e.groupCachedReadsLocked(now, plan.view, partition); group != nil {
+			cached = append(cached, group)
+			e.holdLocked(group)
+		}
+	}
+	if mayPair {
+		for _, group := range e.groupReadsLocked(plan.view, func(*task) bool { return true }) {
+			if plan.addFirstAttempt(e, group) {
+				e.holdLocked(group)
+			}
+		}
+	}
+	// A node describes the data of a shard in the first evidence of that shard, so these come last.
+	for _, group := range cached {
+		if !plan.addValidation(group) {
+			e.releaseLocked(group)
+		}
+	}
+	e.sendPlanLocked(now, &plan)
+}
+
+// groupReadsLocked groups by shard the unfinished tasks that no group holds and that isSelected accepts.
+func (e *execution) groupReadsLocked(view *view, isSelected func(*task) bool) (groups []*readGroup) {
+	var group *readGroup
+	for index := range e.tasks {
+		task := &e.tasks[index]
+		if e.results[index] != nil || task.holder != nil || !isSelected(task) {
+			continue
+		}
+		if group == nil || task.hash < group.route.First || task.hash > group.route.Last {
+			route := view.table.FindRoute(task.hash)
+			position := slices.IndexFunc(groups, func(other *readGroup) bool { return other.route.ShardID == route.ShardID })
+			if position < 0 {
+				position, groups = len(groups), append(groups, &readGroup{route: route})
+			}
+			group = groups[position]
+		}
+		group.taskIndexes = append(group.taskIndexes, int32(index))
+	}
+	return groups
+}
+
+// addFirstAttempt reports whether the group's reads go to a pair of replicas.
+func (p *readPlan) addFirstAttempt(e *execution, group *readGroup) bool {
+	path := e.gateway.config.Reads.Path
+	if path == ReadPathFollowers {
+		return p.addHedge(e, group)
+	}
+	leaderIndex := p.view.findNode(group.route.LeaderNodeID)
+	if leaderIndex == noNode || p.view.nodes[leaderIndex].isAvoided(p.age) || path == ReadPathAuto && !p.hasDistantReplica(group.route) {
+		return false
+	}
+	leader := p.view.nodes[leaderIndex]
+	witness := p.selectWitness(group.route, leader)
+	if witness == nil {
+		return false
+	}
+	group.kind = readKindParallel
+	p.addPart(leader, group, true)
+	p.addPart(witness, group, false)
+	return true
+}
+
+func (p *readPlan) hasDistantReplica(route *topology.Route) bool {
+	return slices.ContainsFunc(p.view.replicaNodes[route.ShardID], func(nodeIndex int32) bool {
+		return p.view.nodes[nodeIndex].timing.getRoundTrip() >= minParallelRoundTrip
+	})
+}
+
+// addHedge asks the followers for the data and the leader for evidence, so any two replicas that answer suffice.
+func (p *readPlan) addHedge(e *execution, group *readGroup) bool {
+	var nodes []*storageNode
+	for _, nodeIndex := range p.view.replicaNodes[group.route.ShardID] {
+		if node := p.view.nodes[nodeIndex]; node.channel.Ready() {
+			nodes = append(nodes, node)
+		}
+	}
+	if len(nodes) < 2 {
+		return false
+	}
+	group.kind = readKindFollower
+	for _, index := range group.taskIndexes {
+		group.touchHashes = wire.AppendReadHashes(group.touchHashes, e.tasks[index].hash, e.tasks[index].operation)
+	}
+	slices.Sort(group.touchHashes)
+	group.touchHashes = slices.Compact(group.touchHashes)
+	for _, node := range nodes {
+		p.addPart(node, group, node.id != group.route.LeaderNodeID)
+	}
+	return true
+}
+
+// addValidation asks any two replicas about the group's snapshot.
+func (p *readPlan) addValidation(group *readGroup) bool {
+	first := p.selectWitness(group.route, nil)
+	second := p.selectWitness(group.route, first)
+	if second == nil {
+		return false
+	}
+	p.addPart(first, group, false)
+	p.addPart(second, group, false)
+	return true
+}
+
+// selectWitness returns a replica's node other than excluded, or nil. It prefers a node that sheds no load,
+// then one that gets a frame anyway, then one in the gateway's zone.
+func (p *readPlan) selectWitness(route *topology.Route, excluded *storageNode) (best *storageNode) {
+	replicas, bestScore := p.view.replicaNodes[route.ShardID], -1
+	start := rand.IntN(max(len(replicas), 1))
+	for offset := range replicas {
+		node, score := p.view.nodes[replicas[(start+offset)%len(replicas)]], 0
+		if node == excluded || node.isAvoided(p.age) {
+			continue
+		}
+		for _, isPreferred := range [...]bool{node.report.Load() == nil, p.findFrame(node) != nil, node.zone == p.zone} {
+			if score *= 2; isPreferred {
+				score++
+			}
+		}
+		if score > bestScore {
+			best, bestScore = node, score
+		}
+	}
+	return best
+}
+
+func (p *readPlan) findFrame(node *storageNode) *quorumFrame {
+	for _, frame := range p.frames {
+		if frame.node == node {
+			return frame
+		}
+	}
+	return nil
+}
+
+func (p *readPlan) addPart(node *storageNode, group *readGroup, hasReads bool) {
+	frame := p.findFrame(node)
+	if frame == nil {
+		frame = &quorumFrame{node: node}
+		p.frames = append(p.frames, frame)
+	}
+	frame.parts = append(frame.parts, framePart{group, hasReads})
+	if group.awaitedCount++; hasReads {
+		group.awaitedDataCount++
+		frame.readCount += len(group.taskIndexes)
+	}
+}

@@ -1,0 +1,72 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// minHedgeDelay keeps a collection or a descheduled thread from starting hedges.
+	minHedgeDelay = 4 * time.Millisecond
+	// roundTripWindow is the least time for which a node's fastest round trip is remembered.
+	roundTripWindow = 2 * time.Second
+	// avoidanceDuration is how long a node that was late, or gave no evidence, gets no first attempt of a quorum read.
+	avoidanceDuration = time.Second
+)
+
+// readTiming is what the gateway has measured of one storage node. Times are the gateway's age. Concurrent
+// updates may lose a sample, which saves a lock for each frame.
+type readTiming struct {
+	respondedAt, avoidedUntil atomic.Int64
+	// readLatency and readDeviation are smoothed as in TCP's retransmission timer.
+	readLatency, readDeviation atomic.Int64
+	// minRoundTrip is the fastest one since windowStart, and previousMinRoundTrip that of the window before.
+	minRoundTrip, previousMinRoundTrip, windowStart atomic.Int64
+}
+
+// recordResponse takes a response that arrived after latency, of which it spent residence in the node.
+func (t *readTiming) recordResponse(age, latency, residence time.Duration) {
+	t.respondedAt.Store(int64(age))
+	roundTrip, fastest := int64(max(latency-residence, 1)), t.minRoundTrip.Load()
+	if fastest == 0 || age-time.Duration(t.windowStart.Load()) > roundTripWindow {
+		t.windowStart.Store(int64(age))
+		t.previousMinRoundTrip.Store(fastest)
+		t.minRoundTrip.Store(roundTrip)
+	} else if roundTrip < fastest {
+		t.minRoundTrip.Store(roundTrip)
+	}
+}
+
+func (t *readTiming) recordReadLatency(latency time.Duration) {
+	smoothed, deviation := t.readLatency.Load(), t.readDeviation.Load()
+	if smoothed == 0 {
+		smoothed = int64(latency)
+	}
+	difference := int64(latency) - smoothed
+	t.readLatency.Store(smoothed + difference/8)
+	t.readDeviation.Store(deviation + (max(difference, -difference)-deviation)/4)
+}
+
+// getRoundTrip returns the network's delay without queueing, or 0 until a whole window has passed.
+func (t *readTiming) getRoundTrip() time.Duration {
+	return time.Duration(min(t.minRoundTrip.Load(), t.previousMinRoundTrip.Load()))
+}
+
+func (t *readTiming) getHedgeDelay() time.Duration {
+	return max(time.Duration(t.readLatency.Load()+4*t.readDeviation.Load()), minHedgeDelay)
+}
+
+// getLateTime returns when a frame that was sent at sentAt is late. A node that answers other frames is only
+// busy, and a hedge would add to the load.
+func (t *readTiming) getLateTime(sentAt time.Duration) time.Duration {
+	return max(sentAt, time.Duration(t.respondedAt.Load())) + t.getHedgeDelay()
+}
+
+func (t *readTiming) startAvoidance(age time.Duration) {
+	t.avoidedUntil.Store(int64(age + avoidanceDuration))
+}
+
+// isAvoided reports whether the first attempt of a quorum read should go without the node.
+func (n *storageNode) isAvoided(age time.Duration) bool {
+	return age < time.Duration(n.timing.avoidedUntil.Load()) || n.isDoubted() || !n.channel.Ready()
+}
