@@ -50,7 +50,7 @@ type partitionSnapshot struct {
 
 // groupCachedReadsLocked returns the request's gets of partition if its snapshot may answer them, or nil. Any
 // other operation on the partition sends them all to the leader, which keeps their order.
-func (e *execution) groupCachedReadsLocked(now time.Time, view *view, partition *hotPartition) *readGroup {
+func (e *execution) groupCachedReadsLocked(now time.Time, plan *readPlan, partition *hotPartition) *readGroup {
 	if partition.id.namespaceID != e.namespaceID {
 		return nil
 	}
@@ -67,9 +67,9 @@ func (e *execution) groupCachedReadsLocked(now time.Time, view *view, partition 
 	if len(taskIndexes) == 0 {
 		return nil
 	}
-	route, snapshot := view.table.FindRoute(partition.id.hash), partition.snapshot.Load()
+	route, snapshot := plan.view.table.FindRoute(partition.id.hash), partition.snapshot.Load()
 	if snapshot == nil || snapshot.shardID != route.ShardID {
-		e.startSnapshotLoad(now, view, partition)
+		e.startSnapshotLoad(now, plan, partition)
 		return nil
 	}
 	return &readGroup{kind: readKindCached, route: route, taskIndexes: taskIndexes, touchHashes: snapshot.touchHashes, snapshot: snapshot}
@@ -99,10 +99,12 @@ func (e *execution) readSnapshotLocked(group *readGroup) []*wire.Result {
 
 // startSnapshotLoad scans the partition on its leader, on behalf of the request's tenant. The scan needs no
 // confirmation, because every use of the snapshot is validated.
-func (e *execution) startSnapshotLoad(now time.Time, view *view, partition *hotPartition) {
-	g, route := e.gateway, view.table.FindRoute(partition.id.hash)
-	age, loadAt, nodeIndex := now.Sub(g.startedAt), partition.loadAt.Load(), view.findNode(route.LeaderNodeID)
-	if int64(age) < loadAt || nodeIndex == noNode || view.nodes[nodeIndex].isAvoided(age) || !partition.loadAt.CompareAndSwap(loadAt, int64(age+snapshotTimeout)) {
+func (e *execution) startSnapshotLoad(now time.Time, plan *readPlan, partition *hotPartition) {
+	g, view := e.gateway, plan.view
+	route := view.table.FindRoute(partition.id.hash)
+	loadAt, nodeIndex := partition.loadAt.Load(), view.findNode(route.LeaderNodeID)
+	if int64(plan.age) < loadAt || nodeIndex == noNode || plan.isAvoided(view.nodes[nodeIndex], route.ShardID) ||
+		!partition.loadAt.CompareAndSwap(loadAt, int64(plan.age+snapshotTimeout)) {
 		return
 	}
 	snapshot := &partitionSnapshot{partition: partition, shardID: route.ShardID, touchHashes: []uint64{wire.HashTouchedPartition(partition.id.hash)}}

@@ -18,7 +18,7 @@ import (
 type readKind int
 
 const (
-	readKindParallel readKind = iota
+	readKindLeader readKind = iota
 	readKindFollower
 	readKindCached
 )
@@ -62,11 +62,12 @@ type readAnswer struct {
 
 // quorumFrame is one request with a ReadQuery. parts is parallel to the query's shards.
 type quorumFrame struct {
-	node      *storageNode
-	parts     []framePart
-	readCount int
-	pending   transport.Pending
-	sentAt    time.Time
+	node       *storageNode
+	parts      []framePart
+	readCount  int
+	pending    transport.Pending
+	sentAt     time.Time
+	hedgeDelay time.Duration
 	// isWaiting means that the frame counts at node.waiting.
 	isInFlight, isWaiting bool
 }
@@ -144,7 +145,7 @@ func (e *execution) sendQuorumFrameLocked(now time.Time, frame *quorumFrame, req
 		e.handleQuorumResponse(frame, payload, err)
 	})
 	frame.sentAt, frame.isInFlight = now, err == nil
-	e.scheduleCheckLocked(now.Add(node.timing.getHedgeDelay() << e.quorum.hedgeCount))
+	e.scheduleCheckLocked(now.Add(frame.hedgeDelay << e.quorum.hedgeCount))
 	return frame.isInFlight
 }
 
@@ -182,7 +183,7 @@ func (e *execution) handleQuorumResponse(frame *quorumFrame, payload []byte, err
 	if frame.isInFlight {
 		e.endQuorumFrameLocked(frame)
 		if response != nil {
-			e.gateway.recordResponse(now, frame.node, frame.sentAt, response.Load, frame.readCount > 0)
+			e.gateway.recordResponse(now, frame.node, frame.sentAt, response.Load, true)
 		}
 		isRetained, hasReleased := e.recordAnswersLocked(now, frame, response, len(payload))
 		if isRetained {
@@ -221,6 +222,10 @@ func (e *execution) recordAnswersLocked(now time.Time, frame *quorumFrame, respo
 		if answer.evidence.GetDataIndex() == 0 || slices.ContainsFunc(answer.results, needsLeader) {
 			answer.results = nil
 		}
+		if part.hasReads && answer.results == nil {
+			// A follower that had deferred the entries is applying them now.
+			e.scheduleCheckLocked(now.Add(minHedgeBackoff << e.quorum.hedgeCount))
+		}
 		if answer.results != nil && !isRetained {
 			if isRetained = e.resources.resultCharge.TryAdd(payloadBytes); !isRetained {
 				e.resources.tenant.MarkContended(now)
@@ -245,6 +250,9 @@ func (e *execution) findProvenResults(group *readGroup) []*wire.Result {
 				return e.readSnapshotLocked(group)
 			}
 			if first.results != nil && wire.ProvesCurrent(first.evidence, first.evidence, second.evidence) {
+				if first.evidence.LeaderTerm != 0 {
+					group.kind = readKindLeader
+				}
 				return first.results
 			}
 		}
@@ -264,7 +272,7 @@ func (e *execution) judgeGroupLocked(now time.Time, group *readGroup) (hasReleas
 		for position, index := range group.taskIndexes {
 			e.settleReadLocked(int(index), results[position])
 		}
-		if group.kind == readKindParallel {
+		if group.kind == readKindLeader {
 			e.gateway.outages.recordSuccess(group.route.ShardID)
 		}
 		e.gateway.metrics.quorumReads[group.kind].served.Add(float64(len(results)))
@@ -280,8 +288,6 @@ func (e *execution) judgeGroupLocked(now time.Time, group *readGroup) (hasReleas
 	if group.snapshot != nil {
 		group.snapshot.discard(now.Sub(e.gateway.startedAt))
 	}
-	// A follower that had deferred the entries is applying them now.
-	e.scheduleCheckLocked(now.Add(minHedgeBackoff << e.quorum.hedgeCount))
 	return e.releaseLocked(group)
 }
 

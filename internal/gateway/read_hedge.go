@@ -35,8 +35,9 @@ func (e *execution) checkLateReadsLocked(now time.Time) {
 	}
 	g := e.gateway
 	e.quorum.checkAt = time.Time{}
-	isLate := func(node *storageNode, sentAt time.Time) bool {
-		lateAt := g.startedAt.Add(node.timing.getLateTime(sentAt.Sub(g.startedAt)))
+	// A node that answers other frames is only busy, and a hedge would add to the load.
+	isLate := func(node *storageNode, sentAt time.Time, delay time.Duration) bool {
+		lateAt := g.startedAt.Add(max(sentAt.Sub(g.startedAt), time.Duration(node.timing.respondedAt.Load())) + delay)
 		if now.Before(lateAt) {
 			e.scheduleCheckLocked(lateAt)
 		}
@@ -44,7 +45,8 @@ func (e *execution) checkLateReadsLocked(now time.Time) {
 	}
 	for _, frame := range e.quorum.frames {
 		for _, part := range frame.parts {
-			if part.group.isHolder && frame.isInFlight && isLate(frame.node, frame.sentAt) {
+			if part.group.isHolder && frame.isInFlight && isLate(frame.node, frame.sentAt, frame.hedgeDelay) {
+				frame.node.timing.wasLate.Store(true)
 				frame.node.timing.startAvoidance(now.Sub(g.startedAt))
 				e.releaseLocked(part.group)
 			}
@@ -62,12 +64,12 @@ func (e *execution) checkLateReadsLocked(now time.Time) {
 	var isLastFrameLate bool
 	for _, group := range e.groupReadsLocked(plan.view, func(task *task) bool {
 		if task.frame != nil && task.frame != lastFrame {
-			lastFrame, isLastFrameLate = task.frame, isLate(task.frame.node, task.frame.sentAt)
+			lastFrame, isLastFrameLate = task.frame, isLate(task.frame.node, task.frame.sentAt, task.frame.node.timing.getHedgeDelay())
 		}
 		task.isLate = task.isLate || task.frame == nil || isLastFrameLate
 		return task.isLate
 	}) {
-		plan.addHedge(e, group)
+		plan.addEveryReplica(e, group, true)
 	}
 	if len(plan.frames) > 0 {
 		e.quorum.hedgeCount++

@@ -23,7 +23,7 @@ const (
 	ReadPathLeader
 	// ReadPathParallel asks the leader for the data and a follower for its term at once, which saves a round trip.
 	ReadPathParallel
-	// ReadPathFollowers starts with the hedge. It gains nothing while the leader answers, because followers
+	// ReadPathFollowers asks both followers for the data. It gains nothing while the leader answers, because followers
 	// apply late and recent writes send the read to the leader after all. It lets the simulation serve most
 	// reads from followers.
 	ReadPathFollowers
@@ -40,14 +40,15 @@ type ReadConfig struct {
 
 // readPlan collects the frames of one attempt, one for each node.
 type readPlan struct {
-	view   *view
-	age    time.Duration
-	zone   string
-	frames []*quorumFrame
+	view        *view
+	age         time.Duration
+	zone        string
+	namespaceID uint32
+	frames      []*quorumFrame
 }
 
 func (e *execution) newReadPlan(now time.Time) readPlan {
-	return readPlan{view: e.gateway.view.Load(), age: now.Sub(e.gateway.startedAt), zone: e.gateway.config.Zone}
+	return readPlan{view: e.gateway.view.Load(), age: now.Sub(e.gateway.startedAt), zone: e.gateway.config.Zone, namespaceID: e.namespaceID}
 }
 
 // startQuorumReadsLocked holds the reads that a hot partition or a pair of replicas should answer first.
@@ -68,7 +69,7 @@ func (e *execution) startQuorumReadsLocked(now time.Time) {
 	plan := e.newReadPlan(now)
 	var cached []*readGroup
 	for _, partition := range hotPartitions {
-		if group := e.groupCachedReadsLocked(now, plan.view, partition); group != nil {
+		if group := e.groupCachedReadsLocked(now, &plan, partition); group != nil {
 			cached = append(cached, group)
 			e.holdLocked(group)
 		}
@@ -114,10 +115,10 @@ func (e *execution) groupReadsLocked(view *view, isSelected func(*task) bool) (g
 func (p *readPlan) addFirstAttempt(e *execution, group *readGroup) bool {
 	path := e.gateway.config.Reads.Path
 	if path == ReadPathFollowers {
-		return p.addHedge(e, group)
+		return p.addEveryReplica(e, group, false)
 	}
 	leaderIndex := p.view.findNode(group.route.LeaderNodeID)
-	if leaderIndex == noNode || p.view.nodes[leaderIndex].isAvoided(p.age) || path == ReadPathAuto && !p.hasDistantReplica(group.route) {
+	if leaderIndex == noNode || path == ReadPathAuto && !p.hasDistantReplica(group.route) || p.isAvoided(p.view.nodes[leaderIndex], group.route.ShardID) {
 		return false
 	}
 	leader := p.view.nodes[leaderIndex]
@@ -125,7 +126,7 @@ func (p *readPlan) addFirstAttempt(e *execution, group *readGroup) bool {
 	if witness == nil {
 		return false
 	}
-	group.kind = readKindParallel
+	group.kind = readKindLeader
 	p.addPart(leader, group, true)
 	p.addPart(witness, group, false)
 	return true
@@ -137,8 +138,9 @@ func (p *readPlan) hasDistantReplica(route *topology.Route) bool {
 	})
 }
 
-// addHedge asks the followers for the data and the leader for evidence, so any two replicas that answer suffice.
-func (p *readPlan) addHedge(e *execution, group *readGroup) bool {
+// addEveryReplica makes any two replicas that answer suffice. A late leader may be waiting for a follower's
+// confirmation, so a hedge sets includesLeaderData.
+func (p *readPlan) addEveryReplica(e *execution, group *readGroup, includesLeaderData bool) bool {
 	var nodes []*storageNode
 	for _, nodeIndex := range p.view.replicaNodes[group.route.ShardID] {
 		if node := p.view.nodes[nodeIndex]; node.channel.Ready() {
@@ -155,7 +157,7 @@ func (p *readPlan) addHedge(e *execution, group *readGroup) bool {
 	slices.Sort(group.touchHashes)
 	group.touchHashes = slices.Compact(group.touchHashes)
 	for _, node := range nodes {
-		p.addPart(node, group, node.id != group.route.LeaderNodeID)
+		p.addPart(node, group, includesLeaderData || node.id != group.route.LeaderNodeID)
 	}
 	return true
 }
@@ -179,7 +181,7 @@ func (p *readPlan) selectWitness(route *topology.Route, excluded *storageNode) (
 	start := rand.IntN(max(len(replicas), 1))
 	for offset := range replicas {
 		node, score := p.view.nodes[replicas[(start+offset)%len(replicas)]], 0
-		if node == excluded || node.isAvoided(p.age) {
+		if node == excluded || p.isAvoided(node, route.ShardID) {
 			continue
 		}
 		for _, isPreferred := range [...]bool{node.report.Load() == nil, p.findFrame(node) != nil, node.zone == p.zone} {
@@ -206,7 +208,7 @@ func (p *readPlan) findFrame(node *storageNode) *quorumFrame {
 func (p *readPlan) addPart(node *storageNode, group *readGroup, hasReads bool) {
 	frame := p.findFrame(node)
 	if frame == nil {
-		frame = &quorumFrame{node: node}
+		frame = &quorumFrame{node: node, hedgeDelay: p.view.getShardHedgeDelay(group.route.ShardID)}
 		p.frames = append(p.frames, frame)
 	}
 	frame.parts = append(frame.parts, framePart{group, hasReads})

@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
@@ -18,6 +21,7 @@ const (
 // updates may lose a sample, which saves a lock for each frame.
 type readTiming struct {
 	respondedAt, avoidedUntil atomic.Int64
+	wasLate                   atomic.Bool
 	// readLatency and readDeviation are smoothed as in TCP's retransmission timer.
 	readLatency, readDeviation atomic.Int64
 	// minRoundTrip is the fastest one since windowStart, and previousMinRoundTrip that of the window before.
@@ -56,17 +60,45 @@ func (t *readTiming) getHedgeDelay() time.Duration {
 	return max(time.Duration(t.readLatency.Load()+4*t.readDeviation.Load()), minHedgeDelay)
 }
 
-// getLateTime returns when a frame that was sent at sentAt is late. A node that answers other frames is only
-// busy, and a hedge would add to the load.
-func (t *readTiming) getLateTime(sentAt time.Duration) time.Duration {
-	return max(sentAt, time.Duration(t.respondedAt.Load())) + t.getHedgeDelay()
+// getShardHedgeDelay returns the median over the shard's replicas, which one slow node does not raise.
+func (v *view) getShardHedgeDelay(shardID uint64) time.Duration {
+	delays := make([]time.Duration, 0, 8)
+	for _, nodeIndex := range v.replicaNodes[shardID] {
+		delays = append(delays, v.nodes[nodeIndex].timing.getHedgeDelay())
+	}
+	if len(delays) == 0 {
+		return minHedgeDelay
+	}
+	slices.Sort(delays)
+	return delays[len(delays)/2]
 }
 
 func (t *readTiming) startAvoidance(age time.Duration) {
 	t.avoidedUntil.Store(int64(age + avoidanceDuration))
 }
 
-// isAvoided reports whether the first attempt of a quorum read should go without the node.
-func (n *storageNode) isAvoided(age time.Duration) bool {
-	return age < time.Duration(n.timing.avoidedUntil.Load()) || n.isDoubted() || !n.channel.Ready()
+// isAvoided reports whether the first attempt of a quorum read should go without the node. A node that was late
+// returns only after a prompt probe, so no request waits to find out that it is still slow.
+func (p *readPlan) isAvoided(node *storageNode, shardID uint64) bool {
+	timing := &node.timing
+	avoidedUntil := timing.avoidedUntil.Load()
+	if int64(p.age) < avoidedUntil || node.isDoubted() || !node.channel.Ready() {
+		return true
+	}
+	wasLate := timing.wasLate.Load()
+	if wasLate && timing.avoidedUntil.CompareAndSwap(avoidedUntil, int64(p.age+avoidanceDuration)) {
+		sentAt, maxLatency := time.Now(), p.view.getShardHedgeDelay(shardID)
+		// After an error the node stays avoided.
+		_, _ = node.channel.Start(wire.Method_METHOD_EXECUTE, &wire.Request{ReadQuery: &wire.ReadQuery{}, NamespaceId: p.namespaceID}, func(_ []byte, err error) {
+			if err != nil {
+				return
+			}
+			latency := time.Since(sentAt)
+			if timing.recordReadLatency(latency); latency <= maxLatency {
+				timing.wasLate.Store(false)
+				timing.avoidedUntil.Store(0)
+			}
+		})
+	}
+	return wasLate
 }

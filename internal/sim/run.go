@@ -102,6 +102,10 @@ func runSchedule(t *testing.T, drawn *schedule, recorder *history.Recorder) Seed
 		clients.Go(func() { recorder.RunClient(ctx, kv, index) })
 	}
 
+	var auditedCount int
+	auditor := cluster.NewClient("auditor")
+	clients.Go(func() { auditedCount = cluster.auditQuorumReads(ctx, auditor) })
+
 	faults.injectFaults(drawn.faults)
 	healedAt := time.Now()
 	if err := pollUntil(recoveryTimeout, cluster.CheckHealthy); err != nil {
@@ -129,6 +133,10 @@ func runSchedule(t *testing.T, drawn *schedule, recorder *history.Recorder) Seed
 	faults.requireRunning(cluster.StorageNames())
 
 	result.Counts["acknowledged_writes"] = int(recorder.AcknowledgedWriteCount())
+	result.Counts["audited_reads"] = auditedCount
+	for _, source := range []string{"leader", "follower", "cache"} {
+		result.Counts["quorum_reads_from_"+source] = drawn.readCounter.CountReads(source)
+	}
 	for event, text := range eventLogTexts {
 		result.Counts[event] = cluster.CountLogs(text)
 	}

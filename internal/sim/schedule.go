@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/gateway"
 	"github.com/kiwave/kvgate/internal/node"
 )
 
@@ -24,6 +25,9 @@ type schedule struct {
 	controller                      controller.Config
 	clientCount                     int
 	faults                          []scheduledFault
+	// reads has one element for each gateway.
+	reads       []gateway.ReadConfig
+	readCounter ReadCounter
 }
 
 // scheduledFault draws its targets from its own seed when it starts, because they depend on the
@@ -67,6 +71,7 @@ func drawSchedule(seed uint64) *schedule {
 	s.drawFaults(random)
 	s.drawSplits(rand.New(rand.NewPCG(seed, 2)))
 	s.drawSlowNodes(rand.New(rand.NewPCG(seed, 60)))
+	s.drawReads(rand.New(rand.NewPCG(seed, 50)))
 	s.drawDiskFill(rand.New(rand.NewPCG(seed, 70)))
 	return s
 }
@@ -108,7 +113,7 @@ func (s *schedule) String() string {
 		o.Seed, o.StorageCount, o.GatewayCount, o.ShardCount, s.clientCount)
 	fmt.Fprintf(&text, "network_latency=%v network_jitter=%v sync_latency=%v log_segment_bytes=%d log_retain_bytes=%d\n",
 		o.NetworkLatency, o.NetworkJitter, o.SyncLatency, s.logSegmentBytes, s.logRetainBytes)
-	fmt.Fprintf(&text, "controller=%+v\n", s.controller)
+	fmt.Fprintf(&text, "controller=%+v\nreads=%+v\n", s.controller, s.reads)
 	for index, fault := range s.faults {
 		fmt.Fprintf(&text, "fault=%d kind=%s start_at=%v duration=%v\n", index, fault.kind.name, fault.startAt, fault.duration)
 	}

@@ -163,7 +163,7 @@ func (c *campaignTotals) checkCoverage(t *testing.T) {
 	t.Logf("%d runs passed, %d failed; recovery p50=%v p99=%v max=%v (seed=%d)", passedCount, c.failedCount,
 		c.recoveryDurations[passedCount/2], c.recoveryDurations[passedCount*99/100], c.slowestRecovery, c.slowestSeed)
 	t.Logf("totals: %v", c.counts)
-	expectedNames := []string{"checked_operations", "elections"}
+	expectedNames := []string{"checked_operations", "elections", "audited_reads"}
 	if passedCount >= minSeedsForCoverage**repeatFlag {
 		// About one seed in 300 refreshes a floor.
 		expectedNames = excludeNames(slices.AppendSeq(expectedNames, maps.Keys(eventLogTexts)), "floor_refreshes")
@@ -172,6 +172,9 @@ func (c *campaignTotals) checkCoverage(t *testing.T) {
 		}
 	} else if passedCount >= 6**repeatFlag {
 		expectedNames = append(expectedNames, "snapshots", "demotions")
+	}
+	if passedCount >= 6**repeatFlag {
+		expectedNames = append(expectedNames, "quorum_reads_from_leader", "quorum_reads_from_follower", "quorum_reads_from_cache")
 	}
 	for _, name := range expectedNames {
 		if c.counts[name] == 0 {

@@ -209,6 +209,7 @@ func (s *system) applyAction(a action) {
 	case actionAppend:
 		s.sendRequest(s.buildAppend(a.node, a.target, a.argument), a.delivery)
 	case actionHeartbeat:
+		s.applyAtLeader(a.node)
 		s.sendRequest(s.buildHeartbeat(a.node, a.target), a.delivery)
 	case actionQueryFloor:
 		s.sendRequest(message{kind: messageFloorQuery, from: a.node, to: a.target}, a.delivery)

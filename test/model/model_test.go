@@ -80,6 +80,13 @@ var exhaustiveCases = []struct {
 	{"witnesses, election, restart, rollback", sizeLarge, scope{hasWitnesses: true, limit: budget{elections: 1, restarts: 1, rollbacks: 1}}},
 	{"witnesses, change, restart, rollback", sizeLarge, scope{hasWitnesses: true, limit: budget{changes: 1, restarts: 1, rollbacks: 1}}},
 	{"witnesses, election, change, restart", sizeLarge, scope{hasWitnesses: true, limit: budget{elections: 1, changes: 1, restarts: 1}}},
+	{"quorum reads, write, restart, rollback", sizeDefault, scope{hasQuorumReads: true, limit: budget{writes: 1, restarts: 1, rollbacks: 1}}},
+	{"quorum reads, election, write", sizeDefault, scope{hasQuorumReads: true, limit: budget{elections: 1, writes: 1}}},
+	{"quorum reads, write, change", sizeDefault, scope{hasQuorumReads: true, limit: budget{writes: 1, changes: 1}}},
+	{"quorum reads, election, write, rollback", sizeLarge, scope{hasQuorumReads: true, limit: budget{elections: 1, writes: 1, rollbacks: 1}}},
+	{"quorum reads, write, change, rollback", sizeLarge, scope{hasQuorumReads: true, limit: budget{writes: 1, changes: 1, rollbacks: 1}}},
+	{"quorum reads, 4 nodes, write, change", sizeLarge, scope{hasQuorumReads: true, nodeCount: 4, limit: budget{writes: 1, changes: 1}}},
+	{"quorum reads, witnesses, write, restart, rollback", sizeLarge, scope{hasQuorumReads: true, hasWitnesses: true, limit: budget{writes: 1, restarts: 1, rollbacks: 1}}},
 	// These mutations have no known counterexample.
 	{"no fencing, election, write, rollback, delay", sizeLarge, scope{mutations: skipFencing, delayedCount: 1, limit: budget{elections: 1, writes: 1, rollbacks: 1}}},
 	{"counted incarnations, election, rollback, delay", sizeLarge, scope{mutations: countIncarnations, delayedCount: 1, limit: budget{elections: 1, rollbacks: 1}}},
@@ -123,7 +130,7 @@ func newWalkScope(nodeCount uint8, faults faultModel, properties property, mutat
 	return scope{
 		nodeCount: nodeCount, voterCount: 3, delayedCount: maxDelayedCount,
 		limit:  budget{elections: 3, writes: 2, changes: 3, restarts: 3, rollbacks: 2},
-		faults: faults, properties: properties, mutations: mutations,
+		faults: faults, properties: properties, mutations: mutations, hasQuorumReads: true,
 	}
 }
 
@@ -188,6 +195,12 @@ var counterexampleCases = []counterexampleCase{
 	{name: "ignore-other-hosts", mutations: ignoreOtherHosts, expected: durability, hasWitnesses: true},
 	{name: "keep-term-when-witnessed", mutations: keepTermWhenWitnessed, expected: singleLeader, hasWitnesses: true},
 	{name: "witness-below-floor", mutations: witnessBelowFloor, expected: durability, hasWitnesses: true},
+	{name: "touch-only-when-applied", mutations: touchOnlyWhenApplied, expected: freshRead},
+	{name: "forget-touches-at-restart", mutations: forgetTouchesAtRestart, expected: freshRead},
+	{name: "witness-read-below-floor", mutations: witnessReadBelowFloor, expected: freshRead},
+	{name: "witness-read-without-quorum", mutations: witnessReadWithoutQuorum, expected: freshRead, nodeCount: 4},
+	{name: "ignore-configurations", mutations: ignoreConfigurations, expected: freshRead, nodeCount: 4},
+	{name: "serve-before-leader-applies", mutations: serveBeforeLeaderApplies, expected: freshRead},
 }
 
 // parseTrace returns the actions that lines name. Each must be enabled in its turn.

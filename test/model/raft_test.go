@@ -95,14 +95,14 @@ func (s *system) buildVoteRequest(from, to uint8) message {
 // buildAppend stands for the probes down to Match and the append of the entries up to lastIndex.
 func (s *system) buildAppend(from, to, lastIndex uint8) message {
 	r := &s.replicas[from]
-	request := message{kind: messageAppend, from: from, to: to, term: r.term, index: r.match[to], log: r.raftLog}
+	request := message{kind: messageAppend, from: from, to: to, term: r.term, index: r.match[to], log: r.raftLog, leaderApplied: r.leaderApplied}
 	request.log.truncateAfter(lastIndex)
 	return request
 }
 
 func (s *system) buildHeartbeat(from, to uint8) message {
 	r := &s.replicas[from]
-	return message{kind: messageHeartbeat, from: from, to: to, term: r.term, index: min(r.match[to], r.commit)}
+	return message{kind: messageHeartbeat, from: from, to: to, term: r.term, index: min(r.match[to], r.commit), leaderApplied: r.leaderApplied}
 }
 
 // receiveRaftMessage returns the response, whose kind may be messageNone.
@@ -111,6 +111,7 @@ func (s *system) receiveRaftMessage(m *message) (response message) {
 	if m.kind == messageVote && m.position < r.floor && !s.hasMutation(voteBelowFloor) {
 		return response
 	}
+	r.leaderApplied = max(r.leaderApplied, m.leaderApplied)
 	if m.term < r.term {
 		// The sender's step-down needs no response: an idle leader has more behaviors than a follower.
 		return response
@@ -192,6 +193,9 @@ func (s *system) checkReads() {
 	lastWrite := s.committed.length
 	for lastWrite > 0 && !s.committed.entries[lastWrite].isWrite() {
 		lastWrite--
+	}
+	if s.scope.hasQuorumReads {
+		s.checkQuorumReads(lastWrite)
 	}
 	for id := range s.scope.nodeCount {
 		leader := &s.replicas[id]

@@ -15,6 +15,9 @@ func (s *system) restartNode(id uint8, disk durableState, isRollback bool) {
 	if !disk.isRemoved() && !s.hasMutation(skipRecovery) {
 		r.role = roleRecovering
 	}
+	if s.hasMutation(forgetTouchesAtRestart) {
+		r.restartLength = r.length
+	}
 	// The new process accepts only its peers' current incarnations.
 	s.dropDelayed(func(m *message) bool { return m.to == id && m.hasOldSender && s.isFenced(m) })
 	for index := range s.delayed {

@@ -135,6 +135,7 @@ type replica struct {
 	isRefreshing bool
 	isElsewhere  bool
 	sightings    [maxNodeCount]sighting
+	quorumReads
 }
 
 func (r *replica) setRole(next role) {
@@ -167,6 +168,7 @@ type message struct {
 	position                    position
 	kind                        messageKind
 	from, to, term, index, hint uint8
+	leaderApplied               uint8
 	// hasOldSender and hasOldNonce mark a restart of the sender or of the asker since it was sent.
 	hasOldSender, hasOldNonce bool
 	// hasReusedIncarnation means that the restarted sender has the incarnation of this message again.
@@ -186,6 +188,9 @@ type state struct {
 	committed    raftLog
 	electedTerms uint16
 	violations   property
+	// staleEvidence has the answers to a quorum read that started when the write at readWrite committed.
+	staleEvidence [maxNodeCount]evidence
+	readWrite     uint8
 	// backupOwner is the node ID plus 1, or 0.
 	backupOwner uint8
 	used        budget
@@ -219,7 +224,7 @@ const (
 )
 
 // mutation is a set of differences from the implementation. Most of them turn one rule off.
-type mutation uint32
+type mutation uint64
 
 const (
 	skipRecovery mutation = 1 << iota
@@ -254,6 +259,12 @@ const (
 	ignoreOtherHosts
 	witnessBelowFloor
 	keepTermWhenWitnessed
+	touchOnlyWhenApplied
+	forgetTouchesAtRestart
+	witnessReadBelowFloor
+	witnessReadWithoutQuorum
+	ignoreConfigurations
+	serveBeforeLeaderApplies
 )
 
 // scope bounds a search. Node 0 starts as the leader of term 1. Nodes from voterCount on are learners.
@@ -264,7 +275,8 @@ type scope struct {
 	properties                          property
 	mutations                           mutation
 	// hasWitnesses adds the restarts that are not reboots.
-	hasWitnesses bool
+	hasWitnesses   bool
+	hasQuorumReads bool
 }
 
 // system is a state and the scope that gives its transitions.

@@ -32,7 +32,7 @@ var (
 
 // TestSubstitutionsMatch always runs, so that an edit of the product cannot disable a mutation.
 func TestSubstitutionsMatch(t *testing.T) {
-	for _, planted := range mutations {
+	for _, planted := range slices.Concat(mutations, quorumReadMutations) {
 		t.Run(planted.name, func(t *testing.T) { applySubstitutions(t, planted.substitutions) })
 	}
 }
@@ -41,10 +41,10 @@ func TestSimulationDetectsMutations(t *testing.T) {
 	if !*runFlag {
 		t.Skip("run with -mutation.run, or with make test-mutations")
 	}
-	unmodifiedBinary := buildSimulation(t, nil)
-	for _, planted := range mutations {
+	unmodifiedBinary := buildTests(t, "./internal/sim", nil)
+	for _, planted := range slices.Concat(mutations, quorumReadMutations) {
 		t.Run(planted.name, func(t *testing.T) {
-			seeds := findDetectingSeeds(t, buildSimulation(t, planted.substitutions), planted.expectedPromises)
+			seeds := findDetectingSeeds(t, buildTests(t, "./internal/sim", planted.substitutions), planted.expectedPromises)
 			if len(seeds) == 0 {
 				t.Fatalf("none of seed_count=%d seeds reported any of promises=%v", *seedCountFlag, planted.expectedPromises)
 			}
@@ -79,8 +79,8 @@ func applySubstitutions(t *testing.T, substitutions []substitution) map[string]s
 	return sources
 }
 
-// buildSimulation returns the path of the test binary of internal/sim with substitutions applied.
-func buildSimulation(t *testing.T, substitutions []substitution) string {
+// buildTests returns the path of the test binary of packagePath with substitutions applied.
+func buildTests(t *testing.T, packagePath string, substitutions []substitution) string {
 	outputDirectory := t.TempDir()
 	writeFile := func(name string, content []byte) string {
 		path := filepath.Join(outputDirectory, name)
@@ -98,10 +98,10 @@ func buildSimulation(t *testing.T, substitutions []substitution) string {
 		t.Fatal(err)
 	}
 	binary := filepath.Join(outputDirectory, "sim.test")
-	command := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", writeFile("overlay.json", overlay), "-o", binary, "./internal/sim")
+	command := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", writeFile("overlay.json", overlay), "-o", binary, packagePath)
 	command.Dir = moduleRoot
 	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("build the simulation: %v\n%s", err, output)
+		t.Fatalf("build the tests of package=%s: %v\n%s", packagePath, err, output)
 	}
 	return binary
 }

@@ -1,0 +1,99 @@
+package mutation
+
+import (
+	"bytes"
+	"os/exec"
+	"testing"
+
+	"github.com/kiwave/kvgate/internal/bench/history"
+)
+
+const (
+	evidencePath   = "internal/wire/read_evidence.go"
+	quorumReadPath = "internal/storage/quorum_read.go"
+	touchTablePath = "internal/storage/touch_table.go"
+	laggingTest    = "TestPairWithLaggingFollowerProvesNoOldValue/"
+)
+
+var staleReadPromises = []history.Promise{history.PromiseLinearizability}
+
+// quorumReadMutations are found by the seeded runs, the gateway's own ones through the clients' history.
+var quorumReadMutations = []mutation{
+	{"ignore_touch_index_of_witness", staleReadPromises, []substitution{{
+		evidencePath, "max(first.TouchIndex, second.TouchIndex)", "first.TouchIndex",
+	}}},
+	{"read_from_follower_without_witness", staleReadPromises, []substitution{{
+		"internal/gateway/quorum_read.go", "first.results != nil && wire.ProvesCurrent(first.evidence, first.evidence, second.evidence)", "first.results != nil",
+	}}},
+	{"serve_snapshot_without_validation", staleReadPromises, []substitution{{
+		"internal/gateway/quorum_read.go", "group.snapshot != nil && wire.ProvesCurrent(group.snapshot.evidence, first.evidence, second.evidence)", "group.snapshot != nil",
+	}}},
+}
+
+// directedMutation turns off one rule whose failure needs a rarer sequence than the seeded runs draw. The test
+// that builds that sequence must then report a stale read.
+type directedMutation struct {
+	name, packagePath, testName string
+	substitutions               []substitution
+}
+
+var directedMutations = []directedMutation{
+	{"pair_replica_with_itself", "./internal/sim", laggingTest + "put", []substitution{{
+		evidencePath, " || first.ReplicaId == second.ReplicaId", "",
+	}}},
+	{"ignore_term_of_witness", "./internal/sim", "TestPairWithDeposedLeaderProvesNoOldValue", []substitution{{
+		evidencePath, " && second.Term <= data.LeaderTerm", "",
+	}}},
+	{"give_evidence_below_floor", "./internal/sim", laggingTest + "old_disk", []substitution{{
+		quorumReadPath, "case r.isBelowFloor() || ", "case ",
+	}}},
+	{"give_evidence_as_learner", "./internal/sim", "TestPairWithLearnerProvesNothing", []substitution{{
+		quorumReadPath, "descriptor.FindReplica(replicaID).IsVoter() && ", "",
+	}}},
+	{"ignore_split", "./internal/sim", laggingTest + "split", []substitution{
+		{evidencePath, "first.ConfigIndex != data.ConfigIndex || second.ConfigIndex != data.ConfigIndex", "false"},
+		{touchTablePath, "another shard.\n\t\t\tt.touchAll(entry.GetIndex())", "another shard."},
+	}},
+	{"ignore_fragments", "./internal/sim", laggingTest + "fragments", []substitution{{
+		touchTablePath, "by itself.\n\t\t\tt.touchAll(entry.GetIndex())", "by itself.",
+	}}},
+	{"ignore_range_writes", "./internal/sim", laggingTest + "range_delete", []substitution{{
+		"internal/wire/touch.go", ", partitionHash+rangeWriteOffset)", ")",
+	}}},
+	{"ignore_restore_steps", "./internal/storage", "TestRestoreStepTouchesEveryKey", []substitution{{
+		"internal/wire/touch.go", "f.TouchesAll = true", "",
+	}}},
+	{"ignore_forgotten_keys", "./internal/sim", laggingTest + "forgotten_put", []substitution{{
+		touchTablePath, "t.baseIndex = max(t.baseIndex, t.olderIndex)", "",
+	}}},
+	{"ignore_log_before_restart_or_snapshot", "./internal/sim", laggingTest + "restart", []substitution{{
+		"internal/storage/raft_storage.go", "touches.reset(r.getLastIndex())", "touches.reset(0)",
+	}}},
+	{"ignore_expiry", "./internal/sim", "TestPairRevivesNoExpiredRow", []substitution{{
+		evidencePath, "case data.ExpiresAtMs != 0 &&", "case false &&",
+	}}},
+	{"ignore_time_in_log", "./internal/sim", "TestPairRevivesNoExpiredRow", []substitution{{
+		quorumReadPath, "max(timeMs, r.quorumReads.touches.timeMs.Load())", "timeMs",
+	}}},
+	{"serve_before_leader_applies", "./internal/storage", "TestFollowerServesNoEntryThatItsLeaderHasNotApplied", []substitution{{
+		quorumReadPath, "min(read.state.AppliedIndex, leaderAppliedIndex)", "read.state.AppliedIndex",
+	}}},
+	{"give_evidence_beside_old_leader", "./internal/sim", "TestShardOfFirstEntryVersionGivesNoEvidence", []substitution{{
+		quorumReadPath, "state.GetEntryVersion() < wire.EntryVersion2", "state == nil",
+	}}},
+}
+
+func TestDirectedTestsDetectMutations(t *testing.T) {
+	for _, planted := range directedMutations {
+		t.Run(planted.name, func(t *testing.T) {
+			if applySubstitutions(t, planted.substitutions); !*runFlag {
+				return
+			}
+			t.Parallel()
+			command := exec.CommandContext(t.Context(), buildTests(t, planted.packagePath, planted.substitutions), "-test.run="+planted.testName)
+			if output, err := command.CombinedOutput(); err == nil || !bytes.Contains(output, []byte("stale read")) {
+				t.Errorf("test=%s reported no stale read: error=%v, output=%.400s", planted.testName, err, output)
+			}
+		})
+	}
+}
