@@ -139,7 +139,7 @@ func (r *ReadCounter) Attach(config *node.GatewayConfig) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	registry := prometheus.NewRegistry()
-	r.registries, config.Config.Registerer = append(r.registries, registry), keptRegistry{registry}
+	r.registries, config.Registerer = append(r.registries, registry), keptRegistry{registry}
 }
 
 // keptRegistry keeps the metrics of a process that has ended.
