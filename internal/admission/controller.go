@@ -210,8 +210,11 @@ func (c *Controller) detectOverloadLocked(elapsed time.Duration, isSurging bool)
 	c.allocation.compute(&c.demand, c.capacity)
 	protection := c.computeProtectionLocked()
 	for resource := range Downstream {
-		usual, target := c.delays[resource].usual.get(), c.computeTargetsLocked(resource).interpolate(protection, 1)
-		isOverloaded = isOverloaded || usual > 0 && c.delays[resource].recent.get()-usual > entryRatio*(target-usual)
+		meter, target := &c.delays[resource], c.computeTargetsLocked(resource)
+		usual := meter.usual.get()
+		// The protected target lies below the delay at capacity, so reaching it is no overload yet.
+		target.protected = usual + (target.protected-usual)*protectedEntryRatio
+		isOverloaded = isOverloaded || usual > 0 && meter.hasLongQueue() && meter.recent.get()-usual > entryRatio*(min(target.interpolate(protection, 1), target.hold)-usual)
 	}
 	return isOverloaded && c.computeStrictnessLocked() == 1
 }

@@ -33,7 +33,8 @@ const (
 	holdSlowdown = 4 * protectedSlowdown
 	minHoldDelay = minDelayLimit / 5
 	// entryRatio is how much more than a target's slowdown starts an overload. The gap keeps noise from doing so.
-	entryRatio = 2
+	entryRatio          = 2
+	protectedEntryRatio = 3
 	// maxLimitRatio times the limit is the longest delay at which actions can still meet their deadlines.
 	maxLimitRatio = 4
 	// standingTime is how long a delay above the limit is watched, unless a surge explains it.
