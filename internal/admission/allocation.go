@@ -8,6 +8,8 @@ const (
 	// minShare is the part of the throughput below which a flow is not singled out. A server of a large
 	// fleet sees smaller flows too rarely to measure them, and it bounds the length of a report.
 	minShare = 1.0 / 16
+	// maxCorrection leaves a flow a twentieth of its allowance. Those actions measure the delay and carry the next report.
+	maxCorrection = 3
 	// bisectionStepCount finds the fair share to about a thousandth.
 	bisectionStepCount = 14
 )
@@ -149,21 +151,24 @@ func (a *allocation) addFlow(parent *claim, key uint64, demand, allowance float6
 	}
 }
 
-// buildReport adds correction and pressure to every flow's level. A flow that does not use its allowance gets
-// less of them, and a spared one none, so that draining a queue costs those that filled it. It returns nil if no flow is shed.
-func (a *allocation) buildReport(table *demandTable, correction, pressure float64) *Report {
+// buildReport adds correction to every flow's level. A flow that does not use its allowance gets
+// less of it, and a spared one none, so that draining a queue costs those that filled it. It returns nil if no flow is shed.
+func (a *allocation) buildReport(table *demandTable, correction float64) *Report {
 	report, isShedding := &Report{}, false
 	for _, flow := range a.flows {
 		weight := math.Exp(2 * min(flow.excess, 0))
 		if flow.isSpared {
 			weight = 0
 		}
-		level := flow.excess + (correction+pressure)*weight
+		level := flow.excess + min(correction, maxCorrection)*weight
 		report.add(flow.key, level)
 		isShedding = isShedding || level > 0
 	}
 	if !isShedding {
 		return nil
+	}
+	if correction > maxCorrection {
+		report.add(runningKey, correction-maxCorrection)
 	}
 	for index := range table.partitions {
 		if slot := &table.partitions[index]; slot.isHot && !slot.isCulprit {

@@ -263,14 +263,10 @@ func (c *Controller) computeLevelsLocked(elapsed time.Duration) *Report {
 		c.pressure *= math.Pow(computeDecay(elapsed, demandTimeConstant), -delayError)
 	} else if usage > minCapacityShare*c.peakCapacity && !isDraining {
 		// Levels that have cut the usage that far, or that drain the queue, work. Higher ones would only outlast the backlog.
-		c.pressure = min(c.pressure+(delayError+max(limitRatio-1, 0))*elapsed.Seconds(), runningMargin)
+		c.pressure = min(c.pressure+(delayError+max(limitRatio-1, 0))*elapsed.Seconds(), maxLevel)
 	}
 	// The allocation has fitted the flows' demands, which lag behind the total, into peakCapacity.
 	allocatedLevel := math.Log(max(c.allocation.totalDemand/c.peakCapacity, 1))
-	if delayError < 0 {
-		// A level that falls too far lets the whole burst in for a moment, at the cost of the protected flows.
-		delayError *= 1 - c.computeProtectionLocked()*c.computeStrictnessLocked()/2
-	}
 	correction := math.Log(max(c.demand.total.demand, 1)/c.capacity) - allocatedLevel + gain*delayError
-	return c.allocation.buildReport(&c.demand, correction, c.pressure)
+	return c.allocation.buildReport(&c.demand, correction+c.pressure)
 }

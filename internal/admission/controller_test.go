@@ -172,3 +172,13 @@ func TestAdviceNeedsTwoGatewaysAndSeparatesHotPartition(t *testing.T) {
 	expectBetween(t, "level of another partition", float64(advice.Lookup(modelEpoch, other).Level), 0, 0)
 	expectBetween(t, "faded level", float64(advice.Lookup(modelEpoch.Add(ReportLifetime), hot).Level), 0, 0)
 }
+
+// The server has no usual delay to go by, and its delay without load is above the default target.
+func TestOverloadFromTheStartKeepsGoodputOverLongRoute(t *testing.T) {
+	for _, extraDelay := range []time.Duration{7 * time.Millisecond, 12 * time.Millisecond, 40 * time.Millisecond} {
+		m, overload := newModel(Config{}, 4), newSource("", 3, 0, 90)
+		m.extraDelay = func() time.Duration { return extraDelay }
+		m.run(overload)
+		expectBetween(t, fmt.Sprint("goodput with ", extraDelay), summarize(0, 90, overload).goodput, 0.8, 1.1)
+	}
+}

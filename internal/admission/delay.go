@@ -37,6 +37,8 @@ const (
 	protectedEntryRatio = 3
 	// maxLimitRatio times the limit is the longest delay at which actions can still meet their deadlines.
 	maxLimitRatio = 4
+	// excuseTimeConstant is how slowly a server forgets a delay that it could not lower.
+	excuseTimeConstant = 30 * time.Second
 	// standingTime is how long a delay above the limit is watched, unless a surge explains it.
 	standingTime = 250 * time.Millisecond
 	// standingGrowth is how much it must then have grown.
@@ -61,7 +63,7 @@ type delayMeter struct {
 	healthy, usual decayingMean
 	// excused is a delay that shedding has recently failed to lower. Every target lies above it.
 	excused float64
-	// completions is a decaying count of the samples, and peakCompletions its recent peak within an overload.
+	// completions is a decaying count of the samples, and peakCompletions its peak within an overload.
 	completions, peakCompletions float64
 	independentFor               time.Duration
 	// standingFor is how long the delay has been above the limit, and standingPeak its peak in the first standingTime.
@@ -124,7 +126,7 @@ func (d *delayMeter) excuseDelay(elapsed time.Duration, isOverloaded, isAboveTar
 		// The overload may begin with a loss of capacity, which the slower count does not show yet.
 		d.completions = min(d.completions, d.recent.count*float64(demandTimeConstant/delayTimeConstant))
 	}
-	if d.peakCompletions *= computeDecay(elapsed/timeScaleRatio, usualTimeConstant); !isOverloaded || d.completions > d.peakCompletions {
+	if !isOverloaded || d.completions > d.peakCompletions {
 		d.peakCompletions = d.completions
 	}
 	if d.independentFor += min(elapsed, delayTimeConstant); !isAboveTarget || d.completions > d.peakCompletions/3 {
@@ -132,10 +134,10 @@ func (d *delayMeter) excuseDelay(elapsed time.Duration, isOverloaded, isAboveTar
 	}
 	// The last requests of a backlog look the same for a moment.
 	if d.independentFor > demandTimeConstant {
-		d.excused = max(d.excused, d.recent.get())
-	} else if d.completions > d.peakCompletions/standingGrowth {
-		d.excused *= computeDecay(elapsed/timeScaleRatio, usualTimeConstant)
+		// If the server has lost capacity instead, a lower peak keeps the target from rising again and again.
+		d.excused, d.peakCompletions = max(d.excused, d.recent.get()), d.peakCompletions/2
 	}
+	d.excused *= computeDecay(elapsed, excuseTimeConstant)
 }
 
 // isStanding reports whether a delay above limit keeps growing, or stays far above it. The backlog of a

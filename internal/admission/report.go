@@ -10,12 +10,13 @@ const (
 	ReportLifetime = time.Second
 	// RetryAfter is the hint of a refusal by shedding. The level may have changed by then.
 	RetryAfter = 100 * time.Millisecond
-	// runningMargin is how far the level of an action in progress lies below its flow's. Such an action is
-	// therefore safe until fewer than 1 in 8,000 new ones are admitted.
-	runningMargin = 9
+	// maxLevel admits one new action in about 8,000.
+	maxLevel = 9
 	// maxDemandLevel bounds how many refused actions an admitted one stands for, and with it the noise of a demand.
 	maxDemandLevel = 6
-	maxLevel       = runningMargin + maxDemandLevel
+	// runningKey is the key of the level that a server would add if new actions were left to shed. The requests
+	// of actions in progress are refused as far as that and their flow's level together exceed maxLevel.
+	runningKey = 1
 	// otherTenants stands for every tenant that a report does not list.
 	otherTenants = 0
 )
@@ -23,7 +24,7 @@ const (
 // Report has the levels that one server asks for. It is immutable, and a nil Report sheds nothing.
 // It is short whatever the number of tenants, so every response carries all of it.
 type Report struct {
-	// Keys and Levels are parallel. A key is a partition's hash or a result of makeFlowKey.
+	// Keys and Levels are parallel. A key is a partition's hash, a result of makeFlowKey or runningKey.
 	Keys   []uint64
 	Levels []float32
 	// CreatedAt is on the clock of the process that holds the report.
@@ -57,7 +58,11 @@ func (r *Report) Lookup(now time.Time, flow *Flow) Shedding {
 	}
 	partitionLevel, isHot := r.findLevel(flow.Partition)
 	level = fadeLevel(max(level, partitionLevel), now.Sub(r.CreatedAt))
-	return Shedding{Level: level, IsHotPartition: isHot}
+	shedding := Shedding{Level: level, IsHotPartition: isHot}
+	if added, isListed := r.findLevel(runningKey); isListed {
+		shedding.RunningLevel = max(level+fadeLevel(added, now.Sub(r.CreatedAt))-maxLevel, 0)
+	}
+	return shedding
 }
 
 // fadeLevel fades slowly at first, since most reports are renewed long before they expire. It also bounds

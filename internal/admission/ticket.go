@@ -48,20 +48,22 @@ type Ticket struct {
 type Shedding struct {
 	// Level admits the fraction exp(-Level) of the new actions.
 	Level float32
+	// RunningLevel does the same for the requests of actions in progress. It is nearly always 0.
+	RunningLevel float32
 	// IsHotPartition means that Level is specific to the flow's partition.
 	IsHotPartition bool
 }
 
 // Max returns the shedding that refuses whatever s or other refuses.
 func (s Shedding) Max(other Shedding) Shedding {
-	return Shedding{max(s.Level, other.Level), s.IsHotPartition || other.IsHotPartition}
+	return Shedding{max(s.Level, other.Level), max(s.RunningLevel, other.RunningLevel), s.IsHotPartition || other.IsHotPartition}
 }
 
 // Refuses reports whether s excludes ticket.
 func (s Shedding) Refuses(now time.Time, ticket *Ticket) bool {
 	level := s.Level
 	if ticket.InProgress {
-		level -= runningMargin
+		level = s.RunningLevel
 	}
 	if level <= 0 {
 		return false
