@@ -4,8 +4,8 @@
 
 The first balancer was designed by reasoning: power of two choices over a score with four signals. Nothing showed that
 the policy was the best or that each signal was needed, and 600 gateways with 10,000 clients do not fit on one machine.
-`internal/bench/fleetmodel` runs the real balancer and admission code in virtual time. The current tables are in
-`docs/balancing.md`. The figures here are action p99 in ms, from short model runs with one seed unless stated. "Busy" is 48
+`internal/bench/fleetmodel` ran the real balancer and admission code in virtual time. It has since been removed, and its last tables are in
+[The model and its last results](#the-model-and-its-last-results). The figures here are action p99 in ms, from short model runs with one seed unless stated. "Busy" is 48
 gateways with 200 clients, and "idle" is 100 gateways with 1,667 clients at 200 calls/s. Differences under 5% are noise.
 
 ## How many gateways to compare
@@ -23,7 +23,7 @@ gateways with 200 clients, and "idle" is 100 gateways with 1,667 clients at 200 
   better, with refusing gateways.
 - Adding the gateway that answered last gets most of the scan's gain. The model has no think time between stages, so that
   report is always fresh, which flatters it. It is also the bias toward the most recent connection that this design exists
-  to remove. It stays in the model as `two-and-latest`.
+  to remove. It was in the model as `two-and-latest`.
 - The hot/cold rule of Prequal with the reported queue delay as its latency was no better than a LIFO pool (baseline 78
   against 52). That delay is a moving average, so clients herd on old news. With the whole score as its latency, it has the
   best p99 against slowed and refusing gateways, and at 600 gateways in every fault but the burst. It lost on the common
@@ -119,3 +119,115 @@ before they expire. At 600 gateways and 8 frames/s per client, commit a7d53ea:
 The first version had a member per 0.27 frames/s, which would have kept these clients at 20. The model's clients start cold, so its short runs showed the gain by accident.
 Policies that read no reports pay for the smaller subset: round robin's ratio rose from 1.44 to 1.68. A changed list now resamples the subset, so
 the added gateways of `scale-out` get 1.05 of the mean load, from 0.21, and rotation no longer contributes to that.
+
+## The model and its last results
+
+The model repeated the SDK's retry, hedge and shedding rules, so every change to them had to be made twice, and the balancer carried eleven
+ablation flags and a `Policy` interface only for it. The real SDK, gateways and storage nodes now run in virtual time on modelled CPUs
+(`internal/bench/scenario/virtual_test.go`), which took over its tests. The price is scale: that harness is too slow for 600 gateways
+and 10,000 clients. Commit d390be9 has the model, the flags and these scenarios:
+
+```sh
+go run ./cmd/kvbench run policies --seed 11 --html policies.html   # also policies-600
+go run ./cmd/kvbench run ablation --seed 11                        # also ablation-600 and ablation-busy
+```
+
+These scenarios run the real balancer, budgets and admission controller in a discrete-event model. A seed determines the
+result, and every variant gets identical traffic. The 48-gateway scenarios take about a minute on 4 cores,
+and the 600-gateway ones about 5 minutes and 2 GB. `kvbench show policies` prints the parameters, under `model`.
+
+- A gateway is one thread with one FIFO queue. Storage adds latency and never saturates. Dials are counted but free.
+- An action has 12 sequential stages of a mean of 25 calls, no think time and a 2 s timeout. There is one tenant.
+- The SDK's retry and hedge rules are repeated in the model, not shared with it.
+- Pools send one request at a time per connection, to a random gateway, and do not hedge. The other policies differ only
+  in the choice: they share the SDK's subset, health checks and hedges. Gateways shed in every case.
+- Capacity is found in 3 s steps. Recovery must hold for 30 s, or until the run ends if that is sooner.
+
+| Fleet | Clients | CPU per call | Fault | Afterwards |
+| --- | --- | --- | --- | --- |
+| 48 gateways | 200, at 60% of capacity | 40 µs | 20 s | 35 s |
+| 600 gateways | 10,000 at 200 calls/s | 80 µs | 5 s | 10 s |
+
+| Situation | During the fault |
+| --- | --- |
+| `burst` | 5 times capacity, while a tenth of the gateways are 5 times slower |
+| `slowed`, `paused`, `refusing` | A tenth of the gateways are 5 times slower, stopped, or refuse at once |
+| `zone-paused` | A third of the gateways are stopped |
+| `stalls` | Every gateway stops for 100 ms about every 5 s |
+| `lone-burst` | One client adds 30% of capacity |
+| `scale-out` | The last tenth of the gateways joins the list |
+| `slow-store` | Storage latency rises by 5 ms, permanently |
+
+### Policies
+
+All figures are from the model with seed 11, at commit a7d53ea.
+A situation's column is the action p99 in ms during the fault, with the
+success rate if it is below 99.95%. A failed action is infinitely slow. The ratio is the largest maximum-to-mean
+concurrency from 2 s after the fault. Goodput can exceed 1 because capacity is limited by p99 and not by CPU.
+
+#### 48 gateways
+
+Capacity is 2,938 actions/s and the baseline 1,762. With no fault, the SDK's concurrency ratio is 1.09. After `zone-paused` it is 1.11.
+
+| Policy | Baseline p99 | Burst: recovery | Burst: ratio | Burst: goodput | `slowed` | `paused` | `stalls` | `refusing` | `lone-burst` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **Best of three (the SDK)** | 52 | 0.7 s | 1.13 | 1.04 | 76 | 59 | 91 | 159 | 68 |
+| Power of two choices | 52 | 0.6 s | 1.12 | 1.05 | 84 | 60 | 91 | 263 | 70 |
+| Prequal-style hot/cold | 62 | 0.8 s | 1.12 | 0.88 | 74 | 70 | 89 | 68 | 76 |
+| Least outstanding | 55 | 0.8 s | 1.72 | 1.02 | inf (85.9%) | 63 | 100 | inf (91.0%) | 70 |
+| Round robin | 56 | 0.7 s | 1.42 | 0.99 | inf (84.7%) | 63 | 108 | inf (91.8%) | 109 (99.5%) |
+| FIFO pool | 59 | 0.7 s | 2.05 | 0.92 | inf (98.0%) | 61 (99.8%) | 140 | inf (72.5%) | 77 |
+| LIFO pool | 77 | 0.4 s | 2.69 | 1.16 | 394 (99.5%) | 92 (99.8%) | 129 | inf (92.6%) | 114 |
+
+#### 600 gateways
+
+Capacity is 14,844 actions/s and the baseline 6,667. With no fault, the SDK's concurrency ratio is 1.18. After `zone-paused` it is 1.22.
+
+| Policy | Baseline p99 | Burst: recovery | Burst: ratio | Burst: goodput | `slowed` | `paused` | `stalls` | `refusing` | `lone-burst` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **Best of three (the SDK)** | 70 | 0.8 s | 1.18 | 1.30 | 99 | 113 | 94 | 197 | 214 (99.5%) |
+| Power of two choices | 72 | 0.8 s | 1.25 | 1.30 | 113 | 121 | 101 | 436 (99.9%) | inf (96.3%) |
+| Prequal-style hot/cold | 71 | 0.8 s | 1.21 | 1.21 | 96 | 89 | 87 | 324 (99.8%) | 243 (99.1%) |
+| Least outstanding | 81 | 0.8 s | 1.73 | 1.27 | inf (98.2%) | 128 | 113 | inf (96.8%) | inf (88.0%) |
+| Round robin | 82 | 0.8 s | 1.68 | 1.24 | inf (97.4%) | 135 | 123 | inf (96.6%) | inf (85.6%) |
+| FIFO pool | 107 | 0.4 s | 2.05 | 1.34 | 1291 (99.1%) | inf (96.9%) | 148 | inf (89.5%) | 147 (99.9%) |
+| LIFO pool | 116 | 0.3 s | 2.42 | 1.44 | inf (98.7%) | inf (97.1%) | 148 | inf (90.7%) | 157 (99.9%) |
+
+Pools have a ratio of 2 or more even without a burst. The hot/cold rule sends 3 probes per frame. The SDK sends
+0.15 from a busy client and 0.3 from a mostly idle one.
+
+### What each mechanism gains
+
+| Mechanism | Situation | Figure | 48: with | 48: without | 600: with | 600: without |
+| --- | --- | --- | --- | --- | --- | --- |
+| All three load reports | `slowed` | p99 | 76 | inf (86.2%) | 99 | inf (98.5%) |
+| Reported queue delay | `slowed` | p99 | 76 | 89 | 99 | 118 |
+| Reported queue delay | `lone-burst` | p99 | 68 | 64 | 214 (99.5%) | inf (96.9%) |
+| Reported outstanding calls | `lone-burst` | p99 | 68 | 74 | 214 (99.5%) | inf (97.8%) |
+| Reported concurrency excess | `slowed` | ratio | 1.10 | 1.19 | 1.16 | 1.33 |
+| Reported concurrency excess | `scale-out` | ratio | 1.18 | 1.39 | 1.16 | 1.35 |
+| Local count of calls | `lone-burst` | p99 | 68 | 88 | 214 (99.5%) | inf (94.2%) |
+| Subset growth | `lone-burst` | p99 | 68 | 67 | 214 (99.5%) | inf (66.6%) |
+| A small subset at a low frame rate | `slowed` | p99 | 76 | 78 | 99 | 107 |
+| A small subset at a low frame rate | `slowed` | probes per frame | 0.15 | 0.15 | 0.28 | 0.81 |
+| Probes | `slowed` | p99 | 76 | 110 (99.9%) | 99 | 133 |
+| Probes | `paused` | p99 | 59 | inf (97.7%) | 113 | inf (98.5%) |
+| Hedges | `paused` | p99 | 59 | 64 (99.1%) | 113 | inf (89.0%) |
+| Oldest frame's age | `paused` | p99 | 59 | 59 | 113 | 115 |
+| Reported unavailability | `refusing` | p99 | 159 | 273 | 197 | 320 (99.8%) |
+| Refusal penalty | `refusing` | p99 | 159 | 162 | 197 | 198 |
+| Refusal penalty, refusals unreported | `refusing` | p99 | 273 | inf (42.5%) | 320 (99.8%) | inf (84.5%) |
+| Retries | `refusing` | p99 | 159 | inf (98.1%) | 197 | inf (88.6%) |
+| Subset rotation | `scale-out` | ratio | 1.18 | 1.10 | 1.16 | 1.14 |
+| Shedding | `burst` | goodput | 1.04 | 0.01 | 1.30 | 0.10 |
+| Hash of the action ID | `burst` | goodput | 1.04 | 1.03 | 1.30 | 1.27 |
+| Preference for actions in progress | `burst` | goodput | 1.04 | 0.88 | 1.30 | 1.07 |
+| Both of those two | `burst` | goodput | 1.04 | 0.13 | 1.30 | 0.35 |
+| Refusal in the SDK | `burst` | frames re-sent | 1.6% | 9.2% | 2.6% | 11.8% |
+| Retry budget | `burst` | frames re-sent | 1.6% | 1.6% | 2.6% | 2.6% |
+| Connection caps, LIFO pool | `burst` | ratio | 2.69 | 3.20 | 2.42 | 2.42 |
+
+The oldest frame's age matters only to busy clients. With 2 clients, 20 gateways and `stalls` (`ablation-busy`), p99 is
+40.9 ms with it and 42.5 ms without. The retry budget is not reached in `burst`, where a shed action is retried at most
+once; it bounds retries of other refusals (`client.TestRetryBudgetBoundsAmplification`). No connection reaches its age
+cap in the 20 s of a 600-gateway run. Rotation gains nothing in these runs; it bounds how long an uneven assignment of clients lasts.

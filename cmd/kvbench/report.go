@@ -109,11 +109,11 @@ func (f *plotFlags) plotResult(result report.Report) error {
 	if err != nil {
 		return err
 	}
-	arms, err := htmlreport.ReadArms(bytes.NewReader(content))
+	arm, err := htmlreport.ReadArm(bytes.NewReader(content))
 	if err != nil {
 		return err
 	}
-	return f.writePlots(arms)
+	return f.writePlots([]htmlreport.Arm{arm})
 }
 
 func newReportCommand() *cobra.Command {
@@ -129,11 +129,11 @@ func newReportCommand() *cobra.Command {
 			}
 			var arms []htmlreport.Arm
 			for _, path := range paths {
-				added, err := readArms(path)
+				arm, err := readArm(path)
 				if err != nil {
 					return fmt.Errorf("report %s: %w", path, err)
 				}
-				arms = append(arms, added...)
+				arms = append(arms, arm)
 			}
 			return plots.writePlots(arms)
 		},
@@ -143,11 +143,11 @@ func newReportCommand() *cobra.Command {
 	return command
 }
 
-func readArms(path string) ([]htmlreport.Arm, error) {
+func readArm(path string) (htmlreport.Arm, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return htmlreport.Arm{}, err
 	}
 	defer file.Close()
-	return htmlreport.ReadArms(file)
+	return htmlreport.ReadArm(file)
 }

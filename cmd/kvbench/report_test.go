@@ -6,15 +6,17 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/kiwave/kvgate/internal/bench/report"
 )
 
-func TestModelRunIsPlottedDirectlyAndFromItsReport(t *testing.T) {
-	scenarioPath := writeScenario(t, "{kind: model, model: {gateways: 10, clients: 5, capacity: 50, fault: 1s, recovery: 7s}}")
+func TestRunIsPlottedDirectlyAndFromItsReport(t *testing.T) {
 	directory := t.TempDir()
 	jsonPath, htmlPath, svgPath := filepath.Join(directory, "a.json"), filepath.Join(directory, "a.html"), filepath.Join(directory, "a.svg")
-	summary, err := executeCommand(t.Context(), io.Discard, "run", scenarioPath, "--output", jsonPath, "--html", htmlPath)
-	if err != nil || !strings.Contains(summary, "lifo-control") {
-		t.Fatalf("summary=%q error=%v, expected a row for each variant", summary, err)
+	result := &report.Burst{Timeline: []report.BurstInterval{{OfferedPerSecond: 100, Concurrency: []report.Figure{1, 2}}}}
+	flags := reportFlags{output: jsonPath, plots: plotFlags{htmlPath: htmlPath}}
+	if err := flags.writeReport(io.Discard, result); err != nil {
+		t.Fatal(err)
 	}
 	if _, err := executeCommand(t.Context(), io.Discard, "report", jsonPath, "--html", jsonPath); err == nil {
 		t.Error("--html overwrote the input")
@@ -22,7 +24,7 @@ func TestModelRunIsPlottedDirectlyAndFromItsReport(t *testing.T) {
 	if _, err := executeCommand(t.Context(), io.Discard, "report", jsonPath, jsonPath, "--svg", svgPath); err != nil {
 		t.Fatal(err)
 	}
-	for path, expectedCount := range map[string]int{htmlPath: 2, svgPath: 4} {
+	for path, expectedCount := range map[string]int{htmlPath: 1, svgPath: 2} {
 		content, err := os.ReadFile(path)
 		if count := strings.Count(string(content), "Gateway concurrency"); err != nil || count != expectedCount {
 			t.Errorf("%s has %d heat maps and error=%v, expected %d", path, count, err, expectedCount)

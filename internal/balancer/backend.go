@@ -60,14 +60,6 @@ type Frame struct {
 // Address returns the gateway's address.
 func (b *Backend) Address() string { return b.address }
 
-// OutstandingCalls returns the number of this client's unanswered calls.
-func (b *Backend) OutstandingCalls() int { return b.outstandingCalls }
-
-// Report returns the latest report, and whether it has not yet expired.
-func (b *Backend) Report(now time.Time) (load Load, isFresh bool) {
-	return b.report, computeFade(now, b.reportedAt, reportLifetime) > 0
-}
-
 func (b *Backend) addFrame(frame *Frame) {
 	frame.older = b.newest
 	if b.newest != nil {

@@ -10,15 +10,11 @@ import (
 // Options configures a Balancer. Only Random is required.
 type Options struct {
 	Random *rand.Rand
-	// Policy, if not nil, replaces the lowest score of three random backends. Production sets none.
-	Policy Policy
 	// SubsetSize is the size of the subset of a client that sends at least as many frames a second. The
 	// default is 20.
 	SubsetSize int
 	// Fallbacks are addresses to use while no backend of the subset is healthy.
 	Fallbacks []string
-	// Ignored lists the signals to leave out, for ablation. Production ignores none.
-	Ignored Signals
 	// IsReady reports whether a frame to the backend needs no dial. The default is always true.
 	IsReady func(*Backend) bool
 	// OnJoin runs when a backend enters the subset, so that the caller can connect before using it.
@@ -67,9 +63,6 @@ func New(options Options) *Balancer {
 	}
 	b := &Balancer{options: options, backends: map[string]*Backend{}}
 	b.baseSize = min(minSubsetSize, options.SubsetSize)
-	if b.ignores(SignalFrameRate) {
-		b.baseSize = options.SubsetSize
-	}
 	for _, address := range options.Fallbacks {
 		if backend := b.ensureBackend(address); !backend.isFallback {
 			backend.isFallback = true
@@ -97,7 +90,7 @@ const (
 // backend is not previous and shows no sign of being down or stalled.
 func (b *Balancer) Pick(now time.Time, previous *Backend) (backend *Backend, isHealthy bool) {
 	b.maintainSubset(now)
-	if b.options.Policy == nil && len(b.subset) > 0 {
+	if len(b.subset) > 0 {
 		// Usually every sample is ready, and the rest of the subset need not be ranked.
 		samples := b.drawSamples(b.subset)
 		if !slices.ContainsFunc(samples, func(sample *Backend) bool { return b.computeRank(now, sample, previous) != rankReady }) {
@@ -110,9 +103,6 @@ func (b *Balancer) Pick(now time.Time, previous *Backend) (backend *Backend, isH
 	}
 	if best == rankNone {
 		return nil, false
-	}
-	if b.options.Policy != nil {
-		return b.options.Policy.Choose(b, now, b.candidates), best <= rankConnecting
 	}
 	return b.findLowestScore(now, b.drawSamples(b.candidates)), best <= rankConnecting
 }
@@ -196,7 +186,7 @@ func (b *Balancer) Abandon(frame *Frame) {
 func (b *Balancer) RecordReport(now time.Time, backend *Backend, load Load) {
 	backend.report, backend.reportedAt, backend.callsSinceReport = load, now, 0
 	backend.failedAt, backend.unansweredProbeAt = time.Time{}, time.Time{}
-	b.addCostSample(now, b.computeReportCost(load))
+	b.addCostSample(now, computeReportCost(load))
 }
 
 // RecordFailure records that a connection to backend broke or could not be opened.

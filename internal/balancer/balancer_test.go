@@ -21,6 +21,17 @@ func newFixture(gatewayCount int, options Options) *fixture {
 	return f
 }
 
+// newBusyFixture returns a client that has sent enough frames to keep its full subset for minutes.
+func newBusyFixture(gatewayCount int, options Options) *fixture {
+	f := newFixture(gatewayCount, options)
+	f.recentFrames, f.recentFramesAt = 1e12, f.now
+	f.updateBaseSize(f.now)
+	f.growSubset(f.now)
+	return f
+}
+
+func (f *fixture) suspendRotation() { f.nextRotation = f.now.Add(24 * time.Hour) }
+
 func listAddresses(gatewayCount int) []string {
 	addresses := make([]string, gatewayCount)
 	for index := range addresses {
@@ -79,7 +90,7 @@ func TestSequentialRequestsSpreadEvenly(t *testing.T) {
 
 // One of three gateways refuses at once; the others answer in 100 ms and so look more loaded.
 func TestFastRefusingGatewayIsAvoidedUntilItRecovers(t *testing.T) {
-	measureShare := func(f *fixture, duration time.Duration, isRefusing bool) float64 {
+	measureShare := func(f *fixture, duration time.Duration, isFast bool, refusedCount int) float64 {
 		var inFlight []*Frame
 		frameCount, suspectCount := int(duration/time.Millisecond), 0
 		complete := func() {
@@ -96,8 +107,8 @@ func TestFastRefusingGatewayIsAvoidedUntilItRecovers(t *testing.T) {
 			if backend == f.subset[0] {
 				suspectCount++
 			}
-			if backend == f.subset[0] && isRefusing {
-				f.Complete(f.now, frame, Load{}, 1)
+			if backend == f.subset[0] && isFast {
+				f.Complete(f.now, frame, Load{}, refusedCount)
 			} else {
 				inFlight = append(inFlight, frame)
 			}
@@ -108,34 +119,28 @@ func TestFastRefusingGatewayIsAvoidedUntilItRecovers(t *testing.T) {
 		return float64(suspectCount) / float64(frameCount)
 	}
 	f := newFixture(3, Options{})
-	expectBetween(t, "share while refusing", measureShare(f, 10*time.Second, true), 0, 0.01)
-	measureShare(f, penaltyLifetime, false)
-	expectBetween(t, "share after recovery", measureShare(f, 2*time.Second, false), 0.3, 0.37)
-
-	control := newFixture(3, Options{Ignored: SignalPenalty})
-	expectBetween(t, "share without the penalty", measureShare(control, 10*time.Second, true), 0.6, 1)
+	expectBetween(t, "share while refusing", measureShare(f, 10*time.Second, true, 1), 0, 0.01)
+	measureShare(f, penaltyLifetime, false, 0)
+	expectBetween(t, "share after recovery", measureShare(f, 2*time.Second, false, 0), 0.3, 0.37)
+	expectBetween(t, "share if the fast answers are no refusals", measureShare(newFixture(3, Options{}), 10*time.Second, true, 0), 0.6, 1)
 }
 
 func TestEachSignalSteersTrafficAndExpires(t *testing.T) {
-	for name, scenario := range map[string]struct {
-		signal Signals
-		record func(*fixture, *Backend)
-	}{
-		"reported calls": {SignalReportedCalls, func(f *fixture, b *Backend) { f.RecordReport(f.now, b, Load{OutstandingCalls: 900}) }},
-		"queue delay":    {SignalQueueDelay, func(f *fixture, b *Backend) { f.RecordReport(f.now, b, Load{QueueDelay: time.Second}) }},
-		"unavailability": {SignalUnavailability, func(f *fixture, b *Backend) { f.RecordReport(f.now, b, Load{UnavailableRatio: 1}) }},
-		"excess":         {SignalConcurrencyExcess, func(f *fixture, b *Backend) { f.RecordReport(f.now, b, Load{ConcurrencyExcess: 0.3}) }},
-		"refusal":        {SignalPenalty, func(f *fixture, b *Backend) { f.Complete(f.now, f.begin(b, 10), Load{}, 10) }},
+	for name, record := range map[string]func(*fixture, *Backend){
+		"reported calls": func(f *fixture, b *Backend) { f.RecordReport(f.now, b, Load{OutstandingCalls: 900}) },
+		"queue delay":    func(f *fixture, b *Backend) { f.RecordReport(f.now, b, Load{QueueDelay: time.Second}) },
+		"unavailability": func(f *fixture, b *Backend) { f.RecordReport(f.now, b, Load{UnavailableRatio: 1}) },
+		"excess":         func(f *fixture, b *Backend) { f.RecordReport(f.now, b, Load{ConcurrencyExcess: 0.3}) },
+		"refusal":        func(f *fixture, b *Backend) { f.Complete(f.now, f.begin(b, 10), Load{}, 10) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			for ignored, expectedShare := range map[Signals]float64{0: 0, scenario.signal: 0.5} {
-				f := newFixture(2, Options{Ignored: ignored})
-				f.RecordReport(f.now, f.subset[1], Load{})
-				scenario.record(f, f.subset[0])
-				expectBetween(t, "share", f.measureShare(f.subset[0], nil), 0.9*expectedShare, 1.1*expectedShare)
-				f.advance(2 * time.Second)
-				expectBetween(t, "share after 2 s", f.measureShare(f.subset[0], nil), 0.45, 0.55)
-			}
+			f := newFixture(2, Options{})
+			f.RecordReport(f.now, f.subset[1], Load{})
+			expectBetween(t, "share before the signal", f.measureShare(f.subset[0], nil), 0.45, 0.55)
+			record(f, f.subset[0])
+			expectBetween(t, "share", f.measureShare(f.subset[0], nil), 0, 0)
+			f.advance(2 * time.Second)
+			expectBetween(t, "share after 2 s", f.measureShare(f.subset[0], nil), 0.45, 0.55)
 		})
 	}
 }
@@ -200,7 +205,7 @@ func TestFallbackServesOnlyWhileSubsetIsDown(t *testing.T) {
 
 func TestSubsetFollowsConcurrency(t *testing.T) {
 	openCount := 0
-	f := newFixture(600, Options{Ignored: SignalFrameRate, OnJoin: func(*Backend) { openCount++ }, OnRelease: func(*Backend) { openCount-- }})
+	f := newBusyFixture(600, Options{OnJoin: func(*Backend) { openCount++ }, OnRelease: func(*Backend) { openCount-- }})
 	expectBetween(t, "idle size", float64(openCount), 20, 20)
 	var frames []*Frame
 	for range 200 {
@@ -217,8 +222,8 @@ func TestSubsetFollowsConcurrency(t *testing.T) {
 }
 
 func TestSubsetRotatesAndSupplementsFailedMembers(t *testing.T) {
-	f := newFixture(600, Options{Ignored: SignalFrameRate})
-	initial := f.Subset()
+	f := newBusyFixture(600, Options{})
+	initial := slices.Clone(f.subset)
 	f.RecordFailure(f.now, initial[7])
 	f.Pick(f.now, nil)
 	if !initial[7].inSubset || len(f.subset) != 21 {
@@ -236,7 +241,8 @@ func TestSubsetRotatesAndSupplementsFailedMembers(t *testing.T) {
 
 func TestFleetWideFailureAtMostDoublesSubset(t *testing.T) {
 	joinCount := 0
-	f := newFixture(600, Options{Ignored: SignalMemberAge | SignalFrameRate, OnJoin: func(*Backend) { joinCount++ }})
+	f := newBusyFixture(600, Options{OnJoin: func(*Backend) { joinCount++ }})
+	f.suspendRotation()
 	for range 200 {
 		for _, backend := range f.subset {
 			f.RecordFailure(f.now, backend)
@@ -262,7 +268,7 @@ func TestRemovedBackendIsReleasedAfterItsLastFrame(t *testing.T) {
 }
 
 func TestProbeRateIsBounded(t *testing.T) {
-	f := newFixture(20, Options{Ignored: SignalFrameRate})
+	f := newBusyFixture(20, Options{})
 	probeCount := 0.0
 	for range 10_000 {
 		f.advance(time.Millisecond)

@@ -24,9 +24,6 @@ const (
 // probe and passes the outcome to RecordReport or RecordFailure. Calling it only along with Pick
 // keeps the probe rate below the frame rate, and zero for an idle client.
 func (b *Balancer) NextProbe(now time.Time) *Backend {
-	if b.ignores(SignalProbes) {
-		return nil
-	}
 	for range min(len(b.subset), probeScanLength) {
 		b.probeIndex = (b.probeIndex + 1) % len(b.subset)
 		backend := b.subset[b.probeIndex]
@@ -42,7 +39,7 @@ func (b *Balancer) NextProbe(now time.Time) *Backend {
 // which tells a stalled gateway from one that waits for storage.
 func (b *Balancer) Suspect(now time.Time, backend *Backend) (needsProbe bool) {
 	isProbing := !backend.unansweredProbeAt.IsZero() && isWithin(now, backend.probedAt, probeInterval)
-	if b.ignores(SignalProbes) || isProbing || isWithin(now, backend.reportedAt, minHedgeDelay/2) {
+	if isProbing || isWithin(now, backend.reportedAt, minHedgeDelay/2) {
 		return false
 	}
 	backend.recordProbe(now)
@@ -69,7 +66,7 @@ func (b *Balancer) IsStalled(now time.Time, backend *Backend) bool {
 
 // IsCutOff reports whether backend has just reported that it can serve nothing.
 func (b *Balancer) IsCutOff(now time.Time, backend *Backend) bool {
-	return backend.report.UnavailableRatio >= 1 && isWithin(now, backend.reportedAt, cutOffLifetime) && !b.ignores(SignalUnavailability)
+	return backend.report.UnavailableRatio >= 1 && isWithin(now, backend.reportedAt, cutOffLifetime)
 }
 
 // HasPromptBackend reports whether any backend has recently answered a frame in time. If none has, the

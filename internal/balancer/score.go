@@ -2,35 +2,6 @@ package balancer
 
 import "time"
 
-// Signals is a set of the inputs to balancing decisions.
-type Signals uint16
-
-// The signals that Options.Ignored can leave out.
-const (
-	// SignalReportedCalls is the gateway's count of outstanding calls from all clients.
-	SignalReportedCalls Signals = 1 << iota
-	// SignalQueueDelay is the gateway's reported queue delay.
-	SignalQueueDelay
-	// SignalFrameAge is the age of the oldest unanswered frame.
-	SignalFrameAge
-	// SignalPenalty is the decaying penalty for refusals and connection failures.
-	SignalPenalty
-	// SignalProbes is everything learned from probes, stalls included.
-	SignalProbes
-	// SignalConcurrency is the client's concurrency, which grows the subset.
-	SignalConcurrency
-	// SignalLocalCalls is this client's own count of the calls that it has sent to the gateway.
-	SignalLocalCalls
-	// SignalMemberAge is the time in the subset, which rotates it.
-	SignalMemberAge
-	// SignalUnavailability is the gateway's reported ratio of calls refused as unavailable.
-	SignalUnavailability
-	// SignalConcurrencyExcess is the gateway's reported concurrency relative to the fleet.
-	SignalConcurrencyExcess
-	// SignalFrameRate is the client's rate of frames, which keeps an idle client's subset small.
-	SignalFrameRate
-)
-
 // Scores are estimated delays in nanoseconds, which puts all signals on one scale.
 const (
 	// callCost is the delay that one outstanding call adds.
@@ -48,41 +19,24 @@ const (
 	answeringAgeWeight = 0.1
 )
 
-func (b *Balancer) ignores(signal Signals) bool { return b.options.Ignored&signal != 0 }
-
-// ComputeScore returns the estimated extra delay of a frame to backend. Lower is better.
-func (b *Balancer) ComputeScore(now time.Time, backend *Backend) float64 {
+// computeScore returns the estimated extra delay of a frame to backend. Lower is better.
+func (b *Balancer) computeScore(now time.Time, backend *Backend) float64 {
 	// A report fades into the mean, so an unknown backend is neither preferred nor avoided.
 	weight := computeFade(now, backend.reportedAt, reportLifetime)
-	localCost, reportedCost := 0.0, b.computeReportCost(backend.report)
-	if !b.ignores(SignalLocalCalls) {
-		localCost = float64(backend.outstandingCalls) * callCost
-		reportedCost += float64(backend.callsSinceReport) * callCost
-	}
+	localCost := float64(backend.outstandingCalls) * callCost
+	reportedCost := computeReportCost(backend.report) + float64(backend.callsSinceReport)*callCost
 	assumedCost := b.computeMeanCost(now) + localCost
 	score := max(weight*reportedCost+(1-weight)*assumedCost, localCost)
 	// The comparison also rejects NaN, which can arrive from the network.
-	if excess := backend.report.ConcurrencyExcess; !b.ignores(SignalConcurrencyExcess) && excess >= -1 {
+	if excess := backend.report.ConcurrencyExcess; excess >= -1 {
 		score += weight * min(excess, maxExcess) * excessCost
 	}
-	if !b.ignores(SignalPenalty) {
-		score += backend.computePenalty(now) * fullPenaltyCost
-	}
-	if !b.ignores(SignalFrameAge) {
-		score += b.computeAgeCost(now, backend)
-	}
-	return score
+	return score + backend.computePenalty(now)*fullPenaltyCost + b.computeAgeCost(now, backend)
 }
 
-func (b *Balancer) computeReportCost(load Load) float64 {
-	cost := 0.0
-	if !b.ignores(SignalReportedCalls) {
-		cost += float64(load.OutstandingCalls) * callCost
-	}
-	if !b.ignores(SignalQueueDelay) {
-		cost += float64(load.QueueDelay)
-	}
-	if !b.ignores(SignalUnavailability) && load.UnavailableRatio > 0 {
+func computeReportCost(load Load) float64 {
+	cost := float64(load.OutstandingCalls)*callCost + float64(load.QueueDelay)
+	if load.UnavailableRatio > 0 {
 		cost += min(load.UnavailableRatio, 1) * fullPenaltyCost
 	}
 	return cost

@@ -74,9 +74,6 @@ func (b *Balancer) sampleAddedAddresses(added []string, size int) {
 	b.spares = append(b.spares, added...)
 }
 
-// Subset returns a copy of the current subset.
-func (b *Balancer) Subset() []*Backend { return slices.Clone(b.subset) }
-
 func (b *Balancer) ensureBackend(address string) *Backend {
 	backend := b.backends[address]
 	if backend == nil {
@@ -114,11 +111,7 @@ func (p *peak) addSample(now time.Time, sample int) {
 // leave a gateway in few subsets, and the others overloaded, for minutes after it has recovered.
 func (b *Balancer) computeTargetSize(now time.Time) int {
 	b.peakCalls.addSample(now, b.outstandingCalls)
-	size := b.baseSize + b.peakUnhealthy.value
-	if !b.ignores(SignalConcurrency) {
-		size += b.peakCalls.value / callsPerExtraBackend
-	}
-	return size
+	return b.baseSize + b.peakUnhealthy.value + b.peakCalls.value/callsPerExtraBackend
 }
 
 // updateBaseSize sets the part of the subset's size that follows the frame rate.
@@ -126,7 +119,7 @@ func (b *Balancer) updateBaseSize(now time.Time) {
 	b.recentFrames *= math.Exp(-float64(max(now.Sub(b.recentFramesAt), 0)) / float64(frameLifetime))
 	b.recentFramesAt = now
 	size := int(b.recentFrames / framesPerBackend)
-	if !b.ignores(SignalFrameRate) && (size > b.baseSize || size+shrinkMargin < b.baseSize) {
+	if size > b.baseSize || size+shrinkMargin < b.baseSize {
 		b.baseSize = min(max(size, minSubsetSize), b.options.SubsetSize)
 	}
 }
@@ -151,7 +144,7 @@ func (b *Balancer) maintainSubset(now time.Time) {
 		b.removeMember(0)
 	}
 	b.growSubset(now)
-	if now.Before(b.nextRotation) || b.ignores(SignalMemberAge) {
+	if now.Before(b.nextRotation) {
 		return
 	}
 	if !b.nextRotation.IsZero() && len(b.spares) > 0 {

@@ -16,7 +16,8 @@ func (f *fixture) sendFrames(frameCount int, interval time.Duration) {
 
 func TestSubsetFollowsFrameRate(t *testing.T) {
 	joinCount := 0
-	f := newFixture(600, Options{Ignored: SignalMemberAge, OnJoin: func(*Backend) { joinCount++ }})
+	f := newFixture(600, Options{OnJoin: func(*Backend) { joinCount++ }})
+	f.suspendRotation()
 	sendRareActions := func() {
 		for range 30 {
 			f.sendFrames(13, 10*time.Millisecond)

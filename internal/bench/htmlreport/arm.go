@@ -54,18 +54,15 @@ type interval struct {
 	ActionsPerSecond float64 `json:"actions_per_second"`
 }
 
-// document is a report, or one run of a model's report.
+// document is a report.
 type document struct {
 	Scenario      string        `json:"scenario"`
-	Situation     string        `json:"situation"`
-	Variant       string        `json:"variant"`
 	Seed          uint64        `json:"seed"`
 	InvalidReason string        `json:"invalid_reason"`
 	WrongAnswers  int64         `json:"wrong_answers"`
 	Bursts        []report.Span `json:"bursts"`
 	Timeline      []interval    `json:"timeline"`
 	Series        []interval    `json:"series"`
-	Runs          []document    `json:"runs"`
 
 	Recovery         figure `json:"recovery_seconds"`
 	ConcurrencyRatio figure `json:"max_concurrency_ratio"`
@@ -87,33 +84,20 @@ const (
 	labelActionRate  = "actions/s"
 )
 
-// ReadArms reads one JSON report. A model's report has one arm per run.
-func ReadArms(input io.Reader) ([]Arm, error) {
+// ReadArm reads one JSON report.
+func ReadArm(input io.Reader) (Arm, error) {
 	content, err := io.ReadAll(io.LimitReader(input, maxReportBytes+1))
 	if err != nil {
-		return nil, err
+		return Arm{}, err
 	}
 	if len(content) > maxReportBytes {
-		return nil, fmt.Errorf("the report exceeds the limit of %d bytes", maxReportBytes)
+		return Arm{}, fmt.Errorf("the report exceeds the limit of %d bytes", maxReportBytes)
 	}
 	var root document
 	if err := json.Unmarshal(content, &root); err != nil {
-		return nil, fmt.Errorf("not a kvbench JSON report: %w", err)
+		return Arm{}, fmt.Errorf("not a kvbench JSON report: %w", err)
 	}
-	runs := root.Runs
-	if len(runs) == 0 {
-		runs = []document{root}
-	}
-	arms := make([]Arm, len(runs))
-	for index, run := range runs {
-		if run.Variant != "" {
-			run.Scenario, run.Seed = fmt.Sprintf("%s, %s (model)", run.Situation, run.Variant), root.Seed
-		}
-		if arms[index], err = newArm(&run); err != nil {
-			return nil, err
-		}
-	}
-	return arms, nil
+	return newArm(&root)
 }
 
 func newArm(run *document) (Arm, error) {

@@ -32,10 +32,11 @@ func renderReport(t *testing.T, result any) (page, picture string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	arms, err := ReadArms(bytes.NewReader(content))
+	arm, err := ReadArm(bytes.NewReader(content))
 	if err != nil {
 		t.Fatal(err)
 	}
+	arms := []Arm{arm}
 	var pageOutput, pictureOutput strings.Builder
 	if pageErr, pictureErr := WriteHTML(&pageOutput, arms), WriteSVG(&pictureOutput, arms); pageErr != nil || pictureErr != nil {
 		t.Fatal(pageErr, pictureErr)
@@ -79,8 +80,8 @@ func TestMalformedReportsAreRejected(t *testing.T) {
 		`{"timeline": [{"start_seconds": 1}, {"start_seconds": 1}]}`:         "start_seconds=1",
 		`{"timeline": [{"gateway_concurrency": [1]}, {"start_seconds": 1}]}`: "0 gateway_concurrency values",
 	} {
-		if _, err := ReadArms(strings.NewReader(content)); err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("ReadArms(%s) returned error=%v, expected %q", content, err, expected)
+		if _, err := ReadArm(strings.NewReader(content)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("ReadArm(%s) returned error=%v, expected %q", content, err, expected)
 		}
 	}
 }

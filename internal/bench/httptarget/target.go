@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/bench/target"
 	"github.com/kiwave/kvgate/internal/security"
 )
@@ -40,6 +41,8 @@ type Config struct {
 	Access                   security.TenantAccess
 	TenantPrefix             string
 	ClientCount, TenantCount int
+	// Network, unless nil, replaces TCP. It does not apply to TLS or to Node processes.
+	Network client.Network
 }
 
 // Target implements target.Fleet.
@@ -116,6 +119,9 @@ func (t *Target) dialGateway(ctx context.Context) (net.Conn, error) {
 	if config := t.config.Access.TLS; config != nil {
 		return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
 	}
+	if t.config.Network != nil {
+		return t.config.Network.Dial(ctx, address)
+	}
 	return new(net.Dialer).DialContext(ctx, "tcp", address)
 }
 
@@ -127,8 +133,8 @@ func (t *Target) reconnectPeriodically(ctx context.Context) {
 }
 
 func (t *Target) closeIdleConnections() {
-	for _, client := range t.clients {
-		client.transport.CloseIdleConnections()
+	for _, instance := range t.clients {
+		instance.transport.CloseIdleConnections()
 	}
 }
 

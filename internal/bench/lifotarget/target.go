@@ -39,6 +39,8 @@ type Config struct {
 	Spec
 	Gateways []string
 	Access   security.TenantAccess
+	// Network, unless nil, replaces TCP.
+	Network client.Network
 	// TenantCount tenants, named TenantPrefix and a number, are assigned to the clients in rotation.
 	TenantPrefix             string
 	ClientCount, TenantCount int
@@ -56,9 +58,10 @@ func Dial(ctx context.Context, config Config) (*Target, error) {
 	t := &Target{config: config, meters: make([]meter, len(config.Gateways))}
 	for index := range config.ClientCount {
 		added := &pool{
-			tenant: config.TenantPrefix + strconv.Itoa(index%config.TenantCount),
-			access: config.Access,
-			slots:  make(chan struct{}, config.MaxConnections),
+			tenant:  config.TenantPrefix + strconv.Itoa(index%config.TenantCount),
+			access:  config.Access,
+			network: config.Network,
+			slots:   make(chan struct{}, config.MaxConnections),
 		}
 		t.pools = append(t.pools, added)
 		for range min(config.InitialConnections, config.MaxConnections) {
@@ -125,8 +128,9 @@ type connection struct {
 }
 
 type pool struct {
-	access security.TenantAccess
-	tenant string
+	access  security.TenantAccess
+	network client.Network
+	tenant  string
 	// slots has an element for each connection in use.
 	slots chan struct{}
 	mutex sync.Mutex
@@ -159,7 +163,7 @@ func (p *pool) acquireConnection(ctx context.Context, gateways []string) (acquir
 func (p *pool) openConnection(ctx context.Context, gateways []string) (opened connection, err error) {
 	opened.gatewayIndex = rand.IntN(len(gateways))
 	opened.client, err = client.Dial(ctx, p.access.Apply(client.Config{
-		Seeds: []string{gateways[opened.gatewayIndex]}, Tenant: p.tenant, DisableDiscovery: true,
+		Seeds: []string{gateways[opened.gatewayIndex]}, Tenant: p.tenant, Network: p.network, DisableDiscovery: true,
 		MaxAttempts: 1, MaxConnectionAge: 365 * 24 * time.Hour, MaxConnectionRequests: math.MaxInt32,
 	}))
 	return opened, err

@@ -22,7 +22,6 @@ var kinds = map[string]func(context.Context, *environment) (report.Report, error
 	"steady":      onKvgate(runSteady),
 	"capacity":    onKvgate(runCapacity),
 	"burst":       onKvgateThrough(runBurst, dialBurstStore),
-	"model":       runModel,
 	"config-push": onKvgate(runConfigPush),
 	"distributed": runDistributed,
 	"redis":       runRedis,

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/bench/fleetmodel"
 	"github.com/kiwave/kvgate/internal/bench/sdktarget"
 	"github.com/kiwave/kvgate/internal/bench/width"
 	"github.com/kiwave/kvgate/internal/bench/workload"
@@ -64,11 +63,10 @@ type Spec struct {
 	// Soak is nil unless the kind is soak.
 	Soak *SoakSpec `yaml:"soak,omitempty"`
 	// Burst is nil unless the kind is burst.
-	Burst      *BurstSpec      `yaml:"burst,omitempty"`
-	Model      fleetmodel.Spec `yaml:"model"`
-	Faults     FaultsSpec      `yaml:"faults"`
-	Failover   FailoverSpec    `yaml:"failover"`
-	ConfigPush ConfigPushSpec  `yaml:"config_push"`
+	Burst      *BurstSpec     `yaml:"burst,omitempty"`
+	Faults     FaultsSpec     `yaml:"faults"`
+	Failover   FailoverSpec   `yaml:"failover"`
+	ConfigPush ConfigPushSpec `yaml:"config_push"`
 }
 
 // ScaleSpec holds the CPU counts for which the rate and the users are stated. 0 disables scaling.
@@ -149,7 +147,7 @@ func (s *Spec) Validate() error {
 	if err := yamlfile.CheckRanges(s); err != nil {
 		return err
 	}
-	errs := []error{s.Workload.Validate(), s.Cluster.validateCPUs(), s.validateBurst(), s.validateSoak(), s.validatePeers(), s.validateRedis(), s.validateDistributed(), s.Width.Validate(), s.Model.Validate(), s.Faults.validateKinds()}
+	errs := []error{s.Workload.Validate(), s.Cluster.validateCPUs(), s.validateBurst(), s.validateSoak(), s.validatePeers(), s.validateRedis(), s.validateDistributed(), s.Width.Validate(), s.Faults.validateKinds()}
 	if _, exists := kinds[s.Kind]; !exists {
 		errs = append(errs, fmt.Errorf("kind=%q must be one of %s", s.Kind, strings.Join(slices.Sorted(maps.Keys(kinds)), ", ")))
 	}

@@ -73,18 +73,3 @@ failover:
   load_ratio: 0.7
   rounds: 3
   probe_interval: 5ms
-
-# The virtual-time fleet of the policies and ablation scenarios, which read no other key.
-model:
-  gateways: 48
-  clients: 200
-  call_cost: 40us
-  # In actions per second. 0 searches for the capacity, and selects 60% of it as the baseline.
-  capacity: 0
-  baseline_rate: 0
-  burst_factor: 5
-  baseline: 5s
-  fault: 20s
-  recovery: 35s
-  experiments:
-    - {situations: [burst], variants: [default, lifo-control]}

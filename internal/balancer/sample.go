@@ -9,13 +9,6 @@ import (
 // see the same reports from all choosing the same gateway. See journal/balancing.md for the count.
 const choiceCount = 3
 
-// Policy replaces the choice among equally healthy backends, so that a benchmark can compare others.
-type Policy interface {
-	// Choose returns an element of candidates, which is not empty and is in the order of the subset.
-	// It may reorder candidates but not retain it, and may read from the balancer but not change it.
-	Choose(balancer *Balancer, now time.Time, candidates []*Backend) *Backend
-}
-
 // drawSamples returns up to choiceCount distinct backends in random order, in b.samples.
 func (b *Balancer) drawSamples(backends []*Backend) []*Backend {
 	samples := b.samples[:0]
@@ -31,7 +24,7 @@ func (b *Balancer) drawSamples(backends []*Backend) []*Backend {
 func (b *Balancer) findLowestScore(now time.Time, samples []*Backend) (best *Backend) {
 	bestScore := 0.0
 	for _, backend := range samples {
-		if score := b.ComputeScore(now, backend); best == nil || score < bestScore {
+		if score := b.computeScore(now, backend); best == nil || score < bestScore {
 			best, bestScore = backend, score
 		}
 	}

@@ -1,0 +1,68 @@
+package scenario
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/simnet"
+)
+
+// newSmallActionBurst returns 12 gateways under a steady rate, with actions of 12 stages that are quick to simulate.
+func newSmallActionBurst(t *testing.T, rate float64) *virtualBurst {
+	if testing.Short() {
+		t.Skip("the simulation takes minutes with the race detector")
+	}
+	burst := newVirtualBurst(t, 1)
+	spec, action := burst.spec, &burst.spec.Workload.Action
+	spec.Cluster.Gateways, spec.Burst.Capacity, spec.Burst.Load = 12, rate/spec.Burst.BaselineLoad, spec.Burst.BaselineLoad
+	action.Gets, action.Scans, action.Writes, action.WriteStages, action.TailFraction = 24, 0, 1, 1, 0
+	spec.Workload.GetMix.Shared, spec.Workload.Shared.Keys = 0, 1
+	return burst
+}
+
+func expectFigure(t *testing.T, name string, actual, low, high float64) {
+	t.Helper()
+	if t.Logf("%s=%.4g", name, actual); !(actual >= low && actual <= high) {
+		t.Errorf("%s=%.4g, expected %v to %v", name, actual, low, high)
+	}
+}
+
+// The gateways are the bottleneck, and one of them is slowed. They saturate at about 200 actions/s, and the
+// stated capacity is 150. The last window starts 30 s after that ends.
+func TestBurstRecoversUnlessPoolsAreLIFO(t *testing.T) {
+	newBurst := func(t *testing.T) *virtualBurst {
+		t.Parallel()
+		burst := newSmallActionBurst(t, 90)
+		spec := burst.spec
+		burst.gatewayCosts = simnet.Costs{Call: 1200 * time.Microsecond}
+		spec.Clients = 12
+		spec.Burst.Load, spec.Burst.Duration, spec.Duration, spec.Burst.Recovery.Hold = 5, 4*time.Second, 35*time.Second, 30*time.Second
+		spec.Burst.Slowdown = SlowdownSpec{GatewayFraction: 0.08, Period: 2 * time.Second, Pause: 1900 * time.Millisecond, Linger: 6 * time.Second}
+		return burst
+	}
+	t.Run("SDK", func(t *testing.T) {
+		result := newBurst(t).run(t)
+		expectFigure(t, "recovery_seconds", result.recoverySeconds, 0, 2)
+		expectFigure(t, "max_concurrency_ratio", slices.Max(result.measured.listRatiosAfterBursts()), 1, 1.3)
+		expectFigure(t, "burst_goodput_ratio", result.goodputRatio, 0.9, 2)
+	})
+	t.Run("LIFO control", func(t *testing.T) {
+		burst := newBurst(t)
+		burst.spec.Burst.ClientKind, burst.isUnprotected = "lifo", true
+		result := burst.run(t)
+		ratios := result.measured.listRatiosAfterBursts()
+		expectFigure(t, "final_concurrency_ratio", ratios[len(ratios)-1], 2, 12)
+	})
+}
+
+// No refusal can hide behind a retry. Each of the 12 stages waits for the store once.
+func TestSlowerUnsaturatedStoreCausesNoRefusal(t *testing.T) {
+	t.Parallel()
+	burst := newSmallActionBurst(t, 100)
+	burst.storageCosts.Call, burst.storeDelay, burst.spec.MaxAttempts = 200*time.Microsecond, 5*time.Millisecond, 1
+	burst.spec.Burst.Duration, burst.spec.Duration = 10*time.Second, time.Second
+	result := burst.run(t)
+	expectFigure(t, "success_ratio", result.quiet.SuccessRatio(), 1, 1)
+	expectFigure(t, "added p99 in ms", result.admittedP99Ms-result.baselineP99Ms, 45, 80)
+}
