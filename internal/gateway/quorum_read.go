@@ -183,7 +183,7 @@ func (e *execution) handleQuorumResponse(frame *quorumFrame, payload []byte, err
 	if frame.isInFlight {
 		e.endQuorumFrameLocked(frame)
 		if response != nil {
-			e.gateway.recordResponse(now, frame.node, frame.sentAt, response.Load, true)
+			e.gateway.recordResponse(now, frame.node, frame.sentAt, response, true)
 		}
 		isRetained, hasReleased := e.recordAnswersLocked(now, frame, response, len(payload))
 		if isRetained {

@@ -1,8 +1,13 @@
 package kv
 
-// observeExpiry lowers ExpiresAtMs to the expiry time of a live row. c is nil for a Redis write.
-func (c *ReadCall) observeExpiry(live row) {
-	if c != nil && live.expiresAtMs != 0 && (c.ExpiresAtMs == 0 || live.expiresAtMs < c.ExpiresAtMs) {
-		c.ExpiresAtMs = live.expiresAtMs
+// SelectEarlierExpiry returns the earlier of two expiry times, in which 0 means never.
+func SelectEarlierExpiry(leftMs, rightMs uint64) uint64 {
+	if leftMs == 0 || rightMs == 0 {
+		return max(leftMs, rightMs)
 	}
+	return min(leftMs, rightMs)
+}
+
+func (c *ReadCall) observeExpiry(live row) {
+	c.ExpiresAtMs = SelectEarlierExpiry(c.ExpiresAtMs, live.expiresAtMs)
 }

@@ -105,7 +105,9 @@ func (v *view) runRedisRead(rows *redisRows) rediscmd.Outcome {
 }
 
 func (v *view) setRedisResult(rows *redisRows, outcome rediscmd.Outcome) {
-	switch call := rows.step.call; {
+	call := rows.step.call
+	call.ExpiresAtMs = rows.expiresAtMs
+	switch {
 	case rows.needsLog:
 		call.NeedsLog = true
 	case outcome.Failure != nil:

@@ -24,6 +24,8 @@ type redisRows struct {
 
 	// skippedBytes is the cost of dead rows, which differs between replicas.
 	skippedBytes int
+	// expiresAtMs is ReadCall.ExpiresAtMs.
+	expiresAtMs uint64
 	// rowFingerprint covers the version and liveness of every row that was seen.
 	rowFingerprint uint64
 	hasAbsentRow   bool
@@ -40,7 +42,7 @@ func (r *redisRows) observeRow(stored row) bool {
 	if isLive {
 		mark |= 1
 		r.needsLog = r.needsLog || stored.isExpired(r.nowMs)
-		r.step.call.observeExpiry(stored)
+		r.expiresAtMs = SelectEarlierExpiry(r.expiresAtMs, stored.expiresAtMs)
 	} else {
 		r.hasAbsentRow = true
 		r.skippedBytes += len(stored.value)

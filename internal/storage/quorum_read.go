@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -54,13 +55,10 @@ func formsQuorumWithAnyVoter(descriptor *wire.ShardDescriptor, replicaID uint64)
 	return descriptor.FindReplica(replicaID).IsVoter() && !descriptor.IsJoint() && voterCount <= maxPairQuorumVoters
 }
 
-// getReadTimeMs returns the time by which a read must treat a row as possibly expired, or 0 if the voters'
-// clocks are unknown. Another replica may have applied an entry that this one only has in its log.
-func (r *replica) getReadTimeMs(voters *leadership, clock clockReading) uint64 {
-	if timeMs := voters.getTimeMs(clock); timeMs != 0 {
-		return max(timeMs, r.quorumReads.touches.timeMs.Load())
-	}
-	return 0
+// getReadTimeMs returns the time by which a read must treat a row as possibly expired, given that of the voters'
+// clocks. Another replica may have applied an entry that this one only has in its log.
+func (r *replica) getReadTimeMs(timeMs uint64) uint64 {
+	return max(timeMs, r.quorumReads.touches.timeMs.Load())
 }
 
 // sampleEvidence fills the fields of evidence that do not depend on a read, or leaves it empty. The touch
@@ -70,7 +68,8 @@ func (r *replica) sampleEvidence(evidence *wire.ReadEvidence, touchHashes []uint
 	if term == 0 || voters == nil {
 		return
 	}
-	if evidence.TimeMs = r.getReadTimeMs(voters, clock); evidence.TimeMs != 0 {
+	if timeMs := voters.getTimeMs(clock); timeMs != 0 {
+		evidence.TimeMs = r.getReadTimeMs(timeMs)
 		evidence.ReplicaId, evidence.ConfigIndex, evidence.Term = r.id, voters.descriptor.ConfigIndex, term
 		evidence.TouchIndex = r.quorumReads.touches.findTouchIndex(touchHashes)
 	}
@@ -130,9 +129,7 @@ func (s *readSet) finishQuorumRead() {
 			continue
 		}
 		e.results[target.operationIndex] = call.Result
-		if call.ExpiresAtMs != 0 && (evidence.ExpiresAtMs == 0 || call.ExpiresAtMs < evidence.ExpiresAtMs) {
-			evidence.ExpiresAtMs = call.ExpiresAtMs
-		}
+		evidence.ExpiresAtMs = kv.SelectEarlierExpiry(evidence.ExpiresAtMs, call.ExpiresAtMs)
 	}
 	e.finishPart()
 }

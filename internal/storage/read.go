@@ -81,7 +81,7 @@ func (s *readSet) add(table *replicaTable, position int, hash uint64, operationI
 		}
 		shard := member.shard.Load()
 		s.shards = append(s.shards, shardRead{
-			replica: member, shard: shard, state: shard.State(), leadership: current, nowMs: member.getReadTimeMs(voters, s.clock),
+			replica: member, shard: shard, state: shard.State(), leadership: current, nowMs: member.getReadTimeMs(voters.getTimeMs(s.clock)),
 		})
 		s.shardSlots[position] = int32(len(s.shards))
 	}

@@ -1,0 +1,36 @@
+package kv
+
+import (
+	"testing"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// The second round of each read is answered by a cache.
+func TestReadReportsEarliestExpiryOfItsRows(t *testing.T) {
+	f := newFixture(t)
+	f.apply(
+		withOptions(newPut("k", "a", "value"), &wire.OperationOptions{TtlMs: 2000}),
+		withOptions(newPut("k", "b", "value"), &wire.OperationOptions{TtlMs: 1000}),
+		newPut("k", "c", "value"),
+	)
+	for read, expected := range map[*wire.Operation]uint64{
+		newOperation(wire.OpGet, "k", "a"): f.timeMs + 2000,
+		newOperation(wire.OpGet, "k", "c"): 0,
+		newOperation(wire.OpScan, "k", ""): f.timeMs + 1000,
+		newProgram(0, "hget k a"):          f.timeMs + 2000,
+		newProgram(0, "hgetall k"):         f.timeMs + 1000,
+	} {
+		read = read.CloneVT()
+		if read.IsRedis() {
+			read.Type = wire.OpRedisRead
+		}
+		for round := range 2 {
+			calls := f.newCalls(read)
+			requireNoError(t, f.store.Read(nil, testNamespaceID, calls, wire.MaxResponseBytes))
+			if requireCode(t, calls[0].Result, wire.CodeOK); calls[0].ExpiresAtMs != expected {
+				t.Errorf("round=%d of read=%v has expires_at_ms=%d, expected %d", round, read, calls[0].ExpiresAtMs, expected)
+			}
+		}
+	}
+}
