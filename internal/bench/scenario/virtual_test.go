@@ -174,10 +174,12 @@ func (v *virtualBurst) measureBurst(ctx context.Context, cluster *sim.Cluster, r
 		return figures, err
 	}
 	baselineRate := r.burst.BaselineLoad * figures.capacity
-	// A low rate needs longer periods for the same precision, and they cost as little.
-	windowTime := time.Duration(float64(r.burst.Recovery.MinWindowActions) / baselineRate * float64(time.Second)).Round(time.Second)
-	r.burst.BaselineDuration, r.spec.Duration = max(r.burst.BaselineDuration, 4*windowTime), max(r.spec.Duration, 3*windowTime)
-	r.burst.Duration = min(max(r.burst.Duration, 6*windowTime), 20*time.Second)
+	if r.burst.Capacity == 0 {
+		// A low rate needs longer periods for the same precision, and they cost as little.
+		windowTime := time.Duration(float64(r.burst.Recovery.MinWindowActions) / baselineRate * float64(time.Second)).Round(time.Second)
+		r.burst.BaselineDuration, r.spec.Duration = max(r.burst.BaselineDuration, 4*windowTime), max(r.spec.Duration, 3*windowTime)
+		r.burst.Duration = min(max(r.burst.Duration, 6*windowTime), 20*time.Second)
+	}
 	if err := r.warmUp(ctx, baselineRate); err != nil {
 		return figures, err
 	}
