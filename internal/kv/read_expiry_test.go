@@ -21,10 +21,6 @@ func TestReadReportsEarliestExpiryOfItsRows(t *testing.T) {
 		newProgram(0, "hget k a"):          f.timeMs + 2000,
 		newProgram(0, "hgetall k"):         f.timeMs + 1000,
 	} {
-		read = read.CloneVT()
-		if read.IsRedis() {
-			read.Type = wire.OpRedisRead
-		}
 		for round := range 2 {
 			calls := f.newCalls(read)
 			requireNoError(t, f.store.Read(nil, testNamespaceID, calls, wire.MaxResponseBytes))
