@@ -78,6 +78,12 @@ incarnation asked it for a floor. What changed:
   it syncs, so the other two can elect it in a term that its disk never had. After a restart it would win that term again.
 - **The committed configuration must be in the witnessed log.** A voter that was promoted later was never asked by the process on the other
   host, so its confirmation means nothing (`ignore-witnessed-descriptor`, written by hand; 250,000 walks missed it).
+- **A leader witnesses what it commits.** The first version missed this, and could lose a committed entry. Two followers commit an entry before the leader has synced
+  it; one of them has been rolled back since its acknowledgement and has the other's earlier answer; the leader restarts without the entry, trusts its
+  witnessed log, and gives the rolled-back follower its second answer. Those two are then a quorum without the entry (`skip-witness-of-commit`). The leader applies only
+  synced entries, so the client has no acknowledgement, but the other follower can have applied the entry. No scope
+  below had an election, a write, a restart and a rollback together. The check of [quorum reads](quorum-reads.md) found it, because it needs no election to
+  notice two such voters. Invalidating the record until the sync would also be safe, but a leader is often the last to sync, and its entry is usually in the page cache.
 - **Two records per slot and a selector**, so that SIGKILL cannot tear one. The log's callback stores five words before it releases the responses.
 
 System V shared memory and `/dev/shm` are erased by `RemoveIPC`, so the unit uses `RuntimeDirectory` with `RuntimeDirectoryPreserve`. A pod uses a

@@ -3,6 +3,7 @@ package sim_test
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -166,5 +167,35 @@ func TestReplicaBelowItsFloorGetsNoWitness(t *testing.T) {
 		s.Crash("s0")
 		s.Restart("s1")
 		s.requireWaitFor("s0", value)
+	}, disableController)
+}
+
+// The followers commit writes that wait behind the leader's stalled sync, and its process then loses them. If
+// it trusted its disk, it could form a quorum with a follower that has been rolled back.
+func TestLeaderThatLostCommittedEntriesDoesNotTrustItsDisk(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		s.TransferLeadership(1, "s0")
+		value := s.incrementOn("s0")
+		s.DiskFaults("s0").Stall()
+		var writes sync.WaitGroup
+		defer writes.Wait()
+		for range 2 {
+			writes.Go(func() { _, _ = s.tryIncrement("s0") }) // The leader cannot apply it, so it gets no answer.
+			time.Sleep(20 * time.Millisecond)
+		}
+		s.Crash("s0", "s1")
+		s.withholdEntries("s0")
+		s.Restart("s0")
+		time.Sleep(2 * time.Second)
+		replicas := s.GetReplicas(1)
+		if restarted := replicas["s0"]; !restarted.Recovering || restarted.LastLogIndex >= replicas["s2"].LastLogIndex {
+			t.Errorf("replicas=%v, expected s0 to lack entries and to wait for s1", replicas)
+		}
+		s.setFilter(nil)
+		s.Restart("s1")
+		s.WaitHealthy(recoveryTimeout)
+		if !s.checkRead("g0", value) {
+			t.Error("the shard serves no read")
+		}
 	}, disableController)
 }

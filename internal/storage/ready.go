@@ -57,6 +57,10 @@ func (r *replica) publishStatus() {
 	r.status = r.rawNode.BasicStatus()
 	term := r.status.GetTerm()
 	state := r.getState()
+	// The same input can make a leader commit and step down.
+	if commitIndex := r.status.GetCommit(); commitIndex > previous.GetCommit() && previous.RaftState == raft.StateLeader {
+		r.witnessCommit(term, min(commitIndex, r.getLastIndex()))
+	}
 
 	current := r.leadership.Load()
 	serving := r.status.RaftState == raft.StateLeader && state.AppliedTerm == term
@@ -119,7 +123,7 @@ func (r *replica) appendToLog(hardState *raftpb.HardState, message *raftpb.Messa
 	}
 	record := r.buildWitnessRecord(state.Term, message.Entries)
 	r.log.Append(state, message.Entries, func() {
-		r.witnessSlot.Store(record)
+		r.witness.storeSynced(record)
 		for _, outgoing := range deliveries {
 			outgoing.remote.enqueue(outgoing.message)
 		}

@@ -289,7 +289,7 @@ func (r *replica) destroyIfRemoved(proof *wire.ShardDescriptor) error {
 		return err
 	}
 	r.log.Destroy()
-	r.log.Append(r.log.HardState(), nil, func() { r.node.witness.ReleaseSlot(r.witnessSlot) })
+	r.log.Append(r.log.HardState(), nil, func() { r.node.witness.ReleaseSlot(r.witness.slot) })
 	r.node.replicas.update(func(table *replicaTable) {
 		delete(table.byShard, r.shardID)
 		table.tombstones[replicaKey{r.shardID, r.id}] = tombstone

@@ -13,7 +13,6 @@ import (
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/raftlog"
 	"github.com/kiwave/kvgate/internal/wire"
-	"github.com/kiwave/kvgate/internal/witness"
 )
 
 // maxInboxMessages bounds the peer messages that wait for one replica. Raft resends what is dropped.
@@ -25,8 +24,7 @@ type replica struct {
 	logger  *slog.Logger
 	shardID uint64
 	id      uint64
-	// witnessSlot may be nil. Only the callbacks of log write it.
-	witnessSlot *witness.Slot
+	witness witnessWriter
 
 	// shard is nil until the replica has received its first snapshot.
 	shard atomic.Pointer[kv.Shard]
@@ -114,7 +112,7 @@ func newReplica(node *Node, log *raftlog.Log, shard *kv.Shard) *replica {
 		recovery: newRecovery(),
 		nodeIDs:  make(map[uint64]uint64),
 	}
-	r.witnessSlot, r.recovery.witnessed = node.witness.ClaimSlot(r.shardID, r.id)
+	r.witness.slot, r.recovery.witnessed = node.witness.ClaimSlot(r.shardID, r.id)
 	r.shard.Store(shard)
 	r.learnReplicas(r.getDescriptor())
 	r.reconcileLog()

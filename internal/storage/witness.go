@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"cmp"
 	"slices"
+	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -62,11 +64,51 @@ func (r *replica) buildWitnessRecord(term uint64, entries []*raftpb.Entry) witne
 	return record
 }
 
-// updateWitness records the log once it is durable. Only the log's callbacks write the slot, which orders the records.
+// witnessWriter orders the two writers of a replica's slot: the log's callbacks, and a leader that commits.
+type witnessWriter struct {
+	// slot may be nil.
+	slot *witness.Slot
+
+	mutex sync.Mutex
+	// synced is the last record from the log, and committed describes the last entry that the replica committed as a leader.
+	synced, committed witness.Record
+}
+
+func (w *witnessWriter) storeSynced(record witness.Record) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.synced = record; record.Generation != 0 && w.lacksCommittedLocked() {
+		record.Term, record.LogTerm, record.LogIndex = max(record.Term, w.committed.Term), w.committed.LogTerm, w.committed.LogIndex
+	}
+	w.slot.Store(record)
+}
+
+func (w *witnessWriter) storeCommitted(record witness.Record) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.committed = record; w.lacksCommittedLocked() {
+		w.slot.Store(record)
+	}
+}
+
+func (w *witnessWriter) lacksCommittedLocked() bool {
+	return cmp.Or(cmp.Compare(w.synced.LogTerm, w.committed.LogTerm), cmp.Compare(w.synced.LogIndex, w.committed.LogIndex)) < 0
+}
+
+// witnessCommit must precede every effect of a leader's commit. Two followers can commit an entry before the
+// leader has synced it, and one of them may since have been rolled back. That follower's floor relies on the
+// leader's log, so a restarted leader that lacks the entry must not trust its disk.
+func (r *replica) witnessCommit(term, commitIndex uint64) {
+	record := witness.Record{Term: term, LogTerm: r.getLogPosition(commitIndex).LogTerm, LogIndex: commitIndex}
+	_, record.Generation = r.node.witness.GetIdentity()
+	r.witness.storeCommitted(record)
+}
+
+// updateWitness records the log once it is durable.
 func (r *replica) updateWitness() {
 	state := r.log.HardState()
 	record := r.buildWitnessRecord(state.Term, nil)
-	r.log.Append(state, nil, func() { r.witnessSlot.Store(record) })
+	r.log.Append(state, nil, func() { r.witness.storeSynced(record) })
 }
 
 // computeWitnessedFloor returns the floor if the disk provably has every promise of the earlier

@@ -59,6 +59,7 @@ func (s *system) advanceCommit(id uint8) {
 			}
 		}
 		if r.getCommitted().hasQuorum(holders) {
+			s.witnessCommit(id, index)
 			s.commitEntries(id, index)
 			index = r.length + 1
 		}

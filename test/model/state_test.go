@@ -259,6 +259,7 @@ const (
 	ignoreOtherHosts
 	witnessBelowFloor
 	keepTermWhenWitnessed
+	skipWitnessOfCommit
 	touchOnlyWhenApplied
 	forgetTouchesAtRestart
 	witnessReadBelowFloor

@@ -75,6 +75,14 @@ func (s *system) writeWitness(id uint8) {
 	}
 }
 
+// witnessCommit covers an entry that two followers commit before the leader has synced it.
+func (s *system) witnessCommit(id, index uint8) {
+	r, w := &s.replicas[id], &s.witnesses[id]
+	if s.scope.hasWitnesses && !r.isElsewhere && r.getPosition(index) > w.position && !s.hasMutation(skipWitnessOfCommit) {
+		w.position, w.term, w.writtenIn = r.getPosition(index), r.term, w.generation
+	}
+}
+
 // recordSighting stands for the heartbeat that precedes every accepted message.
 func (s *system) recordSighting(observerID, peerID uint8) {
 	seen, w := &s.replicas[observerID].sightings[peerID], &s.witnesses[peerID]
