@@ -117,14 +117,8 @@ func newPebbleOptions(options Options, health *health, pacer *pacer, scheduler *
 		EventListener: &pebble.EventListener{
 			BackgroundError: health.handleBackgroundError,
 			DataCorruption:  health.handleCorruption,
-			FlushBegin: func(pebble.FlushInfo) {
-				pacer.recordFlushStart()
-				pressure.requestSample()
-			},
-			FlushEnd: func(pebble.FlushInfo) {
-				pacer.recordFlushEnd()
-				pressure.requestSample()
-			},
+			FlushBegin:      func(pebble.FlushInfo) { pressure.requestSample() },
+			FlushEnd:        func(pebble.FlushInfo) { pressure.requestSample() },
 			CompactionEnd: func(pebble.CompactionInfo) {
 				spaceFS.hasOutput.Store(false)
 				pressure.requestSample()

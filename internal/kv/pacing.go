@@ -1,48 +1,39 @@
 package kv
 
 import (
-	"math"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 )
 
 const (
+	flushWriteCategory      vfs.DiskWriteCategory = "pebble-memtable-flush"
 	compactionWriteCategory vfs.DiskWriteCategory = "pebble-compaction"
 
-	// pacingSlice is how long a job works between two sleeps.
-	pacingSlice = 300 * time.Microsecond
-	// maxChargedSlice keeps a wait for the disk or for a CPU from counting as work.
-	maxChargedSlice = time.Millisecond
-	// minBackgroundShare is the share of the node's CPUs that a job gets without a backlog.
-	minBackgroundShare                        = 1.0 / 48
-	backlogSublevelCount, urgentSublevelCount = 7, pressureSublevelCount - 1
-	// The backlog at the end of an overload is worked off slowly, so that latency returns to its baseline at once.
-	maxDebtSublevels    = 5
-	debtTimePerSublevel = time.Minute
-	// A job's share doubles this many times per memtable of writes that arrive while it is due.
-	flushDoublings, compactionDoublings = 5, 1.5
+	// minBackgroundRate is the budget of a store that only serves reads, in bytes per second and CPU.
+	minBackgroundRate = 1 << 20
 )
 
-// A pacer spreads flushes and compactions over time, so that they run about as fast as the writes that
-// cause them. The Go scheduler has no priorities, so at full speed they would take CPUs from requests
-// for seconds at a time (journal/pacing.md).
+// A pacer gives flushes and compactions one budget of bytes, in proportion to the current write rate. They
+// therefore take their share of the CPUs during a burst of writes, and return it as soon as the burst ends.
+// The Go scheduler has no priorities, so at full speed they would delay requests for seconds (journal/pacing.md).
 type pacer struct {
 	pressure *pressureMonitor
 	cpuCount int
-	// callCount counts reads and commits. A job is not paced while it stands still.
-	callCount atomic.Uint64
-	// waiterCount counts the calls that wait for a flush.
-	waiterCount atomic.Int64
-	// compactionWaiterCount counts the calls that wait for a compaction to free disk space.
-	compactionWaiterCount atomic.Int64
-	isOverloaded          atomic.Bool
-	// debtRepaidAt is the Unix time, in nanoseconds, from which the last overload excuses no backlog.
-	debtRepaidAt atomic.Int64
-	// flushingBytes and flushedBytes are the values of committedBytes at the start of the latest flush
-	// and of the latest finished one.
-	committedBytes, flushingBytes, flushedBytes atomic.Int64
+	budget   *rate.Limiter
+	// callCount counts the reads and commits since the last step, and committedBytes the size of those commits.
+	callCount, committedBytes atomic.Int64
+	// waiterCount counts the calls that wait for a flush, and compactionWaiterCount those that wait for a compaction.
+	waiterCount, compactionWaiterCount atomic.Int64
+	// writes is used only by advance.
+	writes writeMeter
+}
+
+func newPacer(pressure *pressureMonitor, cpuCount int) *pacer {
+	burstBytes := int(minBackgroundRate * writeRateTimeConstant.Seconds())
+	return &pacer{pressure: pressure, cpuCount: cpuCount, budget: rate.NewLimiter(rate.Inf, burstBytes)}
 }
 
 func (p *pacer) recordCall(committedBytes int) {
@@ -50,55 +41,45 @@ func (p *pacer) recordCall(committedBytes int) {
 	p.committedBytes.Add(int64(committedBytes))
 }
 
-func (p *pacer) recordFlushStart() { p.flushingBytes.Store(p.committedBytes.Load()) }
-
-func (p *pacer) recordFlushEnd() { p.flushedBytes.Store(p.flushingBytes.Load()) }
-
-func (p *pacer) countMemTablesSince(mark *atomic.Int64) float64 {
-	return float64(p.committedBytes.Load()-mark.Load()) / float64(p.pressure.memTableBytes)
+// AdvancePacing sets the budget of flushes and compactions, and returns the recent write rate over the rate that
+// they can sustain. One goroutine calls it many times a second with a monotonic time. Without it nothing is paced.
+func (s *Store) AdvancePacing(now time.Duration) (debtRatio float64) {
+	return s.pacer.advance(now)
 }
 
-// SetOverloaded tells the store whether its node or a peer sheds load. Flushes and compactions then take
-// their share of the CPUs, instead of only idle time, so that the overload leaves no backlog.
-func (s *Store) SetOverloaded(isOverloaded bool) {
-	s.pacer.isOverloaded.Store(isOverloaded)
-	if isOverloaded {
-		debtSublevels := min(s.pacer.measureBacklog(), maxDebtSublevels)
-		repaymentTime := time.Duration(debtSublevels * float64(debtTimePerSublevel))
-		s.pacer.debtRepaidAt.Store(time.Now().Add(repaymentTime).UnixNano())
+func (p *pacer) advance(now time.Duration) (debtRatio float64) {
+	status, memTableBytes := p.pressure.status.Load(), float64(p.pressure.memTableBytes)
+	p.writes.advance(now, float64(p.committedBytes.Swap(0))/memTableBytes, status.depth)
+	limit := rate.Inf
+	if p.callCount.Swap(0) > 0 {
+		// Each memtable of writes pays for its own flush, and for a part of the debt. The debt grows with the write
+		// amplification, so level 0 settles near the depth at which its compaction starts, whatever the store's size.
+		bytesPerMemTable := memTableBytes + float64(status.debtBytes)/compactionSublevelCount
+		limit = rate.Limit(float64(minBackgroundRate*p.cpuCount) + p.writes.recentRate*bytesPerMemTable)
 	}
+	p.budget.SetLimit(limit)
+	return p.writes.computeDebtRatio(status.sublevelCount)
 }
 
-// HasBacklog reports whether compactions are well behind, which precedes write pressure.
-func (s *Store) HasBacklog() bool {
-	return s.pressure.status.Load().sublevelCount >= backlogSublevelCount
-}
-
-// measureBacklog returns the sublevels of level 0 beyond its compaction threshold, unflushed writes included.
-func (p *pacer) measureBacklog() float64 {
-	return float64(p.pressure.status.Load().sublevelCount-compactionSublevelCount) + p.countMemTablesSince(&p.flushedBytes)
-}
-
-// isUrgent reports whether a caller waits for the job, or writes are about to be refused.
+// isUrgent reports whether a caller waits for the job, or its backlog is about to limit the writes.
 func (p *pacer) isUrgent(isFlush bool) bool {
 	status := p.pressure.status.Load()
 	if isFlush {
-		return status.memTableCount > 2 || p.waiterCount.Load() > 0
+		return status.memTableCount >= pressureMemTableCount-1 || p.waiterCount.Load() > 0
 	}
-	return status.sublevelCount >= urgentSublevelCount || p.compactionWaiterCount.Load() > 0
+	return status.depth >= pressureSublevelCount/2 || p.compactionWaiterCount.Load() > 0
 }
 
-// computeDutyCycle returns the fraction of the time for which a job may work. It can exceed 1.
-func (p *pacer) computeDutyCycle(isFlush bool) float64 {
-	doublings := flushDoublings * p.countMemTablesSince(&p.flushingBytes)
-	if !isFlush {
-		backlog := p.measureBacklog()
-		if !p.isOverloaded.Load() {
-			backlog -= max(float64(p.debtRepaidAt.Load()-time.Now().UnixNano())/float64(debtTimePerSublevel), 0)
+// waitForBudget charges a large write in parts, so that it notices when the job becomes urgent.
+func (p *pacer) waitForBudget(sizeBytes int, isFlush bool) {
+	for burstBytes := p.budget.Burst(); sizeBytes > 0 && !p.isUrgent(isFlush); sizeBytes -= burstBytes {
+		now := time.Now()
+		time.Sleep(p.budget.ReserveN(now, min(sizeBytes, burstBytes)).DelayFrom(now))
+		// Unused budget accumulates, so a job that falls behind it stops yielding and takes its share of the CPUs.
+		if p.budget.Tokens() < float64(burstBytes)/2 {
+			yieldCPU()
 		}
-		doublings = compactionDoublings * max(backlog, 0)
 	}
-	return minBackgroundShare * float64(p.cpuCount) * math.Exp2(doublings)
 }
 
 // A pacingFS paces the files that flushes and compactions write. Pebble hands each block to the writer
@@ -110,38 +91,21 @@ type pacingFS struct {
 
 func (fs pacingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
-	isFlush := category == "pebble-memtable-flush"
-	if err != nil || !isFlush && category != compactionWriteCategory {
+	if err != nil || category != flushWriteCategory && category != compactionWriteCategory {
 		return file, err
 	}
-	return &pacedFile{File: file, pacer: fs.pacer, isFlush: isFlush, sliceStart: time.Now()}, nil
+	return &pacedFile{File: file, pacer: fs.pacer, isFlush: category == flushWriteCategory}, nil
 }
 
 func (fs pacingFS) Unwrap() vfs.FS { return fs.FS }
 
 type pacedFile struct {
 	vfs.File
-	pacer      *pacer
-	isFlush    bool
-	sliceStart time.Time
-	// callCount is the pacer's at the end of the previous slice.
-	callCount uint64
+	pacer   *pacer
+	isFlush bool
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
-	if f.pacer.isUrgent(f.isFlush) {
-		return f.File.Write(data)
-	}
-	if !f.pacer.isOverloaded.Load() {
-		yieldCPU()
-	}
-	if worked := time.Since(f.sliceStart); worked >= pacingSlice {
-		previousCount := f.callCount
-		f.callCount = f.pacer.callCount.Load()
-		if duty := f.pacer.computeDutyCycle(f.isFlush); duty < 1 && f.callCount != previousCount {
-			time.Sleep(time.Duration(float64(min(worked, maxChargedSlice)) * (1/duty - 1)))
-		}
-		f.sliceStart = time.Now()
-	}
+	f.pacer.waitForBudget(len(data), f.isFlush)
 	return f.File.Write(data)
 }

@@ -8,71 +8,80 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const flushCategory, compactionCategory = "pebble-memtable-flush", "pebble-compaction"
+const pacedMemTableBytes, pacedFileBytes = 64 << 20, 8 << 20
 
-// measurePause returns how long a write sleeps after one slice of work, on a busy store with two CPUs.
-func measurePause(t *testing.T, category vfs.DiskWriteCategory, configure func(*pacer)) (pause time.Duration) {
-	synctest.Test(t, func(t *testing.T) {
-		p := &pacer{pressure: newPressureMonitor(minMemTableBytes), cpuCount: 2}
-		p.pressure.publishStatus(2, compactionSublevelCount)
-		p.recordCall(0)
-		configure(p)
-		file, err := pacingFS{vfs.NewMem(), p}.Create("table", category)
-		requireNoError(t, err)
-		time.Sleep(pacingSlice)
-		start := time.Now()
-		_, err = file.Write([]byte("block"))
-		requireNoError(t, err)
-		pause = time.Since(start)
-	})
-	return pause
+// A pacingCase describes a store with two CPUs and a job that writes one table.
+type pacingCase struct {
+	category vfs.DiskWriteCategory
+	status   pressureStatus
+	// writeRates has the bytes committed in each of the preceding seconds. Without any, the store is idle.
+	writeRates []int
+	configure  func(*pacer)
 }
 
-func TestPacingEasesAsTheBacklogGrows(t *testing.T) {
-	for _, category := range []vfs.DiskWriteCategory{flushCategory, compactionCategory} {
-		previous := time.Hour
-		for _, committedBytes := range []int{0, minMemTableBytes / 2, 4 * minMemTableBytes} {
-			pause := measurePause(t, category, func(p *pacer) { p.recordCall(committedBytes) })
-			if pause >= previous {
-				t.Errorf("category=%s: pause=%s at committed_bytes=%d, expected less than %s", category, pause, committedBytes, previous)
+// measureJobDuration returns the virtual time for which the job sleeps.
+func (c pacingCase) measureJobDuration(t *testing.T) (duration time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPacer(newPressureMonitor(pacedMemTableBytes), 2)
+		p.pressure.publishStatus(&c.status)
+		for index, writeRate := range c.writeRates {
+			p.recordCall(writeRate)
+			p.advance(time.Duration(index+1) * time.Second)
+		}
+		if c.configure != nil {
+			c.configure(p)
+		}
+		file, err := pacingFS{vfs.NewMem(), p}.Create("table", c.category)
+		requireNoError(t, err)
+		start := time.Now()
+		_, err = file.Write(make([]byte, pacedFileBytes))
+		requireNoError(t, err)
+		duration = time.Since(start)
+	})
+	return duration
+}
+
+func TestBackgroundBudgetGrowsWithWriteRateAndDebt(t *testing.T) {
+	for _, category := range []vfs.DiskWriteCategory{flushWriteCategory, compactionWriteCategory} {
+		previous := 8 * time.Second
+		for _, test := range []pacingCase{
+			{writeRates: []int{0}},
+			{writeRates: []int{4 << 20}},
+			{writeRates: []int{4 << 20}, status: pressureStatus{debtBytes: 10 * pacedMemTableBytes}},
+			{writeRates: []int{16 << 20}, status: pressureStatus{debtBytes: 10 * pacedMemTableBytes}},
+		} {
+			test.category = category
+			duration := test.measureJobDuration(t)
+			if duration <= 0 || duration > previous/2 {
+				t.Errorf("category=%s, write_rates=%v, debt_bytes=%d: duration=%s, expected up to %s", category, test.writeRates, test.status.debtBytes, duration, previous/2)
 			}
-			previous = pause
+			previous = duration
 		}
-		if previous != 0 {
-			t.Errorf("category=%s: pause=%s with a long backlog, expected 0", category, previous)
-		}
+	}
+}
+
+func TestBackgroundBudgetFallsAtTheEndOfBurst(t *testing.T) {
+	test := pacingCase{category: compactionWriteCategory, writeRates: []int{1 << 20, 1 << 20}}
+	test.status = pressureStatus{sublevelCount: backlogSublevelCount + 2, debtBytes: 10 * pacedMemTableBytes}
+	baseline := test.measureJobDuration(t)
+	test.writeRates = []int{20 << 20, 20 << 20, 1 << 20}
+	if duration := test.measureJobDuration(t); duration < baseline*9/10 || duration == 0 {
+		t.Errorf("duration=%s one second after a burst, expected about %s", duration, baseline)
 	}
 }
 
 func TestPacingSparesUrgentAndHarmlessWork(t *testing.T) {
-	for name, test := range map[string]struct {
-		category  vfs.DiskWriteCategory
-		configure func(*pacer)
-	}{
-		"manifest":       {"pebble-manifest", func(*pacer) {}},
-		"idle store":     {compactionCategory, func(p *pacer) { p.callCount.Store(0) }},
-		"awaited flush":  {flushCategory, func(p *pacer) { p.waiterCount.Add(1) }},
-		"deep level 0":   {compactionCategory, func(p *pacer) { p.pressure.publishStatus(1, urgentSublevelCount) }},
-		"many memtables": {flushCategory, func(p *pacer) { p.pressure.publishStatus(3, 0) }},
+	for name, test := range map[string]pacingCase{
+		"manifest":           {category: "pebble-manifest"},
+		"idle store":         {category: compactionWriteCategory, configure: func(p *pacer) { p.advance(time.Minute) }},
+		"awaited flush":      {category: flushWriteCategory, configure: func(p *pacer) { p.waiterCount.Add(1) }},
+		"awaited compaction": {category: compactionWriteCategory, configure: func(p *pacer) { p.compactionWaiterCount.Add(1) }},
+		"deep level 0":       {category: compactionWriteCategory, status: pressureStatus{sublevelCount: 12}},
+		"many memtables":     {category: flushWriteCategory, status: pressureStatus{memTableCount: 3}},
 	} {
-		if pause := measurePause(t, test.category, test.configure); pause != 0 {
-			t.Errorf("%s: pause=%s, expected 0", name, pause)
+		test.writeRates = []int{0}
+		if duration := test.measureJobDuration(t); duration != 0 {
+			t.Errorf("%s: duration=%s, expected 0", name, duration)
 		}
-	}
-}
-
-func TestBacklogOfAnOverloadIsWorkedOffSlowly(t *testing.T) {
-	measureAfterOverload := func(age time.Duration) time.Duration {
-		return measurePause(t, compactionCategory, func(p *pacer) {
-			store := &Store{pacer: p}
-			p.pressure.publishStatus(1, compactionSublevelCount+4)
-			store.SetOverloaded(true)
-			store.SetOverloaded(false)
-			time.Sleep(age)
-		})
-	}
-	usual := measurePause(t, compactionCategory, func(*pacer) {})
-	if early, late := measureAfterOverload(0), measureAfterOverload(4*debtTimePerSublevel); early < usual*9/10 || late != 0 {
-		t.Errorf("pause=%s at the end of the overload and %s later, expected about %s and 0", early, late, usual)
 	}
 }

@@ -8,17 +8,24 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// The store reports pressure, so that the caller refuses writes, well before it stalls commits.
 const (
-	pressureMemTableCount = 4
-	stallMemTableCount    = 6
-	pressureSublevelCount = 12
-	stallSublevelCount    = 36
+	// backlogSublevelCount is the depth of level 0 from which compactions count as behind, and limit the write rate.
+	backlogSublevelCount = 8
+	// At these counts the store reports pressure, so that the caller refuses every write.
+	pressureMemTableCount, pressureSublevelCount = 4, 24
+	// stallRatio times those counts stalls commits.
+	stallRatio                                   = 1.5
+	stallMemTableCount, stallSublevelCount int64 = stallRatio * pressureMemTableCount, stallRatio * pressureSublevelCount
 )
 
 type pressureStatus struct {
 	reason                       string
 	memTableCount, sublevelCount int64
+	// debtBytes estimates what flushes and compactions must write until no level exceeds its size.
+	debtBytes   uint64
+	level0Bytes int64
+	// depth is what sublevelCount would be without compactions inside level 0; see computeDepth.
+	depth float64
 	// stallEnded is non-nil during a write stall, and is closed at its end.
 	stallEnded chan struct{}
 	stalledAt  time.Time
@@ -50,6 +57,11 @@ func (s *Store) StallAge() time.Duration {
 	return 0
 }
 
+// HasBacklog reports whether compactions are behind, which precedes write pressure.
+func (s *Store) HasBacklog() bool {
+	return s.pressure.status.Load().depth >= backlogSublevelCount
+}
+
 func (m *pressureMonitor) requestSample() {
 	notify(m.sampleRequested)
 }
@@ -65,11 +77,30 @@ func (m *pressureMonitor) takeSample(db *pebble.DB) {
 	// Events fire under Pebble's mutex, which Metrics acquires, so a sample includes its event.
 	metrics := db.Metrics()
 	m.statistics.Store(newStatistics(metrics))
-	m.publishStatus(int64(metrics.MemTable.Size)/m.memTableBytes, int64(metrics.Levels[0].Sublevels))
+	m.publishStatus(&pressureStatus{
+		memTableCount: int64(metrics.MemTable.Size) / m.memTableBytes,
+		sublevelCount: int64(metrics.Levels[0].Sublevels),
+		level0Bytes:   metrics.Levels[0].TablesSize,
+		debtBytes:     metrics.MemTable.Size + metrics.Compact.EstimatedDebt,
+	})
 }
 
-func (m *pressureMonitor) publishStatus(memTableCount, sublevelCount int64) {
-	status := &pressureStatus{memTableCount: memTableCount, sublevelCount: sublevelCount}
+// computeDepth lets the depth of level 0 fall no faster than its size. When the next level is busy, Pebble merges
+// sublevels inside level 0, which can remove two thirds of them at once and repays no debt.
+func computeDepth(previous, current *pressureStatus) float64 {
+	if current.sublevelCount < compactionSublevelCount {
+		// No compaction is due, whatever the size.
+		return float64(current.sublevelCount)
+	}
+	depth := previous.depth + float64(max(current.sublevelCount-previous.sublevelCount, 0))
+	if current.level0Bytes < previous.level0Bytes {
+		depth *= float64(current.level0Bytes) / float64(previous.level0Bytes)
+	}
+	return max(depth, float64(current.sublevelCount))
+}
+
+func (m *pressureMonitor) publishStatus(status *pressureStatus) {
+	memTableCount, sublevelCount := status.memTableCount, status.sublevelCount
 	switch {
 	case sublevelCount >= pressureSublevelCount:
 		status.reason = fmt.Sprintf("compaction is behind: level 0 has %d sublevels, writes stall at %d", sublevelCount, stallSublevelCount)
@@ -77,6 +108,7 @@ func (m *pressureMonitor) publishStatus(memTableCount, sublevelCount int64) {
 		status.reason = fmt.Sprintf("flushing is behind: %d memtables are in use, writes stall at %d", memTableCount, stallMemTableCount)
 	}
 	previous := m.status.Load()
+	status.depth = computeDepth(previous, status)
 	stallEnded := previous.stallEnded
 	if memTableCount >= stallMemTableCount || sublevelCount >= stallSublevelCount {
 		if status.stallEnded, status.stalledAt = stallEnded, previous.stalledAt; stallEnded == nil {

@@ -73,7 +73,7 @@ func Open(directory string, options Options) (*Store, error) {
 	if err := rewriteManifests(s.fs, s.fs.PathJoin(directory, databaseDirectoryName)); err != nil {
 		return nil, fmt.Errorf("rewrite the manifests in directory=%q: %w", directory, err)
 	}
-	s.pacer = &pacer{pressure: s.pressure, cpuCount: options.CPUCount}
+	s.pacer = newPacer(s.pressure, options.CPUCount)
 	scheduler := newCompactionScheduler(s.health)
 	s.pebbleOptions = newPebbleOptions(options, s.health, s.pacer, scheduler)
 	// The database holds its own reference.
@@ -276,6 +276,9 @@ func (s *Store) Close() error {
 		return nil
 	}
 	close(s.closed)
+	// Pebble's Close waits for the flushes and compactions in progress.
+	s.pacer.waiterCount.Add(1)
+	s.pacer.compactionWaiterCount.Add(1)
 	for s.activeCount.Load() > 0 {
 		<-s.idle
 	}

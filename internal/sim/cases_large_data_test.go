@@ -3,6 +3,7 @@ package sim_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -40,13 +41,21 @@ func TestLeaderWithCompactionBacklogHandsOverOnlyToPeersWithoutOne(t *testing.T)
 				isLeaderBlocked.Store(true)
 				s.putValues(12, 16<<10, 10*time.Millisecond)
 				arePeersBlocked.Store(isBulkLoad)
+				// A backlog that the peers share first sheds new actions. Write pressure follows, since it is never repaid.
 				var err error
-				for count := 0; err == nil && count < 200; count++ {
+				shedCount, hasPressure := 0, false
+				for count := 0; !hasPressure && count < 5000; count++ {
 					err = s.putValue(s.getUnusedKey(), 16<<10)
+					if hasPressure = err != nil && strings.Contains(err.Error(), "compaction is behind"); err != nil && !hasPressure {
+						shedCount++
+					}
 					time.Sleep(10 * time.Millisecond)
 				}
-				if !errors.Is(err, client.ErrRefused) {
+				if !hasPressure || !errors.Is(err, client.ErrRefused) {
 					t.Fatalf("the scenario needs write pressure, but a write returned error=%v", err)
+				}
+				if (shedCount > 0) != isBulkLoad {
+					t.Errorf("shed_count=%d before write pressure, expected shedding only if the peers are behind too", shedCount)
 				}
 				time.Sleep(5 * time.Second)
 				if leaderName := s.FindLeader(1); (leaderName == "s0") != isBulkLoad {

@@ -7,42 +7,26 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-const (
-	// sustainedOverloadAge is how long peers must be overloaded before this node compacts as if it were too.
-	// A shorter burst leaves little backlog, and its recovery is not delayed by the 2 s for which peers stay overloaded.
-	sustainedOverloadAge = 30 * time.Second
-)
-
-// loadControl connects admission control with the compaction pacing. Only the ticker uses it.
-type loadControl struct {
-	// peerOverloadFreeAt is the latest tick at which no live peer was overloaded.
-	peerOverloadFreeAt time.Duration
-}
-
-// sampleLoad runs once per tick.
+// sampleLoad runs once per tick. It paces the store's background work, and makes admission control shed new
+// actions while they write faster than compactions can sustain.
 func (n *Node) sampleLoad() {
-	now := n.getUptime()
-	hasSustainedPeerOverload := n.loadControl.recordPeerOverload(now, n.hasOverloadedPeer())
-	n.store.SetOverloaded(time.Since(n.admission.LastSheddingAt()) < admission.RetryAfter || hasSustainedPeerOverload)
-}
-
-// recordPeerOverload reports whether some peer has been overloaded at every tick for sustainedOverloadAge.
-// The peers' shedding can keep this node's queue short, although it applies the same writes as they do.
-// If its compactions then used only idle time, their backlog would outlast the overload (journal/large-data.md).
-func (h *loadControl) recordPeerOverload(now time.Duration, hasOverloadedPeer bool) bool {
-	if !hasOverloadedPeer {
-		h.peerOverloadFreeAt = now
+	debtRatio := n.store.AdvancePacing(n.getUptime())
+	if debtRatio > 0 && canPeersKeepUp(n.peers.load()) {
+		debtRatio = 0
 	}
-	return now-h.peerOverloadFreeAt >= sustainedOverloadAge
+	n.admission.ObserveDebt(debtRatio)
 }
 
-func (n *Node) hasOverloadedPeer() bool {
-	for _, remote := range n.peers.load() {
-		if state := remote.state.Load(); state.live && state.health.IsOverloaded {
-			return true
+// canPeersKeepUp reports whether there are peers, and all are live and have no compaction backlog. A backlog is then
+// this node's own fault. It must not lower the cluster's write rate: the node reaches write pressure, hands over
+// its leaderships and falls behind as a follower.
+func canPeersKeepUp(peers map[uint64]*peer) bool {
+	for _, remote := range peers {
+		if state := remote.state.Load(); !state.live || state.health.HasBacklog {
+			return false
 		}
 	}
-	return false
+	return len(peers) > 0
 }
 
 // chargeFlow counts a request that a gateway has admitted. A storage node refuses none by its levels,

@@ -2,29 +2,28 @@ package storage
 
 import (
 	"testing"
-	"time"
+
+	"github.com/kiwave/kvgate/internal/health"
 )
 
-func TestOnlyUninterruptedPeerOverloadIsSustained(t *testing.T) {
-	var history loadControl
-	var now time.Duration
-	for index, phase := range []struct {
-		duration                    time.Duration
-		hasOverloadedPeer, expected bool
+func TestOneNodesBacklogDoesNotLimitTheCluster(t *testing.T) {
+	healthy, behind, dead := &peerState{live: true}, &peerState{live: true, health: health.Status{HasBacklog: true}}, &peerState{}
+	for name, test := range map[string]struct {
+		states   []*peerState
+		expected bool
 	}{
-		{time.Minute, false, false},
-		{sustainedOverloadAge - tickResolution, true, false},
-		{tickResolution, false, false},
-		{sustainedOverloadAge - tickResolution, true, false},
-		{tickResolution, true, true},
-		{time.Minute, true, true},
-		{tickResolution, false, false},
+		"healthy peers":    {[]*peerState{healthy, healthy}, true},
+		"a peer is behind": {[]*peerState{healthy, behind}, false},
+		"a peer is dead":   {[]*peerState{healthy, dead}, false},
+		"no peers":         {nil, false},
 	} {
-		for end := now + phase.duration; now < end; {
-			now += tickResolution
-			if isSustained := history.recordPeerOverload(now, phase.hasOverloadedPeer); isSustained != phase.expected {
-				t.Fatalf("phase=%d, now=%v: recordPeerOverload returned %t, expected %t", index, now, isSustained, phase.expected)
-			}
+		peers := map[uint64]*peer{}
+		for index, state := range test.states {
+			peers[uint64(index)] = &peer{}
+			peers[uint64(index)].state.Store(state)
+		}
+		if actual := canPeersKeepUp(peers); actual != test.expected {
+			t.Errorf("%s: canPeersKeepUp returned %t, expected %t", name, actual, test.expected)
 		}
 	}
 }

@@ -32,14 +32,13 @@ type Node struct {
 	incarnation uint64
 	startedAt   time.Time
 
-	directory   *directory
-	store       *kv.Store
-	log         *raftlog.Store
-	witness     *witness.Witness
-	disk        diskHealth
-	health      nodeHealth
-	pressure    struct{ latency latencyMonitor }
-	loadControl loadControl
+	directory *directory
+	store     *kv.Store
+	log       *raftlog.Store
+	witness   *witness.Witness
+	disk      diskHealth
+	health    nodeHealth
+	pressure  struct{ latency latencyMonitor }
 
 	// membershipLock serializes changes of the cluster state. It is a channel because it is held
 	// across disk writes.

@@ -115,7 +115,7 @@ func (m *latencyMonitor) closeWindow(isUndisturbed bool) (hasForeground, isEleva
 	return true, mean > maxLatencyRatio*m.baseline
 }
 
-// sampleLatency runs once per tick, and reports whether snapshots seem to delay requests.
+// sampleLatency runs once per tick, and reports whether snapshots seem to delay requests or compactions.
 func (n *Node) sampleLatency(now time.Duration) (isDelayed bool) {
 	monitor := &n.pressure.latency
 	if n.snapshots.isTransferring() {
@@ -131,5 +131,5 @@ func (n *Node) sampleLatency(now time.Duration) (isDelayed bool) {
 	isTransferring := now < monitor.transferringUntil
 	hasForeground, isElevated := monitor.closeWindow(!isTransferring || now-monitor.uncongestedAt > health.CongestionWindow)
 	n.snapshots.pacer.advance(isTransferring, hasForeground)
-	return isTransferring && isElevated
+	return isTransferring && (isElevated || n.store.HasBacklog())
 }

@@ -1,0 +1,55 @@
+package kv
+
+import (
+	"math"
+	"time"
+)
+
+// writeRateTimeConstant smooths the recent write rate. It spans two of the batches in which a follower applies entries.
+const writeRateTimeConstant = 200 * time.Millisecond
+
+// A writeMeter estimates the write rate that compactions can sustain: the mean rate so far, corrected by the
+// depth of level 0. Admitting that rate is a proportional-integral loop, which holds the depth halfway between
+// backlogSublevelCount and pressureSublevelCount (journal/write-admission.md).
+//
+// Rates are in memtables per second. The slow means age by the memtables written, not by time, because a
+// memtable adds one sublevel. The loop is therefore equally damped at every write rate and memtable size.
+type writeMeter struct {
+	advancedAt           time.Duration
+	recentRate, meanRate float64
+	// meanDepth is smoothed over one cycle of level 0, which fills and is then compacted.
+	meanDepth float64
+}
+
+// advance takes the memtables that were written since the previous call.
+func (m *writeMeter) advance(now time.Duration, memTableCount, depth float64) {
+	elapsedSeconds := (now - m.advancedAt).Seconds()
+	if elapsedSeconds <= 0 {
+		return
+	}
+	m.advancedAt = now
+	moveMean(&m.recentRate, memTableCount/elapsedSeconds, elapsedSeconds/writeRateTimeConstant.Seconds())
+	// The means also age while writes are shed, or shedding would keep them from falling.
+	age := max(m.recentRate, m.meanRate) * elapsedSeconds
+	moveMean(&m.meanRate, m.recentRate, age/(pressureSublevelCount-backlogSublevelCount))
+	moveMean(&m.meanDepth, depth, age/compactionSublevelCount)
+	if depth < compactionSublevelCount {
+		m.meanDepth = min(m.meanDepth, backlogSublevelCount)
+	}
+}
+
+// computeDebtRatio returns the recent rate over the sustainable one. It is 0 without a backlog, whatever the rate.
+func (m *writeMeter) computeDebtRatio(sublevelCount int64) float64 {
+	backlog := m.meanDepth - backlogSublevelCount
+	if backlog <= 0 || m.meanRate == 0 {
+		return 0
+	}
+	// The mean lags, so the current sublevels take over once they have used half of the mean's headroom.
+	headroom := min(pressureSublevelCount-m.meanDepth, 2*float64(pressureSublevelCount-1-sublevelCount))
+	return m.recentRate / m.meanRate * backlog / max(headroom, 1)
+}
+
+// moveMean advances an exponential moving average by age, which is in time constants.
+func moveMean(mean *float64, sample, age float64) {
+	*mean -= (sample - *mean) * math.Expm1(-age)
+}
