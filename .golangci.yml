@@ -27,10 +27,10 @@ linters:
         wire-only:
           files: ["**/internal/transport/**", "**/internal/batchorder/**", "**/internal/topology/**", "**/internal/httpapi/**", "**/internal/resp/**", "**/internal/rediscmd/**", "**/internal/kv/**", "**/internal/health/**", "!$test"]
           list-mode: lax
-          allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/connlimit, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/rediscmd, github.com/kiwave/kvgate/internal/ledger]
+          allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/connlimit, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/rediscmd, github.com/kiwave/kvgate/internal/ledger, github.com/kiwave/kvgate/internal/transport/eventloop]
           deny:
             - pkg: github.com/kiwave/kvgate
-              desc: this package imports only wire, connlimit, fdlimit, rediscmd and ledger
+              desc: this package imports only wire, connlimit, fdlimit, rediscmd, ledger and eventloop
         client:
           files: ["**/client/**", "!$test"]
           list-mode: strict

@@ -22,6 +22,7 @@ import (
 	"github.com/kiwave/kvgate/internal/telemetry"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/transport/eventloop"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -51,8 +52,8 @@ type Config struct {
 	// Limits bounds the calls and bytes of the gateway and of the servers in front of it. A zero field
 	// selects that of ledger.GatewayLimits.
 	Limits ledger.Limits
-	// Cork is that of the server that calls Handle, or nil.
-	Cork *transport.Cork
+	// Loops is that of the server that calls Handle, or nil.
+	Loops *eventloop.Group
 }
 
 // Gateway serves client requests. It is safe for concurrent use.

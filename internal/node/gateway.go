@@ -16,6 +16,7 @@ import (
 	"github.com/kiwave/kvgate/internal/gateway"
 	"github.com/kiwave/kvgate/internal/httpapi"
 	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/transport/eventloop"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -81,7 +82,7 @@ func (g *Gateway) start(config GatewayConfig) error {
 	if g.credentials != nil {
 		config.OnConfig, config.HTTP.AuthenticateToken = g.credentials.SetPolicy, g.credentials.AuthenticateToken
 	}
-	config.Cork = &transport.Cork{}
+	config.Loops = eventloop.NewGroup()
 	if g.gateway, err = gateway.New(config.Config); err != nil {
 		_ = listener.Close()
 		return err
@@ -94,7 +95,7 @@ func (g *Gateway) start(config GatewayConfig) error {
 		MaxConnections:  fdlimit.GatewayPort.GetCount(),
 		RequestPool:     g.gateway.Ledger().Requests,
 		ResponsePool:    g.gateway.Ledger().Responses,
-		Cork:            config.Cork,
+		Loops:           config.Loops,
 		Logger:          g.logger,
 	})
 	g.startServing(g.server.Serve, listener)

@@ -15,6 +15,7 @@ import (
 	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/storage"
 	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/transport/eventloop"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -142,7 +143,7 @@ func (s *Storage) openInstance() error {
 	}
 	instance := &storageInstance{}
 	nodeConfig := s.config.Config
-	nodeConfig.Cork = &transport.Cork{}
+	nodeConfig.Loops = eventloop.NewGroup()
 	if instance.node, err = storage.Open(nodeConfig); err != nil {
 		_ = listener.Close()
 		s.registerer.unregisterAll()
@@ -155,7 +156,7 @@ func (s *Storage) openInstance() error {
 	maxConnections := fdlimit.StoragePort.GetCount()
 	instance.server = transport.NewServer(instance.handleCall, transport.ServerOptions{
 		MaxConnections: maxConnections, ReservedConnections: maxConnections / 4,
-		ResponsePool: instance.node.Ledger().Responses, KeepsSlowPeers: true, Cork: nodeConfig.Cork, Logger: s.logger,
+		ResponsePool: instance.node.Ledger().Responses, KeepsSlowPeers: true, Loops: nodeConfig.Loops, Logger: s.logger,
 	})
 	s.current.Store(instance)
 	s.startServing(instance.server.Serve, listener)

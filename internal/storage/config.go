@@ -14,6 +14,7 @@ import (
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/transport/eventloop"
 	"github.com/kiwave/kvgate/internal/wire"
 	"github.com/kiwave/kvgate/internal/witness"
 )
@@ -74,8 +75,8 @@ type Config struct {
 
 	FS      vfs.FS
 	Network transport.Network
-	// Cork is that of the server that calls Handle, or nil.
-	Cork *transport.Cork
+	// Loops is that of the server that calls Handle, or nil.
+	Loops *eventloop.Group
 	// WallClock supplies the time that TTLs use. Timeouts use the monotonic clock.
 	WallClock  func() time.Time
 	Logger     *slog.Logger

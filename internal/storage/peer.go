@@ -190,7 +190,7 @@ func (p *peer) connect() *peerLinks {
 	if links := p.links.Load(); links != nil && links.control.Address() == address {
 		return links
 	}
-	options := transport.ChannelOptions{Network: p.node.config.Network, Cork: p.node.config.Cork, OnDisconnect: p.requestHeartbeat}
+	options := transport.ChannelOptions{Network: p.node.config.Network, Loops: p.node.config.Loops, OnDisconnect: p.requestHeartbeat}
 	links := &peerLinks{
 		control: transport.NewChannel(address, options),
 		raft:    transport.NewChannel(address, options),

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/transport/eventloop"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -40,8 +41,8 @@ type ChannelOptions struct {
 	// LendsPayloads means that a callback of Start gets its payload in the connection's read buffer, and
 	// must pass it to RetainPayload to use it after returning.
 	LendsPayloads bool
-	// Cork, if set, is shared with the servers and channels on which callbacks send.
-	Cork *Cork
+	// Loops, if set, reads the connections and runs the callbacks. Otherwise each connection has a goroutine for that.
+	Loops *eventloop.Group
 	// OnDisconnect runs on a transport goroutine after the connection in use broke. A drain, Reset
 	// and Close do not trigger it. It must not block.
 	OnDisconnect func()

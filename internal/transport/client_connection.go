@@ -47,7 +47,7 @@ func newClientConnection(channel *Channel, conn net.Conn, limits preface) *clien
 		rotationRequestCount: maxRequests - maxRequests/10 - rand.N(maxRequests/5+1),
 		maxRequests:          maxRequests,
 	}
-	c.output.cork = channel.options.Cork
+	c.output.loops = channel.options.Loops
 	return c
 }
 
@@ -134,8 +134,8 @@ func (c *clientConnection) readResponses() {
 	if c.channel.options.LendsPayloads {
 		frames.retainPayload = func(_ header, data []byte) []byte { return data }
 	}
-	frames.cork.cork = c.channel.options.Cork
-	var joins joiner
+	frames.beforeJoin = c.output.socket.prepareToJoin
+	joins := joiner{socket: c.output.socket}
 	frames.unorderedKind = kindResponse
 	frames.deliverFragments = func(h header, fragments *fragmentBuffer) error {
 		joins.startJoin(fragments, func(payload []byte) { c.completeCall(h.callID, payload, nil) })

@@ -23,8 +23,8 @@ type decoder struct {
 	discard func(h header) error
 	// selectPool, if set, returns the pool of a fragmented message at its first fragment.
 	selectPool func(h header) *ledger.Pool
-	// cork is held while unfragmented messages are delivered, and never after decode returns.
-	cork corkHolder
+	// beforeJoin, if set, precedes the joining of fragments in decode, which takes up to milliseconds.
+	beforeJoin func(sizeBytes int)
 
 	headerBuffer [headerBytes]byte
 	headerSize   int
@@ -49,7 +49,6 @@ type decoder struct {
 
 // decode consumes all of data. After an error the decoder must not be used again.
 func (d *decoder) decode(data []byte) error {
-	defer d.cork.release()
 	for len(data) > 0 {
 		if d.headerSize < headerBytes {
 			size := copy(d.headerBuffer[d.headerSize:], data)
@@ -157,13 +156,13 @@ func (d *decoder) endFrame() error {
 	case 0:
 		payload, isDiscarded, d.payload, d.isFrameDiscarded = d.payload, d.isFrameDiscarded, nil, false
 		d.frameCharge.Release()
-		d.cork.hold()
 	default:
-		// Joining and handling a large message takes milliseconds.
-		d.cork.release()
 		if d.frame.kind == d.unorderedKind && !d.fragments.isDiscarded {
 			fragments = d.fragments.moveMessage()
 		} else {
+			if d.beforeJoin != nil {
+				d.beforeJoin(d.fragments.sizeBytes)
+			}
 			payload, isDiscarded = d.fragments.takeMessage()
 		}
 		d.fragmented = header{}

@@ -51,6 +51,10 @@ func (c *Channel) runConnection(ctx context.Context) {
 		return
 	}
 	connection := newClientConnection(c, conn, limits)
+	if err := connection.output.socket.attachToLoop(); err != nil {
+		c.recordDialFailure(connection.output.close(err)).runCallbacks()
+		return
+	}
 	connection.liveness.dialTime = time.Since(startedAt)
 	c.installConnection(connection).runCallbacks()
 	connection.output.socket.tls.setRotation(connection.expire)
@@ -64,6 +68,7 @@ func (c *Channel) openConnection(ctx context.Context) (net.Conn, preface, error)
 	if err != nil {
 		return nil, preface{}, err
 	}
+	conn = wrapForLoops(conn, c.options.Loops)
 	stopWatching := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	var limits preface
 	if secured, ok := conn.(*TLSConn); ok {

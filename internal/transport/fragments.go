@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kiwave/kvgate/internal/ledger"
 )
@@ -64,16 +65,26 @@ func (f *fragmentBuffer) releaseChunks() {
 // joiner joins and handles a connection's fragmented calls on a goroutine of their own, one at a time.
 // That takes milliseconds, for which the reader would hold up every small call behind it.
 type joiner struct {
+	socket  *socket
 	running sync.WaitGroup
+	// isRunning is true whenever a wait for running could block.
+	isRunning atomic.Bool
 }
 
 // startJoin waits for the previous message, and then passes this one to handle in the background.
 func (j *joiner) startJoin(fragments *fragmentBuffer, handle func(payload []byte)) {
-	j.running.Wait()
+	j.waitUntilIdle()
+	j.isRunning.Store(true)
 	j.running.Go(func() {
+		defer j.isRunning.Store(false)
 		payload, _ := fragments.takeMessage()
 		handle(payload)
 	})
 }
 
-func (j *joiner) waitUntilIdle() { j.running.Wait() }
+func (j *joiner) waitUntilIdle() {
+	if j.isRunning.Load() {
+		j.socket.prepareToBlock()
+	}
+	j.running.Wait()
+}

@@ -2,11 +2,13 @@ package transport
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/transport/eventloop"
 )
 
 const (
@@ -14,6 +16,8 @@ const (
 	// this long is written by its sender, which saves a goroutine wake-up. Within a burst a writer
 	// goroutine takes over, so that the rest of the burst shares one system call.
 	inlineWriteGap = 20 * time.Microsecond
+	// maxBatchWriteCount bounds the buffers that an event loop writes to one connection after a batch.
+	maxBatchWriteCount = 4
 	// A peer is disconnected if it reads less than one frameBuffer in stallTimeout, while more than
 	// stallBacklogBytes wait for it.
 	stallTimeout      = 10 * time.Second
@@ -30,9 +34,8 @@ type output struct {
 	socket       *socket
 	detectStalls bool
 	createdAt    time.Time
-	cork         *Cork
-	// isDeferred is true while cork lists the output. The cork's mutex guards it.
-	isDeferred bool
+	loops        *eventloop.Group
+	flushTask    eventloop.Task
 	// backlogBytes counts queue, bulk and the round being written. It changes under mutex.
 	backlogBytes atomic.Int64
 
@@ -67,7 +70,7 @@ type bulkMessage struct {
 // newOutput takes the pool and the peer of its backlog from the empty charge.
 func newOutput(socket *socket, detectStalls bool, charge ledger.Charge) *output {
 	o := &output{socket: socket, detectStalls: detectStalls, createdAt: time.Now(), lastWriteAt: -inlineWriteGap, charge: charge}
-	o.backlogChanged.L = &o.mutex
+	o.backlogChanged.L, o.flushTask.Run = &o.mutex, func() { o.startWriting(true) }
 	return o
 }
 
@@ -169,45 +172,47 @@ func (o *output) appendFrameLocked(m *message, flags uint8) error {
 	return nil
 }
 
-// flush starts writing the backlog, now or when the cork is released. It never waits for the peer.
+// flush starts writing the backlog, now or at the end of an event loop's batch. It never waits for the peer.
 func (o *output) flush() {
-	if !o.cork.deferFlush(o) {
-		o.startWriting()
+	if !o.loops.Defer(&o.flushTask) {
+		o.startWriting(false)
 	}
 }
 
-// startWriting does nothing while a writer is active.
-func (o *output) startWriting() {
+// startWriting does nothing while a writer is active. isBatchEnd means that no burst of frames follows.
+func (o *output) startWriting(isBatchEnd bool) {
 	o.mutex.Lock()
 	if o.writing || o.closeCause != nil || len(o.queue)+len(o.bulk) == 0 {
 		o.mutex.Unlock()
 		return
 	}
 	o.writing = true
-	if len(o.queue) != 1 || len(o.bulk) > 0 || !o.socket.supportsTryWrite() || time.Since(o.createdAt)-o.lastWriteAt < inlineWriteGap {
+	inlineCount := 0
+	switch {
+	case !o.socket.supportsTryWrite():
+	case isBatchEnd:
+		inlineCount = maxBatchWriteCount
+	case len(o.queue) == 1 && time.Since(o.createdAt)-o.lastWriteAt >= inlineWriteGap:
+		inlineCount = 1
+	}
+	for ; o.writing && inlineCount > 0 && len(o.bulk) == 0; inlineCount-- {
+		buffer := o.queue[0]
+		o.queue = slices.Delete(o.queue, 0, 1)
 		o.mutex.Unlock()
-		go o.runWriter()
-		return
+		if written, isComplete := o.socket.tryWrite(buffer.bytes[:buffer.size]); !isComplete {
+			go func() {
+				o.finishWrite(buffer, o.socket.write(buffer.bytes[written:buffer.size]))
+				o.runWriter()
+			}()
+			return
+		}
+		o.mutex.Lock()
+		o.completeBufferLocked(buffer)
+		o.continueWritingLocked()
 	}
-	buffer := o.queue[0]
-	o.queue[0], o.queue = nil, o.queue[:0]
+	needsWriter := o.writing
 	o.mutex.Unlock()
-	o.writeInline(buffer)
-}
-
-func (o *output) writeInline(buffer *frameBuffer) {
-	if written, isComplete := o.socket.tryWrite(buffer.bytes[:buffer.size]); !isComplete {
-		go func() {
-			o.finishWrite(buffer, o.socket.write(buffer.bytes[written:buffer.size]))
-			o.runWriter()
-		}()
-		return
-	}
-	o.mutex.Lock()
-	o.completeBufferLocked(buffer)
-	continueWriting := o.continueWritingLocked()
-	o.mutex.Unlock()
-	if continueWriting {
+	if needsWriter {
 		go o.runWriter()
 	}
 }
@@ -331,10 +336,21 @@ func (o *output) checkStall() {
 func (o *output) waitForBacklog() error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	for o.closeCause == nil && o.charge.Size() > ledger.MaxSmallBytes && o.charge.Pool.IsHeavy(o.charge.Tenant, o.charge.Peer) {
+	if !o.isHeavyLocked() {
+		return o.closeCause
+	}
+	// Leaving the loop flushes this output too.
+	o.mutex.Unlock()
+	o.socket.prepareToBlock()
+	o.mutex.Lock()
+	for o.isHeavyLocked() {
 		o.backlogChanged.Wait()
 	}
 	return o.closeCause
+}
+
+func (o *output) isHeavyLocked() bool {
+	return o.closeCause == nil && o.charge.Size() > ledger.MaxSmallBytes && o.charge.Pool.IsHeavy(o.charge.Tenant, o.charge.Peer)
 }
 
 // isBacklogFull reports whether the backlog that no handler has reserved is the size of the whole pool.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/connlimit"
 	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/transport/eventloop"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 	maxAcceptBackoff = 250 * time.Millisecond
 )
 
-// Handler receives each call on its connection's reader goroutine, and must not block. It may reply
+// Handler receives each call on its connection's event loop or reader goroutine, and must not block. It may reply
 // later, from any goroutine. A request of several frames arrives on another goroutine, so later calls
 // may overtake it.
 type Handler func(call *Call)
@@ -52,8 +53,9 @@ type ServerOptions struct {
 	// While a pool refuses transfers, the heavy peers that hold it for more than ledger.EvictionInterval are
 	// disconnected, unless KeepsSlowPeers is set because many tenants share each connection.
 	KeepsSlowPeers bool
-	// Cork, if set, is shared with the channels on which the handler sends, and whose callbacks reply.
-	Cork *Cork
+	// Loops, if set, reads the connections. It should also read the channels on which the handler sends, and
+	// whose callbacks reply.
+	Loops *eventloop.Group
 	// Logger receives the reasons of abnormal disconnections. nil discards them.
 	Logger *slog.Logger
 }
@@ -107,7 +109,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		conn, err := listener.Accept()
 		if err == nil {
 			backoff = 0
-			s.addConnection(conn)
+			s.addConnection(wrapForLoops(conn, s.options.Loops))
 			continue
 		}
 		select {

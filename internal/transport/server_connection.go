@@ -54,7 +54,7 @@ type serverConnection struct {
 func newServerConnection(server *Server, conn net.Conn) *serverConnection {
 	c := &serverConnection{server: server}
 	c.output = newOutput(newSocket(conn, true), true, ledger.Charge{Pool: server.options.ResponsePool, Peer: &c.responses})
-	c.output.cork, c.decoder.cork.cork = server.options.Cork, server.options.Cork
+	c.output.loops, c.joins.socket, c.decoder.beforeJoin = server.options.Loops, c.output.socket, c.output.socket.prepareToJoin
 	c.decoder.maxMessageBytes = server.options.MaxMessageBytes
 	c.decoder.frameCharge = ledger.Charge{Pool: server.options.RequestPool, Tenant: &server.incomplete}
 	c.decoder.fragments.charge = c.decoder.frameCharge
@@ -112,6 +112,9 @@ func (c *serverConnection) readRequests() error {
 		return err
 	}
 	socket := c.output.socket
+	if err := socket.attachToLoop(); err != nil {
+		return err
+	}
 	defer c.joins.waitUntilIdle()
 	defer c.decoder.release()
 	return socket.readLoop(func(data []byte, receivedAt time.Time) error {
@@ -144,7 +147,6 @@ func (c *serverConnection) acceptCall(h header, call *Call) (bool, error) {
 		return false, newMalformedError("kind=%d follows the client's finish", h.kind)
 	case h.kind == kindFinish:
 		c.finished = true
-		c.decoder.cork.release()
 		c.joins.waitUntilIdle()
 		c.startDrain(kindFinishAck)
 		return false, nil
@@ -152,7 +154,6 @@ func (c *serverConnection) acceptCall(h header, call *Call) (bool, error) {
 		return false, newMalformedError("kind=%d is not valid from a client", h.kind)
 	}
 	if c.output.backlogBytes.Load() > ledger.MaxSmallBytes {
-		c.decoder.cork.release()
 		if err := c.output.waitForBacklog(); err != nil {
 			return false, err
 		}

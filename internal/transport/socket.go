@@ -3,10 +3,15 @@ package transport
 import (
 	"net"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/transport/eventloop"
 )
 
 // idleReadBytes is the buffer that a connection without a rawSocket holds while it waits for data.
 const idleReadBytes = 2 << 10
+
+// maxLoopMessageBytes is the largest message that an event loop joins, which takes about 100 µs.
+const maxLoopMessageBytes = 256 << 10
 
 // socket is a connection, with the operating system's fast paths where they exist.
 type socket struct {
@@ -17,12 +22,36 @@ type socket struct {
 	tls *TLSConn
 }
 
+// wrapForLoops returns conn, such that its socket can attach it to one of loops. Nothing may have used conn yet.
+func wrapForLoops(conn net.Conn, loops *eventloop.Group) net.Conn {
+	secured, ok := conn.(*TLSConn)
+	if !ok {
+		return loops.Wrap(conn)
+	}
+	secured.Conn = loops.Wrap(secured.Conn)
+	secured.records.Conn = secured.Conn
+	return secured
+}
+
 // newSocket wraps conn. With timestamps, readLoop reports when the kernel received the data.
 func newSocket(conn net.Conn, timestamps bool) *socket {
 	if secured, ok := conn.(*TLSConn); ok {
 		return &socket{conn: conn, raw: newRawSocket(secured.Conn, timestamps), tls: secured}
 	}
 	return &socket{conn: conn, raw: newRawSocket(conn, timestamps)}
+}
+
+// attachToLoop follows the prefaces. It does nothing unless wrapForLoops has wrapped the connection.
+func (s *socket) attachToLoop() error { return s.raw.attachToLoop() }
+
+// prepareToBlock must precede every wait, and all long work, in the consumer of readLoop.
+func (s *socket) prepareToBlock() { s.raw.leaveLoop() }
+
+// prepareToJoin is prepareToBlock for the joining and handling of a fragmented message.
+func (s *socket) prepareToJoin(sizeBytes int) {
+	if sizeBytes > maxLoopMessageBytes {
+		s.prepareToBlock()
+	}
 }
 
 func (s *socket) supportsTryWrite() bool { return s.raw != nil }
@@ -59,7 +88,8 @@ func (s *socket) writeAll(data []byte) error {
 	return s.write(data[consumedBytes:])
 }
 
-// readLoop passes received bytes to consume, which must not retain them, until either side fails.
+// readLoop passes received bytes to consume, which must not retain them, until either side fails. consume
+// runs on an event loop after attachToLoop, and otherwise on the calling goroutine.
 func (s *socket) readLoop(consume func(data []byte, receivedAt time.Time) error) error {
 	conn := s.conn
 	if s.tls != nil {

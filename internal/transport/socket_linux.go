@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kiwave/kvgate/internal/transport/eventloop"
 )
 
 // maxUnsentBytes keeps the backlog in user space, where a small frame can overtake a large message.
@@ -20,9 +22,12 @@ const maxUnsentBytes = 256 << 10
 //
 // The state of a call is in fields, and the callbacks are created once, so that I/O allocates nothing.
 type rawSocket struct {
-	conn syscall.RawConn
+	// Exactly one of conn and loopConn is set, and controller is that one.
+	conn       syscall.RawConn
+	loopConn   *eventloop.Conn
+	controller descriptorController
 
-	writeCallback func(descriptor uintptr) bool
+	writeCallback func(descriptor uintptr)
 	writeData     []byte
 	writtenBytes  int
 
@@ -34,6 +39,10 @@ type rawSocket struct {
 	clock      arrivalClock
 }
 
+type descriptorController interface {
+	Control(use func(descriptor uintptr)) error
+}
+
 // timestampMessage is the layout of an SCM_TIMESTAMPNS control message.
 type timestampMessage struct {
 	header    unix.Cmsghdr
@@ -42,68 +51,103 @@ type timestampMessage struct {
 
 // setDeadPeerTimeout applies to a listener, whose connections inherit it. Keepalive alone does not end a
 // connection that has unacknowledged data.
-func setDeadPeerTimeout(_, _ string, conn syscall.RawConn) error {
-	return conn.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(deadPeerTimeout.Milliseconds()))
-	})
+func setDeadPeerTimeout(_, _ string, conn syscall.RawConn) error { return conn.Control(setUserTimeout) }
+
+func setUserTimeout(descriptor uintptr) {
+	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(deadPeerTimeout.Milliseconds()))
 }
 
 func newRawSocket(conn net.Conn, timestamps bool) *rawSocket {
-	tcpConn, ok := conn.(*net.TCPConn)
-	if !ok {
-		return nil
-	}
-	rawConn, err := tcpConn.SyscallConn()
-	if err != nil {
+	now := time.Now()
+	s := &rawSocket{clock: arrivalClock{previousRead: now, previousWallNanos: now.UnixNano()}}
+	switch conn := conn.(type) {
+	case *eventloop.Conn:
+		s.loopConn, s.controller = conn, conn
+	case *net.TCPConn:
+		rawConn, err := conn.SyscallConn()
+		if err != nil {
+			return nil
+		}
+		s.conn, s.controller = rawConn, rawConn
+	default:
 		return nil
 	}
 	// The connection works without these options, so a kernel that lacks one is not an error.
-	_ = setDeadPeerTimeout("", "", rawConn)
-	_ = rawConn.Control(func(descriptor uintptr) {
+	_ = s.controller.Control(func(descriptor uintptr) {
+		setUserTimeout(descriptor)
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 		if timestamps {
 			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 		}
 	})
-	now := time.Now()
-	s := &rawSocket{conn: rawConn, clock: arrivalClock{previousRead: now, previousWallNanos: now.UnixNano()}}
 	s.writeCallback = s.writeDescriptor
 	return s
 }
 
+// attachToLoop and leaveLoop accept a nil receiver.
+func (s *rawSocket) attachToLoop() error {
+	if s == nil || s.loopConn == nil {
+		return nil
+	}
+	return s.loopConn.Attach()
+}
+
+func (s *rawSocket) leaveLoop() {
+	if s != nil && s.loopConn != nil {
+		s.loopConn.LeaveLoop()
+	}
+}
+
 func (s *rawSocket) tryWrite(data []byte) int {
 	s.writeData, s.writtenBytes = data, 0
-	_ = s.conn.Write(s.writeCallback)
+	_ = s.controller.Control(s.writeCallback)
 	s.writeData = nil
 	return s.writtenBytes
 }
 
-func (s *rawSocket) writeDescriptor(descriptor uintptr) bool {
+func (s *rawSocket) writeDescriptor(descriptor uintptr) {
 	size, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, descriptor,
 		uintptr(unsafe.Pointer(unsafe.SliceData(s.writeData))), uintptr(len(s.writeData)), unix.MSG_NOSIGNAL, 0, 0)
 	if errno == 0 {
 		s.writtenBytes = int(size)
 	}
-	return true
 }
 
 func (s *rawSocket) readLoop(consume func(data []byte, receivedAt time.Time) error) error {
+	if s.loopConn != nil {
+		readCallback := func(descriptor uintptr) { s.readDescriptor(descriptor) }
+		return s.loopConn.Serve(func() (isFull bool, err error) {
+			if err := s.loopConn.Control(readCallback); err != nil {
+				return false, err
+			}
+			isFull = s.readBuffer != nil && s.readBuffer.size == len(s.readBuffer.bytes)
+			return isFull, s.consumeRead(consume)
+		})
+	}
 	readCallback := s.readDescriptor
 	for {
 		if err := s.conn.Read(readCallback); err != nil {
 			return err
 		}
-		if s.readErr != nil {
-			return s.readErr
-		}
-		buffer := s.readBuffer
-		s.readBuffer = nil
-		err := consume(buffer.bytes[:buffer.size], s.getArrivalTime())
-		releaseBuffer(buffer)
-		if err != nil {
+		if err := s.consumeRead(consume); err != nil {
 			return err
 		}
 	}
+}
+
+// consumeRead passes on the outcome of readDescriptor.
+func (s *rawSocket) consumeRead(consume func(data []byte, receivedAt time.Time) error) error {
+	buffer := s.readBuffer
+	if buffer == nil {
+		return s.readErr
+	}
+	s.readBuffer = nil
+	defer releaseBuffer(buffer)
+	receivedAt := s.getArrivalTime()
+	if buffer.size < len(buffer.bytes) {
+		s.clock.markDrained()
+	}
+	return consume(buffer.bytes[:buffer.size], receivedAt)
 }
 
 // readDescriptor sets readBuffer or readErr, or returns false to wait for data.

@@ -7,12 +7,18 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kiwave/kvgate/internal/transport/eventloop"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 func TestReceivedAtIncludesSocketBufferWait(t *testing.T) {
+	t.Run("goroutine", func(t *testing.T) { checkSocketBufferWait(t, TCP) })
+	t.Run("loops", func(t *testing.T) { checkSocketBufferWait(t, loopNetwork{TCP, eventloop.NewGroup()}) })
+}
+
+func checkSocketBufferWait(t *testing.T, network Network) {
 	calls, release := make(chan *Call), make(chan struct{})
-	_, address := startTCPServer(t, func(call *Call) { calls <- call; <-release }, ServerOptions{})
+	_, address := startServerOn(t, network, func(call *Call) { calls <- call; <-release }, ServerOptions{})
 	conn := dialRaw(t, TCP, address)
 	sendFrame := func() {
 		_, err := conn.Write(encodeFrame(kindOneWay, 0, 0, nil))

@@ -1,11 +1,26 @@
 package transport
 
 import (
+	"bytes"
 	"runtime"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/transport/eventloop"
 )
+
+// loopNetwork makes startServerOn and newChannelOn use event loops.
+type loopNetwork struct {
+	Network
+	loops *eventloop.Group
+}
+
+func getLoops(network Network) *eventloop.Group {
+	looped, _ := network.(loopNetwork)
+	return looped.loops
+}
 
 func startTCPServer(t *testing.T, handler Handler, options ServerOptions) (*Server, string) {
 	return startServerOn(t, TCP, handler, options)
@@ -16,13 +31,14 @@ func startServerOn(t testing.TB, network Network, handler Handler, options Serve
 	if err != nil {
 		t.Fatal(err)
 	}
+	options.Loops = getLoops(network)
 	return serveListener(t, listener, handler, options), listener.Addr().String()
 }
 
 func newTCPChannel(t *testing.T, address string) *Channel { return newChannelOn(t, TCP, address) }
 
 func newChannelOn(t *testing.T, network Network, address string) *Channel {
-	channel := NewChannel(address, ChannelOptions{Network: network, DialTimeout: time.Minute})
+	channel := NewChannel(address, ChannelOptions{Network: network, DialTimeout: time.Minute, Loops: getLoops(network)})
 	t.Cleanup(channel.Close)
 	return channel
 }
@@ -69,6 +85,29 @@ func TestTCPResumesPartialInlineWrites(t *testing.T) {
 	})
 }
 
+// There are more such connections than loops, so the last call is answered only if each has left its loop.
+func TestTCPPeersThatDoNotReadHoldNoLoop(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	network, response := loopNetwork{TCP, eventloop.NewGroup()}, make(blob, 1<<20)
+	pool := ledger.NewPool(8 << 20)
+	_, address := startServerOn(t, network, func(call *Call) {
+		if len(call.Payload) > 0 {
+			echoPayload(call)
+		} else {
+			call.Reply(response)
+		}
+	}, ServerOptions{ResponsePool: pool, KeepsSlowPeers: true})
+	for range 4 {
+		conn := dialRaw(t, TCP, address)
+		_, err := conn.Write(bytes.Repeat(encodeFrame(kindRequest, 0, 1, nil), 100))
+		requireError(t, err, nil)
+		requireError(t, conn.SetReadDeadline(time.Now().Add(stallTimeout/2)), nil)
+		_, err = conn.Read(make([]byte, 1))
+		requireError(t, err, nil)
+	}
+	requireError(t, callEcho(t.Context(), newTCPChannel(t, address), blob{1}), nil)
+}
+
 func TestTCPIdleConnectionsHoldNoBuffers(t *testing.T) {
 	runOnTCP(t, func(t *testing.T, network Network) {
 		measureHeap := func() int64 {
@@ -87,7 +126,7 @@ func TestTCPIdleConnectionsHoldNoBuffers(t *testing.T) {
 		heapBytes := (measureHeap() - before) / connectionCount
 		t.Logf("heap_bytes=%d for both ends of a connection", heapBytes)
 		limitBytes := int64(16 << 10)
-		if network != TCP {
+		if looped, _ := network.(loopNetwork); network != TCP && looped.Network != TCP {
 			limitBytes = 64 << 10
 		}
 		if heapBytes > limitBytes {

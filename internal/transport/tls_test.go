@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/transport/eventloop"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -64,10 +65,12 @@ func (f *tlsFixture) wrapNetwork(base Network) Network {
 	})
 }
 
-// runOnTCP runs test without and with TLS.
+// runOnTCP runs test without and with TLS, on reader goroutines and on event loops.
 func runOnTCP(t *testing.T, test func(*testing.T, Network)) {
 	t.Run("plain", func(t *testing.T) { test(t, TCP) })
 	t.Run("tls", func(t *testing.T) { test(t, newTLSFixture(t).wrapNetwork(TCP)) })
+	t.Run("plain_loops", func(t *testing.T) { test(t, loopNetwork{TCP, eventloop.NewGroup()}) })
+	t.Run("tls_loops", func(t *testing.T) { test(t, loopNetwork{newTLSFixture(t).wrapNetwork(TCP), eventloop.NewGroup()}) })
 }
 
 // interceptingNetwork passes each write of a dialed connection to onWrite first.
