@@ -2,6 +2,7 @@ package storage
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -14,14 +15,22 @@ const (
 	maxOutboxBytes = 64 << 20
 	// maxPeerBatchBytes is the size at which a batch takes no further message.
 	maxPeerBatchBytes = 4 << 20
+	// maxInlineSendBytes is what a Raft worker or the log's writer encodes itself, in about 10 µs.
+	maxInlineSendBytes = 32 << 10
 )
 
 // outbox merges the messages of all shards for one peer into few frames, in order.
 type outbox struct {
 	mutex    sync.Mutex
 	messages []*wire.PeerMessage
-	bytes    int
-	wake     chan struct{}
+	// bytes is the size of messages, none of which is empty. It changes under mutex.
+	bytes atomic.Int64
+	wake  chan struct{}
+
+	// sendMutex keeps the batches in order, and guards sending and sequence.
+	sendMutex sync.Mutex
+	sending   []*wire.PeerMessage
+	sequence  uint64
 
 	// inboundMutex guards the position of the newest batch received from the peer.
 	inboundMutex       sync.Mutex
@@ -34,56 +43,68 @@ func (p *peer) enqueue(message *wire.PeerMessage) bool {
 	if !p.isLive() {
 		return false
 	}
-	size := message.SizeVT()
+	size := int64(message.SizeVT())
 	p.outbox.mutex.Lock()
 	defer p.outbox.mutex.Unlock()
-	if p.outbox.bytes+size > maxOutboxBytes {
+	if p.outbox.bytes.Load()+size > maxOutboxBytes {
 		return false
 	}
 	p.outbox.messages = append(p.outbox.messages, message)
-	p.outbox.bytes += size
+	p.outbox.bytes.Add(size)
 	return true
 }
 
-// flush starts sending what has been enqueued for any peer.
+// flush starts sending what has been enqueued for any peer. It passes a few messages to the transport itself,
+// which saves a wake-up on each leg of a write, and leaves a longer encoding to the peer's sender.
 func (s *peerSet) flush() {
 	for _, remote := range s.load() {
-		remote.outbox.mutex.Lock()
-		hasMessages := len(remote.outbox.messages) > 0
-		remote.outbox.mutex.Unlock()
-		if hasMessages {
+		switch queuedBytes := remote.outbox.bytes.Load(); {
+		case queuedBytes == 0:
+		case queuedBytes <= maxInlineSendBytes && remote.outbox.sendMutex.TryLock():
+			remote.sendQueuedLocked()
+			remote.outbox.sendMutex.Unlock()
+		default:
 			signal(remote.outbox.wake)
 		}
 	}
 }
 
 func (p *peer) runSender() {
-	var messages []*wire.PeerMessage
-	var sequence uint64
 	for {
 		select {
 		case <-p.outbox.wake:
 		case <-p.node.context.Done():
 			return
 		}
-		p.outbox.mutex.Lock()
-		messages, p.outbox.messages, p.outbox.bytes = p.outbox.messages, messages[:0], 0
-		p.outbox.mutex.Unlock()
+		p.outbox.sendMutex.Lock()
+		p.sendQueuedLocked()
+		p.outbox.sendMutex.Unlock()
+	}
+}
 
-		links := p.links.Load()
-		for remaining := messages; links != nil && len(remaining) > 0; {
-			count := 0
+func (p *peer) sendQueuedLocked() {
+	o := &p.outbox
+	o.mutex.Lock()
+	o.sending, o.messages = o.messages, o.sending[:0]
+	totalBytes := o.bytes.Swap(0)
+	o.mutex.Unlock()
+
+	links := p.links.Load()
+	for remaining := o.sending; links != nil && len(remaining) > 0; {
+		count := len(remaining)
+		if totalBytes > maxPeerBatchBytes {
+			count = 0
 			for size := 0; count < len(remaining) && size < maxPeerBatchBytes; count++ {
 				size += remaining[count].SizeVT()
 			}
-			sequence++
-			batch := &wire.PeerBatch{Envelope: p.node.buildEnvelope(p.id), Sequence: sequence, Messages: remaining[:count]}
-			// A lost batch is resent by the leader's next tick, or by the next floor query.
-			_ = links.raft.Send(wire.Method_METHOD_PEER_BATCH, batch)
-			remaining = remaining[count:]
 		}
-		clear(messages)
+		o.sequence++
+		batch := &wire.PeerBatch{Envelope: p.node.buildEnvelope(p.id), Sequence: o.sequence, Messages: remaining[:count]}
+		// A lost batch is resent by the leader's next tick, or by the next floor query.
+		_ = links.raft.Send(wire.Method_METHOD_PEER_BATCH, batch)
+		remaining = remaining[count:]
 	}
+	clear(o.sending)
 }
 
 // handlePeerBatch passes the messages to their replicas. Batches are accepted only in order: a
