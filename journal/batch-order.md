@@ -39,7 +39,21 @@ On a local cluster, on three loaded cores, one run each:
 | 100 pairs of a get and a put of one key | 12 ms | 547 ms |
 | 1,000 such pairs | 42 ms | 1,972 ms |
 
-So a batch that alternates on one key a few thousand times needs more than the default deadline of 5 s. That is the price of this design.
+So a batch that alternated on one key a few thousand times passed the default deadline of 5 s, although it had worked before.
+
+## Derived gets
+
+| Option, by reasoning | Verdict |
+| --- | --- |
+| Send the partition's operations in one entry, and use stages only after a refusal | Not built. A lost response is no refusal: the writes have applied, and the values that the gets saw are gone |
+| Answer a get from the write before it | Chosen. It needs nothing of the servers, so it also holds in a rolling upgrade |
+
+A successful put, delete or increment determines what a get returns at the next instant, so the get is linearized there and is never sent.
+Three cases are excluded. A conditional write may fail without telling the value. A write with its caller's request ID may repeat the result of
+an earlier call. A get after another read could return an older row than that read. An increment can also fail, and the get then has no value
+and is refused. So a batch of up to 16 stages still sends every get.
+
+5,000 pairs take two stages instead of 10,000 (`TestAlternatingBatchTakesTwoStages`). Scans and the excluded writes still cost a round trip each.
 
 ## Checks
 

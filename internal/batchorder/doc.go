@@ -4,7 +4,8 @@
 //
 // Invariants:
 //   - A read and a write that share a key are in different stages. A read leaves no record, so a copy
-//     of it that is sent again must not find a later write.
+//     of it that is sent again must not find a later write. The exception is a derived get, which is
+//     never sent: the write before it determines its result, and it takes effect together with that write.
 //   - Writes that share a key may share a stage. Gateways and storage nodes accept or refuse the writes
 //     of one partition in a request together, so the first copy that executes applies all of them in
 //     order, and every other copy finds their request records.

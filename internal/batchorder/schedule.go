@@ -13,6 +13,8 @@ type Schedule struct {
 	// stageNumbers has the stage of each operation, counted from 1.
 	stageNumbers []int32
 	stageCount   int32
+	// sources is nil, or has for each derived get 1 + the index of the write that answers it, and otherwise 0.
+	sources []int32
 }
 
 // Plan returns the schedule of operations, or nil if they can all be sent together.
@@ -24,9 +26,27 @@ func Plan(operations []*wire.Operation) *Schedule {
 	}) {
 		return nil
 	}
-	s := &Schedule{operations: operations, stageNumbers: make([]int32, 0, len(operations))}
+	s := &Schedule{operations: operations, stageNumbers: make([]int32, len(operations))}
 	s.keys.build(operations, func(index int) bool { return footprint.MayOverlap(operations[index]) })
-	for index, operation := range operations {
+	if s.assignStages(); s.stageCount == 1 {
+		return nil
+	}
+	if s.stageCount > maxStagesWithoutDerivation {
+		s.findSources()
+		s.assignStages()
+	}
+	return s
+}
+
+// assignStages gives each operation its earliest stage, and each derived get the stage of its source.
+func (s *Schedule) assignStages() {
+	s.keys.clearMarks()
+	s.stageCount = 0
+	for index, operation := range s.operations {
+		if source, isDerived := s.getSource(index); isDerived {
+			s.stageNumbers[index] = s.stageNumbers[source]
+			continue
+		}
 		earlier := s.keys.findMarks(index)
 		stageNumber := earlier.write + 1
 		if operation.IsWrite() && isRead(operation) {
@@ -35,12 +55,8 @@ func Plan(operations []*wire.Operation) *Schedule {
 			stageNumber = max(earlier.read+1, earlier.write)
 		}
 		s.keys.addMarks(index, newMarks(operation, stageNumber))
-		s.stageNumbers, s.stageCount = append(s.stageNumbers, stageNumber), max(s.stageCount, stageNumber)
+		s.stageNumbers[index], s.stageCount = stageNumber, max(s.stageCount, stageNumber)
 	}
-	if s.stageCount == 1 {
-		return nil
-	}
-	return s
 }
 
 // isRead is true for a Redis write too: like a read, it can be skipped while later writes execute.
@@ -66,19 +82,23 @@ type StageExecutor func(indexes []int, maxResultBytes int)
 // that has a result already is left out. Unless maxResultBytes is 0, the reads of the stages that start
 // beyond that size of results get CODE_TOO_LARGE.
 func (s *Schedule) Run(results []*wire.Result, maxResultBytes int, executeStage StageExecutor) {
-	stages := make([][]int, s.stageCount)
+	stages, derivedGets := make([][]int, s.stageCount), make([][]int, s.stageCount)
 	for index, stageNumber := range s.stageNumbers {
 		if results[index] == nil {
 			results[index] = wire.ValidateOperation(s.operations[index])
 		}
-		if results[index] == nil {
+		switch _, isDerived := s.getSource(index); {
+		case results[index] != nil:
+		case isDerived:
+			derivedGets[stageNumber-1] = append(derivedGets[stageNumber-1], index)
+		default:
 			stages[stageNumber-1] = append(stages[stageNumber-1], index)
 		}
 	}
 	// From here on, a mark is 1 + the index of an unfinished operation.
 	s.keys.clearMarks()
 	resultBytes := 0
-	for _, stage := range stages {
+	for stageIndex, stage := range stages {
 		remainingBytes := max(maxResultBytes-resultBytes, 0)
 		stage = slices.DeleteFunc(stage, func(index int) bool {
 			results[index] = s.findRefusal(results, index)
@@ -88,13 +108,20 @@ func (s *Schedule) Run(results []*wire.Result, maxResultBytes int, executeStage 
 			s.recordResult(index, results[index])
 			return results[index] != nil
 		})
-		if len(stage) == 0 {
-			continue
+		if len(stage) > 0 {
+			executeStage(stage, remainingBytes)
 		}
-		executeStage(stage, remainingBytes)
 		for _, index := range stage {
 			s.recordResult(index, results[index])
 			resultBytes += results[index].SizeVT()
+		}
+		for _, index := range derivedGets[stageIndex] {
+			if maxResultBytes > 0 && resultBytes >= maxResultBytes {
+				results[index] = NewResultLimitFailure(maxResultBytes)
+			} else {
+				results[index] = s.deriveResult(results, index)
+				resultBytes += results[index].SizeVT()
+			}
 		}
 	}
 }
@@ -117,11 +144,16 @@ func (s *Schedule) findRefusal(results []*wire.Result, index int) *wire.Result {
 	if mark == 0 {
 		return nil
 	}
-	cause, code := results[mark-1], wire.CodeUnavailable
+	return newRefusal(int(mark-1), results[mark-1])
+}
+
+// newRefusal returns the result of an operation that had to follow the one at causeIndex.
+func newRefusal(causeIndex int, cause *wire.Result) *wire.Result {
+	code := wire.CodeUnavailable
 	if cause.Code == wire.CodeOverloaded {
 		code = cause.Code
 	}
-	refusal := wire.NewFailure(code, "not sent, because operations[%d] shares a key with it and ended as %s", mark-1, cause.Code.Name())
+	refusal := wire.NewFailure(code, "not sent, because operations[%d] shares a key with it and ended as %s", causeIndex, cause.Code.Name())
 	refusal.Detail.RetryAfterMs = max(cause.GetDetail().GetRetryAfterMs(), 1)
 	return refusal
 }
