@@ -28,13 +28,15 @@ type FS struct {
 	isFailed    func(path string) bool
 	// freeBytes is negative if the space is not limited.
 	freeBytes int64
+	// linkCounts has, for each path of a file with hard links, the number of that file's paths.
+	linkCounts map[string]*int
 
 	injectedErrorCount atomic.Int64
 }
 
 // New wraps inner.
 func New(inner vfs.FS) *FS {
-	return &FS{FS: inner, freeBytes: -1}
+	return &FS{FS: inner, freeBytes: -1, linkCounts: map[string]*int{}}
 }
 
 // Stall blocks every sync until Resume. Reads and writes continue, as they do in the page cache.
@@ -85,8 +87,8 @@ func (fs *FS) FailSyncs(err error) {
 }
 
 // SetFreeBytes sets the free space that GetDiskUsage reports. Writes that extend a file consume it
-// and fail with ENOSPC once it is exhausted; removing a file returns its size. A negative freeBytes
-// removes the limit.
+// and fail with ENOSPC once it is exhausted; removing a file's last link returns its size. A negative
+// freeBytes removes the limit.
 func (fs *FS) SetFreeBytes(freeBytes int64) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
@@ -135,19 +137,57 @@ func (fs *FS) OpenDir(name string) (vfs.File, error) {
 	return fs.wrapFile(name, inner, err)
 }
 
+// Link implements vfs.FS.
+func (fs *FS) Link(oldName, newName string) error {
+	if err := fs.FS.Link(oldName, newName); err != nil {
+		return err
+	}
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if fs.linkCounts[oldName] == nil {
+		fs.linkCounts[oldName] = new(1)
+	}
+	fs.linkCounts[newName] = fs.linkCounts[oldName]
+	*fs.linkCounts[newName]++
+	return nil
+}
+
 // Remove implements vfs.FS.
 func (fs *FS) Remove(name string) error {
-	if !fs.isSpaceLimited() {
-		return fs.FS.Remove(name)
-	}
 	info, statErr := fs.Stat(name)
 	if err := fs.FS.Remove(name); err != nil {
 		return err
 	}
-	if statErr == nil {
+	if fs.dropLink(name) == 0 && statErr == nil && !info.IsDir() {
 		return fs.allocateSpace(name, -info.Size())
 	}
 	return nil
+}
+
+// RemoveAll implements vfs.FS.
+func (fs *FS) RemoveAll(name string) error {
+	// Only the space depends on these calls. The inner RemoveAll reports any error.
+	if info, err := fs.Stat(name); err == nil && !info.IsDir() {
+		return fs.Remove(name)
+	}
+	children, _ := fs.List(name)
+	for _, child := range children {
+		_ = fs.RemoveAll(fs.PathJoin(name, child))
+	}
+	return fs.FS.RemoveAll(name)
+}
+
+// dropLink returns the number of other paths of the file at name.
+func (fs *FS) dropLink(name string) int {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	linkCount := fs.linkCounts[name]
+	if linkCount == nil {
+		return 0
+	}
+	delete(fs.linkCounts, name)
+	*linkCount--
+	return *linkCount
 }
 
 // Unwrap implements vfs.FS.

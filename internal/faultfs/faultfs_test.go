@@ -87,3 +87,21 @@ func TestOnlyGrowthConsumesFreeBytes(t *testing.T) {
 	fs.SetFreeBytes(-1)
 	expectFreeBytes(1000)
 }
+
+func TestOnlyTheLastLinkReturnsSpace(t *testing.T) {
+	fs, file := createFile(t)
+	fs.SetFreeBytes(10)
+	_, err := file.Write(make([]byte, 8))
+	if err = errors.Join(err, fs.MkdirAll("tables", 0o700), fs.Link("log", "tables/1"), fs.Remove("log")); err != nil {
+		t.Fatal(err)
+	}
+	if usage, _ := fs.GetDiskUsage(""); usage.AvailBytes != 2 {
+		t.Errorf("AvailBytes=%d with one link left, expected 2", usage.AvailBytes)
+	}
+	if err := fs.RemoveAll("tables"); err != nil {
+		t.Fatal(err)
+	}
+	if usage, _ := fs.GetDiskUsage(""); usage.AvailBytes != 10 {
+		t.Errorf("AvailBytes=%d with no link left, expected 10", usage.AvailBytes)
+	}
+}

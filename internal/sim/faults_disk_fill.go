@@ -30,6 +30,11 @@ func (s *schedule) drawDiskFill(random *rand.Rand) {
 
 // fillDisksThenDelete requires puts to resume while the disks keep their size.
 func (f *activeFault) fillDisksThenDelete() {
+	// A node that joined later would have an unlimited disk, and take the replicas of the full ones.
+	if !f.acquireResources(resourceJoin) {
+		return
+	}
+	defer f.releaseResources(resourceJoin)
 	names := f.StorageNames()
 	f.withNodes(names, func() {
 		for _, name := range names {
