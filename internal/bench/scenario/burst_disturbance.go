@@ -41,7 +41,7 @@ func (r *burstRun) startDisturbances(ctx context.Context, tasks *errgroup.Group,
 		})
 	}
 	disturbance, isDisturbed := &r.burst.Disturbance, map[string]bool{}
-	for _, node := range r.listDisturbedNodes(r.manifest) {
+	for _, node := range r.listDisturbedNodes(r.manifest, disturbance.StorageNodes) {
 		if isDisturbed[node.Name] = true; disturbance.Pause > 0 {
 			tasks.Go(func() error {
 				return r.pausePeriodically(ctx, processes, node.Name, startedAt, pauseSchedule{period: disturbance.Period, pause: disturbance.Pause})

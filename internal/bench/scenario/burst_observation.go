@@ -62,7 +62,7 @@ func (r *burstRun) countSDKCalls() (callCount, hedgeCount uint64) {
 
 // isDisturbedNodeInStatus asks an undisturbed storage node for the cluster status.
 func (r *burstRun) isDisturbedNodeInStatus(ctx context.Context, monitor *fleetMonitor) bool {
-	disturbed := r.listDisturbedNodes(r.manifest)
+	disturbed := r.listDisturbedNodes(r.manifest, r.burst.Disturbance.StorageNodes)
 	for _, node := range monitor.storage {
 		if len(disturbed) > 0 && !containsNode(disturbed, node.Name) {
 			status, err := monitor.fetchAdminPath(ctx, node.AdminAddress, "/v1/status")

@@ -28,7 +28,7 @@ func (b *testbed) separateShards(ctx context.Context) (isUndisturbed, hasDisturb
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
 	var replicated, led []*wire.HashRange
-	for _, node := range b.listDisturbedNodes(manifest) {
+	for _, node := range b.listDisturbedNodes(manifest, b.spec.Burst.Disturbance.StorageNodes) {
 		report := &wire.NodeReport{}
 		if err := pool.Get(node.Address).Call(ctx, wire.Method_METHOD_NODE_REPORT, &wire.NodeReportRequest{}, report); err != nil {
 			return nil, nil, fmt.Errorf("fetch the report of %s: %w", node.Name, err)
@@ -55,9 +55,9 @@ func containsPartition(ranges []*wire.HashRange, partition string) bool {
 	return slices.ContainsFunc(ranges, func(hashRange *wire.HashRange) bool { return hashRange.Contains(hash) })
 }
 
-// listDisturbedNodes returns consecutive storage nodes, of which the seed selects the first.
-func (b *testbed) listDisturbedNodes(manifest *localcluster.Manifest) []localcluster.NodeInfo {
+// listDisturbedNodes returns nodeCount consecutive storage nodes, of which the seed selects the first.
+func (b *testbed) listDisturbedNodes(manifest *localcluster.Manifest, nodeCount int) []localcluster.NodeInfo {
 	nodes := listNodes(manifest, localcluster.RoleStorage)
 	first := int(b.Seed % uint64(len(nodes)))
-	return slices.Concat(nodes[first:], nodes[:first])[:min(b.spec.Burst.Disturbance.StorageNodes, len(nodes))]
+	return slices.Concat(nodes[first:], nodes[:first])[:min(nodeCount, len(nodes))]
 }
