@@ -10,8 +10,9 @@ import (
 type Resource int
 
 const (
-	// Queue is the wait for a server's CPU, and Link a gateway's round trip to a storage node outside that node.
+	// Queue is the wait for a server's CPU.
 	Queue Resource = iota
+	// Link is the part of a gateway's round trip to a storage node that is spent outside that node.
 	Link
 	// Reads and Writes are the whole time that a storage node holds a request without and with a log entry.
 	Reads

@@ -179,7 +179,7 @@ func checkBinaryPorts(t *testing.T, c *secureCluster, callers map[string]credent
 		c.gateway.Address: {"token": data, "other token": data, "admin": data + observe, "monitor": observe + "PROBE"},
 		c.storage.Address: {
 			"storage": control + "EXECUTE CLUSTER_STATUS JOIN HEARTBEAT PEER_BATCH CONFIRM_TERMS SNAPSHOT PUSH_CLUSTER_DELTA",
-			"gateway": "EXECUTE CLUSTER_STATUS WATCH_GATEWAYS WATCH_CLUSTER_STATE WATCH_LEADERSHIP",
+			"gateway": "EXECUTE CLUSTER_STATUS WATCH_GATEWAYS WATCH_CLUSTER_STATE WATCH_LEADERSHIP PROBE_STORAGE",
 			"admin":   control + observe + "BOOTSTRAP CLUSTER_ADMIN OPEN_RANGE READ_RANGE RESTORE",
 			"monitor": observe,
 		},
@@ -196,12 +196,18 @@ func checkBinaryPorts(t *testing.T, c *secureCluster, callers map[string]credent
 				if isAuthenticated {
 					expected = wire.CodePermissionDenied
 				}
-				if err := channel.Call(c.ctx, wire.Method(number), nil, nil); getDenialCode(err) != expected {
+				err := channel.Call(c.ctx, wire.Method(number), nil, nil)
+				// This method is the transport's ping, which reaches no handler.
+				if methods != "" && wire.Method(number) == wire.Method_METHOD_UNSPECIFIED {
+					if err != nil {
+						t.Errorf("caller=%q: ping: %v", name, err)
+					}
+				} else if getDenialCode(err) != expected {
 					t.Errorf("caller=%q, method=%s: error=%v, expected %s", name, methodName, err, expected)
 				}
 			}
 			for _, method := range []wire.Method{wire.Method_METHOD_PROBE, wire.Method_METHOD_CLUSTER_STATUS} {
-				if err := channel.Call(c.ctx, method, nil, nil); err != nil && strings.Contains(methods, strings.TrimPrefix(method.String(), "METHOD_")) {
+				if err := channel.Call(c.ctx, method, nil, nil); err != nil && slices.Contains(strings.Fields(methods), strings.TrimPrefix(method.String(), "METHOD_")) {
 					t.Errorf("caller=%q, method=%s: %v", name, method, err)
 				}
 			}
