@@ -37,11 +37,11 @@ func (g *Gateway) Execute(ctx context.Context, request *wire.Request) *wire.Resp
 			stage := newPartialRequest(request, indexes, int(request.MaxResponseBytes))
 			stage.ActionInProgress = request.ActionInProgress || !isFirst
 			answer = g.executeStage(ctx, stage, receivedAt, deadline, maxResultBytes, charge)
-			request.ActionId, response.Load, receivedAt = stage.ActionId, answer.Load, time.Now()
+			request.ActionId, receivedAt = stage.ActionId, time.Now()
 		}
 		if isFirst {
 			// The failure of the whole first stage is that of the batch, since nothing has executed.
-			response.Failure, isFirst = answer.Failure, false
+			response.Failure, response.Load, isFirst = answer.Failure, answer.Load, false
 		}
 		for position, index := range indexes {
 			response.Results[index] = answer.ResultAt(position)
@@ -61,7 +61,7 @@ func (g *Gateway) executeStage(ctx context.Context, request *wire.Request, recei
 		if len(skipped) == 0 {
 			return response
 		}
-		remainder := &wire.Response{Load: response.Load}
+		remainder := &wire.Response{}
 		if responseBytes < maxResultBytes {
 			remainder = g.executeOnce(ctx, newPartialRequest(request, skipped, maxResultBytes-responseBytes), time.Now(), deadline, charge)
 		} else {
@@ -70,7 +70,6 @@ func (g *Gateway) executeStage(ctx context.Context, request *wire.Request, recei
 		for remainderIndex, index := range skipped {
 			response.Results[index] = remainder.ResultAt(remainderIndex)
 		}
-		response.Load = remainder.Load
 	}
 }
 
@@ -94,6 +93,7 @@ func newPartialRequest(request *wire.Request, indexes []int, budgetBytes int) *w
 		ActionInProgress: true,
 		IsStandalone:     request.IsStandalone,
 		ActionOrigin:     request.ActionOrigin,
+		ActionPartition:  request.ActionPartition,
 		ShedLevel:        request.ShedLevel,
 		TraceParent:      request.TraceParent,
 		MaxResponseBytes: uint32(budgetBytes),

@@ -18,6 +18,7 @@ const (
 	headerEncoding    = "Content-Encoding"
 	headerRange       = "Content-Range"
 	headerTenant      = "Kvgate-Tenant"
+	headerAction      = "Kvgate-Action"
 	headerActionID    = "Kvgate-Action-Id"
 	headerInProgress  = "Kvgate-Action-In-Progress"
 	headerPriority    = "Kvgate-Priority"
@@ -55,6 +56,12 @@ func (e *exchange) parseHeaders(endpoint *endpoint) *problem {
 			return problem
 		}
 	}
+	if values := e.request.Header[headerAction]; values != nil {
+		if problem := e.applyActionHeader(values[0]); problem != nil {
+			return problem
+		}
+	}
+	e.hasActionID = e.call.ActionId != 0
 	return nil
 }
 
@@ -68,7 +75,7 @@ func (e *exchange) parseHeader(endpoint *endpoint, name, value string) *problem 
 		e.headers.ifMatch = value
 	case name == headerIfNoneMatch && endpoint.acceptsConditions:
 		e.headers.ifNoneMatch = value
-	case name == headerEncoding && value == "identity":
+	case name == headerEncoding && value == "identity", name == headerAction:
 	case name == headerTenant && utf8.ValidString(value):
 		e.call.Tenant = value
 	case name == headerActionID:

@@ -36,7 +36,7 @@ type pauseState struct {
 func (e *exchange) waitForHint() *problem {
 	s := e.server
 	resumeAt := e.findResumeTime()
-	if !resumeAt.After(e.startedAt) || s.options.Ledger.IsDisabled() || s.proxies.contains(e.connection, e.startedAt) {
+	if !resumeAt.After(e.startedAt) || s.proxies.contains(e.connection, e.startedAt) {
 		return nil
 	}
 	// Paused connections leave a quarter of the limit to others, as idle ones do.
@@ -73,14 +73,14 @@ func (e *exchange) findResumeTime() (resumeAt time.Time) {
 		}
 		c.isShared = true
 	case previous.isShared:
-	case previous.tenant == nil:
-		// A client that opens a connection per call cannot be told from its tenant's other new connections.
-		if backoff := e.server.getBackoff(now, &e.tenant.EarlyCloses); backoff > 0 && !e.call.ActionInProgress {
+	case e.call.ActionInProgress && !previous.wasInProgress:
+		// A pooled connection may go on to another action, which has been admitted.
+	case previous.tenant == nil || now.Before(previous.retryAt):
+		backoff, isIgnored := e.server.getBackoff(now, e.tenant)
+		if isIgnored && previous.tenant == nil {
+			// A new connection may be that of a client that has dropped its last one to escape the hint.
 			resumeAt = now.Add(backoff)
-		}
-	// A pooled connection may go on to another action, which has been admitted.
-	case now.Before(previous.retryAt) && (!e.call.ActionInProgress || previous.wasInProgress):
-		if e.tenant.Refusals.GetBackoff(now) > 0 {
+		} else if isIgnored {
 			resumeAt = previous.retryAt
 		}
 	}
@@ -92,12 +92,14 @@ func (e *exchange) findResumeTime() (resumeAt time.Time) {
 
 // getBackoff adds jitter, so that the paused connections do not resume together. It shortens the backoff near
 // the connection limit, because clients that open another connection for each waiting call would use that up.
-func (s *Server) getBackoff(now time.Time, meter *ledger.RefusalMeter) time.Duration {
-	backoff := meter.GetBackoff(now)
-	if s.connectionCount.Load() > s.getSoftConnectionLimit() {
+func (s *Server) getBackoff(now time.Time, tenant *ledger.Tenant) (backoff time.Duration, isIgnored bool) {
+	if s.options.Ledger.IsDisabled() {
+		return 0, false
+	}
+	if backoff, isIgnored = tenant.Refusals.GetBackoff(now); s.connectionCount.Load() > s.getSoftConnectionLimit() {
 		backoff = min(backoff, ledger.RetryAfter)
 	}
-	return backoff - rand.N(backoff/2+1)
+	return backoff - rand.N(backoff/2+1), isIgnored
 }
 
 func (e *exchange) hasProxyHeader() bool {
@@ -113,19 +115,11 @@ func (e *exchange) recordHint(retryAfter time.Duration) time.Duration {
 		return retryAfter
 	}
 	now := time.Now()
-	e.tenant.Refusals.RecordRefusal(now)
-	if !e.server.options.Ledger.IsDisabled() {
-		retryAfter = max(retryAfter, e.server.getBackoff(now, &e.tenant.Refusals).Truncate(time.Millisecond))
-	}
-	e.connection.retryAt, e.connection.wasInProgress = now.Add(retryAfter), e.call.ActionInProgress
+	e.tenant.Refusals.RecordRefusal(now, max(now.Sub(e.getReceivedAt()), now.Sub(e.startedAt)))
+	backoff, _ := e.server.getBackoff(now, e.tenant)
+	retryAfter = max(retryAfter, backoff.Truncate(time.Millisecond))
+	e.isRefused, e.connection.retryAt, e.connection.wasInProgress = true, now.Add(retryAfter), e.call.ActionInProgress
 	return retryAfter
-}
-
-// recordClose counts a connection that has carried nothing but one refusal, and so has escaped its hint.
-func (c *connection) recordClose(now time.Time) {
-	if c.requestCount == 1 && now.Before(c.retryAt) {
-		c.tenant.EarlyCloses.RecordRefusal(now)
-	}
 }
 
 // proxySet has the hosts whose connections have carried several tenants. Pausing a new connection of

@@ -151,6 +151,9 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 	if problem := e.dispatch(); problem != nil {
 		e.writeProblem(problem)
 	}
+	if e.tenant != nil && !e.isRefused {
+		e.tenant.Refusals.RecordServed()
+	}
 }
 
 // exchange is the state of one HTTP request.
@@ -169,6 +172,8 @@ type exchange struct {
 	query      query
 	headers    writeHeaders
 	isBodyRead bool
+	// hasActionID means that the client has named an action, and isRefused that it has been given a hint.
+	hasActionID, isRefused bool
 	// hasExecuted is set by the first of a scan's rounds, the only one that has waited in a queue.
 	hasExecuted bool
 
@@ -214,5 +219,7 @@ func (e *exchange) executeCall() (*wire.Response, *problem) {
 	if !e.hasExecuted {
 		e.hasExecuted, ctx = true, wire.WithReceivedAt(ctx, e.getReceivedAt())
 	}
-	return e.server.executor.Execute(ctx, &e.call), nil
+	response := e.server.executor.Execute(ctx, &e.call)
+	e.announceAction(response.Load)
+	return response, nil
 }

@@ -26,9 +26,8 @@ type namedQuota struct {
 // A Tenant is one tenant's accounts. It is safe for concurrent use.
 type Tenant struct {
 	Calls, Requests, Responses Account
-	// Refusals counts the tenant's HTTP refusals, and EarlyCloses those whose connection was opened for
-	// that one request and closed before its hint had passed.
-	Refusals, EarlyCloses RefusalMeter
+	// Refusals has the tenant's HTTP refusals.
+	Refusals RefusalMeter
 
 	// quota is nil without limits.
 	quota atomic.Pointer[namedQuota]
