@@ -92,13 +92,18 @@ type demandTable struct {
 }
 
 func (t *demandTable) record(ticket *Ticket, cost, offeredCount float64) {
-	demand, starts := cost*offeredCount, 0.0
+	starts := 0.0
 	if t.requestCount++; !ticket.InProgress {
 		t.actionCount++
 		if t.arrivals += offeredCount; !ticket.IsStandalone {
 			starts = offeredCount
 		}
 	}
+	t.addCost(ticket, cost, offeredCount, starts)
+}
+
+func (t *demandTable) addCost(ticket *Ticket, cost, offeredCount, starts float64) {
+	demand := cost * offeredCount
 	t.usage, t.total.demand, t.total.starts = t.usage+cost, t.total.demand+demand, t.total.starts+starts*timeScaleRatio
 	flow := t.findMeter(ticket, t.countPartition(ticket, demand))
 	flow.demand, flow.starts = flow.demand+demand/(1+t.flowSlowdown), flow.starts+starts

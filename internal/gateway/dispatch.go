@@ -39,7 +39,7 @@ func (e *execution) dispatchLocked(now time.Time) {
 	var detours detourTable
 	for index := range e.tasks {
 		task := &e.tasks[index]
-		if e.results[index] != nil || task.holder != nil {
+		if e.results[index] != nil || task.holder != nil || task.isPaced {
 			continue
 		}
 		isResend := task.route != nil
@@ -121,7 +121,7 @@ func (e *execution) parkUnsentLocked(now time.Time, view *view) {
 	for index := range e.tasks {
 		task := &e.tasks[index]
 		switch {
-		case e.results[index] != nil || task.holder != nil:
+		case e.results[index] != nil || task.holder != nil || task.isPaced:
 		case task.frame != nil:
 			needsRetry = needsRetry || task.frame.node.id != task.route.LeaderNodeID
 		case !verdicts.isLongOutage(e.gateway, now, view, task.route) && !e.isParkTimeOverLocked(now, task) && mayPark():

@@ -69,7 +69,9 @@ type task struct {
 	// isLeaderOnly means that the task counts in quorumState.leaderOnlyCount, and isLate that it is hedged.
 	isLeaderOnly, isLate bool
 	// isResized means that the read has been sent again with a reservation, of which reservedBytes is unused.
-	isResized     bool
+	isResized bool
+	// isPaced means that the read waits for its turn in the ledger's pacer.
+	isPaced       bool
 	reservedBytes int32
 }
 
@@ -225,6 +227,7 @@ func (e *execution) finish(now time.Time) {
 	for _, fanOut := range e.fanOuts {
 		e.results[fanOut.index] = mergeLookup(e.request.Operations[fanOut.index], fanOut.listResults(e.results))
 	}
+	g.admission.RecordResponse(now, &e.ticket, admission.Work{Calls: e.callCount, Bytes: e.responseBytes, Level: e.level})
 	g.removeExecution(e)
 	e.resources.reservation.Release()
 	g.concurrency.RecordCompletion(e.callCount, now.Sub(e.receivedAt)+e.schedulerDelay)

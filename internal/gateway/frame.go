@@ -159,7 +159,7 @@ func (e *execution) handleResponse(frame *frame, payload []byte, err error) {
 		e.failFrameLocked(now, frame, err)
 		e.dispatchLocked(now)
 	default:
-		e.gateway.recordResponse(now, frame.node, frame.sentAt, response, !e.quorum.hasLeaderOnly)
+		e.gateway.recordResponse(now, frame.node, frame.sentAt, response, !e.quorum.hasLeaderOnly, e.isLargeTransfer(response, len(payload)))
 		isRetained, pendingCount := e.retainResponseLocked(now, frame, response, len(payload)), e.pendingCount
 		hasParked := e.applyResponseLocked(now, frame, response)
 		if isRetained && e.pendingCount < pendingCount {
@@ -173,19 +173,19 @@ func (e *execution) handleResponse(frame *frame, payload []byte, err error) {
 }
 
 // recordResponse takes the measurements and the load in a node's response to a frame that was sent at sentAt.
-func (g *Gateway) recordResponse(now time.Time, node *storageNode, sentAt time.Time, response *wire.Response, hasOnlyReads bool) {
+func (g *Gateway) recordResponse(now time.Time, node *storageNode, sentAt time.Time, response *wire.Response, hasOnlyReads, isLarge bool) {
 	load := response.Load
 	age, latency, residence := g.getAge(now), now.Sub(sentAt), time.Duration(load.GetResidenceUs())*time.Microsecond
 	node.recordResponse(latency - residence)
 	node.timing.recordResponse(age, latency, residence)
-	if hasOnlyReads {
+	if hasOnlyReads && !isLarge {
 		node.timing.recordReadLatency(latency)
 	}
 	if node.timing.getRoundTrip() >= minParallelRoundTrip && age+roundTripWindow > time.Duration(g.distantNodeUntil.Load()) {
 		g.distantNodeUntil.Store(int64(age + 2*roundTripWindow))
 	}
 	// A query for evidence alone bypasses the node's queue, so it would hide that queue's delay.
-	if residence > 0 && (response.Failure != nil || len(response.Results) > 0) {
+	if residence > 0 && !isLarge && (response.Failure != nil || len(response.Results) > 0) {
 		g.admission.ObserveRoundTrip(now, latency, residence)
 	}
 	g.concurrency.ObserveFleetMean(now, float64(load.GetFleetMeanConcurrency()))

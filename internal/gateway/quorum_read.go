@@ -183,7 +183,7 @@ func (e *execution) handleQuorumResponse(frame *quorumFrame, payload []byte, err
 	if frame.isInFlight {
 		e.endQuorumFrameLocked(frame)
 		if response != nil {
-			e.gateway.recordResponse(now, frame.node, frame.sentAt, response, true)
+			e.gateway.recordResponse(now, frame.node, frame.sentAt, response, true, e.isLargeTransfer(response, len(payload)))
 		}
 		isRetained, hasReleased := e.recordAnswersLocked(now, frame, response, len(payload))
 		if isRetained {
@@ -227,7 +227,7 @@ func (e *execution) recordAnswersLocked(now time.Time, frame *quorumFrame, respo
 			e.scheduleCheckLocked(now.Add(minHedgeBackoff << e.quorum.hedgeCount))
 		}
 		if answer.results != nil && !isRetained {
-			if isRetained = e.resources.resultCharge.TryAdd(payloadBytes); !isRetained {
+			if isRetained = e.chargeUnreservedLocked(now, payloadBytes); !isRetained {
 				e.resources.tenant.MarkContended(now)
 				answer.results = nil
 			}

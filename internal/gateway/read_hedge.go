@@ -67,7 +67,7 @@ func (e *execution) checkLateReadsLocked(now time.Time) {
 			lastFrame, isLastFrameLate = task.frame, isLate(task.frame.node, task.frame.sentAt, task.frame.node.timing.getHedgeDelay())
 		}
 		task.isLate = task.isLate || task.frame == nil || isLastFrameLate
-		return task.isLate
+		return task.isLate && !task.isPaced
 	}) {
 		plan.addEveryReplica(e, group, true)
 	}

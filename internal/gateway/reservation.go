@@ -94,11 +94,51 @@ func (e *execution) resizeReadLocked(now time.Time, index int, refusal *wire.Res
 		return false
 	}
 	task.isResized, task.reservedBytes, task.route, e.resources.hasReservedReads = true, int32(sizeBytes), nil, true
+	pacer, delays := e.gateway.ledger.LargeReads, e.gateway.admission
+	if task.isPaced = sizeBytes > ledger.MaxSmallBytes && !pacer.TryStart(now, delays, sizeBytes); task.isPaced {
+		pacer.Enqueue(delays, &ledger.PacedRead{
+			Tenant: e.resources.tenant, SizeBytes: sizeBytes, Deadline: e.deadline, Resume: func(isTurn bool) { e.resumeRead(index, isTurn) },
+		})
+	}
 	return true
 }
 
+// resumeRead ends the wait of the task at index in the pacer.
+func (e *execution) resumeRead(index int, isTurn bool) {
+	e.mutex.Lock()
+	now := time.Now()
+	if !e.finished && e.results[index] == nil {
+		if e.tasks[index].isPaced = false; isTurn {
+			e.resources.tenant.MarkContended(now)
+			e.dispatchLocked(now)
+		} else {
+			e.countRefusals(causeMemory, 1)
+			e.settleLocked(index, pacingRefusal)
+		}
+	}
+	e.unlockAndContinue(now)
+}
+
+var pacingRefusal = wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, "the tenant has its share of the gateway's time for large reads")
+
+// isLargeTransfer reports whether a storage response of payloadBytes is part of a large read or write, whose
+// duration says nothing about the queues.
+func (e *execution) isLargeTransfer(response *wire.Response, payloadBytes int) bool {
+	return max(e.resources.reservation.GetBytes(), payloadBytes) > ledger.MaxSmallBytes || e.resources.hasReservedReads ||
+		len(response.Results) > 0 && response.Results[0].Detail.GetRequiredBytes() > 0
+}
+
+// chargeUnreservedLocked charges a response that has arrived without a reservation. If it has come before its turn,
+// the tenant's further large results are reserved, and so paced.
+func (e *execution) chargeUnreservedLocked(now time.Time, payloadBytes int) bool {
+	if payloadBytes > ledger.MaxSmallBytes && !e.gateway.ledger.LargeReads.TryStart(now, e.gateway.admission, payloadBytes) {
+		e.resources.tenant.MarkContended(now)
+	}
+	return e.resources.resultCharge.TryAdd(payloadBytes)
+}
+
 // chargeResponseLocked replaces the reservations of frame with payloadBytes, if the tenant's share covers that.
-func (e *execution) chargeResponseLocked(frame *frame, payloadBytes int) bool {
+func (e *execution) chargeResponseLocked(now time.Time, frame *frame, payloadBytes int) bool {
 	charge, reservedBytes := e.resources.resultCharge, 0
 	if e.resources.hasReservedReads {
 		for _, index := range frame.taskIndexes {
@@ -108,7 +148,7 @@ func (e *execution) chargeResponseLocked(frame *frame, payloadBytes int) bool {
 		}
 	}
 	if reservedBytes == 0 {
-		return charge.TryAdd(payloadBytes)
+		return e.chargeUnreservedLocked(now, payloadBytes)
 	}
 	// The node has kept the payload within a small allowance of the reservation.
 	charge.Add(payloadBytes - reservedBytes)
@@ -119,7 +159,7 @@ func (e *execution) chargeResponseLocked(frame *frame, payloadBytes int) bool {
 // them, copies the other results and returns false: no result then refers to the payload or its arena.
 func (e *execution) retainResponseLocked(now time.Time, frame *frame, response *wire.Response, payloadBytes int) bool {
 	isFull := e.responseBytes >= e.request.ResponseBudget()
-	if response.Failure != nil || !isFull && e.chargeResponseLocked(frame, payloadBytes) {
+	if response.Failure != nil || !isFull && e.chargeResponseLocked(now, frame, payloadBytes) {
 		return true
 	}
 	replacement, replacedCount := &wire.Result{Code: wire.CodeResponseFull}, 0

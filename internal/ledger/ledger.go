@@ -73,6 +73,8 @@ func (l Limits) Validate() error {
 // A Ledger is the pools and the tenants of one server. It is safe for concurrent use.
 type Ledger struct {
 	Calls, Requests, Responses *Pool
+	// LargeReads paces the results above MaxSmallBytes.
+	LargeReads *Pacer
 
 	configuredTenants atomic.Pointer[map[string]*Tenant]
 	hashedTenants     [hashedTenantCount]atomic.Pointer[Tenant]
@@ -88,6 +90,9 @@ func New(limits Limits) *Ledger {
 		limits = Limits{Calls: unlimited, RequestBytes: unlimited, ResponseBytes: unlimited}
 	}
 	l := &Ledger{Calls: NewPool(limits.Calls), Requests: NewPool(limits.RequestBytes), Responses: NewPool(limits.ResponseBytes), isDisabled: isDisabled}
+	if !isDisabled {
+		l.LargeReads = &Pacer{}
+	}
 	l.configuredTenants.Store(&map[string]*Tenant{})
 	return l
 }
@@ -147,6 +152,9 @@ func (l *Ledger) Reserve(now time.Time, request Request, reservation *Reservatio
 	r.request = request
 	return nil
 }
+
+// GetBytes returns the size of the request.
+func (r *Reservation) GetBytes() int { return r.request.Bytes }
 
 // Release ends the reservation of a request that was served.
 func (r *Reservation) Release() {

@@ -34,7 +34,9 @@ type execution struct {
 	span     *tracing.Span
 	// queueDelay is the time from the request's arrival until a worker took it.
 	queueDelay time.Duration
-	results    []*wire.Result
+	// pacedFor is the wait for a turn of the ledger's pacer, which is no part of queueDelay.
+	pacedFor time.Duration
+	results  []*wire.Result
 	// evidence answers request.ReadQuery.
 	evidence []*wire.ReadEvidence
 	// unfinished counts the parts, plus one while they are being created.
@@ -114,9 +116,16 @@ func (n *Node) handleExecute(call *transport.Call) {
 		e.openResultMemory(demand.Tenant)
 		e.admitted = true
 		n.chargeFlow(now, request, len(call.Payload), e.deadline.Sub(now))
+		if e.waitForTurn(now, demand.Tenant) {
+			return
+		}
 	}
+	e.enqueue()
+}
+
+func (e *execution) enqueue() {
 	select {
-	case n.requests <- e:
+	case e.node.requests <- e:
 	default:
 		e.refuse(overloadRetryAfter, "the request queue is full")
 	}
@@ -127,7 +136,7 @@ func (n *Node) runRequestWorker() {
 		select {
 		case e := <-n.requests:
 			now := time.Now()
-			e.queueDelay = now.Sub(e.call.ReceivedAt)
+			e.queueDelay = now.Sub(e.call.ReceivedAt) - e.pacedFor
 			n.admission.ObserveDelay(now, admission.Queue, e.queueDelay)
 			if now.After(e.deadline) {
 				e.refuse(overloadRetryAfter, "the deadline passed in the request queue")
@@ -201,12 +210,14 @@ func (e *execution) reply(response *wire.Response) {
 		if e.usesLog {
 			resource = admission.Writes
 		}
-		// A request that waited for a lost leader or quorum says nothing about the load.
-		if len(response.Results) > 0 && !response.Results[0].Code.IsRetryable() {
+		// A request that waited for a lost leader or quorum says nothing about the load, nor does a large one's own transfer.
+		isLarge := max(len(e.call.Payload), e.memory.charge.Size()) > ledger.MaxSmallBytes || e.pacedFor > 0
+		if len(response.Results) > 0 && !response.Results[0].Code.IsRetryable() && !isLarge {
 			controller.ObserveDelay(now, resource, now.Sub(e.call.ReceivedAt))
 		}
 		e.node.metrics.latency.Observe(now.Sub(e.call.ReceivedAt).Seconds())
-		e.node.pressure.latency.observeRequest(now.Sub(e.call.ReceivedAt))
+		e.node.pressure.latency.observeRequest(now.Sub(e.call.ReceivedAt) - e.pacedFor)
+		e.chargeResponse(now)
 	}
 	e.span.End(response, e.queueDelay)
 	response.Load = &wire.Load{

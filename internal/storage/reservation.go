@@ -1,6 +1,9 @@
 package storage
 
 import (
+	"time"
+
+	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -11,19 +14,58 @@ type resultMemory struct {
 	charge ledger.Charge
 	// limitBytes is what the gateway has reserved, or 0.
 	limitBytes int
+	// pacer is nil once the request has had its turn.
+	pacer  *ledger.Pacer
+	delays ledger.DelaySource
 }
 
 // openResultMemory charges the results to the request's tenant and to the gateway's connection.
 func (e *execution) openResultMemory(tenant *ledger.Tenant) {
-	e.memory.limitBytes = int(e.request.ReservedResponseBytes)
+	e.memory.limitBytes, e.memory.pacer, e.memory.delays = int(e.request.ReservedResponseBytes), e.node.ledger.LargeReads, e.node.admission
 	e.memory.charge = ledger.Charge{
 		Pool: e.node.ledger.Responses, Tenant: &tenant.Responses, Peer: e.call.AssignTenant(&tenant.Responses), IsInProgress: e.request.ActionInProgress,
 	}
 }
 
+// waitForTurn reports whether the pacer has taken a request that the gateway has sent again for large results.
+func (e *execution) waitForTurn(now time.Time, tenant *ledger.Tenant) bool {
+	pacer, sizeBytes := e.memory.pacer, e.memory.limitBytes-ledger.MaxSmallBytes
+	if sizeBytes <= ledger.MaxSmallBytes {
+		return false
+	}
+	if e.memory.pacer = nil; pacer.TryStart(now, e.memory.delays, sizeBytes) {
+		return false
+	}
+	pacer.Enqueue(e.memory.delays, &ledger.PacedRead{Tenant: tenant, SizeBytes: sizeBytes, Deadline: e.deadline, Resume: func(isTurn bool) {
+		if e.pacedFor = time.Since(now); isTurn {
+			e.enqueue()
+		} else {
+			e.refuse(ledger.RetryAfter, "the tenant has its share of the time for large reads")
+		}
+	}})
+	return true
+}
+
+// chargeResponse adds the size of the results to the cost of the request's flow.
+func (e *execution) chargeResponse(now time.Time) {
+	ticket := newTicket(e.request)
+	e.node.admission.RecordResponse(now, &ticket, admission.Work{Calls: len(e.request.Operations), Bytes: e.memory.charge.Size(), Level: e.request.ShedLevel})
+}
+
+func newTicket(request *wire.Request) admission.Ticket {
+	ticket := admission.Ticket{
+		Flow:     admission.Flow{Tenant: request.ActionOrigin, Priority: request.Priority, Partition: request.ActionPartition},
+		ActionID: request.ActionId, InProgress: request.ActionInProgress, IsStandalone: request.IsStandalone,
+	}
+	if ticket.Tenant == 0 {
+		ticket.Tenant = admission.HashTenant(request.Tenant)
+	}
+	return ticket
+}
+
 // Reserve implements kv.Reserver. The refusal tells the gateway how much to reserve for a second attempt.
 func (m *resultMemory) Reserve(sizeBytes int) *wire.Result {
-	if m.tryAdd(sizeBytes) {
+	if m.fitsLimit(sizeBytes) && (sizeBytes <= ledger.MaxSmallBytes || m.pacer.TryStart(time.Now(), m.delays, sizeBytes)) && m.charge.TryAdd(sizeBytes) {
 		return nil
 	}
 	refusal := wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, "the tenant has its share of the memory for responses")
@@ -31,8 +73,12 @@ func (m *resultMemory) Reserve(sizeBytes int) *wire.Result {
 	return refusal
 }
 
+func (m *resultMemory) fitsLimit(sizeBytes int) bool {
+	return m.limitBytes == 0 || m.charge.Size()+sizeBytes <= m.limitBytes
+}
+
 func (m *resultMemory) tryAdd(sizeBytes int) bool {
-	return (m.limitBytes == 0 || m.charge.Size()+sizeBytes <= m.limitBytes) && m.charge.TryAdd(sizeBytes)
+	return m.fitsLimit(sizeBytes) && m.charge.TryAdd(sizeBytes)
 }
 
 // coverResults raises the charge to the size of count results, which the store has not reserved if they
