@@ -28,6 +28,8 @@ type action struct {
 	pendingStartCount atomic.Int32
 	// refusedUntil, in Unix nanoseconds, makes a refusal hold for the concurrent calls of the action.
 	refusedUntil atomic.Int64
+	// isConcurrent is set once single calls of the action have overlapped.
+	isConcurrent atomic.Bool
 }
 
 // actionStart is what the later requests of an action repeat, so that they are charged to the flow that started it.

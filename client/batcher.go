@@ -1,11 +1,15 @@
 package client
 
 import (
+	"cmp"
+	"context"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
@@ -18,19 +22,18 @@ const (
 	maxMergedCallBytes = 32 << 10
 	// Calls merge if their deadlines differ by at most the remaining time over this divisor.
 	deadlineToleranceDivisor = 8
-	// A group is sent once it has not grown for quietYields scheduler yields per unanswered frame
-	// of its lane, or after maxYields.
-	quietYields = 4
-	maxYields   = 256
+	// A group is complete once it has not grown for quietTime. maxYields bounds the whole wait.
+	maxYields = 128
 
 	batcherStripes = 16
 )
 
-// batcher merges concurrent single calls into executions, without a timer. A call on an idle lane
-// is sent at once. Otherwise it opens a group and yields the processor while runnable goroutines
-// join. If the lane's window is full, the group stays open until a frame is answered or overdue.
+// batcher merges concurrent single calls into executions. It has no goroutine: the call that opens a
+// group sends it, after yielding the processor while runnable goroutines join. journal/single-calls.md
+// has the design.
 type batcher struct {
-	stripes [batcherStripes]batcherStripe
+	stripes  [batcherStripes]batcherStripe
+	queueing queueingEstimator
 }
 
 type batcherStripe struct {
@@ -51,58 +54,63 @@ type laneKey struct {
 	window int
 }
 
+// lane and its groups are guarded by the stripe's mutex.
 type lane struct {
 	key           laneKey
 	stripe        *batcherStripe
 	inFlightCount int
+	lastStartedAt time.Time
 	openGroups    []*group
 }
 
-// group is an execution that has not started.
+// group is an execution that calls can join until it is sealed.
 type group struct {
-	execution     *execution
+	execution
 	firstDeadline time.Time
 	payloadBytes  int
-	callCount     atomic.Int32
-	isSealed      bool
-	// isParked is true once the group only waits for the lane's window.
-	isParked bool
+	// callCount counts a scan as its limit.
+	callCount atomic.Int32
+	// openerDone is the Done channel of the opener's context.
+	openerDone <-chan struct{}
+	isSealed   bool
+	// wake, unless nil, is closed once the group is sealed or fewer than window frames are unanswered.
+	wake   chan struct{}
+	window int
 }
 
-// submit adds state to an execution that is or will be started, and returns that execution.
-func (c *core) submit(now time.Time, key laneKey, deadline time.Time, state *operationState) *execution {
-	payloadBytes := state.operation.PayloadBytes()
-	// A frame is answered as a whole, so an operation that can take long is not merged.
-	if !state.operation.HasSingleKey() || payloadBytes > maxMergedCallBytes {
-		run := c.newExecution(key.namespace, key.action, key.traceParent, deadline)
-		run.states = []*operationState{state}
-		run.start(nil)
-		return run
+// countMergedCalls returns how much of maxGroupCalls operation takes, or 0 if it needs a frame of its
+// own. A frame is answered as a whole, so an operation that can take long is not merged.
+func countMergedCalls(operation *wire.Operation) int {
+	switch {
+	case operation.PayloadBytes() > maxMergedCallBytes:
+		return 0
+	case operation.HasSingleKey():
+		return 1
+	case operation.Type == wire.OpScan && operation.GetOptions().GetLimit() <= wire.DefaultScanLimit:
+		return int(cmp.Or(operation.GetOptions().GetLimit(), wire.DefaultScanLimit))
+	default:
+		return 0
 	}
-	return c.joinGroup(now, key, deadline, payloadBytes, state)
 }
 
-// joinGroup adds states to one group of the lane of key, and returns that group's execution.
-func (c *core) joinGroup(now time.Time, key laneKey, deadline time.Time, payloadBytes int, states ...*operationState) *execution {
+// lockGroup returns an open group of the lane of key, with the stripe's mutex held. If the group is new,
+// the caller is its opener and must call startWhenComplete.
+func (c *core) lockGroup(now time.Time, key laneKey, deadline time.Time) (_ *group, isOpener bool) {
 	target := c.batcher.lockLane(key)
-	joined := target.findGroupLocked(now, deadline)
-	isOpener := joined == nil
-	if isOpener {
-		joined = &group{execution: c.newExecution(key.namespace, key.action, key.traceParent, deadline), firstDeadline: deadline}
-		target.openGroups = append(target.openGroups, joined)
+	tolerance := deadline.Sub(now) / deadlineToleranceDivisor
+	for _, open := range target.openGroups {
+		if deadline.Sub(open.firstDeadline).Abs() <= tolerance {
+			// The execution takes the latest deadline; a caller with an earlier one aborts only its own operation.
+			if deadline.After(open.deadline) {
+				open.deadline = deadline
+			}
+			return open, false
+		}
 	}
-	isFull := joined.addLocked(states, deadline, payloadBytes)
-	inFlightCount := target.inFlightCount
-	if isFull || (isOpener && inFlightCount == 0) {
-		target.startAndUnlock(joined)
-		return joined.execution
-	}
-	target.stripe.mutex.Unlock()
-	if isOpener {
-		joined.yieldWhileGrowing(quietYields * min(inFlightCount, key.window))
-		target.startOrPark(joined)
-	}
-	return joined.execution
+	opened := &group{firstDeadline: deadline}
+	c.initializeExecution(&opened.execution, key.namespace, key.action, key.traceParent, deadline)
+	opened.lane, target.openGroups = target, append(target.openGroups, opened)
+	return opened, true
 }
 
 // lockLane returns the lane of key, with its stripe's mutex held.
@@ -119,71 +127,119 @@ func (b *batcher) lockLane(key laneKey) *lane {
 		}
 		found = &lane{key: key, stripe: stripe}
 		stripe.lanes[key] = found
+	} else if key.action != nil && !key.action.isConcurrent.Load() {
+		key.action.isConcurrent.Store(true)
 	}
 	return found
 }
 
-func (l *lane) findGroupLocked(now, deadline time.Time) *group {
-	tolerance := deadline.Sub(now) / deadlineToleranceDivisor
-	for _, open := range l.openGroups {
-		if deadline.Sub(open.firstDeadline).Abs() <= tolerance {
-			return open
-		}
-	}
-	return nil
+// expectsCallsLocked reports whether other goroutines are likely to call at the same time. If not, a call
+// is sent without yielding.
+func (l *lane) expectsCallsLocked() bool {
+	return l.inFlightCount > 0 || l.key.action != nil && l.key.action.isConcurrent.Load()
 }
 
-// addLocked adds calls and reports whether the group is full. The execution takes the latest
-// deadline; a caller with an earlier one aborts only its own operation.
-func (g *group) addLocked(states []*operationState, deadline time.Time, payloadBytes int) bool {
-	g.execution.states = append(g.execution.states, states...)
-	if deadline.After(g.execution.deadline) {
-		g.execution.deadline = deadline
-	}
+// finishJoiningAndUnlock follows the addition of callCount calls to g.states. It starts a group that is
+// complete already, and otherwise reports whether the caller must call startWhenComplete.
+func (g *group) finishJoiningAndUnlock(isOpener bool, callCount, payloadBytes int) (mustStart bool) {
 	g.payloadBytes += payloadBytes
-	return g.callCount.Add(int32(len(states))) >= maxGroupCalls || g.payloadBytes >= maxGroupBytes
+	if g.callCount.Add(int32(callCount)) >= maxGroupCalls || g.payloadBytes >= maxGroupBytes || isOpener && !g.lane.expectsCallsLocked() {
+		g.sealAndUnlock()
+		g.start()
+		return false
+	}
+	g.lane.stripe.mutex.Unlock()
+	return isOpener
 }
 
-func (g *group) yieldWhileGrowing(quietLimit int) {
-	previousCount, quietCount := int32(1), 0
+// startWhenComplete waits for further calls and for the lane's window, and starts the group unless the
+// call that filled it has. ctx is the opener's.
+func (g *group) startWhenComplete(ctx context.Context, openedAt time.Time) {
+	g.yieldWhileGrowing()
+	l := g.lane
+	l.stripe.mutex.Lock()
+	// While frames queue in the cluster, an action's calls wait for its unanswered frame and leave with that
+	// frame's callers. A call that has only just missed that frame would lose a whole round trip.
+	if holdLimit := g.core.batcher.queueing.computeHoldLimit(); holdLimit > 0 && (l.key.action != nil || knobAll > 0) && !g.isSealed &&
+		(!l.key.isWrite || knobWrites > 0) && l.inFlightCount >= knobWindow && openedAt.Sub(l.lastStartedAt) > holdLimit/time.Duration(knobMiss) {
+		timer := time.NewTimer(holdLimit)
+		g.waitForWindowLocked(ctx, knobWindow, timer.C)
+		timer.Stop()
+	}
+	for !g.isSealed && l.inFlightCount >= l.key.window && ctx.Err() == nil {
+		g.waitForWindowLocked(ctx, l.key.window, nil)
+	}
+	if g.isSealed {
+		l.stripe.mutex.Unlock()
+		return
+	}
+	g.sealAndUnlock()
+	if err := ctx.Err(); err != nil {
+		g.abortOpenerContext(err)
+	}
+	g.start()
+}
+
+// waitForWindowLocked releases the stripe's mutex until fewer than window frames are unanswered, and the
+// callers of the answered frame have had time to join.
+func (g *group) waitForWindowLocked(ctx context.Context, window int, timeout <-chan time.Time) {
+	wake := make(chan struct{})
+	g.wake, g.window = wake, window
+	g.lane.stripe.mutex.Unlock()
+	select {
+	case <-wake:
+		if g.action != nil || knobAll > 0 {
+			g.yieldWhileGrowing()
+		}
+	case <-timeout:
+	case <-ctx.Done():
+	}
+	g.lane.stripe.mutex.Lock()
+}
+
+func (g *group) wakeOpenerLocked() {
+	if g.wake != nil {
+		close(g.wake)
+		g.wake = nil
+	}
+}
+
+// yieldWhileGrowing measures time rather than yields, because one yield of a busy process runs every
+// runnable goroutine, and one of an idle process none.
+func (g *group) yieldWhileGrowing() {
+	previousCount, grownAt := g.callCount.Load(), time.Now()
 	for range maxYields {
 		runtime.Gosched()
-		if count := g.callCount.Load(); count != previousCount {
-			previousCount, quietCount = count, 0
-		} else if quietCount++; quietCount >= quietLimit {
+		if count := g.callCount.Load(); count >= maxGroupCalls {
+			return
+		} else if count != previousCount {
+			previousCount, grownAt = count, time.Now()
+		} else if time.Since(grownAt) >= quietTime {
 			return
 		}
 	}
 }
 
-func (l *lane) startOrPark(open *group) {
-	l.stripe.mutex.Lock()
-	if !open.isSealed && l.inFlightCount < l.key.window {
-		l.startAndUnlock(open)
-		return
-	}
-	open.isParked = true
+func (g *group) sealAndUnlock() {
+	l := g.lane
+	g.isSealed = true
+	g.wakeOpenerLocked()
+	l.openGroups = slices.DeleteFunc(l.openGroups, func(other *group) bool { return other == g })
+	l.inFlightCount, l.lastStartedAt = l.inFlightCount+1, time.Now()
 	l.stripe.mutex.Unlock()
 }
 
-func (l *lane) startAndUnlock(open *group) {
-	open.isSealed = true
-	l.openGroups = slices.DeleteFunc(l.openGroups, func(other *group) bool { return other == open })
-	l.inFlightCount++
-	l.stripe.mutex.Unlock()
-	open.execution.start(l.releaseWindow)
-}
-
-// releaseWindow starts the oldest parked group in place of a frame that is answered or overdue.
+// releaseWindow follows a frame that is answered or overdue.
 func (l *lane) releaseWindow() {
 	l.stripe.mutex.Lock()
+	defer l.stripe.mutex.Unlock()
 	l.inFlightCount--
-	if index := slices.IndexFunc(l.openGroups, func(open *group) bool { return open.isParked }); index >= 0 {
-		l.startAndUnlock(l.openGroups[index])
-		return
+	for _, open := range l.openGroups {
+		if l.inFlightCount < open.window {
+			open.wakeOpenerLocked()
+		}
 	}
 	if l.inFlightCount == 0 && len(l.openGroups) == 0 {
 		delete(l.stripe.lanes, l.key)
 	}
-	l.stripe.mutex.Unlock()
 }

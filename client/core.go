@@ -17,6 +17,7 @@ type core struct {
 	config    Config
 	fleet     *fleet
 	batcher   batcher
+	registry  executionRegistry
 	discovery *discovery
 	// lifetime ends when the client is closed.
 	lifetime    context.Context
@@ -48,6 +49,7 @@ func startCore(ctx context.Context, config Config) (*core, error) {
 func (c *core) close() {
 	c.fleet.close()
 	c.endLifetime()
+	c.registry.abortAll()
 	c.watcher.Wait()
 }
 
@@ -113,35 +115,6 @@ func (c *core) executeBatch(ctx context.Context, arena *wire.Arena, request *wir
 		run.runToCompletion(ctx)
 	}
 	return states, run
-}
-
-// singleCall holds the operation of a call and its state in one allocation.
-type singleCall struct {
-	operation wire.Operation
-	state     operationState
-}
-
-// executeSingle runs call, in one frame with concurrent calls if possible, and finishes call.state.
-func (c *core) executeSingle(ctx context.Context, namespace string, call *singleCall) {
-	now, state := time.Now(), &call.state
-	if call.operation.Type == wire.OpAtomicBatch || len(namespace) > wire.MaxNameBytes {
-		// Only these can exceed the limits of a whole request.
-		state.result = wire.ValidateRequest(&wire.Request{Namespace: namespace, Operations: []*wire.Operation{&call.operation}})
-	}
-	if !state.prepare(&c.fleet.clock, now, &call.operation) {
-		return
-	}
-	if err := ctx.Err(); err != nil {
-		state.settle(err)
-		return
-	}
-	state.done = make(chan struct{})
-	run := c.submit(now, laneKey{namespace, findAction(ctx), call.operation.IsWrite(), findTraceParent(ctx), laneWindow}, computeDeadline(ctx, now, 0), state)
-	select {
-	case <-state.done:
-	case <-ctx.Done():
-		run.abortOperation(state, ctx.Err())
-	}
 }
 
 func findRequestAction(ctx context.Context, request *wire.Request) *action {

@@ -38,28 +38,36 @@ type execution struct {
 	done chan struct{}
 	// arena, unless nil, holds the states and their results, but no value. See releaseArena.
 	arena *wire.Arena
+	// lane is nil unless the execution has merged calls.
+	lane *lane
+	// registryIndex is guarded by the registry's mutex.
+	registryIndex int
 
 	// The batcher may extend these two until start.
 	states   []*operationState
 	deadline time.Time
 
-	mutex        sync.Mutex
-	onFirstEvent func()
-	startedAt    time.Time
+	mutex     sync.Mutex
+	startedAt time.Time
 	sheddingState
 	unfinishedCount int
-	hasEvent        bool
-	isComplete      bool
-	attempts        []*attempt
+	// occupiesWindow ends with the first response, timer expiry or completion.
+	occupiesWindow bool
+	isComplete     bool
+	attempts       []*attempt
 	// current is the latest attempt while it is unanswered.
 	current  *attempt
 	previous *balancer.Backend
+	// Most executions have one attempt, which these two hold without an allocation.
+	firstAttempt  attempt
+	firstAttempts [1]*attempt
 
 	// The timer sends the next frame at nextSendAt, unless that is zero or past the deadline.
-	timer          *time.Timer
-	nextSendAt     time.Time
-	nextReason     sendReason
-	stopCloseWatch func() bool
+	timer      *time.Timer
+	nextSendAt time.Time
+	nextReason sendReason
+	// stopContextWatch is set by watchOpenerContext.
+	stopContextWatch func() bool
 
 	retryCount, lostCount, unsentCount, deniedCount int
 	// nextHedgeAge is the least age for a speculative hedge.
@@ -67,22 +75,28 @@ type execution struct {
 }
 
 func (c *core) newExecution(namespace string, action *action, traceParent string, deadline time.Time) *execution {
-	return &execution{core: c, namespace: namespace, tenant: c.config.Tenant, action: action, traceParent: traceParent, deadline: deadline}
+	created := &execution{}
+	c.initializeExecution(created, namespace, action, traceParent, deadline)
+	return created
 }
 
-// start sends the first frame. onFirstEvent, if not nil, runs without the mutex after the first
-// response, timer expiry or completion.
-func (e *execution) start(onFirstEvent func()) {
+func (c *core) initializeExecution(e *execution, namespace string, action *action, traceParent string, deadline time.Time) {
+	e.core, e.namespace, e.tenant, e.action, e.traceParent, e.deadline = c, namespace, c.config.Tenant, action, traceParent, deadline
+	e.attempts = e.firstAttempts[:0]
+}
+
+// start sends the first frame.
+func (e *execution) start() {
 	e.mutex.Lock()
 	now := time.Now()
 	defer e.unlock(now)
-	e.startedAt, e.onFirstEvent = now, onFirstEvent
+	e.startedAt, e.occupiesWindow = now, e.lane != nil
 	for _, state := range e.states {
 		if !state.isDone {
 			e.unfinishedCount++
 		}
 	}
-	e.stopCloseWatch = context.AfterFunc(e.core.lifetime, func() { e.abort(ErrClosed) })
+	e.core.registry.add(e)
 	e.prepareTicketLocked(now)
 	e.sendLocked(now, reasonFirst)
 }
@@ -93,7 +107,7 @@ func (e *execution) runToCompletion(ctx context.Context) {
 		e.abort(err)
 		return
 	}
-	e.start(nil)
+	e.start()
 	select {
 	case <-e.done:
 	case <-ctx.Done():
@@ -108,18 +122,11 @@ func (e *execution) abort(cause error) {
 	e.finishAllLocked(cause)
 }
 
-// abortOperation finishes one merged call because of cause. It may precede start.
-func (e *execution) abortOperation(state *operationState, cause error) {
-	e.mutex.Lock()
-	defer e.unlock(time.Now())
-	e.finishLocked(state, cause)
-}
-
 func (e *execution) handleTimer() {
 	e.mutex.Lock()
 	now := time.Now()
 	defer e.unlock(now)
-	e.hasEvent = true
+	e.releaseWindowLocked()
 	if !now.Before(e.deadline) {
 		e.finishAllLocked(context.DeadlineExceeded)
 	} else if !e.nextSendAt.IsZero() && !now.Before(e.nextSendAt) {
@@ -157,13 +164,14 @@ func (e *execution) unlock(now time.Time) {
 	default:
 		e.setTimerLocked(now)
 	}
-	var onFirstEvent func()
-	if e.hasEvent {
-		onFirstEvent, e.onFirstEvent = e.onFirstEvent, nil
-	}
 	e.mutex.Unlock()
-	if onFirstEvent != nil {
-		onFirstEvent()
+}
+
+// releaseWindowLocked precedes the waking of callers, so that their next calls find the lane's window free.
+func (e *execution) releaseWindowLocked() {
+	if e.occupiesWindow {
+		e.occupiesWindow = false
+		e.lane.releaseWindow()
 	}
 }
 
@@ -180,8 +188,12 @@ func (e *execution) setTimerLocked(now time.Time) {
 }
 
 func (e *execution) completeLocked(now time.Time) {
-	e.isComplete, e.hasEvent = true, true
-	e.stopCloseWatch()
+	e.isComplete = true
+	e.releaseWindowLocked()
+	e.core.registry.remove(e)
+	if e.stopContextWatch != nil {
+		e.stopContextWatch()
+	}
 	e.setPendingStartLocked(false)
 	if e.timer != nil {
 		e.timer.Stop()
@@ -227,7 +239,10 @@ func (e *execution) sendLocked(now time.Time, reason sendReason) {
 	if reason == reasonHedge && (now.Sub(e.startedAt) < e.nextHedgeAge || e.countUnfinishedBytesLocked() > maxSpeculativeBytes) {
 		reason = reasonStallHedge
 	}
-	next := &attempt{}
+	next := &e.firstAttempt
+	if e.previous != nil {
+		next = &attempt{}
+	}
 	hedgeDelay, isAllowed := e.core.fleet.beginFrame(now, &next.route, e.previous, reason, e.unfinishedCount)
 	switch {
 	case isAllowed:

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -27,10 +28,10 @@ func (c *Client) ExecuteIndependent(operations []*wire.Operation, timeout time.D
 	var waiter sync.WaitGroup
 	states := make([]operationState, len(operations))
 	sendable := make([]*operationState, 0, len(operations))
-	key, payloadBytes := laneKey{namespace: c.namespace, window: adapterLaneWindow}, 0
+	key, payloadBytes := laneKey{namespace: c.namespace, window: knobAdapter}, 0
 	for index, operation := range operations {
 		if state := &states[index]; state.prepare(&c.core.fleet.clock, now, operation) {
-			state.waiter, sendable = &waiter, append(sendable, state)
+			state.waiter, state.isIndependent, sendable = &waiter, true, append(sendable, state)
 			key.isWrite = key.isWrite || operation.IsWrite()
 			payloadBytes += operation.PayloadBytes()
 		}
@@ -39,9 +40,13 @@ func (c *Client) ExecuteIndependent(operations []*wire.Operation, timeout time.D
 	if len(sendable) >= maxMergedOperations || payloadBytes > maxMergedCallBytes {
 		run := c.core.newExecution(c.namespace, nil, "", now.Add(timeout))
 		run.states = sendable
-		run.start(nil)
+		run.start()
 	} else if len(sendable) > 0 {
-		c.core.joinGroup(now, key, now.Add(timeout), payloadBytes, sendable...)
+		joined, isOpener := c.core.lockGroup(now, key, now.Add(timeout))
+		joined.states = append(joined.states, sendable...)
+		if joined.finishJoiningAndUnlock(isOpener, len(sendable), payloadBytes) {
+			joined.startWhenComplete(context.Background(), now)
+		}
 	}
 	waiter.Wait()
 	for index := range states {
@@ -52,6 +57,6 @@ func (c *Client) ExecuteIndependent(operations []*wire.Operation, timeout time.D
 
 // isSkippedForCaller reports whether s.result is a CODE_RESPONSE_FULL that ExecuteIndependent returns.
 func (s *operationState) isSkippedForCaller() bool {
-	return s.waiter != nil && s.result.Code == wire.CodeResponseFull &&
+	return s.isIndependent && s.result.Code == wire.CodeResponseFull &&
 		(!s.operation.IsWrite() || !s.isUncertain && s.inFlightCount == 0)
 }

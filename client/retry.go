@@ -65,6 +65,9 @@ func (e *execution) handleFailureLocked(now time.Time, failed *attempt, err erro
 func (e *execution) handleResponseLocked(now time.Time, answered *attempt, response *wire.Response) {
 	e.recordSheddingLocked(now, answered, response)
 	e.core.fleet.completeFrame(now, &answered.route, response, len(answered.states))
+	if e.lane != nil && !e.lane.key.isWrite && answered == &e.firstAttempt && !response.ResultAt(0).Code.IsRetryable() {
+		e.core.batcher.queueing.addSample(now, now.Sub(e.startedAt))
+	}
 	needsDecision := e.removeAttemptLocked(answered)
 	hasRetryableWrite, isServed := false, false
 	for index, state := range answered.states {

@@ -15,16 +15,19 @@ type operationState struct {
 	result *wire.Result
 	// cause is the context error or ErrClosed that ended the operation, or nil.
 	cause error
-	// done is closed when a single call is finished. It is nil in a batch.
-	done chan struct{}
+	// done, if set, is closed when the operation is finished. Otherwise waiter, if set, is decremented.
+	done   chan struct{}
+	waiter *sync.WaitGroup
 	// inFlightCount is the number of unanswered attempts.
 	inFlightCount int32
 	// isUncertain is set once an attempt has ended without saying whether it executed.
 	isUncertain    bool
 	isDone         bool
 	hasGeneratedID bool
-	// waiter is set for an operation of ExecuteIndependent.
-	waiter *sync.WaitGroup
+	// isIndependent is set for an operation of ExecuteIndependent.
+	isIndependent bool
+	// hasOpenerContext means that the context is that of the call that opened the group.
+	hasOpenerContext bool
 }
 
 // prepare validates operation and gives a write its request ID. It returns false if the operation
