@@ -19,6 +19,7 @@ type core struct {
 	batcher   batcher
 	registry  executionRegistry
 	discovery *discovery
+	local     localLoad
 	// lifetime ends when the client is closed.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -26,7 +27,7 @@ type core struct {
 }
 
 func startCore(ctx context.Context, config Config) (*core, error) {
-	c := &core{config: config, fleet: newFleet(config)}
+	c := &core{config: config, fleet: newFleet(config), local: newLocalLoad()}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc
@@ -42,6 +43,7 @@ func startCore(ctx context.Context, config Config) (*core, error) {
 		return nil, newError(wire.NewFailure(wire.CodeUnavailable, "no gateway in Seeds=%q answered: %v", config.Seeds, err), nil, ctx.Err())
 	}
 	c.watcher.Go(func() { c.discovery.watch(c.lifetime) })
+	c.watcher.Go(func() { c.local.scheduler.Run(c.lifetime) })
 	return c, nil
 }
 

@@ -71,7 +71,8 @@ type execution struct {
 
 	retryCount, lostCount, unsentCount, deniedCount int
 	// nextHedgeAge is the least age for a speculative hedge.
-	nextHedgeAge time.Duration
+	nextHedgeAge     time.Duration
+	isHedgePostponed bool
 }
 
 func (c *core) newExecution(namespace string, action *action, traceParent string, deadline time.Time) *execution {
@@ -98,7 +99,9 @@ func (e *execution) start() {
 	}
 	e.core.registry.add(e)
 	e.prepareTicketLocked(now)
+	callCount := e.unfinishedCount
 	e.sendLocked(now, reasonFirst)
+	e.recordLocalLoadLocked(now, callCount)
 }
 
 // runToCompletion starts an execution that has a done channel, and returns when every operation is finished.
@@ -129,7 +132,7 @@ func (e *execution) handleTimer() {
 	e.releaseWindowLocked()
 	if !now.Before(e.deadline) {
 		e.finishAllLocked(context.DeadlineExceeded)
-	} else if !e.nextSendAt.IsZero() && !now.Before(e.nextSendAt) {
+	} else if !e.nextSendAt.IsZero() && !now.Before(e.nextSendAt) && !e.postponeHedgeLocked(now) {
 		e.sendLocked(now, e.nextReason)
 	}
 }
@@ -236,7 +239,7 @@ func (e *execution) sendLocked(now time.Time, reason sendReason) {
 	if (reason == reasonFirst || reason == reasonRetry) && e.withholdIfShedLocked(now) {
 		return
 	}
-	if reason == reasonHedge && (now.Sub(e.startedAt) < e.nextHedgeAge || e.countUnfinishedBytesLocked() > maxSpeculativeBytes) {
+	if reason == reasonHedge && (now.Sub(e.startedAt) < e.nextHedgeAge || e.core.local.controller.GetReport() != nil || e.countUnfinishedBytesLocked() > maxSpeculativeBytes) {
 		reason = reasonStallHedge
 	}
 	next := &e.firstAttempt

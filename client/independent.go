@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -23,7 +24,7 @@ const (
 // operations must be within the limits of one request. A write without a request ID gets one in place.
 // Unlike Execute it can return CODE_RESPONSE_FULL, for an operation that no attempt has executed, so
 // that the caller decides how many bytes of results it holds.
-func (c *Client) ExecuteIndependent(operations []*wire.Operation, timeout time.Duration, results []*wire.Result) []*wire.Result {
+func (c *Client) ExecuteIndependent(operations []*wire.Operation, timeout time.Duration, decision admission.Decision, results []*wire.Result) []*wire.Result {
 	now := time.Now()
 	var waiter sync.WaitGroup
 	states := make([]operationState, len(operations))
@@ -39,11 +40,11 @@ func (c *Client) ExecuteIndependent(operations []*wire.Operation, timeout time.D
 	waiter.Add(len(sendable))
 	if len(sendable) >= maxMergedOperations || payloadBytes > maxMergedCallBytes {
 		run := c.core.newExecution(c.namespace, nil, "", now.Add(timeout))
-		run.states = sendable
+		run.states, run.decision = sendable, decision
 		run.start()
 	} else if len(sendable) > 0 {
 		joined, isOpener := c.core.lockGroup(now, key, now.Add(timeout))
-		joined.states = append(joined.states, sendable...)
+		joined.states, joined.decision = append(joined.states, sendable...), joined.decision.Merge(decision)
 		if joined.finishJoiningAndUnlock(isOpener, len(sendable), payloadBytes) {
 			joined.startWhenComplete(context.Background(), now)
 		}
@@ -53,6 +54,13 @@ func (c *Client) ExecuteIndependent(operations []*wire.Operation, timeout time.D
 		results = append(results, states[index].result)
 	}
 	return results
+}
+
+// FindShedding returns what the gateways would apply to a new action on partitionKey. It serves kvgate's own
+// protocol adapters, which decide before ExecuteIndependent merges their calls.
+func (c *Client) FindShedding(now time.Time, partitionKey []byte) admission.Shedding {
+	flow := admission.Flow{Tenant: admission.HashTenant(c.core.config.Tenant), Partition: wire.PartitionHash(partitionKey)}
+	return c.core.fleet.advice.Lookup(now, &admission.Ticket{Flow: flow})
 }
 
 // isSkippedForCaller reports whether s.result is a CODE_RESPONSE_FULL that ExecuteIndependent returns.

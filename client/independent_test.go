@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -15,7 +16,7 @@ func TestExecuteIndependentMergesConcurrentCalls(t *testing.T) {
 			results := db.ExecuteIndependent([]*wire.Operation{
 				{Type: wire.OpIncrement, PartitionKey: partitionKey, Options: &wire.OperationOptions{Delta: 7}},
 				{Type: wire.OpGet},
-			}, time.Second, nil)
+			}, time.Second, admission.Decision{}, nil)
 			expectEqual(t, "value", string(results[0].Value), "7")
 			expectEqual(t, "code without a partition key", results[1].Code, wire.CodeInvalidArgument)
 		})
@@ -36,7 +37,7 @@ func TestExecuteIndependentReportsASkipOnlyIfNoAttemptExecuted(t *testing.T) {
 				}
 				return &wire.Response{Results: []*wire.Result{{Code: wire.CodeResponseFull}}}
 			})
-			results := db.ExecuteIndependent([]*wire.Operation{{Type: wire.OpPut, PartitionKey: []byte("key")}}, time.Second, nil)
+			results := db.ExecuteIndependent([]*wire.Operation{{Type: wire.OpPut, PartitionKey: []byte("key")}}, time.Second, admission.Decision{}, nil)
 			expectEqual(t, "code after "+firstCode.Name(), results[0].Code, expected)
 		})
 	}

@@ -23,6 +23,8 @@ type sheddingState struct {
 	isPendingStart bool
 	// isShed means that the gateways have refused the execution for good, unless its action is admitted after all.
 	isShed bool
+	// decision is set by ExecuteIndependent, until the execution starts.
+	decision admission.Decision
 }
 
 // prepareTicketLocked describes the execution for shedding. It reads only unfinished operations.
@@ -32,13 +34,19 @@ func (e *execution) prepareTicketLocked(now time.Time) {
 		e.adoptAdmissionLocked(now)
 		e.ticket.ActionID, e.ticket.Priority = e.action.id, e.action.priority
 	}
-	if e.ticket.ActionID == 0 {
-		e.ticket.ActionID, e.ticket.IsStandalone = max(rand.Uint64(), 1), true
-	} else {
+	switch {
+	case e.ticket.ActionID != 0:
 		e.ticket.ActionID += e.action.renewalCount.Load()
+	case e.decision.ActionID != 0:
+		e.ticket.ActionID, e.level = e.decision.ActionID, e.decision.Level
+	default:
+		e.ticket.ActionID, e.ticket.IsStandalone = max(rand.Uint64(), 1), true
 	}
 	if !e.ticket.InProgress && e.unfinishedCount == len(e.states) {
 		e.ticket.Partition = wire.FindDominantPartition(len(e.states), func(index int) *wire.Operation { return e.states[index].operation })
+	}
+	if e.decision.InProgress {
+		e.ticket.InProgress, e.partition = true, e.ticket.Partition
 	}
 }
 
@@ -69,8 +77,11 @@ func (e *execution) withholdIfShedLocked(now time.Time) bool {
 	if e.ticket.InProgress {
 		return false
 	}
-	shedding := e.core.fleet.advice.Lookup(now, &e.ticket)
-	e.level = shedding.Level
+	shedding, refusal := e.core.fleet.advice.Lookup(now, &e.ticket), localRefusal
+	if local := e.findLocalSheddingLocked(now); local.Level > shedding.Level {
+		shedding, refusal = local, processRefusal
+	}
+	e.level = max(shedding.Level, e.decision.Level)
 	isShed, hasPendingSibling := e.isShed || shedding.Refuses(now, &e.ticket), false
 	if e.action != nil {
 		isShed = isShed || now.UnixNano() < e.action.refusedUntil.Load()
@@ -92,7 +103,7 @@ func (e *execution) withholdIfShedLocked(now time.Time) bool {
 	}
 	for _, state := range e.states {
 		if !state.isDone && state.result == nil {
-			state.result = localRefusal
+			state.result = refusal
 		}
 		if !hasPendingSibling {
 			e.stopRetryingLocked(state, nil)

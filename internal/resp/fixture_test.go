@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -27,7 +28,7 @@ type storeExecutor struct {
 	roundSizes []int
 }
 
-func (e *storeExecutor) ExecuteIndependent(operations []*wire.Operation, _ time.Duration, results []*wire.Result) []*wire.Result {
+func (e *storeExecutor) ExecuteIndependent(operations []*wire.Operation, _ time.Duration, _ admission.Decision, results []*wire.Result) []*wire.Result {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.roundSizes = append(e.roundSizes, len(operations))
@@ -48,6 +49,10 @@ func (e *storeExecutor) ExecuteIndependent(operations []*wire.Operation, _ time.
 		}
 	}
 	return append(results, answers...)
+}
+
+func (e *storeExecutor) FindShedding(time.Time, []byte) admission.Shedding {
+	return admission.Shedding{}
 }
 
 func (e *storeExecutor) applyLocked(operation *wire.Operation) *wire.Result {

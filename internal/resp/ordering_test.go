@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -129,7 +130,7 @@ func TestFailedWriteStopsTheCommandsAfterIt(t *testing.T) {
 	c.exchange("set ready 2;mget ready other;hscan other 0", "-UNAVAILABLE", "-UNAVAILABLE", "-UNAVAILABLE")
 	f.executor.setIntercept(nil)
 	c.exchange("set ready 3", "+OK")
-	if result := f.executor.ExecuteIndependent([]*wire.Operation{delayed}, 0, nil)[0]; result.Code != wire.CodeRequestFenced {
+	if result := f.executor.ExecuteIndependent([]*wire.Operation{delayed}, 0, admission.Decision{}, nil)[0]; result.Code != wire.CodeRequestFenced {
 		t.Errorf("the delayed write got %v after a later write had applied, expected a fence", result)
 	}
 }

@@ -72,8 +72,9 @@ type group struct {
 // A pipeline executes a connection's calls in rounds. A round is one request with one operation per
 // partition, whose program has that partition's next calls in order.
 type pipeline struct {
-	server *Server
-	writer *writer
+	server  *Server
+	writer  *writer
+	shedder shedder
 	// sendReplies sends the replies that have been emitted.
 	sendReplies func()
 	// ordersByPartition is set if commands on different partitions may take effect in any order.
@@ -99,6 +100,7 @@ func (p *pipeline) execute(calls []call, isOrdered bool, emit func(*call) error)
 		p.heldBytes = 0
 		p.heldCharge.Release()
 	}()
+	p.refuseIfShed(calls)
 	for stepCount := 1; ; stepCount++ {
 		for ; len(calls) > 0 && calls[0].reply != nil; calls = calls[1:] {
 			if err := emit(&calls[0]); err != nil {

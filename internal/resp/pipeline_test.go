@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -83,7 +84,7 @@ func TestUnknownWriteCannotOvertakeALaterCommand(t *testing.T) {
 	c.exchange("set a new", "-UNAVAILABLE")
 	f.executor.setIntercept(nil)
 	c.exchange("set a new", "+OK")
-	if result := f.executor.ExecuteIndependent([]*wire.Operation{delayed}, 0, nil)[0]; result.Code != wire.CodeRequestFenced {
+	if result := f.executor.ExecuteIndependent([]*wire.Operation{delayed}, 0, admission.Decision{}, nil)[0]; result.Code != wire.CodeRequestFenced {
 		t.Errorf("the delayed write got %v, expected a fence", result)
 	}
 	c.exchange("get a;kvgate.lookup "+strings.TrimPrefix(fields[1], "request_id=")+" a",

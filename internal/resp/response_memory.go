@@ -28,7 +28,7 @@ var (
 // request record then returns the same result. Any other becomes CODE_RESPONSE_FULL.
 func (p *pipeline) executeOperations(operations []*wire.Operation) []*wire.Result {
 	p.updateHeldCharge()
-	p.results = p.server.executor.ExecuteIndependent(operations, p.server.options.Timeout, p.results[:0])
+	p.results = p.shedder.executeRound(operations, p.results[:0])
 	totalBytes := 0
 	for _, result := range p.results {
 		totalBytes += measureResult(result)
@@ -66,7 +66,7 @@ func (p *pipeline) fetchReserved(operation *wire.Operation, sizeBytes int, deadl
 	result := replyMemoryRefusal
 	for remaining := time.Until(deadline); remaining > 0 && !p.server.isStopping.Load(); remaining = time.Until(deadline) {
 		if p.heldCharge.TryAdd(sizeBytes) {
-			result = p.server.executor.ExecuteIndependent([]*wire.Operation{operation}, max(remaining, memoryPollInterval), nil)[0]
+			result = p.server.executor.ExecuteIndependent([]*wire.Operation{operation}, max(remaining, memoryPollInterval), p.shedder.decision, nil)[0]
 			p.heldCharge.Add(measureResult(result) - sizeBytes)
 			break
 		}
@@ -80,6 +80,9 @@ func (p *pipeline) fetchReserved(operation *wire.Operation, sizeBytes int, deadl
 
 // executeOperation runs an operation that is not a Redis program. The caller must release p.heldCharge.
 func (p *pipeline) executeOperation(operation *wire.Operation) *wire.Result {
+	if !p.shedder.admit(operation.PartitionKey, 0) {
+		return shedRefusal
+	}
 	for {
 		result := p.executeOperations([]*wire.Operation{operation})[0]
 		if clear(p.results); result.Code != wire.CodeResponseFull {

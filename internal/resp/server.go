@@ -11,15 +11,17 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/connlimit"
 	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// Executor runs operations; see client.Client.ExecuteIndependent.
+// Executor runs operations; see the methods of client.Client.
 type Executor interface {
-	ExecuteIndependent(operations []*wire.Operation, timeout time.Duration, results []*wire.Result) []*wire.Result
+	ExecuteIndependent(operations []*wire.Operation, timeout time.Duration, decision admission.Decision, results []*wire.Result) []*wire.Result
+	FindShedding(now time.Time, partitionKey []byte) admission.Shedding
 }
 
 // DefaultTimeout is below the read timeouts of common clients, so that a client learns of an unknown
@@ -68,6 +70,8 @@ type Server struct {
 	startedAt time.Time
 	stats     stats
 	cursors   cursorTable
+	// admission watches how long clients wait for their replies.
+	admission *admission.Controller
 
 	isStopping atomic.Bool
 	mutex      sync.Mutex
@@ -83,6 +87,7 @@ func NewServer(executor Executor, options Options) *Server {
 	options.StallTimeout = cmp.Or(options.StallTimeout, 30*time.Second)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{executor: executor, limiter: connlimit.New(options.MaxConnections), options: options, startedAt: time.Now(), sessions: map[*session]struct{}{}}
+	s.admission = admission.New(admission.Config{})
 	options.ResponsePool.AddEvictor(s.evictSlowReaders)
 	return s
 }

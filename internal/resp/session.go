@@ -81,7 +81,7 @@ func newSession(server *Server, connection net.Conn) *session {
 	s.writer.connection, s.writer.stallTimeout, s.writer.charge = connection, options.StallTimeout, s.newResponseCharge()
 	s.writer.drained.L = &s.writer.mutex
 	s.writer.immediate.attach(connection)
-	s.pipeline = pipeline{server: server, groupIndexes: map[uint64]int{}, sendReplies: s.sendOutput, writer: &s.writer, heldCharge: s.newResponseCharge()}
+	s.pipeline = pipeline{server: server, shedder: shedder{server: server}, groupIndexes: map[uint64]int{}, sendReplies: s.sendOutput, writer: &s.writer, heldCharge: s.newResponseCharge()}
 	s.emitReply = func(finished *call) error { return s.appendOutput(finished.reply) }
 	s.resetSettings()
 	return s
@@ -125,6 +125,7 @@ func (s *session) serve() error {
 		}
 		s.flushPending()
 		s.sendOutput()
+		s.pipeline.shedder.finishInput(s.reader.hasPartialCommand())
 		if err := errors.Join(s.err, parseErr); err != nil {
 			return err
 		}

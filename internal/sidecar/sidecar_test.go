@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/simnet"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -50,7 +51,7 @@ func TestUpstreamRefusesUntilItReachesAGateway(t *testing.T) {
 		upstream := StartUpstream(config, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
 		defer upstream.Close()
 		time.Sleep(time.Minute)
-		result := upstream.ExecuteIndependent([]*wire.Operation{{Type: wire.OpPut, PartitionKey: []byte("key")}}, time.Second, nil)[0]
+		result := upstream.ExecuteIndependent([]*wire.Operation{{Type: wire.OpPut, PartitionKey: []byte("key")}}, time.Second, admission.Decision{}, nil)[0]
 		if result.Code != wire.CodeUnavailable || !strings.Contains(result.Detail.Message, "gateway:1") || upstream.CheckConnected() == nil {
 			t.Errorf("result=%v, expected a refusal that names the seed", result)
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -138,15 +139,23 @@ func (u *Upstream) Execute(ctx context.Context, request *wire.Request) *wire.Res
 }
 
 // ExecuteIndependent implements resp.Executor.
-func (u *Upstream) ExecuteIndependent(operations []*wire.Operation, timeout time.Duration, results []*wire.Result) []*wire.Result {
+func (u *Upstream) ExecuteIndependent(operations []*wire.Operation, timeout time.Duration, decision admission.Decision, results []*wire.Result) []*wire.Result {
 	remaining, refusal := u.waitForConnection(timeout)
 	if refusal == nil {
-		return u.client.ExecuteIndependent(operations, remaining, results)
+		return u.client.ExecuteIndependent(operations, remaining, decision, results)
 	}
 	for range operations {
 		results = append(results, refusal)
 	}
 	return results
+}
+
+// FindShedding implements resp.Executor.
+func (u *Upstream) FindShedding(now time.Time, partitionKey []byte) admission.Shedding {
+	if !u.isConnected() {
+		return admission.Shedding{}
+	}
+	return u.client.FindShedding(now, partitionKey)
 }
 
 // GetStats returns the client's counters, which are zero until it has connected.

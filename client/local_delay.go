@@ -1,0 +1,68 @@
+package client
+
+import (
+	"time"
+
+	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/schedulerdelay"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// processRefusal is the result of an operation whose action the process itself has no CPU for.
+var processRefusal = wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, "this process is short of CPU and is shedding new actions, so the request was not sent")
+
+// localLoad sheds named actions while the process's own goroutines queue for a CPU. The cluster cannot
+// see that queue, and without shedding every action would miss its deadline in it.
+type localLoad struct {
+	scheduler  *schedulerdelay.Monitor
+	controller *admission.Controller
+}
+
+func newLocalLoad() localLoad {
+	return localLoad{schedulerdelay.NewMonitor(), admission.New(admission.Config{})}
+}
+
+// findLocalSheddingLocked returns the process's own shedding of the execution. Calls outside an action are
+// exempt: refusing some of each job's calls would save little, and a batch job has no other queue to wait in.
+func (e *execution) findLocalSheddingLocked(now time.Time) admission.Shedding {
+	if e.action == nil || e.ticket.IsStandalone {
+		return admission.Shedding{}
+	}
+	return e.core.local.controller.GetReport().Lookup(now, &e.ticket.Flow)
+}
+
+// recordLocalLoadLocked follows the decision on an execution's first frame. A healthy process reports only
+// the starts of its actions, from which the controller tells a surge from a pause.
+func (e *execution) recordLocalLoadLocked(now time.Time, callCount int) {
+	local := &e.core.local
+	delay := local.scheduler.RecordCalls(callCount)
+	if e.action == nil || e.ticket.IsStandalone {
+		return
+	}
+	isStrained := delay > 0 || local.controller.GetReport() != nil
+	if isStrained {
+		local.controller.ObserveDelay(now, admission.Queue, delay)
+	}
+	if e.previous != nil && (isStrained || !e.ticket.InProgress) {
+		local.controller.RecordWork(now, &e.ticket, admission.Work{Calls: callCount, Timeout: e.deadline.Sub(now), Level: e.level})
+	}
+}
+
+// postponeHedgeLocked reports whether a due hedge waits, once, because the process is late itself. The
+// response is then likely to be in a socket buffer, and a copy would only add to the process's work.
+func (e *execution) postponeHedgeLocked(now time.Time) bool {
+	if e.nextReason != reasonHedge || e.isHedgePostponed {
+		e.isHedgePostponed = false
+		return false
+	}
+	// The request and the response each wait for a CPU.
+	delay := 2 * e.core.local.scheduler.GetDelay()
+	if lateness := now.Sub(e.nextSendAt); lateness > schedulerdelay.TimerResolution {
+		// After a pause of the process, the backlog takes no longer than a frame is allowed to.
+		delay = max(delay, min(lateness, e.nextSendAt.Sub(e.startedAt)))
+	}
+	if e.isHedgePostponed = delay > 0; e.isHedgePostponed {
+		e.nextSendAt = now.Add(delay)
+	}
+	return e.isHedgePostponed
+}

@@ -1,0 +1,106 @@
+package resp
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	// replyWaitDivisor converts a client's wait for replies, which spans up to stepsPerSend rounds, to the
+	// delay of one request, which the controller's limits are meant for. With the default timeout, waits
+	// from 250 ms on are an overload. journal/sidecar-overload.md has the design.
+	replyWaitDivisor = 8
+	// maxAdmissionAge is the age at which a busy connection draws another rank, so that the same clients are
+	// not served throughout an overload.
+	maxAdmissionAge = 2 * admission.ReportLifetime
+)
+
+var (
+	shedRefusal = wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, "shedding load")
+	shedReply   = encodeFailure(shedRefusal)
+)
+
+// shedder admits or refuses a connection's input. A Redis client names no action, so the commands that it has
+// sent together are decided together, and the connection keeps its rank while the client continues promptly.
+// A refusal ends the rank: a pool that reuses its latest connection would otherwise send everything to one
+// that is refused.
+type shedder struct {
+	server   *Server
+	decision admission.Decision
+	// isDecided means that decision and isRefused hold for the current input.
+	isDecided, isRefused bool
+	// commandCount counts the commands under the current decision.
+	commandCount         int
+	rankedAt, answeredAt time.Time
+	// waited is the time of the last roundCount rounds, which the controller has not been told yet.
+	waited     time.Duration
+	roundCount int
+}
+
+// admit reports whether commandCount commands may run. partitionKey is that of the first.
+func (s *shedder) admit(partitionKey []byte, commandCount int) bool {
+	if s.isDecided && s.commandCount < wire.MaxBatchOperations {
+		s.commandCount += commandCount
+		return !s.isRefused
+	}
+	now := time.Now()
+	if s.isRefused || now.Sub(s.answeredAt) > admission.RetryAfter || now.Sub(s.rankedAt) > maxAdmissionAge {
+		s.decision.ActionID, s.rankedAt = max(rand.Uint64(), 1), now
+	}
+	ticket := admission.Ticket{ActionID: s.decision.ActionID, IsStandalone: true}
+	shedding := s.server.admission.GetReport().Lookup(now, &ticket.Flow).Max(s.server.executor.FindShedding(now, partitionKey))
+	s.isDecided, s.isRefused, s.commandCount = true, shedding.Refuses(now, &ticket), commandCount
+	s.decision.Level, s.decision.InProgress = shedding.Level, false
+	if !s.isRefused {
+		s.server.admission.RecordWork(now, &ticket, admission.Work{Calls: commandCount, Timeout: s.server.options.Timeout, Level: shedding.Level})
+	}
+	return !s.isRefused
+}
+
+// executeRound runs operations of admitted commands and appends their results to results.
+func (s *shedder) executeRound(operations []*wire.Operation, results []*wire.Result) []*wire.Result {
+	startedAt := time.Now()
+	results = s.server.executor.ExecuteIndependent(operations, s.server.options.Timeout, s.decision, results)
+	s.answeredAt, s.decision.InProgress = time.Now(), true
+	for _, result := range results {
+		// The wait for a shard that does not answer says nothing about the load.
+		if result.Code.IsRetryable() && result.Code != wire.CodeResponseFull {
+			s.rankedAt = time.Time{}
+			return results
+		}
+	}
+	if s.waited, s.roundCount = s.waited+s.answeredAt.Sub(startedAt), s.roundCount+1; s.roundCount == stepsPerSend {
+		s.reportWait()
+	}
+	return results
+}
+
+// finishInput follows the replies to one read. If that ended within a command, the pipeline continues.
+func (s *shedder) finishInput(isPartial bool) {
+	s.isDecided = s.isDecided && isPartial
+	if s.roundCount > 0 {
+		s.reportWait()
+	}
+}
+
+func (s *shedder) reportWait() {
+	s.server.admission.ObserveDelay(s.answeredAt, admission.Reads, s.waited/replyWaitDivisor)
+	s.waited, s.roundCount = 0, 0
+}
+
+// refuseIfShed refuses every unfinished call, unless the connection's input is admitted.
+func (p *pipeline) refuseIfShed(calls []call) {
+	if len(calls) == 0 || p.shedder.admit(calls[0].partitionKey, len(calls)) {
+		return
+	}
+	refusedCount := 0
+	for index := range calls {
+		if calls[index].reply == nil {
+			calls[index].reply, refusedCount = shedReply, refusedCount+1
+		}
+	}
+	p.server.stats.countFailure(wire.CodeOverloaded, refusedCount)
+}
