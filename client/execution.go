@@ -239,7 +239,7 @@ func (e *execution) sendLocked(now time.Time, reason sendReason) {
 	if (reason == reasonFirst || reason == reasonRetry) && e.withholdIfShedLocked(now) {
 		return
 	}
-	if reason == reasonHedge && (now.Sub(e.startedAt) < e.nextHedgeAge || e.core.local.controller.GetReport() != nil || e.countUnfinishedBytesLocked() > maxSpeculativeBytes) {
+	if reason == reasonHedge && (now.Sub(e.startedAt) < e.nextHedgeAge || e.core.local.isOverloaded(now) || e.countUnfinishedBytesLocked() > maxSpeculativeBytes) {
 		reason = reasonStallHedge
 	}
 	next := &e.firstAttempt

@@ -22,6 +22,10 @@ func newLocalLoad() localLoad {
 	return localLoad{schedulerdelay.NewMonitor(), admission.New(admission.Config{})}
 }
 
+func (l *localLoad) isOverloaded(now time.Time) bool {
+	return now.Sub(l.controller.LastSheddingAt()) < overloadLifetime
+}
+
 // findLocalSheddingLocked returns the process's own shedding of the execution. Calls outside an action are
 // exempt: refusing some of each job's calls would save little, and a batch job has no other queue to wait in.
 func (e *execution) findLocalSheddingLocked(now time.Time) admission.Shedding {

@@ -64,6 +64,11 @@ func (s *session) runAcrossPartitions(command *rediscmd.Command, arguments [][]b
 
 func (s *session) runSplit(split *splitCommand, run func(*splitCommand) []byte) {
 	s.flushPending()
+	if !s.pipeline.shedder.admit(split.parts[0].partitionKey, 0) {
+		s.server.stats.countFailure(wire.CodeOverloaded, 1)
+		s.reply(shedReply)
+		return
+	}
 	split.charge = s.newResponseCharge()
 	defer split.charge.Release()
 	s.reply(run(split))

@@ -28,6 +28,9 @@ type Options struct {
 	// IsPipelined sends each stage as one pipeline. Otherwise its calls are spread over the connections,
 	// each of which has one command in flight.
 	IsPipelined bool
+	// ReusesLatest sends each pipeline on the idle connection that was used last, as the pools of redis-py,
+	// go-redis and Jedis do. Otherwise the connections are used in rotation. It requires IsPipelined.
+	ReusesLatest bool
 }
 
 // Target implements target.Target.
@@ -36,6 +39,11 @@ type Target struct {
 	jobs          chan job
 	workers       sync.WaitGroup
 	pipelineCount atomic.Uint64
+
+	// With ReusesLatest, slots has an element per connection in use, and idle has the others.
+	slots chan struct{}
+	mutex sync.Mutex
+	idle  []*connection
 }
 
 // A job is one round trip.
@@ -48,6 +56,13 @@ type job struct {
 // New returns a target that connects to address on demand.
 func New(address string, options Options) *Target {
 	t := &Target{options: options, jobs: make(chan job, options.ConnectionCount)}
+	if options.ReusesLatest {
+		t.slots = make(chan struct{}, options.ConnectionCount)
+		for range options.ConnectionCount {
+			t.idle = append(t.idle, &connection{address: address})
+		}
+		return t
+	}
 	for range options.ConnectionCount {
 		t.workers.Go(func() {
 			owned := &connection{address: address}
@@ -73,7 +88,27 @@ func (t *Target) AddGatewayLoads(map[string]target.GatewayLoad) {}
 func (t *Target) Close() error {
 	close(t.jobs)
 	t.workers.Wait()
+	for _, idle := range t.idle {
+		idle.close()
+	}
 	return nil
+}
+
+func (t *Target) submitJob(next job) {
+	if !t.options.ReusesLatest {
+		t.jobs <- next
+		return
+	}
+	t.slots <- struct{}{}
+	t.mutex.Lock()
+	latest := t.idle[len(t.idle)-1]
+	t.idle = t.idle[:len(t.idle)-1]
+	t.mutex.Unlock()
+	latest.executeJob(next)
+	t.mutex.Lock()
+	t.idle = append(t.idle, latest)
+	t.mutex.Unlock()
+	<-t.slots
 }
 
 type executor struct {
@@ -92,7 +127,7 @@ func (e *executor) ExecuteStage(ctx context.Context, calls []target.Call) {
 	}
 	for start := 0; start < len(e.requests); start += jobSize {
 		e.done.Add(1)
-		e.target.jobs <- job{ctx, e.requests[start : start+jobSize], &e.done}
+		e.target.submitJob(job{ctx, e.requests[start : start+jobSize], &e.done})
 	}
 	e.target.pipelineCount.Add(uint64(len(e.requests) / jobSize))
 	e.done.Wait()

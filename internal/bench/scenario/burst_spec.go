@@ -31,11 +31,12 @@ type BurstSpec struct {
 	Disturbance     DisturbanceSpec `yaml:"disturbance"`
 	KillStorageNode bool            `yaml:"kill_storage_node"`
 
-	ClientKind       string          `yaml:"client_kind"`
-	LIFO             lifotarget.Spec `yaml:"lifo"`
-	HTTP             httptarget.Spec `yaml:"http"`
-	RedisConnections int             `yaml:"redis_connections" range:"1,9000"`
-	OwnCapacity      bool            `yaml:"own_capacity"`
+	ClientKind        string          `yaml:"client_kind"`
+	LIFO              lifotarget.Spec `yaml:"lifo"`
+	HTTP              httptarget.Spec `yaml:"http"`
+	RedisConnections  int             `yaml:"redis_connections" range:"1,9000"`
+	RedisReusesLatest bool            `yaml:"redis_reuses_latest"`
+	OwnCapacity       bool            `yaml:"own_capacity"`
 
 	Recovery RecoverySpec `yaml:"recovery"`
 

@@ -92,6 +92,8 @@ burst:
     node_processes: 0
   # The connections of kind redis to the first sidecar. Each has one pipeline in flight.
   redis_connections: 2048
+  # Whether a pipeline takes the idle connection that was used last, instead of the next in rotation.
+  redis_reuses_latest: false
   # Whether the capacity search uses client_kind instead of the SDK.
   own_capacity: false
 
