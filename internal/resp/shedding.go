@@ -15,7 +15,7 @@ const (
 	replyWaitDivisor = 8
 	// maxAdmissionAge is the age at which a busy connection draws another rank, so that the same clients are
 	// not served throughout an overload.
-	maxAdmissionAge = 2 * admission.ReportLifetime
+	maxAdmissionAge = 10 * time.Second
 )
 
 var (
