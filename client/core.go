@@ -6,7 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/batchorder"
+	"github.com/kiwave/kvgate/internal/schedulerdelay"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -27,7 +29,8 @@ type core struct {
 }
 
 func startCore(ctx context.Context, config Config) (*core, error) {
-	c := &core{config: config, fleet: newFleet(config), local: newLocalLoad()}
+	scheduler := schedulerdelay.NewMonitor()
+	c := &core{config: config, fleet: newFleet(config), local: localLoad{scheduler, admission.New(admission.Config{})}}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc
@@ -43,7 +46,7 @@ func startCore(ctx context.Context, config Config) (*core, error) {
 		return nil, newError(wire.NewFailure(wire.CodeUnavailable, "no gateway in Seeds=%q answered: %v", config.Seeds, err), nil, ctx.Err())
 	}
 	c.watcher.Go(func() { c.discovery.watch(c.lifetime) })
-	c.watcher.Go(func() { c.local.scheduler.Run(c.lifetime) })
+	c.watcher.Go(func() { scheduler.Run(c.lifetime) })
 	return c, nil
 }
 

@@ -42,3 +42,19 @@ func TestExecuteIndependentReportsASkipOnlyIfNoAttemptExecuted(t *testing.T) {
 		})
 	}
 }
+
+func TestExecuteIndependentTellsTheGatewayTheDecisionAndLearnsItsLevel(t *testing.T) {
+	runWithCluster(t, 2, client.Config{}, func(t *testing.T, cluster *fakeCluster, db *client.Client) {
+		shedAtLevel(cluster, 3, func(receivedRequest) bool { return true })
+		for index := range 50 {
+			decision := admission.Decision{ActionID: uint64(index + 1), Level: 2, InProgress: true}
+			result := db.ExecuteIndependent([]*wire.Operation{{Type: wire.OpPut, PartitionKey: []byte("key")}}, time.Second, decision, nil)[0]
+			expectEqual(t, "code", result.Code, wire.CodeOK)
+			sent := cluster.getRequests()[index]
+			expectEqual(t, "decision", admission.Decision{ActionID: sent.ActionId, Level: sent.ShedLevel, InProgress: sent.ActionInProgress}, decision)
+		}
+		if level := db.FindShedding(time.Now(), []byte("other")).Level; level < 2.9 {
+			t.Errorf("level=%v, expected the gateways' level of 3", level)
+		}
+	})
+}

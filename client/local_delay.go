@@ -14,12 +14,11 @@ var processRefusal = wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, 
 // localLoad sheds named actions while the process's own goroutines queue for a CPU. The cluster cannot
 // see that queue, and without shedding every action would miss its deadline in it.
 type localLoad struct {
-	scheduler  *schedulerdelay.Monitor
+	scheduler interface {
+		RecordCalls(callCount int) time.Duration
+		GetDelay() time.Duration
+	}
 	controller *admission.Controller
-}
-
-func newLocalLoad() localLoad {
-	return localLoad{schedulerdelay.NewMonitor(), admission.New(admission.Config{})}
 }
 
 func (l *localLoad) isOverloaded(now time.Time) bool {

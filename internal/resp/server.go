@@ -72,6 +72,8 @@ type Server struct {
 	cursors   cursorTable
 	// admission watches how long clients wait for their replies.
 	admission *admission.Controller
+	// waitingCount is the number of connections that wait for the executor.
+	waitingCount atomic.Int64
 
 	isStopping atomic.Bool
 	mutex      sync.Mutex

@@ -13,9 +13,15 @@ const (
 	// delay of one request, which the controller's limits are meant for. With the default timeout, waits
 	// from 250 ms on are an overload. journal/sidecar-overload.md has the design.
 	replyWaitDivisor = 8
+	// minWaitingCount connections may always wait for the cluster. A closed loop with no more than these
+	// limits itself, however slow the cluster is.
+	minWaitingCount = 64
 	// maxAdmissionAge is the age at which a busy connection draws another rank, so that the same clients are
 	// not served throughout an overload.
 	maxAdmissionAge = 10 * time.Second
+	// continuationMargin is how far the level must rise past a busy connection's rank to refuse it, so that
+	// the controller's noise breaks no action. Full protection would leave nothing to shed from a busy pool.
+	continuationMargin = 1
 )
 
 var (
@@ -35,9 +41,8 @@ type shedder struct {
 	// commandCount counts the commands under the current decision.
 	commandCount         int
 	rankedAt, answeredAt time.Time
-	// waited is the time of the last roundCount rounds, which the controller has not been told yet.
-	waited     time.Duration
-	roundCount int
+	// roundCount counts the rounds of the current input, and previousRoundCount those of the one before.
+	roundCount, previousRoundCount int
 }
 
 // admit reports whether commandCount commands may run. partitionKey is that of the first.
@@ -47,14 +52,18 @@ func (s *shedder) admit(partitionKey []byte, commandCount int) bool {
 		return !s.isRefused
 	}
 	now := time.Now()
-	if s.isRefused || now.Sub(s.answeredAt) > admission.RetryAfter || now.Sub(s.rankedAt) > maxAdmissionAge {
+	isContinuation := !s.isRefused && now.Sub(s.answeredAt) <= admission.RetryAfter && now.Sub(s.rankedAt) <= maxAdmissionAge
+	if !isContinuation {
 		s.decision.ActionID, s.rankedAt = max(rand.Uint64(), 1), now
 	}
 	ticket := admission.Ticket{ActionID: s.decision.ActionID, IsStandalone: true}
 	shedding := s.server.admission.GetReport().Lookup(now, &ticket.Flow).Max(s.server.executor.FindShedding(now, partitionKey))
 	s.isDecided, s.isRefused, s.commandCount = true, shedding.Refuses(now, &ticket), commandCount
 	s.decision.Level, s.decision.InProgress = shedding.Level, false
-	if !s.isRefused {
+	if s.isRefused && isContinuation {
+		s.isRefused, s.decision.InProgress = admission.Shedding{Level: shedding.Level - continuationMargin}.Refuses(now, &ticket), true
+	}
+	if ticket.InProgress = s.decision.InProgress; !s.isRefused {
 		s.server.admission.RecordWork(now, &ticket, admission.Work{Calls: commandCount, Timeout: s.server.options.Timeout, Level: shedding.Level})
 	}
 	return !s.isRefused
@@ -62,9 +71,11 @@ func (s *shedder) admit(partitionKey []byte, commandCount int) bool {
 
 // executeRound runs operations of admitted commands and appends their results to results.
 func (s *shedder) executeRound(operations []*wire.Operation, results []*wire.Result) []*wire.Result {
-	startedAt := time.Now()
-	results = s.server.executor.ExecuteIndependent(operations, s.server.options.Timeout, s.decision, results)
-	s.answeredAt, s.decision.InProgress = time.Now(), true
+	server, startedAt := s.server, time.Now()
+	server.waitingCount.Add(1)
+	results = server.executor.ExecuteIndependent(operations, server.options.Timeout, s.decision, results)
+	waitingCount := server.waitingCount.Add(-1)
+	s.answeredAt, s.decision.InProgress, s.roundCount = time.Now(), true, s.roundCount+1
 	for _, result := range results {
 		// The wait for a shard that does not answer says nothing about the load.
 		if result.Code.IsRetryable() && result.Code != wire.CodeResponseFull {
@@ -72,23 +83,20 @@ func (s *shedder) executeRound(operations []*wire.Operation, results []*wire.Res
 			return results
 		}
 	}
-	if s.waited, s.roundCount = s.waited+s.answeredAt.Sub(startedAt), s.roundCount+1; s.roundCount == stepsPerSend {
-		s.reportWait()
+	if waitingCount > minWaitingCount {
+		// The wait is projected from each round. Measured at its end, it would be known too late.
+		replyWait := s.answeredAt.Sub(startedAt) * time.Duration(min(max(s.roundCount, s.previousRoundCount), stepsPerSend))
+		excessWait := replyWait * time.Duration(waitingCount-minWaitingCount) / time.Duration(waitingCount)
+		server.admission.ObserveDelay(s.answeredAt, admission.Reads, excessWait/replyWaitDivisor)
 	}
 	return results
 }
 
 // finishInput follows the replies to one read. If that ended within a command, the pipeline continues.
 func (s *shedder) finishInput(isPartial bool) {
-	s.isDecided = s.isDecided && isPartial
-	if s.roundCount > 0 {
-		s.reportWait()
+	if s.isDecided = s.isDecided && isPartial; !isPartial && s.roundCount > 0 {
+		s.roundCount, s.previousRoundCount = 0, s.roundCount
 	}
-}
-
-func (s *shedder) reportWait() {
-	s.server.admission.ObserveDelay(s.answeredAt, admission.Reads, s.waited/replyWaitDivisor)
-	s.waited, s.roundCount = 0, 0
 }
 
 // refuseIfShed refuses every unfinished call, unless the connection's input is admitted.
