@@ -12,21 +12,24 @@ const (
 	// replyWaitDivisor converts a client's wait for replies, which spans up to stepsPerSend rounds, to the
 	// delay of one request, which the controller's limits are meant for. With the default timeout, waits
 	// from 250 ms on are an overload. journal/sidecar-overload.md has the design.
-	replyWaitDivisor = 8
+	xreplyWaitDivisor = 8
 	// minWaitingCount connections may always wait for the cluster. A closed loop with no more than these
 	// limits itself, however slow the cluster is.
-	minWaitingCount = 64
+	xminWaitingCount = 64
 	// maxAdmissionAge is the age at which a busy connection draws another rank, so that the same clients are
 	// not served throughout an overload.
 	maxAdmissionAge = 10 * time.Second
 	// continuationMargin is how far the level must rise past a busy connection's rank to refuse it, so that
 	// the controller's noise breaks no action. Full protection would leave nothing to shed from a busy pool.
-	continuationMargin = 1
+	xcontinuationMargin = 1
 )
 
 var (
-	shedRefusal = wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, "shedding load")
-	shedReply   = encodeFailure(shedRefusal)
+	replyWaitDivisor   = time.Duration(readKnob("DIV", 8))
+	minWaitingCount    = int64(readKnob("MINW", 64))
+	continuationMargin = float32(readKnob("MARGIN", 0)) / 10
+	shedRefusal        = wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, "shedding load")
+	shedReply          = encodeFailure(shedRefusal)
 )
 
 // shedder admits or refuses a connection's input. A Redis client names no action, so the commands that it has
