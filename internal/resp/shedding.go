@@ -9,27 +9,20 @@ import (
 )
 
 const (
-	// replyWaitDivisor converts a client's wait for replies, which spans up to stepsPerSend rounds, to the
-	// delay of one request, which the controller's limits are meant for. With the default timeout, waits
-	// from 250 ms on are an overload. journal/sidecar-overload.md has the design.
-	xreplyWaitDivisor = 8
+	// replyWaitTolerance multiplies the controller's limit, which is meant for one request, because a wait for
+	// replies spans several. With the default timeout, the limit is 125 ms. journal/sidecar-overload.md has the tuning.
+	replyWaitTolerance = 4
 	// minWaitingCount connections may always wait for the cluster. A closed loop with no more than these
 	// limits itself, however slow the cluster is.
-	xminWaitingCount = 64
+	minWaitingCount = 128
 	// maxAdmissionAge is the age at which a busy connection draws another rank, so that the same clients are
 	// not served throughout an overload.
 	maxAdmissionAge = 10 * time.Second
-	// continuationMargin is how far the level must rise past a busy connection's rank to refuse it, so that
-	// the controller's noise breaks no action. Full protection would leave nothing to shed from a busy pool.
-	xcontinuationMargin = 1
 )
 
 var (
-	replyWaitDivisor   = time.Duration(readKnob("DIV", 8))
-	minWaitingCount    = int64(readKnob("MINW", 64))
-	continuationMargin = float32(readKnob("MARGIN", 0)) / 10
-	shedRefusal        = wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, "shedding load")
-	shedReply          = encodeFailure(shedRefusal)
+	shedRefusal = wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, "shedding load")
+	shedReply   = encodeFailure(shedRefusal)
 )
 
 // shedder admits or refuses a connection's input. A Redis client names no action, so the commands that it has
@@ -55,19 +48,15 @@ func (s *shedder) admit(partitionKey []byte, commandCount int) bool {
 		return !s.isRefused
 	}
 	now := time.Now()
-	isContinuation := !s.isRefused && now.Sub(s.answeredAt) <= admission.RetryAfter && now.Sub(s.rankedAt) <= maxAdmissionAge
-	if !isContinuation {
+	if s.isRefused || now.Sub(s.answeredAt) > admission.RetryAfter || now.Sub(s.rankedAt) > maxAdmissionAge {
 		s.decision.ActionID, s.rankedAt = max(rand.Uint64(), 1), now
 	}
 	ticket := admission.Ticket{ActionID: s.decision.ActionID, IsStandalone: true}
 	shedding := s.server.admission.GetReport().Lookup(now, &ticket.Flow).Max(s.server.executor.FindShedding(now, partitionKey))
 	s.isDecided, s.isRefused, s.commandCount = true, shedding.Refuses(now, &ticket), commandCount
 	s.decision.Level, s.decision.InProgress = shedding.Level, false
-	if s.isRefused && isContinuation {
-		s.isRefused, s.decision.InProgress = admission.Shedding{Level: shedding.Level - continuationMargin}.Refuses(now, &ticket), true
-	}
-	if ticket.InProgress = s.decision.InProgress; !s.isRefused {
-		s.server.admission.RecordWork(now, &ticket, admission.Work{Calls: commandCount, Timeout: s.server.options.Timeout, Level: shedding.Level})
+	if !s.isRefused {
+		s.server.admission.RecordWork(now, &ticket, admission.Work{Calls: commandCount, Timeout: replyWaitTolerance * s.server.options.Timeout, Level: shedding.Level})
 	}
 	return !s.isRefused
 }
@@ -90,7 +79,7 @@ func (s *shedder) executeRound(operations []*wire.Operation, results []*wire.Res
 		// The wait is projected from each round. Measured at its end, it would be known too late.
 		replyWait := s.answeredAt.Sub(startedAt) * time.Duration(min(max(s.roundCount, s.previousRoundCount), stepsPerSend))
 		excessWait := replyWait * time.Duration(waitingCount-minWaitingCount) / time.Duration(waitingCount)
-		server.admission.ObserveDelay(s.answeredAt, admission.Reads, excessWait/replyWaitDivisor)
+		server.admission.ObserveDelay(s.answeredAt, admission.Reads, excessWait)
 	}
 	return results
 }
