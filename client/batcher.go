@@ -23,7 +23,10 @@ const (
 	// Calls merge if their deadlines differ by at most the remaining time over this divisor.
 	deadlineToleranceDivisor = 8
 	// A group is complete once it has not grown for quietTime. maxYields bounds the whole wait.
+	quietTime = 20 * time.Microsecond
 	maxYields = 128
+	// A call that has missed a frame by less than the hold limit over this divisor is not held.
+	nearMissDivisor = 16
 
 	batcherStripes = 16
 )
@@ -160,10 +163,10 @@ func (g *group) startWhenComplete(ctx context.Context, openedAt time.Time) {
 	l.stripe.mutex.Lock()
 	// While frames queue in the cluster, an action's calls wait for its unanswered frame and leave with that
 	// frame's callers. A call that has only just missed that frame would lose a whole round trip.
-	if holdLimit := g.core.batcher.queueing.computeHoldLimit(); holdLimit > 0 && (l.key.action != nil || knobAll > 0) && !g.isSealed &&
-		(!l.key.isWrite || knobWrites > 0) && l.inFlightCount >= knobWindow && openedAt.Sub(l.lastStartedAt) > holdLimit/time.Duration(knobMiss) {
+	holdLimit := g.core.batcher.queueing.computeHoldLimit()
+	if holdLimit > 0 && g.action != nil && !g.isSealed && l.inFlightCount > 0 && openedAt.Sub(l.lastStartedAt) > holdLimit/nearMissDivisor {
 		timer := time.NewTimer(holdLimit)
-		g.waitForWindowLocked(ctx, knobWindow, timer.C)
+		g.waitForWindowLocked(ctx, 1, timer.C)
 		timer.Stop()
 	}
 	for !g.isSealed && l.inFlightCount >= l.key.window && ctx.Err() == nil {
@@ -188,7 +191,7 @@ func (g *group) waitForWindowLocked(ctx context.Context, window int, timeout <-c
 	g.lane.stripe.mutex.Unlock()
 	select {
 	case <-wake:
-		if g.action != nil || knobAll > 0 {
+		if g.action != nil {
 			g.yieldWhileGrowing()
 		}
 	case <-timeout:

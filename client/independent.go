@@ -29,7 +29,7 @@ func (c *Client) ExecuteIndependent(operations []*wire.Operation, timeout time.D
 	var waiter sync.WaitGroup
 	states := make([]operationState, len(operations))
 	sendable := make([]*operationState, 0, len(operations))
-	key, payloadBytes := laneKey{namespace: c.namespace, window: knobAdapter}, 0
+	key, payloadBytes := laneKey{namespace: c.namespace, window: adapterLaneWindow}, 0
 	for index, operation := range operations {
 		if state := &states[index]; state.prepare(&c.core.fleet.clock, now, operation) {
 			state.waiter, state.isIndependent, sendable = &waiter, true, append(sendable, state)

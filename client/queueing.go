@@ -39,8 +39,8 @@ func (q *queueingEstimator) addSample(now time.Time, latency time.Duration) {
 
 // computeHoldLimit returns how long a call may wait for a fuller frame. It is 0 at low load.
 func (q *queueingEstimator) computeHoldLimit() time.Duration {
-	if delay := time.Duration(q.delay.Load()); delay >= knobFloor {
-		return time.Duration(knobHold) * delay
+	if delay := time.Duration(q.delay.Load()); delay >= minQueueingDelay {
+		return 2 * delay
 	}
 	return 0
 }
