@@ -20,17 +20,17 @@ linters:
     depguard:
       rules:
         leaves:
-          files: ["**/internal/wire/**", "**/internal/connlimit/**", "**/internal/fdlimit/**", "**/internal/balancer/**", "**/internal/admission/**", "**/internal/raftlog/**", "**/internal/ledger/**", "!$test"]
+          files: ["**/internal/wire/**", "**/internal/connlimit/**", "**/internal/fdlimit/**", "**/internal/balancer/**", "**/internal/admission/**", "**/internal/raftlog/**", "**/internal/ledger/**", "**/internal/schedulerdelay/**", "!$test"]
           deny:
             - pkg: github.com/kiwave/kvgate
               desc: this package imports no other kvgate package
         wire-only:
           files: ["**/internal/transport/**", "**/internal/batchorder/**", "**/internal/topology/**", "**/internal/httpapi/**", "**/internal/resp/**", "**/internal/rediscmd/**", "**/internal/kv/**", "**/internal/health/**", "!$test"]
           list-mode: lax
-          allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/connlimit, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/rediscmd, github.com/kiwave/kvgate/internal/ledger, github.com/kiwave/kvgate/internal/transport/eventloop]
+          allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/admission, github.com/kiwave/kvgate/internal/connlimit, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/rediscmd, github.com/kiwave/kvgate/internal/ledger, github.com/kiwave/kvgate/internal/transport/eventloop]
           deny:
             - pkg: github.com/kiwave/kvgate
-              desc: this package imports only wire, connlimit, fdlimit, rediscmd, ledger and eventloop
+              desc: this package imports only wire, admission, connlimit, fdlimit, rediscmd, ledger and eventloop
         client:
           files: ["**/client/**", "!$test"]
           list-mode: strict
@@ -40,6 +40,7 @@ linters:
             - github.com/kiwave/kvgate/internal/admission
             - github.com/kiwave/kvgate/internal/balancer
             - github.com/kiwave/kvgate/internal/batchorder
+            - github.com/kiwave/kvgate/internal/schedulerdelay
             - github.com/kiwave/kvgate/internal/transport
             - github.com/kiwave/kvgate/internal/wire
         gateway-and-controller:
@@ -51,6 +52,7 @@ linters:
             - github.com/kiwave/kvgate/internal/batchorder
             - github.com/kiwave/kvgate/internal/ledger
             - github.com/kiwave/kvgate/internal/health
+            - github.com/kiwave/kvgate/internal/schedulerdelay
             - github.com/kiwave/kvgate/internal/telemetry
             - github.com/kiwave/kvgate/internal/topology
             - github.com/kiwave/kvgate/internal/tracing

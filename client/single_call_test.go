@@ -69,7 +69,7 @@ func TestSlowFrameHoldsCallsOnlyInProportionToTheQueueing(t *testing.T) {
 }
 
 func TestOnlyShortScansAreMerged(t *testing.T) {
-	runWithCluster(t, 1, client.Config{}, func(t *testing.T, cluster *fakeCluster, db *client.Client) {
+	runWithCluster(t, 1, client.Config{}, func(t *testing.T, _ *fakeCluster, db *client.Client) {
 		for index := range 8 {
 			go func() { _, _ = db.Get(t.Context(), newKey(index)) }()
 			synctest.Wait()
