@@ -74,9 +74,15 @@ func (c *Cluster) GetStatus() (*wire.ClusterStatus, error) {
 func (c *Cluster) GetReport(name string) (*wire.NodeReport, error) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), reportTimeout)
 	defer cancel()
-	report := &wire.NodeReport{}
-	if err := c.Pool.Get(c.GetAdvertisedAddress(name)).Call(ctx, wire.Method_METHOD_NODE_REPORT, &wire.NodeReportRequest{}, report); err != nil {
+	report, channel := &wire.NodeReport{}, c.Pool.Get(c.GetAdvertisedAddress(name))
+	if err := channel.Call(ctx, wire.Method_METHOD_NODE_REPORT, &wire.NodeReportRequest{}, report); err != nil {
 		return nil, fmt.Errorf("report of node=%s: %w", name, err)
+	}
+	// A dial during a move reaches the address's previous holder, and the connection outlasts the move.
+	if actualName := report.Node.GetName(); actualName != name {
+		channel.Reset()
+		c.logger.Info("misrouted report", "node", name, "actual_node", actualName)
+		return nil, fmt.Errorf("report of node=%s: the connection reached node=%s", name, actualName)
 	}
 	return report, nil
 }
