@@ -48,45 +48,73 @@ type readStep struct {
 // noCacheFill is odd, so the row cache rejects a fill with it.
 const noCacheFill = 1
 
-// A reader holds the reusable memory of Store.Read.
-type reader struct {
-	view  view
-	steps []readStep
+// A PendingRead is the part of a read that the caches could not answer.
+type PendingRead struct {
+	store       *Store
+	namespaceID uint32
+	budget      responseBudget
+	view        view
+	steps       []readStep
 	// hits are the cached reads that follow a step in the request.
 	hits []readStep
 }
 
-var readerPool = sync.Pool{New: func() any { return new(reader) }}
+var pendingReadPool = sync.Pool{New: func() any { return new(PendingRead) }}
 
 // Read executes calls against the committed state. It is safe to call concurrently with everything
 // else. Once the results reach budgetBytes, the remaining calls get CODE_RESPONSE_FULL; the first
 // call is always served. The results of a shard that is concurrently destroyed or replaced are
 // arbitrary. The results may refer to memory, and the store retains nothing of calls.
 func (s *Store) Read(memory *wire.Arena, namespaceID uint32, calls []ReadCall, budgetBytes int) error {
+	pending, err := s.StartRead(memory, namespaceID, calls, budgetBytes)
+	if pending == nil {
+		return err
+	}
+	return pending.Finish()
+}
+
+// StartRead is the part of Read that never waits for the disk. It returns nil if the caches have answered
+// every call, or with an error. Otherwise no result is valid until Finish, which any goroutine may call.
+func (s *Store) StartRead(memory *wire.Arena, namespaceID uint32, calls []ReadCall, budgetBytes int) (*PendingRead, error) {
 	if len(calls) == 0 {
-		return nil
+		return nil, nil
 	}
 	if err := s.acquire(); err != nil {
-		return err
+		return nil, err
 	}
 	defer s.release()
 	s.pacer.recordCall(0)
-	r := readerPool.Get().(*reader)
+	r := pendingReadPool.Get().(*PendingRead)
+	r.store, r.namespaceID, r.budget = s, namespaceID, responseBudget{remainingBytes: budgetBytes}
 	r.view.db, r.view.arena.source = s.db, memory
-	budget := responseBudget{remainingBytes: budgetBytes}
-	r.planSteps(namespaceID, calls, &budget)
-	err := r.view.closeIterator(r.executeSteps(namespaceID, &budget))
+	if r.planSteps(namespaceID, calls, &r.budget); len(r.steps) > 0 {
+		return r, nil
+	}
+	r.release()
+	return nil, nil
+}
+
+// Finish reads the remaining calls from the database. r must not be used afterwards.
+func (r *PendingRead) Finish() error {
+	defer r.release()
+	if err := r.store.acquire(); err != nil {
+		return err
+	}
+	defer r.store.release()
+	return r.view.closeIterator(r.executeSteps(r.namespaceID, &r.budget))
+}
+
+func (r *PendingRead) release() {
 	clear(r.steps)
 	clear(r.hits)
-	r.view.db, r.view.arena = nil, arena{}
-	readerPool.Put(r)
-	return err
+	r.store, r.view.db, r.view.arena = nil, nil, arena{}
+	pendingReadPool.Put(r)
 }
 
 // planSteps serves the reads that are cached, and lists the other calls. It loads each state before
 // the row. With a time more recent than the row, it would look expired although a write that the
 // read cannot see has extended its TTL.
-func (r *reader) planSteps(namespaceID uint32, calls []ReadCall, budget *responseBudget) {
+func (r *PendingRead) planSteps(namespaceID uint32, calls []ReadCall, budget *responseBudget) {
 	r.steps, r.hits = r.steps[:0], r.hits[:0]
 	for index := range calls {
 		step := readStep{call: &calls[index], state: calls[index].Shard.State(), cacheEpoch: noCacheFill}
@@ -111,7 +139,7 @@ func (r *reader) planSteps(namespaceID uint32, calls []ReadCall, budget *respons
 	})
 }
 
-func (r *reader) executeSteps(namespaceID uint32, budget *responseBudget) error {
+func (r *PendingRead) executeSteps(namespaceID uint32, budget *responseBudget) error {
 	for remaining := r.steps; len(remaining) > 0; {
 		run := remaining[:countPartitionGets(remaining)]
 		loaded, err := r.loadPartition(namespaceID, run, budget)
@@ -158,7 +186,7 @@ func countPartitionGets(steps []readStep) int {
 }
 
 // loadPartition returns nil unless the gets, which missed the cache, justify loading their partition.
-func (r *reader) loadPartition(namespaceID uint32, gets []readStep, budget *responseBudget) (*partitionSlot, error) {
+func (r *PendingRead) loadPartition(namespaceID uint32, gets []readStep, budget *responseBudget) (*partitionSlot, error) {
 	if len(gets) < minGetsPerLoad || gets[0].cacheEpoch%2 == 1 || budget.remainingBytes <= 0 {
 		return nil, nil
 	}

@@ -20,7 +20,7 @@ const (
 
 // execution is one request in progress. It is split into a readSet and one writeSet per shard,
 // which fill disjoint results; the last one to finish sends the response and releases call.Arena.
-// Only the request worker allocates in that arena, and nothing in it reaches a replica.
+// Only the readSet allocates in that arena once it has started, and nothing in it reaches a replica.
 type execution struct {
 	node        *Node
 	call        *transport.Call
@@ -28,11 +28,14 @@ type execution struct {
 	admitted    bool
 	reservation ledger.Reservation
 	memory      resultMemory
+	// isOnWorker means that a request worker starts the request. Otherwise diskWork is what a worker continues with.
+	isOnWorker bool
+	diskWork   func()
 	// usesLog is set once a part goes through a log.
 	usesLog  bool
 	deadline time.Time
 	span     *tracing.Span
-	// queueDelay is the time from the request's arrival until a worker took it.
+	// queueDelay is the time from the request's arrival until its start.
 	queueDelay time.Duration
 	// pacedFor is the wait for a turn of the ledger's pacer, which is no part of queueDelay.
 	pacedFor time.Duration
@@ -120,33 +123,7 @@ func (n *Node) handleExecute(call *transport.Call) {
 			return
 		}
 	}
-	e.enqueue()
-}
-
-func (e *execution) enqueue() {
-	select {
-	case e.node.requests <- e:
-	default:
-		e.refuse(overloadRetryAfter, "the request queue is full")
-	}
-}
-
-func (n *Node) runRequestWorker() {
-	for {
-		select {
-		case e := <-n.requests:
-			now := time.Now()
-			e.queueDelay = now.Sub(e.call.ReceivedAt) - e.pacedFor
-			n.admission.ObserveDelay(now, admission.Queue, e.queueDelay)
-			if now.After(e.deadline) {
-				e.refuse(overloadRetryAfter, "the deadline passed in the request queue")
-			} else {
-				e.run()
-			}
-		case <-n.context.Done():
-			return
-		}
-	}
+	e.dispatch()
 }
 
 // run validates each operation and routes it to its shard.

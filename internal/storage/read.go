@@ -108,11 +108,21 @@ func (s *readSet) execute() {
 	for index := range s.calls {
 		s.calls[index].Result = &results[index]
 	}
-	err := e.node.store.Read(e.call.Arena, e.request.NamespaceId, s.calls, e.request.ResponseBudget())
+	if pending, err := e.node.store.StartRead(e.call.Arena, e.request.NamespaceId, s.calls, e.request.ResponseBudget()); pending == nil {
+		s.completeRead(err)
+	} else {
+		e.runOnWorker(func() { s.completeRead(pending.Finish()) })
+	}
+}
+
+func (s *readSet) completeRead(err error) {
+	e := s.execution
 	if err != nil {
 		e.node.fail(err)
 	}
-	e.memory.coverResults(len(s.calls), func(index int) (*wire.Operation, *wire.Result) { return s.calls[index].Operation, &results[index] })
+	e.memory.coverResults(len(s.calls), func(index int) (*wire.Operation, *wire.Result) {
+		return s.calls[index].Operation, s.calls[index].Result
+	})
 
 	s.mutex.Lock()
 	for index := range s.shards {
