@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/transport/eventloop"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -22,6 +23,7 @@ type confirmer struct {
 	// hedgedCount is the length of the prefix of waiting that has asked the other voters.
 	hedgedCount int
 	inFlight    *confirmRound
+	startTask   eventloop.Task
 }
 
 type confirmRound struct {
@@ -43,6 +45,14 @@ func (p *peer) requestConfirmation(reads *readSet) {
 	if isBusy {
 		p.hedgeLateConfirmations()
 	} else {
+		p.scheduleConfirmRound()
+	}
+}
+
+// scheduleConfirmRound starts a round at the end of an event loop's batch, or else now. A request leaves no
+// earlier than that, so the other reads of the batch would wait a round trip for nothing.
+func (p *peer) scheduleConfirmRound() {
+	if !p.node.config.Loops.Defer(&p.confirmer.startTask) {
 		p.startConfirmRound()
 	}
 }
@@ -114,7 +124,7 @@ func (p *peer) finishConfirmRound(round *confirmRound, confirmed []bool) {
 	p.confirmer.mutex.Lock()
 	p.confirmer.inFlight = nil
 	p.confirmer.mutex.Unlock()
-	p.startConfirmRound()
+	p.scheduleConfirmRound()
 	p.node.metrics.confirmRounds.Inc()
 	for _, reads := range round.reads {
 		reads.recordConfirmation(p, func(current *leadership) bool {

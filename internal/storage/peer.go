@@ -125,6 +125,7 @@ func (n *Node) addPeer(nodeID uint64) *peer {
 	}
 	remote := &peer{node: n, id: nodeID, probe: make(chan struct{}, 1)}
 	remote.outbox.wake = make(chan struct{}, 1)
+	remote.confirmer.startTask.Run = remote.startConfirmRound
 	remote.state.Store(&peerState{liveAt: n.getUptime()})
 	remote.usedAt.Store(int64(n.getUptime()))
 	peers := map[uint64]*peer{nodeID: remote}
