@@ -1,0 +1,62 @@
+# Overload in the sidecar and in the SDK's own process
+
+## The problem
+
+Two queues are invisible to the cluster. A process that is short of CPU queues its own goroutines, and it hedged the frames that were late
+for that reason. And a sidecar merges the commands of all connections into a few large frames, so the cluster sees a closed loop at a
+modest delay, while a pipeline that takes 30 ordered rounds waits 30 times that. When a gateway did refuse a frame, it hit unrelated
+connections in the middle of their pipelines.
+
+Both now use `admission.Controller`, the loop of the servers, with another delay.
+
+## The SDK
+
+The delay is the scheduler's, measured as in a gateway. The time from a response to its caller's wake-up would not do: a woken
+goroutine runs next, and the queue is in front of the connection's reader.
+
+Only named actions are shed. A batch job with thousands of goroutines has the same delay, and waiting is right for it. A healthy
+process reports only the starts of actions, so the other frames take no lock. Reporting nothing would make the backlog of
+every pause look like a surge.
+
+A due hedge waits once for twice the scheduler delay, or for the lateness of its own timer, which covers a paused process.
+
+## The sidecar
+
+The commands of one read are admitted or refused together, at the higher of the gateways' level and the sidecar's own. Frames that
+carry a later round are marked as in progress, and every frame carries the level and an action ID whose rank that level admits.
+
+### What an action's pipelines share
+
+| Option | Result |
+| --- | --- |
+| The partition | The keys of `flat`, and of any application without hash tags, share none. Not built |
+| A fixed rank per connection | A pool that reuses its latest connection would send everything to one that is refused, since that returns first. Not built |
+| **A rank that a connection keeps while it continues within 100 ms, and draws again after a refusal** | Chosen |
+| The same, with a margin of one level for a continuing connection | In the model below it added 0.01 to 0.03 to the goodput. One run on a loaded machine had more timeouts. Removed |
+
+With a pool that rotates its connections, and keys without a common partition, nothing connects the pipelines of an action. At five
+times the capacity, three independent draws with probability p fill the cluster at 5(p + p² + p³) = 3. That gives p = 0.39 and a goodput of 5p³ = 0.30.
+`overload-redis` has such a pool. `overload-redis-pooled` has the kind that redis-py, go-redis and Jedis use by default. Even there
+another action often takes the connection between two pipelines, so many actions break.
+
+### The delay
+
+The first version reported the wait for a whole pipeline at its end, divided by 8. Two tests in virtual time failed. 50 connections in
+a closed loop on a slow store were refused. And a burst was never refused, because the few pipelines that finished reported too late.
+So the wait is projected from every round, and only the share of the connections beyond a floor counts.
+
+A model in virtual time ran the real shedder with 2,048 connections, actions of 3 pipelines and five times the capacity (commit "resp: model a pool in virtual
+time, with experiment switches"). Each cell has the goodput over the capacity and the mean latency of a finished action, from one run:
+
+| Limit | Floor | 200/s, 30 rounds | 1,000/s, 30 rounds | The same, rotating pool | 2,000/s, 1 round |
+| --- | --- | --- | --- | --- | --- |
+| 250 ms, delay divided by 8 | 256 | 0.17, 1,566 ms | 0.02 | 0.27, 1,096 ms | 0.08 |
+| 250 ms, delay divided by 8 | 64 | 0.80, 1,355 ms | 0.70, 1,116 ms | 0.27, 969 ms | 0.08 |
+| 250 ms | 64 | 0.72, 457 ms | 0.68, 685 ms | 0.26, 226 ms | 0.08 |
+| 188 ms | 64 | 0.75, 453 ms | 0.68, 207 ms | 0.27, 208 ms | 0.08 |
+| 125 ms | 64 | 0.79, 451 ms | 0.67, 205 ms | 0.27, 194 ms | 0.58, 118 ms |
+| **125 ms** | **128** | 0.79, 733 ms | 0.67, 264 ms | 0.28, 257 ms | 0.59, 147 ms |
+| 125 ms | 256 | 0.71, 1,268 ms | 0.67, 387 ms | 0.30, 377 ms | 0.60, 211 ms |
+
+At 0.08 the controller never started to shed, and the queue was in the client's pool, where the sidecar cannot see it. That remains so
+for any pool that is small enough to keep the wait below the limit. It is the price of never refusing a closed loop of that size.
