@@ -19,6 +19,7 @@ import (
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/balancer"
 	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/schedulerdelay"
 	"github.com/kiwave/kvgate/internal/telemetry"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
@@ -64,7 +65,7 @@ type Gateway struct {
 	unavailable balancer.UnavailabilityMeter
 	metrics     *metrics
 	telemetry   telemetry.Recorder
-	scheduler   schedulerMonitor
+	scheduler   *schedulerdelay.Monitor
 	ledger      *ledger.Ledger
 	directory   *directory
 	prober      nodeProber
@@ -117,7 +118,7 @@ func New(config Config) (*Gateway, error) {
 		config:       config,
 		id:           rand.Uint64() | 1,
 		admission:    admission.New(config.Admission),
-		scheduler:    schedulerMonitor{sampleDue: make(chan struct{}, 1)},
+		scheduler:    schedulerdelay.NewMonitor(),
 		ledger:       ledger.New(config.Limits),
 		directory:    newDirectory(config.Address),
 		prober:       nodeProber{tickDue: make(chan struct{}, 1)},
@@ -137,7 +138,7 @@ func New(config Config) (*Gateway, error) {
 	g.startGoroutine(g.watchGateways)
 	g.startGoroutine(g.rerouteOnViewChange)
 	g.startGoroutine(g.runProber)
-	g.startGoroutine(func() { g.scheduler.run(g.ctx) })
+	g.startGoroutine(func() { g.scheduler.Run(g.ctx) })
 	return g, nil
 }
 

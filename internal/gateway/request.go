@@ -96,7 +96,7 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 	for _, operation := range request.Operations {
 		callCount += operation.CountCommands()
 	}
-	e.schedulerDelay = g.scheduler.recordCalls(callCount)
+	e.schedulerDelay = g.scheduler.RecordCalls(callCount)
 	g.admission.ObserveDelay(now, admission.Queue, e.getQueueDelay(now))
 	g.countArrival(now, request, callCount, e.getQueueDelay(now))
 

@@ -17,7 +17,7 @@ func (g *Gateway) Screen(receivedAt time.Time, header *wire.Request, callCount i
 	cause, refusal := g.findEarlyRefusal(now, header, callCount, header.Timeout()-now.Sub(receivedAt))
 	if refusal != nil {
 		// Refusals use the CPU too, so the queue delay must stay measured.
-		queueDelay := now.Sub(receivedAt) + g.scheduler.recordCalls(callCount)
+		queueDelay := now.Sub(receivedAt) + g.scheduler.RecordCalls(callCount)
 		g.admission.ObserveDelay(now, admission.Queue, queueDelay)
 		g.countArrival(now, header, callCount, queueDelay)
 		g.countRefusals(header.Tenant, cause, callCount)
