@@ -49,8 +49,13 @@ func TestTrustSurvivorsLosesNoWriteOfTwoVoters(t *testing.T) {
 				time.Sleep(time.Second)
 				s.TransferLeadership(1, "s1")
 				s.putValues(10, 100, 0)
+				// The message that commits the increment on s0 is still on its way when s1 fails, and is lost.
+				s.Network.SetLinkLatency("s1", "s0", 5*time.Millisecond, 0)
 				value := s.incrementOn("s1")
+				s.Network.Block("s1", "s0")
 				loseNode(s)
+				s.Network.ResetConnections("s1", "s0")
+				s.Network.Unblock("s1", "s0")
 				s.RestartWithEmptyDisk("s1")
 				time.Sleep(3 * time.Second)
 				s.requireReport("s0") // The first call fails on the connection to the previous process.
