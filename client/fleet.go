@@ -167,8 +167,8 @@ func (f *fleet) setAddresses(addresses []string) {
 	}
 }
 
-// beginFrame fills selected with the gateway for a frame of callCount calls, and returns the age at
-// which that frame is overdue. It returns false if the client is closed, or if a hedge is not allowed.
+// beginFrame fills selected with the gateway for a frame of callCount calls, and returns the time after
+// which to consider a hedge. It returns false if the client is closed, or if a hedge is not allowed.
 func (f *fleet) beginFrame(now time.Time, selected *route, previous *balancer.Backend, reason sendReason, callCount int) (time.Duration, bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -177,21 +177,24 @@ func (f *fleet) beginFrame(now time.Time, selected *route, previous *balancer.Ba
 	}
 	backend, isHealthy := f.balancer.Pick(now, previous)
 	if reason.isHedge() {
-		if f.balancer.Suspect(now, previous) {
+		if !f.balancer.IsVerifying(now, previous) && f.balancer.Suspect(now, previous) {
 			f.sendProbeLocked(now, previous)
 		}
 		if !isHealthy || !f.allowHedgeLocked(now, previous, reason, callCount) {
-			return f.balancer.HedgeDelay(now), false
+			return f.balancer.ComputeRecheckDelay(now, previous), false
 		}
 	}
 	entry := f.openLocked(backend)
 	*selected = route{backend: backend, gateway: entry, channel: entry.channel, callCount: callCount}
 	f.balancer.Begin(now, &selected.frame, backend, callCount)
 	f.countFrameLocked(now, selected, reason)
+	if f.balancer.Verify(now, backend) {
+		f.sendProbeLocked(now, backend)
+	}
 	if stale := f.balancer.NextProbe(now); stale != nil {
 		f.sendProbeLocked(now, stale)
 	}
-	return f.balancer.HedgeDelay(now), true
+	return f.balancer.ComputeCheckDelay(now, backend), true
 }
 
 // allowHedgeLocked admits every hedge away from a stalled gateway while others answer, which moves load
@@ -201,6 +204,9 @@ func (f *fleet) beginFrame(now time.Time, selected *route, previous *balancer.Ba
 func (f *fleet) allowHedgeLocked(now time.Time, slow *balancer.Backend, reason sendReason, callCount int) bool {
 	if f.balancer.IsStalled(now, slow) {
 		return f.balancer.IsCutOff(now, slow) || f.balancer.HasPromptBackend(now) || f.hedgeBudget.Withdraw(now, callCount)
+	}
+	if f.balancer.IsVerifying(now, slow) && !f.balancer.IsLagging(now, slow) {
+		return false
 	}
 	return reason == reasonHedge && now.Sub(f.overloadedAt) >= overloadLifetime && f.hedgeBudget.Withdraw(now, callCount)
 }
@@ -270,7 +276,7 @@ func (f *fleet) sendProbeLocked(now time.Time, backend *balancer.Backend) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		if err == nil {
-			f.balancer.RecordReport(time.Now(), backend, convertLoad(load))
+			f.balancer.RecordProbeAnswer(time.Now(), backend, convertLoad(load))
 		} else if entry.channel == channel {
 			f.balancer.RecordFailure(time.Now(), backend)
 		}

@@ -46,6 +46,8 @@ type Backend struct {
 	probedAt time.Time
 	// unansweredProbeAt is the time of the first probe since the last answer of any kind, or zero.
 	unansweredProbeAt time.Time
+	// verifiedAt is when a frame was last sent although there was no report.
+	verifiedAt time.Time
 }
 
 // Frame tracks one unanswered frame. The caller owns the memory, which must not move or be reused
@@ -96,6 +98,12 @@ func (b *Backend) computePenalty(now time.Time) float64 {
 
 func (b *Backend) addPenalty(now time.Time, amount float64) {
 	b.penalty, b.penalizedAt = min(b.computePenalty(now)+amount, 1), now
+}
+
+func (b *Backend) hasReport(now time.Time) bool { return isWithin(now, b.reportedAt, reportLifetime) }
+
+func (b *Backend) isProbing(now time.Time) bool {
+	return !b.unansweredProbeAt.IsZero() && isWithin(now, b.probedAt, probeInterval)
 }
 
 func (b *Backend) hasFailed(now time.Time) bool {

@@ -48,6 +48,11 @@ type Balancer struct {
 	probeIndex       int
 
 	latency latencyEstimator
+	// fastestProbe is the shortest round trip of a probe in about the last reportLifetime.
+	fastestProbe   time.Duration
+	fastestProbeAt time.Time
+	// verifiedAt is the latest of any backend.
+	verifiedAt time.Time
 	// promptResponseAt is when a frame was last answered before it was overdue.
 	promptResponseAt time.Time
 	// meanCost averages recent reports. It stands in for a report that has expired.
@@ -182,7 +187,7 @@ func (b *Balancer) Abandon(frame *Frame) {
 	b.releaseIfUnused(frame.backend)
 }
 
-// RecordReport records an answer from backend, such as that to a probe.
+// RecordReport records an answer from backend.
 func (b *Balancer) RecordReport(now time.Time, backend *Backend, load Load) {
 	backend.report, backend.reportedAt, backend.callsSinceReport = load, now, 0
 	backend.failedAt, backend.unansweredProbeAt = time.Time{}, time.Time{}

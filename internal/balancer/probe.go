@@ -21,8 +21,8 @@ const (
 )
 
 // NextProbe returns a member of the subset that needs a fresh report, or nil. The caller sends it a
-// probe and passes the outcome to RecordReport or RecordFailure. Calling it only along with Pick
-// keeps the probe rate below the frame rate, and zero for an idle client.
+// probe and passes the outcome to RecordProbeAnswer or RecordFailure. Calling it only along with Pick
+// keeps the rate of these probes below the frame rate, and zero for an idle client.
 func (b *Balancer) NextProbe(now time.Time) *Backend {
 	for range min(len(b.subset), probeScanLength) {
 		b.probeIndex = (b.probeIndex + 1) % len(b.subset)
@@ -38,8 +38,7 @@ func (b *Balancer) NextProbe(now time.Time) *Backend {
 // Suspect is called when a frame to backend is overdue. If it returns true the caller sends a probe,
 // which tells a stalled gateway from one that waits for storage.
 func (b *Balancer) Suspect(now time.Time, backend *Backend) (needsProbe bool) {
-	isProbing := !backend.unansweredProbeAt.IsZero() && isWithin(now, backend.probedAt, probeInterval)
-	if isProbing || isWithin(now, backend.reportedAt, minHedgeDelay/2) {
+	if backend.isProbing(now) || isWithin(now, backend.reportedAt, minHedgeDelay/2) {
 		return false
 	}
 	backend.recordProbe(now)

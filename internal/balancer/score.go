@@ -21,12 +21,15 @@ const (
 
 // computeScore returns the estimated extra delay of a frame to backend. Lower is better.
 func (b *Balancer) computeScore(now time.Time, backend *Backend) float64 {
-	// A report fades into the mean, so an unknown backend is neither preferred nor avoided.
+	// A report fades into the mean, so an old one neither attracts nor repels frames.
 	weight := computeFade(now, backend.reportedAt, reportLifetime)
 	localCost := float64(backend.outstandingCalls) * callCost
 	reportedCost := computeReportCost(backend.report) + float64(backend.callsSinceReport)*callCost
 	assumedCost := b.computeMeanCost(now) + localCost
 	score := max(weight*reportedCost+(1-weight)*assumedCost, localCost)
+	if weight == 0 {
+		score += b.computeLagCost(now, backend)
+	}
 	// The comparison also rejects NaN, which can arrive from the network.
 	if excess := backend.report.ConcurrencyExcess; excess >= -1 {
 		score += weight * min(excess, maxExcess) * excessCost

@@ -66,3 +66,37 @@ func TestSlowerUnsaturatedStoreCausesNoRefusal(t *testing.T) {
 	expectFigure(t, "success_ratio", result.quiet.SuccessRatio(), 1, 1)
 	expectFigure(t, "added p99 in ms", result.admittedP99Ms-result.baselineP99Ms, 45, 80)
 }
+
+// The fleet is larger than any client's subset. A frame costs a gateway about 2 ms.
+func TestPausedZoneRegainsItsShare(t *testing.T) {
+	t.Parallel()
+	const gatewayCount, pausedCount = 60, 20
+	burst := newSmallActionBurst(t, 150)
+	spec := burst.spec
+	burst.gatewayCosts.Call, burst.storeDelay = 500*time.Microsecond, 2*time.Millisecond
+	spec.Cluster.Gateways, spec.Clients = gatewayCount, 200
+	spec.Burst.BaselineDuration, spec.Burst.Duration, spec.Duration = time.Second, 4*time.Second, 7*time.Second
+	spec.Burst.Slowdown = SlowdownSpec{GatewayFraction: 0.33, Period: time.Hour, Pause: spec.Burst.Duration}
+	measured := burst.run(t).measured
+	var pausedSum, sum float64
+	for index, concurrency := range measured.listConcurrency(measured.countIntervals(spec.Burst.getEnd()+2*time.Second), len(measured.series)) {
+		if sum += concurrency; index < pausedCount {
+			pausedSum += concurrency
+		}
+	}
+	expectFigure(t, "concurrency of the paused gateways over the mean", pausedSum/pausedCount/(sum/gatewayCount), 0.85, 1.15)
+}
+
+// Each client starts an action every 10 s, so it has no report when it does.
+func TestIdleClientsAvoidThrottledGateway(t *testing.T) {
+	t.Parallel()
+	burst := newSmallActionBurst(t, 100)
+	spec := burst.spec
+	spec.Clients, spec.Workload.Users, spec.Workload.ActiveSessions = 1000, 1000, 1000
+	spec.Burst.BaselineDuration, spec.Burst.Duration, spec.Burst.TargetDelay, spec.Duration = 5*time.Second, 12*time.Second, 2*time.Second, time.Second
+	spec.Burst.Slowdown = SlowdownSpec{GatewayFraction: 0.08, Period: 100 * time.Millisecond, Pause: 90 * time.Millisecond}
+	result := burst.run(t)
+	expectFigure(t, "burst_concurrency_ratio", figures["burst_concurrency_ratio"](result.measured), 1, 1.3)
+	expectFigure(t, "success_ratio", figures["baseline_traffic_success_ratio"](result.measured), 0.999, 1)
+	expectFigure(t, "p99 over the baseline's", figures["baseline_traffic_p99_ratio"](result.measured), 0, 2)
+}
