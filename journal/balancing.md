@@ -231,3 +231,33 @@ The oldest frame's age matters only to busy clients. With 2 clients, 20 gateways
 40.9 ms with it and 42.5 ms without. The retry budget is not reached in `burst`, where a shed action is retried at most
 once; it bounds retries of other refusals (`client.TestRetryBudgetBoundsAmplification`). No connection reaches its age
 cap in the 20 s of a 600-gateway run. Rotation gains nothing in these runs; it bounds how long an uneven assignment of clients lasts.
+
+## Clients that have been idle
+
+With one of 12 gateways running 10 ms of every 100, and 1,000 clients that each start an action every 10 s, the throttled gateway carried 3.2 times
+the mean concurrency in virtual time, as it had on real processes. Every report has expired when such a client starts, so it chose blindly, treated
+unknown gateways as average on every stage, and waited the initial 100 ms before a hedge.
+
+| Option | Verdict |
+| --- | --- |
+| Longer-lived reports | Not built. Each client must still be delayed once, and a recovered gateway would be avoided for as long |
+| Storage nodes mark slow gateways in the list | Not built. It is a second control loop across the fleet, and each change wakes every client |
+| Probe first, and send to the first gateway that answers | Not built. It adds a round trip to every call of an idle client in a healthy fleet |
+| Probe along with the frame, hedge if that probe lags behind another, and prefer gateways that have answered | Chosen. A healthy fleet pays one more probe |
+
+| Run | Before: concurrency ratio, p99 over baseline | After |
+| --- | --- | --- |
+| Virtual time, `TestIdleClientsAvoidThrottledGateway` | 3.20, 5.9 | 1.15, 0.95 |
+| Real processes, 600 clients, 60 actions/s, seed 1 | 2.14, 2.3 | 1.30, 1.5 |
+| The same with seed 2, after a late probe's round trip became the report's queue delay | | 1.19, 1.05; the throttled gateway itself 0.30 |
+
+The real runs are single runs on 4 cores of a loaded machine. The last change was needed because a gateway that everyone avoids has no request
+waiting when it resumes, so it reports no queue delay.
+
+- A constant cost for a gateway without a report starved 2 of 8 gateways of a client that sent no probes (`TestSequentialRequestsSpreadEvenly`). The
+  cost now applies only for 500 ms after a frame was sent without a report.
+- A lagging gateway is not marked unhealthy. That would grow the subset and allow hedges without the budget, at a threshold of only 2 ms.
+
+The port of the model's paused-zone test showed something else: in a nearly idle fleet, gateways that resume from a pause of 4 s get 0.15 to 0.5 of the mean load
+for 3 s, and 0.80 to 0.86 over the test's window of 2 to 7 s. The calls that waited dominate their concurrency average. Fading the excess on the gateway gave 0.85 and 0.91, and was
+dropped. With the model's cost per frame and a storage latency of 2 ms, the figure is 0.96 to 1.01, and the test uses those conditions.
