@@ -50,24 +50,27 @@ func (s *Store) AdvancePacing(now time.Duration) (debtRatio float64) {
 func (p *pacer) advance(now time.Duration) (debtRatio float64) {
 	status, memTableBytes := p.pressure.status.Load(), float64(p.pressure.memTableBytes)
 	p.writes.advance(now, float64(p.committedBytes.Swap(0))/memTableBytes, status.depth)
+	debtRatio = p.writes.computeDebtRatio(status.sublevelCount)
 	limit := rate.Inf
-	if p.callCount.Swap(0) > 0 {
+	// The budget is lifted shortly before the debt ratio would shed actions.
+	if p.callCount.Swap(0) > 0 && debtRatio < 0.75 {
 		// Each memtable of writes pays for its own flush, and for a part of the debt. The debt grows with the write
 		// amplification, so level 0 settles near the depth at which its compaction starts, whatever the store's size.
-		bytesPerMemTable := memTableBytes + float64(status.debtBytes)/compactionSublevelCount
+		// After a burst that part shrinks as much as the write rate did, until the mean rate has followed.
+		bytesPerMemTable := memTableBytes + float64(status.debtBytes)/compactionSublevelCount*p.writes.computeRelativeRate()
 		limit = rate.Limit(float64(minBackgroundRate*p.cpuCount) + p.writes.recentRate*bytesPerMemTable)
 	}
 	p.budget.SetLimit(limit)
-	return p.writes.computeDebtRatio(status.sublevelCount)
+	return debtRatio
 }
 
-// isUrgent reports whether a caller waits for the job, or its backlog is about to limit the writes.
+// isUrgent reports whether a caller waits for the job, or its backlog is about to cause write pressure.
 func (p *pacer) isUrgent(isFlush bool) bool {
 	status := p.pressure.status.Load()
 	if isFlush {
 		return status.memTableCount >= pressureMemTableCount-1 || p.waiterCount.Load() > 0
 	}
-	return status.depth >= pressureSublevelCount/2 || p.compactionWaiterCount.Load() > 0
+	return status.sublevelCount >= pressureSublevelCount-1 || p.compactionWaiterCount.Load() > 0
 }
 
 // waitForBudget charges a large write in parts, so that it notices when the job becomes urgent.

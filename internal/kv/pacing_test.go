@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,13 +61,22 @@ func TestBackgroundBudgetGrowsWithWriteRateAndDebt(t *testing.T) {
 	}
 }
 
-func TestBackgroundBudgetFallsAtTheEndOfBurst(t *testing.T) {
-	test := pacingCase{category: compactionWriteCategory, writeRates: []int{1 << 20, 1 << 20}}
-	test.status = pressureStatus{sublevelCount: backlogSublevelCount + 2, debtBytes: 10 * pacedMemTableBytes}
-	baseline := test.measureJobDuration(t)
-	test.writeRates = []int{20 << 20, 20 << 20, 1 << 20}
-	if duration := test.measureJobDuration(t); duration < baseline*9/10 || duration == 0 {
-		t.Errorf("duration=%s one second after a burst, expected about %s", duration, baseline)
+// newOverloadCase returns 20 s of writes that leave level 0 at the depth where admission control holds it.
+func newOverloadCase() pacingCase {
+	return pacingCase{
+		category:   compactionWriteCategory,
+		status:     pressureStatus{sublevelCount: 16, debtBytes: 16 * pacedMemTableBytes},
+		writeRates: slices.Repeat([]int{2 * pacedMemTableBytes}, 20),
+	}
+}
+
+func TestDebtOfBurstIsRepaidNoFasterThanUsual(t *testing.T) {
+	const usualRate = pacedMemTableBytes / 4
+	usual := pacingCase{category: compactionWriteCategory, status: pressureStatus{debtBytes: 4 * pacedMemTableBytes}, writeRates: []int{usualRate}}
+	afterBurst := newOverloadCase()
+	afterBurst.writeRates = append(afterBurst.writeRates, usualRate)
+	if actual, expected := afterBurst.measureJobDuration(t), usual.measureJobDuration(t); actual < expected || actual == 0 {
+		t.Errorf("duration=%s one second after a burst, expected at least the usual %s", actual, expected)
 	}
 }
 
@@ -76,10 +86,13 @@ func TestPacingSparesUrgentAndHarmlessWork(t *testing.T) {
 		"idle store":         {category: compactionWriteCategory, configure: func(p *pacer) { p.advance(time.Minute) }},
 		"awaited flush":      {category: flushWriteCategory, configure: func(p *pacer) { p.waiterCount.Add(1) }},
 		"awaited compaction": {category: compactionWriteCategory, configure: func(p *pacer) { p.compactionWaiterCount.Add(1) }},
-		"deep level 0":       {category: compactionWriteCategory, status: pressureStatus{sublevelCount: 12}},
+		"deep level 0":       {category: compactionWriteCategory, status: pressureStatus{sublevelCount: pressureSublevelCount}},
+		"limited writes":     newOverloadCase(),
 		"many memtables":     {category: flushWriteCategory, status: pressureStatus{memTableCount: 3}},
 	} {
-		test.writeRates = []int{0}
+		if test.writeRates == nil {
+			test.writeRates = []int{0}
+		}
 		if duration := test.measureJobDuration(t); duration != 0 {
 			t.Errorf("%s: duration=%s, expected 0", name, duration)
 		}

@@ -49,6 +49,14 @@ func (m *writeMeter) computeDebtRatio(sublevelCount int64) float64 {
 	return m.recentRate / m.meanRate * backlog / max(headroom, 1)
 }
 
+// computeRelativeRate returns the recent rate over the mean one, or 1 if that is less.
+func (m *writeMeter) computeRelativeRate() float64 {
+	if m.recentRate >= m.meanRate {
+		return 1
+	}
+	return m.recentRate / m.meanRate
+}
+
 // moveMean advances an exponential moving average by age, which is in time constants.
 func moveMean(mean *float64, sample, age float64) {
 	*mean -= (sample - *mean) * math.Expm1(-age)
