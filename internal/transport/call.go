@@ -21,7 +21,8 @@ type Call struct {
 	// The handler owns it, and need not release it.
 	Arena *wire.Arena
 	// ReceivedAt is when the end of the message arrived. With TCP on Linux it is the kernel's
-	// timestamp, so the time since then includes the wait in the socket buffer.
+	// timestamp, so the time since then includes the wait in the socket buffer. On an event loop
+	// that lags, it estimates the mean of the messages that were read together.
 	ReceivedAt time.Time
 	// IsDiscarded means that Payload is missing, because ServerOptions.RequestPool did not cover it.
 	IsDiscarded bool

@@ -144,6 +144,11 @@ func (s *rawSocket) consumeRead(consume func(data []byte, receivedAt time.Time) 
 	s.readBuffer = nil
 	defer releaseBuffer(buffer)
 	receivedAt := s.getArrivalTime()
+	if s.loopConn != nil {
+		// The kernel's timestamp is that of the newest segment, which on a busy connection has hardly waited. The
+		// frames of the read arrived between the first segment and that one.
+		receivedAt = receivedAt.Add(-max(receivedAt.Sub(s.loopConn.GetReadyTime()), 0) / 2)
+	}
 	if buffer.size < len(buffer.bytes) {
 		s.clock.markDrained()
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -108,6 +109,10 @@ func (c *Conn) LeaveLoop() {
 	}
 }
 
+// GetReadyTime estimates when the connection became readable: it precedes the present by the loops' lag.
+// Only onReadable may call it.
+func (c *Conn) GetReadyTime() time.Time { return c.loop.readyAt }
+
 // recordEvents reports whether the calling loop must call handleInput.
 func (c *Conn) recordEvents(events uint32) bool {
 	if events&(unix.EPOLLOUT|endEvents) != 0 && c.isWriteBlocked.Load() {
@@ -181,7 +186,7 @@ func (c *Conn) Write(data []byte) (writtenBytes int, err error) {
 		}); closeErr != nil {
 			return writtenBytes, closeErr
 		}
-		switch err { //nolint:errorlint // A system call returns these very values.
+		switch err {
 		case nil:
 			writtenBytes += size
 		case unix.EINTR:

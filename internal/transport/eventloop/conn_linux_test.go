@@ -201,3 +201,29 @@ func TestLoopsEndWithTheLastConnectionAndStartAgain(t *testing.T) {
 		}
 	}
 }
+
+// The only loop is busy with the first connection while the second becomes readable.
+func TestReadyTimeIncludesTheWaitForABusyLoop(t *testing.T) {
+	const busyTime = 20 * time.Millisecond
+	group := &Group{maxLoopCount: 1}
+	busy, busyPeer := connectPair(t, group)
+	waiting, waitingPeer := connectPair(t, group)
+	lags, isBusy, unblock := make(chan time.Duration, 1), make(chan bool), make(chan bool)
+	startServing(busy, func([]byte) { isBusy <- true; <-unblock })
+	startServing(waiting, func([]byte) { lags <- time.Since(waiting.GetReadyTime()) })
+	sendByte(t, waitingPeer, 1)
+	receiveValue(t, lags)
+	// A sample may not be due at the first attempt.
+	for range 10 {
+		time.Sleep(2 * lagSampleInterval)
+		sendByte(t, busyPeer, 1)
+		receiveValue(t, isBusy)
+		sendByte(t, waitingPeer, 1)
+		time.Sleep(busyTime)
+		unblock <- true
+		if receiveValue(t, lags) >= busyTime {
+			return
+		}
+	}
+	t.Fatalf("the ready time never preceded the read by busy_time=%s", busyTime)
+}

@@ -26,7 +26,9 @@ type loop struct {
 	// ready has the connections that only this loop may read next. It is a part of readyBuffer.
 	ready       []*Conn
 	readyBuffer [maxEventCount]*Conn
-	tasks       []*Task
+	// readyAt estimates when the connections in ready became readable.
+	readyAt time.Time
+	tasks   []*Task
 	// runTime is the time in batches since the loop last waited or yielded.
 	runTime time.Duration
 	// hasLeft is set once another goroutine has replaced this one.
@@ -37,9 +39,8 @@ type loop struct {
 	waitCallback func(instance uintptr) bool
 }
 
-func newLoop(p *poller, ready []*Conn) *loop {
+func newLoop(p *poller) *loop {
 	l := &loop{poller: p, appointed: make(chan struct{}, 1)}
-	l.ready = append(l.readyBuffer[:0], ready...)
 	l.pollCallback = l.pollEvents
 	l.waitCallback = func(instance uintptr) bool {
 		l.pollEvents(instance)
@@ -99,5 +100,7 @@ func (l *loop) handleBatch() {
 func (l *loop) leave() {
 	l.hasLeft = true
 	l.tasks = l.poller.group.endBatch(l.tasks)
-	go newLoop(l.poller, l.ready).run()
+	replacement := newLoop(l.poller)
+	replacement.ready, replacement.readyAt = append(replacement.readyBuffer[:0], l.ready...), l.readyAt
+	go replacement.run()
 }

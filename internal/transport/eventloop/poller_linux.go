@@ -1,9 +1,11 @@
 package eventloop
 
 import (
+	"errors"
 	"os"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -23,6 +25,7 @@ type poller struct {
 	waiter *loop
 	// idleLoops wait to become the waiter. The last one is first, because its stack is in the cache.
 	idleLoops []*loop
+	lagMeter  lagMeter
 	isClosed  bool
 }
 
@@ -38,8 +41,20 @@ func newPoller(group *Group) (*poller, error) {
 	}
 	p := &poller{group: group, file: os.NewFile(uintptr(descriptor), "epoll"), connections: map[int32]*Conn{}}
 	p.raw, _ = p.file.SyscallConn() // It fails only for a nil file.
+	if p.lagMeter.marker, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err != nil {
+		return nil, errors.Join(os.NewSyscallError("eventfd", err), p.file.Close())
+	}
+	if err := p.control(unix.EPOLL_CTL_ADD, p.lagMeter.marker); err != nil {
+		return nil, errors.Join(err, p.closeDescriptors())
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	p.appointWaiterLocked()
 	return p, nil
+}
+
+func (p *poller) closeDescriptors() error {
+	return errors.Join(p.file.Close(), unix.Close(p.lagMeter.marker))
 }
 
 // addConnection starts the poller at the group's first connection.
@@ -73,7 +88,7 @@ func (p *poller) removeConnection(descriptor int) {
 		close(idle.appointed)
 	}
 	p.idleLoops = nil
-	_ = p.file.Close()
+	_ = p.closeDescriptors()
 }
 
 // control adds, modifies or deletes a descriptor. Its events are edge-triggered, so that only one loop gets
@@ -93,8 +108,11 @@ func (p *poller) control(operation, descriptor int) error {
 func (p *poller) takeEvents(l *loop, events []unix.EpollEvent) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	now := time.Now()
 	for _, event := range events {
-		if conn := p.connections[event.Fd]; conn != nil && conn.recordEvents(event.Events) {
+		if int(event.Fd) == p.lagMeter.marker {
+			p.lagMeter.finishSample(now)
+		} else if conn := p.connections[event.Fd]; conn != nil && conn.recordEvents(event.Events) {
 			l.ready = append(l.ready, conn)
 		}
 	}
@@ -102,6 +120,12 @@ func (p *poller) takeEvents(l *loop, events []unix.EpollEvent) {
 		p.waiter = nil
 		p.appointWaiterLocked()
 	}
+	if p.waiter == nil {
+		p.lagMeter.startSampleIfDue(p, now)
+	} else {
+		p.lagMeter.lag = 0
+	}
+	l.readyAt = now.Add(-p.lagMeter.lag)
 }
 
 // appointWaiterLocked does nothing if all of the group's loops are busy.
@@ -111,7 +135,7 @@ func (p *poller) appointWaiterLocked() {
 		p.waiter.appointed <- struct{}{}
 	} else if p.loopCount < p.group.maxLoopCount {
 		p.loopCount++
-		p.waiter = newLoop(p, nil)
+		p.waiter = newLoop(p)
 		go p.waiter.run()
 	}
 }
@@ -119,6 +143,7 @@ func (p *poller) appointWaiterLocked() {
 // becomeWaiter blocks until l is the waiter. It returns false once the poller is closed.
 func (p *poller) becomeWaiter(l *loop) bool {
 	p.mutex.Lock()
+	p.lagMeter.lag = 0
 	if p.waiter == nil || p.waiter == l || p.isClosed {
 		defer p.mutex.Unlock()
 		p.waiter = l
