@@ -34,6 +34,8 @@ func (c *claim) addTenant(tenant *tenantMeter) {
 	}
 }
 
+func (c *claim) computeGrowth() float64 { return max(c.total-standingGrowth*max(c.usualTotal, 0), 0) }
+
 // flowShare is one flow's result.
 type flowShare struct {
 	key uint64
@@ -53,16 +55,19 @@ type allocation struct {
 	flows  []flowShare
 	// totalDemand is that of all flows. sparedDemand is that of the flows within their allowance that have not grown.
 	totalDemand, sparedDemand float64
+	// grownDemand is what the tenants and hot partitions ask for beyond standingGrowth times their usual demand.
+	grownDemand float64
 }
 
 // compute replaces the allocation. It reuses the memory of the previous one.
 func (a *allocation) compute(table *demandTable, capacity float64) {
 	a.collectClaims(table, capacity)
 	share := a.findFairShare(capacity)
-	a.flows, a.sparedDemand = a.flows[:0], 0
+	a.flows, a.sparedDemand, a.grownDemand = a.flows[:0], 0, a.light.computeGrowth()
 	a.divideByPriority(&a.light, a.light.total*share/a.floor)
 	for index := range a.claims {
 		current := &a.claims[index]
+		a.grownDemand += current.computeGrowth()
 		switch allowance := a.computeAllowance(current, share); {
 		case current.weight == 0:
 			a.addFlow(current, current.key, current.total, allowance)

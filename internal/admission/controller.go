@@ -201,13 +201,19 @@ func (c *Controller) detectOverloadLocked(elapsed time.Duration, isSurging bool)
 		meter := &c.delays[resource]
 		isOverloaded = meter.isStanding(elapsed, c.computeTargetsLocked(resource).limit) || isOverloaded || isSurging && meter.standingFor > delayTimeConstant
 	}
-	if !isSurging || c.demand.usualUsage < c.capacity/maxLimitRatio {
+	if !isSurging {
 		return isOverloaded
 	}
-	if c.demand.predictDemand(); isOverloaded {
+	wasBusy := c.demand.usualUsage >= c.capacity/maxLimitRatio
+	if wasBusy {
+		c.demand.predictDemand()
+	}
+	if isOverloaded {
 		return true
 	}
-	c.allocation.compute(&c.demand, c.capacity)
+	if c.allocation.compute(&c.demand, c.capacity); !wasBusy && c.allocation.sparedDemand < minSampleCount {
+		return false
+	}
 	protection := c.computeProtectionLocked()
 	for resource := range Downstream {
 		meter, target := &c.delays[resource], c.computeTargetsLocked(resource)
@@ -226,8 +232,15 @@ func (c *Controller) computeProtectionLocked() float64 {
 
 // computeStrictnessLocked returns, from 0 to 1, how far the demand exceeds the capacity. A demand that nearly
 // fits is held only to the limit, so the end of a burst ends the refusals whatever the usual delay is.
+//
+// Callers that wait for each answer never offer more than the capacity, however long their queue. So beside
+// flows that have not grown, the growth of the others counts as excess too.
 func (c *Controller) computeStrictnessLocked() float64 {
-	return min(max(math.Log(c.demand.total.demand/c.capacity)/math.Log(fullStrictnessRatio), 0), 1)
+	strictness := math.Log(c.demand.total.demand/c.capacity) / math.Log(fullStrictnessRatio)
+	if c.allocation.sparedDemand >= minSampleCount {
+		strictness = max(strictness, min(c.allocation.grownDemand, c.demand.total.demand-c.demand.usualUsage)/(2*minShare*c.capacity))
+	}
+	return min(max(strictness, 0), 1)
 }
 
 // computeErrorLocked returns the largest logarithm of a resource's delay over its target, and the largest

@@ -16,7 +16,7 @@ const (
 	// so a burst of up to this many times the capacity needs no backoff.
 	refusalsPerServedRequest = 10
 	// maxFreeRefusals is how many of those a tenant may save.
-	maxFreeRefusals = 20 * refusalsPerServedRequest
+	maxFreeRefusals = 100 * refusalsPerServedRequest
 	// maxBackoff also bounds how long a backoff outlasts an overload.
 	maxBackoff = time.Second
 )
@@ -38,7 +38,8 @@ func (m *RefusalMeter) RecordServed() {
 
 // RecordRefusal counts one that took duration from its arrival.
 func (m *RefusalMeter) RecordRefusal(now time.Time, duration time.Duration) {
-	if m.freeCount.Load() > 0 {
+	// Clients that need a backoff would be without one for as long as their free refusals last, and queue again.
+	if backoff, _ := m.GetBackoff(now); backoff < maxBackoff/2 && m.freeCount.Load() > 0 {
 		m.freeCount.Add(-1)
 		return
 	}

@@ -32,6 +32,17 @@ func canPeersKeepUp(peers map[uint64]*peer) bool {
 // chargeFlow counts a request that a gateway has admitted. A storage node refuses none by its levels,
 // because another node may already be executing the rest of the request.
 func (n *Node) chargeFlow(now time.Time, request *wire.Request, sizeBytes int, timeout time.Duration) {
+	ticket := newTicket(request)
+	n.admission.RecordWork(now, &ticket, admission.Work{Calls: len(request.Operations), Bytes: sizeBytes, Timeout: timeout, Level: request.ShedLevel})
+}
+
+// chargeResponse adds the size of the results to the cost of the request's flow.
+func (e *execution) chargeResponse(now time.Time) {
+	ticket := newTicket(e.request)
+	e.node.admission.RecordResponse(now, &ticket, admission.Work{Calls: len(e.request.Operations), Bytes: e.memory.charge.Size(), Level: e.request.ShedLevel})
+}
+
+func newTicket(request *wire.Request) admission.Ticket {
 	ticket := admission.Ticket{
 		Flow:     admission.Flow{Tenant: request.ActionOrigin, Priority: request.Priority, Partition: request.ActionPartition},
 		ActionID: request.ActionId, InProgress: request.ActionInProgress, IsStandalone: request.IsStandalone,
@@ -39,7 +50,7 @@ func (n *Node) chargeFlow(now time.Time, request *wire.Request, sizeBytes int, t
 	if ticket.Tenant == 0 {
 		ticket.Tenant = admission.HashTenant(request.Tenant)
 	}
-	n.admission.RecordWork(now, &ticket, admission.Work{Calls: len(request.Operations), Bytes: sizeBytes, Timeout: timeout, Level: request.ShedLevel})
+	return ticket
 }
 
 func convertReport(report *admission.Report) *wire.ShedReport {

@@ -3,7 +3,6 @@ package storage
 import (
 	"time"
 
-	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -44,23 +43,6 @@ func (e *execution) waitForTurn(now time.Time, tenant *ledger.Tenant) bool {
 		}
 	}})
 	return true
-}
-
-// chargeResponse adds the size of the results to the cost of the request's flow.
-func (e *execution) chargeResponse(now time.Time) {
-	ticket := newTicket(e.request)
-	e.node.admission.RecordResponse(now, &ticket, admission.Work{Calls: len(e.request.Operations), Bytes: e.memory.charge.Size(), Level: e.request.ShedLevel})
-}
-
-func newTicket(request *wire.Request) admission.Ticket {
-	ticket := admission.Ticket{
-		Flow:     admission.Flow{Tenant: request.ActionOrigin, Priority: request.Priority, Partition: request.ActionPartition},
-		ActionID: request.ActionId, InProgress: request.ActionInProgress, IsStandalone: request.IsStandalone,
-	}
-	if ticket.Tenant == 0 {
-		ticket.Tenant = admission.HashTenant(request.Tenant)
-	}
-	return ticket
 }
 
 // Reserve implements kv.Reserver. The refusal tells the gateway how much to reserve for a second attempt.

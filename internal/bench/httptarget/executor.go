@@ -23,6 +23,8 @@ const baseURL = "http://kvgate"
 type action struct {
 	id           string
 	isInProgress atomic.Bool
+	// admission is the Kvgate-Action of the first response that had one.
+	admission atomic.Pointer[string]
 }
 
 type actionContextKey struct{}
@@ -111,6 +113,9 @@ func (e *executor) exchangeRequest(ctx context.Context, callCount int) (status i
 	}
 	defer response.Body.Close()
 	gatewayAddress = cmp.Or(response.Header.Get(relayGatewayHeader), gatewayAddress)
+	if admission := response.Header.Get("Kvgate-Action"); admission != "" {
+		e.action.admission.CompareAndSwap(nil, &admission)
+	}
 	e.responseBody.Reset()
 	_, err = e.responseBody.ReadFrom(response.Body)
 	return response.StatusCode, err
@@ -127,8 +132,11 @@ func (e *executor) newRequest(ctx context.Context) (*http.Request, error) {
 	}
 	e.target.setTenant(request.Header, e.client.tenant)
 	request.Header.Set(relayClientHeader, e.client.id)
-	if e.target.config.SendActionHeaders {
+	if admission := e.action.admission.Load(); admission != nil {
+		request.Header.Set("Kvgate-Action", *admission)
+	} else if e.target.config.SendActionHeaders {
 		request.Header.Set("Kvgate-Action-Id", e.action.id)
+		// Servers of an earlier release return no Kvgate-Action.
 		request.Header.Set("Kvgate-Action-In-Progress", strconv.FormatBool(e.action.isInProgress.Load()))
 	}
 	return request, nil
