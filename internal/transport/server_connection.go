@@ -32,7 +32,7 @@ type serverConnection struct {
 	pollCtx      context.Context
 	releasePolls context.CancelFunc
 
-	// Only the reader goroutine uses these fields.
+	// Only the reader uses these fields.
 	receivedAt   time.Time
 	grant        *wire.Grant
 	requestCount int
