@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/bench/load"
 	"github.com/kiwave/kvgate/internal/simnet"
 )
 
@@ -64,7 +65,10 @@ func TestSlowerUnsaturatedStoreCausesNoRefusal(t *testing.T) {
 	burst.spec.Burst.Duration, burst.spec.Duration = 10*time.Second, time.Second
 	result := burst.run(t)
 	expectFigure(t, "success_ratio", result.quiet.SuccessRatio(), 1, 1)
-	expectFigure(t, "added p99 in ms", result.admittedP99Ms-result.baselineP99Ms, 45, 80)
+	// The median proves the delay, because a difference of two p99s of this few actions is noisy.
+	before := load.MergeSummaries(result.series[:result.measured.countIntervals(burst.spec.Burst.BaselineDuration)])
+	expectFigure(t, "added median in ms", result.quiet.ActionPercentileMs(50)-before.ActionPercentileMs(50), 45, 80)
+	expectFigure(t, "added p99 in ms", result.admittedP99Ms-result.baselineP99Ms, 0, 80)
 }
 
 // The fleet is larger than any client's subset. A frame costs a gateway about 2 ms.
