@@ -34,7 +34,7 @@ func (c *claim) addTenant(tenant *tenantMeter) {
 	}
 }
 
-func (c *claim) computeGrowth() float64 { return max(c.total-standingGrowth*max(c.usualTotal, 0), 0) }
+func (c *claim) computeGrowth() float64 { return max(c.total-significantRatio*max(c.usualTotal, 0), 0) }
 
 // flowShare is one flow's result.
 type flowShare struct {
@@ -55,7 +55,7 @@ type allocation struct {
 	flows  []flowShare
 	// totalDemand is that of all flows. sparedDemand is that of the flows within their allowance that have not grown.
 	totalDemand, sparedDemand float64
-	// grownDemand is what the tenants and hot partitions ask for beyond standingGrowth times their usual demand.
+	// grownDemand is what the tenants and hot partitions ask for beyond significantRatio times their usual demand.
 	grownDemand float64
 }
 
@@ -150,7 +150,7 @@ func (a *allocation) divideByPriority(c *claim, allowance float64) {
 }
 
 func (a *allocation) addFlow(parent *claim, key uint64, demand, allowance float64) {
-	flow := flowShare{key: key, excess: math.Log(demand / allowance), isSpared: demand < min(allowance, standingGrowth*parent.usualTotal)}
+	flow := flowShare{key: key, excess: math.Log(demand / allowance), isSpared: demand < min(allowance, significantRatio*parent.usualTotal)}
 	if a.flows = append(a.flows, flow); flow.isSpared {
 		a.sparedDemand += demand
 	}

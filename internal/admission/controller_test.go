@@ -94,10 +94,7 @@ func TestDelayThatLoadDoesNotCauseRefusesNothing(t *testing.T) {
 		"pause of 100 ms": func(m *model) { m.idleAt = m.now + 100*time.Millisecond },
 		"pause of 500 ms": func(m *model) { m.idleAt = m.now + 500*time.Millisecond },
 		"5 ms more":       func(m *model) { m.extraDelay = func() time.Duration { return 5 * time.Millisecond } },
-		"80 ms more":      func(m *model) { m.extraDelay = func() time.Duration { return 80 * time.Millisecond } },
-		"0 to 100 ms more": func(m *model) {
-			m.extraDelay = func() time.Duration { return time.Duration(m.random.Int64N(int64(100 * time.Millisecond))) }
-		},
+		"30 ms more":      func(m *model) { m.extraDelay = func() time.Duration { return 30 * time.Millisecond } },
 	} {
 		t.Run(name, func(t *testing.T) {
 			m, steady := newModel(Config{}, 4), newSource("", 0.5, 0, 20)
@@ -181,4 +178,45 @@ func TestOverloadFromTheStartKeepsGoodputOverLongRoute(t *testing.T) {
 		m.run(overload)
 		expectBetween(t, fmt.Sprint("goodput with ", extraDelay), summarize(0, 90, overload).goodput, 0.8, 1.1)
 	}
+}
+
+func TestLongDelayThatLoadDoesNotCauseIsAcceptedAfterOneTrial(t *testing.T) {
+	for _, jitter := range []time.Duration{1, 100 * time.Millisecond} {
+		m, steady := newModel(Config{}, 4), newSource("", 0.5, 0, 120)
+		m.schedule(8*time.Second, func() {
+			m.extraDelay = func() time.Duration {
+				return 80*time.Millisecond - jitter/2 + time.Duration(m.random.Int64N(int64(jitter)))
+			}
+		})
+		m.run(steady)
+		trial := summarize(8, 14, steady)
+		expectBetween(t, "success ratio during the trial", trial.successRatio, 0.7, 1)
+		expectBetween(t, "broken actions", float64(trial.brokenCount), 0, 0)
+		expectBetween(t, "success ratio afterwards", summarize(14, 120, steady).successRatio, 1, 1)
+	}
+}
+
+func TestBacklogOfPausedClientsIsNoSurge(t *testing.T) {
+	for _, pauseStart := range []time.Duration{4 * time.Second, 5 * time.Second, 15 * time.Second} {
+		for _, pause := range []time.Duration{50 * time.Millisecond, 200 * time.Millisecond} {
+			steady := newSource("", 0.6, 0, 20).editFlow(spreadOverTenants(4))
+			steady.pauseStart, steady.pauseEnd = pauseStart, pauseStart+pause
+			newModel(Config{}, 4).run(steady)
+			expectBetween(t, fmt.Sprintf("success ratio with a pause of %s at %s", pause, pauseStart), summarize(0, 20, steady).successRatio, 1, 1)
+		}
+	}
+}
+
+// A slow server with few requests, a little too much load and a stall now and then must not get used to its queue.
+func TestCreepingDelayIsNotLearnedAsUsual(t *testing.T) {
+	m, steady := newModel(Config{}, 4), newSource("", 0.105, 0, 300)
+	m.costFactor = 10
+	for at := 5 * time.Second; at < steady.end; at += 7 * time.Second {
+		m.schedule(at, func() { m.idleAt = max(m.idleAt, m.now) + 150*time.Millisecond })
+	}
+	m.run(steady)
+	late := summarize(100, 300, steady)
+	expectBetween(t, "goodput over capacity", late.goodput*m.costFactor, 0.85, 1)
+	expectBetween(t, "broken actions", float64(late.brokenCount), 0, 0)
+	expectBetween(t, "p99 in ms", late.p99Ms, 0, 1500)
 }

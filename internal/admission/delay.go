@@ -31,19 +31,16 @@ const (
 	// protectedSlowdown is how much of the usual latency a burst may add to that of the other flows.
 	protectedSlowdown = 0.5
 	// holdSlowdown is the same for the admitted actions of any other overload, and minHoldDelay its lower bound.
-	holdSlowdown = 4 * protectedSlowdown
-	minHoldDelay = minDelayLimit / 5
-	// entryRatio is how much more than a target's slowdown starts an overload. The gap keeps noise from doing so.
-	entryRatio          = 2
-	protectedEntryRatio = 3
+	holdSlowdown = 3
+	minHoldDelay = minDelayLimit / 4
 	// maxLimitRatio times the limit is the longest delay at which actions can still meet their deadlines.
 	maxLimitRatio = 4
 	// excuseTimeConstant is how slowly a server forgets a delay that it could not lower.
 	excuseTimeConstant = 30 * time.Second
 	// standingTime is how long a delay above the limit is watched, unless a surge explains it.
 	standingTime = 250 * time.Millisecond
-	// standingGrowth is how much it must then have grown.
-	standingGrowth = 1.5
+	// significantRatio is how much a delay, a rate or a demand must exceed another to be more than noise.
+	significantRatio = 1.5
 )
 
 // decayingMean is a mean whose samples lose weight with age.
@@ -76,6 +73,8 @@ type delayMeter struct {
 type targets struct {
 	// protected applies while steady flows share the server with a burst, and hold during any other overload.
 	protected, hold float64
+	// harmful is the delay from which a surge is shed for the sake of steady flows. It lies above that of a full server.
+	harmful float64
 	// limit is the longest delay of a healthy server.
 	limit float64
 }
@@ -86,8 +85,10 @@ func (d *delayMeter) computeTargets(baseLimit, usualLatency, stageCount float64)
 	usualLatency = max(usualLatency, usual)
 	// An action waits once per stage, so a shorter one can afford a longer queue, which keeps the server busy.
 	minHold := min(max(2*minDelayLimit.Seconds()/stageCount, minHoldDelay.Seconds()), minDelayLimit.Seconds())
-	hold := max(minHold, usual+holdSlowdown*usualLatency, excused)
-	return targets{protected: cmp.Or(max(usual+protectedSlowdown*usualLatency, excused), hold), hold: hold, limit: max(baseLimit, hold)}
+	harmful := max(usual+min(holdSlowdown*usualLatency, baseLimit), excused)
+	hold := max(minHold, harmful)
+	protected := cmp.Or(max(usual+protectedSlowdown*usualLatency, excused), hold)
+	return targets{protected: min(protected, hold), hold: hold, harmful: harmful, limit: max(baseLimit, hold)}
 }
 
 // interpolate returns the limit at strictness 0. At strictness 1 it returns hold or protected, as protection is 0 or 1.
@@ -108,20 +109,30 @@ func (d *delayMeter) closeWindow(elapsed time.Duration) {
 	d.window = decayingMean{}
 }
 
-// learnUsualDelay takes a window of a healthy server. A delay above maxDelay counts as maxDelay.
-func (d *delayMeter) learnUsualDelay(elapsed time.Duration, isUsual bool, maxDelay float64) {
-	if isUsual && d.window.count > 0 {
-		factor := computeDecay(2*elapsed, usualTimeConstant)
-		d.healthy.decay(factor)
-		d.healthy.add(min(d.window.sum, maxDelay*d.window.count), d.window.count)
-		d.usual.decay(factor)
-		d.usual.add(d.healthy.sum*(1-factor), d.healthy.count*(1-factor))
+// learnUsualDelay takes a window of a healthy server. It bounds what it learns, so that a server with a little too
+// much load does not get used to its queue.
+func (d *delayMeter) learnUsualDelay(elapsed time.Duration, isSurging bool, baseLimit float64) {
+	maxDelay, isAboveLimit := baseLimit/2, d.recent.get() > baseLimit
+	switch {
+	case d.window.count == 0:
+		return
+	case isAboveLimit && !d.hasLongQueue():
+		maxDelay = 2 * baseLimit
+	case isSurging || d.standingFor > 0 && d.standingFor < 2*standingTime:
+		return
+	case isAboveLimit:
+		maxDelay = baseLimit
 	}
+	factor := computeDecay(2*elapsed, usualTimeConstant)
+	d.healthy.decay(factor)
+	d.healthy.add(min(d.window.sum, max(maxDelay, d.usual.get(), d.excused)*d.window.count), d.window.count)
+	d.usual.decay(factor)
+	d.usual.add(d.healthy.sum*(1-factor), d.healthy.count*(1-factor))
 }
 
 // excuseDelay takes every window. A server with a backlog stays busy. If shedding has cut its completions to a third
-// and the delay is still too long, that delay does not come from the load.
-func (d *delayMeter) excuseDelay(elapsed time.Duration, isOverloaded, isAboveTarget bool) {
+// and the delay is still too long, that delay does not come from the load, and it returns true.
+func (d *delayMeter) excuseDelay(elapsed time.Duration, isOverloaded, isAboveTarget bool) (isExcused bool) {
 	d.completions = d.completions*computeDecay(elapsed, demandTimeConstant) + d.window.count
 	if !isOverloaded {
 		// The overload may begin with a loss of capacity, which the slower count does not show yet.
@@ -134,15 +145,16 @@ func (d *delayMeter) excuseDelay(elapsed time.Duration, isOverloaded, isAboveTar
 		d.independentFor = 0
 	}
 	// The last requests of a backlog look the same for a moment.
-	if d.independentFor > demandTimeConstant {
+	if isExcused = d.independentFor > demandTimeConstant; isExcused {
 		// If the server has lost capacity instead, a lower peak keeps the target from rising again and again.
 		d.excused, d.peakCompletions = max(d.excused, d.recent.get()), d.peakCompletions/2
 	}
 	d.excused *= computeDecay(elapsed, excuseTimeConstant)
+	return isExcused
 }
 
-// isStanding reports whether a delay above limit keeps growing, or stays far above it. The backlog of a
-// pause shrinks, and a slower disk or route adds a constant delay, so neither is an overload.
+// isStanding reports whether a delay above limit keeps growing, or lasts. The backlog of a pause is gone by then.
+// A slower disk or route looks like a full server, and only shedding tells them apart; see excuseDelay.
 func (d *delayMeter) isStanding(elapsed time.Duration, limit float64) bool {
 	delay := d.recent.get()
 	if delay <= limit || !d.hasLongQueue() {
@@ -153,5 +165,5 @@ func (d *delayMeter) isStanding(elapsed time.Duration, limit float64) bool {
 		d.standingPeak = max(d.standingPeak, delay)
 	}
 	d.standingFor += min(elapsed, delayTimeConstant)
-	return delay > standingGrowth*d.standingPeak || d.standingFor > ReportLifetime && delay > maxLimitRatio*limit
+	return delay > significantRatio*d.standingPeak || d.standingFor > usualTimeConstant
 }

@@ -15,6 +15,8 @@ const (
 	timeScaleRatio = 5
 	// usualTimeConstant smooths whatever describes the healthy server.
 	usualTimeConstant = 2 * time.Second
+	// growthTimeConstant is how slowly a demand that lasts through an overload becomes the usual one.
+	growthTimeConstant = 10 * time.Minute
 	// bytesPerCall bytes of a request cost as much as one more call, which makes writes dearer.
 	bytesPerCall = 128
 	// maxTenants bounds the tenants that are measured one by one. The others are shed alike.
@@ -192,7 +194,7 @@ func (t *demandTable) countPartition(ticket *Ticket, demand float64) *partitionS
 // closeWindow ages every sum by elapsed. isHealthy lets the usual values follow.
 func (t *demandTable) closeWindow(elapsed time.Duration, isHealthy bool) {
 	usualDecay := computeDecay(elapsed, usualTimeConstant)
-	factors := decayFactors{demand: computeDecay(elapsed, demandTimeConstant), starts: computeDecay(elapsed*timeScaleRatio, demandTimeConstant), usual: 1}
+	factors := decayFactors{demand: computeDecay(elapsed, demandTimeConstant), starts: computeDecay(elapsed*timeScaleRatio, demandTimeConstant), usual: computeDecay(elapsed, growthTimeConstant)}
 	if t.flowSlowdown = min(t.flowSlowdown+elapsed.Seconds()/demandTimeConstant.Seconds()/2, timeScaleRatio-1); isHealthy {
 		factors.usual, t.flowSlowdown = usualDecay, 0
 	}
@@ -200,6 +202,10 @@ func (t *demandTable) closeWindow(elapsed time.Duration, isHealthy bool) {
 	t.excessArrivals = t.excessArrivals*usualDecay + t.arrivals - t.usualArrivalRate*min(elapsed, usualTimeConstant).Seconds()
 	t.usualArrivalRate += (t.arrivals/elapsed.Seconds() - t.usualArrivalRate) * (1 - factors.usual)
 	t.arrivalRate += (t.arrivals/elapsed.Seconds() - t.arrivalRate) * (1 - factors.starts)
+	if t.excessArrivals > 0 && !t.isRateElevated() {
+		// An earlier rise of the load must not make a later pause look like a surge.
+		t.excessArrivals *= factors.starts
+	}
 	t.arrivals, t.usage = 0, t.usage*factors.demand
 	t.requestCount, t.actionCount = t.requestCount*usualDecay, t.actionCount*usualDecay
 	t.usualUsage += (t.usage - t.usualUsage) * (1 - factors.usual)
@@ -225,10 +231,14 @@ func (s *partitionSlot) closeWindow(t *demandTable, factors decayFactors) {
 	s.isCulprit = s.isHot && share > 2*s.usualDemand/max(t.usualUsage, 1)
 }
 
+func (t *demandTable) isRateElevated() bool {
+	return t.arrivalRate > significantRatio*t.usualArrivalRate
+}
+
 // isSurging reports whether clearly more actions have been offered lately than usual.
 func (t *demandTable) isSurging() bool {
 	usualCount := t.usualArrivalRate * usualTimeConstant.Seconds()
-	return t.arrivalRate > standingGrowth*t.usualArrivalRate && t.excessArrivals > max(t.usualArrivalRate*demandTimeConstant.Seconds(), math.Sqrt(minSampleCount*usualCount/2), minSampleCount)
+	return t.isRateElevated() && t.excessArrivals > max(t.usualArrivalRate*demandTimeConstant.Seconds(), math.Sqrt(minSampleCount*usualCount/2), minSampleCount)
 }
 
 // computeDecay returns the factor by which a sum with timeConstant shrinks in elapsed.

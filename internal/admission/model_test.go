@@ -26,6 +26,8 @@ type source struct {
 	start, end time.Duration
 	// drawFlow returns the flow of each action.
 	drawFlow func(*rand.Rand) Flow
+	// The arrivals between pauseStart and pauseEnd all come at pauseEnd.
+	pauseStart, pauseEnd time.Duration
 	// claimsInProgress marks first requests as in progress too.
 	claimsInProgress bool
 
@@ -113,7 +115,11 @@ func (m *model) scheduleArrival(s *source, after time.Duration) {
 	if at >= s.end {
 		return
 	}
-	m.schedule(at, func() {
+	startAt := at
+	if at >= s.pauseStart && at < s.pauseEnd {
+		startAt = s.pauseEnd
+	}
+	m.schedule(startAt, func() {
 		action := &modelAction{ticket: Ticket{Flow: s.drawFlow(m.random), ActionID: m.random.Uint64(), InProgress: s.claimsInProgress}, arrival: at}
 		s.actions = append(s.actions, action)
 		m.sendStage(action)
