@@ -14,8 +14,9 @@ const (
 	Queue Resource = iota
 	// Link is the part of a gateway's round trip to a storage node that is spent outside that node.
 	Link
-	// Reads and Writes are the whole time that a storage node holds a request without and with a log entry.
+	// Reads is the whole time that a storage node holds a request without a log entry.
 	Reads
+	// Writes is the same for a request with one.
 	Writes
 	// Downstream is that time as a gateway sees it. It has no target, because the storage node judges it.
 	Downstream
