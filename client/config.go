@@ -24,6 +24,9 @@ type Config struct {
 	// Tenant names the calling service, for fair sharing under overload. A secure cluster ignores it
 	// and uses the token's tenant.
 	Tenant string
+	// Zone is the client's failure domain, as in the gateways' --zone. The client prefers the gateways of
+	// that zone while they are healthy and have no more than their share of the load. The default is no preference.
+	Zone string
 	// TLS enables TLS. An empty ServerName selects the name that every gateway's certificate has,
 	// "gateway.kvgate.internal". Sessions are resumed per gateway, in a cache of the client's own.
 	TLS *tls.Config
@@ -72,6 +75,8 @@ func (c Config) validate() error {
 		return newInvalidArgument("Token and TokenFile=%q are both set, expected at most one", c.TokenFile)
 	case (c.Token != "" || c.TokenFile != "") && !c.usesTLS():
 		return newInvalidArgument("a token requires TLS or CAFile, because it must not be sent unencrypted")
+	case len(c.Zone) > wire.MaxNameBytes:
+		return newInvalidArgument("Zone has %d bytes, expected at most %d", len(c.Zone), wire.MaxNameBytes)
 	case c.MaxAttempts < 0:
 		return newInvalidArgument("MaxAttempts=%d is negative", c.MaxAttempts)
 	case c.SubsetSize < 0:

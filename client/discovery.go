@@ -36,6 +36,8 @@ type discovery struct {
 	seeds         []string
 	usesSeedsOnly bool
 	listed        []string
+	// zoneByAddress is empty unless the client has a zone.
+	zoneByAddress map[string]string
 	// failure says why no gateway that was last asked can serve the client, or is nil.
 	failure atomic.Pointer[error]
 }
@@ -207,7 +209,13 @@ func (d *discovery) applyList(list *wire.GatewayList) {
 	default:
 		d.listed = list.Addresses
 	}
-	d.fleet.setAddresses(d.listed)
+	if d.fleet.zone != "" {
+		if d.zoneByAddress == nil || !list.IsPartial {
+			d.zoneByAddress = map[string]string{}
+		}
+		list.CopyGateways(d.zoneByAddress)
+	}
+	d.fleet.setAddresses(d.listed, d.zoneByAddress)
 }
 
 func shuffleAddresses(addresses []string) []string {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,7 @@ const (
 // counters. Its mutex is taken a few times per frame, after an execution's and before a channel's.
 type fleet struct {
 	channelOptions transport.ChannelOptions
+	zone           string
 	advice         admission.Advice
 	// origin is the gateways' latest reference to the tenant of this client.
 	origin  atomic.Uint64
@@ -93,6 +95,7 @@ func newFleet(config Config) *fleet {
 			MaxAge:      config.MaxConnectionAge,
 			MaxRequests: config.MaxConnectionRequests,
 		},
+		zone:        config.Zone,
 		gateways:    map[string]*gateway{},
 		retryBudget: balancer.NewRetryBudget(),
 		hedgeBudget: balancer.NewHedgeBudget(),
@@ -155,11 +158,14 @@ func (f *fleet) releaseLocked(entry *gateway) {
 	}
 }
 
-func (f *fleet) setAddresses(addresses []string) {
+func (f *fleet) setAddresses(addresses []string, zoneByAddress map[string]string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.isClosed {
 		return
+	}
+	if f.zone != "" {
+		f.balancer.SetLocalAddresses(slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return zoneByAddress[address] != f.zone }))
 	}
 	f.balancer.SetAddresses(time.Now(), addresses)
 	if len(f.gateways) > len(addresses)+maxDepartedGateways {

@@ -29,6 +29,7 @@ type Backend struct {
 	isListed   bool
 	isFallback bool
 	inSubset   bool
+	isLocal    bool
 
 	// oldest and newest are the ends of the list of unanswered frames, in send order.
 	oldest, newest   *Frame

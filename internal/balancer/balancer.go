@@ -29,8 +29,8 @@ type Balancer struct {
 	backends map[string]*Backend
 	// subset is in join order.
 	subset, fallbacks, candidates []*Backend
-	// addresses is the sorted list.
-	addresses []string
+	// addresses is the sorted list, and localAddresses has those in the client's zone.
+	addresses, localAddresses []string
 	// spares holds the other listed addresses. One gets a Backend only when it first joins.
 	spares  []string
 	samples [choiceCount]*Backend
@@ -99,7 +99,7 @@ func (b *Balancer) Pick(now time.Time, previous *Backend) (backend *Backend, isH
 		// Usually every sample is ready, and the rest of the subset need not be ranked.
 		samples := b.drawSamples(b.subset)
 		if !slices.ContainsFunc(samples, func(sample *Backend) bool { return b.computeRank(now, sample, previous) != rankReady }) {
-			return b.findLowestScore(now, samples), true
+			return b.preferLocal(now, b.findLowestScore(now, samples), previous), true
 		}
 	}
 	best := b.collectCandidates(now, b.subset, previous, rankNone)
@@ -109,7 +109,7 @@ func (b *Balancer) Pick(now time.Time, previous *Backend) (backend *Backend, isH
 	if best == rankNone {
 		return nil, false
 	}
-	return b.findLowestScore(now, b.drawSamples(b.candidates)), best <= rankConnecting
+	return b.preferLocal(now, b.findLowestScore(now, b.drawSamples(b.candidates)), previous), best <= rankConnecting
 }
 
 // collectCandidates leaves the backends of the best rank so far in b.candidates, and returns it.

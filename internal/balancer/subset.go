@@ -77,7 +77,7 @@ func (b *Balancer) sampleAddedAddresses(added []string, size int) {
 func (b *Balancer) ensureBackend(address string) *Backend {
 	backend := b.backends[address]
 	if backend == nil {
-		backend = &Backend{address: address}
+		backend = &Backend{address: address, isLocal: containsSorted(b.localAddresses, address)}
 		b.backends[address] = backend
 	}
 	return backend
@@ -165,7 +165,7 @@ func (b *Balancer) countUnhealthyMembers(now time.Time) (count int) {
 
 // joinRandomAddress moves an element of addresses to the subset, and returns the others.
 func (b *Balancer) joinRandomAddress(addresses []string) []string {
-	index, last := b.options.Random.IntN(len(addresses)), len(addresses)-1
+	index, last := b.drawJoiningIndex(addresses), len(addresses)-1
 	backend := b.ensureBackend(addresses[index])
 	addresses[index] = addresses[last]
 	backend.isListed, backend.inSubset = true, true

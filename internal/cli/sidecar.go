@@ -57,6 +57,7 @@ func (f *sidecarFlags) register(command *cobra.Command) {
 	flags.StringVar(&config.HTTPAddress, "http-listen", "127.0.0.1:7380", `host:port of the HTTP API; "" for none`)
 	flags.StringVar(&config.Client.Namespace, "namespace", "default", "namespace of the Redis keys")
 	flags.StringVar(&config.Client.Tenant, "tenant", "", "name of the calling service, for fair sharing; a token overrides it")
+	flags.StringVar(&config.Client.Zone, "zone", "", "failure domain; the sidecar prefers the gateways with this --zone")
 	flags.StringVar(&f.files.CAFile, "ca-file", "", "PEM `file` of a secure cluster's authority (default: the one in --credentials)")
 	flags.StringVar(&f.files.TokenFile, "token-file", "", "`file` with the tenant token that the sidecar presents to gateways")
 	flags.StringVar(&f.passwordFile, "password-file", "", "`file` of passwords, one per line, of which Redis and HTTP clients must present one")

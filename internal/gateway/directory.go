@@ -3,8 +3,8 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,12 +21,12 @@ const (
 
 // directory is the gateway list that clients watch.
 type directory struct {
-	ownAddress   string
-	watcherCount atomic.Int64
-	sources      listSources
+	ownAddress, ownZone string
+	watcherCount        atomic.Int64
+	sources             listSources
 
 	mutex          sync.Mutex
-	announced      []string
+	announced      map[string]string
 	state          listState
 	withdrawn      bool
 	revokedSerials []string
@@ -41,18 +41,18 @@ type listState struct {
 	isPartial, isUnavailable bool
 }
 
-func newDirectory(ownAddress string) *directory {
-	d := &directory{ownAddress: ownAddress, changed: make(chan struct{})}
+func newDirectory(ownAddress, ownZone string) *directory {
+	d := &directory{ownAddress: ownAddress, ownZone: ownZone, changed: make(chan struct{})}
 	d.setAnnounced(nil, listState{isPartial: true, isUnavailable: true})
 	return d
 }
 
 // setAnnounced stores the merged list of the storage nodes.
-func (d *directory) setAnnounced(addresses []string, state listState) {
+func (d *directory) setAnnounced(zoneByAddress map[string]string, state listState) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if state != d.state || !slices.Equal(addresses, d.announced) {
-		d.announced, d.state = addresses, state
+	if state != d.state || !maps.Equal(zoneByAddress, d.announced) {
+		d.announced, d.state = zoneByAddress, state
 		d.publishLocked()
 	}
 }
@@ -79,19 +79,17 @@ func (d *directory) withdraw() {
 }
 
 func (d *directory) publishLocked() {
-	addresses := slices.DeleteFunc(slices.Clone(d.announced), func(address string) bool { return address == d.ownAddress })
-	if !d.withdrawn && d.ownAddress != "" {
-		addresses = append(addresses, d.ownAddress)
+	zoneByAddress := make(map[string]string, len(d.announced)+1)
+	maps.Copy(zoneByAddress, d.announced)
+	if delete(zoneByAddress, d.ownAddress); !d.withdrawn && d.ownAddress != "" {
+		zoneByAddress[d.ownAddress] = d.ownZone
 	}
-	slices.Sort(addresses)
-	addresses = slices.Compact(addresses)
+	list := &wire.GatewayList{RevokedSerials: d.revokedSerials, ClusterId: d.state.clusterID, IsPartial: d.state.isPartial, IsUnavailable: d.state.isUnavailable}
+	list.SetGateways(zoneByAddress)
+	encoded, _ := list.MarshalVT() // It cannot fail.
 	// Digest 0 is that of a client that knows no list.
-	digest := max(xxhash.Sum64String(fmt.Sprint(d.state)+strings.Join(slices.Concat(addresses, d.revokedSerials), "\n")), 1)
-	if digest != d.list.GetDigest() {
-		d.list = &wire.GatewayList{
-			Digest: digest, Addresses: addresses, RevokedSerials: d.revokedSerials,
-			ClusterId: d.state.clusterID, IsPartial: d.state.isPartial, IsUnavailable: d.state.isUnavailable,
-		}
+	if list.Digest = max(xxhash.Sum64(encoded), 1); list.Digest != d.list.GetDigest() {
+		d.list = list
 		close(d.changed)
 		d.changed = make(chan struct{})
 	}

@@ -120,7 +120,7 @@ func New(config Config) (*Gateway, error) {
 		admission:    admission.New(config.Admission),
 		scheduler:    schedulerdelay.NewMonitor(),
 		ledger:       ledger.New(config.Limits),
-		directory:    newDirectory(config.Address),
+		directory:    newDirectory(config.Address, config.Zone),
 		prober:       nodeProber{tickDue: make(chan struct{}, 1)},
 		viewChanged:  make(chan struct{}, 1),
 		seedChannels: transport.NewPool(transport.ChannelOptions{Network: config.Network}),

@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -25,7 +26,8 @@ var errNoListSource = errors.New("no other storage node is reachable")
 type listSources struct {
 	mutex   sync.Mutex
 	sources [2]listSource
-	merged  []string
+	// merged has the zone of each address. It is replaced, never modified.
+	merged map[string]string
 	// isUnavailable is that of the published list.
 	isUnavailable atomic.Bool
 }
@@ -35,9 +37,9 @@ type listSource struct {
 	node *storageNode
 	// failed is the node of the last failed poll, which is selected only if there is no other.
 	failed *storageNode
-	// isCurrent is true if addresses is from node, and not from its predecessor.
+	// isCurrent is true if list is from node, and not from its predecessor.
 	isCurrent bool
-	addresses []string
+	list      *wire.GatewayList
 }
 
 // watchGateways follows the gateway list until the gateway is closed.
@@ -73,7 +75,7 @@ func (g *Gateway) watchListSource(index int) {
 		isChanged := err == nil && response.Digest != digest
 		if err != nil || isChanged {
 			digest = response.Digest
-			g.directory.sources.recordPoll(index, response.Addresses, err)
+			g.directory.sources.recordPoll(index, response, err)
 		}
 		if g.refreshDirectory(); isChanged {
 			sleepContext(g.ctx, addJitter(time.Duration(1+len(response.Addresses))*listIntervalPerGateway))
@@ -106,12 +108,12 @@ func (l *listSources) selectNode(index int, members *membership) (node *storageN
 	return source.node, true
 }
 
-func (l *listSources) recordPoll(index int, addresses []string, err error) {
+func (l *listSources) recordPoll(index int, list *wire.GatewayList, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	source := &l.sources[index]
 	if source.isCurrent = err == nil; source.isCurrent {
-		source.addresses = addresses
+		source.list = list
 	} else {
 		source.node, source.failed = nil, source.node
 	}
@@ -128,11 +130,14 @@ func (g *Gateway) refreshDirectory() {
 		g.config.Logger.Info("reachability of the cluster changed", "reaches_most_leaders", !state.isUnavailable)
 	}
 	state.isPartial = state.isUnavailable || !l.sources[0].isCurrent || !l.sources[1].isCurrent
-	if !state.isPartial {
-		l.merged = nil
+	merged := make(map[string]string, len(l.merged))
+	if state.isPartial {
+		maps.Copy(merged, l.merged)
 	}
-	l.merged = slices.Concat(l.merged, l.sources[0].addresses, l.sources[1].addresses)
-	slices.Sort(l.merged)
-	l.merged = slices.Compact(l.merged)
+	l.sources[0].list.CopyGateways(merged)
+	l.sources[1].list.CopyGateways(merged)
+	if !maps.Equal(merged, l.merged) {
+		l.merged = merged
+	}
 	g.directory.setAnnounced(l.merged, state)
 }

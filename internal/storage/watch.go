@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -85,7 +84,7 @@ func (n *Node) handleWatchGateways(call *transport.Call, request *wire.WatchGate
 	})
 	response := &wire.GatewayList{Digest: list.Digest, ClusterId: n.ClusterState().GetClusterId()}
 	if changed {
-		response.Addresses = list.Addresses
+		response.Addresses, response.Zones, response.ZoneIndexes = list.Addresses, list.Zones, list.ZoneIndexes
 	}
 	n.metrics.countWatchReply(response)
 	return response
@@ -284,15 +283,13 @@ func (g *gatewayRegistry) prune(now time.Time) {
 		return
 	}
 	g.isModified = false
-	list := &wire.GatewayList{Addresses: make([]string, 0, len(g.entries))}
-	countsByZone := map[string]int{}
+	list, zoneByAddress, countsByZone := &wire.GatewayList{}, make(map[string]string, len(g.entries)), map[string]int{}
 	for _, entry := range g.entries {
-		list.Addresses = append(list.Addresses, entry.address)
+		zoneByAddress[entry.address] = entry.zone
 		countsByZone[entry.zone]++
 	}
 	g.countsByZone.Store(&countsByZone)
-	slices.SortFunc(list.Addresses, cmp.Compare)
-	list.Addresses = slices.Compact(list.Addresses)
+	list.SetGateways(zoneByAddress)
 	list.Digest = computeDigest(list)
 	if list.Digest != g.list.load().GetDigest() {
 		g.list.store(list)
