@@ -62,6 +62,9 @@ func listDeadRowCauses() map[string]func(f *fixture) []*wire.Operation {
 }
 
 func TestCommandCostDoesNotGrowWithDeadRows(t *testing.T) {
+	if testing.Short() {
+		t.Skip("uses one goroutine, and is slow with the race detector")
+	}
 	const commandCount, maxStepsPerCommand = 300, 2 * minDeadRangeSteps
 	repeat := func(commands ...string) []string { return slices.Repeat(commands, commandCount/len(commands)) }
 	var additions []string
@@ -138,6 +141,9 @@ func TestCommitsVerifyTheDeadRangesOfOutdatedReads(t *testing.T) {
 // Runs of rows are put, deleted and expired, also in transactions that fail. Scans in both directions,
 // inside and outside the batch, must return exactly the live ones.
 func TestScansOverDeadRangesMatchModel(t *testing.T) {
+	if testing.Short() {
+		t.Skip("uses one goroutine, and is slow with the race detector")
+	}
 	const keyCount = 600
 	f, random, expiryTimes := newFixture(t), rand.New(rand.NewPCG(1, 0)), map[string]uint64{}
 	formatKey := func(index int) string { return fmt.Sprintf("%03d", index) }

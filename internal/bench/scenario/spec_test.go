@@ -35,6 +35,9 @@ func loadValidSpec(t *testing.T, source string) *Spec {
 }
 
 func TestBuiltinsAreValidAndRoundTrip(t *testing.T) {
+	if testing.Short() {
+		t.Skip("uses one goroutine, and is slow with the race detector")
+	}
 	for _, scenarioName := range Catalog.ListNames() {
 		for _, workloadName := range workload.Catalog.ListNames() {
 			spec := loadValidSpec(t, scenarioName)
