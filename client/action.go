@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/base64"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -88,6 +87,7 @@ func WithAction(ctx context.Context, options ...ActionOption) context.Context {
 
 // EncodeAction returns the action of ctx as a short URL-safe string for ResumeAction, or "" if ctx has none.
 // Send it to the services that the action calls. They can then charge load to the tenant that started it.
+// It is also the value of the HTTP API's Kvgate-Action header.
 func EncodeAction(ctx context.Context) string {
 	current := findAction(ctx)
 	if current == nil {
@@ -97,8 +97,7 @@ func EncodeAction(ctx context.Context) string {
 	if admitted := current.admission.Load(); admitted != nil {
 		admitted.describeInProgress(header)
 	}
-	encoded, _ := header.MarshalVT() // Marshaling into a new buffer cannot fail.
-	return base64.RawURLEncoding.EncodeToString(encoded)
+	return wire.EncodeAction(header)
 }
 
 // ResumeAction returns a context whose calls continue an action of another process. encoded is a result of
@@ -107,12 +106,8 @@ func ResumeAction(ctx context.Context, encoded string) (context.Context, error) 
 	if encoded == "" {
 		return WithAction(ctx), nil
 	}
-	var header *wire.Request
-	data, err := base64.RawURLEncoding.DecodeString(encoded)
-	if err == nil {
-		header, err = wire.DecodeRequest(data)
-	}
-	if err != nil || header.ActionId == 0 {
+	header := wire.DecodeAction(encoded)
+	if header == nil {
 		return ctx, newInvalidArgument("encoded=%.100q is not a result of EncodeAction", encoded)
 	}
 	return context.WithValue(ctx, actionContextKey{}, convertToAction(header)), nil
@@ -125,6 +120,16 @@ func convertToAction(header *wire.Request) *action {
 		described.recordAdmission(time.Now(), actionStart{header.ActionOrigin, header.ActionPartition, header.ShedLevel})
 	}
 	return described
+}
+
+// describeAdmission returns what a gateway has answered to the action's first request, or nil. a may be nil.
+func (a *action) describeAdmission() *wire.Load {
+	if a != nil {
+		if admitted := a.admission.Load(); admitted != nil {
+			return &wire.Load{ActionOrigin: admitted.origin, AdmissionLevel: admitted.level}
+		}
+	}
+	return nil
 }
 
 // findAction returns the action of ctx, or nil.

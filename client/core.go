@@ -80,8 +80,8 @@ func (c *Client) ExecuteBounded(ctx context.Context, request *wire.Request, maxR
 	if request.Tenant == "" {
 		request.Tenant = c.core.config.Tenant
 	}
-	states, _ := c.core.executeBatch(ctx, nil, request, nil, maxResultBytes)
-	response := &wire.Response{Results: make([]*wire.Result, len(states))}
+	states, run := c.core.executeBatch(ctx, nil, request, nil, maxResultBytes)
+	response := &wire.Response{Results: make([]*wire.Result, len(states)), Load: run.action.describeAdmission()}
 	for index := range states {
 		response.Results[index] = states[index].result
 	}

@@ -67,6 +67,7 @@ func (s *Server) trackConnection(conn net.Conn, state http.ConnState) {
 	case http.StateClosed:
 		s.connectionCount.Add(-1)
 		s.limiter.Release(conn.(*rejectingConn).Conn)
+		conn.(*rejectingConn).connection.recordClose(time.Now())
 	}
 }
 

@@ -25,6 +25,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/priority"
       - $ref: "#/components/parameters/actionId"
+      - $ref: "#/components/parameters/action"
       - $ref: "#/components/parameters/actionInProgress"
       - $ref: "#/components/parameters/traceparent"
     get:
@@ -36,11 +37,11 @@ paths:
       responses:
         "200":
           description: The value.
-          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+          headers: {ETag: {$ref: "#/components/headers/ETag"}, Kvgate-Action: {$ref: "#/components/headers/Action"}}
           content: {application/octet-stream: {}}
         "304":
           description: The key has a version that `If-None-Match` lists.
-          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+          headers: {ETag: {$ref: "#/components/headers/ETag"}, Kvgate-Action: {$ref: "#/components/headers/Action"}}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -59,10 +60,10 @@ paths:
       responses:
         "200":
           description: The key exists.
-          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+          headers: {ETag: {$ref: "#/components/headers/ETag"}, Kvgate-Action: {$ref: "#/components/headers/Action"}}
         "304":
           description: The key has a version that `If-None-Match` lists.
-          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+          headers: {ETag: {$ref: "#/components/headers/ETag"}, Kvgate-Action: {$ref: "#/components/headers/Action"}}
         default: {description: The status that GET would return.}
     put:
       operationId: putValue
@@ -79,7 +80,7 @@ paths:
       responses:
         "200":
           description: The value is saved.
-          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+          headers: {ETag: {$ref: "#/components/headers/ETag"}, Kvgate-Action: {$ref: "#/components/headers/Action"}}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -106,7 +107,7 @@ paths:
       responses:
         "200":
           description: The new value.
-          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+          headers: {ETag: {$ref: "#/components/headers/ETag"}, Kvgate-Action: {$ref: "#/components/headers/Action"}}
           content: {text/plain: {schema: {$ref: "#/components/schemas/Decimal"}}}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
@@ -130,6 +131,7 @@ paths:
       responses:
         "200":
           description: The key is absent.
+          headers: {Kvgate-Action: {$ref: "#/components/headers/Action"}}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -150,6 +152,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/priority"
       - $ref: "#/components/parameters/actionId"
+      - $ref: "#/components/parameters/action"
       - $ref: "#/components/parameters/actionInProgress"
       - $ref: "#/components/parameters/traceparent"
     get:
@@ -163,6 +166,7 @@ paths:
       responses:
         "200":
           description: A page, which can be short or empty although more items follow.
+          headers: {Kvgate-Action: {$ref: "#/components/headers/Action"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
@@ -183,6 +187,7 @@ paths:
       responses:
         "200":
           description: The scan succeeds.
+          headers: {Kvgate-Action: {$ref: "#/components/headers/Action"}}
         default: {description: The status that GET would return.}
     delete:
       operationId: deleteRange
@@ -195,6 +200,7 @@ paths:
       responses:
         "200":
           description: The range is empty.
+          headers: {Kvgate-Action: {$ref: "#/components/headers/Action"}}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -212,6 +218,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/priority"
       - $ref: "#/components/parameters/actionId"
+      - $ref: "#/components/parameters/action"
       - $ref: "#/components/parameters/actionInProgress"
       - $ref: "#/components/parameters/traceparent"
     post:
@@ -224,6 +231,7 @@ paths:
       responses:
         "200":
           description: One result per operation, in request order.
+          headers: {Kvgate-Action: {$ref: "#/components/headers/Action"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/BatchResults"}}}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
@@ -241,6 +249,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/priority"
       - $ref: "#/components/parameters/actionId"
+      - $ref: "#/components/parameters/action"
       - $ref: "#/components/parameters/actionInProgress"
       - $ref: "#/components/parameters/traceparent"
     get:
@@ -251,6 +260,7 @@ paths:
       responses:
         "200":
           description: The outcome so far.
+          headers: {Kvgate-Action: {$ref: "#/components/headers/Action"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
@@ -269,6 +279,7 @@ paths:
       responses:
         "200":
           description: The lookup succeeds.
+          headers: {Kvgate-Action: {$ref: "#/components/headers/Action"}}
         default: {description: The status that GET would return.}
   /v1/requests/{namespace}/{request_id}/resolve:
     parameters:
@@ -278,6 +289,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/priority"
       - $ref: "#/components/parameters/actionId"
+      - $ref: "#/components/parameters/action"
       - $ref: "#/components/parameters/actionInProgress"
       - $ref: "#/components/parameters/traceparent"
     post:
@@ -288,6 +300,7 @@ paths:
       responses:
         "200":
           description: The final outcome. After `not_applied` the write can never apply.
+          headers: {Kvgate-Action: {$ref: "#/components/headers/Action"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
@@ -431,10 +444,15 @@ components:
       in: header
       description: The same for all requests of one user action, so that overload refuses whole actions.
       schema: {type: string, minLength: 1}
+    action:
+      name: Kvgate-Action
+      in: header
+      description: The Kvgate-Action of an earlier response of this action. It replaces Kvgate-Action-Id, Kvgate-Action-In-Progress and Kvgate-Priority.
+      schema: {type: string, minLength: 1}
     actionInProgress:
       name: Kvgate-Action-In-Progress
       in: header
-      description: An earlier request of this action was served.
+      description: An earlier request of this action was served. Prefer Kvgate-Action.
       schema: {type: boolean}
     traceparent:
       name: traceparent
@@ -442,6 +460,9 @@ components:
       description: A W3C trace context. An invalid one is ignored.
       schema: {type: string}
   headers:
+    Action:
+      description: Set when the request has a Kvgate-Action-Id and its action was admitted. Send it with the action's later requests.
+      schema: {type: string, minLength: 1}
     ETag:
       required: true
       description: The key's version, in quotes.
@@ -481,6 +502,7 @@ components:
             properties: {code: {type: string, enum: [permission_denied]}}
     NotFound:
       description: The key or the namespace does not exist.
+      headers: {Kvgate-Action: {$ref: "#/components/headers/Action"}}
       content:
         application/problem+json:
           schema:
@@ -511,6 +533,7 @@ components:
             properties: {code: {type: string, enum: [request_id_expired, result_expired]}}
     PreconditionFailed:
       description: The condition does not hold. The request was not applied.
+      headers: {Kvgate-Action: {$ref: "#/components/headers/Action"}}
       content:
         application/problem+json:
           schema:

@@ -75,12 +75,13 @@ func (e *exchange) findResumeTime() (resumeAt time.Time) {
 	case previous.isShared:
 	case e.call.ActionInProgress && !previous.wasInProgress:
 		// A pooled connection may go on to another action, which has been admitted.
-	case previous.tenant == nil || now.Before(previous.retryAt):
-		backoff, isIgnored := e.server.getBackoff(now, e.tenant)
-		if isIgnored && previous.tenant == nil {
-			// A new connection may be that of a client that has dropped its last one to escape the hint.
+	case previous.tenant == nil:
+		// A client that opens a connection per call cannot be told from its tenant's other new connections.
+		if backoff, isIgnored := e.server.getBackoff(now, e.tenant); isIgnored && e.tenant.Refusals.HasEscapes(now) {
 			resumeAt = now.Add(backoff)
-		} else if isIgnored {
+		}
+	case now.Before(previous.retryAt):
+		if _, isIgnored := e.server.getBackoff(now, e.tenant); isIgnored {
 			resumeAt = previous.retryAt
 		}
 	}
@@ -120,6 +121,13 @@ func (e *exchange) recordHint(retryAfter time.Duration) time.Duration {
 	retryAfter = max(retryAfter, backoff.Truncate(time.Millisecond))
 	e.isRefused, e.connection.retryAt, e.connection.wasInProgress = true, now.Add(retryAfter), e.call.ActionInProgress
 	return retryAfter
+}
+
+// recordClose notes a connection that has carried nothing but one refusal, and so has escaped its hint.
+func (c *connection) recordClose(now time.Time) {
+	if c.requestCount == 1 && now.Before(c.retryAt) {
+		c.tenant.Refusals.RecordEscape(now)
+	}
 }
 
 // proxySet has the hosts whose connections have carried several tenants. Pausing a new connection of

@@ -3,10 +3,12 @@ package httpapi
 import (
 	"context"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -98,7 +100,7 @@ func TestConnectionThatIgnoresItsHintIsPaused(t *testing.T) {
 		f.startKeepAliveFlood(100)
 		time.Sleep(time.Second)
 		if count := refusalCount.Load(); count > 1500 {
-			t.Errorf("%d refusals in a second, expected about 500", count)
+			t.Errorf("%d refusals in a second, expected a few hundred", count)
 		}
 		probe = f.dialServer()
 		var hint time.Duration
@@ -131,7 +133,7 @@ func TestClientsWithOneConnectionPerCallArePaused(t *testing.T) {
 		startFlood(t, 100, func() func() { return func() { sendThrough(transport, "heavy") } })
 		time.Sleep(time.Second)
 		if count := refusalCount.Load(); count > 2500 {
-			t.Errorf("%d refusals in a second, expected about 500", count)
+			t.Errorf("%d refusals in a second, expected a few hundred", count)
 		}
 		requireDuration(t, "another tenant's call", 0, serviceTime, func() { requireBody(t, f.sendRequest(testGetLine, "", lightHeader), "7") })
 	})
@@ -146,7 +148,7 @@ func TestShortHintIsRaisedAboveTheTenantsShare(t *testing.T) {
 		f.startKeepAliveFlood(100)
 		time.Sleep(time.Second)
 		if count := len(f.takeRequests()); count > 1500 {
-			t.Errorf("%d refusals in a second, expected about 500", count)
+			t.Errorf("%d refusals in a second, expected a few hundred", count)
 		}
 		if hint := requireProblem(t, f.sendRequest(testGetLine, "", lightHeader), 429, "overloaded", "quota").RetryAfterMs; hint != 2 {
 			t.Errorf("another tenant got retry_after_ms=%d, expected 2", hint)
@@ -162,7 +164,7 @@ func TestPauseGrowsWithTheNumberOfConnections(t *testing.T) {
 		refusalCount.Store(0)
 		time.Sleep(2 * time.Second)
 		if rate := refusalCount.Load() / 2; rate > 1000 {
-			t.Errorf("%d refusals per second, expected about 500", rate)
+			t.Errorf("%d refusals per second, expected a few hundred", rate)
 		}
 	})
 }
@@ -205,3 +207,41 @@ type timestampedConn struct {
 }
 
 func (c timestampedConn) ReceivedAt() time.Time { return c.receivedAt }
+
+// runPooledCalls starts a call of the tenant "heavy" every interval, on one pool, and returns the longest.
+func (f *fixture) runPooledCalls(interval time.Duration, count int) time.Duration {
+	transport, durations := f.newTransport(0), make([]time.Duration, count)
+	var calls sync.WaitGroup
+	for index := range durations {
+		calls.Go(func() {
+			startedAt := time.Now()
+			sendThrough(transport, "heavy")
+			durations[index] = time.Since(startedAt)
+		})
+		time.Sleep(interval)
+	}
+	calls.Wait()
+	return slices.Max(durations)
+}
+
+// No call is a retry, but each reuses a connection that has just been refused.
+func TestPooledCallsAreNotPausedWhileRefusalsDoNoHarm(t *testing.T) {
+	for name, server := range map[string]struct {
+		delay time.Duration
+		// One request in servedPeriod is served.
+		servedPeriod int64
+	}{"idle gateway": {30 * time.Microsecond, math.MaxInt64}, "tenfold burst on a busy gateway": {5 * time.Millisecond, 10}} {
+		synctest.Test(t, func(t *testing.T) {
+			var requestCount atomic.Int64
+			f := startFixture(t, Options{}, func(request *wire.Request) *wire.Response {
+				if time.Sleep(server.delay); requestCount.Add(1)%server.servedPeriod == 1 {
+					return respondWith(&wire.Result{Version: 1})(request)
+				}
+				return &wire.Response{Failure: wire.NewRefusal(wire.CodeOverloaded, testHint, "shed")}
+			})
+			if longest := f.runPooledCalls(500*time.Microsecond, 2000); longest > server.delay {
+				t.Errorf("%s: a call took %s, expected %s", name, longest, server.delay)
+			}
+		})
+	}
+}

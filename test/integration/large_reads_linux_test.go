@@ -25,7 +25,8 @@ var limitMessage = regexp.MustCompile(`memory|share|_limit|waiting for storage`)
 
 // TestManyReadersOfOneLargeValue has 2,000 HTTP connections get one value of 4 MiB in a loop. Every
 // node must stay within its memory, and the same tenant's small calls must meet no limit and no timeout.
-// Only shedding may refuse them, because the readers saturate the CPU of a small machine.
+// Only shedding may refuse them, because the readers' own process can starve the servers of a small machine.
+// TestFloodSparesOtherCalls in package sim has no such noise, and allows no refusal at all.
 func TestManyReadersOfOneLargeValue(t *testing.T) {
 	var files syscall.Rlimit
 	requireNoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files))

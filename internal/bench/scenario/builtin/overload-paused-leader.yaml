@@ -1,6 +1,10 @@
 # One tenant sends 1,600 puts of 16 KiB through one gateway to a leader that has just been paused. The other
 # tenants use only healthy nodes.
 extends: overload
+# The leader is replaced within a few tenths of a second, and a retry would hide a refusal in that time. Requests
+# that are smaller than the puts would fit in the memory that those leave.
+workload: large-put
+max_attempts: 1
 # The gateway has CPU to spare, so that only its budgets can affect the other tenants.
 cluster:
   storage: 6
@@ -8,6 +12,7 @@ cluster:
   gateway_env: []
   cpus: {storage: 0, gateways: 0}
 burst:
+  capacity: 1000
   baseline_load: 0.3
   duration: 3s
   source: {clients: 16, own_tenant: true, workload: large-put, rate: 16000, duration: 100ms}

@@ -1,0 +1,18 @@
+package admission
+
+import (
+	"testing"
+	"time"
+)
+
+func TestLargeResponseIsChargedToItsFlow(t *testing.T) {
+	controller, now := New(Config{}), time.Now()
+	for tenant, sizeBytes := range map[uint64]int{1: 1 << 10, 2: 4 << 20} {
+		ticket := &Ticket{Flow: Flow{Tenant: tenant}, ActionID: 1}
+		controller.RecordWork(now, ticket, Work{Calls: 1})
+		controller.RecordResponse(now, ticket, Work{Calls: 1, Bytes: sizeBytes})
+	}
+	if small, large := controller.demand.tenants[1].sumDemand(), controller.demand.tenants[2].sumDemand(); small != 1 || large != 2048 {
+		t.Errorf("the reads of 1 KiB and 4 MiB cost %v and %v calls, expected 1 and 2048", small, large)
+	}
+}
