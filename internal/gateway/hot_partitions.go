@@ -94,7 +94,7 @@ func (s *hotPartitionSet) sampleRequest(namespaceID uint32, tasks []task) {
 	partitions := s.list()
 	if id.hash != 0 && len(partitions) < maxHotPartitions && (isEager || s.window.countSamples(id) == minHotSamples) &&
 		!slices.ContainsFunc(partitions, func(partition *hotPartition) bool { return partition.id == id }) {
-		added := &hotPartition{id: id, key: bytes.Clone(task.operation.PartitionKey), hasBackoff: !isEager}
+		added := &hotPartition{id: id, key: bytes.Clone(task.operation.PartitionKey), isEager: isEager}
 		s.partitions.Store(new(append(slices.Clone(partitions), added)))
 	}
 	if len(s.window.samples) == samplesPerWindow {

@@ -25,10 +25,10 @@ const (
 
 // hotPartition is a partition of which the gateway tries to keep a current snapshot.
 type hotPartition struct {
-	id         partitionID
-	key        []byte
-	hasBackoff bool
-	snapshot   atomic.Pointer[partitionSnapshot]
+	id       partitionID
+	key      []byte
+	isEager  bool
+	snapshot atomic.Pointer[partitionSnapshot]
 	// loadAt is the gateway's age from which a load may start.
 	loadAt atomic.Int64
 
@@ -68,11 +68,29 @@ func (e *execution) groupCachedReadsLocked(now time.Time, plan *readPlan, partit
 		return nil
 	}
 	route, snapshot := plan.view.table.FindRoute(partition.id.hash), partition.snapshot.Load()
+	if !partition.isEager && e.needsNodeLocked(plan.view, route.LeaderNodeID) {
+		// More gets in that frame cost less than two validations.
+		return nil
+	}
 	if snapshot == nil || snapshot.shardID != route.ShardID {
 		e.startSnapshotLoad(now, plan, partition)
 		return nil
 	}
 	return &readGroup{kind: readKindCached, route: route, taskIndexes: taskIndexes, touchHashes: snapshot.touchHashes, snapshot: snapshot}
+}
+
+// needsNodeLocked reports whether the node leads the shard of a task outside the hot partitions.
+func (e *execution) needsNodeLocked(view *view, nodeID uint64) bool {
+	partitions, previousHash := e.gateway.hotPartitions.list(), wire.MetadataHash
+	for index := range e.tasks {
+		hash := e.tasks[index].hash
+		if hash != previousHash && view.table.FindRoute(hash).LeaderNodeID == nodeID &&
+			!slices.ContainsFunc(partitions, func(partition *hotPartition) bool { return partition.id.hash == hash }) {
+			return true
+		}
+		previousHash = hash
+	}
+	return false
 }
 
 // readSnapshotLocked returns the results of the group's gets, or nil if the tenant has no memory for them.
@@ -147,7 +165,7 @@ func (s *partitionSnapshot) discard(age time.Duration) {
 func (p *hotPartition) scheduleLoad(age time.Duration, wasUseful bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.failureCount++; wasUseful || !p.hasBackoff {
+	if p.failureCount++; wasUseful || p.isEager {
 		p.failureCount = 0
 	}
 	p.loadAt.Store(int64(age + computeBackoff(p.failureCount, minLoadBackoff, maxLoadBackoff)))
