@@ -75,6 +75,7 @@ func TestModel(t *testing.T) {
 				"append": m.appendEntries, "append burst": m.appendBurst, "change state": m.changeState,
 				"apply": m.applyEntries, "apply again": m.applyEntries, "retain": m.retainEntries,
 				"replace": m.replaceLog, "restart": m.restartStore, "read": m.compareReads,
+				"flush": m.flushState,
 			})
 			m.compareReads(t)
 		})
@@ -221,6 +222,25 @@ func (m *model) applyEntries(t *rapid.T) {
 	l.SetApplied(expected.state.Commit)
 }
 
+// flushState stands for a flush that the state machine starts by itself.
+func (m *model) flushState(t *rapid.T) {
+	requireNoError(t, m.options.FlushState())
+}
+
+// getFlushedIndex returns the lowest flushed index of the versions that image may have for a replica.
+func (m *model) getFlushedIndex(image *crashImage, shardID, replicaID uint64) uint64 {
+	var indexes []uint64
+	for _, candidate := range m.history[image.durableVersion:] {
+		if candidate[shardID].replicaID == replicaID {
+			indexes = append(indexes, image.flushed[candidate[shardID].stateMachineID])
+		}
+	}
+	if len(indexes) == 0 {
+		return 0
+	}
+	return slices.Min(indexes)
+}
+
 func (m *model) retainEntries(t *rapid.T) {
 	l, expected := m.drawLog(t)
 	l.Retain(rapid.Uint64Range(0, expected.lastIndex()+1).Draw(t, "retain_index"))
@@ -259,7 +279,9 @@ func (m *model) restartStore(t *rapid.T) {
 	m.captureImageLocked()
 	image := m.image
 	m.memFS, m.flushed, m.applied, m.image, m.crashCountdown = image.memFS, image.flushed, maps.Clone(image.flushed), nil, 0
+	m.options.GetFlushedIndex = func(shardID, replicaID uint64) uint64 { return m.getFlushedIndex(image, shardID, replicaID) }
 	m.openStore(t)
+	synctest.Wait()
 
 	for _, candidate := range slices.Backward(m.history[image.durableVersion:]) {
 		if maps.EqualFunc(m.logs, candidate, m.isRecoveredFrom) {

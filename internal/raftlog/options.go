@@ -33,6 +33,9 @@ type Options struct {
 	// FlushState makes every index passed to SetApplied before the call durable in the state
 	// machine. It runs on a background goroutine and may block. An error fails the store.
 	FlushState func() error
+	// GetFlushedIndex, if set, returns the applied index that is durable in a replica's state machine, or 0.
+	// Only Open calls it. Entries up to that index may then be absent until a background goroutine has read them.
+	GetFlushedIndex func(shardID, replicaID uint64) uint64
 	// OnFailure runs once, on the goroutine that met the error. It must not block or call Close.
 	OnFailure func(error)
 	// AfterCallbacks runs on the writer goroutine after the callbacks of each group that has any.

@@ -11,7 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// FirstIndex implements raft.Storage. Truncation advances it concurrently.
+// FirstIndex implements raft.Storage. Truncation advances it concurrently, and it can decrease
+// once after Open; see Options.GetFlushedIndex.
 func (l *Log) FirstIndex() (uint64, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -54,6 +55,13 @@ func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 			return result.entries, nil
 		}
 	}
+}
+
+// IsCached reports whether Entries can return the entries from index on without I/O. Eviction is concurrent.
+func (l *Log) IsCached(index uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return index >= l.firstCachedIndexLocked()
 }
 
 // entryCollector applies raft's size limit: the first entry is always included.

@@ -10,26 +10,36 @@ import (
 )
 
 // recoverLogs replays the longest valid prefix of the records, makes it durable and removes the
-// segments after it. It leaves tailOffset at the end of that prefix.
-func (s *Store) recoverLogs() error {
+// segments after it. It leaves tailOffset at the end of that prefix, and returns what it skipped.
+func (s *Store) recoverLogs() (history, error) {
 	sequences, err := s.directory.listSequences(segmentSuffix)
 	if err != nil {
-		return err
+		return history{}, err
 	}
 	if err := s.openSegments(sequences); err != nil {
-		return err
+		return history{}, err
 	}
-	logs := replayer{}
-	if err := s.replaySegments(logs); err != nil {
-		return err
+	skippedCount, err := s.estimateHistoryLength()
+	if err != nil {
+		return history{}, err
 	}
-	if err := s.removeUnusedFiles(sequences[len(s.segments):]); err != nil {
-		return err
+	logs, err := s.replaySegments(skippedCount)
+	if err == nil && skippedCount > 0 && s.needsHistory(logs) {
+		skippedCount = 0
+		logs, err = s.replaySegments(skippedCount)
 	}
+	if err != nil {
+		return history{}, err
+	}
+	skipped := history{segmentCount: skippedCount, bases: map[*Log]entryID{}}
 	for shardID, l := range logs {
-		s.logs[shardID] = l.buildLog(s, shardID)
+		recovered := l.buildLog(s, shardID)
+		s.logs[shardID] = recovered
+		if !l.isReset {
+			skipped.bases[recovered] = recovered.index.base
+		}
 	}
-	return nil
+	return skipped, s.removeUnusedFiles(sequences[len(s.segments):])
 }
 
 // openSegments lists the leading segments whose headers form a chain. It checks the version of the
@@ -86,48 +96,68 @@ func (s *segment) loadHeader(sequence uint32) error {
 	return err
 }
 
-// replaySegments stops at the first invalid record, and closes and unlists the segments after it.
-func (s *Store) replaySegments(logs replayer) error {
+// readContent reads the segment into buffer. next is nil unless the segment is sealed.
+func (s *segment) readContent(buffer []byte, next *segment) ([]byte, error) {
+	length := s.fileBytes.Load()
+	if next != nil {
+		length = max(segmentHeaderBytes, min(length, int64(next.previousEnd)))
+	}
+	data := slices.Grow(buffer[:0], int(length))[:length]
+	if _, err := s.file.ReadAt(data, 0); err != nil {
+		return nil, fmt.Errorf("read segment=%d: %w", s.sequence, err)
+	}
+	return data, nil
+}
+
+// replaySegments only syncs the first skippedCount segments. It stops at the first invalid record of the
+// others, and closes and unlists the segments after it.
+func (s *Store) replaySegments(skippedCount int) (logs replayer, err error) {
+	logs = replayer{}
 	var data []byte
 	for i, current := range s.segments {
-		isSealed, length := i+1 < len(s.segments), current.fileBytes.Load()
+		var next *segment
+		isSealed := i+1 < len(s.segments)
 		if isSealed {
-			length = max(segmentHeaderBytes, min(length, int64(s.segments[i+1].previousEnd)))
+			next = s.segments[i+1]
 		}
-		data = slices.Grow(data[:0], int(length))[:length]
-		if _, err := current.file.ReadAt(data, 0); err != nil {
-			return fmt.Errorf("read segment=%d: %w", current.sequence, err)
+		if i >= skippedCount {
+			if data, err = current.readContent(data, next); err != nil {
+				return nil, err
+			}
 		}
 		// A killed process leaves its last write in the page cache. A failed fsync leaves it there
 		// marked clean, so that only writing it again makes it durable.
 		if !isSealed {
 			if _, err := current.file.WriteAt(data, 0); err != nil {
-				return fmt.Errorf("rewrite segment=%d: %w", current.sequence, err)
+				return nil, fmt.Errorf("rewrite segment=%d: %w", current.sequence, err)
 			}
 		}
 		if err := current.file.Sync(); err != nil {
-			return fmt.Errorf("sync segment=%d: %w", current.sequence, err)
+			return nil, fmt.Errorf("sync segment=%d: %w", current.sequence, err)
 		}
-		s.tailOffset = replayRecords(logs, current.segmentHeader, data)
-		if isSealed && s.tailOffset == int64(s.segments[i+1].previousEnd) {
+		if i < skippedCount {
+			continue
+		}
+		s.tailOffset = visitRecords(current.segmentHeader, data, logs.applyRecord)
+		if isSealed && s.tailOffset == int64(next.previousEnd) {
 			continue
 		}
 		if isSealed || containsFrame(data, current.salt, s.tailOffset) {
 			s.options.Logger.Warn("raft log has an invalid record; discarding the valid records after it",
 				"file", s.directory.makePath(current.sequence, segmentSuffix), "offset", s.tailOffset)
 		}
-		var err error
 		for _, discarded := range s.segments[i+1:] {
 			err = errors.Join(err, discarded.file.Close())
 		}
 		s.segments = s.segments[:i+1]
-		return err
+		break
 	}
-	return nil
+	return logs, err
 }
 
-// replayRecords returns the offset after the last valid record of the segment content in data.
-func replayRecords(logs replayer, header segmentHeader, data []byte) int64 {
+// visitRecords returns the offset of the first record of the segment content in data that is invalid, or
+// for which visit returns false.
+func visitRecords(header segmentHeader, data []byte, visit func(record, []storedEntry, position) bool) int64 {
 	var r record
 	var entries []storedEntry
 	for offset := int64(segmentHeaderBytes); ; {
@@ -135,14 +165,14 @@ func replayRecords(logs replayer, header segmentHeader, data []byte) int64 {
 		if ok {
 			r, entries, ok = decodeRecord(body, entries)
 		}
-		if !ok || !logs.applyRecord(r, entries, makePosition(header.sequence, offset)) {
+		if !ok || !visit(r, entries, makePosition(header.sequence, offset)) {
 			return offset
 		}
 		offset += frameHeaderBytes + int64(len(body))
 	}
 }
 
-// FindVerifiedEnd returns the offset in the content of a segment file before which Open reports damage to
+// FindVerifiedEnd returns the offset in the content of a segment file before which a new Store reports damage to
 // any byte. nextData is the content of the following segment, or nil. In a sealed segment that covers
 // every record. Otherwise it omits the last one, whose damage can pass as a torn write.
 func FindVerifiedEnd(data, nextData []byte) (int64, error) {

@@ -9,6 +9,8 @@ import (
 type replayedLog struct {
 	replicaID uint64
 	state     HardState
+	// isReset is set if the log starts at a replayed kindReset, so that no earlier segment has a part of it.
+	isReset bool
 	// index starts at the first checkpoint, whose last entry is its base.
 	index entryIndex
 	// fragments are the relocated entries at or below index.base. They arrive in any order.
@@ -26,7 +28,7 @@ func (logs replayer) applyRecord(r record, entries []storedEntry, p position) bo
 		delete(logs, r.shardID)
 		return true
 	case r.kind == kindReset || (r.kind == kindAppend && l == nil):
-		l = &replayedLog{replicaID: r.replicaID, index: entryIndex{base: r.previous}}
+		l = &replayedLog{replicaID: r.replicaID, isReset: r.kind == kindReset, index: entryIndex{base: r.previous}}
 		logs[r.shardID] = l
 	case l == nil || l.replicaID != r.replicaID || r.previous.index > l.index.lastIndex():
 		return false

@@ -76,7 +76,8 @@ func openStore(path string, options Options) (*Store, error) {
 	s.retainBytes.Store(options.RetainBytes)
 	s.closeOnce = sync.OnceValue(s.shutDown)
 	w := &writer{store: s, group: &group{}}
-	if err = s.recoverLogs(); err == nil {
+	skipped, err := s.recoverLogs()
+	if err == nil {
 		// The new header seals the previous segment at its last valid record.
 		s.startSegmentLocked()
 		_, err = w.commitPending()
@@ -85,7 +86,7 @@ func openStore(path string, options Options) (*Store, error) {
 		return nil, errors.Join(err, s.closeFiles())
 	}
 	go w.run()
-	go (&truncator{store: s}).run()
+	go (&truncator{store: s}).run(skipped)
 	return s, nil
 }
 

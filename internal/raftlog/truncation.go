@@ -32,25 +32,23 @@ type truncator struct {
 	relocatedBytes int64
 }
 
-func (t *truncator) run() {
+func (t *truncator) run(skipped history) {
 	s := t.store
 	defer close(s.truncatorDone)
-	for {
+	err := s.loadHistory(skipped)
+	for err == nil {
 		select {
 		case <-s.closing:
 			return
 		case <-s.wakeTruncator:
 		}
-		dropped, err := t.dropOldestSegment()
-		if err != nil {
-			if !errors.Is(err, ErrClosed) {
-				s.fail(fmt.Errorf("raftlog: truncate: %w", err))
-			}
-			return
-		}
-		if dropped {
+		var dropped bool
+		if dropped, err = t.dropOldestSegment(); dropped {
 			notify(s.wakeTruncator)
 		}
+	}
+	if !errors.Is(err, ErrClosed) {
+		s.fail(fmt.Errorf("raftlog: truncate: %w", err))
 	}
 }
 

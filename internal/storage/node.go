@@ -138,14 +138,15 @@ func (n *Node) load() error {
 		return err
 	}
 	n.log, err = raftlog.Open(n.directory.getPath("log"), raftlog.Options{
-		FS:             n.config.FS,
-		SegmentBytes:   n.config.LogSegmentBytes,
-		RetainBytes:    n.config.LogRetainBytes,
-		Logger:         n.logger,
-		FlushState:     n.store.Flush,
-		OnFailure:      n.fail,
-		AfterCallbacks: n.peers.flush,
-		ObserveSync:    n.metrics.observeSync,
+		FS:              n.config.FS,
+		SegmentBytes:    n.config.LogSegmentBytes,
+		RetainBytes:     n.config.LogRetainBytes,
+		Logger:          n.logger,
+		GetFlushedIndex: n.indexFlushedReplicas(),
+		FlushState:      n.store.Flush,
+		OnFailure:       n.fail,
+		AfterCallbacks:  n.peers.flush,
+		ObserveSync:     n.metrics.observeSync,
 	})
 	if err != nil {
 		return err

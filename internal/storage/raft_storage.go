@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"log/slog"
+	"math"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -49,6 +50,19 @@ func (r *replica) startRaft() {
 	r.publishStatus()
 }
 
+// indexFlushedReplicas returns raftlog.Options.GetFlushedIndex for a store that has just opened.
+func (n *Node) indexFlushedReplicas() func(shardID, replicaID uint64) uint64 {
+	indexes := make(map[replicaKey]uint64)
+	for _, tombstone := range n.store.Tombstones() {
+		indexes[replicaKey{tombstone.ShardId, tombstone.ReplicaId}] = math.MaxUint64
+	}
+	for _, shard := range n.store.Shards() {
+		state := shard.State()
+		indexes[replicaKey{state.Shard.ShardId, state.Shard.FindReplicaOnNode(n.id).GetId()}] = state.AppliedIndex
+	}
+	return func(shardID, replicaID uint64) uint64 { return indexes[replicaKey{shardID, replicaID}] }
+}
+
 // reconcileLog makes the log continue from the applied state, which may be ahead of it or on
 // another branch after a snapshot, a torn write or a partial restore.
 func (r *replica) reconcileLog() {
@@ -93,7 +107,12 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 }
 
 func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
-	entries, err := s.replica.log.Entries(low, high, maxBytes)
+	r := s.replica
+	// A leader reads an applied entry only to send it to a follower.
+	if appliedIndex := r.getState().GetAppliedIndex(); low <= appliedIndex && r.status.RaftState == raft.StateLeader && !r.log.IsCached(low) {
+		return r.getFollowerEntries(low, min(high, appliedIndex+1)), nil
+	}
+	entries, err := r.log.Entries(low, high, maxBytes)
 	// Raft compares these two errors by identity, and panics on any other.
 	if err != nil && err != raft.ErrCompacted && err != raft.ErrUnavailable { //nolint:errorlint // See above.
 		panic(logFailure{err})

@@ -65,6 +65,7 @@ type replica struct {
 	now       time.Duration
 	election  electionState
 	proposals proposalState
+	catchUp   catchUpState
 	// deferred belongs to the current rawNode.
 	deferred deferredApply
 }
