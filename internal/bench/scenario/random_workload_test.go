@@ -15,6 +15,7 @@ import (
 var (
 	firstWorkloadSeed = flag.Uint64("workloads.first-seed", 1, "the seed of the first random workload")
 	workloadCount     = flag.Int("workloads.count", 1, "the number of random workloads")
+	usesHTTP          = flag.Bool("workloads.http", false, "send the workloads of batches over HTTP with action headers, which takes several times as long")
 	logsSeries        = flag.Bool("workloads.series", false, "print every interval of a random workload")
 )
 
@@ -34,9 +35,10 @@ func drawVirtualBurst(t *testing.T, seed uint64) (burst *virtualBurst, descripti
 	action.Stages = drawOneOf(random, 1, 3, 6, 12, 20)
 	action.WriteStages, action.StartsWithWrite = 1+random.IntN(min(action.Stages, 4)), random.IntN(2) == 0
 	clientKind := drawOneOf(random, "batches", "batches", "concurrent calls", "goroutines")
-	if clientKind == "goroutines" {
+	switch clientKind {
+	case "goroutines":
 		action.Goroutines = int(callCount)/action.Stages + 1
-	} else if clientKind == "concurrent calls" {
+	case "concurrent calls":
 		spec.Submission = sdktarget.SubmitCalls
 	}
 
@@ -62,6 +64,9 @@ func drawVirtualBurst(t *testing.T, seed uint64) (burst *virtualBurst, descripti
 	burst.storageCosts.Call = time.Duration(frameFactor * float64(burst.storageCosts.Call))
 	burst.gatewayCosts.Call = time.Duration(frameFactor * float64(burst.gatewayCosts.Call))
 	burst.slowMachine, burst.slowFactor = drawOneOf(random, "", "", "g1", "s1"), 2
+	if clientKind == "batches" && *usesHTTP {
+		clientKind, spec.Burst.ClientKind = "HTTP with action headers", "http"
+	}
 	return burst, fmt.Sprintf("%.0f calls, %.0f%% writes, %d stages, first_write=%t, %s, %d B, shared=%.0f flags=%.0f, %d tenants, multi=%.1f, load=%.0f own_tenant=%t, frames x%.1f, %s, slow=%q",
 		callCount, 100*writeShare, action.Stages, action.StartsWithWrite, clientKind, valueBytes, shape.GetMix.Shared, shape.GetMix.Flags, spec.Tenants,
 		shape.Tenants.MultiTenantFraction, spec.Burst.Load, spec.Burst.Source.OwnTenant, frameFactor, bottleneck, burst.slowMachine)

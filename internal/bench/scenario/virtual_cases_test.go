@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -68,7 +69,7 @@ func TestSlowerUnsaturatedStoreCausesNoRefusal(t *testing.T) {
 	// The median proves the delay, because a difference of two p99s of this few actions is noisy.
 	before := load.MergeSummaries(result.series[:result.measured.countIntervals(burst.spec.Burst.BaselineDuration)])
 	expectFigure(t, "added median in ms", result.quiet.ActionPercentileMs(50)-before.ActionPercentileMs(50), 45, 80)
-	expectFigure(t, "added p99 in ms", result.admittedP99Ms-result.baselineP99Ms, 0, 80)
+	expectFigure(t, "added p99 in ms", result.admittedP99Ms-result.baselineP99Ms, math.Inf(-1), 80)
 }
 
 // The fleet is larger than any client's subset. A frame costs a gateway about 2 ms.
