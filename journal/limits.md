@@ -69,12 +69,48 @@ Each cell is one run; the quiet p99 alone was 10 to 16 ms.
 - A gateway's peak RSS under all overloads of `TestGatewayMemory` at once was 198 to 201 MiB.
 - `BenchmarkForwardGets`, three alternating pairs: 1,420 to 1,760 ns/call before and 1,406 to 1,749 after, with 49 allocations in both.
 
+## Second pass: limits on time
+
+The pools bound memory, and the rows that still missed their targets were about CPU time. The figures in virtual time come from
+`TestFloodSparesOtherCalls` and variants of it: one gateway, and a quiet tenant with 200 actions/s of five calls and a p99 of 14 ms when alone.
+
+### Large reads
+
+| Option | Verdict |
+| --- | --- |
+| Only charge response bytes to the flow | Kept, but too slow alone. Hundreds of readers are admitted before the first response has a size, and nine transfers never make a long queue |
+| A lowest-priority flow for large results | Not built: it has the same two weaknesses |
+| One large read at a time | Not built: that still keeps a core busy all the time |
+| A fixed rate of bytes | Not built: it would slow large reads on a server with spare CPU |
+| A gap after each large read, in proportion to the delay of small requests | Chosen. A waiting read holds no memory on the storage node |
+
+With 500 readers of 4 MiB the quiet p99 is 27 to 28 ms, and 190 ms in the first second. With four readers it is 23 ms. No quiet action fails, even in the
+readers' own tenant. The readers get about 35 values a second. On a machine with a load average above 100, `overload-slow-reader` went from 98.5% success
+to 100%, with a p99 ratio of 2.7, of which the first two seconds are the cause.
+
+### Refusals
+
+- **500 refusals a second was wrong in both directions.** Twelve gateways that share a core allowed 6,000, and an idle gateway paused pooled clients
+  that did no harm. The bucket now holds the time of the refusals, which grows with the queue.
+- **Free refusals** for served requests spare an open-loop burst on a busy gateway. At first a closed loop earned them too, and its pauses switched on and off: with
+  values of 100 KiB it caused 8,000 refusals/s and a quiet p99 of 172 ms. Suspending them while hints are enforced gave under 700/s.
+- **Enforcing hints only while the bucket is full** let single early returns through, so the state lasts 2 s.
+- **The controller could not see a closed loop.** Its demand never exceeds the capacity, so the target stayed at the limit of 78 ms, and a tenant below a quarter of
+  the usage started no overload. 500 callers were all served, and the quiet p99 was 259 ms. Counting growth beside steady flows as excess gave 18 ms.
+
+`overload-ignored-hints` went from 85.8% success at 6,100 refusals/s to 99.55% at 3,400, in one run each with a load average of 40 and of 100. Its p99 ratio was 4.3.
+
+### The paused leader
+
+The release passed `overload-paused-leader` on few cores for two reasons. The SDK's retries outlasted the failover, and the baseline's small requests fitted in the
+memory that puts of 16 KiB leave. With puts of 16 KiB and no retries in the baseline, the release serves 97.5% and today's servers 100%, with a p99 ratio of 1.9.
+
 ## What remains
 
-- The first second of a flood of large reads raises other tenants' p99 far above twice the baseline. The ledger bounds memory, not bytes per second,
-  so a tenant that reads large values quickly also takes CPU.
-- Scan pages and Redis replies are built before they are reserved.
+- In the first second of a flood, other tenants' actions succeed but their p99 is many times the baseline.
+- Values of up to 256 KiB are not paced. With 500 readers of 100 KiB the quiet p99 was 75 to 120 ms.
+- A pause lasts at most 1 s, so N connections that ignore hints still cause about 1.3 N refusals a second.
+- On a gateway without spare CPU, pooled clients that honour hints are paused once more than ten of their requests are refused for each one served.
+- Scan pages and Redis replies are built before they are reserved or paced.
 - A sidecar's HTTP API reserves a response only after its SDK client has received it.
-- Under a flood of 4 MiB puts fewer were served than before, in runs of 3 s with small counts: 9 to 17 against 26 on the binary protocol.
-- Where the readers saturate the CPU, shedding also refuses small calls of their own tenant: 0 to 40% in ten runs of `TestManyReadersOfOneLargeValue`
-  on two cores shared with three busy loops. No limit of the ledger refused one.
+- Under a flood of 4 MiB puts fewer were served than before the ledger, in runs of 3 s with small counts: 9 to 17 against 26 on the binary protocol.

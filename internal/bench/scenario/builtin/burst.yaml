@@ -79,7 +79,7 @@ burst:
   http:
     # 0 opens a connection for each request.
     max_idle_connections: 32
-    # Kvgate-Action-Id and Kvgate-Action-In-Progress; ?timeout=.
+    # Kvgate-Action-Id and then Kvgate-Action; ?timeout=.
     send_action_headers: true
     send_timeout: true
     # Retries are immediate.
