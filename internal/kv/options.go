@@ -144,6 +144,8 @@ func newPebbleOptions(options Options, health *health, pacer *pacer, scheduler *
 	experimental.IngestSplit = func() bool { return true }
 	experimental.CompactionScheduler = scheduler
 	experimental.L0CompactionConcurrency = 2
+	// Pebble's default of 10 makes compactions write a third more (journal/write-admission.md).
+	experimental.LevelMultiplier = 5
 	// Pebble starts one goroutine per file cache shard.
 	experimental.FileCacheShards = min(runtime.GOMAXPROCS(0), int(max(memTableBytes>>20, 1)))
 	pebbleOptions.EnsureDefaults()
