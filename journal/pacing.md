@@ -27,7 +27,9 @@ with nice 10 added, and 53 and 65 ms with `SCHED_IDLE`.
 
 Commit 5d2569b has the priority variants, and d30a58c removes them.
 
-## Choice
+## First choice: a duty cycle
+
+The [budget](#one-budget-that-follows-the-writes) has replaced its sleeps and its rules for overloads.
 
 - A job sleeps between slices of 300 µs. Its share starts at 1/48 of the CPUs and doubles with its backlog, so it settles at the rate of the writes.
 - It yields before each block, unless the node sheds load. Then it must take its share, or the burst would be served on credit.
@@ -76,3 +78,37 @@ Without the limit, p99 drifted upward for minutes while the cache filled, with o
 ## What remains
 
 With tens of GiB of tables the block cache is full again, and marking grows with it. Such a node needs a build with cgo, or an allocator for Pebble outside the heap.
+
+## One budget that follows the writes
+
+The duty cycle knew only the backlog, so it needed three windows to tell a burst from its aftermath: the node's shedding, 30 s of its peers' shedding, and up to
+5 minutes of excused debt. The write rate says the same without them. Flushes and compactions now share one token bucket, in bytes per second:
+
+    1 MiB/s per CPU + write rate × (1 + debt / 3 memtables × min(1, write rate / mean write rate))
+
+The debt is Pebble's estimate plus the memtables. A job yields the CPU before each block unless it is behind the budget. The budget is lifted on an idle store, for a waiting
+caller, and shortly before [writes would be shed](write-admission.md). There are 7 named constants instead of 15, and three factors inside formulas.
+
+The first budget (9abdf6a) lacked the last factor and was lifted from 12 sublevels. After 8 minutes of overload it allowed up to 67 MB/s for 5 MB/s of writes, and action p50
+stayed at 77 to 179 ms for 18 s. With the factor (98419be) it was 22 to 118 ms on the same machine, against baselines of 15 and 28 ms.
+
+`burst-writes` on one 8-vCPU machine, with 8 gateways, none slowed, one vCPU per storage node, a capacity of 304 actions/s and cgo. The last column is the highest p99 of a 2 s interval from 2 s after the burst.
+
+| Variant | Recovery | Baseline p99, ms | Highest p99 afterwards, ms |
+| --- | --- | --- | --- |
+| 8f21311, without cgo | 1 s | 78 | Over 120 |
+| The duty cycle | 0.5 s | 63 | 64 |
+| No pacing, three runs | 0.75 s, 0.75 s, never | 55, 57, 46 | 95, 231, 305 |
+| The first budget without yielding | Never | 55 | 175 |
+| The first budget | 1 s | 61 | 55 |
+| The budget (chosen), two runs | 1 s, 0.5 s | 95, 82 | 142, 58 |
+| The same without the flush's own term, two runs | 0.75 s, 0.75 s | 41, 95 | 84, 75 |
+
+Pacing still matters with the off-heap allocator: without it, p99 rose at the end of each run, in two of them to 4 and 7 times the baseline. The last row is within the noise,
+and would leave a flush of incompressible data too slow.
+
+**Write-back is not the cause of late stalls here.** Sampled every second during the runs of the release, the duty cycle and the first budget, the machine's dirty pages varied by under 20 MB. Pebble syncs a table as it writes it.
+The stall of 8f21311 on 32 vCPUs did not appear on this machine, so its cause is still unknown.
+
+Snapshots keep their own rate control, which watches the requests' latency at both ends. A node with a compaction backlog now counts as congested, so its snapshots drop to
+their minimum rate. Charging them to this budget was not built, because a repair must not depend on the write rate.

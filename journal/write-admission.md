@@ -1,0 +1,71 @@
+# Admitting writes at the rate that compactions sustain
+
+## Problem
+
+A node took writes as fast as its CPU allowed until level 0 had 12 sublevels, and then refused every write. Writes come late in an action, so
+the refusals broke admitted actions, and the rate alternated between too high and zero. On the servers of 8f21311, 10 minutes of `write-heavy`
+fell from 188 to 74 actions/s, with 19.6% broken actions and 48 leader changes.
+
+## Design
+
+The store gives the admission controller a ratio, the write rate of the last 200 ms over the sustainable rate. The controller sheds new actions until it is 1.
+
+    sustainable rate = mean write rate × (24 − depth) / (depth − 8)
+
+- There is no limit up to a depth of 8, and the loop settles at 16. Refusing every write remains as a backstop at 24 sublevels.
+- The mean rate is the loop's integral. It ages over 16 memtables of writes and the depth over 3, so the damping is the same at any rate.
+- A node whose peers are all live and without a backlog reports no ratio, or one slow disk would set the cluster's rate. It reaches the backstop and hands over as before.
+
+In a virtual-time model with the real controller, at 1.5 and 5 times the sustainable rate, the admitted rate of 30 s windows stayed within 0.85 to 1.10 of it.
+Level 0 peaked at 23 sublevels. The current count now brakes too once it has used half of the headroom, which gave 22.
+
+**A wrong guess: that sublevels measure the debt.** In the first real run they fell from 18 to 6 at once while level 0 shrank only from 113 to 97 MiB. Pebble had merged
+sublevels inside level 0. The depth is therefore the sublevel count, but falls no faster than the level's size. The size alone was rejected without a run: Pebble
+does not compact tables that do not overlap, so they would limit writes forever. Pebble's debt estimate fell from 1,193 to 73 MiB in 2 s in one run, so it does not limit writes either.
+
+## Measurements
+
+Each run had one 8-vCPU machine with 3 storage nodes on one vCPU each, and 2 gateways. The machines' speeds differ, so only rows of one machine compare. Each row is one run, with seed 1.
+The scenario's own layout and search found 25 and 35 actions/s on these machines, limited by latency on mostly idle CPUs, and those two runs were stopped.
+Stability is the lowest goodput of a twentieth of the run over the mean. The sustained rate is that of the second half.
+
+| 169 actions/s for 10 minutes | Machine | Sustained | Stability | Broken | Timeouts | Most sublevels | Recovery within 20 or 40 s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 8f21311 | A | 91 | 0.60 | 19.6% | 3.0% | | No |
+| This design (98419be) | A | 139 | 0.75 | 0.56% | 0.49% | 19 | No |
+| This design | C | 165 | 0.88 | 0.41% | 0.40% | 21 | No |
+| The first budget, without yielding | B, with steal time | 126 | 0.48 | 16% | 14% | | No |
+| This design with level multiplier 5 and half the base level | B | 65 | 0.16 | 32% | 20% | 19 | No |
+
+| Cache of 256 MiB, 154 actions/s for 8 minutes | Machine | Sustained | Stability | Broken | Timeouts | Most sublevels | Recovery |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before (34ce75e) | C | 115 | 0.84 | 17.3% | 0 | | 2 s |
+| The first budget, without yielding, at 121 actions/s | D | 123 | 0.93 | 0 | 0 | 17 | No |
+| The first budget | E | 135 | 0.67 | 0.54% | 0.46% | 23 | No |
+| This design | E | 144 | 0.82 | 1.14% | 1.07% | 22 | No |
+| This design, and the controller's hold target capped at 1.5 times its base limit | D | 145 | 0.84 | 0.34% | 0.19% | 21 | No |
+
+The remaining broken actions are about as many as the timeouts. When the CPU saturates gradually, the controller of that time (b22b880) learned the growing delay as the usual one, and action
+p50 reached 1.5 to 2 s against a timeout of 2 s, also with a debt ratio of 0. That dominates both runs on machine B.
+
+On machine A the rate held at 160 or more for 6 minutes and then fell to about 120 while the store grew to 4 GB. The sustainable rate itself falls with the store's size.
+
+**Recovery after the 10 minutes is missed.** At 46% of the load, p50 stayed at 100 to 250 ms, against about 20 ms on the empty store, and the depth did not fall, although the budget was
+30 to 70 MB/s. So one vCPU has little to spare at that size. The duty cycle recovered in its run with the small cache, because it nearly stopped compactions for minutes after an overload.
+Whether a baseline at the final size would be as slow was not measured.
+
+## Raising the sustainable rate
+
+A preload of 5 million keys with a cache of 256 MiB, on one machine, one run each:
+
+| Variant | Seconds | Written by compactions per node, GiB |
+| --- | --- | --- |
+| Before (34ce75e) | 160 | |
+| The first budget, without yielding | 171 | |
+| The first budget | 169 | 4.6 to 5.1 |
+| Level multiplier 5 instead of 10 (chosen) | 149 | 3.7 to 3.8 |
+| That, and a base level of half the size | 139 | 4.0 to 4.7 |
+| Value separation from 512 B | 153 | 3.5 to 3.7, without blob files |
+
+The smaller multiplier lets overwritten rows take up to a quarter of the last level's size instead of a ninth. The smaller base level wrote more, so one faster run did not justify it.
+Value separation needs fault tests for its files. Compression per level and the memtable's size were not measured.
