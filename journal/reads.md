@@ -21,6 +21,8 @@ applied state holds every acknowledged write, and there is no read index to wait
 higher term existed when the read arrived. The leader sends each peer a list of (shard, term); the peer answers from one
 atomic per replica, on its network goroutine. The Pebble read runs while that message is in flight.
 
+[Quorum reads](quorum-reads.md) were added later, for a late leader and for distant zones.
+
 ## Traps found while designing it
 
 - Reading after the confirmation is not enough. A leader can be confirmed, lose its leadership, apply the successor's
