@@ -84,8 +84,8 @@ The pools bound memory, and the rows that still missed their targets were about 
 | A fixed rate of bytes | Not built: it would slow large reads on a server with spare CPU |
 | A gap after each large read, in proportion to the delay of small requests | Chosen. A waiting read holds no memory on the storage node |
 
-With 500 readers of 4 MiB the quiet p99 is 27 to 28 ms, and 190 ms in the first second. With four readers it is 23 ms. No quiet action fails, even in the
-readers' own tenant. The readers get about 35 values a second. On a machine with a load average above 100, `overload-slow-reader` went from 98.5% success
+With 500 readers of 4 MiB and one delay per 64 KiB, the quiet p99 was 26 to 28 ms, and 190 ms in the first second, while the readers got about 50 values a second.
+One delay per 32 KiB gives 22 to 23 ms and 36 values. No quiet action fails, even in the readers' own tenant. On a machine with a load average above 100, `overload-slow-reader` went from 98.5% success
 to 100%, with a p99 ratio of 2.7, of which the first two seconds are the cause.
 
 ### Refusals

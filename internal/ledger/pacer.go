@@ -8,7 +8,7 @@ import (
 
 const (
 	// bytesPerDelay is how much a Pacer lets pass in the time that one small request waits for the CPU.
-	bytesPerDelay = 64 << 10
+	bytesPerDelay = 32 << 10
 	// minBytesPerSecond keeps large reads going on a server that is busy for other reasons.
 	minBytesPerSecond = 32 << 20
 )
@@ -109,6 +109,7 @@ func (p *Pacer) advance(source DelaySource) {
 }
 
 func (p *Pacer) getRemainingGapLocked(now time.Time, source DelaySource) time.Duration {
-	delay := min(source.GetSmallRequestDelay(now), time.Second*bytesPerDelay/minBytesPerSecond)
-	return p.startedAt.Add(delay * time.Duration(p.sizeBytes) / bytesPerDelay).Sub(now)
+	size := time.Duration(p.sizeBytes)
+	gap := min(source.GetSmallRequestDelay(now)*size/bytesPerDelay, time.Second*size/minBytesPerSecond)
+	return p.startedAt.Add(gap).Sub(now)
 }

@@ -14,7 +14,7 @@ func (d fixedDelay) GetSmallRequestDelay(time.Time) time.Duration { return time.
 
 func TestPacerGapFollowsTheDelayOfSmallRequests(t *testing.T) {
 	const sizeBytes = 4 << 20
-	for delay, gap := range map[time.Duration]time.Duration{0: 0, time.Millisecond: 64 * time.Millisecond, time.Second: 125 * time.Millisecond} {
+	for delay, gap := range map[time.Duration]time.Duration{0: 0, time.Millisecond / 2: 64 * time.Millisecond, time.Second: 125 * time.Millisecond} {
 		pacer, source, now := &Pacer{}, fixedDelay(delay), time.Now()
 		if !pacer.TryStart(now, source, sizeBytes) || pacer.TryStart(now.Add(gap-1), source, sizeBytes) || !pacer.TryStart(now.Add(gap), source, sizeBytes) {
 			t.Errorf("delay=%s: expected a gap of %s", delay, gap)
@@ -24,8 +24,8 @@ func TestPacerGapFollowsTheDelayOfSmallRequests(t *testing.T) {
 
 func TestPacerAlternatesTenantsAndRefusesLateReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const sizeBytes, timeout = 100 * bytesPerDelay, 900 * time.Millisecond
-		pacer, source, startedAt := &Pacer{}, fixedDelay(time.Millisecond), time.Now()
+		const sizeBytes, timeout = 200 * bytesPerDelay, 900 * time.Millisecond
+		pacer, source, startedAt := &Pacer{}, fixedDelay(time.Millisecond/2), time.Now()
 		pacer.TryStart(startedAt, source, sizeBytes)
 		tenants, events := map[string]*Tenant{"heavy": {}, "light": {}}, make(chan string, 5)
 		for _, name := range []string{"heavy", "heavy", "heavy", "heavy", "light"} {
