@@ -68,6 +68,9 @@ func TestManyReadersOfOneLargeValue(t *testing.T) {
 	}
 	readers.Wait()
 	t.Logf("%d large reads served; %d of %d small actions were refused, the slowest took %s", servedCount, failureCount, callCount, maxLatency)
+	if servedCount == 0 {
+		t.Error("no large read was served")
+	}
 	waitUntil(ctx, t, "the gateway serves a large read", func() bool {
 		item, err := kv.Get(ctx, client.Key{Partition: "p", Sort: "large"})
 		return err == nil && bytes.Equal(item.Value, value)
