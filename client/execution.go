@@ -99,6 +99,7 @@ func (e *execution) start() {
 	}
 	e.core.registry.add(e)
 	e.prepareTicketLocked(now)
+	e.spendCreditLocked(now)
 	callCount := e.unfinishedCount
 	e.sendLocked(now, reasonFirst)
 	e.recordLocalLoadLocked(now, callCount)

@@ -15,8 +15,9 @@ type Config struct {
 
 // Controller is the control loop of one server. It is safe for concurrent use.
 type Controller struct {
-	config Config
-	report atomic.Pointer[Report]
+	credits creditIssuer
+	config  Config
+	report  atomic.Pointer[Report]
 
 	mutex       sync.Mutex
 	windowStart time.Time

@@ -41,6 +41,10 @@ func (c *Controller) closeDueWindowLocked(now time.Time) {
 	if c.isOverloaded {
 		report = c.computeLevelsLocked(min(elapsed, delayTimeConstant))
 	}
+	if UsesCredits {
+		report = nil
+		c.updateCreditsLocked(now, min(elapsed, usualTimeConstant))
+	}
 	if report != nil {
 		report.CreatedAt, c.lastSheddingAt = now, now
 	}
@@ -145,6 +149,7 @@ func (c *Controller) computeLevelsLocked(elapsed time.Duration) *Report {
 	c.peakCapacity = max(c.peakCapacity, c.capacity)
 	c.allocation.compute(&c.demand, c.peakCapacity)
 	delayError, limitRatio := c.computeErrorLocked()
+	c.credits.delayError = delayError
 	if delayError > 1 {
 		c.peakCapacity *= computeDecay(elapsed, usualTimeConstant)
 	}
