@@ -17,7 +17,6 @@ const (
 
 // action is the state that the calls of one user action share, whichever clients they use.
 type action struct {
-	hasPayer atomic.Bool
 	id       uint64
 	priority int32
 	// admission is nil until a gateway has admitted a request.

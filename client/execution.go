@@ -99,7 +99,6 @@ func (e *execution) start() {
 	}
 	e.core.registry.add(e)
 	e.prepareTicketLocked(now)
-	e.spendCreditLocked(now)
 	callCount := e.unfinishedCount
 	e.sendLocked(now, reasonFirst)
 	e.recordLocalLoadLocked(now, callCount)

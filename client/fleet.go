@@ -26,7 +26,6 @@ const (
 // fleet is the client's state about gateways: the balancer, the channels, the budgets and the
 // counters. Its mutex is taken a few times per frame, after an execution's and before a channel's.
 type fleet struct {
-	credits        admission.CreditWallet
 	channelOptions transport.ChannelOptions
 	zone           string
 	advice         admission.Advice

@@ -16,8 +16,7 @@ var localRefusal = wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, "t
 
 // sheddingState is what an execution knows about the admission of its action.
 type sheddingState struct {
-	creditState admission.CreditState
-	ticket      admission.Ticket
+	ticket admission.Ticket
 	// actionStart has only the level that the client has applied, until the action is in progress.
 	actionStart
 	// isPendingStart means that the execution counts in action.pendingStartCount.
@@ -122,7 +121,7 @@ func (e *execution) handleSheddingLocked(now time.Time, wasInProgress bool) {
 		}
 		return
 	}
-	e.isShed = admission.UsesCredits || e.retryCount > 0 || e.core.config.MaxAttempts == 1 || e.core.fleet.advice.Lookup(now, &e.ticket).Refuses(now, &e.ticket) ||
+	e.isShed = e.retryCount > 0 || e.core.config.MaxAttempts == 1 || e.core.fleet.advice.Lookup(now, &e.ticket).Refuses(now, &e.ticket) ||
 		!e.core.fleet.allowRetry(now, e.unfinishedCount)
 	e.retryCount++
 	e.sendLocked(now, reasonRetry)
@@ -131,9 +130,6 @@ func (e *execution) handleSheddingLocked(now time.Time, wasInProgress bool) {
 // recordSheddingLocked keeps a gateway's level and its decision on the action.
 func (e *execution) recordSheddingLocked(now time.Time, answered *attempt, response *wire.Response) {
 	load := response.Load
-	if credits := load.GetCredits(); credits != nil {
-		e.core.fleet.credits.Record(now, credits.IsLimited, credits.IsGranted)
-	}
 	// The level of an action in progress is that of the tenant that started it, which may be another.
 	if e.origin == 0 || e.origin == e.core.fleet.origin.Load() {
 		shedding := admission.Shedding{Level: load.GetShedLevel(), IsHotPartition: load.GetShedPartition() != 0}
@@ -154,7 +150,6 @@ func (e *execution) recordSheddingLocked(now time.Time, answered *attempt, respo
 
 // describeActionLocked adds the action to request.
 func (e *execution) describeActionLocked(request *wire.Request) {
-	e.describeCreditsLocked(request)
 	request.ActionId, request.Priority, request.IsStandalone = e.ticket.ActionID, e.ticket.Priority, e.ticket.IsStandalone
 	if request.ShedLevel = e.level; e.ticket.InProgress {
 		e.describeInProgress(request)

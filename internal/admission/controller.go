@@ -15,9 +15,8 @@ type Config struct {
 
 // Controller is the control loop of one server. It is safe for concurrent use.
 type Controller struct {
-	credits creditIssuer
-	config  Config
-	report  atomic.Pointer[Report]
+	config Config
+	report atomic.Pointer[Report]
 
 	mutex       sync.Mutex
 	windowStart time.Time

@@ -41,10 +41,6 @@ func (c *Controller) closeDueWindowLocked(now time.Time) {
 	if c.isOverloaded {
 		report = c.computeLevelsLocked(min(elapsed, delayTimeConstant))
 	}
-	if UsesCredits {
-		report = nil
-		c.updateCreditsLocked(now, min(elapsed, usualTimeConstant))
-	}
 	if report != nil {
 		report.CreatedAt, c.lastSheddingAt = now, now
 	}
@@ -149,7 +145,6 @@ func (c *Controller) computeLevelsLocked(elapsed time.Duration) *Report {
 	c.peakCapacity = max(c.peakCapacity, c.capacity)
 	c.allocation.compute(&c.demand, c.peakCapacity)
 	delayError, limitRatio := c.computeErrorLocked()
-	c.credits.delayError = delayError
 	if delayError > 1 {
 		c.peakCapacity *= computeDecay(elapsed, usualTimeConstant)
 	}

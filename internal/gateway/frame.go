@@ -189,9 +189,6 @@ func (g *Gateway) recordResponse(now time.Time, node *storageNode, sentAt time.T
 		g.admission.ObserveRoundTrip(now, latency, residence)
 	}
 	g.concurrency.ObserveFleetMean(now, float64(load.GetFleetMeanConcurrency()))
-	if credits := load.GetCredits(); credits != nil {
-		g.credits.RecordLease(now, node, float64(credits.GrantedRate))
-	}
 	g.recordStorageReport(now, node, load.GetShedReport())
 }
 

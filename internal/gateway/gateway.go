@@ -59,7 +59,6 @@ type Config struct {
 
 // Gateway serves client requests. It is safe for concurrent use.
 type Gateway struct {
-	credits     admission.CreditBucket
 	config      Config
 	id          uint64
 	admission   *admission.Controller

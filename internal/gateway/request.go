@@ -124,11 +124,6 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 		load.IsShed = cause != causeDeadline
 		return &wire.Response{Failure: refusal, Load: load}
 	}
-	if admission.UsesCredits {
-		if response := e.chargeCredit(now); response != nil {
-			return response
-		}
-	}
 	if refusal := e.reserveRequest(now, callCount, sizeBytes); refusal != nil {
 		return g.newFailureResponse(now, refusal)
 	}

@@ -134,7 +134,6 @@ func (g *Gateway) recordStorageReport(now time.Time, node *storageNode, report *
 
 // describeAction adds to a storage request what the node needs to charge the action's flow.
 func (e *execution) describeAction(request *wire.Request) {
-	request.Credits = e.gateway.describeCreditDemand(time.Now())
 	request.ActionId, request.Priority, request.ActionInProgress = e.ticket.ActionID, e.ticket.Priority, e.ticket.InProgress
 	request.IsStandalone, request.ActionPartition, request.ShedLevel = e.ticket.IsStandalone, e.ticket.Partition, e.level
 	if e.request.ActionOrigin != 0 {
@@ -150,7 +149,6 @@ func (e *execution) buildLoad(now time.Time) *wire.Load {
 }
 
 func (e *execution) addShedding(load *wire.Load, view *view, advised admission.Shedding) *wire.Load {
-	load.Credits = e.grantCredit(time.Now())
 	if load.ShedLevel = advised.Level; advised.IsHotPartition {
 		load.ShedPartition = e.ticket.Partition
 	}

@@ -203,10 +203,6 @@ func (e *execution) reply(response *wire.Response) {
 		ResidenceUs:      uint32(now.Sub(e.call.ReceivedAt).Microseconds()),
 		ShedReport:       convertReport(controller.GetReport()),
 	}
-	if credits := e.request.Credits; credits != nil {
-		demand := admission.CreditDemand{Offered: float64(credits.OfferedRate), Admitted: float64(credits.AdmittedRate)}
-		response.Load.Credits = &wire.Credits{GrantedRate: float32(controller.GrantCredits(now, credits.HolderId, demand))}
-	}
 	if report := e.request.ConcurrencyReport; report != nil {
 		response.Load.FleetMeanConcurrency = e.node.gateways.load.exchangeReport(now, report, len(e.node.gateways.list.load().GetAddresses()))
 	}

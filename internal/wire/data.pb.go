@@ -948,8 +948,7 @@ func (x *RequestOutcome) GetOperationType() OperationType {
 // request order. A gateway may send a read again, which can then see later writes of the request, so
 // package batchorder puts those in another request.
 type Request struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Credits *Credits               `protobuf:"bytes,90,opt,name=credits,proto3" json:"credits,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set by clients.
 	Namespace string `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	// Set by gateways, in place of namespace.
@@ -1020,13 +1019,6 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
 	return file_internal_wire_data_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Request) GetCredits() *Credits {
-	if x != nil {
-		return x.Credits
-	}
-	return nil
 }
 
 func (x *Request) GetNamespace() string {
@@ -1401,7 +1393,6 @@ func (x *Response) GetReadEvidence() []*ReadEvidence {
 // Load is a server's state at the time of a response.
 type Load struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
-	Credits          *Credits               `protobuf:"bytes,90,opt,name=credits,proto3" json:"credits,omitempty"`
 	OutstandingCalls uint32                 `protobuf:"varint,1,opt,name=outstanding_calls,json=outstandingCalls,proto3" json:"outstanding_calls,omitempty"`
 	QueueDelayUs     uint32                 `protobuf:"varint,2,opt,name=queue_delay_us,json=queueDelayUs,proto3" json:"queue_delay_us,omitempty"`
 	// From a gateway under overload: the fraction exp(-shed_level) of new actions like this request's is admitted.
@@ -1464,13 +1455,6 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
 	return file_internal_wire_data_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *Load) GetCredits() *Credits {
-	if x != nil {
-		return x.Credits
-	}
-	return nil
 }
 
 func (x *Load) GetOutstandingCalls() uint32 {
@@ -1585,119 +1569,6 @@ func (x *Load) GetClusterId() uint64 {
 	return 0
 }
 
-// Credits carries the alternative to levels; see admission/credits.go.
-type Credits struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// From a client.
-	State         uint32 `protobuf:"varint,1,opt,name=state,proto3" json:"state,omitempty"`
-	WithheldCount uint32 `protobuf:"varint,2,opt,name=withheld_count,json=withheldCount,proto3" json:"withheld_count,omitempty"`
-	NeedsCredit   bool   `protobuf:"varint,3,opt,name=needs_credit,json=needsCredit,proto3" json:"needs_credit,omitempty"`
-	// From a gateway to a client.
-	IsLimited bool `protobuf:"varint,4,opt,name=is_limited,json=isLimited,proto3" json:"is_limited,omitempty"`
-	IsGranted bool `protobuf:"varint,5,opt,name=is_granted,json=isGranted,proto3" json:"is_granted,omitempty"`
-	// From a gateway to a storage node.
-	HolderId     uint64  `protobuf:"fixed64,6,opt,name=holder_id,json=holderId,proto3" json:"holder_id,omitempty"`
-	OfferedRate  float32 `protobuf:"fixed32,7,opt,name=offered_rate,json=offeredRate,proto3" json:"offered_rate,omitempty"`
-	AdmittedRate float32 `protobuf:"fixed32,8,opt,name=admitted_rate,json=admittedRate,proto3" json:"admitted_rate,omitempty"`
-	// From a storage node.
-	GrantedRate   float32 `protobuf:"fixed32,9,opt,name=granted_rate,json=grantedRate,proto3" json:"granted_rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Credits) Reset() {
-	*x = Credits{}
-	mi := &file_internal_wire_data_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Credits) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Credits) ProtoMessage() {}
-
-func (x *Credits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Credits.ProtoReflect.Descriptor instead.
-func (*Credits) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *Credits) GetState() uint32 {
-	if x != nil {
-		return x.State
-	}
-	return 0
-}
-
-func (x *Credits) GetWithheldCount() uint32 {
-	if x != nil {
-		return x.WithheldCount
-	}
-	return 0
-}
-
-func (x *Credits) GetNeedsCredit() bool {
-	if x != nil {
-		return x.NeedsCredit
-	}
-	return false
-}
-
-func (x *Credits) GetIsLimited() bool {
-	if x != nil {
-		return x.IsLimited
-	}
-	return false
-}
-
-func (x *Credits) GetIsGranted() bool {
-	if x != nil {
-		return x.IsGranted
-	}
-	return false
-}
-
-func (x *Credits) GetHolderId() uint64 {
-	if x != nil {
-		return x.HolderId
-	}
-	return 0
-}
-
-func (x *Credits) GetOfferedRate() float32 {
-	if x != nil {
-		return x.OfferedRate
-	}
-	return 0
-}
-
-func (x *Credits) GetAdmittedRate() float32 {
-	if x != nil {
-		return x.AdmittedRate
-	}
-	return 0
-}
-
-func (x *Credits) GetGrantedRate() float32 {
-	if x != nil {
-		return x.GrantedRate
-	}
-	return 0
-}
-
 // ShedReport has the levels that a storage node asks the gateways to apply; see package admission.
 type ShedReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1710,7 +1581,7 @@ type ShedReport struct {
 
 func (x *ShedReport) Reset() {
 	*x = ShedReport{}
-	mi := &file_internal_wire_data_proto_msgTypes[13]
+	mi := &file_internal_wire_data_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1593,7 @@ func (x *ShedReport) String() string {
 func (*ShedReport) ProtoMessage() {}
 
 func (x *ShedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[13]
+	mi := &file_internal_wire_data_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1606,7 @@ func (x *ShedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShedReport.ProtoReflect.Descriptor instead.
 func (*ShedReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShedReport) GetKeys() []uint64 {
@@ -1763,7 +1634,7 @@ type ConcurrencyReport struct {
 
 func (x *ConcurrencyReport) Reset() {
 	*x = ConcurrencyReport{}
-	mi := &file_internal_wire_data_proto_msgTypes[14]
+	mi := &file_internal_wire_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1646,7 @@ func (x *ConcurrencyReport) String() string {
 func (*ConcurrencyReport) ProtoMessage() {}
 
 func (x *ConcurrencyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[14]
+	mi := &file_internal_wire_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1659,7 @@ func (x *ConcurrencyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcurrencyReport.ProtoReflect.Descriptor instead.
 func (*ConcurrencyReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ConcurrencyReport) GetGatewayId() uint64 {
@@ -1813,7 +1684,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_wire_data_proto_msgTypes[15]
+	mi := &file_internal_wire_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1696,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[15]
+	mi := &file_internal_wire_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1709,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{14}
 }
 
 // ShardLeader says which node led a shard in a term. The highest term is the most recent.
@@ -1854,7 +1725,7 @@ type ShardLeader struct {
 
 func (x *ShardLeader) Reset() {
 	*x = ShardLeader{}
-	mi := &file_internal_wire_data_proto_msgTypes[16]
+	mi := &file_internal_wire_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1737,7 @@ func (x *ShardLeader) String() string {
 func (*ShardLeader) ProtoMessage() {}
 
 func (x *ShardLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[16]
+	mi := &file_internal_wire_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1750,7 @@ func (x *ShardLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLeader.ProtoReflect.Descriptor instead.
 func (*ShardLeader) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardLeader) GetShardId() uint64 {
@@ -1921,7 +1792,7 @@ type WatchGatewaysRequest struct {
 
 func (x *WatchGatewaysRequest) Reset() {
 	*x = WatchGatewaysRequest{}
-	mi := &file_internal_wire_data_proto_msgTypes[17]
+	mi := &file_internal_wire_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +1804,7 @@ func (x *WatchGatewaysRequest) String() string {
 func (*WatchGatewaysRequest) ProtoMessage() {}
 
 func (x *WatchGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[17]
+	mi := &file_internal_wire_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +1817,7 @@ func (x *WatchGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*WatchGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchGatewaysRequest) GetKnownDigest() uint64 {
@@ -1989,7 +1860,7 @@ type GatewayList struct {
 
 func (x *GatewayList) Reset() {
 	*x = GatewayList{}
-	mi := &file_internal_wire_data_proto_msgTypes[18]
+	mi := &file_internal_wire_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +1872,7 @@ func (x *GatewayList) String() string {
 func (*GatewayList) ProtoMessage() {}
 
 func (x *GatewayList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[18]
+	mi := &file_internal_wire_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +1885,7 @@ func (x *GatewayList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayList.ProtoReflect.Descriptor instead.
 func (*GatewayList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GatewayList) GetDigest() uint64 {
@@ -2139,9 +2010,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x14\n" +
 	"\x05final\x18\x02 \x01(\bR\x05final\x12)\n" +
 	"\x06result\x18\x03 \x01(\v2\x11.kvgate.v1.ResultR\x06result\x12?\n" +
-	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\"\x8a\x06\n" +
-	"\aRequest\x12,\n" +
-	"\acredits\x18Z \x01(\v2\x12.kvgate.v1.CreditsR\acredits\x12\x1c\n" +
+	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\"\xdc\x05\n" +
+	"\aRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12!\n" +
 	"\fnamespace_id\x18\x02 \x01(\rR\vnamespaceId\x12\x1d\n" +
 	"\n" +
@@ -2188,9 +2058,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x11.kvgate.v1.ResultR\aresults\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.kvgate.v1.ResultR\afailure\x12#\n" +
 	"\x04load\x18\x03 \x01(\v2\x0f.kvgate.v1.LoadR\x04load\x12<\n" +
-	"\rread_evidence\x182 \x03(\v2\x17.kvgate.v1.ReadEvidenceR\freadEvidence\"\xa5\x05\n" +
-	"\x04Load\x12,\n" +
-	"\acredits\x18Z \x01(\v2\x12.kvgate.v1.CreditsR\acredits\x12+\n" +
+	"\rread_evidence\x182 \x03(\v2\x17.kvgate.v1.ReadEvidenceR\freadEvidence\"\xf7\x04\n" +
+	"\x04Load\x12+\n" +
 	"\x11outstanding_calls\x18\x01 \x01(\rR\x10outstandingCalls\x12$\n" +
 	"\x0equeue_delay_us\x18\x02 \x01(\rR\fqueueDelayUs\x12\x1d\n" +
 	"\n" +
@@ -2211,19 +2080,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"gateway_id\x18\x14 \x01(\x06R\tgatewayId\x12\x1b\n" +
 	"\tuptime_us\x18\x15 \x01(\x04R\buptimeUs\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\f \x01(\x06R\tclusterId\"\xaf\x02\n" +
-	"\aCredits\x12\x14\n" +
-	"\x05state\x18\x01 \x01(\rR\x05state\x12%\n" +
-	"\x0ewithheld_count\x18\x02 \x01(\rR\rwithheldCount\x12!\n" +
-	"\fneeds_credit\x18\x03 \x01(\bR\vneedsCredit\x12\x1d\n" +
-	"\n" +
-	"is_limited\x18\x04 \x01(\bR\tisLimited\x12\x1d\n" +
-	"\n" +
-	"is_granted\x18\x05 \x01(\bR\tisGranted\x12\x1b\n" +
-	"\tholder_id\x18\x06 \x01(\x06R\bholderId\x12!\n" +
-	"\foffered_rate\x18\a \x01(\x02R\vofferedRate\x12#\n" +
-	"\radmitted_rate\x18\b \x01(\x02R\fadmittedRate\x12!\n" +
-	"\fgranted_rate\x18\t \x01(\x02R\vgrantedRate\"8\n" +
+	"cluster_id\x18\f \x01(\x06R\tclusterId\"8\n" +
 	"\n" +
 	"ShedReport\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\x06R\x04keys\x12\x16\n" +
@@ -2329,7 +2186,7 @@ func file_internal_wire_data_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_data_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_data_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_wire_data_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_wire_data_proto_goTypes = []any{
 	(Method)(0),                  // 0: kvgate.v1.Method
 	(Code)(0),                    // 1: kvgate.v1.Code
@@ -2346,13 +2203,12 @@ var file_internal_wire_data_proto_goTypes = []any{
 	(*ReadEvidence)(nil),         // 12: kvgate.v1.ReadEvidence
 	(*Response)(nil),             // 13: kvgate.v1.Response
 	(*Load)(nil),                 // 14: kvgate.v1.Load
-	(*Credits)(nil),              // 15: kvgate.v1.Credits
-	(*ShedReport)(nil),           // 16: kvgate.v1.ShedReport
-	(*ConcurrencyReport)(nil),    // 17: kvgate.v1.ConcurrencyReport
-	(*ProbeRequest)(nil),         // 18: kvgate.v1.ProbeRequest
-	(*ShardLeader)(nil),          // 19: kvgate.v1.ShardLeader
-	(*WatchGatewaysRequest)(nil), // 20: kvgate.v1.WatchGatewaysRequest
-	(*GatewayList)(nil),          // 21: kvgate.v1.GatewayList
+	(*ShedReport)(nil),           // 15: kvgate.v1.ShedReport
+	(*ConcurrencyReport)(nil),    // 16: kvgate.v1.ConcurrencyReport
+	(*ProbeRequest)(nil),         // 17: kvgate.v1.ProbeRequest
+	(*ShardLeader)(nil),          // 18: kvgate.v1.ShardLeader
+	(*WatchGatewaysRequest)(nil), // 19: kvgate.v1.WatchGatewaysRequest
+	(*GatewayList)(nil),          // 20: kvgate.v1.GatewayList
 }
 var file_internal_wire_data_proto_depIdxs = []int32{
 	2,  // 0: kvgate.v1.Operation.type:type_name -> kvgate.v1.OperationType
@@ -2361,28 +2217,26 @@ var file_internal_wire_data_proto_depIdxs = []int32{
 	5,  // 3: kvgate.v1.OperationOptions.hash_range:type_name -> kvgate.v1.HashRange
 	1,  // 4: kvgate.v1.Result.code:type_name -> kvgate.v1.Code
 	7,  // 5: kvgate.v1.Result.detail:type_name -> kvgate.v1.ResultDetail
-	19, // 6: kvgate.v1.ResultDetail.leader:type_name -> kvgate.v1.ShardLeader
+	18, // 6: kvgate.v1.ResultDetail.leader:type_name -> kvgate.v1.ShardLeader
 	8,  // 7: kvgate.v1.ResultDetail.items:type_name -> kvgate.v1.Item
 	6,  // 8: kvgate.v1.ResultDetail.results:type_name -> kvgate.v1.Result
 	9,  // 9: kvgate.v1.ResultDetail.outcome:type_name -> kvgate.v1.RequestOutcome
 	6,  // 10: kvgate.v1.RequestOutcome.result:type_name -> kvgate.v1.Result
 	2,  // 11: kvgate.v1.RequestOutcome.operation_type:type_name -> kvgate.v1.OperationType
-	15, // 12: kvgate.v1.Request.credits:type_name -> kvgate.v1.Credits
-	3,  // 13: kvgate.v1.Request.operations:type_name -> kvgate.v1.Operation
-	17, // 14: kvgate.v1.Request.concurrency_report:type_name -> kvgate.v1.ConcurrencyReport
-	11, // 15: kvgate.v1.Request.read_query:type_name -> kvgate.v1.ReadQuery
-	6,  // 16: kvgate.v1.Response.results:type_name -> kvgate.v1.Result
-	6,  // 17: kvgate.v1.Response.failure:type_name -> kvgate.v1.Result
-	14, // 18: kvgate.v1.Response.load:type_name -> kvgate.v1.Load
-	12, // 19: kvgate.v1.Response.read_evidence:type_name -> kvgate.v1.ReadEvidence
-	15, // 20: kvgate.v1.Load.credits:type_name -> kvgate.v1.Credits
-	16, // 21: kvgate.v1.Load.shed_report:type_name -> kvgate.v1.ShedReport
-	5,  // 22: kvgate.v1.ShardLeader.hash_range:type_name -> kvgate.v1.HashRange
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	3,  // 12: kvgate.v1.Request.operations:type_name -> kvgate.v1.Operation
+	16, // 13: kvgate.v1.Request.concurrency_report:type_name -> kvgate.v1.ConcurrencyReport
+	11, // 14: kvgate.v1.Request.read_query:type_name -> kvgate.v1.ReadQuery
+	6,  // 15: kvgate.v1.Response.results:type_name -> kvgate.v1.Result
+	6,  // 16: kvgate.v1.Response.failure:type_name -> kvgate.v1.Result
+	14, // 17: kvgate.v1.Response.load:type_name -> kvgate.v1.Load
+	12, // 18: kvgate.v1.Response.read_evidence:type_name -> kvgate.v1.ReadEvidence
+	15, // 19: kvgate.v1.Load.shed_report:type_name -> kvgate.v1.ShedReport
+	5,  // 20: kvgate.v1.ShardLeader.hash_range:type_name -> kvgate.v1.HashRange
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_data_proto_init() }
@@ -2398,7 +2252,7 @@ func file_internal_wire_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_data_proto_rawDesc), len(file_internal_wire_data_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   19,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,8 +16,6 @@ var (
 	firstWorkloadSeed = flag.Uint64("workloads.first-seed", 1, "the seed of the first random workload")
 	workloadCount     = flag.Int("workloads.count", 1, "the number of random workloads")
 	usesHTTP          = flag.Bool("workloads.http", false, "send the workloads of batches over HTTP with action headers, which takes several times as long")
-	fixedCapacity     = flag.Float64("workloads.capacity", 0, "the capacity in actions per second, in place of a search")
-	isSparse          = flag.Bool("workloads.sparse", false, "use 48 gateways and 1,200 clients")
 	logsSeries        = flag.Bool("workloads.series", false, "print every interval of a random workload")
 )
 
@@ -82,13 +80,6 @@ func TestRandomWorkloadsRecover(t *testing.T) {
 	for seed := *firstWorkloadSeed; seed < *firstWorkloadSeed+uint64(*workloadCount); seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			burst, description := drawVirtualBurst(t, seed)
-			if burst.spec.Burst.Capacity = *fixedCapacity; *fixedCapacity > 0 {
-				burst.spec.Warmup = 6 * time.Second
-			}
-			if *isSparse {
-				burst.spec.Cluster.Gateways, burst.spec.Clients = 48, 1200
-				burst.spec.Workload.Users, burst.spec.Workload.ActiveSessions = 1200, 1200
-			}
 			figures := burst.run(t)
 			t.Logf("RESULT %d %s | %s", seed, &figures, description)
 			if *logsSeries {
