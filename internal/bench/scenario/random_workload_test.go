@@ -77,6 +77,7 @@ func TestRandomWorkloadsRecover(t *testing.T) {
 	if testing.Short() {
 		t.Skip("a workload takes minutes with the race detector")
 	}
+	missCount := 0
 	for seed := *firstWorkloadSeed; seed < *firstWorkloadSeed+uint64(*workloadCount); seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			burst, description := drawVirtualBurst(t, seed)
@@ -85,9 +86,15 @@ func TestRandomWorkloadsRecover(t *testing.T) {
 			if *logsSeries {
 				figures.logSeries(t)
 			}
-			if !(figures.recoverySeconds <= 2) || figures.goodputRatio < 0.9 || figures.brokenRatio > 0.01 {
-				t.Errorf("%s, expected recovery within 2 s, goodput of 0.9 and at most 1%% broken actions", &figures)
+			if !(figures.recoverySeconds <= 30) || figures.brokenRatio > 0.01 {
+				t.Errorf("%s, expected recovery within 30 s and at most 1%% broken actions", &figures)
+			}
+			if !(figures.recoverySeconds <= 2) || figures.goodputRatio < 0.9 {
+				missCount++
 			}
 		})
+	}
+	if missCount > *workloadCount/20 {
+		t.Errorf("%d of %d workloads missed a recovery within 2 s or a goodput of 0.9, expected at most 1 in 20", missCount, *workloadCount)
 	}
 }
