@@ -1,0 +1,106 @@
+# Quorum reads, hot partitions and zones
+
+## Problem
+
+A read took three round trips in sequence: client to gateway, gateway to leader, and leader to follower. Each can cross zones. A read also had
+no other server to go to, so a paused leader held it until the election, at least 200 ms. And a partition that every action reads put a frame from nearly
+every request on one leader.
+
+## The proof
+
+The starting design follows Paxos Quorum Reads: two voters report the highest index in their logs that touches the keys, and the data must cover both.
+[The architecture](../docs/architecture.md#quorum-reads) has the rules as built. These parts changed on the way.
+
+- **A leader's data needs only the witness's term.** That is the old confirmation, moved to the gateway. Unlike the touch index it never conflicts with a
+  write in flight, which matters for hot keys, and the query carries no hashes.
+- **Followers wait for the leader, not the leader for its log.** A follower can apply an entry first. The starting design closed that by making every leader
+  read wait for its own touch index, which costs a lookup per get and a replication round on each hot key. Limiting the commit index that the leader sends would also
+  work, but would delay splits and configuration changes by a heartbeat. Instead the leader sends its applied index, and a follower serves nothing beyond it.
+  Raft is unchanged, and an earlier release, which sends none, has no data served on its behalf. The price is that the followers learn of the last write up to 100 ms late.
+  These three were compared by reasoning; only the last was built.
+- **Exact hashes, not buckets.** With 4,096 buckets and ten writes in flight, about one batch of 25 gets in eight would collide, and then wait for the whole election.
+  Two maps of 1,024 hashes have no such collisions. What they forget raises a base index for all keys, which also covers restarts and snapshots.
+- **A replica does not wait for its apply.** It answers that it is behind and ends the deferral, and the gateway asks again after 0.5 ms. No handler blocks.
+- **Evidence is sampled after the read.** A commit is visible in Pebble before its index is published, so only a later sample covers all that the read saw.
+- **The results carry their earliest expiry,** so the gateway can compare it with the other replica's time. The first version lost that time for a Redis read from the row cache. That was found by
+  reading the code, not by the simulation.
+
+## Checks
+
+The model keeps every answer that lacks the last committed write, so two answers need not be of one moment. It found no violation in these scopes, nor in 500,000 random walks each on 3 and 4
+nodes, with and without witnesses. The walks and the first six scopes ran before the fix below. Turning off any of six rules gives a recorded counterexample.
+
+| Scope | States |
+| --- | ---: |
+| write, restart, rollback | 196,717 |
+| election, write | 144,539 |
+| write, change | 93,847 |
+| election, write, rollback | 10,602,918 |
+| write, change, rollback | 7,966,723 |
+| 4 nodes, write, change | 10,089,825 |
+| witnesses, write, restart, rollback | 5,692,839 |
+
+The last scope failed at first, and the fault was not in the reads: [a leader did not witness what it committed](old-disks.md#a-restart-without-a-reboot).
+The model has one key, and no splits or expiry.
+
+A gateway takes the first pair that answers, which is rarely the dangerous one. So each seeded run also reads one key from every node, on both sides of any partition, and checks every pair
+and its own earlier answers as snapshots. 600 seeds passed, with 475,489 such reads. Of 17 planted bugs, the seeded runs find three, and each of the others has a
+directed test. No test overlaps a read with the installation of a snapshot.
+
+## When to hedge
+
+| Version | Result |
+| --- | --- |
+| Each node's own latency estimate decides when it is late | A slow follower raised its own estimate and stayed a witness: action p99 of 44 to 355 ms against a baseline of 20, in the simulation's slow-node tests |
+| The median over the shard's replicas, and a late node returns only after a prompt probe | Those tests pass. Kept |
+| The hedge asks the two followers for data | With a paused follower and deferred entries on the other, the slowest read took 12.5 ms |
+| The hedge asks every replica for data | Kept |
+
+A node that answers other frames is never late, so saturation starts few hedges. The slowest of 50 reads after a fault, in virtual time and in ms, over three runs of
+`TestFailedNodeDelaysReadsByAtMostTenMilliseconds`:
+
+| One-way delay | No fault | Leader paused | Leader killed | Follower paused |
+| --- | --- | --- | --- | --- |
+| 0.05 to 0.1 ms | 0.5 | 5.0 | 4.3 | 0.5 to 4.3 |
+| 0.5 to 1 ms | 3.5 to 3.8 | 8.7 to 9.1 | 6.8 to 7.3 | 6.9 to 7.3 |
+| The same, from a snapshot | 3.5 to 3.8 | 9.1 to 9.3 | 7.0 to 7.3 | 6.9 to 7.3 |
+
+## The default path
+
+`gateway.ReadConfig` selects each variant. The measurements set it from the environment, in a commit that was not kept. "Without" also turns off the hedge and the touch table.
+The runs are `steady` and `service` at `--rate 12000` for 5 s, with 200 and 100 actions outstanding, on 32 vCPUs. The host withheld CPU in the first round and in the second round of `chat`, so
+only the others compare.
+
+| Thousand calls/s (server µs per call) | `chat`, 3 nodes: rounds 1, 2, 3 | `service`, 6 nodes: rounds 1, 2, 3 |
+| --- | --- | --- |
+| Without quorum reads | 630, 1,027, **1,061** (18.7) | 143, **305, 305** (63.4, 63.0) |
+| Leader, with the hedge | | 152, **297, 304** (65.8, 64.2) |
+| The same, with snapshots | 522, 905, **1,070** (18.5) | 208, **294, 298** (66.6, 65.3) |
+| Leader and witness at once | 419, 931, **1,018** (19.2) | 260, **288, 290** (67.8, 67.8) |
+| Both followers | 475, 813, **871** (24.4) | |
+
+With 1 ms each way between zones, a read takes 2 ms with the leader and a witness at once, and 4 ms on the leader's path (`TestReadCrossesZonesOnceInSequence`). On one machine the same
+variant costs about 4%, because a leader confirms the reads of all gateways in one message. Each wins somewhere, so the gateway chooses by the fastest
+round trip of the last 2 to 4 s, from 0.4 ms. Reading from followers by default loses everywhere: they apply late, and each needs the rows in its cache.
+
+## Hot partitions
+
+A snapshot is one scan of the whole partition with one index, so absent keys need no entry and a validation has one hash. A version for each row was not built: a
+reply has one touch index, so rows of different ages would invalidate each other.
+
+On six nodes the snapshots cost 1 to 2% (the table above), because two validations replace one frame. So a request that sends a frame to the partition's leader anyway no longer uses them.
+
+That rule was not measured at saturation. With 18 nodes at 80 actions/s on six busy vCPUs, server CPU per call was 163, 151 and 153 µs without snapshots and 159, 143 and 150 with them, in
+alternating runs. The gain that they are meant for, relief of one leader's machine in a large cluster, was not measured.
+
+## Zones
+
+The gateway list carries zones, and half of a client's subset is local. The figures are from `cases_zone_preference_test.go`, with 6 gateways and 6 clients, over 5 s.
+
+| Choice among the local gateways | Clients in every zone: local share; concurrency ratio | All clients in one zone |
+| --- | --- | --- |
+| The best of up to three | 1.00; up to 1.33 in 25 runs | 0.35 to 0.46; up to 1.19 |
+| The best of at most half of them (kept) | 1.00; 1.01 to 1.05 in 40 runs | About 0.4; 1.04 to 1.22 |
+
+With two local gateways, all clients compared both by the same delayed report and moved together. A fixed cost for other zones in the score was not built: the noise of
+outstanding calls exceeds any cost that would still let a zone spill.
