@@ -47,7 +47,7 @@ func (p *planner) relayLeader(shards []*shardPlan) {
 	exits := make(map[*nodePlan]transfer)
 	for _, shard := range shards {
 		successor, known := p.chooseLeader(shard), exits[p.getNode(shard.leader)]
-		if successor != nil && p.getNode(successor).isStable &&
+		if successor != nil && p.getNode(successor).acceptsBalancing() &&
 			(known.shard == nil || p.getNode(successor).leaderCount < p.getNode(known.successor).leaderCount) {
 			exits[p.getNode(shard.leader)] = transfer{shard, successor}
 		}
@@ -55,7 +55,7 @@ func (p *planner) relayLeader(shards []*shardPlan) {
 	for _, shard := range shards {
 		for _, voter := range shard.voters {
 			exit := exits[p.getNode(voter)]
-			if voter == shard.leader || exit.shard == nil || !p.getNode(voter).isStable || !p.canLead(shard, voter) ||
+			if voter == shard.leader || exit.shard == nil || !p.getNode(voter).acceptsBalancing() || !p.canLead(shard, voter) ||
 				!isImbalanced(p.getNode(shard.leader).leaderCount, p.getNode(exit.successor).leaderCount) {
 				continue
 			}
@@ -66,14 +66,23 @@ func (p *planner) relayLeader(shards []*shardPlan) {
 	}
 }
 
+// acceptsBalancing reports whether a transfer that is not urgent may end at the node. Writes wait during a
+// transfer, and the backlogs of a node's other shards can occupy all its workers for seconds.
+func (n *nodePlan) acceptsBalancing() bool {
+	return n.isStable && !n.isCatchingUp
+}
+
+// canLead requires that the voter has applied its own promotion. It would otherwise ignore the transfer, and
+// writes would wait for the timeout.
 func (p *planner) canLead(shard *shardPlan, voter *replicaView) bool {
-	return shard.isReady(voter) && shard.isReachable(voter) && !p.isCorrupt(shard, voter)
+	return shard.isReady(voter) && voter.report.Shard.FindReplica(voter.id).IsVoter() &&
+		shard.isReachable(voter) && !p.isCorrupt(shard, voter)
 }
 
 func (p *planner) balanceLeader(shard *shardPlan, minDifference int) {
 	source := p.getNode(shard.leader)
 	isImprovement := func(target *nodePlan) bool {
-		return target.isStable && source.leaderCount-target.leaderCount >= minDifference && isImbalanced(source.leaderCount, target.leaderCount)
+		return target.acceptsBalancing() && source.leaderCount-target.leaderCount >= minDifference && isImbalanced(source.leaderCount, target.leaderCount)
 	}
 	if !slices.ContainsFunc(shard.members, isImprovement) {
 		return

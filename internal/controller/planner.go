@@ -45,6 +45,8 @@ type nodePlan struct {
 	zoneIndex int
 	// isStable is true if the node has been healthy for StableDelay and is not evicted.
 	isStable bool
+	// isCatchingUp is true if a replica on the node is replaying a backlog of entries.
+	isCatchingUp bool
 	// voterCount, peerCount and leaderCount are projected. leaderCount omits the metadata shard, which
 	// has no client traffic.
 	voterCount, peerCount, leaderCount int
@@ -121,6 +123,11 @@ func newPlanner(view *clusterView, past *history, now time.Time) *planner {
 		for _, voter := range shard.voters {
 			if shard.descriptor.FindReplica(voter.id).Role != wire.RoleVoterOutgoing {
 				p.addMember(shard, p.getNode(voter))
+			}
+		}
+		for _, replica := range slices.Concat(shard.voters, shard.learners) {
+			if shard.leader != nil && replica.report.GetShard() != nil && !shard.isInSync(replica) {
+				p.getNode(replica).isCatchingUp = true
 			}
 		}
 		if shard.leader != nil && shard.descriptor.ShardId != wire.MetadataShardID {

@@ -278,8 +278,9 @@ func (r *replica) receiveRaftMessage(inbound inboundMessage) error {
 			return err
 		}
 	case raftpb.MsgTimeoutNow:
-		if !r.mayCampaign() {
-			return nil
+		// Raft ignores the message while a committed configuration change, such as this replica's promotion, is unapplied.
+		if err := r.handleReady(); err != nil || r.rawNode == nil || !r.mayCampaign() {
+			return err
 		}
 	case raftpb.MsgAppResp:
 		if message.GetReject() && r.hasFollowerLostEntries(message) {
