@@ -125,7 +125,7 @@ the added gateways of `scale-out` get 1.05 of the mean load, from 0.21, and rota
 The model repeated the SDK's retry, hedge and shedding rules, so every change to them had to be made twice, and the balancer carried eleven
 ablation flags and a `Policy` interface only for it. The real SDK, gateways and storage nodes now run in virtual time on modelled CPUs
 (`internal/bench/scenario/virtual_test.go`), which took over its tests. The price is scale: that harness is too slow for 600 gateways
-and 10,000 clients. Commit d390be9 has the model, the flags and these scenarios:
+and 10,000 clients. Commit b4a5baf is the last that has the model, the flags and these scenarios:
 
 ```sh
 go run ./cmd/kvbench run policies --seed 11 --html policies.html   # also policies-600
@@ -250,6 +250,8 @@ unknown gateways as average on every stage, and waited the initial 100 ms before
 | Virtual time, `TestIdleClientsAvoidThrottledGateway` | 3.20, 5.9 | 1.15, 0.95 |
 | Real processes, 600 clients, 60 actions/s, seed 1 | 2.14, 2.3 | 1.30, 1.5 |
 | The same with seed 2, after a late probe's round trip became the report's queue delay | | 1.19, 1.05; the throttled gateway itself 0.30 |
+| The same with seed 3 | | 1.25, 0.98; the throttled gateway itself 0.27 |
+| `overload-throttled-gateway` as it is, seed 4 | | 1.17, 1.5. It overloaded the cores (p50 225 ms), and missed the recovery target |
 
 The real runs are single runs on 4 cores of a loaded machine. The last change was needed because a gateway that everyone avoids has no request
 waiting when it resumes, so it reports no queue delay.
