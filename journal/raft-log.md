@@ -87,6 +87,6 @@ copies at every overwrite, but it never uses a copy above the base, which only d
 
 ## Open
 
-- Recovery from a cold page cache is not measured.
+- Recovery from a cold page cache is in [restart.md](restart.md).
 - After a failed `fsync`, Linux can keep pages in the cache that never reached the disk. A restart without a reboot
   accepts them, and the loss appears later as a corrupt record.

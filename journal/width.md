@@ -122,6 +122,10 @@ at start was not built: an idle node would hold all of its budget.
 Beside 4 MiB puts, small calls' p99 is still about twice that without them. The last fragment copies the whole value into the
 memtable, which holds that shard's worker and Pebble's commit pipeline.
 
+A later profile of a storage node under 4 MiB puts agrees. `memTable.apply` took half of the Raft workers' CPU, for the fragments and the value together.
+On 5 overloaded vCPUs, small puts' p99 was 13, 22 and 5.7 ms alone, and 60, 28 and 43 ms beside them. Nothing was changed: avoiding the copy needs
+rows that refer to their staged fragments, which is a new store format.
+
 `cold` has not been run: no memory limit was available.
 
 Medians on a fresh cluster, in ms. The CLI's include the start of its process.
