@@ -57,3 +57,9 @@ inside `MULTI` or before `AUTH`. So dispatch marks the state as refused before i
 Two refusals deliberately fail nothing. `HELLO 4` is the protocol's negotiation, after which clients speak RESP2. `AUTH password`
 without a configured password asks for the user that the connection already is, and ioredis continues after it as with Redis.
 `CLIENT REPLY OFF` closes the connection: with error replies instead, the client would match them to later commands.
+
+## Cheaper ordered writes
+
+None was found that keeps the guarantee, and none was built. A write to another shard can start only once the earlier one is committed, so
+each costs a commit's latency. Sequencing them in the gateway would save only the sidecar's hop. Overlapping them needs writes that stay invisible until another shard
+has committed, which every read would have to check. The limit is per connection: pipelines of 16 `SET` reached 8,400 per second on 50 connections and 38,600 on 500, on 6 loaded cores.

@@ -110,3 +110,15 @@ string in several rows, which the SDK's get of the same row would have to assemb
 
 A program counted as one call, so a tenant with 500 calls per second and gateway was served 30,000 pipelined `HGET` per second. Gateways
 now count its commands. With two gateways, 1,220 per second were served over 5 s, which includes the burst of one second.
+
+## Unpipelined, measured again
+
+The sidecar that served 112 to 144 actions/s ran with `GOGC=0` by mistake. Without that, two short searches on 32 vCPUs found 320 and 256 unpipelined, and
+2,592 and 2,333 pipelined. twemproxy's figures of those runs were not recorded. System calls are 56% of the sidecar's profile, and the write of each reply is 40%.
+Fewer frames gain little. At 200 actions/s, one run each:
+
+| Variant | Server µs per call | p99 |
+| --- | --- | --- |
+| **A window of 4** | 134 | 34 ms |
+| A window of 2 | 116 | 39 ms |
+| A window of 2 while frames queue, as for [an action's calls](single-calls.md#waves) | 124 | 48 ms |

@@ -60,3 +60,18 @@ time, with experiment switches"). Each cell has the goodput over the capacity an
 
 At 0.08 the controller never started to shed, and the queue was in the client's pool, where the sidecar cannot see it. That remains so
 for any pool that is small enough to keep the wait below the limit. It is the price of never refusing a closed loop of that size.
+
+## On a running cluster
+
+One run each, with the burst shortened to 8 or 10 s. The Redis rows had 32 idle vCPUs, and the SDK's row had 6 cores of a loaded machine.
+
+| Scenario | Peak, actions/s | Goodput at 5 times | Timeouts | Refusal p99 | Broken actions |
+| --- | --- | --- | --- | --- | --- |
+| `overload-redis-pooled` | 562 | 0.90 | 0 | 10 ms | 40% |
+| `overload-redis` | 500 | 0.39, a miss | 0 | 14 ms | 82% |
+| `overload-starved-sidecar`, whose pool rotates too | 395 | 0.26, a miss | 0 | 31 ms | 87% |
+| `overload-starved-client` | 777 | 0.86 | 0 | 0.1 ms | 0 |
+
+The SDK hedged 0.096%, 0.12% and 0.024% of its calls in three runs, against a bound of 0.1%. In the last, the hedges were logged: their
+mean scheduler delay was at most 1 ms, so the loaded cluster had caused them. On a cluster that served only 52 actions/s, 1.6% of the pooled actions timed out, because
+128 waiting connections were already too many. `redis-benchmark` got no refusal with 50 or 500 connections, or with pipelines of 16 on 50, 200 and 500.
