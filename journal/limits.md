@@ -99,6 +99,8 @@ to 100%, with a p99 ratio of 2.7, of which the first two seconds are the cause.
   the usage started no overload. 500 callers were all served, and the quiet p99 was 259 ms. Counting growth beside steady flows as excess gave 18 ms.
 
 `overload-ignored-hints` went from 85.8% success at 6,100 refusals/s to 99.55% at 3,400, in one run each with a load average of 40 and of 100. Its p99 ratio was 4.3.
+A later run gave 99.66% and 3.9, and one of `overload-slow-reader` 99.43% and 2.7. Every failure of those two was in the first two seconds, and a control
+without the readers met every target. So the onset is a real miss.
 
 ### The paused leader
 
@@ -107,7 +109,7 @@ memory that puts of 16 KiB leave. With puts of 16 KiB and no retries in the base
 
 ## What remains
 
-- In the first second of a flood, other tenants' actions succeed but their p99 is many times the baseline.
+- In the first second of a flood, other tenants' p99 is many times the baseline, and on a starved machine a few of their actions are refused.
 - Values of up to 256 KiB are not paced. With 500 readers of 100 KiB the quiet p99 was 75 to 120 ms.
 - A pause lasts at most 1 s, so N connections that ignore hints still cause about 1.3 N refusals a second.
 - On a gateway without spare CPU, pooled clients that honour hints are paused once more than ten of their requests are refused for each one served.
