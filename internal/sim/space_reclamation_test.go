@@ -139,6 +139,9 @@ func TestSpaceReturnsAfterDisksWereFull(t *testing.T) {
 			clear(s.acknowledged)
 		}},
 	} {
+		if testing.Short() && name != "range delete" {
+			continue // Each case takes most of a minute with the race detector.
+		}
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, sim.Options{ShardCount: 2}, func(t *testing.T, s *scenario) {
 				keys := s.fillDisks(test.partitionCount, test.options...)
@@ -155,6 +158,9 @@ func TestSpaceReturnsAfterDisksWereFull(t *testing.T) {
 
 // Each key is written once with a large value, and then with an empty one, which never fills a memtable.
 func TestOverwrittenRowsDoNotFillDisks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes a minute with the race detector")
+	}
 	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
 		for range 3 {
 			var keys []client.Key
