@@ -90,8 +90,20 @@ reply has one touch index, so rows of different ages would invalidate each other
 
 On six nodes the snapshots cost 1 to 2% (the table above), because two validations replace one frame. So a request that sends a frame to the partition's leader anyway no longer uses them.
 
-That rule was not measured at saturation. With 18 nodes at 80 actions/s on six busy vCPUs, server CPU per call was 163, 151 and 153 µs without snapshots and 159, 143 and 150 with them, in
+That rule was not measured by itself. With 18 nodes at 80 actions/s on six busy vCPUs, server CPU per call was 163, 151 and 153 µs without snapshots and 159, 143 and 150 with them, in
 alternating runs. The gain that they are meant for, relief of one leader's machine in a large cluster, was not measured.
+
+## What it all costs
+
+The final design against "without", on saturated `service` for 4 s, in three alternating rounds. The host withheld 21 to 113 s of CPU in each pair, the least in the last round.
+
+| Thousand calls/s (server µs per call) | Without | Final |
+| --- | --- | --- |
+| 6 nodes | 316 (57.0), 248 (57.2), 334 (52.0) | 268 (57.5), 254 (60.5), 336 (53.6) |
+| 24 nodes | 197 (90.5), 218 (90.9), 238 (83.6) | 165 (104), 206 (93.3), 236 (88.3) |
+
+So on one machine it costs about 3 to 6% of server CPU, and the quietest round has the same throughput. The worse rounds may be hedges that the host's stalls started; that was not
+established. The next thing to try is to send a validation inside a frame that goes to that replica anyway.
 
 ## Zones
 
