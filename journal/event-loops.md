@@ -89,7 +89,19 @@ Commit 4ff97df against 8f21311, alternately. It also has the new admission contr
 
 The rows "reader goroutines" above have no cork, so they are slower than 8f21311, and overstate what the loops gain over it.
 
-No run has divided the difference between the loops and those other changes.
+A later build with switches ran twice on a contended host. The loops with inline requests and sends cost less per call than none of them in all four pairs, by 4 to 26%.
+
+| Variant | 3 nodes | 24 nodes |
+| --- | --- | --- |
+| 8f21311 | 993 (19.1); 912 (19.8) | 418 (59.7); 485 (44.0) |
+| As built | 1,019 (19.2); 839 (19.2) | 578 (39.9); 489 (44.4) |
+| Reader goroutines, no cork, no inline and no send | 838 (22.3); 913 (20.9) | 388 (54.2); 484 (46.4) |
+| No hedged reads | 1,030 (18.7); 880 (18.7) | 472 (43.8); 520 (41.8) |
+| With the sender goroutine | | 316 (61.5); 544 (42.2) |
+| A further loop only after 200 µs of work | 760 (20.6); 741 (19.7) | 366 (55.0); 447 (48.9) |
+| One loop per two processors | 1,073 (17.3); 926 (18.8) | |
+
+Half as many loops was the best variant in both runs. It is not the default, because a gateway on its own machine could then use only half of its processors.
 
 ## Idle cost
 
@@ -119,7 +131,20 @@ Shares of `perf record -a -g` on saturated `chat` with 3 nodes, on the quiet hos
 | Gateway: Go's scheduler | 11% | 10% |
 | Gateway: decoding | 11% | Not recorded |
 
-The wrong guess was that the skeleton's gain carries over. Its frames cost almost nothing but their wake-ups. Here the scheduler is under a tenth of the servers' time, and
+The built design beside the skeleton, with its collector on and an ordinary `epoll_wait`. The host was contended; it withheld 28% of the vCPUs in kvgate's run.
+
+| | As built | Skeleton |
+| --- | --- | --- |
+| Thousand calls/s, and server µs per call | 684, 22.0 | 1,368, 9.4 |
+| vCPUs of storage, gateways and the generator | 11.1, 4.3, 3.9 | 9.7, 4.2, 2.1 |
+| Storage: Raft, applying, flushes and compactions | 34% | 28%, as a fixed spin |
+| Storage: decoding, routing and reads, with the misses | 20% | Not modelled |
+| Storage: Go's scheduler; `epoll` | 8%; 2% | 2%; 5% |
+| Gateway: Go's scheduler; `epoll` | 16%; 7% | 1%; 13% |
+
+Per call, the first storage row is about 5.4 µs against 1.8, and the second about 3.1 µs against none. Together they are half of the gap.
+
+The wrong guess was that the skeleton's gain carries over. Its frames cost almost nothing but their wake-ups. Here the scheduler is about a tenth of the servers' time, and
 more than half of a storage node's is Raft, Pebble and the caches. The generator alone takes 5 µs per call, and twice the throughput leaves about 13 µs for everything.
 
 Hashing and routing once per partition, and forwarding without decoding, were not built. Hashing is under 1% of a gateway, and its decoding is 3% of the servers.
