@@ -12,10 +12,13 @@ When a NAT loses its state, established connections go silent while new ones wor
 | Ping only while data is expected, and close only once a new connection works | Chosen |
 
 The new connection is the evidence: a slow, paused or partitioned peer does not answer it either. An idle connection has no timer, and a busy one has
-one timer event per 0.5 s and one atomic increment per read. The ping is a request for an unknown method, because an earlier release closes a connection on an
+one timer event per check and one atomic increment per read. The ping is a request for an unknown method, because an earlier release closes a connection on an
 unknown frame kind but answers that with an error.
 
-The first version dialed after 1 s of silence. That failed three tests which require a 2 s pause and a slow link to cause no dial, so it dials after 2 s.
+The first version dialed after 1 s of silence. That failed three tests which require a 2 s pause and a slow link to cause no dial, so the second dialed after four silent checks of 0.5 s.
+That was exactly on the boundary, because a 2 s pause is 2 s and a round trip of silence. A connection whose checks began at the start of the pause dialed just before the answer
+arrived, and `TestTimeoutsAndResetsCauseNoReconnectStorm` failed in 2 of 48 runs. A fifth check of 0.5 s would close a dropped flow after up to 4 s instead of 3.5 s. Five checks of
+425 ms dial after 2.125 to 2.55 s and close after at most 3.4 s. The measurements below used the checks of 0.5 s.
 
 Idle connections are found only when they are used, so a gateway with little traffic paid the delay once per storage node. One silent connection now starts
 the checks on its siblings. If two hops lose their flows at once and the gateway is idle, their delays still add up, and one simulated write failed 4 to 6 s after the drop.

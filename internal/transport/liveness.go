@@ -13,9 +13,10 @@ import (
 // is slow, paused or cut off, so only then is the silent connection closed. Silence is counted in checks,
 // so a client that is starved itself suspects nothing. An idle connection has no timer (journal/liveness.md).
 const (
-	livenessInterval = 500 * time.Millisecond
+	// livenessInterval puts the dial at 2.125 s or later, so that a pause of 2 s and the round trip after it cause none.
+	livenessInterval = 425 * time.Millisecond
 	// checksUntilDial counts the silent checks, and checksUntilClose those since the replacement works.
-	checksUntilDial  = 4
+	checksUntilDial  = 5
 	checksUntilClose = 2
 	// dialTimeFactor extends the wait on a congested link, where a dial is slow too.
 	dialTimeFactor = 4

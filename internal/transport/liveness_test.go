@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -59,6 +60,27 @@ func TestSlowPeerKeepsItsConnection(t *testing.T) {
 				if name == "slow handler" {
 					requireEqual(t, "dial count", f.getDialCount(), 1)
 				}
+			})
+		})
+	}
+}
+
+// The silence lasts a round trip longer than the pause. It is counted from the call on a connection
+// whose checks have stopped, and otherwise from the next check.
+func TestTwoSecondPauseCausesNoDial(t *testing.T) {
+	for idleTime := time.Duration(0); idleTime <= 2*livenessInterval; idleTime += livenessInterval / 5 {
+		t.Run(fmt.Sprint("idle_time=", idleTime), func(t *testing.T) {
+			runSimulated(t, func(t *testing.T, f *fixture) {
+				f.startServer(echoPayload, ServerOptions{})
+				channel := f.newConnectedChannel(ChannelOptions{})
+				f.network.SetLatency(20*time.Millisecond, 0)
+				requireError(t, callEcho(t.Context(), channel, blob("before")), nil)
+				time.Sleep(idleTime)
+				f.network.Pause("server")
+				time.AfterFunc(2*time.Second, func() { f.network.Resume("server") })
+				requireError(t, callEcho(t.Context(), channel, blob("paused")), nil)
+				time.Sleep(time.Second)
+				requireEqual(t, "dial count", f.getDialCount(), 1)
 			})
 		})
 	}
