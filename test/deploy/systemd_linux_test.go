@@ -11,7 +11,11 @@ import (
 
 const systemdDirectory = deployDirectory + "/systemd"
 
-var execStartPattern = regexp.MustCompile(`(?m)^ExecStart=(.*)$`)
+var (
+	execStartPattern = regexp.MustCompile(`(?m)^ExecStart=(.*)$`)
+	// A match starts at the first octet, because allocateAddress can return 10 in any other.
+	exampleAddressPattern = regexp.MustCompile(`(?:^|[^\d.])(10\.[\d.]+|127\.0\.0\.1):`)
+)
 
 // startUnit runs the unit's ExecStart with its example configuration, in which edits are replaced.
 func (s *site) startUnit(role, secretDirectory string, edits ...string) {
@@ -19,8 +23,8 @@ func (s *site) startUnit(role, secretDirectory string, edits ...string) {
 	paths := newPathReplacer(root)
 	s.linkPath(secretDirectory, filepath.Join(root, "etc/kvgate", role))
 	settings := strings.NewReplacer(edits...).Replace(s.readFile(systemdDirectory, role+".yaml"))
-	if address := regexp.MustCompile(`\b(10\.[\d.]+|127\.0\.0\.1):`).FindString(settings); address != "" {
-		s.Fatalf("%s.yaml has the address %s, which the test does not substitute", role, address)
+	if match := exampleAddressPattern.FindStringSubmatch(settings); match != nil {
+		s.Fatalf("%s.yaml has the address %s, which the test does not substitute", role, match[1])
 	}
 	s.requireNoError(os.WriteFile(filepath.Join(root, "etc/kvgate", role+".yaml"), []byte(paths.Replace(settings)), 0o644))
 	execStart := execStartPattern.FindStringSubmatch(s.readFile(systemdDirectory, "kvgate-"+role+".service"))[1]
