@@ -74,6 +74,7 @@ func drawVirtualBurst(t *testing.T, seed uint64) (burst *virtualBurst, descripti
 
 // TestRandomWorkloadsRecover requires the mandatory bounds of every workload, and the targets of 95 in 100.
 func TestRandomWorkloadsRecover(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("a workload takes minutes with the race detector")
 	}

@@ -35,6 +35,7 @@ func loadValidSpec(t *testing.T, source string) *Spec {
 }
 
 func TestBuiltinsAreValidAndRoundTrip(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("uses one goroutine, and is slow with the race detector")
 	}

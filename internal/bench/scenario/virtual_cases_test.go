@@ -33,6 +33,7 @@ func expectFigure(t *testing.T, name string, actual, low, high float64) {
 // The gateways are the bottleneck, and one of them is slowed. They saturate at about 200 actions/s, and the
 // stated capacity is 150. The last window starts 30 s after that ends.
 func TestBurstRecoversUnlessPoolsAreLIFO(t *testing.T) {
+	t.Parallel()
 	newBurst := func(t *testing.T) *virtualBurst {
 		t.Parallel()
 		burst := newSmallActionBurst(t, 90)
