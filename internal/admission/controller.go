@@ -22,7 +22,8 @@ type Controller struct {
 	windowStart time.Time
 	demand      demandTable
 	delays      [resourceCount]delayMeter
-	timeouts    decayingMean
+	// timeoutSlack averages 1 - minDelayLimit/limit over the requests, where limit is what a request's timeout allows.
+	timeoutSlack decayingMean
 	// debtRatio is the latest argument of ObserveDebt.
 	debtRatio float64
 
@@ -63,7 +64,7 @@ func (c *Controller) RecordWork(now time.Time, ticket *Ticket, work Work) {
 	defer c.mutex.Unlock()
 	c.closeDueWindowLocked(now)
 	c.demand.record(ticket, float64(work.Calls)+float64(work.Bytes)/bytesPerCall, offeredCount)
-	c.timeouts.add(work.Timeout.Seconds(), 1)
+	c.timeoutSlack.add(1-1/max(timeoutFraction*work.Timeout.Seconds()/minDelayLimit.Seconds(), 1), 1)
 }
 
 // ObserveDelay records the time that one request spent at resource.

@@ -220,3 +220,19 @@ func TestCreepingDelayIsNotLearnedAsUsual(t *testing.T) {
 	expectBetween(t, "broken actions", float64(late.brokenCount), 0, 0)
 	expectBetween(t, "p99 in ms", late.p99Ms, 0, 1500)
 }
+
+func TestLongTimeoutsOfSomeRequestsHardlyRaiseTheLimit(t *testing.T) {
+	computeLimit := func(timeouts ...time.Duration) time.Duration {
+		controller := New(Config{})
+		for index := range 10_000 {
+			controller.RecordWork(modelEpoch, &Ticket{}, Work{Calls: 1, Timeout: timeouts[index%len(timeouts)]})
+		}
+		return time.Duration(controller.computeBaseLimitLocked() * float64(time.Second)).Round(time.Millisecond)
+	}
+	if limit := computeLimit(time.Second, time.Minute); limit > 2*minDelayLimit {
+		t.Errorf("limit=%v when half of the timeouts are 1s, expected at most %v", limit, 2*minDelayLimit)
+	}
+	if limit := computeLimit(32 * time.Second); limit != 500*time.Millisecond {
+		t.Errorf("limit=%v with timeouts of 32s, expected 500ms", limit)
+	}
+}

@@ -16,8 +16,10 @@ const (
 	minCapacityShare = 0.25
 )
 
+// computeBaseLimitLocked returns the harmonic mean of the limits that the requests' timeouts allow, so that
+// background requests with long timeouts do not raise the limit beyond what the others can afford.
 func (c *Controller) computeBaseLimitLocked() float64 {
-	return max(minDelayLimit.Seconds(), timeoutFraction*c.timeouts.get())
+	return minDelayLimit.Seconds() / (1 - c.timeoutSlack.get())
 }
 
 // closeDueWindowLocked runs one step of the loop once windowLength has passed.
@@ -33,7 +35,7 @@ func (c *Controller) closeDueWindowLocked(now time.Time) {
 	isSurging := c.demand.isSurging()
 	c.closeDelayWindowsLocked(elapsed, isSurging)
 	c.demand.closeWindow(elapsed, !c.isOverloaded)
-	c.timeouts.decay(computeDecay(elapsed, demandTimeConstant))
+	c.timeoutSlack.decay(computeDecay(elapsed, demandTimeConstant))
 	if !c.isOverloaded && !c.config.Disabled && c.detectOverloadLocked(elapsed, isSurging) {
 		c.isOverloaded, c.lastSheddingAt, c.peakCapacity = true, now, 0
 	}
