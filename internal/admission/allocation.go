@@ -43,6 +43,8 @@ type flowShare struct {
 	excess float64
 	// isSpared means that the flow is within its allowance and has not grown.
 	isSpared bool
+	// growth is the flow's part of allocation.grownDemand.
+	growth float64
 }
 
 // allocation divides a server's capacity among its flows: hot partitions get what is left, tenants get their
@@ -151,6 +153,7 @@ func (a *allocation) divideByPriority(c *claim, allowance float64) {
 
 func (a *allocation) addFlow(parent *claim, key uint64, demand, allowance float64) {
 	flow := flowShare{key: key, excess: math.Log(demand / allowance), isSpared: demand < min(allowance, significantRatio*parent.usualTotal)}
+	flow.growth = parent.computeGrowth() * demand / parent.total
 	if a.flows = append(a.flows, flow); flow.isSpared {
 		a.sparedDemand += demand
 	}
@@ -161,7 +164,9 @@ func (a *allocation) addFlow(parent *claim, key uint64, demand, allowance float6
 func (a *allocation) buildReport(table *demandTable, correction float64) *Report {
 	report, isShedding := &Report{}, false
 	for _, flow := range a.flows {
-		weight := math.Exp(2 * min(flow.excess, 0))
+		// A saturated server sees no more demand than it serves. So the light tenants seem to be within their
+		// allowance even if they are most of a burst, and only their growth shows it.
+		weight := max(math.Exp(2*min(flow.excess, 0)), min(2*flow.growth/max(a.grownDemand, a.floor), 1))
 		if flow.isSpared {
 			weight = 0
 		}

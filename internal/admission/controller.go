@@ -80,8 +80,12 @@ func (c *Controller) ObserveRoundTrip(now time.Time, roundTrip, residence time.D
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.closeDueWindowLocked(now)
-	// With this bound, the limit is reached only if most links are slow. One slow node is no overload of this server.
-	c.delays[Link].window.add(min(max(roundTrip-residence, 0).Seconds(), 2*c.computeBaseLimitLocked()), 1)
+	linkDelay := max(roundTrip-residence, 0).Seconds()
+	if !c.isOverloaded {
+		// With this bound, the limit is reached only if most links are slow. One slow node is no overload of this server.
+		linkDelay = min(linkDelay, 2*c.computeBaseLimitLocked())
+	}
+	c.delays[Link].window.add(linkDelay, 1)
 	c.delays[Downstream].window.add(residence.Seconds(), 1)
 }
 
