@@ -171,7 +171,7 @@ Single runs on 32 cores unless stated, with bursts of 10 to 20 s.
 ## After the third round of admission
 
 [admission.md](admission.md#third-round-writes-the-onset-and-throughput) and [pacing.md](pacing.md#slow-periods-that-pacing-does-not-explain) have the changes, and
-`docs/benchmarks.md` the latest runs. Runs in between:
+[benchmark-history.md](benchmark-history.md#bursts) the last runs of that round. Runs in between:
 
 | Commit | vCPUs | Capacity | `burst` | `burst-writes` | `burst-kill` |
 | --- | --- | --- | --- | --- | --- |

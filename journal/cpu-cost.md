@@ -135,7 +135,7 @@ third of the mean node's calls, so that swaps cannot balance it. The 10-minute w
 
 ## The result on 32 vCPUs
 
-Commit 1dbeb36 against the baseline, in three alternating pairs on a real disk. [Benchmarks](../docs/benchmarks.md#against-the-baseline) has the method and every figure.
+Commit 1dbeb36 against the baseline, in three alternating pairs on a real disk. [The benchmark history](benchmark-history.md#against-the-baseline) has the method and every figure.
 
 | Median of three | Baseline | 1dbeb36 | Ratio |
 | --- | --- | --- | --- |
