@@ -62,3 +62,57 @@ the delay grew, because longer queues make larger batches. Any target is therefo
 
 In the model, a protected slowdown of 0.9, 0.6 and 0.4 gave quiet tenants 2.7 to 3.1, 2.0 to 2.5 and 1.9 to 2.3 times their p99, and left the
 burst 0.31, 0.25 and 0.21 of the capacity. The code uses 0.5.
+
+## Later changes
+
+- **The hold target is four times the usual delay,** with the added part capped at the limit, and at least 6.25 ms.
+- **A creeping queue was learned as usual.** Under compaction debt the delay rose slowly, and the usual delay followed it until a fifth of the
+  actions timed out. What the meter learns is now bounded, and a delay above the limit for 2 s starts shedding. The price is one short trial
+  of refusals when a disk or route becomes more than about 45 ms slower under high load.
+- **The limit followed the arithmetic mean of the timeouts.** A trace on separate machines showed a limit of 923 ms while a preload with
+  timeouts of a minute ran. It is now the harmonic mean.
+
+## Unseen workloads
+
+Seeds 1 to 40 were used for tuning. Seeds 1001 to 1100 ran at 2df1f52, and 95 of them finished within the 12 minutes allowed. Of those, 92 recovered
+within 2 s, 94 within 30 s, 78 had both a recovery within 2 s and a goodput of 0.9, and 85 broke at most 1% of their actions. Runs of one seed differ, because
+goroutines are scheduled in real order: seed 1062 did not recover in this run and recovered at once in the next, and seed 1007 broke 81% and then nothing.
+
+The traces showed two defects. Both were fixed in 6a42feb, which makes these seeds tuning seeds too.
+
+| Broken actions | Seed 1042 | Seed 1061 | Seed 1018 | Seed 1097 | Seed 1094 |
+| --- | --- | --- | --- | --- | --- |
+| Before | 22%, 27% | 30%, 18% | 8.7%, 9.4% | 6.5% | 3.8% |
+| A link's delay is not bounded during an overload | 13% | 1.6% | 8.2% | 10% | |
+| Also, the correction is weighted by growth | 0 | 0.5% | | 10% | 8.7% |
+
+- A saturated server sees no more demand than it serves. With 48 tenants in one burst, the pool of light tenants therefore seemed far below its
+  allowance, and kept level 0 while the integral rose to 5 for the few tenants that noise had made heavy.
+- A link's delay was bounded at twice the limit, so that one slow node would not look like an overload. That also capped the error at 0.9 while the
+  real queue was seconds long.
+
+## Separate machines
+
+Three storage nodes of 2 vCPUs, six gateways on two machines and one generator, with TLS, at 2df1f52. The tunnels between the machines used a fifth to
+a quarter of each storage machine, and an unloaded action took 136 to 182 ms with either build. Each figure is one run of 10 s.
+
+| Offered actions/s | Served | Broken | 8f21311 served | Its broken |
+| --- | --- | --- | --- | --- |
+| 400 | 401, 284 | 0, 0 | 390 | 0 |
+| 800 | 411 | 241 | | |
+| 1,200 | 340, 268 | 0, 0 | 446 | 284 |
+| 2,500 | 370 | 649 | | |
+
+The collapse to 21 actions/s did not return. But goodput is lower than that of 8f21311, because a storage node holds its reads at four times their usual 4 ms, although
+the user waits 11 ms per stage in the network anyway. The admitted rate also swings between 16 and 958 per second in one run, as it does with 8f21311: an action lasts longer
+than the loop's time constant of 200 ms.
+
+## Open
+
+1. **The onset.** Detection takes about 80 ms, and at ten times the capacity that admits most of a second of work. It causes nearly all broken actions, and quiet tenants' p99
+   of 0.3 to 0.6 s over a burst of 8 s. Only the gateway sees the true arrivals, because the storage node's backlog waits in its sockets. A bound on new actions in
+   progress at the gateway, or fair queues on storage nodes, would act without that delay.
+2. **Protection costs goodput.** Most workloads that miss the goodput of 0.9 have one bursting tenant, and reach 0.75 to 0.89. Fair queues would remove the need for the strict target.
+3. **The targets and time constants should follow an action's whole latency,** which only the gateway or the client knows.
+4. **Gateways as the bottleneck** do not share their levels. In seed 1007, two of six never shed, and the others stopped for a second in the middle of the burst.
+5. **Constants.** The package has 37 instead of 61. The target was under half.
