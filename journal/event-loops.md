@@ -103,6 +103,14 @@ A later build with switches ran twice on a contended host. The loops with inline
 
 Half as many loops was the best variant in both runs. It is not the default, because a gateway on its own machine could then use only half of its processors.
 
+Commit 70b4a80 turns only the loops off. It ran alternately with 4eee98d on a host that was contended in all six runs, so the loops stay until a quiet host decides.
+
+| | With loops | Without |
+| --- | --- | --- |
+| Unloaded p50, ms | 67; 19.5; 17.8 | 15.6; 16.3; 16.9 |
+| Server µs per call at 1,000 actions/s | 39; 39; 36 | 45; 42; 47 |
+| Saturated, 3 nodes | 717 (23.1); 753 (20.5); 862 (19.7) | 575 (26.1); 804 (21.9); 817 (24.2) |
+
 ## Idle cost
 
 Three clusters of 40 gateways and 3 storage nodes ran side by side on a loaded machine, and were sampled for 30 s.
