@@ -103,7 +103,7 @@ A later build with switches ran twice on a contended host. The loops with inline
 
 Half as many loops was the best variant in both runs. It is not the default, because a gateway on its own machine could then use only half of its processors.
 
-Commit 70b4a80 turns only the loops off. It ran alternately with 4eee98d on a host that was contended in all six runs, so the loops stay until a quiet host decides.
+A build with `Loops` set to nil in `internal/node` turns only the loops off. It ran alternately with 4eee98d on a host that was contended in all six runs, so the loops stay until a quiet host decides.
 
 | | With loops | Without |
 | --- | --- | --- |
