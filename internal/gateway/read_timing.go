@@ -77,12 +77,18 @@ func (t *readTiming) startAvoidance(age time.Duration) {
 	t.avoidedUntil.Store(int64(age + avoidanceDuration))
 }
 
+// isProbeLate takes the gateway's age. Healthy nodes are probed too, so a probe that is merely in flight says nothing.
+func (n *storageNode) isProbeLate(age time.Duration) bool {
+	silentSince := n.silentSince.Load()
+	return silentSince != 0 && age-time.Duration(silentSince) > n.timing.getHedgeDelay()
+}
+
 // isAvoided reports whether the first attempt of a quorum read should go without the node. A node that was late
 // returns only after a prompt probe, so no request waits to find out that it is still slow.
 func (p *readPlan) isAvoided(node *storageNode, shardID uint64) bool {
 	timing := &node.timing
 	avoidedUntil := timing.avoidedUntil.Load()
-	if int64(p.age) < avoidedUntil || node.isDoubted() || !node.channel.Ready() {
+	if int64(p.age) < avoidedUntil || node.failingSince.Load() != 0 || node.isProbeLate(p.age) || !node.channel.Ready() {
 		return true
 	}
 	wasLate := timing.wasLate.Load()
