@@ -42,8 +42,13 @@ func TestSimulationDetectsMutations(t *testing.T) {
 		t.Skip("run with -mutation.run, or with make test-mutations")
 	}
 	unmodifiedBinary := buildTests(t, "./internal/sim", nil)
+	// A build uses few cores, so other mutations simulate meanwhile.
+	semaphore := make(chan struct{}, max(runtime.GOMAXPROCS(0)/8, 1))
 	for _, planted := range slices.Concat(mutations, quorumReadMutations) {
 		t.Run(planted.name, func(t *testing.T) {
+			t.Parallel()
+			semaphore <- struct{}{}
+			defer func() { <-semaphore }()
 			seeds := findDetectingSeeds(t, buildTests(t, "./internal/sim", planted.substitutions), planted.expectedPromises)
 			if len(seeds) == 0 {
 				t.Fatalf("none of seed_count=%d seeds reported any of promises=%v", *seedCountFlag, planted.expectedPromises)
