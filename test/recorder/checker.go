@@ -1,0 +1,221 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// The outcomes of a write.
+const applied, refused, notApplied, unknown, unexpected = "applied", "refused", "not_applied", "unknown", "unexpected"
+
+// The kinds of event. The last three are comparisons of Values.
+const (
+	kindRead, kindWrite, kindExpiry, kindUnknown = "read", "write", "expiry", "first_reply_unknown"
+	kindEqual, kindAscending, kindRepeated       = "equal", "ascending", "repeated"
+)
+
+// event is one entry of a history. Every write of a key has a distinct Order, which a read of it returns:
+// a counter's value, a register's version or a single writer's sequence number. So no search is needed.
+type event struct {
+	Kind, Key, Protocol, Outcome, RequestID, Promise, Detail string
+	Start, End                                               time.Duration
+	Order                                                    int64
+	Version, IfVersion                                       uint64
+	IsAbsent                                                 bool
+	Values                                                   []int64
+}
+
+type verdict struct {
+	violations     map[string][]string
+	counts         map[string]int
+	maxExpiryDelay time.Duration
+}
+
+func isRegister(key string) bool { return strings.HasSuffix(key, "/register") }
+
+func (v *verdict) addViolation(promise, description string, evidence ...*event) {
+	for _, e := range evidence {
+		description += fmt.Sprintf("\n    %+v", e)
+	}
+	v.violations[promise] = append(v.violations[promise], description)
+}
+
+func checkHistory(events []event) *verdict {
+	v, eventsByKey := &verdict{violations: map[string][]string{}, counts: map[string]int{}}, map[string][]*event{}
+	for index := range events {
+		e := &events[index]
+		v.counts[strings.TrimSpace(e.Kind+" "+e.Protocol+e.Promise+" "+e.Outcome)]++
+		switch {
+		case e.Outcome == unexpected:
+			v.addViolation("documented-errors", "the reply is not a documented one", e)
+		case e.Kind == kindEqual && slices.Min(e.Values) != slices.Max(e.Values),
+			e.Kind == kindAscending && !slices.IsSorted(e.Values),
+			e.Kind == kindRepeated && !slices.Equal(e.Values[:3], e.Values[3:]):
+			v.addViolation(e.Promise, "the comparison failed", e)
+		case e.Kind == kindRead || e.Kind == kindWrite || e.Kind == kindExpiry:
+			eventsByKey[e.Key] = append(eventsByKey[e.Key], e)
+		}
+	}
+	for key, keyEvents := range eventsByKey {
+		v.checkKey(key, keyEvents)
+	}
+	return v
+}
+
+func (v *verdict) checkKey(key string, events []*event) {
+	writes, undecidedCount := map[int64]*event{}, 0
+	var effective, sortedWrites []*event
+	for _, e := range events {
+		switch {
+		case e.Outcome == unknown:
+			undecidedCount++
+		case e.Kind == kindRead:
+			effective = append(effective, e)
+		case e.Kind == kindExpiry || e.Outcome == applied:
+			if writes[e.Order] != nil {
+				v.addViolation("durability", "two applied writes have one order", writes[e.Order], e)
+			}
+			writes[e.Order], effective, sortedWrites = e, append(effective, e), append(sortedWrites, e)
+		}
+	}
+	slices.SortFunc(sortedWrites, func(a, b *event) int { return cmp.Compare(a.Order, b.Order) })
+	previous, highestVersion := &event{}, uint64(0)
+	for _, e := range sortedWrites {
+		if e.IfVersion != 0 && e.IfVersion != previous.Version || e.Version != 0 && e.Version <= highestVersion {
+			v.addViolation("versions", "a condition was ignored or a version did not increase", previous, e)
+		}
+		previous, highestVersion = e, max(highestVersion, e.Version)
+	}
+	highest := v.checkRealTimeOrder(key, effective, writes, undecidedCount)
+	if surplus := highest - int64(len(writes)); !isRegister(key) && surplus > int64(undecidedCount) {
+		v.addViolation("refusal-or-at-most-once", fmt.Sprintf("key=%s reached %d with applied=%d and undecided=%d", key, highest, len(writes), undecidedCount))
+	}
+}
+
+// checkRealTimeOrder requires that no event has a lower Order than one that ended before its start. It returns the highest Order.
+func (v *verdict) checkRealTimeOrder(key string, byStart []*event, writes map[int64]*event, undecidedCount int) (highest int64) {
+	// An expiry has no guaranteed end, so its delay is measured and not checked.
+	byEnd := slices.DeleteFunc(slices.Clone(byStart), func(e *event) bool { return e.Kind == kindExpiry })
+	slices.SortFunc(byStart, func(a, b *event) int { return cmp.Compare(a.Start, b.Start) })
+	slices.SortFunc(byEnd, func(a, b *event) int { return cmp.Compare(a.End, b.End) })
+	floor := &event{}
+	for _, e := range byStart {
+		for ; len(byEnd) > 0 && byEnd[0].End < e.Start; byEnd = byEnd[1:] {
+			if byEnd[0].Order > floor.Order {
+				floor = byEnd[0]
+			}
+		}
+		if e.Kind == kindRead && e.IsAbsent && strings.HasSuffix(key, "/toggle") {
+			// Removals have even orders. The earliest one that is still possible constrains later reads least.
+			e.Order = floor.Order + floor.Order%2
+		}
+		highest = max(highest, e.Order)
+		source := writes[e.Order]
+		switch {
+		case e.Kind == kindExpiry:
+		case e.Order < floor.Order || e.Kind == kindWrite && e.Order == floor.Order:
+			promise := "linearizability"
+			if floor.IsAbsent && writes[floor.Order] != nil && writes[floor.Order].Kind == kindExpiry {
+				promise = "ttl"
+			}
+			v.addViolation(promise, "the second event starts after the first and precedes it", floor, e)
+		case e.Kind != kindRead || e.Order == 0:
+		case source == nil:
+			if undecidedCount == 0 {
+				v.addViolation("refusal-or-at-most-once", "no applied write has this result", e)
+			}
+		case source.Kind == kindExpiry && source.Start > e.End:
+			v.addViolation("ttl", "the key was absent before its expiry", source, e)
+		case source.Detail != e.Detail || source.IsAbsent != e.IsAbsent || e.Version != 0 && source.Version != 0 && e.Version != source.Version:
+			v.addViolation("linearizability", "the read differs from its write", source, e)
+		case writes[e.Order+1] != nil && writes[e.Order+1].Kind == kindExpiry:
+			v.maxExpiryDelay = max(v.maxExpiryDelay, e.Start-writes[e.Order+1].End)
+		}
+	}
+	return highest
+}
+
+// listOutages returns the merged periods of at least minimum in which some counter had no acknowledged write.
+func listOutages(events []event, minimum time.Duration) (outages [][2]time.Duration) {
+	endsByKey := map[string][]time.Duration{}
+	for _, e := range events {
+		if e.Outcome == applied && strings.Contains(e.Key, ":counter:") {
+			endsByKey[e.Key] = append(endsByKey[e.Key], e.End)
+		}
+	}
+	var gaps [][2]time.Duration
+	for _, ends := range endsByKey {
+		slices.Sort(ends)
+		for index := 1; index < len(ends); index++ {
+			if ends[index]-ends[index-1] >= minimum {
+				gaps = append(gaps, [2]time.Duration{ends[index-1], ends[index]})
+			}
+		}
+	}
+	slices.SortFunc(gaps, func(a, b [2]time.Duration) int { return cmp.Compare(a[0], b[0]) })
+	for _, gap := range gaps {
+		if last := len(outages) - 1; last >= 0 && gap[0] <= outages[last][1] {
+			outages[last][1] = max(outages[last][1], gap[1])
+		} else {
+			outages = append(outages, gap)
+		}
+	}
+	return outages
+}
+
+// plantedViolations each change one event of a correct history, and name the promise that must then be violated.
+var plantedViolations = []struct {
+	name, promise string
+	isTarget      func(*event) bool
+	change        func(*event)
+}{
+	{"stale read", "linearizability", func(e *event) bool { return e.Kind == kindRead && strings.HasSuffix(e.Key, ":hot:0/0") && e.Order > 4 }, func(e *event) { e.Order, e.Version, e.IsAbsent = 1, 0, false }},
+	{"lost write", "linearizability", func(e *event) bool { return e.Kind == kindRead && strings.Contains(e.Key, ":ledger:") && e.Order > 20 }, func(e *event) { e.Order = 0 }},
+	{"applied refusal", "refusal-or-at-most-once", isAppliedIncrement, func(e *event) { e.Outcome = refused }},
+	{"two writes with one result", "durability", isAppliedIncrement, func(e *event) { e.Order-- }},
+	{"wrong value", "linearizability", func(e *event) bool { return e.Kind == kindRead && isRegister(e.Key) && e.Order > 0 }, func(e *event) { e.Detail += "x" }},
+	{"ignored condition", "versions", func(e *event) bool { return e.IfVersion > 1 }, func(e *event) { e.IfVersion-- }},
+	{"early expiry", "ttl", func(e *event) bool {
+		return e.Kind == kindRead && e.Order%2 == 1 && strings.HasSuffix(e.Key, "/toggle")
+	}, nil},
+	{"partial atomic batch", "atomicity", matchPromise("atomicity"), incrementFirstValue},
+	{"gap in a scan", "scan", matchPromise("scan"), incrementFirstValue},
+	{"reordered batch", "batch-order", matchPromise("batch-order"), incrementFirstValue},
+	{"reordered pipeline", "connection-order", matchPromise("connection-order"), incrementFirstValue},
+	{"different reply to a retry", "at-most-once", matchPromise("at-most-once"), incrementFirstValue},
+	{"wrong lookup", "lookup", matchPromise("lookup"), incrementFirstValue},
+	{"foreign namespace", "tenant-separation", matchPromise("tenant-separation"), incrementFirstValue},
+}
+
+func isAppliedIncrement(e *event) bool {
+	return e.Outcome == applied && strings.Contains(e.Key, ":counter:") && e.Order > 2
+}
+
+func matchPromise(promise string) func(*event) bool {
+	return func(e *event) bool { return e.Promise == promise && len(e.Values) > 1 }
+}
+
+func incrementFirstValue(e *event) { e.Values = append([]int64{e.Values[1] + 1e9}, e.Values[1:]...) }
+
+// checkPlantedViolations returns the number of planted violations that checkHistory misses.
+func checkPlantedViolations(events []event) (missedCount int) {
+	for _, planted := range plantedViolations {
+		changed := slices.Clone(events)
+		for index := range changed {
+			if e := &changed[index]; planted.change == nil && e.Kind == kindExpiry {
+				e.Start += 100 * time.Millisecond
+			} else if planted.change != nil && planted.isTarget(e) {
+				planted.change(e)
+				break
+			}
+		}
+		isDetected := len(checkHistory(changed).violations[planted.promise]) > 0
+		if fmt.Printf("planted %q: detected=%v\n", planted.name, isDetected); !isDetected {
+			missedCount++
+		}
+	}
+	return missedCount
+}
