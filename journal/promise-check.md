@@ -190,3 +190,95 @@ backups with 436 lookups of writes that overlapped them.
 
 The check first expected `CROSSSLOT` from `EXEC`, as the table in redis.md suggested. As in Redis Cluster, the queued command gets it
 and `EXEC` gets `EXECABORT`. The page now says so.
+
+## The check at `1ad1725`, on separate machines
+
+This check followed the quorum reads, the gateways' cached partitions, the restart witness and the new admission controller. It found no
+wrong answer and no lost write. It found two delays in the return of service, which are [below](#two-delays-in-the-return-of-service).
+
+`test/recorder` is a new recorder and checker that shares no code with the others. It works against any secure cluster and causes no faults.
+About 170 clients use the SDK, HTTP and two Redis sidecars on the same keys. A tenth of the calls have a timeout of 2 to 17 ms, and
+a tenth of the writes with an ID are sent twice at once. Every write of a key has a distinct order, such as a counter's value, so
+linearizability needs no search. A write with an unknown outcome is repeated or resolved until it is final, and none stayed undecided.
+
+```sh
+go run ./test/recorder -seeds GATEWAYS -http GATEWAYS -redis SIDECARS -ca-file ca.crt -token-file default.token -duration 200s
+go run ./test/recorder -mode plant       # changes the saved history in 14 ways, and requires a violation for each
+go run ./test/recorder -mode timeline    # acknowledged writes and refusals per second
+```
+
+### Promises and counts
+
+The counts are those of the two runs on `1ad1725` below.
+
+| Promise | Check | Count |
+| --- | --- | --- |
+| Keys are linearizable, and versions increase | No event has a lower order than one that ended before its start. A conditional put follows the version that it names | 6,644,433 reads of a key |
+| No acknowledged write is lost | The same, with a final read of every key | 649,312 applied writes |
+| A request ID applies at most once | No counter exceeds its applied writes, and a repetition returns the first result | 49,237 repetitions |
+| A refused write never applies | The same bound, and no read returns its value | 227,742 refusals |
+| An unknown outcome can be decided | The decision agrees with the history, and with a resolve after the last fault | 43,675 unknown outcomes, 14,499 late resolves |
+| Atomic batches and `MULTI` are whole | Three counters are equal in every reply, SDK page and `HGETALL` | 166,654 comparisons |
+| An SDK batch keeps each key's order | Gets and increments of one contended counter | 56,132 batches |
+| A Redis connection keeps its order | A pipeline increments `data` and then `ready` in another partition. No reader sees `ready` ahead | 56,148 reads of a pair |
+| A scan is ordered, complete and current | Pages of an append-only partition, in both directions | 35,324 scans |
+| A key never expires early or reappears | Puts with a TTL alternate with deletes and range deletes, also in cached partitions. The latest expiry was 20 ms late | 4,549 expiries |
+| Tenants are separate | Two recorders use the same keys in two namespaces, and each tries the other's with its own token | 6,688 attempts |
+| Backups | `PromisesOverSDKAndRedis`, on one machine | 14 backups |
+
+### Runs
+
+The cluster had 3 or 6 storage VMs with 2 vCPUs, 3 gateway VMs with 3 vCPUs, and TLS. Two more VMs ran a recorder each, and one ran
+`kvbench run history` and the floods. This load alone was enough to cause shedding. The VMs took about 15 core-hours.
+
+Both runs on `1ad1725` had these faults: power loss of one node, of a majority and of all storage nodes, with and without the witness;
+full and one-way partitions, also of a gateway together with storage nodes; a disk limited to 20 or 30 operations/s; 10% packet loss
+with delay; a clock step of an hour or a minute; an older copy of a disk; and an empty disk. Independently of those, the servers received 25
+SIGKILLs, 11 SIGTERMs, 28 pauses of up to 4 s and 401 pauses of up to 155 ms. There were also 8 floods, 18 splits and 3 drains.
+
+| Commit | Storage nodes | Faults | Recorder's events | kvbench's operations | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `2df1f52` | 3, on one machine | Signals and a flood | 356,472 | 156,960 | 0 |
+| `450cec9` | 3, on one machine | Signals, floods, splits, old and empty disks | 2,626,008 | 471,785 | 0 |
+| `2cb4fb0` | 3 | Scheduled | 2,480,688 | 509,225 | 0 |
+| `fa4df95` | 6 | Random, with signals, floods, splits and drains | 3,363,212 | 574,165 | 0 |
+| `fa4df95` | 3 | Random, with signals, floods and splits | 4,172,342 | 490,166 | 0 |
+| `fa4df95` | 3 | Scheduled, with one recorder | 3,258,899 | Not run | 0 |
+| **`1ad1725`** | 3 | As above, for 200 s | 3,949,440 | 416,959 | 0 |
+| **`1ad1725`** | 6 | As above, for 170 s | 4,017,699 | 371,625 | 0 |
+
+No server exited by itself or logged an error, and every VM run ended fully replicated with no command. The gateways' metrics showed reads
+served from the leader, from followers and from cached partitions.
+
+On one machine, `PromisesOverSDKAndRedis` (seeds 65 and 67, with and without TLS) and `PromisesOverHTTP` (seed 66) passed on `1ad1725`
+with 66 faults and 584,660 events. Seeds 62 to 64 passed on `fa4df95`, and seed 61 on `450cec9`.
+
+### The checker can fail
+
+All 14 changes of `-mode plant` were reported in a history of `1ad1725`. In the first trial the planted stale read was not reported as a
+violation of linearizability. It could fall on a key with a TTL, where the checker names the TTL instead, so it now targets a counter. Four bugs from `test/mutation` were also built into the servers:
+
+| Bug | Violations |
+| --- | --- |
+| `serve_snapshot_without_validation` | 13,978 |
+| `skip_request_record` | 13,658 |
+| `refuse_after_proposing` | None with pauses of one node, and 19 with pauses of a majority |
+| `read_from_follower_without_witness` | 1 in four pauses. The frequent short pauses were added for this reason |
+
+### Two delays in the return of service
+
+- **A restart of a survivor restarts the 30 s until a silent voter is demoted.** Each of the two other voters must have found the node
+  unreachable for that long. Without a restart the demotion took 31 s, and a survivor then served again about 3 s after a power loss. With
+  one, the voter was still not demoted after 34 s (`2cb4fb0`) and 39 s (`1ad1725`), so a power loss then stopped every shard until the silent node
+  returned. The guarantees give the 30 s without this condition.
+- **Some shards stay without a leader for 4 to 5 s after the awaited node has returned**, and log `floor is unreached although every
+  voter is live`. This was seen on `2cb4fb0` and `fa4df95`. The probable cause, from reading `election.go`, is that the survivor's
+  campaign interval grows to 3.2 s while the restarted voter is live but recovering, and nothing resets it afterwards. No test has confirmed that.
+
+### Not covered
+
+- The times in [What a fault costs](../docs/guarantees.md#what-a-fault-costs) on `1ad1725`. Faults overlapped with shedding, which left single
+  counters without an acknowledged write for consecutive periods that added up to 21 s. Only the scheduled run on `fa4df95` separates the two. There a restart
+  beside a dead node cost under 2 s, and a power loss of all nodes 3 s.
+- Recovery from a burst, full disks, `trust-survivors`, rolling upgrades, changed addresses, and backups across machines.
+- Failures of the sidecars on the VMs, and Redis pipelines whose connection is lost.
