@@ -2,6 +2,34 @@
 
 The raw runs behind [Benchmarks](../docs/benchmarks.md), with their commits, newest first. 8f21311 is the last release.
 
+## Bursts at fa4df95
+
+One unshortened run of each scenario, in this order, on a 32-vCPU AMD EPYC virtual machine that ran nothing else. The vCPUs waited under 3 s for the host in each run.
+`burst` found a capacity of 716 actions/s, and the others received it through `--rate`. No run had a wrong answer, a broken action or an applied refused write.
+
+| Scenario | Seed | Recovery, s | Concurrency ratio | Goodput | Refusal p99, ms | Admitted p99, ms | Baseline p99, ms | Elections | Peak gateway MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `burst` | 19221 | 0.75 | 1.10 | 1.12 | 0.98 | 248 | 44.0 | 0 | 52 |
+| `burst-kill` | 19222 | Never | 1.14 | 1.37 | 0.90 | 148 | 30.5 | 4 | 96 |
+| `burst-writes` | 19223 | 0.75 | 1.11 | 0.995 | 0.71 | 194 | 25.9 | 0 | 58 |
+| `burst-tenant` | 19224 | 0 | 1.09 | 1.06 | 0.48 | 76 | 25.6 | 0 | 70 |
+| `burst-10x` | 19225 | Never | 1.17 | 1.66 | 0.66 | 338 | 26.1 | 0 | 103 |
+| `burst-hot-partition` | 19226 | 0.5 | 1.10 | 1.34 | 0.94 | 86 | 33.5 | 0 | 75 |
+
+- After `burst-kill`, no 250 ms interval from 2 s to 28 s had a p99 above 43 ms. Later ones reached 79, 52 and 74 ms, at about 29, 45 and 49 s.
+- After `burst-10x`, none from 2 s to 28 s was above 39 ms. Later ones reached 86, 76, 48 and 57 ms, at about 29, 35, 45 and 51 s.
+- `burst` had an interval of 74 ms at about 29 s too, but its baseline was higher. The same instant in three runs suggests a periodic task or a timer. It was not examined.
+- In `burst-tenant` the four quiet tenants had 100% success, with a p99 of 56, 65, 65 and 56 ms against baselines of 25.6, 25.2, 26.5 and 25.3 ms.
+- In `burst-hot-partition`, 88 to 91% of the baseline's actions succeeded during the burst.
+
+That capacity is about half of the 1,365 actions/s of an [earlier run](#bursts), so the search was then compared with that of 8f21311, alternately. These runs were `burst` with its
+search unchanged, the periods after it cut to 3, 1 and 3 s, and `max_settle_time: 8s`. There was time for two pairs, and the vCPUs waited under 4 s in each run.
+
+| Seed | Capacity of 8f21311, actions/s | Capacity of fa4df95 | Ratio |
+| --- | --- | --- | --- |
+| 19361 | 1,366 | 905 | 0.66 |
+| 19362 | 1,629 | 1,448 | 0.89 |
+
 ## Against 8f21311
 
 Commits 8f21311 and 2cb4fb0, each built with `make build` and driven by its own kvbench, ran alternately on a 32-vCPU AMD EPYC virtual machine that ran
