@@ -51,3 +51,12 @@ No node stopped for lack of space. Disks above 1 GiB were not measured.
 - A replica that was left behind returns only if its shard fits in 3/8 of the reserve, or with space from outside.
 - A backup or snapshot in progress keeps the rows that it reads until it ends.
 - Rows smaller than a request record cannot be deleted one by one for a gain within 24 hours.
+
+## Open: full disks during a move
+
+`kvbench run faults --secure --seed 9106` failed at 1ad1725 in its 36th fault, `full-disk-deletes` during a move and a split. One shard acknowledged no write for
+15.4 s, against a limit of 10 s. The history had no violation, and writes resumed without an operator.
+
+Two nodes stayed below their reserve for 15 and 16 s. One of them regained space 0.5 s after its outgoing snapshots to the move's target had timed out or failed, and the other when the limit was lifted.
+The scenario holds a move's snapshots until the fault has been injected, which for this kind includes the deletes. So the probable cause is that an open snapshot keeps the deleted rows
+on disk. That was read from the logs and not confirmed. A node whose disk is full should probably abort its outgoing snapshots.
