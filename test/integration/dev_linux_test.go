@@ -155,8 +155,12 @@ func readThreadStates(pid int) (states string) {
 	return states
 }
 
+// isProcessRunning is true while any thread can hold the process's ports. It reads the thread count, because
+// a listing of the threads can omit some while others exit.
 func isProcessRunning(pid int) bool {
-	return strings.Trim(readThreadStates(pid), "ZX") != ""
+	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	status := string(content)
+	return err == nil && (!strings.Contains(status, "\nState:\tZ") || !strings.Contains(status, "\nThreads:\t1\n"))
 }
 
 func (c *devCluster) stopNodes(signal syscall.Signal, nodes ...*devNode) {
