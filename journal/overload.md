@@ -74,7 +74,7 @@ burst 0.31, 0.25 and 0.21 of the capacity. The code uses 0.5.
 
 ## Unseen workloads
 
-Seeds 1 to 40 were used for tuning. Seeds 1001 to 1100 ran at 2df1f52, and 95 of them finished within the 12 minutes allowed. Of those, 92 recovered
+Seeds 1 to 40 were used for tuning. Seeds 1001 to 1100 ran at 2df1f52, and 95 of them had ended when the run was stopped after 12 minutes. Of those, 92 recovered
 within 2 s, 94 within 30 s, 78 had both a recovery within 2 s and a goodput of 0.9, and 85 broke at most 1% of their actions. Runs of one seed differ, because
 goroutines are scheduled in real order: seed 1062 did not recover in this run and recovered at once in the next, and seed 1007 broke 81% and then nothing.
 
@@ -90,6 +90,9 @@ The traces showed two defects. Both were fixed in 6a42feb, which makes these see
   allowance, and kept level 0 while the integral rose to 5 for the few tenants that noise had made heavy.
 - A link's delay was bounded at twice the limit, so that one slow node would not look like an overload. That also capped the error at 0.9 while the
   real queue was seconds long.
+
+Seeds 2001 to 2100 then ran at 1ad1725; [the benchmarks](../docs/benchmarks.md#overload) have the counts. Seeds 2020, 2040, 2092 and 2100 had not ended after 6 minutes.
+Seeds 2082 (67%), 2087 (25%), 2059, 2053, 2081 and 2067 broke more than 1% of their actions, and have not been traced. The overload scenarios ran at the same commit with seeds 201 to 203.
 
 ## Separate machines
 
