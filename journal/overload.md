@@ -118,4 +118,6 @@ than the loop's time constant of 200 ms.
 2. **Protection costs goodput.** Most workloads that miss the goodput of 0.9 have one bursting tenant, and reach 0.75 to 0.89. Fair queues would remove the need for the strict target.
 3. **The targets and time constants should follow an action's whole latency,** which only the gateway or the client knows.
 4. **Gateways as the bottleneck** do not share their levels. In seed 1007, two of six never shed, and the others stopped for a second in the middle of the burst.
-5. **Constants.** The package has 37 instead of 61. The target was under half.
+5. **`TestBurstRecoversUnlessPoolsAreLIFO/SDK` fails about one run in ten,** and the controller is at fault. With gateways as the bottleneck, the goodput of its 4 s burst ranged from
+   0.71 to 1.37 in 30 runs, against a bound of 0.9. A 20 s burst gave 1.03 to 1.15 in 28 runs, but an independent review rejected that change as less strict, because it hides the onset.
+6. **Constants.** The package has 37 instead of 61. The target was under half.

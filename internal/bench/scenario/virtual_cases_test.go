@@ -40,7 +40,7 @@ func TestBurstRecoversUnlessPoolsAreLIFO(t *testing.T) {
 		spec := burst.spec
 		burst.gatewayCosts = simnet.Costs{Call: 1200 * time.Microsecond}
 		spec.Clients = 12
-		spec.Burst.Load, spec.Burst.Duration, spec.Duration, spec.Burst.Recovery.Hold = 5, 20*time.Second, 35*time.Second, 30*time.Second
+		spec.Burst.Load, spec.Burst.Duration, spec.Duration, spec.Burst.Recovery.Hold = 5, 4*time.Second, 35*time.Second, 30*time.Second
 		spec.Burst.Slowdown = SlowdownSpec{GatewayFraction: 0.08, Period: 2 * time.Second, Pause: 1900 * time.Millisecond, Linger: 6 * time.Second}
 		return burst
 	}
