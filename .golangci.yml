@@ -25,12 +25,26 @@ linters:
             - pkg: github.com/kiwave/kvgate
               desc: this package imports no other kvgate package
         wire-only:
-          files: ["**/internal/transport/**", "**/internal/batchorder/**", "**/internal/topology/**", "**/internal/httpapi/**", "**/internal/resp/**", "**/internal/rediscmd/**", "**/internal/kv/**", "**/internal/health/**", "!$test"]
+          files: ["**/internal/transport/**", "**/internal/batchorder/**", "**/internal/topology/**", "**/internal/httpapi/**", "**/internal/resp/**", "**/internal/rediscmd/**", "**/internal/health/**", "!$test"]
           list-mode: lax
           allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/admission, github.com/kiwave/kvgate/internal/connlimit, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/rediscmd, github.com/kiwave/kvgate/internal/ledger, github.com/kiwave/kvgate/internal/transport/eventloop]
           deny:
             - pkg: github.com/kiwave/kvgate
               desc: this package imports only wire, admission, connlimit, fdlimit, rediscmd, ledger and eventloop
+        kv:
+          files: ["**/internal/kv/*.go", "!$test"]
+          list-mode: lax
+          allow: [github.com/kiwave/kvgate/internal/kv, github.com/kiwave/kvgate/internal/rediscmd, github.com/kiwave/kvgate/internal/wire]
+          deny:
+            - pkg: github.com/kiwave/kvgate
+              desc: the state machine imports only its subpackages, rediscmd and wire
+        below-kv:
+          files: ["**/internal/kv/*/**", "!$test"]
+          list-mode: lax
+          allow: [github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/kv/layout]
+          deny:
+            - pkg: github.com/kiwave/kvgate
+              desc: the cache and the engine know neither each other nor the protocol
         client:
           files: ["**/client/**", "!$test"]
           list-mode: strict

@@ -34,7 +34,7 @@ test: ## Run the tests
 	go test ./...
 
 test-nocgo: ## Run the tests of the packages that differ in a build without cgo
-	CGO_ENABLED=0 go test -short ./internal/kv ./internal/runtimetuning ./internal/cli
+	CGO_ENABLED=0 go test -short ./internal/kv/... ./internal/runtimetuning ./internal/cli
 
 # The admission tests share nothing between goroutines and are slow with the detector, so they are left out.
 # With several threads, Go 1.26 can run two timers of one synctest bubble on one race detector context,

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kiwave/kvgate/internal/kv/cache"
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -20,10 +22,9 @@ const maxPointDeletions = 256
 type Batch struct {
 	shard *Shard
 	// state is private to the batch until Commit publishes it.
-	state       *wire.ShardState
-	view        view
-	cacheUpdate cacheUpdate
-	memory      *batchMemory
+	state  *wire.ShardState
+	view   view
+	memory *batchMemory
 	// ttlStartMs is the time at which the TTLs of the current command start.
 	ttlStartMs uint64
 	// childStates are those of the shards that the batch splits off.
@@ -79,10 +80,10 @@ func (b *Batch) Apply(index, term uint64, command *wire.Command, needResults boo
 	if command == nil {
 		return nil, nil
 	}
-	if err := b.shard.store.acquire(); err != nil {
+	if err := b.shard.store.engine.Acquire(); err != nil {
 		return nil, err
 	}
-	defer b.shard.store.release()
+	defer b.shard.store.engine.Release()
 	b.advanceTime(command.TimeMs)
 	b.ttlStartMs = max(b.state.TimeMs, command.TtlStartMs)
 	results, err := b.applyCommand(command, needResults)
@@ -144,17 +145,17 @@ func (b *Batch) applyCommand(command *wire.Command, needResults bool) (results [
 
 // getRow is view.getRow through the row cache. Only this batch can change the shard, so any
 // iterator is current.
-func (b *Batch) getRow(key []byte) (row, error) {
+func (b *Batch) getRow(key []byte) (layout.Row, error) {
 	if pending, found := b.view.pendingRows.getRow(key); found {
 		return pending, nil
 	}
-	stored, epoch, found := b.shard.cache.get(key, &b.shard.applyBuffers)
+	stored, epoch, found := b.shard.cache.GetRow(key, &b.shard.applyBuffers)
 	if found {
 		return stored, nil
 	}
 	stored, err := b.view.getRow(key)
 	if err == nil {
-		b.shard.cache.fill(key, stored, epoch, &b.shard.applyBuffers)
+		b.shard.cache.FillRow(key, stored, epoch, &b.shard.applyBuffers)
 	}
 	return stored, err
 }
@@ -162,27 +163,26 @@ func (b *Batch) getRow(key []byte) (row, error) {
 func (b *Batch) applyRead(namespaceID uint32, operation *wire.Operation, budget *responseBudget) (*wire.Result, error) {
 	call := ReadCall{Shard: b.shard, Hash: operation.RoutingHash(), Operation: operation, Result: &wire.Result{}}
 	b.view.arena.expectedValueCount = 0
-	return call.Result, b.view.executeRead(namespaceID, readStep{call: &call, state: b.state, cacheEpoch: noCacheFill, batch: b}, budget)
+	return call.Result, b.view.executeRead(namespaceID, readStep{call: &call, state: b.state, cacheEpoch: cache.NoFill, batch: b}, budget)
 }
 
 // Commit makes the batch visible and then publishes its state. It is durable after the next
 // Store.Flush. Commit waits during a write stall. The batch cannot be used again.
 func (b *Batch) Commit() error {
 	sh, state := b.shard, b.state
-	b.cacheUpdate = cacheUpdate{cache: sh.cache, rows: b.memory.changedRows}
-	err := sh.store.commit(func(batch *pebble.Batch) error {
+	b.memory.cacheUpdate.Start(sh.cache)
+	err := sh.store.engine.Commit(func(batch *pebble.Batch) error {
 		return b.view.closeIterator(b.writeTo(batch))
 	})
 	if err == nil {
-		err = sh.store.acquire()
+		err = sh.store.engine.Acquire()
 	}
 	if err == nil {
-		b.cacheUpdate.finish(&sh.applyBuffers)
-		sh.store.release()
+		b.memory.cacheUpdate.Finish(&sh.applyBuffers)
+		b.memory.release()
+		sh.store.engine.Release()
 	}
 	b.view.pendingRows.release()
-	b.memory.changedRows = b.cacheUpdate.rows
-	b.memory.release()
 	*b = Batch{}
 	if err != nil {
 		return fmt.Errorf("commit index=%d of shard_id=%d: %w", state.AppliedIndex, state.Shard.ShardId, err)
@@ -201,7 +201,7 @@ func (b *Batch) writeTo(batch *pebble.Batch) error {
 	if err := b.writeOverlay(batch, b.view.pendingRows); err != nil {
 		return err
 	}
-	b.cacheUpdate.updateDeadRanges()
+	b.memory.cacheUpdate.UpdateDeadRanges()
 	for key, encoded := range b.view.pendingRecords.listRecords() {
 		if err := batch.Set(key, encoded, nil); err != nil {
 			return err
@@ -229,12 +229,12 @@ func (b *Batch) writeTo(batch *pebble.Batch) error {
 func (b *Batch) writeOverlay(batch *pebble.Batch, changes *overlay) error {
 	return changes.replay(
 		func(prefix []byte) error { return b.writePrefixDeletion(batch, prefix) },
-		func(key []byte, pending row) error { return b.writeRow(batch, key, pending) })
+		func(key []byte, pending layout.Row) error { return b.writeRow(batch, key, pending) })
 }
 
-func (b *Batch) writeRow(batch *pebble.Batch, key []byte, pending row) error {
-	b.cacheUpdate.changeRow(key, pending)
-	return pending.writeTo(batch, key)
+func (b *Batch) writeRow(batch *pebble.Batch, key []byte, pending layout.Row) error {
+	b.memory.cacheUpdate.ChangeRow(key, pending)
+	return writeRowTo(batch, key, pending)
 }
 
 func (b *Batch) writePrefixDeletion(batch *pebble.Batch, prefix []byte) error {
@@ -242,7 +242,7 @@ func (b *Batch) writePrefixDeletion(batch *pebble.Batch, prefix []byte) error {
 		return nil // writeDiscard has deleted this shard's part of them.
 	}
 	var keys [][]byte
-	end := getPrefixEnd(prefix)
+	end := layout.GetPrefixEnd(prefix)
 	next, err := b.visitCommittedRows(prefix, end, maxPointDeletions, func(key []byte) {
 		keys = append(keys, bytes.Clone(key))
 	})
@@ -250,12 +250,11 @@ func (b *Batch) writePrefixDeletion(batch *pebble.Batch, prefix []byte) error {
 		return err
 	}
 	if next != nil {
-		b.cacheUpdate.dropPrefix(prefix)
-		b.cacheUpdate.deletedRanges = append(b.cacheUpdate.deletedRanges, deadRange{lower: bytes.Clone(prefix), upper: end})
+		b.memory.cacheUpdate.DeletePrefix(prefix)
 		return batch.DeleteRange(prefix, end, nil)
 	}
 	for _, key := range keys {
-		if err := b.writeRow(batch, key, row{}); err != nil {
+		if err := b.writeRow(batch, key, layout.Row{}); err != nil {
 			return err
 		}
 	}

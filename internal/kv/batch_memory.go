@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"github.com/RaduBerinde/btreemap"
+
+	"github.com/kiwave/kvgate/internal/kv/cache"
 )
 
 // maxPooledBatchBytes keeps one large batch from pinning its memory.
@@ -16,7 +18,7 @@ type batchMemory struct {
 	// encoded holds row keys, record keys and records. Growing it leaves earlier slices valid.
 	encoded     []byte
 	records     recordTree
-	changedRows []changedRow
+	cacheUpdate cache.Update
 }
 
 var batchMemoryPool = sync.Pool{New: func() any { return &batchMemory{records: recordTree{newTree[[]byte]()}} }}
@@ -24,8 +26,7 @@ var batchMemoryPool = sync.Pool{New: func() any { return &batchMemory{records: r
 func (m *batchMemory) release() {
 	if cap(m.encoded) <= maxPooledBatchBytes {
 		m.records.Clear(true)
-		clear(m.changedRows)
-		m.encoded, m.changedRows = m.encoded[:0], m.changedRows[:0]
+		m.encoded = m.encoded[:0]
 		batchMemoryPool.Put(m)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/kv/cache"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -39,7 +40,7 @@ func TestCachedScansMatchUncachedScans(t *testing.T) {
 		case choice < 15:
 			sizeBytes := random.IntN(20)
 			if random.IntN(100) == 0 {
-				sizeBytes = maxCachedValueBytes + 1
+				sizeBytes = cache.MaxValueBytes + 1
 			}
 			put := newPut(partitionKey, drawKey(3), strings.Repeat(strconv.Itoa(step%10), sizeBytes))
 			f.apply(withOptions(put, &wire.OperationOptions{TtlMs: uint64(random.IntN(2) * 20)}))
@@ -51,7 +52,7 @@ func TestCachedScansMatchUncachedScans(t *testing.T) {
 			f.advanceTime(time.Millisecond)
 		case choice < 24:
 			requireNoError(t, f.shard.DeleteExpired(f.findExpiredKeys(100)))
-			f.shard.cache = f.store.rowCache.newShardCache()
+			f.shard.cache = f.store.rowCache.NewShard()
 		case choice < 85:
 			read = withOptions(newOperation(wire.OpScan, partitionKey, drawKey(1)), &wire.OperationOptions{Limit: uint32(1 + random.IntN(8)), Reverse: random.IntN(4) > 0})
 			if random.IntN(4) == 0 {
@@ -63,7 +64,9 @@ func TestCachedScansMatchUncachedScans(t *testing.T) {
 		}
 		uncached := *f
 		uncached.shard = f.store.newShard(f.shard.State())
-		uncached.shard.cache.getStripeByHash(read.RoutingHash()).epoch.Store(noCacheFill)
+		var unfinished cache.Update
+		unfinished.Start(uncached.shard.cache)
+		unfinished.DropAllRows()
 		if actual, expected := f.read(read), uncached.read(read); !actual.EqualVT(expected) {
 			t.Fatalf("step=%d: operation %v: result = %.300v, expected %.300v", step, read, actual, expected)
 		}
@@ -74,12 +77,12 @@ func TestCachedScansMatchUncachedScans(t *testing.T) {
 }
 
 func TestNewestRowsStayCachedAcrossAppends(t *testing.T) {
-	const rowCount, limit = 2 * maxLoadedRows, 20
+	const rowCount, limit = 2 * cache.MaxLoadedRows, 20
 	f, scan := newFixture(t), newReverseScan("user", limit)
 	f.apply(generateOperations(rowCount, func(index int) *wire.Operation { return newPut("user", formatSortKey(index), "value") })...)
 	f.read(scan)
 	// Gets that fail to load the whole partition leave the range.
-	f.readAll(generateOperations(minGetsPerLoad, func(index int) *wire.Operation { return newOperation(wire.OpGet, "user", formatSortKey(index)) })...)
+	f.readAll(generateOperations(cache.MinGetsPerLoad, func(index int) *wire.Operation { return newOperation(wire.OpGet, "user", formatSortKey(index)) })...)
 	for index := range recordedGrowthFactor * limit {
 		f.apply(newPut("user", formatSortKey(rowCount+index), "value"))
 		if isCached := f.isReadCached(scan); index < limit && !isCached {

@@ -5,6 +5,8 @@ import (
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kiwave/kvgate/internal/kv/layout"
 )
 
 type cursorState uint8
@@ -21,7 +23,7 @@ const (
 type cursorPosition struct {
 	state cursorState
 	key   []byte
-	row   row
+	row   layout.Row
 }
 
 // A storedCursor iterates over the committed rows of a key range and visits a bounded number of
@@ -144,14 +146,14 @@ func (c *mergedCursor) advance() (cursorPosition, error) {
 	if key == nil || c.isHeadBefore(key) {
 		c.hasHead = false
 		if c.pending.hasDeletedPrefixOf(c.head.key) {
-			c.head.row = row{}
+			c.head.row = layout.Row{}
 		}
 		return c.head, nil
 	}
 	if c.reverse {
 		c.upper = key
 	} else {
-		c.lower = getSuccessor(key)
+		c.lower = layout.GetSuccessor(key)
 	}
 	c.hasHead = c.head.state != cursorAtRow || !bytes.Equal(key, c.head.key)
 	return cursorPosition{state: cursorAtRow, key: key, row: pending}, nil

@@ -120,7 +120,7 @@ func TestCommitsVerifyTheDeadRangesOfOutdatedReads(t *testing.T) {
 	f := newTombstoneFixture(t)
 	readOutdated := func() uint64 {
 		call := f.newCalls(newProgram(wire.RedisTransaction, "hlen user", "hlen user", "hlen user"))[0]
-		step := readStep{call: &call, state: f.shard.State(), cacheEpoch: f.shard.cache.getStripeByHash(call.Hash).epoch.Load()}
+		step := readStep{call: &call, state: f.shard.State(), cacheEpoch: f.shard.cache.GetEpoch(call.Hash)}
 		f.apply(newPut("user", "z", "v"))
 		before, rows := f.store.CountScanSteps(), view{db: f.store.db}
 		requireNoError(t, rows.closeIterator(rows.executeRead(testNamespaceID, step, &responseBudget{})))

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -35,7 +36,7 @@ func (b *Batch) discardEntries() error {
 			b.discard.childRows.deletePrefix(prefix)
 		}
 		return nil
-	}, func(key []byte, pending row) error {
+	}, func(key []byte, pending layout.Row) error {
 		if isChildKey(key) {
 			b.discard.childRows.setRow(key, pending)
 		}
@@ -63,9 +64,7 @@ func (b *Batch) writeDiscard(batch *pebble.Batch) error {
 	if b.discard == nil {
 		return nil
 	}
-	for stripeIndex := range uint64(cacheStripeCount) {
-		b.cacheUpdate.dropPrefix(rowSegment.appendPosition(nil, stripeIndex))
-	}
+	b.memory.cacheUpdate.DropAllRows()
 	if err := b.shard.store.deleteSegments(batch, b.discard.hashRange, func(segment) bool { return true }); err != nil {
 		return err
 	}

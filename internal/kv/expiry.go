@@ -4,16 +4,18 @@ import (
 	"bytes"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kiwave/kvgate/internal/kv/layout"
 )
 
 // FindExpired examines about maxRows rows from cursor on, and returns the keys of those that are
 // expired by replicated time. A nil cursor is the start of the shard, and next is nil at its end.
 // It is safe to call from any goroutine.
 func (sh *Shard) FindExpired(cursor []byte, maxRows int) (keys [][]byte, next []byte, err error) {
-	if err := sh.store.acquire(); err != nil {
+	if err := sh.store.engine.Acquire(); err != nil {
 		return nil, nil, err
 	}
-	defer sh.store.release()
+	defer sh.store.engine.Release()
 	state := sh.State()
 	lower, upper := rowSegment.getBounds(state.Shard.HashRange)
 	if bytes.Compare(cursor, lower) > 0 {
@@ -23,8 +25,8 @@ func (sh *Shard) FindExpired(cursor []byte, maxRows int) (keys [][]byte, next []
 		return nil, nil, nil
 	}
 	rows := view{db: sh.store.db}
-	next, err = rows.visitRows(lower, upper, max(maxRows, 1), func(key []byte, stored row) {
-		if stored.isExpired(state.TimeMs) {
+	next, err = rows.visitRows(lower, upper, max(maxRows, 1), func(key []byte, stored layout.Row) {
+		if stored.IsExpired(state.TimeMs) {
 			keys = append(keys, bytes.Clone(key))
 		}
 	})
@@ -38,7 +40,7 @@ func (sh *Shard) DeleteExpired(keys [][]byte) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	return sh.store.commit(func(batch *pebble.Batch) error {
+	return sh.store.engine.Commit(func(batch *pebble.Batch) error {
 		rows := view{db: sh.store.db}
 		return rows.closeIterator(sh.writeExpiredDeletions(batch, &rows, keys))
 	})
@@ -52,8 +54,8 @@ func (sh *Shard) writeExpiredDeletions(batch *pebble.Batch, rows *view, keys [][
 			continue
 		}
 		stored, err := rows.getRow(key)
-		if err == nil && stored.isExpired(state.TimeMs) {
-			sh.cache.getStripe(key).removalCount.Add(1)
+		if err == nil && stored.IsExpired(state.TimeMs) {
+			sh.cache.RecordRemoval(key)
 			err = batch.Delete(key, nil)
 		}
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -29,7 +30,7 @@ func (s *Store) checkFormat() error {
 	version, err := s.loadFormatVersion()
 	switch {
 	case errors.Is(err, pebble.ErrNotFound):
-		return s.commit(func(batch *pebble.Batch) error {
+		return s.engine.Commit(func(batch *pebble.Batch) error {
 			return batch.Set([]byte{tableFormat}, []byte{formatVersion1}, nil)
 		})
 	case err == nil && (version < formatVersion1 || version > maxFormatVersion):
@@ -46,7 +47,7 @@ func (s *Store) loadFormatVersion() (uint64, error) {
 		return 0, err
 	}
 	defer closer.Close()
-	version, _, _ := cutUvarint(encoded)
+	version, _, _ := layout.CutUvarint(encoded)
 	return version, nil
 }
 
@@ -64,7 +65,7 @@ func (s *Store) persistFormatVersion(state *wire.ShardState) error {
 	if version <= max(s.durableFormatVersion.Load(), formatVersion1) {
 		return nil
 	}
-	err := s.commitDurably(func(batch *pebble.Batch) error { return writeFormatVersion(batch, state) })
+	err := s.engine.CommitDurably(func(batch *pebble.Batch) error { return writeFormatVersion(batch, state) })
 	if err == nil {
 		s.durableFormatVersion.Store(version)
 	}

@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/oklog/ulid/v2"
 
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -27,10 +27,8 @@ const (
 )
 
 const (
-	hourMs         = uint64(time.Hour / time.Millisecond)
-	hourBytes      = 4
-	positionBytes  = 8
-	namespaceBytes = 4
+	hourMs    = uint64(time.Hour / time.Millisecond)
+	hourBytes = 4
 	// bucketMask covers the hash bits that the position of a timed or opaque record omits. The
 	// 16,384 buckets bound the seeks of a lookup by ID, and a split between two buckets moves no key.
 	bucketMask = wire.BucketSize - 1
@@ -76,23 +74,7 @@ func (s segment) appendPosition(buffer []byte, position uint64) []byte {
 
 // getBounds returns the half-open key range of the positions in hashRange.
 func (s segment) getBounds(hashRange *wire.HashRange) (lower, upper []byte) {
-	return s.appendPosition(nil, hashRange.First), getPrefixEnd(s.appendPosition(nil, hashRange.Last))
-}
-
-// getPrefixEnd returns the least key above all keys with prefix. No table byte is 0xFF, so it exists.
-func getPrefixEnd(prefix []byte) []byte {
-	length := len(prefix)
-	for prefix[length-1] == math.MaxUint8 {
-		length--
-	}
-	end := bytes.Clone(prefix[:length])
-	end[length-1]++
-	return end
-}
-
-// getSuccessor returns the least key above key.
-func getSuccessor(key []byte) []byte {
-	return append(key[:len(key):len(key)], 0)
+	return s.appendPosition(nil, hashRange.First), layout.GetPrefixEnd(s.appendPosition(nil, hashRange.Last))
 }
 
 func encodeStateKey(shardID uint64) []byte {
@@ -118,7 +100,7 @@ func (p partition) appendRowKey(buffer, sortKey []byte) []byte {
 
 // encodeRowKey returns the row key of sortKey in a new slice.
 func (p partition) encodeRowKey(sortKey []byte) []byte {
-	const overheadBytes = 1 + positionBytes + namespaceBytes + binary.MaxVarintLen16
+	const overheadBytes = 1 + layout.PositionBytes + layout.NamespaceBytes + binary.MaxVarintLen16
 	return p.appendRowKey(make([]byte, 0, overheadBytes+len(p.key)+len(sortKey)), sortKey)
 }
 
@@ -209,13 +191,13 @@ func decodeDataKey(key []byte) (dataKey, error) {
 		}
 		decoded.segment.hour, rest = binary.BigEndian.Uint32(rest), rest[hourBytes:]
 	}
-	if len(rest) < positionBytes+namespaceBytes {
+	if len(rest) < layout.PositionBytes+layout.NamespaceBytes {
 		return dataKey{}, fmt.Errorf("key=%x has a truncated position or namespace", key)
 	}
 	decoded.position = binary.BigEndian.Uint64(rest)
-	decoded.namespaceID = binary.BigEndian.Uint32(rest[positionBytes:])
+	decoded.namespaceID = binary.BigEndian.Uint32(rest[layout.PositionBytes:])
 	var ok bool
-	if decoded.name, decoded.suffix, ok = cutSized(rest[positionBytes+namespaceBytes:]); !ok {
+	if decoded.name, decoded.suffix, ok = cutSized(rest[layout.PositionBytes+layout.NamespaceBytes:]); !ok {
 		return dataKey{}, fmt.Errorf("key=%x has an invalid length prefix", key)
 	}
 	return decoded, nil
@@ -228,18 +210,9 @@ func appendSized(buffer, data []byte) []byte {
 
 // cutSized is the inverse of appendSized.
 func cutSized(buffer []byte) (data, rest []byte, ok bool) {
-	length, rest, ok := cutUvarint(buffer)
+	length, rest, ok := layout.CutUvarint(buffer)
 	if !ok || length > uint64(len(rest)) {
 		return nil, nil, false
 	}
 	return rest[:length], rest[length:], true
-}
-
-// cutUvarint rejects padded encodings, so that each value has exactly one.
-func cutUvarint(buffer []byte) (value uint64, rest []byte, ok bool) {
-	value, size := binary.Uvarint(buffer)
-	if size <= 0 || size > 1 && buffer[size-1] == 0 {
-		return 0, nil, false
-	}
-	return value, buffer[size:], true
 }

@@ -3,6 +3,7 @@ package kv
 import (
 	"strconv"
 
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -60,44 +61,44 @@ func (b *Batch) applySingleMutation(target partition, operation *wire.Operation)
 
 func (b *Batch) applyRowMutation(key []byte, operation *wire.Operation) (*wire.Result, error) {
 	options := operation.Options
-	var previous row
+	var previous layout.Row
 	if operation.Type != wire.OpPut || options.GetIfVersion() != 0 || options.GetIfAbsent() || options.GetIfPresent() {
 		stored, err := b.getRow(key)
 		if err != nil {
 			return nil, err
 		}
-		if stored.isLive(b.state.TimeMs) {
+		if stored.IsLive(b.state.TimeMs) {
 			previous = stored
 		}
 	}
-	if failure := checkCondition(operation, previous.version); failure != nil {
+	if failure := checkCondition(operation, previous.Version); failure != nil {
 		return failure, nil
 	}
 	switch operation.Type {
 	case wire.OpDelete:
-		if previous.version != 0 {
-			b.view.pendingRows.setRow(key, row{})
+		if previous.Version != 0 {
+			b.view.pendingRows.setRow(key, layout.Row{})
 		}
-		return &wire.Result{Version: previous.version}, nil
+		return &wire.Result{Version: previous.Version}, nil
 	case wire.OpIncrement:
 		return b.applyIncrement(key, operation, previous), nil
 	default:
 		if expiresAtMs := options.GetExpiresAtMs(); expiresAtMs != 0 {
-			return &wire.Result{Version: b.putRow(key, row{value: operation.Value, expiresAtMs: expiresAtMs}, 0)}, nil
+			return &wire.Result{Version: b.putRow(key, layout.Row{Value: operation.Value, ExpiresAtMs: expiresAtMs}, 0)}, nil
 		}
-		return &wire.Result{Version: b.putRow(key, row{value: operation.Value}, options.GetTtlMs())}, nil
+		return &wire.Result{Version: b.putRow(key, layout.Row{Value: operation.Value}, options.GetTtlMs())}, nil
 	}
 }
 
 // putRow gives updated the next version, which it returns, and a new expiry time unless ttlMs is 0.
-func (b *Batch) putRow(key []byte, updated row, ttlMs uint64) uint64 {
+func (b *Batch) putRow(key []byte, updated layout.Row, ttlMs uint64) uint64 {
 	b.state.LastVersion++
-	updated.version = b.state.LastVersion
+	updated.Version = b.state.LastVersion
 	if ttlMs != 0 {
-		updated.expiresAtMs, updated.isHashExpiry = b.ttlStartMs+ttlMs, false
+		updated.ExpiresAtMs, updated.IsHashExpiry = b.ttlStartMs+ttlMs, false
 	}
 	b.view.pendingRows.setRow(key, updated)
-	return updated.version
+	return updated.Version
 }
 
 // checkCondition returns nil if the operation's condition holds. A version of 0 means an absent key.
@@ -116,11 +117,11 @@ func checkCondition(operation *wire.Operation, version uint64) *wire.Result {
 	return nil
 }
 
-func (b *Batch) applyIncrement(key []byte, operation *wire.Operation, previous row) *wire.Result {
+func (b *Batch) applyIncrement(key []byte, operation *wire.Operation, previous layout.Row) *wire.Result {
 	var current int64
-	if previous.version != 0 {
+	if previous.Version != 0 {
 		var ok bool
-		if current, ok = parseCanonicalInteger(previous.value); !ok {
+		if current, ok = parseCanonicalInteger(previous.Value); !ok {
 			return wire.NewFailure(wire.CodeNotAnInteger, "the value of sort_key=%q is not a canonical 64-bit decimal integer", operation.SortKey)
 		}
 	}
@@ -130,7 +131,7 @@ func (b *Batch) applyIncrement(key []byte, operation *wire.Operation, previous r
 		return wire.NewFailure(wire.CodeIntegerOverflow, "increment=%d overflows value=%d of sort_key=%q", delta, current, operation.SortKey)
 	}
 	value := strconv.AppendInt(nil, sum, 10)
-	version := b.putRow(key, row{value: value, expiresAtMs: previous.expiresAtMs, isHashExpiry: previous.isHashExpiry}, operation.GetOptions().GetTtlMs())
+	version := b.putRow(key, layout.Row{Value: value, ExpiresAtMs: previous.ExpiresAtMs, IsHashExpiry: previous.IsHashExpiry}, operation.GetOptions().GetTtlMs())
 	return &wire.Result{Value: value, Version: version}
 }
 

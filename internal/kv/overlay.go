@@ -5,6 +5,9 @@ import (
 	"sync"
 
 	"github.com/RaduBerinde/btreemap"
+
+	"github.com/kiwave/kvgate/internal/kv/cache"
+	"github.com/kiwave/kvgate/internal/kv/layout"
 )
 
 const overlayTreeDegree, overlayFreeNodeCount = 8, 256
@@ -14,17 +17,17 @@ const overlayTreeDegree, overlayFreeNodeCount = 8, 256
 // after each new one. A nil overlay is empty. An overlay retains the slices that it is given.
 type overlay struct {
 	// rows are more recent than deletedPrefixes. An absent row is a deletion.
-	rows *btreemap.BTreeMap[[]byte, row]
+	rows *btreemap.BTreeMap[[]byte, layout.Row]
 	// deletedPrefixes is nil until the first range deletion. No element is a prefix of another.
 	deletedPrefixes *btreemap.BTreeMap[[]byte, struct{}]
 	// deadRanges have no live row, whether stored or pending.
-	deadRanges deadRangeSet
+	deadRanges cache.DeadRangeSet
 	// parent holds older changes, for the overlay of an atomic batch.
 	parent *overlay
 }
 
 // Most commits change a few rows, so creating their trees would cost more than using them.
-var overlayPool = sync.Pool{New: func() any { return &overlay{rows: newTree[row]()} }}
+var overlayPool = sync.Pool{New: func() any { return &overlay{rows: newTree[layout.Row]()} }}
 
 func newOverlay(parent *overlay) *overlay {
 	o := overlayPool.Get().(*overlay)
@@ -34,7 +37,7 @@ func newOverlay(parent *overlay) *overlay {
 
 // clone takes constant time, because the trees copy their nodes on write.
 func (o *overlay) clone() *overlay {
-	cloned := &overlay{rows: o.rows.Clone(), deadRanges: o.deadRanges.clone(), parent: o.parent}
+	cloned := &overlay{rows: o.rows.Clone(), deadRanges: o.deadRanges.Clone(), parent: o.parent}
 	if o.deletedPrefixes != nil {
 		cloned.deletedPrefixes = o.deletedPrefixes.Clone()
 	}
@@ -45,7 +48,7 @@ func (o *overlay) clone() *overlay {
 func (o *overlay) release() {
 	if o != nil {
 		o.rows.Clear(true)
-		o.deletedPrefixes, o.deadRanges, o.parent = nil, deadRangeSet{}, nil
+		o.deletedPrefixes, o.deadRanges, o.parent = nil, cache.DeadRangeSet{}, nil
 		overlayPool.Put(o)
 	}
 }
@@ -55,22 +58,22 @@ func newTree[V any]() *btreemap.BTreeMap[[]byte, V] {
 }
 
 // getRow reports whether the overlay or an ancestor determines the row of key, and returns that row.
-func (o *overlay) getRow(key []byte) (row, bool) {
+func (o *overlay) getRow(key []byte) (layout.Row, bool) {
 	for ; o != nil; o = o.parent {
 		if _, pending, found := o.rows.Get(key); found {
 			return pending, true
 		}
 		if o.hasDeletedPrefixOf(key) {
-			return row{}, true
+			return layout.Row{}, true
 		}
 	}
-	return row{}, false
+	return layout.Row{}, false
 }
 
-func (o *overlay) setRow(key []byte, pending row) {
+func (o *overlay) setRow(key []byte, pending layout.Row) {
 	o.rows.ReplaceOrInsert(key, pending)
-	if pending.version != 0 {
-		o.deadRanges.removeKey(key)
+	if pending.Version != 0 {
+		o.deadRanges.RemoveKey(key)
 	}
 }
 
@@ -86,7 +89,7 @@ func (o *overlay) hasDeletedPrefixOf(key []byte) bool {
 
 func (o *overlay) deletePrefix(prefix []byte) {
 	removePrefix(o.rows, prefix)
-	o.deadRanges.addRange(deadRange{lower: prefix, upper: getPrefixEnd(prefix)})
+	o.deadRanges.AddRange(cache.DeadRange{Lower: prefix, Upper: layout.GetPrefixEnd(prefix)})
 	if o.hasDeletedPrefixOf(prefix) {
 		return
 	}
@@ -99,7 +102,7 @@ func (o *overlay) deletePrefix(prefix []byte) {
 
 func removePrefix[V any](tree *btreemap.BTreeMap[[]byte, V], prefix []byte) {
 	var keys [][]byte
-	for key := range tree.Ascend(btreemap.GE(prefix), btreemap.LT(getPrefixEnd(prefix))) {
+	for key := range tree.Ascend(btreemap.GE(prefix), btreemap.LT(layout.GetPrefixEnd(prefix))) {
 		keys = append(keys, key)
 	}
 	for _, key := range keys {
@@ -108,7 +111,7 @@ func removePrefix[V any](tree *btreemap.BTreeMap[[]byte, V], prefix []byte) {
 }
 
 // replay passes the overlay's own changes to the callbacks, in an order that reproduces their effect.
-func (o *overlay) replay(deletePrefix func(prefix []byte) error, setRow func(key []byte, pending row) error) error {
+func (o *overlay) replay(deletePrefix func(prefix []byte) error, setRow func(key []byte, pending layout.Row) error) error {
 	if o == nil {
 		return nil
 	}
@@ -130,12 +133,12 @@ func (o *overlay) replay(deletePrefix func(prefix []byte) error, setRow func(key
 func (o *overlay) mergeIntoParent() error {
 	return o.replay(
 		func(prefix []byte) error { o.parent.deletePrefix(prefix); return nil },
-		func(key []byte, pending row) error { o.parent.setRow(key, pending); return nil })
+		func(key []byte, pending layout.Row) error { o.parent.setRow(key, pending); return nil })
 }
 
 // findFirstRow returns the overlay's own first row from lower up to but excluding upper, or its last
 // if reverse is set. The key is nil if there is none.
-func (o *overlay) findFirstRow(lower, upper []byte, reverse bool) ([]byte, row) {
+func (o *overlay) findFirstRow(lower, upper []byte, reverse bool) ([]byte, layout.Row) {
 	rows := o.rows.Ascend(btreemap.GE(lower), btreemap.LT(upper))
 	if reverse {
 		rows = o.rows.Descend(btreemap.LT(upper), btreemap.GE(lower))
@@ -143,5 +146,5 @@ func (o *overlay) findFirstRow(lower, upper []byte, reverse bool) ([]byte, row) 
 	for key, pending := range rows {
 		return key, pending
 	}
-	return nil, row{}
+	return nil, layout.Row{}
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/kiwave/kvgate/internal/kv/cache"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -19,8 +20,7 @@ func (f *fixture) readAll(operations ...*wire.Operation) []ReadCall {
 
 func (f *fixture) isPartitionCached(partitionKey string) bool {
 	target := partition{hash: wire.PartitionHash([]byte(partitionKey)), namespaceID: testNamespaceID, key: []byte(partitionKey)}
-	key, cache := target.encodeRowKey([]byte("never written")), f.shard.cache
-	_, found := cache.partitions.getRow(cache.getStripe(key).generation.Load(), key)
+	_, _, found := f.shard.cache.GetRow(target.encodeRowKey([]byte("never read")), &cache.Buffers{})
 	return found
 }
 
@@ -34,7 +34,7 @@ func TestCachedPartitionsMatchModel(t *testing.T) {
 		drawKey := func() [2]string { return [2]string{partitionKey, strconv.Itoa(random.IntN(keyCount))} }
 		switch key, choice := drawKey(), random.IntN(100); {
 		case choice < 45:
-			expected[key] = strings.Repeat(strconv.Itoa(step%10), []int{0, 10, 100, 8000, 8000, maxCachedValueBytes + 1}[random.IntN(6)])
+			expected[key] = strings.Repeat(strconv.Itoa(step%10), []int{0, 10, 100, 8000, 8000, cache.MaxValueBytes + 1}[random.IntN(6)])
 			f.apply(newPut(key[0], key[1], expected[key]))
 		case choice < 55:
 			delete(expected, key)
@@ -57,9 +57,6 @@ func TestCachedPartitionsMatchModel(t *testing.T) {
 				}
 			}
 		}
-		if cache := f.store.rowCache.partitions; cache.buckets[0].usedBytes > cache.bucketBytes {
-			t.Fatalf("step=%d: used_bytes=%d exceeds bucket_bytes=%d", step, cache.buckets[0].usedBytes, cache.bucketBytes)
-		}
 	}
 	if hitCount < 100 {
 		t.Fatalf("hit_count=%d, expected at least 100", hitCount)
@@ -67,10 +64,10 @@ func TestCachedPartitionsMatchModel(t *testing.T) {
 }
 
 func TestPartitionIsLoadedOnlyForEnoughGets(t *testing.T) {
-	const rowCount = 10 * loadedRowsPerGet
+	const rowCount = 10 * cache.LoadedRowsPerGet
 	f, nextIndex := newFixture(t), 0
 	f.apply(generateOperations(rowCount, func(index int) *wire.Operation { return newPut("user", formatSortKey(index), "value") })...)
-	for _, getCount := range []int{minGetsPerLoad - 1, 5, 20} {
+	for _, getCount := range []int{cache.MinGetsPerLoad - 1, 5, 20} {
 		f.readAll(generateOperations(getCount, func(int) *wire.Operation {
 			nextIndex++
 			return newOperation(wire.OpGet, "user", formatSortKey(nextIndex))
@@ -86,7 +83,7 @@ func TestPartitionIsLoadedOnlyForEnoughGets(t *testing.T) {
 // Each commit raises every key of a new partition, so that loads race with commits. Within a request and
 // across requests, no get may be older than the one before it.
 func TestPartitionLoadsNeverGoBackwards(t *testing.T) {
-	const commitCount, commitsPerPartition, keyCount = 3000, 4, 2 * minGetsPerLoad
+	const commitCount, commitsPerPartition, keyCount = 3000, 4, 2 * cache.MinGetsPerLoad
 	f := newFixture(t)
 	var committed atomic.Int64
 	var readers sync.WaitGroup

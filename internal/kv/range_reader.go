@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/kiwave/kvgate/internal/kv/engine"
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -33,10 +35,10 @@ func (s *Snapshot) NewRangeReader(request *wire.OpenRangeRequest) (*RangeReader,
 	if s.err != nil {
 		return nil, s.err
 	}
-	if err := s.store.acquire(); err != nil {
+	if err := s.store.engine.Acquire(); err != nil {
 		return nil, err
 	}
-	defer s.store.release()
+	defer s.store.engine.Release()
 	shardRange := s.state.Shard.HashRange
 	hashRange := &wire.HashRange{First: request.HashRange.First, Last: min(request.HashRange.Last, shardRange.Last)}
 	if request.TargetBytes != 0 {
@@ -96,16 +98,16 @@ func (r *RangeReader) appendEntry(response *wire.ReadRangeResponse, scratch *wir
 	decoded, err := decodeDataKey(key)
 	switch {
 	case err != nil:
-		return markCorruption(err)
+		return engine.MarkCorruption(err)
 	case decoded.namespaceID == stagingNamespaceID || decoded.isSharedResult():
 	case decoded.segment == rowSegment && r.hashRange.Contains(decoded.position):
-		stored, err := decodeRow(value)
+		stored, err := layout.DecodeRow(value)
 		if err != nil {
-			return markCorruption(err)
+			return engine.MarkCorruption(err)
 		}
 		scratch.NamespaceId, scratch.PartitionKey, scratch.SortKey = decoded.namespaceID, decoded.name, decoded.suffix
-		scratch.Value, scratch.Version, scratch.ExpiresAtMs = stored.value, stored.version, stored.expiresAtMs
-		scratch.IsHashExpiry = stored.isHashExpiry
+		scratch.Value, scratch.Version, scratch.ExpiresAtMs = stored.Value, stored.Version, stored.ExpiresAtMs
+		scratch.IsHashExpiry = stored.IsHashExpiry
 		response.RowCount++
 		return appendEntryField(response, rowsFieldNumber, scratch)
 	case decoded.segment != rowSegment && r.hashRange.Contains(wire.PartitionHash(decoded.suffix)):
@@ -124,7 +126,7 @@ func (r *RangeReader) appendEntry(response *wire.ReadRangeResponse, scratch *wir
 func (r *RangeReader) readRecord(key, value []byte) (*wire.BackupRecord, error) {
 	stored, err := decodeRecord(value)
 	if err != nil {
-		return nil, markCorruption(err)
+		return nil, engine.MarkCorruption(err)
 	}
 	if err := stored.loadSharedResult(key, r.getRecord); err != nil {
 		return nil, err
@@ -152,7 +154,7 @@ func (r *RangeReader) getRecord(key []byte) (*record, error) {
 	defer closer.Close()
 	stored, err := decodeRecord(encoded)
 	if err != nil {
-		return nil, markCorruption(err)
+		return nil, engine.MarkCorruption(err)
 	}
 	return stored, nil
 }

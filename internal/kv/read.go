@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kiwave/kvgate/internal/kv/cache"
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -35,18 +37,15 @@ type ReadCall struct {
 type readStep struct {
 	call  *ReadCall
 	state *wire.ShardState
-	// cacheEpoch is from the read's miss in the row cache, or noCacheFill.
+	// cacheEpoch is from the read's miss in the row cache, or cache.NoFill.
 	cacheEpoch uint64
 	// removalMark is the stripe's before a Redis read, or 0.
 	removalMark uint64
 	// loaded is the get's partition, if the view has just read all of it.
-	loaded *partitionSlot
+	loaded *cache.Range
 	// batch is set for a read through the log.
 	batch *Batch
 }
-
-// noCacheFill is odd, so the row cache rejects a fill with it.
-const noCacheFill = 1
 
 // A PendingRead is the part of a read that the caches could not answer.
 type PendingRead struct {
@@ -79,11 +78,11 @@ func (s *Store) StartRead(memory *wire.Arena, namespaceID uint32, calls []ReadCa
 	if len(calls) == 0 {
 		return nil, nil
 	}
-	if err := s.acquire(); err != nil {
+	if err := s.engine.Acquire(); err != nil {
 		return nil, err
 	}
-	defer s.release()
-	s.pacer.recordCall(0)
+	defer s.engine.Release()
+	s.engine.RecordRead()
 	r := pendingReadPool.Get().(*PendingRead)
 	r.store, r.namespaceID, r.budget = s, namespaceID, responseBudget{remainingBytes: budgetBytes}
 	r.view.db, r.view.arena.source = s.db, memory
@@ -97,10 +96,10 @@ func (s *Store) StartRead(memory *wire.Arena, namespaceID uint32, calls []ReadCa
 // Finish reads the remaining calls from the database. r must not be used afterwards.
 func (r *PendingRead) Finish() error {
 	defer r.release()
-	if err := r.store.acquire(); err != nil {
+	if err := r.store.engine.Acquire(); err != nil {
 		return err
 	}
-	defer r.store.release()
+	defer r.store.engine.Release()
 	return r.view.closeIterator(r.executeSteps(r.namespaceID, &r.budget))
 }
 
@@ -117,7 +116,7 @@ func (r *PendingRead) release() {
 func (r *PendingRead) planSteps(namespaceID uint32, calls []ReadCall, budget *responseBudget) {
 	r.steps, r.hits = r.steps[:0], r.hits[:0]
 	for index := range calls {
-		step := readStep{call: &calls[index], state: calls[index].Shard.State(), cacheEpoch: noCacheFill}
+		step := readStep{call: &calls[index], state: calls[index].Shard.State(), cacheEpoch: cache.NoFill}
 		r.view.arena.expectedValueCount = len(calls) - index - 1
 		if !r.view.executeCachedRead(namespaceID, &step, budget) {
 			r.steps = append(r.steps, step)
@@ -156,14 +155,14 @@ func (r *PendingRead) executeSteps(namespaceID uint32, budget *responseBudget) e
 		}
 		if loaded != nil {
 			// From here on a commit may change the rows.
-			run[0].call.Shard.cache.fillPartition(loaded, run[0].cacheEpoch)
+			run[0].call.Shard.cache.FillPartition(loaded, run[0].cacheEpoch)
 		}
 	}
 	// The iterator is more recent than the hits. If a commit came in between, a hit could be older than
 	// an earlier read of its key in the request, so it is read again from the iterator.
 	r.view.arena.expectedValueCount = 0
 	for _, hit := range r.hits {
-		if hit.call.Shard.cache.getStripeByHash(hit.call.Hash).epoch.Load() == hit.cacheEpoch {
+		if hit.call.Shard.cache.GetEpoch(hit.call.Hash) == hit.cacheEpoch {
 			continue
 		}
 		if err := r.view.executeRead(namespaceID, hit, budget); err != nil {
@@ -171,31 +170,6 @@ func (r *PendingRead) executeSteps(namespaceID uint32, budget *responseBudget) e
 		}
 	}
 	return nil
-}
-
-// countPartitionGets returns how many leading steps are gets of one partition, or 1.
-func countPartitionGets(steps []readStep) int {
-	first, count := steps[0].call, 1
-	for ; first.Operation.Type == wire.OpGet && count < len(steps); count++ {
-		if next := steps[count].call; next.Hash != first.Hash || next.Operation.Type != wire.OpGet ||
-			!bytes.Equal(next.Operation.PartitionKey, first.Operation.PartitionKey) {
-			break
-		}
-	}
-	return count
-}
-
-// loadPartition returns nil unless the gets, which missed the cache, justify loading their partition.
-func (r *PendingRead) loadPartition(namespaceID uint32, gets []readStep, budget *responseBudget) (*partitionSlot, error) {
-	if len(gets) < minGetsPerLoad || gets[0].cacheEpoch%2 == 1 || budget.remainingBytes <= 0 {
-		return nil, nil
-	}
-	call, getCount := gets[0].call, min(len(gets), maxGetsPerLoad)
-	prefix := partition{hash: call.Hash, namespaceID: namespaceID, key: call.Operation.PartitionKey}.encodeRowKey(nil)
-	if cache := call.Shard.cache; !cache.partitions.isWorthLoading(cache.getStripe(prefix).generation.Load(), prefix, getCount) {
-		return nil, nil
-	}
-	return r.view.loadPartition(prefix, getCount)
 }
 
 // A responseBudget counts the bytes of the read results of one request.
@@ -222,17 +196,17 @@ func (v *view) executeCachedRead(namespaceID uint32, step *readStep, budget *res
 	}
 	// Hits never use up the budget, so the first call is served even if it is a miss.
 	if call.Operation.Type != wire.OpGet || !step.state.Shard.HashRange.Contains(call.Hash) || step.state.Restore.GetLocked() ||
-		budget.remainingBytes <= maxCachedValueBytes+resultOverheadBytes {
+		budget.remainingBytes <= cache.MaxValueBytes+resultOverheadBytes {
 		return false
 	}
 	target := partition{hash: call.Hash, namespaceID: namespaceID, key: call.Operation.PartitionKey}
 	v.keyBuffer = target.appendRowKey(v.keyBuffer[:0], call.Operation.SortKey)
-	cached, epoch, found := call.Shard.cache.get(v.keyBuffer, &v.cacheBuffers)
+	cached, epoch, found := call.Shard.cache.GetRow(v.keyBuffer, &v.cacheBuffers)
 	if step.cacheEpoch = epoch; !found {
 		return false
 	}
-	if v.cacheBuffers.isBuffered(cached.value) {
-		cached.value = v.arena.copyBytes(cached.value)
+	if v.cacheBuffers.IsBuffered(cached.Value) {
+		cached.Value = v.arena.copyBytes(cached.Value)
 	}
 	call.resetResult()
 	step.setGetResult(cached)
@@ -275,36 +249,36 @@ func (v *view) executeRead(namespaceID uint32, step readStep, budget *responseBu
 
 func (v *view) executeGet(target partition, step readStep) (err error) {
 	call := step.call
-	if step.loaded != nil && step.loaded.isComplete {
-		if stored, isKnown := step.loaded.rows.getRow(call.Operation.SortKey); isKnown {
+	if step.loaded != nil && step.loaded.IsComplete {
+		if stored, isKnown := step.loaded.Rows.GetRow(call.Operation.SortKey); isKnown {
 			step.setGetResult(stored)
 			return nil
 		}
 	}
 	v.keyBuffer = target.appendRowKey(v.keyBuffer[:0], call.Operation.SortKey)
-	var stored row
+	var stored layout.Row
 	if step.batch != nil {
 		stored, err = step.batch.getRow(v.keyBuffer)
 	} else if stored, err = v.getRow(v.keyBuffer); err == nil {
-		call.Shard.cache.fill(v.keyBuffer, stored, step.cacheEpoch, &v.cacheBuffers)
+		call.Shard.cache.FillRow(v.keyBuffer, stored, step.cacheEpoch, &v.cacheBuffers)
 	}
 	if err != nil || !step.reserveValue(stored) {
 		return err
 	}
-	stored.value = v.arena.copyBytes(stored.value)
+	stored.Value = v.arena.copyBytes(stored.Value)
 	step.setGetResult(stored)
 	return nil
 }
 
 // setGetResult retains the value of stored.
-func (step *readStep) setGetResult(stored row) {
+func (step *readStep) setGetResult(stored layout.Row) {
 	switch call := step.call; {
-	case !stored.isLive(step.state.TimeMs):
+	case !stored.IsLive(step.state.TimeMs):
 		call.Result.Code = wire.CodeNotFound
-	case stored.isExpired(call.NowMs):
+	case stored.IsExpired(call.NowMs):
 		call.NeedsLog = true
 	default:
-		call.Result.Value, call.Result.Version = stored.value, stored.version
+		call.Result.Value, call.Result.Version = stored.Value, stored.Version
 		call.observeExpiry(stored)
 	}
 }

@@ -2,15 +2,13 @@ package kv
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"strconv"
 
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -60,10 +58,10 @@ func (s *Store) NewSnapshotReceiver(state *wire.ShardState) (*SnapshotReceiver, 
 }
 
 func (s *Store) loadReplacedState(state *wire.ShardState) (*wire.ShardState, error) {
-	if err := s.acquire(); err != nil {
+	if err := s.engine.Acquire(); err != nil {
 		return nil, err
 	}
-	defer s.release()
+	defer s.engine.Release()
 	existing, err := loadMessages[wire.ShardState](s.db, tableShardState)
 	if err != nil {
 		return nil, err
@@ -110,7 +108,7 @@ func (r *SnapshotReceiver) addEntry(key, value []byte) error {
 		if err = r.finishSegment(); err == nil {
 			err = r.startSegment(keySegment)
 		}
-	case r.table.Raw().EstimatedSize() >= r.store.pebbleOptions.MemTableSize:
+	case r.store.engine.IsTableFull(r.table):
 		if err = r.finishRange(key); err == nil {
 			err = r.startTable(bytes.Clone(key))
 		}
@@ -130,7 +128,7 @@ func (r *SnapshotReceiver) validateEntry(key, value []byte) (segment, error) {
 	case bytes.Compare(key, r.lastKey) <= 0:
 		err = fmt.Errorf("key=%x does not follow key=%x", key, r.lastKey)
 	case decoded.segment == rowSegment:
-		_, err = decodeRow(value)
+		_, err = layout.DecodeRow(value)
 	default:
 		_, err = decodeRecord(value)
 	}
@@ -151,19 +149,11 @@ func (r *SnapshotReceiver) finishSegment() error {
 	return r.finishRange(upper)
 }
 
-func (r *SnapshotReceiver) startTable(lower []byte) error {
-	fs, options := r.store.fs, r.store.pebbleOptions
-	path := fs.PathJoin(r.directory, strconv.Itoa(len(r.paths))+".sst")
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	// Incremental syncs keep one large fsync from delaying the Raft log on the same disk.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: options.BytesPerSync})
-	writerOptions := options.MakeWriterOptions(len(options.Levels)-1, options.FormatMajorVersion.MaxTableFormat())
-	r.table, r.tableLower = sstable.NewWriter(objstorageprovider.NewFileWritable(file), writerOptions), lower
-	r.paths = append(r.paths, path)
-	return nil
+func (r *SnapshotReceiver) startTable(lower []byte) (err error) {
+	path := r.store.fs.PathJoin(r.directory, strconv.Itoa(len(r.paths))+".sst")
+	r.table, err = r.store.engine.CreateTable(path)
+	r.tableLower, r.paths = lower, append(r.paths, path)
+	return err
 }
 
 // finishRange completes the open table, which replaces the keys from tableLower up to upper.
@@ -204,10 +194,10 @@ func (r *SnapshotReceiver) ingestTables() error {
 	if err := r.finishStream(); err != nil {
 		return err
 	}
-	if err := r.store.acquire(); err != nil {
+	if err := r.store.engine.Acquire(); err != nil {
 		return err
 	}
-	defer r.store.release()
+	defer r.store.engine.Release()
 	replaced, err := r.store.loadReplacedState(r.state)
 	if err != nil {
 		return err
@@ -231,16 +221,12 @@ func (r *SnapshotReceiver) ingestTables() error {
 			return err
 		}
 	}
-	// Pebble panics if an ingestion splits a file that a failed one has split.
 	r.store.ingestionSlot <- struct{}{}
 	defer func() { <-r.store.ingestionSlot }()
 	if err := r.checkRangeUnchanged(replaced); err != nil {
 		return err
 	}
-	if err := r.store.db.Ingest(context.Background(), r.paths); err != nil {
-		return err
-	}
-	return r.store.health.getFailure()
+	return r.store.engine.Ingest(r.paths)
 }
 
 // checkRangeUnchanged requires ingestionSlot. It makes the deletion of an overlapping shard durable,
@@ -319,6 +305,6 @@ func (r *SnapshotReceiver) Abort() {
 		_ = r.closeTable() // The file is deleted next.
 	}
 	if err := r.store.fs.RemoveAll(r.directory); err != nil {
-		r.store.health.logger.Warn("temporary snapshot files remain until the next start", "directory", r.directory, "error", err)
+		r.store.logger.Warn("temporary snapshot files remain until the next start", "directory", r.directory, "error", err)
 	}
 }

@@ -3,6 +3,8 @@ package kv
 import (
 	"bytes"
 
+	"github.com/kiwave/kvgate/internal/kv/engine"
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -24,7 +26,7 @@ func (b *Batch) startRecordMigration() error {
 		}
 		decoded, err := decodeDataKey(key)
 		if err != nil {
-			return markCorruption(err)
+			return engine.MarkCorruption(err)
 		}
 		hour := decoded.segment
 		if !hour.isExpired(b.state.RequestWatermarkMs) && mayHaveHexadecimalULID(hour) {
@@ -32,7 +34,7 @@ func (b *Batch) startRecordMigration() error {
 				return err
 			}
 		}
-		next = getPrefixEnd(hour.appendPrefix(nil))
+		next = layout.GetPrefixEnd(hour.appendPrefix(nil))
 	}
 }
 
@@ -96,7 +98,7 @@ func (b *Batch) visitRecords(lower, upper []byte, visit func(key []byte, stored 
 		if err != nil {
 			return nil, err
 		}
-		lower = getSuccessor(key)
+		lower = layout.GetSuccessor(key)
 	}
 	return lower, nil
 }

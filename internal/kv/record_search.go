@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/kiwave/kvgate/internal/kv/engine"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -98,7 +99,7 @@ func (s recordSearch) run(v *view, visit func(key []byte, decoded dataKey) bool)
 		}
 		decoded, err := decodeDataKey(key)
 		if err != nil {
-			return markCorruption(err)
+			return engine.MarkCorruption(err)
 		}
 		next = s.appendPrefix(next[:0], decoded.position)
 		var spelling []byte

@@ -41,7 +41,7 @@ func (b *Batch) applyRedisProgram(target partition, operation *wire.Operation) (
 		b.view.pendingRows = savedRows.clone()
 	}
 	state := b.view.getRedisState()
-	state.rows = redisRows{view: &b.view, cache: b.shard.cache, target: target, step: readStep{state: b.state, batch: b}}
+	state.rows = redisRows{view: &b.view, shard: b.shard, target: target, step: readStep{state: b.state, batch: b}}
 	outcome := state.machine.Run(operation, &state.rows, b.ttlStartMs)
 	b.redisWorkBytes = outcome.WorkBytes
 	if outcome.Failure != nil {
@@ -55,8 +55,7 @@ func (b *Batch) applyRedisProgram(target partition, operation *wire.Operation) (
 // one moment if the stripe's epoch is the same before and after them.
 func (v *view) executeCachedRedisRead(namespaceID uint32, step *readStep, budget *responseBudget) bool {
 	call := step.call
-	stripe := call.Shard.cache.getStripeByHash(call.Hash)
-	step.cacheEpoch, step.removalMark = stripe.epoch.Load(), stripe.getRemovalMark()
+	step.cacheEpoch, step.removalMark = call.Shard.cache.GetEpoch(call.Hash), call.Shard.getRemovalMark(call.Hash)
 	if checkOwnership(step.state, call.Hash) != nil || budget.isCacheExhausted {
 		return false
 	}
@@ -72,7 +71,7 @@ func (v *view) executeCachedRedisRead(namespaceID uint32, step *readStep, budget
 		return false
 	}
 	budget.remainingBytes -= costBytes
-	if rows.hasCacheMiss || stripe.epoch.Load() != step.cacheEpoch {
+	if rows.hasCacheMiss || call.Shard.cache.GetEpoch(call.Hash) != step.cacheEpoch {
 		return false
 	}
 	call.resetResult()
@@ -91,7 +90,7 @@ func (v *view) executeRedisRead(target partition, step readStep, budget *respons
 }
 
 func (s *redisState) startRead(v *view, target partition, step readStep) *redisRows {
-	s.rows = redisRows{view: v, cache: step.call.Shard.cache, target: target, step: step, nowMs: step.call.NowMs}
+	s.rows = redisRows{view: v, shard: step.call.Shard, target: target, step: step, nowMs: step.call.NowMs}
 	return &s.rows
 }
 
@@ -128,7 +127,7 @@ func (r *redisRows) computeFingerprint() uint64 {
 		return r.rowFingerprint
 	}
 	// A read through the log has no mark from before it started.
-	mark := r.cache.getStripeByHash(r.target.hash).getRemovalMark()
+	mark := r.shard.getRemovalMark(r.target.hash)
 	if mark != r.step.removalMark {
 		return 0
 	}
@@ -136,7 +135,8 @@ func (r *redisRows) computeFingerprint() uint64 {
 	return mixFingerprint(mixFingerprint(mixFingerprint(r.rowFingerprint, mark), state.Shard.ShardId), state.AppliedTerm)
 }
 
-// getRemovalMark returns a value that changes before the removal of any row of the stripe is visible.
-func (s *cacheStripe) getRemovalMark() uint64 {
-	return mixFingerprint(mixFingerprint(0, s.generation.Load()), s.removalCount.Load())
+// getRemovalMark returns a value that changes before the removal of any row of the partition is visible.
+func (sh *Shard) getRemovalMark(partitionHash uint64) uint64 {
+	generation, removalCount := sh.cache.GetRemovalCounters(partitionHash)
+	return mixFingerprint(mixFingerprint(0, generation), removalCount)
 }

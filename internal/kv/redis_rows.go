@@ -3,6 +3,7 @@ package kv
 import (
 	"math/bits"
 
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -11,7 +12,7 @@ import (
 // cache alone if isCacheOnly is, and otherwise from the view's iterator.
 type redisRows struct {
 	view        *view
-	cache       *shardCache
+	shard       *Shard
 	target      partition
 	step        readStep
 	isCacheOnly bool
@@ -36,16 +37,16 @@ func (r *redisRows) isVoid() bool {
 }
 
 // observeRow accounts for stored and reports whether it is live.
-func (r *redisRows) observeRow(stored row) bool {
-	isLive := stored.isLive(r.step.state.TimeMs)
-	mark := stored.version << 1
+func (r *redisRows) observeRow(stored layout.Row) bool {
+	isLive := stored.IsLive(r.step.state.TimeMs)
+	mark := stored.Version << 1
 	if isLive {
 		mark |= 1
-		r.needsLog = r.needsLog || stored.isExpired(r.nowMs)
-		r.expiresAtMs = SelectEarlierExpiry(r.expiresAtMs, stored.expiresAtMs)
+		r.needsLog = r.needsLog || stored.IsExpired(r.nowMs)
+		r.expiresAtMs = SelectEarlierExpiry(r.expiresAtMs, stored.ExpiresAtMs)
 	} else {
 		r.hasAbsentRow = true
-		r.skippedBytes += len(stored.value)
+		r.skippedBytes += len(stored.Value)
 	}
 	r.rowFingerprint = mixFingerprint(r.rowFingerprint, mark)
 	return isLive
@@ -63,17 +64,17 @@ func (r *redisRows) Get(sortKey []byte) (rediscmd.Row, bool) {
 	// The view's keyBuffer holds the key of the request record meanwhile.
 	key := r.target.appendRowKey(r.view.redis.keyBuffer[:0], sortKey)
 	r.view.redis.keyBuffer = key
-	var stored row
+	var stored layout.Row
 	switch {
 	case r.step.batch != nil:
 		stored, r.err = r.step.batch.getRow(key)
 	case r.isCacheOnly:
 		var found bool
-		stored, _, found = r.cache.get(key, &r.view.cacheBuffers)
+		stored, _, found = r.shard.cache.GetRow(key, &r.view.cacheBuffers)
 		r.hasCacheMiss = !found
 	default:
 		if stored, r.err = r.view.getRow(key); r.err == nil {
-			r.cache.fill(key, stored, r.step.cacheEpoch, &r.view.cacheBuffers)
+			r.shard.cache.FillRow(key, stored, r.step.cacheEpoch, &r.view.cacheBuffers)
 		}
 	}
 	if !r.observeRow(stored) {
@@ -91,9 +92,9 @@ func (r *redisRows) marksHashExpiry() bool {
 	return r.GetEntryVersion() >= wire.EntryVersion2
 }
 
-func (r *redisRows) convertRow(stored row) rediscmd.Row {
-	isHashExpiry := stored.isHashExpiry || stored.expiresAtMs != 0 && !r.marksHashExpiry()
-	return rediscmd.Row{Value: stored.value, ExpiresAtMs: stored.expiresAtMs, IsHashExpiry: isHashExpiry}
+func (r *redisRows) convertRow(stored layout.Row) rediscmd.Row {
+	isHashExpiry := stored.IsHashExpiry || stored.ExpiresAtMs != 0 && !r.marksHashExpiry()
+	return rediscmd.Row{Value: stored.Value, ExpiresAtMs: stored.ExpiresAtMs, IsHashExpiry: isHashExpiry}
 }
 
 // Scan cannot stop after some number of deleted or expired keys, as a scan page does: replicas hold
@@ -103,7 +104,7 @@ func (r *redisRows) Scan(prefix []byte, visit func(sortKey []byte, row rediscmd.
 		return
 	}
 	lower := r.target.encodeRowKey(prefix)
-	scanner, err := r.view.startScan(r.cache, r.step, scanRange{lower: lower, upper: getPrefixEnd(lower), maxKeyCount: unlimitedKeyCount})
+	scanner, err := r.view.startScan(r.shard, r.step, scanRange{lower: lower, upper: layout.GetPrefixEnd(lower), maxKeyCount: unlimitedKeyCount})
 	if r.err = err; err != nil {
 		return
 	}
@@ -126,12 +127,12 @@ func (r *redisRows) Scan(prefix []byte, visit func(sortKey []byte, row rediscmd.
 }
 
 func (r *redisRows) Put(sortKey []byte, updated rediscmd.Row) {
-	stored := row{value: updated.Value, expiresAtMs: updated.ExpiresAtMs, isHashExpiry: updated.IsHashExpiry && r.marksHashExpiry()}
+	stored := layout.Row{Value: updated.Value, ExpiresAtMs: updated.ExpiresAtMs, IsHashExpiry: updated.IsHashExpiry && r.marksHashExpiry()}
 	r.step.batch.putRow(r.target.encodeRowKey(sortKey), stored, 0)
 }
 
 func (r *redisRows) Delete(sortKey []byte) {
-	r.view.pendingRows.setRow(r.target.encodeRowKey(sortKey), row{})
+	r.view.pendingRows.setRow(r.target.encodeRowKey(sortKey), layout.Row{})
 }
 
 func (r *redisRows) DeletePrefix(prefix []byte) {

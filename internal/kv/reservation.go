@@ -1,6 +1,9 @@
 package kv
 
-import "github.com/kiwave/kvgate/internal/wire"
+import (
+	"github.com/kiwave/kvgate/internal/kv/layout"
+	"github.com/kiwave/kvgate/internal/wire"
+)
 
 // minReservedValueBytes is the length from which a get reserves its value before it copies it. The caller
 // of Read accounts for shorter ones together.
@@ -13,12 +16,12 @@ type Reserver interface {
 }
 
 // reserveValue reports whether the get may copy the value of stored. Otherwise it has set the result.
-func (step *readStep) reserveValue(stored row) bool {
+func (step *readStep) reserveValue(stored layout.Row) bool {
 	call := step.call
-	if len(stored.value) < minReservedValueBytes || call.Reserver == nil || !stored.isLive(step.state.TimeMs) || stored.isExpired(call.NowMs) {
+	if len(stored.Value) < minReservedValueBytes || call.Reserver == nil || !stored.IsLive(step.state.TimeMs) || stored.IsExpired(call.NowMs) {
 		return true
 	}
-	refusal := call.Reserver.Reserve(len(stored.value))
+	refusal := call.Reserver.Reserve(len(stored.Value))
 	if refusal != nil {
 		setResult(call.Result, refusal)
 	}

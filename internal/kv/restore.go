@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -107,8 +108,8 @@ func (b *Batch) loadEntries(entries *wire.BackupEntries, hashRange *wire.HashRan
 		b.view.pendingRows = newOverlay(nil)
 	}
 	for _, entry := range entries.GetRows() {
-		loaded := row{version: entry.Version, expiresAtMs: entry.ExpiresAtMs, value: entry.Value}
-		if loaded.isHashExpiry = entry.IsHashExpiry && b.state.EntryVersion >= wire.EntryVersion2; loaded.isLive(b.state.TimeMs) {
+		loaded := layout.Row{Version: entry.Version, ExpiresAtMs: entry.ExpiresAtMs, Value: entry.Value}
+		if loaded.IsHashExpiry = entry.IsHashExpiry && b.state.EntryVersion >= wire.EntryVersion2; loaded.IsLive(b.state.TimeMs) {
 			b.view.pendingRows.setRow(newPartition(entry.NamespaceId, entry.PartitionKey).encodeRowKey(entry.SortKey), loaded)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -88,21 +89,21 @@ func (b *Batch) requestPurge(batch *pebble.Batch, segments ...segment) error {
 // PurgeRecords compacts the key ranges in which request records have expired. A deletion only hides their
 // bytes, and a store with few writes would keep them on disk indefinitely.
 func (s *Store) PurgeRecords(ctx context.Context) error {
-	if err := s.acquire(); err != nil {
+	if err := s.engine.Acquire(); err != nil {
 		return err
 	}
-	defer s.release()
+	defer s.engine.Release()
 	keys, prefixes, err := s.listPurges()
 	if err != nil || len(keys) == 0 {
 		return err
 	}
 	for _, prefix := range slices.CompactFunc(prefixes, bytes.Equal) {
 		// The end of the range is inclusive, and no record key is a bare prefix.
-		if err := s.db.Compact(ctx, prefix, getPrefixEnd(prefix), true); err != nil {
+		if err := s.db.Compact(ctx, prefix, layout.GetPrefixEnd(prefix), true); err != nil {
 			return err
 		}
 	}
-	return s.commit(func(batch *pebble.Batch) (err error) {
+	return s.engine.Commit(func(batch *pebble.Batch) (err error) {
 		for _, key := range keys {
 			err = errors.Join(err, batch.Delete(key, nil))
 		}

@@ -2,10 +2,12 @@ package kv
 
 import (
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/kiwave/kvgate/internal/kv/cache"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -63,8 +65,21 @@ func TestValueTooLargeToCacheReplacesCachedRow(t *testing.T) {
 	f := newFixture(t)
 	get := newOperation(wire.OpGet, "user", "a")
 	requireCode(t, f.read(get), wire.CodeNotFound)
-	f.apply(newPut("user", "a", string(make([]byte, maxCachedValueBytes+1))))
-	if size := len(f.read(get).Value); size != maxCachedValueBytes+1 {
-		t.Fatalf("value has %d bytes, expected %d", size, maxCachedValueBytes+1)
+	f.apply(newPut("user", "a", string(make([]byte, cache.MaxValueBytes+1))))
+	if size := len(f.read(get).Value); size != cache.MaxValueBytes+1 {
+		t.Fatalf("value has %d bytes, expected %d", size, cache.MaxValueBytes+1)
 	}
+}
+
+// Only gateways check key sizes. A write that panics here would do so on every replica, at every replay.
+func TestKeyLargerThanRowTableSegmentIsServed(t *testing.T) {
+	f, sortKey := newFixture(t), strings.Repeat("k", 1<<20)
+	requireCode(t, f.apply(newIncrement(sortKey))[0], wire.CodeOK)
+	if result := f.read(newOperation(wire.OpGet, "user", sortKey)); string(result.Value) != "1" {
+		t.Fatalf("get returned code=%s and value=%q, expected 1", result.Code.Name(), result.Value)
+	}
+}
+
+func newIncrement(sortKey string) *wire.Operation {
+	return withOptions(newOperation(wire.OpIncrement, "user", sortKey), &wire.OperationOptions{Delta: 1})
 }

@@ -1,6 +1,11 @@
 package kv
 
-import "math"
+import (
+	"math"
+
+	"github.com/kiwave/kvgate/internal/kv/cache"
+	"github.com/kiwave/kvgate/internal/kv/layout"
+)
 
 const (
 	// unlimitedKeyCount is the key budget of a scan that must not pause.
@@ -12,8 +17,9 @@ const (
 // A rowScanner iterates over the rows of a view within one partition, at a cost that does not grow with
 // the dead rows that earlier scans have passed. It may omit any row that is not live.
 type rowScanner struct {
+	store           *Store
 	stored          storedSegments
-	committedRanges committedDeadRanges
+	committedRanges cache.CommittedDeadRanges
 	committed       skippingCursor
 	// merged and pending are used if the view has uncommitted rows.
 	merged  mergedCursor
@@ -35,20 +41,21 @@ type scanRange struct {
 
 // startScan returns the view's scanner, which must be stopped before the view is used again. It reads
 // the shard at the time of step.state, as step.batch if that is set and otherwise as of step.cacheEpoch.
-func (v *view) startScan(cache *shardCache, step readStep, keys scanRange) (*rowScanner, error) {
+func (v *view) startScan(shard *Shard, step readStep, keys scanRange) (*rowScanner, error) {
 	if _, err := v.openIterator(); err != nil {
 		return nil, err
 	}
 	if v.scanner == nil {
 		v.scanner = &rowScanner{}
 	}
-	s, stripe, epoch := v.scanner, cache.getStripe(keys.lower), step.cacheEpoch
+	s, epoch := v.scanner, step.cacheEpoch
 	if step.batch != nil {
 		// The batch's own commit may have made the epoch odd, but has changed nothing yet.
-		epoch = stripe.epoch.Load() &^ 1
+		epoch = shard.cache.GetEpoch(layout.GetPartitionHash(keys.lower)) &^ 1
 	}
 	s.stored.storedCursor, v.cursor.remainingKeyCount = &v.cursor, keys.maxKeyCount+1
-	s.committedRanges.cache, s.committedRanges.stripe, s.committedRanges.isApplying = cache, stripe, step.batch != nil
+	s.store = shard.store
+	s.committedRanges.SelectPartition(shard.cache, keys.lower, step.batch != nil)
 	s.committed.reset(&s.stored, &s.committedRanges, epoch, step.state.TimeMs)
 	if s.top = &s.committed; v.pendingRows != nil && !keys.ignoresPendingRows {
 		s.merged = mergedCursor{stored: &s.committed, pending: v.pendingRows}
@@ -70,7 +77,7 @@ func (s *rowScanner) countSteps() int {
 }
 
 func (s *rowScanner) stop() {
-	s.committedRanges.cache.scanStepCount.Add(uint64(s.countSteps()))
+	s.store.scanStepCount.Add(uint64(s.countSteps()))
 	s.top.finishRun()
 	s.committed.finishRun()
 	s.stored.stop()
@@ -78,7 +85,7 @@ func (s *rowScanner) stop() {
 
 // releaseReferences must be called when the view closes its iterator.
 func (s *rowScanner) releaseReferences() {
-	s.committedRanges, s.merged = committedDeadRanges{}, mergedCursor{}
+	s.store, s.committedRanges, s.merged = nil, cache.CommittedDeadRanges{}, mergedCursor{}
 	s.pending.reset(nil, nil, 0, 0)
 }
 

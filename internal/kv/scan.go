@@ -3,6 +3,8 @@ package kv
 import (
 	"bytes"
 
+	"github.com/kiwave/kvgate/internal/kv/cache"
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -19,13 +21,9 @@ const (
 
 // A scanPage accumulates the result of a scan.
 type scanPage struct {
-	detail *wire.ResultDetail
-	limit  int
-	// prefix is the part of the row keys before the sort key.
-	prefix []byte
-	// lower and upper are the half-open range of row keys.
-	lower, upper    []byte
-	isReverse       bool
+	cache.Scan
+	detail          *wire.ResultDetail
+	limit           int
 	sizeBytes       int
 	skippedRowCount int
 	skippedBytes    int
@@ -35,13 +33,14 @@ type scanPage struct {
 }
 
 func newScanPage(target partition, operation *wire.Operation) scanPage {
-	page := scanPage{detail: &wire.ResultDetail{}, limit: wire.DefaultScanLimit, isReverse: operation.GetOptions().GetReverse()}
+	page := scanPage{detail: &wire.ResultDetail{}, limit: wire.DefaultScanLimit}
+	page.IsReverse = operation.GetOptions().GetReverse()
 	if limit := operation.GetOptions().GetLimit(); limit != 0 {
 		page.limit = int(min(limit, wire.MaxScanLimit))
 	}
 	prefix := target.encodeRowKey(operation.SortKey)
-	page.prefix = prefix[:len(prefix)-len(operation.SortKey)]
-	page.lower, page.upper = getScanBounds(target, prefix, operation.Options)
+	page.Prefix = prefix[:len(prefix)-len(operation.SortKey)]
+	page.Lower, page.Upper = getScanBounds(target, prefix, operation.Options)
 	return page
 }
 
@@ -51,11 +50,11 @@ func (v *view) executeScan(target partition, step readStep, budget *responseBudg
 	options := step.call.Operation.Options
 	page := newScanPage(target, step.call.Operation)
 	step.call.Result.Detail = page.detail
-	if bytes.Compare(page.lower, page.upper) >= 0 {
+	if bytes.Compare(page.Lower, page.Upper) >= 0 {
 		return nil
 	}
-	scanner, err := v.startScan(step.call.Shard.cache, step,
-		scanRange{lower: page.lower, upper: page.upper, reverse: page.isReverse, maxKeyCount: page.limit + maxScanSkippedRows})
+	scanner, err := v.startScan(step.call.Shard, step,
+		scanRange{lower: page.Lower, upper: page.Upper, reverse: page.IsReverse, maxKeyCount: page.limit + maxScanSkippedRows})
 	if err != nil {
 		return err
 	}
@@ -63,18 +62,18 @@ func (v *view) executeScan(target partition, step readStep, budget *responseBudg
 	v.arena.expectedValueCount += page.limit
 	var recorder scanRecorder
 	if step.cacheEpoch%2 == 0 && (options == nil || options.ResumeAfter == nil) {
-		recorder.rows = v.scratch.reset()
+		recorder.rows = v.scratch.Reset()
 	}
 	err = page.fill(func() (cursorPosition, error) {
 		position, err := scanner.advance()
 		if err == nil && position.state != cursorExhausted {
-			position.key = position.key[len(page.prefix):]
+			position.key = position.key[len(page.Prefix):]
 		}
 		recorder.observePosition(position)
 		return position, err
 	}, step, &v.arena)
 	if err == nil && recorder.rows != nil {
-		step.call.Shard.cache.fillPartition(recorder.buildSlot(target, &page), step.cacheEpoch)
+		step.call.Shard.cache.FillPartition(recorder.buildRange(target, &page), step.cacheEpoch)
 	}
 	skippedKeyCount := max(scanner.countSteps()-len(page.detail.Items), 0)
 	budget.remainingBytes -= skippedKeyCount*skippedKeyBytes + page.skippedBytes
@@ -83,7 +82,7 @@ func (v *view) executeScan(target partition, step readStep, budget *responseBudg
 
 // getScanBounds intersects the keys that have prefix with the keys that follow options.ResumeAfter.
 func getScanBounds(target partition, prefix []byte, options *wire.OperationOptions) (lower, upper []byte) {
-	lower, upper = prefix, getPrefixEnd(prefix)
+	lower, upper = prefix, layout.GetPrefixEnd(prefix)
 	if options == nil || options.ResumeAfter == nil {
 		return lower, upper
 	}
@@ -92,7 +91,7 @@ func getScanBounds(target partition, prefix []byte, options *wire.OperationOptio
 		upper = resumeKey
 	}
 	if !options.Reverse && bytes.Compare(resumeKey, lower) >= 0 {
-		lower = getSuccessor(resumeKey)
+		lower = layout.GetSuccessor(resumeKey)
 	}
 	return lower, upper
 }
@@ -110,14 +109,14 @@ func (p *scanPage) fill(advance func() (cursorPosition, error), step readStep, v
 		case position.state == cursorPaused:
 			p.setResumeAfter(sortKey)
 			return nil
-		case !position.row.isLive(step.state.TimeMs):
+		case !position.row.IsLive(step.state.TimeMs):
 			p.skippedRowCount++
-			p.skippedBytes += len(position.row.value)
+			p.skippedBytes += len(position.row.Value)
 			if p.skippedRowCount > maxScanSkippedRows || p.skippedBytes > maxScanSkippedBytes {
 				p.setResumeAfter(sortKey)
 				return nil
 			}
-		case position.row.isExpired(step.call.NowMs):
+		case position.row.IsExpired(step.call.NowMs):
 			step.call.NeedsLog = true
 			return nil
 		case len(p.detail.Items) == p.limit || p.sizeBytes >= wire.MaxScanPageBytes:
@@ -131,7 +130,7 @@ func (p *scanPage) fill(advance func() (cursorPosition, error), step readStep, v
 	}
 }
 
-func (p *scanPage) addItem(sortKey []byte, stored row, values *arena) {
+func (p *scanPage) addItem(sortKey []byte, stored layout.Row, values *arena) {
 	if len(p.itemSlab) == 0 {
 		p.itemSlab = wire.ItemPool.Structs.Allocate(values.source, min(p.limit-len(p.detail.Items), itemSlabSize))
 	}
@@ -140,13 +139,13 @@ func (p *scanPage) addItem(sortKey []byte, stored row, values *arena) {
 	}
 	item := &p.itemSlab[0]
 	p.itemSlab = p.itemSlab[1:]
-	item.SortKey, item.Value, item.Version = sortKey, stored.value, stored.version
+	item.SortKey, item.Value, item.Version = sortKey, stored.Value, stored.Version
 	if !p.isFromCache {
 		values.expectedValueCount--
-		item.SortKey, item.Value = values.copyBytes(sortKey), values.copyBytes(stored.value)
+		item.SortKey, item.Value = values.copyBytes(sortKey), values.copyBytes(stored.Value)
 	}
 	p.detail.Items = append(p.detail.Items, item)
-	p.sizeBytes += resultOverheadBytes + len(sortKey) + len(stored.value)
+	p.sizeBytes += resultOverheadBytes + len(sortKey) + len(stored.Value)
 }
 
 // setResumeAfter stores a non-nil slice even for the empty sort key, because nil means the last page.

@@ -5,6 +5,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kiwave/kvgate/internal/kv/engine"
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -19,7 +21,7 @@ func listSegments(reader pebble.Reader, hashRange *wire.HashRange) (segments []s
 	for next := []byte{tableRows}; iterator.SeekGE(next); {
 		key, err := decodeDataKey(iterator.Key())
 		if err != nil {
-			return nil, markCorruption(err)
+			return nil, engine.MarkCorruption(err)
 		}
 		if key.position < hashRange.First {
 			next = key.segment.appendPosition(nil, hashRange.First)
@@ -28,7 +30,7 @@ func listSegments(reader pebble.Reader, hashRange *wire.HashRange) (segments []s
 		if key.position <= hashRange.Last {
 			segments = append(segments, key.segment)
 		}
-		next = getPrefixEnd(key.segment.appendPrefix(nil))
+		next = layout.GetPrefixEnd(key.segment.appendPrefix(nil))
 	}
 	return segments, nil
 }

@@ -7,6 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kiwave/kvgate/internal/kv/cache"
+	"github.com/kiwave/kvgate/internal/kv/engine"
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -19,13 +22,13 @@ type Shard struct {
 	deletionWatermarkMs atomic.Uint64
 	// recentIDs is nil until the first write with a request ID.
 	recentIDs *recentIDs
-	cache     *shardCache
+	cache     *cache.Shard
 	// applyBuffers belongs to the apply goroutine.
-	applyBuffers cacheBuffers
+	applyBuffers cache.Buffers
 }
 
 func (s *Store) newShard(state *wire.ShardState) *Shard {
-	shard := &Shard{store: s, cache: s.rowCache.newShardCache()}
+	shard := &Shard{store: s, cache: s.rowCache.NewShard()}
 	shard.state.Store(state)
 	return shard
 }
@@ -40,7 +43,7 @@ func (sh *Shard) State() *wire.ShardState {
 // exists is an error, unless it has exactly that state.
 func (s *Store) CreateShards(states []*wire.ShardState) ([]*Shard, error) {
 	shards := make([]*Shard, len(states))
-	err := s.commitDurably(func(batch *pebble.Batch) error {
+	err := s.engine.CommitDurably(func(batch *pebble.Batch) error {
 		existing, err := loadMessages[wire.ShardState](s.db, tableShardState)
 		if err != nil {
 			return err
@@ -75,7 +78,7 @@ func (s *Store) CreateShards(states []*wire.ShardState) ([]*Shard, error) {
 func (s *Store) DestroyShard(shard *Shard, tombstone *wire.Tombstone) error {
 	s.destructionCount.Add(1)
 	defer s.destructionCount.Add(-1)
-	err := s.commitDurably(func(batch *pebble.Batch) error {
+	err := s.engine.CommitDurably(func(batch *pebble.Batch) error {
 		if err := writeMessage(batch, encodeTombstoneKey(tombstone), tombstone); err != nil || shard == nil {
 			return err
 		}
@@ -152,14 +155,14 @@ func loadMessages[M any, P interface {
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	// A shard's state is overwritten by every commit, so a seek is faster than stepping over its versions.
-	for isValid := iterator.First(); isValid; isValid = iterator.SeekGE(getSuccessor(iterator.Key())) {
+	for isValid := iterator.First(); isValid; isValid = iterator.SeekGE(layout.GetSuccessor(iterator.Key())) {
 		encoded, err := iterator.ValueAndErr()
 		if err != nil {
 			return nil, err
 		}
 		message := P(new(M))
 		if err := message.UnmarshalVT(encoded); err != nil {
-			return nil, markCorruption(fmt.Errorf("key=%x: %w", iterator.Key(), err))
+			return nil, engine.MarkCorruption(fmt.Errorf("key=%x: %w", iterator.Key(), err))
 		}
 		messages = append(messages, message)
 	}

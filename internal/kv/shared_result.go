@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/kiwave/kvgate/internal/kv/engine"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -60,14 +61,14 @@ func (r *record) loadSharedResult(key []byte, getRecord func(key []byte) (*recor
 	}
 	sharedKey, err := encodeSharedResultKey(key, r.result.Value)
 	if err != nil {
-		return markCorruption(err)
+		return engine.MarkCorruption(err)
 	}
 	shared, err := getRecord(sharedKey)
 	if err != nil {
 		return err
 	}
 	if shared == nil {
-		return markCorruption(fmt.Errorf("key=%x refers to the missing shared result with key=%x", key, sharedKey))
+		return engine.MarkCorruption(fmt.Errorf("key=%x refers to the missing shared result with key=%x", key, sharedKey))
 	}
 	r.result, r.isShared = shared.result, false
 	return nil

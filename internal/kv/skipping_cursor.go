@@ -3,6 +3,9 @@ package kv
 import (
 	"bytes"
 	"slices"
+
+	"github.com/kiwave/kvgate/internal/kv/cache"
+	"github.com/kiwave/kvgate/internal/kv/layout"
 )
 
 const (
@@ -22,8 +25,8 @@ type segmentCursor interface {
 
 // A deadRangeIndex is where a skippingCursor finds and records the dead ranges of its source.
 type deadRangeIndex interface {
-	findRange(query deadRange, reverse bool) (deadRange, bool)
-	addRange(added deadRange)
+	FindRange(query cache.DeadRange, reverse bool) (cache.DeadRange, bool)
+	AddRange(added cache.DeadRange)
 }
 
 // A skippingCursor returns the positions of source outside the known dead ranges, and records the
@@ -32,7 +35,7 @@ type skippingCursor struct {
 	source segmentCursor
 	index  deadRangeIndex
 	// remaining has the keys after the current segment, and the epoch and time at which source is read.
-	remaining deadRange
+	remaining cache.DeadRange
 	reverse   bool
 	// segmentUpper is nil between segments.
 	segmentUpper []byte
@@ -49,12 +52,12 @@ type skippingCursor struct {
 
 // reset keeps the cursor's buffers.
 func (c *skippingCursor) reset(source segmentCursor, index deadRangeIndex, epoch, timeMs uint64) {
-	*c = skippingCursor{source: source, index: index, remaining: deadRange{epoch: epoch, timeMs: timeMs}, runStart: c.runStart, runEnd: c.runEnd}
+	*c = skippingCursor{source: source, index: index, remaining: cache.DeadRange{Epoch: epoch, TimeMs: timeMs}, runStart: c.runStart, runEnd: c.runEnd}
 }
 
 func (c *skippingCursor) startSegment(lower, upper []byte, reverse bool) {
 	c.finishRun()
-	c.remaining.lower, c.remaining.upper, c.reverse, c.segmentUpper = lower, upper, reverse, nil
+	c.remaining.Lower, c.remaining.Upper, c.reverse, c.segmentUpper = lower, upper, reverse, nil
 	if reverse {
 		lower, upper = upper, lower
 	}
@@ -85,48 +88,48 @@ func (c *skippingCursor) advance() (cursorPosition, error) {
 
 // startNextSegment starts the source on the keys up to the next dead range. It returns false at the end.
 func (c *skippingCursor) startNextSegment() bool {
-	for !c.remaining.isEmpty() {
+	for !c.remaining.IsEmpty() {
 		segment := c.remaining
-		dead, found := c.index.findRange(c.remaining, c.reverse)
+		dead, found := c.index.FindRange(c.remaining, c.reverse)
 		switch {
 		case !found:
-			c.remaining.lower = c.remaining.upper
-		case c.reverse && bytes.Compare(dead.upper, segment.upper) < 0:
-			segment.lower, c.remaining.upper = dead.upper, dead.upper
-		case !c.reverse && bytes.Compare(dead.lower, segment.lower) > 0:
-			segment.upper, c.remaining.lower = dead.lower, dead.lower
+			c.remaining.Lower = c.remaining.Upper
+		case c.reverse && bytes.Compare(dead.Upper, segment.Upper) < 0:
+			segment.Lower, c.remaining.Upper = dead.Upper, dead.Upper
+		case !c.reverse && bytes.Compare(dead.Lower, segment.Lower) > 0:
+			segment.Upper, c.remaining.Lower = dead.Lower, dead.Lower
 		default:
 			c.skipRange(dead)
 			continue
 		}
-		c.source.startSegment(segment.lower, segment.upper, c.reverse)
-		c.segmentUpper = segment.upper
+		c.source.startSegment(segment.Lower, segment.Upper, c.reverse)
+		c.segmentUpper = segment.Upper
 		return true
 	}
 	return false
 }
 
-func (c *skippingCursor) skipRange(dead deadRange) {
+func (c *skippingCursor) skipRange(dead cache.DeadRange) {
 	if c.reverse {
-		c.remaining.upper = dead.lower
+		c.remaining.Upper = dead.Lower
 	} else {
-		c.remaining.lower = dead.upper
+		c.remaining.Lower = dead.Upper
 	}
 	c.seekCount++
-	c.runTimeMs = max(c.runTimeMs, dead.timeMs)
+	c.runTimeMs = max(c.runTimeMs, dead.TimeMs)
 }
 
 func (c *skippingCursor) observePosition(position cursorPosition) {
-	isLive := position.row.isLive(c.remaining.timeMs)
+	isLive := position.row.IsLive(c.remaining.TimeMs)
 	c.runEnd, c.hasRunEnd = c.appendBound(c.runEnd[:0], position.key, !isLive), true
 	if isLive {
 		c.finishRun()
 		c.runStart = c.appendBound(c.runStart[:0], position.key, true)
 	} else {
-		c.runTimeMs = max(c.runTimeMs, position.row.expiresAtMs)
+		c.runTimeMs = max(c.runTimeMs, position.row.ExpiresAtMs)
 	}
 	// Another step of the source would pass every old version of the key, only to find the segment's end.
-	if !c.reverse && position.state == cursorAtRow && isSuccessor(c.segmentUpper, position.key) {
+	if !c.reverse && position.state == cursorAtRow && layout.IsSuccessor(c.segmentUpper, position.key) {
 		c.segmentUpper = nil
 	}
 }
@@ -145,13 +148,13 @@ func (c *skippingCursor) finishRun() {
 		return
 	}
 	steps := c.countSteps()
-	run := deadRange{lower: c.runStart, upper: c.runEnd, epoch: c.remaining.epoch, timeMs: c.runTimeMs}
+	run := cache.DeadRange{Lower: c.runStart, Upper: c.runEnd, Epoch: c.remaining.Epoch, TimeMs: c.runTimeMs}
 	if c.reverse {
-		run.lower, run.upper = run.upper, run.lower
+		run.Lower, run.Upper = run.Upper, run.Lower
 	}
-	if steps-c.runStartSteps >= minDeadRangeSteps && !run.isEmpty() {
-		run.lower, run.upper = slices.Clone(run.lower), slices.Clone(run.upper)
-		c.index.addRange(run)
+	if steps-c.runStartSteps >= minDeadRangeSteps && !run.IsEmpty() {
+		run.Lower, run.Upper = slices.Clone(run.Lower), slices.Clone(run.Upper)
+		c.index.AddRange(run)
 	}
 	c.hasRunEnd, c.runTimeMs, c.runStartSteps = false, 0, steps
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kiwave/kvgate/internal/kv/engine"
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -39,9 +41,9 @@ type snapshotPosition struct {
 func (sh *Shard) NewSnapshot() *Snapshot {
 	state := sh.State()
 	snapshot := &Snapshot{store: sh.store, state: state, stream: chunkStream{state: state}}
-	if snapshot.err = sh.store.acquire(); snapshot.err == nil {
+	if snapshot.err = sh.store.engine.Acquire(); snapshot.err == nil {
 		snapshot.snapshot = sh.store.db.NewSnapshot()
-		sh.store.release()
+		sh.store.engine.Release()
 	}
 	return snapshot
 }
@@ -94,7 +96,7 @@ func addEntryToChecksum(digest *xxhash.Digest, key, value []byte) error {
 	if key[0] != tableRows {
 		stored, err := decodeRecord(value)
 		if err != nil {
-			return markCorruption(fmt.Errorf("key=%x: %w", key, err))
+			return engine.MarkCorruption(fmt.Errorf("key=%x: %w", key, err))
 		}
 		// The wording of a failure may differ between the releases of a rolling upgrade.
 		if code := stored.result.GetCode(); code != wire.CodeOK {
@@ -113,10 +115,10 @@ func (s *Snapshot) visitEntries(position *snapshotPosition, maxBytes int, visit 
 	if s.err != nil {
 		return s.err
 	}
-	if err := s.store.acquire(); err != nil {
+	if err := s.store.engine.Acquire(); err != nil {
 		return err
 	}
-	defer s.store.release()
+	defer s.store.engine.Release()
 	if !position.isStarted {
 		if position.segments, err = listSegments(s.snapshot, s.state.Shard.HashRange); err != nil {
 			return err
@@ -150,11 +152,11 @@ func (s *Snapshot) visitSegment(position *snapshotPosition, remainingBytes *int,
 			return err
 		}
 		*remainingBytes -= resultOverheadBytes + len(iterator.Key()) + len(value)
-		var stored row
+		var stored layout.Row
 		if current == rowSegment {
 			stored, err = readRow(iterator)
 		}
-		if err == nil && !stored.isExpired(s.state.TimeMs) {
+		if err == nil && !stored.IsExpired(s.state.TimeMs) {
 			err = visit(iterator.Key(), value)
 		}
 		if err != nil {

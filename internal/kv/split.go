@@ -51,7 +51,7 @@ func (b *Batch) writeChildStates(batch *pebble.Batch) error {
 func (s *Store) DiscardChild(child *Shard) error {
 	s.ingestionSlot <- struct{}{}
 	defer func() { <-s.ingestionSlot }()
-	return s.commitDurably(func(batch *pebble.Batch) error {
+	return s.engine.CommitDurably(func(batch *pebble.Batch) error {
 		existing, err := loadMessages[wire.ShardState](s.db, tableShardState)
 		if err != nil || !slices.ContainsFunc(existing, child.State().EqualVT) {
 			return err
@@ -68,20 +68,20 @@ type SizeEstimator struct {
 
 // NewSizeEstimator returns an estimator for the parts of hashRange. It is safe to call from any goroutine.
 func (s *Store) NewSizeEstimator(hashRange *wire.HashRange) (*SizeEstimator, error) {
-	if err := s.acquire(); err != nil {
+	if err := s.engine.Acquire(); err != nil {
 		return nil, err
 	}
-	defer s.release()
+	defer s.engine.Release()
 	segments, err := listSegments(s.db, hashRange)
 	return &SizeEstimator{store: s, segments: segments}, err
 }
 
 // EstimateBytes returns the size of the rows and request records in part.
 func (e *SizeEstimator) EstimateBytes(part *wire.HashRange) (sizeBytes uint64, err error) {
-	if err := e.store.acquire(); err != nil {
+	if err := e.store.engine.Acquire(); err != nil {
 		return 0, err
 	}
-	defer e.store.release()
+	defer e.store.engine.Release()
 	for _, current := range e.segments {
 		segmentBytes, err := e.store.db.EstimateDiskUsage(current.getBounds(part))
 		if err != nil {

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+
+	"github.com/kiwave/kvgate/internal/kv/layout"
 )
 
 // stagingNamespaceID holds the fragments of a shard's incomplete command. They are rows at the shard's
@@ -15,7 +17,7 @@ func (b *Batch) encodeFragmentKey(index uint32) []byte {
 	return staging.encodeRowKey(binary.BigEndian.AppendUint32(nil, index))
 }
 
-func (b *Batch) setFragmentRow(index uint32, fragment row) {
+func (b *Batch) setFragmentRow(index uint32, fragment layout.Row) {
 	if b.view.pendingRows == nil {
 		b.view.pendingRows = newOverlay(nil)
 	}
@@ -24,23 +26,23 @@ func (b *Batch) setFragmentRow(index uint32, fragment row) {
 
 // StageFragment stores payload, which must stay unchanged until Commit returns, for TakeFragments.
 func (b *Batch) StageFragment(index uint32, payload []byte) {
-	b.setFragmentRow(index, row{version: 1, value: payload})
+	b.setFragmentRow(index, layout.Row{Version: 1, Value: payload})
 }
 
 // TakeFragments removes the staged fragments from index 0 up to the first absent one, and returns
 // their number. It passes each to visit, which must not retain it.
 func (b *Batch) TakeFragments(visit func(payload []byte)) (count uint32, err error) {
-	if err := b.shard.store.acquire(); err != nil {
+	if err := b.shard.store.engine.Acquire(); err != nil {
 		return 0, err
 	}
-	defer b.shard.store.release()
+	defer b.shard.store.engine.Release()
 	for ; ; count++ {
-		var fragment row
-		if fragment, err = b.view.getRow(b.encodeFragmentKey(count)); err != nil || fragment.version == 0 {
+		var fragment layout.Row
+		if fragment, err = b.view.getRow(b.encodeFragmentKey(count)); err != nil || fragment.Version == 0 {
 			break
 		}
-		visit(fragment.value)
-		b.setFragmentRow(count, row{})
+		visit(fragment.Value)
+		b.setFragmentRow(count, layout.Row{})
 	}
 	if err = b.view.closeIterator(err); err != nil {
 		return 0, fmt.Errorf("read fragment %d of shard_id=%d: %w", count, b.state.Shard.ShardId, err)

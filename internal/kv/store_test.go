@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/kiwave/kvgate/internal/faultfs"
+	"github.com/kiwave/kvgate/internal/kv/engine"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -272,7 +273,7 @@ func TestClosedStoreReturnsErrClosed(t *testing.T) {
 	_, applyErr := f.commitCommand(f.newCommand())
 	_, snapshotErr := f.shard.NewSnapshot().NextChunk(1)
 	for _, err := range []error{applyErr, snapshotErr, f.store.Flush(), f.store.Read(nil, testNamespaceID, f.newCalls(newOperation(wire.OpGet, "user", "")), 1)} {
-		if !errors.Is(err, ErrClosed) {
+		if !errors.Is(err, engine.ErrClosed) {
 			t.Errorf("error = %v, expected ErrClosed", err)
 		}
 	}

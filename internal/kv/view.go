@@ -6,6 +6,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kiwave/kvgate/internal/kv/cache"
+	"github.com/kiwave/kvgate/internal/kv/engine"
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -21,12 +24,12 @@ type view struct {
 	hidesStoredRecords bool
 	keyBuffer          []byte
 	arena              arena
-	cacheBuffers       cacheBuffers
+	cacheBuffers       cache.Buffers
 	redis              *redisState
 	// scanner is nil until the first scan.
 	scanner *rowScanner
 	// scratch collects rows for the partition cache.
-	scratch cachedPartition
+	scratch cache.SortedRows
 }
 
 func (v *view) openIterator() (*pebble.Iterator, error) {
@@ -65,13 +68,13 @@ func (v *view) seekExact(key []byte) (*pebble.Iterator, error) {
 }
 
 // getRow returns the row of key, expired or not. Its value is valid until the view's next read.
-func (v *view) getRow(key []byte) (row, error) {
+func (v *view) getRow(key []byte) (layout.Row, error) {
 	if pending, found := v.pendingRows.getRow(key); found {
 		return pending, nil
 	}
 	iterator, err := v.seekExact(key)
 	if iterator == nil {
-		return row{}, err
+		return layout.Row{}, err
 	}
 	return readRow(iterator)
 }
@@ -97,14 +100,14 @@ func (v *view) getRecord(key []byte) (*record, error) {
 	}
 	decoded, err := decodeRecord(encoded)
 	if err != nil {
-		return nil, markCorruption(fmt.Errorf("key=%x: %w", key, err))
+		return nil, engine.MarkCorruption(fmt.Errorf("key=%x: %w", key, err))
 	}
 	return decoded, decoded.loadSharedResult(key, v.getRecord)
 }
 
 // visitRows calls visit for the committed rows from lower up to but excluding upper. If it stops
 // after maxKeyCount keys, tombstones included, it returns the lower bound of the rest.
-func (v *view) visitRows(lower, upper []byte, maxKeyCount int, visit func(key []byte, stored row)) (next []byte, err error) {
+func (v *view) visitRows(lower, upper []byte, maxKeyCount int, visit func(key []byte, stored layout.Row)) (next []byte, err error) {
 	if _, err := v.openIterator(); err != nil {
 		return nil, err
 	}
@@ -114,14 +117,14 @@ func (v *view) visitRows(lower, upper []byte, maxKeyCount int, visit func(key []
 }
 
 // visitPositions calls visit for each row of a forward cursor. If that pauses, it returns the lower bound of the rest.
-func visitPositions(advance func() (cursorPosition, error), visit func(key []byte, stored row)) (next []byte, err error) {
+func visitPositions(advance func() (cursorPosition, error), visit func(key []byte, stored layout.Row)) (next []byte, err error) {
 	for {
 		position, err := advance()
 		if err != nil || position.state == cursorExhausted {
 			return nil, err
 		}
 		if position.state == cursorPaused {
-			return getSuccessor(position.key), nil
+			return layout.GetSuccessor(position.key), nil
 		}
 		visit(position.key, position.row)
 	}

@@ -70,9 +70,9 @@ var (
 			"internal/kv/split.go", "state := b.state.CloneVT()", "state := b.state.CloneVT(); state.LastVersion = 0",
 		}}},
 		{"keep_stale_row_in_cached_partition", []history.Promise{history.PromiseLinearizability}, []substitution{
-			{"internal/kv/partition_cache.go", "slot.rows.setRow(rowKey[len(slot.prefix):], changed)", ""},
+			{"internal/kv/cache/partition_cache.go", "slot.Rows.setRow(rowKey[len(slot.Prefix):], changed)", ""},
 			// Writes bypass the cache, or the replicas' checksums would end the run before its history is checked.
-			{"internal/kv/batch.go", "b.shard.cache.get(key, &b.shard.applyBuffers)", "row{}, uint64(noCacheFill), false"},
+			{"internal/kv/batch.go", "b.shard.cache.GetRow(key, &b.shard.applyBuffers)", "layout.Row{}, uint64(1), false"},
 		}},
 		{"skip_record_of_redis_write", []history.Promise{history.PromiseAtMostOnce}, []substitution{{
 			"internal/kv/request.go", "stored, err := b.findRecord(id, key, digest)",

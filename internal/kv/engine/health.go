@@ -1,4 +1,4 @@
-package kv
+package engine
 
 import (
 	"errors"
@@ -35,7 +35,8 @@ func IsCorruption(err error) bool {
 	return pebble.IsCorruptionError(err)
 }
 
-func markCorruption(err error) error {
+// MarkCorruption returns err as an error for which IsCorruption holds.
+func MarkCorruption(err error) error {
 	return fmt.Errorf("%w: %w", pebble.ErrCorruption, err)
 }
 
@@ -131,7 +132,7 @@ func isOutOfResources(err error) bool {
 }
 
 func (h *health) handleCorruption(info pebble.DataCorruptionInfo) {
-	h.recordFailure(markCorruption(fmt.Errorf("file=%q: %w", info.Path, info.Details)))
+	h.recordFailure(MarkCorruption(fmt.Errorf("file=%q: %w", info.Path, info.Details)))
 }
 
 // Infof implements pebble.Logger.

@@ -1,4 +1,4 @@
-package kv
+package engine
 
 import (
 	"encoding/binary"
@@ -63,11 +63,11 @@ func TestBlockCacheHoldsTheLargestBloomFilter(t *testing.T) {
 func TestBlockCacheServesReadsAfterRestart(t *testing.T) {
 	const valueBytes, rowCount, replayedRowCount = 16 << 10, 1024, 1800
 	options := Options{FS: vfs.NewMem(), CacheBytes: 1 << 30}
-	writeRows := func(table byte, count uint32) *Store {
+	writeRows := func(table byte, count uint32) *Engine {
 		store, err := Open("store", options)
 		requireNoError(t, err)
 		for index := range count {
-			requireNoError(t, store.commit(func(batch *pebble.Batch) error {
+			requireNoError(t, store.Commit(func(batch *pebble.Batch) error {
 				return batch.Set(binary.BigEndian.AppendUint32([]byte{table}, index), make([]byte, valueBytes), nil)
 			}))
 		}

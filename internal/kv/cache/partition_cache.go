@@ -1,30 +1,33 @@
-package kv
+package cache
 
 import (
 	"bytes"
 	"container/list"
-	"encoding/binary"
 	"sync"
+
+	"github.com/kiwave/kvgate/internal/kv/layout"
 )
 
 // A request that misses the caches with several gets of one partition loads the whole partition, if
 // that costs about as much as their seeks (journal/row-cache.md).
 const (
-	minGetsPerLoad = 3
-	// maxGetsPerLoad bounds a partition at 1,024 rows and 512 KiB.
-	maxGetsPerLoad    = 32
-	loadedRowsPerGet  = 32
-	loadedBytesPerGet = 16 << 10
-	maxLoadedRows     = maxGetsPerLoad * loadedRowsPerGet
+	MinGetsPerLoad = 3
+	// MaxGetsPerLoad bounds a partition at 1,024 rows and 512 KiB.
+	MaxGetsPerLoad    = 32
+	LoadedRowsPerGet  = 32
+	LoadedBytesPerGet = 16 << 10
+	MaxLoadedRows     = MaxGetsPerLoad * LoadedRowsPerGet
+)
 
+const (
 	// partitionOverheadBytes approximates a slot, its list element and its map entry.
 	partitionOverheadBytes = 384
 	maxPartitionBuckets    = 256
-	minBucketBytes         = 4 * maxGetsPerLoad * loadedBytesPerGet
+	minBucketBytes         = 4 * MaxGetsPerLoad * LoadedBytesPerGet
 )
 
 // A partitionCache holds whole partitions, or one key range of each, so that it also knows which keys are
-// absent. It follows the epochs and generations of the shardCache. Eviction is by second chance.
+// absent. It follows the epochs and generations of the Shard. Eviction is by second chance.
 type partitionCache struct {
 	buckets     []partitionBucket
 	bucketBytes int
@@ -43,26 +46,31 @@ type partitionID struct {
 	hash, generation, namespaceID uint64
 }
 
+// A Range is what a read has learned about one partition.
+type Range struct {
+	// Prefix is the part of the row keys before the sort key.
+	Prefix []byte
+	// Rows has every row with a key from Lower up to but excluding Upper. Both are nil for no range.
+	Rows         SortedRows
+	Lower, Upper []byte
+	// IsComplete means that the range is the whole partition.
+	IsComplete bool
+	// MaxRowCount is the size above which a write removes the range.
+	MaxRowCount int
+	// FailedGetCount, unless 0, means that the partition is too large to load for that many gets.
+	FailedGetCount int
+}
+
 type partitionSlot struct {
-	id partitionID
-	// prefix is the part of the row keys before the sort key.
-	prefix []byte
-	// rows has every row with a key from lower up to but excluding upper. Both are nil for no range.
-	rows         cachedPartition
-	lower, upper []byte
-	// isComplete means that the range is the whole partition.
-	isComplete bool
-	// maxRowCount is the size above which a write removes the slot.
-	maxRowCount int
-	// failedGetCount, unless 0, means that the partition is too large to load for that many gets.
-	failedGetCount int
-	isReferenced   bool
-	chargedBytes   int
-	element        *list.Element
+	Range
+	id           partitionID
+	isReferenced bool
+	chargedBytes int
+	element      *list.Element
 }
 
 func (s *partitionSlot) coversKey(rowKey []byte) bool {
-	return s != nil && (s.isComplete || bytes.Compare(s.lower, rowKey) <= 0 && bytes.Compare(rowKey, s.upper) < 0)
+	return s != nil && (s.IsComplete || bytes.Compare(s.Lower, rowKey) <= 0 && bytes.Compare(rowKey, s.Upper) < 0)
 }
 
 func newPartitionCache(capacityBytes int) *partitionCache {
@@ -75,46 +83,45 @@ func (c *partitionCache) lockSlot(generation uint64, rowKey []byte) (*partitionB
 	id := makePartitionID(generation, rowKey)
 	bucket := &c.buckets[uint32(id.hash>>8)%uint32(len(c.buckets))]
 	bucket.mutex.Lock()
-	if slot := bucket.slots[id]; slot != nil && bytes.HasPrefix(rowKey, slot.prefix) {
+	if slot := bucket.slots[id]; slot != nil && bytes.HasPrefix(rowKey, slot.Prefix) {
 		return bucket, slot
 	}
 	return bucket, nil
 }
 
 func makePartitionID(generation uint64, rowKey []byte) partitionID {
-	return partitionID{binary.BigEndian.Uint64(rowKey[1:]), generation, uint64(binary.BigEndian.Uint32(rowKey[1+positionBytes:]))}
+	return partitionID{layout.GetPartitionHash(rowKey), generation, uint64(layout.GetNamespaceID(rowKey))}
 }
 
 // getRow returns a row whose value stays valid.
-func (c *partitionCache) getRow(generation uint64, rowKey []byte) (cached row, found bool) {
+func (c *partitionCache) getRow(generation uint64, rowKey []byte) (cached layout.Row, found bool) {
 	bucket, slot := c.lockSlot(generation, rowKey)
 	defer bucket.mutex.Unlock()
 	if !slot.coversKey(rowKey) {
-		return row{}, false
+		return layout.Row{}, false
 	}
 	slot.isReferenced = true
-	return slot.rows.getRow(rowKey[len(slot.prefix):])
+	return slot.Rows.GetRow(rowKey[len(slot.Prefix):])
 }
 
-// isWorthLoading reports whether the partition of prefix is not cached, and may fit the limits for getCount.
 func (c *partitionCache) isWorthLoading(generation uint64, prefix []byte, getCount int) bool {
 	bucket, slot := c.lockSlot(generation, prefix)
 	defer bucket.mutex.Unlock()
-	return slot == nil || !slot.isComplete && getCount >= min(2*slot.failedGetCount, maxGetsPerLoad) && getCount > slot.failedGetCount
+	return slot == nil || !slot.IsComplete && getCount >= min(2*slot.FailedGetCount, MaxGetsPerLoad) && getCount > slot.FailedGetCount
 }
 
 // addPartition replaces the partition's range, unless that is complete or added has none.
 func (c *partitionCache) addPartition(generation uint64, added *partitionSlot) {
-	bucket, current := c.lockSlot(generation, added.prefix)
+	bucket, current := c.lockSlot(generation, added.Prefix)
 	defer bucket.mutex.Unlock()
-	if current != nil && !added.isComplete {
-		added.failedGetCount = max(added.failedGetCount, current.failedGetCount)
-		if current.isComplete || added.upper == nil {
-			current.failedGetCount = added.failedGetCount
+	if current != nil && !added.IsComplete {
+		added.FailedGetCount = max(added.FailedGetCount, current.FailedGetCount)
+		if current.IsComplete || added.Upper == nil {
+			current.FailedGetCount = added.FailedGetCount
 			return
 		}
 	}
-	added.id = makePartitionID(generation, added.prefix)
+	added.id = makePartitionID(generation, added.Prefix)
 	if replaced := bucket.slots[added.id]; replaced != nil {
 		bucket.removeSlot(replaced)
 	}
@@ -126,14 +133,14 @@ func (c *partitionCache) addPartition(generation uint64, added *partitionSlot) {
 }
 
 // updateRow changes a row if its partition is cached.
-func (c *partitionCache) updateRow(generation uint64, rowKey []byte, changed row) {
+func (c *partitionCache) updateRow(generation uint64, rowKey []byte, changed layout.Row) {
 	bucket, slot := c.lockSlot(generation, rowKey)
 	defer bucket.mutex.Unlock()
 	if !slot.coversKey(rowKey) {
 		return
 	}
-	slot.rows.setRow(rowKey[len(slot.prefix):], changed)
-	if len(slot.rows.entries) > slot.maxRowCount || len(slot.rows.values) > 2*maxGetsPerLoad*loadedBytesPerGet {
+	slot.Rows.setRow(rowKey[len(slot.Prefix):], changed)
+	if len(slot.Rows.entries) > slot.MaxRowCount || len(slot.Rows.values) > 2*MaxGetsPerLoad*LoadedBytesPerGet {
 		bucket.removeSlot(slot)
 	} else {
 		bucket.chargeSlot(slot, c.bucketBytes)
@@ -142,7 +149,7 @@ func (c *partitionCache) updateRow(generation uint64, rowKey []byte, changed row
 
 // chargeSlot accounts for the current size of slot, and evicts slots down to capacityBytes.
 func (b *partitionBucket) chargeSlot(slot *partitionSlot, capacityBytes int) {
-	sizeBytes := partitionOverheadBytes + len(slot.prefix) + len(slot.lower) + len(slot.upper) + slot.rows.getAllocatedBytes()
+	sizeBytes := partitionOverheadBytes + len(slot.Prefix) + len(slot.Lower) + len(slot.Upper) + slot.Rows.getAllocatedBytes()
 	b.usedBytes, slot.chargedBytes = b.usedBytes+sizeBytes-slot.chargedBytes, sizeBytes
 	for b.usedBytes > capacityBytes {
 		if oldest := b.queue.Front().Value.(*partitionSlot); oldest.isReferenced {
@@ -158,30 +165,4 @@ func (b *partitionBucket) removeSlot(slot *partitionSlot) {
 	b.usedBytes -= slot.chargedBytes
 	b.queue.Remove(slot.element)
 	delete(b.slots, slot.id)
-}
-
-// loadPartition reads the committed rows with prefix, in place of getCount seeks.
-func (v *view) loadPartition(prefix []byte, getCount int) (*partitionSlot, error) {
-	if _, err := v.openIterator(); err != nil {
-		return nil, err
-	}
-	scratch, end := v.scratch.reset(), getPrefixEnd(prefix)
-	v.cursor.start(prefix, end, false, getCount*loadedRowsPerGet)
-	defer v.cursor.stop()
-	for remainingBytes := getCount * loadedBytesPerGet; ; {
-		position, err := v.cursor.advance()
-		if err != nil {
-			return nil, err
-		}
-		if position.state == cursorExhausted {
-			return &partitionSlot{
-				prefix: prefix, rows: scratch.copyCompactly(0, 0), lower: prefix, upper: end, isComplete: true, maxRowCount: maxLoadedRows,
-			}, nil
-		}
-		remainingBytes -= len(position.key) - len(prefix) + min(len(position.row.value), maxCachedValueBytes)
-		if position.state == cursorPaused || remainingBytes < 0 {
-			return &partitionSlot{prefix: prefix, failedGetCount: getCount}, nil
-		}
-		scratch.appendRow(position.key[len(prefix):], position.row)
-	}
 }

@@ -1,4 +1,4 @@
-package kv
+package engine
 
 import (
 	"fmt"
@@ -50,16 +50,16 @@ func newPressureMonitor(memTableBytes int64) *pressureMonitor {
 }
 
 // StallAge returns how long commits have been blocked by a write stall, or 0 if they are not.
-func (s *Store) StallAge() time.Duration {
-	if status := s.pressure.status.Load(); status.stallEnded != nil {
+func (e *Engine) StallAge() time.Duration {
+	if status := e.pressure.status.Load(); status.stallEnded != nil {
 		return time.Since(status.stalledAt)
 	}
 	return 0
 }
 
 // HasBacklog reports whether compactions are behind, which precedes write pressure.
-func (s *Store) HasBacklog() bool {
-	return s.pressure.status.Load().depth >= backlogSublevelCount
+func (e *Engine) HasBacklog() bool {
+	return e.pressure.status.Load().depth >= backlogSublevelCount
 }
 
 func (m *pressureMonitor) requestSample() {

@@ -1,4 +1,4 @@
-package kv
+package engine
 
 import (
 	"errors"
@@ -14,15 +14,15 @@ import (
 // Close waits for Pebble's pass over the statistics of every table, and the node can rejoin only afterwards.
 func TestCloseAfterCorruptionHasNoDelayPerTable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const tableCount = 40
+		const directory, tableCount = "store", 40
 		memory := vfs.NewMem()
-		store := openStore(t, Options{FS: memory})
+		store, err := Open(directory, Options{FS: memory, CacheBytes: 2 << 20})
+		requireNoError(t, err)
 		for index := range tableCount {
-			// These keys sort after all of the store's own, and disjoint tables are never merged.
+			// Disjoint tables are never merged.
 			requireNoError(t, errors.Join(store.db.Set([]byte{0xfe, byte(index)}, nil, pebble.NoSync), store.db.Flush()))
 		}
 		requireNoError(t, store.Close())
-		directory := memory.PathJoin(testDirectory, databaseDirectoryName)
 		names, err := memory.List(directory)
 		requireNoError(t, err)
 		damagedCount := 0
@@ -33,8 +33,10 @@ func TestCloseAfterCorruptionHasNoDelayPerTable(t *testing.T) {
 			}
 		}
 		startedAt := time.Now()
-		// Open closes a store that it cannot load.
-		if _, err := Open(testDirectory, Options{FS: slowOpenFS{memory}}); !IsCorruption(err) || damagedCount < tableCount {
+		store, err = Open(directory, Options{FS: slowOpenFS{memory}})
+		requireNoError(t, err)
+		_, _, err = store.db.Get([]byte{0xfe, 0})
+		if err = errors.Join(err, store.Close()); !IsCorruption(err) || damagedCount < tableCount {
 			t.Fatalf("error=%v with damaged_count=%d, expected corruption and at least %d tables", err, damagedCount, tableCount)
 		}
 		if elapsed := time.Since(startedAt); elapsed > 5*backgroundRetryDelay {
@@ -43,7 +45,7 @@ func TestCloseAfterCorruptionHasNoDelayPerTable(t *testing.T) {
 	})
 }
 
-// A slowOpenFS lets the statistics job start before Open finds the damage.
+// A slowOpenFS lets the statistics job start before the read finds the damage.
 type slowOpenFS struct {
 	vfs.FS
 }

@@ -1,4 +1,4 @@
-package kv
+package engine
 
 import "github.com/cockroachdb/pebble/v2"
 
@@ -10,13 +10,8 @@ type Statistics struct {
 
 // Statistics returns the sample of the most recent flush or compaction. Unlike Pebble's own metrics
 // it takes no lock, so it also answers while the disk is stalled.
-func (s *Store) Statistics() Statistics {
-	return *s.pressure.statistics.Load()
-}
-
-// CountScanSteps returns the number of keys and versions, live or dead, that scans have passed.
-func (s *Store) CountScanSteps() uint64 {
-	return s.rowCache.scanStepCount.Load()
+func (e *Engine) Statistics() Statistics {
+	return *e.pressure.statistics.Load()
 }
 
 func newStatistics(metrics *pebble.Metrics) *Statistics {

@@ -1,4 +1,4 @@
-package kv
+package engine
 
 import (
 	"sync/atomic"
@@ -41,10 +41,15 @@ func (p *pacer) recordCall(committedBytes int) {
 	p.committedBytes.Add(int64(committedBytes))
 }
 
+// RecordRead notes that a request is reading, so that the engine does not count as idle.
+func (e *Engine) RecordRead() {
+	e.pacer.recordCall(0)
+}
+
 // AdvancePacing sets the budget of flushes and compactions, and returns the recent write rate over the rate that
 // they can sustain. One goroutine calls it many times a second with a monotonic time. Without it nothing is paced.
-func (s *Store) AdvancePacing(now time.Duration) (debtRatio float64) {
-	return s.pacer.advance(now)
+func (e *Engine) AdvancePacing(now time.Duration) (debtRatio float64) {
+	return e.pacer.advance(now)
 }
 
 func (p *pacer) advance(now time.Duration) (debtRatio float64) {

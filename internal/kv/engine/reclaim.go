@@ -1,6 +1,7 @@
-package kv
+package engine
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -18,21 +19,20 @@ var ErrNoSpaceToCompact = errors.New("kv: the compaction does not fit on the dis
 // ReclaimSpace compacts one table into the last level, where the rows that it deletes or overwrites are
 // dropped. It prefers the tables that delete the most, after skipping skipCount of them, and reports
 // whether it found one. Pebble alone compacts only when a level outgrows its size, which a store that
-// takes no more puts never does.
+// takes no more puts never does. A table whose keys are all below minKey is ignored.
 //
 // Unless isUrgent is set, the compaction is paced, and only a table that frees more than its own size qualifies.
-func (s *Store) ReclaimSpace(ctx context.Context, isUrgent bool, skipCount int) (foundTable bool, err error) {
-	if err := s.acquire(); err != nil {
+func (e *Engine) ReclaimSpace(ctx context.Context, minKey []byte, isUrgent bool, skipCount int) (foundTable bool, err error) {
+	if err := e.Acquire(); err != nil {
 		return false, err
 	}
-	defer s.release()
-	levels, err := s.db.SSTables()
+	defer e.Release()
+	levels, err := e.db.SSTables()
 	if err != nil {
 		return false, err
 	}
 	tables := slices.DeleteFunc(slices.Concat(levels[:len(levels)-1]...), func(table pebble.SSTableInfo) bool {
-		// A table with only the shards' states would rewrite a whole table of rows for nothing.
-		return table.Largest.UserKey[0] < tableRows || !isUrgent && estimateDeletedBytes(table) <= table.Size
+		return bytes.Compare(table.Largest.UserKey, minKey) < 0 || !isUrgent && estimateDeletedBytes(table) <= table.Size
 	})
 	if len(tables) == 0 {
 		return false, nil
@@ -43,10 +43,10 @@ func (s *Store) ReclaimSpace(ctx context.Context, isUrgent bool, skipCount int) 
 	// One key selects one table per level, so the space that the compactions need does not grow with the store.
 	key := tables[skipCount%len(tables)].Smallest.UserKey
 	if isUrgent {
-		s.pacer.compactionWaiterCount.Add(1)
-		defer s.pacer.compactionWaiterCount.Add(-1)
+		e.pacer.compactionWaiterCount.Add(1)
+		defer e.pacer.compactionWaiterCount.Add(-1)
 	}
-	if err = s.db.Compact(ctx, key, getSuccessor(key), false); isOutOfResources(err) {
+	if err = e.db.Compact(ctx, key, append(slices.Clip(key), 0), false); isOutOfResources(err) {
 		err = ErrNoSpaceToCompact
 	}
 	return true, err

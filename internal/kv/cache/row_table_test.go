@@ -1,13 +1,10 @@
-package kv
+package cache
 
 import (
 	"bytes"
 	"math/rand/v2"
 	"strconv"
-	"strings"
 	"testing"
-
-	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // The table may forget any key, but must return no value other than the latest. The ring wraps many
@@ -35,7 +32,7 @@ func TestRowTableReturnsOnlyLatestValues(t *testing.T) {
 			}
 			sizeBytes := random.IntN(200)
 			if random.IntN(500) == 0 {
-				sizeBytes = maxCachedValueBytes
+				sizeBytes = MaxValueBytes
 			}
 			value, mayAdd := bytes.Repeat([]byte{byte(step)}, sizeBytes), random.IntN(2) == 0
 			table.setValue(key, value[:sizeBytes/2], value[sizeBytes/2:], mayAdd)
@@ -48,17 +45,4 @@ func TestRowTableReturnsOnlyLatestValues(t *testing.T) {
 			t.Fatalf("hit_count=%d, eviction_count=%d, ring_bytes=%d; expected 10,000 of each within the capacity", hitCount, evictionCount, ringBytes)
 		}
 	}
-}
-
-// Only gateways check key sizes. A write that panics here would do so on every replica, at every replay.
-func TestKeyLargerThanRowTableSegmentIsServed(t *testing.T) {
-	f, sortKey := newFixture(t), strings.Repeat("k", 4*minRowSegmentBytes)
-	requireCode(t, f.apply(newIncrement(sortKey))[0], wire.CodeOK)
-	if result := f.read(newOperation(wire.OpGet, "user", sortKey)); string(result.Value) != "1" {
-		t.Fatalf("get returned code=%s and value=%q, expected 1", result.Code.Name(), result.Value)
-	}
-}
-
-func newIncrement(sortKey string) *wire.Operation {
-	return withOptions(newOperation(wire.OpIncrement, "user", sortKey), &wire.OperationOptions{Delta: 1})
 }

@@ -1,4 +1,4 @@
-package kv
+package cache
 
 import (
 	"bytes"

@@ -1,4 +1,4 @@
-package kv
+package engine
 
 import (
 	"fmt"
@@ -27,11 +27,11 @@ const (
 	unreachableThreshold = 1 << 20
 )
 
-// Options configure a Store. The zero value is valid.
+// Options configure an Engine. The zero value is valid.
 type Options struct {
 	// FS defaults to the operating system's file system.
 	FS vfs.FS
-	// CacheBytes is the memory for the row cache, the block cache and the memtables. The default is 256 MiB.
+	// CacheBytes is the memory for the block cache, the memtables and the caches above the engine. The default is 256 MiB.
 	CacheBytes int64
 	// DiskReserveBytes is the most free space that flushes and compactions can count on. It limits the size of
 	// memtables and tables. The default is no limit.
@@ -47,7 +47,8 @@ type Options struct {
 	OnFailure func(error)
 }
 
-func (o Options) withDefaults() (Options, error) {
+// WithDefaults validates the options and fills in those that are unset.
+func (o Options) WithDefaults() (Options, error) {
 	if o.CacheBytes < 0 {
 		return o, fmt.Errorf("kv: CacheBytes=%d is negative", o.CacheBytes)
 	}
@@ -83,12 +84,9 @@ func (o Options) getMaxTableBytes() int64 {
 	return min(o.getMemTableBytes(), max(o.DiskReserveBytes/64, minMemTableBytes/8))
 }
 
-func getRowCacheBytes(cacheBytes int64) int64 {
-	return cacheBytes / 6
-}
-
-func getPartitionCacheBytes(cacheBytes int64) int64 {
-	return cacheBytes / 4
+// GetRowCacheBytes returns the part of CacheBytes that the engine leaves to the caches above it.
+func (o Options) GetRowCacheBytes() int64 {
+	return o.CacheBytes * 5 / 12
 }
 
 func newPebbleOptions(options Options, health *health, pacer *pacer, scheduler *compactionScheduler) *pebble.Options {

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package kv
+package engine
 
 import "runtime"
 

@@ -1,0 +1,40 @@
+package kv
+
+import (
+	"github.com/kiwave/kvgate/internal/kv/cache"
+	"github.com/kiwave/kvgate/internal/kv/layout"
+)
+
+// maxVerifiedKeys bounds the keys of an unverified range that one commit examines.
+const maxVerifiedKeys = 4096
+
+// verifyDeadRange continues a scan of the shard's unverified range, which records what is still dead.
+func (b *Batch) verifyDeadRange() error {
+	unverified := b.shard.cache.GetUnverifiedRange()
+	if unverified == nil {
+		return nil
+	}
+	// The row before the range is included, because its old versions can be what made the range costly.
+	lower := unverified.Lower
+	if previous := lower[:len(lower)-1]; lower[len(previous)] == 0 {
+		lower = previous
+	}
+	next, err := b.visitCommittedRows(lower, unverified.Upper, maxVerifiedKeys, func([]byte) {})
+	if next == nil {
+		b.shard.cache.SetUnverifiedRange(nil)
+	} else {
+		b.shard.cache.SetUnverifiedRange(&cache.DeadRange{Lower: next, Upper: unverified.Upper})
+	}
+	return err
+}
+
+// visitCommittedRows is view.visitRows within one partition, except that it may omit expired rows.
+func (b *Batch) visitCommittedRows(lower, upper []byte, maxKeyCount int, visit func(key []byte)) (next []byte, err error) {
+	scanner, err := b.view.startScan(b.shard, readStep{state: b.state, batch: b},
+		scanRange{lower: lower, upper: upper, maxKeyCount: maxKeyCount, ignoresPendingRows: true})
+	if err != nil {
+		return nil, err
+	}
+	defer scanner.stop()
+	return visitPositions(scanner.advance, func(key []byte, _ layout.Row) { visit(key) })
+}
