@@ -39,11 +39,8 @@ func (f *activeFault) drawVoters() (leader string, followers []string, found boo
 	return leader, followers, len(followers) == 2
 }
 
-// offerVoteToLaggingFollower commits writes without one follower, and then rolls the other follower
-// back to before them. The two are a quorum that lacks those writes, and only the floor keeps them
-// from electing a leader. The former leader restarts too: it answers the floor query, but cannot
-// finish its own recovery and replicate, because it does not reach the lagging follower.
-func (f *activeFault) offerVoteToLaggingFollower() {
+// withRollbackVoters draws the voters of a shard, and calls inject if the disk of rolledBack may be replaced.
+func (f *activeFault) withRollbackVoters(inject func(leader, lagging, rolledBack string)) {
 	if !f.acquireResources(resourceSyncedData) {
 		return
 	}
@@ -53,12 +50,26 @@ func (f *activeFault) offerVoteToLaggingFollower() {
 		return
 	}
 	lagging, rolledBack := followers[0], followers[1]
-	f.withNodes([]string{leader, rolledBack}, func() {
+	f.withNodes([]string{leader, rolledBack}, func() { inject(leader, lagging, rolledBack) })
+}
+
+// commitWithoutFollower blocks the links between leader and lagging, and gives the workload time to write.
+func (f *activeFault) commitWithoutFollower(leader, lagging string) (unblock func()) {
+	unblockOutbound := f.blockLinks([]string{leader}, []string{lagging})
+	unblockInbound := f.blockLinks([]string{lagging}, []string{leader})
+	time.Sleep(drawDuration(f.random, 300*time.Millisecond, time.Second))
+	return func() { unblockInbound(); unblockOutbound() }
+}
+
+// offerVoteToLaggingFollower commits writes without one follower, and then rolls the other follower
+// back to before them. The two are a quorum that lacks those writes, and only the floor keeps them
+// from electing a leader. The former leader restarts too: it answers the floor query, but cannot
+// finish its own recovery and replicate, because it does not reach the lagging follower.
+func (f *activeFault) offerVoteToLaggingFollower() {
+	f.withRollbackVoters(func(leader, lagging, rolledBack string) {
 		image := f.CopyDisk(rolledBack)
 		time.Sleep(100 * time.Millisecond)
-		defer f.blockLinks([]string{leader}, []string{lagging})()
-		defer f.blockLinks([]string{lagging}, []string{leader})()
-		time.Sleep(drawDuration(f.random, 300*time.Millisecond, time.Second))
+		defer f.commitWithoutFollower(leader, lagging)()
 		f.CutPower(leader, rolledBack)
 		f.RestartWithDisk(rolledBack, image)
 		f.Restart(leader)

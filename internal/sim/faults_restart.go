@@ -78,16 +78,7 @@ func (f *activeFault) changeAddresses(whileMoved func()) {
 // follower back to before them, on a machine that still has its witness. The two followers are a quorum that lacks
 // those writes. Half of the time the writes were made on another host, so the witness matches the old disk.
 func (f *activeFault) restoreOldDiskWithoutReboot() {
-	if !f.acquireResources(resourceSyncedData) {
-		return
-	}
-	defer f.releaseAfterRepair()
-	leader, followers, found := f.drawVoters()
-	if !found {
-		return
-	}
-	lagging, rolledBack := followers[0], followers[1]
-	f.withNodes([]string{leader, rolledBack}, func() {
+	f.withRollbackVoters(func(leader, lagging, rolledBack string) {
 		f.Crash(rolledBack)
 		image, moveBack := f.CopyDisk(rolledBack), func() {}
 		if f.random.IntN(2) == 0 {
@@ -95,9 +86,7 @@ func (f *activeFault) restoreOldDiskWithoutReboot() {
 		}
 		f.Restart(rolledBack)
 		time.Sleep(time.Second)
-		defer f.blockLinks([]string{leader}, []string{lagging})()
-		defer f.blockLinks([]string{lagging}, []string{leader})()
-		time.Sleep(drawDuration(f.random, 300*time.Millisecond, time.Second))
+		defer f.commitWithoutFollower(leader, lagging)()
 		f.Crash(leader, rolledBack)
 		moveBack()
 		f.RestartWithDisk(rolledBack, image)
