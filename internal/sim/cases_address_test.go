@@ -123,13 +123,16 @@ func TestTrustSurvivorsReachesMovedNode(t *testing.T) {
 }
 
 func TestConnectionsDoNotOutlastOutdatedHostName(t *testing.T) {
-	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
 		s.putValues(10, 100, 0)
 		s.Crash("s1")
 		s.MisrouteAddress(sim.GetAddress("s1"), "s2")
 		for range 10 {
 			time.Sleep(300 * time.Millisecond)
 			_, _ = s.GetStatus() // It only makes s0 connect.
+		}
+		if s.CountLogs("peer expects another node") == 0 || s.CountLogs("malformed frame") > 0 {
+			t.Error("the log does not name the cause of the closed connections")
 		}
 		s.MoveStorage(map[string]string{"s1": sim.GetAddress("s1")})
 		s.Restart("s1")

@@ -52,7 +52,7 @@ func (p *peer) forgetAddress(address string) {
 func (n *Node) closeIfMisrouted(call *transport.Call, expectedNodeID uint64) bool {
 	isMisrouted := expectedNodeID != 0 && expectedNodeID != n.id
 	if isMisrouted {
-		call.CloseConnection()
+		call.CloseMisroutedConnection(expectedNodeID)
 	}
 	return isMisrouted
 }

@@ -85,6 +85,11 @@ func (c *Call) CloseConnection() {
 	_ = c.connection.output.close(newMalformedError("the payload of method=%s is invalid", c.Method))
 }
 
+// CloseMisroutedConnection breaks the call's connection, because its peer meant to reach another node.
+func (c *Call) CloseMisroutedConnection(expectedNodeID uint64) {
+	_ = c.connection.output.close(fmt.Errorf("%w: expected_node_id=%016x", errMisrouted, expectedNodeID))
+}
+
 // AssignTenant charges the response to tenant until it is written, and returns the account of the call's
 // connection. The handler must keep a large response within the share of these two. It must not overlap Reply.
 func (c *Call) AssignTenant(tenant *ledger.Account) (peer *ledger.Account) {

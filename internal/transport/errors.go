@@ -22,6 +22,7 @@ var (
 	errClosed         = errors.New("closed locally")
 	errReset          = errors.New("reset locally")
 	errMalformedFrame = errors.New("malformed frame")
+	errMisrouted      = errors.New("peer expects another node at this address")
 	errBacklogFull    = errors.New("output backlog is full")
 	errWriteStalled   = errors.New("peer stopped reading")
 	errEvicted        = errors.New("slow peer holds memory that other connections need")

@@ -215,7 +215,7 @@ func (c *serverConnection) release(cause error) {
 	stopTimer(c.timer)
 	c.mutex.Unlock()
 	if errors.Is(cause, errMalformedFrame) || errors.Is(cause, errWriteStalled) || errors.Is(cause, errEvicted) || errors.Is(cause, errDrainTimeout) ||
-		errors.Is(cause, errDeniedOneWay) || errors.Is(cause, errTooManyConnections) {
+		errors.Is(cause, errDeniedOneWay) || errors.Is(cause, errTooManyConnections) || errors.Is(cause, errMisrouted) {
 		c.server.options.Logger.Warn("closed a connection", "peer", c.output.socket.conn.RemoteAddr().String(), "error", cause)
 	}
 }
