@@ -8,18 +8,23 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
+// findPeerReport returns what observer reports about node, or nil.
+func findPeerReport(observer, node *nodeView) *wire.PeerReport {
+	for _, peer := range observer.report.GetPeers() {
+		if peer.NodeId == node.Id {
+			return peer
+		}
+	}
+	return nil
+}
+
 // isUnreachable reports whether observer has been unable to reach node for the delay that applies.
 func isUnreachable(observer, node *nodeView, refusedDelay, silentDelay time.Duration) bool {
-	for _, peer := range observer.report.GetPeers() {
-		if peer.NodeId != node.Id || peer.UnreachableMs == 0 {
-			continue
-		}
-		if peer.Refused {
-			return peer.UnreachableMs >= uint64(refusedDelay.Milliseconds())
-		}
-		return peer.UnreachableMs >= uint64(silentDelay.Milliseconds())
+	peer, delay := findPeerReport(observer, node), silentDelay
+	if peer.GetRefused() {
+		delay = refusedDelay
 	}
-	return false
+	return peer.GetUnreachableMs() >= max(uint64(delay.Milliseconds()), 1)
 }
 
 func (p *planner) isCorrupt(shard *shardPlan, replica *replicaView) bool {
@@ -55,10 +60,19 @@ func (p *planner) diagnoseVoter(shard *shardPlan, voter *replicaView) string {
 	case p.isCorrupt(shard, voter):
 		return "demote a corrupt voter"
 	}
+	// A process that has never reached the voter relies on the other's timer, so that a restart postpones nothing.
+	hasDelayElapsed := false
 	for _, other := range shard.voters {
-		if other != voter && !isUnreachable(other.node, voter.node, p.config.DemoteRefusedDelay, p.config.DemoteSilentDelay) {
+		switch {
+		case other == voter:
+		case isUnreachable(other.node, voter.node, p.config.DemoteRefusedDelay, p.config.DemoteSilentDelay):
+			hasDelayElapsed = true
+		case !findPeerReport(other.node, voter.node).GetNeverAnswered():
 			return ""
 		}
+	}
+	if !hasDelayElapsed {
+		return ""
 	}
 	return "demote an unreachable voter"
 }

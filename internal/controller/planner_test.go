@@ -95,6 +95,30 @@ func TestVoterThatOnePeerReachesIsNotDemoted(t *testing.T) {
 	requireEqual(t, "step_count with one observer", len(planSteps(newClusterView(m.state, reports), m.history, m.now).steps), 0)
 }
 
+func TestRestartedObserverReliesOnTheOthersTimer(t *testing.T) {
+	for name, test := range map[string]struct {
+		observations      [2]*wire.PeerReport
+		expectedStepCount int
+	}{
+		"one restarted":        {[2]*wire.PeerReport{{UnreachableMs: 30_000}, {UnreachableMs: 500, NeverAnswered: true}}, 7},
+		"one recently reached": {[2]*wire.PeerReport{{UnreachableMs: 30_000}, {UnreachableMs: 500}}, 0},
+		"delay not elapsed":    {[2]*wire.PeerReport{{UnreachableMs: 29_000, NeverAnswered: true}, {UnreachableMs: 500, NeverAnswered: true}}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newModelCluster(t, 1, 3, 3, 6, Config{})
+			m.stopNode(m.state.Nodes[2], true)
+			m.now = m.now.Add(time.Hour)
+			m.advanceRaft()
+			reports := m.buildReports()
+			for index, observation := range test.observations {
+				observation.NodeId = m.state.Nodes[2].Id
+				reports[index].Peers = []*wire.PeerReport{observation}
+			}
+			requireEqual(t, "step_count", len(planSteps(newClusterView(m.state, reports), m.history, m.now).steps), test.expectedStepCount)
+		})
+	}
+}
+
 func TestReturningVoterIsPromotedWithoutACopy(t *testing.T) {
 	m := newModelCluster(t, 1, 3, 3, 48, Config{})
 	m.stopNode(m.state.Nodes[1], false)

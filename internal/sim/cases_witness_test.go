@@ -100,6 +100,62 @@ func TestRebootBesideSilentNodeResumesServiceAfterDemotion(t *testing.T) {
 	})
 }
 
+func TestSurvivorRestartDoesNotPostponeDemotion(t *testing.T) {
+	runScenario(t, sim.Options{ShardCount: 3}, func(_ *testing.T, s *scenario) {
+		s.putValues(20, 100, 0)
+		s.CutPower("s0")
+		time.Sleep(20 * time.Second)
+		s.Restart("s2")
+		time.Sleep(20 * time.Second)
+		s.CutPower("s1")
+		s.Restart("s1")
+		s.requireService(restartServiceTimeout)
+	})
+}
+
+// Only s2 has every entry. Its campaigns reach their longest interval while s1 waits for the floor of s0.
+func TestElectionFollowsTheEndOfAWaitAtOnce(t *testing.T) {
+	const shardCount, waitDuration, electionTimeout = 8, 10 * time.Second, 700 * time.Millisecond
+	for name, endWait := range map[string]func(*scenario){
+		"the awaited node restarts": func(s *scenario) { s.Restart("s0") },
+		"only the candidate reaches it": func(s *scenario) {
+			s.Partition([]string{"s0"}, []string{"s1"})
+			s.Restart("s0")
+		},
+		"a partition between the other voters ends": func(s *scenario) {
+			s.setFilter(func(sent frame) frameAction {
+				if sent.from != "s2" && sent.to != "s2" && len(sent.listPeerMessages()) > 0 {
+					return dropFrame
+				}
+				return deliverFrame
+			})
+			s.Restart("s0")
+			time.Sleep(waitDuration)
+			s.setFilter(nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, sim.Options{ShardCount: shardCount}, func(t *testing.T, s *scenario) {
+				s.putValues(20, 100, 0)
+				s.Crash("s0")
+				olderDisk := s.CopyDisk("s1")
+				s.putValues(10*shardCount, 100, 0)
+				s.RestartWithDisk("s1", olderDisk)
+				time.Sleep(waitDuration)
+				endWait(s)
+				endedAt := time.Now()
+				for _, shardID := range s.ListShardIDs() {
+					s.FindLeader(shardID)
+				}
+				if elapsed := time.Since(endedAt); elapsed > electionTimeout {
+					t.Errorf("the last shard had a leader after %v, expected at most %v", elapsed, electionTimeout)
+				}
+				s.requireService(restartServiceTimeout)
+			}, disableController)
+		})
+	}
+}
+
 // In each case s0 and s1 commit an increment without s2. Then s0 dies, and s1 returns on a disk without it.
 func TestOldDiskWaitsDespiteWitness(t *testing.T) {
 	for name, leaveHost := range map[string]func(s *scenario, hasWitness *bool) (returnToHost func()){

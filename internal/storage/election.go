@@ -36,7 +36,7 @@ type electionState struct {
 	leaderCommitIndex uint64
 	// lostLeaderID is left out when the voters take turns to campaign.
 	lostLeaderID uint64
-	// deferredPreVote arrived while this replica still trusted its leader, or before a split gave it data.
+	// deferredPreVote arrived while this replica still trusted its leader, or was recovering.
 	deferredPreVote *inboundMessage
 
 	campaignAt       time.Duration
@@ -44,6 +44,8 @@ type electionState struct {
 	// firstCampaignAt delays the voters of a new shard that are not its planned leader.
 	firstCampaignAt time.Duration
 	hadLiveQuorum   bool
+	// voterEpochSum is sumVoterEpochs at the last tick without a leader.
+	voterEpochSum uint64
 	// takeoverAt is 0 unless the replica waits to replace an evicted leader, and never before minTakeoverAt.
 	takeoverAt, minTakeoverAt time.Duration
 	// floorRefreshAt is 0 unless the replica is below its floor, with every voter live and no leader.
@@ -132,11 +134,14 @@ func (r *replica) tickFollower() error {
 	if err := r.queryCommitIndex(); err != nil {
 		return err
 	}
-	if hasLiveQuorum && !r.election.hadLiveQuorum {
+	// A voter that has returned missed the earlier campaigns, so their backoff ends.
+	voterEpochSum := r.sumVoterEpochs()
+	isBackoffOutdated := voterEpochSum > r.election.voterEpochSum && r.election.campaignInterval > minCampaignInterval
+	if hasLiveQuorum && (!r.election.hadLiveQuorum || isBackoffOutdated) {
 		r.election.campaignInterval = 0
 		r.election.campaignAt = max(r.now, r.election.firstCampaignAt) + campaignStagger + r.getCampaignTurn()
 	}
-	r.election.hadLiveQuorum = hasLiveQuorum
+	r.election.hadLiveQuorum, r.election.voterEpochSum = hasLiveQuorum, voterEpochSum
 	if r.refreshUnreachedFloor() || !hasLiveQuorum {
 		return nil
 	}
@@ -145,6 +150,16 @@ func (r *replica) tickFollower() error {
 	}
 	r.scheduleTick(r.election.campaignAt - r.now)
 	return nil
+}
+
+// sumVoterEpochs increases whenever another voter's node restarts or becomes live.
+func (r *replica) sumVoterEpochs() (sum uint64) {
+	for _, member := range r.getDescriptor().GetReplicas() {
+		if member.IsVoter() && member.NodeId != r.node.id && r.isReplicaLive(member) {
+			sum += r.node.getPeer(member.NodeId).state.Load().epoch
+		}
+	}
+	return sum
 }
 
 // keepHeartbeatsRunning marks every member's node as in use, also those of learners, which no quorum

@@ -208,8 +208,10 @@ func (r *replica) finishRecoveryIfCovered() error {
 	r.recovery, r.floor = nil, floor
 	r.updateWitness()
 	r.startRaft()
+	// The next tick ends the backoff of campaigns that an earlier floor prevented.
+	r.election.hadLiveQuorum = false
 	r.scheduleTick(0)
-	return nil
+	return r.receiveDeferredPreVote()
 }
 
 // isBelowFloor reports whether the log may lack entries that an earlier incarnation acknowledged.

@@ -322,8 +322,8 @@ func (r *replica) receiveMessage(message inboundMessage) error {
 		return r.receiveFloorAnswer(message)
 	case r.recovery != nil:
 		r.scheduleTick(floorQueryInterval)
-		// The first pre-vote of a split's child can arrive before the parent has applied the split.
-		if descriptor == nil && message.Raft.GetType() == int32(raftpb.MsgPreVote) {
+		// The candidate would repeat its pre-vote only after its backoff.
+		if message.Raft.GetType() == int32(raftpb.MsgPreVote) {
 			deferred := message // Only this case allocates.
 			r.election.deferredPreVote = &deferred
 		}

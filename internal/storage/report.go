@@ -137,7 +137,7 @@ func (n *Node) buildReport() *wire.NodeReport {
 		peerReport := &wire.PeerReport{NodeId: remote.id, Judgement: remote.state.Load().assessment.Judgement}
 		if peerState := remote.state.Load(); !peerState.live {
 			peerReport.UnreachableMs = uint64(max((now - peerState.liveAt).Milliseconds(), 1))
-			peerReport.Refused = peerState.refused
+			peerReport.Refused, peerReport.NeverAnswered = peerState.refused, peerState.incarnation == 0
 		}
 		report.Peers = append(report.Peers, peerReport)
 	}

@@ -1590,6 +1590,8 @@ type PeerReport struct {
 	UnreachableMs uint64 `protobuf:"varint,2,opt,name=unreachable_ms,json=unreachableMs,proto3" json:"unreachable_ms,omitempty"`
 	// The peer's port refuses connections, or another identity answers there.
 	Refused bool `protobuf:"varint,3,opt,name=refused,proto3" json:"refused,omitempty"`
+	// The peer has answered no heartbeat of this process, so it may have been unreachable for longer than unreachable_ms.
+	NeverAnswered bool `protobuf:"varint,4,opt,name=never_answered,json=neverAnswered,proto3" json:"never_answered,omitempty"`
 	// The peer's condition according to the gateways.
 	Judgement     NodeCondition `protobuf:"varint,60,opt,name=judgement,proto3,enum=kvgate.v1.NodeCondition" json:"judgement,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1643,6 +1645,13 @@ func (x *PeerReport) GetUnreachableMs() uint64 {
 func (x *PeerReport) GetRefused() bool {
 	if x != nil {
 		return x.Refused
+	}
+	return false
+}
+
+func (x *PeerReport) GetNeverAnswered() bool {
+	if x != nil {
+		return x.NeverAnswered
 	}
 	return false
 }
@@ -3207,12 +3216,13 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\tdisk_slow\x18\v \x01(\bR\bdiskSlow\x12'\n" +
 	"\x0freplicas_digest\x18\x14 \x01(\x06R\x0ereplicasDigest\x12*\n" +
 	"\x11max_entry_version\x18( \x01(\rR\x0fmaxEntryVersion\x126\n" +
-	"\tcondition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tcondition\"\x9e\x01\n" +
+	"\tcondition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tcondition\"\xc5\x01\n" +
 	"\n" +
 	"PeerReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12%\n" +
 	"\x0eunreachable_ms\x18\x02 \x01(\x04R\runreachableMs\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\bR\arefused\x126\n" +
+	"\arefused\x18\x03 \x01(\bR\arefused\x12%\n" +
+	"\x0enever_answered\x18\x04 \x01(\bR\rneverAnswered\x126\n" +
 	"\tjudgement\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tjudgement\"\xe3\x05\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +

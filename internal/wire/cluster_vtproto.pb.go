@@ -516,6 +516,7 @@ func (m *PeerReport) CloneVT() *PeerReport {
 	r.NodeId = m.NodeId
 	r.UnreachableMs = m.UnreachableMs
 	r.Refused = m.Refused
+	r.NeverAnswered = m.NeverAnswered
 	r.Judgement = m.Judgement
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1797,6 +1798,9 @@ func (this *PeerReport) EqualVT(that *PeerReport) bool {
 		return false
 	}
 	if this.Refused != that.Refused {
+		return false
+	}
+	if this.NeverAnswered != that.NeverAnswered {
 		return false
 	}
 	if this.Judgement != that.Judgement {
@@ -4014,6 +4018,16 @@ func (m *PeerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.NeverAnswered {
+		i--
+		if m.NeverAnswered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Refused {
 		i--
 		if m.Refused {
@@ -5872,6 +5886,9 @@ func (m *PeerReport) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreachableMs))
 	}
 	if m.Refused {
+		n += 2
+	}
+	if m.NeverAnswered {
 		n += 2
 	}
 	if m.Judgement != 0 {
@@ -9537,6 +9554,26 @@ func (m *PeerReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Refused = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeverAnswered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeverAnswered = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Judgement", wireType)
@@ -15739,6 +15776,26 @@ func (m *PeerReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Refused = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeverAnswered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeverAnswered = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Judgement", wireType)
