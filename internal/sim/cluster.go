@@ -45,6 +45,8 @@ type Options struct {
 	SyncLatency time.Duration
 	// DelaysPebbleSyncs extends SyncLatency and stalls from the other files to those of the state machine.
 	DelaysPebbleSyncs bool
+	// OmitsSyncedCopies makes a sync cheap, because it then does not copy the file. Such a disk cannot lose power or be cloned.
+	OmitsSyncedCopies bool
 	// ConfigureStorage and ConfigureGateway may edit a node's configuration before each start.
 	ConfigureStorage func(name string, config *node.StorageConfig)
 	ConfigureGateway func(name string, config *node.GatewayConfig)
@@ -131,7 +133,7 @@ func (c *Cluster) AddStorage() string {
 	index := len(c.storageNames)
 	name := formatStorageName(index)
 	c.storageNames = append(c.storageNames, name)
-	c.machines[name] = &machine{name: name, zone: fmt.Sprintf("zone%d", index%ZoneCount), disk: newEmptyDisk()}
+	c.machines[name] = &machine{name: name, zone: fmt.Sprintf("zone%d", index%ZoneCount), disk: c.newEmptyDisk()}
 	c.mutex.Unlock()
 	c.Restart(name)
 	return name

@@ -25,7 +25,10 @@ type DiskImage struct {
 	cloneMutex sync.Mutex
 }
 
-func newEmptyDisk() *DiskImage {
+func (c *Cluster) newEmptyDisk() *DiskImage {
+	if c.options.OmitsSyncedCopies {
+		return newDiskImage(vfs.NewMem())
+	}
 	return newDiskImage(vfs.NewCrashableMem())
 }
 
@@ -112,5 +115,5 @@ func (c *Cluster) RestartWithDisk(name string, image *DiskImage) {
 
 // RestartWithEmptyDisk is RestartWithDisk with a new disk.
 func (c *Cluster) RestartWithEmptyDisk(name string) {
-	c.RestartWithDisk(name, newEmptyDisk())
+	c.RestartWithDisk(name, c.newEmptyDisk())
 }

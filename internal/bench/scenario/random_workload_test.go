@@ -16,6 +16,7 @@ var (
 	firstWorkloadSeed = flag.Uint64("workloads.first-seed", 1, "the seed of the first random workload")
 	workloadCount     = flag.Int("workloads.count", 1, "the number of random workloads")
 	usesHTTP          = flag.Bool("workloads.http", false, "send the workloads of batches over HTTP with action headers, which takes several times as long")
+	knownCapacity     = flag.Float64("workloads.capacity", 0, "the capacity that an earlier run of the seed found; 0 searches for it, which takes most of the time")
 	logsSeries        = flag.Bool("workloads.series", false, "print every interval of a random workload")
 )
 
@@ -82,6 +83,7 @@ func TestRandomWorkloadsRecover(t *testing.T) {
 	for seed := *firstWorkloadSeed; seed < *firstWorkloadSeed+uint64(*workloadCount); seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			burst, description := drawVirtualBurst(t, seed)
+			burst.knownCapacity = *knownCapacity
 			figures := burst.run(t)
 			t.Logf("RESULT %d %s | %s", seed, &figures, description)
 			if *logsSeries {

@@ -36,6 +36,8 @@ type virtualBurst struct {
 	storeDelay time.Duration
 	// isUnprotected disables shedding and the limits.
 	isUnprotected bool
+	// knownCapacity, unless 0, replaces the result of the capacity search.
+	knownCapacity float64
 
 	processors map[string]*simnet.Processor
 }
@@ -95,11 +97,13 @@ func (v *virtualBurst) startCluster(t *testing.T) *sim.Cluster {
 	}
 	return sim.Start(t, sim.Options{
 		Seed: v.seed, StorageCount: v.spec.Cluster.Storage, GatewayCount: v.spec.Cluster.Gateways, ShardCount: 4 * v.spec.Cluster.Storage,
-		NetworkLatency: virtualNetworkLatency, SyncLatency: 400 * time.Microsecond, LogOutput: io.Discard,
+		NetworkLatency: virtualNetworkLatency, SyncLatency: 400 * time.Microsecond, OmitsSyncedCopies: true, LogOutput: io.Discard,
 		ConfigureStorage: func(name string, config *node.StorageConfig) {
 			config.Network = addProcessor(name, config.Network, v.storageCosts)
 			config.Admission.Disabled, config.Limits.Disabled = v.isUnprotected, v.isUnprotected
 			config.CacheBytes, config.LogSegmentBytes, config.LogRetainBytes, config.MaxEntryBytes, config.CallSampleStride = 64<<20, 1<<20, 8<<20, 0, 0
+			// The reserve bounds the memtable, and a small memtable spends a quarter of the test's CPU time on compactions.
+			config.DiskReserveBytes = sim.DiskBytes / 8
 		},
 		ConfigureGateway: func(name string, config *node.GatewayConfig) {
 			config.Network = addProcessor(name, config.Network, v.gatewayCosts)
@@ -170,8 +174,10 @@ func (v *virtualBurst) run(t *testing.T) (figures virtualFigures) {
 }
 
 func (v *virtualBurst) measureBurst(ctx context.Context, cluster *sim.Cluster, r *burstRun) (figures virtualFigures, err error) {
-	if figures.capacity, err = r.findCapacity(ctx); err != nil {
-		return figures, err
+	if figures.capacity = v.knownCapacity; figures.capacity == 0 {
+		if figures.capacity, err = r.findCapacity(ctx); err != nil {
+			return figures, err
+		}
 	}
 	baselineRate := r.burst.BaselineLoad * figures.capacity
 	if r.burst.Capacity == 0 {
