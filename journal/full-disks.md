@@ -49,14 +49,31 @@ No node stopped for lack of space. Disks above 1 GiB were not measured.
 ## What remains
 
 - A replica that was left behind returns only if its shard fits in 3/8 of the reserve, or with space from outside.
-- A backup or snapshot in progress keeps the rows that it reads until it ends.
 - Rows smaller than a request record cannot be deleted one by one for a gain within 24 hours.
 
-## Open: full disks during a move
+## Snapshots that keep a disk full
 
 `kvbench run faults --secure --seed 9106` failed at 1ad1725 in its 36th fault, `full-disk-deletes` during a move and a split. One shard acknowledged no write for
 15.4 s, against a limit of 10 s. The history had no violation, and writes resumed without an operator.
 
 Two nodes stayed below their reserve for 15 and 16 s. One of them regained space 0.5 s after its outgoing snapshots to the move's target had timed out or failed, and the other when the limit was lifted.
-The scenario holds a move's snapshots until the fault has been injected, which for this kind includes the deletes. So the probable cause is that an open snapshot keeps the deleted rows
-on disk. That was read from the logs and not confirmed. A node whose disk is full should probably abort its outgoing snapshots.
+The scenario holds a move's snapshots until the fault has been injected, which for this kind includes the deletes.
+
+A Pebble snapshot keeps the dead rows of the whole store, not only of its shard. The simulation confirmed that as the cause, and found two more of the kind.
+
+| Holder of the space | Before | After |
+| --- | --- | --- |
+| A stalled outgoing snapshot | Puts resumed 19 s after the deletes | 0.17 s |
+| An idle backup snapshot | 60 s | 0.17 s |
+| A stalled incoming snapshot | Its files stayed until its timeout of 20 s | They go within 1 s of a full disk |
+| The last level, after a snapshot has closed | By reading: never, unless a tenth of a table's keys are tombstones | The table is rewritten when the disk is low |
+
+The last row is a consequence of reclamation itself. It pushes tombstones and the rows that they delete into the last level, where a manual compaction never starts.
+Such a table now gets the deletion of a range key above it, which changes no content.
+
+| Option, by reasoning | Verdict |
+| --- | --- |
+| A full node ends its outgoing snapshots | It could then be neither drained nor backed up, and adding nodes is a remedy for full disks |
+| A snapshot of only the shard's range (`EventuallyFileOnlySnapshot`) | It references every file of its version, so it keeps more |
+| Revoke a snapshot on a full disk once it has kept R/16, by Pebble's count | Steady overwrites could end every attempt at a repair |
+| **The same, and a retry may keep twice as much** | One mechanism in the engine covers moves, backups, exports and checksums |

@@ -110,6 +110,22 @@ nor in 500,000 random walks each on 3 and 4 nodes. Turning off any one of six ru
 | change, restart, rollback | 21,243,480 |
 | election, change, restart | 11,609,817 |
 
+## Delays after a wait
+
+A shard stayed without a leader for seconds after the node that it awaited had returned. The only voter that could win had campaigned
+while the second was recovering and dropped its pre-votes, so its backoff had reached 3.2 to 6.4 s. Dials and floor queries were not the cause. Now the backoff ends when a voter
+returns, and a replica answers the last pre-vote when its recovery ends. Neither changes what a vote requires.
+
+| End of the wait, in the simulation with 9 shards | Last election before | After |
+| --- | --- | --- |
+| The awaited node restarts, reaches only the candidate, or gets its link to the recovering voter back | 5.3 to 6.0 s | 0.02 to 0.38 s |
+
+A survivor's restart also restarted the delay before a dead voter's demotion. A process that has never reached the voter now relies on the other survivor's timer.
+
+A second voter that reboots before the demotion still waits. The third cannot tell that case from one in which the other two elected a leader and committed writes without it,
+just before one died and the other was rolled back. Only a committed demotion excludes that. Demoting at once when a survivor stops on SIGTERM would be safe, but the shard would then need
+that survivor even if the first voter returned, so it was not built.
+
 ## Model checking
 
 `test/model` is an explicit-state search of one shard: Raft with separate memory and disk, stale `Match`, restarts on an

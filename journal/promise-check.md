@@ -273,7 +273,9 @@ violation of linearizability. It could fall on a key with a TTL, where the check
   returned. The guarantees give the 30 s without this condition.
 - **Some shards stay without a leader for 4 to 5 s after the awaited node has returned**, and log `floor is unreached although every
   voter is live`. This was seen on `2cb4fb0` and `fa4df95`. The probable cause, from reading `election.go`, is that the survivor's
-  campaign interval grows to 3.2 s while the restarted voter is live but recovering, and nothing resets it afterwards. No test has confirmed that.
+  campaign interval grows to 3.2 s while the restarted voter is live but recovering, and nothing resets it afterwards. No test had confirmed that.
+
+Both are [fixed](old-disks.md#delays-after-a-wait).
 
 ### Not covered
 

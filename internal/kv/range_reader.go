@@ -35,10 +35,10 @@ func (s *Snapshot) NewRangeReader(request *wire.OpenRangeRequest) (*RangeReader,
 	if s.err != nil {
 		return nil, s.err
 	}
-	if err := s.store.engine.Acquire(); err != nil {
+	if err := s.snapshot.Acquire(); err != nil {
 		return nil, err
 	}
-	defer s.store.engine.Release()
+	defer s.snapshot.Release()
 	shardRange := s.state.Shard.HashRange
 	hashRange := &wire.HashRange{First: request.HashRange.First, Last: min(request.HashRange.Last, shardRange.Last)}
 	if request.TargetBytes != 0 {
@@ -55,7 +55,7 @@ func (s *Snapshot) NewRangeReader(request *wire.OpenRangeRequest) (*RangeReader,
 	reader.snapshot.state = &wire.ShardState{Shard: &wire.ShardDescriptor{HashRange: positions}, TimeMs: s.state.TimeMs}
 	var err error
 	if !request.RowsOnly {
-		reader.segments, err = listSegments(s.snapshot, positions)
+		reader.segments, err = listSegments(s.snapshot.Reader(), positions)
 		// A detached result is read with its record.
 		reader.segments = slices.DeleteFunc(reader.segments, func(listed segment) bool { return listed.table == tableOpaqueResults })
 	}
@@ -145,7 +145,7 @@ func (r *RangeReader) readRecord(key, value []byte) (*wire.BackupRecord, error) 
 
 // getRecord returns the record at key, or nil.
 func (r *RangeReader) getRecord(key []byte) (*record, error) {
-	encoded, closer, err := r.snapshot.snapshot.Get(key)
+	encoded, closer, err := r.snapshot.snapshot.Reader().Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {

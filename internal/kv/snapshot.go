@@ -18,12 +18,13 @@ import (
 // checksumStepBytes is how much Checksum reads between checks of its context.
 const checksumStepBytes = 1 << 20
 
-// A Snapshot is a shard's content at one applied index. One goroutine at a time may use it.
+// A Snapshot is a shard's content at one applied index. One goroutine at a time may use it. Any read
+// can fail with ErrSnapshotRevoked.
 type Snapshot struct {
 	store *Store
 	state *wire.ShardState
 	// snapshot is nil once err is set.
-	snapshot *pebble.Snapshot
+	snapshot *engine.Snapshot
 	err      error
 	stream   chunkStream
 	position snapshotPosition
@@ -41,10 +42,7 @@ type snapshotPosition struct {
 func (sh *Shard) NewSnapshot() *Snapshot {
 	state := sh.State()
 	snapshot := &Snapshot{store: sh.store, state: state, stream: chunkStream{state: state}}
-	if snapshot.err = sh.store.engine.Acquire(); snapshot.err == nil {
-		snapshot.snapshot = sh.store.db.NewSnapshot()
-		sh.store.engine.Release()
-	}
+	snapshot.snapshot, snapshot.err = sh.store.engine.NewSnapshot()
 	return snapshot
 }
 
@@ -115,12 +113,12 @@ func (s *Snapshot) visitEntries(position *snapshotPosition, maxBytes int, visit 
 	if s.err != nil {
 		return s.err
 	}
-	if err := s.store.engine.Acquire(); err != nil {
+	if err := s.snapshot.Acquire(); err != nil {
 		return err
 	}
-	defer s.store.engine.Release()
+	defer s.snapshot.Release()
 	if !position.isStarted {
-		if position.segments, err = listSegments(s.snapshot, s.state.Shard.HashRange); err != nil {
+		if position.segments, err = listSegments(s.snapshot.Reader(), s.state.Shard.HashRange); err != nil {
 			return err
 		}
 		position.isStarted = true
@@ -137,7 +135,7 @@ func (s *Snapshot) visitSegment(position *snapshotPosition, remainingBytes *int,
 	if position.nextKey != nil {
 		lower = position.nextKey
 	}
-	iterator, err := s.snapshot.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	iterator, err := s.snapshot.Reader().NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return err
 	}
@@ -168,11 +166,9 @@ func (s *Snapshot) visitSegment(position *snapshotPosition, remainingBytes *int,
 }
 
 // Close releases the snapshot. It is idempotent.
-func (s *Snapshot) Close() error {
-	snapshot := s.snapshot
-	if snapshot == nil {
-		return nil
+func (s *Snapshot) Close() {
+	if s.snapshot != nil {
+		s.snapshot.Close()
+		s.snapshot, s.err = nil, errors.New("kv: snapshot is closed")
 	}
-	s.snapshot, s.err = nil, errors.New("kv: snapshot is closed")
-	return snapshot.Close()
 }

@@ -27,6 +27,9 @@ type Options = engine.Options
 // ErrNoSpaceToCompact is engine.ErrNoSpaceToCompact.
 var ErrNoSpaceToCompact = engine.ErrNoSpaceToCompact
 
+// ErrSnapshotRevoked is engine.ErrSnapshotRevoked.
+var ErrSnapshotRevoked = engine.ErrSnapshotRevoked
+
 // IsCorruption reports whether err means that the store's own files are damaged.
 func IsCorruption(err error) bool { return engine.IsCorruption(err) }
 

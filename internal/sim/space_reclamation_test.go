@@ -156,6 +156,108 @@ func TestSpaceReturnsAfterDisksWereFull(t *testing.T) {
 	}
 }
 
+// openBackupSnapshots leaves an idle backup snapshot open on every node.
+func (s *scenario) openBackupSnapshots() (requireEnded func()) {
+	s.t.Helper()
+	snapshotIDs := map[string]uint64{}
+	for _, name := range s.StorageNames() {
+		s.TransferLeadership(1, name)
+		request := &wire.OpenRangeRequest{ClusterId: s.requireReport(name).ClusterId, HashRange: s.GetReplicas(1)[name].Shard.HashRange}
+		response := &wire.OpenRangeResponse{}
+		if err := s.Call(name, wire.Method_METHOD_OPEN_RANGE, request, response); err != nil || response.Failure != nil {
+			s.t.Fatalf("open a range on node=%s: error=%v, failure=%v", name, err, response.Failure)
+		}
+		snapshotIDs[name] = response.SnapshotId
+	}
+	return func() {
+		lostCount := 0
+		for name, snapshotID := range snapshotIDs {
+			response := &wire.ReadRangeResponse{}
+			if err := s.Call(name, wire.Method_METHOD_READ_RANGE, &wire.ReadRangeRequest{SnapshotId: snapshotID, MaxBytes: 1}, response); err != nil {
+				s.t.Fatal(err)
+			}
+			if response.Failure.GetCode() == wire.CodeNotFound {
+				lostCount++
+			}
+		}
+		if lostCount == 0 {
+			s.t.Error("no node reports its snapshot as closed")
+		}
+		s.WaitHealthy(time.Second)
+	}
+}
+
+// stallSnapshotTransfers makes s0 and s1 each wait for the answer to a snapshot chunk.
+func (s *scenario) stallSnapshotTransfers() (requireEnded func()) {
+	s.t.Helper()
+	s.setFilter(func(sent frame) frameAction {
+		if sent.decodeRequest(wire.Method_METHOD_SNAPSHOT, &wire.SnapshotChunk{}) {
+			return dropFrame
+		}
+		return deliverFrame
+	})
+	s.addReadyStorage()
+	for index, leaderName := range []string{"s0", "s1"} {
+		s.TransferLeadership(uint64(1+index), leaderName)
+		change := &wire.ChangeReplicas{AddLearnerNodeId: s.requireReport("s3").Node.Id}
+		s.WaitUntil(recoveryTimeout, func() error { return s.changeReplicas(uint64(1+index), change) })
+	}
+	time.Sleep(time.Second)
+	return func() {
+		s.setFilter(nil)
+		s.WaitUntil(recoveryTimeout, func() error {
+			if !s.GetReplicas(1)["s3"].GetCaughtUp() || !s.GetReplicas(2)["s3"].GetCaughtUp() {
+				return errors.New("the learners on s3 have not caught up")
+			}
+			return nil
+		})
+	}
+}
+
+func TestOpenSnapshotsDoNotKeepDisksFull(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes a minute with the race detector")
+	}
+	for name, openSnapshots := range map[string]func(*scenario) func(){
+		"backup": (*scenario).openBackupSnapshots, "replica move": (*scenario).stallSnapshotTransfers,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, sim.Options{ShardCount: 2}, func(_ *testing.T, s *scenario) {
+				keys := s.fillDisks(1000)
+				requireEnded := openSnapshots(s)
+				s.deleteKeys(keys)
+				s.requireService(5 * time.Second)
+				requireEnded()
+			}, disableController, useSmallDisk, limitDisks())
+		})
+	}
+}
+
+func TestStalledIncomingSnapshotDoesNotKeepDiskFull(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		const incomingDirectory = sim.DataDirectory + "/node/state/incoming"
+		s.putValues(20, fillValueBytes, 0)
+		s.setFilter(func(sent frame) frameAction {
+			if chunk := (&wire.SnapshotChunk{}); sent.decodeRequest(wire.Method_METHOD_SNAPSHOT, chunk) && chunk.Last {
+				return dropFrame
+			}
+			return deliverFrame
+		})
+		s.addReadyStorage()
+		if err := s.changeReplicas(1, &wire.ChangeReplicas{AddLearnerNodeId: s.requireReport("s3").Node.Id}); err != nil {
+			t.Fatal(err)
+		}
+		if time.Sleep(time.Second); s.sumFileBytes("s3", incomingDirectory) == 0 {
+			t.Fatal("the scenario needs a partly received snapshot")
+		}
+		s.DiskFaults("s3").SetFreeBytes(smallReserveBytes - 1)
+		time.Sleep(time.Second)
+		if incomingBytes := s.sumFileBytes("s3", incomingDirectory); incomingBytes > 0 || s.requireReport("s3").DiskFull {
+			t.Errorf("incoming_bytes=%d, expected 0 and a disk that is no longer full", incomingBytes)
+		}
+	}, disableController, useSmallDisk)
+}
+
 // Each key is written once with a large value, and then with an empty one, which never fills a memtable.
 func TestOverwrittenRowsDoNotFillDisks(t *testing.T) {
 	if testing.Short() {

@@ -117,7 +117,7 @@ func (r *replica) startChecksum() {
 		defer snapshot.Close()
 		value, err := snapshot.Checksum(r.node.context)
 		if err != nil {
-			r.node.fail(err)
+			r.node.handleSnapshotReadError(err)
 			return
 		}
 		r.checksum.Store(&computedChecksum{snapshot.State().AppliedIndex, value})

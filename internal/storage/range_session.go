@@ -85,7 +85,7 @@ func (n *Node) runRangeSession(request *wire.OpenRangeRequest, opened chan<- *wi
 	defer snapshot.Close()
 	reader, err := snapshot.NewRangeReader(request)
 	if err != nil {
-		n.fail(err)
+		n.handleSnapshotReadError(err)
 	}
 	if err != nil || !n.confirmLeadership(current) {
 		opened <- notLeader
@@ -169,7 +169,7 @@ func (n *Node) serveRangeReads(session *rangeSession, reader *kv.RangeReader) {
 		}
 		response, err := reader.ReadEntries(read.request.Cursor, int(min(read.request.MaxBytes, maxRangeReadBytes)))
 		if err != nil {
-			n.fail(err)
+			n.handleSnapshotReadError(err)
 			return
 		}
 		if n.getHealth().IsCongested && waitForBytes(n.context, n.ranges.yieldLimiter, len(response.Entries)) != nil {

@@ -42,6 +42,11 @@ func (n *Node) runSpaceReclamation() {
 		if isLow {
 			flushInterval = urgentFlushInterval
 		}
+		if n.disk.full.Load() {
+			if revokedCount := n.store.RevokeSnapshots(); revokedCount > 0 {
+				n.logger.Warn("revoked snapshots that kept dead rows on a full disk", "revoked_count", revokedCount)
+			}
+		}
 		if n.getUptime()-flushedAt >= flushInterval {
 			// A tombstone in the memtable frees nothing, and deletes alone may never fill it.
 			if n.store.FlushContext(n.context) != nil {
@@ -58,6 +63,13 @@ func (n *Node) runSpaceReclamation() {
 		case foundTable:
 			failureCount, interval = 0, time.Millisecond
 		}
+	}
+}
+
+// handleSnapshotReadError stops the node unless the snapshot was only revoked.
+func (n *Node) handleSnapshotReadError(err error) {
+	if !errors.Is(err, kv.ErrSnapshotRevoked) {
+		n.fail(err)
 	}
 }
 

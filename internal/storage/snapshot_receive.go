@@ -89,14 +89,8 @@ func (n *Node) runSnapshotTransfer(first *wire.SnapshotChunk, chunks <-chan inco
 	isNewReplica := member == nil || member.shard.Load() == nil
 	var chunk incomingChunk
 	for sequence := uint64(0); ; sequence++ {
-		select {
-		case chunk = <-chunks:
-		case <-chunk.disconnected:
-			// The sender starts a new transfer, which needs this one's slot.
-			return
-		case <-time.After(snapshotChunkTimeout):
-			return
-		case <-n.context.Done():
+		var isReceived bool
+		if chunk, isReceived = n.waitForChunk(chunks, chunk.disconnected, isNewReplica); !isReceived {
 			return
 		}
 		switch err = n.checkSnapshotSpace(len(chunk.Data), isNewReplica); {
@@ -117,6 +111,25 @@ func (n *Node) runSnapshotTransfer(first *wire.SnapshotChunk, chunks <-chan inco
 		if err != nil || chunk.Last {
 			return
 		}
+	}
+}
+
+// waitForChunk returns the next chunk, unless the transfer must give up its slot and its files first.
+func (n *Node) waitForChunk(chunks <-chan incomingChunk, disconnected <-chan struct{}, isNewReplica bool) (chunk incomingChunk, isReceived bool) {
+	for timeout := time.After(snapshotChunkTimeout); ; {
+		select {
+		case chunk = <-chunks:
+			return chunk, true
+		case <-time.After(diskCheckInterval):
+			if n.checkSnapshotSpace(0, isNewReplica) == nil {
+				continue
+			}
+		case <-disconnected:
+			// The sender starts a new transfer, which needs this one's slot.
+		case <-timeout:
+		case <-n.context.Done():
+		}
+		return chunk, false
 	}
 }
 

@@ -124,7 +124,7 @@ func (r *replica) sendSnapshot(remote *peer, followerID, term uint64) error {
 		limiter := node.snapshots.pacer.selectLimiter(isCongested)
 		data, err := snapshot.NextChunk(computeChunkBytes(limiter))
 		if err != nil && !errors.Is(err, io.EOF) {
-			node.fail(err)
+			node.handleSnapshotReadError(err)
 			return err
 		}
 		chunk.Data, chunk.Last = data, err != nil

@@ -35,6 +35,7 @@ type Controls interface {
 	WritePressure() string
 	StallAge() time.Duration
 	Statistics() Statistics
+	RevokeSnapshots() (revokedCount int)
 	Close() error
 }
 
@@ -46,6 +47,9 @@ type Engine struct {
 	health        *health
 	pressure      *pressureMonitor
 	pacer         *pacer
+	snapshots     snapshotSet
+	// markedUnpinnedBytes is getUnpinnedBytes at the last markUnpinnedTables, or nil before the first.
+	markedUnpinnedBytes atomic.Pointer[uint64]
 
 	// activeCount counts the calls that use db. Close waits for them.
 	activeCount atomic.Int64
@@ -62,11 +66,12 @@ func Open(directory string, options Options) (*Engine, error) {
 		return nil, err
 	}
 	e := &Engine{
-		fs:       options.FS,
-		health:   newHealth(options),
-		pressure: newPressureMonitor(options.getMemTableBytes()),
-		idle:     make(chan struct{}, 1),
-		closed:   make(chan struct{}),
+		fs:        options.FS,
+		health:    newHealth(options),
+		pressure:  newPressureMonitor(options.getMemTableBytes()),
+		idle:      make(chan struct{}, 1),
+		closed:    make(chan struct{}),
+		snapshots: snapshotSet{minAllowanceBytes: uint64(options.DiskReserveBytes / 16), open: make(map[*Snapshot]bool)},
 	}
 	if err := rewriteManifests(e.fs, directory); err != nil {
 		return nil, fmt.Errorf("rewrite the manifests: %w", err)
@@ -240,7 +245,7 @@ func (e *Engine) WritePressure() string {
 }
 
 // Close waits for calls in progress and releases the store. It does not flush: the commits since the
-// last Flush may be lost. Every Pebble snapshot must be closed first.
+// last Flush may be lost. Every Snapshot must be closed first.
 func (e *Engine) Close() error {
 	if e.isClosed.Swap(true) {
 		return nil

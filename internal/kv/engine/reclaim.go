@@ -27,6 +27,16 @@ func (e *Engine) ReclaimSpace(ctx context.Context, minKey []byte, isUrgent bool,
 		return false, err
 	}
 	defer e.Release()
+	defer func() {
+		if isOutOfResources(err) {
+			err = ErrNoSpaceToCompact
+		}
+	}()
+	if isUrgent {
+		if err := e.markUnpinnedTables(); err != nil {
+			return false, err
+		}
+	}
 	levels, err := e.db.SSTables()
 	if err != nil {
 		return false, err
@@ -46,10 +56,32 @@ func (e *Engine) ReclaimSpace(ctx context.Context, minKey []byte, isUrgent bool,
 		e.pacer.compactionWaiterCount.Add(1)
 		defer e.pacer.compactionWaiterCount.Add(-1)
 	}
-	if err = e.db.Compact(ctx, key, append(slices.Clip(key), 0), false); isOutOfResources(err) {
-		err = ErrNoSpaceToCompact
+	return true, e.db.Compact(ctx, key, append(slices.Clip(key), 0), false)
+}
+
+// markUnpinnedTables gives each table with many keys that were kept for a closed snapshot something to be
+// compacted with, because a manual compaction never starts in the last level. The marker deletes a range
+// key. The store has none, so it changes no content.
+func (e *Engine) markUnpinnedTables() error {
+	const maxBytesPerPinnedByte = 10
+	unpinnedBytes := e.getUnpinnedBytes()
+	if marked := e.markedUnpinnedBytes.Load(); marked != nil && *marked == unpinnedBytes {
+		return nil
 	}
-	return true, err
+	levels, err := e.db.SSTables(pebble.WithProperties())
+	if err != nil {
+		return err
+	}
+	for _, table := range slices.Concat(levels...) {
+		properties, key := table.Properties, table.Smallest.UserKey
+		if (properties.SnapshotPinnedKeySize+properties.SnapshotPinnedValueSize)*maxBytesPerPinnedByte > properties.RawKeySize+properties.RawValueSize {
+			if err := e.db.RangeKeyDelete(key, append(slices.Clip(key), 0), pebble.NoSync); err != nil {
+				return err
+			}
+		}
+	}
+	e.markedUnpinnedBytes.Store(&unpinnedBytes)
+	return nil
 }
 
 func estimateDeletedBytes(table pebble.SSTableInfo) uint64 {

@@ -6,6 +6,8 @@ import "github.com/cockroachdb/pebble/v2"
 type Statistics struct {
 	DiskBytes, CompactionDebtBytes uint64
 	Level0SublevelCount            int
+	// PinnedBytes counts, since Open, the dead keys and values that flushes and compactions kept for a snapshot.
+	PinnedBytes uint64
 }
 
 // Statistics returns the sample of the most recent flush or compaction. Unlike Pebble's own metrics
@@ -19,5 +21,6 @@ func newStatistics(metrics *pebble.Metrics) *Statistics {
 		DiskBytes:           metrics.DiskSpaceUsage(),
 		CompactionDebtBytes: metrics.Compact.EstimatedDebt,
 		Level0SublevelCount: int(metrics.Levels[0].Sublevels),
+		PinnedBytes:         metrics.Snapshots.PinnedSize,
 	}
 }
