@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/kiwave/kvgate/internal/bench/fault"
+	"github.com/kiwave/kvgate/internal/bench/scenario"
 	"github.com/kiwave/kvgate/internal/localcluster"
 )
 
@@ -33,7 +34,7 @@ faults:
 
 // TestMain lets scenarios run their nodes and generators from the test executable.
 func TestMain(m *testing.M) {
-	if fault.IsNodeCommand(os.Args[1:]) || (len(os.Args) > 1 && os.Args[1] == "generate") {
+	if fault.IsNodeCommand(os.Args[1:]) || scenario.IsSourceCommand(os.Args[1:]) || (len(os.Args) > 1 && os.Args[1] == "generate") {
 		main()
 		return
 	}

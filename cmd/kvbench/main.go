@@ -44,6 +44,13 @@ func main() {
 	if fault.IsNodeCommand(os.Args[1:]) {
 		os.Exit(fault.RunNode(os.Args[1:]))
 	}
+	if scenario.IsSourceCommand(os.Args[1:]) {
+		if err := scenario.ServeSource(context.Background(), os.Stdin, os.Stdout, os.Stderr); err != nil {
+			fmt.Fprintln(os.Stderr, "kvbench: the process of burst.source:", err)
+			os.Exit(exitCodeFailure)
+		}
+		return
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	// A second signal ends the process at once.
 	context.AfterFunc(ctx, stop)

@@ -89,6 +89,8 @@ type BurstInterval struct {
 	ActionP99Ms   Figure `json:"action_p99_ms"`
 	AdmittedP99Ms Figure `json:"admitted_p99_ms"`
 	RefusalP99Ms  Figure `json:"refusal_p99_ms"`
+	// BaselineTrafficP99Ms is ActionP99Ms without the traffic that a burst adds.
+	BaselineTrafficP99Ms Figure `json:"baseline_traffic_p99_ms"`
 	// Concurrency is each gateway's mean outstanding calls, measured at the clients.
 	Concurrency []Figure `json:"gateway_concurrency"`
 	// WritesPerSecond counts every attempt. It is 0 for a client kind that does not count them.

@@ -37,7 +37,8 @@ type burstRun struct {
 	capacity float64
 	// fleets holds every set of clients that sends traffic.
 	fleets []target.Fleet
-	// added is the testbed of the added traffic. It may share the workload and the clients.
+	// added is the testbed of the added traffic. It may share the workload and the clients. It is nil if
+	// another process sends that traffic.
 	added *testbed
 	// tenants has an entry per baseline tenant, then one for the added traffic.
 	tenants []tenantGroups
@@ -45,23 +46,22 @@ type burstRun struct {
 
 type tenantGroups struct{ before, during load.Group }
 
+func newBurstRun(bed *testbed) (*burstRun, error) {
+	manifest, err := localcluster.ReadManifest(bed.cluster.manifestPath)
+	// The copy may replace the clients, while the read-back keeps those of bed.
+	baseline := *bed
+	return &burstRun{testbed: &baseline, burst: bed.spec.Burst, manifest: manifest, tenants: make([]tenantGroups, bed.spec.Tenants+1)}, err
+}
+
 func runBurst(ctx context.Context, bed *testbed) (result report.Report, err error) {
 	if bed.spec.Burst.Disturbance.impairsNetwork() && bed.cluster.network == nil {
 		return nil, errors.New("burst.disturbance.delay, loss_ratio and block_gateways need a cluster that kvbench starts, not --cluster")
 	}
-	// The copy may replace the clients, while the read-back keeps those of bed.
-	baseline := *bed
-	run := &burstRun{testbed: &baseline, burst: bed.spec.Burst, tenants: make([]tenantGroups, bed.spec.Tenants+1)}
-	if run.manifest, err = localcluster.ReadManifest(bed.cluster.manifestPath); err != nil {
+	run, err := newBurstRun(bed)
+	if err != nil {
 		return nil, err
 	}
-	defer func() {
-		for _, fleet := range run.fleets {
-			if fleet != bed.store {
-				err = errors.Join(err, fleet.Close())
-			}
-		}
-	}()
+	defer func() { err = errors.Join(err, run.closeFleets(bed)) }()
 	if err := run.dialFleets(ctx); err != nil {
 		return nil, err
 	}
@@ -73,11 +73,20 @@ func runBurst(ctx context.Context, bed *testbed) (result report.Report, err erro
 	if run.capacity, err = searching.findCapacity(ctx); err != nil {
 		return nil, err
 	}
-	if run.burst.Source.Workload == "" {
-		return run.measureTimeline(ctx)
+	if run.burst.Source.OwnProcess {
+		return run.measureWithSourceProcess(ctx)
+	}
+	return run.runWithSourceWorkload(ctx, bed, func() (report.Report, error) { return run.measureTimeline(ctx, run.offerAddedLoad) })
+}
+
+// runWithSourceWorkload calls measure once the keys of the added traffic exist.
+func (r *burstRun) runWithSourceWorkload(ctx context.Context, bed *testbed, measure func() (report.Report, error)) (report.Report, error) {
+	if r.burst.Source.Workload == "" {
+		return measure()
 	}
 	addedSpec := *bed.spec
-	if err := addedSpec.Workload.LoadSource(run.burst.Source.Workload); err != nil {
+	err := addedSpec.Workload.LoadSource(r.burst.Source.Workload)
+	if err != nil {
 		return nil, fmt.Errorf("burst.source.workload: %w", err)
 	}
 	// The other workload has its own keys and checker, which the SDK preloads and reads back.
@@ -86,9 +95,13 @@ func runBurst(ctx context.Context, bed *testbed) (result report.Report, err erro
 		return nil, err
 	}
 	return other.runExperiment(ctx, func(ctx context.Context, other *testbed) (report.Report, error) {
-		run.added.workload = other.workload
-		run.waitForIdleStorage(ctx)
-		return run.measureTimeline(ctx)
+		r.added.workload = other.workload
+		r.waitForIdleStorage(ctx)
+		result, err := measure()
+		if burst, isBurst := result.(*report.Burst); isBurst {
+			burst.RefusedWritesApplied += other.workload.CountViolations(check.RuleRefusedApplied)
+		}
+		return result, err
 	})
 }
 
@@ -130,28 +143,46 @@ func (r *burstRun) findCapacity(ctx context.Context) (float64, error) {
 	return capacity, err
 }
 
-func (r *burstRun) dialFleets(ctx context.Context) error {
-	dial := func(kind string, setup clientSetup) (target.Fleet, error) {
-		fleet, err := clientKinds[kind](ctx, setup)
-		if err == nil {
-			r.fleets = append(r.fleets, fleet)
-		}
-		return fleet, err
+func (r *burstRun) dialFleet(ctx context.Context, kind string, setup clientSetup) (target.Fleet, error) {
+	fleet, err := clientKinds[kind](ctx, setup)
+	if err == nil {
+		r.fleets = append(r.fleets, fleet)
 	}
-	setup := clientSetup{r.spec, r.manifest, baselineTenantPrefix, r.spec.Clients, r.spec.Tenants}
-	var err error
+	return fleet, err
+}
+
+// closeFleets closes the clients that do not belong to bed.
+func (r *burstRun) closeFleets(bed *testbed) (err error) {
+	for _, fleet := range r.fleets {
+		if fleet != bed.store {
+			err = errors.Join(err, fleet.Close())
+		}
+	}
+	return err
+}
+
+// dialFleets starts the clients of this process.
+func (r *burstRun) dialFleets(ctx context.Context) (err error) {
 	if r.burst.ClientKind == sdkClientKind || r.burst.ClientKind == redisClientKind {
 		r.fleets = append(r.fleets, r.store.(target.Fleet))
-	} else if r.store, err = dial(r.burst.ClientKind, setup); err != nil {
+	} else {
+		r.store, err = r.dialFleet(ctx, r.burst.ClientKind, clientSetup{r.spec, r.manifest, baselineTenantPrefix, r.spec.Clients, r.spec.Tenants})
+	}
+	if err != nil || r.burst.Source.OwnProcess {
 		return err
 	}
+	return r.dialSource(ctx)
+}
+
+// dialSource sets r.added.
+func (r *burstRun) dialSource(ctx context.Context) (err error) {
 	addedStore := r.store
 	if source := r.burst.Source; source.Clients > 0 {
-		setup.clientCount = source.Clients
+		setup := clientSetup{r.spec, r.manifest, baselineTenantPrefix, source.Clients, r.spec.Tenants}
 		if source.OwnTenant {
 			setup.tenantPrefix, setup.tenantCount = burstingTenantPrefix, 1
 		}
-		if addedStore, err = dial(r.burst.getAddedClientKind(), setup); err != nil {
+		if addedStore, err = r.dialFleet(ctx, r.burst.getAddedClientKind(), setup); err != nil {
 			return err
 		}
 	}
@@ -165,7 +196,17 @@ func (r *burstRun) dialFleets(ctx context.Context) error {
 	return nil
 }
 
-func (r *burstRun) measureTimeline(ctx context.Context) (report.Report, error) {
+func (r *burstRun) offerAddedLoad(ctx context.Context) ([]*load.Summary, error) {
+	return r.added.offerLoad(ctx, offering{
+		schedule:       r.burst.buildAddedSchedule(r.capacity),
+		shouldContinue: r.added.newProgressPrinter("added"),
+		selectGroup: func(_ workload.Action, offset time.Duration) *load.Group {
+			return r.selectGroup(r.spec.Tenants, offset)
+		},
+	})
+}
+
+func (r *burstRun) measureTimeline(ctx context.Context, offerAddedLoad func(context.Context) ([]*load.Summary, error)) (report.Report, error) {
 	baselineRate := r.burst.BaselineLoad * r.capacity
 	r.printProgress("capacity is %.0f actions/s: %.0f for %s, %d × %.0f for %s, %.0f for %s", r.capacity, baselineRate,
 		r.burst.BaselineDuration, r.burst.Count, baselineRate+r.burst.getAddedRate(r.capacity), cmp.Or(r.burst.Source.Duration, r.burst.Duration), baselineRate, r.spec.Duration)
@@ -202,13 +243,7 @@ func (r *burstRun) measureTimeline(ctx context.Context) (report.Report, error) {
 		return err
 	})
 	tasks.Go(func() (err error) {
-		addedSeries, err = r.added.offerLoad(taskContext, offering{
-			schedule:       r.burst.buildAddedSchedule(r.capacity),
-			shouldContinue: r.newProgressPrinter("added"),
-			selectGroup: func(_ workload.Action, offset time.Duration) *load.Group {
-				return r.selectGroup(r.spec.Tenants, offset)
-			},
-		})
+		addedSeries, err = offerAddedLoad(taskContext)
 		return err
 	})
 	tasks.Go(func() error {
@@ -234,10 +269,17 @@ func (r *burstRun) measureTimeline(ctx context.Context) (report.Report, error) {
 		for _, added := range addedSeries {
 			// The source is a closed loop, whose limit is no fault of the generator.
 			added.OfferedCount, added.DroppedCount = added.OfferedCount-added.DroppedCount, 0
+			if r.burst.Source.OwnProcess {
+				// Nor is its lag, which delays only its own callers.
+				added.Lag = load.Histogram{}
+			}
 		}
 	}
 	measured.timeline = &timeline{spec: r.burst, interval: r.spec.Interval, series: mergeStreams(baselineSeries, addedSeries), samples: samples}
 	result := r.buildReport(measured.timeline)
+	for index, interval := range baselineSeries {
+		result.Timeline[index].BaselineTrafficP99Ms = report.Figure(interval.ActionPercentileMs(99))
+	}
 	result.Elections = report.Figure(countElections(electionsBefore, monitor.readElectionCounts(ctx)))
 	result.PeakGatewayRSSMiB = report.Figure(monitor.readPeakGatewayRSSMiB())
 	if measured.controlGoodput, err = r.measureControlGoodput(ctx); err != nil {
@@ -246,9 +288,6 @@ func (r *burstRun) measureTimeline(ctx context.Context) (report.Report, error) {
 	measured.report = result
 	result.SetTargets(measured.evaluateTargets())
 	result.RefusedWritesApplied = r.workload.CountViolations(check.RuleRefusedApplied)
-	if r.added.workload != r.workload {
-		result.RefusedWritesApplied += r.added.workload.CountViolations(check.RuleRefusedApplied)
-	}
 	return result, nil
 }
 
@@ -274,13 +313,13 @@ func (r *burstRun) selectGroup(tenantIndex int, offset time.Duration) *load.Grou
 }
 
 // newProgressPrinter returns an observer of intervals that prints a line per burstProgressPeriod.
-func (r *burstRun) newProgressPrinter(label string) func(*load.Summary) bool {
+func (b *testbed) newProgressPrinter(label string) func(*load.Summary) bool {
 	var pending []*load.Summary
 	return func(interval *load.Summary) bool {
 		pending = append(pending, interval)
 		if interval.Start+interval.Duration-pending[0].Start >= burstProgressPeriod {
 			if slices.ContainsFunc(pending, func(summary *load.Summary) bool { return summary.OfferedCount > 0 }) {
-				r.printInterval(label, load.MergeSummaries(pending))
+				b.printInterval(label, load.MergeSummaries(pending))
 			}
 			pending = nil
 		}

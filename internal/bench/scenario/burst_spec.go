@@ -49,6 +49,7 @@ type BurstSpec struct {
 type BurstSourceSpec struct {
 	Clients               int           `yaml:"clients" range:"0,10000"`
 	OwnTenant             bool          `yaml:"own_tenant"`
+	OwnProcess            bool          `yaml:"own_process"`
 	Workload              string        `yaml:"workload"`
 	ClientKind            string        `yaml:"client_kind"`
 	Rate                  float64       `yaml:"rate" range:"0,1000000"`
@@ -146,6 +147,9 @@ func (s *Spec) validateBurstClients() error {
 	}
 	if (source.OwnTenant || source.ClientKind != "") && source.Clients == 0 {
 		errs = append(errs, fmt.Errorf("burst.source.own_tenant=%t and burst.source.client_kind=%q need burst.source.clients above 0", source.OwnTenant, source.ClientKind))
+	}
+	if source.OwnProcess && (source.Clients == 0 || source.Workload == "") {
+		errs = append(errs, errors.New("burst.source.own_process=true needs burst.source.clients above 0 and a burst.source.workload"))
 	}
 	if burst.ClientKind == redisClientKind && (s.Cluster.Sidecars == 0 || s.Cluster.Secure || source.Clients > 0 || source.Workload != "") {
 		errs = append(errs, errors.New(`burst.client_kind=redis needs cluster.sidecars above 0, cluster.secure=false, burst.source.clients=0 and burst.source.workload=""`))

@@ -141,6 +141,7 @@ func TestInvalidBurstNamesTheParameter(t *testing.T) {
 		"storage_nodes=0":          func(s *Spec) { s.Burst.Disturbance.Delay = time.Second },
 		"needs cluster.sidecars":   func(s *Spec) { s.Burst.ClientKind = "redis" },
 		"burst.source.duration=1m": func(s *Spec) { s.Burst.Source.Duration = time.Minute },
+		"own_process=true":         func(s *Spec) { s.Burst.Source.OwnProcess = true },
 		"needs the key burst":      func(s *Spec) { s.Burst = nil },
 	} {
 		spec, err := LoadSpec("burst")

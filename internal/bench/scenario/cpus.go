@@ -53,7 +53,9 @@ func (s *ClusterSpec) findGatewayCPUIndex(gatewayIndex, cpuCount int) int {
 // cpuPlan divides the allowed CPUs. The zero value pins nothing.
 type cpuPlan struct {
 	allowed, storage, gateways, generator []int
-	byNode                                map[string][]int
+	// source has the CPUs of burst.source.own_process.
+	source []int
+	byNode map[string][]int
 }
 
 func planCPUs(spec ClusterSpec) (cpuPlan, error) {
@@ -102,6 +104,13 @@ func divideCPUs(allowed []int, spec ClusterSpec) cpuPlan {
 		plan.byNode[fmt.Sprintf("%s-%d", localcluster.RoleSidecar, index)] = sidecarCPUs
 	}
 	return plan
+}
+
+// separateSource moves half of the generator's CPUs to source. A single CPU is shared.
+func (p *cpuPlan) separateSource() {
+	if keptCount := (len(p.generator) + 1) / 2; keptCount < len(p.generator) {
+		p.generator, p.source = p.generator[:keptCount], p.generator[keptCount:]
+	}
 }
 
 // buildAffinityEnvironment lets a pinned storage node or sidecar size itself by its affinity, as on a machine of its own.

@@ -96,6 +96,9 @@ func (c *kvgateCluster) startCluster(ctx context.Context, env *environment) (err
 	if c.cpus, err = planCPUs(spec); err != nil {
 		return err
 	}
+	if env.spec.Burst != nil && env.spec.Burst.Source.OwnProcess {
+		c.cpus.separateSource()
+	}
 	options := localcluster.Options{
 		Binary: binary, DataDir: filepath.Join(c.directory, "cluster"),
 		StorageCount: spec.Storage, GatewayCount: spec.Gateways, SidecarCount: spec.Sidecars, ShardCount: spec.Shards, Secure: spec.Secure,

@@ -40,6 +40,8 @@ burst:
     own_tenant: false
     # A built-in workload or a file, with keys of its own; "" uses the baseline's.
     workload: ""
+    # Whether another process sends it, on half of the generator's CPUs. It needs clients and a workload.
+    own_process: false
     # The kind of its own clients; "" uses the baseline's.
     client_kind: ""
     # Actions per second, in place of the rate that `load` gives; 0 uses `load`.

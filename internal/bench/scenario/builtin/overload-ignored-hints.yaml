@@ -1,7 +1,7 @@
 # One tenant's HTTP clients send their next request at once, whatever the retry hint.
 extends: overload
 burst:
-  source: {clients: 64, own_tenant: true, client_kind: http, workload: small-batch, rate: 100000, max_outstanding_actions: 2000}
+  source: {clients: 64, own_tenant: true, own_process: true, client_kind: http, workload: small-batch, rate: 100000, max_outstanding_actions: 2000}
   http: {max_idle_connections: 64, send_action_headers: false, send_timeout: false}
   targets:
     baseline_traffic_success_ratio: {min: 0.999}

@@ -15,7 +15,7 @@ burst:
   capacity: 1000
   baseline_load: 0.3
   duration: 3s
-  source: {clients: 16, own_tenant: true, workload: large-put, rate: 16000, duration: 100ms}
+  source: {clients: 16, own_tenant: true, own_process: true, workload: large-put, rate: 16000, duration: 100ms}
   disturbance: {storage_nodes: 1, pause: 1h, separate_shards: true}
   targets:
     baseline_traffic_success_ratio: {min: 0.999}
