@@ -65,7 +65,8 @@ func (e *exchange) waitForHint() *problem {
 func (e *exchange) findResumeTime() (resumeAt time.Time) {
 	c, now := e.connection, e.startedAt
 	previous := c.pauseState
-	c.pauseState = pauseState{tenant: e.tenant, isShared: previous.isShared}
+	c.setTenant(e.tenant)
+	c.retryAt, c.wasInProgress = time.Time{}, false
 	switch {
 	case previous.tenant != nil && previous.tenant != e.tenant:
 		if !previous.isShared {
@@ -123,8 +124,22 @@ func (e *exchange) recordHint(retryAfter time.Duration) time.Duration {
 	return retryAfter
 }
 
-// recordClose notes a connection that has carried nothing but one refusal, and so has escaped its hint.
+// setTenant counts the connection for tenant, which may be nil, in place of the previous one.
+func (c *connection) setTenant(tenant *ledger.Tenant) {
+	if tenant == c.tenant {
+		return
+	}
+	if c.tenant != nil {
+		c.tenant.Refusals.AddConnections(-1)
+	}
+	if c.tenant = tenant; tenant != nil {
+		tenant.Refusals.AddConnections(1)
+	}
+}
+
+// recordClose also notes a connection that has carried nothing but one refusal, and so has escaped its hint.
 func (c *connection) recordClose(now time.Time) {
+	defer c.setTenant(nil)
 	if c.requestCount == 1 && now.Before(c.retryAt) {
 		c.tenant.Refusals.RecordEscape(now)
 	}

@@ -208,8 +208,8 @@ type timestampedConn struct {
 
 func (c timestampedConn) ReceivedAt() time.Time { return c.receivedAt }
 
-// runPooledCalls starts a call of the tenant "heavy" every interval, on one pool, and returns the longest.
-func (f *fixture) runPooledCalls(interval time.Duration, count int) time.Duration {
+// runPooledCalls starts a call of the tenant "heavy" every interval, on one pool, and returns their durations.
+func (f *fixture) runPooledCalls(interval time.Duration, count int) []time.Duration {
 	transport, durations := f.newTransport(0), make([]time.Duration, count)
 	var calls sync.WaitGroup
 	for index := range durations {
@@ -221,7 +221,7 @@ func (f *fixture) runPooledCalls(interval time.Duration, count int) time.Duratio
 		time.Sleep(interval)
 	}
 	calls.Wait()
-	return slices.Max(durations)
+	return durations
 }
 
 // No call is a retry, but each reuses a connection that has just been refused.
@@ -239,9 +239,46 @@ func TestPooledCallsAreNotPausedWhileRefusalsDoNoHarm(t *testing.T) {
 				}
 				return &wire.Response{Failure: wire.NewRefusal(wire.CodeOverloaded, testHint, "shed")}
 			})
-			if longest := f.runPooledCalls(500*time.Microsecond, 2000); longest > server.delay {
+			if longest := slices.Max(f.runPooledCalls(500*time.Microsecond, 2000)); longest > server.delay {
 				t.Errorf("%s: a call took %s, expected %s", name, longest, server.delay)
 			}
 		})
 	}
+}
+
+// The refusals are slow until the controller has drained the queue of the onset, which starts the pauses.
+func TestPausesEndWhenPooledCallsOpenMoreConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval, onsetDuration = time.Millisecond, 200 * time.Millisecond
+		var requestCount atomic.Int64
+		startedAt := time.Now()
+		f := startFixture(t, Options{}, func(request *wire.Request) *wire.Response {
+			if time.Sleep(serviceTime); time.Since(startedAt) < onsetDuration {
+				time.Sleep(50 * time.Millisecond)
+			}
+			if requestCount.Add(1)%5 == 0 {
+				return respondWith(&wire.Result{Version: 1})(request)
+			}
+			return &wire.Response{Failure: wire.NewRefusal(wire.CodeOverloaded, testHint, "shed")}
+		})
+		durations := f.runPooledCalls(interval, 2000)
+		if first, later := slices.Max(durations[:500]), slices.Max(durations[500:]); first < testHint || later > serviceTime {
+			t.Errorf("the longest call took %s in the first 500 ms and %s later, expected a pause and then %s", first, later, serviceTime)
+		}
+	})
+}
+
+// The pauses keep the bucket below its overflow, which must not end them.
+func TestPausesLastAsLongAsTheFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, refusalCount := startRefusing(t)
+		f.startKeepAliveFlood(40)
+		time.Sleep(time.Second)
+		for second := range 10 {
+			refusalCount.Store(0)
+			if time.Sleep(time.Second); refusalCount.Load() > 200 {
+				t.Errorf("%d refusals in second %d, expected about 125", refusalCount.Load(), second)
+			}
+		}
+	})
 }

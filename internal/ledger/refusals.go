@@ -12,23 +12,32 @@ const (
 	refusalShareDivisor = 8
 	// minRefusalTime is the cost of a refusal that has not waited.
 	minRefusalTime = 10 * time.Microsecond
+	// minEnforcedRefusalTime replaces it while hints are enforced. The pauses remove the queue, so the measured
+	// time would shorten them until the CPU is saturated again.
+	minEnforcedRefusalTime = time.Millisecond
 	// refusalsPerServedRequest are free. Shedding controls their number through the requests that it admits,
 	// so a burst of up to this many times the capacity needs no backoff.
 	refusalsPerServedRequest = 10
+	// freeRefusalTime is the duration of one of those. A slower refusal counts as several, because shedding has
+	// then failed to keep the queue short.
+	freeRefusalTime = 5 * time.Millisecond
 	// maxFreeRefusals is how many of those a tenant may save.
-	maxFreeRefusals = 100 * refusalsPerServedRequest
+	maxFreeRefusals = 20 * refusalsPerServedRequest
 	// maxBackoff also bounds how long a backoff outlasts an overload.
 	maxBackoff = time.Second
 	// markLifetime spans a pause and the next refusal of the paused client.
 	markLifetime = 2 * maxBackoff
 )
 
-// A RefusalMeter is a leaky bucket of the time that one tenant's refusals take. The zero value is empty. It
-// is safe for concurrent use.
+// A RefusalMeter is a leaky bucket of the time that one tenant's refusals take. Once it overflows, the tenant's
+// hints are enforced until it has been nearly empty for markLifetime. The zero value is empty. It is safe for
+// concurrent use.
 type RefusalMeter struct {
 	// These are in Unix nanoseconds.
-	emptyAt, ignoredUntil, escapedUntil atomic.Int64
-	freeCount                           atomic.Int32
+	emptyAt, enforcedUntil, escapedUntil atomic.Int64
+	freeCount                            atomic.Int32
+	// connectionLimit is the connectionCount above which the current enforcement has proved useless.
+	connectionCount, connectionLimit atomic.Int32
 }
 
 // RecordServed counts a request that was not refused.
@@ -40,22 +49,41 @@ func (m *RefusalMeter) RecordServed() {
 
 // RecordRefusal counts one that took duration from its arrival.
 func (m *RefusalMeter) RecordRefusal(now time.Time, duration time.Duration) {
-	// Clients that need a backoff would be without one for as long as their free refusals last, and queue again.
-	if now.UnixNano() >= m.ignoredUntil.Load() && m.freeCount.Load() > 0 {
-		m.freeCount.Add(-1)
+	isEnforced := m.isEnforced(now)
+	if isEnforced {
+		duration = max(duration, minEnforcedRefusalTime)
+	} else if m.freeCount.Load() > 0 {
+		m.freeCount.Add(-int32(max(min(duration, RetryAfter)/freeRefusalTime, 1)))
 		return
 	}
 	// A single stall must not fill the bucket.
-	cost := min(refusalShareDivisor*max(duration, minRefusalTime), RetryAfter)
+	level := m.addCost(now, min(refusalShareDivisor*max(duration, minRefusalTime), RetryAfter))
+	if level == maxBackoff && !isEnforced {
+		m.connectionLimit.Store(2 * m.connectionCount.Load())
+	}
+	if level == maxBackoff || isEnforced && level > RetryAfter {
+		m.enforcedUntil.Store(now.Add(markLifetime).UnixNano())
+	}
+}
+
+// addCost returns the new level.
+func (m *RefusalMeter) addCost(now time.Time, cost time.Duration) time.Duration {
 	for {
 		emptyAt := m.emptyAt.Load()
-		next, fullAt := max(emptyAt, now.UnixNano())+int64(cost), now.Add(maxBackoff).UnixNano()
-		if m.emptyAt.CompareAndSwap(emptyAt, min(next, fullAt)) {
-			if next > fullAt {
-				m.ignoredUntil.Store(now.Add(markLifetime).UnixNano())
-			}
-			return
+		level := min(time.Duration(max(emptyAt-now.UnixNano(), 0))+cost, maxBackoff)
+		if m.emptyAt.CompareAndSwap(emptyAt, now.Add(level).UnixNano()) {
+			return level
 		}
+	}
+}
+
+func (m *RefusalMeter) isEnforced(now time.Time) bool { return now.UnixNano() < m.enforcedUntil.Load() }
+
+// AddConnections changes the count of the tenant's connections. Pauses slow only callers that wait for each
+// answer. Other clients open a connection for each paused call, so the enforcement ends if the count doubles.
+func (m *RefusalMeter) AddConnections(delta int32) {
+	if m.connectionCount.Add(delta) > m.connectionLimit.Load() {
+		m.enforcedUntil.Store(0)
 	}
 }
 
@@ -72,7 +100,7 @@ func (m *RefusalMeter) HasEscapes(now time.Time) bool { return now.UnixNano() < 
 // that the longest hint has recently failed to achieve that.
 func (m *RefusalMeter) GetBackoff(now time.Time) (backoff time.Duration, isIgnored bool) {
 	if level := time.Duration(m.emptyAt.Load() - now.UnixNano()); level > RetryAfter {
-		return level, now.UnixNano() < m.ignoredUntil.Load()
+		return level, m.isEnforced(now)
 	}
 	return 0, false
 }
