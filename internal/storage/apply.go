@@ -113,9 +113,9 @@ type computedChecksum struct {
 // startChecksum computes the checksum of the applied state in the background.
 func (r *replica) startChecksum() {
 	snapshot := r.shard.Load().NewSnapshot()
-	started := r.node.spawn(func() {
+	started := r.node.scope.Spawn(func() {
 		defer snapshot.Close()
-		value, err := snapshot.Checksum(r.node.context)
+		value, err := snapshot.Checksum(r.node.scope.Context())
 		if err != nil {
 			r.node.handleSnapshotReadError(err)
 			return

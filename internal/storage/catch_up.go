@@ -28,7 +28,7 @@ func (r *replica) getFollowerEntries(low, high uint64) []*raftpb.Entry {
 	if !slices.Contains(state.pendingIndexes, low) {
 		state.pendingIndexes = append(state.pendingIndexes, low)
 		log := r.log
-		r.node.spawn(func() {
+		r.node.scope.Spawn(func() {
 			// An I/O error stops the node by itself. After any other error Raft sends a snapshot, or no longer leads.
 			entries, _ := log.Entries(low, high, maxAppendMessageBytes)
 			r.enqueueTask(func() { r.sendLoadedEntries(low, entries) })

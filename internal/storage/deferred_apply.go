@@ -45,7 +45,7 @@ func (r *replica) applyIfDue(mayDefer bool) (hasApplied bool, err error) {
 		return false, nil
 	}
 	r.deferred = deferredApply{}
-	r.node.peers.flush()
+	r.node.peers.Flush()
 	if err := r.applyEntries(deferred.entries); err != nil {
 		return false, err
 	}

@@ -87,7 +87,7 @@ func (n *Node) fitToDisk() {
 const unknownFreeBytes = 1 << 62
 
 func (n *Node) runDiskMonitor() {
-	for n.sleep(diskCheckInterval) {
+	for n.scope.Sleep(diskCheckInterval) {
 		n.checkDiskSpace()
 		n.gateways.prune(time.Now())
 	}
@@ -107,7 +107,7 @@ func (n *Node) checkDiskSpace() {
 	n.log.LimitRetainBytes(max(n.log.SizeBytes()+freeBytes-budget.getLogShrinkBytes(), budget.getMinLogBytes()))
 
 	if disk.low.Store(freeBytes < budget.getLowBytes()); disk.low.Load() {
-		disk.reclaimUntil.Store(int64(n.getUptime() + reclamationDuration))
+		disk.reclaimUntil.Store(int64(n.scope.GetUptime() + reclamationDuration))
 	}
 	isFull, isExhausted := freeBytes < budget.reserveBytes, freeBytes < budget.getExhaustedBytes()
 	wasFull, wasExhausted := disk.full.Swap(isFull), disk.exhausted.Swap(isExhausted)

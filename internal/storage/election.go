@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -37,7 +38,7 @@ type electionState struct {
 	// lostLeaderID is left out when the voters take turns to campaign.
 	lostLeaderID uint64
 	// deferredPreVote arrived while this replica still trusted its leader, or was recovering.
-	deferredPreVote *inboundMessage
+	deferredPreVote *peer.Message
 
 	campaignAt       time.Duration
 	campaignInterval time.Duration
@@ -96,7 +97,7 @@ func (r *replica) postponeCampaign() {
 
 func (r *replica) scheduleFirstCampaign() {
 	if r.getDescriptor().Replicas[0].Id != r.id {
-		r.election.firstCampaignAt = r.node.getUptime() + bootstrapCampaignDelay
+		r.election.firstCampaignAt = r.node.scope.GetUptime() + bootstrapCampaignDelay
 	}
 }
 
@@ -156,7 +157,7 @@ func (r *replica) tickFollower() error {
 func (r *replica) sumVoterEpochs() (sum uint64) {
 	for _, member := range r.getDescriptor().GetReplicas() {
 		if member.IsVoter() && member.NodeId != r.node.id && r.isReplicaLive(member) {
-			sum += r.node.getPeer(member.NodeId).state.Load().epoch
+			sum += r.node.peers.Get(member.NodeId).GetState().Epoch
 		}
 	}
 	return sum
@@ -167,14 +168,14 @@ func (r *replica) sumVoterEpochs() (sum uint64) {
 func (r *replica) keepHeartbeatsRunning() {
 	for _, member := range r.getDescriptor().GetReplicas() {
 		if member.NodeId != r.node.id {
-			r.node.getPeer(member.NodeId)
+			r.node.peers.Get(member.NodeId)
 		}
 	}
 }
 
 func (r *replica) isLeaderLive() bool {
-	state := r.getPeer(r.status.Lead).state.Load()
-	return state.live && state.incarnation == r.election.leaderIncarnation &&
+	state := r.getPeer(r.status.Lead).GetState()
+	return state.IsLive && state.Incarnation == r.election.leaderIncarnation &&
 		r.now-r.election.leaderContactAt < leaderSilenceTimeout
 }
 
@@ -246,13 +247,13 @@ func (r *replica) probeFollowers() bool {
 		if replicaID == r.id {
 			return
 		}
-		state := r.getPeer(replicaID).state.Load()
-		if !state.live {
+		state := r.getPeer(replicaID).GetState()
+		if !state.IsLive {
 			return
 		}
 		knownEpoch, isKnown := r.election.followerEpochs[replicaID]
-		r.election.followerEpochs[replicaID] = state.epoch
-		if isKnown && knownEpoch != state.epoch {
+		r.election.followerEpochs[replicaID] = state.Epoch
+		if isKnown && knownEpoch != state.Epoch {
 			toProbe = append(toProbe, replicaID)
 		} else if progress.Match == lastIndex && progress.State == tracker.StateReplicate {
 			return
@@ -280,7 +281,7 @@ func (r *replica) getProgress(replicaID uint64) (found tracker.Progress) {
 
 // receiveRaftMessage applies the rules that Raft lacks for failure detection and for replicas that
 // lost state, and then steps the message.
-func (r *replica) receiveRaftMessage(inbound inboundMessage) error {
+func (r *replica) receiveRaftMessage(inbound peer.Message) error {
 	message := decodeRaftMessage(inbound.PeerMessage)
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
@@ -312,12 +313,12 @@ func (r *replica) receiveRaftMessage(inbound inboundMessage) error {
 	return nil
 }
 
-func (r *replica) admitLeaderMessage(inbound inboundMessage, message *raftpb.Message) bool {
+func (r *replica) admitLeaderMessage(inbound peer.Message, message *raftpb.Message) bool {
 	if len(message.Entries) > 0 && !r.node.canAppend() {
 		return false
 	}
 	if message.GetTerm() >= r.status.GetTerm() {
-		r.election.leaderIncarnation, r.election.leaderContactAt = inbound.incarnation, r.now
+		r.election.leaderIncarnation, r.election.leaderContactAt = inbound.Incarnation, r.now
 		r.election.leaderCommitIndex = max(r.election.leaderCommitIndex, message.GetCommit())
 		r.election.deferredPreVote = nil
 	}
@@ -336,7 +337,7 @@ func (r *replica) admitLeaderMessage(inbound inboundMessage, message *raftpb.Mes
 	return true
 }
 
-func (r *replica) admitVoteRequest(inbound inboundMessage, message *raftpb.Message) (bool, error) {
+func (r *replica) admitVoteRequest(inbound peer.Message, message *raftpb.Message) (bool, error) {
 	if err := r.handleReady(); err != nil || r.rawNode == nil {
 		return false, err
 	}

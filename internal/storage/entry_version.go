@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -73,8 +74,8 @@ func (r *replica) selectEntryVersion() uint32 {
 		if member.Id == r.id {
 			return r.node.config.MaxEntryVersion < clusterVersion
 		}
-		state := r.node.getPeer(member.NodeId).state.Load()
-		return state.live && state.maxEntryVersion < clusterVersion
+		state := r.node.peers.Get(member.NodeId).GetState()
+		return state.IsLive && state.MaxEntryVersion < clusterVersion
 	}
 	if clusterVersion > version && !slices.ContainsFunc(r.getDescriptor().Replicas, isTooOld) {
 		version = clusterVersion
@@ -85,8 +86,8 @@ func (r *replica) selectEntryVersion() uint32 {
 
 // canApply reports whether the peer knows the version of every entry. A node that returns with an earlier
 // release gets no others: it would acknowledge them, and then stop with all its shards.
-func (p *peer) canApply(entries []*raftpb.Entry) bool {
-	maxVersion := p.state.Load().maxEntryVersion
+func canApply(remote *peer.Peer, entries []*raftpb.Entry) bool {
+	maxVersion := remote.GetState().MaxEntryVersion
 	return maxVersion >= wire.MaxEntryVersion ||
 		!slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return getEntryVersion(entry) > maxVersion })
 }

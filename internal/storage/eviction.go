@@ -6,6 +6,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kiwave/kvgate/internal/health"
+	"github.com/kiwave/kvgate/internal/storage/lifecycle"
+	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -21,9 +23,9 @@ func (r *replica) transferIfUnfit(current *leadership) {
 	if health.IsEvicted(own.Condition, worstOther) {
 		r.scheduleTick(activeTickInterval)
 	}
-	r.transferToBestVoter(current, func(state *peerState) bool {
-		successor := state.health
-		successor.Condition = state.getCondition()
+	r.transferToBestVoter(current, func(state *peer.State) bool {
+		successor := state.Health
+		successor.Condition = state.GetCondition()
 		return health.ShouldTransfer(own, successor, worstOther)
 	})
 }
@@ -32,7 +34,7 @@ func (r *replica) transferIfUnfit(current *leadership) {
 // Raft is safe under any election, and no read relies on a lease. It requires a live leader.
 func (r *replica) takeOverFromUnusableLeader() {
 	leaderID := r.status.Lead
-	condition := r.getPeer(leaderID).state.Load().getCondition()
+	condition := r.getPeer(leaderID).GetState().GetCondition()
 	if !health.IsUnusable(condition) || !health.IsEvicted(condition, r.findWorstCondition(leaderID)) ||
 		!r.mayCampaign() || !r.hasLiveQuorumWithout(leaderID) {
 		r.election.takeoverAt = 0
@@ -44,7 +46,7 @@ func (r *replica) takeOverFromUnusableLeader() {
 	}
 	// A replica that lacks a committed entry cannot win.
 	if r.now < r.election.takeoverAt || r.getLastIndex() < r.election.leaderCommitIndex {
-		r.scheduleTick(max(r.election.takeoverAt-r.now, tickResolution))
+		r.scheduleTick(max(r.election.takeoverAt-r.now, lifecycle.TickInterval))
 		return
 	}
 	r.logger.Info("taking over from a leader that gateways cannot use", "condition", condition.Name())
@@ -61,7 +63,7 @@ func (r *replica) findWorstCondition(excludedID uint64) (worst health.Condition)
 		case member.Id == r.id:
 			worst = max(worst, r.node.getHealth().Condition)
 		case r.isReplicaLive(member):
-			worst = max(worst, r.node.getPeer(member.NodeId).state.Load().getCondition())
+			worst = max(worst, r.node.peers.Get(member.NodeId).GetState().GetCondition())
 		}
 	}
 	return worst

@@ -93,7 +93,7 @@ func (n *Node) handleExecute(call *transport.Call) {
 		call.Reply(&wire.Response{Failure: failure})
 		return
 	}
-	if n.isStopped() {
+	if n.scope.IsStopped() {
 		call.Reply(&wire.Response{Failure: &wire.Result{Code: wire.CodeNotLeader}})
 		return
 	}

@@ -16,7 +16,7 @@ func (n *Node) runExpiry() {
 	var shardIndex int
 	var cursor []byte
 	var scanned *replica
-	for interval := idleExpiryInterval; n.sleep(interval); {
+	for interval := idleExpiryInterval; n.scope.Sleep(interval); {
 		members := n.replicas.load().byHash
 		if len(members) == 0 {
 			continue
@@ -26,7 +26,7 @@ func (n *Node) runExpiry() {
 		}
 		expiredCount, next, err := scanned.deleteExpired(cursor)
 		if err != nil {
-			n.fail(err)
+			n.scope.Fail(err)
 			return
 		}
 		if cursor = next; cursor == nil {

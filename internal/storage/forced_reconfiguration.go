@@ -33,7 +33,7 @@ func (r *replica) forceReconfiguration(request *wire.ForceReconfiguration) *wire
 		return failure
 	}
 	if err := r.writeForcedState(request); err != nil {
-		r.node.fail(err)
+		r.node.scope.Fail(err)
 		return wire.NewAdminFailure(wire.CodeOutcomeUnknown, "force the configuration of shard_id=%d: %v", r.shardID, err)
 	}
 	r.logger.Warn("operator forced a new configuration", "replaced_replicas", request.Replaced.Replicas, "replicas", r.getDescriptor().Replicas)

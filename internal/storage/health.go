@@ -7,6 +7,8 @@ import (
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/health"
+	"github.com/kiwave/kvgate/internal/storage/lifecycle"
+	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -24,7 +26,7 @@ type nodeHealth struct {
 }
 
 func (h *nodeHealth) initialize(config Config) {
-	h.monitor = health.NewMonitor(health.Config{TickInterval: tickResolution, StallTimeout: config.DiskStallTimeout})
+	h.monitor = health.NewMonitor(health.Config{TickInterval: lifecycle.TickInterval, StallTimeout: config.DiskStallTimeout})
 	h.status.Store(&health.Status{})
 }
 
@@ -35,14 +37,14 @@ func (n *Node) getHealth() *health.Status {
 
 // advanceHealth runs once per tick.
 func (n *Node) advanceHealth() {
-	h, now, previous := &n.health, n.getUptime(), n.getHealth()
-	sample, remotes := n.sampleHealth(now), n.peers.load()
+	h, now, previous := &n.health, n.scope.GetUptime(), n.getHealth()
+	sample, remotes := n.sampleHealth(now), n.peers.List()
 	h.peers = h.peers[:0]
 	for _, remote := range remotes {
-		if state := remote.state.Load(); state.live || !remote.isIdle() {
+		if state := remote.GetState(); state.IsLive || !remote.IsIdle() {
 			h.peers = append(h.peers, health.Peer{
-				ID: remote.id, Incarnation: state.incarnation, IsLive: state.live, Status: state.health, Judgement: state.judgement,
-				Silence: time.Duration(remote.silentTicks.Load()) * tickResolution, PeakRoundTrip: state.peakRoundTrip,
+				ID: remote.ID, Incarnation: state.Incarnation, IsLive: state.IsLive, Status: state.Health, Judgement: state.Judgement,
+				Silence: remote.GetSilence(), PeakRoundTrip: state.PeakRoundTrip,
 			})
 		}
 	}
@@ -88,27 +90,27 @@ func (n *Node) sampleHealth(now time.Duration) health.Sample {
 	return sample
 }
 
-func (n *Node) publishAssessment(remote *peer) {
+func (n *Node) publishAssessment(remote *peer.Peer) {
 	n.health.mutex.Lock()
-	assessment := n.health.monitor.GetAssessment(remote.id)
+	assessment := n.health.monitor.GetAssessment(remote.ID)
 	n.health.mutex.Unlock()
-	previous := remote.state.Load().assessment
+	previous := remote.GetState().Assessment
 	if assessment == previous {
 		return
 	}
-	remote.updateState(func(state *peerState) { state.assessment = assessment })
+	remote.SetAssessment(assessment)
 	if assessment.IsSuspected != previous.IsSuspected {
-		signal(n.leadershipChanged)
+		n.leadershipChanged.Notify()
 	}
 	if assessment.Judgement != previous.Judgement {
-		n.logger.Warn("gateways' judgement of a peer changed", "peer", n.ClusterState().FindNode(remote.id).GetName(), "condition", assessment.Judgement.Name())
+		n.logger.Warn("gateways' judgement of a peer changed", "peer", n.ClusterState().FindNode(remote.ID).GetName(), "condition", assessment.Judgement.Name())
 	}
 }
 
 func (n *Node) listSuspectedNodeIDs() (nodeIDs []uint64) {
-	for _, remote := range n.peers.load() {
-		if remote.state.Load().assessment.IsSuspected {
-			nodeIDs = append(nodeIDs, remote.id)
+	for _, remote := range n.peers.List() {
+		if remote.GetState().Assessment.IsSuspected {
+			nodeIDs = append(nodeIDs, remote.ID)
 		}
 	}
 	return nodeIDs
@@ -122,7 +124,7 @@ func (n *Node) handleProbe(call *transport.Call, probe *wire.StorageProbe) {
 	if !isListed {
 		return
 	}
-	now := n.getUptime()
+	now := n.scope.GetUptime()
 	n.health.mutex.Lock()
 	defer n.health.mutex.Unlock()
 	for _, verdict := range probe.Verdicts {
@@ -130,36 +132,16 @@ func (n *Node) handleProbe(call *transport.Call, probe *wire.StorageProbe) {
 	}
 }
 
-// decodeHealth returns the sender's status.
-func decodeHealth(heartbeat *wire.Heartbeat) health.Status {
-	status := health.Status{
-		Condition: heartbeat.Condition, IsStalled: heartbeat.DiskStalled,
-		IsDiskFull: heartbeat.DiskFull, IsDiskExhausted: heartbeat.DiskExhausted,
-		HasWritePressure: heartbeat.WritePressure != "", HasBacklog: heartbeat.CompactionBacklog,
-		IsCongested: heartbeat.Congested, IsOverloaded: heartbeat.Overloaded, IsSaturated: heartbeat.Saturated,
-		SlowSyncPercent: heartbeat.SlowSyncPercent, PeakBlockedTime: time.Duration(heartbeat.PeakBlockedMs) * time.Millisecond,
-	}
-	if heartbeat.DiskSlow {
-		// An earlier release sends no condition.
-		status.Condition = max(status.Condition, health.Probation)
-	}
-	return status
-}
-
-// addHealth sets the fields of heartbeat that come from the monitor.
-func (n *Node) addHealth(heartbeat *wire.Heartbeat) *wire.Heartbeat {
+// addHealth sets the fields of heartbeat that describe the disk and those that come from the monitor.
+func (n *Node) addHealth(heartbeat *wire.Heartbeat) {
+	heartbeat.DiskFull, heartbeat.DiskExhausted = n.disk.full.Load(), n.disk.exhausted.Load()
+	heartbeat.DiskCritical, heartbeat.WritePressure = n.estimateFreeBytes() < n.disk.getBudget().getCriticalBytes(), n.getWritePressure()
 	status := n.getHealth()
 	heartbeat.Condition, heartbeat.DiskSlow = status.Condition, n.health.isDiskSlow.Load()
-	heartbeat.DiskStalled, heartbeat.CompactionBacklog = status.IsStalled || n.isStopped(), status.HasBacklog
+	heartbeat.DiskStalled, heartbeat.CompactionBacklog = status.IsStalled || n.scope.IsStopped(), status.HasBacklog
 	heartbeat.Congested, heartbeat.Overloaded, heartbeat.Saturated = status.IsCongested, status.IsOverloaded, status.IsSaturated
 	heartbeat.SlowSyncPercent, heartbeat.PeakBlockedMs = status.SlowSyncPercent, uint32(status.PeakBlockedTime.Milliseconds())
-	if recipient := n.peers.load()[heartbeat.Envelope.ToNodeId]; recipient != nil {
-		heartbeat.Judgement = recipient.state.Load().assessment.Judgement
+	if recipient := n.peers.List()[heartbeat.Envelope.ToNodeId]; recipient != nil {
+		heartbeat.Judgement = recipient.GetState().Assessment.Judgement
 	}
-	return heartbeat
-}
-
-// getCondition includes this node's judgement, which the peer may not have heard yet.
-func (s *peerState) getCondition() health.Condition {
-	return max(s.health.Condition, s.assessment.Judgement)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -20,7 +21,7 @@ type leadership struct {
 
 type remoteVoter struct {
 	replicaID uint64
-	peer      *peer
+	peer      *peer.Peer
 }
 
 // voterMask selects from leadership.voters by index.
@@ -33,13 +34,13 @@ func (r *replica) newLeadership(term uint64, descriptor *wire.ShardDescriptor) *
 	created := &leadership{term: term, descriptor: descriptor}
 	for _, member := range descriptor.Replicas {
 		if member.IsVoter() && member.Id != r.id {
-			created.voters = append(created.voters, remoteVoter{member.Id, r.node.getPeer(member.NodeId)})
+			created.voters = append(created.voters, remoteVoter{member.Id, r.node.peers.Get(member.NodeId)})
 		}
 	}
 	// Each node prefers the node IDs that follow its own, which spreads confirmations evenly and
 	// concentrates those of one node in few messages.
 	slices.SortFunc(created.voters, func(left, right remoteVoter) int {
-		return cmp.Compare(left.peer.id-r.node.id, right.peer.id-r.node.id)
+		return cmp.Compare(left.peer.ID-r.node.id, right.peer.ID-r.node.id)
 	})
 	for mask := range 1 << len(created.voters) {
 		if descriptor.HasQuorum(func(member *wire.Replica) bool {
@@ -53,8 +54,13 @@ func (r *replica) newLeadership(term uint64, descriptor *wire.ShardDescriptor) *
 }
 
 // findVoter returns the index in voters of the replica on remote, or -1.
-func (l *leadership) findVoter(remote *peer) int {
+func (l *leadership) findVoter(remote *peer.Peer) int {
 	return slices.IndexFunc(l.voters, func(voter remoteVoter) bool { return voter.peer == remote })
+}
+
+// buildTermQuery returns the question by which the voter at voterIndex confirms the leadership.
+func (l *leadership) buildTermQuery(voterIndex int) peer.TermQuery {
+	return peer.TermQuery{ShardID: l.descriptor.ShardId, ReplicaID: l.voters[voterIndex].replicaID, Term: l.term}
 }
 
 func (l *leadership) isQuorum(mask voterMask) bool {
@@ -62,10 +68,10 @@ func (l *leadership) isQuorum(mask voterMask) bool {
 }
 
 // hasQuorum reports whether the leader and the live voters that satisfy accept are a quorum.
-func (l *leadership) hasQuorum(accept func(*peerState) bool) bool {
+func (l *leadership) hasQuorum(accept func(*peer.State) bool) bool {
 	var mask voterMask
 	for index, voter := range l.voters {
-		if state := voter.peer.state.Load(); state.live && accept(state) {
+		if state := voter.peer.GetState(); state.IsLive && accept(state) {
 			mask |= 1 << index
 		}
 	}
@@ -73,10 +79,10 @@ func (l *leadership) hasQuorum(accept func(*peerState) bool) bool {
 }
 
 func (l *leadership) hasLiveQuorum() bool {
-	return l.hasQuorum(func(*peerState) bool { return true })
+	return l.hasQuorum(func(*peer.State) bool { return true })
 }
 
 // lacksQuorum reports whether the leader needs a voter that is down or satisfies isFaulty.
-func (l *leadership) lacksQuorum(isFaulty func(*peerState) bool) bool {
-	return !l.hasQuorum(func(state *peerState) bool { return !isFaulty(state) })
+func (l *leadership) lacksQuorum(isFaulty func(*peer.State) bool) bool {
+	return !l.hasQuorum(func(state *peer.State) bool { return !isFaulty(state) })
 }

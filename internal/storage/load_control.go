@@ -4,14 +4,15 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // sampleLoad runs once per tick. It paces the store's background work, and makes admission control shed new
 // actions while they write faster than compactions can sustain.
 func (n *Node) sampleLoad() {
-	debtRatio := n.store.AdvancePacing(n.getUptime())
-	if debtRatio > 0 && canPeersKeepUp(n.peers.load()) {
+	debtRatio := n.store.AdvancePacing(n.scope.GetUptime())
+	if debtRatio > 0 && canPeersKeepUp(n.peers.ListStates()) {
 		debtRatio = 0
 	}
 	n.admission.ObserveDebt(debtRatio)
@@ -20,13 +21,13 @@ func (n *Node) sampleLoad() {
 // canPeersKeepUp reports whether there are peers, and all are live and have no compaction backlog. A backlog is then
 // this node's own fault. It must not lower the cluster's write rate: the node reaches write pressure, hands over
 // its leaderships and falls behind as a follower.
-func canPeersKeepUp(peers map[uint64]*peer) bool {
-	for _, remote := range peers {
-		if state := remote.state.Load(); !state.live || state.health.HasBacklog {
+func canPeersKeepUp(states []*peer.State) bool {
+	for _, state := range states {
+		if !state.IsLive || state.Health.HasBacklog {
 			return false
 		}
 	}
-	return len(peers) > 0
+	return len(states) > 0
 }
 
 // chargeFlow counts a request that a gateway has admitted. A storage node refuses none by its levels,

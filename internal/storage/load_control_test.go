@@ -4,25 +4,21 @@ import (
 	"testing"
 
 	"github.com/kiwave/kvgate/internal/health"
+	"github.com/kiwave/kvgate/internal/storage/peer"
 )
 
 func TestOneNodesBacklogDoesNotLimitTheCluster(t *testing.T) {
-	healthy, behind, dead := &peerState{live: true}, &peerState{live: true, health: health.Status{HasBacklog: true}}, &peerState{}
+	healthy, behind, dead := &peer.State{IsLive: true}, &peer.State{IsLive: true, Health: health.Status{HasBacklog: true}}, &peer.State{}
 	for name, test := range map[string]struct {
-		states   []*peerState
+		states   []*peer.State
 		expected bool
 	}{
-		"healthy peers":    {[]*peerState{healthy, healthy}, true},
-		"a peer is behind": {[]*peerState{healthy, behind}, false},
-		"a peer is dead":   {[]*peerState{healthy, dead}, false},
+		"healthy peers":    {[]*peer.State{healthy, healthy}, true},
+		"a peer is behind": {[]*peer.State{healthy, behind}, false},
+		"a peer is dead":   {[]*peer.State{healthy, dead}, false},
 		"no peers":         {nil, false},
 	} {
-		peers := map[uint64]*peer{}
-		for index, state := range test.states {
-			peers[uint64(index)] = &peer{}
-			peers[uint64(index)].state.Store(state)
-		}
-		if actual := canPeersKeepUp(peers); actual != test.expected {
+		if actual := canPeersKeepUp(test.states); actual != test.expected {
 			t.Errorf("%s: canPeersKeepUp returned %t, expected %t", name, actual, test.expected)
 		}
 	}

@@ -27,7 +27,7 @@ func (r *replica) proposeMaintenance(current *leadership) {
 			return
 		}
 	}
-	isTimeOutdated := current.getTimeMs(r.node.readClock()) > state.TimeMs+uint64(r.node.getTimeAdvanceInterval(current).Milliseconds())
+	isTimeOutdated := current.getTimeMs(r.node.peers.ReadClock()) > state.TimeMs+uint64(r.node.getTimeAdvanceInterval(current).Milliseconds())
 	if len(r.proposals.inFlight) == 0 && (isTimeOutdated || r.selectEntryVersion() > state.EntryVersion) {
 		r.propose(current, &proposal{command: &wire.Command{}})
 	}
@@ -35,9 +35,9 @@ func (r *replica) proposeMaintenance(current *leadership) {
 
 // runRecordPurge removes the bytes of expired request records from the disk.
 func (n *Node) runRecordPurge() {
-	for n.sleep(recordPurgeInterval) {
+	for n.scope.Sleep(recordPurgeInterval) {
 		// A failed store stops the node by itself, and the next pass repeats the work.
-		if err := n.store.PurgeRecords(n.context); err != nil && !n.isStopped() {
+		if err := n.store.PurgeRecords(n.scope.Context()); err != nil && !n.scope.IsStopped() {
 			n.logger.Warn("purging expired request records failed", "error", err)
 		}
 	}

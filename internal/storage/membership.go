@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/raftlog"
@@ -39,7 +40,7 @@ func (n *Node) checkClusterID(clusterID uint64) error {
 // runJoin registers this node's identity and address. It also tells a restarted node that its
 // identity was retired in the meantime.
 func (n *Node) runJoin() {
-	for interval := minJoinInterval; n.sleep(interval); interval = min(2*interval, maxJoinInterval) {
+	for interval := minJoinInterval; n.scope.Sleep(interval); interval = min(2*interval, maxJoinInterval) {
 		for _, address := range n.listJoinAddresses() {
 			err := n.joinThrough(address)
 			if err == nil {
@@ -61,7 +62,7 @@ func (n *Node) listJoinAddresses() []string {
 }
 
 func (n *Node) joinThrough(address string) error {
-	ctx, cancel := context.WithTimeout(n.context, joinTimeout)
+	ctx, cancel := context.WithTimeout(n.scope.Context(), joinTimeout)
 	defer cancel()
 	request := &wire.JoinRequest{Node: n.describeSelf(), ClusterId: n.ClusterState().GetClusterId()}
 	response := &wire.AdminResponse{}
@@ -125,7 +126,7 @@ func (n *Node) adoptClusterState(state *wire.ClusterState, initialize func(*wire
 	case state.FindNode(n.id) == nil:
 		return wire.NewAdminFailure(wire.CodeInvalidArgument, "node_id=%016x is not in the cluster state", n.id)
 	case state.FindNode(n.id).IsRetired():
-		n.fail(fmt.Errorf("%w: node_id=%016x is retired", ErrRejoin, n.id))
+		n.scope.Fail(fmt.Errorf("%w: node_id=%016x is retired", ErrRejoin, n.id))
 		return &wire.AdminResponse{}
 	}
 	// The cluster ID is durable before any replica exists, so a node never holds the replicas of
@@ -133,7 +134,7 @@ func (n *Node) adoptClusterState(state *wire.ClusterState, initialize func(*wire
 	err := n.directory.saveIdentity(&wire.NodeIdentity{FormatVersion: identityFormatVersion, NodeId: n.id, ClusterState: state})
 	if err == nil && known == nil && initialize != nil {
 		if err = initialize(state); err != nil {
-			n.fail(err)
+			n.scope.Fail(err)
 		}
 	}
 	if err != nil {
@@ -193,4 +194,26 @@ func (n *Node) bootstrapReplicas(state *wire.ClusterState) error {
 		}
 	})
 	return nil
+}
+
+// announcementInterval separates the announcements of a node whose address the cluster state lacks.
+const announcementInterval = 500 * time.Millisecond
+
+// runAnnouncer tells every known address where this node is, and asks the metadata shard to record it, for as
+// long as the cluster state has another address.
+func (n *Node) runAnnouncer() {
+	for isRunning := true; isRunning; isRunning = n.scope.Sleep(announcementInterval) {
+		if recorded := n.ClusterState().FindNode(n.id); recorded == nil || recorded.Address == n.config.Address {
+			continue
+		}
+		var calls sync.WaitGroup
+		for _, address := range n.listJoinAddresses() {
+			calls.Go(func() { n.peers.AnnounceAddress(address) })
+		}
+		// This process's controller reaches the metadata shard through FindAddress.
+		if err := n.joinThrough(n.config.Address); err != nil {
+			n.logger.Debug("the new address is not recorded yet", "error", err)
+		}
+		calls.Wait()
+	}
 }

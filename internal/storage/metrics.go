@@ -129,8 +129,8 @@ func (n *Node) countRecoveringReplicas() (count int64) {
 }
 
 func (n *Node) countUnreachablePeers() (count int64) {
-	for _, remote := range n.peers.load() {
-		if !remote.isIdle() && !remote.isLive() {
+	for _, remote := range n.peers.List() {
+		if !remote.IsIdle() && !remote.IsLive() {
 			count++
 		}
 	}

@@ -1,11 +1,9 @@
 package storage
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +11,8 @@ import (
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/raftlog"
+	"github.com/kiwave/kvgate/internal/storage/lifecycle"
+	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 	"github.com/kiwave/kvgate/internal/witness"
@@ -22,15 +22,13 @@ import (
 // data, and the next Open joins the cluster as an empty node.
 var ErrRejoin = errors.New("node must rejoin with an empty disk")
 
-var errClosed = errors.New("node is closed")
-
 // Node is a running storage node.
 type Node struct {
 	config      Config
 	logger      *slog.Logger
 	id          uint64
 	incarnation uint64
-	startedAt   time.Time
+	scope       *lifecycle.Scope
 
 	directory *directory
 	store     *kv.Store
@@ -48,11 +46,11 @@ type Node struct {
 	// clusterDelta is the most recent change of clusterState, or nil.
 	clusterDelta atomic.Pointer[wire.ClusterStateDelta]
 	// leadershipChanged asks for leadership to be rebuilt.
-	leadershipChanged chan struct{}
+	leadershipChanged lifecycle.Signal
 	gateways          gatewayRegistry
 
 	replicas  replicaSet
-	peers     peerSet
+	peers     *peer.Set
 	scheduler scheduler
 	snapshots *snapshotTransfers
 	// unpairedLogs has the logs without a replica, by shard ID. It is nil outside loadReplicas.
@@ -66,11 +64,7 @@ type Node struct {
 	requests  chan *execution
 	metrics   *metrics
 
-	context    context.Context
-	cancel     context.CancelCauseFunc
-	spawnMutex sync.RWMutex
-	goroutines sync.WaitGroup
-	closed     atomic.Bool
+	closed atomic.Bool
 }
 
 // Open starts a node on config.DataDir. Corrupt data is quarantined, and the node starts empty.
@@ -99,10 +93,10 @@ func openNode(config Config) (*Node, error) {
 		config:            config,
 		logger:            config.Logger,
 		incarnation:       newRandomID(),
-		startedAt:         time.Now(),
+		scope:             lifecycle.NewScope(config.Logger),
 		directory:         lockedDirectory,
 		membershipLock:    make(chan struct{}, 1),
-		leadershipChanged: make(chan struct{}, 1),
+		leadershipChanged: lifecycle.NewSignal(),
 		snapshots:         newSnapshotTransfers(config.SnapshotBytesPerSecond),
 		ranges:            newRangeSessions(config.SnapshotBytesPerSecond),
 		pool:              transport.NewPool(transport.ChannelOptions{Network: config.Network}),
@@ -111,11 +105,10 @@ func openNode(config Config) (*Node, error) {
 		ledger:            ledger.New(config.Limits),
 		metrics:           newMetrics(),
 	}
-	node.context, node.cancel = context.WithCancelCause(context.Background())
 	node.scheduler.initialize()
 	node.health.initialize(config)
 	if err := node.load(); err != nil {
-		node.fail(err)
+		node.scope.Fail(err)
 		return nil, errors.Join(node.Err(), node.Close())
 	}
 	return node, nil
@@ -127,11 +120,12 @@ func (n *Node) load() error {
 		return err
 	}
 	n.id = identity.NodeId
+	n.peers = n.newPeerSet()
 	n.openWitness()
 	n.publishClusterState(identity.ClusterState)
 	n.fitToDisk()
 	n.store, err = kv.Open(n.directory.getPath("state"), kv.Options{
-		FS: n.config.FS, CacheBytes: n.config.CacheBytes, CPUCount: n.config.CPUCount, Logger: n.logger, OnFailure: n.fail,
+		FS: n.config.FS, CacheBytes: n.config.CacheBytes, CPUCount: n.config.CPUCount, Logger: n.logger, OnFailure: n.scope.Fail,
 		DiskReserveBytes: n.disk.maxReserveBytes, MinFreeBytes: diskBudget{n.disk.minReserveBytes}.getCompactionFloorBytes(),
 	})
 	if err != nil {
@@ -144,8 +138,8 @@ func (n *Node) load() error {
 		Logger:          n.logger,
 		GetFlushedIndex: n.indexFlushedReplicas(),
 		FlushState:      n.store.Flush,
-		OnFailure:       n.fail,
-		AfterCallbacks:  n.peers.flush,
+		OnFailure:       n.scope.Fail,
+		AfterCallbacks:  n.peers.Flush,
 		ObserveSync:     n.metrics.observeSync,
 	})
 	if err != nil {
@@ -164,18 +158,18 @@ func (n *Node) start() {
 	n.gateways.prune(time.Now())
 	n.checkDiskSpace()
 	for range n.config.WorkerCount {
-		n.spawn(n.runRaftWorker)
-		n.spawn(n.runRequestWorker)
+		n.scope.Spawn(n.runRaftWorker)
+		n.scope.Spawn(n.runRequestWorker)
 	}
-	n.spawn(n.runTicker)
-	n.spawn(n.runLeadershipPublisher)
-	n.spawn(n.runDiskMonitor)
-	n.spawn(n.runSpaceReclamation)
-	n.spawn(n.runExpiry)
-	n.spawn(n.runRecordPurge)
-	n.spawn(n.runUsageMonitor)
-	n.spawn(n.runJoin)
-	n.spawn(n.runAnnouncer)
+	n.scope.Spawn(n.runTicker)
+	n.scope.Spawn(n.runLeadershipPublisher)
+	n.scope.Spawn(n.runDiskMonitor)
+	n.scope.Spawn(n.runSpaceReclamation)
+	n.scope.Spawn(n.runExpiry)
+	n.scope.Spawn(n.runRecordPurge)
+	n.scope.Spawn(n.runUsageMonitor)
+	n.scope.Spawn(n.runJoin)
+	n.scope.Spawn(n.runAnnouncer)
 }
 
 // Handle serves one call. It does not block.
@@ -188,7 +182,7 @@ func (n *Node) Handle(call *transport.Call) {
 	case wire.Method_METHOD_CONFIRM_TERMS:
 		serveInline(call, n.handleConfirmTerms)
 	case wire.Method_METHOD_HEARTBEAT:
-		serveInline(call, n.handleHeartbeat)
+		serveInline(call, n.peers.HandleHeartbeat)
 	case wire.Method_METHOD_SNAPSHOT:
 		serveAsync(n, call, n.handleSnapshotChunk)
 	case wire.Method_METHOD_WATCH_LEADERSHIP:
@@ -238,51 +232,10 @@ func serveInline[T any, P decodable[T]](call *transport.Call, handler func(*tran
 // serveAsync runs a handler that may block on its own goroutine, and replies with its result.
 func serveAsync[T any, P decodable[T], R transport.Marshaler](n *Node, call *transport.Call, handler func(*transport.Call, P) R) {
 	serveInline(call, func(call *transport.Call, request P) {
-		if !n.spawn(func() { call.Reply(handler(call, request)) }) {
-			call.Fail(errClosed)
+		if !n.scope.Spawn(func() { call.Reply(handler(call, request)) }) {
+			call.Fail(lifecycle.ErrClosed)
 		}
 	})
-}
-
-// spawn runs function on a goroutine that Close waits for. It returns false if the node has stopped.
-func (n *Node) spawn(function func()) bool {
-	n.spawnMutex.RLock()
-	defer n.spawnMutex.RUnlock()
-	if n.isStopped() {
-		return false
-	}
-	n.goroutines.Go(function)
-	return true
-}
-
-// sleep returns false if the node stops first.
-func (n *Node) sleep(duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-n.context.Done():
-		return false
-	}
-}
-
-// getUptime is the node's monotonic clock.
-func (n *Node) getUptime() time.Duration {
-	return time.Since(n.startedAt)
-}
-
-// fail stops the node: after a failed write or fsync, its memory and its disk may disagree.
-func (n *Node) fail(err error) {
-	if kv.IsCorruption(err) || errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, errCorruptIdentity) {
-		err = fmt.Errorf("%w: %w", ErrRejoin, err)
-	}
-	if !n.isStopped() {
-		n.logger.Error("storage node stops", "error", err)
-	}
-	n.cancel(err)
-}
-
-func (n *Node) isStopped() bool {
-	return n.context.Err() != nil
 }
 
 // ClusterState returns the newest known state, or nil until the node belongs to a cluster. The
@@ -304,20 +257,21 @@ func (n *Node) Ready() bool {
 			return false
 		}
 	}
-	return n.ClusterState() != nil && !n.isStopped()
+	return n.ClusterState() != nil && !n.scope.IsStopped()
 }
 
 // Done is closed when the node has stopped.
 func (n *Node) Done() <-chan struct{} {
-	return n.context.Done()
+	return n.scope.Done()
 }
 
 // Err returns why the node stopped itself, or nil.
 func (n *Node) Err() error {
-	if cause := context.Cause(n.context); !errors.Is(cause, errClosed) {
-		return cause
+	err := n.scope.GetFailure()
+	if kv.IsCorruption(err) || errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, errCorruptIdentity) {
+		return fmt.Errorf("%w: %w", ErrRejoin, err)
 	}
-	return nil
+	return err
 }
 
 // Close stops the node and releases its data directory.
@@ -325,12 +279,10 @@ func (n *Node) Close() error {
 	if n.closed.Swap(true) {
 		return nil
 	}
-	n.spawnMutex.Lock()
-	n.cancel(errClosed)
-	n.spawnMutex.Unlock()
+	n.scope.Close()
 	n.scheduler.close()
 	n.pool.Close()
-	n.goroutines.Wait()
+	n.scope.Wait()
 	n.metrics.unregister()
 
 	var closeErrors []error
@@ -351,4 +303,25 @@ func (n *Node) Close() error {
 
 func formatID(id uint64) string {
 	return fmt.Sprintf("%016x", id)
+}
+
+// openWitness leaves the node without a witness if there is none to be had, which is as safe as a reboot.
+func (n *Node) openWitness() {
+	if n.config.OpenWitness == nil {
+		return
+	}
+	memory, err := n.config.OpenWitness(n.id)
+	if err == nil {
+		n.witness, err = witness.Open(memory)
+	}
+	if err != nil {
+		n.logger.Warn("the node has no witness, so after a restart its replicas wait for all other voters", "error", err)
+	}
+}
+
+// FindAddress returns where member answers, which the cluster state may not have yet.
+func (n *Node) FindAddress(member *wire.Node) string { return n.peers.FindAddress(member) }
+
+func (n *Node) handlePeerBatch(call *transport.Call, batch *wire.PeerBatch) {
+	n.peers.ReceiveBatch(call, batch, n.deliverMessage)
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -101,7 +102,7 @@ func (r *replica) canPropose() bool {
 func (r *replica) dequeueProposal(current *leadership, queue *[]*writeSet) *proposal {
 	next := &proposal{command: &wire.Command{}}
 	now := time.Now()
-	hasAmbiguousTime := current.hasAmbiguousTime(r.node.readClock())
+	hasAmbiguousTime := current.hasAmbiguousTime(r.node.peers.ReadClock())
 	count := 0
 	for size := 0; count < len(*queue); count++ {
 		writes := (*queue)[count]
@@ -114,7 +115,7 @@ func (r *replica) dequeueProposal(current *leadership, queue *[]*writeSet) *prop
 		}
 		if hasAmbiguousTime && setsTTL(writes.request.Operations) {
 			writes.fail(wire.NewRefusal(wire.CodeUnavailable, overloadRetryAfter,
-				"a TTL cannot start: the shard has two live replicas and their clocks differ by more than "+maxClockDifference.String()))
+				"a TTL cannot start: the shard has two live replicas and their clocks differ by more than "+peer.MaxClockDifference.String()))
 			continue
 		}
 		size += writes.sizeBytes
@@ -148,7 +149,7 @@ func (r *replica) propose(current *leadership, next *proposal) {
 // current time, because a TTL would start in the past.
 func (r *replica) completeCommand(current *leadership, next *proposal) bool {
 	next.command.EntryVersion = r.selectEntryVersion()
-	next.command.TimeMs, next.command.TtlStartMs = current.getTimesMs(r.node.readClock())
+	next.command.TimeMs, next.command.TtlStartMs = current.getTimesMs(r.node.peers.ReadClock())
 	if next.command.TimeMs == 0 {
 		next.fail(r.buildNotLeader())
 	}

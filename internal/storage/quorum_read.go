@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -63,7 +64,7 @@ func (r *replica) getReadTimeMs(timeMs uint64) uint64 {
 
 // sampleEvidence fills the fields of evidence that do not depend on a read, or leaves it empty. The touch
 // index is sampled last, so it covers every change of the configuration since the other fields.
-func (r *replica) sampleEvidence(evidence *wire.ReadEvidence, touchHashes []uint64, clock clockReading) {
+func (r *replica) sampleEvidence(evidence *wire.ReadEvidence, touchHashes []uint64, clock peer.ClockReading) {
 	term, voters := r.term.Load(), r.quorumReads.voters.Load()
 	if term == 0 || voters == nil {
 		return
@@ -82,7 +83,7 @@ func (n *Node) collectEvidence(arena *wire.Arena, query *wire.ReadQuery) []*wire
 	if len(query.TouchHashCounts) != len(query.ShardIds) || len(query.ShardIds) > wire.MaxBatchOperations {
 		return nil
 	}
-	table, clock, hashes := n.replicas.load(), n.readClock(), query.TouchHashes
+	table, clock, hashes := n.replicas.load(), n.peers.ReadClock(), query.TouchHashes
 	evidence := evidencePool.Allocate(arena, len(query.ShardIds))
 	for index, shardID := range query.ShardIds {
 		count := int(query.TouchHashCounts[index])

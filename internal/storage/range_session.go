@@ -64,7 +64,7 @@ func (n *Node) handleOpenRange(_ *transport.Call, request *wire.OpenRangeRequest
 		return &wire.OpenRangeResponse{Failure: wire.NewRefusal(wire.CodeOverloaded, overloadRetryAfter, "the node has reached its limit of backup snapshots")}
 	}
 	opened := make(chan *wire.OpenRangeResponse, 1)
-	started := n.spawn(func() {
+	started := n.scope.Spawn(func() {
 		defer func() { <-n.ranges.slots }()
 		n.runRangeSession(request, opened)
 	})
@@ -95,7 +95,7 @@ func (n *Node) runRangeSession(request *wire.OpenRangeRequest, opened chan<- *wi
 	n.ranges.mutex.Lock()
 	n.ranges.byID[snapshotID] = session
 	n.ranges.mutex.Unlock()
-	opened <- &wire.OpenRangeResponse{SnapshotId: snapshotID, HashRange: reader.HashRange(), State: snapshot.State(), NowMs: current.getTimeMs(n.readClock())}
+	opened <- &wire.OpenRangeResponse{SnapshotId: snapshotID, HashRange: reader.HashRange(), State: snapshot.State(), NowMs: current.getTimeMs(n.peers.ReadClock())}
 	n.serveRangeReads(session, reader)
 	close(session.closed)
 	n.ranges.mutex.Lock()
@@ -126,19 +126,13 @@ func (n *Node) takeLeaderSnapshot(hash uint64) (snapshot *kv.Snapshot, current *
 func (n *Node) confirmLeadership(current *leadership) bool {
 	var group sync.WaitGroup
 	defer group.Wait()
-	ctx, cancel := context.WithTimeout(n.context, rangeConfirmTimeout)
+	ctx, cancel := context.WithTimeout(n.scope.Context(), rangeConfirmTimeout)
 	defer cancel()
 	answers := make(chan voterMask, len(current.voters))
 	for index, voter := range current.voters {
 		group.Go(func() {
-			request := &wire.ConfirmTermsRequest{
-				Envelope: n.buildEnvelope(voter.peer.id),
-				ShardIds: []uint64{current.descriptor.ShardId}, ReplicaIds: []uint64{voter.replicaID}, Terms: []uint64{current.term},
-			}
 			var answer voterMask
-			response, links := &wire.ConfirmTermsResponse{}, voter.peer.links.Load()
-			if links != nil && links.control.Call(ctx, wire.Method_METHOD_CONFIRM_TERMS, request, response) == nil &&
-				len(response.Confirmed) == 1 && response.Confirmed[0] {
+			if voter.peer.ConfirmTerm(ctx, current.buildTermQuery(index)) {
 				answer = 1 << index
 			}
 			answers <- answer
@@ -160,7 +154,7 @@ func (n *Node) serveRangeReads(session *rangeSession, reader *kv.RangeReader) {
 		case read = <-session.reads:
 		case <-time.After(rangeIdleTimeout):
 			return
-		case <-n.context.Done():
+		case <-n.scope.Done():
 			return
 		}
 		if read.request.MaxBytes == 0 {
@@ -172,7 +166,7 @@ func (n *Node) serveRangeReads(session *rangeSession, reader *kv.RangeReader) {
 			n.handleSnapshotReadError(err)
 			return
 		}
-		if n.getHealth().IsCongested && waitForBytes(n.context, n.ranges.yieldLimiter, len(response.Entries)) != nil {
+		if n.getHealth().IsCongested && waitForBytes(n.scope.Context(), n.ranges.yieldLimiter, len(response.Entries)) != nil {
 			return
 		}
 		read.response <- response

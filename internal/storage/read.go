@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/storage/peer"
+	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -22,10 +24,10 @@ type readSet struct {
 	calls []kv.ReadCall
 	// targets is parallel to calls.
 	targets []readTarget
-	clock   clockReading
+	clock   peer.ClockReading
 
 	mutex      sync.Mutex
-	askedPeers []*peer
+	askedPeers []*peer.Peer
 	askedAll   bool
 	// awaitedPeerCount and unconfirmedCount are the peers that have not answered and the shards
 	// without a quorum. The confirmation is over when every shard has one, or all voters have answered.
@@ -66,7 +68,7 @@ func (s *readSet) add(table *replicaTable, position int, hash uint64, operationI
 		s.shardSlots = make([]int32, len(table.byHash))
 		s.calls = readCallPool.Allocate(e.call.Arena, len(e.results)-operationIndex)[:0]
 		s.targets = readTargetPool.Allocate(e.call.Arena, cap(s.calls))[:0]
-		s.clock = e.node.readClock()
+		s.clock = e.node.peers.ReadClock()
 	}
 	if s.shardSlots[position] == 0 {
 		member := table.byHash[position]
@@ -118,7 +120,7 @@ func (s *readSet) execute() {
 func (s *readSet) completeRead(err error) {
 	e := s.execution
 	if err != nil {
-		e.node.fail(err)
+		e.node.scope.Fail(err)
 	}
 	e.memory.coverResults(len(s.calls), func(index int) (*wire.Operation, *wire.Result) {
 		return s.calls[index].Operation, s.calls[index].Result
@@ -146,7 +148,7 @@ func (s *readSet) requestConfirmations(askAll bool) {
 		current := s.shards[index].leadership
 		var expected voterMask
 		for voterIndex, voter := range current.voters {
-			if state := voter.peer.state.Load(); !state.live || !askAll && (state.assessment.IsAvoided || current.isQuorum(expected)) {
+			if state := voter.peer.GetState(); !state.IsLive || !askAll && (state.Assessment.IsAvoided || current.isQuorum(expected)) {
 				continue
 			}
 			if !slices.Contains(s.askedPeers, voter.peer) {
@@ -160,18 +162,32 @@ func (s *readSet) requestConfirmations(askAll bool) {
 	s.awaitedPeerCount += len(added)
 	s.unlockAndFinishIfDone()
 	for _, remote := range added {
-		remote.requestConfirmation(s)
+		remote.RequestConfirmation(s)
 	}
 }
 
-// recordConfirmation takes one peer's answer.
-func (s *readSet) recordConfirmation(remote *peer, isConfirmed func(*leadership) bool) {
+// AppendQueries implements peer.Read.
+func (s *readSet) AppendQueries(queries []peer.TermQuery, remote *peer.Peer) []peer.TermQuery {
+	for index := range s.shards {
+		current := s.shards[index].leadership
+		if voter := current.findVoter(remote); voter >= 0 {
+			queries = append(queries, current.buildTermQuery(voter))
+		}
+	}
+	return queries
+}
+
+// HedgeConfirmations implements peer.Read.
+func (s *readSet) HedgeConfirmations() { s.requestConfirmations(true) }
+
+// RecordConfirmations implements peer.Read.
+func (s *readSet) RecordConfirmations(remote *peer.Peer, confirmations *peer.Confirmations) {
 	s.mutex.Lock()
 	s.awaitedPeerCount--
 	for index := 0; index < len(s.shards) && s.unconfirmedCount > 0; index++ {
 		read := &s.shards[index]
 		voter := read.leadership.findVoter(remote)
-		if voter < 0 || read.leadership.isQuorum(read.confirmed) || !isConfirmed(read.leadership) {
+		if voter < 0 || read.leadership.isQuorum(read.confirmed) || !confirmations.IsConfirmed(read.leadership.buildTermQuery(voter)) {
 			continue
 		}
 		read.confirmed |= 1 << voter
@@ -216,4 +232,20 @@ func (s *readSet) finish() {
 	}
 	throughLog.submit()
 	e.finishPart()
+}
+
+// handleConfirmTerms answers from published terms, without waking any replica. A replica publishes
+// a term before it sends a vote in it, and publishes none until it knows its floor.
+func (n *Node) handleConfirmTerms(call *transport.Call, request *wire.ConfirmTermsRequest) {
+	response := &wire.ConfirmTermsResponse{Confirmed: make([]bool, len(request.ShardIds))}
+	if n.peers.IsAddressedHere(request.Envelope) && len(request.ReplicaIds) == len(request.ShardIds) && len(request.Terms) == len(request.ShardIds) {
+		table := n.replicas.load()
+		for index, shardID := range request.ShardIds {
+			if member := table.byShard[shardID]; member != nil && member.id == request.ReplicaIds[index] {
+				term := member.term.Load()
+				response.Confirmed[index] = term != 0 && term <= request.Terms[index]
+			}
+		}
+	}
+	call.Reply(response)
 }

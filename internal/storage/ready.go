@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -70,7 +71,7 @@ func (r *replica) publishStatus() {
 	}
 	if serving && (current == nil || current.descriptor.ConfigIndex != state.Shard.ConfigIndex) {
 		r.leadership.Store(r.newLeadership(term, state.Shard))
-		signal(r.node.leadershipChanged)
+		r.node.leadershipChanged.Notify()
 		r.election.reportOutdated = true
 		if current == nil {
 			// The log has been applied, so a time from a truncated entry can be forgotten.
@@ -91,7 +92,7 @@ func (r *replica) publishStatus() {
 
 func (r *replica) endLeadership() {
 	if r.leadership.Swap(nil) != nil {
-		signal(r.node.leadershipChanged)
+		r.node.leadershipChanged.Notify()
 	}
 	r.abandonProposals()
 }
@@ -109,7 +110,7 @@ func (r *replica) appendToLog(hardState *raftpb.HardState, message *raftpb.Messa
 		return
 	}
 	type delivery struct {
-		remote  *peer
+		remote  *peer.Peer
 		message *wire.PeerMessage
 	}
 	var local []durableResponse
@@ -125,7 +126,7 @@ func (r *replica) appendToLog(hardState *raftpb.HardState, message *raftpb.Messa
 	r.log.Append(state, message.Entries, func() {
 		r.witness.storeSynced(record)
 		for _, outgoing := range deliveries {
-			outgoing.remote.enqueue(outgoing.message)
+			outgoing.remote.Enqueue(outgoing.message)
 		}
 		if len(local) > 0 {
 			r.inboxMutex.Lock()
@@ -147,7 +148,7 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 	}
 	remote, encoded := r.getPeer(message.GetTo()), encodeRaftMessage(r.shardID, message)
 	encoded.Raft.LeaderAppliedIndex = appliedIndex
-	if remote == nil || !remote.canApply(message.Entries) || r.isPausedFollower(remote, message) || !remote.enqueue(encoded) {
+	if remote == nil || !canApply(remote, message.Entries) || r.isPausedFollower(remote, message) || !remote.Enqueue(encoded) {
 		r.rawNode.ReportUnreachable(message.GetTo())
 	}
 }
@@ -160,12 +161,12 @@ func (r *replica) isCommitNotice(message *raftpb.Message) bool {
 
 // isPausedFollower reports whether entries are withheld from a follower with a critical disk or
 // write pressure. That is done only while the other voters can commit without it.
-func (r *replica) isPausedFollower(remote *peer, message *raftpb.Message) bool {
-	state, current := remote.state.Load(), r.leadership.Load()
-	if len(message.Entries) == 0 || state.acceptsEntries() || current == nil || !current.hasQuorum((*peerState).acceptsEntries) {
+func (r *replica) isPausedFollower(remote *peer.Peer, message *raftpb.Message) bool {
+	state, current := remote.GetState(), r.leadership.Load()
+	if len(message.Entries) == 0 || state.AcceptsEntries() || current == nil || !current.hasQuorum((*peer.State).AcceptsEntries) {
 		return false
 	}
-	if state.diskCritical {
+	if state.IsDiskCritical {
 		r.sendReplacementSnapshot(remote, message.GetTo())
 	}
 	return true

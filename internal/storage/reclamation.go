@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/storage/peer"
 )
 
 const (
@@ -22,19 +23,19 @@ const (
 
 // isReclaimingSpace reports whether the disk is low, or was within reclamationDuration.
 func (n *Node) isReclaimingSpace() bool {
-	return n.getUptime() < time.Duration(n.disk.reclaimUntil.Load())
+	return n.scope.GetUptime() < time.Duration(n.disk.reclaimUntil.Load())
 }
 
 // runSpaceReclamation turns deleted and overwritten rows into free space.
 func (n *Node) runSpaceReclamation() {
 	// The previous process may have stopped while it reclaimed.
 	if n.store.Statistics().DiskBytes > n.disk.freeBytes.Load()/diskBytesPerReserveByte {
-		n.disk.reclaimUntil.CompareAndSwap(0, int64(n.getUptime()+3*reclamationFlushInterval))
+		n.disk.reclaimUntil.CompareAndSwap(0, int64(n.scope.GetUptime()+3*reclamationFlushInterval))
 	}
 	var flushedAt time.Duration
 	// failureCount moves on from a table whose compaction does not fit.
 	var failureCount int
-	for interval := time.Duration(0); n.sleep(interval); {
+	for interval := time.Duration(0); n.scope.Sleep(interval); {
 		if interval = urgentFlushInterval; !n.isReclaimingSpace() {
 			continue
 		}
@@ -47,18 +48,18 @@ func (n *Node) runSpaceReclamation() {
 				n.logger.Warn("revoked snapshots that kept dead rows on a full disk", "revoked_count", revokedCount)
 			}
 		}
-		if n.getUptime()-flushedAt >= flushInterval {
+		if n.scope.GetUptime()-flushedAt >= flushInterval {
 			// A tombstone in the memtable frees nothing, and deletes alone may never fill it.
-			if n.store.FlushContext(n.context) != nil {
+			if n.store.FlushContext(n.scope.Context()) != nil {
 				return
 			}
-			flushedAt = n.getUptime()
+			flushedAt = n.scope.GetUptime()
 		}
-		switch foundTable, err := n.store.ReclaimSpace(n.context, isLow, failureCount); {
+		switch foundTable, err := n.store.ReclaimSpace(n.scope.Context(), isLow, failureCount); {
 		case errors.Is(err, kv.ErrNoSpaceToCompact):
 			failureCount++
 		case err != nil:
-			n.fail(err)
+			n.scope.Fail(err)
 			return
 		case foundTable:
 			failureCount, interval = 0, time.Millisecond
@@ -69,14 +70,14 @@ func (n *Node) runSpaceReclamation() {
 // handleSnapshotReadError stops the node unless the snapshot was only revoked.
 func (n *Node) handleSnapshotReadError(err error) {
 	if !errors.Is(err, kv.ErrSnapshotRevoked) {
-		n.fail(err)
+		n.scope.Fail(err)
 	}
 }
 
 // getTimeAdvanceInterval bounds how far the replicated time of an idle shard lags.
 func (n *Node) getTimeAdvanceInterval(current *leadership) time.Duration {
 	for _, voter := range current.voters {
-		if state := voter.peer.state.Load(); state.live && state.diskFull {
+		if state := voter.peer.GetState(); state.IsLive && state.IsDiskFull {
 			return reclamationTimeAdvanceInterval
 		}
 	}
@@ -88,13 +89,13 @@ func (n *Node) getTimeAdvanceInterval(current *leadership) time.Duration {
 
 // sendReplacementSnapshot offers the shard's current rows to a follower whose disk is critical. That
 // follower is sent no entries, so it would otherwise never receive the deletes that free its disk.
-func (r *replica) sendReplacementSnapshot(remote *peer, followerID uint64) {
+func (r *replica) sendReplacementSnapshot(remote *peer.Peer, followerID uint64) {
 	if r.election.isReplacing || r.now < r.election.nextReplacementAt {
 		return
 	}
 	r.election.isReplacing = true
 	term := r.status.GetTerm()
-	r.node.spawn(func() {
+	r.node.scope.Spawn(func() {
 		if err := r.sendSnapshot(remote, followerID, term); err != nil {
 			r.logger.Debug("replacement snapshot failed", "follower_replica_id", followerID, "error", err)
 		}
@@ -107,7 +108,7 @@ func (r *replica) sendReplacementSnapshot(remote *peer, followerID uint64) {
 // checkSnapshotSpace returns nil if the disk has room for the next chunk of a snapshot. A full disk takes
 // no new replica, but it may use its reserve to replace one, because the snapshot may have fewer rows.
 func (n *Node) checkSnapshotSpace(chunkBytes int, isNewReplica bool) error {
-	disk, now := &n.disk, n.getUptime()
+	disk, now := &n.disk, n.scope.GetUptime()
 	switch {
 	case !disk.full.Load():
 		return nil

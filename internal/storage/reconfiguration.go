@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -205,7 +206,7 @@ func (r *replica) leaveJointConfiguration(current *leadership) {
 		return
 	}
 	if current.descriptor.FindReplica(r.id).Role == wire.RoleVoterOutgoing {
-		r.transferToBestVoter(current, func(*peerState) bool { return true })
+		r.transferToBestVoter(current, func(*peer.State) bool { return true })
 		return
 	}
 	next := current.descriptor.CloneVT()

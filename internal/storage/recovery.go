@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
 	"github.com/kiwave/kvgate/internal/witness"
 )
@@ -70,7 +71,7 @@ func (r *replica) learnPendingVoters(pending []*wire.ShardDescriptor) {
 
 func (r *replica) sendFloorQuery(replicaID, nonce uint64) {
 	if remote := r.getPeer(replicaID); remote != nil {
-		remote.enqueue(&wire.PeerMessage{
+		remote.Enqueue(&wire.PeerMessage{
 			ShardId: r.shardID, FromReplicaId: r.id, ToReplicaId: replicaID, FloorQuery: &wire.FloorQuery{Nonce: nonce},
 		})
 	}
@@ -78,7 +79,7 @@ func (r *replica) sendFloorQuery(replicaID, nonce uint64) {
 
 // answerFloorQuery replies once the described log is durable. A floor that named an entry which
 // the responder then lost in a power failure could never be reached.
-func (r *replica) answerFloorQuery(query inboundMessage) error {
+func (r *replica) answerFloorQuery(query peer.Message) error {
 	if err := r.handleReady(); err != nil || r.isDestroyed() {
 		return err
 	}
@@ -86,10 +87,10 @@ func (r *replica) answerFloorQuery(query inboundMessage) error {
 	if err != nil {
 		return err
 	}
-	answer.Nonce, answer.FirstWitnessGeneration = query.FloorQuery.Nonce, query.sender.state.Load().witness.firstGeneration
-	reply := buildReply(query.PeerMessage, &wire.PeerMessage{FloorAnswer: answer})
-	remote := r.node.getPeer(query.sender.id)
-	r.log.Append(r.log.HardState(), nil, func() { remote.enqueue(reply) })
+	answer.Nonce, answer.FirstWitnessGeneration = query.FloorQuery.Nonce, query.Sender.GetState().Witness.FirstGeneration
+	reply := query.BuildReply(&wire.PeerMessage{FloorAnswer: answer})
+	remote := r.node.peers.Get(query.Sender.ID)
+	r.log.Append(r.log.HardState(), nil, func() { remote.Enqueue(reply) })
 	if r.leadership.Load() != nil {
 		r.election.needsHeartbeat = true
 		r.scheduleTick(0)
@@ -109,7 +110,7 @@ func (r *replica) buildFloorAnswer() (*wire.FloorAnswer, error) {
 	}, err
 }
 
-func (r *replica) receiveFloorAnswer(message inboundMessage) error {
+func (r *replica) receiveFloorAnswer(message peer.Message) error {
 	answer := message.FloorAnswer
 	if answer.Committed.ProvesRemoval(r.id) {
 		return r.destroyIfRemoved(answer.Committed)
@@ -227,8 +228,8 @@ func (r *replica) isBelowFloor() bool {
 func (r *replica) listUnreachableNodeIDs() []uint64 {
 	var nodeIDs []uint64
 	for replicaID := range r.nodeIDs {
-		if remote := r.getPeer(replicaID); remote != nil && !remote.isLive() {
-			nodeIDs = append(nodeIDs, remote.id)
+		if remote := r.getPeer(replicaID); remote != nil && !remote.IsLive() {
+			nodeIDs = append(nodeIDs, remote.ID)
 		}
 	}
 	slices.Sort(nodeIDs)

@@ -12,6 +12,8 @@ import (
 
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/raftlog"
+	"github.com/kiwave/kvgate/internal/storage/lifecycle"
+	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -72,17 +74,11 @@ type replica struct {
 
 // inbox is the input of one processing pass.
 type inbox struct {
-	messages []inboundMessage
+	messages []peer.Message
 	durable  []durableResponse
 	writes   []*writeSet
 	tasks    []func()
 	tick     bool
-}
-
-type inboundMessage struct {
-	*wire.PeerMessage
-	sender      *peer
-	incarnation uint64
 }
 
 // durableResponse tells rawNode that its log write is on disk.
@@ -140,15 +136,15 @@ func (r *replica) learnReplicas(descriptor *wire.ShardDescriptor) {
 }
 
 // getPeer returns the node of another replica, or nil if that is unknown.
-func (r *replica) getPeer(replicaID uint64) *peer {
+func (r *replica) getPeer(replicaID uint64) *peer.Peer {
 	if nodeID := r.nodeIDs[replicaID]; nodeID != 0 && nodeID != r.node.id {
-		return r.node.getPeer(nodeID)
+		return r.node.peers.Get(nodeID)
 	}
 	return nil
 }
 
 func (r *replica) isReplicaLive(member *wire.Replica) bool {
-	return member.NodeId == r.node.id || r.node.getPeer(member.NodeId).isLive()
+	return member.NodeId == r.node.id || r.node.peers.Get(member.NodeId).IsLive()
 }
 
 func (r *replica) isDestroyed() bool {
@@ -165,7 +161,7 @@ func (r *replica) unlockAndSchedule() {
 	}
 }
 
-func (r *replica) enqueueMessage(message inboundMessage) {
+func (r *replica) enqueueMessage(message peer.Message) {
 	r.inboxMutex.Lock()
 	if len(r.inbox.messages) < maxInboxMessages {
 		r.inbox.messages = append(r.inbox.messages, message)
@@ -205,9 +201,9 @@ func (r *replica) runTask(task func()) error {
 	})
 	select {
 	case <-done:
-	case <-r.node.context.Done():
+	case <-r.node.scope.Done():
 		if !claimed.Swap(true) {
-			return errClosed
+			return lifecycle.ErrClosed
 		}
 		<-done
 	}
@@ -222,11 +218,11 @@ func (r *replica) processInbox(input *inbox) {
 	r.inboxMutex.Unlock()
 
 	if err := r.processInput(input); err != nil {
-		r.node.fail(err)
+		r.node.scope.Fail(err)
 		return
 	}
 	input.reset()
-	r.node.peers.flush()
+	r.node.peers.Flush()
 
 	r.inboxMutex.Lock()
 	r.scheduled = !r.inbox.isEmpty()
@@ -239,7 +235,7 @@ func (r *replica) processInbox(input *inbox) {
 
 func (r *replica) processInput(input *inbox) (err error) {
 	defer recoverLogFailure(&err)
-	r.now = r.node.getUptime()
+	r.now = r.node.scope.GetUptime()
 	if err := r.replayCommitted(); err != nil {
 		return err
 	}
@@ -299,13 +295,13 @@ func (r *replica) tick() error {
 	return r.handleReady()
 }
 
-func (r *replica) receiveMessage(message inboundMessage) error {
+func (r *replica) receiveMessage(message peer.Message) error {
 	// The incarnation is checked again here: a message that was queued before the sender restarted
 	// must not take effect after the answer to the new incarnation's floor query.
-	if r.isDestroyed() || message.sender.state.Load().incarnation != message.incarnation {
+	if r.isDestroyed() || message.Sender.GetState().Incarnation != message.Incarnation {
 		return nil
 	}
-	r.nodeIDs[message.FromReplicaId] = message.sender.id
+	r.nodeIDs[message.FromReplicaId] = message.Sender.ID
 	descriptor := r.getDescriptor()
 	switch {
 	case message.ToReplicaId > r.id:
@@ -315,7 +311,7 @@ func (r *replica) receiveMessage(message inboundMessage) error {
 	case message.RemovalProof != nil:
 		return r.destroyIfRemoved(message.RemovalProof)
 	case descriptor.ProvesRemoval(message.FromReplicaId) && message.FloorAnswer == nil:
-		r.node.getPeer(message.sender.id).enqueue(buildReply(message.PeerMessage, &wire.PeerMessage{RemovalProof: descriptor}))
+		r.node.peers.Get(message.Sender.ID).Enqueue(message.BuildReply(&wire.PeerMessage{RemovalProof: descriptor}))
 	case message.FloorQuery != nil:
 		return r.answerFloorQuery(message)
 	case message.FloorAnswer != nil:

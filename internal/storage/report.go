@@ -76,7 +76,7 @@ func (r *replica) publishReport() {
 			}
 		}
 	}
-	isLive := func(replicaID uint64) bool { return r.getPeer(replicaID).isLive() }
+	isLive := func(replicaID uint64) bool { return r.getPeer(replicaID).IsLive() }
 	if !report.CaughtUp || slices.ContainsFunc(report.LaggingReplicaIds, isLive) {
 		r.scheduleTick(activeTickInterval)
 	}
@@ -124,20 +124,20 @@ func (n *Node) buildReport() *wire.NodeReport {
 		if checksum := member.checksum.Load(); checksum != nil {
 			replicaReport.ChecksumIndex, replicaReport.Checksum = checksum.index, checksum.value
 		}
-		if report.DiskStalled || n.isStopped() {
+		if report.DiskStalled || n.scope.IsStopped() {
 			replicaReport.Serving, replicaReport.CaughtUp = false, false
 		}
 		report.Replicas = append(report.Replicas, replicaReport)
 	}
-	now := n.getUptime()
-	for _, remote := range n.peers.load() {
-		if remote.isIdle() {
+	now := n.scope.GetUptime()
+	for _, remote := range n.peers.List() {
+		if remote.IsIdle() {
 			continue
 		}
-		peerReport := &wire.PeerReport{NodeId: remote.id, Judgement: remote.state.Load().assessment.Judgement}
-		if peerState := remote.state.Load(); !peerState.live {
-			peerReport.UnreachableMs = uint64(max((now - peerState.liveAt).Milliseconds(), 1))
-			peerReport.Refused, peerReport.NeverAnswered = peerState.refused, peerState.incarnation == 0
+		peerReport := &wire.PeerReport{NodeId: remote.ID, Judgement: remote.GetState().Assessment.Judgement}
+		if peerState := remote.GetState(); !peerState.IsLive {
+			peerReport.UnreachableMs = uint64(max((now - peerState.LiveAt).Milliseconds(), 1))
+			peerReport.Refused, peerReport.NeverAnswered = peerState.IsRefused, peerState.Incarnation == 0
 		}
 		report.Peers = append(report.Peers, peerReport)
 	}

@@ -50,7 +50,7 @@ func (e *execution) runOnWorker(work func()) {
 	case e.node.requests <- e:
 	default:
 		// The queue was empty at the start, and the request cannot be refused now that its writes are queued.
-		e.node.spawn(work)
+		e.node.scope.Spawn(work)
 	}
 }
 
@@ -63,7 +63,7 @@ func (n *Node) runRequestWorker() {
 			} else {
 				e.start()
 			}
-		case <-n.context.Done():
+		case <-n.scope.Done():
 			return
 		}
 	}

@@ -3,10 +3,9 @@ package storage
 import (
 	"sync"
 	"time"
-)
 
-// tickResolution is the granularity of replica timers and of the failure detector.
-const tickResolution = 25 * time.Millisecond
+	"github.com/kiwave/kvgate/internal/storage/lifecycle"
+)
 
 // scheduler is the queue of replicas with pending input. A replica is in it at most once, which
 // bounds it.
@@ -53,7 +52,7 @@ func (s *scheduler) countBlockedTime() time.Duration {
 	if len(s.queue) > 0 {
 		s.blockedTicks++
 	}
-	return time.Duration(s.blockedTicks) * tickResolution
+	return time.Duration(s.blockedTicks) * lifecycle.TickInterval
 }
 
 func (s *scheduler) close() {
@@ -65,7 +64,7 @@ func (s *scheduler) close() {
 
 func (n *Node) runRaftWorker() {
 	var spare inbox
-	for member := n.scheduler.pop(); member != nil && !n.isStopped(); member = n.scheduler.pop() {
+	for member := n.scheduler.pop(); member != nil && !n.scope.IsStopped(); member = n.scheduler.pop() {
 		member.processInbox(&spare)
 	}
 }
@@ -73,21 +72,18 @@ func (n *Node) runRaftWorker() {
 // runTicker drives the failure detector and wakes the replicas whose timers are due. An idle
 // replica costs one atomic load per round.
 func (n *Node) runTicker() {
-	ticker := time.NewTicker(tickResolution)
+	ticker := time.NewTicker(lifecycle.TickInterval)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-ticker.C:
-		case <-n.context.Done():
+		case <-n.scope.Done():
 			return
 		}
 		n.advanceHealth()
 		n.sampleLoad()
-		for _, remote := range n.peers.load() {
-			remote.countSilence()
-			remote.hedgeLateConfirmations()
-		}
-		now := n.getUptime()
+		n.peers.Tick(n.getHealth().IsOverloaded)
+		now := n.scope.GetUptime()
 		for _, member := range n.replicas.load().byShard {
 			if time.Duration(member.nextTickAt.Load()) <= now {
 				member.enqueueTick()

@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/kiwave/kvgate/internal/storage/lifecycle"
+	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -31,7 +33,7 @@ func (n *Node) handleShardAdmin(call *transport.Call, request *wire.ShardAdminRe
 		_ = member.runTask(member.publishReport)
 		return response
 	case <-call.Context().Done():
-	case <-n.context.Done():
+	case <-n.scope.Done():
 	}
 	return wire.NewAdminFailure(wire.CodeOutcomeUnknown, "the configuration change is still in flight")
 }
@@ -43,7 +45,7 @@ func (r *replica) administer(request *wire.ShardAdminRequest) (*wire.AdminRespon
 		return wire.NewAdminFailure(wire.CodeNotFound, "the replica of shard_id=%d is destroyed", r.shardID), nil
 	case request.GetDestroyRemovedReplica() != nil:
 		if err := r.destroyIfRemoved(request.GetDestroyRemovedReplica()); err != nil {
-			r.node.fail(err)
+			r.node.scope.Fail(err)
 		}
 	case request.GetTrustSurvivors() != nil:
 		r.trustSurvivors(request.GetTrustSurvivors().LostNodeIds)
@@ -83,7 +85,7 @@ func (r *replica) isReplicating(replicaID uint64) bool {
 	}
 	progress := r.getProgress(replicaID)
 	return progress.State == tracker.StateReplicate && progress.Match+maxReplicatingLag >= r.status.GetCommit() &&
-		r.getPeer(replicaID).isLive()
+		r.getPeer(replicaID).IsLive()
 }
 
 // transferLeadership returns false if targetID could not take over promptly. Writes wait during a
@@ -99,10 +101,10 @@ func (r *replica) transferLeadership(targetID uint64) bool {
 }
 
 // transferToBestVoter hands the shard to the first replicating voter whose node satisfies accept.
-func (r *replica) transferToBestVoter(current *leadership, accept func(*peerState) bool) {
+func (r *replica) transferToBestVoter(current *leadership, accept func(*peer.State) bool) {
 	for offset := range current.voters {
 		voter := current.voters[(offset+int(r.shardID))%len(current.voters)]
-		if accept(voter.peer.state.Load()) && r.transferLeadership(voter.replicaID) {
+		if accept(voter.peer.GetState()) && r.transferLeadership(voter.replicaID) {
 			return
 		}
 	}
@@ -118,12 +120,12 @@ func (n *Node) TransferLeaderships(ctx context.Context) {
 				leaderCount++
 				member.enqueueTask(func() {
 					if member.canPropose() {
-						member.transferToBestVoter(member.leadership.Load(), func(*peerState) bool { return true })
+						member.transferToBestVoter(member.leadership.Load(), func(*peer.State) bool { return true })
 					}
 				})
 			}
 		}
-		if leaderCount == 0 || !n.sleep(tickResolution) {
+		if leaderCount == 0 || !n.scope.Sleep(lifecycle.TickInterval) {
 			return
 		}
 	}

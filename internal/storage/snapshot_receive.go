@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/storage/lifecycle"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -21,7 +22,7 @@ type incomingChunk struct {
 
 // handleSnapshotChunk passes the chunk to its transfer's goroutine and returns that one's verdict.
 func (n *Node) handleSnapshotChunk(call *transport.Call, chunk *wire.SnapshotChunk) *wire.AdminResponse {
-	n.closeIfMisrouted(call, chunk.Envelope.GetToNodeId())
+	n.peers.CloseIfMisrouted(call, chunk.Envelope.GetToNodeId())
 	incoming := incomingChunk{chunk, make(chan error, 1), call.Context().Done()}
 	err := n.routeSnapshotChunk(incoming)
 	if err == nil {
@@ -29,8 +30,8 @@ func (n *Node) handleSnapshotChunk(call *transport.Call, chunk *wire.SnapshotChu
 		case err = <-incoming.result:
 		case <-call.Context().Done():
 			err = call.Context().Err()
-		case <-n.context.Done():
-			err = errClosed
+		case <-n.scope.Done():
+			err = lifecycle.ErrClosed
 		}
 	}
 	if err != nil {
@@ -40,7 +41,7 @@ func (n *Node) handleSnapshotChunk(call *transport.Call, chunk *wire.SnapshotChu
 }
 
 func (n *Node) routeSnapshotChunk(chunk incomingChunk) error {
-	if !n.isAddressedHere(chunk.Envelope) {
+	if !n.peers.IsAddressedHere(chunk.Envelope) {
 		return errors.New("it is addressed to another node")
 	}
 	transfers := n.snapshots
@@ -56,7 +57,7 @@ func (n *Node) routeSnapshotChunk(chunk incomingChunk) error {
 		}
 		chunks = make(chan incomingChunk, 1)
 		transfers.incoming[chunk.TransferId] = chunks
-		n.spawn(func() { n.runSnapshotTransfer(chunk.SnapshotChunk, chunks) })
+		n.scope.Spawn(func() { n.runSnapshotTransfer(chunk.SnapshotChunk, chunks) })
 	}
 	select {
 	case chunks <- chunk:
@@ -105,7 +106,7 @@ func (n *Node) runSnapshotTransfer(first *wire.SnapshotChunk, chunks <-chan inco
 		// A bad chunk or a full disk ends only the transfer. A failing disk would fail every retry too,
 		// and a node without other replicas has no other write that would stop it.
 		if errors.Is(err, syscall.EIO) {
-			n.fail(err)
+			n.scope.Fail(err)
 		}
 		chunk.result <- err
 		if err != nil || chunk.Last {
@@ -127,7 +128,7 @@ func (n *Node) waitForChunk(chunks <-chan incomingChunk, disconnected <-chan str
 		case <-disconnected:
 			// The sender starts a new transfer, which needs this one's slot.
 		case <-timeout:
-		case <-n.context.Done():
+		case <-n.scope.Done():
 		}
 		return chunk, false
 	}
@@ -145,7 +146,7 @@ func (n *Node) finishSnapshot(first *wire.SnapshotChunk, receiver *kv.SnapshotRe
 	var installErr error
 	if err := member.runTask(func() {
 		if installErr = member.installSnapshot(first.State, receiver); installErr != nil && !errors.Is(installErr, kv.ErrRangeConflict) {
-			n.fail(installErr)
+			n.scope.Fail(installErr)
 		}
 	}); err != nil {
 		return err

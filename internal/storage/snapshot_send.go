@@ -12,6 +12,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/storage/lifecycle"
+	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -66,12 +68,12 @@ func waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int) err
 func (r *replica) startSnapshot(message *raftpb.Message) {
 	followerID, remote, term := message.GetTo(), r.getPeer(message.GetTo()), r.status.GetTerm()
 	r.log.Retain(message.Snapshot.GetMetadata().GetIndex())
-	r.node.spawn(func() {
+	r.node.scope.Spawn(func() {
 		status := raft.SnapshotFinish
 		if err := r.sendSnapshot(remote, followerID, term); err != nil {
 			r.logger.Info("snapshot failed", "follower_replica_id", followerID, "error", err)
 			status = raft.SnapshotFailure
-			r.node.sleep(snapshotRetryDelay)
+			r.node.scope.Sleep(snapshotRetryDelay)
 		}
 		r.enqueueTask(func() {
 			if r.isLeaderInTerm(term) {
@@ -86,13 +88,13 @@ func (r *replica) isLeaderInTerm(term uint64) bool {
 	return r.rawNode != nil && r.status.RaftState == raft.StateLeader && r.status.GetTerm() == term
 }
 
-func (r *replica) sendSnapshot(remote *peer, followerID, term uint64) error {
+func (r *replica) sendSnapshot(remote *peer.Peer, followerID, term uint64) error {
 	node := r.node
 	select {
 	case node.snapshots.outgoingSlots <- struct{}{}:
 		defer func() { <-node.snapshots.outgoingSlots }()
-	case <-node.context.Done():
-		return errClosed
+	case <-node.scope.Done():
+		return lifecycle.ErrClosed
 	}
 	var snapshot *kv.Snapshot
 	if err := r.runTask(func() {
@@ -106,16 +108,16 @@ func (r *replica) sendSnapshot(remote *peer, followerID, term uint64) error {
 		return errors.New("the leader or the configuration changed")
 	}
 	defer snapshot.Close()
-	if err := wire.CheckEntryVersion(snapshot.State().EntryVersion, remote.state.Load().maxEntryVersion); err != nil && remote.isLive() {
-		node.sleep(idleTickInterval)
+	if err := wire.CheckEntryVersion(snapshot.State().EntryVersion, remote.GetState().MaxEntryVersion); err != nil && remote.IsLive() {
+		node.scope.Sleep(idleTickInterval)
 		return err
 	}
 
 	chunk := &wire.SnapshotChunk{
-		Envelope: node.buildEnvelope(remote.id), TransferId: newRandomID(), State: snapshot.State(), ToReplicaId: followerID,
+		Envelope: node.peers.BuildEnvelope(remote.ID), TransferId: newRandomID(), State: snapshot.State(), ToReplicaId: followerID,
 	}
 	for wasCongested := true; !chunk.Last; chunk.Sequence++ {
-		isCongested := node.getHealth().IsCongested || remote.state.Load().health.IsCongested
+		isCongested := node.getHealth().IsCongested || remote.GetState().Health.IsCongested
 		// Only the onset counts, so that one congested follower does not slow the transfers to the others.
 		if isCongested && !wasCongested {
 			node.snapshots.pacer.decreaseRate(time.Now())
@@ -128,7 +130,7 @@ func (r *replica) sendSnapshot(remote *peer, followerID, term uint64) error {
 			return err
 		}
 		chunk.Data, chunk.Last = data, err != nil
-		if err := remote.sendSnapshotChunk(chunk, limiter); err != nil {
+		if err := node.sendSnapshotChunk(remote, chunk, limiter); err != nil {
 			return err
 		}
 		node.metrics.snapshotBytes.Add(float64(len(data)))
@@ -138,18 +140,18 @@ func (r *replica) sendSnapshot(remote *peer, followerID, term uint64) error {
 	return nil
 }
 
-func (p *peer) sendSnapshotChunk(chunk *wire.SnapshotChunk, limiter *rate.Limiter) error {
-	links := p.links.Load()
-	if links == nil || !p.isLive() {
+func (n *Node) sendSnapshotChunk(remote *peer.Peer, chunk *wire.SnapshotChunk, limiter *rate.Limiter) error {
+	channel := remote.GetBulkChannel()
+	if channel == nil {
 		return errors.New("the follower is unreachable")
 	}
-	if err := waitForBytes(p.node.context, limiter, len(chunk.Data)); err != nil {
+	if err := waitForBytes(n.scope.Context(), limiter, len(chunk.Data)); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(p.node.context, snapshotChunkTimeout)
+	ctx, cancel := context.WithTimeout(n.scope.Context(), snapshotChunkTimeout)
 	defer cancel()
 	response := &wire.AdminResponse{}
-	if err := p.node.pool.Get(links.control.Address()).Call(ctx, wire.Method_METHOD_SNAPSHOT, chunk, response); err != nil {
+	if err := channel.Call(ctx, wire.Method_METHOD_SNAPSHOT, chunk, response); err != nil {
 		return err
 	}
 	return response.Err()

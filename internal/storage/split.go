@@ -38,7 +38,7 @@ func (r *replica) splitShard(request *wire.SplitShard) (*wire.AdminResponse, <-c
 	for _, member := range child.Replicas {
 		member.FirstIncarnation = r.node.incarnation
 		if member.Id != r.id {
-			member.FirstIncarnation = r.node.getPeer(member.NodeId).state.Load().incarnation
+			member.FirstIncarnation = r.node.peers.Get(member.NodeId).GetState().Incarnation
 		}
 	}
 	r.proposedSplitHash.Store(request.SplitHash)
@@ -76,7 +76,7 @@ func (r *replica) startChild(child *kv.Shard) error {
 	leadsParent := r.status.RaftState == raft.StateLeader
 	member.enqueueTask(func() {
 		if err := member.adoptChild(child, leadsParent); err != nil {
-			n.fail(err)
+			n.scope.Fail(err)
 		}
 	})
 	return nil

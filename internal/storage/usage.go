@@ -112,8 +112,8 @@ func findLoadSplitHash(hashRange *wire.HashRange, hashes [hashSampleCount]uint64
 }
 
 func (n *Node) runUsageMonitor() {
-	for startedAt, nextIndex := n.getUptime(), 0; n.sleep(usageInterval); {
-		members, now := n.replicas.load().byHash, n.getUptime()
+	for startedAt, nextIndex := n.scope.GetUptime(), 0; n.scope.Sleep(usageInterval); {
+		members, now := n.replicas.load().byHash, n.scope.GetUptime()
 		for visitedCount, estimateCount := 0, 0; visitedCount < len(members) && estimateCount < maxSizeEstimatesPerInterval; visitedCount++ {
 			nextIndex = (nextIndex + 1) % len(members)
 			member := members[nextIndex]
@@ -121,13 +121,13 @@ func (n *Node) runUsageMonitor() {
 				estimateCount++
 				size, err := n.estimateSize(state)
 				if err != nil {
-					n.fail(err)
+					n.scope.Fail(err)
 					return
 				}
 				member.usage.size = size
 			}
 		}
-		now = n.getUptime()
+		now = n.scope.GetUptime()
 		for _, member := range members {
 			member.usage.finishInterval(now - startedAt)
 		}
@@ -142,7 +142,7 @@ func (e *sizeEstimate) isOutdated(state *wire.ShardState, now time.Duration) boo
 }
 
 func (n *Node) estimateSize(state *wire.ShardState) (sizeEstimate, error) {
-	size, hashRange := sizeEstimate{state: state, estimatedAt: n.getUptime()}, state.Shard.HashRange
+	size, hashRange := sizeEstimate{state: state, estimatedAt: n.scope.GetUptime()}, state.Shard.HashRange
 	estimator, err := n.store.NewSizeEstimator(hashRange)
 	if err == nil {
 		size.sizeBytes, err = estimator.EstimateBytes(hashRange)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/kiwave/kvgate/internal/storage/lifecycle"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -101,11 +102,11 @@ func (n *Node) handleWatchLeadership(call *transport.Call, request *wire.WatchLe
 		call.Fail(errors.New("the node belongs to no cluster"))
 		return
 	}
-	if n.closeIfMisrouted(call, request.NodeId) {
+	if n.peers.CloseIfMisrouted(call, request.NodeId) {
 		return
 	}
 	n.gateways.announce(call.Context(), request, time.Now())
-	started := n.spawn(func() {
+	started := n.scope.Spawn(func() {
 		leadership, changed := n.leadership.waitUntil(call, n.Done(), request.MaxWaitMs, func(leadership *wire.Leadership) bool {
 			return leadership.Digest != request.KnownDigest
 		})
@@ -117,7 +118,7 @@ func (n *Node) handleWatchLeadership(call *transport.Call, request *wire.WatchLe
 		call.Reply(response)
 	})
 	if !started {
-		call.Fail(errClosed)
+		call.Fail(lifecycle.ErrClosed)
 	}
 }
 
@@ -126,7 +127,7 @@ func (n *Node) getShardTimeMs(announced *wire.Leadership) uint64 {
 	for _, shard := range announced.Shards {
 		if member := n.replicas.load().byShard[shard.ShardId]; member != nil {
 			if current := member.leadership.Load(); current != nil {
-				return current.getTimeMs(n.readClock())
+				return current.getTimeMs(n.peers.ReadClock())
 			}
 		}
 	}
@@ -152,11 +153,11 @@ func (n *Node) runLeadershipPublisher() {
 		case <-n.leadershipChanged:
 			gatewayCount := len(n.gateways.list.load().GetAddresses())
 			if n.rebuildLeadership() && gatewayCount >= minPacedGatewayCount {
-				now := n.getUptime()
+				now := n.scope.GetUptime()
 				repaidAt = max(repaidAt, now) + time.Duration(gatewayCount)*replyInterval
-				n.sleep(repaidAt - now - announcementBurstReplies*replyInterval)
+				n.scope.Sleep(repaidAt - now - announcementBurstReplies*replyInterval)
 			}
-		case <-n.context.Done():
+		case <-n.scope.Done():
 			return
 		}
 	}

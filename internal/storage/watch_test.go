@@ -7,11 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 func TestOnlyAGainedLeadershipChangesTheDigest(t *testing.T) {
-	n, members := &Node{id: 1}, []*replica{{shardID: 1}, {shardID: 2}}
+	n, members := &Node{id: 1, peers: &peer.Set{}}, []*replica{{shardID: 1}, {shardID: 2}}
 	n.replicas.table.Store(&replicaTable{byHash: members})
 	buildLeadership := func(term, lastHash uint64) *leadership {
 		return &leadership{term: term, descriptor: &wire.ShardDescriptor{HashRange: &wire.HashRange{Last: lastHash}}}

@@ -15,38 +15,6 @@ import (
 // one voter's answer instead of all. The witness shows the promises that were made on this machine, and the
 // voter confirms that no process has run elsewhere since. See journal/old-disks.md.
 
-// openWitness leaves the node without a witness if there is none to be had, which is as safe as a reboot.
-func (n *Node) openWitness() {
-	if n.config.OpenWitness == nil {
-		return
-	}
-	memory, err := n.config.OpenWitness(n.id)
-	if err == nil {
-		n.witness, err = witness.Open(memory)
-	}
-	if err != nil {
-		n.logger.Warn("the node has no witness, so after a restart its replicas wait for all other voters", "error", err)
-	}
-}
-
-// witnessSighting is what this process has seen of a peer's witness. It is in no file, so neither an old
-// disk nor an earlier release can falsify it.
-type witnessSighting struct {
-	id uint64
-	// Every process that has answered a heartbeat, from the one with firstGeneration to the one with
-	// lastGeneration, had the witness with id. Both are 0 if the peer has no witness.
-	firstGeneration, lastGeneration uint64
-}
-
-// addProcess takes the first heartbeat of each of the peer's incarnations.
-func (s witnessSighting) addProcess(heartbeat *wire.Heartbeat) witnessSighting {
-	if heartbeat.WitnessId != s.id || heartbeat.WitnessGeneration <= s.lastGeneration {
-		s.id, s.firstGeneration = heartbeat.WitnessId, heartbeat.WitnessGeneration
-	}
-	s.lastGeneration = heartbeat.WitnessGeneration
-	return s
-}
-
 // buildWitnessRecord describes the log once it has term and entries. A replica below its floor gets the
 // invalid record, because its disk lacks promises that it has yet to keep.
 func (r *replica) buildWitnessRecord(term uint64, entries []*raftpb.Entry) witness.Record {

@@ -1,0 +1,39 @@
+package peer
+
+import (
+	"time"
+)
+
+// MaxClockDifference is how far a clock may be ahead of replicated time and still start a TTL.
+const MaxClockDifference = 500 * time.Millisecond
+
+// ClockReading is this node's wall clock and uptime at one moment.
+type ClockReading struct {
+	WallMs, UptimeMs int64
+}
+
+// ReadClock returns the reading to which the estimates of the peers' clocks are relative.
+func (s *Set) ReadClock() ClockReading {
+	return ClockReading{s.config.WallClock().UnixMilli(), s.config.Scope.GetUptime().Milliseconds()}
+}
+
+// Clock estimates a peer's wall clock.
+type Clock struct {
+	// OffsetMs is the peer's wall clock minus this node's uptime.
+	OffsetMs int64
+	// MaxLagMs bounds how far the estimate is behind the peer's clock.
+	MaxLagMs int64
+}
+
+// addReading takes a reading that the peer made between the uptimes sentAt and receivedAt. The estimate
+// moves only as far as the reading requires. Otherwise a response that a partition held back would set
+// it back by the length of the partition, and writes would build on expired rows.
+func (c Clock) addReading(wallMs int64, sentAt, receivedAt time.Duration) Clock {
+	minOffsetMs, maxOffsetMs := wallMs-receivedAt.Milliseconds(), wallMs-sentAt.Milliseconds()
+	offsetMs := min(max(c.OffsetMs, minOffsetMs), maxOffsetMs)
+	if c.OffsetMs-maxOffsetMs > MaxClockDifference.Milliseconds() {
+		// The clock stepped back, so only the lower bound is certain not to be ahead of it.
+		offsetMs = minOffsetMs
+	}
+	return Clock{OffsetMs: offsetMs, MaxLagMs: maxOffsetMs - offsetMs}
+}

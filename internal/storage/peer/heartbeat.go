@@ -1,0 +1,151 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/health"
+	"github.com/kiwave/kvgate/internal/storage/lifecycle"
+	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// heartbeatTimeout ends the wait for one heartbeat and replaces the connections, so that a
+// healed partition is not prolonged by TCP's retransmission backoff.
+const heartbeatTimeout = 2 * time.Second
+
+func (p *Peer) requestHeartbeat() {
+	p.probe.Notify()
+}
+
+func (p *Peer) runHeartbeats() {
+	defer func() { p.links.Load().close() }()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		// Heartbeats are due at multiples of the interval on the wall clock, so that those which a node
+		// sends and those which it answers share a wake-up. Each node has few peers, so none gets a burst.
+		timer.Reset(p.set.config.HeartbeatInterval - time.Duration(time.Now().UnixNano())%p.set.config.HeartbeatInterval)
+		due := timer.C
+		if p.IsIdle() {
+			due = nil
+			p.links.Swap(nil).close()
+			p.updateState(func(state *State) { state.IsLive = false })
+		} else if links := p.connect(); links != nil {
+			p.exchangeHeartbeat(links)
+		}
+		select {
+		case <-due:
+		case <-p.probe:
+		case <-p.set.config.Scope.Done():
+			return
+		}
+	}
+}
+
+func (p *Peer) exchangeHeartbeat(links *linkPair) {
+	ctx, cancel := context.WithTimeout(p.set.config.Scope.Context(), heartbeatTimeout)
+	defer cancel()
+	request, response := p.set.buildHeartbeat(p.ID), &wire.Heartbeat{}
+	sentAt := p.set.config.Scope.GetUptime()
+	err := links.control.Call(ctx, wire.Method_METHOD_HEARTBEAT, request, response)
+	if err != nil || response.Envelope.GetFromNodeId() != p.ID {
+		p.forgetAddress(links.control.Address())
+	}
+	if err == nil {
+		defer p.set.learnAddresses(response)
+		defer p.redialIfMisrouted(links, response)
+	}
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		links.control.Reset()
+		links.raft.Reset()
+		// Only countSilence decides on liveness: the timeout also passes while this node is starved.
+		p.updateState(func(state *State) { state.IsRefused = false })
+	case errors.Is(err, transport.ErrRefused), err == nil && response.Envelope.GetFromNodeId() != p.ID:
+		p.updateState(func(state *State) { state.IsLive, state.IsRefused = false, true })
+	case err == nil && response.Envelope.ClusterId == request.Envelope.ClusterId:
+		links.raft.Connect()
+		// A power loss sends no reset, so a snapshot chunk would wait out its timeout for the old process.
+		if known := p.state.Load().Incarnation; known != 0 && known != response.Envelope.FromIncarnation {
+			p.set.config.Pool.Get(links.control.Address()).Reset()
+		}
+		p.recordHeartbeat(response, sentAt)
+		if response.ClusterStateVersion < request.ClusterStateVersion {
+			p.pushClusterState(links.control.Address())
+		}
+	}
+}
+
+func (p *Peer) recordHeartbeat(heartbeat *wire.Heartbeat, sentAt time.Duration) {
+	p.silentTicks.Store(0)
+	now := p.set.config.Scope.GetUptime()
+	p.updateState(func(state *State) {
+		if !state.IsLive || state.Incarnation != heartbeat.Envelope.FromIncarnation {
+			state.Epoch++
+			state.PeakRoundTrip = 0
+		} else {
+			state.PeakRoundTrip = health.UpdatePeak(state.PeakRoundTrip, now-sentAt, max(now-state.LiveAt, p.set.config.HeartbeatInterval))
+		}
+		if state.Incarnation != heartbeat.Envelope.FromIncarnation {
+			state.Incarnation, state.Witness = heartbeat.Envelope.FromIncarnation, state.Witness.addProcess(heartbeat)
+		}
+		state.IsLive, state.IsRefused = !heartbeat.DiskStalled, false
+		state.IsDiskFull, state.IsDiskCritical, state.IsDiskExhausted = heartbeat.DiskFull, heartbeat.DiskCritical, heartbeat.DiskExhausted
+		state.WritePressure = heartbeat.WritePressure
+		state.Health, state.Judgement = decodeHealth(heartbeat), heartbeat.Judgement
+		state.MaxEntryVersion = max(heartbeat.MaxEntryVersion, wire.EntryVersion1)
+		state.Clock = state.Clock.addReading(int64(heartbeat.TimeMs), sentAt, now)
+		if state.IsLive {
+			state.LiveAt = now
+		}
+	})
+}
+
+// countSilence runs once per tick.
+func (p *Peer) countSilence(isLocalOverloaded bool) {
+	timeout := p.state.Load().computeSilenceTimeout(p.set.config.MinSilenceTimeout, isLocalOverloaded)
+	if p.silentTicks.Add(1) > int64(timeout/lifecycle.TickInterval) && p.IsLive() {
+		p.updateState(func(state *State) { state.IsLive = false })
+	}
+}
+
+// pushClusterState spreads the cluster state between peers, which works without the controller.
+func (p *Peer) pushClusterState(address string) {
+	if p.pushing.Swap(true) {
+		return
+	}
+	p.set.config.Scope.Spawn(func() {
+		defer p.pushing.Store(false)
+		ctx, cancel := context.WithTimeout(p.set.config.Scope.Context(), heartbeatTimeout)
+		defer cancel()
+		p.set.host.SendClusterState(ctx, p.set.config.Pool.Get(address))
+		p.set.config.Scope.Sleep(time.Second)
+	})
+}
+
+// HandleHeartbeat answers with a heartbeat of the local node. It does not block.
+func (s *Set) HandleHeartbeat(call *transport.Call, heartbeat *wire.Heartbeat) {
+	if s.config.Scope.IsStopped() {
+		call.Fail(lifecycle.ErrClosed)
+		return
+	}
+	call.Reply(s.buildHeartbeat(heartbeat.Envelope.GetFromNodeId()))
+	s.learnAddresses(heartbeat)
+	if s.IsAddressedHere(heartbeat.Envelope) {
+		s.verifySender(heartbeat.Envelope)
+	}
+}
+
+func (s *Set) buildHeartbeat(toNodeID uint64) *wire.Heartbeat {
+	heartbeat := &wire.Heartbeat{
+		Envelope:            s.BuildEnvelope(toNodeID),
+		Address:             s.config.Address,
+		MovedNodes:          s.listMovedNodes(),
+		TimeMs:              uint64(s.config.WallClock().UnixMilli()),
+		ClusterStateVersion: s.host.ClusterState().GetVersion(),
+	}
+	s.host.DescribeNode(heartbeat)
+	return heartbeat
+}
