@@ -117,7 +117,7 @@ func (r *replica) startChecksum() {
 		defer snapshot.Close()
 		value, err := snapshot.Checksum(r.node.scope.Context())
 		if err != nil {
-			r.node.handleSnapshotReadError(err)
+			r.node.snapshots.HandleReadError(err)
 			return
 		}
 		r.checksum.Store(&computedChecksum{snapshot.State().AppliedIndex, value})

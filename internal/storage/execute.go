@@ -193,7 +193,7 @@ func (e *execution) reply(response *wire.Response) {
 			controller.ObserveDelay(now, resource, now.Sub(e.call.ReceivedAt))
 		}
 		e.node.metrics.latency.Observe(now.Sub(e.call.ReceivedAt).Seconds())
-		e.node.pressure.latency.observeRequest(now.Sub(e.call.ReceivedAt) - e.pacedFor)
+		e.node.snapshots.ObserveRequest(now.Sub(e.call.ReceivedAt) - e.pacedFor)
 		e.chargeResponse(now)
 	}
 	e.span.End(response, e.queueDelay)

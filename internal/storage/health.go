@@ -81,7 +81,7 @@ func (n *Node) sampleHealth(now time.Duration) health.Sample {
 		IsDiskExhausted:      n.disk.exhausted.Load(),
 		HasWritePressure:     n.getWritePressure() != "",
 		HasBacklog:           n.store.HasBacklog(),
-		IsDelayedBySnapshots: n.sampleLatency(now),
+		IsDelayedBySnapshots: n.snapshots.SampleLatency(now),
 		GatewayCounts:        *n.gateways.countsByZone.Load(),
 	}
 	if n.config.ReadCPUTime != nil {

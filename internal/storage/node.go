@@ -13,6 +13,7 @@ import (
 	"github.com/kiwave/kvgate/internal/raftlog"
 	"github.com/kiwave/kvgate/internal/storage/lifecycle"
 	"github.com/kiwave/kvgate/internal/storage/peer"
+	"github.com/kiwave/kvgate/internal/storage/snapshot"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 	"github.com/kiwave/kvgate/internal/witness"
@@ -36,7 +37,6 @@ type Node struct {
 	witness   *witness.Witness
 	disk      diskHealth
 	health    nodeHealth
-	pressure  struct{ latency latencyMonitor }
 
 	// membershipLock serializes changes of the cluster state. It is a channel because it is held
 	// across disk writes.
@@ -52,7 +52,7 @@ type Node struct {
 	replicas  replicaSet
 	peers     *peer.Set
 	scheduler scheduler
-	snapshots *snapshotTransfers
+	snapshots *snapshot.Transfers
 	// unpairedLogs has the logs without a replica, by shard ID. It is nil outside loadReplicas.
 	unpairedLogs map[uint64]*raftlog.Log
 	ranges       *rangeSessions
@@ -97,7 +97,6 @@ func openNode(config Config) (*Node, error) {
 		directory:         lockedDirectory,
 		membershipLock:    make(chan struct{}, 1),
 		leadershipChanged: lifecycle.NewSignal(),
-		snapshots:         newSnapshotTransfers(config.SnapshotBytesPerSecond),
 		ranges:            newRangeSessions(config.SnapshotBytesPerSecond),
 		pool:              transport.NewPool(transport.ChannelOptions{Network: config.Network}),
 		admission:         admission.New(config.Admission),
@@ -145,6 +144,7 @@ func (n *Node) load() error {
 	if err != nil {
 		return err
 	}
+	n.snapshots = n.newSnapshotTransfers()
 	if err := n.loadReplicas(); err != nil {
 		return err
 	}
@@ -184,7 +184,7 @@ func (n *Node) Handle(call *transport.Call) {
 	case wire.Method_METHOD_HEARTBEAT:
 		serveInline(call, n.peers.HandleHeartbeat)
 	case wire.Method_METHOD_SNAPSHOT:
-		serveAsync(n, call, n.handleSnapshotChunk)
+		serveAsync(n, call, n.snapshots.HandleChunk)
 	case wire.Method_METHOD_WATCH_LEADERSHIP:
 		serveInline(call, n.handleWatchLeadership)
 	case wire.Method_METHOD_PROBE_STORAGE:

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/storage/snapshot"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -46,7 +47,7 @@ type rangeRead struct {
 func newRangeSessions(snapshotBytesPerSecond int) *rangeSessions {
 	return &rangeSessions{
 		slots:        make(chan struct{}, maxRangeSessions),
-		yieldLimiter: newByteLimiter(snapshotBytesPerSecond / yieldDivisor),
+		yieldLimiter: snapshot.NewYieldLimiter(snapshotBytesPerSecond),
 		byID:         make(map[uint64]*rangeSession),
 	}
 }
@@ -77,15 +78,15 @@ func (n *Node) handleOpenRange(_ *transport.Call, request *wire.OpenRangeRequest
 // runRangeSession sends exactly one response to opened.
 func (n *Node) runRangeSession(request *wire.OpenRangeRequest, opened chan<- *wire.OpenRangeResponse) {
 	notLeader := &wire.OpenRangeResponse{Failure: &wire.Result{Code: wire.CodeNotLeader}}
-	snapshot, current := n.takeLeaderSnapshot(request.HashRange.First)
-	if snapshot == nil {
+	source, current := n.takeLeaderSnapshot(request.HashRange.First)
+	if source == nil {
 		opened <- notLeader
 		return
 	}
-	defer snapshot.Close()
-	reader, err := snapshot.NewRangeReader(request)
+	defer source.Close()
+	reader, err := source.NewRangeReader(request)
 	if err != nil {
-		n.handleSnapshotReadError(err)
+		n.snapshots.HandleReadError(err)
 	}
 	if err != nil || !n.confirmLeadership(current) {
 		opened <- notLeader
@@ -95,7 +96,7 @@ func (n *Node) runRangeSession(request *wire.OpenRangeRequest, opened chan<- *wi
 	n.ranges.mutex.Lock()
 	n.ranges.byID[snapshotID] = session
 	n.ranges.mutex.Unlock()
-	opened <- &wire.OpenRangeResponse{SnapshotId: snapshotID, HashRange: reader.HashRange(), State: snapshot.State(), NowMs: current.getTimeMs(n.peers.ReadClock())}
+	opened <- &wire.OpenRangeResponse{SnapshotId: snapshotID, HashRange: reader.HashRange(), State: source.State(), NowMs: current.getTimeMs(n.peers.ReadClock())}
 	n.serveRangeReads(session, reader)
 	close(session.closed)
 	n.ranges.mutex.Lock()
@@ -104,7 +105,7 @@ func (n *Node) runRangeSession(request *wire.OpenRangeRequest, opened chan<- *wi
 }
 
 // takeLeaderSnapshot returns nil unless this node leads the shard of hash and has no split of it in flight.
-func (n *Node) takeLeaderSnapshot(hash uint64) (snapshot *kv.Snapshot, current *leadership) {
+func (n *Node) takeLeaderSnapshot(hash uint64) (source *kv.Snapshot, current *leadership) {
 	table := n.replicas.load()
 	position := table.findByHash(hash)
 	if position < 0 {
@@ -115,10 +116,10 @@ func (n *Node) takeLeaderSnapshot(hash uint64) (snapshot *kv.Snapshot, current *
 	_ = member.runTask(func() {
 		if current = member.leadership.Load(); current != nil && member.proposedSplitHash.Load() == 0 &&
 			member.getDescriptor().HashRange.Contains(hash) {
-			snapshot = member.shard.Load().NewSnapshot()
+			source = member.shard.Load().NewSnapshot()
 		}
 	})
-	return snapshot, current
+	return source, current
 }
 
 // confirmLeadership reports whether a quorum has seen no term above that of current. If so, an earlier
@@ -163,10 +164,10 @@ func (n *Node) serveRangeReads(session *rangeSession, reader *kv.RangeReader) {
 		}
 		response, err := reader.ReadEntries(read.request.Cursor, int(min(read.request.MaxBytes, maxRangeReadBytes)))
 		if err != nil {
-			n.handleSnapshotReadError(err)
+			n.snapshots.HandleReadError(err)
 			return
 		}
-		if n.getHealth().IsCongested && waitForBytes(n.scope.Context(), n.ranges.yieldLimiter, len(response.Entries)) != nil {
+		if n.getHealth().IsCongested && snapshot.WaitForBytes(n.scope.Context(), n.ranges.yieldLimiter, len(response.Entries)) != nil {
 			return
 		}
 		read.response <- response

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/kv"
-	"github.com/kiwave/kvgate/internal/storage/peer"
 )
 
 const (
@@ -17,8 +16,6 @@ const (
 	// reclamationTimeAdvanceInterval replaces timeAdvanceInterval, because rows and request records expire
 	// only by replicated time, and a full disk refuses the puts that would advance it.
 	reclamationTimeAdvanceInterval = 5 * time.Second
-	// replacementSnapshotInterval separates the snapshots to a full disk, which may not fit.
-	replacementSnapshotInterval = 10 * time.Second
 )
 
 // isReclaimingSpace reports whether the disk is low, or was within reclamationDuration.
@@ -67,13 +64,6 @@ func (n *Node) runSpaceReclamation() {
 	}
 }
 
-// handleSnapshotReadError stops the node unless the snapshot was only revoked.
-func (n *Node) handleSnapshotReadError(err error) {
-	if !errors.Is(err, kv.ErrSnapshotRevoked) {
-		n.scope.Fail(err)
-	}
-}
-
 // getTimeAdvanceInterval bounds how far the replicated time of an idle shard lags.
 func (n *Node) getTimeAdvanceInterval(current *leadership) time.Duration {
 	for _, voter := range current.voters {
@@ -85,24 +75,6 @@ func (n *Node) getTimeAdvanceInterval(current *leadership) time.Duration {
 		return reclamationTimeAdvanceInterval
 	}
 	return timeAdvanceInterval
-}
-
-// sendReplacementSnapshot offers the shard's current rows to a follower whose disk is critical. That
-// follower is sent no entries, so it would otherwise never receive the deletes that free its disk.
-func (r *replica) sendReplacementSnapshot(remote *peer.Peer, followerID uint64) {
-	if r.election.isReplacing || r.now < r.election.nextReplacementAt {
-		return
-	}
-	r.election.isReplacing = true
-	term := r.status.GetTerm()
-	r.node.scope.Spawn(func() {
-		if err := r.sendSnapshot(remote, followerID, term); err != nil {
-			r.logger.Debug("replacement snapshot failed", "follower_replica_id", followerID, "error", err)
-		}
-		r.enqueueTask(func() {
-			r.election.isReplacing, r.election.nextReplacementAt = false, r.now+replacementSnapshotInterval
-		})
-	})
 }
 
 // checkSnapshotSpace returns nil if the disk has room for the next chunk of a snapshot. A full disk takes

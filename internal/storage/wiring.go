@@ -3,7 +3,9 @@ package storage
 import (
 	"context"
 
+	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/storage/peer"
+	"github.com/kiwave/kvgate/internal/storage/snapshot"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -38,4 +40,34 @@ func (n peerHost) DescribeNode(heartbeat *wire.Heartbeat) {
 	heartbeat.WitnessId, heartbeat.WitnessGeneration = n.witness.GetIdentity()
 	heartbeat.MaxEntryVersion = n.config.MaxEntryVersion
 	n.addHealth(heartbeat)
+}
+
+func (n *Node) newSnapshotTransfers() *snapshot.Transfers {
+	return snapshot.NewTransfers(snapshot.Config{
+		BytesPerSecond: n.config.SnapshotBytesPerSecond,
+		Store:          n.store,
+		Peers:          n.peers,
+		Scope:          n.scope,
+		Logger:         n.logger,
+		SentSnapshots:  n.metrics.snapshotsSent,
+		SentBytes:      n.metrics.snapshotBytes,
+	}, snapshotHost{n})
+}
+
+// snapshotHost implements snapshot.Host.
+type snapshotHost struct{ *Node }
+
+func (n snapshotHost) IsCongested() bool { return n.getHealth().IsCongested }
+
+func (n snapshotHost) HasShardData(shardID uint64) bool {
+	member := n.replicas.load().byShard[shardID]
+	return member != nil && member.shard.Load() != nil
+}
+
+func (n snapshotHost) CheckSpace(chunkBytes int, isNewReplica bool) error {
+	return n.checkSnapshotSpace(chunkBytes, isNewReplica)
+}
+
+func (n snapshotHost) InstallSnapshot(first *wire.SnapshotChunk, receiver *kv.SnapshotReceiver) error {
+	return n.installSnapshot(first, receiver)
 }

@@ -1,4 +1,4 @@
-package storage
+package snapshot
 
 import (
 	"testing"
@@ -11,7 +11,7 @@ import (
 
 func TestSnapshotRateFollowsForegroundTraffic(t *testing.T) {
 	const maxRate, minRate = 128 << 20, 16 << 20
-	pacer := newSnapshotPacer(maxRate)
+	pacer := newRatePacer(maxRate)
 	requireRate := func(step string, expected rate.Limit, expectedChunkBytes int) {
 		t.Helper()
 		limiter := pacer.selectLimiter(false)
@@ -26,7 +26,7 @@ func TestSnapshotRateFollowsForegroundTraffic(t *testing.T) {
 	}
 	requireRate("after the ramp", maxRate, maxChunkBytes)
 	now := time.Now()
-	for range maxOutgoingSnapshots {
+	for range maxOutgoingCount {
 		pacer.decreaseRate(now)
 	}
 	requireRate("after one period of congestion", maxRate/2, maxChunkBytes/2)

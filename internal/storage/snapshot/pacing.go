@@ -1,4 +1,4 @@
-package storage
+package snapshot
 
 import (
 	"sync"
@@ -27,9 +27,9 @@ const (
 	maxLatencyRatio = 1.25
 )
 
-// snapshotPacer sets the rate of a node's outgoing snapshots by additive increase and multiplicative
+// ratePacer sets the rate of a node's outgoing snapshots by additive increase and multiplicative
 // decrease (journal/large-data.md).
-type snapshotPacer struct {
+type ratePacer struct {
 	maxRate rate.Limit
 	// yieldLimiter replaces limiter for a chunk while either end is congested.
 	limiter, yieldLimiter *rate.Limiter
@@ -38,13 +38,13 @@ type snapshotPacer struct {
 	decreasedAt time.Time
 }
 
-func newSnapshotPacer(bytesPerSecond int) *snapshotPacer {
-	maxRate, yieldLimiter := rate.Limit(bytesPerSecond), newByteLimiter(bytesPerSecond/yieldDivisor)
-	return &snapshotPacer{maxRate: maxRate, limiter: rate.NewLimiter(maxRate, yieldLimiter.Burst()), yieldLimiter: yieldLimiter}
+func newRatePacer(bytesPerSecond int) *ratePacer {
+	maxRate, yieldLimiter := rate.Limit(bytesPerSecond), NewYieldLimiter(bytesPerSecond)
+	return &ratePacer{maxRate: maxRate, limiter: rate.NewLimiter(maxRate, yieldLimiter.Burst()), yieldLimiter: yieldLimiter}
 }
 
 // advance runs once per latencyWindow. With foreground traffic, a repair starts at the minimum rate.
-func (p *snapshotPacer) advance(isTransferring, hasForeground bool) {
+func (p *ratePacer) advance(isTransferring, hasForeground bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch minRate := p.yieldLimiter.Limit(); {
@@ -58,7 +58,7 @@ func (p *snapshotPacer) advance(isTransferring, hasForeground bool) {
 }
 
 // decreaseRate halves the rate once for all the transfers that meet one period of congestion.
-func (p *snapshotPacer) decreaseRate(now time.Time) {
+func (p *ratePacer) decreaseRate(now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if now.Sub(p.decreasedAt) >= health.CongestionWindow {
@@ -67,11 +67,11 @@ func (p *snapshotPacer) decreaseRate(now time.Time) {
 	}
 }
 
-func (p *snapshotPacer) setRateLocked(bytesPerSecond rate.Limit) {
+func (p *ratePacer) setRateLocked(bytesPerSecond rate.Limit) {
 	p.limiter.SetLimit(min(max(bytesPerSecond, p.yieldLimiter.Limit()), p.maxRate))
 }
 
-func (p *snapshotPacer) selectLimiter(isCongested bool) *rate.Limiter {
+func (p *ratePacer) selectLimiter(isCongested bool) *rate.Limiter {
 	if isCongested {
 		return p.yieldLimiter
 	}
@@ -115,13 +115,16 @@ func (m *latencyMonitor) closeWindow(isUndisturbed bool) (hasForeground, isEleva
 	return true, mean > maxLatencyRatio*m.baseline
 }
 
-// sampleLatency runs once per tick, and reports whether snapshots seem to delay requests or compactions.
-func (n *Node) sampleLatency(now time.Duration) (isDelayed bool) {
-	monitor := &n.pressure.latency
-	if n.snapshots.isTransferring() {
+// ObserveRequest takes the duration of a foreground request.
+func (t *Transfers) ObserveRequest(duration time.Duration) { t.latency.observeRequest(duration) }
+
+// SampleLatency runs once per tick, and reports whether snapshots seem to delay requests or compactions.
+func (t *Transfers) SampleLatency(now time.Duration) (isDelayed bool) {
+	monitor := &t.latency
+	if t.isTransferring() {
 		monitor.transferringUntil = now + transferMemory
 	}
-	if !n.getHealth().IsCongested {
+	if !t.host.IsCongested() {
 		monitor.uncongestedAt = now
 	}
 	if now < monitor.windowEnd {
@@ -130,6 +133,6 @@ func (n *Node) sampleLatency(now time.Duration) (isDelayed bool) {
 	monitor.windowEnd = now + latencyWindow
 	isTransferring := now < monitor.transferringUntil
 	hasForeground, isElevated := monitor.closeWindow(!isTransferring || now-monitor.uncongestedAt > health.CongestionWindow)
-	n.snapshots.pacer.advance(isTransferring, hasForeground)
-	return isTransferring && (isElevated || n.store.HasBacklog())
+	t.pacer.advance(isTransferring, hasForeground)
+	return isTransferring && (isElevated || t.config.Store.HasBacklog())
 }

@@ -1,0 +1,138 @@
+package snapshot
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/storage/lifecycle"
+	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// spaceCheckInterval is how often a waiting transfer checks that the disk can keep its files.
+const spaceCheckInterval = 250 * time.Millisecond
+
+type incomingChunk struct {
+	*wire.SnapshotChunk
+	// result has capacity 1.
+	result chan error
+	// disconnected is closed with the connection that carried the chunk.
+	disconnected <-chan struct{}
+}
+
+// HandleChunk passes the chunk to its transfer's goroutine and returns that one's verdict.
+func (t *Transfers) HandleChunk(call *transport.Call, chunk *wire.SnapshotChunk) *wire.AdminResponse {
+	t.config.Peers.CloseIfMisrouted(call, chunk.Envelope.GetToNodeId())
+	incoming := incomingChunk{chunk, make(chan error, 1), call.Context().Done()}
+	err := t.routeChunk(incoming)
+	if err == nil {
+		select {
+		case err = <-incoming.result:
+		case <-call.Context().Done():
+			err = call.Context().Err()
+		case <-t.config.Scope.Done():
+			err = lifecycle.ErrClosed
+		}
+	}
+	if err != nil {
+		return wire.NewAdminFailure(wire.CodeUnavailable, "snapshot transfer_id=%016x: %v", chunk.TransferId, err)
+	}
+	return &wire.AdminResponse{}
+}
+
+func (t *Transfers) routeChunk(chunk incomingChunk) error {
+	if !t.config.Peers.IsAddressedHere(chunk.Envelope) {
+		return errors.New("it is addressed to another node")
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	chunks := t.incoming[chunk.TransferId]
+	if chunks == nil {
+		if chunk.State.GetShard().GetHashRange() == nil {
+			return errors.New("the transfer has ended")
+		}
+		if len(t.incoming) >= maxIncomingCount {
+			return fmt.Errorf("%d transfers are in progress", maxIncomingCount)
+		}
+		chunks = make(chan incomingChunk, 1)
+		t.incoming[chunk.TransferId] = chunks
+		t.config.Scope.Spawn(func() { t.runIncomingTransfer(chunk.SnapshotChunk, chunks) })
+	}
+	select {
+	case chunks <- chunk:
+		return nil
+	default:
+		return errors.New("the previous chunk is unanswered")
+	}
+}
+
+// runIncomingTransfer receives the chunks that start with first, and installs them.
+func (t *Transfers) runIncomingTransfer(first *wire.SnapshotChunk, chunks <-chan incomingChunk) {
+	defer func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		delete(t.incoming, first.TransferId)
+		if len(chunks) > 0 {
+			(<-chunks).result <- errors.New("the transfer has ended")
+		}
+	}()
+	receiver, err := t.config.Store.NewSnapshotReceiver(first.State)
+	if err != nil {
+		if !errors.Is(err, kv.ErrRangeConflict) {
+			t.config.Logger.Warn("cannot receive a snapshot", "error", err)
+		}
+		(<-chunks).result <- err
+		return
+	}
+	defer receiver.Abort()
+	isNewReplica := !t.host.HasShardData(first.State.Shard.ShardId)
+	var chunk incomingChunk
+	for sequence := uint64(0); ; sequence++ {
+		var isReceived bool
+		if chunk, isReceived = t.waitForChunk(chunks, chunk.disconnected, isNewReplica); !isReceived {
+			return
+		}
+		switch err = t.host.CheckSpace(len(chunk.Data), isNewReplica); {
+		case err != nil:
+		case chunk.Sequence != sequence:
+			err = fmt.Errorf("sequence=%d, expected %d", chunk.Sequence, sequence)
+		case chunk.Last:
+			if err = receiver.Finish(); err == nil {
+				err = t.host.InstallSnapshot(first, receiver)
+			}
+		default:
+			err = receiver.Write(chunk.Data)
+		}
+		// A bad chunk or a full disk ends only the transfer. A failing disk would fail every retry too,
+		// and a node without other replicas has no other write that would stop it.
+		if errors.Is(err, syscall.EIO) {
+			t.config.Scope.Fail(err)
+		}
+		chunk.result <- err
+		if err != nil || chunk.Last {
+			return
+		}
+	}
+}
+
+// waitForChunk returns the next chunk, unless the transfer must give up its slot and its files first.
+func (t *Transfers) waitForChunk(chunks <-chan incomingChunk, disconnected <-chan struct{}, isNewReplica bool) (chunk incomingChunk, isReceived bool) {
+	for timeout := time.After(chunkTimeout); ; {
+		select {
+		case chunk = <-chunks:
+			return chunk, true
+		case <-time.After(spaceCheckInterval):
+			if t.host.CheckSpace(0, isNewReplica) == nil {
+				continue
+			}
+		case <-disconnected:
+			// The sender starts a new transfer, which needs this one's slot.
+		case <-timeout:
+		case <-t.config.Scope.Done():
+		}
+		return chunk, false
+	}
+}

@@ -1,0 +1,93 @@
+// Package snapshot copies a shard's applied state to another node in chunks, at a rate that yields to
+// foreground traffic.
+//
+// Invariants:
+//   - A transfer has one chunk in flight, and any failure ends it. Nothing is installed before its last chunk.
+//   - A node has at most maxOutgoingCount and maxIncomingCount transfers, and the outgoing ones share one rate.
+package snapshot
+
+import (
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/storage/lifecycle"
+	"github.com/kiwave/kvgate/internal/storage/peer"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	maxOutgoingCount = 4
+	maxIncomingCount = 8
+	// chunkTimeout ends a stalled transfer, on both sides.
+	chunkTimeout = 20 * time.Second
+)
+
+// Config has the resources of a node's transfers. Every field is required.
+type Config struct {
+	// BytesPerSecond limits the outgoing transfers together.
+	BytesPerSecond int
+
+	Store  *kv.Store
+	Peers  *peer.Set
+	Scope  *lifecycle.Scope
+	Logger *slog.Logger
+
+	SentSnapshots, SentBytes prometheus.Counter
+}
+
+// Host is what Transfers needs from its node.
+type Host interface {
+	// IsCongested reports whether background work should yield to requests.
+	IsCongested() bool
+	// HasShardData reports whether a snapshot of shardID would replace stored rows.
+	HasShardData(shardID uint64) bool
+	// CheckSpace returns nil if the disk has room for a chunk of chunkBytes.
+	CheckSpace(chunkBytes int, isNewReplica bool) error
+	// InstallSnapshot takes the finished receiver of the transfer that began with first. It may block.
+	InstallSnapshot(first *wire.SnapshotChunk, receiver *kv.SnapshotReceiver) error
+}
+
+// Transfers is the snapshot traffic of one node. It is safe for concurrent use.
+type Transfers struct {
+	config Config
+	host   Host
+
+	outgoingSlots chan struct{}
+	pacer         *ratePacer
+	latency       latencyMonitor
+
+	mutex    sync.Mutex
+	incoming map[uint64]chan incomingChunk
+}
+
+// NewTransfers returns an idle instance. Its goroutines end with config.Scope.
+func NewTransfers(config Config, host Host) *Transfers {
+	return &Transfers{
+		config:        config,
+		host:          host,
+		outgoingSlots: make(chan struct{}, maxOutgoingCount),
+		pacer:         newRatePacer(config.BytesPerSecond),
+		incoming:      make(map[uint64]chan incomingChunk),
+	}
+}
+
+// CountOutgoing returns the number of snapshots that are being sent.
+func (t *Transfers) CountOutgoing() int { return len(t.outgoingSlots) }
+
+// HandleReadError takes an error from reading a kv.Snapshot, and stops the node unless the snapshot was only revoked.
+func (t *Transfers) HandleReadError(err error) {
+	if !errors.Is(err, kv.ErrSnapshotRevoked) {
+		t.config.Scope.Fail(err)
+	}
+}
+
+func (t *Transfers) isTransferring() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.outgoingSlots) > 0 || len(t.incoming) > 0
+}
