@@ -113,7 +113,7 @@ func (n *Node) checkDiskSpace() {
 	wasFull, wasExhausted := disk.full.Swap(isFull), disk.exhausted.Swap(isExhausted)
 	if wasFull != isFull || wasExhausted != isExhausted {
 		n.logger.Warn("disk space changed", "full", isFull, "exhausted", isExhausted, "free_bytes", freeBytes, "reserve_bytes", budget.reserveBytes)
-		n.tickAllReplicas()
+		n.replicas.TickAll()
 	}
 }
 

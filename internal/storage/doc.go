@@ -1,23 +1,13 @@
-// Package storage runs the Raft replicas of one storage node.
+// Package storage is one storage node: its data directory, membership, disk and health, and the requests
+// that it serves. It wires together the packages replica, peer and snapshot (wiring.go).
 //
-// A write is queued on its shard's replica, proposed, persisted by raftlog, applied by kv and then
-// answered (execute.go, proposal.go, ready.go). A read is served from the leader's applied state
-// while a quorum confirms the leader's term (read.go, confirm.go).
+// A request is split into its reads and one set of writes per shard (execute.go). The writes go to the
+// shard's replica. The reads are served from the leader's applied state while a quorum confirms the leader's
+// term (read.go), or by any voter together with evidence that the gateway checks (quorum_read.go).
 //
 // Invariants:
-//   - A replica's Raft state belongs to the scheduler worker that is processing it. Other
-//     goroutines use its inbox and its atomically published fields.
-//   - Only the leader answers a write, and only after applying it, so the leader's applied state
-//     contains every acknowledged write and a read never waits for an apply.
-//   - A write is refused only before it is proposed. Afterwards its result is the applied one or
-//     CODE_OUTCOME_UNKNOWN.
-//   - Every start is treated as a start from an older copy of the disk: a replica takes no part in
-//     Raft until it knows its floor (floor.go, recovery.go). Without a reboot it can prove that its
-//     own log is that floor (witness.go).
-//   - A node ID names a node. An address is only where that ID may answer (address.go).
-//   - The hash ranges of a node's replicas with data never overlap. Every replica whose log has a
-//     committed split applies it, so a majority holds the child's data (split.go).
-//   - Heartbeats are per node pair (peer.go). They start elections (election.go), but no clock
-//     decides whether a read is current.
-//   - Package health decides whether the node and its peers may lead (health.go, eviction.go).
+//   - Node.Handle never blocks. Work that may wait for the disk runs on a worker (request_queue.go).
+//   - A write is refused only before it is proposed.
+//   - No result of a read is released without a confirmation or evidence from after the request's arrival.
+//   - The cluster ID is durable before any replica exists (membership.go).
 package storage

@@ -8,6 +8,7 @@ import (
 	"github.com/kiwave/kvgate/internal/batchorder"
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/storage/replica"
 	"github.com/kiwave/kvgate/internal/tracing"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -46,14 +47,12 @@ type execution struct {
 	unfinished atomic.Int32
 }
 
-// writeSet is the part of a request that goes through one shard's log.
+// writeSet returns the results of one shard's writes to their execution.
 type writeSet struct {
+	replica.Write
 	execution *execution
-	request   *wire.Request
-	// indexes gives the position in the execution of each operation in request.
+	// indexes gives the position in the execution of each operation in Request.
 	indexes []int
-	// sizeBytes is the encoded size of request, once it is queued.
-	sizeBytes int
 }
 
 func (w *writeSet) add(index int) {
@@ -62,19 +61,12 @@ func (w *writeSet) add(index int) {
 	if w.execution.call.Arena != nil {
 		operation = operation.CloneVT()
 	}
-	w.request.Operations = append(w.request.Operations, operation)
+	w.Request.Operations = append(w.Request.Operations, operation)
 }
 
 func (w *writeSet) finish(results []*wire.Result) {
 	for position, index := range w.indexes {
 		w.execution.results[index] = results[position]
-	}
-	w.execution.finishPart()
-}
-
-func (w *writeSet) fail(failure *wire.Result) {
-	for _, index := range w.indexes {
-		w.execution.results[index] = failure
 	}
 	w.execution.finishPart()
 }
@@ -131,8 +123,8 @@ func (e *execution) run() {
 	operations := e.request.Operations
 	e.results = wire.ResultPool.Pointers.Allocate(e.call.Arena, len(operations))
 	e.unfinished.Store(1)
-	table := e.node.replicas.load()
-	table.sampleCalls(operations, e.node.config.CallSampleStride)
+	table := e.node.replicas.GetTable()
+	table.SampleCalls(operations, e.node.config.CallSampleStride)
 	// A read that may overlap a write goes through the log with it, which keeps them in request order.
 	footprint := batchorder.NewFootprint(operations)
 	defer footprint.Release()
@@ -143,12 +135,12 @@ func (e *execution) run() {
 			continue
 		}
 		hash := operation.RoutingHash()
-		position := table.findByHash(hash)
+		position := table.FindByHash(hash)
 		switch {
 		case position < 0:
 			e.results[index] = &wire.Result{Code: wire.CodeNotLeader}
 		case operation.IsWrite() || footprint.MayOverlap(operation):
-			writes.add(e, table.byHash[position], index)
+			writes.add(e, table.ByHash[position], index)
 		default:
 			reads.add(table, position, hash, index)
 		}
@@ -212,15 +204,16 @@ func (e *execution) reply(response *wire.Response) {
 }
 
 // writeRouter groups operations into one writeSet per replica.
-type writeRouter map[*replica]*writeSet
+type writeRouter map[*replica.Replica]*writeSet
 
-func (w *writeRouter) add(e *execution, member *replica, index int) {
+func (w *writeRouter) add(e *execution, member *replica.Replica, index int) {
 	if *w == nil {
 		*w, e.usesLog = make(writeRouter), true
 	}
 	writes := (*w)[member]
 	if writes == nil {
-		writes = &writeSet{execution: e, request: &wire.Request{NamespaceId: e.request.NamespaceId}}
+		writes = &writeSet{execution: e}
+		writes.Write = replica.Write{Request: &wire.Request{NamespaceId: e.request.NamespaceId}, Deadline: e.deadline, Finish: writes.finish}
 		(*w)[member] = writes
 	}
 	writes.add(index)
@@ -230,33 +223,33 @@ func (w *writeRouter) add(e *execution, member *replica, index int) {
 func (w writeRouter) submit() {
 	for member, writes := range w {
 		e := writes.execution
-		writes.request.MaxResponseBytes = uint32(max(e.request.ResponseBudget()/len(w), 1))
+		writes.Request.MaxResponseBytes = uint32(max(e.request.ResponseBudget()/len(w), 1))
 		e.unfinished.Add(1)
-		if refusal := member.admitWrites(writes.request); refusal != nil {
+		if refusal := e.node.admitWrites(member, writes.Request); refusal != nil {
 			e.node.metrics.countRefusedWrites(refusal.Code, len(writes.indexes))
-			writes.fail(refusal)
+			writes.Fail(refusal)
 		} else {
-			member.enqueueWrites(writes)
+			member.EnqueueWrite(&writes.Write)
 		}
 	}
 }
 
 // admitWrites returns nil, or a refusal if the shard's replicas cannot take the writes now.
-func (r *replica) admitWrites(request *wire.Request) *wire.Result {
-	current := r.leadership.Load()
-	if current == nil || !current.hasLiveQuorum() {
-		return r.buildNotLeader()
+func (n *Node) admitWrites(member *replica.Replica, request *wire.Request) *wire.Result {
+	current := member.GetLeadership()
+	if current == nil || !current.HasLiveQuorum() {
+		return member.BuildNotLeader()
 	}
 	if request.NamespaceId == wire.MetadataNamespaceID {
 		return nil
 	}
-	if reason := r.node.findDiskRefusalReason(current); reason == wire.RefusalReason_REFUSAL_REASON_DISK_EXHAUSTED ||
+	if reason := n.findDiskRefusalReason(current); reason == wire.RefusalReason_REFUSAL_REASON_DISK_EXHAUSTED ||
 		reason == wire.RefusalReason_REFUSAL_REASON_DISK_FULL && addsData(request.Operations) {
 		return wire.NewRefusal(wire.CodeUnavailable, diskFullRetryAfter, "the shard's disks are full")
 	}
-	pressure := r.node.getWritePressure()
+	pressure := n.getWritePressure()
 	if pressure == "" {
-		pressure = current.getFollowerPressure()
+		pressure = current.GetFollowerPressure()
 	}
 	if pressure != "" {
 		return wire.NewRefusal(wire.CodeOverloaded, overloadRetryAfter, "storage is overloaded: "+pressure)

@@ -57,11 +57,11 @@ func (n *Node) advanceHealth() {
 		h.status.Store(new(status))
 	}
 	if status.IsStalled != previous.IsStalled {
-		n.tickAllReplicas()
+		n.replicas.TickAll()
 		n.logger.Warn("disk stall changed", "stalled", status.IsStalled)
 	}
 	if status.Condition != previous.Condition {
-		n.tickAllReplicas()
+		n.replicas.TickAll()
 		n.logger.Warn("node condition changed", "condition", status.Condition.Name())
 	}
 	for _, remote := range remotes {
@@ -74,7 +74,7 @@ func (n *Node) sampleHealth(now time.Duration) health.Sample {
 	sample := health.Sample{
 		SyncAge: syncAge,
 		// Workers wait for flushes, which never finish on a full disk although the log may still work.
-		BlockedAge:           max(syncAge, n.scheduler.countBlockedTime(), n.store.StallAge()),
+		BlockedAge:           max(syncAge, n.replicas.CountBlockedTime(), n.store.StallAge()),
 		QueueDelay:           n.admission.GetDelay(wallTime, admission.Queue),
 		SheddingAge:          wallTime.Sub(n.admission.LastSheddingAt()),
 		IsDiskFull:           n.disk.full.Load(),

@@ -7,18 +7,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/raftlog"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
-	// A bootstrapped log starts after this position. No log has an entry at or before it, so a
-	// replica that was created later always receives a snapshot first.
-	bootstrapIndex = 10
-	bootstrapTerm  = 1
-
 	joinTimeout     = 2 * time.Second
 	minJoinInterval = 100 * time.Millisecond
 	maxJoinInterval = time.Second
@@ -107,7 +101,7 @@ func (n *Node) handleBootstrap(_ *transport.Call, request *wire.BootstrapRequest
 	if request.Incarnation != n.incarnation {
 		return wire.NewAdminFailure(wire.CodeConditionFailed, "incarnation=%016x is not this process", request.Incarnation)
 	}
-	return n.adoptClusterState(request.State, n.bootstrapReplicas)
+	return n.adoptClusterState(request.State, n.replicas.Bootstrap)
 }
 
 // adoptClusterState persists and publishes state if it is newer than the known one. If it is the
@@ -144,7 +138,7 @@ func (n *Node) adoptClusterState(state *wire.ClusterState, initialize func(*wire
 		n.clusterDelta.Store(topology.NewDelta(known, state))
 	}
 	n.publishClusterState(state)
-	n.tickAllReplicas()
+	n.replicas.TickAll()
 	return &wire.AdminResponse{}
 }
 
@@ -158,42 +152,6 @@ func (n *Node) publishClusterState(state *wire.ClusterState) {
 		n.config.OnConfig(state.GetConfig())
 	}
 	n.clusterState.store(state)
-}
-
-// bootstrapReplicas creates the first replicas of a new cluster. They alone skip recovery, because
-// they cannot have promised anything yet.
-func (n *Node) bootstrapReplicas(state *wire.ClusterState) error {
-	var states []*wire.ShardState
-	for _, descriptor := range state.Shards {
-		if descriptor.FindReplicaOnNode(n.id) != nil {
-			states = append(states, &wire.ShardState{
-				Shard: descriptor, AppliedIndex: bootstrapIndex, AppliedTerm: bootstrapTerm, EntryVersion: state.EntryVersion,
-			})
-		}
-	}
-	shards, err := n.store.CreateShards(states)
-	if err != nil {
-		return err
-	}
-	created := make([]*replica, 0, len(shards))
-	for _, shard := range shards {
-		descriptor := shard.State().Shard
-		replicaID := descriptor.FindReplicaOnNode(n.id).Id
-		log := n.log.Create(descriptor.ShardId, replicaID)
-		log.Reset(raftlog.HardState{Term: bootstrapTerm, Commit: bootstrapIndex}, bootstrapIndex, bootstrapTerm)
-		member := newReplica(n, log, shard)
-		member.recovery = nil
-		member.updateWitness()
-		member.startRaft()
-		member.scheduleFirstCampaign()
-		created = append(created, member)
-	}
-	n.replicas.update(func(table *replicaTable) {
-		for _, member := range created {
-			table.byShard[member.shardID] = member
-		}
-	})
-	return nil
 }
 
 // announcementInterval separates the announcements of a node whose address the cluster state lacks.

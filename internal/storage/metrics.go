@@ -7,19 +7,20 @@ import (
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/health"
+	"github.com/kiwave/kvgate/internal/storage/replica"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 type metrics struct {
-	calls, refusedCalls               prometheus.Counter
-	proposals, appliedEntries         prometheus.Counter
-	readQueries                       prometheus.Counter
-	confirmRounds, elections          prometheus.Counter
-	snapshotsSent, snapshotsInstalled prometheus.Counter
-	watchReplies, watchReplyBytes     prometheus.Counter
-	snapshotBytes                     prometheus.Counter
-	diskFullWrites, pressureWrites    prometheus.Counter
-	latency, syncDuration             prometheus.Histogram
+	calls, refusedCalls            prometheus.Counter
+	replicas                       replica.Metrics
+	readQueries                    prometheus.Counter
+	confirmRounds                  prometheus.Counter
+	snapshotsSent                  prometheus.Counter
+	watchReplies, watchReplyBytes  prometheus.Counter
+	snapshotBytes                  prometheus.Counter
+	diskFullWrites, pressureWrites prometheus.Counter
+	latency, syncDuration          prometheus.Histogram
 
 	collectors []prometheus.Collector
 	registerer prometheus.Registerer
@@ -34,13 +35,13 @@ func newMetrics() *metrics {
 	}
 	m.calls = newCounter("calls", "Operations that were admitted and answered.")
 	m.refusedCalls = newCounter("refused_calls", "Operations refused by admission control.")
-	m.proposals = newCounter("proposals", "Log entries proposed by this node's leaders.")
-	m.appliedEntries = newCounter("applied_entries", "Log entries applied by this node's replicas.")
+	m.replicas.Proposals = newCounter("proposals", "Log entries proposed by this node's leaders.")
+	m.replicas.AppliedEntries = newCounter("applied_entries", "Log entries applied by this node's replicas.")
 	m.confirmRounds = newCounter("confirm_rounds", "Messages sent to confirm leadership for reads.")
 	m.readQueries = newCounter("read_queries", "Requests of gateways that only validate a read from another replica or from their cache.")
-	m.elections = newCounter("elections_won", "Leaderships that this node's replicas have started.")
+	m.replicas.Elections = newCounter("elections_won", "Leaderships that this node's replicas have started.")
 	m.snapshotsSent = newCounter("snapshots_sent", "Snapshots sent completely.")
-	m.snapshotsInstalled = newCounter("snapshots_installed", "Snapshots installed.")
+	m.replicas.SnapshotsInstalled = newCounter("snapshots_installed", "Snapshots installed.")
 	m.snapshotBytes = newCounter("snapshot_sent_bytes", "Snapshot data sent to repair or move replicas.")
 	m.watchReplies = newCounter("watch_replies", "Answers to the long polls for leaders, cluster state and the gateway list.")
 	m.watchReplyBytes = newCounter("watch_reply_bytes", "Size of those answers.")
@@ -87,7 +88,7 @@ func (m *metrics) register(n *Node) {
 		m.collectors = append(m.collectors, prometheus.NewGaugeFunc(
 			prometheus.GaugeOpts{Name: "kvgate_storage_" + name, Help: help}, func() float64 { return float64(getValue()) }))
 	}
-	addGauge("replicas", "Replicas on this node.", func() int64 { return int64(len(n.replicas.load().byShard)) })
+	addGauge("replicas", "Replicas on this node.", func() int64 { return int64(len(n.replicas.GetTable().ByShard)) })
 	addGauge("leaders", "Shards that this node serves.", func() int64 { return int64(len(n.leadership.load().GetShards())) })
 	addGauge("outstanding_calls", "Operations admitted and not answered.", func() int64 { return int64(n.ledger.OutstandingCalls()) })
 	addGauge("request_buffer_bytes", "Memory held by requests.", n.ledger.Requests.Used)
@@ -120,8 +121,8 @@ func (m *metrics) register(n *Node) {
 }
 
 func (n *Node) countRecoveringReplicas() (count int64) {
-	for _, member := range n.replicas.load().byShard {
-		if member.report.Load().GetRecovering() {
+	for _, member := range n.replicas.GetTable().ByShard {
+		if member.IsRecovering() {
 			count++
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/kiwave/kvgate/internal/raftlog"
 	"github.com/kiwave/kvgate/internal/storage/lifecycle"
 	"github.com/kiwave/kvgate/internal/storage/peer"
+	"github.com/kiwave/kvgate/internal/storage/replica"
 	"github.com/kiwave/kvgate/internal/storage/snapshot"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -49,13 +50,10 @@ type Node struct {
 	leadershipChanged lifecycle.Signal
 	gateways          gatewayRegistry
 
-	replicas  replicaSet
+	replicas  *replica.Set
 	peers     *peer.Set
-	scheduler scheduler
 	snapshots *snapshot.Transfers
-	// unpairedLogs has the logs without a replica, by shard ID. It is nil outside loadReplicas.
-	unpairedLogs map[uint64]*raftlog.Log
-	ranges       *rangeSessions
+	ranges    *rangeSessions
 	// pool carries the traffic that has no connection of its own: joins and snapshots.
 	pool *transport.Pool
 
@@ -104,7 +102,6 @@ func openNode(config Config) (*Node, error) {
 		ledger:            ledger.New(config.Limits),
 		metrics:           newMetrics(),
 	}
-	node.scheduler.initialize()
 	node.health.initialize(config)
 	if err := node.load(); err != nil {
 		node.scope.Fail(err)
@@ -130,12 +127,14 @@ func (n *Node) load() error {
 	if err != nil {
 		return err
 	}
+	n.snapshots = n.newSnapshotTransfers()
+	n.replicas = n.newReplicaSet()
 	n.log, err = raftlog.Open(n.directory.getPath("log"), raftlog.Options{
 		FS:              n.config.FS,
 		SegmentBytes:    n.config.LogSegmentBytes,
 		RetainBytes:     n.config.LogRetainBytes,
 		Logger:          n.logger,
-		GetFlushedIndex: n.indexFlushedReplicas(),
+		GetFlushedIndex: n.replicas.IndexFlushedReplicas(),
 		FlushState:      n.store.Flush,
 		OnFailure:       n.scope.Fail,
 		AfterCallbacks:  n.peers.Flush,
@@ -144,30 +143,27 @@ func (n *Node) load() error {
 	if err != nil {
 		return err
 	}
-	n.snapshots = n.newSnapshotTransfers()
-	if err := n.loadReplicas(); err != nil {
+	if err := n.replicas.Load(n.log); err != nil {
 		return err
 	}
 	return n.directory.syncDirectory(n.directory.getPath())
 }
 
 func (n *Node) start() {
-	n.logger.Info("storage node started", "node_id", formatID(n.id), "replica_count", len(n.replicas.load().byShard))
+	n.logger.Info("storage node started", "node_id", formatID(n.id), "replica_count", len(n.replicas.GetTable().ByShard))
 	n.metrics.register(n)
-	n.rebuildLeadership()
+	n.rebuildLeadership(n.replicas.ListLeaderships())
 	n.gateways.prune(time.Now())
 	n.checkDiskSpace()
+	n.replicas.Start()
 	for range n.config.WorkerCount {
-		n.scope.Spawn(n.runRaftWorker)
 		n.scope.Spawn(n.runRequestWorker)
 	}
 	n.scope.Spawn(n.runTicker)
 	n.scope.Spawn(n.runLeadershipPublisher)
 	n.scope.Spawn(n.runDiskMonitor)
 	n.scope.Spawn(n.runSpaceReclamation)
-	n.scope.Spawn(n.runExpiry)
 	n.scope.Spawn(n.runRecordPurge)
-	n.scope.Spawn(n.runUsageMonitor)
 	n.scope.Spawn(n.runJoin)
 	n.scope.Spawn(n.runAnnouncer)
 }
@@ -180,7 +176,7 @@ func (n *Node) Handle(call *transport.Call) {
 	case wire.Method_METHOD_PEER_BATCH:
 		serveInline(call, n.handlePeerBatch)
 	case wire.Method_METHOD_CONFIRM_TERMS:
-		serveInline(call, n.handleConfirmTerms)
+		serveInline(call, n.replicas.HandleConfirmTerms)
 	case wire.Method_METHOD_HEARTBEAT:
 		serveInline(call, n.peers.HandleHeartbeat)
 	case wire.Method_METHOD_SNAPSHOT:
@@ -246,14 +242,14 @@ func (n *Node) ClusterState() *wire.ClusterState {
 
 // IsMetadataLeader reports whether this node serves the metadata shard.
 func (n *Node) IsMetadataLeader() bool {
-	metadata := n.replicas.load().byShard[wire.MetadataShardID]
-	return metadata != nil && metadata.leadership.Load() != nil
+	metadata := n.replicas.GetTable().ByShard[wire.MetadataShardID]
+	return metadata != nil && metadata.GetLeadership() != nil
 }
 
 // Ready reports whether the node belongs to a cluster and all its replicas know their floor.
 func (n *Node) Ready() bool {
-	for _, member := range n.replicas.load().byHash {
-		if member.term.Load() == 0 {
+	for _, member := range n.replicas.GetTable().ByHash {
+		if !member.KnowsFloor() {
 			return false
 		}
 	}
@@ -280,7 +276,6 @@ func (n *Node) Close() error {
 		return nil
 	}
 	n.scope.Close()
-	n.scheduler.close()
 	n.pool.Close()
 	n.scope.Wait()
 	n.metrics.unregister()
@@ -323,5 +318,22 @@ func (n *Node) openWitness() {
 func (n *Node) FindAddress(member *wire.Node) string { return n.peers.FindAddress(member) }
 
 func (n *Node) handlePeerBatch(call *transport.Call, batch *wire.PeerBatch) {
-	n.peers.ReceiveBatch(call, batch, n.deliverMessage)
+	n.peers.ReceiveBatch(call, batch, n.replicas.DeliverMessage)
+}
+
+// runTicker drives the failure detector and wakes the replicas whose timers are due.
+func (n *Node) runTicker() {
+	ticker := time.NewTicker(lifecycle.TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-n.scope.Done():
+			return
+		}
+		n.advanceHealth()
+		n.sampleLoad()
+		n.peers.Tick(n.getHealth().IsOverloaded)
+		n.replicas.TickDue()
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/storage/replica"
 	"github.com/kiwave/kvgate/internal/storage/snapshot"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -78,7 +79,7 @@ func (n *Node) handleOpenRange(_ *transport.Call, request *wire.OpenRangeRequest
 // runRangeSession sends exactly one response to opened.
 func (n *Node) runRangeSession(request *wire.OpenRangeRequest, opened chan<- *wire.OpenRangeResponse) {
 	notLeader := &wire.OpenRangeResponse{Failure: &wire.Result{Code: wire.CodeNotLeader}}
-	source, current := n.takeLeaderSnapshot(request.HashRange.First)
+	source, current := n.replicas.TakeLeaderSnapshot(request.HashRange.First)
 	if source == nil {
 		opened <- notLeader
 		return
@@ -96,7 +97,7 @@ func (n *Node) runRangeSession(request *wire.OpenRangeRequest, opened chan<- *wi
 	n.ranges.mutex.Lock()
 	n.ranges.byID[snapshotID] = session
 	n.ranges.mutex.Unlock()
-	opened <- &wire.OpenRangeResponse{SnapshotId: snapshotID, HashRange: reader.HashRange(), State: source.State(), NowMs: current.getTimeMs(n.peers.ReadClock())}
+	opened <- &wire.OpenRangeResponse{SnapshotId: snapshotID, HashRange: reader.HashRange(), State: source.State(), NowMs: current.GetTimeMs(n.peers.ReadClock())}
 	n.serveRangeReads(session, reader)
 	close(session.closed)
 	n.ranges.mutex.Lock()
@@ -104,44 +105,26 @@ func (n *Node) runRangeSession(request *wire.OpenRangeRequest, opened chan<- *wi
 	n.ranges.mutex.Unlock()
 }
 
-// takeLeaderSnapshot returns nil unless this node leads the shard of hash and has no split of it in flight.
-func (n *Node) takeLeaderSnapshot(hash uint64) (source *kv.Snapshot, current *leadership) {
-	table := n.replicas.load()
-	position := table.findByHash(hash)
-	if position < 0 {
-		return nil, nil
-	}
-	member := table.byHash[position]
-	// If the node stops, the task does not run.
-	_ = member.runTask(func() {
-		if current = member.leadership.Load(); current != nil && member.proposedSplitHash.Load() == 0 &&
-			member.getDescriptor().HashRange.Contains(hash) {
-			source = member.shard.Load().NewSnapshot()
-		}
-	})
-	return source, current
-}
-
 // confirmLeadership reports whether a quorum has seen no term above that of current. If so, an earlier
 // snapshot under current has every write that was acknowledged before it.
-func (n *Node) confirmLeadership(current *leadership) bool {
+func (n *Node) confirmLeadership(current *replica.Leadership) bool {
 	var group sync.WaitGroup
 	defer group.Wait()
 	ctx, cancel := context.WithTimeout(n.scope.Context(), rangeConfirmTimeout)
 	defer cancel()
-	answers := make(chan voterMask, len(current.voters))
-	for index, voter := range current.voters {
+	answers := make(chan replica.VoterMask, len(current.Voters))
+	for index, voter := range current.Voters {
 		group.Go(func() {
-			var answer voterMask
-			if voter.peer.ConfirmTerm(ctx, current.buildTermQuery(index)) {
+			var answer replica.VoterMask
+			if voter.Peer.ConfirmTerm(ctx, current.BuildTermQuery(index)) {
 				answer = 1 << index
 			}
 			answers <- answer
 		})
 	}
-	var confirmed voterMask
-	for range current.voters {
-		if confirmed |= <-answers; current.isQuorum(confirmed) {
+	var confirmed replica.VoterMask
+	for range current.Voters {
+		if confirmed |= <-answers; current.IsQuorum(confirmed) {
 			return true
 		}
 	}

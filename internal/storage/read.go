@@ -6,7 +6,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/storage/peer"
-	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/storage/replica"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -17,7 +17,7 @@ import (
 type readSet struct {
 	execution *execution
 	shards    []shardRead
-	// shardSlots maps a position in replicaTable.byHash to 1 + its index in shards.
+	// shardSlots maps a position in replica.Table.ByHash to 1 + its index in shards.
 	shardSlots []int32
 	// calls and targets are in the request's arena, so only finish may read them after execute. A late
 	// confirmation still reads shards.
@@ -38,14 +38,14 @@ type readSet struct {
 }
 
 type shardRead struct {
-	replica *replica
+	replica *replica.Replica
 	shard   *kv.Shard
 	// state is from before the read.
 	state *wire.ShardState
 	// leadership is nil for a follower's quorum read.
-	leadership *leadership
+	leadership *replica.Leadership
 	nowMs      uint64
-	confirmed  voterMask
+	confirmed  replica.VoterMask
 	// superseded means that the leadership ended before the read did.
 	superseded bool
 	hasFailed  bool
@@ -62,28 +62,28 @@ var (
 	readTargetPool wire.SlicePool[readTarget]
 )
 
-func (s *readSet) add(table *replicaTable, position int, hash uint64, operationIndex int) {
+func (s *readSet) add(table *replica.Table, position int, hash uint64, operationIndex int) {
 	e := s.execution
 	if s.shardSlots == nil {
-		s.shardSlots = make([]int32, len(table.byHash))
+		s.shardSlots = make([]int32, len(table.ByHash))
 		s.calls = readCallPool.Allocate(e.call.Arena, len(e.results)-operationIndex)[:0]
 		s.targets = readTargetPool.Allocate(e.call.Arena, cap(s.calls))[:0]
 		s.clock = e.node.peers.ReadClock()
 	}
 	if s.shardSlots[position] == 0 {
-		member := table.byHash[position]
-		current := member.leadership.Load()
+		member := table.ByHash[position]
+		current := member.GetLeadership()
 		voters := current
 		if e.request.ReadQuery != nil {
-			voters = member.quorumReads.voters.Load()
+			voters = member.GetReadVoters()
 		}
 		if voters == nil {
-			e.results[operationIndex] = member.buildNotLeader()
+			e.results[operationIndex] = member.BuildNotLeader()
 			return
 		}
-		shard := member.shard.Load()
+		shard := member.GetShard()
 		s.shards = append(s.shards, shardRead{
-			replica: member, shard: shard, state: shard.State(), leadership: current, nowMs: member.getReadTimeMs(voters.getTimeMs(s.clock)),
+			replica: member, shard: shard, state: shard.State(), leadership: current, nowMs: member.GetReadTimeMs(voters.GetTimeMs(s.clock)),
 		})
 		s.shardSlots[position] = int32(len(s.shards))
 	}
@@ -131,10 +131,10 @@ func (s *readSet) completeRead(err error) {
 		// A former leader may already have applied entries that its successor has not, and a later
 		// read from the successor would go backwards.
 		read := &s.shards[index]
-		read.lastHash = read.replica.getLastReadableHash()
-		current := read.replica.leadership.Load()
+		read.lastHash = read.replica.GetLastReadableHash()
+		current := read.replica.GetLeadership()
 		read.hasFailed = err != nil
-		read.superseded = read.hasFailed || current == nil || read.leadership == nil || current.term != read.leadership.term
+		read.superseded = read.hasFailed || current == nil || read.leadership == nil || current.Term != read.leadership.Term
 	}
 	s.readDone = true
 	s.unlockAndFinishIfDone()
@@ -146,13 +146,13 @@ func (s *readSet) requestConfirmations(askAll bool) {
 	previousCount := len(s.askedPeers)
 	for index := 0; index < len(s.shards) && !s.askedAll && s.unconfirmedCount > 0; index++ {
 		current := s.shards[index].leadership
-		var expected voterMask
-		for voterIndex, voter := range current.voters {
-			if state := voter.peer.GetState(); !state.IsLive || !askAll && (state.Assessment.IsAvoided || current.isQuorum(expected)) {
+		var expected replica.VoterMask
+		for voterIndex, voter := range current.Voters {
+			if state := voter.Peer.GetState(); !state.IsLive || !askAll && (state.Assessment.IsAvoided || current.IsQuorum(expected)) {
 				continue
 			}
-			if !slices.Contains(s.askedPeers, voter.peer) {
-				s.askedPeers = append(s.askedPeers, voter.peer)
+			if !slices.Contains(s.askedPeers, voter.Peer) {
+				s.askedPeers = append(s.askedPeers, voter.Peer)
 			}
 			expected |= 1 << voterIndex
 		}
@@ -170,8 +170,8 @@ func (s *readSet) requestConfirmations(askAll bool) {
 func (s *readSet) AppendQueries(queries []peer.TermQuery, remote *peer.Peer) []peer.TermQuery {
 	for index := range s.shards {
 		current := s.shards[index].leadership
-		if voter := current.findVoter(remote); voter >= 0 {
-			queries = append(queries, current.buildTermQuery(voter))
+		if voter := current.FindVoter(remote); voter >= 0 {
+			queries = append(queries, current.BuildTermQuery(voter))
 		}
 	}
 	return queries
@@ -186,12 +186,12 @@ func (s *readSet) RecordConfirmations(remote *peer.Peer, confirmations *peer.Con
 	s.awaitedPeerCount--
 	for index := 0; index < len(s.shards) && s.unconfirmedCount > 0; index++ {
 		read := &s.shards[index]
-		voter := read.leadership.findVoter(remote)
-		if voter < 0 || read.leadership.isQuorum(read.confirmed) || !confirmations.IsConfirmed(read.leadership.buildTermQuery(voter)) {
+		voter := read.leadership.FindVoter(remote)
+		if voter < 0 || read.leadership.IsQuorum(read.confirmed) || !confirmations.IsConfirmed(read.leadership.BuildTermQuery(voter)) {
 			continue
 		}
 		read.confirmed |= 1 << voter
-		if read.leadership.isQuorum(read.confirmed) {
+		if read.leadership.IsQuorum(read.confirmed) {
 			s.unconfirmedCount--
 		}
 	}
@@ -219,10 +219,10 @@ func (s *readSet) finish() {
 	var throughLog writeRouter
 	for index, target := range s.targets {
 		switch read := &s.shards[target.shardIndex]; {
-		case read.superseded || !read.leadership.isQuorum(read.confirmed):
-			e.results[target.operationIndex] = read.replica.buildNotLeader()
+		case read.superseded || !read.leadership.IsQuorum(read.confirmed):
+			e.results[target.operationIndex] = read.replica.BuildNotLeader()
 		case max(s.calls[index].Hash, s.calls[index].Operation.GetOptions().GetHashRange().GetLast()) > read.lastHash:
-			e.results[target.operationIndex] = read.replica.buildNotLeader()
+			e.results[target.operationIndex] = read.replica.BuildNotLeader()
 		case s.calls[index].NeedsLog:
 			// The entry commits the time by which the row has expired, so it can never reappear.
 			throughLog.add(e, read.replica, int(target.operationIndex))
@@ -232,20 +232,4 @@ func (s *readSet) finish() {
 	}
 	throughLog.submit()
 	e.finishPart()
-}
-
-// handleConfirmTerms answers from published terms, without waking any replica. A replica publishes
-// a term before it sends a vote in it, and publishes none until it knows its floor.
-func (n *Node) handleConfirmTerms(call *transport.Call, request *wire.ConfirmTermsRequest) {
-	response := &wire.ConfirmTermsResponse{Confirmed: make([]bool, len(request.ShardIds))}
-	if n.peers.IsAddressedHere(request.Envelope) && len(request.ReplicaIds) == len(request.ShardIds) && len(request.Terms) == len(request.ShardIds) {
-		table := n.replicas.load()
-		for index, shardID := range request.ShardIds {
-			if member := table.byShard[shardID]; member != nil && member.id == request.ReplicaIds[index] {
-				term := member.term.Load()
-				response.Confirmed[index] = term != 0 && term <= request.Terms[index]
-			}
-		}
-	}
-	call.Reply(response)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/storage/replica"
 )
 
 const (
@@ -13,9 +14,8 @@ const (
 	reclamationDuration = 10 * time.Minute
 	// The memtable is flushed at these intervals while the disk is low, and afterwards.
 	urgentFlushInterval, reclamationFlushInterval = time.Second, 20 * time.Second
-	// reclamationTimeAdvanceInterval replaces timeAdvanceInterval, because rows and request records expire
-	// only by replicated time, and a full disk refuses the puts that would advance it.
-	reclamationTimeAdvanceInterval = 5 * time.Second
+	// recordPurgeInterval lets the shards of a node, whose records expire at the same hour, share a compaction.
+	recordPurgeInterval = time.Minute
 )
 
 // isReclaimingSpace reports whether the disk is low, or was within reclamationDuration.
@@ -64,19 +64,6 @@ func (n *Node) runSpaceReclamation() {
 	}
 }
 
-// getTimeAdvanceInterval bounds how far the replicated time of an idle shard lags.
-func (n *Node) getTimeAdvanceInterval(current *leadership) time.Duration {
-	for _, voter := range current.voters {
-		if state := voter.peer.GetState(); state.IsLive && state.IsDiskFull {
-			return reclamationTimeAdvanceInterval
-		}
-	}
-	if n.isReclaimingSpace() {
-		return reclamationTimeAdvanceInterval
-	}
-	return timeAdvanceInterval
-}
-
 // checkSnapshotSpace returns nil if the disk has room for the next chunk of a snapshot. A full disk takes
 // no new replica, but it may use its reserve to replace one, because the snapshot may have fewer rows.
 func (n *Node) checkSnapshotSpace(chunkBytes int, isNewReplica bool) error {
@@ -89,8 +76,18 @@ func (n *Node) checkSnapshotSpace(chunkBytes int, isNewReplica bool) error {
 	}
 	usage, err := n.config.FS.GetDiskUsage(n.config.DataDir)
 	if err == nil && usage.AvailBytes < uint64(disk.getBudget().getReplicationFloorBytes())+uint64(chunkBytes) {
-		disk.snapshotsRefusedUntil.Store(int64(now + replacementSnapshotInterval/2))
+		disk.snapshotsRefusedUntil.Store(int64(now + replica.ReplacementSnapshotInterval/2))
 		return errors.New("the snapshot does not fit in the disk's reserve")
 	}
 	return err
+}
+
+// runRecordPurge removes the bytes of expired request records from the disk.
+func (n *Node) runRecordPurge() {
+	for n.scope.Sleep(recordPurgeInterval) {
+		// A failed store stops the node by itself, and the next pass repeats the work.
+		if err := n.store.PurgeRecords(n.scope.Context()); err != nil && !n.scope.IsStopped() {
+			n.logger.Warn("purging expired request records failed", "error", err)
+		}
+	}
 }

@@ -1,86 +1,9 @@
 package storage
 
 import (
-	"slices"
-	"time"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
-
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
-
-const (
-	// maxCaughtUpLag is how many committed entries a caught-up replica may have left to apply.
-	maxCaughtUpLag = 1024
-	// maxReplicationDelay is how long a follower may lack a committed entry before it counts as
-	// lagging. A limit in entries would flap on a busy shard and miss a frozen follower of a quiet one.
-	maxReplicationDelay = time.Second
-)
-
-// commitSamples are a leader's last two samples of its commit index, at least maxReplicationDelay apart.
-type commitSamples struct {
-	olderIndex, newerIndex uint64
-	sampledAt              time.Duration
-}
-
-// listLaggingReplicaIDs requires a leader.
-func (r *replica) listLaggingReplicaIDs() (replicaIDs []uint64) {
-	samples := &r.election.commitSamples
-	if r.now-samples.sampledAt >= maxReplicationDelay {
-		*samples = commitSamples{olderIndex: samples.newerIndex, newerIndex: r.status.GetCommit(), sampledAt: r.now}
-	}
-	firstIndex, _ := r.log.FirstIndex() // It cannot fail.
-	r.rawNode.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		needsSnapshot := progress.State == tracker.StateSnapshot || progress.Next < firstIndex
-		if replicaID != r.id && (needsSnapshot || progress.Match < samples.olderIndex) {
-			replicaIDs = append(replicaIDs, replicaID)
-		}
-	})
-	return replicaIDs
-}
-
-// publishReport stores the replica's part of the node report, so that a report never waits for a
-// worker.
-func (r *replica) publishReport() {
-	r.election.reportOutdated = false
-	if r.isDestroyed() {
-		return
-	}
-	state, last := r.getState(), r.getLogPosition(r.getLastIndex())
-	report := &wire.ReplicaReport{
-		ShardId: r.shardID, ReplicaId: r.id, Shard: state.GetShard(), AppliedIndex: state.GetAppliedIndex(),
-		Term: r.log.HardState().Term, CommitIndex: r.log.HardState().Commit, Recovering: r.recovery != nil,
-		LastLogTerm: last.LogTerm, LastLogIndex: last.LogIndex,
-	}
-	defer r.report.Store(report)
-	if r.recovery != nil {
-		report.AwaitedNodeIds = r.recovery.awaitedNodeIDs
-		return
-	}
-	if r.status.Lead == raft.None {
-		if r.isBelowFloor() {
-			report.AwaitedNodeIds = r.listUnreachableNodeIDs()
-		}
-		return
-	}
-	report.LeaderNodeId = r.nodeIDs[r.status.Lead]
-	report.CaughtUp = !r.isBelowFloor() && state.GetAppliedTerm() == report.Term &&
-		report.AppliedIndex+maxCaughtUpLag >= r.election.leaderCommitIndex
-	if current := r.leadership.Load(); current != nil {
-		report.Serving, report.LaggingReplicaIds = current.hasLiveQuorum(), r.listLaggingReplicaIDs()
-		for _, member := range current.descriptor.Replicas {
-			if r.isReplicating(member.Id) {
-				report.ReplicatingReplicaIds = append(report.ReplicatingReplicaIds, member.Id)
-			}
-		}
-	}
-	isLive := func(replicaID uint64) bool { return r.getPeer(replicaID).IsLive() }
-	if !report.CaughtUp || slices.ContainsFunc(report.LaggingReplicaIds, isLive) {
-		r.scheduleTick(activeTickInterval)
-	}
-}
 
 func (n *Node) handleNodeReport(call *transport.Call, request *wire.NodeReportRequest) {
 	report := n.buildReport()
@@ -117,13 +40,9 @@ func (n *Node) buildReport() *wire.NodeReport {
 		Condition:           n.getHealth().Condition,
 		GatewayAddresses:    n.gateways.list.load().GetAddresses(),
 	}
-	for _, member := range n.replicas.load().byShard {
-		replicaReport := member.report.Load().CloneVT()
-		replicaReport.Usage = member.usage.getUsage(replicaReport.Shard.GetHashRange())
-		replicaReport.RefusalReasons = member.listRefusalReasons()
-		if checksum := member.checksum.Load(); checksum != nil {
-			replicaReport.ChecksumIndex, replicaReport.Checksum = checksum.index, checksum.value
-		}
+	for _, member := range n.replicas.GetTable().ByShard {
+		replicaReport := member.BuildReport()
+		replicaReport.RefusalReasons = n.listRefusalReasons(member)
 		if report.DiskStalled || n.scope.IsStopped() {
 			replicaReport.Serving, replicaReport.CaughtUp = false, false
 		}

@@ -125,9 +125,9 @@ func (n *Node) handleWatchLeadership(call *transport.Call, request *wire.WatchLe
 // getShardTimeMs returns the time of one of the announced shards, on which one wrong clock has no effect, or 0.
 func (n *Node) getShardTimeMs(announced *wire.Leadership) uint64 {
 	for _, shard := range announced.Shards {
-		if member := n.replicas.load().byShard[shard.ShardId]; member != nil {
-			if current := member.leadership.Load(); current != nil {
-				return current.getTimeMs(n.peers.ReadClock())
+		if member := n.replicas.GetTable().ByShard[shard.ShardId]; member != nil {
+			if current := member.GetLeadership(); current != nil {
+				return current.GetTimeMs(n.peers.ReadClock())
 			}
 		}
 	}
@@ -152,7 +152,7 @@ func (n *Node) runLeadershipPublisher() {
 		select {
 		case <-n.leadershipChanged:
 			gatewayCount := len(n.gateways.list.load().GetAddresses())
-			if n.rebuildLeadership() && gatewayCount >= minPacedGatewayCount {
+			if n.rebuildLeadership(n.replicas.ListLeaderships()) && gatewayCount >= minPacedGatewayCount {
 				now := n.scope.GetUptime()
 				repaidAt = max(repaidAt, now) + time.Duration(gatewayCount)*replyInterval
 				n.scope.Sleep(repaidAt - now - announcementBurstReplies*replyInterval)
@@ -166,16 +166,9 @@ func (n *Node) runLeadershipPublisher() {
 // rebuildLeadership changes the digest, and returns true, only if the node has gained a leadership.
 // A gateway has no use for the loss of one: it waits for the next leader's announcement. A new suspect
 // also changes the digest in a small fleet, where most gateways may have no traffic that shows it.
-func (n *Node) rebuildLeadership() (hasGained bool) {
+func (n *Node) rebuildLeadership(leaders []*wire.ShardLeader) (hasGained bool) {
 	previous := n.leadership.load()
-	leadership := &wire.Leadership{Digest: previous.GetDigest(), SuspectedNodeIds: n.listSuspectedNodeIDs()}
-	for _, member := range n.replicas.load().byHash {
-		if current := member.leadership.Load(); current != nil {
-			leadership.Shards = append(leadership.Shards, &wire.ShardLeader{
-				ShardId: member.shardID, HashRange: current.descriptor.HashRange, Term: current.term, NodeId: n.id,
-			})
-		}
-	}
+	leadership := &wire.Leadership{Digest: previous.GetDigest(), Shards: leaders, SuspectedNodeIds: n.listSuspectedNodeIDs()}
 	announcesSuspect := len(n.gateways.list.load().GetAddresses()) < minPacedGatewayCount &&
 		slices.ContainsFunc(leadership.SuspectedNodeIds, func(nodeID uint64) bool { return !slices.Contains(previous.GetSuspectedNodeIds(), nodeID) })
 	if hasGained = previous == nil || !containsLeaders(previous.Shards, leadership.Shards); hasGained || announcesSuspect {
@@ -201,21 +194,9 @@ func isSameLeader(left, right *wire.ShardLeader) bool {
 		left.HashRange.GetFirst() == right.HashRange.GetFirst() && left.HashRange.GetLast() == right.HashRange.GetLast()
 }
 
-func computeDigest(message transport.Marshaler) uint64 {
-	return xxhash.Sum64(mustMarshal(message))
-}
-
-func mustMarshal(message transport.Marshaler) []byte {
-	return mustAppendMessage(nil, message)
-}
-
-func mustAppendMessage(buffer []byte, message transport.Marshaler) []byte {
-	offset, sizeBytes := len(buffer), message.SizeVT()
-	buffer = slices.Grow(buffer, sizeBytes)[:offset+sizeBytes]
-	if _, err := message.MarshalToSizedBufferVT(buffer[offset:]); err != nil {
-		panic(err)
-	}
-	return buffer
+func computeDigest(message interface{ MarshalVT() ([]byte, error) }) uint64 {
+	encoded, _ := message.MarshalVT() // It cannot fail for a message without required fields.
+	return xxhash.Sum64(encoded)
 }
 
 // announcementGrace is how long a gateway stays listed after its watch should have been renewed.

@@ -12,27 +12,25 @@ import (
 )
 
 func TestOnlyAGainedLeadershipChangesTheDigest(t *testing.T) {
-	n, members := &Node{id: 1, peers: &peer.Set{}}, []*replica{{shardID: 1}, {shardID: 2}}
-	n.replicas.table.Store(&replicaTable{byHash: members})
-	buildLeadership := func(term, lastHash uint64) *leadership {
-		return &leadership{term: term, descriptor: &wire.ShardDescriptor{HashRange: &wire.HashRange{Last: lastHash}}}
+	n := &Node{peers: &peer.Set{}}
+	first := []*wire.ShardLeader{{ShardId: 1, Term: 1, HashRange: &wire.HashRange{Last: 10}}}
+	addSecond := func(term, lastHash uint64) []*wire.ShardLeader {
+		return []*wire.ShardLeader{first[0], {ShardId: 2, Term: term, HashRange: &wire.HashRange{Last: lastHash}}}
 	}
-	members[0].leadership.Store(buildLeadership(1, 10))
 	var digests []uint64
 	for _, step := range []struct {
 		name         string
-		second       *leadership
+		leaders      []*wire.ShardLeader
 		expectedGain bool
 	}{
-		{"start", buildLeadership(1, 20), true},
-		{"no change", buildLeadership(1, 20), false},
-		{"loss", nil, false},
-		{"return in the same term", buildLeadership(1, 20), true},
-		{"new term", buildLeadership(2, 20), true},
-		{"split", buildLeadership(2, 15), true},
+		{"start", addSecond(1, 20), true},
+		{"no change", addSecond(1, 20), false},
+		{"loss", first, false},
+		{"return in the same term", addSecond(1, 20), true},
+		{"new term", addSecond(2, 20), true},
+		{"split", addSecond(2, 15), true},
 	} {
-		members[1].leadership.Store(step.second)
-		hasGained, digest := n.rebuildLeadership(), n.leadership.load().Digest
+		hasGained, digest := n.rebuildLeadership(step.leaders), n.leadership.load().Digest
 		if isNew := !slices.Contains(digests, digest); hasGained != step.expectedGain || isNew != step.expectedGain {
 			t.Errorf("%s: has_gained=%v and is_new_digest=%v, expected %v", step.name, hasGained, isNew, step.expectedGain)
 		}

@@ -3,8 +3,10 @@ package storage
 import (
 	"context"
 
+	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/storage/peer"
+	"github.com/kiwave/kvgate/internal/storage/replica"
 	"github.com/kiwave/kvgate/internal/storage/snapshot"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -30,7 +32,7 @@ func (n *Node) newPeerSet() *peer.Set {
 // peerHost implements peer.Host without adding to the exported methods of Node.
 type peerHost struct{ *Node }
 
-func (n peerHost) ObservePeerChange() { n.tickAllReplicas() }
+func (n peerHost) ObservePeerChange() { n.replicas.TickAll() }
 
 func (n peerHost) SendClusterState(ctx context.Context, channel *transport.Channel) {
 	n.sendClusterState(ctx, channel)
@@ -60,8 +62,8 @@ type snapshotHost struct{ *Node }
 func (n snapshotHost) IsCongested() bool { return n.getHealth().IsCongested }
 
 func (n snapshotHost) HasShardData(shardID uint64) bool {
-	member := n.replicas.load().byShard[shardID]
-	return member != nil && member.shard.Load() != nil
+	member := n.replicas.GetTable().ByShard[shardID]
+	return member != nil && member.GetShard() != nil
 }
 
 func (n snapshotHost) CheckSpace(chunkBytes int, isNewReplica bool) error {
@@ -69,5 +71,37 @@ func (n snapshotHost) CheckSpace(chunkBytes int, isNewReplica bool) error {
 }
 
 func (n snapshotHost) InstallSnapshot(first *wire.SnapshotChunk, receiver *kv.SnapshotReceiver) error {
-	return n.installSnapshot(first, receiver)
+	return n.replicas.InstallSnapshot(first, receiver)
+}
+
+func (n *Node) newReplicaSet() *replica.Set {
+	return replica.NewSet(replica.Config{
+		NodeID:          n.id,
+		Incarnation:     n.incarnation,
+		MaxEntryBytes:   n.config.MaxEntryBytes,
+		MaxEntryVersion: n.config.MaxEntryVersion,
+		WorkerCount:     n.config.WorkerCount,
+		Store:           n.store,
+		Witness:         n.witness,
+		Peers:           n.peers,
+		Snapshots:       n.snapshots,
+		Scope:           n.scope,
+		Logger:          n.logger,
+		Metrics:         n.metrics.replicas,
+	}, replicaHost{n})
+}
+
+// replicaHost implements replica.Host.
+type replicaHost struct{ *Node }
+
+func (n replicaHost) GetHealth() *health.Status { return n.getHealth() }
+
+func (n replicaHost) CanAppend() bool { return n.canAppend() }
+
+func (n replicaHost) ObserveLeadershipChange() { n.leadershipChanged.Notify() }
+
+func (n replicaHost) GetDiskSpace() replica.DiskSpace {
+	return replica.DiskSpace{
+		IsLow: n.disk.low.Load(), IsFull: n.disk.full.Load(), IsExhausted: n.disk.exhausted.Load(), IsReclaiming: n.isReclaimingSpace(),
+	}
 }

@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kiwave/kvgate/internal/health"
+	"github.com/kiwave/kvgate/internal/storage/lifecycle"
+	"github.com/kiwave/kvgate/internal/storage/peer"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// transferIfUnfit gives the shard to another voter if package health prefers one.
+func (r *Replica) transferIfUnfit(current *Leadership) {
+	own, space := *r.host.GetHealth(), r.host.GetDiskSpace()
+	// The disk monitor wakes the replicas before the next tick samples this.
+	own.IsDiskFull, own.IsDiskExhausted = space.IsFull, space.IsExhausted
+	if own.Condition == health.Healthy && !own.IsDiskFull {
+		return
+	}
+	worstOther := r.findWorstCondition(r.ID)
+	if health.IsEvicted(own.Condition, worstOther) {
+		r.scheduleTick(activeTickInterval)
+	}
+	r.transferToBestVoter(current, func(state *peer.State) bool {
+		successor := state.Health
+		successor.Condition = state.GetCondition()
+		return health.ShouldTransfer(own, successor, worstOther)
+	})
+}
+
+// takeOverFromUnusableLeader starts an election without the leader's consent, as a transfer would have.
+// Raft is safe under any election, and no read relies on a lease. It requires a live leader.
+func (r *Replica) takeOverFromUnusableLeader() {
+	leaderID := r.status.Lead
+	condition := r.getPeer(leaderID).GetState().GetCondition()
+	if !health.IsUnusable(condition) || !health.IsEvicted(condition, r.findWorstCondition(leaderID)) ||
+		!r.mayCampaign() || !r.hasLiveQuorumWithout(leaderID) {
+		r.election.takeoverAt = 0
+		return
+	}
+	if r.election.takeoverAt == 0 {
+		r.election.lostLeaderID = leaderID
+		r.election.takeoverAt = max(r.now+health.TakeoverDelay, r.election.minTakeoverAt) + r.getCampaignTurn()
+	}
+	// A replica that lacks a committed entry cannot win.
+	if r.now < r.election.takeoverAt || r.getLastIndex() < r.election.leaderCommitIndex {
+		r.scheduleTick(max(r.election.takeoverAt-r.now, lifecycle.TickInterval))
+		return
+	}
+	r.logger.Info("taking over from a leader that gateways cannot use", "condition", condition.Name())
+	// If only that leader can win, a slow shard is better than one election after another.
+	r.election.takeoverAt, r.election.minTakeoverAt = 0, r.now+maxCampaignInterval
+	r.step(&raftpb.Message{Type: new(raftpb.MsgTimeoutNow), From: &leaderID, To: new(r.ID), Term: new(r.status.GetTerm())})
+}
+
+// findWorstCondition covers the live voters other than excludedID, this replica included.
+func (r *Replica) findWorstCondition(excludedID uint64) (worst health.Condition) {
+	for _, member := range r.GetDescriptor().GetReplicas() {
+		switch {
+		case !member.IsVoter() || member.Id == excludedID:
+		case member.Id == r.ID:
+			worst = max(worst, r.host.GetHealth().Condition)
+		case r.isReplicaLive(member):
+			worst = max(worst, r.config.Peers.Get(member.NodeId).GetState().GetCondition())
+		}
+	}
+	return worst
+}
+
+func (r *Replica) hasLiveQuorumWithout(excludedID uint64) bool {
+	return r.GetDescriptor().HasQuorum(func(member *wire.Replica) bool { return member.Id != excludedID && r.isReplicaLive(member) })
+}
+
+// getEvictionDelay lets the other voters win the elections while gateways cannot use this node. It still
+// campaigns, because it may have the only complete log.
+func (r *Replica) getEvictionDelay() time.Duration {
+	if health.IsUnusable(r.host.GetHealth().Condition) {
+		return bootstrapCampaignDelay
+	}
+	return 0
+}

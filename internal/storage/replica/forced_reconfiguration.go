@@ -1,0 +1,170 @@
+package replica
+
+import (
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// A forced reconfiguration adds these margins and those in package wire, so that its state supersedes
+// whatever the lost replicas committed without the survivor.
+const (
+	forcedVersionMargin   = 1 << 40
+	forcedReplicaIDMargin = 1 << 20
+)
+
+// staleChildIndex precedes every log entry.
+const staleChildIndex = 1
+
+// forceReconfiguration replaces the shard's members with this replica and a new voter, without a
+// quorum. Only an operator's command leads here.
+func (r *Replica) forceReconfiguration(request *wire.ForceReconfiguration) *wire.AdminResponse {
+	current := r.GetDescriptor()
+	isLost := func(member *wire.Replica) bool { return slices.Contains(request.LostNodeIds, member.NodeId) }
+	if current.GetConfigIndex() >= request.Replaced.GetConfigIndex()+wire.ForcedIndexMargin && !slices.ContainsFunc(current.Replicas, isLost) {
+		return &wire.AdminResponse{}
+	}
+	if failure := r.checkForcedReconfiguration(request, isLost); failure != nil {
+		return failure
+	}
+	if err := r.writeForcedState(request); err != nil {
+		r.config.Scope.Fail(err)
+		return wire.NewAdminFailure(wire.CodeOutcomeUnknown, "force the configuration of shard_id=%d: %v", r.ShardID, err)
+	}
+	r.logger.Warn("operator forced a new configuration", "replaced_replicas", request.Replaced.Replicas, "replicas", r.GetDescriptor().Replicas)
+	r.reconcileLog()
+	clear(r.nodeIDs)
+	r.learnReplicas(r.GetDescriptor())
+	r.election, r.committedFloor = electionState{}, nil
+	// The floor query creates the new voter, which can vote before it has received a snapshot.
+	r.restartRecovery()
+	r.publishReport()
+	return &wire.AdminResponse{}
+}
+
+// checkForcedReconfiguration returns nil if request is valid and the shard still needs it.
+func (r *Replica) checkForcedReconfiguration(request *wire.ForceReconfiguration, isLost func(*wire.Replica) bool) *wire.AdminResponse {
+	current, replaced := r.GetDescriptor(), request.Replaced
+	target := r.host.ClusterState().FindNode(request.TargetNodeId)
+	switch {
+	case current == nil:
+		return wire.NewAdminFailure(wire.CodeConditionFailed, "replica_id=%d has no data", r.ID)
+	case replaced.GetShardId() != r.ShardID || !replaced.FindReplica(r.ID).IsVoter():
+		return wire.NewAdminFailure(wire.CodeInvalidArgument, "replica_id=%d is not a voter of replaced=%v", r.ID, replaced)
+	case current.ConfigIndex > replaced.ConfigIndex:
+		return wire.NewAdminFailure(wire.CodeConditionFailed, "config_index=%d, but the shard has %d", replaced.ConfigIndex, current.ConfigIndex)
+	case replaced.HasQuorum(func(member *wire.Replica) bool { return !isLost(member) }):
+		return wire.NewAdminFailure(wire.CodeConditionFailed, "shard_id=%d has a quorum without the lost nodes", r.ShardID)
+	case target == nil || target.IsRetired() || target.Id == r.config.NodeID || slices.Contains(request.LostNodeIds, target.Id):
+		return wire.NewAdminFailure(wire.CodeInvalidArgument, "target_node_id=%016x is not another surviving node", request.TargetNodeId)
+	case r.status.Lead != raft.None:
+		return wire.NewAdminFailure(wire.CodeUnavailable, "shard_id=%d still has leader_replica_id=%d", r.ShardID, r.status.Lead)
+	}
+	for _, member := range replaced.Replicas {
+		if isLost(member) && r.isReplicaLive(member) {
+			return wire.NewAdminFailure(wire.CodeConditionFailed, "lost node_id=%016x is live", member.NodeId)
+		}
+	}
+	return nil
+}
+
+// writeForcedState applies the rest of the log and the new descriptor in one batch, because a state
+// with uncommitted entries must never exist under the old descriptor. The state is durable before
+// the log is reset and before any other replica hears of it.
+func (r *Replica) writeForcedState(request *wire.ForceReconfiguration) error {
+	batch := &forcedBatch{Batch: r.shard.Load().NewBatch(), replaced: request.Replaced}
+	if err := r.applyLogSuffix(batch); err != nil {
+		return err
+	}
+	batch.applySplits(request.Replaced.Splits, math.MaxUint64)
+	next := batch.Descriptor()
+	newReplicaID := request.Replaced.NextReplicaId + forcedReplicaIDMargin
+	next.Replicas = []*wire.Replica{{Id: r.ID, NodeId: r.config.NodeID}, {Id: newReplicaID, NodeId: request.TargetNodeId}}
+	next.NextReplicaId = newReplicaID + 1
+	next.ConfigIndex = max(r.getLastIndex(), request.Replaced.ConfigIndex) + wire.ForcedIndexMargin
+	if _, err := batch.Apply(next.ConfigIndex, r.log.HardState().Term+wire.ForcedTermMargin, nil, false); err != nil {
+		return err
+	}
+	batch.SetDescriptor(next)
+	batch.SkipVersions(forcedVersionMargin)
+	if err := batch.Commit(); err != nil {
+		return err
+	}
+	if err := r.config.Store.Flush(); err != nil {
+		return err
+	}
+	r.set.update(func(*Table) {})
+	for _, child := range batch.children {
+		if err := r.startChild(child); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// forcedBatch also applies the splits that the survivor has not, because gateways may route to their children.
+type forcedBatch struct {
+	*kv.Batch
+	replaced *wire.ShardDescriptor
+	children []*kv.Shard
+}
+
+// applySplits applies those of splits that are at or before lastIndex and still fit the hash range. The
+// survivor may lack entries that precede them, so each child starts at staleChildIndex and recovers: it
+// takes a snapshot if it has a quorum, and otherwise needs its own forced reconfiguration.
+func (b *forcedBatch) applySplits(splits []*wire.Split, lastIndex uint64) {
+	for _, split := range splits {
+		if split.Child.ConfigIndex > lastIndex || !b.CanSplit(split) {
+			continue
+		}
+		split = split.CloneVT()
+		for _, member := range split.Child.Replicas {
+			member.FirstIncarnation = 0
+		}
+		b.children = append(b.children, b.Split(split, staleChildIndex))
+	}
+}
+
+// applyEntry ignores the configuration changes other than splits.
+func (b *forcedBatch) applyEntry(entry *raftpb.Entry) error {
+	b.applySplits(b.replaced.Splits, entry.GetIndex())
+	if entry.GetType() == raftpb.EntryNormal {
+		command, err := assembleCommand(b.Batch, entry, nil)
+		if err == nil {
+			_, err = b.Apply(entry.GetIndex(), entry.GetTerm(), command, false)
+		}
+		return err
+	}
+	if entry.GetIndex() <= b.replaced.ConfigIndex {
+		return nil
+	}
+	_, next, err := decodeConfigurationChange(entry, b.replaced)
+	if next != nil {
+		b.replaced = next
+		b.applySplits(next.Splits, entry.GetIndex())
+	}
+	return err
+}
+
+// applyLogSuffix adds the commands of all unapplied entries to batch. Any of them may have been
+// acknowledged, since a follower learns the commit index later than the client does.
+func (r *Replica) applyLogSuffix(batch *forcedBatch) error {
+	for index := r.GetState().AppliedIndex + 1; index <= r.getLastIndex(); {
+		entries, err := r.log.Entries(index, r.getLastIndex()+1, maxApplyBytes)
+		if err != nil {
+			return err
+		}
+		index += uint64(len(entries))
+		for _, entry := range entries {
+			if err := batch.applyEntry(entry); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

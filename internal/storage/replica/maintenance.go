@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// timeAdvanceInterval bounds how far an idle shard's replicated time lags, which delays the
+// removal of expired rows and request records.
+const timeAdvanceInterval = 10 * time.Minute
+
+// reclamationTimeAdvanceInterval replaces timeAdvanceInterval, because rows and request records expire
+// only by replicated time, and a full disk refuses the puts that would advance it.
+const reclamationTimeAdvanceInterval = 5 * time.Second
+
+// proposeMaintenance proposes a command without requests if the shard needs one. Every command advances
+// the time and the entry version, so a shard with writes in flight does not.
+func (r *Replica) proposeMaintenance(current *Leadership) {
+	state := r.GetState()
+	if len(state.RecordMigrationCursor) > 0 && !r.host.GetDiskSpace().IsFull {
+		r.scheduleTick(activeTickInterval)
+		isMigrating := slices.ContainsFunc(r.proposals.inFlight, func(own *proposal) bool { return own.command.MigrateRecords })
+		if !isMigrating && !r.host.GetHealth().IsCongested {
+			r.propose(current, &proposal{command: &wire.Command{MigrateRecords: true}})
+			return
+		}
+	}
+	isTimeOutdated := current.GetTimeMs(r.config.Peers.ReadClock()) > state.TimeMs+uint64(r.getTimeAdvanceInterval(current).Milliseconds())
+	if len(r.proposals.inFlight) == 0 && (isTimeOutdated || r.selectEntryVersion() > state.EntryVersion) {
+		r.propose(current, &proposal{command: &wire.Command{}})
+	}
+}
+
+// getTimeAdvanceInterval bounds how far the replicated time of an idle shard lags.
+func (r *Replica) getTimeAdvanceInterval(current *Leadership) time.Duration {
+	for _, voter := range current.Voters {
+		if state := voter.Peer.GetState(); state.IsLive && state.IsDiskFull {
+			return reclamationTimeAdvanceInterval
+		}
+	}
+	if r.host.GetDiskSpace().IsReclaiming {
+		return reclamationTimeAdvanceInterval
+	}
+	return timeAdvanceInterval
+}

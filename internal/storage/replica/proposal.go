@@ -1,0 +1,225 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kiwave/kvgate/internal/storage/peer"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// maxInFlightProposals makes writes that arrive during replication share the next entry. An entry
+// costs far more than a write in it.
+const maxInFlightProposals = 2
+
+// refusalRetryAfter is the hint for a write that leaves the queue without being proposed.
+const refusalRetryAfter = 50 * time.Millisecond
+
+// proposalBufferPool holds encoded commands. Raft copies the data of an entry that it appends.
+var proposalBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// A Write is the part of a request that goes through one shard's log. The replica owns it from EnqueueWrite on.
+type Write struct {
+	Request *wire.Request
+	// Deadline is the time after which the write is refused instead of proposed.
+	Deadline time.Time
+	// Finish is called once, with a result for each operation of Request. It must not block.
+	Finish func(results []*wire.Result)
+
+	// sizeBytes is the encoded size of Request.
+	sizeBytes int
+}
+
+// Fail finishes every operation with failure.
+func (w *Write) Fail(failure *wire.Result) {
+	w.Finish(slices.Repeat([]*wire.Result{failure}, len(w.Request.Operations)))
+}
+
+// proposalState is a leader's work that has not been applied.
+type proposalState struct {
+	// queuedLarge has the requests above Config.MaxEntryBytes, and queued the others.
+	queued, queuedLarge []*Write
+	// fragments is the large request in progress.
+	fragments             fragmenter
+	inFlightFragmentCount int
+	// inFlight is in log order. It is emptied when the leadership ends.
+	inFlight []*proposal
+	// change is the configuration change in flight. Writes wait while there is one, so that no write
+	// is ever committed by the quorum of a configuration that an earlier entry has replaced.
+	change *pendingChange
+	// entryVersion is the highest one that this leadership has proposed.
+	entryVersion uint32
+}
+
+// proposal is one command of this leader.
+type proposal struct {
+	command *wire.Command
+	// writes is parallel to command.Requests.
+	writes []*Write
+}
+
+func (p *proposal) fail(failure *wire.Result) {
+	for _, write := range p.writes {
+		write.Fail(failure)
+	}
+}
+
+func (s *proposalState) enqueue(writes []*Write, maxEntryBytes int) {
+	for _, write := range writes {
+		if write.sizeBytes = write.Request.SizeVT(); write.sizeBytes > maxEntryBytes {
+			s.queuedLarge = append(s.queuedLarge, write)
+		} else {
+			s.queued = append(s.queued, write)
+		}
+	}
+}
+
+// takeInFlight returns the proposal that ends with entry, or nil. While a leadership lasts, all
+// entries after its first are its own and they apply in order.
+func (s *proposalState) takeInFlight(entry *raftpb.Entry) *proposal {
+	if isFragment(entry) && s.inFlightFragmentCount > 0 {
+		s.inFlightFragmentCount--
+	}
+	if len(s.inFlight) == 0 || len(entry.Data) == 0 || isLeadingFragment(entry) {
+		return nil
+	}
+	own := s.inFlight[0]
+	s.inFlight[0] = nil
+	s.inFlight = s.inFlight[1:]
+	return own
+}
+
+func (r *Replica) proposeQueued() {
+	current := r.leadership.Load()
+	if current == nil {
+		// A new leader keeps the writes until it has applied its first entry.
+		if r.status.RaftState != raft.StateLeader && len(r.proposals.queued)+len(r.proposals.queuedLarge) > 0 {
+			r.refuseQueued(r.BuildNotLeader())
+		}
+		return
+	}
+	if current.Descriptor.IsJoint() {
+		r.leaveJointConfiguration(current)
+	}
+	for len(r.proposals.queued) > 0 && len(r.proposals.inFlight) < maxInFlightProposals && r.canPropose() {
+		if next := r.dequeueProposal(current, &r.proposals.queued); len(next.writes) > 0 {
+			r.propose(current, next)
+		}
+	}
+	r.proposeFragments(current)
+}
+
+func (r *Replica) canPropose() bool {
+	return r.leadership.Load() != nil && r.proposals.change == nil && r.status.LeadTransferee == raft.None
+}
+
+// dequeueProposal merges queued writes, and refuses those whose deadline has passed or whose TTL has no
+// reliable start.
+func (r *Replica) dequeueProposal(current *Leadership, queue *[]*Write) *proposal {
+	next := &proposal{command: &wire.Command{}}
+	now := time.Now()
+	hasAmbiguousTime := current.HasAmbiguousTime(r.config.Peers.ReadClock())
+	count := 0
+	for size := 0; count < len(*queue); count++ {
+		write := (*queue)[count]
+		if size > 0 && size+write.sizeBytes > r.config.MaxEntryBytes {
+			break
+		}
+		if now.After(write.Deadline) {
+			write.Fail(wire.NewRefusal(wire.CodeOverloaded, refusalRetryAfter, "the deadline passed before the write was proposed"))
+			continue
+		}
+		if hasAmbiguousTime && setsTTL(write.Request.Operations) {
+			write.Fail(wire.NewRefusal(wire.CodeUnavailable, refusalRetryAfter,
+				"a TTL cannot start: the shard has two live replicas and their clocks differ by more than "+peer.MaxClockDifference.String()))
+			continue
+		}
+		size += write.sizeBytes
+		next.writes = append(next.writes, write)
+		next.command.Requests = append(next.command.Requests, write.Request)
+	}
+	clear((*queue)[:count])
+	*queue = (*queue)[count:]
+	return next
+}
+
+func setsTTL(operations []*wire.Operation) bool {
+	return slices.ContainsFunc(operations, func(operation *wire.Operation) bool {
+		return operation.GetOptions().GetTtlMs() != 0 || operation.HasRedisFlag(wire.RedisSetsTTL) ||
+			setsTTL(operation.GetOptions().GetOperations())
+	})
+}
+
+func (r *Replica) propose(current *Leadership, next *proposal) {
+	if !r.completeCommand(current, next) {
+		return
+	}
+	buffer := proposalBufferPool.Get().(*[]byte)
+	defer proposalBufferPool.Put(buffer)
+	if *buffer = encodeCommand(*buffer, next.command); r.proposeEntry(next, *buffer) {
+		r.proposals.inFlight = append(r.proposals.inFlight, next)
+	}
+}
+
+// completeCommand sets the entry version and the times. It refuses next and returns false without a
+// current time, because a TTL would start in the past.
+func (r *Replica) completeCommand(current *Leadership, next *proposal) bool {
+	next.command.EntryVersion = r.selectEntryVersion()
+	next.command.TimeMs, next.command.TtlStartMs = current.getTimesMs(r.config.Peers.ReadClock())
+	if next.command.TimeMs == 0 {
+		next.fail(r.BuildNotLeader())
+	}
+	return next.command.TimeMs != 0
+}
+
+// proposeEntry appends data, or refuses next and returns false. Raft returns an error only for an entry
+// that it did not append.
+func (r *Replica) proposeEntry(next *proposal, data []byte) bool {
+	if r.rawNode.Propose(data) != nil {
+		next.fail(r.BuildNotLeader())
+		return false
+	}
+	r.config.Metrics.Proposals.Inc()
+	r.scheduleTick(activeTickInterval)
+	return true
+}
+
+func (r *Replica) refuseQueued(refusal *wire.Result) {
+	for _, write := range slices.Concat(r.proposals.queued, r.proposals.queuedLarge) {
+		write.Fail(refusal)
+	}
+	r.proposals.queued, r.proposals.queuedLarge = nil, nil
+}
+
+// abandonProposals answers everything in flight when the leadership ends. The next leader may still
+// commit those entries.
+func (r *Replica) abandonProposals() {
+	const message = "the shard's leader changed while the write was being replicated"
+	for _, abandoned := range r.proposals.inFlight {
+		for _, write := range abandoned.writes {
+			results := make([]*wire.Result, len(write.Request.Operations))
+			for index, operation := range write.Request.Operations {
+				results[index] = r.BuildNotLeader()
+				if operation.IsWrite() {
+					results[index] = wire.NewUnanswered(operation, message)
+				}
+			}
+			write.Finish(results)
+		}
+	}
+	if incomplete := r.proposals.fragments.proposal; incomplete != nil {
+		incomplete.fail(r.BuildNotLeader())
+	}
+	r.proposals.entryVersion = 0
+	r.proposals.inFlight, r.proposals.fragments, r.proposals.inFlightFragmentCount = nil, fragmenter{}, 0
+	r.finishChange(wire.NewAdminFailure(wire.CodeOutcomeUnknown, message))
+}
+
+// BuildNotLeader returns a refusal that names the leader, if it is known. Any goroutine may call it.
+func (r *Replica) BuildNotLeader() *wire.Result {
+	return &wire.Result{Code: wire.CodeNotLeader, Detail: &wire.ResultDetail{Leader: r.leaderHint.Load()}}
+}

@@ -1,0 +1,173 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kiwave/kvgate/internal/storage/peer"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// handleReady proposes what is queued and carries out everything that Raft asks for.
+func (r *Replica) handleReady() error {
+	return r.advanceRaft(false)
+}
+
+// advanceRaft is handleReady, except that a follower may leave entries unapplied if mayDefer is set.
+func (r *Replica) advanceRaft(mayDefer bool) error {
+	for r.rawNode != nil {
+		// The status is published first. A read must not see entries of a later leader under the
+		// old leadership, and a vote must not leave before its term is visible to confirmations.
+		r.publishStatus()
+		r.proposeQueued()
+		hasReady := r.rawNode.HasReady()
+		if hasReady {
+			r.dispatchReady(r.rawNode.Ready())
+		}
+		hasApplied, err := r.applyIfDue(mayDefer)
+		if err != nil {
+			return err
+		}
+		if !hasReady && !hasApplied {
+			r.election.isProbing = false
+			return nil
+		}
+	}
+	r.refuseQueued(r.BuildNotLeader())
+	return nil
+}
+
+func (r *Replica) dispatchReady(ready raft.Ready) {
+	for _, message := range ready.Messages {
+		switch message.GetType() {
+		case raftpb.MsgStorageAppend:
+			r.appendToLog(ready.HardState, message)
+		case raftpb.MsgStorageApply:
+			r.deferApply(message)
+		case raftpb.MsgSnap:
+			r.startSnapshot(message)
+		default:
+			r.sendRaftMessage(message)
+		}
+	}
+}
+
+// publishStatus makes rawNode's state visible to other goroutines and reacts to its changes.
+func (r *Replica) publishStatus() {
+	previous := r.status
+	r.status = r.rawNode.BasicStatus()
+	term := r.status.GetTerm()
+	state := r.GetState()
+	// The same input can make a leader commit and step down.
+	if commitIndex := r.status.GetCommit(); commitIndex > previous.GetCommit() && previous.RaftState == raft.StateLeader {
+		r.witnessCommit(term, min(commitIndex, r.getLastIndex()))
+	}
+
+	current := r.leadership.Load()
+	serving := r.status.RaftState == raft.StateLeader && state.AppliedTerm == term
+	if current != nil && (!serving || current.Term != term) {
+		r.endLeadership()
+		current = nil
+	}
+	if serving && (current == nil || current.Descriptor.ConfigIndex != state.Shard.ConfigIndex) {
+		r.leadership.Store(r.newLeadership(term, state.Shard))
+		r.host.ObserveLeadershipChange()
+		r.election.reportOutdated = true
+		if current == nil {
+			// The log has been applied, so a time from a truncated entry can be forgotten.
+			r.quorumReads.touches.timeMs.Store(state.TimeMs)
+			r.config.Metrics.Elections.Inc()
+			r.logger.Debug("leadership started", "term", term)
+		}
+	}
+	if serving {
+		r.quorumReads.raiseLeaderAppliedIndex(state.AppliedIndex)
+	}
+	r.publishReadVoters(state)
+	r.term.Store(term)
+	if previous.SoftState != r.status.SoftState || previous.GetTerm() != term {
+		r.observeRoleChange()
+	}
+}
+
+func (r *Replica) endLeadership() {
+	if r.leadership.Swap(nil) != nil {
+		r.host.ObserveLeadershipChange()
+	}
+	r.abandonProposals()
+}
+
+// appendToLog writes the entries and the hard state. Raft's responses wait for the fsync and the
+// witness: they are the acknowledgements and votes, this replica's own included.
+func (r *Replica) appendToLog(hardState *raftpb.HardState, message *raftpb.Message) {
+	r.quorumReads.touches.recordEntries(message.Entries)
+	state := r.log.HardState()
+	if !raft.IsEmptyHardState(hardState) {
+		state = toHardState(hardState)
+	}
+	if len(message.Responses) == 0 {
+		r.log.Append(state, message.Entries, nil)
+		return
+	}
+	type delivery struct {
+		remote  *peer.Peer
+		message *wire.PeerMessage
+	}
+	var local []durableResponse
+	var deliveries []delivery
+	for _, response := range message.Responses {
+		if response.GetTo() == r.ID {
+			local = append(local, durableResponse{r.rawNode, response})
+		} else if remote := r.getPeer(response.GetTo()); remote != nil {
+			deliveries = append(deliveries, delivery{remote, encodeRaftMessage(r.ShardID, response)})
+		}
+	}
+	record := r.buildWitnessRecord(state.Term, message.Entries)
+	r.log.Append(state, message.Entries, func() {
+		r.witness.storeSynced(record)
+		for _, outgoing := range deliveries {
+			outgoing.remote.Enqueue(outgoing.message)
+		}
+		if len(local) > 0 {
+			r.inboxMutex.Lock()
+			r.inbox.durable = append(r.inbox.durable, local...)
+			r.unlockAndSchedule()
+		}
+	})
+}
+
+func (r *Replica) sendRaftMessage(message *raftpb.Message) {
+	isDeferred, appliedIndex := r.isCommitNotice(message), r.quorumReads.leaderAppliedIndex.Load()
+	if isDeferred || message.GetCommit() > appliedIndex {
+		// A heartbeat tells the follower what has been committed and applied.
+		r.election.needsHeartbeat = true
+		r.scheduleTick(activeTickInterval)
+	}
+	if isDeferred {
+		return
+	}
+	remote, encoded := r.getPeer(message.GetTo()), encodeRaftMessage(r.ShardID, message)
+	encoded.Raft.LeaderAppliedIndex = appliedIndex
+	if remote == nil || !canApply(remote, message.Entries) || r.isPausedFollower(remote, message) || !remote.Enqueue(encoded) {
+		r.rawNode.ReportUnreachable(message.GetTo())
+	}
+}
+
+// isCommitNotice reports whether message only tells a follower that writes have committed. No
+// client waits for a follower to apply, so the next entry or heartbeat carries that instead.
+func (r *Replica) isCommitNotice(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !r.election.isProbing && r.canPropose()
+}
+
+// isPausedFollower reports whether entries are withheld from a follower with a critical disk or
+// write pressure. That is done only while the other voters can commit without it.
+func (r *Replica) isPausedFollower(remote *peer.Peer, message *raftpb.Message) bool {
+	state, current := remote.GetState(), r.leadership.Load()
+	if len(message.Entries) == 0 || state.AcceptsEntries() || current == nil || !current.hasQuorum((*peer.State).AcceptsEntries) {
+		return false
+	}
+	if state.IsDiskCritical {
+		r.sendReplacementSnapshot(remote, message.GetTo())
+	}
+	return true
+}

@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kiwave/kvgate/internal/health"
+	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/raftlog"
+	"github.com/kiwave/kvgate/internal/storage/lifecycle"
+	"github.com/kiwave/kvgate/internal/storage/peer"
+	"github.com/kiwave/kvgate/internal/storage/snapshot"
+	"github.com/kiwave/kvgate/internal/wire"
+	"github.com/kiwave/kvgate/internal/witness"
+)
+
+// Config has the settings and resources that the replicas of a node share. Only Witness may be nil.
+type Config struct {
+	// Incarnation identifies the local process.
+	NodeID, Incarnation uint64
+	// MaxEntryBytes bounds the requests in one log entry. A larger request is replicated in fragments.
+	MaxEntryBytes int
+	// MaxEntryVersion is the highest entry version that the node applies.
+	MaxEntryVersion uint32
+	WorkerCount     int
+
+	Store     *kv.Store
+	Witness   *witness.Witness
+	Peers     *peer.Set
+	Snapshots *snapshot.Transfers
+	Scope     *lifecycle.Scope
+	Logger    *slog.Logger
+	Metrics   Metrics
+}
+
+// Metrics counts the work of all replicas.
+type Metrics struct {
+	Proposals, AppliedEntries, Elections, SnapshotsInstalled prometheus.Counter
+}
+
+// Host is what replicas need to know of their node. None of its methods blocks.
+type Host interface {
+	// ClusterState returns nil until the node belongs to a cluster.
+	ClusterState() *wire.ClusterState
+	// GetHealth returns the status as of the last tick. The caller must not modify it.
+	GetHealth() *health.Status
+	// GetDiskSpace returns the latest sample, which can be newer than that of GetHealth.
+	GetDiskSpace() DiskSpace
+	// CanAppend reports whether the node may add entries to its log.
+	CanAppend() bool
+	// ObserveLeadershipChange follows each change in the result of Set.ListLeaderships.
+	ObserveLeadershipChange()
+}
+
+// DiskSpace describes the free space of the node's disk.
+type DiskSpace struct {
+	// IsLow means that the free space is close to the reserve.
+	IsLow bool
+	// IsFull means that the reserve is in use, and IsExhausted that deletes are refused too.
+	IsFull, IsExhausted bool
+	// IsReclaiming means that the node frees the space of dead rows early.
+	IsReclaiming bool
+}
+
+// Set is the replicas of one node. After Load it is safe for concurrent use.
+type Set struct {
+	config    Config
+	host      Host
+	log       *raftlog.Store
+	scheduler scheduler
+	// unpairedLogs has the logs without a replica, by shard ID. It is nil outside Load.
+	unpairedLogs map[uint64]*raftlog.Log
+
+	// mutex serializes the replacements of table, which is published by copy on write.
+	mutex sync.Mutex
+	table atomic.Pointer[Table]
+}
+
+// NewSet returns an empty set. Load and Start must follow.
+func NewSet(config Config, host Host) *Set {
+	s := &Set{config: config, host: host}
+	s.scheduler.initialize()
+	s.table.Store(&Table{})
+	return s
+}
+
+// Start runs the workers and the background tasks until the scope stops.
+func (s *Set) Start() {
+	scope := s.config.Scope
+	context.AfterFunc(scope.Context(), s.scheduler.close)
+	for range s.config.WorkerCount {
+		scope.Spawn(s.runRaftWorker)
+	}
+	scope.Spawn(s.runExpiry)
+	scope.Spawn(s.runUsageMonitor)
+}
+
+// GetTable returns the current replicas.
+func (s *Set) GetTable() *Table { return s.table.Load() }
+
+// ListLeaderships returns the shards that the node serves, in hash order.
+func (s *Set) ListLeaderships() (leaders []*wire.ShardLeader) {
+	for _, member := range s.GetTable().ByHash {
+		if current := member.leadership.Load(); current != nil {
+			leaders = append(leaders, &wire.ShardLeader{
+				ShardId: member.ShardID, HashRange: current.Descriptor.HashRange, Term: current.Term, NodeId: s.config.NodeID,
+			})
+		}
+	}
+	return leaders
+}

@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/storage/peer"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// snapshotRetryDelay separates a failed transfer from the next one to the same follower.
+const snapshotRetryDelay = 250 * time.Millisecond
+
+// ReplacementSnapshotInterval separates the snapshots to a full disk, which may not fit.
+const ReplacementSnapshotInterval = 10 * time.Second
+
+// startSnapshot handles Raft's request to send a snapshot. The follower installs it outside Raft,
+// since committed state is valid in any term, and then acknowledges the leader's next probe.
+func (r *Replica) startSnapshot(message *raftpb.Message) {
+	followerID, remote, term := message.GetTo(), r.getPeer(message.GetTo()), r.status.GetTerm()
+	r.log.Retain(message.Snapshot.GetMetadata().GetIndex())
+	r.config.Scope.Spawn(func() {
+		status := raft.SnapshotFinish
+		if err := r.sendSnapshot(remote, followerID, term); err != nil {
+			r.logger.Info("snapshot failed", "follower_replica_id", followerID, "error", err)
+			status = raft.SnapshotFailure
+			r.config.Scope.Sleep(snapshotRetryDelay)
+		}
+		r.enqueueTask(func() {
+			if r.isLeaderInTerm(term) {
+				r.rawNode.ReportSnapshot(followerID, status)
+				r.scheduleTick(0)
+			}
+		})
+	})
+}
+
+func (r *Replica) isLeaderInTerm(term uint64) bool {
+	return r.rawNode != nil && r.status.RaftState == raft.StateLeader && r.status.GetTerm() == term
+}
+
+// sendReplacementSnapshot offers the shard's current rows to a follower whose disk is critical. That
+// follower is sent no entries, so it would otherwise never receive the deletes that free its disk.
+func (r *Replica) sendReplacementSnapshot(remote *peer.Peer, followerID uint64) {
+	if r.election.isReplacing || r.now < r.election.nextReplacementAt {
+		return
+	}
+	r.election.isReplacing = true
+	term := r.status.GetTerm()
+	r.config.Scope.Spawn(func() {
+		if err := r.sendSnapshot(remote, followerID, term); err != nil {
+			r.logger.Debug("replacement snapshot failed", "follower_replica_id", followerID, "error", err)
+		}
+		r.enqueueTask(func() {
+			r.election.isReplacing, r.election.nextReplacementAt = false, r.now+ReplacementSnapshotInterval
+		})
+	})
+}
+
+func (r *Replica) sendSnapshot(remote *peer.Peer, followerID, term uint64) error {
+	return r.config.Snapshots.Send(remote, followerID, func() (source *kv.Snapshot, err error) {
+		err = r.runTask(func() {
+			if r.isLeaderInTerm(term) && r.GetDescriptor().FindReplica(followerID) != nil {
+				source = r.shard.Load().NewSnapshot()
+			}
+		})
+		if source == nil && err == nil {
+			err = errors.New("the leader or the configuration changed")
+		}
+		return source, err
+	})
+}
+
+// InstallSnapshot gives a completely received snapshot to the replica that its first chunk names.
+func (s *Set) InstallSnapshot(first *wire.SnapshotChunk, receiver *kv.SnapshotReceiver) error {
+	descriptor := first.State.Shard
+	member, _ := s.resolveReplica(replicaKey{descriptor.ShardId, first.ToReplicaId})
+	if member == nil || member.ID != first.ToReplicaId || descriptor.FindReplicaOnNode(s.config.NodeID).GetId() != member.ID {
+		return fmt.Errorf("replica_id=%d is not on this node", first.ToReplicaId)
+	}
+	var installErr error
+	if err := member.runTask(func() {
+		if installErr = member.installSnapshot(first.State, receiver); installErr != nil && !errors.Is(installErr, kv.ErrRangeConflict) {
+			s.config.Scope.Fail(installErr)
+		}
+	}); err != nil {
+		return err
+	}
+	return installErr
+}
+
+// installSnapshot replaces the applied state and restarts Raft from it, as a restart would.
+func (r *Replica) installSnapshot(state *wire.ShardState, receiver *kv.SnapshotReceiver) error {
+	if r.isDestroyed() || r.leadership.Load() != nil || state.AppliedIndex <= r.GetState().GetAppliedIndex() {
+		return nil
+	}
+	if err := r.applyCommittedSplits(state.Shard); err != nil || r.isDestroyed() {
+		return err
+	}
+	// A quorum read that overlaps the installation has arbitrary results.
+	r.quorumReads.touches.touchAll(state.AppliedIndex)
+	shard, err := receiver.Install()
+	if err != nil {
+		return err
+	}
+	r.replaceShard(shard)
+	r.config.Metrics.SnapshotsInstalled.Inc()
+	r.logger.Debug("snapshot installed", "applied_index", state.AppliedIndex)
+	return nil
+}
+
+func (r *Replica) replaceShard(shard *kv.Shard) {
+	r.shard.Store(shard)
+	r.learnReplicas(r.GetDescriptor())
+	r.reconcileLog()
+	r.set.update(func(*Table) {})
+	if r.rawNode != nil {
+		r.updateWitness()
+		r.startRaft()
+	}
+}
+
+// TakeLeaderSnapshot returns nil unless this node leads the shard of hash and has no split of it in flight.
+func (s *Set) TakeLeaderSnapshot(hash uint64) (source *kv.Snapshot, current *Leadership) {
+	table := s.GetTable()
+	position := table.FindByHash(hash)
+	if position < 0 {
+		return nil, nil
+	}
+	member := table.ByHash[position]
+	// If the node stops, the task does not run.
+	_ = member.runTask(func() {
+		if current = member.leadership.Load(); current != nil && member.proposedSplitHash.Load() == 0 &&
+			member.GetDescriptor().HashRange.Contains(hash) {
+			source = member.shard.Load().NewSnapshot()
+		}
+	})
+	return source, current
+}

@@ -1,0 +1,175 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	hashSampleCount = 64
+	usageInterval   = time.Second
+	// maxSizeEstimatesPerInterval bounds the reads of index blocks on a node with many shards.
+	maxSizeEstimatesPerInterval = 8
+	// A size is estimated again after minSizeAge if the shard has applied entries since, and otherwise
+	// after maxSizeAge, because flushes and compactions change it too.
+	minSizeAge = 5 * time.Second
+	maxSizeAge = time.Minute
+	// minSplitShareDivisor leaves at least a fifth of the load or size on each side of a split, so a
+	// shard that one partition dominates is not split again and again.
+	minSplitShareDivisor = 5
+)
+
+// usageTracker measures a replica's load and size for the controller.
+type usageTracker struct {
+	mutex sync.Mutex
+	// callCount and writeCount are the estimates of the current interval.
+	callCount, writeCount int
+	// hashes is a ring of the most recent samples, and sampleCount counts all that it has taken.
+	hashes      [hashSampleCount]uint64
+	sampleCount int
+	// usage describes the hash range that ends at lastHash. It is nil before the first interval.
+	usage    *wire.ShardUsage
+	lastHash uint64
+
+	// size belongs to runUsageMonitor.
+	size sizeEstimate
+}
+
+type sizeEstimate struct {
+	// state is nil before the first estimate.
+	state                *wire.ShardState
+	estimatedAt          time.Duration
+	sizeBytes, splitHash uint64
+}
+
+// SampleCalls records one operation in stride, from a random offset.
+func (t *Table) SampleCalls(operations []*wire.Operation, stride int) {
+	for index := rand.IntN(stride); index < len(operations); index += stride {
+		hash := operations[index].RoutingHash()
+		if position := t.FindByHash(hash); position >= 0 && t.ByHash[position].leadership.Load() != nil {
+			t.ByHash[position].usage.addSample(hash, operations[index].IsWrite(), stride)
+		}
+	}
+}
+
+func (u *usageTracker) addSample(hash uint64, isWrite bool, callCount int) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.callCount += callCount
+	if isWrite {
+		u.writeCount += callCount
+	}
+	u.hashes[u.sampleCount%hashSampleCount] = hash
+	u.sampleCount++
+}
+
+// getUsage returns nil unless the last measurement is of hashRange.
+func (u *usageTracker) getUsage(hashRange *wire.HashRange) *wire.ShardUsage {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.lastHash != hashRange.GetLast() {
+		return nil
+	}
+	return u.usage
+}
+
+// finishInterval publishes the usage of the hash range whose size was last estimated.
+func (u *usageTracker) finishInterval(elapsed time.Duration) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if hashRange := u.size.state.GetShard().GetHashRange(); hashRange != nil {
+		if u.usage != nil && u.lastHash != hashRange.Last {
+			u.sampleCount = 0
+		}
+		u.lastHash, u.usage = hashRange.Last, &wire.ShardUsage{
+			SizeBytes: u.size.sizeBytes, SizeSplitHash: u.size.splitHash,
+			CallsPerSecond:  uint32(float64(u.callCount) / elapsed.Seconds()),
+			WritesPerSecond: uint32(float64(u.writeCount) / elapsed.Seconds()),
+		}
+		if u.callCount > 0 && u.sampleCount >= hashSampleCount {
+			u.usage.LoadSplitHash = findLoadSplitHash(hashRange, u.hashes)
+		}
+	}
+	u.callCount, u.writeCount = 0, 0
+}
+
+// findLoadSplitHash returns the split point that divides the sampled hashes most evenly, or 0.
+func findLoadSplitHash(hashRange *wire.HashRange, hashes [hashSampleCount]uint64) (splitHash uint64) {
+	slices.Sort(hashes[:])
+	bestCount := len(hashes) / minSplitShareDivisor
+	for index := 1; index < len(hashes); index++ {
+		point := (&wire.HashRange{First: hashes[index-1], Last: hashes[index]}).FindMiddleSplitPoint()
+		if smallerCount := min(index, len(hashes)-index); smallerCount > bestCount && hashRange.IsSplitPoint(point) {
+			splitHash, bestCount = point, smallerCount
+		}
+	}
+	return splitHash
+}
+
+func (s *Set) runUsageMonitor() {
+	for startedAt, nextIndex := s.config.Scope.GetUptime(), 0; s.config.Scope.Sleep(usageInterval); {
+		members, now := s.GetTable().ByHash, s.config.Scope.GetUptime()
+		for visitedCount, estimateCount := 0, 0; visitedCount < len(members) && estimateCount < maxSizeEstimatesPerInterval; visitedCount++ {
+			nextIndex = (nextIndex + 1) % len(members)
+			member := members[nextIndex]
+			if state := member.GetState(); member.usage.size.isOutdated(state, now) {
+				estimateCount++
+				size, err := s.estimateSize(state)
+				if err != nil {
+					s.config.Scope.Fail(err)
+					return
+				}
+				member.usage.size = size
+			}
+		}
+		now = s.config.Scope.GetUptime()
+		for _, member := range members {
+			member.usage.finishInterval(now - startedAt)
+		}
+		startedAt = now
+	}
+}
+
+func (e *sizeEstimate) isOutdated(state *wire.ShardState, now time.Duration) bool {
+	age := now - e.estimatedAt
+	return e.state == nil || !e.state.Shard.HashRange.EqualVT(state.Shard.HashRange) ||
+		age >= maxSizeAge || age >= minSizeAge && e.state.AppliedIndex != state.AppliedIndex
+}
+
+func (s *Set) estimateSize(state *wire.ShardState) (sizeEstimate, error) {
+	size, hashRange := sizeEstimate{state: state, estimatedAt: s.config.Scope.GetUptime()}, state.Shard.HashRange
+	estimator, err := s.config.Store.NewSizeEstimator(hashRange)
+	if err == nil {
+		size.sizeBytes, err = estimator.EstimateBytes(hashRange)
+	}
+	if err == nil && size.sizeBytes > s.host.ClusterState().GetConfig().GetShards().MaxSizeBytes() {
+		size.splitHash, err = findSizeSplitHash(estimator, hashRange, size.sizeBytes)
+	}
+	return size, err
+}
+
+// findSizeSplitHash bisects hashRange for the split point that divides sizeBytes most evenly, or returns 0.
+func findSizeSplitHash(estimator *kv.SizeEstimator, hashRange *wire.HashRange, sizeBytes uint64) (splitHash uint64, err error) {
+	bestBytes, remaining := sizeBytes/minSplitShareDivisor, hashRange.CloneVT()
+	for point := remaining.FindMiddleSplitPoint(); point != 0; point = remaining.FindMiddleSplitPoint() {
+		lowerBytes, err := estimator.EstimateBytes(&wire.HashRange{First: hashRange.First, Last: point - 1})
+		if err != nil {
+			return 0, err
+		}
+		upperBytes := sizeBytes - min(lowerBytes, sizeBytes)
+		if smallerBytes := min(lowerBytes, upperBytes); smallerBytes > bestBytes {
+			splitHash, bestBytes = point, smallerBytes
+		}
+		if lowerBytes < upperBytes {
+			remaining.First = point
+		} else {
+			remaining.Last = point - 1
+		}
+	}
+	return splitHash, nil
+}
