@@ -141,6 +141,31 @@ func TestHandlerThatLeftItsLoopBlocksOnlyItsConnection(t *testing.T) {
 	}
 }
 
+// The rounds pass the waiter's role to new loops, to the standby and to idle loops.
+func TestBusyLoopsDoNotDelayAnotherConnection(t *testing.T) {
+	const loopCount = 4
+	group := &Group{maxLoopCount: loopCount}
+	isBusy, unblock := make(chan bool), make(chan bool)
+	var peers []net.Conn
+	for range loopCount {
+		conn, peer := connectPair(t, group)
+		startServing(conn, func([]byte) { isBusy <- true; <-unblock })
+		peers = append(peers, peer)
+	}
+	for range 20 {
+		for _, peer := range peers {
+			sendByte(t, peer, 1)
+			receiveValue(t, isBusy)
+		}
+		for range peers {
+			unblock <- true
+		}
+		for group.batchCount.Load() > 0 {
+			runtime.Gosched()
+		}
+	}
+}
+
 func TestDeferredTaskRunsOnceAfterTheHandler(t *testing.T) {
 	group := NewGroup()
 	conn, peer := connectPair(t, group)

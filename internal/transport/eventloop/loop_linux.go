@@ -3,7 +3,6 @@ package eventloop
 import (
 	"runtime"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,8 +17,9 @@ const (
 
 // loop is a goroutine that handles batches.
 type loop struct {
-	poller    *poller
-	appointed chan struct{}
+	poller *poller
+	// appointed passes the loop the notifier on which it must wait.
+	appointed chan epollInstance
 
 	events     [maxEventCount]unix.EpollEvent
 	eventCount int
@@ -34,50 +34,58 @@ type loop struct {
 	// hasLeft is set once another goroutine has replaced this one.
 	hasLeft bool
 
-	// The callbacks are created once, so that polling allocates nothing.
+	// pollCallback is created once, so that polling allocates nothing.
 	pollCallback func(instance uintptr)
-	waitCallback func(instance uintptr) bool
 }
 
 func newLoop(p *poller) *loop {
-	l := &loop{poller: p, appointed: make(chan struct{}, 1)}
-	l.pollCallback = l.pollEvents
-	l.waitCallback = func(instance uintptr) bool {
-		l.pollEvents(instance)
-		return l.eventCount > 0
-	}
+	l := &loop{poller: p, appointed: make(chan epollInstance, 1)}
+	l.pollCallback = func(instance uintptr) { l.eventCount = pollEvents(instance, l.events[:]) }
 	return l
 }
 
 func (l *loop) run() {
-	for !l.hasLeft && (len(l.ready) > 0 || l.waitForEvents()) {
+	for !l.hasLeft && (len(l.ready) > 0 || l.findReadyConnections()) {
 		l.handleBatch()
 	}
 }
 
-func (l *loop) pollEvents(instance uintptr) {
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, instance, uintptr(unsafe.Pointer(&l.events[0])), maxEventCount, 0, 0, 0)
-	if l.eventCount = int(count); errno != 0 {
-		l.eventCount = 0
-	}
-}
-
-// waitForEvents fills ready. It returns false once the poller is closed.
-func (l *loop) waitForEvents() bool {
+// findReadyConnections blocks until ready is not empty. It returns false once the poller is closed.
+func (l *loop) findReadyConnections() bool {
 	if l.runTime > maxRunTime {
 		l.runTime = 0
 		runtime.Gosched()
 	}
-	for l.ready = l.readyBuffer[:0]; len(l.ready) == 0; {
-		if l.poller.raw.Control(l.pollCallback) != nil {
+	if !l.collectEvents(false) {
+		return false
+	}
+	for len(l.ready) == 0 {
+		l.runTime = 0
+		if notifier, isOpen := l.poller.acquireNotifier(l); !isOpen || !l.awaitEvents(notifier) {
 			return false
 		}
-		if l.eventCount == 0 {
-			if l.runTime = 0; !l.poller.becomeWaiter(l) || l.poller.raw.Read(l.waitCallback) != nil {
-				return false
-			}
-		}
-		l.poller.takeEvents(l, l.events[:l.eventCount])
+	}
+	return true
+}
+
+// awaitEvents is collectEvents after notifier has fired.
+func (l *loop) awaitEvents(notifier epollInstance) bool {
+	return notifier.raw.Read(consumeNotification) == nil && l.collectEvents(true)
+}
+
+// consumeNotification reports whether the notifier has fired, which disarms it.
+func consumeNotification(notifier uintptr) bool {
+	var events [1]unix.EpollEvent
+	return pollEvents(notifier, events[:]) > 0
+}
+
+// collectEvents replaces ready without waiting. It returns false once the poller is closed.
+func (l *loop) collectEvents(isWaiter bool) bool {
+	if l.poller.instance.raw.Control(l.pollCallback) != nil {
+		return false
+	}
+	if l.ready = l.readyBuffer[:0]; l.eventCount > 0 || isWaiter {
+		l.poller.takeEvents(l, l.events[:l.eventCount], isWaiter)
 	}
 	return true
 }

@@ -4,57 +4,67 @@ import (
 	"errors"
 	"os"
 	"sync"
-	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// poller is the epoll instance of a Group, with its connections and loops. The instance is itself in the
-// runtime's poller, so a loop that waits for it holds no thread. No system call on it can block.
+// poller is the epoll instance of a Group, with its connections and loops.
+//
+// A loop waits on a notifier: an epoll instance in the runtime's poller that reports once, after it has been armed,
+// that the connections' instance has events. So a waiting loop holds no thread, and no packet wakes a thread while
+// every loop is busy. The waiter passes its role to the standby by arming the other notifier, which unlike a channel
+// wakes no thread either.
 type poller struct {
-	group *Group
-	file  *os.File
-	raw   syscall.RawConn
+	group      *Group
+	instance   epollInstance
+	descriptor int
 
 	mutex       sync.Mutex
 	connections map[int32]*Conn
 	loopCount   int
-	// waiter is the loop that waits for events, or is about to. It is nil only while every loop is busy.
-	waiter *loop
+	// waiterNotifier is armed while hasWaiter is set, and standbyNotifier is not armed.
+	waiterNotifier, standbyNotifier epollInstance
+	// hasWaiter means that a loop waits on waiterNotifier, or is about to. It is false only while every loop is busy.
+	hasWaiter, hasStandby bool
 	// idleLoops wait to become the waiter. The last one is first, because its stack is in the cache.
 	idleLoops []*loop
 	lagMeter  lagMeter
 	isClosed  bool
 }
 
-func newPoller(group *Group) (*poller, error) {
-	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil {
-		return nil, os.NewSyscallError("epoll_create1", err)
-	}
-	// Only a non-blocking descriptor is added to the runtime's poller.
-	if err := unix.SetNonblock(descriptor, true); err != nil {
-		_ = unix.Close(descriptor)
-		return nil, os.NewSyscallError("fcntl", err)
-	}
-	p := &poller{group: group, file: os.NewFile(uintptr(descriptor), "epoll"), connections: map[int32]*Conn{}}
-	p.raw, _ = p.file.SyscallConn() // It fails only for a nil file.
+func newPoller(group *Group) (_ *poller, err error) {
+	p := &poller{group: group, connections: map[int32]*Conn{}, loopCount: 1}
 	if p.lagMeter.marker, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err != nil {
-		return nil, errors.Join(os.NewSyscallError("eventfd", err), p.file.Close())
+		return nil, os.NewSyscallError("eventfd", err)
 	}
-	if err := p.control(unix.EPOLL_CTL_ADD, p.lagMeter.marker); err != nil {
-		return nil, errors.Join(err, p.closeDescriptors())
+	if err := p.openInstances(); err != nil {
+		p.closeDescriptors()
+		return nil, err
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.appointWaiterLocked()
+	go newLoop(p).run()
 	return p, nil
 }
 
-func (p *poller) closeDescriptors() error {
-	return errors.Join(p.file.Close(), unix.Close(p.lagMeter.marker))
+func (p *poller) openInstances() (err error) {
+	if p.instance, err = newEpollInstance(false); err != nil {
+		return err
+	}
+	p.descriptor = int(p.instance.file.Fd())
+	for _, notifier := range []*epollInstance{&p.waiterNotifier, &p.standbyNotifier} {
+		if *notifier, err = newEpollInstance(true); err != nil {
+			return err
+		}
+		if err := notifier.control(unix.EPOLL_CTL_ADD, p.descriptor, unix.EPOLLONESHOT); err != nil {
+			return err
+		}
+	}
+	return p.control(unix.EPOLL_CTL_ADD, p.lagMeter.marker)
+}
+
+func (p *poller) closeDescriptors() {
+	// Closing the nil file of an instance that was not opened only returns an error.
+	_ = errors.Join(p.waiterNotifier.file.Close(), p.standbyNotifier.file.Close(), p.instance.file.Close(), unix.Close(p.lagMeter.marker))
 }
 
 // addConnection starts the poller at the group's first connection.
@@ -88,24 +98,16 @@ func (p *poller) removeConnection(descriptor int) {
 		close(idle.appointed)
 	}
 	p.idleLoops = nil
-	_ = p.closeDescriptors()
+	p.closeDescriptors()
 }
 
-// control adds, modifies or deletes a descriptor. Its events are edge-triggered, so that only one loop gets
-// each. Adding or modifying it causes an event if it is ready.
+// control adds, modifies or deletes a descriptor. Its events are edge-triggered, so that only one loop gets each.
 func (p *poller) control(operation, descriptor int) error {
-	var errno syscall.Errno
-	if err := p.raw.Control(func(instance uintptr) {
-		event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(descriptor)}
-		_, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_CTL, instance, uintptr(operation), uintptr(descriptor), uintptr(unsafe.Pointer(&event)), 0, 0)
-	}); err != nil || errno == 0 {
-		return err
-	}
-	return os.NewSyscallError("epoll_ctl", errno)
+	return p.instance.control(operation, descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET)
 }
 
-// takeEvents appends the connections that l must read to l.ready, and finds another waiter.
-func (p *poller) takeEvents(l *loop, events []unix.EpollEvent) {
+// takeEvents appends the connections that l must read to l.ready. A waiter gives up its role.
+func (p *poller) takeEvents(l *loop, events []unix.EpollEvent, isWaiter bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
@@ -116,41 +118,63 @@ func (p *poller) takeEvents(l *loop, events []unix.EpollEvent) {
 			l.ready = append(l.ready, conn)
 		}
 	}
-	if p.waiter == l && len(l.ready) > 0 {
-		p.waiter = nil
+	p.hasWaiter = p.hasWaiter && !isWaiter
+	if len(l.ready) == 0 {
+		return
+	}
+	if !p.hasWaiter {
 		p.appointWaiterLocked()
 	}
-	if p.waiter == nil {
-		p.lagMeter.startSampleIfDue(p, now)
-	} else {
+	if p.hasWaiter {
 		p.lagMeter.lag = 0
+	} else {
+		p.lagMeter.startSampleIfDue(p, now)
 	}
 	l.readyAt = now.Add(-p.lagMeter.lag)
 }
 
 // appointWaiterLocked does nothing if all of the group's loops are busy.
 func (p *poller) appointWaiterLocked() {
-	if last := len(p.idleLoops) - 1; last >= 0 {
-		p.waiter, p.idleLoops = p.idleLoops[last], p.idleLoops[:last]
-		p.waiter.appointed <- struct{}{}
-	} else if p.loopCount < p.group.maxLoopCount {
+	switch last := len(p.idleLoops) - 1; {
+	case p.hasStandby:
+		p.waiterNotifier, p.standbyNotifier, p.hasStandby = p.standbyNotifier, p.waiterNotifier, false
+		p.armNotifierLocked()
+	case last >= 0:
+		p.idleLoops[last].appointed <- p.armNotifierLocked()
+		p.idleLoops = p.idleLoops[:last]
+	case p.loopCount < p.group.maxLoopCount:
 		p.loopCount++
-		p.waiter = newLoop(p)
-		go p.waiter.run()
+		added, notifier := newLoop(p), p.armNotifierLocked()
+		go func() {
+			if added.awaitEvents(notifier) {
+				added.run()
+			}
+		}()
 	}
 }
 
-// becomeWaiter blocks until l is the waiter. It returns false once the poller is closed.
-func (p *poller) becomeWaiter(l *loop) bool {
+func (p *poller) armNotifierLocked() epollInstance {
+	p.hasWaiter = true
+	// Modifying allocates nothing in the kernel, so it fails only once the poller is closed.
+	_ = p.waiterNotifier.control(unix.EPOLL_CTL_MOD, p.descriptor, unix.EPOLLIN|unix.EPOLLONESHOT)
+	return p.waiterNotifier
+}
+
+// acquireNotifier blocks until the idle loop l is the waiter or the standby. It returns false once the poller is closed.
+func (p *poller) acquireNotifier(l *loop) (notifier epollInstance, isOpen bool) {
 	p.mutex.Lock()
-	p.lagMeter.lag = 0
-	if p.waiter == nil || p.waiter == l || p.isClosed {
-		defer p.mutex.Unlock()
-		p.waiter = l
-		return !p.isClosed
+	switch p.lagMeter.lag = 0; {
+	case p.isClosed:
+		close(l.appointed)
+	case !p.hasWaiter:
+		l.appointed <- p.armNotifierLocked()
+	case !p.hasStandby:
+		p.hasStandby = true
+		l.appointed <- p.standbyNotifier
+	default:
+		p.idleLoops = append(p.idleLoops, l)
 	}
-	p.idleLoops = append(p.idleLoops, l)
 	p.mutex.Unlock()
-	_, isAppointed := <-l.appointed
-	return isAppointed
+	notifier, isOpen = <-l.appointed
+	return notifier, isOpen
 }

@@ -1,0 +1,52 @@
+package eventloop
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// epollInstance is an epoll descriptor on which no system call blocks.
+type epollInstance struct {
+	file *os.File
+	raw  syscall.RawConn
+}
+
+// newEpollInstance adds the instance to the runtime's poller if isAwaited is set.
+func newEpollInstance(isAwaited bool) (epollInstance, error) {
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return epollInstance{}, os.NewSyscallError("epoll_create1", err)
+	}
+	// os.NewFile registers only a non-blocking descriptor.
+	if err := unix.SetNonblock(descriptor, isAwaited); err != nil {
+		return epollInstance{}, errors.Join(os.NewSyscallError("fcntl", err), unix.Close(descriptor))
+	}
+	instance := epollInstance{file: os.NewFile(uintptr(descriptor), "epoll")}
+	instance.raw, _ = instance.file.SyscallConn() // It fails only for a nil file.
+	return instance, nil
+}
+
+// control adds, modifies or deletes a descriptor. Adding or modifying it causes an event if it is ready.
+func (e epollInstance) control(operation, descriptor int, events uint32) error {
+	var errno syscall.Errno
+	if err := e.raw.Control(func(instance uintptr) {
+		event := unix.EpollEvent{Events: events, Fd: int32(descriptor)}
+		_, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_CTL, instance, uintptr(operation), uintptr(descriptor), uintptr(unsafe.Pointer(&event)), 0, 0)
+	}); err != nil || errno == 0 {
+		return err
+	}
+	return os.NewSyscallError("epoll_ctl", errno)
+}
+
+// pollEvents fills a prefix of events without waiting, and returns its length.
+func pollEvents(instance uintptr, events []unix.EpollEvent) int {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, instance, uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(count)
+}
