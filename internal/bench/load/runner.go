@@ -61,6 +61,7 @@ type arrival struct {
 type runner struct {
 	Config
 	startedAt time.Time
+	alarm     *pollerAlarm
 	// arrivals is unbuffered: a send succeeds only if a worker is idle.
 	arrivals    chan arrival
 	workers     sync.WaitGroup
@@ -70,7 +71,12 @@ type runner struct {
 // Run offers the schedule, waits for the last action and returns one summary per interval. If ctx
 // ends first, it cancels the actions in progress and returns ctx's error.
 func Run(ctx context.Context, config Config) ([]*Summary, error) {
-	r := &runner{Config: config, startedAt: time.Now(), arrivals: make(chan arrival)}
+	alarm, err := newPollerAlarm()
+	if err != nil {
+		return nil, err
+	}
+	defer alarm.close()
+	r := &runner{Config: config, startedAt: time.Now(), alarm: alarm, arrivals: make(chan arrival)}
 	dispatched := make(chan *interval, config.Schedule.TotalDuration()/config.Interval+1)
 	stop := make(chan struct{})
 	go func() {
@@ -101,6 +107,7 @@ func (r *runner) dispatchSchedule(ctx context.Context, stop <-chan struct{}, dis
 	waitUntil := func(offset time.Duration) bool {
 		if delay := offset - time.Since(r.startedAt); delay > 0 {
 			timer.Reset(delay)
+			r.alarm.setDelay(delay)
 			select {
 			case <-timer.C:
 			case <-ctx.Done():
