@@ -187,7 +187,8 @@ func (c *Client) Atomic(ctx context.Context, partition string, batch *AtomicBatc
 			return nil, newInvalidArgument("operations[%d]: %s", index, failure.Detail.Message)
 		}
 	}
-	call := &singleCall{}
+	call := acquireCall()
+	defer call.release()
 	ensureOptions(&call.operation).Operations = batch.list.operations
 	result, err := c.executeCall(ctx, call, setWrite(&call.operation, wire.OpAtomicBatch, Key{Partition: partition}, options))
 	if err != nil {

@@ -3,10 +3,13 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
@@ -74,8 +77,10 @@ type group struct {
 	// callCount counts a scan as its limit.
 	callCount atomic.Int32
 	// openerDone is the Done channel of the opener's context.
-	openerDone <-chan struct{}
-	isSealed   bool
+	openerDone  <-chan struct{}
+	isSealed    bool
+	resuming    *wave
+	firstStates [32]*operationState
 	// wake, unless nil, is closed once the group is sealed or fewer than window frames are unanswered.
 	wake   chan struct{}
 	window int
@@ -112,6 +117,7 @@ func (c *core) lockGroup(now time.Time, key laneKey, deadline time.Time) (_ *gro
 	}
 	opened := &group{firstDeadline: deadline}
 	c.initializeExecution(&opened.execution, key.namespace, key.action, key.traceParent, deadline)
+	opened.states = opened.firstStates[:0]
 	opened.lane, target.openGroups = target, append(target.openGroups, opened)
 	return opened, true
 }
@@ -139,7 +145,7 @@ func (b *batcher) lockLane(key laneKey) *lane {
 // expectsCallsLocked reports whether other goroutines are likely to call at the same time. If not, a call
 // is sent without yielding.
 func (l *lane) expectsCallsLocked() bool {
-	return l.inFlightCount > 0 || l.key.action != nil && l.key.action.isConcurrent.Load()
+	return l.inFlightCount > 0 || l.key.action != nil && (l.key.action.isConcurrent.Load() || !xNoFirst && l.key.action.groupCount.Add(1) <= 3)
 }
 
 // finishJoiningAndUnlock follows the addition of callCount calls to g.states. It starts a group that is
@@ -158,13 +164,13 @@ func (g *group) finishJoiningAndUnlock(isOpener bool, callCount, payloadBytes in
 // startWhenComplete waits for further calls and for the lane's window, and starts the group unless the
 // call that filled it has. ctx is the opener's.
 func (g *group) startWhenComplete(ctx context.Context, openedAt time.Time) {
-	g.yieldWhileGrowing()
+	g.waitForCallers(g.resuming)
 	l := g.lane
 	l.stripe.mutex.Lock()
 	// While frames queue in the cluster, an action's calls wait for its unanswered frame and leave with that
 	// frame's callers. A call that has only just missed that frame would lose a whole round trip.
 	holdLimit := g.core.batcher.queueing.computeHoldLimit()
-	if holdLimit > 0 && g.action != nil && !g.isSealed && l.inFlightCount > 0 && openedAt.Sub(l.lastStartedAt) > holdLimit/nearMissDivisor {
+	if holdLimit > 0 && g.action != nil && !g.isSealed && l.inFlightCount > 0 && (xNear || openedAt.Sub(l.lastStartedAt) > holdLimit/nearMissDivisor) {
 		timer := time.NewTimer(holdLimit)
 		g.waitForWindowLocked(ctx, 1, timer.C)
 		timer.Stop()
@@ -192,7 +198,7 @@ func (g *group) waitForWindowLocked(ctx context.Context, window int, timeout <-c
 	select {
 	case <-wake:
 		if g.action != nil {
-			g.yieldWhileGrowing()
+			g.waitForCallers(g.action.latestWave.Load())
 		}
 	case <-timeout:
 	case <-ctx.Done():
@@ -207,12 +213,47 @@ func (g *group) wakeOpenerLocked() {
 	}
 }
 
+func (g *group) waitForCallers(resuming *wave) {
+	if limit := g.core.batcher.queueing.computeHoldLimit(); limit > 0 && g.action != nil {
+		if latest := g.action.latestWave.Load(); latest != nil {
+			var event chan struct{}
+			if resuming != nil && xAll {
+				event = resuming.all
+			} else if resuming == nil && xHalf && latest.absentCount.Load() > latest.size/2 {
+				event = latest.half
+			}
+			if event != nil {
+				timer := time.NewTimer(limit / 8)
+				select {
+				case <-event:
+				case <-timer.C:
+				}
+				timer.Stop()
+			}
+		}
+	}
+	if resuming != nil {
+		if resuming.resumed.Wait(); resuming.absentCount.Load() <= 0 {
+			return
+		}
+	}
+	g.yieldWhileGrowing()
+}
+
 // yieldWhileGrowing measures time rather than yields, because one yield of a busy process runs every
 // runnable goroutine, and one of an idle process none.
 func (g *group) yieldWhileGrowing() {
 	previousCount, grownAt := g.callCount.Load(), time.Now()
+	isBusy := g.core.batcher.queueing.computeHoldLimit() > 0
 	for range maxYields {
-		runtime.Gosched()
+		if xSleep && isBusy {
+			time.Sleep(50 * time.Microsecond)
+		} else {
+			runtime.Gosched()
+		}
+		if xOSYield && g.callCount.Load() == previousCount {
+			syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0)
+		}
 		if count := g.callCount.Load(); count >= maxGroupCalls {
 			return
 		} else if count != previousCount {
@@ -226,6 +267,9 @@ func (g *group) yieldWhileGrowing() {
 func (g *group) sealAndUnlock() {
 	l := g.lane
 	g.isSealed = true
+	if xLog && g.action != nil && g.action.id%128 == 0 {
+		os.Stdout.WriteString(fmt.Sprintln("F", g.action.id, l.key.isWrite, len(g.states), l.inFlightCount, time.Now().UnixMicro()))
+	}
 	g.wakeOpenerLocked()
 	l.openGroups = slices.DeleteFunc(l.openGroups, func(other *group) bool { return other == g })
 	l.inFlightCount, l.lastStartedAt = l.inFlightCount+1, time.Now()

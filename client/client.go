@@ -44,7 +44,8 @@ func (c *Client) Close() error {
 
 // Get returns the item at key, or an error that matches ErrNotFound.
 func (c *Client) Get(ctx context.Context, key Key) (Item, error) {
-	call := &singleCall{}
+	call := acquireCall()
+	defer call.release()
 	setKey(&call.operation, wire.OpGet, key)
 	result, err := c.executeCall(ctx, call, nil)
 	if err != nil {
@@ -55,14 +56,16 @@ func (c *Client) Get(ctx context.Context, key Key) (Item, error) {
 
 // Put stores value at key and returns the key's new version.
 func (c *Client) Put(ctx context.Context, key Key, value []byte, options ...WriteOption) (version uint64, err error) {
-	call := &singleCall{}
+	call := acquireCall()
+	defer call.release()
 	result, err := c.executeCall(ctx, call, setPut(&call.operation, key, value, options))
 	return result.GetVersion(), err
 }
 
 // Delete removes key. It succeeds if the key is absent, unless a condition says otherwise.
 func (c *Client) Delete(ctx context.Context, key Key, options ...WriteOption) error {
-	call := &singleCall{}
+	call := acquireCall()
+	defer call.release()
 	_, err := c.executeCall(ctx, call, setWrite(&call.operation, wire.OpDelete, key, options))
 	return err
 }
@@ -70,7 +73,8 @@ func (c *Client) Delete(ctx context.Context, key Key, options ...WriteOption) er
 // Increment adds delta to the ASCII decimal integer at key, and returns the new value and version.
 // An absent key counts as 0.
 func (c *Client) Increment(ctx context.Context, key Key, delta int64, options ...WriteOption) (value int64, version uint64, err error) {
-	call := &singleCall{}
+	call := acquireCall()
+	defer call.release()
 	result, err := c.executeCall(ctx, call, setIncrement(&call.operation, key, delta, options))
 	value, err = Result{Value: result.GetValue(), Err: err}.ParseInt()
 	return value, result.GetVersion(), err
@@ -79,21 +83,24 @@ func (c *Client) Increment(ctx context.Context, key Key, delta int64, options ..
 // DeleteRange atomically removes the keys of partition whose sort key starts with prefix. An empty
 // prefix is an error; see DeletePartition.
 func (c *Client) DeleteRange(ctx context.Context, partition, prefix string, options ...WriteOption) error {
-	call := &singleCall{}
+	call := acquireCall()
+	defer call.release()
 	_, err := c.executeCall(ctx, call, setDeleteRange(&call.operation, partition, prefix, options))
 	return err
 }
 
 // DeletePartition atomically removes every key of partition.
 func (c *Client) DeletePartition(ctx context.Context, partition string, options ...WriteOption) error {
-	call := &singleCall{}
+	call := acquireCall()
+	defer call.release()
 	_, err := c.executeCall(ctx, call, setWrite(&call.operation, wire.OpDeleteRange, Key{Partition: partition}, options))
 	return err
 }
 
 // ScanPage returns one page of partition, in order of sort key.
 func (c *Client) ScanPage(ctx context.Context, partition string, options ScanOptions) (Page, error) {
-	call := &singleCall{}
+	call := acquireCall()
+	defer call.release()
 	result, err := c.executeCall(ctx, call, setScan(&call.operation, partition, options))
 	if err != nil {
 		return Page{}, err
@@ -139,7 +146,8 @@ func (c *Client) Resolve(ctx context.Context, requestID, partition string) (Outc
 }
 
 func (c *Client) fetchOutcome(ctx context.Context, operationType wire.OperationType, requestID, partition string) (Outcome, error) {
-	call := &singleCall{}
+	call := acquireCall()
+	defer call.release()
 	setKey(&call.operation, operationType, Key{Partition: partition})
 	call.operation.RequestId = viewBytes(requestID)
 	result, err := c.executeCall(ctx, call, nil)

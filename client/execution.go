@@ -51,10 +51,13 @@ type execution struct {
 	startedAt time.Time
 	sheddingState
 	unfinishedCount int
+	// finishedCalls are woken at the end of the current event.
+	finishedCalls callList
 	// occupiesWindow ends with the first response, timer expiry or completion.
-	occupiesWindow bool
-	isComplete     bool
-	attempts       []*attempt
+	occupiesWindow    bool
+	mustReleaseWindow bool
+	isComplete        bool
+	attempts          []*attempt
 	// current is the latest attempt while it is unanswered.
 	current  *attempt
 	previous *balancer.Backend
@@ -151,8 +154,8 @@ func (e *execution) finishLocked(state *operationState, cause error) {
 	if !e.startedAt.IsZero() {
 		e.unfinishedCount--
 	}
-	if state.done != nil {
-		close(state.done)
+	if state.call != nil {
+		e.finishedCalls.add(state.call)
 	} else if state.waiter != nil {
 		state.waiter.Done()
 	}
@@ -167,14 +170,31 @@ func (e *execution) unlock(now time.Time) {
 	default:
 		e.setTimerLocked(now)
 	}
+	finished, mustReleaseWindow := e.finishedCalls, e.mustReleaseWindow
+	e.finishedCalls, e.mustReleaseWindow = callList{}, false
+	isReusable := finished.count > 0 && e.isComplete && len(e.attempts) == 0
+	if isReusable {
+		e.states = nil
+	}
 	e.mutex.Unlock()
+	for call := finished.first; call != nil; call = call.next {
+		call.isReusable = isReusable
+	}
+	isWave := finished.count > 0 && publishWave(now, e.action, finished.first, finished.count)
+	if mustReleaseWindow {
+		e.lane.releaseWindow()
+	}
+	if isWave && !xNoChain {
+		finished.first.wake()
+	} else {
+		wakeAll(finished.first)
+	}
 }
 
 // releaseWindowLocked precedes the waking of callers, so that their next calls find the lane's window free.
 func (e *execution) releaseWindowLocked() {
 	if e.occupiesWindow {
-		e.occupiesWindow = false
-		e.lane.releaseWindow()
+		e.occupiesWindow, e.mustReleaseWindow = false, true
 	}
 }
 

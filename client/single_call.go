@@ -8,11 +8,58 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// singleCall holds all that a call needs in one allocation.
+// singleCall is the pooled memory of a call. A merged call is woken exactly once, after it has finished.
 type singleCall struct {
 	operation wire.Operation
 	state     operationState
-	waiter    sync.WaitGroup
+	// next links the calls that finish together, and wave is set if they belong to an action.
+	next *singleCall
+	wave *wave
+	// isReusable means that no execution refers to the call any longer.
+	isReusable bool
+
+	// done is set if the caller watches a context. The others wait on wakeup, which is cheaper. A channel
+	// cannot be pooled, because it belongs to the synctest bubble that made it.
+	done    chan struct{}
+	mutex   sync.Mutex
+	wakeup  sync.Cond
+	isWoken bool
+}
+
+var callPool = sync.Pool{New: func() any {
+	call := &singleCall{}
+	call.wakeup.L = &call.mutex
+	return call
+}}
+
+func acquireCall() *singleCall { return callPool.Get().(*singleCall) }
+
+// release leaves the call to the garbage collector if a late answer may still use its state.
+func (c *singleCall) release() {
+	if c.isReusable && !xNoPool {
+		c.operation, c.state = wire.Operation{}, operationState{}
+		c.next, c.wave, c.isReusable, c.done, c.isWoken = nil, nil, false, nil, false
+		callPool.Put(c)
+	}
+}
+
+func (c *singleCall) wake() {
+	if c.done != nil {
+		close(c.done)
+		return
+	}
+	c.mutex.Lock()
+	c.isWoken = true
+	c.mutex.Unlock()
+	c.wakeup.Signal()
+}
+
+func (c *singleCall) waitUntilWoken() {
+	c.mutex.Lock()
+	for !c.isWoken {
+		c.wakeup.Wait()
+	}
+	c.mutex.Unlock()
 }
 
 // executeSingle runs call, in one frame with concurrent calls if possible, and finishes call.state.
@@ -29,7 +76,7 @@ func (c *core) executeSingle(ctx context.Context, namespace string, call *single
 		state.settle(err)
 		return
 	}
-	key, deadline := laneKey{namespace, findAction(ctx), call.operation.IsWrite(), findTraceParent(ctx), laneWindow}, computeDeadline(ctx, now, 0)
+	key, deadline := laneKey{namespace, findAction(ctx), call.operation.IsWrite() && !xMixed, findTraceParent(ctx), laneWindow}, computeDeadline(ctx, now, 0)
 	if callCount := countMergedCalls(&call.operation); callCount > 0 {
 		c.executeMerged(ctx, now, key, deadline, call, callCount)
 		return
@@ -48,31 +95,53 @@ func (c *core) executeMerged(ctx context.Context, now time.Time, key laneKey, de
 		joined.openerDone = contextDone
 	}
 	state.hasOpenerContext = contextDone == joined.openerDone
-	if contextDone == nil || state.hasOpenerContext && !isOpener {
-		state.waiter = &call.waiter
-		call.waiter.Add(1)
-	} else {
-		state.done = make(chan struct{})
+	if contextDone != nil && (isOpener || !state.hasOpenerContext) {
+		call.done = make(chan struct{})
 	}
-	joined.states = append(joined.states, state)
+	state.call, joined.states = call, append(joined.states, state)
+	var resuming *wave
+	if key.action != nil {
+		if latest := key.action.latestWave.Load(); latest != nil {
+			n := latest.absentCount.Add(-1)
+			if n == latest.size/2 {
+				close(latest.half)
+			}
+			if n == 0 {
+				close(latest.all)
+			}
+			if latest.runnableCount.Load() > 0 {
+				resuming = latest
+			}
+		}
+	}
 	if joined.finishJoiningAndUnlock(isOpener, callCount, payloadBytes) {
+		joined.resuming = resuming
 		joined.startWhenComplete(ctx, now)
 	}
-	if state.waiter != nil {
-		call.waiter.Wait()
-		return
+	if call.done == nil {
+		call.waitUntilWoken()
+	} else {
+		joined.watchContext(ctx, call, isOpener)
 	}
+	if call.wave != nil {
+		call.wave.recordResumption(call.next)
+	}
+}
+
+// watchContext returns once call is woken, and aborts it if ctx ends first.
+func (e *execution) watchContext(ctx context.Context, call *singleCall, isOpener bool) {
 	select {
-	case <-state.done:
-		if isOpener {
-			joined.watchOpenerContext(ctx)
+	case <-call.done:
+		if isOpener && !call.isReusable {
+			e.watchOpenerContext(ctx)
 		}
-	case <-contextDone:
+	case <-ctx.Done():
 		if isOpener {
-			joined.abortOpenerContext(ctx.Err())
+			e.abortOpenerContext(ctx.Err())
 		} else {
-			joined.abortOperation(state, ctx.Err())
+			e.abortOperation(&call.state, ctx.Err())
 		}
+		<-call.done
 	}
 }
 

@@ -15,8 +15,8 @@ type operationState struct {
 	result *wire.Result
 	// cause is the context error or ErrClosed that ended the operation, or nil.
 	cause error
-	// done, if set, is closed when the operation is finished. Otherwise waiter, if set, is decremented.
-	done   chan struct{}
+	// call, if set, is woken when the operation is finished. Otherwise waiter, if set, is decremented.
+	call   *singleCall
 	waiter *sync.WaitGroup
 	// inFlightCount is the number of unanswered attempts.
 	inFlightCount int32
