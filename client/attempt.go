@@ -93,7 +93,7 @@ func (e *execution) handleCallback(answered *attempt, payload []byte, err error)
 	e.mutex.Lock()
 	now := time.Now()
 	defer e.unlock(now)
-	e.releaseWindowLocked()
+	e.isAnsweredOrOverdue = true
 	if !e.isComplete {
 		e.arena.Adopt(arena)
 	}

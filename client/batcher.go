@@ -3,13 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"os"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
@@ -25,9 +21,10 @@ const (
 	maxMergedCallBytes = 32 << 10
 	// Calls merge if their deadlines differ by at most the remaining time over this divisor.
 	deadlineToleranceDivisor = 8
-	// A group is complete once it has not grown for quietTime. maxYields bounds the whole wait.
-	quietTime = 20 * time.Microsecond
-	maxYields = 128
+	// speculativeGroupCount is how many groups of an action yield before it counts as sequential.
+	speculativeGroupCount = 3
+	// initialGroupCapacity is the number of states for which a group that expects further calls has room.
+	initialGroupCapacity = 32
 	// A call that has missed a frame by less than the hold limit over this divisor is not held.
 	nearMissDivisor = 16
 
@@ -35,7 +32,7 @@ const (
 )
 
 // batcher merges concurrent single calls into executions. It has no goroutine: the call that opens a
-// group sends it, after yielding the processor while runnable goroutines join. journal/single-calls.md
+// group sends it, after waiting for runnable goroutines to join. journal/single-calls.md
 // has the design.
 type batcher struct {
 	stripes  [batcherStripes]batcherStripe
@@ -77,10 +74,11 @@ type group struct {
 	// callCount counts a scan as its limit.
 	callCount atomic.Int32
 	// openerDone is the Done channel of the opener's context.
-	openerDone  <-chan struct{}
-	isSealed    bool
-	resuming    *wave
-	firstStates [32]*operationState
+	openerDone <-chan struct{}
+	// previousWave and isWaveResuming are the opener's arguments of gatherCalls.
+	previousWave   *wave
+	isWaveResuming bool
+	isSealed       bool
 	// wake, unless nil, is closed once the group is sealed or fewer than window frames are unanswered.
 	wake   chan struct{}
 	window int
@@ -117,7 +115,9 @@ func (c *core) lockGroup(now time.Time, key laneKey, deadline time.Time) (_ *gro
 	}
 	opened := &group{firstDeadline: deadline}
 	c.initializeExecution(&opened.execution, key.namespace, key.action, key.traceParent, deadline)
-	opened.states = opened.firstStates[:0]
+	if target.expectsCallsLocked() {
+		opened.states = make([]*operationState, 0, initialGroupCapacity)
+	}
 	opened.lane, target.openGroups = target, append(target.openGroups, opened)
 	return opened, true
 }
@@ -145,7 +145,8 @@ func (b *batcher) lockLane(key laneKey) *lane {
 // expectsCallsLocked reports whether other goroutines are likely to call at the same time. If not, a call
 // is sent without yielding.
 func (l *lane) expectsCallsLocked() bool {
-	return l.inFlightCount > 0 || l.key.action != nil && (l.key.action.isConcurrent.Load() || !xNoFirst && l.key.action.groupCount.Add(1) <= 3)
+	owner := l.key.action
+	return l.inFlightCount > 0 || owner != nil && (owner.isConcurrent.Load() || owner.groupCount.Load() < speculativeGroupCount)
 }
 
 // finishJoiningAndUnlock follows the addition of callCount calls to g.states. It starts a group that is
@@ -164,13 +165,13 @@ func (g *group) finishJoiningAndUnlock(isOpener bool, callCount, payloadBytes in
 // startWhenComplete waits for further calls and for the lane's window, and starts the group unless the
 // call that filled it has. ctx is the opener's.
 func (g *group) startWhenComplete(ctx context.Context, openedAt time.Time) {
-	g.waitForCallers(g.resuming)
+	g.gatherCalls(ctx, g.previousWave, g.isWaveResuming)
 	l := g.lane
 	l.stripe.mutex.Lock()
 	// While frames queue in the cluster, an action's calls wait for its unanswered frame and leave with that
 	// frame's callers. A call that has only just missed that frame would lose a whole round trip.
 	holdLimit := g.core.batcher.queueing.computeHoldLimit()
-	if holdLimit > 0 && g.action != nil && !g.isSealed && l.inFlightCount > 0 && (xNear || openedAt.Sub(l.lastStartedAt) > holdLimit/nearMissDivisor) {
+	if holdLimit > 0 && g.action != nil && !g.isSealed && l.inFlightCount > 0 && openedAt.Sub(l.lastStartedAt) > holdLimit/nearMissDivisor {
 		timer := time.NewTimer(holdLimit)
 		g.waitForWindowLocked(ctx, 1, timer.C)
 		timer.Stop()
@@ -198,7 +199,7 @@ func (g *group) waitForWindowLocked(ctx context.Context, window int, timeout <-c
 	select {
 	case <-wake:
 		if g.action != nil {
-			g.waitForCallers(g.action.latestWave.Load())
+			g.gatherCalls(ctx, g.action.latestWave.Load(), true)
 		}
 	case <-timeout:
 	case <-ctx.Done():
@@ -213,62 +214,11 @@ func (g *group) wakeOpenerLocked() {
 	}
 }
 
-func (g *group) waitForCallers(resuming *wave) {
-	if limit := g.core.batcher.queueing.computeHoldLimit(); limit > 0 && g.action != nil {
-		if latest := g.action.latestWave.Load(); latest != nil {
-			var event chan struct{}
-			if resuming != nil && xAll {
-				event = resuming.all
-			} else if resuming == nil && xHalf && latest.absentCount.Load() > latest.size/2 {
-				event = latest.half
-			}
-			if event != nil {
-				timer := time.NewTimer(limit / 8)
-				select {
-				case <-event:
-				case <-timer.C:
-				}
-				timer.Stop()
-			}
-		}
-	}
-	if resuming != nil {
-		if resuming.resumed.Wait(); resuming.absentCount.Load() <= 0 {
-			return
-		}
-	}
-	g.yieldWhileGrowing()
-}
-
-// yieldWhileGrowing measures time rather than yields, because one yield of a busy process runs every
-// runnable goroutine, and one of an idle process none.
-func (g *group) yieldWhileGrowing() {
-	previousCount, grownAt := g.callCount.Load(), time.Now()
-	isBusy := g.core.batcher.queueing.computeHoldLimit() > 0
-	for range maxYields {
-		if xSleep && isBusy {
-			time.Sleep(50 * time.Microsecond)
-		} else {
-			runtime.Gosched()
-		}
-		if xOSYield && g.callCount.Load() == previousCount {
-			syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0)
-		}
-		if count := g.callCount.Load(); count >= maxGroupCalls {
-			return
-		} else if count != previousCount {
-			previousCount, grownAt = count, time.Now()
-		} else if time.Since(grownAt) >= quietTime {
-			return
-		}
-	}
-}
-
 func (g *group) sealAndUnlock() {
 	l := g.lane
 	g.isSealed = true
-	if xLog && g.action != nil && g.action.id%128 == 0 {
-		os.Stdout.WriteString(fmt.Sprintln("F", g.action.id, l.key.isWrite, len(g.states), l.inFlightCount, time.Now().UnixMicro()))
+	if g.action != nil {
+		g.action.groupCount.Add(1)
 	}
 	g.wakeOpenerLocked()
 	l.openGroups = slices.DeleteFunc(l.openGroups, func(other *group) bool { return other == g })

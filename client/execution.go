@@ -51,13 +51,13 @@ type execution struct {
 	startedAt time.Time
 	sheddingState
 	unfinishedCount int
-	// finishedCalls are woken at the end of the current event.
-	finishedCalls callList
-	// occupiesWindow ends with the first response, timer expiry or completion.
-	occupiesWindow    bool
-	mustReleaseWindow bool
-	isComplete        bool
-	attempts          []*attempt
+	// finishedCalls, unless nil, are woken at the end of the current event.
+	finishedCalls *wave
+	// occupiesWindow ends with the event that sets isAnsweredOrOverdue or isComplete.
+	occupiesWindow      bool
+	isAnsweredOrOverdue bool
+	isComplete          bool
+	attempts            []*attempt
 	// current is the latest attempt while it is unanswered.
 	current  *attempt
 	previous *balancer.Backend
@@ -132,7 +132,7 @@ func (e *execution) handleTimer() {
 	e.mutex.Lock()
 	now := time.Now()
 	defer e.unlock(now)
-	e.releaseWindowLocked()
+	e.isAnsweredOrOverdue = true
 	if !now.Before(e.deadline) {
 		e.finishAllLocked(context.DeadlineExceeded)
 	} else if !e.nextSendAt.IsZero() && !now.Before(e.nextSendAt) && !e.postponeHedgeLocked(now) {
@@ -155,13 +155,16 @@ func (e *execution) finishLocked(state *operationState, cause error) {
 		e.unfinishedCount--
 	}
 	if state.call != nil {
-		e.finishedCalls.add(state.call)
+		if e.finishedCalls == nil {
+			e.finishedCalls = &wave{}
+		}
+		e.finishedCalls.addCall(state.call)
 	} else if state.waiter != nil {
 		state.waiter.Done()
 	}
 }
 
-// unlock ends every event: it completes the execution or sets the timer, and releases the mutex.
+// unlock ends every event: it completes the execution or sets the timer, releases the mutex and wakes the finished calls.
 func (e *execution) unlock(now time.Time) {
 	switch {
 	case e.startedAt.IsZero() || e.isComplete:
@@ -170,32 +173,32 @@ func (e *execution) unlock(now time.Time) {
 	default:
 		e.setTimerLocked(now)
 	}
-	finished, mustReleaseWindow := e.finishedCalls, e.mustReleaseWindow
-	e.finishedCalls, e.mustReleaseWindow = callList{}, false
-	isReusable := finished.count > 0 && e.isComplete && len(e.attempts) == 0
-	if isReusable {
-		e.states = nil
-	}
-	e.mutex.Unlock()
-	for call := finished.first; call != nil; call = call.next {
-		call.isReusable = isReusable
-	}
-	isWave := finished.count > 0 && publishWave(now, e.action, finished.first, finished.count)
-	if mustReleaseWindow {
+	finished := e.takeFinishedCallsLocked(now)
+	// An opener that the window holds must find the wave, and the wave's next calls must find the window free.
+	if e.occupiesWindow && (e.isAnsweredOrOverdue || e.isComplete) {
+		e.occupiesWindow = false
 		e.lane.releaseWindow()
 	}
-	if isWave && !xNoChain {
-		finished.first.wake()
-	} else {
-		wakeAll(finished.first)
+	e.mutex.Unlock()
+	if finished != nil {
+		finished.wakeCallers()
 	}
 }
 
-// releaseWindowLocked precedes the waking of callers, so that their next calls find the lane's window free.
-func (e *execution) releaseWindowLocked() {
-	if e.occupiesWindow {
-		e.occupiesWindow, e.mustReleaseWindow = false, true
+// takeFinishedCallsLocked returns the wave of the current event, or nil.
+func (e *execution) takeFinishedCallsLocked(now time.Time) *wave {
+	finished := e.finishedCalls
+	if finished == nil {
+		return nil
 	}
+	e.finishedCalls = nil
+	if e.isComplete && len(e.attempts) == 0 {
+		finished.hasReusableCalls, e.states = true, nil
+	}
+	if e.action != nil {
+		finished.publishTo(now, e.action)
+	}
+	return finished
 }
 
 func (e *execution) setTimerLocked(now time.Time) {
@@ -212,7 +215,6 @@ func (e *execution) setTimerLocked(now time.Time) {
 
 func (e *execution) completeLocked(now time.Time) {
 	e.isComplete = true
-	e.releaseWindowLocked()
 	e.core.registry.remove(e)
 	if e.stopContextWatch != nil {
 		e.stopContextWatch()

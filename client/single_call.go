@@ -12,11 +12,9 @@ import (
 type singleCall struct {
 	operation wire.Operation
 	state     operationState
-	// next links the calls that finish together, and wave is set if they belong to an action.
-	next *singleCall
+	// wave has the calls that finished together with this one, and next links them.
 	wave *wave
-	// isReusable means that no execution refers to the call any longer.
-	isReusable bool
+	next *singleCall
 
 	// done is set if the caller watches a context. The others wait on wakeup, which is cheaper. A channel
 	// cannot be pooled, because it belongs to the synctest bubble that made it.
@@ -36,9 +34,9 @@ func acquireCall() *singleCall { return callPool.Get().(*singleCall) }
 
 // release leaves the call to the garbage collector if a late answer may still use its state.
 func (c *singleCall) release() {
-	if c.isReusable && !xNoPool {
+	if c.wave != nil && c.wave.hasReusableCalls {
 		c.operation, c.state = wire.Operation{}, operationState{}
-		c.next, c.wave, c.isReusable, c.done, c.isWoken = nil, nil, false, nil, false
+		c.wave, c.next, c.done, c.isWoken = nil, nil, nil, false
 		callPool.Put(c)
 	}
 }
@@ -76,7 +74,7 @@ func (c *core) executeSingle(ctx context.Context, namespace string, call *single
 		state.settle(err)
 		return
 	}
-	key, deadline := laneKey{namespace, findAction(ctx), call.operation.IsWrite() && !xMixed, findTraceParent(ctx), laneWindow}, computeDeadline(ctx, now, 0)
+	key, deadline := laneKey{namespace, findAction(ctx), call.operation.IsWrite(), findTraceParent(ctx), laneWindow}, computeDeadline(ctx, now, 0)
 	if callCount := countMergedCalls(&call.operation); callCount > 0 {
 		c.executeMerged(ctx, now, key, deadline, call, callCount)
 		return
@@ -99,23 +97,14 @@ func (c *core) executeMerged(ctx context.Context, now time.Time, key laneKey, de
 		call.done = make(chan struct{})
 	}
 	state.call, joined.states = call, append(joined.states, state)
-	var resuming *wave
 	if key.action != nil {
-		if latest := key.action.latestWave.Load(); latest != nil {
-			n := latest.absentCount.Add(-1)
-			if n == latest.size/2 {
-				close(latest.half)
-			}
-			if n == 0 {
-				close(latest.all)
-			}
-			if latest.runnableCount.Load() > 0 {
-				resuming = latest
+		if previous := key.action.latestWave.Load(); previous != nil {
+			if isResuming := previous.recordLaterCall(); isOpener {
+				joined.previousWave, joined.isWaveResuming = previous, isResuming
 			}
 		}
 	}
 	if joined.finishJoiningAndUnlock(isOpener, callCount, payloadBytes) {
-		joined.resuming = resuming
 		joined.startWhenComplete(ctx, now)
 	}
 	if call.done == nil {
@@ -123,16 +112,14 @@ func (c *core) executeMerged(ctx context.Context, now time.Time, key laneKey, de
 	} else {
 		joined.watchContext(ctx, call, isOpener)
 	}
-	if call.wave != nil {
-		call.wave.recordResumption(call.next)
-	}
+	call.wave.recordResumption(call.next)
 }
 
 // watchContext returns once call is woken, and aborts it if ctx ends first.
 func (e *execution) watchContext(ctx context.Context, call *singleCall, isOpener bool) {
 	select {
 	case <-call.done:
-		if isOpener && !call.isReusable {
+		if isOpener && !call.wave.hasReusableCalls {
 			e.watchOpenerContext(ctx)
 		}
 	case <-ctx.Done():

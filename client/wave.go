@@ -9,39 +9,57 @@ import (
 // maxSequentialWakeTime is about what it takes to spread goroutines over the threads of an idle process.
 const maxSequentialWakeTime = 200 * time.Microsecond
 
-// wave wakes the single calls that one event has finished. Each caller wakes the next as it resumes, so they run
-// back to back on one processor, and their next calls share a frame. If that takes longer than
-// maxSequentialWakeTime, the callers have work for several processors, and the rest are woken at once.
+// wave is the merged calls that one event of an execution has finished. Their goroutines are likely to make
+// their action's next calls, so the wave tells the opener of the next group what to wait for.
+//
+// Within an action, each caller wakes the next as it resumes, so they run back to back on one processor. If
+// that takes longer than maxSequentialWakeTime, they have work for several processors, and the rest are woken at once.
 type wave struct {
+	// first and last are the ends of the list of calls, until wakeCallers.
+	first, last *singleCall
+	callCount   int32
+	// hasReusableCalls means that the execution no longer refers to any call.
+	hasReusableCalls bool
+	// startedAt is zero outside an action.
 	startedAt time.Time
-	// resumed is done once every caller has resumed.
-	resumed sync.WaitGroup
-	// absentCount is the number of callers, less the calls that their action has made since.
-	absentCount atomic.Int32
-	// runnableCount is the counter of resumed.
+
+	// resumed is done once every caller has resumed, and runnableCount mirrors its counter.
+	resumed       sync.WaitGroup
 	runnableCount atomic.Int32
-	size          int32
-	half, all     chan struct{}
+	// laterCallCount counts the action's calls since the wave. halfReplaced is closed at half of callCount.
+	laterCallCount atomic.Int32
+	halfReplaced   chan struct{}
 }
 
-// startWave wakes the list of callCount calls that begins at first. owner may be nil.
-func publishWave(now time.Time, owner *action, first *singleCall, callCount int) bool {
-	if owner == nil || xNoWave {
-		// Calls outside an action are unrelated.
-		return false
+func (w *wave) addCall(call *singleCall) {
+	if w.last == nil {
+		w.first = call
+	} else {
+		w.last.next = call
 	}
-	started := &wave{startedAt: now, size: int32(callCount), half: make(chan struct{}), all: make(chan struct{})}
-	started.resumed.Add(callCount)
-	started.absentCount.Store(int32(callCount))
-	started.runnableCount.Store(int32(callCount))
-	for call := first; call != nil; call = call.next {
-		call.wave = started
-	}
-	owner.latestWave.Store(started)
-	return true
+	w.last, call.wave = call, w
+	w.callCount++
 }
 
-func wakeAll(call *singleCall) {
+// publishTo must precede wakeCallers if the calls belong to an action.
+func (w *wave) publishTo(now time.Time, owner *action) {
+	w.startedAt, w.halfReplaced = now, make(chan struct{})
+	w.resumed.Add(int(w.callCount))
+	w.runnableCount.Store(w.callCount)
+	owner.latestWave.Store(w)
+}
+
+func (w *wave) wakeCallers() {
+	first := w.first
+	w.first, w.last = nil, nil
+	if w.startedAt.IsZero() {
+		wakeAllCalls(first)
+	} else {
+		first.wake()
+	}
+}
+
+func wakeAllCalls(call *singleCall) {
 	for call != nil {
 		woken := call
 		call, woken.next = woken.next, nil
@@ -49,28 +67,29 @@ func wakeAll(call *singleCall) {
 	}
 }
 
-// recordResumption is the first thing that a woken caller does. next is the rest of the wave, or nil.
+// recordResumption is the first thing that a woken caller does. next is the rest of the list, or nil.
 func (w *wave) recordResumption(next *singleCall) {
-	if next != nil && time.Since(w.startedAt) < xSeq {
+	if w.startedAt.IsZero() {
+		return
+	}
+	if next != nil && time.Since(w.startedAt) < maxSequentialWakeTime {
 		next.wake()
 	} else {
-		wakeAll(next)
+		wakeAllCalls(next)
 	}
+	// A wake-up can start a thread that preempts this one, so the caller counts as runnable until here.
 	w.runnableCount.Add(-1)
 	w.resumed.Done()
 }
 
-type callList struct {
-	first, last *singleCall
-	count       int
+// recordLaterCall counts a call of the action, and reports whether some of the wave's callers have yet to resume.
+func (w *wave) recordLaterCall() (isResuming bool) {
+	if w.laterCallCount.Add(1) == (w.callCount+1)/2 {
+		close(w.halfReplaced)
+	}
+	return w.runnableCount.Load() > 0
 }
 
-func (l *callList) add(call *singleCall) {
-	if l.last == nil {
-		l.first = call
-	} else {
-		l.last.next = call
-	}
-	l.last = call
-	l.count++
-}
+func (w *wave) isHalfReplaced() bool { return 2*w.laterCallCount.Load() >= w.callCount }
+
+func (w *wave) isReplaced() bool { return w.laterCallCount.Load() >= w.callCount }
