@@ -119,20 +119,20 @@ func (v *view) setRedisResult(rows *redisRows, outcome rediscmd.Outcome) {
 	}
 }
 
-// computeFingerprint implements wire.RedisFingerprint. Versions never repeat, so they cover the rows
-// that exist. A row that was created and removed between two reads leaves no version, but it changes
-// the removal mark. That mark is local to a process, which the shard and the term identify.
+// computeFingerprint implements wire.RedisFingerprint. Versions cover the rows that exist, and only a restore
+// repeats one. A row that was created and removed between two reads leaves no version, but it changes the
+// removal mark. That mark and the count of restore steps are local to a process, which the shard and the term identify.
 func (r *redisRows) computeFingerprint() uint64 {
-	if !r.hasAbsentRow {
-		return r.rowFingerprint
+	fingerprint, state := mixFingerprint(r.rowFingerprint, r.shard.restoreStepCount.Load()), r.step.state
+	if r.hasAbsentRow {
+		// A read through the log has no mark from before it started.
+		mark := r.shard.getRemovalMark(r.target.hash)
+		if mark != r.step.removalMark {
+			return 0
+		}
+		fingerprint = mixFingerprint(fingerprint, mark)
 	}
-	// A read through the log has no mark from before it started.
-	mark := r.shard.getRemovalMark(r.target.hash)
-	if mark != r.step.removalMark {
-		return 0
-	}
-	state := r.step.state
-	return mixFingerprint(mixFingerprint(mixFingerprint(r.rowFingerprint, mark), state.Shard.ShardId), state.AppliedTerm)
+	return mixFingerprint(mixFingerprint(fingerprint, state.Shard.ShardId), state.AppliedTerm)
 }
 
 // getRemovalMark returns a value that changes before the removal of any row of the partition is visible.

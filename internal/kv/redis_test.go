@@ -137,6 +137,20 @@ func TestRedisFingerprintDetectsEveryChange(t *testing.T) {
 	}
 }
 
+func TestRedisFingerprintChangesWhenARestoreRepeatsAVersion(t *testing.T) {
+	f := newFixture(t)
+	restoreAndRead := func() uint64 {
+		f.apply(newProgram(0, "del k"))
+		for _, step := range []*wire.RestoreStep{newLock(&wire.RestoreLock{ExpectedLastVersion: f.shard.State().LastVersion}), newLoad(newRowEntries("k")), newUnlock()} {
+			f.requireStep(wire.CodeOK, testBackupID, step)
+		}
+		return f.read(newProgram(wire.RedisFingerprint, "get k")).Version
+	}
+	if first := restoreAndRead(); restoreAndRead() == first {
+		t.Errorf("fingerprint=%d is the same after the key was deleted and restored", first)
+	}
+}
+
 // One replica has collected the expired rows and the other has not.
 func TestRedisWritesIgnoreWhichDeadRowsAReplicaHolds(t *testing.T) {
 	replicas := []*fixture{newFixture(t), newFixture(t)}

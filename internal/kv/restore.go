@@ -45,6 +45,7 @@ func (b *Batch) applyRestoreStep(operation *wire.Operation) (*wire.Result, error
 	if step.UnmarshalVTUnsafe(operation.Value) != nil || step.BackupId == 0 || hashRange.Contains(wire.MetadataHash) {
 		return wire.NewFailure(wire.CodeInvalidArgument, "the restore step is malformed"), nil
 	}
+	b.shard.restoreStepCount.Add(1)
 	isOwnBackup := current.GetBackupId() == step.BackupId
 	switch {
 	case step.GetLock() != nil:
