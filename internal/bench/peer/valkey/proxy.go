@@ -54,7 +54,8 @@ func (c ProxyConfig) StartCluster(ctx context.Context, options peer.StartOptions
 	if err := os.WriteFile(path, []byte(configuration), 0o644); err != nil {
 		return nil, err
 	}
-	command := []string{c.ProxyBinary, "--conf-file", path, "--stats-addr", "127.0.0.1", "--stats-port", strconv.Itoa(group.Port(proxyIndex + 1))}
+	command := []string{c.ProxyBinary, "--conf-file", path, "--output", "/dev/stderr",
+		"--stats-addr", "127.0.0.1", "--stats-port", strconv.Itoa(group.Port(proxyIndex + 1))}
 	if err := group.StartProcess("twemproxy", command, nil); err != nil {
 		return nil, err
 	}
