@@ -16,7 +16,7 @@ var processRefusal = wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, 
 type localLoad struct {
 	scheduler interface {
 		RecordCalls(callCount int) time.Duration
-		GetDelay() time.Duration
+		EstimateDelay(now time.Time) time.Duration
 	}
 	controller *admission.Controller
 }
@@ -38,10 +38,11 @@ func (e *execution) findLocalSheddingLocked(now time.Time) admission.Shedding {
 // the starts of its actions, from which the controller tells a surge from a pause.
 func (e *execution) recordLocalLoadLocked(now time.Time, callCount int) {
 	local := &e.core.local
-	delay := local.scheduler.RecordCalls(callCount)
+	local.scheduler.RecordCalls(callCount)
 	if e.action == nil || e.ticket.IsStandalone {
 		return
 	}
+	delay := local.scheduler.EstimateDelay(now)
 	isStrained := delay > 0 || local.controller.GetReport() != nil
 	if isStrained {
 		local.controller.ObserveDelay(now, admission.Queue, delay)
@@ -59,7 +60,7 @@ func (e *execution) postponeHedgeLocked(now time.Time) bool {
 		return false
 	}
 	// The request and the response each wait for a CPU.
-	delay := 2 * e.core.local.scheduler.GetDelay()
+	delay := 2 * e.core.local.scheduler.EstimateDelay(now)
 	if lateness := now.Sub(e.nextSendAt); lateness > schedulerdelay.TimerResolution {
 		// After a pause of the process, the backlog takes no longer than a frame is allowed to.
 		delay = max(delay, min(lateness, e.nextSendAt.Sub(e.startedAt)))
