@@ -7,9 +7,9 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// lookaheadFactor bounds the reads that a round repeats to this multiple of those that the previous
-// round finished, so that a run of n reads of changing keys costs O(n) operations.
-const lookaheadFactor = 8
+// lookaheadFactor bounds the reads that a round repeats to this multiple of those that the earlier rounds
+// finished on average, so that a run of n reads of changing keys costs O(n) operations.
+const lookaheadFactor = 4
 
 func (s *session) runOrdering(arguments [][]byte) {
 	isByPartition := rediscmd.IsKeyword(arguments[1], "partition")
@@ -61,19 +61,23 @@ func countIndependentReads(calls []call) (count int) {
 // Each round runs the programs concurrently. A program with the same fingerprint as in an earlier round
 // had its replies at the moment when this round started, so such reads finish at that moment. The first
 // read whose program is new or changed finishes at its own, later moment, and the rest need another
-// round. Unchanged keys thus take two rounds, and every round finishes a read.
+// round. The earlier round may be another connection's. Unchanged keys thus take one round if the sidecar has
+// read them before and otherwise two, and every round finishes a read.
 func (p *pipeline) runOrderedReads(calls []call, readCount int) {
 	end := p.planReadGroups(calls[:readCount])
 	defer func() { clear(p.plannedReads) }()
-	for next, lookahead, isFirstRound := 0, end, true; next < end; isFirstRound = false {
+	for next, lookahead, roundCount := 0, end, 0; next < end; roundCount++ {
 		isAnswered := p.runReadRound(calls, next, min(next+lookahead, end))
 		start := next
 		var isComplete bool
 		if next, isComplete = p.finishOrderedReads(calls[:end], next); !isAnswered || !isComplete || p.isHoldingTooMuch() {
 			return
 		}
-		if !isFirstRound {
-			lookahead = lookaheadFactor * (next - start)
+		// The first round may stop only because a program is new.
+		if scaledCount := lookaheadFactor * (next - start); roundCount == 1 {
+			lookahead = scaledCount
+		} else if roundCount > 1 {
+			lookahead = (lookahead + scaledCount) / 2
 		}
 	}
 }
@@ -82,7 +86,9 @@ func (p *pipeline) runOrderedReads(calls []call, readCount int) {
 // calls have finished, because only fingerprints of one program are comparable.
 type plannedRead struct {
 	group
-	fingerprint uint64
+	programHash uint64
+	// fingerprint is from this connection's last run, and sharedFingerprint from the table before the current one.
+	fingerprint, sharedFingerprint uint64
 	// isCurrent is set if the last round has run the program, and isUnchanged if it found the same fingerprint.
 	isCurrent, isUnchanged bool
 	// replies are those of the calls from replyIndex on.
@@ -113,7 +119,8 @@ func (p *pipeline) planReadGroups(calls []call) int {
 			p.plannedReads = append(p.plannedReads, plannedRead{group: newGroup(next, index)})
 			p.plannedReads[groupIndex].flags |= wire.RedisFingerprint
 		}
-		next.readIndex = groupIndex
+		planned := &p.plannedReads[groupIndex]
+		next.readIndex, planned.programHash = groupIndex, p.server.fingerprints.extendHash(planned.programHash, next.commands)
 	}
 	return len(calls)
 }
@@ -126,7 +133,7 @@ func (p *pipeline) runReadRound(calls []call, start, end int) (isAnswered bool) 
 	p.groups = p.groups[:0]
 	for _, unfinished := range calls[start:end] {
 		if planned := &p.plannedReads[unfinished.readIndex]; unfinished.reply == nil && !planned.isCurrent {
-			planned.isCurrent = true
+			planned.isCurrent, planned.sharedFingerprint = true, p.server.fingerprints.loadFingerprint(planned.programHash)
 			p.groups = append(p.groups, planned.group)
 		}
 	}
@@ -138,7 +145,8 @@ func (p *pipeline) runReadRound(calls []call, start, end int) (isAnswered bool) 
 			isAnswered = isAnswered && result.Code == wire.CodeResponseFull
 			return p.applyResult(calls, sent, operation, result)
 		}
-		planned.isUnchanged = result.Version != 0 && result.Version == planned.fingerprint
+		planned.isUnchanged = result.Version != 0 && (result.Version == planned.fingerprint || result.Version == planned.sharedFingerprint)
+		p.server.fingerprints.storeFingerprint(planned.programHash, result.Version)
 		planned.fingerprint, planned.replies, planned.replyIndex = result.Version, result.Value, sent.first
 		return true
 	})

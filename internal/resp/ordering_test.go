@@ -41,6 +41,26 @@ func TestOrderingSelectsTheRounds(t *testing.T) {
 	}
 }
 
+func TestReadsOfAnotherConnectionSaveARound(t *testing.T) {
+	f := newFixture(t, Options{})
+	for _, test := range []struct {
+		commands   string
+		expected   []string
+		roundSizes []int
+	}{
+		{"set other value", []string{"+OK"}, []int{1}},
+		{"strlen a;strlen b;strlen c", []string{":0", ":0", ":0"}, []int{3, 2}},
+		{"strlen c;strlen a;strlen b", []string{":0", ":0", ":0"}, []int{3}},
+		{"set b value", []string{"+OK"}, []int{1}},
+		{"strlen a;strlen b;strlen c", []string{":0", ":5", ":0"}, []int{3, 1}},
+	} {
+		f.dial().exchange(test.commands, test.expected...)
+		if sizes := f.executor.takeRoundSizes(); !slices.Equal(sizes, test.roundSizes) {
+			t.Errorf("commands=%q have round_sizes=%v, expected %v", test.commands, sizes, test.roundSizes)
+		}
+	}
+}
+
 // Between any two operations a writer may store the next number in a random key. The test keeps
 // every state, and the replies must match states in non-decreasing order.
 func TestPipelinedReadsTakeEffectInOrder(t *testing.T) {

@@ -64,12 +64,13 @@ type Options struct {
 
 // Server serves the Redis protocol.
 type Server struct {
-	executor  Executor
-	options   Options
-	limiter   *connlimit.Limiter
-	startedAt time.Time
-	stats     stats
-	cursors   cursorTable
+	executor     Executor
+	options      Options
+	limiter      *connlimit.Limiter
+	startedAt    time.Time
+	stats        stats
+	cursors      cursorTable
+	fingerprints fingerprintTable
 	// admission watches how long clients wait for their replies.
 	admission *admission.Controller
 	// waitingCount is the number of connections that wait for the executor.
@@ -89,7 +90,7 @@ func NewServer(executor Executor, options Options) *Server {
 	options.StallTimeout = cmp.Or(options.StallTimeout, 30*time.Second)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{executor: executor, limiter: connlimit.New(options.MaxConnections), options: options, startedAt: time.Now(), sessions: map[*session]struct{}{}}
-	s.admission = admission.New(admission.Config{})
+	s.admission, s.fingerprints = admission.New(admission.Config{}), newFingerprintTable()
 	options.ResponsePool.AddEvictor(s.evictSlowReaders)
 	return s
 }
