@@ -58,7 +58,7 @@ func (p *scanPage) fillFromCache(step readStep, values *arena) error {
 // A scanRecorder collects the rows that a scan passes.
 type scanRecorder struct {
 	// rows is nil if the scan is not recorded, or has passed a limit.
-	rows        *cache.SortedRows
+	rows        *cache.RowList
 	isExhausted bool
 }
 
@@ -78,7 +78,7 @@ func (r *scanRecorder) observePosition(position cursorPosition) {
 
 // buildRange returns the recorded rows, with the part of the page's bounds that the scan has passed.
 func (r *scanRecorder) buildRange(target partition, page *scanPage) *cache.Range {
-	passed := &cache.Range{Prefix: page.Prefix, Lower: page.Lower, Upper: page.Upper, Rows: r.rows.Clone()}
+	passed := &cache.Range{Prefix: page.Prefix, Lower: page.Lower, Upper: page.Upper}
 	if !r.isExhausted {
 		if lastKey := target.encodeRowKey(r.rows.GetLastSortKey()); page.IsReverse {
 			passed.Lower = lastKey
@@ -87,8 +87,9 @@ func (r *scanRecorder) buildRange(target partition, page *scanPage) *cache.Range
 		}
 	}
 	if page.IsReverse {
-		passed.Rows.Reverse()
+		r.rows.Reverse()
 	}
+	passed.Rows = r.rows.BuildIndex()
 	passed.IsComplete = r.isExhausted && len(page.Lower) == len(page.Prefix)
 	passed.MaxRowCount = min(recordedGrowthFactor*max(r.rows.Len(), page.limit), cache.MaxLoadedRows)
 	return passed

@@ -14,8 +14,9 @@ import (
 )
 
 func (f *fixture) isReadCached(operation *wire.Operation) bool {
-	step := readStep{call: &f.newCalls(operation)[0], state: f.shard.State()}
-	return new(view).executeCachedRead(testNamespaceID, &step, &responseBudget{remainingBytes: wire.MaxResponseBytes})
+	pending, err := f.store.StartRead(nil, testNamespaceID, f.newCalls(operation), wire.MaxResponseBytes)
+	requireNoError(f.t, err)
+	return pending == nil
 }
 
 func newReverseScan(partitionKey string, limit uint32) *wire.Operation {

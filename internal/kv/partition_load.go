@@ -1,21 +1,15 @@
 package kv
 
 import (
-	"bytes"
-
 	"github.com/kiwave/kvgate/internal/kv/cache"
 	"github.com/kiwave/kvgate/internal/kv/layout"
-	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // countPartitionGets returns how many leading steps are gets of one partition, or 1.
 func countPartitionGets(steps []readStep) int {
-	first, count := steps[0].call, 1
-	for ; first.Operation.Type == wire.OpGet && count < len(steps); count++ {
-		if next := steps[count].call; next.Hash != first.Hash || next.Operation.Type != wire.OpGet ||
-			!bytes.Equal(next.Operation.PartitionKey, first.Operation.PartitionKey) {
-			break
-		}
+	count := 1
+	for count < len(steps) && isSamePartitionGet(steps[0].call, steps[count].call) {
+		count++
 	}
 	return count
 }
@@ -48,7 +42,7 @@ func (v *view) loadPartition(prefix []byte, getCount int) (*cache.Range, error) 
 		}
 		if position.state == cursorExhausted {
 			return &cache.Range{
-				Prefix: prefix, Rows: scratch.Clone(), Lower: prefix, Upper: end, IsComplete: true, MaxRowCount: cache.MaxLoadedRows,
+				Prefix: prefix, Rows: scratch.BuildIndex(), Lower: prefix, Upper: end, IsComplete: true, MaxRowCount: cache.MaxLoadedRows,
 			}, nil
 		}
 		remainingBytes -= len(position.key) - len(prefix) + min(len(position.row.Value), cache.MaxValueBytes)

@@ -56,6 +56,7 @@ type PendingRead struct {
 	steps       []readStep
 	// hits are the cached reads that follow a step in the request.
 	hits []readStep
+	gets [readGroupSize]cache.Get
 }
 
 var pendingReadPool = sync.Pool{New: func() any { return new(PendingRead) }}
@@ -86,7 +87,7 @@ func (s *Store) StartRead(memory *wire.Arena, namespaceID uint32, calls []ReadCa
 	r := pendingReadPool.Get().(*PendingRead)
 	r.store, r.namespaceID, r.budget = s, namespaceID, responseBudget{remainingBytes: budgetBytes}
 	r.view.db, r.view.arena.source = s.db, memory
-	if r.planSteps(namespaceID, calls, &r.budget); len(r.steps) > 0 {
+	if r.planSteps(calls); len(r.steps) > 0 {
 		return r, nil
 	}
 	r.release()
@@ -113,15 +114,14 @@ func (r *PendingRead) release() {
 // planSteps serves the reads that are cached, and lists the other calls. It loads each state before
 // the row. With a time more recent than the row, it would look expired although a write that the
 // read cannot see has extended its TTL.
-func (r *PendingRead) planSteps(namespaceID uint32, calls []ReadCall, budget *responseBudget) {
+func (r *PendingRead) planSteps(calls []ReadCall) {
 	r.steps, r.hits = r.steps[:0], r.hits[:0]
-	for index := range calls {
-		step := readStep{call: &calls[index], state: calls[index].Shard.State(), cacheEpoch: cache.NoFill}
-		r.view.arena.expectedValueCount = len(calls) - index - 1
-		if !r.view.executeCachedRead(namespaceID, &step, budget) {
-			r.steps = append(r.steps, step)
-		} else if len(r.steps) > 0 {
-			r.hits = append(r.hits, step)
+	remainingCount := len(calls)
+	for group := range slices.Chunk(calls, readGroupSize) {
+		for r.prefetchRows(group); len(group) > 0; {
+			r.view.arena.expectedValueCount = remainingCount - 1
+			count := r.planLeadingCalls(group)
+			group, remainingCount = group[count:], remainingCount-count
 		}
 	}
 	// In key order, a seek reuses the tables and blocks of the previous one. The first call stays
@@ -136,6 +136,33 @@ func (r *PendingRead) planSteps(namespaceID uint32, calls []ReadCall, budget *re
 		}
 		return bytes.Compare(left.call.Operation.SortKey, right.call.Operation.SortKey)
 	})
+}
+
+// planLeadingCalls plans at least the first of calls, and returns their number.
+func (r *PendingRead) planLeadingCalls(calls []ReadCall) (count int) {
+	call := &calls[0]
+	step, isHit := readStep{call: call, state: call.Shard.State(), cacheEpoch: cache.NoFill}, false
+	switch call.Operation.Type {
+	case wire.OpRedisRead:
+		isHit = r.view.executeCachedRedisRead(r.namespaceID, &step, &r.budget)
+	case wire.OpScan:
+		isHit = r.view.executeCachedScan(r.namespaceID, &step, &r.budget)
+	case wire.OpGet:
+		if step.state.Shard.HashRange.Contains(call.Hash) && !step.state.Restore.GetLocked() && r.budget.allowsCachedGet() {
+			return r.planGets(calls, step.state)
+		}
+	default:
+	}
+	r.addStep(&step, isHit)
+	return 1
+}
+
+func (r *PendingRead) addStep(step *readStep, isHit bool) {
+	if !isHit {
+		r.steps = append(r.steps, *step)
+	} else if len(r.steps) > 0 {
+		r.hits = append(r.hits, *step)
+	}
 }
 
 func (r *PendingRead) executeSteps(namespaceID uint32, budget *responseBudget) error {
@@ -180,38 +207,14 @@ type responseBudget struct {
 	isCacheExhausted bool
 }
 
+// allowsCachedGet keeps hits from using up the budget, so the first call is served even if it is a miss.
+func (b *responseBudget) allowsCachedGet() bool {
+	return b.remainingBytes > cache.MaxValueBytes+resultOverheadBytes
+}
+
 func (b *responseBudget) charge(result *wire.Result) {
 	b.hasServedRead = true
 	b.remainingBytes -= resultOverheadBytes + len(result.Value) + result.Detail.SizeVT() + int(result.Detail.GetRequiredBytes())
-}
-
-// executeCachedRead reports whether the row cache has answered the call.
-func (v *view) executeCachedRead(namespaceID uint32, step *readStep, budget *responseBudget) bool {
-	call := step.call
-	if call.Operation.Type == wire.OpRedisRead {
-		return v.executeCachedRedisRead(namespaceID, step, budget)
-	}
-	if call.Operation.Type == wire.OpScan {
-		return v.executeCachedScan(namespaceID, step, budget)
-	}
-	// Hits never use up the budget, so the first call is served even if it is a miss.
-	if call.Operation.Type != wire.OpGet || !step.state.Shard.HashRange.Contains(call.Hash) || step.state.Restore.GetLocked() ||
-		budget.remainingBytes <= cache.MaxValueBytes+resultOverheadBytes {
-		return false
-	}
-	target := partition{hash: call.Hash, namespaceID: namespaceID, key: call.Operation.PartitionKey}
-	v.keyBuffer = target.appendRowKey(v.keyBuffer[:0], call.Operation.SortKey)
-	cached, epoch, found := call.Shard.cache.GetRow(v.keyBuffer, &v.cacheBuffers)
-	if step.cacheEpoch = epoch; !found {
-		return false
-	}
-	if v.cacheBuffers.IsBuffered(cached.Value) {
-		cached.Value = v.arena.copyBytes(cached.Value)
-	}
-	call.resetResult()
-	step.setGetResult(cached)
-	budget.charge(call.Result)
-	return true
 }
 
 func (c *ReadCall) resetResult() {

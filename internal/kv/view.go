@@ -29,7 +29,7 @@ type view struct {
 	// scanner is nil until the first scan.
 	scanner *rowScanner
 	// scratch collects rows for the partition cache.
-	scratch cache.SortedRows
+	scratch cache.RowList
 }
 
 func (v *view) openIterator() (*pebble.Iterator, error) {

@@ -70,7 +70,7 @@ var (
 			"internal/kv/split.go", "state := b.state.CloneVT()", "state := b.state.CloneVT(); state.LastVersion = 0",
 		}}},
 		{"keep_stale_row_in_cached_partition", []history.Promise{history.PromiseLinearizability}, []substitution{
-			{"internal/kv/cache/partition_cache.go", "slot.Rows.setRow(rowKey[len(slot.Prefix):], changed)", ""},
+			{"internal/kv/cache/partition_cache.go", "partition.Rows.setRow(sortKey, changed)", ""},
 			// Writes bypass the cache, or the replicas' checksums would end the run before its history is checked.
 			{"internal/kv/batch.go", "b.shard.cache.GetRow(key, &b.shard.applyBuffers)", "layout.Row{}, uint64(1), false"},
 		}},

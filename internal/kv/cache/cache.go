@@ -5,7 +5,6 @@
 package cache
 
 import (
-	"encoding/binary"
 	"sync"
 	"sync/atomic"
 
@@ -16,7 +15,7 @@ const (
 	// MaxValueBytes keeps a few large values from displacing many small ones.
 	MaxValueBytes = 32 << 10
 	// cacheStripeCount divides a shard's partitions, so that a commit disturbs few concurrent reads.
-	cacheStripeCount = 256
+	cacheStripeCount = 512
 	// NoFill is an odd epoch, so every fill with it is rejected.
 	NoFill = 1
 )
@@ -24,7 +23,7 @@ const (
 // A Cache holds recently read rows, absent ones included: single ones, and whole partitions. A
 // hit costs a fraction of a seek through the memtables and levels (journal/row-cache.md).
 type Cache struct {
-	entries        *rowTable
+	rows           *rowTable
 	partitions     *partitionCache
 	lastGeneration atomic.Uint64
 }
@@ -32,8 +31,8 @@ type Cache struct {
 // New returns an empty cache of at most cacheBytes.
 func New(cacheBytes int64) *Cache {
 	return &Cache{
-		entries:    newRowTable(int(cacheBytes * 2 / 5)),
-		partitions: newPartitionCache(int(cacheBytes * 3 / 5)),
+		rows:       newRowTable(int(cacheBytes * 2 / 5)),
+		partitions: &partitionCache{capacityBytes: cacheBytes * 3 / 5},
 	}
 }
 
@@ -43,24 +42,35 @@ func New(cacheBytes int64) *Cache {
 // makes the epoch odd before Pebble shows its changes, and even again once the entries do too. So
 // no read sees an older row than an earlier read did, whether either used the cache or not.
 type Shard struct {
-	*Cache
-	// mutex orders fills against the start of a commit.
-	mutex   sync.Mutex
+	// stripes comes first, so that each is one cache line.
 	stripes [cacheStripeCount]cacheStripe
-	// deadRanges is guarded by mutex; see CommittedDeadRanges.
-	deadRanges DeadRangeSet
+	*Cache
+	// deadRangeMutex guards deadRanges; see CommittedDeadRanges. A stripe's mutex precedes it.
+	deadRangeMutex sync.Mutex
+	deadRanges     DeadRangeSet
 	// unverifiedRange is nil, or was dead for a read that could not add it to deadRanges.
 	unverifiedRange atomic.Pointer[DeadRange]
 }
 
 type cacheStripe struct {
+	// mutex guards partitions, and orders fills against the start of a commit.
+	mutex sync.Mutex
 	epoch atomic.Uint64
-	// generation prefixes the stripe's cache keys. Replacing it drops all its entries.
+	// generation prefixes the keys of the stripe's single rows. Replacing it drops them all.
 	generation atomic.Uint64
 	// removalCount grows before a row is deleted from Pebble, unless generation changes instead.
 	removalCount atomic.Uint64
-	// hasDeadRanges is false until the stripe gets a dead range, and spares scans and commits the mutex.
+	// hasDeadRanges is false until the stripe gets a dead range, and spares scans and commits deadRangeMutex.
 	hasDeadRanges atomic.Bool
+	// partitionFilter has the filter bit of each element of partitions.
+	partitionFilter atomic.Uint32
+	// partitions is sorted by ID.
+	partitions []partitionReference
+}
+
+// isCurrent reports whether no commit has overlapped the time since epoch was loaded.
+func (s *cacheStripe) isCurrent(epoch uint64) bool {
+	return epoch%2 == 0 && s.epoch.Load() == epoch
 }
 
 // NewShard returns an empty part of the cache.
@@ -96,74 +106,4 @@ func (c *Shard) GetRemovalCounters(partitionHash uint64) (generation, removalCou
 // RecordRemoval must precede the deletion of an expired row outside an Update.
 func (c *Shard) RecordRemoval(rowKey []byte) {
 	c.getStripe(rowKey).removalCount.Add(1)
-}
-
-// IsWorthLoading reports whether the partition of prefix is not cached, and may fit the limits for getCount.
-func (c *Shard) IsWorthLoading(prefix []byte, getCount int) bool {
-	return c.partitions.isWorthLoading(c.getStripe(prefix).generation.Load(), prefix, getCount)
-}
-
-// Buffers is the reusable memory of one user of the cache.
-type Buffers struct {
-	key, value []byte
-}
-
-// IsBuffered reports whether value, from Shard.GetRow, is valid only until the buffers are used again.
-func (b *Buffers) IsBuffered(value []byte) bool {
-	return len(value) > 0 && len(b.value) > 0 && &value[len(value)-1] == &b.value[len(b.value)-1]
-}
-
-func (b *Buffers) encodeKey(stripe *cacheStripe, rowKey []byte) []byte {
-	b.key = append(binary.BigEndian.AppendUint64(b.key[:0], stripe.generation.Load()), rowKey...)
-	return b.key
-}
-
-// GetRow returns the cached row, whose value may be in buffers. After a miss, the
-// caller may pass epoch to FillRow with a row from an iterator that it opens afterwards.
-func (c *Shard) GetRow(rowKey []byte, buffers *Buffers) (cached layout.Row, epoch uint64, found bool) {
-	stripe := c.getStripe(rowKey)
-	if epoch = stripe.epoch.Load(); epoch%2 == 1 {
-		return layout.Row{}, epoch, false
-	}
-	if cached, found = c.partitions.getRow(stripe.generation.Load(), rowKey); found {
-		return cached, epoch, true
-	}
-	buffers.value, found = c.entries.appendValue(buffers.value[:0], buffers.encodeKey(stripe, rowKey))
-	if !found || len(buffers.value) == 0 {
-		return layout.Row{}, epoch, found
-	}
-	cached, err := layout.DecodeRow(buffers.value)
-	return cached, epoch, err == nil
-}
-
-// FillRow stores a row that was read in epoch, unless a commit may have changed it since.
-func (c *Shard) FillRow(rowKey []byte, stored layout.Row, epoch uint64, buffers *Buffers) {
-	stripe := c.getStripe(rowKey)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if epoch%2 == 0 && stripe.epoch.Load() == epoch {
-		c.set(buffers.encodeKey(stripe, rowKey), stored, true)
-	}
-}
-
-// FillPartition is FillRow for a partition or a range of one.
-func (c *Shard) FillPartition(loaded *Range, epoch uint64) {
-	stripe := c.getStripe(loaded.Prefix)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if epoch%2 == 0 && stripe.epoch.Load() == epoch {
-		c.partitions.addPartition(stripe.generation.Load(), &partitionSlot{Range: *loaded})
-	}
-}
-
-func (c *Shard) set(key []byte, stored layout.Row, mayAdd bool) {
-	var header [layout.MaxRowHeaderBytes]byte
-	switch {
-	case len(stored.Value) > MaxValueBytes:
-		c.entries.removeKey(key)
-	case stored.Version == 0:
-		c.entries.setValue(key, nil, nil, mayAdd)
-	default:
-		c.entries.setValue(key, stored.AppendHeader(header[:0]), stored.Value, mayAdd)
-	}
 }

@@ -28,8 +28,8 @@ func (r *CommittedDeadRanges) FindRange(query DeadRange, reverse bool) (DeadRang
 		query.Upper = own.Lower
 	}
 	if r.stripe.hasDeadRanges.Load() && !query.IsEmpty() {
-		r.cache.mutex.Lock()
-		defer r.cache.mutex.Unlock()
+		r.cache.deadRangeMutex.Lock()
+		defer r.cache.deadRangeMutex.Unlock()
 		if shared, found := r.cache.deadRanges.FindRange(query, reverse); found {
 			return shared, true
 		}
@@ -39,10 +39,10 @@ func (r *CommittedDeadRanges) FindRange(query DeadRange, reverse bool) (DeadRang
 
 // AddRange shares added with later reads, unless a commit may have outdated it.
 func (r *CommittedDeadRanges) AddRange(added DeadRange) {
-	r.cache.mutex.Lock()
-	defer r.cache.mutex.Unlock()
-	if r.isApplying || added.Epoch%2 == 0 && r.stripe.epoch.Load() == added.Epoch {
-		r.cache.addDeadRangeLocked(added)
+	r.stripe.mutex.Lock()
+	defer r.stripe.mutex.Unlock()
+	if r.isApplying || r.stripe.isCurrent(added.Epoch) {
+		r.cache.addDeadRange(added)
 		return
 	}
 	// If commits are frequent, no long read ends without one, so the commits verify the range themselves.
@@ -50,7 +50,9 @@ func (r *CommittedDeadRanges) AddRange(added DeadRange) {
 	r.cache.unverifiedRange.CompareAndSwap(nil, &added)
 }
 
-func (c *Shard) addDeadRangeLocked(added DeadRange) {
+func (c *Shard) addDeadRange(added DeadRange) {
+	c.deadRangeMutex.Lock()
+	defer c.deadRangeMutex.Unlock()
 	stripe := c.getStripe(added.Lower)
 	if added.TimeMs != 0 {
 		// For a read's fingerprint, skipping an expired row is the same as removing it.

@@ -2,8 +2,11 @@ package cache
 
 import (
 	"bytes"
+	"cmp"
 	"container/list"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kiwave/kvgate/internal/kv/layout"
 )
@@ -20,149 +23,219 @@ const (
 )
 
 const (
-	// partitionOverheadBytes approximates a slot, its list element and its map entry.
+	// partitionOverheadBytes approximates a cachedPartition, its list element and its partitionReference.
 	partitionOverheadBytes = 384
-	maxPartitionBuckets    = 256
-	minBucketBytes         = 4 * MaxGetsPerLoad * LoadedBytesPerGet
+	// maxPartitionBytes is the size above which a write removes a range.
+	maxPartitionBytes = 2 * MaxGetsPerLoad * LoadedBytesPerGet
+	// maxSecondChances bounds the work of one eviction.
+	maxSecondChances = 256
 )
-
-// A partitionCache holds whole partitions, or one key range of each, so that it also knows which keys are
-// absent. It follows the epochs and generations of the Shard. Eviction is by second chance.
-type partitionCache struct {
-	buckets     []partitionBucket
-	bucketBytes int
-}
-
-type partitionBucket struct {
-	mutex sync.Mutex
-	slots map[partitionID]*partitionSlot
-	// queue holds the slots, the next one to be examined for eviction first.
-	queue     list.List
-	usedBytes int
-}
-
-// A partitionID can collide, so a slot also holds the partition's key.
-type partitionID struct {
-	hash, generation, namespaceID uint64
-}
 
 // A Range is what a read has learned about one partition.
 type Range struct {
 	// Prefix is the part of the row keys before the sort key.
 	Prefix []byte
-	// Rows has every row with a key from Lower up to but excluding Upper. Both are nil for no range.
-	Rows         SortedRows
-	Lower, Upper []byte
 	// IsComplete means that the range is the whole partition.
 	IsComplete bool
+	// Rows has every row with a key from Lower up to but excluding Upper. Both are nil for no range.
+	Rows         IndexedRows
+	Lower, Upper []byte
 	// MaxRowCount is the size above which a write removes the range.
 	MaxRowCount int
 	// FailedGetCount, unless 0, means that the partition is too large to load for that many gets.
 	FailedGetCount int
 }
 
-type partitionSlot struct {
+func (r *Range) coversSortKey(sortKey []byte) bool {
+	if r.IsComplete || r.Upper == nil {
+		return r.IsComplete
+	}
+	// A bound without the prefix is above the whole partition.
+	lower, hasLower := bytes.CutPrefix(r.Lower, r.Prefix)
+	upper, hasUpper := bytes.CutPrefix(r.Upper, r.Prefix)
+	return hasLower && bytes.Compare(lower, sortKey) <= 0 && (!hasUpper || bytes.Compare(sortKey, upper) < 0)
+}
+
+// A cachedPartition is guarded by the mutex of its stripe.
+type cachedPartition struct {
+	isReferenced atomic.Bool
 	Range
-	id           partitionID
-	isReferenced bool
+	stripe       *cacheStripe
 	chargedBytes int
 	element      *list.Element
 }
 
-func (s *partitionSlot) coversKey(rowKey []byte) bool {
-	return s != nil && (s.IsComplete || bytes.Compare(s.Lower, rowKey) <= 0 && bytes.Compare(rowKey, s.Upper) < 0)
-}
-
-func newPartitionCache(capacityBytes int) *partitionCache {
-	bucketCount := min(max(capacityBytes/minBucketBytes, 1), maxPartitionBuckets)
-	return &partitionCache{buckets: make([]partitionBucket, bucketCount), bucketBytes: capacityBytes / bucketCount}
-}
-
-// lockSlot locks the bucket of the partition of rowKey, and returns it with the partition's slot or nil.
-func (c *partitionCache) lockSlot(generation uint64, rowKey []byte) (*partitionBucket, *partitionSlot) {
-	id := makePartitionID(generation, rowKey)
-	bucket := &c.buckets[uint32(id.hash>>8)%uint32(len(c.buckets))]
-	bucket.mutex.Lock()
-	if slot := bucket.slots[id]; slot != nil && bytes.HasPrefix(rowKey, slot.Prefix) {
-		return bucket, slot
+func (p *cachedPartition) markReferenced() {
+	if !p.isReferenced.Load() {
+		p.isReferenced.Store(true)
 	}
-	return bucket, nil
 }
 
-func makePartitionID(generation uint64, rowKey []byte) partitionID {
-	return partitionID{layout.GetPartitionHash(rowKey), generation, uint64(layout.GetNamespaceID(rowKey))}
+// A partitionReference lets a search read no partition other than the one that it finds.
+type partitionReference struct {
+	id        uint64
+	partition *cachedPartition
 }
 
-// getRow returns a row whose value stays valid.
-func (c *partitionCache) getRow(generation uint64, rowKey []byte) (cached layout.Row, found bool) {
-	bucket, slot := c.lockSlot(generation, rowKey)
-	defer bucket.mutex.Unlock()
-	if !slot.coversKey(rowKey) {
-		return layout.Row{}, false
+// getPartitionID returns a hash of the namespace and the partition of rowKey. It can collide.
+func getPartitionID(rowKey []byte) uint64 {
+	return makePartitionID(layout.GetPartitionHash(rowKey), layout.GetNamespaceID(rowKey))
+}
+
+func makePartitionID(partitionHash uint64, namespaceID uint32) uint64 {
+	return mixHash(partitionHash + mixHash(uint64(namespaceID)))
+}
+
+// mixHash spreads the bits of a partition's hash, of which its shard and its stripe fix some.
+func mixHash(hash uint64) uint64 {
+	hash *= 0x9e3779b97f4a7c15
+	return hash ^ hash>>32
+}
+
+func getFilterBit(partitionID uint64) uint32 {
+	return 1 << (partitionID % 32)
+}
+
+// mayHavePartition does not require the stripe's mutex.
+func (s *cacheStripe) mayHavePartition(partitionID uint64) bool {
+	return s.partitionFilter.Load()&getFilterBit(partitionID) != 0
+}
+
+func (s *cacheStripe) searchPartitionsLocked(partitionID uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(s.partitions, partitionID, func(reference partitionReference, id uint64) int {
+		return cmp.Compare(reference.id, id)
+	})
+}
+
+// findPartitionLocked returns the partition of prefix, or nil.
+func (s *cacheStripe) findPartitionLocked(prefix []byte) *cachedPartition {
+	if index, found := s.searchPartitionsLocked(getPartitionID(prefix)); found && bytes.Equal(s.partitions[index].partition.Prefix, prefix) {
+		return s.partitions[index].partition
 	}
-	slot.isReferenced = true
-	return slot.Rows.GetRow(rowKey[len(slot.Prefix):])
+	return nil
 }
 
-func (c *partitionCache) isWorthLoading(generation uint64, prefix []byte, getCount int) bool {
-	bucket, slot := c.lockSlot(generation, prefix)
-	defer bucket.mutex.Unlock()
-	return slot == nil || !slot.IsComplete && getCount >= min(2*slot.FailedGetCount, MaxGetsPerLoad) && getCount > slot.FailedGetCount
+// A partitionCache bounds the memory of the partitions of all stripes. Eviction is by second chance.
+// The methods that change a partition require the mutex of its stripe, which precedes queueMutex.
+type partitionCache struct {
+	capacityBytes int64
+	usedBytes     atomic.Int64
+	queueMutex    sync.Mutex
+	// queue holds the partitions, the next one to be examined for eviction first.
+	queue list.List
 }
 
-// addPartition replaces the partition's range, unless that is complete or added has none.
-func (c *partitionCache) addPartition(generation uint64, added *partitionSlot) {
-	bucket, current := c.lockSlot(generation, added.Prefix)
-	defer bucket.mutex.Unlock()
-	if current != nil && !added.IsComplete {
+// addRangeLocked replaces the partition's range, unless that is complete or added has none.
+func (c *partitionCache) addRangeLocked(stripe *cacheStripe, added Range) {
+	if current := stripe.findPartitionLocked(added.Prefix); current != nil && !added.IsComplete {
 		added.FailedGetCount = max(added.FailedGetCount, current.FailedGetCount)
 		if current.IsComplete || added.Upper == nil {
 			current.FailedGetCount = added.FailedGetCount
 			return
 		}
 	}
-	added.id = makePartitionID(generation, added.Prefix)
-	if replaced := bucket.slots[added.id]; replaced != nil {
-		bucket.removeSlot(replaced)
+	id, partition := getPartitionID(added.Prefix), &cachedPartition{Range: added, stripe: stripe}
+	index, found := stripe.searchPartitionsLocked(id)
+	if found {
+		c.removePartitionLocked(stripe.partitions[index].partition)
 	}
-	if bucket.slots == nil {
-		bucket.slots = make(map[partitionID]*partitionSlot)
-	}
-	bucket.slots[added.id], added.element = added, bucket.queue.PushBack(added)
-	bucket.chargeSlot(added, c.bucketBytes)
+	stripe.partitions = slices.Insert(stripe.partitions, index, partitionReference{id, partition})
+	stripe.partitionFilter.Or(getFilterBit(id))
+	c.chargePartitionLocked(partition)
+	c.queueMutex.Lock()
+	defer c.queueMutex.Unlock()
+	partition.element = c.queue.PushBack(partition)
 }
 
-// updateRow changes a row if its partition is cached.
-func (c *partitionCache) updateRow(generation uint64, rowKey []byte, changed layout.Row) {
-	bucket, slot := c.lockSlot(generation, rowKey)
-	defer bucket.mutex.Unlock()
-	if !slot.coversKey(rowKey) {
+// updateRowLocked changes a row if a cached range covers it.
+func (c *partitionCache) updateRowLocked(stripe *cacheStripe, rowKey []byte, changed layout.Row) {
+	prefix, sortKey := layout.SplitRowKey(rowKey)
+	partition := stripe.findPartitionLocked(prefix)
+	if partition == nil || !partition.coversSortKey(sortKey) {
 		return
 	}
-	slot.Rows.setRow(rowKey[len(slot.Prefix):], changed)
-	if len(slot.Rows.entries) > slot.MaxRowCount || len(slot.Rows.values) > 2*MaxGetsPerLoad*LoadedBytesPerGet {
-		bucket.removeSlot(slot)
+	partition.Rows.setRow(sortKey, changed)
+	if partition.Rows.rowCount > partition.MaxRowCount || partition.Rows.rowBytes > maxPartitionBytes {
+		c.removePartitionLocked(partition)
 	} else {
-		bucket.chargeSlot(slot, c.bucketBytes)
+		c.chargePartitionLocked(partition)
 	}
 }
 
-// chargeSlot accounts for the current size of slot, and evicts slots down to capacityBytes.
-func (b *partitionBucket) chargeSlot(slot *partitionSlot, capacityBytes int) {
-	sizeBytes := partitionOverheadBytes + len(slot.Prefix) + len(slot.Lower) + len(slot.Upper) + slot.Rows.getAllocatedBytes()
-	b.usedBytes, slot.chargedBytes = b.usedBytes+sizeBytes-slot.chargedBytes, sizeBytes
-	for b.usedBytes > capacityBytes {
-		if oldest := b.queue.Front().Value.(*partitionSlot); oldest.isReferenced {
-			oldest.isReferenced = false
-			b.queue.MoveToBack(oldest.element)
-		} else {
-			b.removeSlot(oldest)
+// chargePartitionLocked accounts for the current size of partition. evictPartitions must follow.
+func (c *partitionCache) chargePartitionLocked(partition *cachedPartition) {
+	sizeBytes := partitionOverheadBytes + len(partition.Prefix) + len(partition.Lower) + len(partition.Upper) + partition.Rows.getAllocatedBytes()
+	c.usedBytes.Add(int64(sizeBytes - partition.chargedBytes))
+	partition.chargedBytes = sizeBytes
+}
+
+// removePartitionLocked is idempotent.
+func (c *partitionCache) removePartitionLocked(partition *cachedPartition) {
+	c.removePartitionsLocked(partition.stripe, func(candidate *cachedPartition) bool { return candidate == partition })
+}
+
+func (c *partitionCache) removePartitionsLocked(stripe *cacheStripe, isSelected func(*cachedPartition) bool) {
+	var filter uint32
+	stripe.partitions = slices.DeleteFunc(stripe.partitions, func(reference partitionReference) bool {
+		if !isSelected(reference.partition) {
+			filter |= getFilterBit(reference.id)
+			return false
 		}
+		c.usedBytes.Add(-int64(reference.partition.chargedBytes))
+		c.queueMutex.Lock()
+		defer c.queueMutex.Unlock()
+		c.queue.Remove(reference.partition.element)
+		return true
+	})
+	stripe.partitionFilter.Store(filter)
+	if len(stripe.partitions) < cap(stripe.partitions)/4 {
+		// Spare capacity is not charged.
+		stripe.partitions = slices.Clone(stripe.partitions)
 	}
 }
 
-func (b *partitionBucket) removeSlot(slot *partitionSlot) {
-	b.usedBytes -= slot.chargedBytes
-	b.queue.Remove(slot.element)
-	delete(b.slots, slot.id)
+// evictPartitions returns to the capacity. The caller must hold no stripe's mutex.
+func (c *partitionCache) evictPartitions() {
+	for c.usedBytes.Load() > c.capacityBytes {
+		evicted := c.selectEvictedPartition()
+		if evicted == nil {
+			return
+		}
+		evicted.stripe.mutex.Lock()
+		c.removePartitionLocked(evicted)
+		evicted.stripe.mutex.Unlock()
+	}
+}
+
+func (c *partitionCache) selectEvictedPartition() *cachedPartition {
+	c.queueMutex.Lock()
+	defer c.queueMutex.Unlock()
+	for chanceCount := 0; c.queue.Len() > 0; chanceCount++ {
+		oldest := c.queue.Front().Value.(*cachedPartition)
+		if !oldest.isReferenced.Swap(false) || chanceCount == maxSecondChances {
+			return oldest
+		}
+		c.queue.MoveToBack(oldest.element)
+	}
+	return nil
+}
+
+// IsWorthLoading reports whether the partition of prefix is not cached, and may fit the limits for getCount.
+func (c *Shard) IsWorthLoading(prefix []byte, getCount int) bool {
+	stripe := c.getStripe(prefix)
+	stripe.mutex.Lock()
+	defer stripe.mutex.Unlock()
+	known := stripe.findPartitionLocked(prefix)
+	return known == nil || !known.IsComplete && getCount >= min(2*known.FailedGetCount, MaxGetsPerLoad) && getCount > known.FailedGetCount
+}
+
+// FillPartition is FillRow for a partition or a range of one. It retains the memory of loaded.
+func (c *Shard) FillPartition(loaded *Range, epoch uint64) {
+	stripe := c.getStripe(loaded.Prefix)
+	stripe.mutex.Lock()
+	if stripe.isCurrent(epoch) {
+		c.partitions.addRangeLocked(stripe, *loaded)
+	}
+	stripe.mutex.Unlock()
+	c.partitions.evictPartitions()
 }

@@ -12,17 +12,23 @@ import (
 // Loads and writes both grow the partitions, which exceed the capacity together.
 func TestPartitionsStayWithinCapacity(t *testing.T) {
 	const capacityBytes = 512 << 10
-	partitions, random := newPartitionCache(capacityBytes), rand.New(rand.NewPCG(1, 2))
+	shard, random := New(capacityBytes*5/3).NewShard(), rand.New(rand.NewPCG(1, 2))
 	peakBytes := 0
 	for step := range 4000 {
-		prefix := bytes.Repeat([]byte{byte(random.IntN(12))}, 1+layout.PositionBytes+layout.NamespaceBytes)
+		prefix := append(bytes.Repeat([]byte{byte(random.IntN(12))}, 1+layout.PositionBytes+layout.NamespaceBytes), 0)
 		if random.IntN(20) == 0 {
-			partitions.addPartition(1, &partitionSlot{Range: Range{Prefix: prefix, IsComplete: true, MaxRowCount: MaxLoadedRows}})
+			loaded := &Range{Prefix: prefix, IsComplete: true, Rows: new(RowList).BuildIndex(), MaxRowCount: MaxLoadedRows}
+			shard.FillPartition(loaded, shard.GetEpoch(layout.GetPartitionHash(prefix)))
 		}
-		partitions.updateRow(1, append(slices.Clip(prefix), byte(random.IntN(24))), layout.Row{Version: 1, Value: make([]byte, 8000)})
+		var update Update
+		update.Start(shard)
+		update.ChangeRow(append(slices.Clip(prefix), byte(random.IntN(24))), layout.Row{Version: 1, Value: make([]byte, 8000)})
+		update.Finish(&Buffers{})
 		usedBytes := 0
-		for _, slot := range partitions.buckets[0].slots {
-			usedBytes += slot.Rows.getAllocatedBytes()
+		for index := range shard.stripes {
+			for _, reference := range shard.stripes[index].partitions {
+				usedBytes += reference.partition.Rows.getAllocatedBytes()
+			}
 		}
 		if peakBytes = max(peakBytes, usedBytes); usedBytes > capacityBytes {
 			t.Fatalf("step=%d: used_bytes=%d exceeds capacity_bytes=%d", step, usedBytes, capacityBytes)

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"testing"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // The table may forget any key, but must return no value other than the latest. The ring wraps many
@@ -16,7 +18,9 @@ func TestRowTableReturnsOnlyLatestValues(t *testing.T) {
 		hitCount, evictionCount := 0, 0
 		for step := range 100_000 {
 			key := []byte(strconv.Itoa(random.IntN(1 + random.IntN(4000))))
-			value, found := table.appendValue(nil, key)
+			hash := xxhash.Sum64(key)
+			table.prefetchEntry(hash)
+			value, found := table.appendValue(nil, key, hash)
 			switch latest, isSet := expected[string(key)]; {
 			case found && (!isSet || !bytes.Equal(value, latest)):
 				t.Fatalf("step=%d: key=%s has value=%.20x, expected is_set=%v and value=%.20x", step, key, value, isSet, latest)
@@ -26,7 +30,7 @@ func TestRowTableReturnsOnlyLatestValues(t *testing.T) {
 				evictionCount++
 			}
 			if random.IntN(10) == 0 {
-				table.removeKey(key)
+				table.removeKey(key, hash)
 				delete(expected, string(key))
 				continue
 			}
@@ -35,9 +39,9 @@ func TestRowTableReturnsOnlyLatestValues(t *testing.T) {
 				sizeBytes = MaxValueBytes
 			}
 			value, mayAdd := bytes.Repeat([]byte{byte(step)}, sizeBytes), random.IntN(2) == 0
-			table.setValue(key, value[:sizeBytes/2], value[sizeBytes/2:], mayAdd)
+			table.setValue(key, hash, value[:sizeBytes/2], value[sizeBytes/2:], mayAdd)
 			expected[string(key)] = value
-			if _, isStored := table.appendValue(nil, key); isStored != (found || mayAdd) {
+			if _, isStored := table.appendValue(nil, key, hash); isStored != (found || mayAdd) {
 				t.Fatalf("step=%d: is_stored=%v after found=%v and may_add=%v", step, isStored, found, mayAdd)
 			}
 		}

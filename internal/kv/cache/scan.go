@@ -3,7 +3,6 @@ package cache
 import (
 	"bytes"
 	"errors"
-	"slices"
 
 	"github.com/kiwave/kvgate/internal/kv/layout"
 )
@@ -20,57 +19,75 @@ type Scan struct {
 // ScanRows returns ErrNotCached or the result of visit, which runs under a lock. The rows are of one moment if the
 // partition's epoch is even and the same before and after the call.
 func (c *Shard) ScanRows(scan Scan, visit func(Cursor) error) error {
-	bucket, slot := c.partitions.lockSlot(c.getStripe(scan.Prefix).generation.Load(), scan.Prefix)
-	defer bucket.mutex.Unlock()
-	if slot == nil || slot.Upper == nil {
+	stripe := c.getStripe(scan.Prefix)
+	stripe.mutex.Lock()
+	defer stripe.mutex.Unlock()
+	partition := stripe.findPartitionLocked(scan.Prefix)
+	if partition == nil || partition.Upper == nil {
 		return ErrNotCached
 	}
-	coversLower, coversUpper := bytes.Compare(slot.Lower, scan.Lower) <= 0, bytes.Compare(slot.Upper, scan.Upper) >= 0
+	coversLower, coversUpper := bytes.Compare(partition.Lower, scan.Lower) <= 0, bytes.Compare(partition.Upper, scan.Upper) >= 0
 	if scan.IsReverse && !coversUpper || !scan.IsReverse && !coversLower {
 		return ErrNotCached
 	}
-	slot.isReferenced = true
-	first, end := slot.countRowsBefore(scan.Lower), slot.countRowsBefore(scan.Upper)
+	partition.markReferenced()
+	first, end := partition.searchBound(scan.Lower), partition.searchBound(scan.Upper)
 	return visit(Cursor{
-		rows: &slot.Rows, entries: slot.Rows.entries[first:max(first, end)],
+		rows: &partition.Rows, order: partition.Rows.order[first:max(first, end)],
 		isReverse: scan.IsReverse, isComplete: coversLower && coversUpper,
 	})
 }
 
-// countRowsBefore accepts a row key of the partition, or a bound above all of them.
-func (s *partitionSlot) countRowsBefore(bound []byte) int {
-	sortKey, isInPartition := bytes.CutPrefix(bound, s.Prefix)
-	if !isInPartition {
-		return s.Rows.Len()
+// searchBound is IndexedRows.searchOrder for a row key of the partition, or a bound above all of them.
+func (r *Range) searchBound(bound []byte) int {
+	sortKey, isInPartition := bytes.CutPrefix(bound, r.Prefix)
+	switch {
+	case !isInPartition:
+		return len(r.Rows.order)
+	case len(sortKey) == 0:
+		return 0
 	}
-	index, _ := s.Rows.findEntry(sortKey)
-	return index
+	return r.Rows.searchOrder(sortKey)
 }
+
+// cursorPrefetchDistance is the number of rows by which a Cursor's memory accesses run ahead.
+const cursorPrefetchDistance = 8
 
 // A Cursor iterates over the cached rows of a Scan.
 type Cursor struct {
-	rows      *SortedRows
-	entries   []partitionEntry
-	isReverse bool
-	// isComplete means that no row within the scan's bounds follows entries.
+	rows *IndexedRows
+	// order is the part of IndexedRows.order within the scan's bounds.
+	order                         []uint16
+	visitedCount, prefetchedCount int
+	isReverse                     bool
+	// isComplete means that no row within the scan's bounds follows order.
 	isComplete bool
+}
+
+// getRecord counts index in the cursor's direction.
+func (c *Cursor) getRecord(index int) record {
+	if c.isReverse {
+		index = len(c.order) - 1 - index
+	}
+	return c.rows.getRecord(c.rows.slots[c.order[index]])
 }
 
 // Advance returns the next row, or an absent one at the end. Sort keys and values stay valid.
 func (c *Cursor) Advance() (sortKey []byte, next layout.Row, err error) {
-	var entry *partitionEntry
-	switch last := len(c.entries) - 1; {
-	case last < 0 && c.isComplete:
-		return nil, layout.Row{}, nil
-	case last < 0:
-		return nil, layout.Row{}, ErrNotCached
-	case c.isReverse:
-		entry, c.entries = &c.entries[last], c.entries[:last]
-	default:
-		entry, c.entries = &c.entries[0], c.entries[1:]
+	for c.visitedCount < len(c.order) {
+		for ; c.prefetchedCount < min(c.visitedCount+cursorPrefetchDistance, len(c.order)); c.prefetchedCount++ {
+			prefetch(&c.getRecord(c.prefetchedCount)[keyLengthOffset])
+		}
+		current := c.getRecord(c.visitedCount)
+		if c.visitedCount++; !current.decodeRow(&next) {
+			return nil, layout.Row{}, ErrNotCached
+		}
+		if next.Version != 0 {
+			return current.getSortKey(), next, nil
+		}
 	}
-	if entry.valueLength == omittedValue {
-		return nil, layout.Row{}, ErrNotCached
+	if !c.isComplete {
+		err = ErrNotCached
 	}
-	return slices.Clip(c.rows.getSortKey(entry)), c.rows.decodeEntry(entry), nil
+	return nil, layout.Row{}, err
 }

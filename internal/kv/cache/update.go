@@ -10,14 +10,9 @@ import (
 type Update struct {
 	cache   *Shard
 	stripes []*cacheStripe
-	rows    []changedRow
+	rows    []locatedRow
 	// deletedRanges are those of range tombstones. They precede rows.
 	deletedRanges []DeadRange
-}
-
-type changedRow struct {
-	key []byte
-	row layout.Row
 }
 
 // Start begins a commit of shard. The changes follow, then UpdateDeadRanges, the commit itself and Finish.
@@ -28,20 +23,21 @@ func (u *Update) Start(shard *Shard) {
 // suspendStripe makes reads of stripe bypass the cache until Finish.
 func (u *Update) suspendStripe(stripe *cacheStripe) {
 	if stripe.epoch.Load()%2 == 0 {
-		u.cache.mutex.Lock()
+		stripe.mutex.Lock()
 		stripe.epoch.Add(1)
-		u.cache.mutex.Unlock()
+		stripe.mutex.Unlock()
 		u.stripes = append(u.stripes, stripe)
 	}
 }
 
 // ChangeRow retains its arguments until Finish.
 func (u *Update) ChangeRow(rowKey []byte, changed layout.Row) {
-	stripe := u.cache.getStripe(rowKey)
-	if u.suspendStripe(stripe); changed.Version == 0 {
-		stripe.removalCount.Add(1)
+	located := u.cache.locateRow(rowKey, changed)
+	u.cache.rows.prefetchIndex(located.rowHash)
+	if u.suspendStripe(located.stripe); changed.Version == 0 {
+		located.stripe.removalCount.Add(1)
 	}
-	u.rows = append(u.rows, changedRow{rowKey, changed})
+	u.rows = append(u.rows, located)
 }
 
 // DeletePrefix takes a range tombstone within one partition. It drops more than prefix, since entries cannot be listed.
@@ -60,6 +56,9 @@ func (u *Update) DropAllRows() {
 func (u *Update) dropStripe(stripe *cacheStripe) {
 	u.suspendStripe(stripe)
 	stripe.generation.Store(u.cache.lastGeneration.Add(1))
+	stripe.mutex.Lock()
+	defer stripe.mutex.Unlock()
+	u.cache.partitions.removePartitionsLocked(stripe, func(*cachedPartition) bool { return true })
 }
 
 // UpdateDeadRanges must follow the commit's last change and precede the commit.
@@ -68,35 +67,38 @@ func (u *Update) UpdateDeadRanges() {
 	getNextEpoch := func(key []byte) uint64 { return cache.getStripe(key).epoch.Load() + 1 }
 	for _, deleted := range u.deletedRanges {
 		deleted.Epoch = getNextEpoch(deleted.Lower)
-		cache.mutex.Lock()
-		cache.addDeadRangeLocked(deleted)
-		cache.mutex.Unlock()
+		cache.addDeadRange(deleted)
 	}
 	for _, changed := range u.rows {
-		if !cache.getStripe(changed.key).hasDeadRanges.Load() {
+		if !changed.stripe.hasDeadRanges.Load() {
 			continue
 		}
-		cache.mutex.Lock()
+		cache.deadRangeMutex.Lock()
 		if changed.row.Version == 0 {
 			cache.deadRanges.addDeletedKey(changed.key, getNextEpoch(changed.key))
 		} else {
 			cache.deadRanges.RemoveKey(changed.key)
 		}
-		cache.mutex.Unlock()
+		cache.deadRangeMutex.Unlock()
 	}
 }
 
 // Finish follows a successful commit. It updates only rows that are cached, so that writes which
 // nobody reads here, as on a follower, displace nothing.
 func (u *Update) Finish(buffers *Buffers) {
-	for _, changed := range u.rows {
-		stripe := u.cache.getStripe(changed.key)
-		u.cache.partitions.updateRow(stripe.generation.Load(), changed.key, changed.row)
-		u.cache.set(buffers.encodeKey(stripe, changed.key), changed.row, false)
+	for index := range u.rows {
+		changed := &u.rows[index]
+		if stripe := changed.stripe; stripe.mayHavePartition(getPartitionID(changed.key)) {
+			stripe.mutex.Lock()
+			u.cache.partitions.updateRowLocked(stripe, changed.key, changed.row)
+			stripe.mutex.Unlock()
+		}
+		u.cache.setSingleRow(changed, false, buffers)
 	}
 	for _, stripe := range u.stripes {
 		stripe.epoch.Add(1)
 	}
+	u.cache.partitions.evictPartitions()
 	clear(u.rows)
 	clear(u.stripes)
 	*u = Update{rows: u.rows[:0], stripes: u.stripes[:0]}

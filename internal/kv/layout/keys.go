@@ -53,3 +53,11 @@ func CutUvarint(buffer []byte) (value uint64, rest []byte, ok bool) {
 func IsSuccessor(candidate, key []byte) bool {
 	return len(candidate) == len(key)+1 && candidate[len(key)] == 0 && bytes.HasPrefix(candidate, key)
 }
+
+// SplitRowKey returns the part of rowKey that identifies its partition, and the sort key.
+func SplitRowKey(rowKey []byte) (prefix, sortKey []byte) {
+	const lengthOffset = 1 + PositionBytes + NamespaceBytes
+	length, size := binary.Uvarint(rowKey[lengthOffset:])
+	end := lengthOffset + size + int(length)
+	return rowKey[:end], rowKey[end:]
+}

@@ -1,0 +1,108 @@
+package cache
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/kiwave/kvgate/internal/kv/layout"
+)
+
+// A record is a row with its sort key: a header of fixed size, the sort key and the value. Other
+// records may follow it in the slice. It is immutable, so a result may refer to it at any time.
+type record []byte
+
+// The offsets of the header's fields.
+const (
+	versionOffset     = 0
+	expiryOffset      = 8
+	keyLengthOffset   = 16
+	valueLengthOffset = 20
+	flagsOffset       = 22
+	recordHeaderBytes = 23
+)
+
+const (
+	flagHashExpiry byte = 1 << iota
+	// flagOmittedValue marks a row whose value exceeds MaxValueBytes.
+	flagOmittedValue
+)
+
+func encodeRecordHeader(sortKey []byte, stored layout.Row) (header [recordHeaderBytes]byte, value []byte) {
+	if value = stored.Value; len(value) > MaxValueBytes {
+		header[flagsOffset], value = flagOmittedValue, nil
+	}
+	if stored.IsHashExpiry {
+		header[flagsOffset] |= flagHashExpiry
+	}
+	binary.LittleEndian.PutUint64(header[versionOffset:], stored.Version)
+	binary.LittleEndian.PutUint64(header[expiryOffset:], stored.ExpiresAtMs)
+	binary.LittleEndian.PutUint32(header[keyLengthOffset:], uint32(len(sortKey)))
+	binary.LittleEndian.PutUint16(header[valueLengthOffset:], uint16(len(value)))
+	return header, value
+}
+
+func (r record) getSortKey() []byte {
+	end := recordHeaderBytes + binary.LittleEndian.Uint32(r[keyLengthOffset:])
+	return r[recordHeaderBytes:end:end]
+}
+
+func (r record) getSizeBytes() int {
+	return recordHeaderBytes + len(r.getSortKey()) + int(binary.LittleEndian.Uint16(r[valueLengthOffset:]))
+}
+
+func (r record) isAbsent() bool {
+	return binary.LittleEndian.Uint64(r[versionOffset:]) == 0
+}
+
+// decodeRow reports whether decoded has its value.
+func (r record) decodeRow(decoded *layout.Row) (isKnown bool) {
+	start := recordHeaderBytes + int(binary.LittleEndian.Uint32(r[keyLengthOffset:]))
+	end := start + int(binary.LittleEndian.Uint16(r[valueLengthOffset:]))
+	decoded.Version, decoded.ExpiresAtMs = binary.LittleEndian.Uint64(r[versionOffset:]), binary.LittleEndian.Uint64(r[expiryOffset:])
+	decoded.IsHashExpiry, decoded.Value = r[flagsOffset]&flagHashExpiry != 0, r[start:end:end]
+	return r[flagsOffset]&flagOmittedValue == 0
+}
+
+// A RowList collects the rows of one partition for a Range.
+type RowList struct {
+	records []byte
+	offsets []uint32
+}
+
+// Reset removes all rows and keeps the memory.
+func (l *RowList) Reset() *RowList {
+	l.records, l.offsets = l.records[:0], l.offsets[:0]
+	return l
+}
+
+// AppendRow copies a row that is not absent.
+func (l *RowList) AppendRow(sortKey []byte, stored layout.Row) {
+	header, value := encodeRecordHeader(sortKey, stored)
+	l.offsets = append(l.offsets, uint32(len(l.records)))
+	l.records = append(append(append(l.records, header[:]...), sortKey...), value...)
+}
+
+// Len returns the number of rows.
+func (l *RowList) Len() int {
+	return len(l.offsets)
+}
+
+// GetSizeBytes returns the size of the sort keys and values.
+func (l *RowList) GetSizeBytes() int {
+	return len(l.records) - len(l.offsets)*recordHeaderBytes
+}
+
+// GetLastSortKey requires a row.
+func (l *RowList) GetLastSortKey() []byte {
+	return record(l.records[l.offsets[len(l.offsets)-1]:]).getSortKey()
+}
+
+// Reverse sorts rows that were appended in descending order.
+func (l *RowList) Reverse() {
+	slices.Reverse(l.offsets)
+}
+
+// BuildIndex returns a copy of the rows, which must be in ascending order.
+func (l *RowList) BuildIndex() IndexedRows {
+	return indexRecords(slices.Clone(l.records), l.offsets)
+}
