@@ -10,7 +10,7 @@ import (
 
 // CreateTable starts a table for Ingest, with the settings of the last level.
 func (e *Engine) CreateTable(path string) (*sstable.Writer, error) {
-	file, err := e.fs.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := bufferedTableFS{e.fs}.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}

@@ -95,7 +95,7 @@ func newPebbleOptions(options Options, health *health, pacer *pacer, scheduler *
 	maxCompactions := min(max(options.CPUCount/4, 2), 8)
 	spaceFS := &compactionSpaceFS{FS: options.FS, minFreeBytes: uint64(options.MinFreeBytes)}
 	pebbleOptions := &pebble.Options{
-		FS:     pacingFS{manifestGuardFS{health.guardFS(spaceFS), health}, pacer},
+		FS:     pacingFS{bufferedTableFS{manifestGuardFS{health.guardFS(spaceFS), health}}, pacer},
 		Logger: health,
 		// A fixed version, because a newer one is irreversible and would prevent a rollback.
 		FormatMajorVersion:          pebble.FormatValueSeparation,
