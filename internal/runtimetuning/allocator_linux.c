@@ -4,12 +4,19 @@
 // (journal/off-heap-memory.md).
 
 #include <malloc.h>
+#include <stdatomic.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
-enum { HUGE_PAGE_BYTES = 2 << 20 };
+enum {
+	HUGE_PAGE_BYTES = 2 << 20,
+	// The heap grows by many huge pages at a time, because the one at its end cannot be used.
+	HEAP_GROWTH_BYTES = 8 * HUGE_PAGE_BYTES,
+	// A smaller allocation can be the C library's own, in a process that has no block cache.
+	MIN_BLOCK_BYTES = 8 << 10,
+};
 
 #ifdef __GLIBC__
 // Runs before the Go runtime starts its threads, each of which would otherwise get an arena.
@@ -19,20 +26,33 @@ __attribute__((constructor)) static void configure_allocator(void) {
 	// A fixed threshold keeps each memtable in a mapping of its own, which needs no zeroing and
 	// returns to the system when it is freed.
 	mallopt(M_MMAP_THRESHOLD, HUGE_PAGE_BYTES);
-	mallopt(M_TRIM_THRESHOLD, 2 * HUGE_PAGE_BYTES);
+	mallopt(M_TRIM_THRESHOLD, 2 * HEAP_GROWTH_BYTES);
+	mallopt(M_TOP_PAD, HEAP_GROWTH_BYTES);
 }
 #endif
 
 void *__real_calloc(size_t count, size_t size);
 
+static void advise_huge_pages(uintptr_t start, uintptr_t end) {
+	start -= start % (uintptr_t)getpagesize();
+	// A kernel without huge pages rejects the advice, which changes nothing.
+	(void)madvise((void *)start, end - start, MADV_HUGEPAGE);
+}
+
 // The linker's --wrap option routes calloc here. A memtable gets transparent huge pages, because a
-// search of its skip list otherwise misses the TLB at nearly every step.
+// search of its skip list otherwise misses the TLB at nearly every step. So does each new part of the
+// heap, because a read into a growing block cache otherwise spends most of its time in page faults.
 void *__wrap_calloc(size_t count, size_t size) {
-	char *memory = __real_calloc(count, size);
-	if (memory != NULL && count * size >= HUGE_PAGE_BYTES) {
-		size_t page_offset = (uintptr_t)memory % (size_t)getpagesize();
-		// A kernel without huge pages rejects the advice, which changes nothing.
-		(void)madvise(memory - page_offset, count * size + page_offset, MADV_HUGEPAGE);
+	static atomic_uintptr_t advised_heap_end;
+	void *memory = __real_calloc(count, size);
+	if (memory == NULL || count * size < MIN_BLOCK_BYTES) {
+		return memory;
+	}
+	uintptr_t start = (uintptr_t)memory, heap_end = (uintptr_t)sbrk(0);
+	if (count * size >= HUGE_PAGE_BYTES) {
+		advise_huge_pages(start, start + count * size);
+	} else if (start < heap_end && atomic_exchange(&advised_heap_end, heap_end) != heap_end) {
+		advise_huge_pages(start, heap_end);
 	}
 	return memory;
 }
