@@ -158,13 +158,9 @@ func (c *Cache) setSingleRow(located *locatedRow, mayAdd bool, buffers *Buffers)
 	if !mayAdd && !c.rows.mayHaveKey(located.rowHash) {
 		return
 	}
-	var header [layout.MaxRowHeaderBytes]byte
-	switch key, row := buffers.encodeKey(located.stripe, located.key, nil), &located.row; {
-	case len(row.Value) > MaxValueBytes:
-		c.rows.removeKey(key, located.rowHash)
-	case row.Version == 0:
-		c.rows.setValue(key, located.rowHash, nil, nil, mayAdd)
-	default:
-		c.rows.setValue(key, located.rowHash, row.AppendHeader(header[:0]), row.Value, mayAdd)
+	header := make([]byte, 0, layout.MaxRowHeaderBytes)
+	if located.row.Version != 0 {
+		header = located.row.AppendHeader(header)
 	}
+	c.rows.setValue(buffers.encodeKey(located.stripe, located.key, nil), located.rowHash, header, located.row.Value, mayAdd)
 }

@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	maxRowSegments     = 256
-	minRowSegmentBytes = 256 << 10
+	maxRowSegments = 64
+	// ringPageBytes is the unit in which a ring is allocated.
+	ringPageBytes      = 64 << 10
+	minRowSegmentBytes = 4 * ringPageBytes
 	// ringBytesPerSlot sizes a segment's index. With smaller entries the index evicts before the ring does.
 	ringBytesPerSlot = 128
 	// slotsPerSet makes a set one cache line.
@@ -19,41 +21,41 @@ const (
 	positionMask = 1<<positionBits - 1
 	// An entry is three 16-bit lengths (key, value, value capacity), the key and the value.
 	entryHeaderBytes = 6
-	maxEntryKeyBytes = 1<<16 - 1
+	// maxEntryBytes keeps a few large values from displacing many small ones.
+	maxEntryBytes = 36 << 10
 )
 
 // A rowTable maps keys to values and evicts the oldest entries. It holds no pointer per entry, and a
-// lookup reads one cache line of the index before the entry itself (journal/row-cache.md). Values
-// must be shorter than 64 KiB, and a key above maxEntryKeyBytes is never stored.
+// lookup reads one cache line of the index before the entry itself (journal/row-cache.md).
 type rowTable struct {
 	segments []rowTableSegment
 	// sets has the index of each segment in turn. A slot is written under the segment's mutex, and prefetches read it without.
 	sets [][slotsPerSet]atomic.Uint64
+	// pages has the ring of each segment in turn. A page is allocated before any slot refers to it.
+	pages []atomic.Pointer[[ringPageBytes]byte]
 	// ringBytes and setCount are the sizes of each segment.
 	ringBytes, setCount int
 }
 
-// A rowTableSegment appends its entries to a ring, which grows to its full size before it first wraps.
+// A rowTableSegment appends its entries to a ring.
 //
-// Invariants: a key has at most one slot, and no entry spans the end of the ring.
+// Invariants: a key has at most one slot, and no entry spans the end of a page.
 type rowTableSegment struct {
 	mutex sync.Mutex
-	ring  []byte
-	// publishedRing is ring, for prefetches.
-	publishedRing atomic.Pointer[[]byte]
 	// endPosition counts the bytes ever appended. An entry is intact if it starts within ringBytes of it.
 	endPosition uint64
 	// The padding makes a segment one cache line.
-	_ [16]byte
+	_ [48]byte
 }
 
 func newRowTable(capacityBytes int) *rowTable {
 	segmentCount := min(max(capacityBytes/minRowSegmentBytes, 1), maxRowSegments)
 	const slotBytes = 8
-	setCount := max(capacityBytes/segmentCount, minRowSegmentBytes) / (slotsPerSet * (ringBytesPerSlot + slotBytes))
+	ringBytes := max(capacityBytes/segmentCount/(ringBytesPerSlot+slotBytes)*ringBytesPerSlot&^(ringPageBytes-1), minRowSegmentBytes)
+	setCount := ringBytes / (slotsPerSet * ringBytesPerSlot)
 	return &rowTable{
 		segments: make([]rowTableSegment, segmentCount), sets: make([][slotsPerSet]atomic.Uint64, segmentCount*setCount),
-		setCount: setCount, ringBytes: setCount * slotsPerSet * ringBytesPerSlot,
+		pages: make([]atomic.Pointer[[ringPageBytes]byte], segmentCount*ringBytes/ringPageBytes), setCount: setCount, ringBytes: ringBytes,
 	}
 }
 
@@ -65,6 +67,15 @@ func (t *rowTable) getSet(hash uint64) *[slotsPerSet]atomic.Uint64 {
 	return &t.sets[t.getSegmentIndex(hash)*t.setCount+int(uint64(uint32(hash))*uint64(t.setCount)>>32)]
 }
 
+func (t *rowTable) getPage(hash, position uint64) *atomic.Pointer[[ringPageBytes]byte] {
+	return &t.pages[(t.getSegmentIndex(hash)*t.ringBytes+int(position%uint64(t.ringBytes)))/ringPageBytes]
+}
+
+// getEntry returns the entry at position, followed by the rest of its page.
+func (t *rowTable) getEntry(hash, position uint64) []byte {
+	return t.getPage(hash, position).Load()[position%ringPageBytes:]
+}
+
 func hasTag(slot, hash uint64) bool {
 	return (slot^hash)>>positionBits == 0 && slot != 0
 }
@@ -74,11 +85,11 @@ func (t *rowTable) prefetchIndex(hash uint64) {
 }
 
 func (t *rowTable) prefetchEntry(hash uint64) {
-	segment, set := &t.segments[t.getSegmentIndex(hash)], t.getSet(hash)
+	set := t.getSet(hash)
 	for index := range set {
 		if slot := set[index].Load(); hasTag(slot, hash) {
-			// A ring is published before any slot refers to its new part.
-			prefetchEntry((*segment.publishedRing.Load())[slot&positionMask%uint64(t.ringBytes):])
+			prefetch(&t.segments[t.getSegmentIndex(hash)])
+			prefetchEntry(t.getEntry(hash, slot&positionMask))
 		}
 	}
 }
@@ -105,7 +116,7 @@ func (t *rowTable) lockEntry(key []byte, hash uint64) (segment *rowTableSegment,
 		if !hasTag(candidate, hash) || segment.endPosition-position > uint64(t.ringBytes) {
 			continue
 		}
-		entry = segment.ring[position%uint64(t.ringBytes):]
+		entry = t.getEntry(hash, position)
 		if bytes.Equal(entry[entryHeaderBytes:][:binary.LittleEndian.Uint16(entry)], key) {
 			return segment, &set[index], entry
 		}
@@ -123,20 +134,16 @@ func (t *rowTable) appendValue(buffer, key []byte, hash uint64) (extended []byte
 	return append(buffer, entry[entryHeaderBytes+len(key):][:binary.LittleEndian.Uint16(entry[2:])]...), true
 }
 
-func (t *rowTable) removeKey(key []byte, hash uint64) {
-	segment, slot, _ := t.lockEntry(key, hash)
-	defer segment.mutex.Unlock()
-	if slot != nil {
-		slot.Store(0)
-	}
-}
-
-// setValue stores header followed by body. It adds a missing key only if mayAdd is set.
+// setValue stores header followed by body, or removes key if they are too large. It adds a missing key only if mayAdd is set.
 func (t *rowTable) setValue(key []byte, hash uint64, header, body []byte, mayAdd bool) {
 	valueBytes := len(header) + len(body)
 	segment, slot, entry := t.lockEntry(key, hash)
 	defer segment.mutex.Unlock()
-	if slot == nil && (!mayAdd || len(key) > maxEntryKeyBytes) {
+	sizeBytes := entryHeaderBytes + len(key) + valueBytes
+	if slot != nil && sizeBytes > maxEntryBytes {
+		slot.Store(0)
+	}
+	if slot == nil && !mayAdd || sizeBytes > maxEntryBytes {
 		return
 	}
 	if slot == nil || valueBytes > int(binary.LittleEndian.Uint16(entry[4:])) {
@@ -144,7 +151,7 @@ func (t *rowTable) setValue(key []byte, hash uint64, header, body []byte, mayAdd
 			slot = t.findOldestSlot(hash)
 		}
 		var position uint64
-		position, entry = t.allocateEntry(t.getSegmentIndex(hash), entryHeaderBytes+len(key)+valueBytes)
+		position, entry = t.allocateEntry(hash, sizeBytes)
 		slot.Store(hash&^positionMask | position)
 		binary.LittleEndian.PutUint16(entry, uint16(len(key)))
 		binary.LittleEndian.PutUint16(entry[4:], uint16(valueBytes))
@@ -166,7 +173,8 @@ func (t *rowTable) findOldestSlot(hash uint64) *atomic.Uint64 {
 	return oldest
 }
 
-func (t *rowTable) allocateEntry(segmentIndex, sizeBytes int) (position uint64, entry []byte) {
+func (t *rowTable) allocateEntry(hash uint64, sizeBytes int) (position uint64, entry []byte) {
+	segmentIndex := t.getSegmentIndex(hash)
 	segment := &t.segments[segmentIndex]
 	if segment.endPosition > positionMask-2*uint64(t.ringBytes) {
 		for index := range t.setCount * slotsPerSet {
@@ -176,16 +184,12 @@ func (t *rowTable) allocateEntry(segmentIndex, sizeBytes int) (position uint64, 
 	}
 	// Position 0 is unused, so that no slot in use is 0.
 	position = max(segment.endPosition, 1)
-	offset := int(position % uint64(t.ringBytes))
-	if offset+sizeBytes > t.ringBytes {
-		position, offset = position+uint64(t.ringBytes-offset), 0
+	if remainingBytes := ringPageBytes - position%ringPageBytes; uint64(sizeBytes) > remainingBytes {
+		position += remainingBytes
 	}
-	if offset+sizeBytes > len(segment.ring) {
-		grown := make([]byte, min(4*(offset+sizeBytes), t.ringBytes))
-		copy(grown, segment.ring)
-		segment.ring = grown
-		segment.publishedRing.Store(&grown)
+	if page := t.getPage(hash, position); page.Load() == nil {
+		page.Store(new([ringPageBytes]byte))
 	}
 	segment.endPosition = position + uint64(sizeBytes)
-	return position, segment.ring[offset:]
+	return position, t.getEntry(hash, position)
 }

@@ -15,7 +15,7 @@ func TestRowTableReturnsOnlyLatestValues(t *testing.T) {
 	for _, firstPosition := range []uint64{0, positionMask - 8*minRowSegmentBytes} {
 		table, random, expected := newRowTable(minRowSegmentBytes), rand.New(rand.NewPCG(1, 2)), map[string][]byte{}
 		table.segments[0].endPosition = firstPosition
-		hitCount, evictionCount := 0, 0
+		hitCount, evictionCount, oversized := 0, 0, make([]byte, maxEntryBytes)
 		for step := range 100_000 {
 			key := []byte(strconv.Itoa(random.IntN(1 + random.IntN(4000))))
 			hash := xxhash.Sum64(key)
@@ -30,13 +30,13 @@ func TestRowTableReturnsOnlyLatestValues(t *testing.T) {
 				evictionCount++
 			}
 			if random.IntN(10) == 0 {
-				table.removeKey(key, hash)
+				table.setValue(key, hash, nil, oversized, true)
 				delete(expected, string(key))
 				continue
 			}
 			sizeBytes := random.IntN(200)
 			if random.IntN(500) == 0 {
-				sizeBytes = MaxValueBytes
+				sizeBytes = maxEntryBytes - entryHeaderBytes - len(key)
 			}
 			value, mayAdd := bytes.Repeat([]byte{byte(step)}, sizeBytes), random.IntN(2) == 0
 			table.setValue(key, hash, value[:sizeBytes/2], value[sizeBytes/2:], mayAdd)
@@ -45,7 +45,7 @@ func TestRowTableReturnsOnlyLatestValues(t *testing.T) {
 				t.Fatalf("step=%d: is_stored=%v after found=%v and may_add=%v", step, isStored, found, mayAdd)
 			}
 		}
-		if ringBytes := len(table.segments[0].ring); hitCount < 10_000 || evictionCount < 10_000 || ringBytes > minRowSegmentBytes {
+		if ringBytes := len(table.pages) * ringPageBytes; hitCount < 10_000 || evictionCount < 10_000 || ringBytes > minRowSegmentBytes {
 			t.Fatalf("hit_count=%d, eviction_count=%d, ring_bytes=%d; expected 10,000 of each within the capacity", hitCount, evictionCount, ringBytes)
 		}
 	}
