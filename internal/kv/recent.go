@@ -6,42 +6,39 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// recentGenerationSize is the number of IDs per generation: about a second of a busy shard's writes.
-const recentGenerationSize = 2048
+const (
+	// A set is one cache line. All sets hold about a third of a second of a busy shard's writes.
+	recentSetCount, recentIDsPerSet = 512, 8
+	// fingerprintBits leaves 48 bits of a summary for the time, which is all that an ID has.
+	fingerprintBits = 16
+)
 
 // recentIDs proves that a fresh request ID has no record, which saves a seek in every memtable and
 // level (journal/request-ids.md). It is local to the apply goroutine and changes no result.
 //
-// Invariant: the fingerprint of every recorded ID with a time of at least floorMs is in a generation.
+// The summary of an ID is its time followed by a fingerprint. Invariant: of the recorded IDs with a time of at
+// least floorMs, each set holds the highest summaries that belong in it. So a summary that is absent, and above
+// the lowest one there, is that of no recorded ID.
 type recentIDs struct {
-	floorMs           uint64
-	current, previous idGeneration
-}
-
-type idGeneration struct {
-	fingerprints map[uint64]struct{}
-	// endMs is above the time of every ID in the generation.
+	floorMs uint64
+	// endMs is above the time of every recorded ID.
 	endMs uint64
+	sets  *[recentSetCount][recentIDsPerSet]uint64
 }
 
 // newRecentIDs returns an empty set whose floor is above every stored record of the shard. endMs is the
 // state's RequestIdEndMs. Without it every write seeks its record until the latest stored hour ends.
 func newRecentIDs(stored []segment, endMs uint64) *recentIDs {
-	recent := &recentIDs{}
+	var floorMs uint64
 	for _, current := range stored {
 		if current.table == tableNativeRecords || current.table == tableTimedRecords {
-			recent.floorMs = max(recent.floorMs, current.getEndMs())
+			floorMs = max(floorMs, current.getEndMs())
 		}
 	}
 	if endMs != 0 {
-		recent.floorMs = min(recent.floorMs, endMs)
+		floorMs = min(floorMs, endMs)
 	}
-	return recent
-}
-
-// getEndMs returns a time above that of every recorded ID.
-func (r *recentIDs) getEndMs() uint64 {
-	return max(r.floorMs, r.previous.endMs, r.current.endMs)
+	return &recentIDs{floorMs: floorMs, endMs: floorMs, sets: new([recentSetCount][recentIDsPerSet]uint64)}
 }
 
 // add must be called before id is recorded. It reports whether id certainly had no record.
@@ -49,24 +46,25 @@ func (r *recentIDs) add(id requestID) (isNew bool) {
 	if id.Kind == wire.RequestIDOpaque || id.TimeMs < r.floorMs {
 		return false
 	}
-	fingerprint := id.computeFingerprint()
-	_, isInCurrent := r.current.fingerprints[fingerprint]
-	_, isInPrevious := r.previous.fingerprints[fingerprint]
-	if len(r.current.fingerprints) >= recentGenerationSize {
-		r.floorMs = max(r.floorMs, r.previous.endMs)
-		clear(r.previous.fingerprints)
-		r.current, r.previous = idGeneration{fingerprints: r.previous.fingerprints}, r.current
+	r.endMs = max(r.endMs, id.TimeMs+1)
+	hash := id.computeHash()
+	set, summary := &r.sets[hash%recentSetCount], id.TimeMs<<fingerprintBits|hash>>(64-fingerprintBits)
+	lowest := &set[0]
+	for index := range set {
+		if set[index] == summary {
+			return false
+		}
+		if set[index] < *lowest {
+			lowest = &set[index]
+		}
 	}
-	if r.current.fingerprints == nil {
-		r.current.fingerprints = make(map[uint64]struct{})
-	}
-	r.current.fingerprints[fingerprint] = struct{}{}
-	r.current.endMs = max(r.current.endMs, id.TimeMs+1)
-	return !isInCurrent && !isInPrevious
+	isNew = summary > *lowest
+	*lowest = max(*lowest, summary)
+	return isNew
 }
 
-// computeFingerprint returns the same value for every spelling of the ID.
-func (id requestID) computeFingerprint() uint64 {
+// computeHash returns the same value for every spelling of the ID.
+func (id requestID) computeHash() uint64 {
 	if id.Kind != wire.RequestIDTimed {
 		return xxhash.Sum64(id.raw)
 	}

@@ -66,7 +66,7 @@ func (b *Batch) trackRequestID(id requestID) (isNew bool, err error) {
 	}
 	isNew = b.shard.recentIDs.add(id)
 	// A split later in the batch copies the state, so this cannot wait for the commit.
-	b.state.RequestIdEndMs = b.shard.recentIDs.getEndMs()
+	b.state.RequestIdEndMs = b.shard.recentIDs.endMs
 	return isNew, nil
 }
 

@@ -109,10 +109,10 @@ func TestRestartKeepsTheRequestIDFloor(t *testing.T) {
 	}
 }
 
-// The retries come from the current generation of recentIDs, the previous one, and below its floor.
+// The retries come from the IDs that recentIDs holds, those that it has dropped, and below its floor.
 func TestRetryAppliesOnceAtAnyAge(t *testing.T) {
 	f := newFixture(t)
-	const requestCount = 3*recentGenerationSize + 100
+	const requestCount = 2 * recentSetCount * recentIDsPerSet
 	increments := generateOperations(requestCount, func(index int) *wire.Operation {
 		increment := withOptions(newOperation(wire.OpIncrement, "user", "counter"), &wire.OperationOptions{Delta: 1})
 		return withRequestID(increment, newNativeID(startTimeMs+uint64(index/3), "user"))
