@@ -39,7 +39,7 @@ func (r *PendingRead) planGets(calls []ReadCall, state *wire.ShardState) (count 
 	for index := range count {
 		get := &r.gets[index]
 		step.call = &calls[index]
-		isHit := get.IsHit && r.budget.allowsCachedGet()
+		isHit := get.IsHit && r.budget.allowsCachedGet(get.Row.Value)
 		if isHit {
 			if get.IsBuffered {
 				get.Row.Value = v.arena.copyBytes(get.Row.Value)

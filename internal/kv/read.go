@@ -148,7 +148,7 @@ func (r *PendingRead) planLeadingCalls(calls []ReadCall) (count int) {
 	case wire.OpScan:
 		isHit = r.view.executeCachedScan(r.namespaceID, &step, &r.budget)
 	case wire.OpGet:
-		if step.state.Shard.HashRange.Contains(call.Hash) && !step.state.Restore.GetLocked() && r.budget.allowsCachedGet() {
+		if step.state.Shard.HashRange.Contains(call.Hash) && !step.state.Restore.GetLocked() {
 			return r.planGets(calls, step.state)
 		}
 	default:
@@ -208,8 +208,8 @@ type responseBudget struct {
 }
 
 // allowsCachedGet keeps hits from using up the budget, so the first call is served even if it is a miss.
-func (b *responseBudget) allowsCachedGet() bool {
-	return b.remainingBytes > cache.MaxValueBytes+resultOverheadBytes
+func (b *responseBudget) allowsCachedGet(value []byte) bool {
+	return b.remainingBytes > len(value)+resultOverheadBytes
 }
 
 func (b *responseBudget) charge(result *wire.Result) {

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// MaxValueBytes keeps a few large values from displacing many small ones.
-	MaxValueBytes = 32 << 10
+	// MaxValueBytes is the largest value in a Range, a quarter of the largest partition.
+	MaxValueBytes = MaxGetsPerLoad * LoadedBytesPerGet / 4
 	// cacheStripeCount divides a shard's partitions, so that a commit disturbs few concurrent reads.
 	cacheStripeCount = 512
 	// NoFill is an odd epoch, so every fill with it is rejected.

@@ -17,8 +17,8 @@ const (
 	expiryOffset      = 8
 	keyLengthOffset   = 16
 	valueLengthOffset = 20
-	flagsOffset       = 22
-	recordHeaderBytes = 23
+	flagsOffset       = 24
+	recordHeaderBytes = 25
 )
 
 const (
@@ -37,7 +37,7 @@ func encodeRecordHeader(sortKey []byte, stored layout.Row) (header [recordHeader
 	binary.LittleEndian.PutUint64(header[versionOffset:], stored.Version)
 	binary.LittleEndian.PutUint64(header[expiryOffset:], stored.ExpiresAtMs)
 	binary.LittleEndian.PutUint32(header[keyLengthOffset:], uint32(len(sortKey)))
-	binary.LittleEndian.PutUint16(header[valueLengthOffset:], uint16(len(value)))
+	binary.LittleEndian.PutUint32(header[valueLengthOffset:], uint32(len(value)))
 	return header, value
 }
 
@@ -47,7 +47,7 @@ func (r record) getSortKey() []byte {
 }
 
 func (r record) getSizeBytes() int {
-	return recordHeaderBytes + len(r.getSortKey()) + int(binary.LittleEndian.Uint16(r[valueLengthOffset:]))
+	return recordHeaderBytes + len(r.getSortKey()) + int(binary.LittleEndian.Uint32(r[valueLengthOffset:]))
 }
 
 func (r record) isAbsent() bool {
@@ -57,7 +57,7 @@ func (r record) isAbsent() bool {
 // decodeRow reports whether decoded has its value.
 func (r record) decodeRow(decoded *layout.Row) (isKnown bool) {
 	start := recordHeaderBytes + int(binary.LittleEndian.Uint32(r[keyLengthOffset:]))
-	end := start + int(binary.LittleEndian.Uint16(r[valueLengthOffset:]))
+	end := start + int(binary.LittleEndian.Uint32(r[valueLengthOffset:]))
 	decoded.Version, decoded.ExpiresAtMs = binary.LittleEndian.Uint64(r[versionOffset:]), binary.LittleEndian.Uint64(r[expiryOffset:])
 	decoded.IsHashExpiry, decoded.Value = r[flagsOffset]&flagHashExpiry != 0, r[start:end:end]
 	return r[flagsOffset]&flagOmittedValue == 0
