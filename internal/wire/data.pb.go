@@ -971,6 +971,8 @@ type Request struct {
 	ActionPartition uint64 `protobuf:"fixed64,13,opt,name=action_partition,json=actionPartition,proto3" json:"action_partition,omitempty"`
 	// The highest level that was applied to the action's first request. It tells how much was refused beside it.
 	ShedLevel float32 `protobuf:"fixed32,14,opt,name=shed_level,json=shedLevel,proto3" json:"shed_level,omitempty"`
+	// Set by gateways: the added delay that a request hardly notices. A storage node derives its delay targets from it.
+	DelayToleranceUs uint32 `protobuf:"varint,16,opt,name=delay_tolerance_us,json=delayToleranceUs,proto3" json:"delay_tolerance_us,omitempty"`
 	// Reads past this many bytes of results get CODE_RESPONSE_FULL; the first read is always served.
 	// 0 means MaxResponseBytes.
 	MaxResponseBytes uint32       `protobuf:"varint,8,opt,name=max_response_bytes,json=maxResponseBytes,proto3" json:"max_response_bytes,omitempty"`
@@ -1094,6 +1096,13 @@ func (x *Request) GetActionPartition() uint64 {
 func (x *Request) GetShedLevel() float32 {
 	if x != nil {
 		return x.ShedLevel
+	}
+	return 0
+}
+
+func (x *Request) GetDelayToleranceUs() uint32 {
+	if x != nil {
+		return x.DelayToleranceUs
 	}
 	return 0
 }
@@ -2010,7 +2019,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x14\n" +
 	"\x05final\x18\x02 \x01(\bR\x05final\x12)\n" +
 	"\x06result\x18\x03 \x01(\v2\x11.kvgate.v1.ResultR\x06result\x12?\n" +
-	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\"\xdc\x05\n" +
+	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\"\x8a\x06\n" +
 	"\aRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12!\n" +
 	"\fnamespace_id\x18\x02 \x01(\rR\vnamespaceId\x12\x1d\n" +
@@ -2025,6 +2034,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x10action_partition\x18\r \x01(\x06R\x0factionPartition\x12\x1d\n" +
 	"\n" +
 	"shed_level\x18\x0e \x01(\x02R\tshedLevel\x12,\n" +
+	"\x12delay_tolerance_us\x18\x10 \x01(\rR\x10delayToleranceUs\x12,\n" +
 	"\x12max_response_bytes\x18\b \x01(\rR\x10maxResponseBytes\x124\n" +
 	"\n" +
 	"operations\x18\t \x03(\v2\x14.kvgate.v1.OperationR\n" +

@@ -243,6 +243,7 @@ func (m *Request) CloneVT() *Request {
 	r.ActionOrigin = m.ActionOrigin
 	r.ActionPartition = m.ActionPartition
 	r.ShedLevel = m.ShedLevel
+	r.DelayToleranceUs = m.DelayToleranceUs
 	r.MaxResponseBytes = m.MaxResponseBytes
 	r.ClusterId = m.ClusterId
 	r.ReservedResponseBytes = m.ReservedResponseBytes
@@ -859,6 +860,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if !this.ConcurrencyReport.EqualVT(that.ConcurrencyReport) {
+		return false
+	}
+	if this.DelayToleranceUs != that.DelayToleranceUs {
 		return false
 	}
 	if this.TraceParent != that.TraceParent {
@@ -1857,6 +1861,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.DelayToleranceUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelayToleranceUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.ConcurrencyReport != nil {
 		size, err := m.ConcurrencyReport.MarshalToSizedBufferVT(dAtA[:i])
@@ -2961,6 +2972,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.ConcurrencyReport != nil {
 		l = m.ConcurrencyReport.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DelayToleranceUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DelayToleranceUs))
 	}
 	l = len(m.TraceParent)
 	if l > 0 {
@@ -4972,6 +4986,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelayToleranceUs", wireType)
+			}
+			m.DelayToleranceUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DelayToleranceUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TraceParent", wireType)
@@ -8523,6 +8556,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelayToleranceUs", wireType)
+			}
+			m.DelayToleranceUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DelayToleranceUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TraceParent", wireType)
