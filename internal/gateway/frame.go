@@ -134,18 +134,22 @@ func (e *execution) abandonSendLocked(task *task) {
 	}
 }
 
+// decodeResponse takes the arguments of a frame's callback. The response has its own arena, which the caller must
+// release, after the request's arena has adopted it if a result stays in use.
+func (e *execution) decodeResponse(node *storageNode, arena *wire.Arena, payload []byte, err error) (*wire.Response, error) {
+	if err != nil {
+		return nil, err
+	}
+	if e.resources.arena == nil {
+		arena = nil
+	}
+	return arena.DecodeResponse(node.channel.RetainPayload(arena, payload))
+}
+
 func (e *execution) handleResponse(frame *frame, payload []byte, err error) {
-	// The response has its own arena, which the request's adopts only if a result stays in use.
-	var arena *wire.Arena
-	if e.resources.arena != nil {
-		arena = &wire.Arena{}
-		defer arena.Release()
-	}
-	var response *wire.Response
-	if err == nil {
-		payload = frame.node.channel.RetainPayload(arena, payload)
-		response, err = arena.DecodeResponse(payload)
-	}
+	arena := &wire.Arena{}
+	defer arena.Release()
+	response, err := e.decodeResponse(frame.node, arena, payload, err)
 	if err == nil && response.Failure == nil && len(response.Results) != len(frame.taskIndexes) {
 		err = fmt.Errorf("response has %d results, expected %d", len(response.Results), len(frame.taskIndexes))
 	}

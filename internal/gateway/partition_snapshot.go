@@ -72,6 +72,7 @@ func (e *execution) groupCachedReadsLocked(now time.Time, plan *readPlan, partit
 		// More gets in that frame cost less than two validations.
 		return nil
 	}
+	plan.probeLateReplicas(route.ShardID)
 	if snapshot == nil || snapshot.shardID != route.ShardID {
 		e.startSnapshotLoad(now, plan, partition)
 		return nil
@@ -121,7 +122,7 @@ func (e *execution) startSnapshotLoad(now time.Time, plan *readPlan, partition *
 	g, view := e.gateway, plan.view
 	route := view.table.FindRoute(partition.id.hash)
 	loadAt, nodeIndex := partition.loadAt.Load(), view.findNode(route.LeaderNodeID)
-	if int64(plan.age) < loadAt || nodeIndex == noNode || plan.isAvoided(view.nodes[nodeIndex], route.ShardID) ||
+	if int64(plan.age) < loadAt || nodeIndex == noNode || view.nodes[nodeIndex].isAvoided(plan.age) ||
 		!partition.loadAt.CompareAndSwap(loadAt, int64(plan.age+snapshotTimeout)) {
 		return
 	}

@@ -168,16 +168,9 @@ func (e *execution) cancelQuorumFramesLocked() {
 }
 
 func (e *execution) handleQuorumResponse(frame *quorumFrame, payload []byte, err error) {
-	var arena *wire.Arena
-	if e.resources.arena != nil {
-		arena = &wire.Arena{}
-		defer arena.Release()
-	}
-	var response *wire.Response
-	if err == nil {
-		payload = frame.node.channel.RetainPayload(arena, payload)
-		response, _ = arena.DecodeResponse(payload) // A malformed response is no answer.
-	}
+	arena := &wire.Arena{}
+	defer arena.Release()
+	response, _ := e.decodeResponse(frame.node, arena, payload, err) // A failed or malformed response is no answer.
 	e.mutex.Lock()
 	now := time.Now()
 	if frame.isInFlight {

@@ -118,12 +118,13 @@ func (p *readPlan) addFirstAttempt(e *execution, group *readGroup) bool {
 		return p.addEveryReplica(e, group, false)
 	}
 	leaderIndex := p.view.findNode(group.route.LeaderNodeID)
-	if leaderIndex == noNode || path == ReadPathAuto && !p.hasDistantReplica(group.route) || p.isAvoided(p.view.nodes[leaderIndex], group.route.ShardID) {
+	if leaderIndex == noNode || path == ReadPathAuto && !p.hasDistantReplica(group.route) {
 		return false
 	}
+	p.probeLateReplicas(group.route.ShardID)
 	leader := p.view.nodes[leaderIndex]
 	witness := p.selectWitness(group.route, leader)
-	if witness == nil {
+	if witness == nil || leader.isAvoided(p.age) {
 		return false
 	}
 	group.kind = readKindLeader
@@ -181,7 +182,7 @@ func (p *readPlan) selectWitness(route *topology.Route, excluded *storageNode) (
 	start := rand.IntN(max(len(replicas), 1))
 	for offset := range replicas {
 		node, score := p.view.nodes[replicas[(start+offset)%len(replicas)]], 0
-		if node == excluded || p.isAvoided(node, route.ShardID) {
+		if node == excluded || node.isAvoided(p.age) {
 			continue
 		}
 		for _, isPreferred := range [...]bool{node.report.Load() == nil, p.findFrame(node) != nil, node.zone == p.zone} {

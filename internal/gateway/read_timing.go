@@ -83,28 +83,39 @@ func (n *storageNode) isProbeLate(age time.Duration) bool {
 	return silentSince != 0 && age-time.Duration(silentSince) > n.timing.getHedgeDelay()
 }
 
-// isAvoided reports whether the first attempt of a quorum read should go without the node. A node that was late
-// returns only after a prompt probe, so no request waits to find out that it is still slow.
-func (p *readPlan) isAvoided(node *storageNode, shardID uint64) bool {
-	timing := &node.timing
-	avoidedUntil := timing.avoidedUntil.Load()
-	if int64(p.age) < avoidedUntil || node.failingSince.Load() != 0 || node.isProbeLate(p.age) || !node.channel.Ready() {
-		return true
+// isAvailable reports whether the node is connected, answers and is in no period of avoidance at the gateway's age.
+func (n *storageNode) isAvailable(age time.Duration) bool {
+	return int64(age) >= n.timing.avoidedUntil.Load() && n.failingSince.Load() == 0 && !n.isProbeLate(age) && n.channel.Ready()
+}
+
+// isAvoided reports whether the first attempt of a quorum read should go without the node.
+func (n *storageNode) isAvoided(age time.Duration) bool {
+	return n.timing.wasLate.Load() || !n.isAvailable(age)
+}
+
+// probeLateReplicas sends an empty query to each of the shard's nodes that was late, once per avoidanceDuration.
+// Only a prompt answer ends the avoidance, so no request waits to find out that the node is still slow.
+func (p *readPlan) probeLateReplicas(shardID uint64) {
+	for _, nodeIndex := range p.view.replicaNodes[shardID] {
+		node := p.view.nodes[nodeIndex]
+		if avoidedUntil := node.timing.avoidedUntil.Load(); node.timing.wasLate.Load() && node.isAvailable(p.age) &&
+			node.timing.avoidedUntil.CompareAndSwap(avoidedUntil, int64(p.age+avoidanceDuration)) {
+			node.sendEmptyQuery(p.namespaceID, p.view.getShardHedgeDelay(shardID))
+		}
 	}
-	wasLate := timing.wasLate.Load()
-	if wasLate && timing.avoidedUntil.CompareAndSwap(avoidedUntil, int64(p.age+avoidanceDuration)) {
-		sentAt, maxLatency := time.Now(), p.view.getShardHedgeDelay(shardID)
-		// After an error the node stays avoided.
-		_, _ = node.channel.Start(wire.Method_METHOD_EXECUTE, &wire.Request{ReadQuery: &wire.ReadQuery{}, NamespaceId: p.namespaceID}, func(_ []byte, err error) {
-			if err != nil {
-				return
-			}
-			latency := time.Since(sentAt)
-			if timing.recordReadLatency(latency); latency <= maxLatency {
-				timing.wasLate.Store(false)
-				timing.avoidedUntil.Store(0)
-			}
-		})
-	}
-	return wasLate
+}
+
+func (n *storageNode) sendEmptyQuery(namespaceID uint32, maxLatency time.Duration) {
+	sentAt := time.Now()
+	// After an error the node stays avoided.
+	_, _ = n.channel.Start(wire.Method_METHOD_EXECUTE, &wire.Request{ReadQuery: &wire.ReadQuery{}, NamespaceId: namespaceID}, func(_ []byte, err error) {
+		if err != nil {
+			return
+		}
+		latency := time.Since(sentAt)
+		if n.timing.recordReadLatency(latency); latency <= maxLatency {
+			n.timing.wasLate.Store(false)
+			n.timing.avoidedUntil.Store(0)
+		}
+	})
 }
