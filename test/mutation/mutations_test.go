@@ -19,7 +19,7 @@ var (
 
 	mutations = []mutation{
 		{"acknowledge_before_fsync", lostWritePromises, []substitution{{
-			"internal/storage/ready.go",
+			"internal/storage/replica/ready.go",
 			"r.log.Append(state, message.Entries, func() {",
 			"r.log.Append(state, message.Entries, nil); func(acknowledge func()) { acknowledge() }(func() {",
 		}}},
@@ -34,19 +34,19 @@ var (
 			"internal/kv/request.go", "return result, b.recordResult(key, ", "return result, func(*record, uint64) error { return nil }(",
 		}}},
 		{"vote_below_floor", lostWritePromises, []substitution{{
-			"internal/storage/election.go", "return !r.isBelowFloor() || !isLogBefore(candidate, r.floor), nil", "return true, nil",
+			"internal/storage/replica/election.go", "return !r.isBelowFloor() || !isLogBefore(candidate, r.floor), nil", "return true, nil",
 		}}},
 		{"ignore_floor", lostWritePromises, []substitution{{
-			"internal/storage/recovery.go", "r.recovery, r.floor = nil, floor", "r.recovery, r.floor = nil, nil",
+			"internal/storage/replica/recovery.go", "r.recovery, r.floor = nil, floor", "r.recovery, r.floor = nil, nil",
 		}}},
 		{"ignore_witnessed_entry", lostWritePromises, []substitution{{
-			"internal/storage/witness.go", "err != nil || term != witnessed.LogTerm ||", "err != nil && term != 0 ||",
+			"internal/storage/replica/witness.go", "err != nil || term != witnessed.LogTerm ||", "err != nil && term != 0 ||",
 		}}},
 		{"trust_witness_after_other_host", lostWritePromises, []substitution{{
-			"internal/storage/witness.go", "firstGeneration != 0 && firstGeneration <= witnessed.Generation", "firstGeneration != 0",
+			"internal/storage/replica/witness.go", "firstGeneration != 0 && firstGeneration <= witnessed.Generation", "firstGeneration != 0",
 		}}},
 		{"refuse_after_proposing", []history.Promise{history.PromiseRefusal}, []substitution{{
-			"internal/storage/proposal.go", "wire.NewUnanswered(operation, message)", "wire.NewRefusal(wire.CodeUnavailable, overloadRetryAfter, message)",
+			"internal/storage/replica/proposal.go", "wire.NewUnanswered(operation, message)", "wire.NewRefusal(wire.CodeUnavailable, refusalRetryAfter, message)",
 		}}},
 		{"refuse_after_lost_frame", []history.Promise{history.PromiseRefusal}, []substitution{{
 			"client/retry.go", "state.isUncertain = state.isUncertain || isLost", "",
@@ -55,16 +55,16 @@ var (
 			"internal/kv/request.go", "err = b.addRecord(key, stored)", "",
 		}}},
 		{"expire_by_leader_clock", []history.Promise{history.PromiseTTL}, []substitution{{
-			"internal/storage/clock.go", "clocks[len(clocks)-2]", "now.wallMs",
+			"internal/storage/replica/replicated_time.go", "clocks[len(clocks)-2]", "now.WallMs",
 		}}},
 		{"read_before_write_of_same_batch", []history.Promise{history.PromiseBatchOrder}, []substitution{{
 			"internal/batchorder/footprint.go", "if writeCount == 0 || !hasRead {", "if true {",
 		}}},
 		{"discard_log_of_unflushed_child", lostWritePromises, []substitution{{
-			"internal/storage/split.go", "for hasLogWithEntries(n.unpairedLogs) {", "for false {",
+			"internal/storage/replica/split.go", "for hasLogWithEntries(s.unpairedLogs) {", "for false {",
 		}}},
 		{"skip_floor_of_restarted_child", lostWritePromises, []substitution{{
-			"internal/storage/recovery.go", "GetFirstIncarnation() == r.node.incarnation", "GetFirstIncarnation() != 0",
+			"internal/storage/replica/recovery.go", "GetFirstIncarnation() == r.config.Incarnation", "GetFirstIncarnation() != 0",
 		}}},
 		{"restart_versions_in_child", []history.Promise{history.PromiseLinearizability}, []substitution{{
 			"internal/kv/split.go", "state := b.state.CloneVT()", "state := b.state.CloneVT(); state.LastVersion = 0",

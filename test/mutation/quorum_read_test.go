@@ -10,8 +10,8 @@ import (
 
 const (
 	evidencePath   = "internal/wire/read_evidence.go"
-	quorumReadPath = "internal/storage/quorum_read.go"
-	touchTablePath = "internal/storage/touch_table.go"
+	quorumReadPath = "internal/storage/replica/read_evidence.go"
+	touchTablePath = "internal/storage/replica/touch_table.go"
 	laggingTest    = "TestPairWithLaggingFollowerProvesNoOldValue/"
 )
 
@@ -60,14 +60,14 @@ var directedMutations = []directedMutation{
 	{"ignore_range_writes", "./internal/sim", laggingTest + "range_delete", []substitution{{
 		"internal/wire/touch.go", ", partitionHash+rangeWriteOffset)", ")",
 	}}},
-	{"ignore_restore_steps", "./internal/storage", "TestRestoreStepTouchesEveryKey", []substitution{{
+	{"ignore_restore_steps", "./internal/storage/replica", "TestRestoreStepTouchesEveryKey", []substitution{{
 		"internal/wire/touch.go", "f.TouchesAll = true", "",
 	}}},
 	{"ignore_forgotten_keys", "./internal/sim", laggingTest + "forgotten_put", []substitution{{
 		touchTablePath, "t.baseIndex = max(t.baseIndex, t.olderIndex)", "",
 	}}},
 	{"ignore_log_before_restart_or_snapshot", "./internal/sim", laggingTest + "restart", []substitution{{
-		"internal/storage/raft_storage.go", "touches.reset(r.getLastIndex())", "touches.reset(0)",
+		"internal/storage/replica/raft_storage.go", "touches.reset(r.getLastIndex())", "touches.reset(0)",
 	}}},
 	{"ignore_expiry", "./internal/sim", "TestPairRevivesNoExpiredRow", []substitution{{
 		evidencePath, "case data.ExpiresAtMs != 0 &&", "case false &&",
@@ -75,8 +75,8 @@ var directedMutations = []directedMutation{
 	{"ignore_time_in_log", "./internal/sim", "TestPairRevivesNoExpiredRow", []substitution{{
 		quorumReadPath, "max(timeMs, r.quorumReads.touches.timeMs.Load())", "timeMs",
 	}}},
-	{"serve_before_leader_applies", "./internal/storage", "TestFollowerServesNoEntryThatItsLeaderHasNotApplied", []substitution{{
-		quorumReadPath, "min(read.state.AppliedIndex, leaderAppliedIndex)", "read.state.AppliedIndex",
+	{"serve_before_leader_applies", "./internal/storage/replica", "TestFollowerServesNoEntryThatItsLeaderHasNotApplied", []substitution{{
+		quorumReadPath, "min(appliedIndex, leaderAppliedIndex)", "appliedIndex",
 	}}},
 	{"give_evidence_beside_old_leader", "./internal/sim", "TestShardOfFirstEntryVersionGivesNoEvidence", []substitution{{
 		quorumReadPath, "state.GetEntryVersion() < wire.EntryVersion2", "state == nil",
