@@ -28,7 +28,7 @@ var (
 		}}},
 		{"read_without_confirming_leadership", []history.Promise{history.PromiseLinearizability}, []substitution{
 			{"internal/storage/read.go", "s.readDone = true", "s.readDone, s.unconfirmedCount = true, 0"},
-			{"internal/storage/read.go", "case read.superseded || !read.leadership.isQuorum(read.confirmed):", "case read.superseded:"},
+			{"internal/storage/read.go", "case read.superseded || !read.leadership.IsQuorum(read.confirmed):", "case read.superseded:"},
 		}},
 		{"skip_request_record", []history.Promise{history.PromiseAtMostOnce}, []substitution{{
 			"internal/kv/request.go", "return result, b.recordResult(key, ", "return result, func(*record, uint64) error { return nil }(",
