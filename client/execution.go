@@ -18,7 +18,7 @@ const maxAttemptsInFlight = 5
 const maxSpeculativeBytes = 512 << 10
 
 // execution drives the operations of one batch, or of several merged calls, to their final results.
-// It has no goroutine: callers, transport callbacks and one timer advance it under its mutex.
+// It has no goroutine: callers, transport callbacks and the registry's timer advance it under its mutex.
 //
 // Every attempt carries all unfinished operations, in order. Operations are read only under the
 // mutex and only while unfinished, so a caller that has finished its own may reuse their memory.
@@ -66,7 +66,6 @@ type execution struct {
 	firstAttempts [1]*attempt
 
 	// The timer sends the next frame at nextSendAt, unless that is zero or past the deadline.
-	timer      *time.Timer
 	nextSendAt time.Time
 	nextReason sendReason
 	// stopContextWatch is set by watchOpenerContext.
@@ -202,15 +201,11 @@ func (e *execution) takeFinishedCallsLocked(now time.Time) *wave {
 }
 
 func (e *execution) setTimerLocked(now time.Time) {
-	delay := e.deadline.Sub(now)
-	if !e.nextSendAt.IsZero() {
-		delay = min(delay, e.nextSendAt.Sub(now))
+	dueAt := e.deadline
+	if isDueEarlier(e.nextSendAt, dueAt) {
+		dueAt = e.nextSendAt
 	}
-	if e.timer == nil {
-		e.timer = time.AfterFunc(delay, e.handleTimer)
-	} else {
-		e.timer.Reset(delay)
-	}
+	e.core.registry.schedule(now, e, dueAt)
 }
 
 func (e *execution) completeLocked(now time.Time) {
@@ -220,9 +215,6 @@ func (e *execution) completeLocked(now time.Time) {
 		e.stopContextWatch()
 	}
 	e.setPendingStartLocked(false)
-	if e.timer != nil {
-		e.timer.Stop()
-	}
 	for _, unanswered := range e.attempts {
 		// If Cancel is too late, the callback ends the frame.
 		if unanswered.pending.Cancel() {
