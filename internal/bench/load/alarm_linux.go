@@ -26,6 +26,10 @@ func newPollerAlarm() (*pollerAlarm, error) {
 
 // setDelay must follow the setting of a timer to delay.
 func (a *pollerAlarm) setDelay(delay time.Duration) {
+	if delay < time.Millisecond {
+		// The responses to the previous action wake the poller, and at high rates the alarm would cost 5% of the generator's CPU.
+		return
+	}
 	// It fails only for invalid arguments.
 	_ = unix.TimerfdSettime(a.descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}, nil)
 }
