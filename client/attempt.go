@@ -9,6 +9,8 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
+var requestPool wire.SlicePool[wire.Request]
+
 // attempt is one frame of an execution.
 type attempt struct {
 	route route
@@ -59,7 +61,8 @@ func (e *execution) transmitLocked(now time.Time, next *attempt) {
 	}
 	var scratch wire.Arena
 	defer scratch.Release()
-	request := &wire.Request{Namespace: e.namespace, Tenant: e.tenant, Operations: wire.OperationPool.Pointers.Allocate(&scratch, len(next.states))}
+	request := &requestPool.Allocate(&scratch, 1)[0]
+	request.Namespace, request.Tenant, request.Operations = e.namespace, e.tenant, wire.OperationPool.Pointers.Allocate(&scratch, len(next.states))
 	request.SetTimeout(e.deadline.Sub(now))
 	request.TraceParent, request.ClusterId = e.traceParent, e.core.fleet.cluster.id.Load()
 	e.describeActionLocked(request)

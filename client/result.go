@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -75,7 +76,14 @@ func (r *Result) set(result *wire.Result, operation *wire.Operation, cause error
 	}
 	r.NextCursor = wire.EncodeCursor(operation, result.Detail.ResumeAfter)
 	r.Items = make([]Item, len(result.Detail.Items))
+	keyBytes := 0
+	for _, item := range result.Detail.Items {
+		keyBytes += len(item.SortKey)
+	}
+	var keys strings.Builder
+	keys.Grow(keyBytes)
 	for index, item := range result.Detail.Items {
-		r.Items[index] = Item{SortKey: string(item.SortKey), Value: slices.Clip(item.Value), Version: item.Version}
+		keys.Write(item.SortKey)
+		r.Items[index] = Item{SortKey: keys.String()[keys.Len()-len(item.SortKey):], Value: slices.Clip(item.Value), Version: item.Version}
 	}
 }

@@ -72,6 +72,10 @@ func (s *operationState) settle(cause error) {
 // isConclusive reports whether s.result holds whatever the other attempts do.
 func (s *operationState) isConclusive() bool {
 	code := s.result.Code
+	if code == wire.CodeOK || code == wire.CodeNotFound {
+		// The operation is usually in another processor's cache.
+		return true
+	}
 	if !s.operation.IsWrite() || s.operation.Type == wire.OpResolve {
 		return !code.IsRetryable()
 	}
