@@ -75,7 +75,7 @@ type group struct {
 	callCount atomic.Int32
 	// openerDone is the Done channel of the opener's context.
 	openerDone <-chan struct{}
-	// previousWave and isWaveResuming are the opener's arguments of gatherCalls.
+	// previousWave and isWaveResuming are the opener's arguments of gatherCallsLocked.
 	previousWave   *wave
 	isWaveResuming bool
 	isSealed       bool
@@ -165,9 +165,9 @@ func (g *group) finishJoiningAndUnlock(isOpener bool, callCount, payloadBytes in
 // startWhenComplete waits for further calls and for the lane's window, and starts the group unless the
 // call that filled it has. ctx is the opener's.
 func (g *group) startWhenComplete(ctx context.Context, openedAt time.Time) {
-	g.gatherCalls(ctx, g.previousWave, g.isWaveResuming)
 	l := g.lane
 	l.stripe.mutex.Lock()
+	g.gatherCallsLocked(ctx, g.previousWave, g.isWaveResuming)
 	// While frames queue in the cluster, an action's calls wait for its unanswered frame and leave with that
 	// frame's callers. A call that has only just missed that frame would lose a whole round trip.
 	holdLimit := g.core.batcher.queueing.computeHoldLimit()
@@ -193,18 +193,25 @@ func (g *group) startWhenComplete(ctx context.Context, openedAt time.Time) {
 // waitForWindowLocked releases the stripe's mutex until fewer than window frames are unanswered, and the
 // callers of the answered frame have had time to join.
 func (g *group) waitForWindowLocked(ctx context.Context, window int, timeout <-chan time.Time) {
+	g.waitLocked(ctx, window, nil, timeout)
+	if g.action != nil && g.lane.inFlightCount < window {
+		g.gatherCallsLocked(ctx, g.action.latestWave.Load(), true)
+	}
+}
+
+// waitLocked releases the stripe's mutex until the group is sealed, fewer than window frames are unanswered,
+// event is closed, or timeout or ctx ends.
+func (g *group) waitLocked(ctx context.Context, window int, event <-chan struct{}, timeout <-chan time.Time) {
 	wake := make(chan struct{})
 	g.wake, g.window = wake, window
 	g.lane.stripe.mutex.Unlock()
+	defer g.lane.stripe.mutex.Lock()
 	select {
 	case <-wake:
-		if g.action != nil {
-			g.gatherCalls(ctx, g.action.latestWave.Load(), true)
-		}
+	case <-event:
 	case <-timeout:
 	case <-ctx.Done():
 	}
-	g.lane.stripe.mutex.Lock()
 }
 
 func (g *group) wakeOpenerLocked() {

@@ -14,35 +14,36 @@ const (
 	stageWaitDivisor = 8
 )
 
-// gatherCalls returns once the calls that are concurrent with the opener's are likely to have joined. previous is
-// the action's latest wave, or nil. isResuming means that the opener called before all of that wave's callers had resumed.
-func (g *group) gatherCalls(ctx context.Context, previous *wave, isResuming bool) {
-	switch {
-	case previous == nil:
-	case isResuming:
+// gatherCallsLocked releases the stripe's mutex until the calls that are concurrent with the opener's are likely to have
+// joined. previous is a wave of the action, or nil. isResuming means that its callers were still resuming when the opener called.
+//
+// The opener of a sealed group waits for nothing. Any other has an unfinished call, whose wave will be published after
+// previous. So a wave waits only for earlier ones, and there is no cycle.
+func (g *group) gatherCallsLocked(ctx context.Context, previous *wave, isResuming bool) {
+	if !g.isSealed && previous != nil && !isResuming && !previous.isHalfReplaced() {
+		g.waitForStageLocked(ctx, previous)
+	}
+	if g.isSealed {
+		return
+	}
+	g.lane.stripe.mutex.Unlock()
+	defer g.lane.stripe.mutex.Lock()
+	if previous != nil && isResuming {
 		// Each goroutine makes a series of calls. They are runnable, so this needs no timeout.
 		if previous.resumed.Wait(); previous.isReplaced() {
 			return
 		}
-	case !previous.isHalfReplaced():
-		g.waitForStage(ctx, previous)
 	}
 	g.yieldWhileGrowing()
 }
 
-// waitForStage serves an action that starts new goroutines for each stage. On a busy machine, the thread that the
+// waitForStageLocked serves an action that starts new goroutines for each stage. On a busy machine, the thread that the
 // first of them wakes often preempts the one that is starting the others, and yielding does not let that one run.
-func (g *group) waitForStage(ctx context.Context, previous *wave) {
-	holdLimit := g.core.batcher.queueing.computeHoldLimit()
-	if holdLimit == 0 {
-		return
-	}
-	timer := time.NewTimer(holdLimit / stageWaitDivisor)
-	defer timer.Stop()
-	select {
-	case <-previous.halfReplaced:
-	case <-timer.C:
-	case <-ctx.Done():
+func (g *group) waitForStageLocked(ctx context.Context, previous *wave) {
+	if holdLimit := g.core.batcher.queueing.computeHoldLimit(); holdLimit > 0 {
+		timer := time.NewTimer(holdLimit / stageWaitDivisor)
+		defer timer.Stop()
+		g.waitLocked(ctx, 0, previous.halfReplaced, timer.C)
 	}
 }
 

@@ -97,3 +97,26 @@ func TestPooledCallsGetTheirOwnResults(t *testing.T) {
 		}
 	})
 }
+
+// Without latency, a group that fills up can be answered while its opener is still gathering calls. The opener
+// is then part of the action's latest wave.
+func TestOpenerOfAnAnsweredGroupDoesNotWaitForItself(t *testing.T) {
+	runWithCluster(t, 2, client.Config{}, func(t *testing.T, cluster *fakeCluster, db *client.Client) {
+		cluster.network.SetLatency(0, 0)
+		ctx, finished := client.WithAction(t.Context()), make(chan struct{})
+		go func() {
+			defer close(finished)
+			runConcurrently(100, func(int) {
+				for range 300 {
+					_, err := db.ScanPage(ctx, "partition", client.ScanOptions{})
+					expectEqual(t, "error", err, nil)
+				}
+			})
+		}()
+		select {
+		case <-finished:
+		case <-time.After(time.Minute):
+			t.Fatal("some calls have not returned after their deadline")
+		}
+	})
+}
