@@ -100,7 +100,7 @@ func (s *Sidecar) startRedis(config SidecarConfig) error {
 		options.CheckPassword = func(password []byte) bool { return config.Passwords.Check(password, time.Now()) }
 	}
 	s.redisServer, s.redisAddress = resp.NewServer(s.upstream, options), address
-	s.startServing(s.redisServer.Serve, addTLS(listener, s.credentials.NewServerTLS()))
+	s.startServing(s.redisServer.Serve, addTLS(transport.AddTimestamps(listener), s.credentials.NewServerTLS()))
 	return nil
 }
 

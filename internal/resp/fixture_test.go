@@ -14,6 +14,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -103,7 +104,7 @@ func newFixture(t *testing.T, options Options) *fixture {
 	requireNoError(t, err)
 	f := &fixture{t: t, executor: &storeExecutor{store: store, shard: shards[0]}, address: listener.Addr().String()}
 	f.server = NewServer(f.executor, options)
-	go func() { _ = f.server.Serve(listener) }()
+	go func() { _ = f.server.Serve(transport.AddTimestamps(listener)) }()
 	t.Cleanup(f.server.Close)
 	return f
 }

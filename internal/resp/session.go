@@ -80,7 +80,7 @@ func newSession(server *Server, connection net.Conn) *session {
 	s.reader.source, s.reader.charge = connection, s.newRequestCharge()
 	s.writer.connection, s.writer.stallTimeout, s.writer.charge = connection, options.StallTimeout, s.newResponseCharge()
 	s.writer.drained.L = &s.writer.mutex
-	s.writer.immediate.attach(connection)
+	s.writer.immediate, _ = connection.(immediateWriter)
 	s.pipeline = pipeline{server: server, shedder: shedder{server: server}, groupIndexes: map[uint64]int{}, sendReplies: s.sendOutput, writer: &s.writer, heldCharge: s.newResponseCharge()}
 	s.emitReply = func(finished *call) error { return s.appendOutput(finished.reply) }
 	s.resetSettings()

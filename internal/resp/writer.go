@@ -17,10 +17,16 @@ const (
 	writeChunkBytes = 64 << 10
 )
 
+// An immediateWriter writes what a socket takes without blocking. The blocking write of the rest reports any error.
+type immediateWriter interface {
+	TryWrite(data []byte) (writtenBytes int)
+}
+
 // A writer sends a connection's output. What the socket takes at once is written by the caller. The
 // rest goes to a goroutine, so that the connection keeps reading from a client that is still writing.
 type writer struct {
-	connection   net.Conn
+	connection net.Conn
+	// immediate is nil unless the connection implements it.
 	immediate    immediateWriter
 	stallTimeout time.Duration
 
@@ -40,8 +46,8 @@ type writer struct {
 func (w *writer) write(data []byte) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if !w.isDraining && w.err == nil {
-		data = data[w.immediate.tryWrite(data):]
+	if !w.isDraining && w.err == nil && w.immediate != nil {
+		data = data[w.immediate.TryWrite(data):]
 	}
 	if len(data) == 0 || w.err != nil {
 		return w.err

@@ -12,7 +12,7 @@ import (
 
 // AddTimestamps gives the TCP connections of listener a method ReceivedAt() time.Time, which returns
 // when the kernel received the data of the last Read. It lets another protocol measure the wait in
-// the socket buffer, as Call.ReceivedAt does.
+// the socket buffer, as Call.ReceivedAt does. They also get TryWrite, and neither that nor Read enters the scheduler.
 func AddTimestamps(listener net.Listener) net.Listener { return timestampListener{listener} }
 
 type timestampListener struct{ net.Listener }
@@ -69,6 +69,9 @@ func (c *timestampConn) readDescriptor(descriptor uintptr) bool {
 	}
 	return c.errno != unix.EAGAIN
 }
+
+// TryWrite returns how many bytes of data the socket has taken without blocking. It reports no error.
+func (c *timestampConn) TryWrite(data []byte) int { return c.raw.tryWrite(data) }
 
 func (c *timestampConn) ReceivedAt() time.Time {
 	return c.openedAt.Add(time.Duration(c.receivedAfter.Load()))
