@@ -168,3 +168,17 @@ func TestIdleShardsSendAlmostNoMessages(t *testing.T) {
 		}
 	})
 }
+
+func TestTransferEndsWithTheLossOfItsTarget(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		s.TransferLeadership(1, "s0")
+		s.incrementOn("s0")
+		transfer := &wire.ShardAdminRequest_TransferLeadershipTo{TransferLeadershipTo: s.GetReplicas(1)["s1"].ReplicaId}
+		s.Partition([]string{"s1"}, s.listOtherNodes("s1"))
+		lostAt := time.Now()
+		s.requireNoError(s.AdministerShard("s0", &wire.ShardAdminRequest{ShardId: 1, Action: transfer}))
+		if s.incrementOn("s0"); time.Since(lostAt) > 2*peerTimeout {
+			t.Errorf("writes resumed after %v, expected at most %v", time.Since(lostAt), 2*peerTimeout)
+		}
+	}, disableController)
+}

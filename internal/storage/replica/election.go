@@ -215,6 +215,11 @@ func (r *Replica) tickLeader() {
 		r.startRaft()
 		return
 	}
+	if targetID := r.status.LeadTransferee; targetID != raft.None && !r.getPeer(targetID).IsLive() {
+		// Writes would wait for the transfer's timeout. A transfer to the leader itself cancels it.
+		r.rawNode.TransferLeader(r.ID)
+		r.publishStatus()
+	}
 	isActive := r.probeFollowers() || r.election.needsHeartbeat || r.status.LeadTransferee != raft.None ||
 		!r.GetDescriptor().HasQuorum(r.isReplicaLive)
 	interval := idleTickInterval
