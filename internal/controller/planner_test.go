@@ -288,6 +288,18 @@ func TestChecksumsWithoutAMajorityRebuildNothing(t *testing.T) {
 	}
 }
 
+// A replica whose snapshot was revoked keeps reporting its previous checksum, or none.
+func TestUnfinishedChecksumIsNoMismatch(t *testing.T) {
+	for _, previousIndex := range []uint64{0, 4} {
+		m := newModelCluster(t, 1, 3, 3, 1, Config{})
+		reports := m.buildReports()
+		for index, checksumIndex := range []uint64{5, 5, previousIndex} {
+			reports[index].Replicas[1].ChecksumIndex, reports[index].Replicas[1].Checksum = checksumIndex, checksumIndex
+		}
+		requireEqual(t, "mismatch_count", len(m.history.observeView(newClusterView(m.state, reports), m.now)), 0)
+	}
+}
+
 func TestRebalancingAfterGrowth(t *testing.T) {
 	for _, test := range []struct{ nodeCount, addedCount, zoneCount, shardCount, maxPeerCount int }{
 		{3, 3, 3, 48, topology.MaxPeerCount},

@@ -62,6 +62,27 @@ func TestSnapshotIgnoresLaterCommits(t *testing.T) {
 	}
 }
 
+func TestRevokedSnapshotReturnsNoPartialResult(t *testing.T) {
+	f := newFixture(t)
+	writeRandomRows(f, 10)
+	snapshot := f.shard.NewSnapshot()
+	defer snapshot.Close()
+	reader, err := snapshot.NewRangeReader(&wire.OpenRangeRequest{HashRange: f.shard.State().Shard.HashRange})
+	requireNoError(t, err)
+	_, err = snapshot.NextChunk(1)
+	requireNoError(t, err)
+	// RevokeSnapshots does the same.
+	snapshot.snapshot.Close()
+	_, chunkErr := snapshot.NextChunk(1)
+	_, checksumErr := snapshot.Checksum(t.Context())
+	_, rangeErr := reader.ReadEntries(nil, 1)
+	for method, err := range map[string]error{"NextChunk": chunkErr, "Checksum": checksumErr, "ReadEntries": rangeErr} {
+		if !errors.Is(err, ErrSnapshotRevoked) {
+			t.Errorf("%s returned error=%v, expected ErrSnapshotRevoked", method, err)
+		}
+	}
+}
+
 func TestChecksumCoversRowsAndRecords(t *testing.T) {
 	checksums := map[uint64]bool{}
 	puts := []*wire.Operation{

@@ -31,6 +31,7 @@ type frame struct {
 
 func (f frame) getKind() byte          { return f.encoded[4] }
 func (f frame) isFragment() bool       { return f.encoded[5] != 0 }
+func (f frame) getCallID() uint64      { return binary.BigEndian.Uint64(f.encoded[8:]) }
 func (f frame) getMethod() wire.Method { return wire.Method(binary.BigEndian.Uint16(f.encoded[6:])) }
 
 // decodeRequest reports whether the frame is a whole request or one-way message of method.

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/backup"
+	"github.com/kiwave/kvgate/internal/backup/objectstore"
 	"github.com/kiwave/kvgate/internal/faultfs"
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/sim"
@@ -231,6 +234,49 @@ func TestOpenSnapshotsDoNotKeepDisksFull(t *testing.T) {
 			}, disableController, useSmallDisk, limitDisks())
 		})
 	}
+}
+
+// The backup has read its first megabyte when half of the rows are deleted.
+func TestBackupStartsAgainAfterItsSnapshotIsRevoked(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes a minute with the race detector")
+	}
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		keys := s.fillDisks(1000)
+		store, err := objectstore.Open(t.TempDir(), "")
+		s.requireNoError(err)
+		cluster, err := backup.Connect(t.Context(), s.Pool, s.StorageAddresses(), backup.Options{CallTimeout: 20 * time.Second})
+		s.requireNoError(err)
+		var firstReadID uint64
+		s.setFilter(func(sent frame) frameAction {
+			// Only the reads of the backup have fragmented responses.
+			if sent.getKind() == kindResponse && sent.isFragment() {
+				if firstReadID = cmp.Or(firstReadID, sent.getCallID()); sent.getCallID() != firstReadID {
+					return dropFrame
+				}
+			}
+			return deliverFrame
+		})
+		outcome := make(chan error, 1)
+		go func() {
+			_, err := backup.Create(t.Context(), cluster, store, false, &backup.Progress{})
+			outcome <- err
+		}()
+		time.Sleep(time.Second)
+		s.deleteKeys(keys[:len(keys)/2])
+		if time.Sleep(5 * time.Second); s.CountLogs("revoked snapshots") == 0 {
+			t.Fatal("the scenario needs a revoked snapshot")
+		}
+		s.setFilter(nil)
+		s.requireNoError(<-outcome)
+		reader, err := backup.Open(t.Context(), store)
+		s.requireNoError(err)
+		defer reader.Close()
+		s.requireNoError(reader.Verify(t.Context(), 1, &backup.Progress{}))
+		if rowCount := reader.Summary().RowCount; rowCount != int64(len(s.acknowledged)) {
+			t.Errorf("row_count=%d, expected %d", rowCount, len(s.acknowledged))
+		}
+	}, disableController, useSmallDisk, limitDisks())
 }
 
 func TestStalledIncomingSnapshotDoesNotKeepDiskFull(t *testing.T) {
