@@ -10,8 +10,23 @@ import (
 )
 
 func TestPartsShareThePreloadOfSharedKeys(t *testing.T) {
-	const partCount = 3
+	checkSharedPreload(t, loadSpec(t, "chat"))
+}
+
+func TestPartsShareFlagsUnlessTheyAreUpdated(t *testing.T) {
 	spec := loadSpec(t, "chat")
+	spec.Flags.Keys, spec.GetMix.Flags, spec.GetMix.Shared = 30, 20, 0
+	checkSharedPreload(t, spec)
+	spec.Flags.UpdatesPerSecond = 10
+	if _, err := workload.NewPart(spec, "run", 1, workload.Part{Count: 2}); err == nil {
+		t.Error("NewPart accepted flags.updates_per_second=10 with 2 parts")
+	}
+}
+
+// checkSharedPreload expects lost keys if and only if one part has not preloaded its share.
+func checkSharedPreload(t *testing.T, spec workload.Spec) {
+	t.Helper()
+	const partCount = 3
 	spec.Users, spec.Shared.Keys = 6, 30
 	for _, preloadedCount := range []int{partCount, partCount - 1} {
 		store := memtarget.New()

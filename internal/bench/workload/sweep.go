@@ -105,7 +105,7 @@ func (w *Workload) produceBatches(plan sweepPlan, yield func([]sweepCall) bool) 
 		t := &w.tables[id]
 		kind, keyCount := plan(t)
 		userCount := w.spec.Users
-		if t.id == sharedTable || t.id == flagsTable {
+		if t.isGlobal() {
 			userCount = 1
 		}
 		callBytes := t.size.Bytes
@@ -113,7 +113,7 @@ func (w *Workload) produceBatches(plan sweepPlan, yield func([]sweepCall) bool) 
 			callBytes *= w.spec.Action.ScanLimit
 		}
 		for index := range userCount * keyCount {
-			if t.id == sharedTable && index%w.part.Count != w.part.Index {
+			if t.isGlobal() && index%w.part.Count != w.part.Index {
 				continue
 			}
 			batch = append(batch, sweepCall{operation{table: t.id, kind: kind}, index / keyCount, index % keyCount})

@@ -30,7 +30,7 @@ type table struct {
 	// partitionName is shared by the tables that live in the same partition of a user.
 	partitionName string
 	class         check.Class
-	// keyCount is per user, except in sharedTable and flagsTable.
+	// keyCount is per user, unless the table isGlobal.
 	keyCount int
 	size     SizeSpec
 	ttl      time.Duration
@@ -177,3 +177,6 @@ func (t *table) addressCall(call *target.Call, ticket *check.Ticket, user, key i
 		call.Partition, call.Sort, ticket.Index = t.partitions.getKey(user), t.sortKeys[key], uint32(t.firstIndex+user*t.keyCount+key)
 	}
 }
+
+// isGlobal reports whether the table's keys belong to no user, so that all parts of a workload read the same ones.
+func (t *table) isGlobal() bool { return t.id == sharedTable || t.id == flagsTable }

@@ -28,7 +28,7 @@ type Workload struct {
 }
 
 // Part is one of Count workloads that run in different processes. Each has users of its own, and
-// all read the same shared keys.
+// all read the same shared keys and flags.
 type Part struct {
 	Index, Count int
 	// AcceptPartition, if set, restricts the workload to the partition keys that it accepts.
@@ -49,8 +49,8 @@ func NewPart(spec Spec, keyPrefix string, seed uint64, part Part) (*Workload, er
 	if part.Count > 1 && spec.WriteMix.SharedPut > 0 {
 		return nil, fmt.Errorf("write_mix.shared_put=%v must be 0 with %d generators: no single checker would see every write", spec.WriteMix.SharedPut, part.Count)
 	}
-	if part.Count > 1 && spec.Flags.Keys > 0 {
-		return nil, fmt.Errorf("flags.keys=%d must be 0 with %d generators: no single checker would see every write", spec.Flags.Keys, part.Count)
+	if part.Count > 1 && spec.Flags.UpdatesPerSecond > 0 {
+		return nil, fmt.Errorf("flags.updates_per_second=%v must be 0 with %d generators: no single checker would see every write", spec.Flags.UpdatesPerSecond, part.Count)
 	}
 	spec.Users = (spec.Users + part.Count - 1) / part.Count
 	spec.ActiveSessions = (spec.ActiveSessions + part.Count - 1) / part.Count
@@ -68,7 +68,7 @@ func NewPart(spec Spec, keyPrefix string, seed uint64, part Part) (*Workload, er
 	largestValueBytes := 0
 	for index := range w.tables {
 		tablePrefix := keyPrefix
-		if part.Count > 1 && w.tables[index].id == sharedTable {
+		if part.Count > 1 && w.tables[index].isGlobal() {
 			w.tables[index].class = check.Constant
 		} else if part.Count > 1 {
 			tablePrefix += "-" + strconv.Itoa(part.Index)
