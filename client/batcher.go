@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// laneWindow is the window of the lanes of single calls.
+	// laneWindow is the number of unanswered frames at which a lane holds further calls back.
 	laneWindow = 8
 	// A group at either limit is sent at once. Both are far below the limits of a request.
 	maxGroupCalls = 512
@@ -53,8 +53,8 @@ type laneKey struct {
 	isWrite   bool
 	// traceParent is empty unless the call is sampled.
 	traceParent string
-	// window is the number of unanswered frames at which the lane holds further calls back.
-	window int
+	// adapterTimeout is the timeout of ExecuteIndependent, and 0 for other calls.
+	adapterTimeout time.Duration
 }
 
 // lane and its groups are guarded by the stripe's mutex.
@@ -62,8 +62,10 @@ type lane struct {
 	key           laneKey
 	stripe        *batcherStripe
 	inFlightCount int
-	lastStartedAt time.Time
-	openGroups    []*group
+	// adapterCallerCount sums that of the unanswered frames.
+	adapterCallerCount int
+	lastStartedAt      time.Time
+	openGroups         []*group
 }
 
 // group is an execution that calls can join until it is sealed.
@@ -153,7 +155,8 @@ func (l *lane) expectsCallsLocked() bool {
 // complete already, and otherwise reports whether the caller must call startWhenComplete.
 func (g *group) finishJoiningAndUnlock(isOpener bool, callCount, payloadBytes int) (mustStart bool) {
 	g.payloadBytes += payloadBytes
-	if g.callCount.Add(int32(callCount)) >= maxGroupCalls || g.payloadBytes >= maxGroupBytes || isOpener && !g.lane.expectsCallsLocked() {
+	if g.callCount.Add(int32(callCount)) >= maxGroupCalls || g.payloadBytes >= maxGroupBytes || g.adapterCallerCount >= maxAdapterCallers ||
+		isOpener && !g.lane.expectsCallsLocked() {
 		g.sealAndUnlock()
 		g.start()
 		return false
@@ -176,8 +179,8 @@ func (g *group) startWhenComplete(ctx context.Context, openedAt time.Time) {
 		g.waitForWindowLocked(ctx, 1, timer.C)
 		timer.Stop()
 	}
-	for !g.isSealed && l.inFlightCount >= l.key.window && ctx.Err() == nil {
-		g.waitForWindowLocked(ctx, l.key.window, nil)
+	for !g.isSealed && l.inFlightCount >= l.computeWindowLocked() && ctx.Err() == nil {
+		g.waitForWindowLocked(ctx, l.computeWindowLocked(), nil)
 	}
 	if g.isSealed {
 		l.stripe.mutex.Unlock()
@@ -230,16 +233,17 @@ func (g *group) sealAndUnlock() {
 	g.wakeOpenerLocked()
 	l.openGroups = slices.DeleteFunc(l.openGroups, func(other *group) bool { return other == g })
 	l.inFlightCount, l.lastStartedAt = l.inFlightCount+1, time.Now()
+	l.adapterCallerCount += g.adapterCallerCount
 	l.stripe.mutex.Unlock()
 }
 
 // releaseWindow follows a frame that is answered or overdue.
-func (l *lane) releaseWindow() {
+func (l *lane) releaseWindow(adapterCallerCount int) {
 	l.stripe.mutex.Lock()
 	defer l.stripe.mutex.Unlock()
-	l.inFlightCount--
+	l.inFlightCount, l.adapterCallerCount = l.inFlightCount-1, l.adapterCallerCount-adapterCallerCount
 	for _, open := range l.openGroups {
-		if l.inFlightCount < open.window {
+		if l.inFlightCount < open.window || adapterCallerCount > 0 && l.inFlightCount < l.computeWindowLocked() {
 			open.wakeOpenerLocked()
 		}
 	}

@@ -43,9 +43,10 @@ type execution struct {
 	// registryIndex is guarded by the registry's mutex.
 	registryIndex int
 
-	// The batcher may extend these two until start.
-	states   []*operationState
-	deadline time.Time
+	// The batcher may extend these until start. adapterCallerCount counts the merged calls of ExecuteIndependent.
+	adapterCallerCount int
+	states             []*operationState
+	deadline           time.Time
 
 	mutex     sync.Mutex
 	startedAt time.Time
@@ -176,7 +177,7 @@ func (e *execution) unlock(now time.Time) {
 	// An opener that the window holds must find the wave, and the wave's next calls must find the window free.
 	if e.occupiesWindow && (e.isAnsweredOrOverdue || e.isComplete) {
 		e.occupiesWindow = false
-		e.lane.releaseWindow()
+		e.lane.releaseWindow(e.adapterCallerCount)
 	}
 	e.mutex.Unlock()
 	if finished != nil {

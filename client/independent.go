@@ -12,10 +12,17 @@ import (
 const (
 	// maxMergedOperations is the count from which operations fill a frame well enough by themselves.
 	maxMergedOperations = 64
-	// adapterLaneWindow is below laneWindow, because calls that arrive over sockets are spread out in
-	// time and would each fill a frame poorly (journal/redis.md).
-	adapterLaneWindow = 4
+	// maxAdapterCallers is the count at which a group leaves whatever the window is, so that a distant cluster
+	// is not limited to one frame per round trip.
+	maxAdapterCallers = 128
 )
+
+// computeWindowLocked narrows the window as more callers of ExecuteIndependent wait. Their calls arrive over sockets,
+// spread out in time. A few are served best at once, and many by few, full frames (journal/redis.md).
+func (l *lane) computeWindowLocked() int {
+	callerCount := max(l.adapterCallerCount, laneWindow)
+	return (laneWindow*laneWindow + callerCount - 1) / callerCount
+}
 
 // ExecuteIndependent executes operations in no particular order, in one frame with concurrent calls if
 // they are few, and appends their results to results. It serves kvgate's own protocol adapters;
@@ -29,7 +36,7 @@ func (c *Client) ExecuteIndependent(operations []*wire.Operation, timeout time.D
 	var waiter sync.WaitGroup
 	states := make([]operationState, len(operations))
 	sendable := make([]*operationState, 0, len(operations))
-	key, payloadBytes := laneKey{namespace: c.namespace, window: adapterLaneWindow}, 0
+	key, payloadBytes := laneKey{namespace: c.namespace, adapterTimeout: timeout}, 0
 	for index, operation := range operations {
 		if state := &states[index]; state.prepare(&c.core.fleet.clock, now, operation) {
 			state.waiter, state.isIndependent, sendable = &waiter, true, append(sendable, state)
@@ -45,6 +52,7 @@ func (c *Client) ExecuteIndependent(operations []*wire.Operation, timeout time.D
 	} else if len(sendable) > 0 {
 		joined, isOpener := c.core.lockGroup(now, key, now.Add(timeout))
 		joined.states, joined.decision = append(joined.states, sendable...), joined.decision.Merge(decision)
+		joined.adapterCallerCount++
 		if joined.finishJoiningAndUnlock(isOpener, len(sendable), payloadBytes) {
 			joined.startWhenComplete(context.Background(), now)
 		}

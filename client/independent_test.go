@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -24,6 +25,26 @@ func TestExecuteIndependentMergesConcurrentCalls(t *testing.T) {
 			t.Errorf("frame_count=%d, expected at most 20", frameCount)
 		}
 	})
+}
+
+func TestExecuteIndependentHoldsCallsOnlyBehindManyCallers(t *testing.T) {
+	const serviceTime = 10 * time.Millisecond
+	for _, test := range []struct{ earlierCount, roundTripCount int }{{3, 1}, {100, 2}} {
+		runWithCluster(t, 1, client.Config{}, func(t *testing.T, cluster *fakeCluster, db *client.Client) {
+			executeGet := func(int) {
+				db.ExecuteIndependent([]*wire.Operation{{Type: wire.OpGet, PartitionKey: []byte("key")}}, time.Second, admission.Decision{}, nil)
+			}
+			executeGet(0)
+			cluster.setServiceTime(serviceTime)
+			var earlier sync.WaitGroup
+			defer earlier.Wait()
+			earlier.Go(func() { runConcurrently(test.earlierCount, executeGet) })
+			time.Sleep(time.Microsecond)
+			startedAt := time.Now()
+			executeGet(0)
+			expectEqual(t, "round trips", int(time.Since(startedAt).Round(serviceTime)/serviceTime), test.roundTripCount)
+		})
+	}
 }
 
 func TestExecuteIndependentReportsASkipOnlyIfNoAttemptExecuted(t *testing.T) {

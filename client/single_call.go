@@ -74,7 +74,8 @@ func (c *core) executeSingle(ctx context.Context, namespace string, call *single
 		state.settle(err)
 		return
 	}
-	key, deadline := laneKey{namespace, findAction(ctx), call.operation.IsWrite(), findTraceParent(ctx), laneWindow}, computeDeadline(ctx, now, 0)
+	key := laneKey{namespace: namespace, action: findAction(ctx), isWrite: call.operation.IsWrite(), traceParent: findTraceParent(ctx)}
+	deadline := computeDeadline(ctx, now, 0)
 	if callCount := countMergedCalls(&call.operation); callCount > 0 {
 		c.executeMerged(ctx, now, key, deadline, call, callCount)
 		return

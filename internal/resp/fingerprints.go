@@ -10,7 +10,8 @@ const fingerprintSlotCount = 1 << 18
 
 // fingerprintTable remembers the latest fingerprint that any connection has received for a read program. That
 // answer precedes every round that starts later, so it can replace the first of the two runs that order a read.
-// Programs that share a slot replace each other. It is safe for concurrent use.
+// Programs that share a slot replace each other. A hash omits the namespace, because a server has only one.
+// It is safe for concurrent use.
 type fingerprintTable struct {
 	// seed is secret, so that a client cannot choose programs with equal hashes.
 	seed maphash.Seed
