@@ -137,7 +137,7 @@ func (n *Node) load() error {
 		GetFlushedIndex: n.replicas.IndexFlushedReplicas(),
 		FlushState:      n.store.Flush,
 		OnFailure:       n.scope.Fail,
-		AfterCallbacks:  n.peers.Flush,
+		AfterCallbacks:  n.replicas.AfterLogSync,
 		ObserveSync:     n.metrics.observeSync,
 	})
 	if err != nil {
@@ -174,7 +174,7 @@ func (n *Node) Handle(call *transport.Call) {
 	case wire.Method_METHOD_EXECUTE, wire.Method_METHOD_RESTORE:
 		n.handleExecute(call)
 	case wire.Method_METHOD_PEER_BATCH:
-		serveInline(call, n.handlePeerBatch)
+		serveInline(call, n.replicas.HandlePeerBatch)
 	case wire.Method_METHOD_CONFIRM_TERMS:
 		serveInline(call, n.replicas.HandleConfirmTerms)
 	case wire.Method_METHOD_HEARTBEAT:
@@ -316,10 +316,6 @@ func (n *Node) openWitness() {
 
 // FindAddress returns where member answers, which the cluster state may not have yet.
 func (n *Node) FindAddress(member *wire.Node) string { return n.peers.FindAddress(member) }
-
-func (n *Node) handlePeerBatch(call *transport.Call, batch *wire.PeerBatch) {
-	n.peers.ReceiveBatch(call, batch, n.replicas.DeliverMessage)
-}
 
 // runTicker drives the failure detector and wakes the replicas whose timers are due.
 func (n *Node) runTicker() {

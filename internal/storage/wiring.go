@@ -85,6 +85,7 @@ func (n *Node) newReplicaSet() *replica.Set {
 		Witness:         n.witness,
 		Peers:           n.peers,
 		Snapshots:       n.snapshots,
+		Loops:           n.config.Loops,
 		Scope:           n.scope,
 		Logger:          n.logger,
 		Metrics:         n.metrics.replicas,

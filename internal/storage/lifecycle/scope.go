@@ -59,12 +59,31 @@ func (s *Scope) GetUptime() time.Duration { return time.Since(s.startedAt) }
 
 // Spawn runs function on a goroutine that Wait waits for. It returns false if the scope has stopped.
 func (s *Scope) Spawn(function func()) bool {
+	if !s.addGoroutine() {
+		return false
+	}
+	go func() {
+		defer s.goroutines.Done()
+		function()
+	}()
+	return true
+}
+
+// Run is Spawn on the calling goroutine.
+func (s *Scope) Run(function func()) {
+	if s.addGoroutine() {
+		defer s.goroutines.Done()
+		function()
+	}
+}
+
+func (s *Scope) addGoroutine() (isAdded bool) {
 	s.spawnMutex.RLock()
 	defer s.spawnMutex.RUnlock()
 	if s.IsStopped() {
 		return false
 	}
-	s.goroutines.Go(function)
+	s.goroutines.Add(1)
 	return true
 }
 

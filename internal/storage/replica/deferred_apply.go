@@ -12,6 +12,15 @@ const (
 	maxControlEntryBytes = 28
 )
 
+// applyMode selects the committed entries that a pass applies.
+type applyMode int
+
+const (
+	applyAll applyMode = iota
+	applyDue
+	applyNone
+)
+
 // deferredApply holds committed entries that Raft has handed over. No client waits for a follower, so it
 // applies them in large batches, whose sorted and merged writes cost about half as much
 // (journal/apply-cost.md). A configuration change is never deferred, so the descriptor is always current.
@@ -34,13 +43,19 @@ func (r *Replica) deferApply(message *raftpb.Message) {
 	deferred.responses = append(deferred.responses, message.Responses...)
 }
 
-// applyIfDue applies the deferred entries, unless mayDefer is set and they can wait for the next tick.
-func (r *Replica) applyIfDue(mayDefer bool) (hasApplied bool, err error) {
+// isApplyDue reports whether there are deferred entries that cannot wait for the next tick.
+func (r *Replica) isApplyDue() bool {
+	followsLeader := r.status.RaftState == raft.StateFollower && r.status.Lead != raft.None
+	return len(r.deferred.entries) > 0 && (!followsLeader || r.deferred.isUrgent || r.deferred.sizeBytes >= maxDeferredBytes)
+}
+
+// applyDeferred applies all deferred entries or none.
+func (r *Replica) applyDeferred(mode applyMode) (hasApplied bool, err error) {
 	deferred := r.deferred
 	if len(deferred.entries) == 0 {
 		return false, nil
 	}
-	if mayDefer && r.status.RaftState == raft.StateFollower && r.status.Lead != raft.None && !deferred.isUrgent && deferred.sizeBytes < maxDeferredBytes {
+	if mode == applyNone || mode == applyDue && !r.isApplyDue() {
 		r.scheduleTick(activeTickInterval)
 		return false, nil
 	}

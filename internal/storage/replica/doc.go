@@ -5,8 +5,8 @@
 // answered (proposal.go, ready.go, apply.go). A replica knows its node only through Config and Host.
 //
 // Invariants:
-//   - A replica's Raft state belongs to the scheduler worker that is processing it. Other
-//     goroutines use its inbox and its atomically published fields.
+//   - A replica's Raft state belongs to the one goroutine that is processing its inbox, which is a
+//     worker or runs an inline pass (inline_pass.go). Other goroutines use its atomically published fields.
 //   - Only the leader answers a write, and only after applying it, so the leader's applied state
 //     contains every acknowledged write and a read never waits for an apply.
 //   - A write is refused only before it is proposed. Afterwards its result is the applied one or

@@ -10,8 +10,14 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// DeliverMessage passes message to its replica.
-func (s *Set) DeliverMessage(message peer.Message) {
+// HandlePeerBatch passes the messages to their replicas. It does not block.
+func (s *Set) HandlePeerBatch(call *transport.Call, batch *wire.PeerBatch) {
+	s.config.Peers.ReceiveBatch(call, batch, s.deliverMessage)
+	s.startInlinePasses()
+}
+
+// deliverMessage passes message to its replica.
+func (s *Set) deliverMessage(message peer.Message) {
 	member, tombstone := s.resolveReplica(replicaKey{message.ShardId, message.ToReplicaId})
 	if member != nil {
 		member.enqueueMessage(message)

@@ -70,7 +70,7 @@ func (p *proposal) fail(failure *wire.Result) {
 
 func (s *proposalState) enqueue(writes []*Write, maxEntryBytes int) {
 	for _, write := range writes {
-		if write.sizeBytes = write.Request.SizeVT(); write.sizeBytes > maxEntryBytes {
+		if write.sizeBytes > maxEntryBytes {
 			s.queuedLarge = append(s.queuedLarge, write)
 		} else {
 			s.queued = append(s.queued, write)

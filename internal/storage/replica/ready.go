@@ -10,11 +10,11 @@ import (
 
 // handleReady proposes what is queued and carries out everything that Raft asks for.
 func (r *Replica) handleReady() error {
-	return r.advanceRaft(false)
+	return r.advanceRaft(applyAll)
 }
 
-// advanceRaft is handleReady, except that a follower may leave entries unapplied if mayDefer is set.
-func (r *Replica) advanceRaft(mayDefer bool) error {
+// advanceRaft is handleReady, except that mode may leave committed entries unapplied.
+func (r *Replica) advanceRaft(mode applyMode) error {
 	for r.rawNode != nil {
 		// The status is published first. A read must not see entries of a later leader under the
 		// old leadership, and a vote must not leave before its term is visible to confirmations.
@@ -24,7 +24,7 @@ func (r *Replica) advanceRaft(mayDefer bool) error {
 		if hasReady {
 			r.dispatchReady(r.rawNode.Ready())
 		}
-		hasApplied, err := r.applyIfDue(mayDefer)
+		hasApplied, err := r.applyDeferred(mode)
 		if err != nil {
 			return err
 		}
@@ -131,7 +131,7 @@ func (r *Replica) appendToLog(hardState *raftpb.HardState, message *raftpb.Messa
 		if len(local) > 0 {
 			r.inboxMutex.Lock()
 			r.inbox.durable = append(r.inbox.durable, local...)
-			r.unlockAndSchedule()
+			r.unlockAndScheduleInline()
 		}
 	})
 }

@@ -52,7 +52,7 @@ type Replica struct {
 	// scheduled is true while the replica is in the scheduler's queue or being processed.
 	scheduled bool
 
-	// The remaining fields belong to the worker that is processing the replica.
+	// The remaining fields belong to the goroutine that is processing the replica.
 
 	log *raftlog.Log
 	// Exactly one of recovery and rawNode is set, unless the replica is destroyed.
@@ -72,6 +72,8 @@ type Replica struct {
 	catchUp   catchUpState
 	// deferred belongs to the current rawNode.
 	deferred deferredApply
+	// input alternates with inbox.
+	input inbox
 }
 
 // inbox is the input of one processing pass.
@@ -167,12 +169,22 @@ func (r *Replica) isDestroyed() bool {
 
 // unlockAndSchedule releases inboxMutex and makes sure that a worker processes the inbox.
 func (r *Replica) unlockAndSchedule() {
-	wasScheduled := r.scheduled
-	r.scheduled = true
-	r.inboxMutex.Unlock()
-	if !wasScheduled {
+	if r.unlockAndMarkScheduled() {
 		r.set.scheduler.push(r)
 	}
+}
+
+// unlockAndScheduleInline prefers an inline pass. Set.startInlinePasses must follow.
+func (r *Replica) unlockAndScheduleInline() {
+	if r.unlockAndMarkScheduled() {
+		r.set.scheduler.pushInline(r)
+	}
+}
+
+func (r *Replica) unlockAndMarkScheduled() (wasIdle bool) {
+	defer r.inboxMutex.Unlock()
+	wasIdle, r.scheduled = !r.scheduled, true
+	return wasIdle
 }
 
 func (r *Replica) enqueueMessage(message peer.Message) {
@@ -180,14 +192,16 @@ func (r *Replica) enqueueMessage(message peer.Message) {
 	if len(r.inbox.messages) < maxInboxMessages {
 		r.inbox.messages = append(r.inbox.messages, message)
 	}
-	r.unlockAndSchedule()
+	r.unlockAndScheduleInline()
 }
 
 // EnqueueWrite adds write to the next proposal, or refuses it if the replica does not lead.
 func (r *Replica) EnqueueWrite(write *Write) {
+	write.sizeBytes = write.Request.SizeVT()
 	r.inboxMutex.Lock()
 	r.inbox.writes = append(r.inbox.writes, write)
-	r.unlockAndSchedule()
+	r.unlockAndScheduleInline()
+	r.set.startInlinePasses()
 }
 
 func (r *Replica) enqueueTick() {
@@ -226,29 +240,36 @@ func (r *Replica) runTask(task func()) error {
 }
 
 // processInbox handles everything that is waiting, so that one pass makes one proposal, one log
-// record and one state machine batch. input is the worker's spare buffer.
-func (r *Replica) processInbox(input *inbox) {
+// record and one state machine batch. The caller of an inline pass flushes the peers.
+func (r *Replica) processInbox(isInline bool) {
 	r.inboxMutex.Lock()
-	*input, r.inbox = r.inbox, *input
+	if isInline && !r.canProcessInline(&r.inbox) {
+		r.inboxMutex.Unlock()
+		r.set.scheduler.push(r)
+		return
+	}
+	r.input, r.inbox = r.inbox, r.input
 	r.inboxMutex.Unlock()
 
-	if err := r.processInput(input); err != nil {
+	if err := r.processInput(&r.input, isInline); err != nil {
 		r.config.Scope.Fail(err)
 		return
 	}
-	input.reset()
-	r.config.Peers.Flush()
+	r.input.reset()
+	if !isInline {
+		r.config.Peers.Flush()
+	}
 
 	r.inboxMutex.Lock()
-	r.scheduled = !r.inbox.isEmpty()
-	hasInput := r.scheduled
+	r.scheduled = !r.inbox.isEmpty() || isInline && r.isApplyDue()
+	hasWork := r.scheduled
 	r.inboxMutex.Unlock()
-	if hasInput {
+	if hasWork {
 		r.set.scheduler.push(r)
 	}
 }
 
-func (r *Replica) processInput(input *inbox) (err error) {
+func (r *Replica) processInput(input *inbox, isInline bool) (err error) {
 	defer recoverLogFailure(&err)
 	r.now = r.config.Scope.GetUptime()
 	if err := r.replayCommitted(); err != nil {
@@ -272,7 +293,13 @@ func (r *Replica) processInput(input *inbox) (err error) {
 		task()
 	}
 	r.proposals.enqueue(input.writes, r.config.MaxEntryBytes)
-	if err := r.advanceRaft(!input.tick); err != nil {
+	mode := applyDue
+	if isInline {
+		mode = applyNone
+	} else if input.tick {
+		mode = applyAll
+	}
+	if err := r.advanceRaft(mode); err != nil {
 		return err
 	}
 	if input.tick {

@@ -7,13 +7,14 @@ import (
 	"github.com/kiwave/kvgate/internal/storage/lifecycle"
 )
 
-// scheduler is the queue of replicas with pending input. A replica is in it at most once, which
-// bounds it.
+// scheduler has the replicas with pending input. A replica is in at most one of its queues, once, which
+// bounds them.
 type scheduler struct {
 	mutex    sync.Mutex
 	nonEmpty sync.Cond
-	queue    []*Replica
-	closed   bool
+	// queue waits for the workers, and inlineQueue for Set.runInlinePasses.
+	queue, inlineQueue []*Replica
+	closed             bool
 	// blockedTicks counts the ticks at which a replica has waited since a worker last took one.
 	blockedTicks int
 }
@@ -27,6 +28,22 @@ func (s *scheduler) push(member *Replica) {
 	s.queue = append(s.queue, member)
 	s.mutex.Unlock()
 	s.nonEmpty.Signal()
+}
+
+func (s *scheduler) pushInline(member *Replica) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.inlineQueue = append(s.inlineQueue, member)
+}
+
+// takeInline moves inlineQueue to the end of members.
+func (s *scheduler) takeInline(members []*Replica) []*Replica {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	members = append(members, s.inlineQueue...)
+	clear(s.inlineQueue)
+	s.inlineQueue = s.inlineQueue[:0]
+	return members
 }
 
 // pop waits for a replica. It returns nil once the scheduler is closed.
@@ -62,9 +79,8 @@ func (s *scheduler) close() {
 }
 
 func (s *Set) runRaftWorker() {
-	var spare inbox
 	for member := s.scheduler.pop(); member != nil && !s.config.Scope.IsStopped(); member = s.scheduler.pop() {
-		member.processInbox(&spare)
+		member.processInbox(false)
 	}
 }
 

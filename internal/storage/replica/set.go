@@ -14,11 +14,12 @@ import (
 	"github.com/kiwave/kvgate/internal/storage/lifecycle"
 	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/storage/snapshot"
+	"github.com/kiwave/kvgate/internal/transport/eventloop"
 	"github.com/kiwave/kvgate/internal/wire"
 	"github.com/kiwave/kvgate/internal/witness"
 )
 
-// Config has the settings and resources that the replicas of a node share. Only Witness may be nil.
+// Config has the settings and resources that the replicas of a node share. Only Witness and Loops may be nil.
 type Config struct {
 	// Incarnation identifies the local process.
 	NodeID, Incarnation uint64
@@ -32,6 +33,7 @@ type Config struct {
 	Witness   *witness.Witness
 	Peers     *peer.Set
 	Snapshots *snapshot.Transfers
+	Loops     *eventloop.Group
 	Scope     *lifecycle.Scope
 	Logger    *slog.Logger
 	Metrics   Metrics
@@ -68,10 +70,11 @@ type DiskSpace struct {
 
 // Set is the replicas of one node. After Load it is safe for concurrent use.
 type Set struct {
-	config    Config
-	host      Host
-	log       *raftlog.Store
-	scheduler scheduler
+	config     Config
+	host       Host
+	log        *raftlog.Store
+	scheduler  scheduler
+	inlineTask eventloop.Task
 	// unpairedLogs has the logs without a replica, by shard ID. It is nil outside Load.
 	unpairedLogs map[uint64]*raftlog.Log
 
@@ -84,6 +87,7 @@ type Set struct {
 func NewSet(config Config, host Host) *Set {
 	s := &Set{config: config, host: host}
 	s.scheduler.initialize()
+	s.inlineTask.Run = s.runInlinePasses
 	s.table.Store(&Table{})
 	return s
 }
