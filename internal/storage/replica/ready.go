@@ -105,10 +105,6 @@ func (r *Replica) appendToLog(hardState *raftpb.HardState, message *raftpb.Messa
 	if !raft.IsEmptyHardState(hardState) {
 		state = toHardState(hardState)
 	}
-	if len(message.Responses) == 0 {
-		r.log.Append(state, message.Entries, nil)
-		return
-	}
 	type delivery struct {
 		remote  *peer.Peer
 		message *wire.PeerMessage
@@ -116,11 +112,19 @@ func (r *Replica) appendToLog(hardState *raftpb.HardState, message *raftpb.Messa
 	var local []durableResponse
 	var deliveries []delivery
 	for _, response := range message.Responses {
-		if response.GetTo() == r.ID {
+		if response.GetType() == raftpb.MsgStorageAppendResp {
+			// It tells Raft only that the entries can be read from the log, which holds before the fsync. A leader can
+			// then apply what its followers have committed, and a follower needs no pass after the fsync.
+			defer r.step(response)
+		} else if response.GetTo() == r.ID {
 			local = append(local, durableResponse{r.rawNode, response})
 		} else if remote := r.getPeer(response.GetTo()); remote != nil {
 			deliveries = append(deliveries, delivery{remote, encodeRaftMessage(r.ShardID, response)})
 		}
+	}
+	if len(local)+len(deliveries) == 0 {
+		r.log.Append(state, message.Entries, nil)
+		return
 	}
 	record := r.buildWitnessRecord(state.Term, message.Entries)
 	r.log.Append(state, message.Entries, func() {
