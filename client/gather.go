@@ -34,7 +34,7 @@ func (g *group) gatherCallsLocked(ctx context.Context, previous *wave, isResumin
 			return
 		}
 	}
-	g.yieldWhileGrowing()
+	g.yieldWhileGrowing(previous)
 }
 
 // waitForStageLocked serves an action that starts new goroutines for each stage. On a busy machine, the thread that the
@@ -49,13 +49,18 @@ func (g *group) waitForStageLocked(ctx context.Context, previous *wave) {
 
 // yieldWhileGrowing measures time rather than yields, because one yield of a busy process runs every
 // runnable goroutine, and one of an idle process none.
-func (g *group) yieldWhileGrowing() {
-	previousCount, grownAt := g.callCount.Load(), time.Now()
+func (g *group) yieldWhileGrowing(previous *wave) {
+	// The action's calls in other groups also show that its goroutines are still calling.
+	counter := &g.callCount
+	if previous != nil {
+		counter = &previous.laterCallCount
+	}
+	previousCount, grownAt := counter.Load(), time.Now()
 	for range maxYields {
 		runtime.Gosched()
-		if count := g.callCount.Load(); count >= maxGroupCalls {
+		if g.callCount.Load() >= maxGroupCalls {
 			return
-		} else if count != previousCount {
+		} else if count := counter.Load(); count != previousCount {
 			previousCount, grownAt = count, time.Now()
 		} else if time.Since(grownAt) >= quietTime {
 			return

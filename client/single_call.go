@@ -58,36 +58,45 @@ func (c *singleCall) waitUntilWoken() {
 		c.wakeup.Wait()
 	}
 	c.mutex.Unlock()
+	c.wave.recordResumption(c.next)
 }
 
 // executeSingle runs call, in one frame with concurrent calls if possible, and finishes call.state.
 func (c *core) executeSingle(ctx context.Context, namespace string, call *singleCall) {
+	// A woken goroutine loads its stack from another processor's cache, so it waits outside the large stack frames.
+	if c.submitCall(ctx, namespace, call) {
+		call.waitUntilWoken()
+	}
+}
+
+// submitCall finishes call.state, or reports that the caller must wait until call is woken.
+func (c *core) submitCall(ctx context.Context, namespace string, call *singleCall) (mustWait bool) {
 	now, state := time.Now(), &call.state
 	if call.operation.Type == wire.OpAtomicBatch || len(namespace) > wire.MaxNameBytes {
 		// Only these can exceed the limits of a whole request.
 		state.result = wire.ValidateRequest(&wire.Request{Namespace: namespace, Operations: []*wire.Operation{&call.operation}})
 	}
 	if !state.prepare(&c.fleet.clock, now, &call.operation) {
-		return
+		return false
 	}
 	if err := ctx.Err(); err != nil {
 		state.settle(err)
-		return
+		return false
 	}
 	key := laneKey{namespace: namespace, action: findAction(ctx), isWrite: call.operation.IsWrite(), traceParent: findTraceParent(ctx)}
 	deadline := computeDeadline(ctx, now, 0)
 	if callCount := countMergedCalls(&call.operation); callCount > 0 {
-		c.executeMerged(ctx, now, key, deadline, call, callCount)
-		return
+		return c.submitToGroup(ctx, now, key, deadline, call, callCount)
 	}
 	run := c.newExecution(namespace, key.action, key.traceParent, deadline)
 	run.states, run.done = []*operationState{state}, make(chan struct{})
 	run.runToCompletion(ctx)
+	return false
 }
 
-// executeMerged runs call in a group. The goroutines of an action mostly share one context, so the opener
+// submitToGroup is submitCall for a merged call. The goroutines of an action mostly share one context, so the opener
 // watches that for all of them, and the others need neither a channel nor a select.
-func (c *core) executeMerged(ctx context.Context, now time.Time, key laneKey, deadline time.Time, call *singleCall, callCount int) {
+func (c *core) submitToGroup(ctx context.Context, now time.Time, key laneKey, deadline time.Time, call *singleCall, callCount int) (mustWait bool) {
 	state, contextDone, payloadBytes := &call.state, ctx.Done(), call.operation.PayloadBytes()
 	joined, isOpener := c.lockGroup(now, key, deadline)
 	if isOpener {
@@ -109,11 +118,10 @@ func (c *core) executeMerged(ctx context.Context, now time.Time, key laneKey, de
 		joined.startWhenComplete(ctx, now)
 	}
 	if call.done == nil {
-		call.waitUntilWoken()
-	} else {
-		joined.watchContext(ctx, call, isOpener)
+		return true
 	}
-	call.wave.recordResumption(call.next)
+	joined.watchContext(ctx, call, isOpener)
+	return false
 }
 
 // watchContext returns once call is woken, and aborts it if ctx ends first.
@@ -131,6 +139,7 @@ func (e *execution) watchContext(ctx context.Context, call *singleCall, isOpener
 		}
 		<-call.done
 	}
+	call.wave.recordResumption(call.next)
 }
 
 // abortOperation finishes one merged call because of cause. It may precede the sealing of its group.
