@@ -68,7 +68,7 @@ func (a *Arena) DecodeRequest(payload []byte) (*Request, error) {
 			continue
 		}
 		// The first nested operation takes the count of its atomic batch; see CallCount.
-		reader.err = decodeOperation(operations[0], reader.bytes, spareCalls+1)
+		reader.err = decodeOperation(operations[0], reader.getBytes(), spareCalls+1)
 		spareCalls -= operations[0].CallCount() - 1
 		operations = operations[1:]
 	}
@@ -86,15 +86,15 @@ func decodeOperation(operation *Operation, data []byte, maxNested int) error {
 		case tagOperationType:
 			operation.Type = OperationType(reader.varint)
 		case tagOperationPartitionKey:
-			operation.PartitionKey = reader.bytes
+			operation.PartitionKey = reader.getBytes()
 		case tagOperationSortKey:
-			operation.SortKey = reader.bytes
+			operation.SortKey = reader.getBytes()
 		case tagOperationValue:
-			operation.Value = reader.bytes
+			operation.Value = reader.getBytes()
 		case tagOperationRequestID:
-			operation.RequestId = reader.bytes
+			operation.RequestId = reader.getBytes()
 		case tagOperationOptions:
-			reader.err = decodeOptions(allocateIfNil(&operation.Options), reader.bytes, maxNested)
+			reader.err = decodeOptions(allocateIfNil(&operation.Options), reader.getBytes(), maxNested)
 		default:
 			reader.delegate(operation)
 		}
@@ -114,7 +114,7 @@ func decodeOptions(options *OperationOptions, data []byte, maxNested int) error 
 			reader.delegate(options)
 			continue
 		}
-		reader.err = decodeOperation(nested[0], reader.bytes, 0)
+		reader.err = decodeOperation(nested[0], reader.getBytes(), 0)
 		nested = nested[1:]
 	}
 	return reader.err
@@ -129,10 +129,10 @@ func (a *Arena) DecodeResponse(payload []byte) (*Response, error) {
 	for reader.next() {
 		switch reader.tag {
 		case tagResponseResults:
-			reader.err = a.decodeResult(results[0], reader.bytes, 0)
+			reader.err = a.decodeResult(results[0], reader.getBytes(), 0)
 			results = results[1:]
 		case tagResponseFailure:
-			reader.err = a.decodeResult(allocateIfNil(&response.Failure), reader.bytes, 0)
+			reader.err = a.decodeResult(allocateIfNil(&response.Failure), reader.getBytes(), 0)
 		default:
 			reader.delegate(response)
 		}
@@ -153,11 +153,11 @@ func (a *Arena) decodeResult(result *Result, data []byte, depth int) error {
 		case tagResultCode:
 			result.Code = Code(reader.varint)
 		case tagResultValue:
-			result.Value = reader.bytes
+			result.Value = reader.getBytes()
 		case tagResultVersion:
 			result.Version = reader.varint
 		case tagResultDetail:
-			reader.err = a.decodeDetail(allocateIfNil(&result.Detail), reader.bytes, depth)
+			reader.err = a.decodeDetail(allocateIfNil(&result.Detail), reader.getBytes(), depth)
 		default:
 			reader.delegate(result)
 		}
@@ -181,13 +181,13 @@ func (a *Arena) decodeDetail(detail *ResultDetail, data []byte, depth int) error
 	for reader.next() {
 		switch reader.tag {
 		case tagDetailItems:
-			reader.err = items[0].UnmarshalVTUnsafe(reader.bytes)
+			reader.err = items[0].UnmarshalVTUnsafe(reader.getBytes())
 			items = items[1:]
 		case tagDetailResults:
-			reader.err = a.decodeResult(results[0], reader.bytes, depth+1)
+			reader.err = a.decodeResult(results[0], reader.getBytes(), depth+1)
 			results = results[1:]
 		case tagDetailOutcome:
-			reader.err = a.decodeOutcome(allocateIfNil(&detail.Outcome), reader.bytes, depth)
+			reader.err = a.decodeOutcome(allocateIfNil(&detail.Outcome), reader.getBytes(), depth)
 		default:
 			reader.delegate(detail)
 		}
@@ -199,7 +199,7 @@ func (a *Arena) decodeOutcome(outcome *RequestOutcome, data []byte, depth int) e
 	reader := fieldReader{data: data}
 	for reader.next() {
 		if reader.tag == tagOutcomeResult {
-			reader.err = a.decodeResult(allocateIfNil(&outcome.Result), reader.bytes, depth+1)
+			reader.err = a.decodeResult(allocateIfNil(&outcome.Result), reader.getBytes(), depth+1)
 		} else {
 			reader.delegate(outcome)
 		}
@@ -233,19 +233,44 @@ func allocateIfNil[Message any](field **Message) *Message {
 
 // fieldReader iterates over the fields of one encoded message, until err is set.
 type fieldReader struct {
-	data       []byte
-	start, end int // the current field, tag included
-	tag        uint64
-	varint     uint64
-	bytes      []byte
-	err        error
+	data         []byte
+	start, end   int // the current field, tag included
+	contentStart int
+	tag          uint64
+	varint       uint64
+	err          error
 }
 
 func (r *fieldReader) next() bool {
-	if r.err != nil || r.end == len(r.data) {
+	start, rest := r.end, r.data[r.end:]
+	if r.err != nil || len(rest) == 0 {
 		return false
 	}
-	r.start = r.end
+	// Most fields have a tag of one byte, and a value or length of one or two.
+	if r.start = start; len(rest) >= 2 && rest[0] < 0x80 {
+		tag, value, offset := uint64(rest[0]), int(rest[1]), 2
+		if value >= 0x80 {
+			if len(rest) == 2 || rest[2] >= 0x80 {
+				return r.readAnyField()
+			}
+			value, offset = value&0x7f|int(rest[2])<<7, 3
+		}
+		if r.tag = tag; tag&7 == varintType {
+			r.varint, r.end = uint64(value), start+offset
+			return true
+		}
+		if tag&7 == bytesType && offset+value <= len(rest) {
+			r.contentStart, r.end = start+offset, start+offset+value
+			return true
+		}
+	}
+	return r.readAnyField()
+}
+
+// getBytes returns the content of a length-delimited field.
+func (r *fieldReader) getBytes() []byte { return r.data[r.contentStart:r.end:r.end] }
+
+func (r *fieldReader) readAnyField() bool {
 	r.tag = r.readVarint()
 	size := uint64(0)
 	switch protowire.Type(r.tag & 7) {
@@ -266,8 +291,7 @@ func (r *fieldReader) next() bool {
 		r.err = errMalformed
 		return false
 	}
-	end := r.end + int(size)
-	r.bytes, r.end = r.data[r.end:end:end], end
+	r.contentStart, r.end = r.end, r.end+int(size)
 	return true
 }
 

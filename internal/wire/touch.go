@@ -62,10 +62,10 @@ func (f *CommandFootprint) Parse(encoded []byte) {
 		case tagCommandTimeMs:
 			f.TimeMs = command.varint
 		case tagCommandRequests:
-			request := fieldReader{data: command.bytes}
+			request := fieldReader{data: command.getBytes()}
 			for request.next() {
 				if request.tag == tagRequestOperations {
-					request.err = f.addOperation(request.bytes)
+					request.err = f.addOperation(request.getBytes())
 				}
 			}
 			command.err = request.err
@@ -83,9 +83,9 @@ func (f *CommandFootprint) addOperation(encoded []byte) error {
 		case tagOperationType:
 			operationType = OperationType(reader.varint)
 		case tagOperationPartitionKey:
-			partitionKey = reader.bytes
+			partitionKey = reader.getBytes()
 		case tagOperationSortKey:
-			sortKey = reader.bytes
+			sortKey = reader.getBytes()
 		}
 	}
 	switch hash := PartitionHash(partitionKey); operationType {
