@@ -75,12 +75,12 @@ func openStore(path string, options Options) (*Store, error) {
 	}
 	s.retainBytes.Store(options.RetainBytes)
 	s.closeOnce = sync.OnceValue(s.shutDown)
-	w := &writer{store: s, group: &group{}}
+	w := newWriter(s)
 	skipped, err := s.recoverLogs()
 	if err == nil {
 		// The new header seals the previous segment at its last valid record.
 		s.startSegmentLocked()
-		_, err = w.commitPending()
+		_, err = w.commitPending(true)
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.closeFiles())
