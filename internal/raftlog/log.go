@@ -62,16 +62,6 @@ func (l *Log) HardState() HardState {
 // store are durable, in submission order, and must not block. It never runs if the store has
 // failed or is closed.
 func (l *Log) Append(state HardState, entries []*raftpb.Entry, onDurable func()) {
-	l.appendRecord(state, entries, onDurable, false)
-}
-
-// AppendWithDeferredSync is Append for a record that no caller waits for. It is written at once, so it survives a
-// crash of the process, but it waits up to maxSyncDeferral for another record whose fdatasync it can share.
-func (l *Log) AppendWithDeferredSync(state HardState, entries []*raftpb.Entry, onDurable func()) {
-	l.appendRecord(state, entries, onDurable, true)
-}
-
-func (l *Log) appendRecord(state HardState, entries []*raftpb.Entry, onDurable func(), defersSync bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	oldState := l.state
@@ -89,7 +79,6 @@ func (l *Log) appendRecord(state HardState, entries []*raftpb.Entry, onDurable f
 
 	s, p := l.store, unwritten
 	s.mutex.Lock()
-	neededSync := s.pending.needsSync
 	if len(entries) > 0 || l.state.Term != oldState.Term || l.state.Vote != oldState.Vote {
 		p = l.queueRecordLocked(r, entries)
 	}
@@ -98,9 +87,6 @@ func (l *Log) appendRecord(state HardState, entries []*raftpb.Entry, onDurable f
 	}
 	l.checkpoint = checkpoint{l.state, last}
 	s.queueCallbackLocked(onDurable)
-	if defersSync {
-		s.pending.needsSync = neededSync
-	}
 	s.mutex.Unlock()
 
 	for _, entry := range entries {

@@ -10,15 +10,13 @@ import (
 // maxIdleBufferBytes bounds the buffer that a group keeps for reuse after a burst.
 const maxIdleBufferBytes = 16 << 20
 
-// group is everything that the writer takes at once. Records are encoded and get their
+// group is everything that one group commit makes durable. Records are encoded and get their
 // position when they are queued.
 type group struct {
 	buffer    []byte
 	chunks    []chunk
 	callbacks []func()
 	cached    []cacheReference
-	// needsSync is false while the group has only what AppendWithDeferredSync added.
-	needsSync bool
 }
 
 // chunk is the part of a group's buffer that belongs to one segment.
@@ -35,7 +33,7 @@ func (g *group) reset() {
 	clear(g.chunks)
 	clear(g.callbacks)
 	clear(g.cached)
-	*g = group{g.buffer[:0], g.chunks[:0], g.callbacks[:0], g.cached[:0], false}
+	*g = group{g.buffer[:0], g.chunks[:0], g.callbacks[:0], g.cached[:0]}
 }
 
 // queueRecordLocked returns the record's position, or unwritten if the store has stopped.
@@ -51,7 +49,7 @@ func (s *Store) queueRecordLocked(r record, entries []*raftpb.Entry) position {
 
 func (s *Store) queueCallbackLocked(callback func()) {
 	if callback != nil && !s.stopped {
-		s.pending.callbacks, s.pending.needsSync = append(s.pending.callbacks, callback), true
+		s.pending.callbacks = append(s.pending.callbacks, callback)
 		notify(s.wakeWriter)
 	}
 }
@@ -71,7 +69,7 @@ func (s *Store) extendPendingLocked(buffer []byte) {
 		notify(s.wakeWriter)
 	}
 	addedBytes := int64(len(buffer) - len(g.buffer))
-	g.buffer, g.needsSync = buffer, true
+	g.buffer = buffer
 	g.chunks[len(g.chunks)-1].end = len(buffer)
 	s.tailOffset += addedBytes
 	s.acceptedBytes.Add(addedBytes)

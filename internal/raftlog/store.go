@@ -75,12 +75,12 @@ func openStore(path string, options Options) (*Store, error) {
 	}
 	s.retainBytes.Store(options.RetainBytes)
 	s.closeOnce = sync.OnceValue(s.shutDown)
-	w := newWriter(s)
+	w := &writer{store: s, group: &group{}}
 	skipped, err := s.recoverLogs()
 	if err == nil {
 		// The new header seals the previous segment at its last valid record.
 		s.startSegmentLocked()
-		_, err = w.commitPending(true)
+		_, err = w.commitPending()
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.closeFiles())

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -129,11 +127,7 @@ func (r *Replica) appendToLog(hardState *raftpb.HardState, message *raftpb.Messa
 		return
 	}
 	record := r.buildWitnessRecord(state.Term, message.Entries)
-	appendRecord := r.log.Append
-	if len(deliveries) == 0 && r.canFollowersCommitAlone() {
-		appendRecord = r.log.AppendWithDeferredSync
-	}
-	appendRecord(state, message.Entries, func() {
+	r.log.Append(state, message.Entries, func() {
 		r.witness.storeSynced(record)
 		for _, outgoing := range deliveries {
 			outgoing.remote.Enqueue(outgoing.message)
@@ -144,17 +138,6 @@ func (r *Replica) appendToLog(hardState *raftpb.HardState, message *raftpb.Messa
 			r.unlockAndScheduleInline()
 		}
 	})
-}
-
-// canFollowersCommitAlone reports whether the other voters are a majority, and each has acknowledged every committed
-// entry. The leader's own fsync would then only delay those that its node owes to other leaders.
-func (r *Replica) canFollowersCommitAlone() bool {
-	current := r.leadership.Load()
-	isBehind := func(voter RemoteVoter) bool {
-		state := voter.Peer.GetState()
-		return !state.IsLive || !state.AcceptsEntries() || r.getProgress(voter.replicaID).Match < r.status.GetCommit()
-	}
-	return current != nil && len(current.Voters) >= 2 && !current.Descriptor.IsJoint() && !slices.ContainsFunc(current.Voters, isBehind)
 }
 
 func (r *Replica) sendRaftMessage(message *raftpb.Message) {
