@@ -88,7 +88,7 @@ linters:
             - pkg: github.com/kiwave/kvgate
               desc: the backup format does not depend on the storage format
         storage:
-          files: ["**/internal/storage/**", "!$test"]
+          files: ["**/internal/storage/*.go", "!$test"]
           list-mode: lax
           allow:
             - github.com/kiwave/kvgate/internal/admission
@@ -97,6 +97,7 @@ linters:
             - github.com/kiwave/kvgate/internal/kv
             - github.com/kiwave/kvgate/internal/ledger
             - github.com/kiwave/kvgate/internal/raftlog
+            - github.com/kiwave/kvgate/internal/storage/
             - github.com/kiwave/kvgate/internal/topology
             - github.com/kiwave/kvgate/internal/tracing
             - github.com/kiwave/kvgate/internal/transport
@@ -105,6 +106,33 @@ linters:
           deny:
             - pkg: github.com/kiwave/kvgate
               desc: storage does not depend on the layers above it
+        replica:
+          files: ["**/internal/storage/replica/**", "**/internal/storage/snapshot/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/kiwave/kvgate/internal/health
+            - github.com/kiwave/kvgate/internal/kv
+            - github.com/kiwave/kvgate/internal/raftlog
+            - github.com/kiwave/kvgate/internal/storage/lifecycle
+            - github.com/kiwave/kvgate/internal/storage/peer
+            - github.com/kiwave/kvgate/internal/storage/snapshot
+            - github.com/kiwave/kvgate/internal/transport
+            - github.com/kiwave/kvgate/internal/wire
+            - github.com/kiwave/kvgate/internal/witness
+          deny:
+            - pkg: github.com/kiwave/kvgate
+              desc: replication knows nothing of requests, their admission or their limits
+        peer:
+          files: ["**/internal/storage/peer/**", "**/internal/storage/lifecycle/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/kiwave/kvgate/internal/health
+            - github.com/kiwave/kvgate/internal/storage/lifecycle
+            - github.com/kiwave/kvgate/internal/transport
+            - github.com/kiwave/kvgate/internal/wire
+          deny:
+            - pkg: github.com/kiwave/kvgate
+              desc: peers know nothing of replicas or stored data
   exclusions:
     presets: [std-error-handling]
 formatters:
