@@ -63,6 +63,10 @@ func (l *operationList) reset() {
 //
 // The zero value is an empty batch. A Batch is not safe for concurrent use.
 type Batch struct {
+	// Unordered makes all operations concurrent, also those on one key, so the batch never runs in stages.
+	// Reset does not change it.
+	Unordered bool
+
 	list operationList
 }
 
@@ -112,7 +116,7 @@ func (b *Batch) ScanPage(partition string, options ScanOptions) int {
 // exceeds a limit, in which case nothing was sent. Every other failure, including a refusal or a
 // timeout of all operations, is in Result.Err. Each call generates new automatic request IDs.
 //
-// Operations on one key take effect in batch order, through every retry, and the others are
+// Unless batch.Unordered is set, operations on one key take effect in batch order, through every retry. The others are
 // concurrent. Each change between reading and writing a key costs a round trip. If an operation is
 // refused or unanswered, the later ones that it must precede are refused.
 func (c *Client) Do(ctx context.Context, batch *Batch) ([]Result, error) {
@@ -121,7 +125,7 @@ func (c *Client) Do(ctx context.Context, batch *Batch) ([]Result, error) {
 	if failure := wire.ValidateRequest(request); failure != nil {
 		return nil, newError(failure, nil, nil)
 	}
-	states, run := c.core.executeBatch(ctx, &wire.Arena{}, request, batch.list.failures, 0)
+	states, run := c.core.executeBatch(ctx, &wire.Arena{}, request, batchOptions{argumentFailures: batch.list.failures, isUnordered: batch.Unordered})
 	defer run.releaseArena()
 	results := make([]Result, len(operations))
 	// The reads of a refused batch share one error, so that an overload makes little garbage.

@@ -80,7 +80,7 @@ func (c *Client) ExecuteBounded(ctx context.Context, request *wire.Request, maxR
 	if request.Tenant == "" {
 		request.Tenant = c.core.config.Tenant
 	}
-	states, run := c.core.executeBatch(ctx, nil, request, nil, maxResultBytes)
+	states, run := c.core.executeBatch(ctx, nil, request, batchOptions{maxResultBytes: maxResultBytes})
 	response := &wire.Response{Results: make([]*wire.Result, len(states)), Load: run.action.describeAdmission()}
 	for index := range states {
 		response.Results[index] = states[index].result
@@ -90,11 +90,20 @@ func (c *Client) ExecuteBounded(ctx context.Context, request *wire.Request, maxR
 
 var statePool wire.MessagePool[operationState]
 
+type batchOptions struct {
+	// argumentFailures is nil or has a result, possibly nil, for each operation.
+	argumentFailures []*wire.Result
+	maxResultBytes   int
+	isUnordered      bool
+}
+
 // executeBatch runs request in frames of its own and returns the final state of each operation, in arena.
-// argumentFailures is nil or has a result, possibly nil, for each operation.
-func (c *core) executeBatch(ctx context.Context, arena *wire.Arena, request *wire.Request, argumentFailures []*wire.Result, maxResultBytes int) ([]operationState, *execution) {
+func (c *core) executeBatch(ctx context.Context, arena *wire.Arena, request *wire.Request, options batchOptions) ([]operationState, *execution) {
 	now := time.Now()
-	schedule := batchorder.Plan(request.Operations)
+	var schedule *batchorder.Schedule
+	if !options.isUnordered {
+		schedule = batchorder.Plan(request.Operations)
+	}
 	if schedule != nil {
 		// A late answer to any stage may still use the states.
 		arena = nil
@@ -102,13 +111,13 @@ func (c *core) executeBatch(ctx context.Context, arena *wire.Arena, request *wir
 	states := statePool.Structs.Allocate(arena, len(request.Operations))
 	traceParent := cmp.Or(request.TraceParent, findTraceParent(ctx))
 	run := c.newExecution(request.Namespace, findRequestAction(ctx, request), traceParent, computeDeadline(ctx, now, request.TimeoutUs))
-	run.tenant, run.isOrdered, run.done = request.Tenant, true, make(chan struct{})
-	run.maxResultBytes, run.arena = maxResultBytes, arena
+	run.tenant, run.isOrdered, run.done = request.Tenant, !options.isUnordered, make(chan struct{})
+	run.maxResultBytes, run.arena = options.maxResultBytes, arena
 	run.states = statePool.Pointers.Allocate(arena, len(states))[:0]
 	for index, operation := range request.Operations {
 		state := &states[index]
-		if argumentFailures != nil {
-			state.result = argumentFailures[index]
+		if options.argumentFailures != nil {
+			state.result = options.argumentFailures[index]
 		}
 		if state.prepare(&c.fleet.clock, now, operation) {
 			run.states = append(run.states, state)

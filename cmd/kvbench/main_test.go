@@ -93,7 +93,7 @@ func testClusterReuse(t *testing.T, binary string, isSecure bool) {
 			t.Error(err)
 		}
 	})
-	for _, submission := range []string{"batch", "calls"} {
+	for _, submission := range []string{"batch", "unordered", "calls"} {
 		reportPath := filepath.Join(t.TempDir(), "report.json")
 		scenarioPath := writeScenario(t, smallScenario+"submission: "+submission)
 		if output, err := executeCommand(t.Context(), io.Discard,

@@ -8,6 +8,8 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
+const initialSpanCapacity = 32
+
 // A span is one key, or every key with a prefix, that an operation touches.
 type span struct {
 	partitionKey, sortKey []byte
@@ -77,13 +79,14 @@ type keyIndex struct {
 
 // build indexes the operations for which isIncluded holds. The others overlap nothing.
 func (k *keyIndex) build(operations []*wire.Operation, isIncluded func(index int) bool) {
-	k.offsets = make([]int32, 1, len(operations)+1)
+	k.offsets, k.spans = make([]int32, 1, len(operations)+1), make([]span, 0, min(len(operations), initialSpanCapacity))
 	for index, operation := range operations {
 		if isIncluded(index) {
 			k.spans = appendSpans(k.spans, operation.PartitionKey, operation)
 		}
 		k.offsets = append(k.offsets, int32(len(k.spans)))
 	}
+	k.nodes = make([]keyNode, 0, len(k.spans))
 	sorted := make([]*span, len(k.spans))
 	for index := range k.spans {
 		sorted[index] = &k.spans[index]

@@ -151,8 +151,8 @@ func (s *Spec) Validate() error {
 	if _, exists := kinds[s.Kind]; !exists {
 		errs = append(errs, fmt.Errorf("kind=%q must be one of %s", s.Kind, strings.Join(slices.Sorted(maps.Keys(kinds)), ", ")))
 	}
-	if s.Submission != sdktarget.SubmitBatch && s.Submission != sdktarget.SubmitCalls {
-		errs = append(errs, fmt.Errorf("submission=%q must be batch or calls", s.Submission))
+	if s.Submission != sdktarget.SubmitBatch && s.Submission != sdktarget.SubmitUnordered && s.Submission != sdktarget.SubmitCalls {
+		errs = append(errs, fmt.Errorf("submission=%q must be batch, unordered or calls", s.Submission))
 	}
 	if longest := max(s.Duration, s.Warmup, s.Search.StepDuration); longest/s.Interval > maxIntervalCount {
 		errs = append(errs, fmt.Errorf("interval=%s divides a period of %s into more than %d intervals", s.Interval, longest, maxIntervalCount))

@@ -22,6 +22,8 @@ type Submission string
 const (
 	// SubmitBatch sends a stage as one explicit client.Batch.
 	SubmitBatch Submission = "batch"
+	// SubmitUnordered is SubmitBatch with client.Batch.Unordered, which a stage allows, since its calls are concurrent.
+	SubmitUnordered Submission = "unordered"
 	// SubmitCalls makes each call on its own goroutine, and leaves batching to the SDK.
 	SubmitCalls Submission = "calls"
 )
@@ -98,7 +100,9 @@ func (t *Target) Close() (err error) {
 }
 
 // NewExecutor implements target.Target.
-func (t *Target) NewExecutor() target.Executor { return &executor{target: t} }
+func (t *Target) NewExecutor() target.Executor {
+	return &executor{target: t, batch: client.Batch{Unordered: t.submission == SubmitUnordered}}
+}
 
 // StageSender sends stages as batches through clients that the caller manages. The zero value is
 // ready for use by one goroutine.

@@ -3,6 +3,8 @@ extends: capacity
 kind: peers
 workload: flat
 rate: 2000
+# No peer orders the calls of a stage either.
+submission: unordered
 
 peers:
   names: [etcd, valkey, valkey_best]
