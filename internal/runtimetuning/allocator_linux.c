@@ -4,8 +4,6 @@
 // (journal/off-heap-memory.md).
 
 #include <malloc.h>
-#include <pthread.h>
-#include <signal.h>
 #include <stdatomic.h>
 #include <stdint.h>
 #include <stdlib.h>
@@ -41,41 +39,6 @@ static void advise_huge_pages(uintptr_t start, uintptr_t end) {
 	(void)madvise((void *)start, end - start, MADV_HUGEPAGE);
 }
 
-struct address_range {
-	uintptr_t start, end;
-};
-
-// The advice changes no content, so it is harmless after the memory has been freed.
-static void *prefault_pages(void *argument) {
-	struct address_range *range = argument;
-	uintptr_t page = range->start - range->start % HUGE_PAGE_BYTES + HUGE_PAGE_BYTES;
-	while (page + HUGE_PAGE_BYTES <= range->end && madvise((void *)page, HUGE_PAGE_BYTES, MADV_POPULATE_WRITE) == 0) {
-		page += HUGE_PAGE_BYTES;
-	}
-	free(range);
-	return NULL;
-}
-
-// Does for a memtable what heapRegion.prefaultPages does for the Go heap.
-static void start_prefault(uintptr_t start, uintptr_t end) {
-	struct address_range *range = malloc(sizeof *range);
-	if (range == NULL) {
-		return;
-	}
-	*range = (struct address_range){start, end};
-	// The thread inherits the mask, and must leave all signals to the Go runtime.
-	sigset_t all_signals, previous_signals;
-	sigfillset(&all_signals);
-	pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-	pthread_t thread;
-	if (pthread_create(&thread, NULL, prefault_pages, range) == 0) {
-		pthread_detach(thread);
-	} else {
-		free(range);
-	}
-	pthread_sigmask(SIG_SETMASK, &previous_signals, NULL);
-}
-
 // The linker's --wrap option routes calloc here. A memtable gets transparent huge pages, because a
 // search of its skip list otherwise misses the TLB at nearly every step. So does each new part of the
 // heap, because a read into a growing block cache otherwise spends most of its time in page faults.
@@ -88,9 +51,6 @@ void *__wrap_calloc(size_t count, size_t size) {
 	uintptr_t start = (uintptr_t)memory, heap_end = (uintptr_t)sbrk(0);
 	if (count * size >= HUGE_PAGE_BYTES) {
 		advise_huge_pages(start, start + count * size);
-		if (count * size >= 4 * HUGE_PAGE_BYTES) {
-			start_prefault(start, start + count * size);
-		}
 	} else if (start < heap_end && atomic_exchange(&advised_heap_end, heap_end) != heap_end) {
 		advise_huge_pages(start, heap_end);
 	}
