@@ -2,7 +2,6 @@ package httptarget
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -93,16 +92,21 @@ func (e *executor) sendBatch(ctx context.Context, callCount int) ([]resultJSON, 
 
 // exchangeRequest sends e.requestBody and fills e.responseBody.
 func (e *executor) exchangeRequest(ctx context.Context, callCount int) (status int, err error) {
-	var gatewayAddress string
-	startedAt := time.Now()
-	defer func() {
-		if load := e.target.loads[gatewayAddress]; load != nil {
-			load.requestCount.Add(1)
-			load.callTime.Add(int64(callCount) * int64(time.Since(startedAt)))
+	var load *target.LoadMeter
+	countedUntil := time.Now()
+	// The gateway is known only once the request has a connection or, behind a relay, a response.
+	setGateway := func(address string) {
+		if load != nil {
+			load.UpdateLoad(-callCount, target.GatewayLoad{})
+			countedUntil = time.Now()
 		}
-	}()
+		if load = e.target.loads[address]; load != nil {
+			load.UpdateLoad(callCount, target.GatewayLoad{FrameCount: 1, OutstandingCallSeconds: float64(callCount) * time.Since(countedUntil).Seconds()})
+		}
+	}
+	defer setGateway("")
 	request, err := e.newRequest(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn: func(info httptrace.GotConnInfo) { gatewayAddress = info.Conn.RemoteAddr().String() },
+		GotConn: func(info httptrace.GotConnInfo) { setGateway(info.Conn.RemoteAddr().String()) },
 	}))
 	if err != nil {
 		return 0, err
@@ -112,7 +116,9 @@ func (e *executor) exchangeRequest(ctx context.Context, callCount int) (status i
 		return 0, err
 	}
 	defer response.Body.Close()
-	gatewayAddress = cmp.Or(response.Header.Get(relayGatewayHeader), gatewayAddress)
+	if address := response.Header.Get(relayGatewayHeader); address != "" {
+		setGateway(address)
+	}
 	if admission := response.Header.Get("Kvgate-Action"); admission != "" {
 		e.action.admission.CompareAndSwap(nil, &admission)
 	}

@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kiwave/kvgate/client"
@@ -50,18 +49,12 @@ type Target struct {
 	config    Config
 	addresses []string
 	// loads is keyed by HTTP address.
-	loads   map[string]*gatewayLoad
+	loads   map[string]*target.LoadMeter
 	clients []*httpClient
 	relays  []*nodeRelay
 
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
-}
-
-// gatewayLoad counts a request when it ends.
-type gatewayLoad struct {
-	requestCount atomic.Uint64
-	callTime     atomic.Int64
 }
 
 type httpClient struct {
@@ -72,9 +65,9 @@ type httpClient struct {
 
 // New starts the clients. They connect on first use.
 func New(ctx context.Context, config Config) (*Target, error) {
-	t := &Target{config: config, loads: map[string]*gatewayLoad{}}
+	t := &Target{config: config, loads: map[string]*target.LoadMeter{}}
 	for address := range config.Gateways {
-		t.addresses, t.loads[address] = append(t.addresses, address), &gatewayLoad{}
+		t.addresses, t.loads[address] = append(t.addresses, address), &target.LoadMeter{}
 	}
 	ctx, t.stop = context.WithCancel(ctx)
 	for range config.NodeProcesses {
@@ -154,7 +147,7 @@ func (t *Target) NewExecutor() target.Executor { return &executor{target: t} }
 // FrameCount returns the number of HTTP requests that reached a connection.
 func (t *Target) FrameCount() (count uint64) {
 	for _, load := range t.loads {
-		count += load.requestCount.Load()
+		count += load.UpdateLoad(0, target.GatewayLoad{}).FrameCount
 	}
 	return count
 }
@@ -163,9 +156,7 @@ func (t *Target) FrameCount() (count uint64) {
 func (t *Target) AddGatewayLoads(loads map[string]target.GatewayLoad) {
 	for address, load := range t.loads {
 		name := t.config.Gateways[address]
-		loads[name] = loads[name].Add(target.GatewayLoad{
-			FrameCount: load.requestCount.Load(), OutstandingCallSeconds: time.Duration(load.callTime.Load()).Seconds(),
-		})
+		loads[name] = loads[name].Add(load.UpdateLoad(0, target.GatewayLoad{}))
 	}
 }
 

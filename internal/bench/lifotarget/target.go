@@ -50,12 +50,12 @@ type Config struct {
 type Target struct {
 	config Config
 	pools  []*pool
-	meters []meter
+	meters []target.LoadMeter
 }
 
 // Dial returns clients with their initial connections.
 func Dial(ctx context.Context, config Config) (*Target, error) {
-	t := &Target{config: config, meters: make([]meter, len(config.Gateways))}
+	t := &Target{config: config, meters: make([]target.LoadMeter, len(config.Gateways))}
 	for index := range config.ClientCount {
 		added := &pool{
 			tenant:  config.TenantPrefix + strconv.Itoa(index%config.TenantCount),
@@ -78,14 +78,14 @@ func Dial(ctx context.Context, config Config) (*Target, error) {
 // AddGatewayLoads implements target.Fleet.
 func (t *Target) AddGatewayLoads(loads map[string]target.GatewayLoad) {
 	for index, address := range t.config.Gateways {
-		loads[address] = loads[address].Add(t.meters[index].update(0, target.GatewayLoad{}))
+		loads[address] = loads[address].Add(t.meters[index].UpdateLoad(0, target.GatewayLoad{}))
 	}
 }
 
 // FrameCount implements target.Target.
 func (t *Target) FrameCount() (count uint64) {
 	for index := range t.meters {
-		count += t.meters[index].update(0, target.GatewayLoad{}).FrameCount
+		count += t.meters[index].UpdateLoad(0, target.GatewayLoad{}).FrameCount
 	}
 	return count
 }
@@ -102,24 +102,6 @@ func (t *Target) Close() (err error) {
 
 // NewExecutor implements target.Target.
 func (t *Target) NewExecutor() target.Executor { return &executor{target: t} }
-
-// meter measures the load on one gateway.
-type meter struct {
-	mutex            sync.Mutex
-	total            target.GatewayLoad
-	outstandingCalls int
-	updatedAt        time.Time
-}
-
-// update changes the outstanding calls by callDelta, adds sent to the total and returns the total.
-func (m *meter) update(callDelta int, sent target.GatewayLoad) target.GatewayLoad {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	now := time.Now()
-	sent.OutstandingCallSeconds = float64(m.outstandingCalls) * now.Sub(m.updatedAt).Seconds()
-	m.total, m.outstandingCalls, m.updatedAt = m.total.Add(sent), m.outstandingCalls+callDelta, now
-	return m.total
-}
 
 // connection is an SDK client that is confined to one gateway, which leaves it nothing to balance.
 type connection struct {
@@ -225,9 +207,9 @@ func (e *executor) sendAttempt(ctx context.Context, calls []target.Call, writeCo
 	requestContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), e.target.config.RequestTimeout)
 	defer cancel()
 	meter := &e.target.meters[acquired.gatewayIndex]
-	meter.update(len(calls), target.GatewayLoad{FrameCount: 1, WriteCount: writeCount})
+	meter.UpdateLoad(len(calls), target.GatewayLoad{FrameCount: 1, WriteCount: writeCount})
 	e.sender.SendStage(requestContext, acquired.client, calls)
-	meter.update(-len(calls), target.GatewayLoad{})
+	meter.UpdateLoad(-len(calls), target.GatewayLoad{})
 	isAnswered = !slices.ContainsFunc(calls, func(call target.Call) bool { return call.Result.Status == target.Unknown })
 	e.pool.releaseConnection(acquired, isAnswered)
 	return isAnswered, nil
