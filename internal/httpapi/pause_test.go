@@ -139,6 +139,23 @@ func TestClientsWithOneConnectionPerCallArePaused(t *testing.T) {
 	})
 }
 
+func TestNewConnectionsAreNotPausedAfterTheOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		overloadEnd := time.Now().Add(3 * time.Second)
+		f := startFixture(t, Options{}, func(request *wire.Request) *wire.Response {
+			if time.Sleep(10 * serviceTime); time.Now().After(overloadEnd) {
+				return respondWith(&wire.Result{Version: 1})(request)
+			}
+			return &wire.Response{Failure: wire.NewRefusal(wire.CodeOverloaded, testHint, "shed")}
+		})
+		transport := f.newTransport(0)
+		transport.DisableKeepAlives = true
+		startFlood(t, 200, func() func() { return func() { sendThrough(transport, "heavy") } })
+		time.Sleep(time.Until(overloadEnd) + 2*testHint)
+		requireDuration(t, "a call after the overload", 0, 10*serviceTime, func() { sendThrough(transport, "heavy") })
+	})
+}
+
 func TestShortHintIsRaisedAboveTheTenantsShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, Options{}, func(*wire.Request) *wire.Response {

@@ -89,10 +89,11 @@ func (m *RefusalMeter) AddConnections(delta int32) {
 
 // RecordEscape notes that a client has closed a connection that carried only one refusal, before its hint had passed.
 func (m *RefusalMeter) RecordEscape(now time.Time) {
-	m.escapedUntil.Store(now.Add(markLifetime).UnixNano())
+	m.escapedUntil.Store(now.Add(RetryAfter).UnixNano())
 }
 
-// HasEscapes reports whether RecordEscape was called recently.
+// HasEscapes reports whether RecordEscape was called within RetryAfter. Such a client reconnects at once, and a
+// longer mark would pause the tenant after the overload.
 func (m *RefusalMeter) HasEscapes(now time.Time) bool { return now.UnixNano() < m.escapedUntil.Load() }
 
 // GetBackoff returns 0 while the tenant is within its share, which includes a burst of RetryAfter. Otherwise it
