@@ -56,7 +56,7 @@ func startFlood(t *testing.T, clientCount int, newClient func() (send func())) {
 func (f *fixture) startKeepAliveFlood(clientCount int) {
 	startFlood(f.t, clientCount, func() func() {
 		transport := f.newTransport(0)
-		return func() { sendThrough(transport, "heavy") }
+		return func() { sendHeavyGet(transport) }
 	})
 }
 
@@ -74,8 +74,8 @@ func newTenantGet(tenant string) *http.Request {
 	return request
 }
 
-func sendThrough(transport *http.Transport, tenant string) {
-	if response, err := transport.RoundTrip(newTenantGet(tenant)); err == nil {
+func sendHeavyGet(transport *http.Transport) {
+	if response, err := transport.RoundTrip(newTenantGet("heavy")); err == nil {
 		_, _ = io.Copy(io.Discard, response.Body)
 		_ = response.Body.Close()
 	}
@@ -130,7 +130,7 @@ func TestClientsWithOneConnectionPerCallArePaused(t *testing.T) {
 		f, refusalCount := startRefusing(t)
 		transport := f.newTransport(0)
 		transport.DisableKeepAlives = true
-		startFlood(t, 100, func() func() { return func() { sendThrough(transport, "heavy") } })
+		startFlood(t, 100, func() func() { return func() { sendHeavyGet(transport) } })
 		time.Sleep(time.Second)
 		if count := refusalCount.Load(); count > 2500 {
 			t.Errorf("%d refusals in a second, expected a few hundred", count)
@@ -150,9 +150,9 @@ func TestNewConnectionsAreNotPausedAfterTheOverload(t *testing.T) {
 		})
 		transport := f.newTransport(0)
 		transport.DisableKeepAlives = true
-		startFlood(t, 200, func() func() { return func() { sendThrough(transport, "heavy") } })
+		startFlood(t, 200, func() func() { return func() { sendHeavyGet(transport) } })
 		time.Sleep(time.Until(overloadEnd) + 2*testHint)
-		requireDuration(t, "a call after the overload", 0, 10*serviceTime, func() { sendThrough(transport, "heavy") })
+		requireDuration(t, "a call after the overload", 0, 10*serviceTime, func() { sendHeavyGet(transport) })
 	})
 }
 
@@ -232,7 +232,7 @@ func (f *fixture) runPooledCalls(interval time.Duration, count int) []time.Durat
 	for index := range durations {
 		calls.Go(func() {
 			startedAt := time.Now()
-			sendThrough(transport, "heavy")
+			sendHeavyGet(transport)
 			durations[index] = time.Since(startedAt)
 		})
 		time.Sleep(interval)

@@ -26,11 +26,12 @@ type heapRegion struct{ start, sizeBytes uintptr }
 // no page.
 func adviseHugePages(heapBytes int64) {
 	memory := make([]byte, heapBytes)
+	region := heapRegion{uintptr(unsafe.Pointer(unsafe.SliceData(memory))), uintptr(heapBytes)}
 	// A kernel without huge pages rejects the advice, which changes nothing.
-	if unix.Madvise(memory, unix.MADV_HUGEPAGE) == nil {
-		heapRegion{uintptr(unsafe.Pointer(unsafe.SliceData(memory))), uintptr(heapBytes)}.schedulePrefault()
+	err := unix.Madvise(memory, unix.MADV_HUGEPAGE)
+	if debug.FreeOSMemory(); err == nil {
+		region.schedulePrefault()
 	}
-	debug.FreeOSMemory()
 }
 
 func (r heapRegion) schedulePrefault() {
@@ -41,11 +42,12 @@ func (r heapRegion) schedulePrefault() {
 // first access to a huge page takes milliseconds on a virtual machine whose host backs memory lazily, and would
 // otherwise stall an event loop or a Raft worker (journal/limits.md).
 func (r heapRegion) prefaultPages() {
-	goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
-	metrics.Read(goal)
-	end := min(uintptr(goal[0].Value.Uint64())+min(r.sizeBytes/reserveDivisor, maxReserveBytes), r.sizeBytes)
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	metrics.Read(samples)
+	liveBytes, goalBytes := uintptr(samples[0].Value.Uint64()), uintptr(samples[1].Value.Uint64())
+	end := min(goalBytes+min(r.sizeBytes/reserveDivisor, maxReserveBytes), r.sizeBytes)
 	// Each call holds the lock of the address space, so it covers one page. It changes no content.
-	for offset := uintptr(0); offset+hugePageBytes <= end; offset += hugePageBytes {
+	for offset := liveBytes - liveBytes%hugePageBytes; offset+hugePageBytes <= end; offset += hugePageBytes {
 		if _, _, errno := unix.Syscall(unix.SYS_MADVISE, r.start+offset, hugePageBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
 			// Linux has this advice from 5.14 on.
 			return
