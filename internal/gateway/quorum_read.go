@@ -46,6 +46,8 @@ type readGroup struct {
 	taskIndexes []int32
 	// touchHashes is empty if only the leader's term can prove the results.
 	touchHashes []uint64
+	// leader is set if only the leader is asked for the data.
+	leader *storageNode
 	// snapshot is set for readKindCached.
 	snapshot *partitionSnapshot
 	answers  []readAnswer

@@ -75,11 +75,7 @@ func (e *execution) startQuorumReadsLocked(now time.Time) {
 		}
 	}
 	if mayPair {
-		for _, group := range e.groupReadsLocked(plan.view, func(*task) bool { return true }) {
-			if plan.addFirstAttempt(e, group) {
-				e.holdLocked(group)
-			}
-		}
+		plan.addFirstAttempts(e, e.groupReadsLocked(plan.view, func(*task) bool { return true }))
 	}
 	// A node describes the data of a shard in the first evidence of that shard, so these come last.
 	for _, group := range cached {
@@ -111,8 +107,27 @@ func (e *execution) groupReadsLocked(view *view, isSelected func(*task) bool) (g
 	return groups
 }
 
-// addFirstAttempt reports whether the group's reads go to a pair of replicas.
-func (p *readPlan) addFirstAttempt(e *execution, group *readGroup) bool {
+// addFirstAttempts holds the groups whose reads go to a pair of replicas. All leaders are added first, so that
+// the witnesses can be chosen among the nodes that get a frame anyway.
+func (p *readPlan) addFirstAttempts(e *execution, groups []*readGroup) {
+	for _, group := range groups {
+		if p.addData(e, group) {
+			e.holdLocked(group)
+		}
+	}
+	for _, group := range groups {
+		if group.leader == nil {
+			continue
+		}
+		// If the last witness has just become avoided, the leader's answer proves nothing and releases the group.
+		if witness := p.selectWitness(group.route, group.leader); witness != nil {
+			p.addPart(witness, group, false)
+		}
+	}
+}
+
+// addData reports whether it has asked for the data of a first attempt.
+func (p *readPlan) addData(e *execution, group *readGroup) bool {
 	path := e.gateway.config.Reads.Path
 	if path == ReadPathFollowers {
 		return p.addEveryReplica(e, group, false)
@@ -122,14 +137,12 @@ func (p *readPlan) addFirstAttempt(e *execution, group *readGroup) bool {
 		return false
 	}
 	p.probeLateReplicas(group.route.ShardID)
-	leader := p.view.nodes[leaderIndex]
-	witness := p.selectWitness(group.route, leader)
-	if witness == nil || leader.isAvoided(p.age) {
+	isWitness := func(nodeIndex int32) bool { return nodeIndex != leaderIndex && !p.view.nodes[nodeIndex].isAvoided(p.age) }
+	if p.view.nodes[leaderIndex].isAvoided(p.age) || !slices.ContainsFunc(p.view.replicaNodes[group.route.ShardID], isWitness) {
 		return false
 	}
-	group.kind = readKindLeader
-	p.addPart(leader, group, true)
-	p.addPart(witness, group, false)
+	group.kind, group.leader = readKindLeader, p.view.nodes[leaderIndex]
+	p.addPart(group.leader, group, true)
 	return true
 }
 
