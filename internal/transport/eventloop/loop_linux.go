@@ -13,6 +13,9 @@ const (
 	maxBatchTime = 250 * time.Microsecond
 	// maxRunTime bounds how long a loop that always finds events keeps its processor from other goroutines.
 	maxRunTime = time.Millisecond
+	// maxYieldCount is how often a loop without events offers its CPU to other threads before it waits. On an idle CPU
+	// that takes a microsecond each. On a busy one events arrive meanwhile, which then need no wake-up and share a batch.
+	maxYieldCount = 3
 )
 
 // loop is a goroutine that handles batches.
@@ -56,8 +59,10 @@ func (l *loop) findReadyConnections() bool {
 		l.runTime = 0
 		runtime.Gosched()
 	}
-	if !l.collectEvents(false) {
-		return false
+	l.collectEvents(false)
+	for yieldCount := 0; len(l.ready) == 0 && yieldCount < maxYieldCount; yieldCount++ {
+		_, _ = unix.RawSyscallNoError(unix.SYS_SCHED_YIELD, 0, 0, 0)
+		l.collectEvents(false)
 	}
 	for len(l.ready) == 0 {
 		l.runTime = 0
