@@ -11,55 +11,51 @@ import (
 )
 
 const (
-	// A slot is 0, or has a tag from the sort key's hash above the location of a record.
-	locationMask = 1<<24 - 1
-	// writtenBit marks a location as an index into written instead of an offset into loaded.
-	writtenBit = 1 << 23
-	// bytesPerWrittenRecord bounds the objects that the garbage collector must mark, relative to the size of the cache.
-	bytesPerWrittenRecord = 512
-	// writtenOverheadBytes is the size of an element of written.
-	writtenOverheadBytes = 24
+	// A slot is 0, or has a tag from the sort key's hash, the index of a chunk and a record's offset in it.
+	offsetBits, chunkIndexBits = 21, 3
+	locationMask               = 1<<(offsetBits+chunkIndexBits) - 1
+	maxChunkCount              = 1 << chunkIndexBits
 )
 
-// IndexedRows holds rows of one partition. A get reads one slot of a hash index and one record, and a write
-// copies only its own row.
+// IndexedRows holds rows of one partition. A get reads one slot of a hash index and one record, and most writes
+// copy only their own row. The garbage collector has a few objects to mark, whatever the number of rows.
 type IndexedRows struct {
 	// slots is a hash table with linear probing. A deleted row keeps its slot, with an absent record.
 	slots []uint32
-	// loaded has the records of the last rebuild, and written those of the keys that have changed since.
-	loaded  []byte
-	written []record
-	// order has the index of each slot in use, by sort key.
-	order []uint16
+	// The first chunk has the records of the last rebuild. Writes append theirs to the last one.
+	chunks         [maxChunkCount][]byte
+	lastChunkIndex int
+	// order has the index of each slot in use, by sort key. Its capacity is the limit of those.
+	order []uint32
 	// rowCount and rowBytes cover the current records that are not absent.
 	rowCount, rowBytes int
-	writtenBytes       int
+	// chunkBytes is the capacity of the chunks.
+	chunkBytes int
 }
 
 // indexRecords retains records. offsets is in sort key order.
 func indexRecords(records []byte, offsets []uint32) IndexedRows {
+	slotCount := 2 << bits.Len(uint(len(offsets)+1))
+	memory := make([]uint32, slotCount+slotCount*3/4)
 	rows := IndexedRows{
-		slots: make([]uint32, 2<<bits.Len(uint(len(offsets)+1))), loaded: records, order: make([]uint16, len(offsets)),
-		rowCount: len(offsets), rowBytes: len(records),
+		slots: memory[:slotCount], order: memory[slotCount:][:len(offsets)], chunks: [maxChunkCount][]byte{records},
+		rowCount: len(offsets), rowBytes: len(records), chunkBytes: cap(records),
 	}
 	for index, offset := range offsets {
 		sortKey := record(records[offset:]).getSortKey()
 		hash := xxhash.Sum64(sortKey)
 		slotIndex, _ := rows.findRecord(sortKey, hash)
-		rows.slots[slotIndex], rows.order[index] = getTag(hash)|offset, uint16(slotIndex)
+		rows.slots[slotIndex], rows.order[index] = getTag(hash)|offset, uint32(slotIndex)
 	}
 	return rows
 }
 
-func getTag(hash uint64) uint32 {
-	return uint32(hash>>32)&^locationMask | 1<<31
+func (r *IndexedRows) getRecord(slot uint32) record {
+	return r.chunks[slot>>offsetBits%maxChunkCount][slot%(1<<offsetBits):]
 }
 
-func (r *IndexedRows) getRecord(slot uint32) record {
-	if slot&writtenBit != 0 {
-		return r.written[slot&(writtenBit-1)]
-	}
-	return r.loaded[slot&locationMask:]
+func getTag(hash uint64) uint32 {
+	return uint32(hash>>32)&^locationMask | 1<<31
 }
 
 func (r *IndexedRows) getSlotIndex(hash uint64) int {
@@ -97,13 +93,17 @@ func (r *IndexedRows) GetRow(sortKey []byte) (stored layout.Row, isKnown bool) {
 
 // searchOrder returns the index in order of the first sort key at or above sortKey.
 func (r *IndexedRows) searchOrder(sortKey []byte) int {
-	index, _ := slices.BinarySearchFunc(r.order, sortKey, func(slotIndex uint16, sortKey []byte) int {
+	// New keys tend to follow all others.
+	if last := len(r.order) - 1; last < 0 || bytes.Compare(r.getRecord(r.slots[r.order[last]]).getSortKey(), sortKey) < 0 {
+		return len(r.order)
+	}
+	index, _ := slices.BinarySearchFunc(r.order, sortKey, func(slotIndex uint32, sortKey []byte) int {
 		return bytes.Compare(r.getRecord(r.slots[slotIndex]).getSortKey(), sortKey)
 	})
 	return index
 }
 
-// setRow stores or deletes a row.
+// setRow stores or deletes a row. The rows and sortKey together must not exceed maxPartitionBytes, so that offsets fit.
 func (r *IndexedRows) setRow(sortKey []byte, changed layout.Row) {
 	hash := xxhash.Sum64(sortKey)
 	slotIndex, previous := r.findRecord(sortKey, hash)
@@ -111,34 +111,44 @@ func (r *IndexedRows) setRow(sortKey []byte, changed layout.Row) {
 	case previous == nil && changed.Version == 0:
 		return
 	case previous == nil:
-		r.order = slices.Insert(r.order, r.searchOrder(sortKey), uint16(slotIndex))
+		r.order = slices.Insert(r.order, r.searchOrder(sortKey), uint32(slotIndex))
 	case !previous.isAbsent():
 		r.rowCount, r.rowBytes = r.rowCount-1, r.rowBytes-previous.getSizeBytes()
 	}
-	if r.slots[slotIndex]&writtenBit == 0 {
-		r.slots[slotIndex], r.written = getTag(hash)|writtenBit|uint32(len(r.written)), append(r.written, nil)
-	}
-	header, value := encodeRecordHeader(sortKey, changed)
-	// Unlike make, Join does not clear the memory first.
-	added, location := bytes.Join([][]byte{header[:], sortKey, value}, nil), &r.written[r.slots[slotIndex]&(writtenBit-1)]
-	r.writtenBytes, *location = r.writtenBytes+len(added)-len(*location), added
+	sizeBytes := recordHeaderBytes + len(sortKey) + len(selectStoredValue(changed))
 	if changed.Version != 0 {
-		r.rowCount, r.rowBytes = r.rowCount+1, r.rowBytes+len(added)
+		r.rowCount, r.rowBytes = r.rowCount+1, r.rowBytes+sizeBytes
 	}
-	if r.needsRebuild() {
+	chunk := r.reserveBytes(sizeBytes)
+	r.slots[slotIndex] = getTag(hash) | uint32(r.lastChunkIndex<<offsetBits|len(*chunk))
+	*chunk = appendRecord(*chunk, sortKey, changed)
+	// The cost of a rebuild is in proportion to the writes that lead to any of these limits.
+	if len(r.order) == cap(r.order) || r.lastChunkIndex == maxChunkCount-1 || r.chunkBytes > r.getUsefulBytes()*7/4 {
 		r.rebuild()
 	}
 }
 
-// needsRebuild reports whether the slots are three quarters full, half of the bytes are outdated, or the written
-// records are too many. So the cost of a rebuild is in proportion to the writes that preceded it.
-func (r *IndexedRows) needsRebuild() bool {
-	usefulBytes := r.rowBytes + partitionOverheadBytes
-	return 4*len(r.order) >= 3*len(r.slots) || len(r.loaded)+r.writtenBytes > 2*usefulBytes || (len(r.written)-1)*bytesPerWrittenRecord > usefulBytes
+func (r *IndexedRows) getUsefulBytes() int {
+	return r.rowBytes + partitionOverheadBytes
 }
 
+// reserveBytes returns the last chunk, with room for sizeBytes.
+func (r *IndexedRows) reserveBytes(sizeBytes int) *[]byte {
+	if last := r.chunks[r.lastChunkIndex]; cap(last)-len(last) < sizeBytes {
+		added := make([]byte, 0, sizeBytes+r.getUsefulBytes()/6)
+		r.lastChunkIndex, r.chunkBytes = r.lastChunkIndex+1, r.chunkBytes+cap(added)
+		r.chunks[r.lastChunkIndex] = added
+	}
+	return &r.chunks[r.lastChunkIndex]
+}
+
+// rebuild copies the current records into one chunk.
 func (r *IndexedRows) rebuild() {
-	records, offsets := make([]byte, 0, r.rowBytes), make([]uint32, 0, r.rowCount)
+	for _, slotIndex := range r.order {
+		prefetch(&r.getRecord(r.slots[slotIndex])[keyLengthOffset])
+	}
+	// No offset is written before its element of order is read.
+	records, offsets := make([]byte, 0, r.rowBytes), r.order[:0]
 	for _, slotIndex := range r.order {
 		if current := r.getRecord(r.slots[slotIndex]); !current.isAbsent() {
 			offsets = append(offsets, uint32(len(records)))
@@ -149,5 +159,6 @@ func (r *IndexedRows) rebuild() {
 }
 
 func (r *IndexedRows) getAllocatedBytes() int {
-	return 4*len(r.slots) + 2*cap(r.order) + cap(r.loaded) + cap(r.written)*writtenOverheadBytes + r.writtenBytes
+	const slotBytes = 4
+	return slotBytes*cap(r.slots) + r.chunkBytes
 }

@@ -24,7 +24,7 @@ const (
 
 const (
 	// partitionOverheadBytes approximates a cachedPartition, its list element and its partitionReference.
-	partitionOverheadBytes = 384
+	partitionOverheadBytes = 512
 	// maxPartitionBytes is the size above which a write removes a range.
 	maxPartitionBytes = 2 * MaxGetsPerLoad * LoadedBytesPerGet
 	// maxSecondChances bounds the work of one eviction.

@@ -27,9 +27,18 @@ const (
 	flagOmittedValue
 )
 
-func encodeRecordHeader(sortKey []byte, stored layout.Row) (header [recordHeaderBytes]byte, value []byte) {
-	if value = stored.Value; len(value) > MaxValueBytes {
-		header[flagsOffset], value = flagOmittedValue, nil
+func selectStoredValue(stored layout.Row) []byte {
+	if len(stored.Value) > MaxValueBytes {
+		return nil
+	}
+	return stored.Value
+}
+
+func appendRecord(buffer, sortKey []byte, stored layout.Row) []byte {
+	var header [recordHeaderBytes]byte
+	value := selectStoredValue(stored)
+	if len(value) < len(stored.Value) {
+		header[flagsOffset] = flagOmittedValue
 	}
 	if stored.IsHashExpiry {
 		header[flagsOffset] |= flagHashExpiry
@@ -38,7 +47,7 @@ func encodeRecordHeader(sortKey []byte, stored layout.Row) (header [recordHeader
 	binary.LittleEndian.PutUint64(header[expiryOffset:], stored.ExpiresAtMs)
 	binary.LittleEndian.PutUint32(header[keyLengthOffset:], uint32(len(sortKey)))
 	binary.LittleEndian.PutUint32(header[valueLengthOffset:], uint32(len(value)))
-	return header, value
+	return append(append(append(buffer, header[:]...), sortKey...), value...)
 }
 
 func (r record) getSortKey() []byte {
@@ -77,9 +86,8 @@ func (l *RowList) Reset() *RowList {
 
 // AppendRow copies a row that is not absent.
 func (l *RowList) AppendRow(sortKey []byte, stored layout.Row) {
-	header, value := encodeRecordHeader(sortKey, stored)
 	l.offsets = append(l.offsets, uint32(len(l.records)))
-	l.records = append(append(append(l.records, header[:]...), sortKey...), value...)
+	l.records = appendRecord(l.records, sortKey, stored)
 }
 
 // Len returns the number of rows.

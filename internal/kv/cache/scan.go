@@ -57,7 +57,7 @@ const cursorPrefetchDistance = 8
 type Cursor struct {
 	rows *IndexedRows
 	// order is the part of IndexedRows.order within the scan's bounds.
-	order                         []uint16
+	order                         []uint32
 	visitedCount, prefetchedCount int
 	isReverse                     bool
 	// isComplete means that no row within the scan's bounds follows order.
