@@ -23,17 +23,16 @@ const (
 // A Cache holds recently read rows, absent ones included: single ones, and whole partitions. A
 // hit costs a fraction of a seek through the memtables and levels (journal/row-cache.md).
 type Cache struct {
+	capacityBytes  int64
 	rows           *rowTable
 	partitions     *partitionCache
 	lastGeneration atomic.Uint64
 }
 
-// New returns an empty cache of at most cacheBytes.
+// New returns an empty cache of at most cacheBytes. Single rows take up to two fifths of that, and partitions
+// whatever they leave.
 func New(cacheBytes int64) *Cache {
-	return &Cache{
-		rows:       newRowTable(int(cacheBytes * 2 / 5)),
-		partitions: &partitionCache{capacityBytes: cacheBytes * 3 / 5},
-	}
+	return &Cache{capacityBytes: cacheBytes, rows: newRowTable(int(cacheBytes * 2 / 5)), partitions: &partitionCache{}}
 }
 
 // A Shard is one shard's part of the Cache. Commits keep it current.

@@ -135,10 +135,11 @@ func (c *Shard) GetRow(rowKey []byte, buffers *Buffers) (cached layout.Row, epoc
 func (c *Shard) FillRow(rowKey []byte, stored layout.Row, epoch uint64, buffers *Buffers) {
 	filled := c.locateRow(rowKey, stored)
 	filled.stripe.mutex.Lock()
-	defer filled.stripe.mutex.Unlock()
 	if filled.stripe.isCurrent(epoch) {
 		c.setSingleRow(&filled, true, buffers)
 	}
+	filled.stripe.mutex.Unlock()
+	c.evictPartitions()
 }
 
 // A locatedRow is a row with what the caches need to find it.

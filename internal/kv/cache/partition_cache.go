@@ -115,12 +115,11 @@ func (s *cacheStripe) findPartitionLocked(prefix []byte) *cachedPartition {
 	return nil
 }
 
-// A partitionCache bounds the memory of the partitions of all stripes. Eviction is by second chance.
+// A partitionCache counts the memory of the partitions of all stripes. Eviction is by second chance.
 // The methods that change a partition require the mutex of its stripe, which precedes queueMutex.
 type partitionCache struct {
-	capacityBytes int64
-	usedBytes     atomic.Int64
-	queueMutex    sync.Mutex
+	usedBytes  atomic.Int64
+	queueMutex sync.Mutex
 	// queue holds the partitions, the next one to be examined for eviction first.
 	queue list.List
 }
@@ -195,14 +194,14 @@ func (c *partitionCache) removePartitionsLocked(stripe *cacheStripe, isSelected 
 }
 
 // evictPartitions returns to the capacity. The caller must hold no stripe's mutex.
-func (c *partitionCache) evictPartitions() {
-	for c.usedBytes.Load() > c.capacityBytes {
-		evicted := c.selectEvictedPartition()
+func (c *Cache) evictPartitions() {
+	for c.partitions.usedBytes.Load()+c.rows.allocatedBytes.Load() > c.capacityBytes {
+		evicted := c.partitions.selectEvictedPartition()
 		if evicted == nil {
 			return
 		}
 		evicted.stripe.mutex.Lock()
-		c.removePartitionLocked(evicted)
+		c.partitions.removePartitionLocked(evicted)
 		evicted.stripe.mutex.Unlock()
 	}
 }
@@ -237,5 +236,5 @@ func (c *Shard) FillPartition(loaded *Range, epoch uint64) {
 		c.partitions.addRangeLocked(stripe, *loaded)
 	}
 	stripe.mutex.Unlock()
-	c.partitions.evictPartitions()
+	c.evictPartitions()
 }

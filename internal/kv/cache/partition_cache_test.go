@@ -4,15 +4,16 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/kiwave/kvgate/internal/kv/layout"
 )
 
-// Loads and writes both grow the partitions, which exceed the capacity together.
+// Loads and writes both grow the partitions, which exceed the capacity together. Later single rows take their share.
 func TestPartitionsStayWithinCapacity(t *testing.T) {
-	const capacityBytes = 512 << 10
-	shard, random := New(capacityBytes*5/3).NewShard(), rand.New(rand.NewPCG(1, 2))
+	const capacityBytes = 1 << 20
+	shard, random := New(capacityBytes).NewShard(), rand.New(rand.NewPCG(1, 2))
 	peakBytes := 0
 	for step := range 4000 {
 		prefix := append(bytes.Repeat([]byte{byte(random.IntN(12))}, 1+layout.PositionBytes+layout.NamespaceBytes), 0)
@@ -24,7 +25,15 @@ func TestPartitionsStayWithinCapacity(t *testing.T) {
 		update.Start(shard)
 		update.ChangeRow(append(slices.Clip(prefix), byte(random.IntN(24))), layout.Row{Version: 1, Value: make([]byte, 8000)})
 		update.Finish(&Buffers{})
+		if step > 2000 {
+			shard.FillRow(strconv.AppendInt(slices.Clip(prefix), int64(step), 10), layout.Row{Version: 1, Value: make([]byte, 1000)}, shard.GetEpoch(layout.GetPartitionHash(prefix)), &Buffers{})
+		}
 		usedBytes := 0
+		for index := range shard.rows.pages {
+			if shard.rows.pages[index].Load() != nil {
+				usedBytes += ringPageBytes
+			}
+		}
 		for index := range shard.stripes {
 			for _, reference := range shard.stripes[index].partitions {
 				usedBytes += reference.partition.Rows.getAllocatedBytes()

@@ -33,6 +33,8 @@ type rowTable struct {
 	sets [][slotsPerSet]atomic.Uint64
 	// pages has the ring of each segment in turn. A page is allocated before any slot refers to it.
 	pages []atomic.Pointer[[ringPageBytes]byte]
+	// allocatedBytes is the size of the pages and the index.
+	allocatedBytes atomic.Int64
 	// ringBytes and setCount are the sizes of each segment.
 	ringBytes, setCount int
 }
@@ -53,10 +55,12 @@ func newRowTable(capacityBytes int) *rowTable {
 	const slotBytes = 8
 	ringBytes := max(capacityBytes/segmentCount/(ringBytesPerSlot+slotBytes)*ringBytesPerSlot&^(ringPageBytes-1), minRowSegmentBytes)
 	setCount := ringBytes / (slotsPerSet * ringBytesPerSlot)
-	return &rowTable{
+	table := &rowTable{
 		segments: make([]rowTableSegment, segmentCount), sets: make([][slotsPerSet]atomic.Uint64, segmentCount*setCount),
 		pages: make([]atomic.Pointer[[ringPageBytes]byte], segmentCount*ringBytes/ringPageBytes), setCount: setCount, ringBytes: ringBytes,
 	}
+	table.allocatedBytes.Store(int64(len(table.sets) * slotsPerSet * slotBytes))
+	return table
 }
 
 func (t *rowTable) getSegmentIndex(hash uint64) int {
@@ -189,6 +193,7 @@ func (t *rowTable) allocateEntry(hash uint64, sizeBytes int) (position uint64, e
 	}
 	if page := t.getPage(hash, position); page.Load() == nil {
 		page.Store(new([ringPageBytes]byte))
+		t.allocatedBytes.Add(ringPageBytes)
 	}
 	segment.endPosition = position + uint64(sizeBytes)
 	return position, t.getEntry(hash, position)

@@ -98,7 +98,7 @@ func (u *Update) Finish(buffers *Buffers) {
 	for _, stripe := range u.stripes {
 		stripe.epoch.Add(1)
 	}
-	u.cache.partitions.evictPartitions()
+	u.cache.evictPartitions()
 	clear(u.rows)
 	clear(u.stripes)
 	*u = Update{rows: u.rows[:0], stripes: u.stripes[:0]}
