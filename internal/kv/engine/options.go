@@ -21,8 +21,9 @@ const (
 	maxMemTableBytes  = 128 << 20
 	// maxManifestBytes is Pebble's default, which could exceed a small disk's reserve.
 	maxManifestBytes = 128 << 20
-	// compactionSublevelCount is the depth of level 0 at which its compaction starts.
-	compactionSublevelCount = 3
+	// compactionSublevelCount is the depth of level 0 at which its compaction starts. That rewrites the whole
+	// next level, so its cost per write falls with the depth, while that of an uncached scan rises.
+	compactionSublevelCount = 5
 	// unreachableThreshold disables Pebble's own write stalls; see pressureMonitor.
 	unreachableThreshold = 1 << 20
 )
@@ -73,9 +74,9 @@ func (o Options) WithDefaults() (Options, error) {
 	return o, nil
 }
 
-// getMemTableBytes lets a compaction of level 0, about 7 memtables, fit in half of the disk's reserve.
+// getMemTableBytes lets a compaction of level 0, about 9 memtables, fit in half of the disk's reserve.
 func (o Options) getMemTableBytes() int64 {
-	return min(max(min(o.CacheBytes/8, o.DiskReserveBytes/16), minMemTableBytes), maxMemTableBytes)
+	return min(max(min(o.CacheBytes/8, o.DiskReserveBytes/20), minMemTableBytes), maxMemTableBytes)
 }
 
 // getMaxTableBytes bounds a table, and with it the table's Bloom filter, which the block cache must hold.

@@ -12,8 +12,8 @@ func TestDepthFallsNoFasterThanLevel0Shrinks(t *testing.T) {
 		{"flushes", 15, 1500, 15},
 		{"compaction inside level 0", 5, 1500, 15},
 		{"flush", 6, 1600, 16},
-		{"compaction of half of the bytes", 4, 800, 8},
-		{"compaction of shallow key ranges", 4, 100, 4},
+		{"compaction of half of the bytes", 5, 800, 8},
+		{"compaction of shallow key ranges", 5, 100, 5},
 		{"no compaction due", 2, 100, 2},
 	} {
 		monitor.publishStatus(&pressureStatus{sublevelCount: step.sublevelCount, level0Bytes: step.level0Bytes})

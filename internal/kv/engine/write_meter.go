@@ -8,6 +8,9 @@ import (
 // writeRateTimeConstant smooths the recent write rate. It spans two of the batches in which a follower applies entries.
 const writeRateTimeConstant = 200 * time.Millisecond
 
+// cycleSublevelCount is about how much one compaction removes from a deep level 0. Pebble limits its size.
+const cycleSublevelCount = 3
+
 // A writeMeter estimates the write rate that compactions can sustain: the mean rate so far, corrected by the
 // depth of level 0. Admitting that rate is a proportional-integral loop, which holds the depth halfway between
 // backlogSublevelCount and pressureSublevelCount (journal/write-admission.md).
@@ -32,7 +35,7 @@ func (m *writeMeter) advance(now time.Duration, memTableCount, depth float64) {
 	// The means also age while writes are shed, or shedding would keep them from falling.
 	age := max(m.recentRate, m.meanRate) * elapsedSeconds
 	moveMean(&m.meanRate, m.recentRate, age/(pressureSublevelCount-backlogSublevelCount))
-	moveMean(&m.meanDepth, depth, age/compactionSublevelCount)
+	moveMean(&m.meanDepth, depth, age/cycleSublevelCount)
 	if depth < compactionSublevelCount {
 		m.meanDepth = min(m.meanDepth, backlogSublevelCount)
 	}
