@@ -175,12 +175,8 @@ func (b *Batch) Commit() error {
 		return b.view.closeIterator(b.writeTo(batch))
 	})
 	if err == nil {
-		err = sh.store.engine.Acquire()
-	}
-	if err == nil {
 		b.memory.cacheUpdate.Finish(&sh.applyBuffers)
 		b.memory.release()
-		sh.store.engine.Release()
 	}
 	b.view.pendingRows.release()
 	*b = Batch{}

@@ -79,10 +79,9 @@ func (s *Store) StartRead(memory *wire.Arena, namespaceID uint32, calls []ReadCa
 	if len(calls) == 0 {
 		return nil, nil
 	}
-	if err := s.engine.Acquire(); err != nil {
+	if err := s.engine.CheckOpen(); err != nil {
 		return nil, err
 	}
-	defer s.engine.Release()
 	s.engine.RecordRead()
 	r := pendingReadPool.Get().(*PendingRead)
 	r.store, r.namespaceID, r.budget = s, namespaceID, responseBudget{remainingBytes: budgetBytes}

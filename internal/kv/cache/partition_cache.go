@@ -3,7 +3,6 @@ package cache
 import (
 	"bytes"
 	"cmp"
-	"container/list"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,8 +22,8 @@ const (
 )
 
 const (
-	// partitionOverheadBytes approximates a cachedPartition, its list element and its partitionReference.
-	partitionOverheadBytes = 512
+	// partitionOverheadBytes approximates a cachedPartition and its partitionReference.
+	partitionOverheadBytes = 576
 	// maxPartitionBytes is the size above which a write removes a range.
 	maxPartitionBytes = 2 * MaxGetsPerLoad * LoadedBytesPerGet
 	// maxSecondChances bounds the work of one eviction.
@@ -59,10 +58,25 @@ func (r *Range) coversSortKey(sortKey []byte) bool {
 // A cachedPartition is guarded by the mutex of its stripe.
 type cachedPartition struct {
 	isReferenced atomic.Bool
+	// keyMemory holds short keys of the Range, which saves lookups a cache miss and collections two objects.
+	keyMemory [124]byte
 	Range
 	stripe       *cacheStripe
 	chargedBytes int
-	element      *list.Element
+	// previous and next link the partitions in a ring. partitionCache.queueMutex guards them.
+	previous, next *cachedPartition
+}
+
+func newCachedPartition(stripe *cacheStripe, added Range) *cachedPartition {
+	partition := &cachedPartition{Range: added, stripe: stripe}
+	keys := partition.keyMemory[:0]
+	for _, key := range []*[]byte{&partition.Prefix, &partition.Lower, &partition.Upper} {
+		if start := len(keys); *key != nil && len(*key) <= cap(keys)-start {
+			keys = append(keys, *key...)
+			*key = slices.Clip(keys[start:])
+		}
+	}
+	return partition
 }
 
 func (p *cachedPartition) markReferenced() {
@@ -120,8 +134,8 @@ func (s *cacheStripe) findPartitionLocked(prefix []byte) *cachedPartition {
 type partitionCache struct {
 	usedBytes  atomic.Int64
 	queueMutex sync.Mutex
-	// queue holds the partitions, the next one to be examined for eviction first.
-	queue list.List
+	// oldest is the next partition to be examined for eviction, or nil if there is none.
+	oldest *cachedPartition
 }
 
 // addRangeLocked replaces the partition's range, unless that is complete or added has none.
@@ -133,7 +147,7 @@ func (c *partitionCache) addRangeLocked(stripe *cacheStripe, added Range) {
 			return
 		}
 	}
-	id, partition := getPartitionID(added.Prefix), &cachedPartition{Range: added, stripe: stripe}
+	id, partition := getPartitionID(added.Prefix), newCachedPartition(stripe, added)
 	index, found := stripe.searchPartitionsLocked(id)
 	if found {
 		c.removePartitionLocked(stripe.partitions[index].partition)
@@ -141,9 +155,28 @@ func (c *partitionCache) addRangeLocked(stripe *cacheStripe, added Range) {
 	stripe.partitions = slices.Insert(stripe.partitions, index, partitionReference{id, partition})
 	stripe.partitionFilter.Or(getFilterBit(id))
 	c.chargePartitionLocked(partition)
+	c.enqueuePartition(partition)
+}
+
+func (c *partitionCache) enqueuePartition(added *cachedPartition) {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
-	partition.element = c.queue.PushBack(partition)
+	if c.oldest == nil {
+		c.oldest, added.previous = added, added
+	}
+	added.previous, added.next = c.oldest.previous, c.oldest
+	added.previous.next, added.next.previous = added, added
+}
+
+func (c *partitionCache) dequeuePartition(removed *cachedPartition) {
+	c.queueMutex.Lock()
+	defer c.queueMutex.Unlock()
+	removed.previous.next, removed.next.previous = removed.next, removed.previous
+	if removed.next == removed {
+		c.oldest = nil
+	} else if c.oldest == removed {
+		c.oldest = removed.next
+	}
 }
 
 // updateRowLocked changes a row if a cached range covers it.
@@ -181,9 +214,7 @@ func (c *partitionCache) removePartitionsLocked(stripe *cacheStripe, isSelected 
 			return false
 		}
 		c.usedBytes.Add(-int64(reference.partition.chargedBytes))
-		c.queueMutex.Lock()
-		defer c.queueMutex.Unlock()
-		c.queue.Remove(reference.partition.element)
+		c.dequeuePartition(reference.partition)
 		return true
 	})
 	stripe.partitionFilter.Store(filter)
@@ -209,12 +240,11 @@ func (c *Cache) evictPartitions() {
 func (c *partitionCache) selectEvictedPartition() *cachedPartition {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
-	for chanceCount := 0; c.queue.Len() > 0; chanceCount++ {
-		oldest := c.queue.Front().Value.(*cachedPartition)
-		if !oldest.isReferenced.Swap(false) || chanceCount == maxSecondChances {
-			return oldest
+	for chanceCount := 0; c.oldest != nil; chanceCount++ {
+		if !c.oldest.isReferenced.Swap(false) || chanceCount == maxSecondChances {
+			return c.oldest
 		}
-		c.queue.MoveToBack(oldest.element)
+		c.oldest = c.oldest.next
 	}
 	return nil
 }

@@ -152,17 +152,22 @@ func (e *Engine) checkSequenceNumbers() error {
 	return nil
 }
 
-// Acquire keeps the database open until Release. It fails once the store has failed or closed.
-func (e *Engine) Acquire() error {
-	if err := e.health.getFailure(); err != nil {
+// CheckOpen returns an error once the store has failed or closed.
+func (e *Engine) CheckOpen() error {
+	if err := e.health.getFailure(); err != nil || !e.isClosed.Load() {
 		return err
 	}
+	return ErrClosed
+}
+
+// Acquire keeps the database open until Release. It fails once the store has failed or closed.
+func (e *Engine) Acquire() error {
 	e.activeCount.Add(1)
-	if e.isClosed.Load() {
+	err := e.CheckOpen()
+	if err != nil {
 		e.Release()
-		return ErrClosed
 	}
-	return nil
+	return err
 }
 
 // Release ends a successful Acquire.

@@ -43,7 +43,10 @@ func (p *pacer) recordCall(committedBytes int) {
 
 // RecordRead notes that a request is reading, so that the engine does not count as idle.
 func (e *Engine) RecordRead() {
-	e.pacer.recordCall(0)
+	// Most reads only load the counter, so that its cache line stays shared.
+	if e.pacer.callCount.Load() == 0 {
+		e.pacer.recordCall(0)
+	}
 }
 
 // AdvancePacing sets the budget of flushes and compactions, and returns the recent write rate over the rate that
