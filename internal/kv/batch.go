@@ -40,7 +40,7 @@ type Batch struct {
 // NewBatch returns an empty batch. A shard has at most one batch at a time.
 func (sh *Shard) NewBatch() *Batch {
 	current, memory := sh.State(), batchMemoryPool.Get().(*batchMemory)
-	return &Batch{shard: sh, memory: memory, view: view{db: sh.store.db, pendingRecords: memory.records}, state: &wire.ShardState{
+	return &Batch{shard: sh, memory: memory, view: view{db: sh.store.db, buffer: sh.buffer, pendingRecords: memory.records}, state: &wire.ShardState{
 		Shard:                 current.Shard,
 		AppliedIndex:          current.AppliedIndex,
 		AppliedTerm:           current.AppliedTerm,
@@ -171,9 +171,7 @@ func (b *Batch) applyRead(namespaceID uint32, operation *wire.Operation, budget 
 func (b *Batch) Commit() error {
 	sh, state := b.shard, b.state
 	b.memory.cacheUpdate.Start(sh.cache)
-	err := sh.store.engine.Commit(func(batch *pebble.Batch) error {
-		return b.view.closeIterator(b.writeTo(batch))
-	})
+	err := b.commitChanges()
 	if err == nil {
 		b.memory.cacheUpdate.Finish(&sh.applyBuffers)
 		b.memory.release()
@@ -187,10 +185,22 @@ func (b *Batch) Commit() error {
 	return nil
 }
 
-func (b *Batch) writeTo(batch *pebble.Batch) error {
+func (b *Batch) commitChanges() error {
 	if err := b.verifyDeadRange(); err != nil {
 		return err
 	}
+	if b.isBufferable() {
+		return b.commitToBuffer()
+	}
+	if err := b.shard.buffer.Drain(); err != nil {
+		return err
+	}
+	return b.shard.store.engine.Commit(func(batch *pebble.Batch) error {
+		return b.view.closeIterator(b.writeTo(batch))
+	})
+}
+
+func (b *Batch) writeTo(batch *pebble.Batch) error {
 	if err := b.writeDiscard(batch); err != nil {
 		return err
 	}

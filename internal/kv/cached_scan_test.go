@@ -65,6 +65,7 @@ func TestCachedScansMatchUncachedScans(t *testing.T) {
 		}
 		uncached := *f
 		uncached.shard = f.store.newShard(f.shard.State())
+		uncached.shard.buffer = f.shard.buffer
 		var unfinished cache.Update
 		unfinished.Start(uncached.shard.cache)
 		unfinished.DropAllRows()

@@ -14,6 +14,10 @@ func (b *Batch) verifyDeadRange() error {
 	if unverified == nil {
 		return nil
 	}
+	if err := b.shard.store.engine.Acquire(); err != nil {
+		return err
+	}
+	defer b.shard.store.engine.Release()
 	// The row before the range is included, because its old versions can be what made the range costly.
 	lower := unverified.Lower
 	if previous := lower[:len(lower)-1]; lower[len(previous)] == 0 {
@@ -25,7 +29,7 @@ func (b *Batch) verifyDeadRange() error {
 	} else {
 		b.shard.cache.SetUnverifiedRange(&cache.DeadRange{Lower: next, Upper: unverified.Upper})
 	}
-	return err
+	return b.view.closeIterator(err)
 }
 
 // visitCommittedRows is view.visitRows within one partition, except that it may omit expired rows.

@@ -122,6 +122,7 @@ func TestCommitsVerifyTheDeadRangesOfOutdatedReads(t *testing.T) {
 		call := f.newCalls(newProgram(wire.RedisTransaction, "hlen user", "hlen user", "hlen user"))[0]
 		step := readStep{call: &call, state: f.shard.State(), cacheEpoch: f.shard.cache.GetEpoch(call.Hash)}
 		f.apply(newPut("user", "z", "v"))
+		requireNoError(t, f.shard.buffer.Drain())
 		before, rows := f.store.CountScanSteps(), view{db: f.store.db}
 		requireNoError(t, rows.closeIterator(rows.executeRead(testNamespaceID, step, &responseBudget{})))
 		requireReplies(t, call.Result, "*3 :1 :1 :1")

@@ -10,12 +10,17 @@ import (
 
 // FindExpired examines about maxRows rows from cursor on, and returns the keys of those that are
 // expired by replicated time. A nil cursor is the start of the shard, and next is nil at its end.
-// It is safe to call from any goroutine.
+// It may miss rows that were written after that start. It is safe to call from any goroutine.
 func (sh *Shard) FindExpired(cursor []byte, maxRows int) (keys [][]byte, next []byte, err error) {
 	if err := sh.store.engine.Acquire(); err != nil {
 		return nil, nil, err
 	}
 	defer sh.store.engine.Release()
+	if cursor == nil {
+		if err := sh.buffer.Drain(); err != nil {
+			return nil, nil, err
+		}
+	}
 	state := sh.State()
 	lower, upper := rowSegment.getBounds(state.Shard.HashRange)
 	if bytes.Compare(cursor, lower) > 0 {
@@ -39,6 +44,9 @@ func (sh *Shard) FindExpired(cursor []byte, maxRows int) (keys [][]byte, next []
 func (sh *Shard) DeleteExpired(keys [][]byte) error {
 	if len(keys) == 0 {
 		return nil
+	}
+	if err := sh.buffer.Drain(); err != nil {
+		return err
 	}
 	return sh.store.engine.Commit(func(batch *pebble.Batch) error {
 		rows := view{db: sh.store.db}

@@ -198,6 +198,7 @@ func (f *fixture) findExpiredKeys(maxRows int) (expired [][]byte) {
 }
 
 func (f *fixture) countStoredKeys() (keyCount int) {
+	requireNoError(f.t, f.store.engine.DrainBuffers())
 	iterator, err := f.store.db.NewIter(nil)
 	requireNoError(f.t, err)
 	for isValid := iterator.SeekGE([]byte{tableRows}); isValid; isValid = iterator.Next() {

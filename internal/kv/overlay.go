@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"iter"
 	"sync"
 
 	"github.com/RaduBerinde/btreemap"
@@ -22,6 +23,8 @@ type overlay struct {
 	deletedPrefixes *btreemap.BTreeMap[[]byte, struct{}]
 	// deadRanges have no live row, whether stored or pending.
 	deadRanges cache.DeadRangeSet
+	// valueBytes counts the values ever set, replaced ones included.
+	valueBytes int
 	// parent holds older changes, for the overlay of an atomic batch.
 	parent *overlay
 }
@@ -37,7 +40,7 @@ func newOverlay(parent *overlay) *overlay {
 
 // clone takes constant time, because the trees copy their nodes on write.
 func (o *overlay) clone() *overlay {
-	cloned := &overlay{rows: o.rows.Clone(), deadRanges: o.deadRanges.Clone(), parent: o.parent}
+	cloned := &overlay{rows: o.rows.Clone(), deadRanges: o.deadRanges.Clone(), valueBytes: o.valueBytes, parent: o.parent}
 	if o.deletedPrefixes != nil {
 		cloned.deletedPrefixes = o.deletedPrefixes.Clone()
 	}
@@ -48,7 +51,7 @@ func (o *overlay) clone() *overlay {
 func (o *overlay) release() {
 	if o != nil {
 		o.rows.Clear(true)
-		o.deletedPrefixes, o.deadRanges, o.parent = nil, cache.DeadRangeSet{}, nil
+		*o = overlay{rows: o.rows}
 		overlayPool.Put(o)
 	}
 }
@@ -72,6 +75,7 @@ func (o *overlay) getRow(key []byte) (layout.Row, bool) {
 
 func (o *overlay) setRow(key []byte, pending layout.Row) {
 	o.rows.ReplaceOrInsert(key, pending)
+	o.valueBytes += len(pending.Value)
 	if pending.Version != 0 {
 		o.deadRanges.RemoveKey(key)
 	}
@@ -110,6 +114,22 @@ func removePrefix[V any](tree *btreemap.BTreeMap[[]byte, V], prefix []byte) {
 	}
 }
 
+func (o *overlay) getValueBytes() int {
+	if o == nil {
+		return 0
+	}
+	return o.valueBytes
+}
+
+// listRows returns the overlay's own rows in key order.
+func (o *overlay) listRows() iter.Seq2[[]byte, layout.Row] {
+	return func(yield func([]byte, layout.Row) bool) {
+		if o != nil {
+			o.rows.AscendFunc(btreemap.Min[[]byte](), btreemap.Max[[]byte](), yield)
+		}
+	}
+}
+
 // replay passes the overlay's own changes to the callbacks, in an order that reproduces their effect.
 func (o *overlay) replay(deletePrefix func(prefix []byte) error, setRow func(key []byte, pending layout.Row) error) error {
 	if o == nil {
@@ -122,7 +142,7 @@ func (o *overlay) replay(deletePrefix func(prefix []byte) error, setRow func(key
 			}
 		}
 	}
-	for key, pending := range o.rows.Ascend(btreemap.Min[[]byte](), btreemap.Max[[]byte]()) {
+	for key, pending := range o.listRows() {
 		if err := setRow(key, pending); err != nil {
 			return err
 		}

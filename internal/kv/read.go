@@ -47,10 +47,16 @@ type readStep struct {
 	batch *Batch
 }
 
+func (step readStep) hasOverlappedCommit() bool {
+	return step.cacheEpoch%2 == 1 || step.call.Shard.cache.GetEpoch(step.call.Hash) != step.cacheEpoch
+}
+
 // A PendingRead is the part of a read that the caches could not answer.
 type PendingRead struct {
 	store       *Store
 	namespaceID uint32
+	calls       []ReadCall
+	budgetBytes int
 	budget      responseBudget
 	view        view
 	steps       []readStep
@@ -84,9 +90,9 @@ func (s *Store) StartRead(memory *wire.Arena, namespaceID uint32, calls []ReadCa
 	}
 	s.engine.RecordRead()
 	r := pendingReadPool.Get().(*PendingRead)
-	r.store, r.namespaceID, r.budget = s, namespaceID, responseBudget{remainingBytes: budgetBytes}
+	r.store, r.namespaceID, r.calls, r.budgetBytes = s, namespaceID, calls, budgetBytes
 	r.view.db, r.view.arena.source = s.db, memory
-	if r.planSteps(calls); len(r.steps) > 0 {
+	if r.planSteps(); len(r.steps) > 0 {
 		return r, nil
 	}
 	r.release()
@@ -100,21 +106,31 @@ func (r *PendingRead) Finish() error {
 		return err
 	}
 	defer r.store.engine.Release()
+	// A commit that has overlapped the first attempt has probably updated the cache by now.
+	if r.cacheBufferedRows() || slices.ContainsFunc(r.steps, readStep.hasOverlappedCommit) {
+		r.planSteps()
+	}
+	if err := r.drainBuffers(); err != nil {
+		return err
+	}
 	return r.view.closeIterator(r.executeSteps(r.namespaceID, &r.budget))
 }
 
 func (r *PendingRead) release() {
 	clear(r.steps)
 	clear(r.hits)
-	r.store, r.view.db, r.view.arena = nil, nil, arena{}
+	r.store, r.calls, r.view.db, r.view.arena = nil, nil, nil, arena{}
 	pendingReadPool.Put(r)
 }
 
 // planSteps serves the reads that are cached, and lists the other calls. It loads each state before
 // the row. With a time more recent than the row, it would look expired although a write that the
 // read cannot see has extended its TTL.
-func (r *PendingRead) planSteps(calls []ReadCall) {
-	r.steps, r.hits = r.steps[:0], r.hits[:0]
+func (r *PendingRead) planSteps() {
+	calls := r.calls
+	clear(r.steps)
+	clear(r.hits)
+	r.steps, r.hits, r.budget = r.steps[:0], r.hits[:0], responseBudget{remainingBytes: r.budgetBytes}
 	remainingCount := len(calls)
 	for group := range slices.Chunk(calls, readGroupSize) {
 		for r.prefetchRows(group); len(group) > 0; {
@@ -184,11 +200,11 @@ func (r *PendingRead) executeSteps(namespaceID uint32, budget *responseBudget) e
 			run[0].call.Shard.cache.FillPartition(loaded, run[0].cacheEpoch)
 		}
 	}
-	// The iterator is more recent than the hits. If a commit came in between, a hit could be older than
-	// an earlier read of its key in the request, so it is read again from the iterator.
+	// For the partitions of the steps, the iterator is more recent than the hits. If a commit came in between, a hit
+	// could be older than an earlier read of its key in the request, so it is read again from the iterator.
 	r.view.arena.expectedValueCount = 0
 	for _, hit := range r.hits {
-		if hit.call.Shard.cache.GetEpoch(hit.call.Hash) == hit.cacheEpoch {
+		if !hit.hasOverlappedCommit() || !r.hasStepWithHash(hit.call.Hash) {
 			continue
 		}
 		if err := r.view.executeRead(namespaceID, hit, budget); err != nil {
@@ -196,6 +212,12 @@ func (r *PendingRead) executeSteps(namespaceID uint32, budget *responseBudget) e
 		}
 	}
 	return nil
+}
+
+func (r *PendingRead) hasStepWithHash(hash uint64) bool {
+	// Only the first step can be out of order.
+	_, found := slices.BinarySearchFunc(r.steps[1:], hash, func(step readStep, hash uint64) int { return cmp.Compare(step.call.Hash, hash) })
+	return found || r.steps[0].call.Hash == hash
 }
 
 // A responseBudget counts the bytes of the read results of one request.

@@ -198,6 +198,9 @@ func (r *SnapshotReceiver) ingestTables() error {
 		return err
 	}
 	defer r.store.engine.Release()
+	if err := r.store.engine.DrainBuffers(); err != nil {
+		return err
+	}
 	replaced, err := r.store.loadReplacedState(r.state)
 	if err != nil {
 		return err

@@ -65,6 +65,9 @@ func (v *view) seekRecordKey(lower []byte) ([]byte, error) {
 	if v.hidesStoredRecords {
 		return pending, nil
 	}
+	if err := v.drainShard(); err != nil {
+		return nil, err
+	}
 	iterator, err := v.openIterator()
 	if err != nil {
 		return nil, err

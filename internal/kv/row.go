@@ -29,9 +29,13 @@ func readRow(iterator *pebble.Iterator) (layout.Row, error) {
 	if err != nil {
 		return layout.Row{}, err
 	}
+	return decodeStoredRow(iterator.Key(), encoded)
+}
+
+func decodeStoredRow(key, encoded []byte) (layout.Row, error) {
 	decoded, err := layout.DecodeRow(encoded)
 	if err != nil {
-		return layout.Row{}, engine.MarkCorruption(fmt.Errorf("key=%x: %w", iterator.Key(), err))
+		return layout.Row{}, engine.MarkCorruption(fmt.Errorf("key=%x: %w", key, err))
 	}
 	return decoded, nil
 }

@@ -42,6 +42,9 @@ type scanRange struct {
 // startScan returns the view's scanner, which must be stopped before the view is used again. It reads
 // the shard at the time of step.state, as step.batch if that is set and otherwise as of step.cacheEpoch.
 func (v *view) startScan(shard *Shard, step readStep, keys scanRange) (*rowScanner, error) {
+	if err := v.drainPartition(keys.lower); err != nil {
+		return nil, err
+	}
 	if _, err := v.openIterator(); err != nil {
 		return nil, err
 	}

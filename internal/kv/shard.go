@@ -25,12 +25,14 @@ type Shard struct {
 	// recentIDs is nil until the first write with a request ID.
 	recentIDs *recentIDs
 	cache     *cache.Shard
+	// buffer has the commits that Pebble does not show yet.
+	buffer *engine.WriteBuffer
 	// applyBuffers belongs to the apply goroutine.
 	applyBuffers cache.Buffers
 }
 
 func (s *Store) newShard(state *wire.ShardState) *Shard {
-	shard := &Shard{store: s, cache: s.rowCache.NewShard()}
+	shard := &Shard{store: s, cache: s.rowCache.NewShard(), buffer: s.engine.NewWriteBuffer()}
 	shard.state.Store(state)
 	return shard
 }

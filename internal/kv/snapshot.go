@@ -42,7 +42,9 @@ type snapshotPosition struct {
 func (sh *Shard) NewSnapshot() *Snapshot {
 	state := sh.State()
 	snapshot := &Snapshot{store: sh.store, state: state, stream: chunkStream{state: state}}
-	snapshot.snapshot, snapshot.err = sh.store.engine.NewSnapshot()
+	if snapshot.err = sh.buffer.Drain(); snapshot.err == nil {
+		snapshot.snapshot, snapshot.err = sh.store.engine.NewSnapshot()
+	}
 	return snapshot
 }
 

@@ -17,6 +17,11 @@ import (
 type view struct {
 	db     *pebble.DB
 	cursor storedCursor
+	// buffer is nil outside a Batch, whose iterator is valid while the buffer's counter equals drainCount. Other
+	// views follow a drain of what they read.
+	buffer        *engine.WriteBuffer
+	drainCount    uint64
+	bufferedValue []byte
 	// pendingRows and pendingRecords are empty outside a Batch. pendingRows is nil until its first write.
 	pendingRows    *overlay
 	pendingRecords recordTree
@@ -33,6 +38,12 @@ type view struct {
 }
 
 func (v *view) openIterator() (*pebble.Iterator, error) {
+	if v.buffer != nil && v.buffer.CountDrains() != v.drainCount {
+		v.drainCount = v.buffer.CountDrains()
+		if err := v.closeIterator(nil); err != nil {
+			return nil, err
+		}
+	}
 	if v.cursor.iterator != nil {
 		return v.cursor.iterator, nil
 	}
@@ -54,17 +65,23 @@ func (v *view) closeIterator(cause error) error {
 	return errors.Join(cause, iterator.Close())
 }
 
-// seekExact returns the iterator at key, or nil if key is not stored. It uses the Bloom filters.
-func (v *view) seekExact(key []byte) (*pebble.Iterator, error) {
+// getCommittedValue returns the value of key, which is valid until the view's next read. It uses the Bloom filters.
+func (v *view) getCommittedValue(key []byte) (encoded []byte, found bool, err error) {
+	if v.buffer != nil {
+		if v.bufferedValue, found = v.buffer.AppendValue(v.bufferedValue[:0], getBufferGroup(key), key); found {
+			return v.bufferedValue, len(v.bufferedValue) > 0, nil
+		}
+	}
 	iterator, err := v.openIterator()
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	// The default comparer treats a whole key as its prefix, so any match is exact.
 	if !iterator.SeekPrefixGE(key) {
-		return nil, iterator.Error()
+		return nil, false, iterator.Error()
 	}
-	return iterator, nil
+	encoded, err = iterator.ValueAndErr()
+	return encoded, err == nil, err
 }
 
 // getRow returns the row of key, expired or not. Its value is valid until the view's next read.
@@ -72,11 +89,11 @@ func (v *view) getRow(key []byte) (layout.Row, error) {
 	if pending, found := v.pendingRows.getRow(key); found {
 		return pending, nil
 	}
-	iterator, err := v.seekExact(key)
-	if iterator == nil {
+	encoded, found, err := v.getCommittedValue(key)
+	if !found {
 		return layout.Row{}, err
 	}
-	return readRow(iterator)
+	return decodeStoredRow(key, encoded)
 }
 
 // getEncodedRecord returns the value of a record's key. It is valid until the view's next read.
@@ -84,12 +101,7 @@ func (v *view) getEncodedRecord(key []byte) (encoded []byte, found bool, err err
 	if encoded, found = v.pendingRecords.getRecord(key); found || v.hidesStoredRecords {
 		return encoded, found, nil
 	}
-	iterator, err := v.seekExact(key)
-	if iterator == nil {
-		return nil, false, err
-	}
-	encoded, err = iterator.ValueAndErr()
-	return encoded, err == nil, err
+	return v.getCommittedValue(key)
 }
 
 // getRecord returns the request record of key, or nil.

@@ -159,9 +159,6 @@ func (c *Cache) setSingleRow(located *locatedRow, mayAdd bool, buffers *Buffers)
 	if !mayAdd && !c.rows.mayHaveKey(located.rowHash) {
 		return
 	}
-	header := make([]byte, 0, layout.MaxRowHeaderBytes)
-	if located.row.Version != 0 {
-		header = located.row.AppendHeader(header)
-	}
+	header := located.row.AppendHeader(make([]byte, 0, layout.MaxRowHeaderBytes))
 	c.rows.setValue(buffers.encodeKey(located.stripe, located.key, nil), located.rowHash, header, located.row.Value, mayAdd)
 }

@@ -3,7 +3,8 @@
 //
 // Invariants:
 //
-//   - The write-ahead log is disabled. Pebble flushes whole memtables in order, so a crash keeps a prefix of the commits.
+//   - The write-ahead log is disabled. Pebble flushes whole memtables in order, so a crash keeps a prefix of
+//     the commits of each WriteBuffer, and of the others.
 //   - After its first failure the engine reports no success and modifies no file.
 //   - The database is used only between Acquire and Release, because Pebble panics on use after Close.
 package engine
@@ -48,6 +49,7 @@ type Engine struct {
 	pressure      *pressureMonitor
 	pacer         *pacer
 	snapshots     snapshotSet
+	buffers       writeBuffers
 	// markedUnpinnedBytes is getUnpinnedBytes at the last markUnpinnedTables, or nil before the first.
 	markedUnpinnedBytes atomic.Pointer[uint64]
 
@@ -66,6 +68,7 @@ func Open(directory string, options Options) (*Engine, error) {
 		return nil, err
 	}
 	e := &Engine{
+		buffers:   writeBuffers{budgetBytes: options.getWriteBufferBytes(), maxAgeBytes: options.getMemTableBytes() / 2},
 		fs:        options.FS,
 		health:    newHealth(options),
 		pressure:  newPressureMonitor(options.getMemTableBytes()),
@@ -196,27 +199,39 @@ func (e *Engine) Commit(build func(*pebble.Batch) error) error {
 		return err
 	}
 	defer e.Release()
-	if stallEnded := e.pressure.status.Load().stallEnded; stallEnded != nil {
-		if err := e.waitFor(context.Background(), stallEnded); err != nil {
-			return err
-		}
+	if err := e.waitForStallEnd(); err != nil {
+		return err
 	}
 	batch := e.db.NewBatch()
 	defer batch.Close()
 	if err := build(batch); err != nil {
 		return err
 	}
+	e.pacer.recordCall(batch.Len())
+	return e.applyBatch(batch)
+}
+
+func (e *Engine) waitForStallEnd() error {
+	if stallEnded := e.pressure.status.Load().stallEnded; stallEnded != nil {
+		return e.waitFor(context.Background(), stallEnded)
+	}
+	return nil
+}
+
+func (e *Engine) applyBatch(batch *pebble.Batch) error {
 	sizeBytes := batch.Len()
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
 	e.pressure.recordWrite(sizeBytes)
-	e.pacer.recordCall(sizeBytes)
 	return e.health.getFailure()
 }
 
-// CommitDurably is Commit followed by Flush.
+// CommitDurably is Commit between DrainBuffers and Flush.
 func (e *Engine) CommitDurably(build func(*pebble.Batch) error) error {
+	if err := e.DrainBuffers(); err != nil {
+		return err
+	}
 	if err := e.Commit(build); err != nil {
 		return err
 	}
@@ -235,6 +250,9 @@ func (e *Engine) FlushContext(ctx context.Context) error {
 		return err
 	}
 	defer e.Release()
+	if err := e.DrainBuffers(); err != nil {
+		return err
+	}
 	e.pacer.waiterCount.Add(1)
 	defer e.pacer.waiterCount.Add(-1)
 	flushed, err := e.db.AsyncFlush()

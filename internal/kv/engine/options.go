@@ -32,7 +32,7 @@ const (
 type Options struct {
 	// FS defaults to the operating system's file system.
 	FS vfs.FS
-	// CacheBytes is the memory for the block cache, the memtables and the caches above the engine. The default is 256 MiB.
+	// CacheBytes is the memory for the block cache, the memtables, the write buffers and the caches above the engine. The default is 256 MiB.
 	CacheBytes int64
 	// DiskReserveBytes is the most free space that flushes and compactions can count on. It limits the size of
 	// memtables and tables. The default is no limit.
@@ -77,6 +77,10 @@ func (o Options) WithDefaults() (Options, error) {
 // getMemTableBytes lets a compaction of level 0, about 9 memtables, fit in half of the disk's reserve.
 func (o Options) getMemTableBytes() int64 {
 	return min(max(min(o.CacheBytes/8, o.DiskReserveBytes/20), minMemTableBytes), maxMemTableBytes)
+}
+
+func (o Options) getWriteBufferBytes() int64 {
+	return o.getMemTableBytes() / 4
 }
 
 // getMaxTableBytes bounds a table, and with it the table's Bloom filter, which the block cache must hold.

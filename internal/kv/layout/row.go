@@ -36,8 +36,11 @@ func (r Row) IsLive(timeMs uint64) bool {
 	return r.Version != 0 && !r.IsExpired(timeMs)
 }
 
-// AppendHeader appends the part of the encoding that precedes the value.
+// AppendHeader appends the part of the encoding that precedes the value. An absent row has none.
 func (r Row) AppendHeader(buffer []byte) []byte {
+	if r.Version == 0 {
+		return buffer
+	}
 	if r.ExpiresAtMs == 0 {
 		return binary.AppendUvarint(append(buffer, 0), r.Version)
 	}

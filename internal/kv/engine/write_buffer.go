@@ -1,0 +1,238 @@
+package engine
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// fullListCount is the number of full lists that the budget of all buffers holds.
+	fullListCount = 32
+	// listBytesPerFilterWord gives each word of a full list's filter about one group, if the writes are small.
+	listBytesPerFilterWord = 512
+)
+
+// A WriteBuffer defers the commits of one key range, and drains them into Pebble as one sorted batch. An insert into
+// a memtable misses the processor's caches at most steps, unless the previous insert took nearly the same
+// path (journal/apply-cost.md).
+//
+// Invariants: a drain is atomic and includes whole commits, in order. A write is in a list until Pebble shows it.
+// So a reader must open its iterator after it has drained the buffer or failed to find its key there, and
+// any other commit to the range must follow a drain.
+type WriteBuffer struct {
+	engine *Engine
+	// drainSlot serializes drains. It is a channel because a commit can wait for a flush.
+	drainSlot  chan struct{}
+	drainCount atomic.Uint64
+
+	mutex sync.Mutex
+	// active takes commits while sealed is being drained. Either may be nil.
+	active, sealed *WriteList
+	// writeLast is that of the last commit in active.
+	writeLast func(*pebble.Batch) error
+}
+
+// writeBuffers bounds the memory and the age of the buffers of an engine.
+type writeBuffers struct {
+	budgetBytes, maxAgeBytes int64
+	// allocatedBytes covers the lists that buffers hold, and addedBytes counts the bytes ever added to them.
+	allocatedBytes, addedBytes atomic.Int64
+	lists, drainMemory         sync.Pool
+
+	mutex sync.Mutex
+	// queue has an element for each list that a buffer holds, the oldest first.
+	queue []queuedList
+}
+
+type queuedList struct {
+	buffer *WriteBuffer
+	// startBytes is addedBytes at the list's first commit.
+	startBytes int64
+}
+
+func (s *writeBuffers) getFullListBytes() int {
+	return int(s.budgetBytes / fullListCount)
+}
+
+// NewWriteBuffer returns an empty buffer, which holds no resource.
+func (e *Engine) NewWriteBuffer() *WriteBuffer {
+	return &WriteBuffer{engine: e, drainSlot: make(chan struct{}, 1)}
+}
+
+// IsWorthBuffering reports whether a commit of about sizeBytes gains more from a buffer than the copy costs.
+func (b *WriteBuffer) IsWorthBuffering(sizeBytes int) bool {
+	return sizeBytes < b.engine.buffers.getFullListBytes()
+}
+
+// Commit is Engine.Commit for what build adds to a list. A drain ends its batch with the writeLast of its last commit,
+// which must therefore overwrite what earlier ones would write. Calls must not be concurrent.
+func (b *WriteBuffer) Commit(build func(*WriteList), writeLast func(*pebble.Batch) error) error {
+	e := b.engine
+	if err := e.Acquire(); err != nil {
+		return err
+	}
+	defer e.Release()
+	if err := e.waitForStallEnd(); err != nil {
+		return err
+	}
+	previousBytes, sizeBytes := b.addCommit(build, writeLast)
+	e.pacer.recordCall(sizeBytes - previousBytes)
+	if fullBytes := e.buffers.getFullListBytes(); previousBytes < fullBytes && sizeBytes >= fullBytes {
+		// A drain fails only with the engine, which later calls report.
+		e.background.Go(func() { _ = b.Drain() })
+	}
+	for overdue := e.buffers.findOverdue(); overdue != nil; overdue = e.buffers.findOverdue() {
+		if err := overdue.Drain(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addCommit returns the size of the active list before and after the commit.
+func (b *WriteBuffer) addCommit(build func(*WriteList), writeLast func(*pebble.Batch) error) (previousBytes, sizeBytes int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	all := &b.engine.buffers
+	if b.active == nil {
+		b.active = all.startList(b)
+	}
+	previousBytes, allocatedBytes := len(b.active.data), b.active.getAllocatedBytes()
+	build(b.active)
+	b.writeLast = writeLast
+	all.allocatedBytes.Add(b.active.getAllocatedBytes() - allocatedBytes)
+	all.addedBytes.Add(int64(len(b.active.data) - previousBytes))
+	return previousBytes, len(b.active.data)
+}
+
+// AppendValue appends the buffered value of key to buffer. That of a deleted key is empty.
+func (b *WriteBuffer) AppendValue(buffer []byte, group uint64, key []byte) (extended []byte, found bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	value, found := b.active.findValue(group, key)
+	if !found {
+		value, found = b.sealed.findValue(group, key)
+	}
+	return append(buffer, value...), found
+}
+
+// CountDrains returns a counter that changes before a write leaves the buffer, and after Pebble shows it.
+func (b *WriteBuffer) CountDrains() uint64 {
+	return b.drainCount.Load()
+}
+
+// DrainGroup makes Pebble show the writes of group that were committed before the call.
+func (b *WriteBuffer) DrainGroup(group uint64) error {
+	b.mutex.Lock()
+	isBuffered := b.active.mayHaveGroup(group) || b.sealed.mayHaveGroup(group)
+	b.mutex.Unlock()
+	if !isBuffered {
+		return nil
+	}
+	return b.Drain()
+}
+
+// Drain makes Pebble show the writes that were committed before the call. It does not wait for the end of
+// a write stall, because reads depend on it.
+func (b *WriteBuffer) Drain() error {
+	e := b.engine
+	b.drainSlot <- struct{}{}
+	defer func() { <-b.drainSlot }()
+	if err := e.Acquire(); err != nil {
+		return err
+	}
+	defer e.Release()
+	b.mutex.Lock()
+	sealed, writeLast := b.active, b.writeLast
+	b.active, b.sealed, b.writeLast = nil, sealed, nil
+	b.mutex.Unlock()
+	if sealed == nil {
+		return nil
+	}
+	if err := e.commitList(sealed, writeLast); err != nil {
+		e.health.recordFailure(err)
+		return err
+	}
+	b.drainCount.Add(1)
+	b.mutex.Lock()
+	b.sealed = nil
+	b.mutex.Unlock()
+	e.buffers.finishList(b, sealed)
+	return nil
+}
+
+// drainMemory is reused, because Pebble's own pool of batches keeps no large one.
+type drainMemory struct {
+	batch  *pebble.Batch
+	sorted []listedWrite
+}
+
+func (e *Engine) commitList(list *WriteList, writeLast func(*pebble.Batch) error) error {
+	memory, _ := e.buffers.drainMemory.Get().(*drainMemory)
+	if memory == nil {
+		memory = &drainMemory{batch: e.db.NewBatch(pebble.WithMaxRetainedSizeBytes(4 * e.buffers.getFullListBytes()))}
+	}
+	if err := errors.Join(list.writeTo(memory.batch, &memory.sorted), writeLast(memory.batch)); err != nil {
+		return err
+	}
+	if err := e.applyBatch(memory.batch); err != nil {
+		return err
+	}
+	memory.batch.Reset()
+	e.buffers.drainMemory.Put(memory)
+	return nil
+}
+
+// DrainBuffers is WriteBuffer.Drain for every buffer.
+func (e *Engine) DrainBuffers() error {
+	e.buffers.mutex.Lock()
+	queue := slices.Clone(e.buffers.queue)
+	e.buffers.mutex.Unlock()
+	for _, queued := range queue {
+		if err := queued.buffer.Drain(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *writeBuffers) startList(buffer *WriteBuffer) *WriteList {
+	list, _ := s.lists.Get().(*WriteList)
+	if list == nil {
+		list = &WriteList{filter: make([]uint64, s.getFullListBytes()/listBytesPerFilterWord+1)}
+	}
+	s.allocatedBytes.Add(list.getAllocatedBytes())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queue = append(s.queue, queuedList{buffer, s.addedBytes.Load()})
+	return list
+}
+
+// finishList takes the oldest list of buffer.
+func (s *writeBuffers) finishList(buffer *WriteBuffer, list *WriteList) {
+	s.allocatedBytes.Add(-list.getAllocatedBytes())
+	// Among many buffers, a list with far more capacity than they fill would use up the budget.
+	if 4*len(list.data) >= cap(list.data) || s.allocatedBytes.Load() < s.budgetBytes*3/4 {
+		list.reset()
+		s.lists.Put(list)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := slices.IndexFunc(s.queue, func(queued queuedList) bool { return queued.buffer == buffer })
+	s.queue = slices.Delete(s.queue, index, index+1)
+}
+
+// findOverdue returns a buffer that must be drained, or nil. The limit on the age lets a flush include the
+// buffers that get few writes, so that a restart replays little more than the memtables held.
+func (s *writeBuffers) findOverdue() *WriteBuffer {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.queue) > 0 && (s.allocatedBytes.Load() > s.budgetBytes || s.addedBytes.Load()-s.queue[0].startBytes > s.maxAgeBytes) {
+		return s.queue[0].buffer
+	}
+	return nil
+}
