@@ -70,9 +70,10 @@ var (
 			"internal/kv/split.go", "state := b.state.CloneVT()", "state := b.state.CloneVT(); state.LastVersion = 0",
 		}}},
 		{"keep_stale_row_in_cached_partition", []history.Promise{history.PromiseLinearizability}, []substitution{
-			{"internal/kv/cache/partition_cache.go", "partition.Rows.setRow(sortKey, changed)", ""},
-			// Writes bypass the cache, or the replicas' checksums would end the run before its history is checked.
-			{"internal/kv/batch.go", "b.shard.cache.GetRow(key, &b.shard.applyBuffers)", "layout.Row{}, uint64(1), false"},
+			{"internal/kv/cache/partition_cache.go", "partition.Rows.setRow(sortKey, changed)", ""}, bypassCacheInWrites,
+		}},
+		{"read_without_draining_write_buffer", []history.Promise{history.PromiseLinearizability}, []substitution{
+			{"internal/kv/buffered_commit.go", "err = call.Shard.buffer.DrainGroup(call.Hash)", ""}, bypassCacheInWrites,
 		}},
 		{"skip_record_of_redis_write", []history.Promise{history.PromiseAtMostOnce}, []substitution{{
 			"internal/kv/request.go", "stored, err := b.findRecord(id, key, digest)",
@@ -83,3 +84,6 @@ var (
 		}}},
 	}
 )
+
+// With a stale row in the cache, the replicas' checksums would otherwise end the run before its history is checked.
+var bypassCacheInWrites = substitution{"internal/kv/batch.go", "b.shard.cache.GetRow(key, &b.shard.applyBuffers)", "layout.Row{}, uint64(1), false"}
