@@ -40,7 +40,7 @@ type Batch struct {
 // NewBatch returns an empty batch. A shard has at most one batch at a time.
 func (sh *Shard) NewBatch() *Batch {
 	current, memory := sh.State(), batchMemoryPool.Get().(*batchMemory)
-	return &Batch{shard: sh, memory: memory, view: view{db: sh.store.db, buffer: sh.buffer, pendingRecords: memory.records}, state: &wire.ShardState{
+	return &Batch{shard: sh, memory: memory, view: view{db: sh.store.db, buffer: sh.buffer, pendingRecords: &memory.records}, state: &wire.ShardState{
 		Shard:                 current.Shard,
 		AppliedIndex:          current.AppliedIndex,
 		AppliedTerm:           current.AppliedTerm,
@@ -208,6 +208,8 @@ func (b *Batch) writeTo(batch *pebble.Batch) error {
 		return err
 	}
 	b.memory.cacheUpdate.UpdateDeadRanges()
+	// In key order, the memtable inserts share most of their search path.
+	b.view.pendingRecords.sortRecords()
 	for key, encoded := range b.view.pendingRecords.listRecords() {
 		if err := batch.Set(key, encoded, nil); err != nil {
 			return err

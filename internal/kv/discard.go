@@ -45,13 +45,14 @@ func (b *Batch) discardEntries() error {
 	if err != nil {
 		return err
 	}
-	for key := range (recordTree{b.view.pendingRecords.Clone()}).listRecords() {
+	records := b.view.pendingRecords.sortRecords()
+	for key := range (&recordSet{sorted: records.Clone()}).listRecords() {
 		decoded, err := decodeDataKey(key)
 		if err != nil {
 			return err
 		}
 		if hashRange.Contains(decoded.position) {
-			b.view.pendingRecords.Delete(key)
+			records.Delete(key)
 		}
 	}
 	b.view.pendingRows, b.view.hidesStoredRecords = newOverlay(nil), true

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// A set is one cache line. All sets hold about a third of a second of a busy shard's writes.
-	recentSetCount, recentIDsPerSet = 512, 8
+	// A set is one cache line. All sets hold most of a second of a busy shard's writes.
+	recentSetCount, recentIDsPerSet = 1024, 8
 	// fingerprintBits leaves 48 bits of a summary for the time, which is all that an ID has.
 	fingerprintBits = 16
 )

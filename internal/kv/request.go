@@ -98,7 +98,7 @@ func (b *Batch) addRecord(key []byte, added *record) error {
 		return err
 	}
 	entry := b.memory.keepAppended(extended)
-	b.view.pendingRecords.ReplaceOrInsert(entry[:len(key):len(key)], entry[len(key):])
+	b.view.pendingRecords.setRecord(entry[:len(key):len(key)], entry[len(key):])
 	return nil
 }
 

@@ -24,7 +24,7 @@ type view struct {
 	bufferedValue []byte
 	// pendingRows and pendingRecords are empty outside a Batch. pendingRows is nil until its first write.
 	pendingRows    *overlay
-	pendingRecords recordTree
+	pendingRecords *recordSet
 	// hidesStoredRecords is set once the Batch has discarded them.
 	hidesStoredRecords bool
 	keyBuffer          []byte
