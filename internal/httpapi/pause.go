@@ -53,7 +53,8 @@ func (e *exchange) waitForHint() *problem {
 	case <-e.request.Context().Done():
 	}
 	e.startedAt = time.Now()
-	e.resumedAt = e.startedAt
+	// A paused connection adds no concurrency, so the pause must not count toward its rebalancing.
+	e.resumedAt, e.connection.lastRequestAt = e.startedAt, e.startedAt
 	if !e.startedAt.Before(deadline) {
 		return newResultProblem(wire.NewRefusal(wire.CodeOverloaded, resumeAt.Sub(e.startedAt), "the timeout ended before the previous refusal's Retry-After"), nil)
 	}
@@ -101,7 +102,7 @@ func (s *Server) getBackoff(now time.Time, tenant *ledger.Tenant) (backoff time.
 	if backoff, isIgnored = tenant.Refusals.GetBackoff(now); s.connectionCount.Load() > s.getSoftConnectionLimit() {
 		backoff = min(backoff, ledger.RetryAfter)
 	}
-	return backoff - rand.N(backoff/2+1), isIgnored
+	return backoff - rand.N(backoff/4+1), isIgnored
 }
 
 func (e *exchange) hasProxyHeader() bool {
