@@ -85,12 +85,7 @@ type pipeline struct {
 	heldBytes  int
 	heldCharge ledger.Charge
 
-	groups       []group
-	plannedReads []plannedRead
-	groupIndexes map[uint64]int
-	operations   []*wire.Operation
-	programs     []byte
-	results      []*wire.Result
+	*roundBuffers
 }
 
 // execute finishes calls and passes each to emit, in order, until emit returns an error. Unless

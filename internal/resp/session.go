@@ -43,10 +43,8 @@ type session struct {
 	// machine runs the commands that have no key.
 	machine rediscmd.Machine
 
-	// pending has the parsed commands that are not answered yet, and arena their bytes.
-	pending []call
-	arena   []byte
-	output  []byte
+	// sessionBuffers is nil while the session waits for input.
+	*sessionBuffers
 	// emitReply is bound once, since a method value per batch would allocate.
 	emitReply func(*call) error
 	// err ends the session once the current command is handled.
@@ -81,7 +79,7 @@ func newSession(server *Server, connection net.Conn) *session {
 	s.writer.connection, s.writer.stallTimeout, s.writer.charge = connection, options.StallTimeout, s.newResponseCharge()
 	s.writer.drained.L = &s.writer.mutex
 	s.writer.immediate, _ = connection.(immediateWriter)
-	s.pipeline = pipeline{server: server, shedder: shedder{server: server}, groupIndexes: map[uint64]int{}, sendReplies: s.sendOutput, writer: &s.writer, heldCharge: s.newResponseCharge()}
+	s.pipeline = pipeline{server: server, shedder: shedder{server: server}, sendReplies: s.sendOutput, writer: &s.writer, heldCharge: s.newResponseCharge()}
 	s.emitReply = func(finished *call) error { return s.appendOutput(finished.reply) }
 	s.resetSettings()
 	return s
@@ -119,17 +117,23 @@ func (s *session) serve() error {
 		if check := s.server.options.CheckPassword; check != nil && s.isAuthenticated && !check(s.password) {
 			return errPasswordRemoved
 		}
-		parseErr := s.handleInput()
-		if !s.isProtected && s.isAuthenticated {
-			s.isProtected = s.server.limiter.Protect(s.connection, 0)
-		}
-		s.flushPending()
-		s.sendOutput()
-		s.pipeline.shedder.finishInput(s.reader.hasPartialCommand())
-		if err := errors.Join(s.err, parseErr); err != nil {
+		if err := s.answerInput(); err != nil {
 			return err
 		}
 	}
+}
+
+// answerInput executes every complete command in the reader and sends the replies.
+func (s *session) answerInput() error {
+	defer s.releaseWorkspace(s.acquireWorkspace())
+	parseErr := s.handleInput()
+	if !s.isProtected && s.isAuthenticated {
+		s.isProtected = s.server.limiter.Protect(s.connection, 0)
+	}
+	s.flushPending()
+	s.pipeline.shedder.finishInput(s.reader.hasPartialCommand())
+	s.sendOutput()
+	return errors.Join(s.err, parseErr)
 }
 
 // readInput lets an authenticated client stay idle between commands for any time.
@@ -236,6 +240,7 @@ func (s *session) writeOutput() error {
 
 // finish tells the client the cause if it can act on it, and closes the connection.
 func (s *session) finish(cause error) {
+	defer s.releaseWorkspace(s.acquireWorkspace())
 	var violation protocolError
 	switch {
 	case errors.As(cause, &violation):

@@ -1,0 +1,44 @@
+package resp
+
+import (
+	"sync"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// A workspace is the memory that a connection needs from the arrival of commands until their replies. Connections
+// share workspaces, so an idle connection holds none for the garbage collector to scan.
+type workspace struct {
+	sessionBuffers
+	roundBuffers
+}
+
+type sessionBuffers struct {
+	// pending has the parsed commands that are not answered yet, and arena their bytes.
+	pending []call
+	arena   []byte
+	output  []byte
+}
+
+type roundBuffers struct {
+	groups       []group
+	plannedReads []plannedRead
+	groupIndexes map[uint64]int
+	operations   []*wire.Operation
+	programs     []byte
+	results      []*wire.Result
+}
+
+var workspacePool = sync.Pool{New: func() any { return &workspace{roundBuffers: roundBuffers{groupIndexes: map[uint64]int{}}} }}
+
+func (s *session) acquireWorkspace() *workspace {
+	acquired := workspacePool.Get().(*workspace)
+	s.sessionBuffers, s.pipeline.roundBuffers = &acquired.sessionBuffers, &acquired.roundBuffers
+	return acquired
+}
+
+// releaseWorkspace requires that no call is pending and all output is sent.
+func (s *session) releaseWorkspace(released *workspace) {
+	s.sessionBuffers, s.pipeline.roundBuffers = nil, nil
+	workspacePool.Put(released)
+}
