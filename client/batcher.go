@@ -155,7 +155,7 @@ func (l *lane) expectsCallsLocked() bool {
 // complete already, and otherwise reports whether the caller must call startWhenComplete.
 func (g *group) finishJoiningAndUnlock(isOpener bool, callCount, payloadBytes int) (mustStart bool) {
 	g.payloadBytes += payloadBytes
-	if g.callCount.Add(int32(callCount)) >= maxGroupCalls || g.payloadBytes >= maxGroupBytes || g.adapterCallerCount >= maxAdapterCallers ||
+	if g.callCount.Add(int32(callCount)) >= maxGroupCalls || g.payloadBytes >= maxGroupBytes || g.isFullForAdapter() ||
 		isOpener && !g.lane.expectsCallsLocked() {
 		g.sealAndUnlock()
 		g.start()

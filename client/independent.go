@@ -10,12 +10,16 @@ import (
 )
 
 const (
-	// maxMergedOperations is the count from which operations fill a frame well enough by themselves.
-	maxMergedOperations = 64
-	// maxAdapterCallers is the count at which a group leaves whatever the window is, so that a distant cluster
-	// is not limited to one frame per round trip.
+	// maxMergedOperations is the count from which operations fill a frame well enough.
+	maxMergedOperations = 256
+	// maxAdapterCallers keeps a distant cluster from being limited to one frame per round trip.
 	maxAdapterCallers = 128
 )
+
+// isFullForAdapter reports whether a group of ExecuteIndependent leaves whatever the window is.
+func (g *group) isFullForAdapter() bool {
+	return g.adapterCallerCount >= maxAdapterCallers || g.adapterCallerCount > 0 && len(g.states) >= maxMergedOperations
+}
 
 // computeWindowLocked narrows the window as more callers of ExecuteIndependent wait. Their calls arrive over sockets,
 // spread out in time. A few are served best at once, and many by few, full frames (journal/redis.md).
