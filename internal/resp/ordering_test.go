@@ -90,9 +90,11 @@ func TestPipelinedReadsTakeEffectInOrder(t *testing.T) {
 			commands = append(commands, "get "+strconv.Itoa(keys[len(keys)-1]))
 		}
 		lines := c.exchange(strings.Join(commands, ";"), slices.Repeat([]string{"$", ""}, readCount)...)
-		f.executor.takeRoundSizes()
+		f.executor.mutex.Lock()
+		knownStates := states
+		f.executor.mutex.Unlock()
 		for index, key := range keys {
-			offset := slices.IndexFunc(states[stateIndex:], func(state [keyCount]int) bool { return strconv.Itoa(state[key]) == lines[2*index+1] })
+			offset := slices.IndexFunc(knownStates[stateIndex:], func(state [keyCount]int) bool { return strconv.Itoa(state[key]) == lines[2*index+1] })
 			if stateIndex += offset; offset < 0 {
 				t.Fatalf("read %d of keys=%v returned a value that an earlier read has seen replaced: %q", index, keys, lines)
 			}
