@@ -7,9 +7,6 @@ import (
 	"time"
 )
 
-// maxAdviceEntries bounds an Advice. Traffic without an entry is refused by the gateway.
-const maxAdviceEntries = 4096
-
 // Advice remembers the levels that gateways returned to one client, so that it refuses a new action
 // without sending. A level counts only as far as the last two distinct gateways agree, so that one
 // overloaded gateway does not keep the client from using the others. A level fades within
@@ -56,7 +53,7 @@ func (a *Advice) Record(now time.Time, gateway string, ticket *Ticket, shedding 
 	}
 	entry := a.entries[key]
 	if entry == nil {
-		if !(shedding.Level > 0) || len(a.entries) >= maxAdviceEntries {
+		if !(shedding.Level > 0) || len(a.entries) >= maxTenants {
 			return
 		}
 		if a.entries == nil {

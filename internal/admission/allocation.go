@@ -1,137 +1,125 @@
 package admission
 
-import (
-	"math"
-)
+import "math"
 
-const (
-	// minShare is the part of the throughput below which a flow is not singled out. A server of a large
-	// fleet sees smaller flows too rarely to measure them, and it bounds the length of a report.
-	minShare = 1.0 / 16
-	// maxCorrection leaves a flow a twentieth of its allowance. Those actions measure the delay and carry the next report.
-	maxCorrection = 3
-	// bisectionStepCount finds the fair share to about a thousandth.
-	bisectionStepCount = 14
-)
+// minShare is the part of the capacity below which a flow is not singled out. A server of a large
+// fleet sees smaller flows too rarely to measure them, and it bounds the length of a report.
+const minShare = 1.0 / 16
 
-// claim is the demand of one child of the allocation's root: a tenant, the light tenants together, or a hot partition.
+// claim is one child of the allocation's root: a heavy tenant, the light tenants together, or a hot partition.
 type claim struct {
-	// key is a tenant, or a partition if weight is 0.
-	key    uint64
+	// key is a tenant or a partition.
+	key         uint64
+	isPartition bool
+	// weight is 0 for the light tenants.
 	weight float64
-	// demands is in the order of tenantMeter, and total is their sum.
+	flows  priorityMeters
+	// demands has the predicted demand of each flow, or 0 if that is spared. total is their sum.
 	demands [priorityCount]float64
 	total   float64
-	// usualTotal is the total of the healthy server.
-	usualTotal float64
+	// hasGrown is parallel to flows.
+	hasGrown [priorityCount]bool
 }
 
-func (c *claim) addTenant(tenant *tenantMeter) {
-	for index := range tenant {
-		c.demands[index] += tenant[index].demand
-		c.total += tenant[index].demand
-		c.usualTotal += tenant[index].usualDemand
-	}
-}
-
-func (c *claim) computeGrowth() float64 { return max(c.total-significantRatio*max(c.usualTotal, 0), 0) }
-
-// flowShare is one flow's result.
-type flowShare struct {
-	key uint64
-	// excess is the logarithm of the demand over the flow's allowance. It is negative if that is not used up.
-	excess float64
-	// isSpared means that the flow is within its allowance and has not grown.
-	isSpared bool
-	// growth is the flow's part of allocation.grownDemand.
-	growth float64
-}
-
-// allocation divides a server's capacity among its flows: hot partitions get what is left, tenants get their
-// weighted max-min fair share, and a tenant's share goes to its priorities from the highest down.
+// allocation divides a server's capacity among its flows. Steady flows beside a burst are spared. Of the rest, hot partitions get
+// what is left, tenants get their weighted max-min fair share, and a tenant's share goes to its priorities from the highest down.
 type allocation struct {
 	// floor is minShare of the capacity.
 	floor  float64
-	light  claim
 	claims []claim
-	flows  []flowShare
-	// totalDemand is that of all flows. sparedDemand is that of the flows within their allowance that have not grown.
-	totalDemand, sparedDemand float64
-	// grownDemand is what the tenants and hot partitions ask for beyond significantRatio times their usual demand.
+	// grownDemand is what flows ask for beyond their steady range.
 	grownDemand float64
+	// protectedDemand is sparedDemand as far as the sum of those flows has not grown either.
+	sparedDemand, protectedDemand float64
 }
 
-// compute replaces the allocation. It reuses the memory of the previous one.
-func (a *allocation) compute(table *demandTable, capacity float64) {
-	a.collectClaims(table, capacity)
-	share := a.findFairShare(capacity)
-	a.flows, a.sparedDemand, a.grownDemand = a.flows[:0], 0, a.light.computeGrowth()
-	a.divideByPriority(&a.light, a.light.total*share/a.floor)
-	for index := range a.claims {
-		current := &a.claims[index]
-		a.grownDemand += current.computeGrowth()
-		switch allowance := a.computeAllowance(current, share); {
-		case current.weight == 0:
-			a.addFlow(current, current.key, current.total, allowance)
-		case share > a.floor || allowance > current.total*share/a.floor || allowance == a.floor:
-			a.divideByPriority(current, allowance)
+// classifyFlows replaces the claims, and decides which flows are spared.
+func (a *allocation) classifyFlows(table *flowTable, capacity, actionCost float64) {
+	*a = allocation{floor: minShare * capacity, claims: a.claims[:0]}
+	a.collectClaims(table, actionCost)
+	// A flow has grown if it has doubled, and if its growth is nearer to that of the total than to none.
+	steadyRatio := max(math.Sqrt(table.total.predictDemand(actionCost)/max(table.total.usualDemand, 1)), 2)
+	var steady flowMeter
+	var grownExcess float64
+	for claimIndex := range a.claims {
+		current := &a.claims[claimIndex]
+		for index := range current.flows {
+			flow := &current.flows[index]
+			demand := flow.predictDemand(actionCost)
+			growth := demand - steadyRatio*(flow.usualDemand+actionCost)
+			if current.demands[index], current.total, current.hasGrown[index] = demand, current.total+demand, growth > 0; growth > 0 {
+				a.grownDemand, grownExcess = a.grownDemand+growth, grownExcess+demand-flow.usualDemand
+			} else {
+				steady.add(flow)
+			}
+		}
+	}
+	steadyDemand := min(steady.usualDemand, significantRatio*steady.demand)
+	steadyGrowth := steady.arrivalRate / (steady.usualArrivalRate + 1)
+	// At the start of a general burst, only the sum of the other flows shows that they grow too.
+	if a.grownDemand > 0 && steadyDemand*(steadyGrowth-1) < max(grownExcess, steadyDemand)/2 && steadyDemand < capacity+a.floor {
+		a.spareSteadyFlows(capacity)
+		a.protectedDemand = a.sparedDemand * (1 - computeSignificance(2*steadyGrowth/steadyRatio))
+	}
+}
+
+// spareSteadyFlows omits a flow whose usual demand is far above its fair share.
+func (a *allocation) spareSteadyFlows(capacity float64) {
+	share := a.findFairShare(significantRatio * capacity)
+	for claimIndex := range a.claims {
+		current := &a.claims[claimIndex]
+		for index, allowance := range current.divideByPriority(significantRatio * a.computeAllowance(current, share)) {
+			if flow := &current.flows[index]; !current.hasGrown[index] && flow.usualDemand <= allowance {
+				a.sparedDemand += flow.demand
+				current.total, current.demands[index] = max(current.total-current.demands[index], 0), 0
+			}
 		}
 	}
 }
 
-func (a *allocation) collectClaims(table *demandTable, capacity float64) {
-	minWeight := math.Inf(1)
-	a.floor, a.claims, a.light = minShare*capacity, a.claims[:0], claim{key: otherTenants}
-	a.light.addTenant(&table.overflow)
+func (a *allocation) collectClaims(table *flowTable, actionCost float64) {
+	minWeight, light := math.Inf(1), claim{key: otherTenants, flows: table.overflow.flows}
 	for key, tenant := range table.tenants {
+		// At a high level one admitted action stands for many, so the demand alone must not make its tenant heavy.
+		tenant.isHeavy = max(tenant.usage, tenant.startCount*actionCost) > max(a.floor, minSampleCount/2*actionCost) ||
+			tenant.isHeavy && tenant.flows.predictDemand(actionCost) > a.floor/significantRatio
 		weight := max(table.weights[key], 1)
-		if minWeight = min(minWeight, weight); tenant.sumDemand() <= a.floor {
-			a.light.addTenant(tenant)
-			continue
-		}
-		a.claims = append(a.claims, claim{key: key, weight: weight})
-		a.claims[len(a.claims)-1].addTenant(tenant)
-	}
-	for index := range table.partitions {
-		if slot := &table.partitions[index]; slot.isCulprit {
-			a.claims = append(a.claims, claim{key: slot.partition, total: slot.meter.demand})
+		if minWeight = min(minWeight, weight); tenant.isHeavy {
+			a.claims = append(a.claims, claim{key: key, weight: weight, flows: tenant.flows})
+		} else {
+			light.flows.add(&tenant.flows)
 		}
 	}
-	// The meters of light tenants come and go, so their usual demand is what the others leave.
-	a.totalDemand, a.light.usualTotal = a.light.total, table.usualUsage
 	for index := range a.claims {
 		a.claims[index].weight /= minWeight
-		a.totalDemand += a.claims[index].total
-		a.light.usualTotal -= a.claims[index].usualTotal
+	}
+	a.claims = append(a.claims, light)
+	for index := range table.partitions {
+		if bucket := &table.partitions[index]; bucket.isCulprit {
+			a.claims = append(a.claims, claim{key: bucket.partition, isPartition: true, weight: minShare, flows: priorityMeters{bucket.candidate}})
+		}
 	}
 }
 
 // computeAllowance returns what c may use if a tenant of the lowest weight may use share. Once share is
 // below the floor, all tenants lose the same fraction, and none is cut further than to the floor.
 func (a *allocation) computeAllowance(c *claim, share float64) float64 {
-	weight := c.weight
-	if weight == 0 {
-		weight = minShare
+	proportional := c.total * share / a.floor
+	if c.weight == 0 {
+		return proportional
 	}
-	return max(weight*share, min(c.total*share/a.floor, a.floor))
+	return max(c.weight*share, min(proportional, a.floor))
 }
 
-// findFairShare returns the share at which the flows use capacity. If they cannot, it is the heaviest flow's.
-func (a *allocation) findFairShare(capacity float64) float64 {
-	low, high := a.floor*math.Exp(-maxDemandLevel), a.floor
-	for index := range a.claims {
-		high = max(high, a.claims[index].total/max(a.claims[index].weight, minShare))
-	}
-	if a.totalDemand <= capacity {
-		return high
-	}
-	for range bisectionStepCount {
-		share := math.Sqrt(low * high)
-		usage := a.light.total * min(share/a.floor, 1)
+// findFairShare returns the share at which the claims use budget, to a thousandth.
+func (a *allocation) findFairShare(budget float64) float64 {
+	low, high := a.floor*math.Exp(-maxLevel), max(budget, a.floor)/minShare
+	for high > 1.001*low {
+		share, usage := math.Sqrt(low*high), 0.0
 		for index := range a.claims {
 			usage += min(a.claims[index].total, a.computeAllowance(&a.claims[index], share))
 		}
-		if usage > capacity {
+		if usage > budget {
 			high = share
 		} else {
 			low = share
@@ -141,48 +129,42 @@ func (a *allocation) findFairShare(capacity float64) float64 {
 }
 
 // divideByPriority leaves every priority minShare of allowance, without which its demand could not be measured.
-func (a *allocation) divideByPriority(c *claim, allowance float64) {
+func (c *claim) divideByPriority(allowance float64) (allowances [priorityCount]float64) {
 	remaining := allowance
 	for index, demand := range c.demands {
-		if demand > 0 {
-			a.addFlow(c, makeFlowKey(c.key, index), demand, max(remaining, minShare*allowance))
-			remaining -= demand
-		}
+		allowances[index] = max(remaining, minShare*allowance)
+		remaining -= demand
 	}
+	return allowances
 }
 
-func (a *allocation) addFlow(parent *claim, key uint64, demand, allowance float64) {
-	flow := flowShare{key: key, excess: math.Log(demand / allowance), isSpared: demand < min(allowance, significantRatio*parent.usualTotal)}
-	flow.growth = parent.computeGrowth() * demand / parent.total
-	if a.flows = append(a.flows, flow); flow.isSpared {
-		a.sparedDemand += demand
+// buildReport returns the levels that admit admittedRatio of the demand that is not spared, or nil if all are 0.
+func (a *allocation) buildReport(table *flowTable, admittedRatio float64) *Report {
+	var total float64
+	for index := range a.claims {
+		total += a.claims[index].total
 	}
-}
-
-// buildReport adds correction to every flow's level. A flow that does not use its allowance gets
-// less of it, and a spared one none, so that draining a queue costs those that filled it. It returns nil if no flow is shed.
-func (a *allocation) buildReport(table *demandTable, correction float64) *Report {
-	report, isShedding := &Report{}, false
-	for _, flow := range a.flows {
-		// A saturated server sees no more demand than it serves. So the light tenants seem to be within their
-		// allowance even if they are most of a burst, and only their growth shows it.
-		weight := max(math.Exp(2*min(flow.excess, 0)), min(2*flow.growth/max(a.grownDemand, a.floor), 1))
-		if flow.isSpared {
-			weight = 0
-		}
-		level := flow.excess + min(correction, maxCorrection)*weight
-		report.add(flow.key, level)
-		isShedding = isShedding || level > 0
-	}
-	if !isShedding {
+	if admittedRatio >= 1 || total == 0 {
 		return nil
 	}
-	if correction > maxCorrection {
-		report.add(runningKey, correction-maxCorrection)
+	report, share := &Report{}, a.findFairShare(admittedRatio*total)
+	for claimIndex := range a.claims {
+		current := &a.claims[claimIndex]
+		for index, allowance := range current.divideByPriority(a.computeAllowance(current, share)) {
+			key := current.key
+			if !current.isPartition {
+				key = makeFlowKey(key, index)
+			}
+			if demand := current.demands[index]; demand > 0 {
+				report.add(key, math.Log(demand/allowance))
+			} else if current.flows[index].demand > 0 {
+				report.add(key, 0)
+			}
+		}
 	}
 	for index := range table.partitions {
-		if slot := &table.partitions[index]; slot.isHot && !slot.isCulprit {
-			report.add(slot.partition, 0)
+		if bucket := &table.partitions[index]; bucket.isHot && !bucket.isCulprit {
+			report.add(bucket.partition, 0)
 		}
 	}
 	return report

@@ -11,25 +11,32 @@ type Config struct {
 	// Disabled sheds nothing and only measures. It saves nothing and removes the protection against overload,
 	// so it is only for the control arm of a benchmark. See journal/admission.md.
 	Disabled bool
+	// GetOutstandingCalls, if set, returns the admitted calls that wait for the next server. It must not block.
+	GetOutstandingCalls func() int
 }
 
 // Controller is the control loop of one server. It is safe for concurrent use.
 type Controller struct {
 	config Config
 	report atomic.Pointer[Report]
+	// tolerance is the result of GetTolerance.
+	tolerance atomic.Int64
 
 	mutex       sync.Mutex
 	windowStart time.Time
-	demand      demandTable
+	demand      demandMeter
+	flows       flowTable
 	delays      [resourceCount]delayMeter
 	// timeoutSlack averages 1 - minDelayLimit/limit over the requests, where limit is what a request's timeout allows.
 	timeoutSlack decayingMean
+	// callerTolerance averages Work.Tolerance.
+	callerTolerance decayingMean
 	// debtRatio is the latest argument of ObserveDebt.
 	debtRatio float64
 
 	isOverloaded   bool
 	lastSheddingAt time.Time
-	// capacity is the usage that the server sustains at the target, in the unit of meter.usage.
+	// capacity is the throughput that the server sustains at the target.
 	capacity float64
 	// peakCapacity is the highest capacity of this overload, and falls only while the delay is far too long. The
 	// shares are those of it, so that a strict target costs only the flows above their share.
@@ -38,14 +45,17 @@ type Controller struct {
 	// isAboveTarget describes the previous window. limitRatio is a moving average.
 	isAboveTarget [resourceCount]bool
 	limitRatio    float64
-	// pressure is the error's integral over seconds. It raises the levels while they do not lower the delay, because
-	// other gateways admit the actions or because the requests claim to be in progress.
+	// pressure is the error's integral. It raises the levels while they do not lower the delay, because other gateways admit
+	// the actions or because the requests claim to be in progress. Below 0, it ends the shedding of a server that is not the bottleneck.
 	pressure float64
+	// windowWeight, from 0 to 1, is how much a window counts in the estimates of the demand. It falls with the
+	// admitted fraction while a queue drains, because so few samples would make them random.
+	windowWeight float64
 }
 
 // New returns the controller of a healthy server.
 func New(config Config) *Controller {
-	return &Controller{config: config, demand: demandTable{tenants: map[uint64]*tenantMeter{}}}
+	return &Controller{config: config, windowWeight: 1, flows: flowTable{tenants: map[uint64]*tenantMeter{}}}
 }
 
 // Work is the size of an admitted request.
@@ -53,18 +63,26 @@ type Work struct {
 	Calls, Bytes int
 	// Timeout is the remaining time.
 	Timeout time.Duration
+	// Tolerance is GetTolerance of the previous server, if there is one.
+	Tolerance time.Duration
 	// Level is the highest level that was applied to the action's first request.
 	Level float32
 }
 
 // RecordWork charges an admitted request to its flow.
 func (c *Controller) RecordWork(now time.Time, ticket *Ticket, work Work) {
-	offeredCount := ticket.estimateOfferedCount(work.Level)
+	cost, starts, offeredCount := float64(work.Calls)+float64(work.Bytes)/bytesPerCall, ticket.countStarts(), ticket.estimateOfferedCount(work.Level)
+	request := traffic{cost: cost, calls: float64(work.Calls), requests: 1, starts: starts, offeredStarts: starts * offeredCount, actions: ticket.countActions()}
+	timeoutSlack := 1 - 1/max(float64(work.Timeout)/float64(maxStageCount*minDelayLimit), 1)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.closeDueWindowLocked(now)
-	c.demand.record(ticket, float64(work.Calls)+float64(work.Bytes)/bytesPerCall, offeredCount)
-	c.timeoutSlack.add(1-1/max(timeoutFraction*work.Timeout.Seconds()/minDelayLimit.Seconds(), 1), 1)
+	if c.demand.window.accumulate(1, &request); offeredCount > 1 || !c.isOverloaded {
+		c.demand.sampleCount += starts
+	}
+	c.flows.record(ticket, cost, starts, offeredCount*c.windowWeight)
+	c.timeoutSlack.add(timeoutSlack, 1)
+	c.callerTolerance.add(work.Tolerance.Seconds(), 1)
 }
 
 // ObserveDelay records the time that one request spent at resource.
@@ -100,14 +118,16 @@ func (c *Controller) ObserveDebt(ratio float64) {
 // GetReport returns the current levels, or nil if the server sheds nothing.
 func (c *Controller) GetReport() *Report { return c.report.Load() }
 
+// GetTolerance returns the added delay that a request hardly notices. The next server cannot tell that by itself, because it
+// sees neither the network nor all stages of an action.
+func (c *Controller) GetTolerance() time.Duration { return time.Duration(c.tolerance.Load()) }
+
 // GetDelay returns the recent mean of resource. It decays to 0 once there are no observations.
 func (c *Controller) GetDelay(now time.Time, resource Resource) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.closeDueWindowLocked(now)
-	mean := c.delays[resource].recent
-	mean.add(c.delays[resource].window.sum, c.delays[resource].window.count)
-	return time.Duration(mean.get() * float64(time.Second))
+	return c.delays[resource].getRecentDelay()
 }
 
 // LastSheddingAt returns when a flow last had a level above 0, or the zero time.
@@ -125,5 +145,5 @@ func (c *Controller) SetTenantWeights(weights map[string]uint32) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.demand.weights = byHash
+	c.flows.weights = byHash
 }

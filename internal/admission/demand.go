@@ -1,244 +1,109 @@
 package admission
 
 import (
-	"maps"
 	"math"
 	"time"
 )
 
 const (
-	// demandTimeConstant smooths the total demand. The levels follow from it, so it is also the loop's integral time.
-	demandTimeConstant = 200 * time.Millisecond
-	// timeScaleRatio separates two other time constants from it. The starts of all actions are measured that much
-	// faster, because they announce a burst. In a long overload a flow is measured that much slower, because few
-	// of its actions are admitted.
-	timeScaleRatio = 5
+	// rateTimeConstant smooths the throughput, and the arrival rate unless minSampleCount actions start sooner.
+	rateTimeConstant = 200 * time.Millisecond
 	// usualTimeConstant smooths whatever describes the healthy server.
 	usualTimeConstant = 2 * time.Second
-	// growthTimeConstant is how slowly a demand that lasts through an overload becomes the usual one.
-	growthTimeConstant = 10 * time.Minute
 	// bytesPerCall bytes of a request cost as much as one more call, which makes writes dearer.
 	bytesPerCall = 128
-	// maxTenants bounds the tenants that are measured one by one. The others are shed alike.
-	maxTenants = 1024
-	// A partition is hot if the actions that start on it make up 1/partitionSlotCount of the demand.
-	partitionSlotCount = 8
-	// minSampleCount is the fewest actions from which a share or a rise is more than noise.
+	// minSampleCount is the fewest actions or requests from which a rate, a mean or a queue is more than noise.
 	minSampleCount = 16
+	// maxStageCount bounds the sequential requests of an ordinary action.
+	maxStageCount = 64
 )
 
-// meter has decaying sums, each scaled to what arrives in one demandTimeConstant.
-type meter struct {
-	// demand is the cost of the offered requests, refused ones included.
-	demand float64
-	// starts counts the offered actions that announce further requests.
-	starts float64
-	// usualDemand and usualStarts follow both while the server is healthy.
-	usualDemand, usualStarts float64
+// traffic has sums over admitted requests. The unit of cost is a call.
+type traffic struct {
+	cost, calls, requests float64
+	// starts sums Ticket.countStarts, and offeredStarts adds the refused actions that those stand for.
+	starts, offeredStarts float64
+	// actions sums Ticket.countActions.
+	actions float64
 }
 
-// decayFactors are the factors by which the sums of a meter shrink in one window.
-type decayFactors struct{ demand, starts, usual float64 }
-
-func (m *meter) decay(factors decayFactors) {
-	m.demand, m.starts = m.demand*factors.demand, m.starts*factors.starts
-	m.usualDemand = m.demand + (m.usualDemand-m.demand)*factors.usual
-	m.usualStarts = m.starts + (m.usualStarts-m.starts)*factors.usual
+// accumulate multiplies every sum by decay, and adds other.
+func (t *traffic) accumulate(decay float64, other *traffic) {
+	t.cost, t.calls, t.requests = t.cost*decay+other.cost, t.calls*decay+other.calls, t.requests*decay+other.requests
+	t.starts, t.offeredStarts, t.actions = t.starts*decay+other.starts, t.offeredStarts*decay+other.offeredStarts, t.actions*decay+other.actions
 }
 
-// countExcessStarts returns the starts beyond what noise reaches.
-func (m *meter) countExcessStarts() float64 { return max(m.starts-2*m.usualStarts-2, 0) }
-
-// tenantMeter has one meter per priority, the highest first.
-type tenantMeter [priorityCount]meter
-
-func (t *tenantMeter) sumDemand() (demand float64) {
-	for index := range t {
-		demand += t[index].demand
-	}
-	return demand
+// demandMeter measures all the traffic of a server. Rates are per second.
+//
+// The demand is the rate of offered actions times the cost of one. A rate of requests would follow the
+// levels only after an action's latency, and would never exceed what a saturated server serves.
+type demandMeter struct {
+	// recent decays with flowTimeConstant.
+	window, recent traffic
+	// sampleCount counts the window's starts, except those of spared flows, which say nothing about the refused actions.
+	sampleCount float64
+	// arrivalRate is arrivalCount over arrivalSeconds, which both decay. It includes the refused actions.
+	arrivalRate, arrivalCount, arrivalSeconds float64
+	// excessArrivals is a decaying count of the actions beyond usualArrivalRate.
+	usualArrivalRate, excessArrivals float64
+	actionCost                       float64
+	// admitted and completedCalls decay with rateTimeConstant. throughput is the cost of the completed calls.
+	admitted                                     traffic
+	completedCalls, outstandingCalls, throughput float64
 }
 
-// partitionSlot is a counter of the Misra-Gries summary of the partitions on which actions start.
-type partitionSlot struct {
-	partition uint64
-	// demand is a lower bound. usualDemand follows it while the server is healthy.
-	demand, usualDemand float64
-	// actionCount decays like demand. One long action does not make a partition hot.
-	actionCount  float64
-	lastActionID uint64
-	// isCulprit means that the partition is hot and used not to be. Its actions are then a flow of their
-	// own, measured in meter, so that shedding them spares the rest of their tenants.
-	isHot, isCulprit bool
-	meter            meter
+func (d *demandMeter) getDemand() float64 { return d.arrivalRate * d.actionCost }
+
+func (d *demandMeter) getStageCount() float64 {
+	return max(d.recent.requests, 1) / max(d.recent.actions, 1)
 }
 
-// demandTable measures the traffic of every flow.
-type demandTable struct {
-	total      meter
-	tenants    map[uint64]*tenantMeter
-	overflow   tenantMeter
-	partitions [partitionSlotCount]partitionSlot
-	// weights has the configured tenants.
-	weights map[uint64]float64
-	// usage is the cost of the admitted requests, on the scale of total. usualUsage follows it while the server is healthy.
-	usage, usualUsage float64
-	// requestCount and actionCount are decaying counts of what was admitted.
-	requestCount, actionCount float64
-	// flowSlowdown is what the time constant of a flow adds to demandTimeConstant, as a multiple of that.
-	flowSlowdown float64
-	// arrivals counts the offered actions of the current window.
-	arrivals float64
-	// Both rates are per second. excessArrivals is a decaying count of the actions beyond the usual rate.
-	arrivalRate, usualArrivalRate, excessArrivals float64
-}
+// closeWindow ages every sum by elapsed, and the usual rate by usualDecay. weight is Controller.windowWeight.
+func (d *demandMeter) closeWindow(elapsed time.Duration, weight, usualDecay, outstandingCalls float64) {
+	window, recentDecay, rateDecay := &d.window, computeDecay(elapsed, flowTimeConstant), computeDecay(elapsed, rateTimeConstant)
+	if d.recent.accumulate(recentDecay, window); window.starts > 0 {
+		// The cost falls slowly, because the first actions of a burst have not sent their later requests yet.
+		actionCost := d.recent.cost / d.recent.starts
+		d.actionCost = actionCost + max(d.actionCost-actionCost, 0)*recentDecay
+	}
+	d.admitted.accumulate(rateDecay, window)
+	d.completedCalls = max(d.completedCalls*rateDecay+window.calls+d.outstandingCalls-outstandingCalls, 0)
+	d.throughput = d.completedCalls / rateTimeConstant.Seconds() * d.admitted.cost / max(d.admitted.calls, 1)
 
-func (t *demandTable) record(ticket *Ticket, cost, offeredCount float64) {
-	starts := 0.0
-	if t.requestCount++; !ticket.InProgress {
-		t.actionCount++
-		if t.arrivals += offeredCount; !ticket.IsStandalone {
-			starts = offeredCount
-		}
-	}
-	t.addCost(ticket, cost, offeredCount, starts)
-}
+	arrivalDecay := max(math.Pow(rateDecay, weight)*math.Exp(-d.sampleCount/minSampleCount), computeDecay(elapsed, delayTimeConstant))
+	d.arrivalCount = d.arrivalCount*arrivalDecay + weight*window.offeredStarts
+	d.arrivalSeconds = d.arrivalSeconds*arrivalDecay + weight*min(elapsed, rateTimeConstant).Seconds()
+	d.arrivalRate = d.arrivalCount / d.arrivalSeconds
 
-func (t *demandTable) addCost(ticket *Ticket, cost, offeredCount, starts float64) {
-	demand := cost * offeredCount
-	t.usage, t.total.demand, t.total.starts = t.usage+cost, t.total.demand+demand, t.total.starts+starts*timeScaleRatio
-	flow := t.findMeter(ticket, t.countPartition(ticket, demand))
-	flow.demand, flow.starts = flow.demand+demand/(1+t.flowSlowdown), flow.starts+starts
-}
-
-// findMeter returns the meter of the ticket's flow. slot is that of its partition, or nil.
-func (t *demandTable) findMeter(ticket *Ticket, slot *partitionSlot) *meter {
-	if slot != nil && slot.isCulprit {
-		return &slot.meter
-	}
-	tenant := t.tenants[ticket.Tenant]
-	if tenant == nil {
-		// A configured tenant always gets a meter, so arbitrary names cannot displace it.
-		if _, isConfigured := t.weights[ticket.Tenant]; isConfigured || len(t.tenants) < maxTenants {
-			tenant = &tenantMeter{}
-			t.tenants[ticket.Tenant] = tenant
-		} else {
-			tenant = &t.overflow
-		}
-	}
-	return &tenant[ticket.getPriorityIndex()]
-}
-
-// visitFlows calls visit with the meter of every flow that has demand.
-func (t *demandTable) visitFlows(visit func(*meter)) {
-	visitTenant := func(tenant *tenantMeter) {
-		for index := range tenant {
-			if tenant[index].demand > 0 {
-				visit(&tenant[index])
-			}
-		}
-	}
-	visitTenant(&t.overflow)
-	for _, tenant := range t.tenants {
-		visitTenant(tenant)
-	}
-	for index := range t.partitions {
-		visit(&t.partitions[index].meter)
-	}
-}
-
-// predictDemand counts the later requests of the actions that have just started. A saturated server serves
-// no more than its capacity, so the usage shows a burst only in part.
-func (t *demandTable) predictDemand() {
-	surplus := t.total.starts*t.usualUsage/max(t.total.usualStarts, 1) - t.total.demand
-	if surplus <= 0 || t.total.countExcessStarts() < minSampleCount {
-		return
-	}
-	var excessStarts float64
-	t.visitFlows(func(flow *meter) { excessStarts += flow.starts })
-	excessStarts -= t.total.usualStarts
-	t.visitFlows(func(flow *meter) { flow.demand += surplus * min(flow.countExcessStarts()/max(excessStarts, 1), 1) })
-	t.total.demand += surplus
-}
-
-// countPartition returns the slot of the ticket's partition, or nil if it has none.
-func (t *demandTable) countPartition(ticket *Ticket, demand float64) *partitionSlot {
-	if ticket.Partition == 0 {
-		return nil
-	}
-	var free *partitionSlot
-	for index := range t.partitions {
-		slot := &t.partitions[index]
-		if slot.partition == ticket.Partition {
-			if slot.demand += demand; slot.lastActionID != ticket.ActionID {
-				slot.actionCount, slot.lastActionID = slot.actionCount+1, ticket.ActionID
-			}
-			return slot
-		}
-		if slot.demand == 0 && !slot.isHot {
-			free = slot
-		}
-	}
-	if free != nil {
-		*free = partitionSlot{partition: ticket.Partition, demand: demand}
-		return free
-	}
-	for index := range t.partitions {
-		if slot := &t.partitions[index]; !slot.isHot {
-			slot.demand = max(slot.demand-demand, 0)
-		}
-	}
-	return nil
-}
-
-// closeWindow ages every sum by elapsed. isHealthy lets the usual values follow.
-func (t *demandTable) closeWindow(elapsed time.Duration, isHealthy bool) {
-	usualDecay := computeDecay(elapsed, usualTimeConstant)
-	factors := decayFactors{demand: computeDecay(elapsed, demandTimeConstant), starts: computeDecay(elapsed*timeScaleRatio, demandTimeConstant), usual: computeDecay(elapsed, growthTimeConstant)}
-	if t.flowSlowdown = min(t.flowSlowdown+elapsed.Seconds()/demandTimeConstant.Seconds()/2, timeScaleRatio-1); isHealthy {
-		factors.usual, t.flowSlowdown = usualDecay, 0
-	}
 	// The actions that a pause delays are first missing and then in excess, so they cancel out.
-	t.excessArrivals = t.excessArrivals*usualDecay + t.arrivals - t.usualArrivalRate*min(elapsed, usualTimeConstant).Seconds()
-	t.usualArrivalRate += (t.arrivals/elapsed.Seconds() - t.usualArrivalRate) * (1 - factors.usual)
-	t.arrivalRate += (t.arrivals/elapsed.Seconds() - t.arrivalRate) * (1 - factors.starts)
-	if t.excessArrivals > 0 && !t.isRateElevated() {
+	d.excessArrivals = d.excessArrivals*computeDecay(elapsed, usualTimeConstant) + window.offeredStarts - d.usualArrivalRate*min(elapsed, usualTimeConstant).Seconds()
+	d.usualArrivalRate += (window.offeredStarts/elapsed.Seconds() - d.usualArrivalRate) * (1 - usualDecay)
+	if d.excessArrivals > 0 && !d.isRateElevated() {
 		// An earlier rise of the load must not make a later pause look like a surge.
-		t.excessArrivals *= factors.starts
+		d.excessArrivals *= arrivalDecay
 	}
-	t.arrivals, t.usage = 0, t.usage*factors.demand
-	t.requestCount, t.actionCount = t.requestCount*usualDecay, t.actionCount*usualDecay
-	t.usualUsage += (t.usage - t.usualUsage) * (1 - factors.usual)
-	t.total.decay(factors)
-	for index := range t.partitions {
-		t.partitions[index].closeWindow(t, factors)
-	}
-	factors.starts, factors.demand = factors.demand, math.Pow(factors.demand, 1/(1+t.flowSlowdown))
-	t.visitFlows(func(flow *meter) {
-		if flow.decay(factors); flow.demand < 1.0/minSampleCount {
-			*flow = meter{}
-		}
-	})
-	maps.DeleteFunc(t.tenants, func(_ uint64, tenant *tenantMeter) bool { return tenant.sumDemand() == 0 })
+	d.window, d.sampleCount, d.outstandingCalls = traffic{}, 0, outstandingCalls
 }
 
-func (s *partitionSlot) closeWindow(t *demandTable, factors decayFactors) {
-	s.demand, s.actionCount = s.demand*factors.demand, s.actionCount*factors.demand
-	s.usualDemand += (s.demand - s.usualDemand) * (1 - factors.usual)
-	share := s.demand / t.total.demand
-	s.isHot = share*partitionSlotCount > 1 && s.actionCount > minSampleCount || s.isHot && share*partitionSlotCount > 0.5
-	// A partition that the actions always read has kept its share, so it is not the cause of an overload.
-	s.isCulprit = s.isHot && share > 2*s.usualDemand/max(t.usualUsage, 1)
+// computeBacklogDelay returns, by Little's law, the seconds that the outstanding requests beyond minSampleCount will take.
+func (d *demandMeter) computeBacklogDelay() float64 {
+	backlogCalls := max(d.outstandingCalls-minSampleCount*d.recent.calls/max(d.recent.requests, 1), 0)
+	return backlogCalls / max(d.completedCalls, 1) * rateTimeConstant.Seconds()
 }
 
-func (t *demandTable) isRateElevated() bool {
-	return t.arrivalRate > significantRatio*t.usualArrivalRate
+// isPartlyRefused reports whether the recent actions were admitted under levels, which may be those of another server.
+func (d *demandMeter) isPartlyRefused() bool {
+	return d.recent.offeredStarts > significantRatio*d.recent.starts
+}
+
+func (d *demandMeter) isRateElevated() bool {
+	return d.arrivalRate > significantRatio*d.usualArrivalRate
 }
 
 // isSurging reports whether clearly more actions have been offered lately than usual.
-func (t *demandTable) isSurging() bool {
-	usualCount := t.usualArrivalRate * usualTimeConstant.Seconds()
-	return t.isRateElevated() && t.excessArrivals > max(t.usualArrivalRate*demandTimeConstant.Seconds(), math.Sqrt(minSampleCount*usualCount/2), minSampleCount)
+func (d *demandMeter) isSurging() bool {
+	usualCount := d.usualArrivalRate * usualTimeConstant.Seconds()
+	return d.isRateElevated() && d.excessArrivals > max(d.usualArrivalRate*rateTimeConstant.Seconds(), math.Sqrt(minSampleCount*usualCount/2), minSampleCount)
 }
 
 // computeDecay returns the factor by which a sum with timeConstant shrinks in elapsed.

@@ -10,11 +10,11 @@ func TestTenantStateIsBoundedAndExpires(t *testing.T) {
 	for tenant := range uint64(4 * maxTenants) {
 		controller.RecordWork(now, &Ticket{Flow: Flow{Tenant: tenant}, ActionID: tenant + 1}, Work{Calls: 1})
 	}
-	if tenantCount := len(controller.demand.tenants); tenantCount != maxTenants {
+	if tenantCount := len(controller.flows.tenants); tenantCount != maxTenants {
 		t.Fatalf("tenant_count=%d, expected %d", tenantCount, maxTenants)
 	}
 	controller.ObserveDelay(now.Add(time.Minute), Queue, 0)
-	if tenantCount := len(controller.demand.tenants); tenantCount != 0 {
+	if tenantCount := len(controller.flows.tenants); tenantCount != 0 {
 		t.Fatalf("tenant_count=%d after an idle minute, expected 0", tenantCount)
 	}
 }

@@ -16,11 +16,15 @@ func (c *Controller) RecordResponse(now time.Time, ticket *Ticket, work Work) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.closeDueWindowLocked(now)
-	c.demand.addCost(ticket, float64(cost), offeredCount, 0)
+	c.demand.window.cost += float64(cost)
+	c.flows.record(ticket, float64(cost), 0, offeredCount*c.windowWeight)
 }
 
 // GetSmallRequestDelay returns the recent wait for the CPU, which tends to 0 while no small request is served.
 // Callers report the other delays only for small requests, because a large one's own transfer is no queue.
 func (c *Controller) GetSmallRequestDelay(now time.Time) time.Duration {
-	return min(c.GetDelay(now, Queue), max(c.GetDelay(now, Reads), c.GetDelay(now, Writes), c.GetDelay(now, Downstream)))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.closeDueWindowLocked(now)
+	return min(c.delays[Queue].getRecentDelay(), max(c.delays[Reads].getRecentDelay(), c.delays[Writes].getRecentDelay(), c.delays[Downstream].getRecentDelay()))
 }

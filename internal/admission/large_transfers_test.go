@@ -12,7 +12,7 @@ func TestLargeResponseIsChargedToItsFlow(t *testing.T) {
 		controller.RecordWork(now, ticket, Work{Calls: 1})
 		controller.RecordResponse(now, ticket, Work{Calls: 1, Bytes: sizeBytes})
 	}
-	if small, large := controller.demand.tenants[1].sumDemand(), controller.demand.tenants[2].sumDemand(); small != 1 || large != 2048 {
+	if small, large := controller.flows.tenants[1].flows[maxPriority].demand, controller.flows.tenants[2].flows[maxPriority].demand; small != 1 || large != 2048 {
 		t.Errorf("the reads of 1 KiB and 4 MiB cost %v and %v calls, expected 1 and 2048", small, large)
 	}
 }

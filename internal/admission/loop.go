@@ -7,20 +7,17 @@ import (
 
 const (
 	// windowLength is the period of the control loop.
-	windowLength = 10 * time.Millisecond
-	// gain is the level that one unit of error adds. journal/overload.md has the tuning.
-	gain = 0.6
-	// maxError bounds the error in both directions, so that a pause or an empty queue causes no overshoot.
-	maxError = 2
+	windowLength = 5 * time.Millisecond
+	// gain scales the error's integral, and the error itself below the target. journal/overload.md has the tuning.
+	gain = 0.5
+	// maxCorrection bounds the error, and leaves the shed flows a twentieth of their allowance. Those
+	// actions measure the delay and carry the next report.
+	maxCorrection = 3
 	// minCapacityShare of the peak is the lowest capacity that the loop assumes, which bounds its wind-up.
 	minCapacityShare = 0.25
+	// growthTimeConstant is how slowly a demand that lasts through an overload becomes the usual one.
+	growthTimeConstant = 10 * time.Minute
 )
-
-// computeBaseLimitLocked returns the harmonic mean of the limits that the requests' timeouts allow, so that
-// background requests with long timeouts do not raise the limit beyond what the others can afford.
-func (c *Controller) computeBaseLimitLocked() float64 {
-	return minDelayLimit.Seconds() / (1 - c.timeoutSlack.get())
-}
 
 // closeDueWindowLocked runs one step of the loop once windowLength has passed.
 func (c *Controller) closeDueWindowLocked(now time.Time) {
@@ -32,12 +29,11 @@ func (c *Controller) closeDueWindowLocked(now time.Time) {
 	if c.isOverloaded && now.Sub(c.lastSheddingAt) >= ReportLifetime {
 		c.isOverloaded, c.pressure, c.demand.excessArrivals = false, 0, 0
 	}
-	isSurging := c.demand.isSurging()
-	c.closeDelayWindowsLocked(elapsed, isSurging)
-	c.demand.closeWindow(elapsed, !c.isOverloaded)
-	c.timeoutSlack.decay(computeDecay(elapsed, demandTimeConstant))
-	if !c.isOverloaded && !c.config.Disabled && c.detectOverloadLocked(elapsed, isSurging) {
-		c.isOverloaded, c.lastSheddingAt, c.peakCapacity = true, now, 0
+	isHealthy := !c.isOverloaded && !c.demand.isPartlyRefused()
+	c.closeDelayWindowsLocked(elapsed, isHealthy)
+	c.closeDemandWindowsLocked(elapsed, isHealthy)
+	if !c.isOverloaded && !c.config.Disabled && c.detectOverloadLocked(elapsed) {
+		c.isOverloaded, c.lastSheddingAt = true, now
 	}
 	var report *Report
 	if c.isOverloaded {
@@ -51,119 +47,122 @@ func (c *Controller) closeDueWindowLocked(now time.Time) {
 
 // closeDelayWindowsLocked also decides which delays are the usual ones, from which the targets follow. A delay
 // that the load does not explain is accepted, because shedding would refuse everything without lowering it.
-func (c *Controller) closeDelayWindowsLocked(elapsed time.Duration, isSurging bool) {
-	baseLimit := c.computeBaseLimitLocked()
+func (c *Controller) closeDelayWindowsLocked(elapsed time.Duration, isHealthy bool) {
+	baseLimit, isSurging, rateDecay := c.computeBaseLimitLocked(), c.demand.isSurging(), computeDecay(elapsed, rateTimeConstant)
 	for resource := range resourceCount {
 		meter := &c.delays[resource]
 		if meter.excuseDelay(elapsed, c.isOverloaded, c.isOverloaded && c.isAboveTarget[resource]) {
 			c.capacity, c.pressure = c.peakCapacity, 0
 		}
-		if !c.isOverloaded {
+		if isHealthy {
 			meter.learnUsualDelay(elapsed, isSurging, baseLimit)
 		}
 		meter.closeWindow(elapsed)
 	}
+	c.tolerance.Store(int64(c.computeToleranceLocked(Downstream) * float64(time.Second)))
+	c.timeoutSlack.decay(rateDecay)
+	c.callerTolerance.decay(rateDecay)
 }
 
-func (c *Controller) computeTargetsLocked(resource Resource) targets {
-	var usualLatency float64
-	for other := Queue; resource < Reads && other < resourceCount; other++ {
-		usualLatency = max(usualLatency, c.delays[other].usual.get())
+func (c *Controller) closeDemandWindowsLocked(elapsed time.Duration, isHealthy bool) {
+	timeConstant, outstandingCalls := growthTimeConstant, 0
+	if isHealthy {
+		timeConstant = usualTimeConstant
 	}
-	return c.delays[resource].computeTargets(c.computeBaseLimitLocked(), usualLatency, max(c.demand.requestCount, 1)/max(c.demand.actionCount, 1))
+	if c.config.GetOutstandingCalls != nil {
+		outstandingCalls = c.config.GetOutstandingCalls()
+	}
+	usualDecay := computeDecay(elapsed, timeConstant)
+	// The actions that were admitted under a correction keep arriving for a while.
+	c.windowWeight = math.Pow(c.windowWeight, computeDecay(elapsed, 2*delayTimeConstant))
+	c.demand.closeWindow(elapsed, c.windowWeight, usualDecay, float64(outstandingCalls))
+	c.flows.decay(math.Pow(computeDecay(elapsed, flowTimeConstant), c.windowWeight), usualDecay)
 }
 
 // detectOverloadLocked reports whether a healthy server must begin to shed. A surge of new actions on a busy
 // server does not have to reach the limit, because every action that is admitted meanwhile prolongs the queue.
-func (c *Controller) detectOverloadLocked(elapsed time.Duration, isSurging bool) bool {
-	c.capacity = max(c.demand.usage, 1)
-	isOverloaded := c.debtRatio > 1
+func (c *Controller) detectOverloadLocked(elapsed time.Duration) bool {
+	c.capacity = max(c.demand.throughput, 1)
+	c.peakCapacity = max(c.capacity, c.flows.total.usualDemand)
+	isOverloaded, isSurging := c.debtRatio > 1 || c.computeBacklogRatioLocked() > 1, c.demand.isSurging()
 	for resource := range Downstream {
 		meter := &c.delays[resource]
 		isOverloaded = meter.isStanding(elapsed, c.computeTargetsLocked(resource).limit) || isOverloaded || isSurging && meter.standingFor > delayTimeConstant
 	}
-	if !isSurging {
-		return isOverloaded
+	return isOverloaded || c.isBurstQueueingLocked(isSurging)
+}
+
+// isBurstQueueingLocked reports whether a burst has built a queue that is clearly above its target.
+func (c *Controller) isBurstQueueingLocked(isSurging bool) bool {
+	// Callers that wait for each answer never offer more than the capacity, however long their queue.
+	exceedsCapacity, isAboveProtected := c.computeStrictnessLocked() == 1, false
+	wasBusy := c.flows.total.usualDemand > minCapacityShare*c.capacity
+	for resource := range Downstream {
+		meter := &c.delays[resource]
+		if meter.usual.get() == 0 || !meter.hasLongQueue() {
+			continue
+		}
+		delay, target := meter.recent.get(), c.computeTargetsLocked(resource)
+		if isSurging && exceedsCapacity && wasBusy && delay > significantRatio*target.hold {
+			return true
+		}
+		isAboveProtected = isAboveProtected || delay > target.hold || exceedsCapacity && meter.current.get() > significantRatio*target.protected
 	}
-	wasBusy := c.demand.usualUsage >= c.capacity/maxLimitRatio
-	if wasBusy {
-		c.demand.predictDemand()
-	}
-	if isOverloaded {
-		return true
-	}
-	if c.allocation.compute(&c.demand, c.capacity); !wasBusy && c.allocation.sparedDemand < minSampleCount {
+	if !isAboveProtected {
 		return false
 	}
-	// If no flow explains the surge, the others may only seem steady.
-	isProtecting := c.computeProtectionLocked() == 1 && c.demand.total.demand < significantRatio*c.allocation.totalDemand
-	for resource := range Downstream {
-		meter, target := &c.delays[resource], c.computeTargetsLocked(resource)
-		threshold := significantRatio * target.hold
-		if isProtecting {
-			threshold = target.harmful
-		}
-		isOverloaded = isOverloaded || meter.usual.get() > 0 && meter.hasLongQueue() && meter.recent.get() > threshold
-	}
-	return isOverloaded && c.computeStrictnessLocked() == 1
+	c.allocation.classifyFlows(&c.flows, c.peakCapacity, c.demand.actionCost)
+	return c.computeProtectionLocked() == 1
 }
 
-// computeProtectionLocked returns, from 0 to 1, how much of the server is used by flows that have not grown.
-func (c *Controller) computeProtectionLocked() float64 {
-	return min(c.allocation.sparedDemand/(2*minShare*c.capacity), 1)
-}
-
-// computeStrictnessLocked returns, from 0 to 1, how far the demand exceeds the capacity. A demand that nearly
-// fits is held only to the limit, so the end of a burst ends the refusals whatever the usual delay is.
-//
-// Callers that wait for each answer never offer more than the capacity, however long their queue. So beside
-// flows that have not grown, the growth of the others counts as excess too.
-func (c *Controller) computeStrictnessLocked() float64 {
-	strictness := math.Log(c.demand.total.demand/c.capacity) / math.Log(significantRatio)
-	if c.allocation.sparedDemand >= minSampleCount {
-		strictness = max(strictness, min(c.allocation.grownDemand, c.demand.total.demand-c.demand.usualUsage)/(2*minShare*c.capacity))
-	}
-	return min(max(strictness, 0), 1)
-}
-
-// computeErrorLocked returns the largest logarithm of a resource's delay over its target, and the largest
-// ratio of a delay to its limit.
-func (c *Controller) computeErrorLocked() (delayError, limitRatio float64) {
-	protection, strictness := c.computeProtectionLocked(), c.computeStrictnessLocked()
-	targetRatio := c.debtRatio
-	for resource := range Downstream {
-		delay, target := c.delays[resource].recent.get(), c.computeTargetsLocked(resource)
-		ratio := delay / target.interpolate(protection, strictness)
-		targetRatio, limitRatio, c.isAboveTarget[resource] = max(targetRatio, ratio), max(limitRatio, delay/target.limit), ratio > 1
-	}
-	return min(max(math.Log(targetRatio), -maxError), maxError), limitRatio
-}
-
-// computeLevelsLocked fits the demand into the capacity, and adds a correction in proportion to the error.
-// The usage that results becomes the next capacity, which is the integral part of the loop.
+// computeLevelsLocked admits the capacity times the target over the delay. That is the rate of a window
+// which holds the delay at the target, so the loop is stable however long an action takes.
 func (c *Controller) computeLevelsLocked(elapsed time.Duration) *Report {
-	usage := c.demand.usage
-	c.capacity = max(c.capacity, usage, 1)
+	c.capacity = max(c.capacity, c.demand.throughput, 1)
 	c.peakCapacity = max(c.peakCapacity, c.capacity)
-	c.allocation.compute(&c.demand, c.peakCapacity)
+	c.allocation.classifyFlows(&c.flows, c.peakCapacity, c.demand.actionCost)
 	delayError, limitRatio := c.computeErrorLocked()
-	if delayError > 1 {
+	c.integrateErrorLocked(elapsed, delayError, limitRatio)
+	if limitRatio > 1 && c.pressure > gain {
 		c.peakCapacity *= computeDecay(elapsed, usualTimeConstant)
 	}
 	if delayError > 0 {
-		// Below the target the usage says nothing about the capacity, which therefore outlasts the burst.
-		c.capacity += (max(usage, minCapacityShare*c.peakCapacity) - c.capacity) * (1 - computeDecay(elapsed, delayTimeConstant))
+		// Below the target the throughput says nothing about the capacity, which therefore outlasts the burst.
+		c.capacity += (max(c.demand.throughput, minCapacityShare*c.peakCapacity) - c.capacity) * (1 - computeDecay(elapsed, rateTimeConstant))
 	}
-	isDraining := limitRatio < c.limitRatio
-	c.limitRatio += (limitRatio - c.limitRatio) * (1 - computeDecay(elapsed, demandTimeConstant))
-	if delayError < 0 {
-		c.pressure *= math.Pow(computeDecay(elapsed, demandTimeConstant), -delayError)
-	} else if usage > minCapacityShare*c.peakCapacity && !isDraining {
-		// Levels that have cut the usage that far, or that drain the queue, work. Higher ones would only outlast the backlog.
-		c.pressure = min(c.pressure+(delayError+max(limitRatio-1, 0))*elapsed.Seconds(), maxLevel)
+
+	correction := max(max(delayError*(1+c.computeProtectionLocked()), gain*delayError)+c.pressure, math.Log(c.computeBacklogRatioLocked()))
+	factor, sparedDemand := math.Exp(-min(correction, maxCorrection)), c.allocation.sparedDemand
+	c.windowWeight = min(c.windowWeight, factor)
+	allowance := factor * max(c.capacity-sparedDemand, minCapacityShare*c.capacity)
+	report := c.allocation.buildReport(&c.flows, allowance/max(c.demand.getDemand()-sparedDemand, allowance))
+	if excess := c.computeExcessPressureLocked(); report != nil && excess > 0 {
+		report.add(runningKey, excess+min(delayError-1, excess))
 	}
-	// The allocation has fitted the flows' demands, which lag behind the total, into peakCapacity.
-	allocatedLevel := math.Log(max(c.allocation.totalDemand/c.peakCapacity, 1))
-	correction := math.Log(max(c.demand.total.demand, 1)/c.capacity) - allocatedLevel + gain*delayError
-	return c.allocation.buildReport(&c.demand, correction+c.pressure)
+	return report
 }
+
+func (c *Controller) integrateErrorLocked(elapsed time.Duration, delayError, limitRatio float64) {
+	decay, isDraining := computeDecay(elapsed, rateTimeConstant), limitRatio < c.limitRatio
+	c.limitRatio += (limitRatio - c.limitRatio) * (1 - decay)
+	if c.pressure > 0 {
+		c.pressure *= math.Pow(decay, max(-delayError, 0))
+	} else {
+		c.pressure *= math.Pow(decay, max(delayError+1, 0))
+	}
+	pressure := c.pressure + gain*delayError*elapsed.Seconds()
+	switch {
+	case delayError < -1:
+		c.pressure = max(pressure, -maxCorrection)
+	case delayError < 0 || isDraining || c.demand.throughput < minCapacityShare*c.peakCapacity:
+		// Levels that drain the queue, or that have cut the throughput that far, work. Higher ones would only outlast the backlog.
+	case limitRatio > 1 || c.computeExcessPressureLocked() > 0:
+		c.pressure = min(pressure, maxLevel)
+	default:
+		c.pressure = min(pressure, maxCorrection-1)
+	}
+}
+
+// computeExcessPressureLocked returns the pressure that applies to actions in progress. It turns
+// positive only at a delay above the limit, and after more than a second in which the queue has not drained.
+func (c *Controller) computeExcessPressureLocked() float64 { return c.pressure - (maxCorrection - 1) }

@@ -10,12 +10,9 @@ const (
 	ReportLifetime = time.Second
 	// RetryAfter is the hint of a refusal by shedding. The level may have changed by then.
 	RetryAfter = 100 * time.Millisecond
-	// maxLevel admits one new action in about 8,000.
-	maxLevel = 9
-	// maxDemandLevel bounds how many refused actions an admitted one stands for, and with it the noise of a demand.
-	maxDemandLevel = 6
-	// runningKey is the key of the level that a server would add if new actions were left to shed. The requests
-	// of actions in progress are refused as far as that and their flow's level together exceed maxLevel.
+	// maxLevel admits one new action in about 3,000.
+	maxLevel = 8
+	// runningKey is the key of the highest level that applies to the actions in progress of a shed flow.
 	runningKey = 1
 	// otherTenants stands for every tenant that a report does not list.
 	otherTenants = 0
@@ -60,7 +57,7 @@ func (r *Report) Lookup(now time.Time, flow *Flow) Shedding {
 	level = fadeLevel(max(level, partitionLevel), now.Sub(r.CreatedAt))
 	shedding := Shedding{Level: level, IsHotPartition: isHot}
 	if added, isListed := r.findLevel(runningKey); isListed {
-		shedding.RunningLevel = max(level+fadeLevel(added, now.Sub(r.CreatedAt))-maxLevel, 0)
+		shedding.RunningLevel = min(level, fadeLevel(added, now.Sub(r.CreatedAt)))
 	}
 	return shedding
 }

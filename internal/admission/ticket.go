@@ -8,9 +8,8 @@ import (
 )
 
 const (
-	minPriority   = -4
 	maxPriority   = 3
-	priorityCount = maxPriority - minPriority + 1
+	priorityCount = 8
 
 	// rankRotationPeriod is how long the rank of a partition takes to pass through all values.
 	rankRotationPeriod = 10 * time.Second
@@ -31,7 +30,7 @@ func HashTenant(name string) uint64 { return xxhash.Sum64String(name) }
 
 // getPriorityIndex returns 0 for the highest priority.
 func (f *Flow) getPriorityIndex() int {
-	return int(maxPriority - min(max(f.Priority, minPriority), maxPriority))
+	return int(min(max(maxPriority-int64(f.Priority), 0), priorityCount-1))
 }
 
 // Ticket describes one request.
@@ -77,13 +76,33 @@ func (s Shedding) Refuses(now time.Time, ticket *Ticket) bool {
 	return rank >= math.Exp(-float64(level))
 }
 
+// countStarts returns 1 for an action's first request. A later one counts a little, so that a
+// server can measure the actions whose first request it never sees.
+func (t *Ticket) countStarts() float64 {
+	if t.InProgress {
+		return 1.0 / maxStageCount
+	}
+	return 1
+}
+
+// countActions returns how many user actions begin with the request. A standalone one is taken as one of maxLimitRatio stages.
+func (t *Ticket) countActions() float64 {
+	switch {
+	case t.InProgress:
+		return 0
+	case t.IsStandalone:
+		return 1.0 / maxLimitRatio
+	}
+	return 1
+}
+
 // estimateOfferedCount returns how many offered requests one that was admitted under level stands for.
 // If level is higher than the one under which the action started, its rank may prove that.
 func (t *Ticket) estimateOfferedCount(level float32) float64 {
 	if !(level > 0) { // Also NaN, which can arrive from the network.
 		return 1
 	}
-	count := math.Exp(min(float64(level), maxDemandLevel))
+	count := math.Exp(min(float64(level), maxLevel))
 	if t.InProgress {
 		count = min(count, 1/convertToRank(t.ActionID))
 	}
@@ -92,6 +111,14 @@ func (t *Ticket) estimateOfferedCount(level float32) float64 {
 
 // convertToRank maps id to the interval from 0 to 1, uniformly.
 func convertToRank(id uint64) float64 { return float64(mixBits(id)>>11) / (1 << 53) }
+
+// MakeActionID returns an action ID whose rank is rank, from 0 to 1. It inverts convertToRank.
+func MakeActionID(rank float64) uint64 {
+	value := min(uint64(rank*(1<<53)), 1<<53-1)<<11 | 1
+	value = (value ^ value>>31 ^ value>>62) * 0x319642b2d24d8ec3
+	value = (value ^ value>>27 ^ value>>54) * 0x96de1b173f119089
+	return (value ^ value>>30 ^ value>>60) * 0xf1de83e19937733d
+}
 
 // mixBits is the SplitMix64 finalizer.
 func mixBits(value uint64) uint64 {

@@ -114,12 +114,14 @@ func New(config Config) (*Gateway, error) {
 	if config.Network == nil {
 		config.Network = transport.TCP
 	}
+	limits := ledger.New(config.Limits)
+	config.Admission.GetOutstandingCalls = limits.OutstandingCalls
 	g := &Gateway{
 		config:       config,
 		id:           rand.Uint64() | 1,
 		admission:    admission.New(config.Admission),
 		scheduler:    schedulerdelay.NewMonitor(),
-		ledger:       ledger.New(config.Limits),
+		ledger:       limits,
 		directory:    newDirectory(config.Address, config.Zone),
 		prober:       nodeProber{tickDue: make(chan struct{}, 1)},
 		viewChanged:  make(chan struct{}, 1),

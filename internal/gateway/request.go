@@ -121,7 +121,8 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 	if cause, refusal := g.findRefusal(now, &e.ticket, shedding, timeout); refusal != nil {
 		e.countRefusals(cause, callCount)
 		load := e.addShedding(g.getLoad(now), view, shedding.advised)
-		load.IsShed = cause != causeDeadline
+		// An action in progress that only this gateway refuses can continue on another.
+		load.IsShed = cause == causeStorage || cause == causeOverload && !e.ticket.InProgress
 		return &wire.Response{Failure: refusal, Load: load}
 	}
 	if refusal := e.reserveRequest(now, callCount, sizeBytes); refusal != nil {

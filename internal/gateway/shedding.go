@@ -108,7 +108,7 @@ func (g *Gateway) findRefusal(now time.Time, ticket *admission.Ticket, shedding 
 		return "", nil
 	case timeout < 0 || shedding.applied.Level > 0 && timeout < g.admission.GetDelay(now, admission.Downstream):
 		return causeDeadline, deadlineRefusal
-	case shedding.own.Refuses(now, ticket):
+	case shedding.own.Refuses(now, ticket) && (ticket.InProgress || shedding.own.Level == shedding.applied.Level):
 		return causeOverload, gatewayOverloadRefusal
 	case shedding.applied.Refuses(now, ticket):
 		return causeStorage, storageOverloadRefusal
@@ -136,6 +136,7 @@ func (g *Gateway) recordStorageReport(now time.Time, node *storageNode, report *
 func (e *execution) describeAction(request *wire.Request) {
 	request.ActionId, request.Priority, request.ActionInProgress = e.ticket.ActionID, e.ticket.Priority, e.ticket.InProgress
 	request.IsStandalone, request.ActionPartition, request.ShedLevel = e.ticket.IsStandalone, e.ticket.Partition, e.level
+	request.DelayToleranceUs = uint32(e.gateway.admission.GetTolerance().Microseconds())
 	if e.request.ActionOrigin != 0 {
 		request.ActionOrigin = e.ticket.Tenant
 	}

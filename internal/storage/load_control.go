@@ -34,7 +34,10 @@ func canPeersKeepUp(states []*peer.State) bool {
 // because another node may already be executing the rest of the request.
 func (n *Node) chargeFlow(now time.Time, request *wire.Request, sizeBytes int, timeout time.Duration) {
 	ticket := newTicket(request)
-	n.admission.RecordWork(now, &ticket, admission.Work{Calls: len(request.Operations), Bytes: sizeBytes, Timeout: timeout, Level: request.ShedLevel})
+	n.admission.RecordWork(now, &ticket, admission.Work{
+		Calls: len(request.Operations), Bytes: sizeBytes, Level: request.ShedLevel,
+		Timeout: timeout, Tolerance: time.Duration(request.DelayToleranceUs) * time.Microsecond,
+	})
 }
 
 // chargeResponse adds the size of the results to the cost of the request's flow.

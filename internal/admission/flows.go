@@ -1,0 +1,132 @@
+package admission
+
+import "time"
+
+const (
+	// flowTimeConstant smooths the traffic of one flow, of which few actions may be admitted. It is one second, so its sums are rates.
+	flowTimeConstant = time.Second
+	// maxTenants bounds the tenants that a process keeps state for. The others are shed alike, and only by gateways.
+	maxTenants = 1024
+)
+
+// flowMeter measures the offered traffic of one flow, refused actions included.
+type flowMeter struct {
+	// demand is a cost. arrivalRate counts actions, and shows a burst sooner.
+	demand, arrivalRate float64
+	// These follow both while nothing is shed.
+	usualDemand, usualArrivalRate float64
+}
+
+func (m *flowMeter) add(other *flowMeter) {
+	m.demand, m.usualDemand = m.demand+other.demand, m.usualDemand+other.usualDemand
+	m.arrivalRate, m.usualArrivalRate = m.arrivalRate+other.arrivalRate, m.usualArrivalRate+other.usualArrivalRate
+}
+
+func (m *flowMeter) decay(factor, usualFactor float64) {
+	m.demand, m.arrivalRate = m.demand*factor, m.arrivalRate*factor
+	m.usualDemand += (m.demand - m.usualDemand) * (1 - usualFactor)
+	m.usualArrivalRate += (m.arrivalRate - m.usualArrivalRate) * (1 - usualFactor)
+}
+
+// predictDemand includes the later requests of a burst's first actions.
+func (m *flowMeter) predictDemand(actionCost float64) float64 {
+	return max(m.demand, m.usualDemand+(m.arrivalRate-significantRatio*m.usualArrivalRate)*actionCost)
+}
+
+// priorityMeters has one flow per priority, the highest first.
+type priorityMeters [priorityCount]flowMeter
+
+func (p *priorityMeters) add(other *priorityMeters) {
+	for index := range p {
+		p[index].add(&other[index])
+	}
+}
+
+func (p *priorityMeters) predictDemand(actionCost float64) (demand float64) {
+	for index := range p {
+		demand += p[index].predictDemand(actionCost)
+	}
+	return demand
+}
+
+type tenantMeter struct {
+	flows priorityMeters
+	// startCount and usage are the actions and the cost that were admitted.
+	startCount, usage float64
+	// isHeavy means that the tenant has levels of its own.
+	isHeavy bool
+}
+
+// decay returns the demand that remains.
+func (t *tenantMeter) decay(factor, usualFactor float64) (demand float64) {
+	t.startCount, t.usage = t.startCount*factor, t.usage*factor
+	for index := range t.flows {
+		flow := &t.flows[index]
+		if flow.demand == 0 {
+			continue
+		}
+		if flow.decay(factor, usualFactor); flow.demand < 1.0/minSampleCount {
+			*flow = flowMeter{}
+		}
+		demand += flow.demand
+	}
+	return demand
+}
+
+// flowTable measures the traffic of every flow.
+type flowTable struct {
+	total   flowMeter
+	tenants map[uint64]*tenantMeter
+	// overflow has the tenants for which there was no room.
+	overflow   tenantMeter
+	partitions [partitionBucketCount]partitionBucket
+	// weights has the configured tenants.
+	weights map[uint64]float64
+}
+
+// record counts an admitted request that stands for offeredCount offered ones.
+func (t *flowTable) record(ticket *Ticket, cost, starts, offeredCount float64) {
+	sample := &flowMeter{demand: cost * offeredCount, arrivalRate: starts * offeredCount}
+	t.total.add(sample)
+	if ticket.Partition != 0 && t.partitions[ticket.Partition%partitionBucketCount].record(ticket, sample, &t.total, starts) {
+		return
+	}
+	tenant := t.findTenant(ticket.Tenant)
+	tenant.flows[ticket.getPriorityIndex()].add(sample)
+	tenant.startCount, tenant.usage = tenant.startCount+starts, tenant.usage+cost
+}
+
+func (t *flowTable) findTenant(key uint64) *tenantMeter {
+	tenant := t.tenants[key]
+	if tenant != nil {
+		return tenant
+	}
+	if len(t.tenants) >= maxTenants && !t.isConfigured(key) {
+		return &t.overflow
+	}
+	tenant = &tenantMeter{}
+	t.tenants[key] = tenant
+	return tenant
+}
+
+// isConfigured reports whether the tenant always gets a meter, so that arbitrary names cannot displace it.
+func (t *flowTable) isConfigured(key uint64) bool {
+	_, hasWeight := t.weights[key]
+	return hasWeight
+}
+
+// decay ages every sum. If the table is full, it frees at least half of it, so that a new burst gets a meter at once.
+func (t *flowTable) decay(factor, usualFactor float64) {
+	t.total.decay(factor, usualFactor)
+	for index := range t.partitions {
+		t.partitions[index].decay(factor, usualFactor, &t.total)
+	}
+	t.overflow.decay(factor, usualFactor)
+	isFull := len(t.tenants) >= maxTenants
+	for key, tenant := range t.tenants {
+		if demand := tenant.decay(factor, usualFactor); demand == 0 || isFull && demand < 2*t.total.demand/maxTenants && !t.isConfigured(key) {
+			t.overflow.flows.add(&tenant.flows)
+			delete(t.tenants, key)
+		}
+	}
+}

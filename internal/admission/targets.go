@@ -1,0 +1,110 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// minDelayLimit is the lowest delay that is an overload by itself. Longer timeouts raise it to their part for one of maxStageCount stages.
+	minDelayLimit = 25 * time.Millisecond
+	// maxLimitRatio times the limit is the longest delay of a whole action on a healthy server.
+	maxLimitRatio = 4
+	// protectedSlowdown is how much of a request's usual latency a burst may add to that of the other flows.
+	protectedSlowdown = 1.4
+	// significantRatio is how much a delay, a rate or a demand must exceed another to be more than noise.
+	significantRatio = 1.5
+)
+
+// targets are the delays, in seconds, that one resource is compared with, from the strictest on.
+type targets struct {
+	// protected applies while steady flows share the server with a burst, and hold during any other overload.
+	protected, hold float64
+	// limit is the longest delay of a healthy server.
+	limit float64
+}
+
+// interpolate returns protected at protection 1. At protection 0 it returns limit or hold, as strictness is 0 or 1.
+func (t targets) interpolate(protection, strictness float64) float64 {
+	unprotected := t.limit * math.Pow(t.hold/t.limit, strictness)
+	return unprotected * math.Pow(t.protected/unprotected, protection)
+}
+
+// computeBaseLimitLocked returns the harmonic mean of the limits that the requests' timeouts allow, so that
+// background requests with long timeouts do not raise the limit beyond what the others can afford.
+func (c *Controller) computeBaseLimitLocked() float64 {
+	return minDelayLimit.Seconds() / (1 - c.timeoutSlack.get())
+}
+
+// computeToleranceLocked returns what a burst may add to the delay of resource. It follows the usual latency of a whole request.
+func (c *Controller) computeToleranceLocked(resource Resource) float64 {
+	getUsual := func(part Resource) float64 { return c.delays[part].usual.get() }
+	latency := getUsual(resource)
+	if resource != Reads && resource != Writes {
+		latency = max(getUsual(Queue)+getUsual(Link)+getUsual(Downstream), getUsual(Reads), getUsual(Writes))
+	}
+	return min(max(protectedSlowdown*latency, c.callerTolerance.get()), c.computeBaseLimitLocked()/2)
+}
+
+func (c *Controller) computeTargetsLocked(resource Resource) targets {
+	baseLimit, tolerance := c.computeBaseLimitLocked(), c.computeToleranceLocked(resource)
+	usual, excused := c.delays[resource].usual.get(), 2*min(c.delays[resource].excused, maxLimitRatio*baseLimit)
+	// An action waits once per stage, so a shorter one can afford a longer queue, which keeps the server busy.
+	stageCount := c.demand.getStageCount()
+	stageLimit := maxLimitRatio * minDelayLimit.Seconds() / stageCount
+	hold := max(usual+max(2*tolerance, stageLimit/significantRatio), excused)
+	// A queue with less work than this runs empty between two steps of the loop.
+	minTolerance := significantRatio * windowLength.Seconds() / stageCount
+	if resource <= Link && c.delays[Link].usual.count > 0 {
+		// A request and its response each wait for a gateway's CPU.
+		tolerance /= 2
+	}
+	protected := max(usual+max(tolerance, minTolerance), excused)
+	if usual == 0 {
+		protected = hold
+	}
+	return targets{protected: protected, hold: hold, limit: max(hold, stageLimit, baseLimit)}
+}
+
+// computeBacklogRatioLocked compares the time that the outstanding calls will take with the longest round trip to a
+// healthy server. Unlike a measured delay, it rises as soon as a request is admitted. It is 0 unless actions
+// surge and the answers that do arrive are late, because the backlog is otherwise that of a fault.
+func (c *Controller) computeBacklogRatioLocked() float64 {
+	if !c.demand.isSurging() {
+		return 0
+	}
+	link, downstream := c.computeTargetsLocked(Link), c.computeTargetsLocked(Downstream)
+	if c.delays[Link].current.get() <= link.protected && c.delays[Downstream].current.get() <= downstream.protected {
+		return 0
+	}
+	return c.demand.computeBacklogDelay() / (link.limit + downstream.limit)
+}
+
+// computeProtectionLocked returns, from 0 to 1, how clearly steady flows share the server with a burst.
+func (c *Controller) computeProtectionLocked() float64 {
+	return min(min(c.allocation.protectedDemand, c.allocation.grownDemand)/(minShare*c.capacity), 1)
+}
+
+// computeStrictnessLocked returns, from 0 to 1, how far the demand exceeds the capacity. A demand that nearly
+// fits is held only to the limit, so the end of a burst ends the refusals whatever the usual delay is.
+func (c *Controller) computeStrictnessLocked() float64 {
+	return computeSignificance(c.demand.getDemand() / c.capacity)
+}
+
+// computeSignificance rises from 0 to 1 as ratio rises from 1 to significantRatio.
+func computeSignificance(ratio float64) float64 {
+	return min(max(math.Log(ratio)/math.Log(significantRatio), 0), 1)
+}
+
+// computeErrorLocked returns the largest logarithm of a resource's delay over its target, and the largest
+// ratio of a delay to its limit.
+func (c *Controller) computeErrorLocked() (delayError, limitRatio float64) {
+	protection, strictness := c.computeProtectionLocked(), c.computeStrictnessLocked()
+	targetRatio := c.debtRatio
+	for resource := range Downstream {
+		delay, target := c.delays[resource].current.get(), c.computeTargetsLocked(resource)
+		ratio := delay / target.interpolate(protection, strictness)
+		targetRatio, limitRatio, c.isAboveTarget[resource] = max(targetRatio, ratio), max(limitRatio, delay/target.limit), ratio > 1
+	}
+	return min(max(math.Log(targetRatio), -maxCorrection), maxCorrection), limitRatio
+}
