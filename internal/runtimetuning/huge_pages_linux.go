@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -15,6 +16,8 @@ const (
 	reserveDivisor = 8
 	// maxReserveBytes bounds that for a large cache.
 	maxReserveBytes = 64 << 20
+	// sleepRatio is the pause after a fault over its duration, so that a step of the heap goal does not take a whole CPU.
+	sleepRatio = 15
 )
 
 // A heapRegion is the addresses that the Go heap uses first. It does not keep them allocated.
@@ -48,10 +51,12 @@ func (r heapRegion) prefaultPages() {
 	end := min(goalBytes+min(r.sizeBytes/reserveDivisor, maxReserveBytes), r.sizeBytes)
 	// Each call holds the lock of the address space, so it covers one page. It changes no content.
 	for offset := liveBytes - liveBytes%hugePageBytes; offset+hugePageBytes <= end; offset += hugePageBytes {
+		startedAt := time.Now()
 		if _, _, errno := unix.Syscall(unix.SYS_MADVISE, r.start+offset, hugePageBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
 			// Linux has this advice from 5.14 on.
 			return
 		}
+		time.Sleep(sleepRatio * time.Since(startedAt))
 	}
 	r.schedulePrefault()
 }
