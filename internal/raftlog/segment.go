@@ -90,14 +90,13 @@ type segment struct {
 
 // writeAt writes data without syncing it. An fdatasync that changes no file size or extent is two
 // to three times faster, so a small write that extends the file is followed by zero fill.
+// The capacity of data may be overwritten.
 func (s *segment) writeAt(data []byte, offset, segmentBytes int64) error {
 	end := offset + int64(len(data))
 	// The kernel reads a page from the disk before it changes a part of it, and a recycled file has left the
-	// page cache if the data exceeds memory. Overwriting the whole last page first avoids that read.
+	// page cache if the data exceeds memory. Zeros through the end of the last page avoid that read.
 	if lastPage := end - end%pageBytes; offset <= lastPage && lastPage < end && lastPage+pageBytes <= s.fileBytes.Load() {
-		if _, err := s.file.WriteAt(zeros[:pageBytes], lastPage); err != nil {
-			return err
-		}
+		data = append(data, zeros[:lastPage+pageBytes-end]...)
 	}
 	if _, err := s.file.WriteAt(data, offset); err != nil {
 		return err

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -78,6 +79,9 @@ func (w *writer) writeGroup() error {
 	defer s.syncStart.Store(0)
 	for _, c := range w.group.chunks {
 		data := w.group.buffer[c.start:c.end]
+		if c.end < len(w.group.buffer) {
+			data = slices.Clip(data)
+		}
 		if err := w.writeChunk(c.segment, c.offset, data); err != nil {
 			return fmt.Errorf("raftlog: write segment=%d offset=%d: %w", c.segment.sequence, c.offset, err)
 		}
