@@ -1,17 +1,13 @@
 package replica
 
 import (
-	"math/rand/v2"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
 const (
 	// maxDeferredBytes bounds what a follower has left to apply when it must lead: a few milliseconds of work.
-	// Each batch draws its limit from this range. A follower acknowledges nothing while it applies, and with equal
-	// limits both followers of a shard would apply at the same entry and delay its commits.
-	minDeferredBytes, maxDeferredBytes = 128 << 10, 384 << 10
+	maxDeferredBytes = 256 << 10
 	// maxControlEntryBytes is the size of the largest command without requests.
 	maxControlEntryBytes = 28
 )
@@ -29,18 +25,15 @@ const (
 // applies them in large batches, whose sorted and merged writes cost about half as much
 // (journal/apply-cost.md). A configuration change is never deferred, so the descriptor is always current.
 type deferredApply struct {
-	entries               []*raftpb.Entry
-	responses             []*raftpb.Message
-	sizeBytes, limitBytes int
-	isUrgent              bool
+	entries   []*raftpb.Entry
+	responses []*raftpb.Message
+	sizeBytes int
+	isUrgent  bool
 }
 
 // deferApply takes a MsgStorageApply.
 func (r *Replica) deferApply(message *raftpb.Message) {
 	deferred := &r.deferred
-	if len(deferred.entries) == 0 {
-		deferred.limitBytes = minDeferredBytes + rand.IntN(maxDeferredBytes-minDeferredBytes)
-	}
 	for _, entry := range message.Entries {
 		deferred.sizeBytes += len(entry.Data)
 		// The replica's report depends on the first entry of a term and on a checksum command.
@@ -53,7 +46,7 @@ func (r *Replica) deferApply(message *raftpb.Message) {
 // isApplyDue reports whether there are deferred entries that cannot wait for the next tick.
 func (r *Replica) isApplyDue() bool {
 	followsLeader := r.status.RaftState == raft.StateFollower && r.status.Lead != raft.None
-	return len(r.deferred.entries) > 0 && (!followsLeader || r.deferred.isUrgent || r.deferred.sizeBytes >= r.deferred.limitBytes)
+	return len(r.deferred.entries) > 0 && (!followsLeader || r.deferred.isUrgent || r.deferred.sizeBytes >= maxDeferredBytes)
 }
 
 // applyDeferred applies all deferred entries or none.
