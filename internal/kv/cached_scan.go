@@ -62,7 +62,16 @@ type scanRecorder struct {
 	isExhausted bool
 }
 
-// observePosition takes a position whose key is a sort key.
+// advanceScanner records and returns the next position, whose key is a sort key.
+func (r *scanRecorder) advanceScanner(scanner *rowScanner, partitionPrefix []byte) (cursorPosition, error) {
+	position, err := scanner.advance()
+	if err == nil && position.state != cursorExhausted {
+		position.key = position.key[len(partitionPrefix):]
+	}
+	r.observePosition(position)
+	return position, err
+}
+
 func (r *scanRecorder) observePosition(position cursorPosition) {
 	switch {
 	case r.rows == nil:
@@ -76,21 +85,21 @@ func (r *scanRecorder) observePosition(position cursorPosition) {
 	}
 }
 
-// buildRange returns the recorded rows, with the part of the page's bounds that the scan has passed.
-func (r *scanRecorder) buildRange(target partition, page *scanPage) *cache.Range {
-	passed := &cache.Range{Prefix: page.Prefix, Lower: page.Lower, Upper: page.Upper}
+// buildRange returns the recorded rows, with the part of keys that the scan has passed.
+func (r *scanRecorder) buildRange(target partition, keys cache.Scan, limit int) *cache.Range {
+	passed := &cache.Range{Prefix: keys.Prefix, Lower: keys.Lower, Upper: keys.Upper}
 	if !r.isExhausted {
-		if lastKey := target.encodeRowKey(r.rows.GetLastSortKey()); page.IsReverse {
+		if lastKey := target.encodeRowKey(r.rows.GetLastSortKey()); keys.IsReverse {
 			passed.Lower = lastKey
 		} else {
 			passed.Upper = layout.GetSuccessor(lastKey)
 		}
 	}
-	if page.IsReverse {
+	if keys.IsReverse {
 		r.rows.Reverse()
 	}
 	passed.Rows = r.rows.BuildIndex()
-	passed.IsComplete = r.isExhausted && len(page.Lower) == len(page.Prefix)
-	passed.MaxRowCount = min(recordedGrowthFactor*max(r.rows.Len(), page.limit), cache.MaxLoadedRows)
+	passed.IsComplete = r.isExhausted && len(keys.Lower) == len(keys.Prefix)
+	passed.MaxRowCount = min(recordedGrowthFactor*max(r.rows.Len(), limit), cache.MaxLoadedRows)
 	return passed
 }

@@ -41,6 +41,8 @@ type readStep struct {
 	cacheEpoch uint64
 	// removalMark is the stripe's before a Redis read, or 0.
 	removalMark uint64
+	// recordsScans is set if a Redis read has missed the caches only in a scan, which shows that its key is read repeatedly.
+	recordsScans bool
 	// loaded is the get's partition, if the view has just read all of it.
 	loaded *cache.Range
 	// batch is set for a read through the log.

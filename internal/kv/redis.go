@@ -51,7 +51,7 @@ func (b *Batch) applyRedisProgram(target partition, operation *wire.Operation) (
 	return &wire.Result{Value: bytes.Clone(outcome.Replies)}, state.rows.err
 }
 
-// executeCachedRedisRead reports whether the row cache has answered the call. The cached rows are of
+// executeCachedRedisRead reports whether the caches have answered the call. The cached rows are of
 // one moment if the stripe's epoch is the same before and after them.
 func (v *view) executeCachedRedisRead(namespaceID uint32, step *readStep, budget *responseBudget) bool {
 	call := step.call
@@ -64,6 +64,7 @@ func (v *view) executeCachedRedisRead(namespaceID uint32, step *readStep, budget
 	defer rows.release()
 	rows.isCacheOnly = true
 	outcome := v.runRedisRead(rows)
+	step.recordsScans = rows.step.recordsScans
 	// Hits never use up the budget, so the first call is served even if it is a miss.
 	costBytes := max(outcome.WorkBytes, len(outcome.Replies)) + resultOverheadBytes
 	if costBytes >= budget.remainingBytes {
@@ -76,6 +77,7 @@ func (v *view) executeCachedRedisRead(namespaceID uint32, step *readStep, budget
 	}
 	call.resetResult()
 	v.setRedisResult(rows, outcome)
+	refuseIfRestoreStarted(*step)
 	budget.hasServedRead = true
 	return true
 }

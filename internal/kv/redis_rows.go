@@ -3,13 +3,14 @@ package kv
 import (
 	"math/bits"
 
+	"github.com/kiwave/kvgate/internal/kv/cache"
 	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// redisRows shows one partition to a Redis program. It reads from step.batch if that is set, from the row
-// cache alone if isCacheOnly is, and otherwise from the view's iterator.
+// redisRows shows one partition to a Redis program. It reads from step.batch if that is set, from the
+// caches alone if isCacheOnly is, and otherwise from the view's iterator.
 type redisRows struct {
 	view        *view
 	shard       *Shard
@@ -100,28 +101,56 @@ func (r *redisRows) convertRow(stored layout.Row) rediscmd.Row {
 // Scan cannot stop after some number of deleted or expired keys, as a scan page does: replicas hold
 // different ones, and a write must have the same result on all of them. It relies on dead ranges instead.
 func (r *redisRows) Scan(prefix []byte, visit func(sortKey []byte, row rediscmd.Row) bool) {
-	if r.hasCacheMiss = r.hasCacheMiss || r.isCacheOnly; r.isVoid() {
+	if r.isVoid() {
 		return
 	}
 	lower := r.target.encodeRowKey(prefix)
-	scanner, err := r.view.startScan(r.shard, r.step, scanRange{lower: lower, upper: layout.GetPrefixEnd(lower), maxKeyCount: unlimitedKeyCount})
+	keys := cache.Scan{Prefix: lower[:len(lower)-len(prefix)], Lower: lower, Upper: layout.GetPrefixEnd(lower)}
+	if r.isCacheOnly {
+		r.scanCachedRows(keys, visit)
+	} else {
+		r.scanStoredRows(keys, visit)
+	}
+}
+
+func (r *redisRows) scanCachedRows(keys cache.Scan, visit func(sortKey []byte, row rediscmd.Row) bool) {
+	r.hasCacheMiss = r.step.cacheEpoch%2 == 1 || r.shard.cache.ScanRows(keys, func(cursor cache.Cursor) error {
+		for {
+			sortKey, cached, err := cursor.Advance()
+			if cached.Version == 0 || r.observeRow(cached) && !visit(sortKey, r.convertRow(cached)) {
+				return err
+			}
+		}
+	}) != nil
+	r.step.recordsScans = r.hasCacheMiss
+}
+
+func (r *redisRows) scanStoredRows(keys cache.Scan, visit func(sortKey []byte, row rediscmd.Row) bool) {
+	scanner, err := r.view.startScan(r.shard, r.step, scanRange{lower: keys.Lower, upper: keys.Upper, maxKeyCount: unlimitedKeyCount})
 	if r.err = err; err != nil {
 		return
 	}
 	defer scanner.stop()
+	var recorder scanRecorder
+	if r.step.recordsScans {
+		recorder.rows = r.view.scratch.Reset()
+	}
 	liveCount := 0
 	for {
 		var position cursorPosition
-		if position, r.err = scanner.advance(); r.isVoid() || position.state != cursorAtRow {
+		if position, r.err = recorder.advanceScanner(scanner, keys.Prefix); r.isVoid() || position.state != cursorAtRow {
 			break
 		}
 		if !r.observeRow(position.row) {
 			continue
 		}
 		liveCount++
-		if !visit(position.key[len(lower)-len(prefix):], r.convertRow(position.row)) {
+		if !visit(position.key, r.convertRow(position.row)) {
 			break
 		}
+	}
+	if recorder.rows != nil && !r.isVoid() {
+		r.shard.cache.FillPartition(recorder.buildRange(r.target, keys, wire.DefaultScanLimit), r.step.cacheEpoch)
 	}
 	r.skippedBytes += max(scanner.countSteps()-liveCount, 0) * skippedKeyBytes
 }

@@ -2,6 +2,8 @@ package kv
 
 import (
 	"bytes"
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -102,6 +104,35 @@ func TestRedisLargeReadIsLeftOutOfARecord(t *testing.T) {
 	f := newFixture(t)
 	requireReplies(t, f.apply(newProgram(0, "setrange k 9999 x", "get k", "del k"))[0], ":10000")
 	requireReplies(t, f.read(newProgram(0, "exists k")), ":1")
+}
+
+// The read through the log uses no cached range.
+func TestCachedRedisScansMatchTheLog(t *testing.T) {
+	f, random := newFixture(t), rand.New(rand.NewPCG(1, 0))
+	drawCommand := func(formats ...string) string {
+		key := []string{"k", "{t}a", "{t}b"}[random.IntN(3)]
+		return strings.NewReplacer("KEY", key, "NUMBER", fmt.Sprint(1+random.IntN(5))).Replace(formats[random.IntN(len(formats))])
+	}
+	newKeyProgram := func(commands ...string) *wire.Operation {
+		program := newProgram(0, commands...)
+		program.PartitionKey = rediscmd.GetPartitionKey([]byte(strings.Fields(commands[0])[1]))
+		return program
+	}
+	for range 1000 {
+		f.apply(newKeyProgram(drawCommand("hset KEY NUMBER NUMBER", "hset KEY NUMBER a", "hdel KEY NUMBER", "del KEY", "set KEY v px NUMBER", "pexpire KEY NUMBER")))
+		f.advanceTime(time.Millisecond)
+		command := drawCommand("hgetall KEY", "hlen KEY", "get KEY", "type KEY")
+		// No field is named 0, so the write changes nothing.
+		expected := f.apply(newKeyProgram(command, "hdel "+strings.Fields(command)[1]+" 0"))[0].Value
+		for range 3 {
+			if reply := f.read(newKeyProgram(command)).Value; len(reply) == 0 || !bytes.HasPrefix(expected, reply) {
+				t.Fatalf("command=%q has reply=%q, expected the first of %q", command, reply, expected)
+			}
+		}
+		if !f.isReadCached(newKeyProgram(command)) {
+			t.Fatalf("command=%q is not cached after three reads", command)
+		}
+	}
 }
 
 func TestRedisFingerprintDetectsEveryChange(t *testing.T) {

@@ -64,16 +64,9 @@ func (v *view) executeScan(target partition, step readStep, budget *responseBudg
 	if step.cacheEpoch%2 == 0 && (options == nil || options.ResumeAfter == nil) {
 		recorder.rows = v.scratch.Reset()
 	}
-	err = page.fill(func() (cursorPosition, error) {
-		position, err := scanner.advance()
-		if err == nil && position.state != cursorExhausted {
-			position.key = position.key[len(page.Prefix):]
-		}
-		recorder.observePosition(position)
-		return position, err
-	}, step, &v.arena)
+	err = page.fill(func() (cursorPosition, error) { return recorder.advanceScanner(scanner, page.Prefix) }, step, &v.arena)
 	if err == nil && recorder.rows != nil {
-		step.call.Shard.cache.FillPartition(recorder.buildRange(target, &page), step.cacheEpoch)
+		step.call.Shard.cache.FillPartition(recorder.buildRange(target, page.Scan, page.limit), step.cacheEpoch)
 	}
 	skippedKeyCount := max(scanner.countSteps()-len(page.detail.Items), 0)
 	budget.remainingBytes -= skippedKeyCount*skippedKeyBytes + page.skippedBytes
