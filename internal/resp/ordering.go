@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -87,8 +88,9 @@ func (p *pipeline) runOrderedReads(calls []call, readCount int) {
 type plannedRead struct {
 	group
 	programHash uint64
-	// fingerprint is from this connection's last run, and sharedFingerprint from the table before the current one.
-	fingerprint, sharedFingerprint uint64
+	// fingerprint is from this connection's last run, and known from the table before the current one.
+	fingerprint uint64
+	known       knownFingerprints
 	// isCurrent is set if the last round has run the program, and isUnchanged if it found the same fingerprint.
 	isCurrent, isUnchanged bool
 	// replies are those of the calls from replyIndex on.
@@ -133,7 +135,7 @@ func (p *pipeline) runReadRound(calls []call, start, end int) (isAnswered bool) 
 	p.groups = p.groups[:0]
 	for _, unfinished := range calls[start:end] {
 		if planned := &p.plannedReads[unfinished.readIndex]; unfinished.reply == nil && !planned.isCurrent {
-			planned.isCurrent, planned.sharedFingerprint = true, p.server.fingerprints.loadFingerprint(planned.programHash)
+			planned.isCurrent, planned.known = true, p.server.fingerprints.loadFingerprints(planned.programHash)
 			p.groups = append(p.groups, planned.group)
 		}
 	}
@@ -145,8 +147,11 @@ func (p *pipeline) runReadRound(calls []call, start, end int) (isAnswered bool) 
 			isAnswered = isAnswered && result.Code == wire.CodeResponseFull
 			return p.applyResult(calls, sent, operation, result)
 		}
-		planned.isUnchanged = result.Version != 0 && (result.Version == planned.fingerprint || result.Version == planned.sharedFingerprint)
-		p.server.fingerprints.storeFingerprint(planned.programHash, result.Version)
+		isKnown := slices.Contains(planned.known[:], result.Version)
+		if !isKnown {
+			p.server.fingerprints.addFingerprint(planned.programHash, result.Version)
+		}
+		planned.isUnchanged = result.Version != 0 && (isKnown || result.Version == planned.fingerprint)
 		planned.fingerprint, planned.replies, planned.replyIndex = result.Version, result.Value, sent.first
 		return true
 	})
