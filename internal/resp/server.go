@@ -71,6 +71,7 @@ type Server struct {
 	stats        stats
 	cursors      cursorTable
 	fingerprints fingerprintTable
+	replies      replyHistory
 	// admission watches how long clients wait for their replies.
 	admission *admission.Controller
 	// waitingCount is the number of connections that wait for the executor.

@@ -80,6 +80,7 @@ func newSession(server *Server, connection net.Conn) *session {
 	s.writer.drained.L = &s.writer.mutex
 	s.writer.immediate, _ = connection.(immediateWriter)
 	s.pipeline = pipeline{server: server, shedder: shedder{server: server}, sendReplies: s.sendOutput, writer: &s.writer, heldCharge: s.newResponseCharge()}
+	s.pipeline.shedder.socket, _ = connection.(timestampedConnection)
 	s.emitReply = func(finished *call) error { return s.appendOutput(finished.reply) }
 	s.resetSettings()
 	return s

@@ -1,7 +1,6 @@
 package resp
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
@@ -15,6 +14,10 @@ const (
 	// minWaitingCount connections may always wait for the cluster. A closed loop with no more than these
 	// limits itself, however slow the cluster is.
 	minWaitingCount = 128
+	// maxProjectedRounds bounds the rounds of a projected wait. A longer pipeline is a bulk job, which gets its replies in parts.
+	maxProjectedRounds = 64
+	// maxThinkTime is the longest time from a reply to the next step of the same action.
+	maxThinkTime = admission.RetryAfter
 	// maxAdmissionAge is the age at which a busy connection draws another rank, so that the same clients are
 	// not served throughout an overload.
 	maxAdmissionAge = 10 * time.Second
@@ -25,12 +28,19 @@ var (
 	shedReply   = encodeFailure(shedRefusal)
 )
 
+// A timestampedConnection knows when the data of its last read arrived.
+type timestampedConnection interface {
+	ReceivedAt() time.Time
+}
+
 // shedder admits or refuses a connection's input. A Redis client names no action, so the commands that it has
 // sent together are decided together, and the connection keeps its rank while the client continues promptly.
 // A refusal ends the rank: a pool that reuses its latest connection would otherwise send everything to one
-// that is refused.
+// that is refused. A new rank comes from the server's replyHistory.
 type shedder struct {
-	server   *Server
+	server *Server
+	// socket is nil unless the connection implements it.
+	socket   timestampedConnection
 	decision admission.Decision
 	// isDecided means that decision and isRefused hold for the current input.
 	isDecided, isRefused bool
@@ -48,8 +58,12 @@ func (s *shedder) admit(partitionKey []byte, commandCount int) bool {
 		return !s.isRefused
 	}
 	now := time.Now()
-	if s.isRefused || now.Sub(s.answeredAt) > admission.RetryAfter || now.Sub(s.rankedAt) > maxAdmissionAge {
-		s.decision.ActionID, s.rankedAt = max(rand.Uint64(), 1), now
+	if s.isRefused || now.Sub(s.answeredAt) > maxThinkTime || now.Sub(s.rankedAt) > maxAdmissionAge {
+		receivedAt := now
+		if s.socket != nil {
+			receivedAt = s.socket.ReceivedAt()
+		}
+		s.decision.ActionID, s.rankedAt = admission.MakeActionID(s.server.replies.computeRank(receivedAt)), now
 	}
 	ticket := admission.Ticket{ActionID: s.decision.ActionID, IsStandalone: true}
 	shedding := s.server.admission.GetReport().Lookup(now, &ticket.Flow).Max(s.server.executor.FindShedding(now, partitionKey))
@@ -77,17 +91,18 @@ func (s *shedder) executeRound(operations []*wire.Operation, results []*wire.Res
 	}
 	if waitingCount > minWaitingCount {
 		// The wait is projected from each round. Measured at its end, it would be known too late.
-		replyWait := s.answeredAt.Sub(startedAt) * time.Duration(min(max(s.roundCount, s.previousRoundCount), stepsPerSend))
+		replyWait := s.answeredAt.Sub(startedAt) * time.Duration(min(max(s.roundCount, s.previousRoundCount), maxProjectedRounds))
 		excessWait := replyWait * time.Duration(waitingCount-minWaitingCount) / time.Duration(waitingCount)
 		server.admission.ObserveDelay(s.answeredAt, admission.Reads, excessWait)
 	}
 	return results
 }
 
-// finishInput follows the replies to one read. If that ended within a command, the pipeline continues.
+// finishInput precedes the last replies to one read. If that ended within a command, the pipeline continues.
 func (s *shedder) finishInput(isPartial bool) {
 	if s.isDecided = s.isDecided && isPartial; !isPartial && s.roundCount > 0 {
 		s.roundCount, s.previousRoundCount = 0, s.roundCount
+		s.server.replies.recordReply(s.answeredAt)
 	}
 }
 

@@ -100,6 +100,20 @@ func TestGatewayLevelAdmitsWholeActionsOfAConnection(t *testing.T) {
 	})
 }
 
+func TestActionContinuesOnAnotherConnection(t *testing.T) {
+	runWithQueue(t, admission.Shedding{Level: 1}, func(t *testing.T, _ *queueExecutor, server *Server) {
+		for servedCount := 0; servedCount < 30; time.Sleep(time.Second) {
+			if !connectThroughPipe(t, server).isPipelineServed(2) {
+				continue
+			}
+			time.Sleep(time.Millisecond)
+			if servedCount++; !connectThroughPipe(t, server).isPipelineServed(2) {
+				t.Fatal("the second pipeline of an admitted action was refused")
+			}
+		}
+	})
+}
+
 func TestShedCrossPartitionWriteIsARefusal(t *testing.T) {
 	runWithQueue(t, admission.Shedding{Level: 100}, func(t *testing.T, _ *queueExecutor, server *Server) {
 		connection := connectThroughPipe(t, server)
