@@ -32,6 +32,7 @@ type Upstream struct {
 	// client is set before connected is closed.
 	client    *client.Client
 	connected chan struct{}
+	tenant    string
 	dialError atomic.Pointer[error]
 
 	lifetime    context.Context
@@ -41,7 +42,7 @@ type Upstream struct {
 
 // StartUpstream dials until it succeeds or Close is called. It calls fail if config is invalid.
 func StartUpstream(config client.Config, logger *slog.Logger, fail func(error)) *Upstream {
-	u := &Upstream{connected: make(chan struct{})}
+	u := &Upstream{connected: make(chan struct{}), tenant: config.Tenant}
 	u.lifetime, u.endLifetime = context.WithCancel(context.Background())
 	u.dialer.Go(func() {
 		for u.lifetime.Err() == nil {
@@ -134,7 +135,9 @@ func (u *Upstream) Execute(ctx context.Context, request *wire.Request) *wire.Res
 	if refusal != nil {
 		return &wire.Response{Failure: refusal}
 	}
-	request.SetTimeout(remaining)
+	if request.SetTimeout(remaining); u.canMerge(request) {
+		return &wire.Response{Results: []*wire.Result{u.executeMerged(request)}}
+	}
 	return u.client.ExecuteBounded(ctx, request, maxHTTPResultBytes)
 }
 

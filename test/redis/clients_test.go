@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -152,6 +153,27 @@ func TestRedisAndHTTPShareData(t *testing.T) {
 	_, content = fetchURL(t, http.DefaultClient, http.MethodGet, url+"requests/default/shared-request", "", "")
 	requireEqual(t, strings.Contains(content, `"outcome":"applied"`), true)
 	requireEqual(t, store.runCommand(t, "kvgate.lookup", "shared-request").String(), `*6[$"outcome" $"applied" $"final" :"1" $"replies" *1[:"3"]]`)
+}
+
+// The values do not fit in the response to one frame.
+func TestConcurrentHTTPCallsGetTheirOwnValues(t *testing.T) {
+	t.Parallel()
+	url := "http://" + getSharedSidecar(t).HTTPAddress + "/v1/kv/default/concurrent:1/"
+	for _, method := range []string{http.MethodPut, http.MethodGet} {
+		var callers sync.WaitGroup
+		for _, letter := range "abcdefghijklmnop" {
+			callers.Go(func() {
+				body, expected := "", strings.Repeat(string(letter), 1<<20)
+				if method == http.MethodPut {
+					body, expected = expected, ""
+				}
+				if status, content := fetchURL(t, http.DefaultClient, method, url+string(letter)+"?timeout=60s", "", body); status != http.StatusOK || content != expected {
+					t.Errorf("%s of sort_key=%c has status=%d and content=%.100q", method, letter, status, content)
+				}
+			})
+		}
+		callers.Wait()
+	}
 }
 
 func TestHTTPBatchStopsReadingAtItsLimit(t *testing.T) {
