@@ -55,6 +55,18 @@ and is refused. So a batch of up to 16 stages still sends every get.
 
 5,000 pairs take two stages instead of 10,000 (`TestAlternatingBatchTakesTwoStages`). Scans and the excluded writes still cost a round trip each.
 
+## Unordered batches
+
+On `flat`, nearly every stage reads a hot key and then writes it, so an action took 5.8 frames instead of 3. The workload does not need that order, and no peer provides it.
+Saturated, in alternating 1 s turns on one cluster, on two machines of 8 vCPUs:
+
+| Variant | Actions/s | Server µs per call | Verdict |
+| --- | --- | --- | --- |
+| Ordered | 1,040; 1,425 | 15.4; 11.0 | The default |
+| Ordered, with every write in the second stage | 1,008; 1,365 | 16.1; 11.8 | Not kept |
+| `Batch.Unordered` | 1,377; 1,854 | 11.9; 8.7 | Added |
+| The same, and storage nodes keep the overlapping reads out of the log | 1,402; 1,856 | 11.6; 8.7 | Not worth a field in the protocol |
+
 ## Checks
 
 `TestBatchOrderSurvivesResends` requires a sequential explanation for random batches under lost responses, refusals and elections. With the

@@ -15,9 +15,6 @@ frames limit the capacity of the whole cluster. The client's profile showed the 
 | Every call made a channel and selected on the action's shared context | `selectgo` was 7 to 12% of the profile | The call that opens a group watches the context for all that share it. The others wait on a `sync.WaitGroup` inside their one allocation |
 | Every frame registered with `context.AfterFunc` to learn of `Close` | 5% on `service` | A slice of running executions. The group, the execution and its first attempt are one allocation |
 
-The remaining allocation of a call holds its operation and its state. A late answer to a hedge may use that state after the call
-has returned, so pooling it would need a reference count. All allocation together was 8% of the profile, and that was not built.
-
 ## Waves
 
 A goroutine that has fallen behind rejoins the others only if its next call waits for the action's unanswered frame. That
@@ -75,3 +72,90 @@ stacks were about 30% of the profile before the change. The yields of openers ma
 In a client process with one CPU, the SDK was about half of the profile. System calls were 21% of the process, and no function of the SDK
 exceeded 2.2% by itself. The changes above take a batch from 27 allocations to 23, counting those of the mock gateway in
 `BenchmarkActionAsBatch`. No larger item was found.
+
+## Gathering from the last response
+
+Separate runs on an 8-vCPU virtual machine differed by up to 60%, which hid every effect below. So the variants took turns on one cluster: each generator
+offered load for 0.9 s in its own second, 10 to 20 times. Repeated comparisons then agreed to about 3%. "Saturated" means 30 outstanding actions for `service`,
+on 6 storage nodes, and 50 or 120 for `chat`, on 3. All had 4 gateways and 300 users. Compare figures only within a row.
+
+A log of frame sizes showed one pattern: a single call, and the rest of its stage 100 to 200 µs later. Waking a goroutine wakes a thread. On a busy machine
+that thread preempts its waker, runs one caller, and then yields for 20 µs on the CPU that the others need. No quiet time fixes that, but the SDK knows whom it has woken.
+The calls that one response finishes are a `wave`, and the next opener parks until all of them have resumed.
+
+| Change | Workload | Frames | Client µs per call | Actions/s | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| The opener waits for the wave, whose callers wake each other in turn | `service` | 23.8 to 18.9 | 13.1 to 12.3 | 251 to 270 | Kept |
+| Waking them all at once instead | `service` | 18.9 to 17.7; 18.6 to 17.7 | 12.3 to 11.7; 12.7 to 12.6 | 270 to 288; 278 to 277 | Not kept, because most clients are nearly idle |
+| | `chat` as calls, 50 actions/s | 16.6 to 21.1 | 14.7 to 18.6 | | |
+| The first three calls of an action yield too | `service` | 20.1 to 18.9 | 12.5 to 12.3 | 270 to 270 | Kept |
+| Pooled calls, reused only if no attempt is unanswered | `service` | | 12.5 to 12.3 | 267 to 270 | Kept, for less garbage |
+| A busy client waits for half as many calls as the wave had | `chat` as calls | 21.0 to 16.6 | | 1.01 to 1.07 times the old SDK | Kept |
+| Sleeping 50 µs instead of yielding, when busy | `chat` as calls | 16.6 to 15.5 | 8.2 to 7.6 | 688 to 707 | Not kept: an idle process sleeps for 1 ms |
+| Waiting until every caller has called again | `service` | 18.6 to 18.6 | 12.7 to 12.9 | 278 to 271 | Not kept |
+| `sched_yield` between yields | `chat` as calls | 21.0 to 19.1 | 9.5 to 9.5 | 578 to 562 | Not kept |
+| The other lane's calls count as growth | `chat` as calls | 16.7 to 16.5 | 8.1 to 8.1 | 890 to 888 | Kept |
+| Parking outside the large stack frames | `chat` as calls | | 8.1 to 7.8 | 888 to 906 | Kept |
+| Timing the sequence of wake-ups from the first resumption | `chat` as calls | 16.7 to 17.3 | 8.7 to 9.0 | 747 to 750 | Not kept |
+| The read frame and the write frame in one system call, to one gateway | `chat` as calls; `service` | | 7.8 to 7.7; 12.8 to 12.8 | 906 to 906; 306 to 302 | Not kept |
+| Reads and writes in one frame | `chat` as calls; `service` | 16.6 to 13.3; 18.6 to 13.1 | 8.2 to 7.5; 12.9 to 11.9 | 688 to 744; 271 to 289 | Not kept: reads wait for writes |
+
+"client: wake an action's callers in sequence, with experiment switches" has the first variants, and "client: pool single calls, and gather an action's next frame from
+the callers of its last" removes the rejected ones. The later experiments were built in a scratch copy. A frame with an early answer for its reads was not built, since sharing the
+request's system calls gained nothing.
+
+The first version could deadlock, which a review found. If a full group was answered while its opener was still gathering calls, the opener waited for its own wave.
+`TestOpenerOfAnAnsweredGroupDoesNotWaitForItself` reproduces it in 20 ms.
+
+Fewer frames gained less than we expected, because the frames that went were small and reached one storage node each. Goroutines are the larger cost.
+A control that starts a goroutine for each call and only parks it, while one `Batch` does the work, bounds what any SDK can reach:
+
+| Saturated `chat` | Frames | Client µs per call | Server µs per call | Actions/s |
+| --- | --- | --- | --- | --- |
+| Batches | 12.2 | 2.8 | 13.4 | 1,215 |
+| The control | 12.2 | 5.0 | 13.5 | 1,086, or 89% |
+| Single calls | 16.6 | 7.8 | 15.0 | 906, or 75% |
+
+The rest is flat. Scheduling is 17% of the client, parking and waking 12%, sending 6% and stack growth 5%, and no function of the SDK exceeds 2.4% by itself.
+
+## What limits `service`
+
+Saturated, with one property of the workload removed at a time:
+
+| Variant | Actions/s | Server µs per call | Client µs per call |
+| --- | --- | --- | --- |
+| `service` | 275 | 53.2 | 13.5 |
+| 4 tenants and clients instead of 400 | 300 | 49.4 | 11.1 |
+| No reads of the flags | 288 | 50.2 | 13.3 |
+| Each stage as a `Batch` | 322 | 49.2 | 7.1 |
+
+So single calls reach 85% of batches on this fleet, and neither the tenants nor the hot partition is the bottleneck. Most of the cost is on the storage nodes, where a frame
+reaches most of the six and each of them batches little. They took 37% of the machine, the generator 16% and the gateways 12%. The CPUs were a quarter idle while about 20 threads were runnable.
+On a later build, `SCHED_BATCH` for all processes gained 3% and pinning the roles 2%, and `GOMAXPROCS=2` lost 6%. Kernel time slices of 100 and 400 µs gained nothing.
+
+## The client's share of a batch
+
+Unloaded, a stage of `chat` spends about 150 µs in the client process, which is 1.8 ms per action. The medians come from timestamps in a scratch build, on a shared machine:
+
+| Step | µs |
+| --- | --- |
+| From the kernel's receive timestamp until the read returns | 49 |
+| Decoding the response and finishing the execution | 16 |
+| Waking the caller | 17 |
+| Converting the results | 3 |
+| The generator's checks and next stage | 21 |
+| Validating, balancing and encoding | 16 |
+| The system call that sends | 24 |
+
+There is no hand-off to a writer. Only the wake-up is overhead: it takes 5 µs with one processor, so a caller that read its own response would save 0.15 ms per action. That was not built.
+
+| Change | Of | Effect | Verdict |
+| --- | --- | --- | --- |
+| A timerfd ends the poller's wait, which is in whole milliseconds, at the next arrival | Generator | The median action starts 0.13 ms late instead of 0.51 | Kept. It is no gain of the product, and it favors today's kvbench over an older one |
+| The same for every arrival | Generator | 2.5 to 2.7 µs per call, saturated | Only for gaps of 1 ms or more |
+| One timer per client, a pooled request, and one allocation for the sort keys of a page | SDK | 2.49 to 2.44 µs saturated, 5.65 to 5.76 at 300 actions/s, 8.8 to 8.4 at 50. The timer alone: 2.90 to 2.91 | Kept for fewer allocations, but all of it is within the noise |
+| Huge pages for the heap | Generator | 2.44 to 2.42 µs | Not kept |
+| `GOMAXPROCS=2` on 8 vCPUs | Generator | 3.0 to 2.5 µs, but 1,077 to 1,030 actions/s | Not kept |
+| `GOGC=800` | Generator | 3.0 to 3.7 µs | Not kept |
+
+At saturation the scheduler is 22% of the process, system calls for frames 15%, and the generator and checker 14%.
