@@ -160,7 +160,7 @@ type arena struct {
 
 func (a *arena) copyBytes(data []byte) []byte {
 	if len(data) > cap(a.block)-len(a.block) {
-		a.block = wire.BytePool.Allocate(a.source, max(len(data), min(len(data)+a.expectedValueCount*arenaBytesPerValue, maxArenaBlockBytes)))[:0]
+		a.block = a.source.AllocateResultBytes(max(len(data), min(len(data)+a.expectedValueCount*arenaBytesPerValue, maxArenaBlockBytes)))[:0]
 	}
 	start := len(a.block)
 	a.block = append(a.block, data...)

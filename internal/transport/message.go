@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // message is an outgoing message. Its payload is in body until it is encoded.
@@ -12,6 +13,8 @@ type message struct {
 	size    int
 	body    Marshaler
 	encoded []byte
+	// arena holds encoded if the message is a response, which is never sent twice.
+	arena *wire.Arena
 	// tenant is set on a response whose size the handler has reserved.
 	tenant *ledger.Account
 }
@@ -44,7 +47,10 @@ func (m *message) encode() error {
 	if m.body == nil {
 		return nil
 	}
-	encoded := make([]byte, m.size)
+	if m.kind == kindResponse {
+		m.arena = &wire.Arena{}
+	}
+	encoded := m.arena.AllocateResultBytes(m.size)
 	if err := m.marshalTo(encoded); err != nil {
 		return err
 	}

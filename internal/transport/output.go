@@ -9,6 +9,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/transport/eventloop"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
@@ -57,8 +58,10 @@ type output struct {
 	// closeCause is non-nil once the connection is closed.
 	closeCause error
 
-	// round is the buffers being written. Only the writer uses it.
-	round []*frameBuffer
+	// round is the buffers being written, and copiedMessages the memory of the bulk messages that end in
+	// them. Only the writer uses both.
+	round          []*frameBuffer
+	copiedMessages wire.Arena
 }
 
 // A bulkMessage has a charge if it has a tenant, since one connection can carry the responses of many.
@@ -226,6 +229,7 @@ func (o *output) runWriter() {
 			o.finishWrite(buffer, o.socket.writeAll(buffer.bytes[:buffer.size]))
 			o.round[index] = nil
 		}
+		o.copiedMessages.Release()
 	}
 }
 
@@ -274,6 +278,7 @@ func (o *output) moveBulkFrameLocked() int {
 	if o.bulkOffset = end; end == source.size {
 		o.charge.Add(source.charge.Size() - source.size)
 		source.charge.Release()
+		o.copiedMessages.Adopt(source.arena)
 		if source.kind == kindOneWay {
 			o.bulkOneWayCount--
 		}

@@ -8,10 +8,11 @@ import (
 )
 
 const (
-	// Blocks have sizes that are powers of two. A longer slice is left to the garbage collector, so the
-	// pools never hold the memory of a large value or batch.
+	// Blocks have sizes that are powers of two. A SlicePool leaves a longer slice to the garbage collector.
 	minBlockShift = 7
 	maxBlockShift = 16
+	// The blocks of AllocateResultBytes are multiples of that size, up to a response with the longest value.
+	resultClassCount = MaxValueBytes>>maxBlockShift + 1
 )
 
 // An Arena owns the pooled memory of one request, so that serving it leaves little garbage
@@ -67,10 +68,14 @@ func (p *SlicePool[Element]) Allocate(arena *Arena, count int) []Element {
 		return make([]Element, count)
 	}
 	shift := max(bits.Len(uint(count*elementBytes-1)), minBlockShift)
-	pool := &p.classes[shift-minBlockShift]
+	return acquireBlock[Element](arena, &p.classes[shift-minBlockShift], count, 1<<shift/elementBytes)
+}
+
+// acquireBlock adds a block of pool to arena, and returns count elements of it. All blocks of pool have capacity.
+func acquireBlock[Element any](arena *Arena, pool *sync.Pool, count, capacity int) []Element {
 	acquired, _ := pool.Get().(*block[Element])
 	if acquired == nil {
-		acquired = &block[Element]{elements: make([]Element, 1<<shift/elementBytes), pool: pool}
+		acquired = &block[Element]{elements: make([]Element, capacity), pool: pool}
 	}
 	acquired.elements = acquired.elements[:count]
 	acquired.next, arena.blocks = arena.blocks, acquired
@@ -108,6 +113,18 @@ var (
 	ResultPool    MessagePool[Result]
 	ItemPool      MessagePool[Item]
 )
+
+var resultClasses [resultClassCount]sync.Pool
+
+// AllocateResultBytes is like BytePool.Allocate, but also pools large sizes. The garbage of a few large reads
+// a second would otherwise grow the heap by its whole headroom (journal/limits.md).
+func (a *Arena) AllocateResultBytes(sizeBytes int) []byte {
+	classIndex := (sizeBytes - 1) >> maxBlockShift
+	if a == nil || classIndex <= 0 || classIndex >= resultClassCount {
+		return BytePool.Allocate(a, sizeBytes)
+	}
+	return acquireBlock[byte](a, &resultClasses[classIndex], sizeBytes, (classIndex+1)<<maxBlockShift)
+}
 
 // CopyBytes returns a copy of data that is valid until the arena is released.
 func (a *Arena) CopyBytes(data []byte) []byte {

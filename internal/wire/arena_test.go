@@ -62,3 +62,17 @@ func TestHeadersOutliveTheArena(t *testing.T) {
 		t.Fatalf("request=%v, detail=%v after the release", request, detail)
 	}
 }
+
+func TestResultBytesAreZeroAndSeparateAtEverySize(t *testing.T) {
+	var arena Arena
+	for _, sizeBytes := range []int{0, 1, 64 << 10, 64<<10 + 1, 128 << 10, 100 << 10, MaxValueBytes, MaxValueBytes + 64<<10, MaxValueBytes + 64<<10 + 1} {
+		for range 2 {
+			memory := arena.AllocateResultBytes(sizeBytes)
+			if cap(memory) != sizeBytes || !bytes.Equal(memory, make([]byte, sizeBytes)) {
+				t.Fatalf("size_bytes=%d: got length=%d and capacity=%d, or a byte that is not 0", sizeBytes, len(memory), cap(memory))
+			}
+			copy(memory, bytes.Repeat([]byte{1}, sizeBytes))
+		}
+		arena.Release()
+	}
+}
