@@ -29,8 +29,9 @@ type Controller struct {
 	delays      [resourceCount]delayMeter
 	// timeoutSlack averages 1 - minDelayLimit/limit over the requests, where limit is what a request's timeout allows.
 	timeoutSlack decayingMean
-	// callerTolerance averages Work.Tolerance.
-	callerTolerance decayingMean
+	// callerTolerance averages Work.Tolerance, and usualCallerTolerance is its last value on the healthy server.
+	callerTolerance      decayingMean
+	usualCallerTolerance float64
 	// debtRatio is the latest argument of ObserveDebt.
 	debtRatio float64
 

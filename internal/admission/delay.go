@@ -121,9 +121,9 @@ func (d *delayMeter) excuseDelay(elapsed time.Duration, isOverloaded, isAboveTar
 	return isExcused
 }
 
-// isStanding reports whether a delay above limit keeps growing, or lasts. The backlog of a pause is gone by then.
+// isStanding reports whether a delay above limit keeps growing, or lasts for maxStandingTime. The backlog of a pause is gone by then.
 // A slower disk or route looks like a full server, and only shedding tells them apart; see excuseDelay.
-func (d *delayMeter) isStanding(elapsed time.Duration, limit float64) bool {
+func (d *delayMeter) isStanding(elapsed, maxStandingTime time.Duration, limit float64) bool {
 	delay := d.recent.get()
 	if delay <= limit || !d.hasLongQueue() {
 		d.standingFor, d.standingPeak = 0, 0
@@ -133,5 +133,5 @@ func (d *delayMeter) isStanding(elapsed time.Duration, limit float64) bool {
 		d.standingPeak = max(d.standingPeak, delay)
 	}
 	d.standingFor += min(elapsed, delayTimeConstant)
-	return delay > significantRatio*d.standingPeak || d.standingFor > usualTimeConstant
+	return delay > significantRatio*d.standingPeak || d.standingFor > maxStandingTime
 }

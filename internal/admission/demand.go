@@ -106,6 +106,13 @@ func (d *demandMeter) isSurging() bool {
 	return d.isRateElevated() && d.excessArrivals > max(d.usualArrivalRate*rateTimeConstant.Seconds(), math.Sqrt(minSampleCount*usualCount/2), minSampleCount)
 }
 
+// isBursting reports whether a surge exceeds the throughput, or has tripled the arrivals. It compares sums over
+// rateTimeConstant, because the backlog of a short pause makes a moderate rise of the load look the same for a moment.
+func (d *demandMeter) isBursting() bool {
+	arrivalRate := d.admitted.offeredStarts / rateTimeConstant.Seconds()
+	return d.isSurging() && arrivalRate > significantRatio*min(d.throughput/d.actionCost, 2*d.usualArrivalRate)
+}
+
 // computeDecay returns the factor by which a sum with timeConstant shrinks in elapsed.
 func computeDecay(elapsed, timeConstant time.Duration) float64 {
 	return math.Exp(-float64(elapsed) / float64(timeConstant))

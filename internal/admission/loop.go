@@ -59,6 +59,9 @@ func (c *Controller) closeDelayWindowsLocked(elapsed time.Duration, isHealthy bo
 		}
 		meter.closeWindow(elapsed)
 	}
+	if isHealthy && !isSurging || c.usualCallerTolerance == 0 {
+		c.usualCallerTolerance = c.callerTolerance.get()
+	}
 	c.tolerance.Store(int64(c.computeToleranceLocked(Downstream) * float64(time.Second)))
 	c.timeoutSlack.decay(rateDecay)
 	c.callerTolerance.decay(rateDecay)
@@ -84,16 +87,20 @@ func (c *Controller) closeDemandWindowsLocked(elapsed time.Duration, isHealthy b
 func (c *Controller) detectOverloadLocked(elapsed time.Duration) bool {
 	c.capacity = max(c.demand.throughput, 1)
 	c.peakCapacity = max(c.capacity, c.flows.total.usualDemand)
-	isOverloaded, isSurging := c.debtRatio > 1 || c.computeBacklogRatioLocked() > 1, c.demand.isSurging()
-	for resource := range Downstream {
-		meter := &c.delays[resource]
-		isOverloaded = meter.isStanding(elapsed, c.computeTargetsLocked(resource).limit) || isOverloaded || isSurging && meter.standingFor > delayTimeConstant
+	isOverloaded, maxStandingTime := c.debtRatio > 1 || c.computeBacklogRatioLocked() > 1, usualTimeConstant
+	if c.demand.isBursting() {
+		maxStandingTime = delayTimeConstant
+	} else if c.demand.isSurging() {
+		maxStandingTime = rateTimeConstant / 2
 	}
-	return isOverloaded || c.isBurstQueueingLocked(isSurging)
+	for resource := range Downstream {
+		isOverloaded = c.delays[resource].isStanding(elapsed, maxStandingTime, c.computeTargetsLocked(resource).limit) || isOverloaded
+	}
+	return isOverloaded || c.isBurstQueueingLocked()
 }
 
 // isBurstQueueingLocked reports whether a burst has built a queue that is clearly above its target.
-func (c *Controller) isBurstQueueingLocked(isSurging bool) bool {
+func (c *Controller) isBurstQueueingLocked() bool {
 	// Callers that wait for each answer never offer more than the capacity, however long their queue.
 	exceedsCapacity, isAboveProtected := c.computeStrictnessLocked() == 1, false
 	wasBusy := c.flows.total.usualDemand > minCapacityShare*c.capacity
@@ -103,7 +110,7 @@ func (c *Controller) isBurstQueueingLocked(isSurging bool) bool {
 			continue
 		}
 		delay, target := meter.recent.get(), c.computeTargetsLocked(resource)
-		if isSurging && exceedsCapacity && wasBusy && delay > significantRatio*target.hold {
+		if wasBusy && delay > significantRatio*target.hold && c.demand.isBursting() {
 			return true
 		}
 		isAboveProtected = isAboveProtected || delay > target.hold || exceedsCapacity && meter.current.get() > significantRatio*target.protected

@@ -43,7 +43,7 @@ func (c *Controller) computeToleranceLocked(resource Resource) float64 {
 	if resource != Reads && resource != Writes {
 		latency = max(getUsual(Queue)+getUsual(Link)+getUsual(Downstream), getUsual(Reads), getUsual(Writes))
 	}
-	return min(max(protectedSlowdown*latency, c.callerTolerance.get()), c.computeBaseLimitLocked()/2)
+	return min(max(protectedSlowdown*latency, c.usualCallerTolerance), c.computeBaseLimitLocked()/2)
 }
 
 func (c *Controller) computeTargetsLocked(resource Resource) targets {
@@ -70,7 +70,7 @@ func (c *Controller) computeTargetsLocked(resource Resource) targets {
 // healthy server. Unlike a measured delay, it rises as soon as a request is admitted. It is 0 unless actions
 // surge and the answers that do arrive are late, because the backlog is otherwise that of a fault.
 func (c *Controller) computeBacklogRatioLocked() float64 {
-	if !c.demand.isSurging() {
+	if !c.demand.isBursting() {
 		return 0
 	}
 	link, downstream := c.computeTargetsLocked(Link), c.computeTargetsLocked(Downstream)
