@@ -32,6 +32,8 @@ type Controller struct {
 	// callerTolerance averages Work.Tolerance, and usualCallerTolerance is its last value on the healthy server.
 	callerTolerance      decayingMean
 	usualCallerTolerance float64
+	// maxLinkDelay is the latest result of computeMaxLinkDelayLocked.
+	maxLinkDelay float64
 	// debtRatio is the latest argument of ObserveDebt.
 	debtRatio float64
 
@@ -99,12 +101,7 @@ func (c *Controller) ObserveRoundTrip(now time.Time, roundTrip, residence time.D
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.closeDueWindowLocked(now)
-	linkDelay := max(roundTrip-residence, 0).Seconds()
-	if !c.isOverloaded {
-		// With this bound, the limit is reached only if most links are slow. One slow node is no overload of this server.
-		linkDelay = min(linkDelay, 2*c.computeBaseLimitLocked())
-	}
-	c.delays[Link].window.add(linkDelay, 1)
+	c.delays[Link].window.add(min(max(roundTrip-residence, 0).Seconds(), c.maxLinkDelay), 1)
 	c.delays[Downstream].window.add(residence.Seconds(), 1)
 }
 

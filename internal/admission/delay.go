@@ -126,7 +126,10 @@ func (d *delayMeter) excuseDelay(elapsed time.Duration, isOverloaded, isAboveTar
 func (d *delayMeter) isStanding(elapsed, maxStandingTime time.Duration, limit float64) bool {
 	delay := d.recent.get()
 	if delay <= limit || !d.hasLongQueue() {
-		d.standingFor, d.standingPeak = 0, 0
+		// A slow server answers in batches, so a short interruption does not end a standing queue.
+		if d.standingFor -= 2 * min(elapsed, delayTimeConstant); d.standingFor <= 0 {
+			d.standingFor, d.standingPeak = 0, 0
+		}
 		return false
 	}
 	if d.standingFor <= rateTimeConstant {

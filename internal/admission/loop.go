@@ -35,6 +35,7 @@ func (c *Controller) closeDueWindowLocked(now time.Time) {
 	if !c.isOverloaded && !c.config.Disabled && c.detectOverloadLocked(elapsed) {
 		c.isOverloaded, c.lastSheddingAt = true, now
 	}
+	c.maxLinkDelay = c.computeMaxLinkDelayLocked()
 	var report *Report
 	if c.isOverloaded {
 		report = c.computeLevelsLocked(min(elapsed, delayTimeConstant))
@@ -56,6 +57,8 @@ func (c *Controller) closeDelayWindowsLocked(elapsed time.Duration, isHealthy bo
 		}
 		if isHealthy {
 			meter.learnUsualDelay(elapsed, isSurging, baseLimit)
+		} else if c.isOverloaded {
+			meter.standingFor, meter.standingPeak = 0, 0
 		}
 		meter.closeWindow(elapsed)
 	}

@@ -52,7 +52,7 @@ func (c *Controller) computeTargetsLocked(resource Resource) targets {
 	// An action waits once per stage, so a shorter one can afford a longer queue, which keeps the server busy.
 	stageCount := c.demand.getStageCount()
 	stageLimit := maxLimitRatio * minDelayLimit.Seconds() / stageCount
-	hold := max(usual+max(2*tolerance, stageLimit/significantRatio), excused)
+	hold := max(usual+max(min(3*tolerance, baseLimit), stageLimit/significantRatio), excused)
 	// A queue with less work than this runs empty between two steps of the loop.
 	minTolerance := significantRatio * windowLength.Seconds() / stageCount
 	if resource <= Link && c.delays[Link].usual.count > 0 {
@@ -64,6 +64,15 @@ func (c *Controller) computeTargetsLocked(resource Resource) targets {
 		protected = hold
 	}
 	return targets{protected: protected, hold: hold, limit: max(hold, stageLimit, baseLimit)}
+}
+
+// computeMaxLinkDelayLocked bounds a sample of Link so that the limit is reached only if most links are slow, because one slow
+// node is no overload of this server. After a rise of the load, a slow link is a queue in the sockets, which that node cannot measure.
+func (c *Controller) computeMaxLinkDelayLocked() float64 {
+	if total := &c.flows.total; c.isOverloaded || total.arrivalRate > significantRatio*total.usualArrivalRate {
+		return math.Inf(1)
+	}
+	return 2 * c.computeTargetsLocked(Link).limit
 }
 
 // computeBacklogRatioLocked compares the time that the outstanding calls will take with the longest round trip to a
