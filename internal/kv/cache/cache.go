@@ -41,14 +41,15 @@ func New(cacheBytes int64) *Cache {
 // makes the epoch odd before Pebble shows its changes, and even again once the entries do too. So
 // no read sees an older row than an earlier read did, whether either used the cache or not.
 type Shard struct {
-	// stripes comes first, so that each is one cache line.
-	stripes [cacheStripeCount]cacheStripe
 	*Cache
 	// deadRangeMutex guards deadRanges; see CommittedDeadRanges. A stripe's mutex precedes it.
 	deadRangeMutex sync.Mutex
 	deadRanges     DeadRangeSet
 	// unverifiedRange is nil, or was dead for a read that could not add it to deadRanges.
 	unverifiedRange atomic.Pointer[DeadRange]
+	// The padding makes the fields above one cache line, and each stripe another.
+	_       [24]byte
+	stripes [cacheStripeCount]cacheStripe
 }
 
 type cacheStripe struct {

@@ -123,8 +123,12 @@ func (s *cacheStripe) searchPartitionsLocked(partitionID uint64) (index int, fou
 
 // findPartitionLocked returns the partition of prefix, or nil.
 func (s *cacheStripe) findPartitionLocked(prefix []byte) *cachedPartition {
-	if index, found := s.searchPartitionsLocked(getPartitionID(prefix)); found && bytes.Equal(s.partitions[index].partition.Prefix, prefix) {
-		return s.partitions[index].partition
+	if index, found := s.searchPartitionsLocked(getPartitionID(prefix)); found {
+		partition := s.partitions[index].partition
+		prefetch(partition)
+		if bytes.Equal(partition.Prefix, prefix) {
+			return partition
+		}
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package cache
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"sync"
 	"sync/atomic"
 )
@@ -77,7 +78,12 @@ func (t *rowTable) getPage(hash, position uint64) *atomic.Pointer[[ringPageBytes
 
 // getEntry returns the entry at position, followed by the rest of its page.
 func (t *rowTable) getEntry(hash, position uint64) []byte {
-	return t.getPage(hash, position).Load()[position%ringPageBytes:]
+	page := t.getPage(hash, position).Load()
+	// The compiler's own check would read the start of the page, which is one more cache miss.
+	if page == nil {
+		panic(fmt.Sprintf("kv: the row table has no page for position=%d", position))
+	}
+	return page[position%ringPageBytes:]
 }
 
 func hasTag(slot, hash uint64) bool {
