@@ -26,6 +26,8 @@ const (
 	partitionOverheadBytes = 576
 	// maxPartitionBytes is the size above which a write removes a range.
 	maxPartitionBytes = 2 * MaxGetsPerLoad * LoadedBytesPerGet
+	// maxPartitionsPerStripe bounds the work of an insert or a removal, whatever the distribution of the hashes.
+	maxPartitionsPerStripe = 512
 	// maxSecondChances bounds the work of one eviction.
 	maxSecondChances = 256
 )
@@ -152,6 +154,9 @@ func (c *partitionCache) addRangeLocked(stripe *cacheStripe, added Range) {
 		}
 	}
 	id, partition := getPartitionID(added.Prefix), newCachedPartition(stripe, added)
+	if len(stripe.partitions) == maxPartitionsPerStripe {
+		c.removePartitionLocked(stripe.partitions[id%maxPartitionsPerStripe].partition)
+	}
 	index, found := stripe.searchPartitionsLocked(id)
 	if found {
 		c.removePartitionLocked(stripe.partitions[index].partition)

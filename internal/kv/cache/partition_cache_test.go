@@ -2,6 +2,7 @@ package cache
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -45,5 +46,20 @@ func TestPartitionsStayWithinCapacity(t *testing.T) {
 	}
 	if peakBytes < capacityBytes*9/10 {
 		t.Fatalf("peak_bytes=%d, expected about capacity_bytes=%d", peakBytes, capacityBytes)
+	}
+}
+
+// The partitions differ only in their namespace, so they share a stripe.
+func TestStripeHoldsLimitedNumberOfPartitions(t *testing.T) {
+	shard := New(64 << 20).NewShard()
+	var prefixes [][]byte
+	for namespaceID := range uint32(3 * maxPartitionsPerStripe) {
+		prefix := append(binary.BigEndian.AppendUint32(make([]byte, 1+layout.PositionBytes), namespaceID), 0)
+		shard.FillPartition(&Range{Prefix: prefix, IsComplete: true, Rows: new(RowList).BuildIndex()}, 0)
+		prefixes = append(prefixes, prefix)
+	}
+	cached := slices.DeleteFunc(prefixes, func(prefix []byte) bool { return shard.IsWorthLoading(prefix, MinGetsPerLoad) })
+	if len(cached) != maxPartitionsPerStripe {
+		t.Fatalf("cached_count=%d, expected %d", len(cached), maxPartitionsPerStripe)
 	}
 }
