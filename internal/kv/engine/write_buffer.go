@@ -41,7 +41,8 @@ type writeBuffers struct {
 	budgetBytes, maxAgeBytes int64
 	// allocatedBytes covers the lists that buffers hold, and addedBytes counts the bytes ever added to them.
 	allocatedBytes, addedBytes atomic.Int64
-	lists, drainMemory         sync.Pool
+	lists                      spareSet[WriteList]
+	drainMemory                spareSet[drainMemory]
 
 	mutex sync.Mutex
 	// queue has an element for each list that a buffer holds, the oldest first.
@@ -81,7 +82,13 @@ func (b *WriteBuffer) Commit(build func(*WriteList), writeLast func(*pebble.Batc
 	}
 	previousBytes, sizeBytes := b.addCommit(build, writeLast)
 	e.pacer.recordCall(sizeBytes - previousBytes)
-	if fullBytes := e.buffers.getFullListBytes(); previousBytes < fullBytes && sizeBytes >= fullBytes {
+	switch fullBytes := e.buffers.getFullListBytes(); {
+	case sizeBytes >= 2*fullBytes:
+		// The commits are faster than the drains, and a read may have to wait for a whole list.
+		if err := b.Drain(); err != nil {
+			return err
+		}
+	case sizeBytes >= fullBytes && previousBytes < fullBytes:
 		// A drain fails only with the engine, which later calls report.
 		e.background.Go(func() { _ = b.Drain() })
 	}
@@ -172,7 +179,7 @@ type drainMemory struct {
 }
 
 func (e *Engine) commitList(list *WriteList, writeLast func(*pebble.Batch) error) error {
-	memory, _ := e.buffers.drainMemory.Get().(*drainMemory)
+	memory := e.buffers.drainMemory.takeSpare()
 	if memory == nil {
 		memory = &drainMemory{batch: e.db.NewBatch(pebble.WithMaxRetainedSizeBytes(4 * e.buffers.getFullListBytes()))}
 	}
@@ -183,7 +190,7 @@ func (e *Engine) commitList(list *WriteList, writeLast func(*pebble.Batch) error
 		return err
 	}
 	memory.batch.Reset()
-	e.buffers.drainMemory.Put(memory)
+	e.buffers.drainMemory.addSpare(memory)
 	return nil
 }
 
@@ -201,7 +208,7 @@ func (e *Engine) DrainBuffers() error {
 }
 
 func (s *writeBuffers) startList(buffer *WriteBuffer) *WriteList {
-	list, _ := s.lists.Get().(*WriteList)
+	list := s.lists.takeSpare()
 	if list == nil {
 		list = &WriteList{filter: make([]uint64, s.getFullListBytes()/listBytesPerFilterWord+1)}
 	}
@@ -218,7 +225,7 @@ func (s *writeBuffers) finishList(buffer *WriteBuffer, list *WriteList) {
 	// Among many buffers, a list with far more capacity than they fill would use up the budget.
 	if 4*len(list.data) >= cap(list.data) || s.allocatedBytes.Load() < s.budgetBytes*3/4 {
 		list.reset()
-		s.lists.Put(list)
+		s.lists.addSpare(list)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -235,4 +242,24 @@ func (s *writeBuffers) findOverdue() *WriteBuffer {
 		return s.queue[0].buffer
 	}
 	return nil
+}
+
+// A spareSet keeps a few large objects for reuse. A sync.Pool would keep one for each processor.
+type spareSet[T any] [4]atomic.Pointer[T]
+
+// takeSpare returns nil if the set is empty.
+func (s *spareSet[T]) takeSpare() (spare *T) {
+	for index := 0; index < len(s) && spare == nil; index++ {
+		spare = s[index].Swap(nil)
+	}
+	return spare
+}
+
+// addSpare drops spare if the set is full.
+func (s *spareSet[T]) addSpare(spare *T) {
+	for index := range s {
+		if s[index].CompareAndSwap(nil, spare) {
+			return
+		}
+	}
 }
