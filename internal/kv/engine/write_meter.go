@@ -11,6 +11,9 @@ const writeRateTimeConstant = 200 * time.Millisecond
 // cycleSublevelCount is about how much one compaction removes from a deep level 0. Pebble limits its size.
 const cycleSublevelCount = 3
 
+// smoothingMemTableCount is the time constant of writeMeter.smoothedRate, in memtables.
+const smoothingMemTableCount = 1.0 / 8
+
 // A writeMeter estimates the write rate that compactions can sustain: the mean rate so far, corrected by the
 // depth of level 0. Admitting that rate is a proportional-integral loop, which holds the depth halfway between
 // backlogSublevelCount and pressureSublevelCount (journal/write-admission.md).
@@ -20,6 +23,8 @@ const cycleSublevelCount = 3
 type writeMeter struct {
 	advancedAt           time.Duration
 	recentRate, meanRate float64
+	// smoothedRate is recentRate without the peaks that are too short to deepen level 0.
+	smoothedRate float64
 	// meanDepth is smoothed over one cycle of level 0, which fills and is then compacted.
 	meanDepth float64
 }
@@ -35,6 +40,7 @@ func (m *writeMeter) advance(now time.Duration, memTableCount, depth float64) {
 	// The means also age while writes are shed, or shedding would keep them from falling.
 	age := max(m.recentRate, m.meanRate) * elapsedSeconds
 	moveMean(&m.meanRate, m.recentRate, age/(pressureSublevelCount-backlogSublevelCount))
+	moveMean(&m.smoothedRate, m.recentRate, age/smoothingMemTableCount)
 	moveMean(&m.meanDepth, depth, age/cycleSublevelCount)
 	if depth < compactionSublevelCount {
 		m.meanDepth = min(m.meanDepth, backlogSublevelCount)
@@ -49,7 +55,7 @@ func (m *writeMeter) computeDebtRatio(sublevelCount int64) float64 {
 	}
 	// The mean lags, so the current sublevels take over once they have used half of the mean's headroom.
 	headroom := min(pressureSublevelCount-m.meanDepth, 2*float64(pressureSublevelCount-1-sublevelCount))
-	return m.recentRate / m.meanRate * backlog / max(headroom, 1)
+	return min(m.recentRate, m.smoothedRate) / m.meanRate * backlog / max(headroom, 1)
 }
 
 // computeRelativeRate returns the recent rate over the mean one, or 1 if that is less.
