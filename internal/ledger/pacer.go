@@ -11,6 +11,10 @@ const (
 	bytesPerDelay = 32 << 10
 	// minBytesPerSecond keeps large reads going on a server that is busy for other reasons.
 	minBytesPerSecond = 32 << 20
+	// After slowStartDuration without a large read, the gaps are slowStartFactor times as long, and return to
+	// normal in the same time. The delay does not show the first reads yet, whose cost is mostly on the next server.
+	slowStartFactor   = 16
+	slowStartDuration = time.Second
 )
 
 // A DelaySource knows how long a server's small requests have recently waited for its CPU.
@@ -27,6 +31,8 @@ type Pacer struct {
 	// The gap in progress began at startedAt, and is that of sizeBytes.
 	startedAt time.Time
 	sizeBytes int
+	// slowStartEnd is when the gaps return to normal.
+	slowStartEnd time.Time
 	// waiting is in the order of the turns. A timer is pending while it is not empty.
 	waiting []*PacedRead
 }
@@ -53,8 +59,15 @@ func (p *Pacer) TryStart(now time.Time, source DelaySource, sizeBytes int) bool 
 	if len(p.waiting) > 0 || p.getRemainingGapLocked(now, source) > 0 {
 		return false
 	}
-	p.startedAt, p.sizeBytes = now, sizeBytes
+	p.startGapLocked(now, sizeBytes)
 	return true
+}
+
+func (p *Pacer) startGapLocked(now time.Time, sizeBytes int) {
+	if now.Sub(p.startedAt) >= slowStartDuration {
+		p.slowStartEnd = now.Add(slowStartDuration)
+	}
+	p.startedAt, p.sizeBytes = now, sizeBytes
 }
 
 // Enqueue adds a read for which TryStart has failed.
@@ -84,7 +97,7 @@ func (p *Pacer) advance(source DelaySource) {
 	for len(p.waiting) > 0 && gap <= 0 {
 		read := p.waiting[0]
 		p.waiting, started = slices.Delete(p.waiting, 0, 1), append(started, read)
-		p.startedAt, p.sizeBytes = now, read.SizeBytes
+		p.startGapLocked(now, read.SizeBytes)
 		gap = p.getRemainingGapLocked(now, source)
 	}
 	// The delay may fall meanwhile, so a long gap is computed again.
@@ -109,7 +122,7 @@ func (p *Pacer) advance(source DelaySource) {
 }
 
 func (p *Pacer) getRemainingGapLocked(now time.Time, source DelaySource) time.Duration {
-	size := time.Duration(p.sizeBytes)
-	gap := min(source.GetSmallRequestDelay(now)*size/bytesPerDelay, time.Second*size/minBytesPerSecond)
+	size, factor := time.Duration(p.sizeBytes), max(slowStartFactor*p.slowStartEnd.Sub(p.startedAt)/slowStartDuration, 1)
+	gap := min(factor*source.GetSmallRequestDelay(now)*size/bytesPerDelay, time.Second*size/minBytesPerSecond)
 	return p.startedAt.Add(gap).Sub(now)
 }
