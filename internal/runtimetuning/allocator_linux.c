@@ -4,10 +4,13 @@
 // (journal/off-heap-memory.md).
 
 #include <malloc.h>
+#include <pthread.h>
+#include <signal.h>
 #include <stdatomic.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <sys/mman.h>
+#include <time.h>
 #include <unistd.h>
 
 enum {
@@ -16,6 +19,10 @@ enum {
 	HEAP_GROWTH_BYTES = 8 * HUGE_PAGE_BYTES,
 	// A smaller allocation can be the C library's own, in a process that has no block cache.
 	MIN_BLOCK_BYTES = 8 << 10,
+	// A smaller allocation can be a block with one value, which is filled at once.
+	MIN_PREFAULT_BYTES = 4 * HUGE_PAGE_BYTES,
+	// The value of sleepRatio in huge_pages_linux.go.
+	SLEEP_RATIO = 15,
 };
 
 #ifdef __GLIBC__
@@ -39,6 +46,47 @@ static void advise_huge_pages(uintptr_t start, uintptr_t end) {
 	(void)madvise((void *)start, end - start, MADV_HUGEPAGE);
 }
 
+struct address_range {
+	uintptr_t start, end;
+};
+
+// The advice changes no content, so it is harmless after the memory has been freed.
+static void *prefault_pages(void *argument) {
+	struct address_range *range = argument;
+	uintptr_t page = range->start - range->start % HUGE_PAGE_BYTES + HUGE_PAGE_BYTES;
+	for (; page + HUGE_PAGE_BYTES <= range->end; page += HUGE_PAGE_BYTES) {
+		struct timespec before, after;
+		clock_gettime(CLOCK_THREAD_CPUTIME_ID, &before);
+		if (madvise((void *)page, HUGE_PAGE_BYTES, MADV_POPULATE_WRITE) != 0) {
+			break;
+		}
+		clock_gettime(CLOCK_THREAD_CPUTIME_ID, &after);
+		usleep(SLEEP_RATIO * ((after.tv_sec - before.tv_sec) * 1000000 + (after.tv_nsec - before.tv_nsec) / 1000));
+	}
+	free(range);
+	return NULL;
+}
+
+// Does for a memtable what heapRegion.prefaultPages does for the Go heap.
+static void start_prefault(uintptr_t start, uintptr_t end) {
+	struct address_range *range = malloc(sizeof *range);
+	if (range == NULL) {
+		return;
+	}
+	*range = (struct address_range){start, end};
+	// The thread inherits the mask, and must leave all signals to the Go runtime.
+	sigset_t all_signals, previous_signals;
+	sigfillset(&all_signals);
+	pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+	pthread_t thread;
+	if (pthread_create(&thread, NULL, prefault_pages, range) == 0) {
+		pthread_detach(thread);
+	} else {
+		free(range);
+	}
+	pthread_sigmask(SIG_SETMASK, &previous_signals, NULL);
+}
+
 // The linker's --wrap option routes calloc here. A memtable gets transparent huge pages, because a
 // search of its skip list otherwise misses the TLB at nearly every step. So does each new part of the
 // heap, because a read into a growing block cache otherwise spends most of its time in page faults.
@@ -51,6 +99,9 @@ void *__wrap_calloc(size_t count, size_t size) {
 	uintptr_t start = (uintptr_t)memory, heap_end = (uintptr_t)sbrk(0);
 	if (count * size >= HUGE_PAGE_BYTES) {
 		advise_huge_pages(start, start + count * size);
+		if (count * size >= MIN_PREFAULT_BYTES) {
+			start_prefault(start, start + count * size);
+		}
 	} else if (start < heap_end && atomic_exchange(&advised_heap_end, heap_end) != heap_end) {
 		advise_huge_pages(start, heap_end);
 	}
