@@ -21,6 +21,8 @@ const (
 	headerBytes = 16
 	// maxFramePayloadBytes bounds how long one frame can delay the others on its connection.
 	maxFramePayloadBytes = 64 << 10
+	// MaxUnfragmentedBytes is the largest message that is encoded in place. A larger one is copied twice more.
+	MaxUnfragmentedBytes = maxFramePayloadBytes
 )
 
 type frameKind uint8

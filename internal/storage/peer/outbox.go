@@ -5,16 +5,18 @@ import (
 	"sync/atomic"
 
 	"github.com/kiwave/kvgate/internal/storage/lifecycle"
+	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
 	// maxOutboxBytes bounds the messages that wait for one peer. Raft resends what is dropped.
 	maxOutboxBytes = 64 << 20
-	// maxPeerBatchBytes is the size at which a batch takes no further message.
-	maxPeerBatchBytes = 4 << 20
-	// maxInlineSendBytes is what a Raft worker or the log's writer encodes itself, in about 10 µs.
-	maxInlineSendBytes = 32 << 10
+	// batchOverheadBytes bounds the envelope and the sequence of a batch, and messageOverheadBytes the tag and the
+	// length of each message in it.
+	batchOverheadBytes, messageOverheadBytes = 64, 5
+	// maxInlineSendBytes is what the caller of Flush encodes itself, in about 20 µs.
+	maxInlineSendBytes = 2 * transport.MaxUnfragmentedBytes
 )
 
 // outbox merges the messages of all shards for one peer into few frames, in order.
@@ -79,18 +81,12 @@ func (p *Peer) sendQueuedLocked() {
 	o := &p.outbox
 	o.mutex.Lock()
 	o.sending, o.messages = o.messages, o.sending[:0]
-	totalBytes := o.bytes.Swap(0)
+	o.bytes.Store(0)
 	o.mutex.Unlock()
 
 	links := p.links.Load()
 	for remaining := o.sending; links != nil && len(remaining) > 0; {
-		count := len(remaining)
-		if totalBytes > maxPeerBatchBytes {
-			count = 0
-			for size := 0; count < len(remaining) && size < maxPeerBatchBytes; count++ {
-				size += remaining[count].SizeVT()
-			}
-		}
+		count := countBatchMessages(remaining)
 		o.sequence++
 		batch := &wire.PeerBatch{Envelope: p.set.BuildEnvelope(p.ID), Sequence: o.sequence, Messages: remaining[:count]}
 		// A lost batch is resent by the leader's next tick, or by the next floor query.
@@ -98,4 +94,15 @@ func (p *Peer) sendQueuedLocked() {
 		remaining = remaining[count:]
 	}
 	clear(o.sending)
+}
+
+// countBatchMessages returns the length of the longest prefix of messages that fits in one frame, or else 1.
+func countBatchMessages(messages []*wire.PeerMessage) int {
+	sizeBytes := batchOverheadBytes
+	for index, message := range messages {
+		if sizeBytes += messageOverheadBytes + message.SizeVT(); sizeBytes > transport.MaxUnfragmentedBytes {
+			return max(index, 1)
+		}
+	}
+	return len(messages)
 }
