@@ -52,7 +52,7 @@ func (s *Set) CloseIfMisrouted(call *transport.Call, expectedNodeID uint64) bool
 	return isMisrouted
 }
 
-// redialIfMisrouted is closeIfMisrouted for heartbeats, whose answer the sender needs. It also covers the right
+// redialIfMisrouted is CloseIfMisrouted for heartbeats, whose answer the sender needs. It also covers the right
 // node under an address that it has left, where the peer would stay live although no new connection reaches it.
 // It is paced because either can last.
 func (p *Peer) redialIfMisrouted(links *linkPair, response *wire.Heartbeat) {

@@ -28,7 +28,7 @@ func (s *quorumReadState) raiseLeaderAppliedIndex(index uint64) {
 	}
 }
 
-// publishReadVoters runs on the replica's worker, whenever its log or its applied state may have changed.
+// publishReadVoters runs whenever the replica's log or its applied state may have changed.
 func (r *Replica) publishReadVoters(state *wire.ShardState) {
 	published := r.quorumReads.voters.Load()
 	switch {

@@ -29,7 +29,7 @@ func (l *Leadership) GetTimeMs(now peer.ClockReading) uint64 {
 }
 
 // getTimesMs returns the result of GetTimeMs, and the time at which a TTL starts: the highest clock,
-// unless it is over maxClockDifference plus a round trip ahead. The estimate of a peer's clock lags by the
+// unless it is over peer.MaxClockDifference plus a round trip ahead. The estimate of a peer's clock lags by the
 // delay of its fastest heartbeat, so a TTL that started at timeMs would end early once the heartbeats became faster.
 func (l *Leadership) getTimesMs(now peer.ClockReading) (timeMs, ttlStartMs uint64) {
 	clocks := append(make([]int64, 0, 1+maxRemoteVoters), now.WallMs)

@@ -19,7 +19,7 @@ const maxGenerationHashes = 1024
 type touchTable struct {
 	// timeMs is the highest time of a recorded command.
 	timeMs atomic.Uint64
-	// footprint is a buffer of the replica's worker.
+	// footprint is a buffer of recordEntries.
 	footprint wire.CommandFootprint
 
 	mutex sync.RWMutex
