@@ -59,7 +59,7 @@ contended in the first column only.
 | One loop per storage node in `epoll_wait`, with Raft | | 507 (43.2) | |
 
 - **Go's poller stays.** No blocking wait was cheaper, and each needs extra processors or a runtime internal, and a second mode for idle servers.
-- **Raft stays on its workers.** On the loops it gained 3% on 24 nodes, and an apply can wait for Pebble, which would stop heartbeats too.
+- **Raft stays on its workers.** On the loops it gained 3% on 24 nodes, and an apply can wait for Pebble, which would stop heartbeats too. The steps other than applying [moved later](write-path.md).
 - **`gnet` 2.10.2 was read, not timed.** It has no TLS, does not read control messages and so has no kernel timestamps, and assigns each connection to one loop.
 
 ## What is built

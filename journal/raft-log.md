@@ -58,7 +58,7 @@ dropped, a write of up to 64 KiB that extends the file is followed by 256 KiB of
 | Recycle | 145–178 | 447–573 |
 
 Zero-filling whole segments in the background was not built: every node would write 64 MiB at start, even an idle one,
-and inline fill is already close to recycling. `O_DIRECT` was not tried, because `vfs.FS` does not expose it.
+and inline fill is already close to recycling. [write-path.md](write-path.md#direct-writes) has `O_DIRECT`.
 
 ## Decisions made without measurement
 
