@@ -49,7 +49,7 @@ type Engine struct {
 	pressure      *pressureMonitor
 	pacer         *pacer
 	snapshots     snapshotSet
-	buffers       writeBuffers
+	buffers       *writeBuffers
 	// markedUnpinnedBytes is getUnpinnedBytes at the last markUnpinnedTables, or nil before the first.
 	markedUnpinnedBytes atomic.Pointer[uint64]
 
@@ -68,7 +68,7 @@ func Open(directory string, options Options) (*Engine, error) {
 		return nil, err
 	}
 	e := &Engine{
-		buffers:   writeBuffers{budgetBytes: options.getWriteBufferBytes(), maxAgeBytes: options.getMemTableBytes() / 2},
+		buffers:   newWriteBuffers(options),
 		fs:        options.FS,
 		health:    newHealth(options),
 		pressure:  newPressureMonitor(options.getMemTableBytes()),

@@ -2,18 +2,10 @@ package engine
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-)
-
-const (
-	// fullListCount is the number of full lists that the budget of all buffers holds.
-	fullListCount = 32
-	// listBytesPerFilterWord gives each word of a full list's filter about one group, if the writes are small.
-	listBytesPerFilterWord = 512
 )
 
 // A WriteBuffer defers the commits of one key range, and drains them into Pebble as one sorted batch. An insert into
@@ -34,29 +26,6 @@ type WriteBuffer struct {
 	active, sealed *WriteList
 	// writeLast is that of the last commit in active.
 	writeLast func(*pebble.Batch) error
-}
-
-// writeBuffers bounds the memory and the age of the buffers of an engine.
-type writeBuffers struct {
-	budgetBytes, maxAgeBytes int64
-	// allocatedBytes covers the lists that buffers hold, and addedBytes counts the bytes ever added to them.
-	allocatedBytes, addedBytes atomic.Int64
-	lists                      spareSet[WriteList]
-	drainMemory                spareSet[drainMemory]
-
-	mutex sync.Mutex
-	// queue has an element for each list that a buffer holds, the oldest first.
-	queue []queuedList
-}
-
-type queuedList struct {
-	buffer *WriteBuffer
-	// startBytes is addedBytes at the list's first commit.
-	startBytes int64
-}
-
-func (s *writeBuffers) getFullListBytes() int {
-	return int(s.budgetBytes / fullListCount)
 }
 
 // NewWriteBuffer returns an empty buffer, which holds no resource.
@@ -104,16 +73,16 @@ func (b *WriteBuffer) Commit(build func(*WriteList), writeLast func(*pebble.Batc
 func (b *WriteBuffer) addCommit(build func(*WriteList), writeLast func(*pebble.Batch) error) (previousBytes, sizeBytes int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	all := &b.engine.buffers
+	all := b.engine.buffers
 	if b.active == nil {
 		b.active = all.startList(b)
 	}
-	previousBytes, allocatedBytes := len(b.active.data), b.active.getAllocatedBytes()
+	previousBytes, allocatedBytes := b.active.sizeBytes, b.active.getAllocatedBytes()
 	build(b.active)
 	b.writeLast = writeLast
 	all.allocatedBytes.Add(b.active.getAllocatedBytes() - allocatedBytes)
-	all.addedBytes.Add(int64(len(b.active.data) - previousBytes))
-	return previousBytes, len(b.active.data)
+	all.addedBytes.Add(int64(b.active.sizeBytes - previousBytes))
+	return previousBytes, b.active.sizeBytes
 }
 
 // AppendValue appends the buffered value of key to buffer. That of a deleted key is empty.
@@ -191,56 +160,6 @@ func (e *Engine) commitList(list *WriteList, writeLast func(*pebble.Batch) error
 	}
 	memory.batch.Reset()
 	e.buffers.drainMemory.addSpare(memory)
-	return nil
-}
-
-// DrainBuffers is WriteBuffer.Drain for every buffer.
-func (e *Engine) DrainBuffers() error {
-	e.buffers.mutex.Lock()
-	queue := slices.Clone(e.buffers.queue)
-	e.buffers.mutex.Unlock()
-	for _, queued := range queue {
-		if err := queued.buffer.Drain(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *writeBuffers) startList(buffer *WriteBuffer) *WriteList {
-	list := s.lists.takeSpare()
-	if list == nil {
-		list = &WriteList{filter: make([]uint64, s.getFullListBytes()/listBytesPerFilterWord+1)}
-	}
-	s.allocatedBytes.Add(list.getAllocatedBytes())
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.queue = append(s.queue, queuedList{buffer, s.addedBytes.Load()})
-	return list
-}
-
-// finishList takes the oldest list of buffer.
-func (s *writeBuffers) finishList(buffer *WriteBuffer, list *WriteList) {
-	s.allocatedBytes.Add(-list.getAllocatedBytes())
-	// Among many buffers, a list with far more capacity than they fill would use up the budget.
-	if 4*len(list.data) >= cap(list.data) || s.allocatedBytes.Load() < s.budgetBytes*3/4 {
-		list.reset()
-		s.lists.addSpare(list)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	index := slices.IndexFunc(s.queue, func(queued queuedList) bool { return queued.buffer == buffer })
-	s.queue = slices.Delete(s.queue, index, index+1)
-}
-
-// findOverdue returns a buffer that must be drained, or nil. The limit on the age lets a flush include the
-// buffers that get few writes, so that a restart replays little more than the memtables held.
-func (s *writeBuffers) findOverdue() *WriteBuffer {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.queue) > 0 && (s.allocatedBytes.Load() > s.budgetBytes || s.addedBytes.Load()-s.queue[0].startBytes > s.maxAgeBytes) {
-		return s.queue[0].buffer
-	}
 	return nil
 }
 

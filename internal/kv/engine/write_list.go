@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
@@ -13,9 +14,12 @@ import (
 // A WriteList holds sets and deletions in the order of their commits. Each key belongs to a group, which is
 // a hash that neighboring keys share.
 type WriteList struct {
-	// data has each key followed by its value. An empty value is a deletion.
-	data   []byte
-	writes []listedWrite
+	pool *pagePool
+	// pages have each key followed by its value. An empty value is a deletion.
+	pages [][]byte
+	// sizeBytes is the length of the pages, and pageBytes their capacity.
+	sizeBytes, pageBytes int
+	writes               []listedWrite
 	// keyHashes has an element for each write.
 	keyHashes []uint32
 	// filter is a Bloom filter of the groups, each of which has its bits in one word.
@@ -24,8 +28,8 @@ type WriteList struct {
 
 type listedWrite struct {
 	// order is the first byte of the key followed by most of its group. Sorting by it brings neighbors together.
-	order                          uint64
-	keyStart, valueStart, valueEnd uint32
+	order                                     uint64
+	pageIndex, keyStart, valueStart, valueEnd uint32
 }
 
 func (l *WriteList) locateGroup(group uint64) (word *uint64, mask uint64) {
@@ -46,18 +50,26 @@ func (l *WriteList) mayHaveGroup(group uint64) bool {
 func (l *WriteList) AddWrite(group uint64, key, header, body []byte) {
 	word, mask := l.locateGroup(group)
 	*word |= mask
-	start := len(l.data)
-	l.data = append(append(append(l.data, key...), header...), body...)
-	l.writes = append(l.writes, listedWrite{uint64(key[0])<<56 | group>>8, uint32(start), uint32(start + len(key)), uint32(len(l.data))})
+	sizeBytes, last := len(key)+len(header)+len(body), len(l.pages)-1
+	if last < 0 || cap(l.pages[last])-len(l.pages[last]) < sizeBytes {
+		l.pages, last = append(l.pages, l.pool.takePage(sizeBytes)), last+1
+		l.pageBytes += cap(l.pages[last])
+	}
+	start := len(l.pages[last])
+	l.pages[last], l.sizeBytes = append(append(append(l.pages[last], key...), header...), body...), l.sizeBytes+sizeBytes
+	l.writes = append(l.writes, listedWrite{
+		order: uint64(key[0])<<56 | group>>8, pageIndex: uint32(last),
+		keyStart: uint32(start), valueStart: uint32(start + len(key)), valueEnd: uint32(start + sizeBytes),
+	})
 	l.keyHashes = append(l.keyHashes, uint32(xxhash.Sum64(key)))
 }
 
 func (l *WriteList) getKey(write listedWrite) []byte {
-	return l.data[write.keyStart:write.valueStart]
+	return l.pages[write.pageIndex][write.keyStart:write.valueStart]
 }
 
 func (l *WriteList) getValue(write listedWrite) []byte {
-	return l.data[write.valueStart:write.valueEnd]
+	return l.pages[write.pageIndex][write.valueStart:write.valueEnd]
 }
 
 // findValue returns the value of the last write of key. Few lookups pass the caches above and the filter, so a
@@ -83,7 +95,7 @@ func (l *WriteList) writeTo(batch *pebble.Batch, scratch *[]listedWrite) (err er
 		if left.order != right.order {
 			return cmp.Compare(left.order, right.order)
 		}
-		return cmp.Or(bytes.Compare(l.getKey(left), l.getKey(right)), cmp.Compare(right.keyStart, left.keyStart))
+		return cmp.Or(bytes.Compare(l.getKey(left), l.getKey(right)), cmp.Compare(right.pageIndex, left.pageIndex), cmp.Compare(right.keyStart, left.keyStart))
 	})
 	for index := 0; index < len(sorted) && err == nil; index++ {
 		switch key, value := l.getKey(sorted[index]), l.getValue(sorted[index]); {
@@ -98,10 +110,36 @@ func (l *WriteList) writeTo(batch *pebble.Batch, scratch *[]listedWrite) (err er
 }
 
 func (l *WriteList) getAllocatedBytes() int64 {
-	return int64(cap(l.data) + cap(l.writes)*int(unsafe.Sizeof(listedWrite{})) + cap(l.keyHashes)*4 + len(l.filter)*8)
+	return int64(l.pageBytes + cap(l.writes)*int(unsafe.Sizeof(listedWrite{})) + cap(l.keyHashes)*4 + len(l.filter)*8)
 }
 
 func (l *WriteList) reset() {
+	for _, page := range l.pages {
+		l.pool.releasePage(page)
+	}
+	clear(l.pages)
 	clear(l.filter)
-	l.data, l.writes, l.keyHashes = l.data[:0], l.writes[:0], l.keyHashes[:0]
+	*l = WriteList{pool: l.pool, pages: l.pages[:0], writes: l.writes[:0], keyHashes: l.keyHashes[:0], filter: l.filter}
+}
+
+// A pagePool lets lists of any length share memory, without growing by copying.
+type pagePool struct {
+	pageBytes int
+	pages     sync.Pool
+}
+
+// takePage returns an empty page with room for sizeBytes.
+func (p *pagePool) takePage(sizeBytes int) []byte {
+	if sizeBytes <= p.pageBytes {
+		if page, found := p.pages.Get().(*[]byte); found {
+			return (*page)[:0]
+		}
+	}
+	return make([]byte, 0, max(sizeBytes, p.pageBytes))
+}
+
+func (p *pagePool) releasePage(page []byte) {
+	if cap(page) == p.pageBytes {
+		p.pages.Put(&page)
+	}
 }
