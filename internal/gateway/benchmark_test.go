@@ -36,7 +36,7 @@ func BenchmarkForwardGets(b *testing.B) {
 			}
 		})})
 	}
-	gateway, err := New(Config{Seeds: []string{state.Nodes[0].Address}})
+	gateway, err := New(Config{Seeds: []string{state.Nodes[0].Address}, Reads: ReadConfig{Path: ReadPathLeader}})
 	if err != nil {
 		b.Fatal(err)
 	}

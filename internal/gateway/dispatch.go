@@ -34,7 +34,7 @@ func (e *execution) dispatchLocked(now time.Time) {
 	}
 	view := e.gateway.view.Load()
 	e.divideLookupsLocked(view.table)
-	assignments := make([]assignment, 0, e.pendingCount)
+	assignments := make([]assignment, 0, max(e.pendingCount-int(e.quorum.heldCount), 0))
 	resentCount := 0
 	var detours detourTable
 	for index := range e.tasks {

@@ -126,6 +126,7 @@ func (e *execution) advance() {
 	e.mutex.Lock()
 	now := time.Now()
 	if !e.finished {
+		e.releaseFormerLeadersLocked()
 		e.checkLateReadsLocked(now)
 		e.dispatchLocked(now)
 	}

@@ -41,11 +41,14 @@ type fakeCluster struct {
 	gatewayAddresses map[uint64]string
 	values           map[string][]byte
 	records          map[string]*wire.Result
-	frames           map[uint64][]*wire.Request
+	// frames omits the queries for evidence alone. queryCount counts all requests with a ReadQuery.
+	frames     map[uint64][]*wire.Request
+	queryCount int
 	// loads is what each node reports with its responses.
 	loads map[uint64]*wire.Load
 	// intercept, if set, may replace a node's result for an operation.
-	intercept func(nodeID uint64, operation *wire.Operation) *wire.Result
+	intercept          func(nodeID uint64, operation *wire.Operation) *wire.Result
+	ignoresReadQueries bool
 }
 
 func formatHost(nodeID uint64) string { return fmt.Sprintf("storage-%d", nodeID) }
@@ -231,7 +234,12 @@ func (c *fakeCluster) serveLongPoll(call *transport.Call, maxWaitMs uint32, buil
 }
 
 func (c *fakeCluster) executeLocked(nodeID uint64, request *wire.Request) *wire.Response {
-	c.frames[nodeID] = append(c.frames[nodeID], request)
+	if request.ReadQuery != nil {
+		c.queryCount++
+	}
+	if request.ReadQuery == nil || len(request.Operations) > 0 {
+		c.frames[nodeID] = append(c.frames[nodeID], request)
+	}
 	response, responseBytes := &wire.Response{Load: c.loads[nodeID]}, 0
 	for _, operation := range request.Operations {
 		result := &wire.Result{Code: wire.CodeResponseFull}
@@ -245,6 +253,16 @@ func (c *fakeCluster) executeLocked(nodeID uint64, request *wire.Request) *wire.
 		}
 		responseBytes += len(result.Value)
 		response.Results = append(response.Results, result)
+	}
+	for _, shardID := range request.ReadQuery.GetShardIds() {
+		// The touch index exceeds the data's, so only a leader's term proves a read.
+		evidence := &wire.ReadEvidence{ReplicaId: nodeID, Term: c.leaders[shardID].GetTerm(), TouchIndex: 2}
+		if c.leaders[shardID].GetNodeId() == nodeID {
+			evidence.DataIndex, evidence.LeaderTerm = 1, evidence.Term
+		}
+		if !c.ignoresReadQueries {
+			response.ReadEvidence = append(response.ReadEvidence, evidence)
+		}
 	}
 	return response
 }

@@ -181,12 +181,9 @@ func (g *Gateway) recordResponse(now time.Time, node *storageNode, sentAt time.T
 	load := response.Load
 	age, latency, residence := g.getAge(now), now.Sub(sentAt), time.Duration(load.GetResidenceUs())*time.Microsecond
 	node.recordResponse(latency - residence)
-	node.timing.recordResponse(age, latency, residence)
+	node.timing.respondedAt.Store(int64(age))
 	if hasOnlyReads && !isLarge {
 		node.timing.recordReadLatency(latency)
-	}
-	if node.timing.getRoundTrip() >= minParallelRoundTrip && age+roundTripWindow > time.Duration(g.distantNodeUntil.Load()) {
-		g.distantNodeUntil.Store(int64(age + 2*roundTripWindow))
 	}
 	// A query for evidence alone bypasses the node's queue, so it would hide that queue's delay.
 	if residence > 0 && !isLarge && (response.Failure != nil || len(response.Results) > 0) {
@@ -232,16 +229,10 @@ func (e *execution) applyResponseLocked(now time.Time, frame *frame, response *w
 			}
 			continue
 		}
-		if result.Code.IsRefusal() && result.Detail.GetRequiredBytes() > 0 {
-			hasResized = e.resizeReadLocked(now, int(index), result) || hasResized
-			continue
-		}
-		if result.Code.IsRefusal() {
-			refusedCount++
-		} else if !isUnanswered {
+		if !result.Code.IsRefusal() && !isUnanswered {
 			e.gateway.outages.recordSuccess(task.route.ShardID)
 		}
-		e.settleLocked(int(index), e.chargeResponseBudgetLocked(task.operation, result))
+		hasResized = e.applyResultLocked(now, int(index), result, &refusedCount) || hasResized
 	}
 	e.countRefusals(causeStorage, refusedCount)
 	if lastFailure == nil {
@@ -250,6 +241,19 @@ func (e *execution) applyResponseLocked(now time.Time, frame *frame, response *w
 	e.lastFailure = fmt.Sprintf("storage node %s: %s %s", frame.node.address, lastFailure.Code.Name(), lastFailure.GetDetail().GetMessage())
 	e.gateway.learnLeaders(hints)
 	return true
+}
+
+// applyResultLocked ends the task at index with a node's result, and counts a refusal in refusedCount. It returns
+// true instead if the task is a read that must be dispatched again with a reservation.
+func (e *execution) applyResultLocked(now time.Time, index int, result *wire.Result, refusedCount *int) (isResized bool) {
+	if result.Code.IsRefusal() {
+		if result.Detail.GetRequiredBytes() > 0 {
+			return e.resizeReadLocked(now, index, result)
+		}
+		*refusedCount++
+	}
+	e.settleLocked(index, e.chargeResponseBudgetLocked(e.tasks[index].operation, result))
+	return false
 }
 
 // chargeResponseBudgetLocked returns result, or CODE_RESPONSE_FULL for a read past the budget. Each

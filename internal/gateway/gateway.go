@@ -82,9 +82,7 @@ type Gateway struct {
 	seedChannels *transport.Pool
 	// storageSheddingUntil is when every node's report has expired, relative to startedAt.
 	storageSheddingUntil atomic.Int64
-	// distantNodeUntil is the age until which some node is known to be minParallelRoundTrip away.
-	distantNodeUntil atomic.Int64
-	hotPartitions    hotPartitionSet
+	hotPartitions        hotPartitionSet
 	// parked counts the requests that wait for a leader.
 	parked ledger.Destination
 

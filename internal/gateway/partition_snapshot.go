@@ -59,6 +59,10 @@ func (e *execution) groupCachedReadsLocked(now time.Time, plan *readPlan, partit
 		switch task := &e.tasks[index]; {
 		case task.hash != partition.id.hash || e.results[index] != nil:
 		case task.operation.Type != wire.OpGet || !bytes.Equal(task.operation.PartitionKey, partition.key):
+			// The next read would otherwise spend a round trip on a validation that fails.
+			if snapshot := partition.snapshot.Load(); snapshot != nil && task.operation.IsWrite() {
+				snapshot.discard(plan.age)
+			}
 			return nil
 		default:
 			taskIndexes = append(taskIndexes, int32(index))
@@ -122,7 +126,7 @@ func (e *execution) startSnapshotLoad(now time.Time, plan *readPlan, partition *
 	g, view := e.gateway, plan.view
 	route := view.table.FindRoute(partition.id.hash)
 	loadAt, nodeIndex := partition.loadAt.Load(), view.findNode(route.LeaderNodeID)
-	if int64(plan.age) < loadAt || nodeIndex == noNode || view.nodes[nodeIndex].isAvoided(plan.age) ||
+	if int64(plan.age) < loadAt || nodeIndex == noNode || !view.nodes[nodeIndex].isAvailable(plan.age) ||
 		!partition.loadAt.CompareAndSwap(loadAt, int64(plan.age+snapshotTimeout)) {
 		return
 	}
@@ -156,7 +160,7 @@ func (s *partitionSnapshot) parseResponse(payload []byte) bool {
 	return page.Code == wire.CodeOK && page.GetDetail().GetResumeAfter() == nil && s.evidence.DataIndex >= max(s.evidence.TouchIndex, 1)
 }
 
-// discard runs when a validation has failed.
+// discard runs when a validation has failed, or the gateway forwards a write to the partition.
 func (s *partitionSnapshot) discard(age time.Duration) {
 	if s.partition.snapshot.CompareAndSwap(s, nil) {
 		s.partition.scheduleLoad(age, s.hitCount.Load() >= minHitsPerLoad)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 
 // A quorum read asks two replicas of a shard at once, and uses the results only if wire.ProvesCurrent accepts
 // their evidence. It runs beside the leader's path, which takes over whatever it cannot prove. A first attempt
-// holds its tasks back from that path until it fails or is late. A hedge holds none.
+// holds its tasks back from that path until it fails, lacks a witness or its leader is replaced. A hedge holds none.
 
 // readKind is where the results of a quorum read come from.
 type readKind int
@@ -46,8 +47,11 @@ type readGroup struct {
 	taskIndexes []int32
 	// touchHashes is empty if only the leader's term can prove the results.
 	touchHashes []uint64
-	// leader is set if only the leader is asked for the data.
-	leader *storageNode
+	// leader is set if only the leader is asked for the data. allAskedAt is when every follower was then asked for
+	// evidence, or zero.
+	leader       *storageNode
+	allAskedAt   time.Time
+	isLeaderLate bool
 	// snapshot is set for readKindCached.
 	snapshot *partitionSnapshot
 	answers  []readAnswer
@@ -100,6 +104,17 @@ func (e *execution) releaseLocked(group *readGroup) bool {
 	return true
 }
 
+// releaseFormerLeadersLocked ends the holds that wait for a node that no longer leads. A dispatch must follow.
+func (e *execution) releaseFormerLeadersLocked() {
+	table := e.gateway.view.Load().table
+	for index := range e.tasks {
+		task := &e.tasks[index]
+		if holder := task.holder; holder != nil && holder.leader != nil && table.FindRoute(task.hash).LeaderNodeID != holder.leader.id {
+			e.releaseLocked(holder)
+		}
+	}
+}
+
 // sendPlanLocked may release tasks, so a dispatch must follow a first attempt.
 func (e *execution) sendPlanLocked(now time.Time, plan *readPlan) {
 	if len(plan.frames) == 0 {
@@ -109,8 +124,9 @@ func (e *execution) sendPlanLocked(now time.Time, plan *readPlan) {
 	defer scratch.Release()
 	request, query := e.newStorageRequest(now, plan.view.clusterID), &wire.ReadQuery{}
 	operations := wire.OperationPool.Pointers.Allocate(&scratch, len(e.tasks))
-	if request.ReadQuery = query; e.quorum.hedgeCount > 0 {
-		// A large result is late because of its size, and copies of it would only be later.
+	// A large result is late because of its size, and a hedge's copies would only be later. A contended tenant must
+	// reserve it first.
+	if request.ReadQuery = query; e.quorum.hedgeCount > 0 || e.resources.tenant.IsContended(now) {
 		request.ReservedResponseBytes = ledger.MaxSmallBytes
 	}
 	e.quorum.frames = append(e.quorum.frames, plan.frames...)
@@ -172,13 +188,18 @@ func (e *execution) cancelQuorumFramesLocked() {
 func (e *execution) handleQuorumResponse(frame *quorumFrame, payload []byte, err error) {
 	arena := &wire.Arena{}
 	defer arena.Release()
-	response, _ := e.decodeResponse(frame.node, arena, payload, err) // A failed or malformed response is no answer.
+	response, err := e.decodeResponse(frame.node, arena, payload, err)
 	e.mutex.Lock()
 	now := time.Now()
 	if frame.isInFlight {
 		e.endQuorumFrameLocked(frame)
 		if response != nil {
 			e.gateway.recordResponse(now, frame.node, frame.sentAt, response, true, e.isLargeTransfer(response, len(payload)))
+		}
+		if errors.Is(err, transport.ErrDiscarded) {
+			e.refuseHeldReadsForMemoryLocked(now, frame)
+		} else if failure := response.GetFailure(); failure.GetCode().IsRefusal() {
+			e.refuseHeldReadsLocked(frame, causeStorage, failure.CloneVT())
 		}
 		isRetained, hasReleased := e.recordAnswersLocked(now, frame, response, len(payload))
 		if isRetained {
@@ -197,6 +218,11 @@ func (e *execution) recordAnswersLocked(now time.Time, frame *quorumFrame, respo
 	// A node of a release without quorum reads ignores the query, and so never counts.
 	evidence, results := response.GetReadEvidence(), response.GetResults()
 	isComplete := len(evidence) == len(frame.parts) && len(results) == frame.readCount
+	if isComplete && slices.ContainsFunc(frame.parts, func(part framePart) bool { return part.hasReads && !part.group.isOver }) {
+		if isRetained = e.chargeUnreservedLocked(now, payloadBytes); !isRetained {
+			e.refuseHeldReadsForMemoryLocked(now, frame)
+		}
+	}
 	for position, part := range frame.parts {
 		group, answer := part.group, readAnswer{}
 		if isComplete {
@@ -214,18 +240,12 @@ func (e *execution) recordAnswersLocked(now time.Time, frame *quorumFrame, respo
 		if !answer.evidence.IsWitness() {
 			frame.node.timing.startAvoidance(now.Sub(e.gateway.startedAt))
 		}
-		if answer.evidence.GetDataIndex() == 0 || slices.ContainsFunc(answer.results, needsLeader) {
+		if !isRetained || answer.evidence.GetDataIndex() == 0 || slices.ContainsFunc(answer.results, group.needsLeaderPath) {
 			answer.results = nil
 		}
 		if part.hasReads && answer.results == nil {
 			// A follower that had deferred the entries is applying them now.
 			e.scheduleCheckLocked(now.Add(minHedgeBackoff << e.quorum.hedgeCount))
-		}
-		if answer.results != nil && !isRetained {
-			if isRetained = e.chargeUnreservedLocked(now, payloadBytes); !isRetained {
-				e.resources.tenant.MarkContended(now)
-				answer.results = nil
-			}
 		}
 		group.answers = append(group.answers, answer)
 		hasReleased = e.judgeGroupLocked(now, group) || hasReleased
@@ -233,8 +253,9 @@ func (e *execution) recordAnswersLocked(now time.Time, frame *quorumFrame, respo
 	return isRetained, hasReleased
 }
 
-func needsLeader(result *wire.Result) bool {
-	return result.Code == wire.CodeNotLeader || result.Code == wire.CodeDeadlineExceeded || result.Code.IsRefusal()
+// needsLeaderPath accepts a refusal only from the leader of a first attempt, because another attempt may be served.
+func (g *readGroup) needsLeaderPath(result *wire.Result) bool {
+	return result.Code == wire.CodeNotLeader || result.Code == wire.CodeDeadlineExceeded || result.Code.IsRefusal() && (g.leader == nil || !g.isHolder)
 }
 
 // findProvenResults returns the results that the answers so far prove current, or nil.
@@ -257,21 +278,24 @@ func (e *execution) findProvenResults(group *readGroup) []*wire.Result {
 
 // judgeGroupLocked ends the group if it has succeeded or no longer can, and reports whether that released tasks.
 func (e *execution) judgeGroupLocked(now time.Time, group *readGroup) (hasReleased bool) {
-	if slices.ContainsFunc(group.taskIndexes, func(index int32) bool { return e.results[index] != nil }) {
+	if slices.ContainsFunc(group.taskIndexes, func(index int32) bool { return e.results[index] != nil || e.tasks[index].isResized }) {
 		group.isOver = true
 		return false
 	}
 	if results := e.findProvenResults(group); results != nil {
 		group.isOver = true
 		e.releaseLocked(group)
+		refusedCount := 0
 		for position, index := range group.taskIndexes {
-			e.settleReadLocked(int(index), results[position])
+			hasReleased = e.endOtherAttemptsLocked(&e.tasks[index]) || hasReleased
+			hasReleased = e.applyResultLocked(now, int(index), results[position], &refusedCount) || hasReleased
 		}
+		e.countRefusals(causeStorage, refusedCount)
 		if group.kind == readKindLeader {
 			e.gateway.outages.recordSuccess(group.route.ShardID)
 		}
 		e.gateway.metrics.quorumReads[group.kind].served.Add(float64(len(results)))
-		return false
+		return hasReleased
 	}
 	mayGetData := group.snapshot != nil || group.awaitedDataCount > 0 ||
 		slices.ContainsFunc(group.answers, func(answer readAnswer) bool { return answer.results != nil })
@@ -286,14 +310,29 @@ func (e *execution) judgeGroupLocked(now time.Time, group *readGroup) (hasReleas
 	return e.releaseLocked(group)
 }
 
-// settleReadLocked ends a task wherever its other attempts are.
-func (e *execution) settleReadLocked(index int, result *wire.Result) {
-	task := &e.tasks[index]
-	if task.holder != nil {
-		e.releaseLocked(task.holder)
-	}
+// endOtherAttemptsLocked reports whether it has released tasks.
+func (e *execution) endOtherAttemptsLocked(task *task) (hasReleased bool) {
 	if task.frame != nil {
 		e.abandonSendLocked(task)
 	}
-	e.setResultLocked(index, e.chargeResponseBudgetLocked(task.operation, result))
+	return task.holder != nil && e.releaseLocked(task.holder)
+}
+
+// refuseHeldReadsLocked ends the first attempts whose data a leader has read or refused for frame. The leader's path
+// would only repeat the refusal.
+func (e *execution) refuseHeldReadsLocked(frame *quorumFrame, cause string, refusal *wire.Result) {
+	for _, part := range frame.parts {
+		if group := part.group; group.leader == frame.node && e.releaseLocked(group) {
+			group.isOver = true
+			for _, index := range group.taskIndexes {
+				e.setResultLocked(int(index), refusal)
+			}
+			e.countRefusals(cause, len(group.taskIndexes))
+		}
+	}
+}
+
+func (e *execution) refuseHeldReadsForMemoryLocked(now time.Time, frame *quorumFrame) {
+	e.resources.tenant.MarkContended(now)
+	e.refuseHeldReadsLocked(frame, causeMemory, e.gateway.refuseForMemory(e.request.Tenant, "responses", 0))
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -10,6 +11,7 @@ import (
 func TestNodeWithoutEvidenceNeverCountsInQuorumRead(t *testing.T) {
 	for _, path := range []ReadPath{ReadPathParallel, ReadPathFollowers} {
 		runWithCluster(t, Config{Reads: ReadConfig{Path: path, HotPartitions: HotPartitionsEager}}, func(t *testing.T, c *fakeCluster) {
+			c.update(func() { c.ignoresReadQueries = true })
 			c.setIntercept(func(uint64, *wire.Operation) *wire.Result {
 				c.values["answer"] = append(c.values["answer"], 0)
 				return &wire.Result{Version: uint64(len(c.values["answer"]))}
@@ -17,17 +19,86 @@ func TestNodeWithoutEvidenceNeverCountsInQuorumRead(t *testing.T) {
 			request := &wire.Request{Namespace: "default", Operations: []*wire.Operation{{Type: wire.OpGet, PartitionKey: []byte("p")}}}
 			result := c.gateway.Execute(t.Context(), request).ResultAt(0)
 
-			queryCount, answerCount := 0, uint64(0)
-			for nodeID := range uint64(fakeNodeCount) {
-				for _, frame := range c.getFrames(nodeID + 1) {
-					if answerCount += uint64(len(frame.Operations)); frame.ReadQuery != nil {
-						queryCount++
-					}
-				}
-			}
-			if queryCount < 2 || answerCount < 2 || result.Code != wire.CodeOK || result.Version != answerCount {
+			queryCount, answerCount := c.countQueriesAndOperations()
+			if queryCount < 2 || answerCount < 2 || result.Code != wire.CodeOK || result.Version != uint64(answerCount) {
 				t.Errorf("path=%d: result=%v after query_count=%d, expected the last of %d answers, which is the leader's", path, result, queryCount, answerCount)
 			}
 		})
 	}
+}
+
+func (c *fakeCluster) countQueriesAndOperations() (queryCount, operationCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, frames := range c.frames {
+		for _, frame := range frames {
+			operationCount += len(frame.Operations)
+		}
+	}
+	return c.queryCount, operationCount
+}
+
+func TestWitnessesShareTheFramesOfLeaders(t *testing.T) {
+	runWithCluster(t, Config{Reads: ReadConfig{HotPartitions: HotPartitionsOff}}, func(t *testing.T, c *fakeCluster) {
+		const requestCount = 20
+		for range requestCount {
+			c.callGateway(newGet(1), newGet(2)).requireCodes(t, wire.CodeNotFound, wire.CodeNotFound)
+		}
+		if queryCount, _ := c.countQueriesAndOperations(); queryCount != 2*requestCount {
+			t.Errorf("query_count=%d, expected two for each of %d requests", queryCount, requestCount)
+		}
+	})
+}
+
+func TestLateWitnessIsReplacedWithoutSecondRead(t *testing.T) {
+	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
+		c.gateway.view.Load().nodes[2].timing.recordLateness(time.Nanosecond)
+		c.callGateway()
+		c.network.Pause(formatHost(2))
+		response := c.callGateway(newGet(1))
+		response.requireCodes(t, wire.CodeNotFound)
+		response.requireLatency(t, minHedgeDelay+4*millisecond, minHedgeDelay+4*millisecond)
+		// Both followers have been late now, and node 3 less recently.
+		c.callGateway(newGet(1)).requireLatency(t, 4*millisecond, 4*millisecond)
+		if _, operationCount := c.countQueriesAndOperations(); operationCount != 2 {
+			t.Errorf("operation_count=%d, expected one for each request", operationCount)
+		}
+	})
+}
+
+func TestReadWithoutWitnessTakesTheLeadersPath(t *testing.T) {
+	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
+		c.callGateway()
+		c.network.Pause(formatHost(2))
+		c.network.Pause(formatHost(3))
+		response := c.callGateway(newGet(1))
+		response.requireCodes(t, wire.CodeNotFound)
+		response.requireLatency(t, 2*minHedgeDelay, 2*minHedgeDelay+4*millisecond)
+	})
+}
+
+func TestHeldReadMovesToTheNewLeader(t *testing.T) {
+	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
+		c.network.Pause(formatHost(1))
+		// A contended tenant sends no hedge, which could reach the new leader too.
+		c.gateway.ledger.GetTenant("").MarkContended(time.Now())
+		responses := c.startCall(newRequest(newGet(1)))
+		advanceTime(50 * millisecond)
+		c.electLeader(1, 2, true)
+		response := <-responses
+		response.requireCodes(t, wire.CodeNotFound)
+		response.requireLatency(t, 50*millisecond, 55*millisecond)
+	})
+}
+
+func TestRefusedReadIsNotSentAgain(t *testing.T) {
+	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
+		c.setIntercept(func(uint64, *wire.Operation) *wire.Result {
+			return wire.NewRefusal(wire.CodeOverloaded, millisecond, "busy")
+		})
+		c.callGateway(newGet(1)).requireCodes(t, wire.CodeOverloaded)
+		if _, operationCount := c.countQueriesAndOperations(); operationCount != 1 {
+			t.Errorf("operation_count=%d, expected 1", operationCount)
+		}
+	})
 }

@@ -27,49 +27,74 @@ func (e *execution) mayHedgeLocked() bool {
 	return e.quorum.leaderOnlyCount == 0 && len(e.fanOuts) == 0 && e.quorum.hedgeCount < maxHedgeCount
 }
 
-// checkLateReadsLocked ends the holds that wait for a late node, and hedges the reads whose leader is late
-// or unknown. A dispatch must follow.
+// checkLateReadsLocked replaces late witnesses, and hedges the reads whose leader is late or unknown. A dispatch
+// must follow.
 func (e *execution) checkLateReadsLocked(now time.Time) {
 	if checkAt := e.getCheckTimeLocked(); checkAt.IsZero() || now.Before(checkAt) || !now.Before(e.deadline) {
 		return
 	}
-	g := e.gateway
 	e.quorum.checkAt = time.Time{}
-	// A node that answers other frames is only busy, and a hedge would add to the load.
-	isLate := func(node *storageNode, sentAt time.Time, delay time.Duration) bool {
-		lateAt := g.startedAt.Add(max(sentAt.Sub(g.startedAt), time.Duration(node.timing.respondedAt.Load())) + delay)
-		if now.Before(lateAt) {
-			e.scheduleCheckLocked(lateAt)
-		}
-		return !now.Before(lateAt)
-	}
+	witnesses := e.newReadPlan(now)
 	for _, frame := range e.quorum.frames {
 		for _, part := range frame.parts {
-			if part.group.isHolder && frame.isInFlight && isLate(frame.node, frame.sentAt, frame.hedgeDelay) {
-				frame.node.timing.wasLate.Store(true)
-				frame.node.timing.startAvoidance(now.Sub(g.startedAt))
-				e.releaseLocked(part.group)
+			if part.group.isHolder && frame.isInFlight && e.checkOrScheduleLocked(now, frame.node, frame.sentAt, frame.hedgeDelay) {
+				frame.node.timing.recordLateness(witnesses.age)
+				e.handleLateFrameLocked(now, frame, part.group, &witnesses)
 			}
 		}
 	}
+	e.sendPlanLocked(now, &witnesses)
 	if !e.mayHedgeLocked() {
 		e.scheduleCheckLocked(now.Add(minHedgeDelay))
-		return
+	} else if witnesses.age >= time.Duration(e.gateway.storageSheddingUntil.Load()) && !e.resources.tenant.IsContended(now) {
+		e.hedgeLateReadsLocked(now)
 	}
-	if now.Sub(g.startedAt) < time.Duration(g.storageSheddingUntil.Load()) || e.resources.tenant.IsContended(now) {
-		return
+}
+
+// checkOrScheduleLocked reports whether the node has been silent for delay since sentAt, and otherwise schedules a check
+// for that time. A node that answers other frames is only busy, and a hedge would add to the load.
+func (e *execution) checkOrScheduleLocked(now time.Time, node *storageNode, sentAt time.Time, delay time.Duration) (isLate bool) {
+	startedAt := e.gateway.startedAt
+	lateAt := startedAt.Add(max(sentAt.Sub(startedAt), time.Duration(node.timing.respondedAt.Load())) + delay)
+	if now.Before(lateAt) {
+		e.scheduleCheckLocked(lateAt)
 	}
+	return !now.Before(lateAt)
+}
+
+// handleLateFrameLocked never ends a hold before the leader has answered. The leader's path would wait for the same
+// node, and repeat a read that may only be large.
+func (e *execution) handleLateFrameLocked(now time.Time, frame *quorumFrame, holder *readGroup, witnesses *readPlan) {
+	switch {
+	case frame.node == holder.leader:
+		holder.isLeaderLate = true
+	case holder.leader != nil && holder.allAskedAt.IsZero():
+		holder.allAskedAt = now
+		witnesses.addEveryWitness(holder)
+		e.scheduleCheckLocked(now.Add(frame.hedgeDelay))
+	case holder.leader != nil && (holder.awaitedDataCount > 0 || now.Sub(holder.allAskedAt) < frame.hedgeDelay):
+		e.scheduleCheckLocked(now.Add(frame.hedgeDelay))
+	default:
+		e.releaseLocked(holder)
+	}
+}
+
+func (e *execution) hedgeLateReadsLocked(now time.Time) {
 	plan := e.newReadPlan(now)
 	var lastFrame *frame
 	var isLastFrameLate bool
 	for _, group := range e.groupReadsLocked(plan.view, func(task *task) bool {
+		if task.holder != nil {
+			return task.holder.isLeaderLate
+		}
 		if task.frame != nil && task.frame != lastFrame {
-			lastFrame, isLastFrameLate = task.frame, isLate(task.frame.node, task.frame.sentAt, task.frame.node.timing.getHedgeDelay())
+			lastFrame = task.frame
+			isLastFrameLate = e.checkOrScheduleLocked(now, lastFrame.node, lastFrame.sentAt, lastFrame.node.timing.getHedgeDelay())
 		}
 		task.isLate = task.isLate || task.frame == nil || isLastFrameLate
 		return task.isLate && !task.isPaced
 	}) {
-		plan.addEveryReplica(e, group, true)
+		plan.addEveryReplica(e, group, e.tasks[group.taskIndexes[0]].holder == nil)
 	}
 	if len(plan.frames) > 0 {
 		e.quorum.hedgeCount++

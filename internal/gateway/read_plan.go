@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -15,22 +16,16 @@ import (
 type ReadPath int
 
 const (
-	// ReadPathAuto is ReadPathParallel for a shard with a replica that is minParallelRoundTrip away, and
-	// otherwise ReadPathLeader.
-	ReadPathAuto ReadPath = iota
-	// ReadPathLeader asks the leader, which then asks a follower. It needs the fewest messages, since one
-	// confirmation covers the reads of all gateways.
+	// ReadPathParallel asks the leader for the data and a follower for its term at once.
+	ReadPathParallel ReadPath = iota
+	// ReadPathLeader asks the leader, which then asks a follower. That takes a round trip more, and saves no
+	// CPU. It lets tests serve every read as the fallback and the requests with writes do.
 	ReadPathLeader
-	// ReadPathParallel asks the leader for the data and a follower for its term at once, which saves a round trip.
-	ReadPathParallel
 	// ReadPathFollowers asks both followers for the data. It gains nothing while the leader answers, because followers
 	// apply late and recent writes send the read to the leader after all. It lets the simulation serve most
 	// reads from followers.
 	ReadPathFollowers
 )
-
-// minParallelRoundTrip separates the networks within a zone from those between zones.
-const minParallelRoundTrip = 400 * time.Microsecond
 
 // ReadConfig selects among the ways to read. Production uses the zero value.
 type ReadConfig struct {
@@ -60,10 +55,12 @@ func (e *execution) startQuorumReadsLocked(now time.Time) {
 	g.hotPartitions.sampleRequest(e.namespaceID, e.tasks)
 	hotPartitions := g.hotPartitions.list()
 	// A write takes longer than a read on any path.
-	mayPair := e.quorum.leaderOnlyCount == 0 && g.config.Reads.Path != ReadPathLeader &&
-		(g.config.Reads.Path != ReadPathAuto || now.Sub(g.startedAt) < time.Duration(g.distantNodeUntil.Load()))
-	// A contended tenant needs the reservations of the leader's path.
-	if len(hotPartitions) == 0 && !mayPair || e.resources.tenant.IsContended(now) {
+	mayPair := e.quorum.leaderOnlyCount == 0 && g.config.Reads.Path != ReadPathLeader
+	// A snapshot's results would bypass the reservations of a contended tenant.
+	if e.resources.tenant.IsContended(now) {
+		hotPartitions = nil
+	}
+	if len(hotPartitions) == 0 && !mayPair {
 		return
 	}
 	plan := e.newReadPlan(now)
@@ -75,7 +72,7 @@ func (e *execution) startQuorumReadsLocked(now time.Time) {
 		}
 	}
 	if mayPair {
-		plan.addFirstAttempts(e, e.groupReadsLocked(plan.view, func(*task) bool { return true }))
+		plan.addFirstAttempts(e, e.groupReadsLocked(plan.view, func(task *task) bool { return task.holder == nil }))
 	}
 	// A node describes the data of a shard in the first evidence of that shard, so these come last.
 	for _, group := range cached {
@@ -86,12 +83,12 @@ func (e *execution) startQuorumReadsLocked(now time.Time) {
 	e.sendPlanLocked(now, &plan)
 }
 
-// groupReadsLocked groups by shard the unfinished tasks that no group holds and that isSelected accepts.
+// groupReadsLocked groups by shard the unfinished tasks that isSelected accepts.
 func (e *execution) groupReadsLocked(view *view, isSelected func(*task) bool) (groups []*readGroup) {
 	var group *readGroup
 	for index := range e.tasks {
 		task := &e.tasks[index]
-		if e.results[index] != nil || task.holder != nil || !isSelected(task) {
+		if e.results[index] != nil || !isSelected(task) {
 			continue
 		}
 		if group == nil || task.hash < group.route.First || task.hash > group.route.Last {
@@ -119,7 +116,7 @@ func (p *readPlan) addFirstAttempts(e *execution, groups []*readGroup) {
 		if group.leader == nil {
 			continue
 		}
-		// If the last witness has just become avoided, the leader's answer proves nothing and releases the group.
+		// If the last witness has just become unavailable, the leader's answer proves nothing and releases the group.
 		if witness := p.selectWitness(group.route, group.leader); witness != nil {
 			p.addPart(witness, group, false)
 		}
@@ -128,17 +125,18 @@ func (p *readPlan) addFirstAttempts(e *execution, groups []*readGroup) {
 
 // addData reports whether it has asked for the data of a first attempt.
 func (p *readPlan) addData(e *execution, group *readGroup) bool {
-	path := e.gateway.config.Reads.Path
-	if path == ReadPathFollowers {
+	if e.gateway.config.Reads.Path == ReadPathFollowers {
 		return p.addEveryReplica(e, group, false)
 	}
 	leaderIndex := p.view.findNode(group.route.LeaderNodeID)
-	if leaderIndex == noNode || path == ReadPathAuto && !p.hasDistantReplica(group.route) {
+	if leaderIndex == noNode {
 		return false
 	}
 	p.probeLateReplicas(group.route.ShardID)
-	isWitness := func(nodeIndex int32) bool { return nodeIndex != leaderIndex && !p.view.nodes[nodeIndex].isAvoided(p.age) }
-	if p.view.nodes[leaderIndex].isAvoided(p.age) || !slices.ContainsFunc(p.view.replicaNodes[group.route.ShardID], isWitness) {
+	isWitness := func(nodeIndex int32) bool {
+		return nodeIndex != leaderIndex && p.view.nodes[nodeIndex].isAvailable(p.age)
+	}
+	if !p.view.nodes[leaderIndex].isAvailable(p.age) || !slices.ContainsFunc(p.view.replicaNodes[group.route.ShardID], isWitness) {
 		return false
 	}
 	group.kind, group.leader = readKindLeader, p.view.nodes[leaderIndex]
@@ -146,14 +144,17 @@ func (p *readPlan) addData(e *execution, group *readGroup) bool {
 	return true
 }
 
-func (p *readPlan) hasDistantReplica(route *topology.Route) bool {
-	return slices.ContainsFunc(p.view.replicaNodes[route.ShardID], func(nodeIndex int32) bool {
-		return p.view.nodes[nodeIndex].timing.getRoundTrip() >= minParallelRoundTrip
-	})
+// addEveryWitness asks all followers for the evidence that the group's first witness has not given.
+func (p *readPlan) addEveryWitness(group *readGroup) {
+	for _, nodeIndex := range p.view.replicaNodes[group.route.ShardID] {
+		if node := p.view.nodes[nodeIndex]; node != group.leader && node.channel.Ready() {
+			p.addPart(node, group, false)
+		}
+	}
 }
 
-// addEveryReplica makes any two replicas that answer suffice. A late leader may be waiting for a follower's
-// confirmation, so a hedge sets includesLeaderData.
+// addEveryReplica makes any two replicas that answer suffice. On the leader's path a late leader may be waiting
+// for a follower's confirmation, so a hedge of that path sets includesLeaderData.
 func (p *readPlan) addEveryReplica(e *execution, group *readGroup, includesLeaderData bool) bool {
 	var nodes []*storageNode
 	for _, nodeIndex := range p.view.replicaNodes[group.route.ShardID] {
@@ -188,23 +189,28 @@ func (p *readPlan) addValidation(group *readGroup) bool {
 	return true
 }
 
-// selectWitness returns a replica's node other than excluded, or nil. It prefers a node that sheds no load,
-// then one that gets a frame anyway, then one in the gateway's zone.
+// selectWitness returns an available replica's node other than excluded, or nil. A node that was late comes last,
+// unless it gets a frame anyway. Under saturation every node is late now and then, so lateness excludes none. Among
+// equals it prefers a node that sheds no load, then one that gets a frame anyway, then one in the gateway's zone.
 func (p *readPlan) selectWitness(route *topology.Route, excluded *storageNode) (best *storageNode) {
-	replicas, bestScore := p.view.replicaNodes[route.ShardID], -1
+	replicas, bestScore, bestLateAt := p.view.replicaNodes[route.ShardID], -1, int64(math.MaxInt64)
 	start := rand.IntN(max(len(replicas), 1))
 	for offset := range replicas {
 		node, score := p.view.nodes[replicas[(start+offset)%len(replicas)]], 0
-		if node == excluded || node.isAvoided(p.age) {
+		if node == excluded || !node.isAvailable(p.age) {
 			continue
 		}
-		for _, isPreferred := range [...]bool{node.report.Load() == nil, p.findFrame(node) != nil, node.zone == p.zone} {
+		hasFrame, lateAt := p.findFrame(node) != nil, int64(0)
+		if !hasFrame {
+			lateAt = node.timing.lateAt.Load()
+		}
+		for _, isPreferred := range [...]bool{node.report.Load() == nil, hasFrame, node.zone == p.zone} {
 			if score *= 2; isPreferred {
 				score++
 			}
 		}
-		if score > bestScore {
-			best, bestScore = node, score
+		if lateAt < bestLateAt || lateAt == bestLateAt && score > bestScore {
+			best, bestScore, bestLateAt = node, score, lateAt
 		}
 	}
 	return best

@@ -11,9 +11,8 @@ import (
 const (
 	// minHedgeDelay keeps a collection or a descheduled thread from starting hedges.
 	minHedgeDelay = 4 * time.Millisecond
-	// roundTripWindow is the least time for which a node's fastest round trip is remembered.
-	roundTripWindow = 2 * time.Second
-	// avoidanceDuration is how long a node that was late, or gave no evidence, gets no first attempt of a quorum read.
+	// avoidanceDuration is how long a node that gave no evidence gets no first attempt of a quorum read, and the
+	// interval between the probes of one that was late.
 	avoidanceDuration = time.Second
 )
 
@@ -21,24 +20,15 @@ const (
 // updates may lose a sample, which saves a lock for each frame.
 type readTiming struct {
 	respondedAt, avoidedUntil atomic.Int64
-	wasLate                   atomic.Bool
+	// lateAt is when the node was last late, or 0 if it has answered a probe promptly since. The next is due at probeAt.
+	lateAt, probeAt atomic.Int64
 	// readLatency and readDeviation are smoothed as in TCP's retransmission timer.
 	readLatency, readDeviation atomic.Int64
-	// minRoundTrip is the fastest one since windowStart, and previousMinRoundTrip that of the window before.
-	minRoundTrip, previousMinRoundTrip, windowStart atomic.Int64
 }
 
-// recordResponse takes a response that arrived after latency, of which it spent residence in the node.
-func (t *readTiming) recordResponse(age, latency, residence time.Duration) {
-	t.respondedAt.Store(int64(age))
-	roundTrip, fastest := int64(max(latency-residence, 1)), t.minRoundTrip.Load()
-	if fastest == 0 || age-time.Duration(t.windowStart.Load()) > roundTripWindow {
-		t.windowStart.Store(int64(age))
-		t.previousMinRoundTrip.Store(fastest)
-		t.minRoundTrip.Store(roundTrip)
-	} else if roundTrip < fastest {
-		t.minRoundTrip.Store(roundTrip)
-	}
+func (t *readTiming) recordLateness(age time.Duration) {
+	t.lateAt.Store(int64(age))
+	t.probeAt.Store(int64(age + avoidanceDuration))
 }
 
 func (t *readTiming) recordReadLatency(latency time.Duration) {
@@ -49,11 +39,6 @@ func (t *readTiming) recordReadLatency(latency time.Duration) {
 	difference := int64(latency) - smoothed
 	t.readLatency.Store(smoothed + difference/8)
 	t.readDeviation.Store(deviation + (max(difference, -difference)-deviation)/4)
-}
-
-// getRoundTrip returns the network's delay without queueing, or 0 until a whole window has passed.
-func (t *readTiming) getRoundTrip() time.Duration {
-	return time.Duration(min(t.minRoundTrip.Load(), t.previousMinRoundTrip.Load()))
 }
 
 func (t *readTiming) getHedgeDelay() time.Duration {
@@ -88,18 +73,13 @@ func (n *storageNode) isAvailable(age time.Duration) bool {
 	return int64(age) >= n.timing.avoidedUntil.Load() && n.failingSince.Load() == 0 && !n.isProbeLate(age) && n.channel.Ready()
 }
 
-// isAvoided reports whether the first attempt of a quorum read should go without the node.
-func (n *storageNode) isAvoided(age time.Duration) bool {
-	return n.timing.wasLate.Load() || !n.isAvailable(age)
-}
-
 // probeLateReplicas sends an empty query to each of the shard's nodes that was late, once per avoidanceDuration.
-// Only a prompt answer ends the avoidance, so no request waits to find out that the node is still slow.
+// Only a prompt answer restores its rank as a witness, so no request waits to find out that the node is still slow.
 func (p *readPlan) probeLateReplicas(shardID uint64) {
 	for _, nodeIndex := range p.view.replicaNodes[shardID] {
 		node := p.view.nodes[nodeIndex]
-		if avoidedUntil := node.timing.avoidedUntil.Load(); node.timing.wasLate.Load() && node.isAvailable(p.age) &&
-			node.timing.avoidedUntil.CompareAndSwap(avoidedUntil, int64(p.age+avoidanceDuration)) {
+		if probeAt := node.timing.probeAt.Load(); node.timing.lateAt.Load() != 0 && int64(p.age) >= probeAt && node.isAvailable(p.age) &&
+			node.timing.probeAt.CompareAndSwap(probeAt, int64(p.age+avoidanceDuration)) {
 			node.sendEmptyQuery(p.namespaceID, p.view.getShardHedgeDelay(shardID))
 		}
 	}
@@ -107,15 +87,14 @@ func (p *readPlan) probeLateReplicas(shardID uint64) {
 
 func (n *storageNode) sendEmptyQuery(namespaceID uint32, maxLatency time.Duration) {
 	sentAt := time.Now()
-	// After an error the node stays avoided.
+	// After an error the node stays late.
 	_, _ = n.channel.Start(wire.Method_METHOD_EXECUTE, &wire.Request{ReadQuery: &wire.ReadQuery{}, NamespaceId: namespaceID}, func(_ []byte, err error) {
 		if err != nil {
 			return
 		}
 		latency := time.Since(sentAt)
 		if n.timing.recordReadLatency(latency); latency <= maxLatency {
-			n.timing.wasLate.Store(false)
-			n.timing.avoidedUntil.Store(0)
+			n.timing.lateAt.Store(0)
 		}
 	})
 }

@@ -196,7 +196,7 @@ func TestFailedNodeDelaysReadsByAtMostTenMilliseconds(t *testing.T) {
 		"paused_other":    func(s *scenario) { s.Network.Pause("s2") },
 	}
 	for name, injectFault := range faults {
-		withoutSnapshots := configureReads(gateway.ReadPathAuto, gateway.HotPartitionsOff)
+		withoutSnapshots := configureReads(gateway.ReadPathParallel, gateway.HotPartitionsOff)
 		for variant, options := range map[string]sim.Options{
 			"one_zone":      {NetworkLatency: 50 * time.Microsecond, ConfigureGateway: withoutSnapshots},
 			"distant_zones": {NetworkLatency: 500 * time.Microsecond, ConfigureGateway: withoutSnapshots},
@@ -227,7 +227,7 @@ func TestFailedNodeDelaysReadsByAtMostTenMilliseconds(t *testing.T) {
 func TestReadCrossesZonesOnceInSequence(t *testing.T) {
 	t.Parallel()
 	const oneWayDelay = time.Millisecond
-	for path, expectedCount := range map[gateway.ReadPath]time.Duration{gateway.ReadPathAuto: 1, gateway.ReadPathLeader: 2} {
+	for path, expectedCount := range map[gateway.ReadPath]time.Duration{gateway.ReadPathParallel: 1, gateway.ReadPathLeader: 2} {
 		t.Run(fmt.Sprint("path=", path), func(t *testing.T) {
 			options := sim.Options{NetworkLatency: oneWayDelay, NetworkJitter: time.Microsecond, ConfigureGateway: configureReads(path, gateway.HotPartitionsOff)}
 			runScenario(t, options, func(t *testing.T, s *scenario) {

@@ -168,7 +168,7 @@ func (r *ReadCounter) CountReads(source string) (count int) {
 func (s *schedule) drawReads(random *rand.Rand) {
 	for range s.options.GatewayCount {
 		s.reads = append(s.reads, gateway.ReadConfig{
-			Path:          drawElement(random, []gateway.ReadPath{gateway.ReadPathAuto, gateway.ReadPathLeader, gateway.ReadPathFollowers}),
+			Path:          drawElement(random, []gateway.ReadPath{gateway.ReadPathParallel, gateway.ReadPathLeader, gateway.ReadPathFollowers}),
 			HotPartitions: drawElement(random, []gateway.HotPartitionPolicy{gateway.HotPartitionsAuto, gateway.HotPartitionsEager}),
 		})
 	}
