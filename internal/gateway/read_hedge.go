@@ -1,6 +1,10 @@
 package gateway
 
-import "time"
+import (
+	"time"
+
+	"github.com/kiwave/kvgate/internal/admission"
+)
 
 const (
 	// minHedgeBackoff doubles with each hedge of a request. maxHedgeCount hedges then outlast an election.
@@ -54,6 +58,8 @@ func (e *execution) checkLateReadsLocked(now time.Time) {
 // checkOrScheduleLocked reports whether the node has been silent for delay since sentAt, and otherwise schedules a check
 // for that time. A node that answers other frames is only busy, and a hedge would add to the load.
 func (e *execution) checkOrScheduleLocked(now time.Time, node *storageNode, sentAt time.Time, delay time.Duration) (isLate bool) {
+	// The response may be waiting in the gateway's own queue.
+	delay += e.gateway.admission.GetDelay(now, admission.Queue)
 	startedAt := e.gateway.startedAt
 	lateAt := startedAt.Add(max(sentAt.Sub(startedAt), time.Duration(node.timing.respondedAt.Load())) + delay)
 	if now.Before(lateAt) {
