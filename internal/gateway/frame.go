@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -185,8 +186,12 @@ func (g *Gateway) recordResponse(now time.Time, node *storageNode, sentAt time.T
 	if hasOnlyReads && !isLarge {
 		node.timing.recordReadLatency(latency)
 	}
-	// A query for evidence alone bypasses the node's queue, so it would hide that queue's delay.
-	if residence > 0 && !isLarge && (response.Failure != nil || len(response.Results) > 0) {
+	switch {
+	case isLarge:
+	case response.Failure == nil && len(response.Results) == 0:
+		// A query for evidence alone bypasses the node's queue, so its residence would hide that queue's delay.
+		g.admission.ObserveDelay(now, admission.Link, latency-residence)
+	case residence > 0:
 		g.admission.ObserveRoundTrip(now, latency, residence)
 	}
 	g.concurrency.ObserveFleetMean(now, float64(load.GetFleetMeanConcurrency()))
