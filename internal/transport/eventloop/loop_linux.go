@@ -15,7 +15,7 @@ const (
 	maxRunTime = time.Millisecond
 	// maxYieldCount is how often a loop without events offers its CPU to other threads before it waits. On an idle CPU
 	// that takes a microsecond each. On a busy one events arrive meanwhile, which then need no wake-up and share a batch.
-	maxYieldCount = 3
+	maxYieldCount = 10
 )
 
 // loop is a goroutine that handles batches.
