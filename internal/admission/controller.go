@@ -74,14 +74,16 @@ type Work struct {
 
 // RecordWork charges an admitted request to its flow.
 func (c *Controller) RecordWork(now time.Time, ticket *Ticket, work Work) {
-	cost, starts, offeredCount := float64(work.Calls)+float64(work.Bytes)/bytesPerCall, ticket.countStarts(), ticket.estimateOfferedCount(work.Level)
-	request := traffic{cost: cost, calls: float64(work.Calls), requests: 1, starts: starts, offeredStarts: starts * offeredCount, actions: ticket.countActions()}
+	calls, starts, offeredCount := float64(work.Calls), ticket.countStarts(), ticket.estimateOfferedCount(work.Level)
 	timeoutSlack := 1 - 1/max(float64(work.Timeout)/float64(maxStageCount*minDelayLimit), 1)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.closeDueWindowLocked(now)
+	// One large request is no burst, and must not set the cost of an action.
+	cost := calls + min(float64(work.Bytes)/bytesPerCall, c.demand.recent.cost/minSampleCount)
+	request := traffic{cost: cost, calls: calls, requests: 1, starts: starts, offeredStarts: starts * offeredCount, actions: ticket.countActions()}
 	if c.demand.window.accumulate(1, &request); offeredCount > 1 || !c.isOverloaded {
-		c.demand.sampleCount += starts
+		c.demand.sampleCount += starts / offeredCount
 	}
 	c.flows.record(ticket, cost, starts, offeredCount*c.windowWeight)
 	c.timeoutSlack.add(timeoutSlack, 1)
@@ -93,7 +95,7 @@ func (c *Controller) ObserveDelay(now time.Time, resource Resource, delay time.D
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.closeDueWindowLocked(now)
-	c.delays[resource].window.add(max(delay, 0).Seconds(), 1)
+	c.delays[resource].addSample(max(delay, 0).Seconds())
 }
 
 // ObserveRoundTrip records a call to the next server, which reported that it held the call for residence.
@@ -101,12 +103,12 @@ func (c *Controller) ObserveRoundTrip(now time.Time, roundTrip, residence time.D
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.closeDueWindowLocked(now)
-	c.delays[Link].window.add(min(max(roundTrip-residence, 0).Seconds(), c.maxLinkDelay), 1)
-	c.delays[Downstream].window.add(residence.Seconds(), 1)
+	c.delays[Link].addSample(min(max(roundTrip-residence, 0).Seconds(), c.maxLinkDelay))
+	c.delays[Downstream].addSample(residence.Seconds())
 }
 
 // ObserveDebt records the recent rate of work that is paid for later, such as by compactions, over the rate
-// that the server can sustain. A ratio above 1 is an overload, although no request waits yet.
+// that the server can sustain. A ratio above significantRatio is an overload although no request waits yet, and its target is 1.
 func (c *Controller) ObserveDebt(ratio float64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

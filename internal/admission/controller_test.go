@@ -68,6 +68,7 @@ func TestBurstSparesOtherFlows(t *testing.T) {
 			// One FIFO server without batching is the hardest case. Without protection the ratio is above 6.
 			expectBetween(t, "quiet p99 after the first second over that before", summarize(31, 50, quiet).p99Ms/before.p99Ms, 0, 3)
 			expectBetween(t, "goodput of the burst", summarize(30, 50, burst).goodput, 0.1, 0.4)
+			expectBetween(t, "broken actions", float64(summarize(30, 50, quiet, burst).brokenCount), 0, 0)
 		})
 	}
 }
@@ -234,5 +235,54 @@ func TestLongTimeoutsOfSomeRequestsHardlyRaiseTheLimit(t *testing.T) {
 	}
 	if limit := computeLimit(32 * time.Second); limit != 500*time.Millisecond {
 		t.Errorf("limit=%v with timeouts of 32s, expected 500ms", limit)
+	}
+}
+
+// An action lasts longer than any time constant of the loop, except that of the flows.
+func TestSlowActionsAreAdmittedAtASteadyRate(t *testing.T) {
+	m, baseline, burst := newModel(Config{}, 4), newSource("", 0.6, 0, 20), newSource("", 4.4, 5, 20)
+	m.stageGap = 100 * time.Millisecond
+	m.run(baseline, burst)
+	for start := 8.0; start < 19; start++ {
+		expectBetween(t, fmt.Sprint("goodput in second ", start), summarize(start, start+1, baseline, burst).goodput, 0.8, 1.2)
+	}
+}
+
+// No tenant is heavy, and at a high level each of them has few admitted actions.
+func TestBurstOfLightTenantsSinglesOutNone(t *testing.T) {
+	const tenantCount = 48
+	var sources []*source
+	for index := range tenantCount {
+		sources = append(sources, newSource(strconv.Itoa(index), 0.6/tenantCount, 0, 15), newSource(strconv.Itoa(index), 9.4/tenantCount, 5, 15))
+	}
+	newModel(Config{}, 4).run(sources...)
+	expectBetween(t, "broken actions", float64(summarize(5, 15, sources...).brokenCount), 0, 0)
+	for index := range tenantCount {
+		expectBetween(t, "goodput over an equal share", tenantCount*summarize(5, 15, sources[2*index:2*index+2]...).goodput, 0.7, 1.3)
+	}
+}
+
+func TestPauseBesideAnotherEventRefusesNothing(t *testing.T) {
+	const eventTime = 10 * time.Second
+	for name, event := range map[string]struct {
+		addedLoad    float64
+		requestBytes int
+	}{"load rises by 60%": {addedLoad: 0.12}, "one large request": {addedLoad: 0.001, requestBytes: 16 << 20}} {
+		for _, pauseStart := range []time.Duration{eventTime, eventTime + time.Second} {
+			m := newModel(Config{}, 4)
+			steady, added := newSource("", 0.2, 0, 15).editFlow(spreadOverTenants(4)), newSource("", event.addedLoad, 10, 15).editFlow(spreadOverTenants(4))
+			m.schedule(eventTime, func() {
+				m.controller.RecordWork(modelEpoch.Add(m.now), &Ticket{Flow: Flow{Tenant: 1}}, Work{Calls: 1, Bytes: event.requestBytes})
+			})
+			m.schedule(pauseStart, func() { m.idleAt = m.now + 70*time.Millisecond })
+			m.run(steady, added)
+			expectBetween(t, fmt.Sprintf("%s, pause at %s: success ratio", name, pauseStart), summarize(0, 15, steady, added).successRatio, 1, 1)
+		}
+	}
+}
+
+func TestMakeActionIDInvertsTheRank(t *testing.T) {
+	for _, rank := range []float64{0, 0.001, 0.5, 1} {
+		expectBetween(t, "rank", convertToRank(MakeActionID(rank)), rank-1e-9, rank+1e-9)
 	}
 }

@@ -25,6 +25,8 @@ const (
 const (
 	// delayTimeConstant smooths the delay.
 	delayTimeConstant = 25 * time.Millisecond
+	// deviationTolerance is how many mean deviations of the usual delay a burst may add for the other flows.
+	deviationTolerance = 4
 	// excuseTimeConstant is how slowly a server forgets a delay that it could not lower.
 	excuseTimeConstant = 30 * time.Second
 )
@@ -39,13 +41,28 @@ func (m *decayingMean) decay(factor float64) { m.sum, m.count = m.sum*factor, m.
 // get tends to 0 once the samples have decayed.
 func (m *decayingMean) get() float64 { return m.sum / (m.count + 1.0/minSampleCount) }
 
+// laggingMean is a decayingMean of a decayingMean. The two stages keep the start of a burst out of it.
+type laggingMean struct{ first, second decayingMean }
+
+// accumulate decays both stages by factor, and adds count samples with the given sum.
+func (m *laggingMean) accumulate(factor, sum, count float64) {
+	m.first.decay(factor)
+	m.first.add(sum, count)
+	m.second.decay(factor)
+	m.second.add(m.first.sum*(1-factor), m.first.count*(1-factor))
+}
+
+func (m *laggingMean) get() float64 { return m.second.get() }
+
 // delayMeter measures one resource, in seconds. The mean is arithmetic, because the delays of a saturated
 // Go process are bimodal and an action waits for the sum of its stages.
 type delayMeter struct {
 	// recent decays with delayTimeConstant. current forgets as soon as minSampleCount newer samples have arrived.
 	window, recent, current decayingMean
-	// usual follows healthy, which follows the windows. Two stages keep the start of a burst out of it.
-	healthy, usual decayingMean
+	// usual is the delay of the healthy server, and usualDeviation its mean absolute deviation.
+	usual, usualDeviation laggingMean
+	// windowDeviation is the sum of the window's deviations from usual.
+	windowDeviation float64
 	// excused is a delay that shedding has recently failed to lower. Every target lies above it.
 	excused float64
 	// completions is a decaying count of the samples, and peakCompletions its peak within an overload.
@@ -62,6 +79,16 @@ func (d *delayMeter) hasLongQueue() bool {
 	return d.recent.sum/delayTimeConstant.Seconds() >= minSampleCount
 }
 
+func (d *delayMeter) addSample(delay float64) {
+	d.window.add(delay, 1)
+	d.windowDeviation += math.Abs(delay - d.usual.get())
+}
+
+// computeTolerance returns an added delay that about doubles the usual tail latency. A delay that varies hides more than a constant one.
+func (d *delayMeter) computeTolerance() float64 {
+	return d.usual.get()/2 + deviationTolerance*min(d.usualDeviation.get(), d.usual.get())
+}
+
 // getRecentDelay includes the open window.
 func (d *delayMeter) getRecentDelay() time.Duration {
 	mean := d.recent
@@ -74,7 +101,7 @@ func (d *delayMeter) closeWindow(elapsed time.Duration) {
 	d.recent.add(d.window.sum, d.window.count)
 	d.current.decay(computeDecay(elapsed, delayTimeConstant) * math.Exp(-d.window.count/minSampleCount))
 	d.current.add(d.window.sum, d.window.count)
-	d.window = decayingMean{}
+	d.window, d.windowDeviation = decayingMean{}, 0
 }
 
 // learnUsualDelay takes a window of a healthy server. It bounds what it learns, so that a server with a little too
@@ -92,10 +119,9 @@ func (d *delayMeter) learnUsualDelay(elapsed time.Duration, isSurging bool, base
 		maxDelay = baseLimit
 	}
 	factor := computeDecay(2*elapsed, usualTimeConstant)
-	d.healthy.decay(factor)
-	d.healthy.add(min(d.window.sum, max(maxDelay, d.usual.get(), d.excused)*d.window.count), d.window.count)
-	d.usual.decay(factor)
-	d.usual.add(d.healthy.sum*(1-factor), d.healthy.count*(1-factor))
+	maxSum := max(maxDelay, d.usual.get(), d.excused) * d.window.count
+	d.usual.accumulate(factor, min(d.window.sum, maxSum), d.window.count)
+	d.usualDeviation.accumulate(factor, min(d.windowDeviation, maxSum), d.window.count)
 }
 
 // excuseDelay takes every window. A server with a backlog stays busy. If shedding has cut its completions to a third

@@ -40,7 +40,7 @@ func (t *traffic) accumulate(decay float64, other *traffic) {
 type demandMeter struct {
 	// recent decays with flowTimeConstant.
 	window, recent traffic
-	// sampleCount counts the window's starts, except those of spared flows, which say nothing about the refused actions.
+	// sampleCount is how much the window's starts say about arrivalRate: less at a higher level, and nothing for a spared flow.
 	sampleCount float64
 	// arrivalRate is arrivalCount over arrivalSeconds, which both decay. It includes the refused actions.
 	arrivalRate, arrivalCount, arrivalSeconds float64

@@ -88,7 +88,8 @@ type flowTable struct {
 func (t *flowTable) record(ticket *Ticket, cost, starts, offeredCount float64) {
 	sample := &flowMeter{demand: cost * offeredCount, arrivalRate: starts * offeredCount}
 	t.total.add(sample)
-	if ticket.Partition != 0 && t.partitions[ticket.Partition%partitionBucketCount].record(ticket, sample, &t.total, starts) {
+	hasPartition := ticket.Partition != 0 && ticket.Partition != runningKey
+	if hasPartition && t.partitions[ticket.Partition%partitionBucketCount].record(ticket, sample, &t.total, starts) {
 		return
 	}
 	tenant := t.findTenant(ticket.Tenant)

@@ -90,7 +90,7 @@ func (c *Controller) closeDemandWindowsLocked(elapsed time.Duration, isHealthy b
 func (c *Controller) detectOverloadLocked(elapsed time.Duration) bool {
 	c.capacity = max(c.demand.throughput, 1)
 	c.peakCapacity = max(c.capacity, c.flows.total.usualDemand)
-	isOverloaded, maxStandingTime := c.debtRatio > 1 || c.computeBacklogRatioLocked() > 1, usualTimeConstant
+	isOverloaded, maxStandingTime := c.debtRatio > significantRatio || c.computeBacklogRatioLocked() > 1, usualTimeConstant
 	if c.demand.isBursting() {
 		maxStandingTime = delayTimeConstant
 	} else if c.demand.isSurging() {
@@ -141,7 +141,10 @@ func (c *Controller) computeLevelsLocked(elapsed time.Duration) *Report {
 		c.capacity += (max(c.demand.throughput, minCapacityShare*c.peakCapacity) - c.capacity) * (1 - computeDecay(elapsed, rateTimeConstant))
 	}
 
-	correction := max(max(delayError*(1+c.computeProtectionLocked()), gain*delayError)+c.pressure, math.Log(c.computeBacklogRatioLocked()))
+	// Beside spared flows, a small part of the load has to absorb the variation of all of it.
+	protection := c.computeProtectionLocked()
+	proportional := max(delayError*(1+maxCorrection*protection), delayError*gain/(1+protection))
+	correction := max(proportional+c.pressure, math.Log(c.computeBacklogRatioLocked()))
 	factor, sparedDemand := math.Exp(-min(correction, maxCorrection)), c.allocation.sparedDemand
 	c.windowWeight = min(c.windowWeight, factor)
 	allowance := factor * max(c.capacity-sparedDemand, minCapacityShare*c.capacity)

@@ -88,6 +88,8 @@ type model struct {
 	// costFactor scales the service time, and extraDelay adds to the latency without using the server.
 	costFactor float64
 	extraDelay func() time.Duration
+	// stageGap is the time between a response and the next request, which the server does not see.
+	stageGap time.Duration
 }
 
 func newModel(config Config, gatewayCount int) *model {
@@ -144,11 +146,19 @@ func (m *model) sendStage(action *modelAction) {
 		m.reports[gateway] = m.controller.GetReport()
 		if action.stageIndex++; action.stageIndex < modelStageCount {
 			action.ticket.InProgress = true
-			m.sendStage(action)
+			m.startNextStage(action)
 		} else if action.latency = m.now - action.arrival; action.latency <= modelTimeout {
 			action.isServed = true
 		}
 	})
+}
+
+func (m *model) startNextStage(action *modelAction) {
+	if m.stageGap == 0 {
+		m.sendStage(action)
+	} else {
+		m.schedule(m.now+m.stageGap, func() { m.sendStage(action) })
+	}
 }
 
 // outcome describes the actions that arrived in a period.

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -13,7 +14,7 @@ const (
 	// maxLevel admits one new action in about 3,000.
 	maxLevel = 8
 	// runningKey is the key of the highest level that applies to the actions in progress of a shed flow.
-	runningKey = 1
+	runningKey = math.MaxUint64
 	// otherTenants stands for every tenant that a report does not list.
 	otherTenants = 0
 )

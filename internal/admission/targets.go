@@ -10,8 +10,6 @@ const (
 	minDelayLimit = 25 * time.Millisecond
 	// maxLimitRatio times the limit is the longest delay of a whole action on a healthy server.
 	maxLimitRatio = 4
-	// protectedSlowdown is how much of a request's usual latency a burst may add to that of the other flows.
-	protectedSlowdown = 1.4
 	// significantRatio is how much a delay, a rate or a demand must exceed another to be more than noise.
 	significantRatio = 1.5
 )
@@ -38,12 +36,13 @@ func (c *Controller) computeBaseLimitLocked() float64 {
 
 // computeToleranceLocked returns what a burst may add to the delay of resource. It follows the usual latency of a whole request.
 func (c *Controller) computeToleranceLocked(resource Resource) float64 {
-	getUsual := func(part Resource) float64 { return c.delays[part].usual.get() }
-	latency := getUsual(resource)
+	delays := &c.delays
+	tolerance := delays[resource].computeTolerance()
 	if resource != Reads && resource != Writes {
-		latency = max(getUsual(Queue)+getUsual(Link)+getUsual(Downstream), getUsual(Reads), getUsual(Writes))
+		gatewayTolerance := delays[Queue].computeTolerance() + delays[Link].computeTolerance() + delays[Downstream].computeTolerance()
+		tolerance = max(gatewayTolerance, delays[Reads].computeTolerance(), delays[Writes].computeTolerance())
 	}
-	return min(max(protectedSlowdown*latency, c.usualCallerTolerance), c.computeBaseLimitLocked()/2)
+	return min(max(tolerance, c.usualCallerTolerance), c.computeBaseLimitLocked()/2)
 }
 
 func (c *Controller) computeTargetsLocked(resource Resource) targets {
@@ -52,10 +51,10 @@ func (c *Controller) computeTargetsLocked(resource Resource) targets {
 	// An action waits once per stage, so a shorter one can afford a longer queue, which keeps the server busy.
 	stageCount := c.demand.getStageCount()
 	stageLimit := maxLimitRatio * minDelayLimit.Seconds() / stageCount
-	hold := max(usual+max(min(3*tolerance, baseLimit), stageLimit/significantRatio), excused)
+	hold := max(usual+max(2*tolerance, stageLimit/significantRatio), excused)
 	// A queue with less work than this runs empty between two steps of the loop.
 	minTolerance := significantRatio * windowLength.Seconds() / stageCount
-	if resource <= Link && c.delays[Link].usual.count > 0 {
+	if resource <= Link && c.delays[Link].usual.get() > 0 {
 		// A request and its response each wait for a gateway's CPU.
 		tolerance /= 2
 	}
