@@ -1,12 +1,13 @@
 package httpapi
 
 import (
-	"encoding/base64"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/segmentio/asm/base64"
 )
 
 const (
@@ -86,7 +87,10 @@ func (w *jsonWriter) writeBase64(prefix string, value []byte) {
 	w.buffer = append(append(w.buffer, prefix...), '"')
 	for len(value) > 0 && !w.isBroken {
 		chunkBytes := min(len(value), base64ChunkBytes)
-		w.buffer, value = base64.StdEncoding.AppendEncode(w.buffer, value[:chunkBytes]), value[chunkBytes:]
+		start, encodedBytes := len(w.buffer), base64.StdEncoding.EncodedLen(chunkBytes)
+		w.buffer = slices.Grow(w.buffer, encodedBytes)[:start+encodedBytes]
+		base64.StdEncoding.Encode(w.buffer[start:], value[:chunkBytes])
+		value = value[chunkBytes:]
 		w.flushIfFull()
 	}
 	w.buffer = append(w.buffer, '"')
