@@ -95,7 +95,15 @@ func (c *Controller) ObserveDelay(now time.Time, resource Resource, delay time.D
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.closeDueWindowLocked(now)
-	c.delays[resource].addSample(max(delay, 0).Seconds())
+	c.observeDelayLocked(resource, delay)
+}
+
+func (c *Controller) observeDelayLocked(resource Resource, delay time.Duration) {
+	seconds := max(delay, 0).Seconds()
+	if resource == Link {
+		seconds = min(seconds, c.maxLinkDelay)
+	}
+	c.delays[resource].addSample(seconds)
 }
 
 // ObserveRoundTrip records a call to the next server, which reported that it held the call for residence.
@@ -103,8 +111,8 @@ func (c *Controller) ObserveRoundTrip(now time.Time, roundTrip, residence time.D
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.closeDueWindowLocked(now)
-	c.delays[Link].addSample(min(max(roundTrip-residence, 0).Seconds(), c.maxLinkDelay))
-	c.delays[Downstream].addSample(residence.Seconds())
+	c.observeDelayLocked(Link, roundTrip-residence)
+	c.observeDelayLocked(Downstream, residence)
 }
 
 // ObserveDebt records the recent rate of work that is paid for later, such as by compactions, over the rate

@@ -90,7 +90,9 @@ func (c *Controller) computeBacklogRatioLocked() float64 {
 
 // computeProtectionLocked returns, from 0 to 1, how clearly steady flows share the server with a burst.
 func (c *Controller) computeProtectionLocked() float64 {
-	return min(min(c.allocation.protectedDemand, c.allocation.grownDemand)/(minShare*c.capacity), 1)
+	// A burst of large values raises the capacity, whose unit is a cost, so the steady flows are compared with the usual demand.
+	usualDemand := max(c.flows.total.usualDemand, minShare*c.capacity)
+	return min(c.allocation.protectedDemand/(minShare*usualDemand), c.allocation.grownDemand/(minShare*c.capacity), 1)
 }
 
 // computeStrictnessLocked returns, from 0 to 1, how far the demand exceeds the capacity. A demand that nearly

@@ -52,6 +52,21 @@ func TestGatewayDecidesOncePerActionForAllStorageNodes(t *testing.T) {
 	})
 }
 
+func TestActionInProgressThatOneGatewayRefusesMayContinueOnAnother(t *testing.T) {
+	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
+		c.gateway.admission.ObserveDebt(100) // Starts the overload at once.
+		for range 4000 {
+			advanceTime(time.Millisecond)
+			c.gateway.admission.ObserveDelay(time.Now(), admission.Queue, time.Second)
+			c.gateway.admission.RecordWork(time.Now(), &admission.Ticket{Flow: admission.Flow{Tenant: admission.HashTenant("heavy")}}, admission.Work{Calls: 1})
+		}
+		refused := <-c.startCall(&wire.Request{Namespace: "default", Tenant: "heavy", ActionId: 1, ActionInProgress: true, Operations: []*wire.Operation{newGet(1)}})
+		if refused.requireCodes(t, wire.CodeOverloaded); refused.Load.GetIsShed() {
+			t.Error("is_shed=true, expected false, with which the SDK retries")
+		}
+	})
+}
+
 func TestOnlyHolderOfActionCanChargeItsTenant(t *testing.T) {
 	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
 		c.update(func() {

@@ -17,6 +17,7 @@ var (
 	workloadCount     = flag.Int("workloads.count", 1, "the number of random workloads")
 	usesHTTP          = flag.Bool("workloads.http", false, "send the workloads of batches over HTTP with action headers, which takes several times as long")
 	knownCapacity     = flag.Float64("workloads.capacity", 0, "the capacity that an earlier run of the seed found; 0 searches for it, which takes most of the time")
+	networkDelay      = flag.Duration("workloads.network-delay", 0, "the delay that every link adds in each direction")
 	logsSeries        = flag.Bool("workloads.series", false, "print every interval of a random workload")
 )
 
@@ -83,7 +84,7 @@ func TestRandomWorkloadsRecover(t *testing.T) {
 	for seed := *firstWorkloadSeed; seed < *firstWorkloadSeed+uint64(*workloadCount); seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			burst, description := drawVirtualBurst(t, seed)
-			burst.knownCapacity = *knownCapacity
+			burst.knownCapacity, burst.networkDelay = *knownCapacity, *networkDelay
 			figures := burst.run(t)
 			t.Logf("RESULT %d %s | %s", seed, &figures, description)
 			if *logsSeries {

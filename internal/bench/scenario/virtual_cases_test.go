@@ -73,6 +73,20 @@ func TestSlowerUnsaturatedStoreCausesNoRefusal(t *testing.T) {
 	expectFigure(t, "added p99 in ms", result.admittedP99Ms-result.baselineP99Ms, math.Inf(-1), 80)
 }
 
+// The network adds 11 ms to each of the 12 stages. The storage nodes are the bottleneck, and saturate at about 500 actions/s.
+func TestBurstOverSlowNetworkIsAdmittedSteadily(t *testing.T) {
+	t.Parallel()
+	burst := newSmallActionBurst(t, 300)
+	burst.networkDelay, burst.storageCosts.Kilobyte = 2500*time.Microsecond, 300*time.Microsecond
+	burst.spec.Burst.Load, burst.spec.Duration = 5, time.Second
+	result := burst.run(t)
+	expectFigure(t, "burst_goodput_ratio", result.goodputRatio, 0.9, 1.5)
+	expectFigure(t, "broken_action_ratio", result.brokenRatio, 0, 0)
+	for second := range slices.Chunk(result.measured.selectBursts(result.series, 2*time.Second), result.measured.countIntervals(time.Second)) {
+		expectFigure(t, "goodput of one second over the mean", float64(load.MergeSummaries(second).SucceededCount)/result.capacity/result.goodputRatio, 0.7, 1.3)
+	}
+}
+
 // The fleet is larger than any client's subset. A frame costs a gateway about 2 ms.
 func TestPausedZoneRegainsItsShare(t *testing.T) {
 	t.Parallel()

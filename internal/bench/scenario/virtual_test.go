@@ -34,6 +34,8 @@ type virtualBurst struct {
 	slowFactor  time.Duration
 	// storeDelay is added to everything that storage nodes send to gateways, from the start of the burst on.
 	storeDelay time.Duration
+	// networkDelay is added to every link, in each direction.
+	networkDelay time.Duration
 	// isUnprotected disables shedding and the limits.
 	isUnprotected bool
 	// knownCapacity, unless 0, replaces the result of the capacity search.
@@ -97,7 +99,8 @@ func (v *virtualBurst) startCluster(t *testing.T) *sim.Cluster {
 	}
 	return sim.Start(t, sim.Options{
 		Seed: v.seed, StorageCount: v.spec.Cluster.Storage, GatewayCount: v.spec.Cluster.Gateways, ShardCount: 4 * v.spec.Cluster.Storage,
-		NetworkLatency: virtualNetworkLatency, SyncLatency: 400 * time.Microsecond, OmitsSyncedCopies: true, LogOutput: io.Discard,
+		NetworkLatency: virtualNetworkLatency + v.networkDelay, NetworkJitter: virtualNetworkLatency + v.networkDelay/4,
+		SyncLatency: 400 * time.Microsecond, OmitsSyncedCopies: true, LogOutput: io.Discard,
 		ConfigureStorage: func(name string, config *node.StorageConfig) {
 			config.Network = addProcessor(name, config.Network, v.storageCosts)
 			config.Admission.Disabled, config.Limits.Disabled = v.isUnprotected, v.isUnprotected
