@@ -32,15 +32,21 @@ func BenchmarkForwardGets(b *testing.B) {
 		state.Nodes = append(state.Nodes, &wire.Node{Id: nodeID + 1, Address: serveOnLoopback(b, func(call *transport.Call) {
 			if call.Method == wire.Method_METHOD_EXECUTE {
 				request, _ := wire.DecodeRequest(call.Payload)
-				call.Reply(&wire.Response{Results: results[:len(request.GetOperations())]})
+				evidence := []*wire.ReadEvidence{{ReplicaId: nodeID + 1, Term: 1, LeaderTerm: 1, DataIndex: 1}}
+				call.Reply(&wire.Response{
+					Results: results[:len(request.GetOperations())], ReadEvidence: slices.Repeat(evidence, len(request.GetReadQuery().GetShardIds())),
+				})
 			}
 		})})
 	}
-	gateway, err := New(Config{Seeds: []string{state.Nodes[0].Address}, Reads: ReadConfig{Path: ReadPathLeader}})
+	gateway, err := New(Config{Seeds: []string{state.Nodes[0].Address}})
 	if err != nil {
 		b.Fatal(err)
 	}
 	b.Cleanup(gateway.Close)
+	for index := range uint64(shardCount) {
+		state.Shards = append(state.Shards, &wire.ShardDescriptor{ShardId: index + 1, Replicas: []*wire.Replica{{NodeId: 1}, {NodeId: 2}, {NodeId: 3}}})
+	}
 	gateway.applyClusterState(state)
 	for index := range uint64(shardCount) {
 		hashRange := &wire.HashRange{First: index*(math.MaxUint64/shardCount) + 1, Last: math.MaxUint64}
