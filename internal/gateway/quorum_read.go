@@ -55,18 +55,9 @@ type readGroup struct {
 	// snapshot is set for readKindCached.
 	snapshot *partitionSnapshot
 	answers  []readAnswer
-	// answerBuffer and indexBuffer spare a small group two allocations.
-	answerBuffer [2]readAnswer
-	indexBuffer  [4]int32
 	// awaitedCount counts the replicas that have not answered, and awaitedDataCount those of them that read.
 	awaitedCount, awaitedDataCount int
 	isHolder, isOver               bool
-}
-
-func newReadGroup(route *topology.Route) *readGroup {
-	group := &readGroup{route: route}
-	group.answers, group.taskIndexes = group.answerBuffer[:0], group.indexBuffer[:0]
-	return group
 }
 
 type readAnswer struct {
@@ -79,7 +70,6 @@ type readAnswer struct {
 type quorumFrame struct {
 	node       *storageNode
 	parts      []framePart
-	partBuffer [4]framePart
 	readCount  int
 	pending    transport.Pending
 	sentAt     time.Time
@@ -132,11 +122,7 @@ func (e *execution) sendPlanLocked(now time.Time, plan *readPlan) {
 	}
 	var scratch wire.Arena
 	defer scratch.Release()
-	request, partCount := e.newStorageRequest(now, plan.view.clusterID), 0
-	for _, frame := range plan.frames {
-		partCount = max(partCount, len(frame.parts))
-	}
-	query := &wire.ReadQuery{ShardIds: make([]uint64, partCount), TouchHashCounts: make([]uint32, partCount)}
+	request, query := e.newStorageRequest(now, plan.view.clusterID), &wire.ReadQuery{}
 	operations := wire.OperationPool.Pointers.Allocate(&scratch, len(e.tasks))
 	// A large result is late because of its size, and a hedge's copies would only be later. A contended tenant must
 	// reserve it first.

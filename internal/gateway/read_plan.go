@@ -95,12 +95,9 @@ func (e *execution) groupReadsLocked(view *view, isSelected func(*task) bool) (g
 			route := view.table.FindRoute(task.hash)
 			position := slices.IndexFunc(groups, func(other *readGroup) bool { return other.route.ShardID == route.ShardID })
 			if position < 0 {
-				position, groups = len(groups), append(groups, newReadGroup(route))
+				position, groups = len(groups), append(groups, &readGroup{route: route})
 			}
 			group = groups[position]
-		}
-		if len(group.taskIndexes) == len(group.indexBuffer) {
-			group.taskIndexes = slices.Grow(group.taskIndexes, (len(e.tasks)-index)/len(groups))
 		}
 		group.taskIndexes = append(group.taskIndexes, int32(index))
 	}
@@ -232,7 +229,7 @@ func (p *readPlan) addPart(node *storageNode, group *readGroup, hasReads bool) {
 	frame := p.findFrame(node)
 	if frame == nil {
 		frame = &quorumFrame{node: node, hedgeDelay: p.view.getShardHedgeDelay(group.route.ShardID)}
-		frame.parts, p.frames = frame.partBuffer[:0], append(p.frames, frame)
+		p.frames = append(p.frames, frame)
 	}
 	frame.parts = append(frame.parts, framePart{group, hasReads})
 	if group.awaitedCount++; hasReads {

@@ -15,9 +15,6 @@ var (
 
 var errMalformed = errors.New("malformed protobuf field")
 
-// evidencePool is used without an arena, because evidence outlives its response.
-var evidencePool MessagePool[ReadEvidence]
-
 // The tags that the decoders handle. Every other field goes to the generated decoder, so a new
 // field needs no change here unless it makes a message recursive.
 const (
@@ -34,7 +31,6 @@ const (
 	tagOptionsOperations     = 9<<3 | bytesType
 	tagResponseResults       = 1<<3 | bytesType
 	tagResponseFailure       = 2<<3 | bytesType
-	tagResponseEvidence      = 50<<3 | bytesType
 	tagResultCode            = 1<<3 | varintType
 	tagResultValue           = 2<<3 | bytesType
 	tagResultVersion         = 3<<3 | varintType
@@ -129,7 +125,6 @@ func decodeOptions(options *OperationOptions, data []byte, maxNested int) error 
 func (a *Arena) DecodeResponse(payload []byte) (*Response, error) {
 	results, err := allocateRepeated(a, &ResultPool, payload, tagResponseResults, MaxBatchOperations)
 	response := &Response{Results: results}
-	var evidence []*ReadEvidence
 	reader := fieldReader{data: payload, err: err}
 	for reader.next() {
 		switch reader.tag {
@@ -138,16 +133,6 @@ func (a *Arena) DecodeResponse(payload []byte) (*Response, error) {
 			results = results[1:]
 		case tagResponseFailure:
 			reader.err = a.decodeResult(allocateIfNil(&response.Failure), reader.getBytes(), 0)
-		case tagResponseEvidence:
-			// The evidence follows the results, so counting it from here is short.
-			if response.ReadEvidence == nil {
-				if evidence, err = allocateRepeated(nil, &evidencePool, payload[reader.start:], tagResponseEvidence, MaxBatchOperations); err != nil {
-					return nil, err
-				}
-				response.ReadEvidence = evidence
-			}
-			reader.err = evidence[0].UnmarshalVT(reader.getBytes())
-			evidence = evidence[1:]
 		default:
 			reader.delegate(response)
 		}

@@ -76,9 +76,8 @@ func FuzzDecodeRequest(f *testing.F) {
 func FuzzDecodeResponse(f *testing.F) {
 	atomicResult := &Result{Detail: &ResultDetail{Results: []*Result{{Version: 1}, NewFailure(CodeConditionFailed, "no")}}}
 	payload := encodeMessage(f, &Response{
-		Load:         &Load{OutstandingCalls: 3, QueueDelayUs: 400},
-		ReadEvidence: []*ReadEvidence{{ReplicaId: 1, Term: 300}, {}},
-		Failure:      NewRefusal(CodeOverloaded, 1e9, "busy"),
+		Load:    &Load{OutstandingCalls: 3, QueueDelayUs: 400},
+		Failure: NewRefusal(CodeOverloaded, 1e9, "busy"),
 		Results: []*Result{
 			{Value: []byte("value"), Version: 1 << 40},
 			{Code: CodeNotLeader, Detail: &ResultDetail{Leader: &ShardLeader{ShardId: 1, Term: 2, NodeId: 3}}},
