@@ -21,7 +21,7 @@ const (
 	maxMergedCallBytes = 32 << 10
 	// Calls merge if their deadlines differ by at most the remaining time over this divisor.
 	deadlineToleranceDivisor = 8
-	// speculativeGroupCount is how many groups of an action yield before it counts as sequential.
+	// speculativeGroupCount is how many groups of an action yield, while frames queue, before it counts as sequential.
 	speculativeGroupCount = 3
 	// initialGroupCapacity is the number of states for which a group that expects further calls has room.
 	initialGroupCapacity = 32
@@ -117,10 +117,10 @@ func (c *core) lockGroup(now time.Time, key laneKey, deadline time.Time) (_ *gro
 	}
 	opened := &group{firstDeadline: deadline}
 	c.initializeExecution(&opened.execution, key.namespace, key.action, key.traceParent, deadline)
-	if target.expectsCallsLocked() {
+	opened.lane, target.openGroups = target, append(target.openGroups, opened)
+	if opened.expectsCallsLocked() {
 		opened.states = make([]*operationState, 0, initialGroupCapacity)
 	}
-	opened.lane, target.openGroups = target, append(target.openGroups, opened)
 	return opened, true
 }
 
@@ -146,9 +146,9 @@ func (b *batcher) lockLane(key laneKey) *lane {
 
 // expectsCallsLocked reports whether other goroutines are likely to call at the same time. If not, a call
 // is sent without yielding.
-func (l *lane) expectsCallsLocked() bool {
-	owner := l.key.action
-	return l.inFlightCount > 0 || owner != nil && (owner.isConcurrent.Load() || owner.groupCount.Load() < speculativeGroupCount)
+func (g *group) expectsCallsLocked() bool {
+	return g.lane.inFlightCount > 0 || g.action != nil &&
+		(g.action.isConcurrent.Load() || g.action.groupCount.Load() < speculativeGroupCount && g.core.batcher.queueing.computeHoldLimit() > 0)
 }
 
 // finishJoiningAndUnlock follows the addition of callCount calls to g.states. It starts a group that is
@@ -156,7 +156,7 @@ func (l *lane) expectsCallsLocked() bool {
 func (g *group) finishJoiningAndUnlock(isOpener bool, callCount, payloadBytes int) (mustStart bool) {
 	g.payloadBytes += payloadBytes
 	if g.callCount.Add(int32(callCount)) >= maxGroupCalls || g.payloadBytes >= maxGroupBytes || g.isFullForAdapter() ||
-		isOpener && !g.lane.expectsCallsLocked() {
+		isOpener && !g.expectsCallsLocked() {
 		g.sealAndUnlock()
 		g.start()
 		return false

@@ -6,14 +6,19 @@ import (
 	"time"
 )
 
-// maxSequentialWakeTime is about what it takes to spread goroutines over the threads of an idle process.
-const maxSequentialWakeTime = 200 * time.Microsecond
+const (
+	// A wave is woken in sequence for threadWakeTime, plus promptCallerTime for each caller that has resumed.
+	threadWakeTime   = 50 * time.Microsecond
+	promptCallerTime = 6 * time.Microsecond
+	// maxSequentialWakeTime is about what it takes to spread goroutines over the threads of an idle process.
+	maxSequentialWakeTime = 200 * time.Microsecond
+)
 
 // wave is the merged calls that one event of an execution has finished. Their goroutines are likely to make
 // their action's next calls, so the wave tells the opener of the next group what to wait for.
 //
 // Within an action, each caller wakes the next as it resumes, so they run back to back on one processor. If
-// that takes longer than maxSequentialWakeTime, they have work for several processors, and the rest are woken at once.
+// they are slow to call again, they have work for several processors, and the rest are woken at once.
 type wave struct {
 	// first and last are the ends of the list of calls, until wakeCallers.
 	first, last *singleCall
@@ -72,7 +77,8 @@ func (w *wave) recordResumption(next *singleCall) {
 	if w.startedAt.IsZero() {
 		return
 	}
-	if next != nil && time.Since(w.startedAt) < maxSequentialWakeTime {
+	resumedCount := time.Duration(w.callCount - w.runnableCount.Load())
+	if next != nil && time.Since(w.startedAt) < min(threadWakeTime+resumedCount*promptCallerTime, maxSequentialWakeTime) {
 		next.wake()
 	} else {
 		wakeAllCalls(next)
