@@ -88,7 +88,7 @@ The calls that one response finishes are a `wave`, and the next opener parks unt
 | The opener waits for the wave, whose callers wake each other in turn | `service` | 23.8 to 18.9 | 13.1 to 12.3 | 251 to 270 | Kept |
 | Waking them all at once instead | `service` | 18.9 to 17.7; 18.6 to 17.7 | 12.3 to 11.7; 12.7 to 12.6 | 270 to 288; 278 to 277 | Not kept, because most clients are nearly idle |
 | | `chat` as calls, 50 actions/s | 16.6 to 21.1 | 14.7 to 18.6 | | |
-| The first three calls of an action yield too | `service` | 20.1 to 18.9 | 12.5 to 12.3 | 270 to 270 | Kept |
+| The first three calls of an action yield too | `service` | 20.1 to 18.9 | 12.5 to 12.3 | 270 to 270 | Kept, while frames queue |
 | Pooled calls, reused only if no attempt is unanswered | `service` | | 12.5 to 12.3 | 267 to 270 | Kept, for less garbage |
 | A busy client waits for half as many calls as the wave had | `chat` as calls | 21.0 to 16.6 | | 1.01 to 1.07 times the old SDK | Kept |
 | Sleeping 50 µs instead of yielding, when busy | `chat` as calls | 16.6 to 15.5 | 8.2 to 7.6 | 688 to 707 | Not kept: an idle process sleeps for 1 ms |
@@ -106,6 +106,18 @@ request's system calls gained nothing.
 
 The first version could deadlock, which a review found. If a full group was answered while its opener was still gathering calls, the opener waited for its own wave.
 `TestOpenerOfAnAnsweredGroupDoesNotWaitForItself` reproduces it in 20 ms.
+
+Other shapes of action showed what the first version cost. These are medians of three runs against a mock gateway that answers at once, in ms and frames per action:
+
+| Action | Old SDK | In sequence for 200 µs | For 50 µs plus 6 per caller, and no early yields when idle (chosen) |
+| --- | --- | --- | --- |
+| 5 sequential calls | 0.30, 5 | 0.40, 5 | 0.29, 5 |
+| 30 goroutines of 10 calls | 1.7, 14 | 1.0, 12 | 1.2, 14 |
+| The same with 20 µs of work after each call | 2.9, 48 | 5.3, 19 | 4.3, 20 |
+| With 300 µs | 14.5, 106 | 16.2, 50 | 16.1, 50 |
+
+So callers that compute between calls still lose about 0.15 ms per round, and send half the frames or fewer. The chosen rule raised the frames of unloaded `service` from 27.5 to 30.9, and changed nothing at saturation.
+Holding is still useful: without it, `service` at 350 actions/s took 30 frames instead of 20, and its p50 was 39 ms instead of 33.
 
 Fewer frames gained less than we expected, because the frames that went were small and reached one storage node each. Goroutines are the larger cost.
 A control that starts a goroutine for each call and only parks it, while one `Batch` does the work, bounds what any SDK can reach:
@@ -154,6 +166,7 @@ There is no hand-off to a writer. Only the wake-up is overhead: it takes 5 µs w
 | A timerfd ends the poller's wait, which is in whole milliseconds, at the next arrival | Generator | The median action starts 0.13 ms late instead of 0.51 | Kept. It is no gain of the product, and it favors today's kvbench over an older one |
 | The same for every arrival | Generator | 2.5 to 2.7 µs per call, saturated | Only for gaps of 1 ms or more |
 | One timer per client, a pooled request, and one allocation for the sort keys of a page | SDK | 2.49 to 2.44 µs saturated, 5.65 to 5.76 at 300 actions/s, 8.8 to 8.4 at 50. The timer alone: 2.90 to 2.91 | Kept for fewer allocations, but all of it is within the noise |
+| The same gateway for all frames within 0.1, 0.5 or 3 ms | SDK | 1,503 to 1,541, 1,499 and 1,568 actions/s | Not kept |
 | Huge pages for the heap | Generator | 2.44 to 2.42 µs | Not kept |
 | `GOMAXPROCS=2` on 8 vCPUs | Generator | 3.0 to 2.5 µs, but 1,077 to 1,030 actions/s | Not kept |
 | `GOGC=800` | Generator | 3.0 to 3.7 µs | Not kept |
