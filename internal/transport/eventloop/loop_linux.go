@@ -13,9 +13,6 @@ const (
 	maxBatchTime = 250 * time.Microsecond
 	// maxRunTime bounds how long a loop that always finds events keeps its processor from other goroutines.
 	maxRunTime = time.Millisecond
-	// maxYieldCount is how often a loop without events offers its CPU to other threads before it waits. On an idle CPU
-	// that takes a microsecond each. On a busy one events arrive meanwhile, which then need no wake-up and share a batch.
-	maxYieldCount = 10
 )
 
 // loop is a goroutine that handles batches.
@@ -60,8 +57,7 @@ func (l *loop) findReadyConnections() bool {
 		runtime.Gosched()
 	}
 	l.collectEvents(false)
-	for yieldCount := 0; len(l.ready) == 0 && yieldCount < maxYieldCount; yieldCount++ {
-		_, _ = unix.RawSyscallNoError(unix.SYS_SCHED_YIELD, 0, 0, 0)
+	for yieldCount := 0; len(l.ready) == 0 && yieldCount < maxYieldCount && l.poller.yielder.tryYield(); yieldCount++ {
 		l.collectEvents(false)
 	}
 	for len(l.ready) == 0 {

@@ -19,6 +19,7 @@ type poller struct {
 	group      *Group
 	instance   epollInstance
 	descriptor int
+	yielder    yielder
 
 	mutex       sync.Mutex
 	connections map[int32]*Conn
