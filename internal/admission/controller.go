@@ -41,8 +41,8 @@ type Controller struct {
 	lastSheddingAt time.Time
 	// capacity is the throughput that the server sustains at the target.
 	capacity float64
-	// peakCapacity is the highest capacity of this overload, and falls only while the delay is far too long. The
-	// shares are those of it, so that a strict target costs only the flows above their share.
+	// peakCapacity is the highest capacity of this overload, and falls only while the delay stays above the limit.
+	// It decides which flows are spared, so that a strict target never costs them.
 	peakCapacity float64
 	allocation   allocation
 	// isAboveTarget describes the previous window. limitRatio is a moving average.
@@ -126,8 +126,7 @@ func (c *Controller) ObserveDebt(ratio float64) {
 // GetReport returns the current levels, or nil if the server sheds nothing.
 func (c *Controller) GetReport() *Report { return c.report.Load() }
 
-// GetTolerance returns the added delay that a request hardly notices. The next server cannot tell that by itself, because it
-// sees neither the network nor all stages of an action.
+// GetTolerance returns what a burst may add to a request's latency. The next server cannot tell that, because it does not see the network.
 func (c *Controller) GetTolerance() time.Duration { return time.Duration(c.tolerance.Load()) }
 
 // GetDelay returns the recent mean of resource. It decays to 0 once there are no observations.

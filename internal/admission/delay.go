@@ -17,7 +17,7 @@ const (
 	Reads
 	// Writes is the same for a request with one.
 	Writes
-	// Downstream is that time as a gateway sees it. It has no target, because the storage node judges it.
+	// Downstream is that time as a gateway sees it. It causes no shedding, because the storage node judges it.
 	Downstream
 	resourceCount
 )

@@ -7,9 +7,10 @@
 //
 // Invariants:
 //   - An action is admitted or refused at its first request. Its later requests are refused only after
-//     its flow has kept a server far above the target for seconds, although no new action was admitted.
+//     its flow has kept a server above the limit for over a second, although hardly any new action was admitted.
 //   - Every process gives an action the same rank, so all of them refuse the same actions.
 //   - Work is charged to the flow that started the action, wherever the work lands.
+//   - Flows that have not grown are not shed beside one that has, unless they alone exceed the capacity or their fair share.
 //   - A report fades within ReportLifetime, and every flow keeps a share, so refusals cannot sustain themselves.
 //
 // The package does no I/O and reads no clock. Limits on calls and bytes belong to package ledger.

@@ -85,46 +85,6 @@ func (c *Controller) closeDemandWindowsLocked(elapsed time.Duration, isHealthy b
 	c.flows.decay(math.Pow(computeDecay(elapsed, flowTimeConstant), c.windowWeight), usualDecay)
 }
 
-// detectOverloadLocked reports whether a healthy server must begin to shed. A surge of new actions on a busy
-// server does not have to reach the limit, because every action that is admitted meanwhile prolongs the queue.
-func (c *Controller) detectOverloadLocked(elapsed time.Duration) bool {
-	c.capacity = max(c.demand.throughput, 1)
-	c.peakCapacity = max(c.capacity, c.flows.total.usualDemand)
-	isOverloaded, maxStandingTime := c.debtRatio > significantRatio || c.computeBacklogRatioLocked() > 1, usualTimeConstant
-	if c.demand.isBursting() {
-		maxStandingTime = delayTimeConstant
-	} else if c.demand.isSurging() {
-		maxStandingTime = rateTimeConstant / 2
-	}
-	for resource := range Downstream {
-		isOverloaded = c.delays[resource].isStanding(elapsed, maxStandingTime, c.computeTargetsLocked(resource).limit) || isOverloaded
-	}
-	return isOverloaded || c.isBurstQueueingLocked()
-}
-
-// isBurstQueueingLocked reports whether a burst has built a queue that is clearly above its target.
-func (c *Controller) isBurstQueueingLocked() bool {
-	// Callers that wait for each answer never offer more than the capacity, however long their queue.
-	exceedsCapacity, isAboveProtected := c.computeStrictnessLocked() == 1, false
-	wasBusy := c.flows.total.usualDemand > minCapacityShare*c.capacity
-	for resource := range Downstream {
-		meter := &c.delays[resource]
-		if meter.usual.get() == 0 || !meter.hasLongQueue() {
-			continue
-		}
-		delay, target := meter.recent.get(), c.computeTargetsLocked(resource)
-		if wasBusy && delay > significantRatio*target.hold && c.demand.isBursting() {
-			return true
-		}
-		isAboveProtected = isAboveProtected || delay > target.hold || exceedsCapacity && meter.current.get() > significantRatio*target.protected
-	}
-	if !isAboveProtected {
-		return false
-	}
-	c.allocation.classifyFlows(&c.flows, c.peakCapacity, c.demand.actionCost)
-	return c.computeProtectionLocked() == 1
-}
-
 // computeLevelsLocked admits the capacity times the target over the delay. That is the rate of a window
 // which holds the delay at the target, so the loop is stable however long an action takes.
 func (c *Controller) computeLevelsLocked(elapsed time.Duration) *Report {

@@ -51,41 +51,18 @@ func (c *Controller) computeTargetsLocked(resource Resource) targets {
 	// An action waits once per stage, so a shorter one can afford a longer queue, which keeps the server busy.
 	stageCount := c.demand.getStageCount()
 	stageLimit := maxLimitRatio * minDelayLimit.Seconds() / stageCount
-	hold := max(usual+max(2*tolerance, stageLimit/significantRatio), excused)
-	// A queue with less work than this runs empty between two steps of the loop.
-	minTolerance := significantRatio * windowLength.Seconds() / stageCount
+	holdTolerance := 2 * tolerance
 	if resource <= Link && c.delays[Link].usual.get() > 0 {
-		// A request and its response each wait for a gateway's CPU.
-		tolerance /= 2
+		// A request and its response each wait for a gateway's CPU, and all stages together must leave most of the timeout.
+		tolerance, holdTolerance = tolerance/2, min(holdTolerance, 2*maxLimitRatio*baseLimit/min(stageCount, maxStageCount/2))
 	}
-	protected := max(usual+max(tolerance, minTolerance), excused)
+	hold := max(usual+max(holdTolerance, stageLimit/significantRatio), excused)
+	// A queue with less work than a window runs empty between two steps of the loop.
+	protected := max(usual+max(tolerance, significantRatio*windowLength.Seconds()/stageCount), excused)
 	if usual == 0 {
 		protected = hold
 	}
 	return targets{protected: protected, hold: hold, limit: max(hold, stageLimit, baseLimit)}
-}
-
-// computeMaxLinkDelayLocked bounds a sample of Link so that the limit is reached only if most links are slow, because one slow
-// node is no overload of this server. After a rise of the load, a slow link is a queue in the sockets, which that node cannot measure.
-func (c *Controller) computeMaxLinkDelayLocked() float64 {
-	if total := &c.flows.total; c.isOverloaded || total.arrivalRate > significantRatio*total.usualArrivalRate {
-		return math.Inf(1)
-	}
-	return 2 * c.computeTargetsLocked(Link).limit
-}
-
-// computeBacklogRatioLocked compares the time that the outstanding calls will take with the longest round trip to a
-// healthy server. Unlike a measured delay, it rises as soon as a request is admitted. It is 0 unless actions
-// surge and the answers that do arrive are late, because the backlog is otherwise that of a fault.
-func (c *Controller) computeBacklogRatioLocked() float64 {
-	if !c.demand.isBursting() {
-		return 0
-	}
-	link, downstream := c.computeTargetsLocked(Link), c.computeTargetsLocked(Downstream)
-	if c.delays[Link].current.get() <= link.protected && c.delays[Downstream].current.get() <= downstream.protected {
-		return 0
-	}
-	return c.demand.computeBacklogDelay() / (link.limit + downstream.limit)
 }
 
 // computeProtectionLocked returns, from 0 to 1, how clearly steady flows share the server with a burst.

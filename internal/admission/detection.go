@@ -1,0 +1,69 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+// detectOverloadLocked reports whether a healthy server must begin to shed. The clearer a surge of new
+// actions is, the sooner it does, because every action that is admitted meanwhile prolongs the queue.
+func (c *Controller) detectOverloadLocked(elapsed time.Duration) bool {
+	c.capacity = max(c.demand.throughput, 1)
+	c.peakCapacity = max(c.capacity, c.flows.total.usualDemand)
+	isOverloaded, maxStandingTime := c.debtRatio > significantRatio || c.computeBacklogRatioLocked() > 1, usualTimeConstant
+	if c.demand.isBursting() {
+		maxStandingTime = delayTimeConstant
+	} else if c.demand.isSurging() {
+		maxStandingTime = rateTimeConstant / 2
+	}
+	for resource := range Downstream {
+		isOverloaded = c.delays[resource].isStanding(elapsed, maxStandingTime, c.computeTargetsLocked(resource).limit) || isOverloaded
+	}
+	return isOverloaded || c.isBurstQueueingLocked()
+}
+
+// isBurstQueueingLocked reports whether a burst has built a queue that is clearly above its target.
+func (c *Controller) isBurstQueueingLocked() bool {
+	exceedsCapacity, isAboveProtected := c.computeStrictnessLocked() == 1, false
+	wasBusy := c.flows.total.usualDemand > minCapacityShare*c.capacity
+	for resource := range Downstream {
+		meter := &c.delays[resource]
+		if meter.usual.get() == 0 || !meter.hasLongQueue() {
+			continue
+		}
+		delay, target := meter.recent.get(), c.computeTargetsLocked(resource)
+		if wasBusy && delay > significantRatio*target.hold && c.demand.isBursting() {
+			return true
+		}
+		// Callers that wait for each answer never exceed the capacity, so a longer delay counts without that.
+		isAboveProtected = isAboveProtected || delay > target.hold || exceedsCapacity && meter.current.get() > significantRatio*target.protected
+	}
+	if !isAboveProtected {
+		return false
+	}
+	c.allocation.classifyFlows(&c.flows, c.peakCapacity, c.demand.actionCost)
+	return c.computeProtectionLocked() == 1
+}
+
+// computeMaxLinkDelayLocked bounds a sample of Link so that the limit is reached only if most links are slow, because one slow
+// node is no overload of this server. After a rise of the load, a slow link is a queue in the sockets, which that node cannot measure.
+func (c *Controller) computeMaxLinkDelayLocked() float64 {
+	if total := &c.flows.total; c.isOverloaded || total.arrivalRate > significantRatio*total.usualArrivalRate {
+		return math.Inf(1)
+	}
+	return 2 * c.computeTargetsLocked(Link).limit
+}
+
+// computeBacklogRatioLocked compares the time that the outstanding calls will take with the longest round trip to a
+// healthy server. Unlike a measured delay, it rises as soon as a request is admitted. It is 0 unless actions
+// surge and the answers that do arrive are late, because the backlog is otherwise that of a fault.
+func (c *Controller) computeBacklogRatioLocked() float64 {
+	if !c.demand.isBursting() {
+		return 0
+	}
+	link, downstream := c.computeTargetsLocked(Link), c.computeTargetsLocked(Downstream)
+	if c.delays[Link].current.get() <= link.protected && c.delays[Downstream].current.get() <= downstream.protected {
+		return 0
+	}
+	return c.demand.computeBacklogDelay() / (link.limit + downstream.limit)
+}
