@@ -45,9 +45,6 @@ func (e *execution) runOnWorker(work func()) {
 		work()
 		return
 	}
-	if e.node.config.Loops.RunAfterBatch(func() { e.node.scope.Run(work) }) {
-		return
-	}
 	e.diskWork = work
 	select {
 	case e.node.requests <- e:

@@ -33,14 +33,6 @@ func (r *Replica) canProcessInline(input *inbox) bool {
 	return sizeBytes <= maxInlineBytes && r.log.IsCached(nextIndex)
 }
 
-// continueAfterBatch reports whether an event loop will run the full pass of a leader in place of a worker. A
-// follower's pass can take milliseconds, and no client waits for it.
-func (r *Replica) continueAfterBatch() bool {
-	return r.leadership.Load() != nil && r.config.Loops.RunAfterBatch(func() {
-		r.config.Scope.Run(func() { r.processInbox(false) })
-	})
-}
-
 // AfterLogSync must follow the callbacks of each group of log records. It sends their acknowledgements, and
 // processes the replicas' own.
 func (s *Set) AfterLogSync() {

@@ -264,7 +264,7 @@ func (r *Replica) processInbox(isInline bool) {
 	r.scheduled = !r.inbox.isEmpty() || isInline && r.isApplyDue()
 	hasWork := r.scheduled
 	r.inboxMutex.Unlock()
-	if hasWork && (!isInline || !r.continueAfterBatch()) {
+	if hasWork {
 		r.set.scheduler.push(r)
 	}
 }

@@ -25,9 +25,6 @@ type Group struct {
 	batchCount atomic.Int32
 	taskMutex  sync.Mutex
 	tasks      []*Task
-	// job waits for the end of a batch, under taskMutex. jobCount includes it and the jobs that are running.
-	job      func()
-	jobCount atomic.Int32
 
 	maxLoopCount int
 	// poller is nil while the group has no connection.
@@ -65,33 +62,10 @@ func (g *Group) Defer(task *Task) bool {
 	return true
 }
 
-// RunAfterBatch reports whether job, which may block, will start once a batch has written its output. That saves
-// waking a goroutine, but it takes a loop, so each batch accepts one job and half of the loops accept none. If it
-// returns false, the caller must pass the work to a goroutine. Any goroutine may call it.
-func (g *Group) RunAfterBatch(job func()) bool {
-	if g == nil || g.batchCount.Load() == 0 {
-		return false
-	}
-	g.taskMutex.Lock()
-	defer g.taskMutex.Unlock()
-	if g.batchCount.Load() == 0 || g.job != nil || int(g.jobCount.Load()) >= g.maxLoopCount/2 {
-		return false
-	}
-	g.job = job
-	g.jobCount.Add(1)
-	return true
-}
-
-func (g *Group) runJob(job func()) {
-	defer g.jobCount.Add(-1)
-	job()
-}
-
 func (g *Group) beginBatch() { g.batchCount.Add(1) }
 
-// endBatch runs the deferred tasks, and those that they defer. It takes and returns an empty buffer. The
-// caller must pass job to runJob unless it is nil.
-func (g *Group) endBatch(spare []*Task) (_ []*Task, job func()) {
+// endBatch runs the deferred tasks, and those that they defer. It takes and returns an empty buffer.
+func (g *Group) endBatch(spare []*Task) []*Task {
 	for round := 0; ; round++ {
 		g.taskMutex.Lock()
 		spare, g.tasks = g.tasks, spare
@@ -102,7 +76,6 @@ func (g *Group) endBatch(spare []*Task) (_ []*Task, job func()) {
 		isLast := len(spare) == 0 || round == 1
 		if isLast {
 			g.batchCount.Add(-1)
-			job, g.job = g.job, nil
 		}
 		g.taskMutex.Unlock()
 		for _, task := range spare {
@@ -110,7 +83,7 @@ func (g *Group) endBatch(spare []*Task) (_ []*Task, job func()) {
 		}
 		clear(spare)
 		if spare = spare[:0]; isLast {
-			return spare, job
+			return spare
 		}
 	}
 }

@@ -101,27 +101,14 @@ func (l *loop) handleBatch() {
 			return
 		}
 	}
-	l.endBatch()
+	l.tasks = group.endBatch(l.tasks)
 	l.runTime += time.Since(startedAt)
-}
-
-// endBatch runs the batch's job itself only if no connection would wait for that.
-func (l *loop) endBatch() {
-	group := l.poller.group
-	tasks, job := group.endBatch(l.tasks)
-	switch l.tasks = tasks; {
-	case job == nil:
-	case l.hasLeft || len(l.ready) > 0:
-		go group.runJob(job)
-	default:
-		group.runJob(job)
-	}
 }
 
 // leave ends the batch, and passes its remaining connections to a new goroutine that replaces this one.
 func (l *loop) leave() {
 	l.hasLeft = true
-	l.endBatch()
+	l.tasks = l.poller.group.endBatch(l.tasks)
 	replacement := newLoop(l.poller)
 	replacement.ready, replacement.readyAt = append(replacement.readyBuffer[:0], l.ready...), l.readyAt
 	go replacement.run()
