@@ -20,7 +20,7 @@ Unloaded, `perf` put 28% of a storage node in Go's scheduler and 11% in the runt
 One 8-vCPU virtual machine ran the cluster and the generator. Its host withheld from 1% to most of the CPU time, so consecutive runs of one build differed by a
 factor of two, and even two clusters side by side by 20%. So one cluster changed its variant every 200 ms, in all processes by the wall clock, in a shuffled order.
 A figure is the median, over 30 to 90 cycles, of the variant's value over the baseline's in the same cycle. It repeats within about 3% on a quiet host and 10% on a
-contended one. The method misses any effect that takes longer than 200 ms, such as one on compaction.
+contended one. The method misses any effect that takes longer than 200 ms, such as one on compaction. In the later runs, a few cycles belong to the loading of the data.
 
 "Unloaded" is 50 actions/s, "moderate" is 250, and "saturated" keeps 64 actions outstanding. Write latency is that of a frame with writes, at the gateway. No run had a wrong answer.
 
@@ -57,9 +57,10 @@ three disks, whichever that is, and a follower needs no pass after its fsync. [T
 | 4 ms | Saturated, 6 nodes | 0.37 | 0.75 | 1.22 |
 | 1 ms (kept) | 64 MiB of cache, page cache dropped every 50 ms, contended | 0.46 | 0.78 | 1.08 |
 | 2 ms | The same | 0.55 | 0.92 | 0.98 |
+| 1 ms (kept) | 64 MiB of cache, every fourth table read blocks for 0.4 ms, saturated | 0.66 | 0.96 | 1.00 |
 
-The price is that a thread which blocks on the disk keeps its scheduler slot for up to twice the slack. In the last two rows, with only 3 and 4 slots per node, a committed entry waited 1.3 and 1.5 times as
-long for a worker, and writes were no slower overall. So the slack stays at 1 ms. A node with a slow disk and otherwise idle CPUs was not measured.
+The price is that a thread which blocks on the disk keeps its scheduler slot for up to twice the slack. In the last three rows, with only 3 or 4 slots per node, a committed entry waited 1.1 to 1.5 times as
+long for a worker, and the median write was no slower. So the slack stays at 1 ms.
 
 Only a thread's creator can set its slack without a privilege, so the linker routes `pthread_create` through a wrapper. A build without cgo has none of this gain. Raw system calls for the
 log would also avoid the monitor, but a stalled disk would then block every collection, and with it the heartbeats.
@@ -72,10 +73,13 @@ fragmented messages of `chat` are single large entries.
 | Variant | Result |
 | --- | --- |
 | The leader applies on the loop | Calls/s 1.08 and 0.85 on 3 nodes, and 1.03 and 1.00 on 9, all contended; unloaded write p50 1.03 and 1.00. An apply can also wait for Pebble |
+| The same, once write buffers had cut an apply to 35 µs | Calls/s 1.03 and 0.99, and saturated write p50 0.86 and 0.95 |
+| A safe form of that: an idle loop applies, or finishes a read that missed the caches, after its batch | Calls/s 0.96 to 1.00, and unloaded write p50 0.94 to 1.00. Commits "run one blocking job after a loop's batch" and "leave blocking work to the workers again" |
+| A loop polls for 1 ms before it waits | Calls/s 1.10 twice, and write p50 0.75 at a moderate load, but 2.3 times the storage CPU when unloaded |
 | The leader's entry waits up to 1 or 3 ms for the node's next fsync | A fifth fewer syncs unloaded and 12% fewer on 6 saturated nodes, but write p50 0.97 to 1.03 and calls/s 0.99. Commits "let a leader's entry share the node's next fsync" and "sync a leader's entry at once again" |
 | A pause of 1 ms after each sync | 38% fewer syncs and calls/s 1.03 on 6 nodes. It would need a load signal |
 | A pause of 80 µs before each sync | Unloaded: 11% fewer syncs, write p50 1.01 |
-| The writer yields its thread, or its goroutine, before each sync | Calls/s 0.98 to 1.02 |
+| The writer yields its thread, or its goroutine, before each sync | Calls/s 0.98 to 1.02. With three yields, 1.09 on 3 nodes and 0.95 on 6 and on 12 |
 | One proposal in flight instead of two | Write p50 1.08 to 1.11 |
 | Four proposals in flight | Saturated write p50 0.92 to 0.99 and calls/s 0.99 to 1.04, with up to 43% more entries |
 | Random limits for deferred applies, so that two followers do not apply at the same entry | `write-heavy` p95 0.91, 1.03 and 1.07. Commits "keep the followers of a shard from applying at the same entry" and "give deferred batches a fixed limit again" |
@@ -107,3 +111,6 @@ An unloaded frame with writes took 2,040 µs at the gateway: 210 from its arriva
 bound, it took 0.56 times as long. A sync took 670 µs there, against 170 in a busy loop. It is three device operations in sequence on this file system: the data, the inode's modification time and the flush.
 
 Saturated on 3 nodes, the log's writer was 12% of a storage node, Raft's steps 9%, the scheduler 9% and socket calls 12%. The skeleton spent 5.6 µs of server CPU per call on that machine, and kvgate about 21.
+
+A saturated cluster also leaves 20 to 28% of the vCPUs idle, whether or not its roles are pinned or their threads limited. At least a part of that is the guest's kernel. A C program without locks, in which
+40 threads pass tokens through pipes and work for 100 µs on each, used 6.1 of the 8 vCPUs with 10 threads runnable, and 6.9 with 17. With 8 threads, of which 7.4 were runnable, it used 7.2.
