@@ -76,6 +76,8 @@ type Server struct {
 	admission *admission.Controller
 	// waitingCount is the number of connections that wait for the executor.
 	waitingCount atomic.Int64
+	// latestRoundCount is the number of rounds of the latest input of any connection.
+	latestRoundCount atomic.Int64
 
 	isStopping atomic.Bool
 	mutex      sync.Mutex

@@ -79,8 +79,7 @@ func newSession(server *Server, connection net.Conn) *session {
 	s.writer.connection, s.writer.stallTimeout, s.writer.charge = connection, options.StallTimeout, s.newResponseCharge()
 	s.writer.drained.L = &s.writer.mutex
 	s.writer.immediate, _ = connection.(immediateWriter)
-	s.pipeline = pipeline{server: server, shedder: shedder{server: server}, sendReplies: s.sendOutput, writer: &s.writer, heldCharge: s.newResponseCharge()}
-	s.pipeline.shedder.socket, _ = connection.(timestampedConnection)
+	s.pipeline = pipeline{server: server, shedder: newShedder(server, connection), sendReplies: s.sendOutput, writer: &s.writer, heldCharge: s.newResponseCharge()}
 	s.emitReply = func(finished *call) error { return s.appendOutput(finished.reply) }
 	s.resetSettings()
 	return s

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"net"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
@@ -51,6 +52,12 @@ type shedder struct {
 	roundCount, previousRoundCount int
 }
 
+// newShedder expects a connection to behave as the others do, because a pool opens connections during a burst.
+func newShedder(server *Server, connection net.Conn) shedder {
+	socket, _ := connection.(timestampedConnection)
+	return shedder{server: server, socket: socket, previousRoundCount: int(server.latestRoundCount.Load())}
+}
+
 // admit reports whether commandCount commands may run. partitionKey is that of the first.
 func (s *shedder) admit(partitionKey []byte, commandCount int) bool {
 	if s.isDecided && s.commandCount < wire.MaxBatchOperations {
@@ -89,18 +96,18 @@ func (s *shedder) executeRound(operations []*wire.Operation, results []*wire.Res
 			return results
 		}
 	}
-	if waitingCount > minWaitingCount {
-		// The wait is projected from each round. Measured at its end, it would be known too late.
-		replyWait := s.answeredAt.Sub(startedAt) * time.Duration(min(max(s.roundCount, s.previousRoundCount), maxProjectedRounds))
-		excessWait := replyWait * time.Duration(waitingCount-minWaitingCount) / time.Duration(waitingCount)
-		server.admission.ObserveDelay(s.answeredAt, admission.Reads, excessWait)
-	}
+	// The wait is projected from each round. Measured at its end, it would be known too late.
+	replyWait := s.answeredAt.Sub(startedAt) * time.Duration(min(max(s.roundCount, s.previousRoundCount), maxProjectedRounds))
+	excessWait := replyWait * time.Duration(max(waitingCount-minWaitingCount, 0)) / time.Duration(max(waitingCount, 1))
+	// An excess of 0 is reported too, or the controller would learn the usual delay from overloads alone.
+	server.admission.ObserveDelay(s.answeredAt, admission.Reads, excessWait)
 	return results
 }
 
 // finishInput precedes the last replies to one read. If that ended within a command, the pipeline continues.
 func (s *shedder) finishInput(isPartial bool) {
 	if s.isDecided = s.isDecided && isPartial; !isPartial && s.roundCount > 0 {
+		s.server.latestRoundCount.Store(int64(s.roundCount))
 		s.roundCount, s.previousRoundCount = 0, s.roundCount
 		s.server.replies.recordReply(s.answeredAt)
 	}
