@@ -63,3 +63,22 @@ without a configured password asks for the user that the connection already is, 
 None was found that keeps the guarantee, and none was built. A write to another shard can start only once the earlier one is committed, so
 each costs a commit's latency. Sequencing them in the gateway would save only the sidecar's hop. Overlapping them needs writes that stay invisible until another shard
 has committed, which every read would have to check. The limit is per connection: pipelines of 16 `SET` reached 8,400 per second on 50 connections and 38,600 on 500, on 6 loaded cores.
+
+## One round for known keys
+
+The run that precedes a round does not have to be this connection's, or recent. The sidecar keeps the fingerprints that it has received in a table of 2 MiB, and looks a program up before it sends the
+round. Fingerprints are now compared across any length of time, and a restore brings old versions back, so they also cover the restore steps that the leader has applied.
+
+`redis-benchmark -r 10000 -P 16` with 16 connections on 8 vCPUs, in thousands per second and three alternating runs. The second column also has the [new window](redis.md#frames-system-calls-and-memory):
+
+| Command | Before | With the table | `partition` |
+| --- | --- | --- | --- |
+| `GET` | 85, 190, 202 | 217, 306, 325 | 310, 351, 393 |
+| `SET` | 13.6, 11.7, 11.7 | 12.7, 12.2, 12.5 | 76, 79, 74 |
+
+That table had one entry per slot. Of 10,000 keys, 4% then share a slot, so nearly every pipeline of 100 would still take two rounds. A bucket now has four entries.
+
+On `flat` the hottest keys change during every round, so the table saves few rounds there. The lookahead went from 8 times the last round's progress to 4 times a moving mean of it.
+With 120 actions outstanding, both together lowered the operations per command from 4.6 to 3.5. A repeated read still returns its value again.
+
+Ordered writes are as slow as before, 6 times slower than unordered ones, for the reason above. One takes about 1.05 ms with 4 connections, which is the latency of a single SDK put.

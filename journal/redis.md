@@ -122,3 +122,45 @@ Fewer frames gain little. At 200 actions/s, one run each:
 | **A window of 4** | 134 | 34 ms |
 | A window of 2 | 116 | 39 ms |
 | A window of 2 while frames queue, as for [an action's calls](single-calls.md#waves) | 124 | 48 ms |
+
+## Frames, system calls and memory
+
+These figures are from an 8-vCPU virtual machine that held 3 storage nodes, 4 gateways, the generator and several sidecars with 2 processors each, which were
+loaded in turn. Its host often withheld CPU, and 10% of steal time halved a figure, so only the runs of one table are comparable.
+
+Unpipelined `flat` is a closed loop of 256 connections, and left the machine 35 to 40% idle. It is limited by latency, and the latency by the cost of frames.
+Saturated actions/s in three runs, and the µs per call of the last, which had no steal time:
+
+| Variant | Actions/s | Sidecar | Gateways | Storage | Calls per frame |
+| --- | --- | --- | --- | --- | --- |
+| A window of 4 | 164, 202, 251 | 16.8 | 8.8 | 28.7 | 27 |
+| The same with raw system calls | 190, 240, 246 | 15.7 | 8.8 | 28.6 | 27 |
+| Those, and a window of 2 | 237, 241, 250 | 15.0 | 7.1 | 28.2 | 42 |
+| Those, and a window of 1 | 273, 292, 287 | 13.8 | 4.9 | 24.2 | 69 |
+
+No constant suits every number of connections. `redis-benchmark`, in thousands of commands per second, median of three:
+
+| Window | 1 | 2 | 4 | 8 |
+| --- | --- | --- | --- | --- |
+| `GET`, 4 connections | 5.2 | 7.9 | 8.3 | 8.4 |
+| `GET`, 16 connections | 17 | 19 | 24 | 27 |
+| `GET`, 50 connections | 59 | 58 | 54 | 54 |
+| Ordered pipelines of 16 `SET`, 16 connections | 7.6 | 10.7 | 12.5 | 12.3 |
+| The same, 50 connections | 17 | 24 | 22 | 22 |
+
+So the window is now 64 over the number of callers in flight, from 1 to 8. A group of 128 callers leaves at once, because on a distant cluster a window of 1 would add a
+whole round trip. That case was not measured. With this rule, a narrower window for writes and groups of 64 callers changed nothing beyond the noise, and neither did 4 processors for the sidecar.
+
+Pipelines of 64 operations or more had frames of their own. Merging them up to 256 raised saturated ordered `flat` from 227 and 241 to 253 and 306 actions/s. Groups of 512 or 2,048
+were no better, and with ordering by partition no size made a difference.
+
+Each connection kept the buffers of its longest pipeline, and with 2,048 connections the collector took 12% of the sidecar's profile. Those buffers are now pooled. In the one pair of
+runs without steal time, the sidecar's cost fell from 11.8 to 10.1 µs per call.
+
+**What is left.** System calls are 55% of the unpipelined sidecar's profile, and the one write per reply is 41%. The generator pays the same, 17 to 24 µs per call. An event loop would
+save the second read and the wake-ups, by the profile about a quarter of the sidecar and under a tenth of all four tiers, and was not built. Twice twemproxy's best rate on this machine, 150,000 calls/s at today's 54 µs, would take all 8 vCPUs.
+
+## Hashes and absent keys
+
+A `GET` of an absent key must show that the key is no hash, which is a scan, and the scans of Redis commands never used the caches. A pipeline of 100 such `GET` took 1.15 ms, and one of
+cached keys 0.54 ms. They now share the partition cache with the SDK's scans, which also serves `HGETALL` and `HLEN`. An entry takes about 600 bytes, so a range is recorded only at the second read of its key.

@@ -75,3 +75,49 @@ One run each, with the burst shortened to 8 or 10 s. The Redis rows had 32 idle 
 The SDK hedged 0.096%, 0.12% and 0.024% of its calls in three runs, against a bound of 0.1%. In the last, the hedges were logged: their
 mean scheduler delay was at most 1 ms, so the loaded cluster had caused them. On a cluster that served only 52 actions/s, 1.6% of the pooled actions timed out, because
 128 waiting connections were already too many. `redis-benchmark` got no refusal with 50 or 500 connections, or with pipelines of 16 on 50, 200 and 500.
+
+## The causes of the timeouts
+
+The rest of this page is from a noisy 8-vCPU virtual machine that also held the cluster and the generator.
+
+**The SDK's delay was stale.** The admitted rate swung between 20 and 2,000 actions/s at a capacity of 900. A sample of the scheduler delay waits in the queue that it measures, and the generator's own goroutines waited
+for up to 1.1 s. Until the sample finished, the controller saw the previous one. The age of the sample in progress now counts too. Three runs each, with the same control loop:
+
+| `overload-starved-client` | Admitted p99, ms | Timeouts | Hedged calls |
+| --- | --- | --- | --- |
+| Before | 1,270, 1,180, about 2,000 | 0, 0, 1.8% | 0.096, 0.103, 0.167% |
+| After | 602, 522, 651 | 0, 0, 0 | 0.008, 0.001, 0.040% |
+
+**The sidecar's was too low, and its target too high.** Its timeouts all came in the first 2 s of a burst. Under load a pipeline of `flat` takes about 30 rounds, and the projection stopped at 16. It now stops at 64.
+The controller also got samples only while more than 128 connections waited, so it learned the usual delay from overloads. And a connection that a pool opens during a burst had no count of rounds to project from.
+A step from 120 to 1,100 actions/s, four alternating runs, each a range:
+
+| Variant | Admitted p50, ms | Admitted p99, ms | Refusal p99, ms |
+| --- | --- | --- | --- |
+| Projection up to 64 rounds | 799 to 860 | 1,516 to 1,860 | 14 to 27 |
+| That, and samples while healthy | 508 to 774 | 1,237 to 1,917 | 11 to 23 |
+| **Both, and new connections start from the latest count** | 426 to 725 | 991 to 1,647 | 7 to 18 |
+
+Without the healthy samples, the last change made things worse: 194 and 320 timeouts in two of four runs. Smoothing the wait changed nothing. Doubling the limit, in the hope of a steadier level, made 7 to 11% of the actions time out.
+
+## What a rotating pool's pipelines share
+
+The claim above that nothing connects them was wrong. A later step arrives just after a reply, and a new action at any time. So the rank of new input is the fraction of the recent past that followed a reply
+more closely. For new actions that is uniform, so the controller and the gateways need no change, and for later steps it is low. When replies are too dense to tell, it is as good as a random rank.
+
+| Rank, at 900 actions/s | Goodput, actions/s | Broken actions |
+| --- | --- | --- |
+| Random | 73 and 71 | 74 to 94% |
+| From the time of the read, assuming Poisson replies | 110 and 129 | 57 to 80% |
+| The same, with each reply claimed by one input | 121 and 101 | 47 to 82% |
+
+Those are seconds 2 to 6 of two bursts each. Two corrections mattered far more: the kernel's arrival time replaces the time of the read, and the measured intervals replace the assumption, since the replies of one frame
+leave together. They were not measured apart. With `--rate 180`, one run each:
+
+| Scenario | Goodput, random rank | By arrival time | Broken, random rank | By arrival time |
+| --- | --- | --- | --- | --- |
+| `overload-redis` | 0.22 | 0.95 | 88% | 38% |
+| `overload-starved-sidecar` | 0.36 | 1.27 | 84% | 24% |
+| `overload-redis-pooled` | 1.43 | 1.48 | 16% | 17% |
+
+An application that works for long between two steps, compared with the interval between replies, gains nothing. Linking steps by a partition that was answered recently would cover some of those. It was not built, because it would always prefer hot keys.

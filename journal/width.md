@@ -151,3 +151,22 @@ batch (6.3 against 2.9 ms for gets, 17 against 11 ms for puts).
 | `chat` | 77 | 10 | 12 | 1 of 1,502 |
 | `chat`, `submission: calls` | 69 | 19 | 42 | 0 of 1,504 |
 | `write-heavy` | 83 | 11 | 12 | 30 of 1,488 |
+
+## HTTP and Redis beside the SDK
+
+Milliseconds on a noisy 8-vCPU machine, from one run. The first two of each group are medians of `kvbench run width`, and Redis has the mean of `redis-benchmark`, with ordering by partition.
+
+| Size | SDK get | HTTP get | Redis `GET` | SDK put | HTTP put | Redis `SET` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 × 16 B | 0.50 | 0.54 | 0.53 | 1.0 | 1.0 | 1.5 |
+| 1 × 64 KiB | 0.61 | 0.65 | 1.5 | 1.3 | 1.4 | 2.9 |
+| 1 × 4 MiB | 5.8 | 13 | 8 to 13 | 44 | 42 | 40 to 82 |
+| 100 × 16 B | 0.84 | 1.3 | 0.54 | 2.2 | 2.9 | 2.0 |
+| 100 × 64 KiB | 9.5 | 77 | | 30 | 56 | |
+| 10,000 × 16 B | 10 | 36 | 19 | 21 | 43 | 94 |
+
+The worst gap is a batch of large values over HTTP. The HTTP layer alone needs 1.7 ms per MiB, so most of those 77 ms are presumably the client's `encoding/json`. Half of the server's part was base64, which now uses vector
+instructions. In three alternating runs of `BenchmarkRequest`, three gets of 4 MiB went from 20.1, 19.5 and 19.9 ms to 10.0, 8.9 and 12.4, and 10,000 gets of 1 KiB from 24, 20 and 22 ms to 14, 13 and 16.
+
+The sidecar sent each HTTP request in a frame of its own. Single calls now merge, and so wait for the slowest call of their frame, as the SDK's do. With `wrk` on 256 connections, gets went from 47, 41 and 44
+thousand per second to 62, 56 and 69, and puts from 23, 25 and 24 thousand to 31, 36 and 37. The handler is now 23% of the sidecar's profile, and net/http with its system calls is 63%.
