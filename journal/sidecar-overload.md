@@ -88,7 +88,7 @@ for up to 1.1 s. Until the sample finished, the controller saw the previous one.
 | Before | 1,270, 1,180, about 2,000 | 0, 0, 1.8% | 0.096, 0.103, 0.167% |
 | After | 602, 522, 651 | 0, 0, 0 | 0.008, 0.001, 0.040% |
 
-**The sidecar's was too low, and its target too high.** Its timeouts all came in the first 2 s of a burst. Under load a pipeline of `flat` takes about 30 rounds, and the projection stopped at 16. It now stops at 64.
+**The sidecar's was too low, and its target too high.** Its timeouts all came in the first 2 s of a burst. Under load a pipeline of `flat` takes about 30 rounds, and the projection stopped at 16. It now stops at 64, which was not measured by itself.
 The controller also got samples only while more than 128 connections waited, so it learned the usual delay from overloads. And a connection that a pool opens during a burst had no count of rounds to project from.
 A step from 120 to 1,100 actions/s, four alternating runs, each a range:
 
@@ -107,11 +107,11 @@ more closely. For new actions that is uniform, so the controller and the gateway
 
 | Rank, at 900 actions/s | Goodput, actions/s | Broken actions |
 | --- | --- | --- |
-| Random | 73 and 71 | 74 to 94% |
-| From the time of the read, assuming Poisson replies | 110 and 129 | 57 to 80% |
-| The same, with each reply claimed by one input | 121 and 101 | 47 to 82% |
+| Random | 82 and 73 | 73 to 94% |
+| From the time of the read, assuming Poisson replies | 117 and 133 | 45 to 80% |
+| The same, with each reply claimed by one input | 127 and 113 | 47 to 82% |
 
-Those are seconds 2 to 6 of two bursts each. Two corrections mattered far more: the kernel's arrival time replaces the time of the read, and the measured intervals replace the assumption, since the replies of one frame
+Those are from 2 to 7 s into two bursts each, with the range of the single seconds. Two corrections mattered far more: the kernel's arrival time replaces the time of the read, and the measured intervals replace the assumption, since the replies of one frame
 leave together. They were not measured apart. With `--rate 180`, one run each:
 
 | Scenario | Goodput, random rank | By arrival time | Broken, random rank | By arrival time |
