@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"crypto/tls"
 	"net"
 	"time"
 
@@ -54,6 +55,9 @@ type shedder struct {
 
 // newShedder expects a connection to behave as the others do, because a pool opens connections during a burst.
 func newShedder(server *Server, connection net.Conn) shedder {
+	if secured, isTLS := connection.(*tls.Conn); isTLS {
+		connection = secured.NetConn()
+	}
 	socket, _ := connection.(timestampedConnection)
 	return shedder{server: server, socket: socket, previousRoundCount: int(server.latestRoundCount.Load())}
 }
