@@ -11,7 +11,7 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// execution is one admitted request. It is driven by storage responses, the gateway's timer and view changes,
+// execution is one admitted request. It is driven by storage responses, one timer and view changes,
 // each of which locks mutex and ends with unlockAndContinue.
 type execution struct {
 	gateway     *Gateway
@@ -29,10 +29,6 @@ type execution struct {
 	reply          func(*wire.Response)
 	span           *tracing.Span
 
-	// dueAt and heapIndex belong to Gateway.executions.
-	dueAt     time.Duration
-	heapIndex int
-
 	mutex     sync.Mutex
 	startedAt time.Time
 	// tasks and results are parallel: the request's operations, then the parts of fanOuts.
@@ -44,7 +40,7 @@ type execution struct {
 	responseBytes int
 	finished      bool
 
-	// timerAt is when the gateway's timer will advance the execution, or zero.
+	timer   *time.Timer
 	timerAt time.Time
 	// retryAt is when parked tasks are sent again without a routing change, or zero.
 	retryAt          time.Time
@@ -94,7 +90,7 @@ func (e *execution) start(now time.Time) {
 			e.quorum.leaderOnlyCount++
 		}
 	}
-	if e.gateway.addExecution(now, e) {
+	if e.gateway.addExecution(e) {
 		e.startQuorumReadsLocked(now)
 		e.dispatchLocked(now)
 	} else {
@@ -129,7 +125,7 @@ func (e *execution) prepareTaskLocked(now time.Time, index int, operation *wire.
 func (e *execution) advance() {
 	e.mutex.Lock()
 	now := time.Now()
-	if e.timerAt = (time.Time{}); !e.finished {
+	if !e.finished {
 		e.releaseFormerLeadersLocked()
 		e.checkLateReadsLocked(now)
 		e.dispatchLocked(now)
@@ -198,28 +194,33 @@ func (e *execution) unlockAndContinue(now time.Time) {
 		return
 	}
 	if e.pendingCount > 0 {
-		e.armTimerLocked()
+		e.armTimerLocked(now)
 		e.mutex.Unlock()
 		return
 	}
 	e.finished = true
+	if e.timer != nil {
+		e.timer.Stop()
+	}
 	e.releaseParkedQuotaLocked()
 	e.cancelQuorumFramesLocked()
 	e.mutex.Unlock()
 	e.finish(now)
 }
 
-func (e *execution) armTimerLocked() {
+func (e *execution) armTimerLocked(now time.Time) {
 	wakeAt := e.deadline
 	for _, dueAt := range [...]time.Time{e.retryAt, e.getCheckTimeLocked()} {
 		if !dueAt.IsZero() && dueAt.Before(wakeAt) {
 			wakeAt = dueAt
 		}
 	}
-	if !wakeAt.Equal(e.timerAt) {
-		e.timerAt = wakeAt
-		e.gateway.scheduleExecution(e, wakeAt)
+	if e.timer == nil {
+		e.timer = time.AfterFunc(wakeAt.Sub(now), e.advance)
+	} else if !wakeAt.Equal(e.timerAt) {
+		e.timer.Reset(wakeAt.Sub(now))
 	}
+	e.timerAt = wakeAt
 }
 
 func (e *execution) finish(now time.Time) {
@@ -237,6 +238,6 @@ func (e *execution) finish(now time.Time) {
 	response := &wire.Response{Results: results, Load: e.buildLoad(now)}
 	e.span.End(response, e.getQueueDelay(e.startedAt))
 	e.reply(response)
-	// The pacer's queue may keep e for a while. Nothing reads these once e is finished.
+	// The runtime keeps a stopped timer, and with it e, for a while. Nothing reads these once e is finished.
 	e.request, e.reply, e.tasks, e.results = nil, nil, nil, nil
 }

@@ -96,7 +96,7 @@ type Gateway struct {
 
 	// mutex guards executions, and orders additions to it and to goroutines before the end of ctx.
 	mutex      sync.Mutex
-	executions executionSet
+	executions map[*execution]struct{}
 }
 
 // New starts a gateway. It does not wait for the cluster; see Ready.
@@ -124,6 +124,7 @@ func New(config Config) (*Gateway, error) {
 		prober:       nodeProber{tickDue: make(chan struct{}, 1)},
 		viewChanged:  make(chan struct{}, 1),
 		seedChannels: transport.NewPool(transport.ChannelOptions{Network: config.Network}),
+		executions:   map[*execution]struct{}{},
 	}
 	g.startedAt, g.hotPartitions.policy = time.Now(), config.Reads.HotPartitions
 	g.view.Store(&view{&membership{}, topology.NewRoutingTable()})
@@ -220,9 +221,6 @@ func (g *Gateway) Close() {
 			execution.abort("the gateway shut down")
 		}
 		g.goroutines.Wait()
-		g.mutex.Lock()
-		g.executions.stopTimer()
-		g.mutex.Unlock()
 		g.hotPartitions.expireWindow(nil)
 		g.seedChannels.Close()
 		for _, node := range g.view.Load().nodes {
@@ -241,6 +239,33 @@ func (g *Gateway) startGoroutine(task func()) bool {
 	}
 	g.goroutines.Go(task)
 	return true
+}
+
+// addExecution returns false after Close.
+func (g *Gateway) addExecution(e *execution) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.ctx.Err() != nil {
+		return false
+	}
+	g.executions[e] = struct{}{}
+	return true
+}
+
+func (g *Gateway) removeExecution(e *execution) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	delete(g.executions, e)
+}
+
+func (g *Gateway) listExecutions() []*execution {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	executions := make([]*execution, 0, len(g.executions))
+	for e := range g.executions {
+		executions = append(executions, e)
+	}
+	return executions
 }
 
 // rerouteOnViewChange moves parked operations, and those in flight to a former leader, to the new
