@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kiwave/kvgate/internal/fdlimit"
@@ -135,11 +134,7 @@ func newPebbleOptions(options Options, health *health, pacer *pacer, scheduler *
 	}
 	// Later levels inherit these settings.
 	pebbleOptions.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, IndexBlockSize: 64 << 10, FilterPolicy: bloom.FilterPolicy(10)}
-	// A table of level 0 is soon compacted, and compressing it costs more CPU time than writing all its bytes.
-	compression := pebble.DBCompressionFastest
-	compression.Levels[0] = sstable.NoCompression
-	pebbleOptions.TargetFileSizes[0] = pebbleOptions.TargetFileSizes[1]
-	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
+	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	// A long scan, such as a snapshot's, reads at most 256 KiB ahead. By default it would switch to the kernel's
 	// window, which is 16 MiB on some virtual disks and evicts the pages that requests need.
 	pebbleOptions.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
