@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/kiwave/kvgate/internal/rediscmd"
@@ -10,7 +11,7 @@ import (
 
 // lookaheadFactor bounds the reads that a round repeats to this multiple of those that the earlier rounds
 // finished on average, so that a run of n reads of changing keys costs O(n) operations.
-const lookaheadFactor = 4
+const lookaheadFactor = 3
 
 func (s *session) runOrdering(arguments [][]byte) {
 	isByPartition := rediscmd.IsKeyword(arguments[1], "partition")
@@ -67,6 +68,8 @@ func countIndependentReads(calls []call) (count int) {
 func (p *pipeline) runOrderedReads(calls []call, readCount int) {
 	end := p.planReadGroups(calls[:readCount])
 	defer func() { clear(p.plannedReads) }()
+	secondLookahead := cmp.Or(p.contendedLookahead, end)
+	p.contendedLookahead = 0
 	for next, lookahead, roundCount := 0, end, 0; next < end; roundCount++ {
 		isAnswered := p.runReadRound(calls, next, min(next+lookahead, end))
 		start := next
@@ -74,11 +77,15 @@ func (p *pipeline) runOrderedReads(calls []call, readCount int) {
 		if next, isComplete = p.finishOrderedReads(calls[:end], next); !isAnswered || !isComplete || p.isHoldingTooMuch() {
 			return
 		}
-		// The first round may stop only because a program is new.
-		if scaledCount := lookaheadFactor * (next - start); roundCount == 1 {
+		switch scaledCount := lookaheadFactor * (next - start); roundCount {
+		case 0:
+			// This round may have stopped only because a program is new.
+			lookahead = secondLookahead
+		case 1:
 			lookahead = scaledCount
-		} else if roundCount > 1 {
+		default:
 			lookahead = (lookahead + scaledCount) / 2
+			p.contendedLookahead = lookahead
 		}
 	}
 }
