@@ -2,7 +2,6 @@ package resp
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/kiwave/kvgate/internal/rediscmd"
@@ -11,7 +10,7 @@ import (
 
 // lookaheadFactor bounds the reads that a round repeats to this multiple of those that the earlier rounds
 // finished on average, so that a run of n reads of changing keys costs O(n) operations.
-const lookaheadFactor = 3
+const lookaheadFactor = 4
 
 func (s *session) runOrdering(arguments [][]byte) {
 	isByPartition := rediscmd.IsKeyword(arguments[1], "partition")
@@ -68,8 +67,6 @@ func countIndependentReads(calls []call) (count int) {
 func (p *pipeline) runOrderedReads(calls []call, readCount int) {
 	end := p.planReadGroups(calls[:readCount])
 	defer func() { clear(p.plannedReads) }()
-	secondLookahead := cmp.Or(p.contendedLookahead, end)
-	p.contendedLookahead = 0
 	for next, lookahead, roundCount := 0, end, 0; next < end; roundCount++ {
 		isAnswered := p.runReadRound(calls, next, min(next+lookahead, end))
 		start := next
@@ -77,15 +74,11 @@ func (p *pipeline) runOrderedReads(calls []call, readCount int) {
 		if next, isComplete = p.finishOrderedReads(calls[:end], next); !isAnswered || !isComplete || p.isHoldingTooMuch() {
 			return
 		}
-		switch scaledCount := lookaheadFactor * (next - start); roundCount {
-		case 0:
-			// This round may have stopped only because a program is new.
-			lookahead = secondLookahead
-		case 1:
+		// The first round may stop only because a program is new.
+		if scaledCount := lookaheadFactor * (next - start); roundCount == 1 {
 			lookahead = scaledCount
-		default:
+		} else if roundCount > 1 {
 			lookahead = (lookahead + scaledCount) / 2
-			p.contendedLookahead = lookahead
 		}
 	}
 }

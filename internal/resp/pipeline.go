@@ -82,10 +82,8 @@ type pipeline struct {
 	// unresolved maps a partition key to the ID of a write whose outcome is unknown. That write could
 	// apply after a later command, so it is resolved before any command that must follow it.
 	unresolved map[string][]byte
-	// contendedLookahead is the lookahead of the latest run of reads if its keys kept changing, and otherwise 0.
-	contendedLookahead int
-	heldBytes          int
-	heldCharge         ledger.Charge
+	heldBytes  int
+	heldCharge ledger.Charge
 
 	*roundBuffers
 }
