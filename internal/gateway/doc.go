@@ -1,6 +1,6 @@
 // Package gateway is the stateless tier between clients and storage nodes. It admits a request,
-// validates it, sends one frame to each storage node that leads one of its shards, and merges the
-// answers. A request runs to completion on transport callbacks and has no goroutine.
+// validates it, sends one frame to each storage node that leads one of its shards or witnesses one of its
+// reads, and merges the answers. A request runs to completion on transport callbacks and has no goroutine.
 //
 // Invariants:
 //   - A write is answered with a refusal only if none of its sends can apply. After a send with an
