@@ -103,9 +103,76 @@ Commit 2af257b has a variant that makes the first GiB resident at half of one CP
 | A reused buffer for the encoded proposal, which Raft copies anyway | Removes 7% | Kept |
 | Followers decode commands into a pooled arena | 43.8 and 43.9 µs per call against 44.3 and 44.1; decoding rose from 1.4% to 2.2% of the node | Commit 9d032f5 has it and a9a86f9 removes it |
 
-## What remains
+## What remained after the first round
 
 - On `flat`, memtable inserts are still 17% of a node. Packing request records into one key per batch would need a second, sorted
   write later, because a lookup by ID needs an index. The estimate was 8% of a node for a format change, and it was not built.
 - On `write-heavy`, flushes and compactions are 27%, and 12 points of that are compression. Value separation is the remaining candidate.
 - The largest allocations are the partition cache's copies under writes (20%), and the encoding and joining of large Raft messages (24%).
+
+## The second round
+
+The whole cluster and the generator shared one 8-vCPU machine with a real disk, with 3,000 users and 100 actions outstanding. A figure is the CPU time of one part in the profiles
+of all three storage nodes, in µs per call. Builds alternated. The host's speed moved every figure by up to a fifth between runs.
+
+Nearly all of the cost was memory, not instructions: cache and TLB misses, and the first touch of a page, which this hypervisor maps on demand.
+
+### Write buffers
+
+A memtable insert passes about e × ln(N / B) cold nodes, for N keys in the shard's part of the memtable and B in the sorted batch. A leader's B was about 10. Commits now append to a
+list per shard, which is sorted and drained into Pebble at 1 MiB, with only the last write of each key and one shard state. The format is unchanged, because the Raft log replays a lost list as it does a memtable.
+
+| Applying, drains included, 12 s | Without | With |
+| --- | --- | --- |
+| `flat` | 2.33, 2.43, 2.12 | 1.27, 1.40, 1.20 |
+| `chat` | 1.30, 1.59, 1.78 | 1.08, 1.13, 1.44 |
+| `service` | 1.84, 1.81, 1.86 | 1.30, 1.48, 1.45 |
+| `write-heavy` | 10.0, 10.9, 10.8 | 10.4, 10.4, 8.2 |
+
+`write-heavy` gains nothing, because its batches were large already; the whole machine was faster in its third run. Flushes on `flat` fell from 0.46–0.57 to 0.24–0.36, since overwrites no longer fill the memtable.
+On an unloaded cluster the leader's median commit fell from 37 to 8 µs, in one run each.
+
+- **Reads do not merge the list.** A get copies its row from the list into the cache. Any other miss drains the list if a Bloom filter has its partition. Merging would have touched every cursor and the dead ranges, and the
+  worst case of draining is the old cost plus one copy. Such a drain took 0.2 to 0.4 ms at the median.
+- **The list has no index.** Few lookups pass the caches and the filter, and they search an array of hashes.
+- **A memtable of our own, with ingested tables, was not built.** The remaining skiplist search is 0.13 µs per call on `chat`, and it would need its own flushes, retries and pressure.
+- A read that missed only because a commit overlapped it now tries the cache again on the worker. Otherwise every hot key would cause drains.
+- The first version grew each list by copying and kept four spare ones. That was the node's largest allocation, 690 MB in 40 s. With pooled pages it is 50 MB in 20 s, most of it at the start, and 95 MB with 96 shards.
+
+### Flushes and compactions
+
+| `write-heavy`, 15 s, two runs | Flush | Compaction | Writing files | Verdict |
+| --- | --- | --- | --- | --- |
+| Before | 2.6, 3.3 | 11.0, 14.2 | 5.8, 7.3 | |
+| Tables written in aligned parts of 256 KiB | 3.4, 3.3 | 12.9, 11.2 | 5.5, 3.9 | Kept, and included in the rows below |
+| Value separation from 480 B | 3.2, 3.6 | 9.2, 6.2 | 3.2, 2.6 | Rejected |
+| Level 0 compacted at 6 sublevels instead of 3 | 3.0, 3.1 | 7.3, 7.8 | 3.7, 3.3 | Kept, at 5 |
+
+By itself, writing a file took 1.4 to 1.8 ms of CPU per MB in parts of 8 KB, 0.4 ms in parts of 256 KiB, and 0.2 ms with direct I/O. Direct I/O would send the first read of every block to the disk.
+
+Value separation leaves a deleted value in its blob file after the key's compaction. Purging expired results and reclaiming a full disk both rely on that compaction.
+
+With 6 sublevels, the model of [write admission](write-admission.md) missed its limits for every backlog threshold that was tried. At 5, with the loop's thresholds unchanged:
+
+| 50 s | 3 sublevels | 5 sublevels |
+| --- | --- | --- |
+| `chat`: compaction | 1.12, 1.27, 1.36 | 0.42, 0.63, 0.80 |
+| `chat`: uncached reads | 0.43, 0.36, 0.31 | 0.50, 0.47, 0.37 |
+| `write-heavy`: compaction | 12.1, 14.3, 13.7 | 10.2, 9.8, 11.4 |
+| `write-heavy`: applying and uncached reads | 10.3, 10.8, 11.1 | 12.3, 12.0, 12.5 |
+
+Compression is about half of a flush: 2.1 µs per KB of this text, and 0.9 to decompress. Snappy and MinLZ 1.3.3 were no faster.
+
+| Flush, compaction and writing, 50 s | Level 0 compressed | Uncompressed |
+| --- | --- | --- |
+| `chat` | 1.75, 1.64, 1.61 | 1.31, 1.25, 1.12 |
+| `write-heavy` | 15.1, 15.6, 15.3 | 16.1, 15.7, 16.2 |
+
+That is 5% of a node on `chat`, but flushes write twice the bytes to the disk of the Raft log, and its effect on latency and on the page cache was not measured. "kv/engine: leave level 0 uncompressed" has it, and
+"kv/engine: compress level 0 again" removes it.
+
+### Smaller changes
+
+- The block cache now has huge pages. A third of an uncached read was page faults in `calloc` while that cache grew. Uncached reads on `chat` took 1.15 and 0.76 against 1.25 and 0.97, which is near the noise.
+- A batch sorts its request records only for a lookup. Inserting them was a tenth of applying on `flat`. It was not measured by itself.
+- Caching the version of every written row would spare followers most previous-row seeks here, but only because the benchmark loads its data through the same processes. It was not built.

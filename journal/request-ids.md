@@ -49,6 +49,9 @@ it has dropped. An ID at or above the floor whose fingerprint is absent has no r
 The shard's state stores a bound on the times of its IDs, from which the floor starts after a restart, a snapshot or a split
 ([large-data.md](large-data.md)). A client whose clock is ahead raises the floor for the others, which costs only the seek.
 
+The two Go maps of that design missed the processor's caches twice per write. Each ID now goes to one cache line, which keeps the eight highest pairs of time and
+fingerprint. The lowest of them is that line's floor. The check is still about 4% of applying, and the change was not measured by itself.
+
 ## Digest and checksum
 
 The digest hashes a fixed list of fields, because protobuf bytes are not canonical. 64 bits suffice: two operations are compared only

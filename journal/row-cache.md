@@ -55,3 +55,25 @@ from the cache copies no value. The range is dropped once writes have quadrupled
 
 On `chat`, scans fell from 7.7% of a node to 1.6%, but reads as a whole only from 13–16% to 10–11%, because gets became slower. The cause of that was not established.
 A page with a value above 32 KiB, or one that stops inside a run of deleted keys, is not recorded.
+
+## One lookup per partition, and prefetches
+
+A cached get still took 0.7 µs: a lock, a Go map and a binary search over two arrays, nearly each step a cache miss. Now a stripe lists its own partitions, a run of gets finds its partition once, and a hash index leads to a record
+that has the key beside the value. The gets of a request prefetch their slots, then their records, so the misses overlap. [apply-cost.md](apply-cost.md#the-second-round) has the method.
+
+| Cached reads, µs per call | Before | After |
+| --- | --- | --- |
+| `chat` | 0.90, 0.89, 0.82 | 0.60, 0.52, 0.55 |
+| `flat` | 0.89, 0.93, 0.90 | 0.72, 0.63, 0.61 |
+
+The guess was 0.2. A fifth to a third of what remains is in the prefetch instructions themselves, which probably wait for page walks. Go's nil check of a pointer to an array reads its first byte, which was one more miss per lookup.
+
+**Writes.** The first write to a loaded partition used to copy all of it. The first replacement gave each written row its own allocation ("kv/cache: index partitions by hash, look them up once per run of gets, and prefetch rows"). That made
+77,000 objects and doubled the collector's time, from 0.06 to 0.12 µs per call. "kv/cache: append a partition's writes to a few chunks, so that collections mark few objects" replaces it, and with the keys and links inside the partition the time is 0.05 to 0.08 again.
+The cache is not most of a collection: `flat` caches no partition, and still marks for about 7 ms of CPU.
+
+Three changes were not measured by themselves:
+
+- A partition keeps values of up to 128 KiB instead of 32. One larger value used to make every scan over it a miss.
+- The row table allocates pages. Growing its rings by copying was 6% of applying in a node's first seconds.
+- Partitions use the memory that the row table has not allocated. With 4,000 users they were being evicted while three quarters of that table were empty.

@@ -69,3 +69,15 @@ A preload of 5 million keys with a cache of 256 MiB, on one machine, one run eac
 
 The smaller multiplier lets overwritten rows take up to a quarter of the last level's size instead of a ninth. The smaller base level wrote more, so one faster run did not justify it.
 Value separation needs fault tests for its files. Compression per level and the memtable's size were not measured.
+
+## Short peaks after an overload
+
+[Compacting level 0 at 5 sublevels](apply-cost.md#flushes-and-compactions) and a change of the controller together failed the model's test: 0.08% of the actions were refused after the overload. Level 0 was still deep then, the ratio was
+near 0.8, and the noise of a rate over 200 ms took it above 1. Other seeds showed that the flaw was older. The ratio now uses the lower of that rate and one smoothed over an eighth of a memtable.
+
+| Of 160 runs with 40 seeds | Refusals after the overload | A window outside 0.8 to 1.3 |
+| --- | --- | --- |
+| 3 sublevels | 3 | 5 |
+| 5 sublevels | 7 | 3 |
+| That, with the depth smoothed over 5 memtables instead of 3 | 4 | 19 |
+| 5 sublevels and the smoothed rate, over a half to a 16th of a memtable | 0 | 3 |
