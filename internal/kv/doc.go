@@ -4,8 +4,9 @@
 // Invariants:
 //
 //   - Pebble's write-ahead log is disabled, because the caller replays the Raft log. A Batch commits
-//     its rows, request records and wire.ShardState in one Pebble batch, and Pebble flushes whole
-//     memtables in order, so after a crash every shard is at the end of one of its batches.
+//     its rows, request records and wire.ShardState together, to Pebble or to the shard's write buffer.
+//     Buffers are drained and memtables flushed whole and in order, so after a crash every shard is at the
+//     end of one of its batches.
 //   - The results of writes and the logical content of a shard depend only on the applied commands.
 //     A row that is expired by replicated time is absent, whether or not it is still on disk.
 //   - A shard owns exactly the keys whose position is in its hash range.

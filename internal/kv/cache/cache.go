@@ -38,8 +38,8 @@ func New(cacheBytes int64) *Cache {
 // A Shard is one shard's part of the Cache. Commits keep it current.
 //
 // Invariant: while a stripe's epoch is even, each of its entries equals the committed row. A commit
-// makes the epoch odd before Pebble shows its changes, and even again once the entries do too. So
-// no read sees an older row than an earlier read did, whether either used the cache or not.
+// makes the epoch odd before an uncached read can see its changes, and even again once the entries
+// have them. So no read sees an older row than an earlier read did, whether either used the cache or not.
 type Shard struct {
 	*Cache
 	// deadRangeMutex guards deadRanges; see CommittedDeadRanges. A stripe's mutex precedes it.

@@ -2,7 +2,7 @@ package cache
 
 // CommittedDeadRanges is one reader's access to Shard.deadRanges.
 //
-// Invariant: a commit removes each key that it puts from those ranges before Pebble shows the row. So a
+// Invariant: a commit removes each key that it puts from those ranges before a read can see the row. So a
 // range that a reader finds after it has opened its iterator has no row that is more recent than the range.
 // The range's epoch excludes the opposite case, an iterator that precedes the deletions.
 type CommittedDeadRanges struct {

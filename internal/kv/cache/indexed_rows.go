@@ -103,7 +103,7 @@ func (r *IndexedRows) searchOrder(sortKey []byte) int {
 	return index
 }
 
-// setRow stores or deletes a row. The rows and sortKey together must not exceed maxPartitionBytes, so that offsets fit.
+// setRow stores or deletes a row. The rows and sortKey together must not exceed maxPartitionBytes, so that every offset fits.
 func (r *IndexedRows) setRow(sortKey []byte, changed layout.Row) {
 	hash := xxhash.Sum64(sortKey)
 	slotIndex, previous := r.findRecord(sortKey, hash)

@@ -195,8 +195,12 @@ func (c *partitionCache) updateRowLocked(stripe *cacheStripe, rowKey []byte, cha
 	if partition == nil || !partition.coversSortKey(sortKey) {
 		return
 	}
+	if partition.Rows.rowBytes+len(sortKey) > maxPartitionBytes {
+		c.removePartitionLocked(partition)
+		return
+	}
 	partition.Rows.setRow(sortKey, changed)
-	if partition.Rows.rowCount > partition.MaxRowCount || partition.Rows.rowBytes > maxPartitionBytes {
+	if partition.Rows.rowCount > partition.MaxRowCount {
 		c.removePartitionLocked(partition)
 	} else {
 		c.chargePartitionLocked(partition)
