@@ -1,7 +1,7 @@
 # Overload: one decision per action, one loop per server
 
 This replaces the controller of [admission.md](admission.md). [overload-scenarios.md](overload-scenarios.md) has the failures that
-led to it, and [credits.md](credits.md) the alternative.
+led to it, and [credits.md](credits.md) the alternative. [overload-loop.md](overload-loop.md) replaces the loop that is described here.
 
 ## Problem
 
@@ -110,7 +110,9 @@ The collapse to 21 actions/s did not return. But goodput is lower than that of 8
 the user waits 11 ms per stage in the network anyway. The admitted rate also swings between 16 and 958 per second in one run, as it does with 8f21311: an action lasts longer
 than the loop's time constant of 200 ms.
 
-## Open
+## What was left open
+
+[overload-loop.md](overload-loop.md) takes up each item.
 
 1. **The onset.** Detection takes about 80 ms, and at ten times the capacity that admits most of a second of work. It causes nearly all broken actions, and quiet tenants' p99
    of 0.3 to 0.6 s over a burst of 8 s. Only the gateway sees the true arrivals, because the storage node's backlog waits in its sockets. A bound on new actions in

@@ -262,22 +262,26 @@ func TestBurstOfLightTenantsSinglesOutNone(t *testing.T) {
 	}
 }
 
-func TestPauseBesideAnotherEventRefusesNothing(t *testing.T) {
-	const eventTime = 10 * time.Second
-	for name, event := range map[string]struct {
-		addedLoad    float64
-		requestBytes int
-	}{"load rises by 60%": {addedLoad: 0.12}, "one large request": {addedLoad: 0.001, requestBytes: 16 << 20}} {
-		for _, pauseStart := range []time.Duration{eventTime, eventTime + time.Second} {
-			m := newModel(Config{}, 4)
-			steady, added := newSource("", 0.2, 0, 15).editFlow(spreadOverTenants(4)), newSource("", event.addedLoad, 10, 15).editFlow(spreadOverTenants(4))
-			m.schedule(eventTime, func() {
-				m.controller.RecordWork(modelEpoch.Add(m.now), &Ticket{Flow: Flow{Tenant: 1}}, Work{Calls: 1, Bytes: event.requestBytes})
-			})
-			m.schedule(pauseStart, func() { m.idleAt = m.now + 70*time.Millisecond })
-			m.run(steady, added)
-			expectBetween(t, fmt.Sprintf("%s, pause at %s: success ratio", name, pauseStart), summarize(0, 15, steady, added).successRatio, 1, 1)
-		}
+func TestShortDelayDuringModerateRiseRefusesNothing(t *testing.T) {
+	for delayStart := 10*time.Second + 250*time.Millisecond; delayStart < 12*time.Second; delayStart += 250 * time.Millisecond {
+		m, steady, added := newModel(Config{}, 4), newSource("", 0.4, 0, 15), newSource("", 0.35, 10, 15)
+		m.schedule(delayStart, func() { m.extraDelay = func() time.Duration { return 25 * time.Millisecond } })
+		m.schedule(delayStart+60*time.Millisecond, func() { m.extraDelay = func() time.Duration { return 0 } })
+		m.run(steady, added)
+		expectBetween(t, fmt.Sprint("success ratio with a delay at ", delayStart), summarize(0, 15, steady, added).successRatio, 1, 1)
+	}
+}
+
+func TestPauseAfterOneLargeRequestRefusesNothing(t *testing.T) {
+	for _, sizeBytes := range []int{1 << 20, 4 << 20, 16 << 20} {
+		m, steady := newModel(Config{}, 4), newSource("", 0.05, 0, 15).editFlow(spreadOverTenants(4))
+		m.costFactor = 10
+		m.schedule(10*time.Second, func() {
+			m.controller.RecordWork(modelEpoch.Add(m.now), &Ticket{Flow: Flow{Tenant: HashTenant("0")}}, Work{Calls: 1, Bytes: sizeBytes})
+			m.idleAt = m.now + 300*time.Millisecond
+		})
+		m.run(steady)
+		expectBetween(t, fmt.Sprint("success ratio with size_bytes=", sizeBytes), summarize(0, 15, steady).successRatio, 1, 1)
 	}
 }
 

@@ -1,0 +1,94 @@
+# The control loop: demand from starts, admission at the rate of a window
+
+This keeps the levels, flows and reports of [overload.md](overload.md), and replaces how a server computes them.
+
+## Problem
+
+Of 96 unseen random workloads, 81 met the targets and six broke more than 1% of their actions. The SDK's burst test failed one run in ten. The traces showed these causes.
+
+| Seed | What happened | Cause |
+| --- | --- | --- |
+| 2082 | 35% broken; the admitted rate swung between 280 and 17,800 actions/s | The integral grew by the delay over the limit, so a backlog soon took it to the level that refuses running actions. The demand came from all requests, and followed the levels only after an action's latency |
+| 2059, 2081, 2067 | One stage at 10 times the capacity: an admitted p99 of 0.7 to 1.9 s. Seed 2067 then admitted almost nothing for half a second | A saturated storage node sees no more starts than it serves, and sees a queue only when its requests finish |
+| 2053 | Goodput 0.85 beside one bursting tenant | The strict target |
+| 2007 | 16% of the quiet tenants' actions refused | The partition of flags was taken for a new hot partition, because its Misra-Gries slot had lost the usual share |
+
+When they ran again, only 2082 and 2059 (0.6%) broke actions. For 2087, 2081, 2067 and 2053, the cause of the broken actions was therefore not observed.
+
+## Cheaper experiments
+
+Compactions took 23% of the CPU time of three seeds, because the simulation's small disk reserve made a memtable 1 MiB. Each sync copied a whole log segment, which took 9%. Both are gone. The rest of
+the profile is flat, so a seed still takes about a minute, and `-workloads.capacity` saves up to half of that. It also skips the data that the search writes, so such a run can differ: seed 2024 then never recovers,
+because its latency still rises with its data.
+
+Most tuning therefore used a throwaway discrete-event model of the same cluster around the real `admission` package, at about a second per seed. It reproduced the failures of seeds 2081 and 2082.
+"Model" below means seeds 2001 to 2100 or 2200 in it. Its capacity is searched without shedding, so it is harsher than the test.
+
+## Design
+
+- **Demand is the rate of starts times the cost of an action.** That takes an action's latency out of the inner loop. A later request counts as 1/64 of a start, for nodes that see no first request.
+- **The gain is 1:** the server admits its throughput times target over delay, which is the rate that a window would give. The integral is slow and bounded.
+- **A gateway also sheds by its backlog,** its outstanding calls over its completion rate. That signal has no measurement delay. It ignores the first 16 requests, so with 600 gateways it is only a backstop.
+- **Steady flows are spared as a group,** and the others divide the rest. This replaces the correction that was weighted per flow.
+- **The targets follow a whole request.** Gateways send storage nodes a tolerance that includes the network.
+
+| Model, first version | Old loop | New loop |
+| --- | --- | --- |
+| Seeds of 100 that broke more than 1% | 4 | 0 |
+| Admitted p99 with storage as the bottleneck: median, worst | 347, 1,916 ms | 246, 597 ms |
+| The same with gateways | 547, 1,998 ms | 398, 1,247 ms |
+
+## A real window
+
+With a window, a gateway refuses a new action while too much is outstanding. To bound what that could gain, the model got an oracle that knows the bursting tenant from the first instant, and picks
+the smallest window with a goodput of 0.9 for each seed. The figures are the quiet tenants' p99 over their baseline, as the median and the 90th percentile of the storage-bound seeds.
+
+| Oracle | 6 gateways | 48 gateways |
+| --- | --- | --- |
+| One window for the fleet | 1.4, 1.8 | 1.4, 1.9 |
+| A window per gateway | 1.7, 2.0 | 2.1, 2.8 |
+| A constant level | 2.0, 3.4 | 2.8, 4.0 |
+
+A window per gateway loses much of its advantage as the fleet grows. A practical form, which moves a shed flow's level by the gateway's outstanding requests over their mean, gave 0.03 more goodput at the same
+p99. It was not built into the product, because gateways would then disagree on an action, and the SDK could refuse less without sending.
+
+## What went wrong on the way
+
+| Attempt | Result | Change |
+| --- | --- | --- |
+| Weigh all windows alike | While a queue drained, one admitted action stood for 100, and tenants changed between steady and grown. Goodput 0.74 (model, seed 2083) | Windows count by the admitted fraction, and steady flows are tested by their sum: 0.90 or more |
+| No negative integral | All nine servers kept shedding at a fraction of their targets, and the highest of their noisy levels applied. Goodput 0.89 (seed 2014) | The integral turns negative far below the target, so such a server stops |
+| A tenant is heavy by its estimated demand | At a high level each admitted action made its tenant heavy, and the pool of light tenants seemed steady (seed 2082) | It becomes heavy by what was admitted |
+| Shed by the backlog during any surge | A new gateway with a paused storage node refused actions | The answers that do arrive must be late too |
+| Start on a surge and 25 ms above the limit | On real processes, a pause during a search step of 1.6 times caused refusals, and the search ended at 290 actions/s | The surge must exceed the throughput over 200 ms. Three later searches found 576 to 648 |
+| Reset the standing time at any dip | A slow node that answered in batches reached a delay of 3 s without shedding, and 88% broke (model, seed 2037) | The time runs backward during a dip |
+| Protect only after a surge of the total | Quiet p99 of 5.5 times, onset included (model) | The growth of one flow is enough: 2.8 times |
+| Allow steady flows 25 ms per action | Few goodput misses, but up to 10 times the p99 of fast actions (model) | Removed |
+| A tolerance from the variance of the smoothed delay | No gain | Removed |
+| Charge a request all its bytes | One put of 4 MiB and a pause shed the steady tenants for a second | One request counts at most a sixteenth of a second's cost |
+| The key of the running level was 1 | A hot partition with that hash lost running actions | Another key, which is never taken as a partition |
+
+## Goodput against the quiet tenants' latency
+
+The two targets conflict on servers whose batches grow with their queue. These are means over the 12 model seeds with the lowest goodput. The p99 omits the first 2 s.
+
+| Tolerance | Goodput | Quiet p99 over the baseline |
+| --- | --- | --- |
+| 1.4 times the usual latency | 0.85 | 1.97 |
+| 2 times | 0.89 | 2.18 |
+| Half of it plus 2.5 mean deviations | 0.85 | 2.00 |
+| **Half of it plus 4** | 0.90 | 2.20 |
+| Half of it plus 6 | 0.95 | 2.64 |
+
+The deviation gives a nearly constant latency less room. The package's FIFO test has such a latency, and measured 3.5 with "2 times" and 2.5 to 2.8 in the final form, which also has a gain of 4 above the strict target.
+
+## Results
+
+RESULTS
+
+## Open
+
+1. **The onset of a tenfold burst** still gives quiet tenants a p99 of up to half a second over an 8 s burst. Storage nodes start to shed after about 100 actions, and about as many follow before the levels arrive.
+   Only queues that favour steady flows would remove that.
+2. **Gateways with a few actions per second** need about a second to tell a burst from noise. With 20 stages, admitted actions then come close to a timeout of 2 s.
+3. **The package has 29 named constants,** but several thresholds are small multiples of them.
