@@ -264,7 +264,7 @@ func TestBurstOfLightTenantsSinglesOutNone(t *testing.T) {
 
 func TestShortDelayDuringModerateRiseRefusesNothing(t *testing.T) {
 	for delayStart := 10*time.Second + 250*time.Millisecond; delayStart < 12*time.Second; delayStart += 250 * time.Millisecond {
-		m, steady, added := newModel(Config{}, 4), newSource("", 0.4, 0, 15), newSource("", 0.35, 10, 15)
+		m, steady, added := newModel(Config{}, 4), newSource("", 0.3, 0, 15), newSource("", 0.42, 10, 15)
 		m.schedule(delayStart, func() { m.extraDelay = func() time.Duration { return 25 * time.Millisecond } })
 		m.schedule(delayStart+60*time.Millisecond, func() { m.extraDelay = func() time.Duration { return 0 } })
 		m.run(steady, added)
