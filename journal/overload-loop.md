@@ -66,6 +66,8 @@ p99. It was not built into the product, because gateways would then disagree on 
 | Allow steady flows 25 ms per action | Few goodput misses, but up to 10 times the p99 of fast actions (model) | Removed |
 | A tolerance from the variance of the smoothed delay | No gain | Removed |
 | Charge a request all its bytes | One put of 4 MiB and a pause shed the steady tenants for a second | One request counts at most a sixteenth of a second's cost |
+| Excuse a delay when its resource's completions fall to a third | Reads starved the writes, whose target then rose to 240 ms, and 2.5% broke (seed 3020) | The admitted load must have halved too. Storage nodes also count their throughput at completion |
+| Allow a gateway's backlog the limits of both parts of a round trip | With one stage that is 200 ms. Goodput 0.89 and an admitted p99 of 1.4 s (seed 3028) | 100 ms: 0.98 and 0.95 s |
 | The key of the running level was 1 | A hot partition with that hash lost running actions | Another key, which is never taken as a partition |
 
 ## Goodput against the quiet tenants' latency

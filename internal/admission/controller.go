@@ -11,7 +11,7 @@ type Config struct {
 	// Disabled sheds nothing and only measures. It saves nothing and removes the protection against overload,
 	// so it is only for the control arm of a benchmark. See journal/admission.md.
 	Disabled bool
-	// GetOutstandingCalls, if set, returns the admitted calls that wait for the next server. It must not block.
+	// GetOutstandingCalls, if set, returns the calls that are admitted and not yet answered. It must not block.
 	GetOutstandingCalls func() int
 }
 

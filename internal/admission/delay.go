@@ -126,7 +126,7 @@ func (d *delayMeter) learnUsualDelay(elapsed time.Duration, isSurging bool, base
 
 // excuseDelay takes every window. A server with a backlog stays busy. If shedding has cut its completions to a third
 // and the delay is still too long, that delay does not come from the load, and it returns true.
-func (d *delayMeter) excuseDelay(elapsed time.Duration, isOverloaded, isAboveTarget bool) (isExcused bool) {
+func (d *delayMeter) excuseDelay(elapsed time.Duration, isOverloaded, persistsWithoutLoad bool) (isExcused bool) {
 	d.completions = d.completions*computeDecay(elapsed, rateTimeConstant) + d.window.count
 	if !isOverloaded {
 		// The overload may begin with a loss of capacity, which the slower count does not show yet.
@@ -135,7 +135,7 @@ func (d *delayMeter) excuseDelay(elapsed time.Duration, isOverloaded, isAboveTar
 	if !isOverloaded || d.completions > d.peakCompletions {
 		d.peakCompletions = d.completions
 	}
-	if d.independentFor += min(elapsed, delayTimeConstant); !isAboveTarget || d.completions > d.peakCompletions/3 {
+	if d.independentFor += min(elapsed, delayTimeConstant); !persistsWithoutLoad || d.completions > d.peakCompletions/3 {
 		d.independentFor = 0
 	}
 	// The last requests of a backlog look the same for a moment.

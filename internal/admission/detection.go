@@ -58,12 +58,12 @@ func (c *Controller) computeMaxLinkDelayLocked() float64 {
 // healthy server. Unlike a measured delay, it rises as soon as a request is admitted. It is 0 unless actions
 // surge and the answers that do arrive are late, because the backlog is otherwise that of a fault.
 func (c *Controller) computeBacklogRatioLocked() float64 {
-	if !c.demand.isBursting() {
+	if !c.demand.isSurging() || !c.isOverloaded && !c.demand.isBursting() {
 		return 0
 	}
 	link, downstream := c.computeTargetsLocked(Link), c.computeTargetsLocked(Downstream)
 	if c.delays[Link].current.get() <= link.protected && c.delays[Downstream].current.get() <= downstream.protected {
 		return 0
 	}
-	return c.demand.computeBacklogDelay() / (link.limit + downstream.limit)
+	return c.demand.computeBacklogDelay() / max(link.limit, link.protected+downstream.protected+2*c.computeBaseLimitLocked())
 }

@@ -100,3 +100,18 @@ func TestServerThatIsNotTheBottleneckStopsShedding(t *testing.T) {
 		t.Error("the server still sheds after 3s at its usual delay")
 	}
 }
+
+func TestDelayOfStarvedWritesIsNotExcused(t *testing.T) {
+	observeWrites := func(delay time.Duration, stride int) func(*scriptedServer, int) {
+		return func(s *scriptedServer, index int) {
+			if index%stride == 0 {
+				s.ObserveDelay(s.now, Writes, delay)
+			}
+		}
+	}
+	s := newScriptedServer(observeWrites(time.Millisecond, 1))
+	s.offerActions(500, time.Second, observeWrites(200*time.Millisecond, 1))
+	if !s.offerActions(500, 2*time.Second, observeWrites(200*time.Millisecond, 5)) {
+		t.Error("shedding ended although the admitted load and the delay of writes did not fall")
+	}
+}

@@ -50,9 +50,11 @@ func (c *Controller) closeDueWindowLocked(now time.Time) {
 // that the load does not explain is accepted, because shedding would refuse everything without lowering it.
 func (c *Controller) closeDelayWindowsLocked(elapsed time.Duration, isHealthy bool) {
 	baseLimit, isSurging, rateDecay := c.computeBaseLimitLocked(), c.demand.isSurging(), computeDecay(elapsed, rateTimeConstant)
+	// One resource's completions also fall when the others starve it.
+	isThrottled := c.isOverloaded && c.demand.admitted.cost/rateTimeConstant.Seconds() < c.peakCapacity/2
 	for resource := range resourceCount {
 		meter := &c.delays[resource]
-		if meter.excuseDelay(elapsed, c.isOverloaded, c.isOverloaded && c.isAboveTarget[resource]) {
+		if meter.excuseDelay(elapsed, c.isOverloaded, isThrottled && c.isAboveTarget[resource]) {
 			c.capacity, c.pressure = c.peakCapacity, 0
 		}
 		if isHealthy {

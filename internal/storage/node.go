@@ -87,6 +87,8 @@ func openNode(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	limits := ledger.New(config.Limits)
+	config.Admission.GetOutstandingCalls = limits.OutstandingCalls
 	node := &Node{
 		config:            config,
 		logger:            config.Logger,
@@ -99,7 +101,7 @@ func openNode(config Config) (*Node, error) {
 		pool:              transport.NewPool(transport.ChannelOptions{Network: config.Network}),
 		admission:         admission.New(config.Admission),
 		requests:          make(chan *execution, config.Limits.Calls),
-		ledger:            ledger.New(config.Limits),
+		ledger:            limits,
 		metrics:           newMetrics(),
 	}
 	node.health.initialize(config)
