@@ -29,8 +29,8 @@ type loop struct {
 	// readyAt estimates when the connections in ready became readable.
 	readyAt time.Time
 	tasks   []*Task
-	// runTime is the time in batches since the loop last waited or yielded.
-	runTime time.Duration
+	// scheduledAt is when the loop last got its processor, which it keeps while it yields the CPU.
+	scheduledAt time.Time
 	// hasLeft is set once another goroutine has replaced this one.
 	hasLeft bool
 
@@ -52,16 +52,15 @@ func (l *loop) run() {
 
 // findReadyConnections blocks until ready is not empty. It returns false once the poller is closed.
 func (l *loop) findReadyConnections() bool {
-	if l.runTime > maxRunTime {
-		l.runTime = 0
+	if time.Since(l.scheduledAt) > maxRunTime {
 		runtime.Gosched()
+		l.scheduledAt = time.Now()
 	}
 	l.collectEvents(false)
 	for yieldCount := 0; len(l.ready) == 0 && yieldCount < maxYieldCount && l.poller.yielder.tryYield(); yieldCount++ {
 		l.collectEvents(false)
 	}
 	for len(l.ready) == 0 {
-		l.runTime = 0
 		if notifier, isOpen := l.poller.acquireNotifier(l); !isOpen || !l.awaitEvents(notifier) {
 			return false
 		}
@@ -71,7 +70,9 @@ func (l *loop) findReadyConnections() bool {
 
 // awaitEvents is collectEvents after notifier has fired.
 func (l *loop) awaitEvents(notifier epollInstance) bool {
-	return notifier.raw.Read(consumeNotification) == nil && l.collectEvents(true)
+	err := notifier.raw.Read(consumeNotification)
+	l.scheduledAt = time.Now()
+	return err == nil && l.collectEvents(true)
 }
 
 // consumeNotification reports whether the notifier has fired, which disarms it.
@@ -102,7 +103,6 @@ func (l *loop) handleBatch() {
 		}
 	}
 	l.tasks = group.endBatch(l.tasks)
-	l.runTime += time.Since(startedAt)
 }
 
 // leave ends the batch, and passes its remaining connections to a new goroutine that replaces this one.
