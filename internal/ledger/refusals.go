@@ -12,17 +12,18 @@ const (
 	refusalShareDivisor = 8
 	// minRefusalTime is the cost of a refusal that has not waited.
 	minRefusalTime = 10 * time.Microsecond
-	// minEnforcedRefusalTime replaces it while hints are enforced. The pauses remove the queue, so the measured
-	// time would shorten them until the CPU is saturated again.
-	minEnforcedRefusalTime = time.Millisecond
+	// enforcedRefusalTime replaces the measured time while hints are enforced. The pauses remove the queue, so
+	// the measured time would shorten them until the CPU is saturated again.
+	enforcedRefusalTime = time.Millisecond
 	// refusalsPerServedRequest are free. Shedding controls their number through the requests that it admits,
 	// so a burst of up to this many times the capacity needs no backoff.
 	refusalsPerServedRequest = 10
 	// freeRefusalTime is the duration of one of those. A slower refusal counts as several, because shedding has
 	// then failed to keep the queue short.
 	freeRefusalTime = 5 * time.Millisecond
-	// maxFreeRefusals is how many of those a tenant may save.
-	maxFreeRefusals = 20 * refusalsPerServedRequest
+	// maxFreeRefusals is how many of those a tenant may save. They cover the first second of a burst, in which
+	// nearly all is refused. Pauses that begin then make actions of several requests time out, and so persist.
+	maxFreeRefusals = 2000 * refusalsPerServedRequest
 	// maxBackoff also bounds how long a backoff outlasts an overload.
 	maxBackoff = time.Second
 	// markLifetime spans a pause and the next refusal of the paused client.
@@ -51,9 +52,9 @@ func (m *RefusalMeter) RecordServed() {
 func (m *RefusalMeter) RecordRefusal(now time.Time, duration time.Duration) {
 	isEnforced := m.isEnforced(now)
 	if isEnforced {
-		duration = max(duration, minEnforcedRefusalTime)
+		duration = enforcedRefusalTime
 	} else if m.freeCount.Load() > 0 {
-		m.freeCount.Add(-int32(max(min(duration, RetryAfter)/freeRefusalTime, 1)))
+		m.freeCount.Add(-int32(min(max(duration/freeRefusalTime, 1), refusalsPerServedRequest)))
 		return
 	}
 	// A single stall must not fill the bucket.
