@@ -41,6 +41,7 @@ burst:
     # A built-in workload or a file, with keys of its own; "" uses the baseline's.
     workload: ""
     # Whether another process sends it, on half of the generator's CPUs. It needs clients and a workload.
+    # The gateways' concurrency, the frame and hedge counts and the client CPU time then omit that traffic.
     own_process: false
     # The kind of its own clients; "" uses the baseline's.
     client_kind: ""

@@ -7,4 +7,5 @@ burst:
     baseline_traffic_success_ratio: {min: 0.999}
     baseline_traffic_p99_ratio: {max: 2}
     hint_ignoring_refusal_p99_ms: {}
-    hint_ignoring_refusals_per_second: {}
+    # A pause lasts at most 1 s, so a lower rate means that the callers did not all run.
+    hint_ignoring_refusals_per_second: {min: 1500}
