@@ -285,6 +285,23 @@ func TestPausesEndWhenPooledCallsOpenMoreConnections(t *testing.T) {
 	})
 }
 
+func TestSteadyTenantIsNotPausedAtTheStartOfItsBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const refusalTime = 50 * time.Millisecond
+		var requestCount atomic.Int64
+		f := startFixture(t, Options{}, func(request *wire.Request) *wire.Response {
+			if requestCount.Add(1) <= 400 {
+				return respondWith(&wire.Result{Version: 1})(request)
+			}
+			time.Sleep(refusalTime)
+			return &wire.Response{Failure: wire.NewRefusal(wire.CodeOverloaded, testHint, "shed")}
+		})
+		if longest := slices.Max(f.runPooledCalls(time.Millisecond, 2000)); longest > refusalTime {
+			t.Errorf("a call took %s, expected %s", longest, refusalTime)
+		}
+	})
+}
+
 // The pauses keep the bucket below its overflow, which must not end them.
 func TestPausesLastAsLongAsTheFlood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -18,12 +18,13 @@ const (
 	// refusalsPerServedRequest are free. Shedding controls their number through the requests that it admits,
 	// so a burst of up to this many times the capacity needs no backoff.
 	refusalsPerServedRequest = 10
-	// freeRefusalTime is the duration of one of those. A slower refusal counts as several, because shedding has
-	// then failed to keep the queue short.
-	freeRefusalTime = 5 * time.Millisecond
 	// maxFreeRefusals is how many of those a tenant may save. They cover the first second of a burst, in which
 	// nearly all is refused. Pauses that begin then make actions of several requests time out, and so persist.
 	maxFreeRefusals = 2000 * refusalsPerServedRequest
+	// A refusal that takes slowRefusalTime is free only if the tenant has saved steadyFreeRefusals. A new flood
+	// has not, and would otherwise keep a long queue for ten times the requests that were served before it was shed.
+	slowRefusalTime    = 10 * time.Millisecond
+	steadyFreeRefusals = maxFreeRefusals / 10
 	// maxBackoff also bounds how long a backoff outlasts an overload.
 	maxBackoff = time.Second
 	// markLifetime spans a pause and the next refusal of the paused client.
@@ -53,8 +54,8 @@ func (m *RefusalMeter) RecordRefusal(now time.Time, duration time.Duration) {
 	isEnforced := m.isEnforced(now)
 	if isEnforced {
 		duration = enforcedRefusalTime
-	} else if m.freeCount.Load() > 0 {
-		m.freeCount.Add(-int32(min(max(duration/freeRefusalTime, 1), refusalsPerServedRequest)))
+	} else if count := m.freeCount.Load(); count > steadyFreeRefusals || count > 0 && duration < slowRefusalTime {
+		m.freeCount.Add(-1)
 		return
 	}
 	// A single stall must not fill the bucket.
