@@ -49,6 +49,8 @@ type fakeCluster struct {
 	// intercept, if set, may replace a node's result for an operation.
 	intercept          func(nodeID uint64, operation *wire.Operation) *wire.Result
 	ignoresReadQueries bool
+	// failure, if set, answers every request as a whole.
+	failure *wire.Result
 }
 
 func formatHost(nodeID uint64) string { return fmt.Sprintf("storage-%d", nodeID) }
@@ -63,6 +65,10 @@ func runWithCluster(t *testing.T, config Config, test func(t *testing.T, c *fake
 			t.Fatal("the gateway is not ready")
 		}
 		test(t, c)
+		// A poll of a crashed node is charged for the round trip of its dial.
+		if c.gateway.ledger.Requests.Used() != 0 {
+			advanceTime(2 * time.Millisecond)
+		}
 		c.requireNothingOutstanding()
 	})
 }
@@ -239,6 +245,9 @@ func (c *fakeCluster) executeLocked(nodeID uint64, request *wire.Request) *wire.
 	}
 	if request.ReadQuery == nil || len(request.Operations) > 0 {
 		c.frames[nodeID] = append(c.frames[nodeID], request)
+	}
+	if c.failure != nil {
+		return &wire.Response{Failure: c.failure}
 	}
 	response, responseBytes := &wire.Response{Load: c.loads[nodeID]}, 0
 	for _, operation := range request.Operations {

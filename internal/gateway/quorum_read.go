@@ -36,6 +36,8 @@ type quorumState struct {
 	// heldCount counts the tasks that have a holder.
 	heldCount  int32
 	hedgeCount int32
+	// largePayloadBytes sums the large responses that have been kept, proven or not.
+	largePayloadBytes int
 	// hasLeaderOnly is set if leaderOnlyCount has been positive.
 	hasLeaderOnly bool
 }
@@ -199,7 +201,7 @@ func (e *execution) handleQuorumResponse(frame *quorumFrame, payload []byte, err
 		if errors.Is(err, transport.ErrDiscarded) {
 			e.refuseHeldReadsForMemoryLocked(now, frame)
 		} else if failure := response.GetFailure(); failure.GetCode().IsRefusal() {
-			e.refuseHeldReadsLocked(frame, causeStorage, failure.CloneVT())
+			e.countRefusals(causeStorage, e.endHeldReadsLocked(frame, failure.CloneVT()))
 		}
 		isRetained, hasReleased := e.recordAnswersLocked(now, frame, response, len(payload))
 		if isRetained {
@@ -219,9 +221,7 @@ func (e *execution) recordAnswersLocked(now time.Time, frame *quorumFrame, respo
 	evidence, results := response.GetReadEvidence(), response.GetResults()
 	isComplete := len(evidence) == len(frame.parts) && len(results) == frame.readCount
 	if isComplete && slices.ContainsFunc(frame.parts, func(part framePart) bool { return part.hasReads && !part.group.isOver }) {
-		if isRetained = e.chargeUnreservedLocked(now, payloadBytes); !isRetained {
-			e.refuseHeldReadsForMemoryLocked(now, frame)
-		}
+		isRetained = e.retainAnswersLocked(now, frame, payloadBytes)
 	}
 	for position, part := range frame.parts {
 		group, answer := part.group, readAnswer{}
@@ -318,21 +318,38 @@ func (e *execution) endOtherAttemptsLocked(task *task) (hasReleased bool) {
 	return task.holder != nil && e.releaseLocked(task.holder)
 }
 
-// refuseHeldReadsLocked ends the first attempts whose data a leader has read or refused for frame. The leader's path
-// would only repeat the refusal.
-func (e *execution) refuseHeldReadsLocked(frame *quorumFrame, cause string, refusal *wire.Result) {
+// retainAnswersLocked charges a response of payloadBytes, or ends its first attempts and returns false. Each node
+// serves its first read whatever its size, so the responses of many nodes could exceed the budget many times.
+func (e *execution) retainAnswersLocked(now time.Time, frame *quorumFrame, payloadBytes int) bool {
+	isLarge := payloadBytes > ledger.MaxSmallBytes
+	switch {
+	case isLarge && e.quorum.largePayloadBytes >= e.request.ResponseBudget():
+		e.endHeldReadsLocked(frame, &wire.Result{Code: wire.CodeResponseFull})
+		return false
+	case !e.chargeUnreservedLocked(now, payloadBytes):
+		e.refuseHeldReadsForMemoryLocked(now, frame)
+		return false
+	case isLarge:
+		e.quorum.largePayloadBytes += payloadBytes
+	}
+	return true
+}
+
+// endHeldReadsLocked gives failure to the first attempts whose data frame asked for, because the leader's path would only
+// repeat it. It returns the number of their reads.
+func (e *execution) endHeldReadsLocked(frame *quorumFrame, failure *wire.Result) (readCount int) {
 	for _, part := range frame.parts {
-		if group := part.group; group.leader == frame.node && e.releaseLocked(group) {
-			group.isOver = true
+		if group := part.group; part.hasReads && group.leader != nil && e.releaseLocked(group) {
+			group.isOver, readCount = true, readCount+len(group.taskIndexes)
 			for _, index := range group.taskIndexes {
-				e.setResultLocked(int(index), refusal)
+				e.setResultLocked(int(index), failure)
 			}
-			e.countRefusals(cause, len(group.taskIndexes))
 		}
 	}
+	return readCount
 }
 
 func (e *execution) refuseHeldReadsForMemoryLocked(now time.Time, frame *quorumFrame) {
 	e.resources.tenant.MarkContended(now)
-	e.refuseHeldReadsLocked(frame, causeMemory, e.gateway.refuseForMemory(e.request.Tenant, "responses", 0))
+	e.countRefusals(causeMemory, e.endHeldReadsLocked(frame, e.gateway.refuseForMemory(e.request.Tenant, "responses", 0)))
 }

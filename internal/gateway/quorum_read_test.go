@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -93,12 +95,30 @@ func TestHeldReadMovesToTheNewLeader(t *testing.T) {
 
 func TestRefusedReadIsNotSentAgain(t *testing.T) {
 	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
-		c.setIntercept(func(uint64, *wire.Operation) *wire.Result {
-			return wire.NewRefusal(wire.CodeOverloaded, millisecond, "busy")
-		})
+		refusal := wire.NewRefusal(wire.CodeOverloaded, millisecond, "busy")
+		c.setIntercept(func(uint64, *wire.Operation) *wire.Result { return refusal })
 		c.callGateway(newGet(1)).requireCodes(t, wire.CodeOverloaded)
-		if _, operationCount := c.countQueriesAndOperations(); operationCount != 1 {
-			t.Errorf("operation_count=%d, expected 1", operationCount)
+		c.update(func() { c.failure = refusal })
+		c.callGateway(newGet(1)).requireCodes(t, wire.CodeOverloaded)
+		if _, operationCount := c.countQueriesAndOperations(); operationCount != 2 {
+			t.Errorf("operation_count=%d, expected one for each request", operationCount)
 		}
+	})
+}
+
+// The gateway has memory for one value and the fragments of another.
+func TestReadsPastTheBudgetNeedNoMemory(t *testing.T) {
+	const valueBytes = ledger.MaxSmallBytes + 1
+	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
+		request := newRequest(newGet(1), newGet(2), newGet(3))
+		request.MaxResponseBytes = valueBytes
+		for nodeID := uint64(1); nodeID <= fakeNodeCount; nodeID++ {
+			c.callGateway(newPut(nodeID, strings.Repeat("x", valueBytes))).requireCodes(t, wire.CodeOK)
+			c.network.SetLinkLatency(formatHost(nodeID), "gateway", time.Duration(nodeID)*millisecond/2, 0)
+		}
+		others := ledger.Charge{Pool: c.gateway.ledger.Responses}
+		others.Add(int(ledger.GatewayLimits.ResponseBytes) - valueBytes*5/2)
+		defer others.Release()
+		(<-c.startCall(request)).requireCodes(t, wire.CodeOK, wire.CodeResponseFull, wire.CodeResponseFull)
 	})
 }
