@@ -6,7 +6,7 @@ Saturated `chat` cost 17 µs of server CPU per call on 3 nodes and 48 µs on 24,
 processes, frames, confirmations and fsyncs, but no codec, admission, Raft library or Pebble, cost 12.9 and 30.1 µs with two goroutines per
 connection, and 6.3 and 14.5 µs with one `epoll` loop per thread. The targets were twice the throughput of 8f21311 at both sizes, and 7 ms.
 
-**All three targets are missed.** The tree with the loops is no faster than 8f21311.
+**All three targets are missed.** The tree with the loops is no faster than 8f21311. [wake-ups.md](wake-ups.md) has the cause of its latency, and the later changes.
 
 ## Conditions
 

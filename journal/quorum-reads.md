@@ -80,8 +80,37 @@ only the others compare.
 | Both followers | 475, 813, **871** (24.4) | |
 
 With 1 ms each way between zones, a read takes 2 ms with the leader and a witness at once, and 4 ms on the leader's path (`TestReadCrossesZonesOnceInSequence`). On one machine the same
-variant costs about 4%, because a leader confirms the reads of all gateways in one message. Each wins somewhere, so the gateway chooses by the fastest
+variant costs about 4%, because a leader confirms the reads of all gateways in one message. Each wins somewhere, so at first the gateway chose by the fastest
 round trip of the last 2 to 4 s, from 0.4 ms. Reading from followers by default loses everywhere: they apply late, and each needs the rows in its cache.
+
+### Leader and witness everywhere
+
+That comparison was wrong. A node that was late once got no first attempt for a second, and under saturation every node is late several times a second. So the variant served only a quarter to a third of its
+eligible reads by pairs. These changes made it the default:
+
+- Lateness only ranks the witnesses. A node that gets a frame anyway comes first, and all leaders are chosen before any witness, so on 3 nodes most witnesses need no frame of their own.
+- A late witness is replaced by asking both followers for evidence, and a late leader keeps its read while the hedge runs. Before, either sent the read to the leader again, which would repeat a large or cold read.
+- The gateway adds its own queue delay to the time after which a node is late. A saturated gateway had taken its unread responses for silent nodes.
+- The leader's refusals are final, contended tenants use pairs with their reservations, and large responses past the budget are dropped, all as on the leader's path.
+
+The figures are against the leader's path, by [slices](wake-ups.md#conditions) on 8 vCPUs.
+
+| Load | Throughput | Latency of requests without writes | Gateway CPU per call | Storage CPU per call |
+| --- | --- | --- | --- | --- |
+| `chat`, saturated, 3 nodes | +20% | −39% | −4% | −15% |
+| `chat`, saturated, 12 nodes | +6% | −22% | +8% | −9% |
+| `chat`, 600 actions/s | | −32% | +11% | −7% |
+| `chat`, 50 actions/s | | −36% | −5% | −8% |
+| `service`, saturated, 4 gateways | +9% | −25% | +7% | −17% |
+| `small-batch`, saturated | +15% | −33% | +15% | −27% |
+| One get per request, saturated | −1% | −6% | +14% | −17% |
+
+Two simulation tests compare a fault's latency with the baseline's, and failed once the baseline was faster. Each showed an older defect:
+
+- `TestReadsAvoidSlowFollower`: a gateway kept the snapshot of a partition to which it had just forwarded a write, so the next read spent a round trip on a validation that failed.
+- `TestFloodSparesOtherCalls`: answers with only evidence gave admission no sample of the link's delay, so a flood of a hot partition was controlled by few samples. The others' p99 was 19 to 23 ms, and is 18 to 19 ms.
+
+Using pairs also for the other shards of a request with writes gained 5% on 12 nodes and nothing on 3, and was not kept. Hedges that saturation starts cost about 2% before the queue delay was added.
 
 ## Hot partitions
 
