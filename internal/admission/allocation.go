@@ -55,7 +55,7 @@ func (a *allocation) classifyFlows(table *flowTable, capacity, actionCost float6
 		}
 	}
 	steadyDemand := min(steady.usualDemand, significantRatio*steady.demand)
-	steadyGrowth := steady.arrivalRate / (steady.usualArrivalRate + 1)
+	steadyGrowth := steady.computeArrivalGrowth()
 	// At the start of a general burst, only the sum of the other flows shows that they grow too.
 	if a.grownDemand > 0 && steadyDemand*(steadyGrowth-1) < max(grownExcess, steadyDemand)/2 && steadyDemand < capacity+a.floor {
 		a.spareSteadyFlows(capacity)

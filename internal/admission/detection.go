@@ -5,21 +5,28 @@ import (
 	"time"
 )
 
-// detectOverloadLocked reports whether a healthy server must begin to shed. The clearer a surge of new
-// actions is, the sooner it does, because every action that is admitted meanwhile prolongs the queue.
+// detectOverloadLocked reports whether a healthy server must begin to shed.
 func (c *Controller) detectOverloadLocked(elapsed time.Duration) bool {
 	c.capacity = max(c.demand.throughput, 1)
 	c.peakCapacity = max(c.capacity, c.flows.total.usualDemand)
-	isOverloaded, maxStandingTime := c.debtRatio > significantRatio || c.computeBacklogRatioLocked() > 1, usualTimeConstant
-	if c.demand.isBursting() {
-		maxStandingTime = delayTimeConstant
-	} else if c.demand.isSurging() {
-		maxStandingTime = rateTimeConstant / 2
-	}
+	isOverloaded, maxStandingTime := c.debtRatio > significantRatio || c.computeBacklogRatioLocked() > 1, c.computeMaxStandingTimeLocked()
 	for resource := range Downstream {
 		isOverloaded = c.delays[resource].isStanding(elapsed, maxStandingTime, c.computeTargetsLocked(resource).limit) || isOverloaded
 	}
 	return isOverloaded || c.isBurstQueueingLocked()
+}
+
+// computeMaxStandingTimeLocked returns how long a delay may stay above the limit. The clearer a rise of the
+// load is, the shorter that is, because every action that is admitted meanwhile prolongs the queue.
+func (c *Controller) computeMaxStandingTimeLocked() time.Duration {
+	if c.demand.isBursting() {
+		return delayTimeConstant
+	}
+	certainty := computeSignificance(c.flows.total.computeArrivalGrowth())
+	if c.demand.isSurging() {
+		certainty = 1
+	}
+	return max(time.Duration((1-certainty)*float64(usualTimeConstant)), rateTimeConstant/2)
 }
 
 // isBurstQueueingLocked reports whether a burst has built a queue that is clearly above its target.
@@ -48,7 +55,7 @@ func (c *Controller) isBurstQueueingLocked() bool {
 // computeMaxLinkDelayLocked bounds a sample of Link so that the limit is reached only if most links are slow, because one slow
 // node is no overload of this server. After a rise of the load, a slow link is a queue in the sockets, which that node cannot measure.
 func (c *Controller) computeMaxLinkDelayLocked() float64 {
-	if total := &c.flows.total; c.isOverloaded || total.arrivalRate > significantRatio*total.usualArrivalRate {
+	if c.isOverloaded || c.flows.total.computeArrivalGrowth() > significantRatio {
 		return math.Inf(1)
 	}
 	return 2 * c.computeTargetsLocked(Link).limit

@@ -28,6 +28,8 @@ func (m *flowMeter) decay(factor, usualFactor float64) {
 	m.usualArrivalRate += (m.arrivalRate - m.usualArrivalRate) * (1 - usualFactor)
 }
 
+func (m *flowMeter) computeArrivalGrowth() float64 { return m.arrivalRate / (m.usualArrivalRate + 1) }
+
 // predictDemand includes the later requests of a burst's first actions.
 func (m *flowMeter) predictDemand(actionCost float64) float64 {
 	return max(m.demand, m.usualDemand+(m.arrivalRate-significantRatio*m.usualArrivalRate)*actionCost)

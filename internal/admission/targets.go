@@ -54,7 +54,8 @@ func (c *Controller) computeTargetsLocked(resource Resource) targets {
 	holdTolerance := 2 * tolerance
 	if resource <= Link && c.delays[Link].usual.get() > 0 {
 		// A request and its response each wait for a gateway's CPU, and all stages together must leave most of the timeout.
-		tolerance, holdTolerance = tolerance/2, min(holdTolerance, 2*maxLimitRatio*baseLimit/min(stageCount, maxStageCount/2))
+		baseLimit *= min(3*maxLimitRatio/min(stageCount, maxStageCount/2), 1)
+		tolerance, holdTolerance = min(tolerance, baseLimit)/2, min(holdTolerance, baseLimit/significantRatio)
 	}
 	hold := max(usual+max(holdTolerance, stageLimit/significantRatio), excused)
 	// A queue with less work than a window runs empty between two steps of the loop.

@@ -79,6 +79,9 @@ func TestBurstOverSlowNetworkIsAdmittedSteadily(t *testing.T) {
 	burst := newSmallActionBurst(t, 300)
 	burst.networkDelay, burst.storageCosts.Kilobyte = 2500*time.Microsecond, 300*time.Microsecond
 	burst.spec.Burst.Load, burst.spec.Duration = 5, time.Second
+	// A larger preload would saturate these nodes for seconds, and move the leaderships to one of them.
+	burst.spec.Workload.Users, burst.spec.Workload.ActiveSessions, burst.spec.Workload.Settings.Keys = 100, 100, 4
+	burst.spec.Workload.Sessions.Keys, burst.spec.Workload.Messages.Keys = 1, 1
 	result := burst.run(t)
 	expectFigure(t, "burst_goodput_ratio", result.goodputRatio, 0.9, 1.5)
 	expectFigure(t, "broken_action_ratio", result.brokenRatio, 0, 0)
