@@ -107,11 +107,75 @@ without the readers met every target. So the onset is a real miss.
 The release passed `overload-paused-leader` on few cores for two reasons. The SDK's retries outlasted the failover, and the baseline's small requests fitted in the
 memory that puts of 16 KiB leave. With puts of 16 KiB and no retries in the baseline, the release serves 97.5% and today's servers 100%, with a p99 ratio of 1.9.
 
+## Third pass: the rows on real processes
+
+`overload-ignored-hints`, `-slow-reader` and `-paused-leader` still missed. All runs here used 8 cores of a busy 32-vCPU virtual machine, where the baseline p99
+varied from 24 to over 100 ms. So the evidence is mostly the other tenants' p99 per 50 ms, and `perf` samples by time.
+
+### What was the measurement's fault
+
+The flood's 2,000 goroutines shared a process with the other tenants' SDK, which sheds load when it is short of CPU. With `burst.source.own_process`, a child sends
+the added traffic on half of the generator's CPUs. The lag of that closed loop no longer invalidates a run, so the scenario requires 1,500 refusals a second instead.
+The release's servers still fail: 79% success in `ignored-hints` and 97.8% in `paused-leader`. The separate process alone took `ignored-hints` from 82 to 97% success.
+
+### Ignored hints
+
+The pauses ended 2 s after the bucket last overflowed, which the pauses themselves prevented. Refusals swung between 3,000 and 27,000 a second, every 4 s.
+
+| Change | Result |
+| --- | --- |
+| Enforce until the bucket is nearly empty | 4,700 refusals/s, but the gateways stayed at 90% CPU: without a queue a refusal looks cheap, so the pauses shrank |
+| Also count each refusal as 1 ms while enforcing | 3,100 refusals/s and 75% CPU. Kept |
+| Pause a connection after served requests too | 11,200 refusals/s without the previous row and 1,700 with it, at 85% CPU in both. Not kept |
+| Sleep 1, 5 or 12 ms after each accept that raises the connection count | The onset's peak went from 220 ms to 105 to 156, 135 to 225 and 90 to 107. But the wait counts as queue delay, and other tenants were shed in 4 of 6 runs, against 1 of 2. Not kept |
+| Keep pauses out of rebalancing, and halve their jitter | No measurable change. Kept, because each closed connection escapes its hint |
+
+The other tenants' failures that remained were the controller's: it shed them at a delay of 1 to 2 ms, because each was above a fifth of the capacity.
+[overload.md](overload.md) has the fix.
+
+**Lasting pauses broke `burst-http-retries`.** Its pooled clients need 12 requests for an action, so pauses of 1 s make actions time out, the reconnections
+add load, and the pauses persist. The figures are the goodput ratio and the concurrency ratio after the burst, whose bound is 2:
+
+| When pauses begin or end | Goodput | Concurrency |
+| --- | --- | --- |
+| Never | 1.06 | 1.21 |
+| A slow refusal uses several of 200 saved ones | 0.51 | 3.18 |
+| 100 are saved quickly and 1,000 slowly | 0.85 to 1.49 | 1.22 to 2.32 |
+| Early only while the controller spares some flow | 0.76 to 1.42. A paused tenant looks steady, and is spared | 1.21 to 2.99 |
+| A served request cancels a refusal during the pauses | 0.07 to 1.21 | 1.50 to 2.46 |
+| A slow refusal uses up to 10 of 20,000 | 0.64 to 1.27 | 1.44 to 3.89 |
+| A slow refusal uses 1 of 20,000, but none of the last 2,000. Chosen | 0.71 to 1.39 | 1.17 to 1.26 |
+
+No signal that was tried tells a closed loop from pooled clients once they are paused. So the choice is made before, by the tenant's history.
+
+### Page faults
+
+In `paused-leader`, 70% of the new leader's CPU time went into zeroing huge pages. This host backs memory lazily, so the first access to one takes
+about 4 ms, on an event loop or in Pebble's commit pipeline. Without huge pages the p99 ratio was 0.96 to 1.21 instead of 1.16 to 3.13, but they are worth 3 to 13% of the throughput.
+So background threads fault the pages in: each memtable, and the Go heap up to 64 MiB beyond its goal. An idle storage node holds that much more.
+
+| Change | Result |
+| --- | --- |
+| The heap, at full speed | `paused-leader`: 0.70 to 2.06 against 1.03 to 3.35, in four pairs. Small puts' p99 beside 4 MiB puts: 12 to 14 ms against 15 to 19, in three. But a step of the goal took a CPU for 230 ms, and `chat`'s p99 rose to 150 ms meanwhile |
+| Memtables, at full speed | Small puts' p99 9 to 22 ms. Removed by "runtimetuning: remove the prefaulting of memtables" |
+| Both, at a sixteenth of a CPU each | Kept. Faults on the request path all but left the profile. The memtables' part lowered `chat`'s peak after one 4 MiB put from 98 to 157 ms to 62 to 127, in four pairs |
+
+### Slow readers
+
+A large read left 8 MiB of garbage on the storage node, so 25 reads a second grew the heap by its whole headroom, at up to 22 ms of faults per read.
+Pooling the value's copy and the encoded response took the other tenants' p99 in the first 4 s, after the onset, from about 55 to about 27 ms, in two pairs.
+
+With event loops a node's queue delay is so short that about ten reads passed in the first 40 ms, and saturated the gateways. The pacer's slow start
+took that peak from 80 to 149 ms to 69 to 148, and was better in three of four pairs.
+
 ## What remains
 
-- In the first second of a flood, other tenants' p99 is many times the baseline, and on a starved machine a few of their actions are refused.
-- Values of up to 256 KiB are not paced. With 500 readers of 100 KiB the quiet p99 was 75 to 120 ms.
-- A pause lasts at most 1 s, so N connections that ignore hints still cause about 1.3 N refusals a second.
+- Accepting and refusing 2,000 connections keeps two gateway CPUs busy for about 200 ms, in which other tenants' actions take 100 to 170 ms. That is
+  just over 1% of a 15 s flood, so it decides the p99.
+- A steady tenant that turns into a closed loop first uses its 20,000 saved refusals on each gateway.
+- Values of up to 256 KiB are not paced. With 500 readers of 100 KiB the quiet p99 was 83 to 105 ms in virtual time. The controller did not
+  protect the quiet tenant, because it had under a sixteenth of the bytes; with that protection it was 35 ms, against 14 alone.
+- A pause lasts at most 1 s, so N connections that ignore hints still cause about 1.15 N refusals a second.
 - On a gateway without spare CPU, pooled clients that honour hints are paused once more than ten of their requests are refused for each one served.
 - Scan pages and Redis replies are built before they are reserved or paced.
 - A sidecar's HTTP API reserves a response only after its SDK client has received it.
