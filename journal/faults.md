@@ -175,3 +175,46 @@ mostly beside the simulation or other tests. No run failed.
 
 The power losses are in [power-loss.md](power-loss.md#recycled-segments). The campaign's one finding came from the
 [30-minute overload](large-data.md#a-backlog-on-the-node-that-does-not-shed).
+
+## The sixth campaign
+
+This ran while the write path, the write buffers, the default read path and admission were being replaced, on machines with 8 vCPUs. No history had a violation.
+Seed 9106 is the one that had [failed on full disks](full-disks.md#snapshots-that-keep-a-disk-full); that fault now took 1.4 s.
+
+| Seeds | Commit | Runs on the machine | Faults | Slowest service resume | Result |
+| --- | --- | --- | --- | --- | --- |
+| 9106 (TLS), 9201 | 7014e3d | 2 | 167 | 3.1 s | Passed |
+| 9202 (TLS), 9203 | 7014e3d | 4 | 164 | 2.6 s | **9202 failed** |
+| 9204, 9205 (TLS) | 09af93d | 4 | 121 | 2.2 s | **9205 failed** |
+| 9206, 9207 (TLS) | 1d60175 | 2 to 3 | 143 | 4.8 s | **9206 failed** |
+| 9208 (TLS), 9209 | ffaab29 | 1 | 112 | 6.0 s | Passed |
+| 9210 (TLS), 9211, 9212 (TLS) | 26ca155 | 1 | 168 | 3.3 s | Passed |
+| 9213, 9214 (TLS) | 151e0bf | 1 | 112 | 3.3 s | Passed |
+| 9215, 9216 (TLS) | 3dfc94d | 1 | 112 | 3.9 s | Passed |
+| 9217 (TLS) | 6dbd658 | 1 | 56 | 3.7 s | Passed |
+| 9218 | 556aa6d | 1 | 56 | 2.9 s | Passed |
+
+**The three failures were one `overloaded` refusal or more in `grouped-partition`**, which allows no failed write after 5 s. Several runs had been started on one machine, although one alone uses
+about 70% of it. The median action took 0.4 to 0.9 s in those runs, so the clusters were overloaded and shed load. The scenario is unchanged, and those seeds were not repeated.
+
+The longest gaps were examined too:
+
+- **`full-disk-deletes`, usually 1 to 3.5 s.** The gap includes the time for which a shard's disks are full before the harness starts to delete. In two traced gaps of 3.0 and 3.5 s no
+  snapshot was revoked. The one of 6.0 s was not traced.
+- **Pauses and partitions, about 1.7 s.** In the traced case, peers took the longest silence timeout, 1.6 s, within seconds of the previous fault. That is the documented response to slow heartbeats.
+- **A kill during a move, about 1.1 s.** The probable cause is a leadership transfer to the killed node, which held writes until its timeout. The leader now cancels it when the target is lost.
+  In the simulation the gap went from 0.96 s to under 0.4 s.
+
+No simulation seed failed.
+
+| Simulation seeds | Commit | Recovery: median, p99, maximum |
+| --- | --- | --- |
+| 1,000 from 1000001 | dd9d6a4 | 0.26, 2.9, 6.0 s |
+| 2,000 from 1010001 | 7014e3d | 0.23, 1.9, 5.5 s |
+| 800 from 1020001 | 09af93d | 0.24, 2.2, 4.2 s |
+| 1,200 from 1030001 | 1d60175 | 0.25, 1.6, 2.5 s |
+| 1,200 from 1040001 | c091e7e | 0.21, 2.0, 4.9 s |
+| 1,500 from 1050001 | 151e0bf | 0.24, 2.1, 5.7 s |
+| 1,500 from 1060001 | 6dbd658 | 0.22, 2.2, 4.0 s |
+
+Every planted bug of `test/mutation` was detected at be38e32, ffaab29 and 3dfc94d. Both [independent checks](promise-check.md) passed at 556aa6d with seed 81 and three rounds.
