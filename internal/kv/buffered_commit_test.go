@@ -48,3 +48,20 @@ func TestHitIsNotReadAgainFromUndrainedPartition(t *testing.T) {
 		t.Fatalf("value=%q, expected the buffered one", value)
 	}
 }
+
+func TestFlushedStateOmitsBufferAndMemTable(t *testing.T) {
+	f := newFixture(t)
+	f.apply(newPut("user", "key", "flushed"))
+	requireNoError(t, f.store.Flush())
+	expected := f.shard.State()
+	f.apply(newPut("user", "key", "drained"))
+	requireNoError(t, f.shard.buffer.Drain())
+	f.apply(newPut("user", "key", "buffered"))
+	flushed, err := f.store.ReadFlushedState(expected.Shard.ShardId)
+	requireNoError(t, err)
+	absent, err := f.store.ReadFlushedState(expected.Shard.ShardId + 1)
+	requireNoError(t, err)
+	if !flushed.EqualVT(expected) || absent != nil {
+		t.Fatalf("flushed=%v and absent=%v, expected %v and nil", flushed, absent, expected)
+	}
+}

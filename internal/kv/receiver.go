@@ -62,7 +62,7 @@ func (s *Store) loadReplacedState(state *wire.ShardState) (*wire.ShardState, err
 		return nil, err
 	}
 	defer s.engine.Release()
-	existing, err := loadMessages[wire.ShardState](s.db, tableShardState)
+	existing, err := loadMessages[wire.ShardState](s.db, makeTableBounds(tableShardState))
 	if err != nil {
 		return nil, err
 	}

@@ -48,7 +48,7 @@ func (sh *Shard) State() *wire.ShardState {
 func (s *Store) CreateShards(states []*wire.ShardState) ([]*Shard, error) {
 	shards := make([]*Shard, len(states))
 	err := s.engine.CommitDurably(func(batch *pebble.Batch) error {
-		existing, err := loadMessages[wire.ShardState](s.db, tableShardState)
+		existing, err := loadMessages[wire.ShardState](s.db, makeTableBounds(tableShardState))
 		if err != nil {
 			return err
 		}
@@ -148,12 +148,12 @@ func writeMessage(batch *pebble.Batch, key []byte, message marshaler) error {
 	return operation.Finish()
 }
 
-// loadMessages decodes every value of table.
+// loadMessages decodes every value that an iterator with options shows.
 func loadMessages[M any, P interface {
 	*M
 	UnmarshalVT([]byte) error
-}](db *pebble.DB, table byte) (messages []P, err error) {
-	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{table}, UpperBound: []byte{table + 1}})
+}](db *pebble.DB, options *pebble.IterOptions) (messages []P, err error) {
+	iterator, err := db.NewIter(options)
 	if err != nil {
 		return nil, err
 	}
@@ -171,4 +171,8 @@ func loadMessages[M any, P interface {
 		messages = append(messages, message)
 	}
 	return messages, nil
+}
+
+func makeTableBounds(table byte) *pebble.IterOptions {
+	return &pebble.IterOptions{LowerBound: []byte{table}, UpperBound: []byte{table + 1}}
 }

@@ -52,7 +52,7 @@ func (s *Store) DiscardChild(child *Shard) error {
 	s.ingestionSlot <- struct{}{}
 	defer func() { <-s.ingestionSlot }()
 	return s.engine.CommitDurably(func(batch *pebble.Batch) error {
-		existing, err := loadMessages[wire.ShardState](s.db, tableShardState)
+		existing, err := loadMessages[wire.ShardState](s.db, makeTableBounds(tableShardState))
 		if err != nil || !slices.ContainsFunc(existing, child.State().EqualVT) {
 			return err
 		}

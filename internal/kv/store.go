@@ -12,6 +12,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/kv/cache"
 	"github.com/kiwave/kvgate/internal/kv/engine"
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -90,7 +91,7 @@ func (s *Store) load() error {
 	if err := s.fs.MkdirAll(s.incomingDirectory, 0o700); err != nil {
 		return err
 	}
-	states, err := loadMessages[wire.ShardState](s.db, tableShardState)
+	states, err := loadMessages[wire.ShardState](s.db, makeTableBounds(tableShardState))
 	if err != nil {
 		return err
 	}
@@ -100,12 +101,26 @@ func (s *Store) load() error {
 		}
 		s.shards = append(s.shards, s.newShard(state))
 	}
-	s.tombstones, err = loadMessages[wire.Tombstone](s.db, tableTombstone)
+	s.tombstones, err = loadMessages[wire.Tombstone](s.db, makeTableBounds(tableTombstone))
 	return err
 }
 
 // Shards returns the shards that existed at Open, ordered by ID.
 func (s *Store) Shards() []*Shard { return s.shards }
+
+// ReadFlushedState returns the state that the shard would have after a crash, or nil.
+func (s *Store) ReadFlushedState(shardID uint64) (*wire.ShardState, error) {
+	if err := s.engine.Acquire(); err != nil {
+		return nil, err
+	}
+	defer s.engine.Release()
+	key := encodeStateKey(shardID)
+	states, err := loadMessages[wire.ShardState](s.db, &pebble.IterOptions{LowerBound: key, UpperBound: layout.GetSuccessor(key), OnlyReadGuaranteedDurable: true})
+	if err != nil || len(states) == 0 {
+		return nil, err
+	}
+	return states[0], nil
+}
 
 // Tombstones returns the tombstones that existed at Open, ordered by shard ID and replica ID.
 func (s *Store) Tombstones() []*wire.Tombstone { return s.tombstones }

@@ -145,7 +145,7 @@ func (m *model) recordVersion(shardID uint64, expected *modelLog) func() {
 	if expected != nil {
 		next[shardID] = *expected
 	}
-	m.history = append(m.history, next)
+	m.runLocked(func() { m.history = append(m.history, next) })
 	version := len(m.history) - 1
 	return func() {
 		m.runLocked(func() {
@@ -228,11 +228,13 @@ func (m *model) flushState(t *rapid.T) {
 }
 
 // getFlushedIndex returns the lowest flushed index of the versions that image may have for a replica.
-func (m *model) getFlushedIndex(image *crashImage, shardID, replicaID uint64) uint64 {
+func (m *model) getFlushedIndex(shardID, replicaID uint64) uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	var indexes []uint64
-	for _, candidate := range m.history[image.durableVersion:] {
+	for _, candidate := range m.history[m.durableVersion:] {
 		if candidate[shardID].replicaID == replicaID {
-			indexes = append(indexes, image.flushed[candidate[shardID].stateMachineID])
+			indexes = append(indexes, m.flushed[candidate[shardID].stateMachineID])
 		}
 	}
 	if len(indexes) == 0 {
@@ -279,7 +281,7 @@ func (m *model) restartStore(t *rapid.T) {
 	m.captureImageLocked()
 	image := m.image
 	m.memFS, m.flushed, m.applied, m.image, m.crashCountdown = image.memFS, image.flushed, maps.Clone(image.flushed), nil, 0
-	m.options.GetFlushedIndex = func(shardID, replicaID uint64) uint64 { return m.getFlushedIndex(image, shardID, replicaID) }
+	m.durableVersion, m.options.GetFlushedIndex = image.durableVersion, m.getFlushedIndex
 	m.openStore(t)
 	synctest.Wait()
 
@@ -290,7 +292,7 @@ func (m *model) restartStore(t *rapid.T) {
 				expected.state.Commit = m.logs[shardID].HardState().Commit
 				recovered[shardID] = expected
 			}
-			m.history, m.durableVersion = []map[uint64]modelLog{recovered}, 0
+			m.runLocked(func() { m.history, m.durableVersion = []map[uint64]modelLog{recovered}, 0 })
 			return
 		}
 	}

@@ -34,7 +34,8 @@ type Options struct {
 	// machine. It runs on a background goroutine and may block. An error fails the store.
 	FlushState func() error
 	// GetFlushedIndex, if set, returns the applied index that is durable in a replica's state machine, or 0.
-	// Only Open calls it. Entries up to that index may then be absent until a background goroutine has read them.
+	// After Open, entries up to that index may be absent until a background goroutine has read them. Later that
+	// goroutine calls it to avoid FlushState.
 	GetFlushedIndex func(shardID, replicaID uint64) uint64
 	// OnFailure runs once, on the goroutine that met the error. It must not block or call Close.
 	OnFailure func(error)

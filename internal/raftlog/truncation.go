@@ -126,33 +126,49 @@ func (l *Log) isRetaining(sequence uint32) bool {
 	return l.index.contains(index) && l.index.getPosition(index).sequence() == sequence
 }
 
-// flushState calls FlushState only if the segment holds an applied entry that no earlier call
-// covered, which is about once per RetainBytes.
+// flushState calls FlushState only if the segment holds an applied entry that is not flushed. A busy state machine has
+// flushed those by itself, and a forced flush would delay its requests (journal/burst.md).
 func (t *truncator) flushState(logs []*Log, sequence uint32) error {
+	options := &t.store.options
 	type progress struct{ appliedIndex, generation uint64 }
 	observed := make([]progress, len(logs))
 	isNeeded := false
 	for i, l := range logs {
 		l.mutex.Lock()
 		observed[i] = progress{min(l.appliedIndex.Load(), l.state.Commit, l.index.lastIndex()), l.generation}
-		lo, hi := l.findRunLocked(sequence, l.flushedIndex)
-		isNeeded = isNeeded || (lo < hi && lo <= observed[i].appliedIndex)
 		l.mutex.Unlock()
+		if options.GetFlushedIndex != nil && l.hasUnflushedEntry(sequence, observed[i].appliedIndex) {
+			l.raiseFlushedIndex(observed[i].generation, min(options.GetFlushedIndex(l.shardID, l.replicaID), observed[i].appliedIndex))
+		}
+		isNeeded = isNeeded || l.hasUnflushedEntry(sequence, observed[i].appliedIndex)
 	}
 	if !isNeeded {
 		return nil
 	}
-	if err := t.store.options.FlushState(); err != nil {
+	if err := options.FlushState(); err != nil {
 		return fmt.Errorf("FlushState: %w", err)
 	}
 	for i, l := range logs {
-		l.mutex.Lock()
-		if l.generation == observed[i].generation {
-			l.flushedIndex = max(l.flushedIndex, observed[i].appliedIndex)
-		}
-		l.mutex.Unlock()
+		l.raiseFlushedIndex(observed[i].generation, observed[i].appliedIndex)
 	}
 	return nil
+}
+
+// hasUnflushedEntry reports whether the oldest segment, which has the given sequence, holds one up to appliedIndex.
+func (l *Log) hasUnflushedEntry(sequence uint32, appliedIndex uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	lo, hi := l.findRunLocked(sequence, l.flushedIndex)
+	return lo < hi && lo <= appliedIndex
+}
+
+// raiseFlushedIndex does nothing if the log was reset since it had the given generation.
+func (l *Log) raiseFlushedIndex(generation, index uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.generation == generation {
+		l.flushedIndex = max(l.flushedIndex, index)
+	}
 }
 
 // findRunLocked returns the first consecutive entries [lo, hi) above afterIndex that are in the

@@ -39,6 +39,24 @@ func TestTruncationBoundsDiskUsageAndKeepsIdleLogs(t *testing.T) {
 	})
 }
 
+func TestTruncationForcesNoFlushOfFlushedEntries(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		const flushedIndex = 500
+		flushCount := 0
+		f.options.FlushState = func() error { flushCount++; return nil }
+		f.options.GetFlushedIndex = func(uint64, uint64) uint64 { return flushedIndex }
+		f.reopenStore()
+		l := f.store.Create(1, 1)
+		f.appendEntries(l, flushedIndex, true)
+		f.requireDiskUsageAtMost(f.options.RetainBytes + 2*f.options.SegmentBytes)
+		requireEqual(f, "flush_count", flushCount, 0)
+		f.appendEntries(l, flushedIndex, true)
+		if flushCount == 0 {
+			f.Fatalf("flush_count=0, expected a flush before entries above flushed_index=%d are dropped", flushedIndex)
+		}
+	})
+}
+
 func TestSteadyStateOnlyOverwritesRecycledFiles(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		l := f.store.Create(1, 1)

@@ -136,7 +136,7 @@ func (n *Node) load() error {
 		SegmentBytes:    n.config.LogSegmentBytes,
 		RetainBytes:     n.config.LogRetainBytes,
 		Logger:          n.logger,
-		GetFlushedIndex: n.replicas.IndexFlushedReplicas(),
+		GetFlushedIndex: n.replicas.ReadFlushedIndex,
 		FlushState:      n.store.Flush,
 		OnFailure:       n.scope.Fail,
 		AfterCallbacks:  n.replicas.AfterLogSync,

@@ -54,15 +54,17 @@ func (s *Set) addStoredReplica(table *Table, shard *kv.Shard) {
 	table.ByShard[descriptor.ShardId] = s.newReplica(log, shard)
 }
 
-// IndexFlushedReplicas returns raftlog.Options.GetFlushedIndex for a store that has just opened.
-func (s *Set) IndexFlushedReplicas() func(shardID, replicaID uint64) uint64 {
-	indexes := make(map[replicaKey]uint64)
+// ReadFlushedIndex implements raftlog.Options.GetFlushedIndex.
+func (s *Set) ReadFlushedIndex(shardID, replicaID uint64) uint64 {
 	for _, tombstone := range s.config.Store.Tombstones() {
-		indexes[replicaKey{tombstone.ShardId, tombstone.ReplicaId}] = math.MaxUint64
+		if tombstone.ShardId == shardID && tombstone.ReplicaId == replicaID {
+			return math.MaxUint64
+		}
 	}
-	for _, shard := range s.config.Store.Shards() {
-		state := shard.State()
-		indexes[replicaKey{state.Shard.ShardId, state.Shard.FindReplicaOnNode(s.config.NodeID).GetId()}] = state.AppliedIndex
+	state, err := s.config.Store.ReadFlushedState(shardID)
+	// With 0 the log keeps its entries, and a failed store stops the node by itself.
+	if err != nil || state == nil || state.Shard.FindReplicaOnNode(s.config.NodeID).GetId() != replicaID {
+		return 0
 	}
-	return func(shardID, replicaID uint64) uint64 { return indexes[replicaKey{shardID, replicaID}] }
+	return state.AppliedIndex
 }
