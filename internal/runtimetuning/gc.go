@@ -29,7 +29,7 @@ type gcPolicy struct {
 
 var (
 	gatewayGCPolicy = gcPolicy{maxHeadroomBytes: 80 << 20, minPercent: 100, maxPercent: 2000, memoryLimitBytes: 176 << 20, releasesIdleMemory: true}
-	sidecarGCPolicy = gcPolicy{maxHeadroomBytes: 80 << 20, minPercent: 50, maxPercent: 2000, memoryLimitBytes: 416 << 20}
+	sidecarGCPolicy = gcPolicy{maxHeadroomBytes: 256 << 20, minPercent: 50, maxPercent: 2000, memoryLimitBytes: 416 << 20}
 )
 
 // newStorageGCPolicy limits the headroom to a quarter of cacheBytes. A percentage of the live heap

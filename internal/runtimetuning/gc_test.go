@@ -17,7 +17,7 @@ func TestGCHeadroomFollowsTheAllocationRate(t *testing.T) {
 		{"storage node that is starting", newStorageGCPolicy(1 << 30), 8, 1000, 400},
 		{"default cache", newStorageGCPolicy(1 << 30), 128, 1000, 200},
 		{"small cache", newStorageGCPolicy(256 << 20), 128, 1000, 50},
-		{"sidecar under load", sidecarGCPolicy, 40, 1000, 200},
+		{"sidecar under load", sidecarGCPolicy, 40, 1000, 640},
 		{"large cache", newStorageGCPolicy(16 << 30), 8192, 1000, 12},
 	} {
 		if percent := test.policy.computePercent(test.scannedMiB*mebibyte, test.allocatedMiBPerSecond*mebibyte); percent != test.expectedPercent {
