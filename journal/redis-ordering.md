@@ -80,5 +80,7 @@ That table had one entry per slot. Of 10,000 keys, 4% then share a slot, so near
 
 On `flat` the hottest keys change during every round, so the table saves few rounds there. The lookahead went from 8 times the last round's progress to 4 times a moving mean of it.
 With 120 actions outstanding, both together lowered the operations per command from 4.6 to 3.5. A repeated read still returns its value again.
+Starting from the previous pipeline's lookahead, with a factor of 3, gave 2.8 operations per command but the same CPU per command, because the cost is in the rounds. The commit
+"resp: start from the previous pipeline's lookahead" has that, and "resp: remove the carried lookahead, which saved operations but no CPU" removes it.
 
 Ordered writes are as slow as before, 6 times slower than unordered ones, for the reason above. One takes about 1.05 ms with 4 connections, which is the latency of a single SDK put.

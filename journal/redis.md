@@ -157,6 +157,15 @@ were no better, and with ordering by partition no size made a difference.
 Each connection kept the buffers of its longest pipeline, and with 2,048 connections the collector took 12% of the sidecar's profile. Those buffers are now pooled. In the one pair of
 runs without steal time, the sidecar's cost fell from 11.8 to 10.1 µs per call.
 
+`kvbench run redis-short`, three alternating pairs with 3 to 8% of steal time, in actions/s. "After" also has the changes of the same period to storage nodes and gateways.
+
+| Client | Build | Sidecar | twemproxy | Ratio, with a target of 2 | Server µs per call |
+| --- | --- | --- | --- | --- | --- |
+| Unpipelined | Before | 117, 104, 105 | 151, 142, 160 | 0.77, 0.73, 0.66 | 87, 97, 94 |
+| Unpipelined | After | 164, 136, 198 | 176, 126, 182 | 0.93, 1.08, 1.09: **missed** | 55, 68, 51 |
+| Pipelined | Before | 966, 810, 966 | 640, 386, 455 | 1.5, 2.1, 2.1 | 18, 20, 17 |
+| Pipelined | After | 1,152, 1,493, 1,236 | 477, 382, 537 | 2.4, 3.9, 2.3 | 13, 10, 12 |
+
 **What is left.** System calls are 55% of the unpipelined sidecar's profile, and the one write per reply is 41%. The generator pays the same, 17 to 24 µs per call. An event loop would
 save the second read and the wake-ups, by the profile about a quarter of the sidecar and under a tenth of all four tiers, and was not built. Twice twemproxy's best rate on this machine, 150,000 calls/s at today's 54 µs, would take all 8 vCPUs.
 
@@ -164,3 +173,4 @@ save the second read and the wake-ups, by the profile about a quarter of the sid
 
 A `GET` of an absent key must show that the key is no hash, which is a scan, and the scans of Redis commands never used the caches. A pipeline of 100 such `GET` took 1.15 ms, and one of
 cached keys 0.54 ms. They now share the partition cache with the SDK's scans, which also serves `HGETALL` and `HLEN`. An entry takes about 600 bytes, so a range is recorded only at the second read of its key.
+On another machine, absent keys then took 0.77, 0.64 and 0.58 ms, and cached ones 0.69, 0.67 and 0.60.

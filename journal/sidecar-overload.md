@@ -121,3 +121,8 @@ leave together. They were not measured apart. With `--rate 180`, one run each:
 | `overload-redis-pooled` | 1.43 | 1.48 | 16% | 17% |
 
 An application that works for long between two steps, compared with the interval between replies, gains nothing. Linking steps by a partition that was answered recently would cover some of those. It was not built, because it would always prefer hot keys.
+
+## Refusals on one CPU
+
+On a sidecar with one saturated CPU, the refusal p99 of consecutive quarter seconds alternated between about 5 and 18 ms, which suggested the garbage collector. Its largest headroom went from 80 to 256 MiB. In three alternating runs at 1,500 actions/s,
+the refusal p99 went from 23, 21 and 16 ms to 11, 10 and 15. Both processes peaked at the soft limit. The headroom follows the allocation rate, so only a sidecar that allocates over 40 MiB/s uses more memory.
