@@ -8,11 +8,14 @@ import (
 // writeRateTimeConstant smooths the recent write rate. It spans two of the batches in which a follower applies entries.
 const writeRateTimeConstant = 200 * time.Millisecond
 
-// cycleSublevelCount is about how much one compaction removes from a deep level 0. Pebble limits its size.
-const cycleSublevelCount = 3
-
-// smoothingMemTableCount is the time constant of writeMeter.smoothedRate, in memtables.
-const smoothingMemTableCount = 1.0 / 8
+// The time constants of the slow means of a writeMeter, in memtables.
+const (
+	smoothedRateTimeConstant = 1.0 / 8
+	depthTimeConstant        = 3
+	meanRateTimeConstant     = pressureSublevelCount - backlogSublevelCount
+	// integralTimeConstant spans about six cycles of level 0. With fewer, the rate overshoots while the level first fills.
+	integralTimeConstant = 2 * meanRateTimeConstant
+)
 
 // A writeMeter estimates the write rate that compactions can sustain: the mean rate so far, corrected by the
 // depth of level 0. Admitting that rate is a proportional-integral loop, which holds the depth halfway between
@@ -23,9 +26,11 @@ const smoothingMemTableCount = 1.0 / 8
 type writeMeter struct {
 	advancedAt           time.Duration
 	recentRate, meanRate float64
+	// integralRate is the mean from which the sustainable rate is estimated.
+	integralRate float64
 	// smoothedRate is recentRate without the peaks that are too short to deepen level 0.
 	smoothedRate float64
-	// meanDepth is smoothed over one cycle of level 0, which fills and is then compacted.
+	// meanDepth is smoothed over most of a cycle of level 0, which fills and is then compacted.
 	meanDepth float64
 }
 
@@ -39,9 +44,10 @@ func (m *writeMeter) advance(now time.Duration, memTableCount, depth float64) {
 	moveMean(&m.recentRate, memTableCount/elapsedSeconds, elapsedSeconds/writeRateTimeConstant.Seconds())
 	// The means also age while writes are shed, or shedding would keep them from falling.
 	age := max(m.recentRate, m.meanRate) * elapsedSeconds
-	moveMean(&m.meanRate, m.recentRate, age/(pressureSublevelCount-backlogSublevelCount))
-	moveMean(&m.smoothedRate, m.recentRate, age/smoothingMemTableCount)
-	moveMean(&m.meanDepth, depth, age/cycleSublevelCount)
+	moveMean(&m.meanRate, m.recentRate, age/meanRateTimeConstant)
+	moveMean(&m.integralRate, m.recentRate, age/integralTimeConstant)
+	moveMean(&m.smoothedRate, m.recentRate, age/smoothedRateTimeConstant)
+	moveMean(&m.meanDepth, depth, age/depthTimeConstant)
 	if depth < compactionSublevelCount {
 		m.meanDepth = min(m.meanDepth, backlogSublevelCount)
 	}
@@ -50,12 +56,12 @@ func (m *writeMeter) advance(now time.Duration, memTableCount, depth float64) {
 // computeDebtRatio returns the recent rate over the sustainable one. It is 0 without a backlog, whatever the rate.
 func (m *writeMeter) computeDebtRatio(sublevelCount int64) float64 {
 	backlog := m.meanDepth - backlogSublevelCount
-	if backlog <= 0 || m.meanRate == 0 {
+	if backlog <= 0 || m.integralRate == 0 {
 		return 0
 	}
 	// The mean lags, so the current sublevels take over once they have used half of the mean's headroom.
 	headroom := min(pressureSublevelCount-m.meanDepth, 2*float64(pressureSublevelCount-1-sublevelCount))
-	return min(m.recentRate, m.smoothedRate) / m.meanRate * backlog / max(headroom, 1)
+	return min(m.recentRate, m.smoothedRate) / m.integralRate * backlog / max(headroom, 1)
 }
 
 // computeRelativeRate returns the recent rate over the mean one, or 1 if that is less.

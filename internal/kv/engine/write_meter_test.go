@@ -73,7 +73,7 @@ func (m *writeModel) advanceTree(written float64) {
 			m.sublevelCount, m.compactingCount, m.compacted = m.sublevelCount-m.compactingCount, 0, 0
 		}
 	} else if m.sublevelCount >= compactionSublevelCount {
-		m.compactingCount = min(m.sublevelCount, cycleSublevelCount+m.random.IntN(3))
+		m.compactingCount = min(m.sublevelCount, compactionSublevelCount+m.random.IntN(3))
 	}
 	m.meter.advance(m.now, applied, float64(m.sublevelCount))
 	m.controller.ObserveDebt(m.meter.computeDebtRatio(int64(m.sublevelCount)))
