@@ -80,3 +80,22 @@ An earlier `peers-short` at commit ff81059 gave ratios of 5.8 to etcd, 1.8 to `v
 The two commits were not run alternately, so a regression is neither shown nor excluded.
 
 Debian's `nutcracker` exits unless `/var/log/nutcracker` exists, which an extracted package lacks. One more run lost twemproxy to that. Its sidecar served 2,072 actions/s pipelined and 151 unpipelined.
+
+## Capacity on 8 vCPUs
+
+Commit 6dbd658, `kvbench run peers --peers etcd,valkey_best --rate 2200` with steps of 3 s, a growth factor of 1.25, a precision of 7% and a confirmation of 15 s. That is shorter than the
+definition of capacity requires. kvgate had 3 storage nodes and 4 gateways, and got [unordered batches](batch-order.md#unordered-batches). A cell has actions/s and server µs per call.
+
+| Machine | Steal time, s | kvgate | etcd | `valkey_best` | Capacity over etcd's | CPU over etcd's | Capacity over Valkey's |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Target | | | | | 10 | 0.1 | 2 |
+| A | 61 | 2,017; 7.4 | 727; 22.8 | 3,271; 2.9 | 2.8 | 0.32 | 0.62 |
+| A | 31 | 2,081; 7.2 | 688; 23.5 | 3,271; 2.8 | 3.0 | 0.31 | 0.64 |
+| A | 28 | 2,601; 6.2 | 769; 21.3 | 3,251; 2.7 | 3.4 | 0.29 | 0.80 |
+
+All three targets are missed, and no run had a wrong answer. Valkey's best was 3 shards. etcd serves nearly as much on 8 vCPUs as on 32, so these ratios cannot be compared with those above.
+One run of release 8f21311 on machine A gave 1,702, 595 and 2,128 actions/s, or ratios of 2.9, 0.36 and 0.80.
+
+Two runs of commit 2b9b29e are left out, because the host withheld 145 and 264 s. etcd reached only 213 and 134 actions/s in them, which gave ratios of 5.0 and 11.3. kvgate reached 1,065 and 1,507.
+
+kvgate was not tuned to the machine. Saturated, one gateway gained 5%, 3 shards instead of 12 gained 6%, and both together 10%.

@@ -172,3 +172,21 @@ There is no hand-off to a writer. Only the wake-up is overhead: it takes 5 µs w
 | `GOGC=800` | Generator | 3.0 to 3.7 µs | Not kept |
 
 At saturation the scheduler is 22% of the process, system calls for frames 15%, and the generator and checker 14%.
+
+## Capacity on 8 vCPUs
+
+Commit 6dbd658 against release 8f21311. The release has no `service`, so today's workload, checker and load packages were built against its SDK in a scratch copy, and drove its servers.
+Both generators of that comparison were built without cgo. `service` had 400 tenants, 6 storage nodes and 4 gateways, and `chat` 3 storage nodes. All had 1,000 users.
+The search took steps of 3 s and confirmed a rate for only 10 s. Each row is four searches in sequence, in actions/s, and none had a wrong answer.
+
+| Machine | Steal time, s | `service`, release | `service` | Ratio | `chat` as batches | `chat` as calls | Ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Target | | | | 3 | | | 85% |
+| B | 22 | 144 | 476 | 3.3 | 1,121 | 670 | 60% |
+| B | 29 | 150 | 552 | 3.7 | 1,189 | 711 | 60% |
+| B | 81 | 109 | 386 | 3.5 | 1,205 | 640 | 53% |
+
+At capacity, `service` took 22 to 26 frames per action, 25 to 34 server µs per call and 10 to 12 client µs. The release took 71 to 78 frames, 90 to 109 µs and 22 to 27 µs.
+`chat` as calls took 17 to 18 frames and 10 to 11 client µs, against 3.3 to 3.7 µs for batches.
+
+Much of the gain on `service` comes from the servers. Two earlier pairs had nearly the same SDK and the servers of commit 1f3ddb6. They gave 224 and 238 actions/s against the release's 159 and 126.
