@@ -195,7 +195,7 @@ Seed 9106 is the one that had [failed on full disks](full-disks.md#snapshots-tha
 | 9218 | 556aa6d | 1 | 56 | 2.9 s | Passed |
 
 **The three failures were one `overloaded` refusal or more in `grouped-partition`**, which allows no failed write after 5 s. Several runs had been started on one machine, although one alone uses
-about 70% of it. The median action took 0.4 to 0.9 s in those runs, so the clusters were overloaded and shed load. The scenario is unchanged, and those seeds were not repeated.
+about 70% of it. The median action took 0.4 to 1.0 s in those runs, so the clusters were overloaded and shed load. The scenario is unchanged, and those seeds were not repeated.
 
 The longest gaps were examined too:
 

@@ -23,7 +23,7 @@ const (
 
 // deferredApply holds committed entries that Raft has handed over. No client waits for a follower, so it
 // applies them in large batches, whose sorted and merged writes cost about half as much
-// (journal/apply-cost.md). A configuration change is never deferred, so the descriptor is always current.
+// (journal/apply-cost.md). A configuration change waits only for the next pass of a worker.
 type deferredApply struct {
 	entries   []*raftpb.Entry
 	responses []*raftpb.Message
