@@ -176,3 +176,33 @@ That is 5% of a node on `chat`, but flushes write twice the bytes to the disk of
 - The block cache now has huge pages. A third of an uncached read was page faults in `calloc` while that cache grew. Uncached reads on `chat` took 1.15 and 0.76 against 1.25 and 0.97, which is near the noise.
 - A batch sorts its request records only for a lookup. Inserting them was a tenth of applying on `flat`. It was not measured by itself.
 - Caching the version of every written row would spare followers most previous-row seeks here, but only because the benchmark loads its data through the same processes. It was not built.
+
+### Result
+
+**Only `flat` halved.** Both builds had the same code outside `internal/kv` and the C allocator, and ran for 20 s. Writes are applying, flushes, compactions and writing files.
+
+| Workload | Writes, before | After | Reads, before | After | Thousand calls/s, before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| `flat` | 2.9, 3.5, 3.4 | 1.5, 1.5, 1.6 | 1.2, 1.4, 1.2 | 0.6, 0.7, 0.7 | 444, 366, 412 | 576, 486, 541 |
+| `chat` | 3.8, 3.8, 4.0 | 3.2, 3.3, 3.4 | 1.6, 1.9, 1.7 | 1.1, 1.1, 1.3 | 330, 296, 318 | 370, 334, 274 |
+| `service`, on 3 nodes | 3.1, 3.3, 3.2 | 3.0, 2.8, 3.1 | 1.9, 1.6, 1.8 | 1.2, 1.3, 1.5 | 206, 236, 217 | 247, 243, 222 |
+| `write-heavy` | 42, 33, 39 | 24, 24, 24 | 2.4, 2.2, 2.5 | 2.5, 2.4, 2.6 | 83, 100, 89 | 112, 115, 115 |
+
+A run this short has about one compaction of level 0, and on `service` it fell inside the new build's profile and mostly outside the old one's. On `chat` a write still costs about 22 µs per replica against the floor's 12:
+7 to apply, 2 to drain, 3 to flush, 5 to compact and 4 to write the files.
+
+`cold` ran at 300 actions/s, 30 s after loading 9.5 GB, with 2.3 GB of page cache and caches of 256 MiB. Compactions were still 2 GB behind on each node.
+
+| | Before, three runs | After, four runs |
+| --- | --- | --- |
+| Storage µs per call | 33.0 to 35.3 | 29.1 to 34.4 |
+| of which uncached reads | 2.0 to 2.5 | 2.9 to 3.4 |
+| Thousand disk reads in 40 s | 83 to 96 | 78 to 85 |
+| Load, s | 144 to 172 | 118 to 144 |
+| Action p50, ms | 13 to 17 | 19 to 42 |
+| Action p99, ms | 70 to 156 | 71 to 741 |
+| Steal time, vCPU seconds | 2 to 8 | 6 to 51 |
+
+**Uncached reads cost about 45% more there**, probably because level 0 is deeper. Two earlier pairs with 1 GB of page cache had p50 of 24 and 48 ms before and of 109 and 28 ms after, and the slow run shed actions.
+Latency followed the steal time from second to second in both builds, so these runs do not show whether it is worse.
+The pacing budget repays a fifth of the debt per memtable, where it repaid a third. With a third, uncached reads took 2.6 and 2.8 and the total was the same. A fifth stays, because it gives compactions a smaller budget after a burst.

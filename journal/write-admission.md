@@ -81,3 +81,15 @@ near 0.8, and the noise of a rate over 200 ms took it above 1. Other seeds showe
 | 5 sublevels | 7 | 3 |
 | That, with the depth smoothed over 5 memtables instead of 3 | 4 | 19 |
 | 5 sublevels and the smoothed rate, over a half to a 16th of a memtable | 0 | 3 |
+
+**A mistake in that table's model.** With the threshold at 5, its compactions still removed 3 to 5 sublevels, on the belief that Pebble limits their size. A review showed that one compaction takes all 5 unless the memtables are large,
+and that the unchanged model failed. It is restored. The rate overshot while level 0 first filled, because the integral's 16 memtables had become only three cycles. It now ages over 32, and the pacing budget keeps its own mean over 16.
+
+| Of 80 runs with 20 seeds, unchanged model | A window outside 0.8 to 1.3 |
+| --- | --- |
+| 3 sublevels, integral over 16 | 5 |
+| 4 sublevels, over 16 and over 24 | 9 and 2 |
+| 5 sublevels, over 32 (chosen) | 2, and 5 with other seeds |
+
+`overload-compaction` at 169 actions/s for 10 minutes, with the integral over 16, passed with a stability of 0.97, but the servers no longer shed at that rate. At 260 actions/s for 4 minutes with caches of 128 MiB, both integrals
+**missed** the stability target with 0.75, and neither broke an action. The run with 16 missed the recovery. The run with 32 met it, but its baseline p99 was 514 ms against 121. Each is one run on its own machine.
