@@ -119,6 +119,10 @@ func (s *Store) ReadFlushedState(shardID uint64) (*wire.ShardState, error) {
 	if err != nil || len(states) == 0 {
 		return nil, err
 	}
+	// Pebble shows the tables of a flush whose manifest write has failed, but only after the store has failed.
+	if err := s.engine.CheckOpen(); err != nil {
+		return nil, err
+	}
 	return states[0], nil
 }
 
