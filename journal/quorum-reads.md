@@ -110,7 +110,10 @@ Two simulation tests compare a fault's latency with the baseline's, and failed o
 - `TestReadsAvoidSlowFollower`: a gateway kept the snapshot of a partition to which it had just forwarded a write, so the next read spent a round trip on a validation that failed.
 - `TestFloodSparesOtherCalls`: answers with only evidence gave admission no sample of the link's delay, so a flood of a hot partition was controlled by few samples. The others' p99 was 19 to 23 ms, and is 18 to 19 ms.
 
-Using pairs also for the other shards of a request with writes gained 5% on 12 nodes and nothing on 3, and was not kept. Hedges that saturation starts cost about 2% before the queue delay was added.
+Using pairs also for the other shards of a request with writes gained 5% on 12 nodes and nothing on 3, and was not kept.
+
+Hedges that saturation starts cost about 2% of the throughput. With each storage node pinned to one CPU, there are 8 to 9 hedges per 100 requests without writes, and they cost 4 to 8%. A minimum of 8 ms instead of 4 recovered only 1%,
+and keeping followers from loading whole partitions for a hedge recovered nothing. A budget for hedges was not built, because a paused leader needs one for every read.
 
 ## Hot partitions
 

@@ -71,3 +71,28 @@ among servers, so only a slow average separates the two cases. With each role pi
 
 Forwarding without decoding, and an encoding that names a partition once, were not built. The whole codec is about 18% of a saturated gateway, which is under 5% of all processes, and much of that is copying that would remain. Hashing and
 routing are 1.2% of a gateway.
+
+## The result
+
+**The targets of twice the throughput and 7 ms are missed on these machines.** The builds include [the default read path](quorum-reads.md#leader-and-witness-everywhere) and that day's changes to storage nodes and the SDK.
+The saturated runs alternated and lasted 5 s, at commit ba56970. The unloaded ones ran side by side at 25 actions/s, at bb869c1.
+
+| | 8f21311 | New |
+| --- | --- | --- |
+| 3 nodes, thousand calls/s. Only the third pair had a quiet host | 295, 257, 417 | 309, 465, 449 |
+| 3 nodes with TLS | 331, 341, 276 | 452, 420, 383 |
+| 12 nodes | 194, 206, 172 | 278, 243, 259 |
+| Unloaded action p50, ms. Before these changes: 13.6, 12.1, 12.5 | 13.0, 10.9, 12.1 | 11.0, 9.5, 10.6 |
+
+| One second's trace at 50 actions/s | Gateways before | After | Storage nodes before | After |
+| --- | --- | --- | --- | --- |
+| Sends | 2,168 | 2,294 | 6,109 | 4,076 |
+| Threads woken | 5,065 | 2,967 | 11,449 | 11,476 |
+| `futex` calls | 3,922 | 1,451 | 11,862 | 14,928 |
+| `epoll` and `sched_yield` calls, about 1 µs each | 12,068 | 22,678 | 25,498 | 49,427 |
+
+The skeleton makes 3.8 system calls per send, of which 0.6 are `futex`. A gateway makes 13, and also 0.6. A storage node makes 3.7 `futex` calls per send, for its workers, its log's writer and its timers.
+A cached read stage now takes about 0.45 ms: 0.12 in the client, 0.14 in the gateway, 0.06 in a storage node, and the rest in four wake-ups. A stage with cache misses or a write takes 0.6 to 1.4 ms.
+
+**An idle gateway still misses its target.** With 30 gateways of each build side by side, it used 316 to 431 µs of CPU a second against 211 to 301 at 8f21311, and 4.4 to 4.6 MiB of anonymous memory against 4.1 to 4.2. These changes added 3 to 4% of CPU.
+Most of the difference is the [second source of the gateway list](gateway-list.md), which raises the long polls from about 1.0 to 1.3 a second. Longer polls would delay the detection of a silent source, and were not tried.
