@@ -35,6 +35,9 @@ func TestFailedManifestWriteKeepsItsCauseAndTheFlushedRows(t *testing.T) {
 		if err := store.Flush(); !errors.Is(err, syscall.ENOSPC) {
 			t.Errorf("with a failing operation kind=%d, Flush returned %v, expected ENOSPC", kind, err)
 		}
+		if state, err := store.ReadFlushedState(f.shard.State().Shard.ShardId); err == nil {
+			t.Errorf("flushed state=%v, expected an error after a flush that is not durable", state)
+		}
 		requireCode(t, f.crash().read(newOperation(wire.OpGet, "user", "flushed")), wire.CodeOK)
 	}
 }

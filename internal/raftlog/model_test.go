@@ -227,7 +227,7 @@ func (m *model) flushState(t *rapid.T) {
 	requireNoError(t, m.options.FlushState())
 }
 
-// getFlushedIndex returns the lowest flushed index of the versions that image may have for a replica.
+// getFlushedIndex returns the lowest flushed index of the versions that a crash may leave for a replica.
 func (m *model) getFlushedIndex(shardID, replicaID uint64) uint64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
