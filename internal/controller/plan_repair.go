@@ -44,7 +44,8 @@ func (p *planner) demoteFailedVoter(shard *shardPlan) {
 		if voter == shard.leader {
 			p.vacateLeadership(shard)
 		} else {
-			p.changeReplicas(shard, voter.node, &wire.ChangeReplicas{DemoteReplicaId: voter.id}, description)
+			mayReturn := !voter.node.IsRetired() && !p.isCorrupt(shard, voter)
+			p.changeReplicas(shard, voter.node, &wire.ChangeReplicas{DemoteReplicaId: voter.id, OnlyIfUnreachable: mayReturn}, description)
 		}
 		// No move may start while the voter waits for its demotion.
 		shard.hasStep = true

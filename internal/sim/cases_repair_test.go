@@ -279,3 +279,34 @@ func (s *scenario) addStorageAndRemove(name string) {
 	s.AddStorage()
 	s.WaitUntil(recoveryTimeout, func() error { return s.removeNode(name) })
 }
+
+// The controller's step is delayed until the partition that caused it has ended.
+func TestLateDemotionOfReturnedVoterIsRefused(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		s.WaitHealthy(recoveryTimeout)
+		s.Partition([]string{"s2"}, []string{"s0", "s1"})
+		time.Sleep(time.Second)
+		s.TransferLeadership(wire.MetadataShardID, "s1")
+		s.TransferLeadership(1, "s0")
+		var demotion *wire.ShardAdminRequest
+		s.setFilter(func(sent frame) frameAction {
+			request := &wire.ShardAdminRequest{}
+			if sent.to != "s0" || !sent.decodeRequest(wire.Method_METHOD_SHARD_ADMIN, request) {
+				return deliverFrame
+			}
+			if request.GetChangeReplicas().GetDemoteReplicaId() != 0 {
+				demotion = request
+			}
+			return dropFrame
+		})
+		time.Sleep(35 * time.Second)
+		s.Network.Heal()
+		time.Sleep(5 * time.Second)
+		if s.setFilter(nil); demotion == nil {
+			t.Fatal("the scenario needs a demotion that was sent to s0")
+		}
+		if err := s.AdministerShard("s0", demotion); err == nil || !strings.Contains(err.Error(), "reachable again") {
+			t.Errorf("error=%v, expected a refusal because the voter is reachable again", err)
+		}
+	})
+}

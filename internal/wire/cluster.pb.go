@@ -2254,8 +2254,10 @@ type ChangeReplicas struct {
 	DemoteReplicaId uint64 `protobuf:"varint,4,opt,name=demote_replica_id,json=demoteReplicaId,proto3" json:"demote_replica_id,omitempty"`
 	// Removes this learner.
 	RemoveReplicaId uint64 `protobuf:"varint,5,opt,name=remove_replica_id,json=removeReplicaId,proto3" json:"remove_replica_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The demotion fails if the leader reaches the voter's node.
+	OnlyIfUnreachable bool `protobuf:"varint,6,opt,name=only_if_unreachable,json=onlyIfUnreachable,proto3" json:"only_if_unreachable,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ChangeReplicas) Reset() {
@@ -2321,6 +2323,13 @@ func (x *ChangeReplicas) GetRemoveReplicaId() uint64 {
 		return x.RemoveReplicaId
 	}
 	return 0
+}
+
+func (x *ChangeReplicas) GetOnlyIfUnreachable() bool {
+	if x != nil {
+		return x.OnlyIfUnreachable
+	}
+	return false
 }
 
 type TrustSurvivors struct {
@@ -3275,13 +3284,14 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"SplitShard\x12!\n" +
 	"\fconfig_index\x18\x01 \x01(\x04R\vconfigIndex\x12\x1d\n" +
 	"\n" +
-	"split_hash\x18\x02 \x01(\x06R\tsplitHash\"\xe8\x01\n" +
+	"split_hash\x18\x02 \x01(\x06R\tsplitHash\"\x98\x02\n" +
 	"\x0eChangeReplicas\x12!\n" +
 	"\fconfig_index\x18\x01 \x01(\x04R\vconfigIndex\x12-\n" +
 	"\x13add_learner_node_id\x18\x02 \x01(\x06R\x10addLearnerNodeId\x12,\n" +
 	"\x12promote_replica_id\x18\x03 \x01(\x04R\x10promoteReplicaId\x12*\n" +
 	"\x11demote_replica_id\x18\x04 \x01(\x04R\x0fdemoteReplicaId\x12*\n" +
-	"\x11remove_replica_id\x18\x05 \x01(\x04R\x0fremoveReplicaId\"4\n" +
+	"\x11remove_replica_id\x18\x05 \x01(\x04R\x0fremoveReplicaId\x12.\n" +
+	"\x13only_if_unreachable\x18\x06 \x01(\bR\x11onlyIfUnreachable\"4\n" +
 	"\x0eTrustSurvivors\x12\"\n" +
 	"\rlost_node_ids\x18\x01 \x03(\x06R\vlostNodeIds\"\x98\x01\n" +
 	"\x14ForceReconfiguration\x12\"\n" +

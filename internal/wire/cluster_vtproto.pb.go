@@ -733,6 +733,7 @@ func (m *ChangeReplicas) CloneVT() *ChangeReplicas {
 	r.PromoteReplicaId = m.PromoteReplicaId
 	r.DemoteReplicaId = m.DemoteReplicaId
 	r.RemoveReplicaId = m.RemoveReplicaId
+	r.OnlyIfUnreachable = m.OnlyIfUnreachable
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2200,6 +2201,9 @@ func (this *ChangeReplicas) EqualVT(that *ChangeReplicas) bool {
 		return false
 	}
 	if this.RemoveReplicaId != that.RemoveReplicaId {
+		return false
+	}
+	if this.OnlyIfUnreachable != that.OnlyIfUnreachable {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4625,6 +4629,16 @@ func (m *ChangeReplicas) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlyIfUnreachable {
+		i--
+		if m.OnlyIfUnreachable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.RemoveReplicaId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemoveReplicaId))
 		i--
@@ -6154,6 +6168,9 @@ func (m *ChangeReplicas) SizeVT() (n int) {
 	}
 	if m.RemoveReplicaId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemoveReplicaId))
+	}
+	if m.OnlyIfUnreachable {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10989,6 +11006,26 @@ func (m *ChangeReplicas) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyIfUnreachable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyIfUnreachable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17211,6 +17248,26 @@ func (m *ChangeReplicas) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyIfUnreachable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyIfUnreachable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -70,6 +70,10 @@ func (r *Replica) changeReplicas(step *wire.ChangeReplicas) (*wire.AdminResponse
 	if !next.HasQuorum(func(member *wire.Replica) bool { return r.isReplicating(member.Id) }) {
 		return wire.NewAdminFailure(wire.CodeConditionFailed, "shard_id=%d would have no replicating quorum", r.ShardID), nil
 	}
+	// A needless demotion would let the loss of one more disk end the quorum.
+	if demoted := r.GetDescriptor().FindReplica(step.DemoteReplicaId); step.OnlyIfUnreachable && demoted != nil && r.isReplicaLive(demoted) {
+		return wire.NewAdminFailure(wire.CodeConditionFailed, "shard_id=%d: replica_id=%d is reachable again", r.ShardID, demoted.Id), nil
+	}
 	return nil, r.proposeDescriptor(next)
 }
 
