@@ -92,6 +92,9 @@ definition of capacity requires. kvgate had 3 storage nodes and 4 gateways, and 
 | A | 61 | 2,017; 7.4 | 727; 22.8 | 3,271; 2.9 | 2.8 | 0.32 | 0.62 |
 | A | 31 | 2,081; 7.2 | 688; 23.5 | 3,271; 2.8 | 3.0 | 0.31 | 0.64 |
 | A | 28 | 2,601; 6.2 | 769; 21.3 | 3,251; 2.7 | 3.4 | 0.29 | 0.80 |
+| B | 21 | 2,081; 7.3 | 474; 29.6 | 2,908; 3.0 | 4.4 | 0.25 | 0.72 |
+| B | 33 | 1,992; 8.1 | 553; 27.6 | 2,633; 3.5 | 3.6 | 0.29 | 0.76 |
+| B | 21 | 2,120; 7.6 | 523; 29.3 | 2,926; 3.3 | 4.1 | 0.26 | 0.72 |
 
 All three targets are missed, and no run had a wrong answer. Valkey's best was 3 shards. etcd serves nearly as much on 8 vCPUs as on 32, so these ratios cannot be compared with those above.
 One run of release 8f21311 on machine A gave 1,702, 595 and 2,128 actions/s, or ratios of 2.9, 0.36 and 0.80.

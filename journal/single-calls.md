@@ -81,16 +81,16 @@ on 6 storage nodes, and 50 or 120 for `chat`, on 3. All had 4 gateways and 300 u
 
 A log of frame sizes showed one pattern: a single call, and the rest of its stage 100 to 200 µs later. Waking a goroutine wakes a thread. On a busy machine
 that thread preempts its waker, runs one caller, and then yields for 20 µs on the CPU that the others need. No quiet time fixes that, but the SDK knows whom it has woken.
-The calls that one response finishes are a `wave`, and the next opener parks until all of them have resumed.
+The calls that one response finishes are a `wakeGroup`, and the next opener parks until all of them have resumed.
 
 | Change | Workload | Frames | Client µs per call | Actions/s | Verdict |
 | --- | --- | --- | --- | --- | --- |
-| The opener waits for the wave, whose callers wake each other in turn | `service` | 23.8 to 18.9 | 13.1 to 12.3 | 251 to 270 | Kept |
+| The opener waits for the wake group, whose callers wake each other in turn | `service` | 23.8 to 18.9 | 13.1 to 12.3 | 251 to 270 | Kept |
 | Waking them all at once instead | `service` | 18.9 to 17.7; 18.6 to 17.7 | 12.3 to 11.7; 12.7 to 12.6 | 270 to 288; 278 to 277 | Not kept, because most clients are nearly idle |
 | | `chat` as calls, 50 actions/s | 16.6 to 21.1 | 14.7 to 18.6 | | |
 | The first three calls of an action yield too | `service` | 20.1 to 18.9 | 12.5 to 12.3 | 270 to 270 | Kept, while frames queue |
 | Pooled calls, reused only if no attempt is unanswered | `service` | | 12.5 to 12.3 | 267 to 270 | Kept, for less garbage |
-| A busy client waits for half as many calls as the wave had | `chat` as calls | 21.0 to 16.6 | | 1.01 to 1.07 times the old SDK | Kept |
+| A busy client waits for half as many calls as the wake group had | `chat` as calls | 21.0 to 16.6 | | 1.01 to 1.07 times the old SDK | Kept |
 | Sleeping 50 µs instead of yielding, when busy | `chat` as calls | 16.6 to 15.5 | 8.2 to 7.6 | 688 to 707 | Not kept: an idle process sleeps for 1 ms |
 | Waiting until every caller has called again | `service` | 18.6 to 18.6 | 12.7 to 12.9 | 278 to 271 | Not kept |
 | `sched_yield` between yields | `chat` as calls | 21.0 to 19.1 | 9.5 to 9.5 | 578 to 562 | Not kept |
@@ -104,7 +104,7 @@ The calls that one response finishes are a `wave`, and the next opener parks unt
 the callers of its last" removes the rejected ones. The later experiments were built in a scratch copy. A frame with an early answer for its reads was not built, since sharing the
 request's system calls gained nothing.
 
-The first version could deadlock, which a review found. If a full group was answered while its opener was still gathering calls, the opener waited for its own wave.
+The first version could deadlock, which a review found. If a full group was answered while its opener was still gathering calls, the opener waited for its own wake group.
 `TestOpenerOfAnAnsweredGroupDoesNotWaitForItself` reproduces it in 20 ms.
 
 Other shapes of action showed what the first version cost. These are medians of three runs against a mock gateway that answers at once, in ms and frames per action:
@@ -185,8 +185,13 @@ The search took steps of 3 s and confirmed a rate for only 10 s. Each row is fou
 | B | 22 | 144 | 476 | 3.3 | 1,121 | 670 | 60% |
 | B | 29 | 150 | 552 | 3.7 | 1,189 | 711 | 60% |
 | B | 81 | 109 | 386 | 3.5 | 1,205 | 640 | 53% |
+| A | 48 | 107 | 613 | 5.7 | 1,384 | 968 | 70% |
+| A | 80 | 233 | 276 | 1.2 | 1,330 | 745 | 56% |
+| A | 36 | 144 | 447 | 3.1 | 1,420 | 784 | 55% |
 
-At capacity, `service` took 22 to 26 frames per action, 25 to 34 server µs per call and 10 to 12 client µs. The release took 71 to 78 frames, 90 to 109 µs and 22 to 27 µs.
-`chat` as calls took 17 to 18 frames and 10 to 11 client µs, against 3.3 to 3.7 µs for batches.
+The median ratio of `service` is 3.4, but the searches are noisy. In three rows the release failed its first step, of 150 actions/s, which caps its result. The best runs of the two builds differ by 2.6 times.
+
+At capacity, `service` took 21 to 26 frames per action, 22 to 43 server µs per call and 9 to 14 client µs. The release took 68 to 78 frames, 67 to 109 µs and 16 to 27 µs.
+`chat` as calls took 17 to 18 frames and 8 to 11 client µs, against 2.9 to 3.7 µs for batches.
 
 Much of the gain on `service` comes from the servers. Two earlier pairs had nearly the same SDK and the servers of commit 1f3ddb6. They gave 224 and 238 actions/s against the release's 159 and 126.
