@@ -29,9 +29,9 @@ type action struct {
 	refusedUntil atomic.Int64
 	// isConcurrent is set once single calls of the action have overlapped.
 	isConcurrent atomic.Bool
-	// groupCount counts the sealed groups of its single calls, and latestWave has those that finished last.
-	groupCount atomic.Int64
-	latestWave atomic.Pointer[wave]
+	// groupCount counts the sealed groups of its single calls, and latestWakeGroup has those that finished last.
+	groupCount      atomic.Int64
+	latestWakeGroup atomic.Pointer[wakeGroup]
 }
 
 // actionStart is what the later requests of an action repeat, so that they are charged to the flow that started it.

@@ -77,10 +77,10 @@ type group struct {
 	callCount atomic.Int32
 	// openerDone is the Done channel of the opener's context.
 	openerDone <-chan struct{}
-	// previousWave and isWaveResuming are the opener's arguments of gatherCallsLocked.
-	previousWave   *wave
-	isWaveResuming bool
-	isSealed       bool
+	// previousWakeGroup and isPreviousResuming are the opener's arguments of gatherCallsLocked.
+	previousWakeGroup  *wakeGroup
+	isPreviousResuming bool
+	isSealed           bool
 	// wake, unless nil, is closed once the group is sealed or fewer than window frames are unanswered.
 	wake   chan struct{}
 	window int
@@ -170,7 +170,7 @@ func (g *group) finishJoiningAndUnlock(isOpener bool, callCount, payloadBytes in
 func (g *group) startWhenComplete(ctx context.Context, openedAt time.Time) {
 	l := g.lane
 	l.stripe.mutex.Lock()
-	g.gatherCallsLocked(ctx, g.previousWave, g.isWaveResuming)
+	g.gatherCallsLocked(ctx, g.previousWakeGroup, g.isPreviousResuming)
 	// While frames queue in the cluster, an action's calls wait for its unanswered frame and leave with that
 	// frame's callers. A call that has only just missed that frame would lose a whole round trip.
 	holdLimit := g.core.batcher.queueing.computeHoldLimit()
@@ -198,7 +198,7 @@ func (g *group) startWhenComplete(ctx context.Context, openedAt time.Time) {
 func (g *group) waitForWindowLocked(ctx context.Context, window int, timeout <-chan time.Time) {
 	g.waitLocked(ctx, window, nil, timeout)
 	if g.action != nil && g.lane.inFlightCount < window {
-		g.gatherCallsLocked(ctx, g.action.latestWave.Load(), true)
+		g.gatherCallsLocked(ctx, g.action.latestWakeGroup.Load(), true)
 	}
 }
 

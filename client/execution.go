@@ -53,7 +53,7 @@ type execution struct {
 	sheddingState
 	unfinishedCount int
 	// finishedCalls, unless nil, are woken at the end of the current event.
-	finishedCalls *wave
+	finishedCalls *wakeGroup
 	// occupiesWindow ends with the event that sets isAnsweredOrOverdue or isComplete.
 	occupiesWindow      bool
 	isAnsweredOrOverdue bool
@@ -156,7 +156,7 @@ func (e *execution) finishLocked(state *operationState, cause error) {
 	}
 	if state.call != nil {
 		if e.finishedCalls == nil {
-			e.finishedCalls = &wave{}
+			e.finishedCalls = &wakeGroup{}
 		}
 		e.finishedCalls.addCall(state.call)
 	} else if state.waiter != nil {
@@ -174,7 +174,7 @@ func (e *execution) unlock(now time.Time) {
 		e.setTimerLocked(now)
 	}
 	finished := e.takeFinishedCallsLocked(now)
-	// An opener that the window holds must find the wave, and the wave's next calls must find the window free.
+	// An opener that the window holds must find the wake group, and the wake group's next calls must find the window free.
 	if e.occupiesWindow && (e.isAnsweredOrOverdue || e.isComplete) {
 		e.occupiesWindow = false
 		e.lane.releaseWindow(e.adapterCallerCount)
@@ -185,8 +185,8 @@ func (e *execution) unlock(now time.Time) {
 	}
 }
 
-// takeFinishedCallsLocked returns the wave of the current event, or nil.
-func (e *execution) takeFinishedCallsLocked(now time.Time) *wave {
+// takeFinishedCallsLocked returns the wake group of the current event, or nil.
+func (e *execution) takeFinishedCallsLocked(now time.Time) *wakeGroup {
 	finished := e.finishedCalls
 	if finished == nil {
 		return nil

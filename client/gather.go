@@ -15,11 +15,11 @@ const (
 )
 
 // gatherCallsLocked releases the stripe's mutex until the calls that are concurrent with the opener's are likely to have
-// joined. previous is a wave of the action, or nil. isResuming means that its callers were still resuming when the opener called.
+// joined. previous is a wake group of the action, or nil. isResuming means that its callers were still resuming when the opener called.
 //
-// The opener of a sealed group waits for nothing. Any other has an unfinished call, whose wave will be published after
-// previous. So a wave waits only for earlier ones, and there is no cycle.
-func (g *group) gatherCallsLocked(ctx context.Context, previous *wave, isResuming bool) {
+// The opener of a sealed group waits for nothing. Any other has an unfinished call, whose wake group will be published after
+// previous. So a wake group waits only for earlier ones, and there is no cycle.
+func (g *group) gatherCallsLocked(ctx context.Context, previous *wakeGroup, isResuming bool) {
 	if !g.isSealed && previous != nil && !isResuming && !previous.isHalfReplaced() {
 		g.waitForStageLocked(ctx, previous)
 	}
@@ -39,7 +39,7 @@ func (g *group) gatherCallsLocked(ctx context.Context, previous *wave, isResumin
 
 // waitForStageLocked serves an action that starts new goroutines for each stage. On a busy machine, the thread that the
 // first of them wakes often preempts the one that is starting the others, and yielding does not let that one run.
-func (g *group) waitForStageLocked(ctx context.Context, previous *wave) {
+func (g *group) waitForStageLocked(ctx context.Context, previous *wakeGroup) {
 	if holdLimit := g.core.batcher.queueing.computeHoldLimit(); holdLimit > 0 {
 		timer := time.NewTimer(holdLimit / stageWaitDivisor)
 		defer timer.Stop()
@@ -49,7 +49,7 @@ func (g *group) waitForStageLocked(ctx context.Context, previous *wave) {
 
 // yieldWhileGrowing measures time rather than yields, because one yield of a busy process runs every
 // runnable goroutine, and one of an idle process none.
-func (g *group) yieldWhileGrowing(previous *wave) {
+func (g *group) yieldWhileGrowing(previous *wakeGroup) {
 	// The action's calls in other groups also show that its goroutines are still calling.
 	counter := &g.callCount
 	if previous != nil {

@@ -79,6 +79,13 @@ func (r *executionRegistry) abortAll() {
 	for _, entry := range running {
 		entry.execution.abort(ErrClosed)
 	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// A pending timer would keep the closed client in memory.
+	if len(r.entries) == 0 && r.timer != nil {
+		r.timer.Stop()
+		r.timerAt = time.Time{}
+	}
 }
 
 // isDueEarlier is first.Before(second), where the zero time means never.

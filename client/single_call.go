@@ -12,9 +12,9 @@ import (
 type singleCall struct {
 	operation wire.Operation
 	state     operationState
-	// wave has the calls that finished together with this one, and next links them.
-	wave *wave
-	next *singleCall
+	// wakeGroup has the calls that finished together with this one, and next links them.
+	wakeGroup *wakeGroup
+	next      *singleCall
 
 	// done is set if the caller watches a context. The others wait on wakeup, which is cheaper. A channel
 	// cannot be pooled, because it belongs to the synctest bubble that made it.
@@ -34,9 +34,9 @@ func acquireCall() *singleCall { return callPool.Get().(*singleCall) }
 
 // release leaves the call to the garbage collector if a late answer may still use its state.
 func (c *singleCall) release() {
-	if c.wave != nil && c.wave.hasReusableCalls {
+	if c.wakeGroup != nil && c.wakeGroup.hasReusableCalls {
 		c.operation, c.state = wire.Operation{}, operationState{}
-		c.wave, c.next, c.done, c.isWoken = nil, nil, nil, false
+		c.wakeGroup, c.next, c.done, c.isWoken = nil, nil, nil, false
 		callPool.Put(c)
 	}
 }
@@ -58,7 +58,7 @@ func (c *singleCall) waitUntilWoken() {
 		c.wakeup.Wait()
 	}
 	c.mutex.Unlock()
-	c.wave.recordResumption(c.next)
+	c.wakeGroup.recordResumption(c.next)
 }
 
 // executeSingle runs call, in one frame with concurrent calls if possible, and finishes call.state.
@@ -108,9 +108,9 @@ func (c *core) submitToGroup(ctx context.Context, now time.Time, key laneKey, de
 	}
 	state.call, joined.states = call, append(joined.states, state)
 	if key.action != nil {
-		if previous := key.action.latestWave.Load(); previous != nil {
+		if previous := key.action.latestWakeGroup.Load(); previous != nil {
 			if isResuming := previous.recordLaterCall(); isOpener {
-				joined.previousWave, joined.isWaveResuming = previous, isResuming
+				joined.previousWakeGroup, joined.isPreviousResuming = previous, isResuming
 			}
 		}
 	}
@@ -128,7 +128,7 @@ func (c *core) submitToGroup(ctx context.Context, now time.Time, key laneKey, de
 func (e *execution) watchContext(ctx context.Context, call *singleCall, isOpener bool) {
 	select {
 	case <-call.done:
-		if isOpener && !call.wave.hasReusableCalls {
+		if isOpener && !call.wakeGroup.hasReusableCalls {
 			e.watchOpenerContext(ctx)
 		}
 	case <-ctx.Done():
@@ -139,7 +139,7 @@ func (e *execution) watchContext(ctx context.Context, call *singleCall, isOpener
 		}
 		<-call.done
 	}
-	call.wave.recordResumption(call.next)
+	call.wakeGroup.recordResumption(call.next)
 }
 
 // abortOperation finishes one merged call because of cause. It may precede the sealing of its group.

@@ -60,8 +60,8 @@ type arrival struct {
 
 type runner struct {
 	Config
-	startedAt time.Time
-	alarm     *pollerAlarm
+	startedAt   time.Time
+	pollerTimer *pollerTimer
 	// arrivals is unbuffered: a send succeeds only if a worker is idle.
 	arrivals    chan arrival
 	workers     sync.WaitGroup
@@ -71,12 +71,12 @@ type runner struct {
 // Run offers the schedule, waits for the last action and returns one summary per interval. If ctx
 // ends first, it cancels the actions in progress and returns ctx's error.
 func Run(ctx context.Context, config Config) ([]*Summary, error) {
-	alarm, err := newPollerAlarm()
+	pollerTimer, err := newPollerTimer()
 	if err != nil {
 		return nil, err
 	}
-	defer alarm.close()
-	r := &runner{Config: config, startedAt: time.Now(), alarm: alarm, arrivals: make(chan arrival)}
+	defer pollerTimer.close()
+	r := &runner{Config: config, startedAt: time.Now(), pollerTimer: pollerTimer, arrivals: make(chan arrival)}
 	dispatched := make(chan *interval, config.Schedule.TotalDuration()/config.Interval+1)
 	stop := make(chan struct{})
 	go func() {
@@ -107,7 +107,7 @@ func (r *runner) dispatchSchedule(ctx context.Context, stop <-chan struct{}, dis
 	waitUntil := func(offset time.Duration) bool {
 		if delay := offset - time.Since(r.startedAt); delay > 0 {
 			timer.Reset(delay)
-			r.alarm.setDelay(delay)
+			r.pollerTimer.setDelay(delay)
 			select {
 			case <-timer.C:
 			case <-ctx.Done():

@@ -7,19 +7,19 @@ import (
 )
 
 const (
-	// A wave is woken in sequence for threadWakeTime, plus promptCallerTime for each caller that has resumed.
+	// A wake group is woken in sequence for threadWakeTime, plus promptCallerTime for each caller that has resumed.
 	threadWakeTime   = 50 * time.Microsecond
 	promptCallerTime = 6 * time.Microsecond
 	// maxSequentialWakeTime is about what it takes to spread goroutines over the threads of an idle process.
 	maxSequentialWakeTime = 200 * time.Microsecond
 )
 
-// wave is the merged calls that one event of an execution has finished. Their goroutines are likely to make
-// their action's next calls, so the wave tells the opener of the next group what to wait for.
+// wakeGroup is the merged calls that one event of an execution has finished. Their goroutines are likely to make
+// their action's next calls, so the wake group tells the opener of the next group what to wait for.
 //
 // Within an action, each caller wakes the next as it resumes, so they run back to back on one processor. If
 // they are slow to call again, they have work for several processors, and the rest are woken at once.
-type wave struct {
+type wakeGroup struct {
 	// first and last are the ends of the list of calls, until wakeCallers.
 	first, last *singleCall
 	callCount   int32
@@ -31,30 +31,30 @@ type wave struct {
 	// resumed is done once every caller has resumed, and runnableCount mirrors its counter.
 	resumed       sync.WaitGroup
 	runnableCount atomic.Int32
-	// laterCallCount counts the action's calls since the wave. halfReplaced is closed at half of callCount.
+	// laterCallCount counts the action's calls since the wake group. halfReplaced is closed at half of callCount.
 	laterCallCount atomic.Int32
 	halfReplaced   chan struct{}
 }
 
-func (w *wave) addCall(call *singleCall) {
+func (w *wakeGroup) addCall(call *singleCall) {
 	if w.last == nil {
 		w.first = call
 	} else {
 		w.last.next = call
 	}
-	w.last, call.wave = call, w
+	w.last, call.wakeGroup = call, w
 	w.callCount++
 }
 
 // publishTo must precede wakeCallers if the calls belong to an action.
-func (w *wave) publishTo(now time.Time, owner *action) {
+func (w *wakeGroup) publishTo(now time.Time, owner *action) {
 	w.startedAt, w.halfReplaced = now, make(chan struct{})
 	w.resumed.Add(int(w.callCount))
 	w.runnableCount.Store(w.callCount)
-	owner.latestWave.Store(w)
+	owner.latestWakeGroup.Store(w)
 }
 
-func (w *wave) wakeCallers() {
+func (w *wakeGroup) wakeCallers() {
 	first := w.first
 	w.first, w.last = nil, nil
 	if w.startedAt.IsZero() {
@@ -73,7 +73,7 @@ func wakeAllCalls(call *singleCall) {
 }
 
 // recordResumption is the first thing that a woken caller does. next is the rest of the list, or nil.
-func (w *wave) recordResumption(next *singleCall) {
+func (w *wakeGroup) recordResumption(next *singleCall) {
 	if w.startedAt.IsZero() {
 		return
 	}
@@ -88,14 +88,14 @@ func (w *wave) recordResumption(next *singleCall) {
 	w.resumed.Done()
 }
 
-// recordLaterCall counts a call of the action, and reports whether some of the wave's callers have yet to resume.
-func (w *wave) recordLaterCall() (isResuming bool) {
+// recordLaterCall counts a call of the action, and reports whether some of the wake group's callers have yet to resume.
+func (w *wakeGroup) recordLaterCall() (isResuming bool) {
 	if w.laterCallCount.Add(1) == (w.callCount+1)/2 {
 		close(w.halfReplaced)
 	}
 	return w.runnableCount.Load() > 0
 }
 
-func (w *wave) isHalfReplaced() bool { return 2*w.laterCallCount.Load() >= w.callCount }
+func (w *wakeGroup) isHalfReplaced() bool { return 2*w.laterCallCount.Load() >= w.callCount }
 
-func (w *wave) isReplaced() bool { return w.laterCallCount.Load() >= w.callCount }
+func (w *wakeGroup) isReplaced() bool { return w.laterCallCount.Load() >= w.callCount }

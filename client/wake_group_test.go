@@ -99,7 +99,7 @@ func TestPooledCallsGetTheirOwnResults(t *testing.T) {
 }
 
 // Without latency, a group that fills up can be answered while its opener is still gathering calls. The opener
-// is then part of the action's latest wave.
+// is then part of the action's latest wake group.
 func TestOpenerOfAnAnsweredGroupDoesNotWaitForItself(t *testing.T) {
 	runWithCluster(t, 2, client.Config{}, func(t *testing.T, cluster *fakeCluster, db *client.Client) {
 		cluster.network.SetLatency(0, 0)
