@@ -126,3 +126,24 @@ An application that works for long between two steps, compared with the interval
 
 On a sidecar with one saturated CPU, the refusal p99 of consecutive quarter seconds alternated between about 5 and 18 ms, which suggested the garbage collector. Its largest headroom went from 80 to 256 MiB. In three alternating runs at 1,500 actions/s,
 the refusal p99 went from 23, 21 and 16 ms to 11, 10 and 15. Both processes peaked at the soft limit. The headroom follows the allocation rate, so only a sidecar that allocates over 40 MiB/s uses more memory.
+
+## Three new seeds of each scenario
+
+Each run searched for its own capacity. The targets are a goodput of 0.5, 1% of timeouts and a refusal p99 of 10 ms. No answer was wrong.
+
+| `overload-` | Seed | Steal | Capacity | Goodput | Timeouts | Refusal p99, ms | Broken | Other misses |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `redis` | 1748437564 | 6% | 200 | 2.14 | 0 | **12** | 35% | |
+| `redis` | 3643902978 | 2% | 455 | **0.45** | 0 | **11** | 65% | |
+| `redis` | 1521296743 | 10% | 320 | 0.58 | 0 | 9 | 54% | No recovery time |
+| `starved-sidecar` | 1770261191 | 4% | 200 | 1.95 | 0 | **14** | 27% | |
+| `starved-sidecar` | 3200337296 | 0 | 512 | 0.78 | 0 | **16** | 32% | |
+| `starved-sidecar` | 1317870237 | 4% | 360 | 0.93 | 0 | **14** | 24% | |
+| `starved-client` | 2281538747 | 1% | 1,474 | 0.63 | 0.9% | 0.1 | 7% | Recovery |
+| `starved-client` | 1926720098 | 1% | 1,165 | 0.80 | 0.03% | 0.1 | 0.2% | Recovery; 0.15% hedged |
+| `starved-client` | 2679417148 | 3% | 1,165 | 0.69 | **1.6%** | 0.2 | 10% | Recovery; 0.54% hedged |
+
+- A goodput near 2 means that the search ended too low. The higher the capacity, the denser the replies and the less the arrival time tells, and in `redis` the generator has one CPU, which lengthens its time between steps.
+- A run has no recovery time if over 1% of its baseline fails. In an earlier such run, all of those actions had started in the last 250 ms before the burst, and were refused midway during it.
+- `starved-client` passed four of four runs at 920 and 1,000 actions/s, and none of these three. In the first, the admitted rate again swings between 20 and 2,000 actions/s. After the burst, the first and third had no unsuccessful
+  action. In the first, p99 then varied from 20 to 170 ms, with the storage nodes at 77 to 97% of their CPUs.
