@@ -310,3 +310,19 @@ func TestLateDemotionOfReturnedVoterIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestStatusReportsDemotionBeforeItCommits(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		s.TransferLeadership(1, "s0")
+		s.WaitHealthy(recoveryTimeout)
+		for _, name := range s.StorageNames() {
+			s.DiskFaults(name).SetSyncLatency(200 * time.Millisecond)
+		}
+		outcome, demotedID := make(chan error, 1), s.GetReplicas(1)["s2"].ReplicaId
+		go func() { outcome <- s.changeReplicas(1, &wire.ChangeReplicas{DemoteReplicaId: demotedID}) }()
+		if time.Sleep(50 * time.Millisecond); s.CheckHealthy() == nil {
+			t.Error("the status shows full replication while a demotion is in flight")
+		}
+		s.requireNoError(<-outcome)
+	}, disableController)
+}

@@ -74,7 +74,11 @@ func (r *Replica) changeReplicas(step *wire.ChangeReplicas) (*wire.AdminResponse
 	if demoted := r.GetDescriptor().FindReplica(step.DemoteReplicaId); step.OnlyIfUnreachable && demoted != nil && r.isReplicaLive(demoted) {
 		return wire.NewAdminFailure(wire.CodeConditionFailed, "shard_id=%d: replica_id=%d is reachable again", r.ShardID, demoted.Id), nil
 	}
-	return nil, r.proposeDescriptor(next)
+	done := r.proposeDescriptor(next)
+	if r.proposals.change != nil && step.PromoteReplicaId == 0 {
+		r.proposals.change.lostVoterID, r.election.reportOutdated = step.DemoteReplicaId, true
+	}
+	return nil, done
 }
 
 // isReplicating reports whether a replica is live and close to the leader's commit index.

@@ -23,6 +23,8 @@ const (
 type pendingChange struct {
 	// done has capacity 1.
 	done chan *wire.AdminResponse
+	// lostVoterID is the replica that the change demotes without promoting another, or 0.
+	lostVoterID uint64
 }
 
 // planDescriptor returns the descriptor that results from one step, or why the step is invalid.

@@ -33,7 +33,9 @@ func (r *Replica) listLaggingReplicaIDs() (replicaIDs []uint64) {
 	firstIndex, _ := r.log.FirstIndex() // It cannot fail.
 	r.rawNode.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		needsSnapshot := progress.State == tracker.StateSnapshot || progress.Next < firstIndex
-		if replicaID != r.ID && (needsSnapshot || progress.Match < samples.olderIndex) {
+		// Operators stop a node once the status shows full replication, which this demotion is about to end.
+		isBeingDemoted := r.proposals.change != nil && r.proposals.change.lostVoterID == replicaID
+		if replicaID != r.ID && (needsSnapshot || isBeingDemoted || progress.Match < samples.olderIndex) {
 			replicaIDs = append(replicaIDs, replicaID)
 		}
 	})
