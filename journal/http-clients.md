@@ -51,6 +51,25 @@ and goodput halves. No run had a wrong answer or applied a refused write.
 Two variants ran only on 12 cores of an overloaded machine, with 16 gateways and a baseline p50 of about 200 ms:
 `burst-http-reconnect` gave 1.46 and 0.75 s, and `burst-http-slow-readers` 1.31 and 1.25 s with a peak RSS of 124 MiB.
 
+### With the new overload control
+
+Commit 556aa6d on 8 cores of a busy machine, with 12 gateways and 50 clients: 8 s of baseline, 8 s at five times the given capacity, then 20 s with a hold of 10 s. One run each.
+[limits.md](limits.md) describes how the pauses first broke `burst-http-retries`.
+
+| Scenario | Capacity | Concurrency ratio | Recovery, s | Goodput ratio | Broken | Refusal p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `burst-http` | 460 | 1.23 | 0.25 | 1.35 | 0.3% | 67 |
+| `burst-http-reconnect` | 460 | 1.29 | 0 | 1.38 | 0 | 76 |
+| `burst-http-slow-readers` | 460 | 1.30 | 0.25 | 1.36 | 0 | 73 |
+| `burst-http-retries` | 460 | 1.28 | 0.75 | 1.74 | 16% | 305 |
+| `burst-http-no-reuse` | 360 | 1.13 | 1.5 | 1.08 | 48% | 1,253 |
+| `burst-http-node`, an invalid run | 360 | 1.27 | 2.5 | 0.02 | 56% | 1,671 |
+| `burst-http-node`, at db9ca37 | 320 | 1.30 | 0 | 1.56 | 0 | 76 |
+
+Without connection reuse, a slowed gateway keeps getting its share of the requests, and they time out there. That scenario first had a concurrency ratio of 7.3, and two changes together
+gave 1.16. New connections were paused for a second after the last refusal, which is now 100 ms. And kvbench counted a request's whole duration at its end, so
+requests of the burst fell into later windows; it now integrates the outstanding calls, as it does for the other clients.
+
 ## Refusing
 
 - A batch was read and decoded before admission saw it, so refusing 100 gets cost more than serving them in the HTTP

@@ -116,7 +116,7 @@ varied from 24 to over 100 ms. So the evidence is mostly the other tenants' p99 
 
 The flood's 2,000 goroutines shared a process with the other tenants' SDK, which sheds load when it is short of CPU. With `burst.source.own_process`, a child sends
 the added traffic on half of the generator's CPUs. The lag of that closed loop no longer invalidates a run, so the scenario requires 1,500 refusals a second instead.
-The release's servers still fail: 79% success in `ignored-hints` and 97.8% in `paused-leader`. The separate process alone took `ignored-hints` from 82 to 97% success.
+The release's servers still fail: 79% success in `ignored-hints` and 97.8% in `paused-leader`. The separate process alone took `ignored-hints` from 82 to 97% success, in one run each, of which the second was shorter.
 
 ### Ignored hints
 
@@ -156,7 +156,7 @@ So background threads fault the pages in: each memtable, and the Go heap up to 6
 
 | Change | Result |
 | --- | --- |
-| The heap, at full speed | `paused-leader`: 0.70 to 2.06 against 1.03 to 3.35, in four pairs. Small puts' p99 beside 4 MiB puts: 12 to 14 ms against 15 to 19, in three. But a step of the goal took a CPU for 230 ms, and `chat`'s p99 rose to 150 ms meanwhile |
+| The heap, at full speed | `paused-leader`: 0.70 to 2.06 against 1.03 to 3.35, in four pairs. Small puts' p99 beside 4 MiB puts: 12 to 14 ms against 15 to 19, in three. But a step of the goal took a CPU for 230 ms, and `chat`'s p99 rose to 110 ms meanwhile |
 | Memtables, at full speed | Small puts' p99 9 to 22 ms. Removed by "runtimetuning: remove the prefaulting of memtables" |
 | Both, at a sixteenth of a CPU each | Kept. Faults on the request path all but left the profile. The memtables' part lowered `chat`'s peak after one 4 MiB put from 98 to 157 ms to 62 to 127, in four pairs |
 
@@ -168,13 +168,34 @@ Pooling the value's copy and the encoded response took the other tenants' p99 in
 With event loops a node's queue delay is so short that about ten reads passed in the first 40 ms, and saturated the gateways. The pacer's slow start
 took that peak from 80 to 149 ms to 69 to 148, and was better in three of four pairs.
 
+### Results
+
+Commit bb869c1, seeds 7101 to 7103, with the capacity search. `starved-node` and `throttled-gateway` had `--duration 40s`. Every action of the other tenants succeeded, and no answer was wrong.
+
+| `overload-` | Baseline p99, ms | p99 ratio, at most 2 | Recovery, s | Passed |
+| --- | --- | --- | --- | --- |
+| `ignored-hints` | 26, 63, 34 | **2.36**, 1.37, **2.52** | 0, 0, 0 | 1 of 3 |
+| `slow-reader` | 43, 46, 31 | 0.93, 1.76, **2.41** | 5.5, 0, 8 | 2 of 3 |
+| `paused-leader` | 4.1, 3.0, 4.0 | 1.88, **4.04**, 1.23 | 1.25, 2.5, 0 | 2 of 3 |
+| `starved-node` | 43, 71, 53 | 1.33, 0.80, 0.60 | 8, 0, 0 | 3 of 3 |
+| `throttled-gateway` | 37, 29, 25 | 0.87, 1.52, **just over 2** | 0, 3.5, 7.25 | 2 of 3 |
+
+In each row the misses have the lowest baselines, so the machine's noise helped the passes. The miss of `paused-leader` is one stall of 39 ms, 1.5 s after the
+pause; another run had such a stall before the pause.
+
+The earlier missed recoveries of the last two rows did not recur, and nothing was changed for them. A likely cause is in the measurement. In a run without any
+fault, the nodes' first flushes and compactions came after 11 s, lasted 7 s and raised the p99 by about half. The baseline ends before that, and a default run reports a recovery of over 10 s as a miss.
+
+Small puts' p99 beside 4 MiB puts was 14.3, 6.5 and 8.0 ms, against 19.8, 12.1 and 21.3 for dd9d6a4 in alternating runs. That includes other changes, and is
+still 1.5 to 2.9 times their p99 alone.
+
 ## What remains
 
 - Accepting and refusing 2,000 connections keeps two gateway CPUs busy for about 200 ms, in which other tenants' actions take 100 to 170 ms. That is
-  just over 1% of a 15 s flood, so it decides the p99.
+  just over 1% of a 15 s flood, so it decides the p99. Later intervals still reach twice the baseline.
 - A steady tenant that turns into a closed loop first uses its 20,000 saved refusals on each gateway.
 - Values of up to 256 KiB are not paced. With 500 readers of 100 KiB the quiet p99 was 83 to 105 ms in virtual time. The controller did not
-  protect the quiet tenant, because it had under a sixteenth of the bytes; with that protection it was 35 ms, against 14 alone.
+  protect the quiet tenant, because it had under a sixteenth of the bytes; with that protection it is 29 ms, against 10.5 alone.
 - A pause lasts at most 1 s, so N connections that ignore hints still cause about 1.15 N refusals a second.
 - On a gateway without spare CPU, pooled clients that honour hints are paused once more than ten of their requests are refused for each one served.
 - Scan pages and Redis replies are built before they are reserved or paced.
