@@ -147,3 +147,5 @@ Each run searched for its own capacity. The targets are a goodput of 0.5, 1% of 
 - A run has no recovery time if over 1% of its baseline fails. In an earlier such run, all of those actions had started in the last 250 ms before the burst, and were refused midway during it.
 - `starved-client` passed four of four runs at 920 and 1,000 actions/s, and none of these three. In the first, the admitted rate again swings between 20 and 2,000 actions/s. After the burst, the first and third had no unsuccessful
   action. In the first, p99 then varied from 20 to 170 ms, with the storage nodes at 77 to 97% of their CPUs.
+- A trace of the collector in another run, at 1,300 actions/s, shows the likely cause of both. In the process of the generator and the SDK, a collection took 10 to 19 ms before the burst, 100 to 216 ms during it, and 33 to 50 ms until the load
+  ended. The generator keeps every worker that a burst has started, with its buffers. That run passed with a goodput of 0.76, and the build before this page's later changes reached 0.57 at the same rate and hedged 0.16%. Ending idle workers was not tried.
