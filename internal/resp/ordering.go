@@ -134,7 +134,11 @@ func (p *pipeline) runReadRound(calls []call, start, end int) (isAnswered bool) 
 	}
 	p.groups = p.groups[:0]
 	for _, unfinished := range calls[start:end] {
-		if planned := &p.plannedReads[unfinished.readIndex]; unfinished.reply == nil && !planned.isCurrent {
+		// The readIndex of a finished call may belong to an earlier plan.
+		if unfinished.reply != nil {
+			continue
+		}
+		if planned := &p.plannedReads[unfinished.readIndex]; !planned.isCurrent {
 			planned.isCurrent, planned.known = true, p.server.fingerprints.loadFingerprints(planned.programHash)
 			p.groups = append(p.groups, planned.group)
 		}

@@ -102,6 +102,36 @@ func TestPipelinedReadsTakeEffectInOrder(t *testing.T) {
 	}
 }
 
+// A failed read finishes before the reads that precede it, so the next plan has a gap.
+func TestOrderedReadsContinueAroundFailedOnes(t *testing.T) {
+	const keyCount, readCount = 5, 8
+	f := newFixture(t, Options{})
+	c, failures, reads := f.dial(), rand.New(rand.NewPCG(1, 0)), rand.New(rand.NewPCG(2, 0))
+	for key := range keyCount {
+		c.exchange("set "+strconv.Itoa(key)+" "+strings.Repeat("x", key+1), "+OK")
+	}
+	f.executor.setIntercept(func(operation *wire.Operation) *wire.Result {
+		switch {
+		case string(operation.PartitionKey) == "0":
+			return wire.NewRefusal(wire.CodeOverloaded, 0, "busy")
+		case string(operation.PartitionKey) == "1":
+			return wire.NewUnanswered(operation, "no answer")
+		case failures.IntN(8) == 0:
+			return &wire.Result{Code: wire.CodeResponseFull}
+		}
+		return nil
+	})
+	for range 200 {
+		var commands, expected []string
+		for range readCount {
+			key := reads.IntN(keyCount)
+			commands = append(commands, "strlen "+strconv.Itoa(key))
+			expected = append(expected, []string{"-OVERLOADED", "-", ":3", ":4", ":5"}[key])
+		}
+		c.exchange(strings.Join(commands, ";"), expected...)
+	}
+}
+
 func TestReadsOfChangingKeysCostLinearWork(t *testing.T) {
 	const readCount = 500
 	f := newFixture(t, Options{})
