@@ -186,6 +186,8 @@ var plantedViolations = []struct {
 	{"reordered batch", "batch-order", matchPromise("batch-order"), incrementFirstValue},
 	{"reordered pipeline", "connection-order", matchPromise("connection-order"), incrementFirstValue},
 	{"different reply to a retry", "at-most-once", matchPromise("at-most-once"), incrementFirstValue},
+	{"stale read in a pipeline", "guarded-pipeline", matchPromise("guarded-pipeline"), incrementFirstValue},
+	{"torn MGET", "atomic-mget", matchPromise("atomic-mget"), incrementFirstValue},
 	{"wrong lookup", "lookup", matchPromise("lookup"), incrementFirstValue},
 	{"foreign namespace", "tenant-separation", matchPromise("tenant-separation"), incrementFirstValue},
 }

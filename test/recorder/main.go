@@ -64,7 +64,7 @@ func newRecorder() *recorder {
 		http: httpProtocol{&http.Client{Transport: transport}, strings.Split(*httpAddresses, ","), *namespace, strings.TrimSpace(string(token))},
 	}
 	// Growing the history would block every client while it is copied.
-	r.events = make([]event, 0, 6_000_000)
+	r.events = make([]event, 0, 20_000_000)
 	for address := range strings.SplitSeq(*redisAddresses, ",") {
 		r.redis.sidecars = append(r.redis.sidecars, redis.NewClient(&redis.Options{
 			Addr: address, Protocol: 2, MaxRetries: -1, PoolSize: 200, ContextTimeoutEnabled: true, ReadTimeout: 15 * time.Second, DisableIdentity: true,
@@ -105,11 +105,12 @@ func loadHistory() (startTime time.Time, events []event) {
 
 func printVerdict(startTime time.Time, events []event) (violationCount int) {
 	v := checkHistory(events)
+	printRefusals(events)
 	for _, name := range slices.Sorted(maps.Keys(v.counts)) {
 		fmt.Printf("%s=%d; ", name, v.counts[name])
 	}
-	fmt.Printf("\nstart_unix=%d max_expiry_delay=%v\nperiods of 2 s or more in which a counter had no acknowledged write:", startTime.Unix(), v.maxExpiryDelay)
-	for _, outage := range listOutages(events, 2*time.Second) {
+	fmt.Printf("\nstart_unix=%d max_expiry_delay=%v\nperiods of 0.7 s or more in which a counter had no acknowledged write:", startTime.Unix(), v.maxExpiryDelay)
+	for _, outage := range listOutages(events, 700*time.Millisecond) {
 		fmt.Printf(" %.1f-%.1f", outage[0].Seconds(), outage[1].Seconds())
 	}
 	for promise, descriptions := range v.violations {
@@ -165,7 +166,7 @@ func runMode() (failureCount int) {
 		r.sendFlood(ctx, *floodWorkerCount)
 		return 0
 	}
-	r.runWorkload(ctx)
+	r.runWideWorkload(ctx)
 	r.readBack()
 	exitOnError(saveHistory(r.startTime, r.events))
 	return printVerdict(r.startTime, r.events)

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -57,11 +58,19 @@ func convertResult(result client.Result) row {
 	return row{value: string(result.Value), version: result.Version, exists: result.Err == nil}
 }
 
+var hintlessCount atomic.Int64
+
 func classifySDKError(err error) string {
 	switch {
 	case err == nil:
 		return applied
 	case errors.Is(err, client.ErrRefused):
+		if callError, _ := errors.AsType[*client.Error](err); callError.RetryAfter <= 0 {
+			if !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded) {
+				return unexpected
+			}
+			hintlessCount.Add(1)
+		}
 		return refused
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return unknown
@@ -128,7 +137,9 @@ func (p sdkProtocol) sendWrite(ctx context.Context, w write) reply {
 		value, results[0].Version, err = p.db.Increment(ctx, key, 1, options...)
 		results[0].Value = strconv.AppendInt(nil, value, 10)
 	case w.operation == "put":
-		results[0].Version, err = p.db.Put(ctx, key, []byte(w.value), options...)
+		value := []byte(w.value)
+		results[0].Version, err = p.db.Put(ctx, key, value, options...)
+		clear(value)
 	case w.operation == "delete":
 		err = p.db.Delete(ctx, key, options...)
 	default:
