@@ -68,6 +68,7 @@ p99. It was not built into the product, because gateways would then disagree on 
 | Charge a request all its bytes | One put of 4 MiB and a pause shed the steady tenants for a second | One request counts at most a sixteenth of a second's cost |
 | Excuse a delay when its resource's completions fall to a third | Reads starved the writes, whose target then rose to 240 ms, and 2.5% broke (seed 3020) | The admitted load must have halved too. Storage nodes also count their throughput at completion |
 | Allow a gateway's backlog the limits of both parts of a round trip | With one stage that is 200 ms. Goodput 0.89 and an admitted p99 of 1.4 s (seed 3028) | 100 ms: 0.98 and 0.95 s |
+| The same limit at a gateway whatever the stages | Its queue and its links each stayed near 25 ms for 20 stages, detection took over 4 s, and 2.2% broke (seed 3048) | A lower limit from 12 stages on: 1.2%. Also a shorter standing time after any rise of the load: 0.1% |
 | The key of the running level was 1 | A hot partition with that hash lost running actions | Another key, which is never taken as a partition |
 
 ## Goodput against the quiet tenants' latency
@@ -86,11 +87,37 @@ The deviation gives a nearly constant latency less room. The package's FIFO test
 
 ## Results
 
-RESULTS
+Seeds 3001 to 3053 ran first, and 51 met the targets; two broke 2.5 and 2.8% of their actions. Three of them led to changes, so seeds 3101 to 3200 then ran once each, at the commit
+"admission: lower a gateway's limit for actions of many stages". Of these, 38, 37 and 25 had frames that cost a third, once and three times the default.
+
+| Of 100 unseen workloads | Count | Target | The others |
+| --- | --- | --- | --- |
+| Recovery within 2 s and a goodput of 0.9 | 96 | 95 | 3110 (0.89), 3168 (0.72), 3185 (4 s), 3189 |
+| Recovery within the run | 99 | All: **missed** | 3189 |
+| At most 1% broken | 99 | All: **missed** | 3199 (16%) |
+
+- Seed 3189 refused nothing from 0.75 s after the burst on. Three later intervals had a p99 of 31 to 33 ms against a baseline of 16, so no healthy 4 s fitted into the 8 s that the test observes. Seed 3185 is alike.
+- In seed 3168, the p99 had already risen from 11 to 212 ms during the baseline. The cause is not known.
+- In seed 3199, the actions of the burst's first 3 s broke, with gateways as the bottleneck. Nine further runs with the same controller, six of them with the search, broke nothing, so the cause is not known.
+
+`TestBurstRecoversUnlessPoolsAreLIFO/SDK` passed 40 runs in a row at the same commit, with a goodput of 1.14 to 1.45. Its concurrency ratio reached 1.287, against a bound of 1.3.
+With 11 ms of network per stage, each second of a virtual burst was within 7% of the mean goodput. That case was not repeated on separate machines.
+
+Real processes ran shortened scenarios on 8 vCPUs of a busy machine, at several of these commits:
+
+| Scenario | Runs | Result |
+| --- | --- | --- |
+| `burst-tenant`, 8 gateways, none slowed | 3 with the final tolerance | Quiet p99 of 1.6 to 1.9, 1.6 to 2.4 and 1.8 to 2.4 times, by tenant; all their actions succeeded; goodput 1.01 to 1.38 |
+| `overload-multi-tenant` | 1 | Goodput 1.29, nothing broken, recovery in 0.5 s |
+| `overload-shared-partition` | 1 | Goodput 0.92 of the control, nothing broken, recovery in 0.25 s |
+| `burst`, 8 gateways | 1 | Goodput 1.39, nothing broken, but no healthy 3 s within the 5 s after the burst |
+
+In two of these searches, a trial at 819 actions/s had unsuccessful actions, and both ended at 611.
 
 ## Open
 
-1. **The onset of a tenfold burst** still gives quiet tenants a p99 of up to half a second over an 8 s burst. Storage nodes start to shed after about 100 actions, and about as many follow before the levels arrive.
+1. **The onset of a tenfold burst** still dominates the quiet tenants' p99 over a short burst: in the 26 unseen workloads with one bursting tenant it was 1.8 to 40 times the baseline, with a median of 3.9, and four had less than 99.9% success (97.7% at worst).
+   Storage nodes start to shed after about 100 actions, and about as many follow before the levels arrive.
    Only queues that favour steady flows would remove that.
 2. **Gateways with a few actions per second** need about a second to tell a burst from noise. With 20 stages, admitted actions then come close to a timeout of 2 s.
 3. **The package has 29 named constants,** but several thresholds are small multiples of them.
