@@ -193,6 +193,10 @@ Seed 9106 is the one that had [failed on full disks](full-disks.md#snapshots-tha
 | 9215, 9216 (TLS) | 3dfc94d | 1 | 112 | 3.9 s | Passed |
 | 9217 (TLS) | 6dbd658 | 1 | 56 | 3.7 s | Passed |
 | 9218 | 556aa6d | 1 | 56 | 2.9 s | Passed |
+| 9219 (TLS), 9220 | 68f9322 | 1 | 112 | 3.6 s | Passed |
+| 9221 (TLS) | d12e16d | 1 | 56 | 3.3 s | Passed |
+| 9222 | fb97128 | 1 | 56 | 2.9 s | Passed |
+| 9223 (TLS) | 6da5538 | 1 | 56 | 3.2 s | Passed |
 
 **The three failures were one `overloaded` refusal or more in `grouped-partition`**, which allows no failed write after 5 s. Several runs had been started on one machine, although one alone uses
 about 70% of it. The median action took 0.4 to 1.0 s in those runs, so the clusters were overloaded and shed load. The scenario is unchanged, and those seeds were not repeated.
@@ -205,7 +209,7 @@ The longest gaps were examined too:
 - **A kill during a move, about 1.1 s.** The probable cause is a leadership transfer to the killed node, which held writes until its timeout. The leader now cancels it when the target is lost.
   In the simulation the gap went from 0.96 s to under 0.4 s.
 
-No simulation seed failed.
+One simulation seed failed; it is described below the table.
 
 | Simulation seeds | Commit | Recovery: median, p99, maximum |
 | --- | --- | --- |
@@ -216,5 +220,17 @@ No simulation seed failed.
 | 1,200 from 1040001 | c091e7e | 0.21, 2.0, 4.9 s |
 | 1,500 from 1050001 | 151e0bf | 0.24, 2.1, 5.7 s |
 | 1,500 from 1060001 | 6dbd658 | 0.22, 2.2, 4.0 s |
+| 1,500 from 1070001, **one failed** | 68f9322 | 0.21, 2.1, 4.2 s |
+| 1,200 from 1080001 | fb97128 | 0.21, 1.6, 5.4 s |
+| 1,000 from 1090001 | 6da5538 | 0.25, 2.3, 4.9 s |
 
-Every planted bug of `test/mutation` was detected at be38e32, ffaab29 and 3dfc94d. Both [independent checks](promise-check.md) passed at 556aa6d with seed 81 and three rounds.
+**Seed 1070343: a shard lost its quorum, with no wrong answer.** A partition ended just as the controller demoted the isolated voter. The status showed full replication while the demotion was in
+flight, so the harness wiped a second voter's disk, as an operator could have. That left one of two voters.
+
+| Change | Failed repetitions of that seed |
+| --- | --- |
+| None | 12 of 40 |
+| The leader refuses to demote a voter as unreachable if it reaches that voter again | 1 of 40, where the demotion was proposed first |
+| The leader also reports a voter as lagging while its demotion is in flight | 0 of 340 |
+
+Every planted bug of `test/mutation` was detected at be38e32, ffaab29, 3dfc94d and d12e16d. Both [independent checks](promise-check.md) passed at 556aa6d with seed 81 and three rounds.
