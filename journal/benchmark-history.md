@@ -219,3 +219,31 @@ one node, six of all three, and a slow disk, with no violation. Each power loss 
 and no wrong answer, and 16 of 2,045,240 actions failed. Over 5-minute periods, goodput was 313 to 392 actions/s and the median admitted p99 was 0.52 to 0.66 s.
 **It missed the required recovery.** Refusals ended within 2 s, but in the next 58 s, 10 of 29 intervals had a p99 above 1.5 times the
 baseline of 77 ms; the median was 1.3 times. The data had grown from 88 MiB to 2.8 GiB per node; see [the journal](large-data.md#a-backlog-on-the-node-that-does-not-shed).
+
+## Commit 007a6a0
+
+`docs/benchmarks.md` has this commit's figures. The isolation and Redis rows, the random workloads and the 8-vCPU comparisons are from slightly earlier commits, which their own entries name.
+
+- **Fault runs.** Seeds 9401 (TLS), 9402 and 9403 passed, as did simulation seeds 2000001 to 2002000. Seeds 9202, 9205 and 9206 had failed on earlier commits while they shared a machine. Alone, at this commit, each passed.
+- **`overload-30m` failed, and was not traced.** It served 1.96 million actions with 23 GB of free disk for three nodes, so the disk probably filled. That would not excuse 2,109 elections. Repeat it with a large disk, and trace the elections on a full one.
+- **`overload-no-quorum`** seeds 311 to 313 ran side by side, and all slowed within the same few seconds, while result files were being merged on other cores.
+- **A starved storage node on separate machines**, at 150 actions/s: no action failed, and p99 was 799 ms in the first 7 s and then 202 ms, against a baseline of 170. The other slow-node cases did not run there.
+- **Fewer processors per process.** With `GOMAXPROCS` of 8, 2 and 6 for storage, gateways and the generator, an earlier commit saturated at 1.39 and 1.43 million calls/s, against 1.07 and 1.28. The defaults were not tuned to that.
+
+### Profile beside the floor
+
+One saturated run of each on 32 vCPUs with 3 storage nodes, from `perf record -a -g`. kvgate served 1.42 million calls/s. The skeleton, with its collector on, served 2.73 million, and its column includes its generator.
+
+| vCPUs | kvgate's servers | Its generator | Skeleton |
+| --- | --- | --- | --- |
+| Socket calls | 2.7 | 0.9 | 7.8 |
+| Scheduler, `epoll` and yields | 1.3 | 0.9 | 1.1 |
+| Log writes | 0.8 | | 0.6 |
+| Raft and peers | 1.3 | | |
+| Applying | 2.2 | | |
+| Flushes and compactions | 1.0 | | |
+| Reads | 1.2 | | |
+| Unclassified, such as codecs, routing, admission, checks and the skeleton's fixed spin | 6.3 | 4.2 | 8.0 |
+| Idle on the machine | 9.1 | | 14.4 |
+
+Per call, socket calls cost about as much as the skeleton's. The gap is in user space, and the largest part is the unclassified per-call work, so forwarding without decoding is the next candidate.

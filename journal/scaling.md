@@ -145,7 +145,7 @@ answers from its applied state, which may lag a follower's, so its own reads wou
 
 ## 870 machines
 
-The first start failed: the command reached the machines seconds apart, and `init` found a node of the previous cluster. The second start is the run in `docs/scaling.md`.
+The first start failed: the command reached the machines seconds apart, and `init` found a node of the previous cluster. The second start is the run under "The whole fleet" below.
 
 The history check failed in 3 of 3,513 shared partitions. One has a read that ended 101 ms before the write of its value began, which no store can cause, and 134 reads end before their
 write begins by some amount. All three disappear when the same files are merged with a clock error of 100 ms. The second involves the same generator, 114 ms apart from another. The third is a scan 102 ms after a range delete; other operations show its two generators about 60 ms behind and 45 ms ahead, but at other times, so that is no proof. Generators should measure their
@@ -233,3 +233,70 @@ acknowledgement, and the median at low load was higher in several runs. Enabling
 
 The share kept fell from 33% to 26% because the small cluster became faster. With 3 nodes, batching cuts the confirmation rounds per action from 27 to 4 as load rises; with 48, from 51 only to 32.
 On a network whose cost is per packet, 70% needs fewer nodes per stage, which means serving shared keys without asking their leaders. That conflicts with linearizable reads without clocks.
+
+## Runs before the release 8f21311
+
+The figures for one machine in `docs/scaling.md` are from 98feb97.
+
+### Bursts and faults
+
+48 storage nodes, 72 gateways and 24 generators with 4,000 clients, in three zones, at commit 18825bb. All generators read the same Zipf-distributed keys.
+The baseline is 192 actions/s (60,000 calls/s) at a p99 of 266 ms.
+
+| Event | Refused | Failed | Of | Recovery | Worst concurrency ratio afterwards |
+| --- | --- | --- | --- | --- | --- |
+| A burst of 960 actions/s for 20 s; goodput 944 | 145 | 0 | 29,146 | 0 s | 1.20 |
+| A 400-tenant configuration, confirmed by all gateways in 0.9 s | 0 | 0 | 9,391 | 0 s | 1.14 |
+| A storage node destroyed | 0 | 0 | 9,699 | 0 s | 1.22 |
+| A zone of 15 storage nodes and 24 gateways cut off for 31 s. Afterwards 3 gateways still cannot reach 2 of its nodes | 0 | 0 | 18,207 | 3.3 s | 1.28 |
+
+The zone's gateways had their full share 5 s after it returned. In those seconds p99 reached 3.5 s: every client connected to them at once, and the generators,
+with 167 clients on one core, fell behind.
+
+No answer was wrong, and the history of 65,378 operations has no violation. Two generators' clocks were set 2 s ahead and 2 s behind. The
+[measured](../docs/kvbench.md#distributed-runs) skew was 3,988 ms and the largest error 4.3 ms, so the check finds any read that is stale by 9 ms.
+
+### The whole fleet
+
+This run used a build from before commit 59eb28d, with 20 connections per client. It predates the handling of returning gateways and broken links in
+[Balancing](../docs/balancing.md#the-choice), and measured clocks.
+
+120 storage nodes, 600 gateways and 150 generators with 10,000 clients, in three zones. The baseline is 480 actions/s (144,000 calls/s) at a p99 of 220 ms.
+
+| Event | Refused | Failed | Of | Recovery | Worst concurrency ratio afterwards |
+| --- | --- | --- | --- | --- | --- |
+| A burst of 2,400 actions/s for 20 s; goodput 2,263 | 2,316 | 0 | 73,106 | 1 s | 1.49 |
+| A 400-tenant configuration, confirmed by all gateways in 6.8 s | 0 | 0 | 17,669 | 0 s | 1.61 |
+| The same burst, with a storage node destroyed halfway; goodput 1,362 | 21,309 | 0 | 72,957 | 0 s | 1.43 |
+| A zone of 39 storage nodes and 200 gateways cut off for 30 s | 7 | 347 | 39,272 | 13 s | 5.11 |
+
+The second burst's goodput was lower from its start, for a reason that is not established. The first burst caused no election. Cutting and
+restoring the zone each took several seconds, and the recovery time includes the latter. The ratio of 5.11 came from single actions that waited seconds at a few gateways, while the
+zone's own gateways had a quarter of their share.
+
+The control plane sent 7,600 long-poll replies and 65 KiB a second, and 10,400 replies and 10 MiB while the zone was lost and returned. Connection
+rotation caused 5,500 TLS handshakes a second.
+
+No answer was wrong. The history has 413,998 operations. **With an assumed clock error of 50 ms the check reports 3 violations**, and with 100 ms none.
+The clocks did exceed the former: in one of the three, a read ended 101 ms before the write of its value began, and another involves the same generator.
+In the third, a scan that began 102 ms after a range delete saw its rows. The clocks of those two generators were off in the directions that explain it, but the
+history does not prove by how much. So this run cannot show staleness below 200 ms.
+
+### Capacity
+
+For each storage node there are 34 shards, 8 clients and 50 users. The data fits in memory. The rate rises every 8 s by 20 to 33%. At commit 18825bb, with one figure per run:
+
+| Storage nodes | Gateways | Capacity, actions/s | Per node | Kept | Highest goodput per node | Server µs per call at capacity | Confirmation rounds per action at capacity |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 1 | 93, 93 | 31 | 100% | 39, 37 | 52, 53 | 12 |
+| 48 | 16 | 384 | 8 | 26% | 11 | 160 | 48 |
+| 3 | 3 | 320, 280 | 107, 93 | 100% | 113, 95 | 30, 33 | 4 |
+| 48 | 48 | 1,152, 798 | 24, 17 | 16 to 26% | 24, 24 | 89, 109 | 32, 40 |
+
+The build of the whole fleet's run, with one gateway per 3 storage nodes, had 24, 19 and 8 per node on 3, 12 and 48 nodes. One before it had 8 on 120, so the decline ends at about 48.
+
+The gateways' tunnels set these capacities: three times the gateways give two to three times the capacity at either size. So the figures show how packets per action grow. A stage
+reaches at most 3 nodes of a small cluster, and concurrent stages share packets. In a large one it reaches about 5, alone, and each asks a follower before it answers a read.
+At capacity the storage nodes send 270 TCP segments per action with 3 nodes, and about 1,000 with 48. The µs per call count only the processes, without the tunnels; at 8 actions/s per node they are 125 and 160.
+
+Beyond the capacity the fleet sheds: at 5 times it, 48 nodes and 16 gateways served 470 actions/s and refused the rest, with no timeout.
