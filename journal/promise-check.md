@@ -284,3 +284,59 @@ Both are [fixed](old-disks.md#delays-after-a-wait).
   beside a dead node cost under 2 s, and a power loss of all nodes 3 s.
 - Recovery from a burst, full disks, `trust-survivors`, rolling upgrades, changed addresses, and backups across machines.
 - Failures of the sidecars on the VMs, and Redis pipelines whose connection is lost.
+
+## The check at `007a6a0`, on separate machines
+
+This check followed the reads from a leader and a witness, the shards' write buffers, the answers before the leader's own fsync, the
+truncation by Pebble's flushed index and the sidecar's shared read fingerprints. It found no wrong answer, no lost write and no panic.
+The recorder now also sends actions over many partitions, large values that make the Raft logs truncate, and guarded Redis pipelines.
+
+A rehearsal on an earlier build found no wrong answer in 8.3 million events, but **the sidecar panicked** on the pipeline
+`GET a, b, c, a` when the read of `c` was refused. "resp: skip finished reads before indexing the plan" fixed that.
+
+The cluster had 3 storage VMs with 4 vCPUs, 3 gateway VMs with 3 vCPUs, two sidecars and TLS. Every power loss of a storage node came after
+its log had been truncated. The table has every run of the unchanged build.
+
+| Load | Cache | Faults | Events | Violations |
+| --- | --- | --- | --- | --- |
+| All shards busy, 230 s | 64 MiB | Full and one-way partitions of a leader together with a gateway; pauses; a flood; power loss of one, two and all nodes, and of a leader with a slow disk; an old and an empty disk | 7,846,213 | 0 |
+| The same | Default | Partitions among storage nodes; pauses; a paused gateway and a gateway's power loss; power loss of all nodes after three splits and beside a slow disk, of two nodes, and of one in a flood; a disk from before the splits; an empty disk | 8,439,163 | 0 |
+| One busy shard, the others idle | Default | Power loss of all nodes | 509,018 | 0 |
+| The same | 64 MiB | The same | 536,652 | 0 |
+| The same, with puts whose condition fails | Default | The same | 196,091 | 0 |
+| All shards busy, 35 s | Default | A leader is deposed while a gateway is cut off or paused for about 1 s, four times | 1,242,011 | 0 |
+
+The [promises and checks](#promises-and-counts) are as before, except for backups. The histories have 15,971,853 reads, 1,712,303 applied writes,
+28,466 refusals and 119,370 unknown outcomes, all of which were decided. `kvbench run history` checked another 1,886,005 operations
+in the first two runs, with no violation.
+
+### Planted bugs
+
+All 16 changes of `-mode plant` were reported. Two of the three bugs planted in the servers **passed at first**, which showed that the first four runs
+might not reach that code. The last two runs were added for this reason.
+
+| Bug | Missed by | Found by |
+| --- | --- | --- |
+| The Raft log is not synced | | Power loss of all nodes: 105,898 violations |
+| Truncation takes every applied entry as flushed | Idle shards beside a busy one, probably because Pebble flushes by itself long before the truncation | Large puts whose condition fails, which fill the log but not the memtable: 7,627 violations. That was a temporary change to `writeBulkValue` |
+| A read ignores its witness's term | A partition among storage nodes, and short pauses | The last run's faults: only 1 violation, so this check is weak for that rule |
+
+### Gaps in service
+
+A gap is a period of at least 0.7 s in which one of 48 counters had no acknowledged write. The VMs' speed varies between runs.
+
+| Fault | Longest gap of one counter |
+| --- | --- |
+| One storage node loses power, pauses, is cut off from its peers, or returns with an old or empty disk | None; 1.2 s for a power loss in a flood |
+| Overlapping short pauses of all storage nodes | 0.8 s |
+| Power loss of two nodes | 3.4 to 3.6 s, ending 1.5 s after the restart |
+| Power loss of all nodes | 3.6 to 3.9 s, ending 2.1 to 2.9 s after the restart |
+| A gateway is cut off for 5 s, or loses power | 1.4 to 1.9 s |
+| A gateway pauses for 3 s | 3.2 s |
+| A flood | 2.6 s, by shedding. In one run shedding returned from 4 to 8 s after the flood's end |
+
+During the gateways' faults, most slow writes were those of HTTP clients, which choose their own gateway and wait up to 1.5 s.
+The rehearsal had recurring gaps of 1 s after a power loss of all nodes. They did not return after the three such losses with busy shards, and remain unexplained.
+
+Not covered: the bounds on p99 and concurrency after a burst, wrong clocks, full disks, drains, more than three storage nodes, backups,
+upgrades, `trust-survivors` and failures of the sidecars. No bug was planted in the answers before the leader's fsync, the write buffers or the sidecar.
