@@ -31,7 +31,10 @@ func (b *Batch) adoptEntryVersion(command *wire.Command) error {
 	if command.EntryVersion <= max(b.state.EntryVersion, wire.EntryVersion1) {
 		return nil
 	}
-	b.state.EntryVersion = command.EntryVersion
+	previousVersion := b.state.EntryVersion
+	if b.state.EntryVersion = command.EntryVersion; previousVersion >= wire.EntryVersion2 {
+		return nil
+	}
 	return b.startRecordMigration()
 }
 

@@ -51,8 +51,8 @@ func TestUndecodableWriteFailsValidationAndStopsReplica(t *testing.T) {
 
 func TestUnknownEntryVersionStopsReplica(t *testing.T) {
 	f := newFixture(t)
-	if _, err := f.commitCommand(&wire.Command{EntryVersion: wire.MaxEntryVersion + 1}); err == nil || !strings.Contains(err.Error(), "entry_version=3") {
-		t.Fatalf("error=%v, expected one that names entry_version=3", err)
+	if _, err := f.commitCommand(&wire.Command{EntryVersion: wire.MaxEntryVersion + 1}); err == nil || !strings.Contains(err.Error(), "entry_version=4") {
+		t.Fatalf("error=%v, expected one that names entry_version=4", err)
 	}
 }
 

@@ -88,7 +88,12 @@ type Machine struct {
 func (m *Machine) Run(operation *wire.Operation, rows Rows, nowMs uint64) Outcome {
 	m.reset(rows, nowMs)
 	defer m.releaseReferences()
-	if err := m.decodeProgram(operation); err != nil {
+	// A read is not replicated, so it may use every command.
+	entryVersion := uint32(wire.MaxEntryVersion)
+	if operation.IsWrite() {
+		entryVersion = max(rows.GetEntryVersion(), wire.EntryVersion1)
+	}
+	if err := m.decodeProgram(operation, entryVersion); err != nil {
 		return Outcome{Failure: wire.NewFailure(wire.CodeInvalidArgument, "invalid Redis program: %v", err)}
 	}
 	if operation.HasRedisFlag(wire.RedisTransaction) {

@@ -33,8 +33,8 @@ type invocation struct {
 }
 
 // decodeProgram fills m.invocations. It checks everything that the sidecar does, since any client of
-// the binary protocol can send a program.
-func (m *Machine) decodeProgram(operation *wire.Operation) error {
+// the binary protocol can send a program. It knows only the commands of entryVersion.
+func (m *Machine) decodeProgram(operation *wire.Operation, entryVersion uint32) error {
 	m.invocations, m.arguments = m.invocations[:0], m.arguments[:0]
 	if program := operation.Value; len(program) < wire.RedisProgramHeaderBytes || program[0] != wire.RedisProgramVersion {
 		return errors.New("the header is unknown")
@@ -55,7 +55,7 @@ func (m *Machine) decodeProgram(operation *wire.Operation) error {
 			m.arguments, rest = append(m.arguments, rest[size:end:end]), rest[end:]
 		}
 		decoded := invocation{FindCommand(m.arguments[start]), m.arguments[start:]}
-		if err := decoded.validate(operation); err != nil {
+		if err := decoded.validate(operation, entryVersion); err != nil {
 			return err
 		}
 		m.invocations = append(m.invocations, decoded)
@@ -63,8 +63,8 @@ func (m *Machine) decodeProgram(operation *wire.Operation) error {
 	return nil
 }
 
-func (i invocation) validate(operation *wire.Operation) error {
-	if i.command == nil {
+func (i invocation) validate(operation *wire.Operation, entryVersion uint32) error {
+	if i.command == nil || i.command.entryVersion > entryVersion {
 		return fmt.Errorf("command=%.64q is unknown", i.arguments[0])
 	}
 	if message := i.command.Validate(i.arguments); message != "" {

@@ -11,6 +11,12 @@ import (
 
 // A Command describes one Redis command.
 type Command struct {
+	definition
+	// entryVersion is the first entry version that has the command.
+	entryVersion uint32
+}
+
+type definition struct {
 	// Name is in lower case.
 	Name string
 	// Arity counts the name and the arguments. As in Redis, -N means at least N.
@@ -31,7 +37,7 @@ const (
 	expires = wire.RedisWrites | wire.RedisAddsData | wire.RedisSetsTTL
 )
 
-var commands = []Command{
+var version1Commands = []definition{
 	{"ping", -1, NoKeys, 0, runPing},
 	{"echo", 2, NoKeys, 0, runEcho},
 
@@ -87,6 +93,17 @@ var commands = []Command{
 	{"hdel", -3, 0, removes, runHDel},
 	{"hincrby", 4, 0, stores, runHIncrBy},
 	{"hincrbyfloat", 4, 0, stores, runHIncrByFloat},
+}
+
+var version3Commands = []definition{}
+
+var commands = slices.Concat(newCommands(wire.EntryVersion1, version1Commands), newCommands(wire.EntryVersion3, version3Commands))
+
+func newCommands(entryVersion uint32, definitions []definition) (created []Command) {
+	for _, next := range definitions {
+		created = append(created, Command{next, entryVersion})
+	}
+	return created
 }
 
 var commandsByName = func() map[string]*Command {

@@ -130,6 +130,7 @@ func (e *execution) run() {
 	defer footprint.Release()
 	reads := readSet{execution: e}
 	var writes writeRouter
+	var versionGate entryVersionGate
 	for index, operation := range operations {
 		if e.results[index] = kv.ValidateOperation(e.request.NamespaceId, operation); e.results[index] != nil {
 			continue
@@ -140,7 +141,9 @@ func (e *execution) run() {
 		case position < 0:
 			e.results[index] = &wire.Result{Code: wire.CodeNotLeader}
 		case operation.IsWrite() || footprint.MayOverlap(operation):
-			writes.add(e, table.ByHash[position], index)
+			if e.results[index] = versionGate.checkOperation(table.ByHash[position], operation, hash); e.results[index] == nil {
+				writes.add(e, table.ByHash[position], index)
+			}
 		default:
 			reads.add(table, position, hash, index)
 		}

@@ -10,10 +10,11 @@ import (
 // the earlier versions stay, because logs are replayed. In every message, 0 stands for EntryVersion1.
 const (
 	EntryVersion1 = 1
-	// EntryVersion2 is described in docs/storage-format.md.
+	// EntryVersion2 and EntryVersion3 are described in docs/storage-format.md.
 	EntryVersion2 = 2
+	EntryVersion3 = 3
 	// MaxEntryVersion is the highest version that this release applies.
-	MaxEntryVersion = EntryVersion2
+	MaxEntryVersion = EntryVersion3
 )
 
 // CheckEntryVersion returns an error unless a node with maxEntryVersion can apply entryVersion.

@@ -1,0 +1,22 @@
+package kv
+
+import (
+	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// GetRequiredEntryVersion returns the lowest entry version that a shard must follow before its leader
+// proposes operation, which has passed ValidateOperation. A read needs none, because only the leader executes it.
+func GetRequiredEntryVersion(operation *wire.Operation) uint32 {
+	version := uint32(wire.EntryVersion1)
+	switch {
+	case !operation.IsWrite():
+		return version
+	case operation.Type == wire.OpRedisWrite:
+		version = rediscmd.GetRequiredEntryVersion(operation)
+	}
+	for _, nested := range operation.GetOptions().GetOperations() {
+		version = max(version, GetRequiredEntryVersion(nested))
+	}
+	return version
+}

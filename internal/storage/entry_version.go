@@ -1,0 +1,39 @@
+package storage
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/storage/replica"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const entryVersionRetryAfter = 250 * time.Millisecond
+
+// An entryVersionGate refuses the operations of one request that their shard's entry version does not have.
+// It also refuses the later operations on the same partition, which would otherwise apply before the retry.
+// Its keys are routing hashes.
+type entryVersionGate map[uint64]*wire.Result
+
+// checkOperation returns nil or a retryable refusal. No later command of the shard has a lower version than its applied state.
+func (g *entryVersionGate) checkOperation(member *replica.Replica, operation *wire.Operation, hash uint64) *wire.Result {
+	shardVersion := max(member.GetState().GetEntryVersion(), wire.EntryVersion1)
+	if refusal := (*g)[hash]; refusal != nil || shardVersion == wire.MaxEntryVersion {
+		return refusal
+	}
+	requiredVersion := kv.GetRequiredEntryVersion(operation)
+	if requiredVersion <= shardVersion {
+		return nil
+	}
+	refusal := member.BuildNotLeader()
+	if member.GetLeadership() != nil {
+		refusal = wire.NewRefusal(wire.CodeUnavailable, entryVersionRetryAfter, fmt.Sprintf(
+			"an operation requires entry_version=%d and the shard has entry_version=%d; finish upgrading the storage nodes", requiredVersion, shardVersion))
+	}
+	if *g == nil {
+		*g = make(entryVersionGate)
+	}
+	(*g)[hash] = refusal
+	return refusal
+}
