@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -19,7 +20,14 @@ type Status struct {
 	Problems             []ShardProblem    `json:"problems"`
 	SharedZoneShards     []SharedZoneShard `json:"shared_zone_shards"`
 	Gateways             []string          `json:"gateways"`
+	LostGateways         []LostGateway     `json:"lost_gateways"`
 	Refusals             []Refusal         `json:"refusals"`
+}
+
+// LostGateway is a gateway that left without draining, and has neither returned nor been dismissed.
+type LostGateway struct {
+	Address string    `json:"address"`
+	LostAt  time.Time `json:"lost_at"`
 }
 
 // Refusal is a reason, other than overload, for which users' calls are being refused.
@@ -70,6 +78,7 @@ func NewStatus(status *wire.ClusterStatus) Status {
 		Problems:                  []ShardProblem{},
 		SharedZoneShards:          []SharedZoneShard{},
 		Refusals:                  []Refusal{},
+		LostGateways:              []LostGateway{},
 		Gateways:                  append([]string{}, status.GatewayAddresses...),
 	}
 	for _, entry := range status.Nodes {
@@ -85,6 +94,9 @@ func NewStatus(status *wire.ClusterStatus) Status {
 			DiskFreeBytes: entry.DiskFreeBytes,
 			Condition:     entry.Condition.Name(),
 		})
+	}
+	for _, gateway := range status.LostGateways {
+		converted.LostGateways = append(converted.LostGateways, LostGateway{gateway.Address, time.UnixMilli(gateway.LostUnixMs).UTC().Truncate(time.Second)})
 	}
 	for _, problem := range status.Problems {
 		converted.Problems = append(converted.Problems, ShardProblem{ShardID: problem.ShardId, Unavailable: problem.Unavailable, Cause: problem.Cause})

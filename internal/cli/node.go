@@ -18,7 +18,7 @@ import (
 func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "node",
-		Short:   "Drain or remove storage nodes",
+		Short:   "Drain or remove storage nodes, and dismiss lost gateways",
 		Long:    "Drain or remove storage nodes. NAME is a name or an ID from 'kvgate status'.",
 		Example: "  kvgate node drain storage-3 --wait 1h    # then stop its process\n  kvgate node remove storage-3",
 	}
@@ -34,6 +34,7 @@ func newNodeCommand() *cobra.Command {
 				return &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_RemoveNode{RemoveNode: name}}
 			}),
 		newTrustSurvivorsCommand(),
+		newDismissCommand(),
 	)
 	return requireSubcommand(command)
 }

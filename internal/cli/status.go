@@ -120,8 +120,9 @@ func newStatusCommand() *cobra.Command {
 
 func formatStatus(status admin.Status) string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "Shards:   %d (%d unavailable, %d under-replicated)\nGateways: %d\n\n",
-		status.ShardCount, status.UnavailableShardCount, status.UnderReplicatedShardCount, len(status.Gateways))
+	// The counts of problems include the metadata shard, so the total does too.
+	fmt.Fprintf(&text, "Shards:   %d (%d unavailable, %d under-replicated): %d for data and 1 for metadata\nGateways: %d (and %d lost)\n\n",
+		status.ShardCount+1, status.UnavailableShardCount, status.UnderReplicatedShardCount, status.ShardCount, len(status.Gateways), len(status.LostGateways))
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NAME\tID\tZONE\tADDRESS\tSTATE\tLIVE\tREPLICAS\tLEADERS\tDISK FREE")
 	for _, node := range status.Nodes {
@@ -145,6 +146,7 @@ func formatStatus(status admin.Status) string {
 		fmt.Fprintf(&text, "\nShard %d is %s: %s", problem.ShardID, kind, problem.Cause)
 	}
 	formatConditions(&text, status.Nodes)
+	formatLostGateways(&text, status.LostGateways)
 	formatSharedZones(&text, status.SharedZoneShards)
 	formatRefusals(&text, status.Refusals)
 	return strings.TrimRight(text.String(), "\n")

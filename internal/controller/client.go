@@ -13,10 +13,11 @@ import (
 
 const (
 	// statusHedgeDelay exceeds the default ReportTimeout, so a responsive node answers before it.
-	statusHedgeDelay    = 700 * time.Millisecond
-	clientCallTimeout   = 3 * time.Second
-	adminAttemptTimeout = updateTimeout + 2*time.Second
-	adminPassCount      = 3
+	statusHedgeDelay       = 700 * time.Millisecond
+	statusHedgesPerTimeout = 8
+	clientCallTimeout      = 3 * time.Second
+	adminAttemptTimeout    = updateTimeout + 2*time.Second
+	adminPassCount         = 3
 )
 
 var errNoAddresses = errors.New("no storage address is known")
@@ -38,6 +39,11 @@ func FetchClusterStatus(ctx context.Context, pool *transport.Pool, storageAddres
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	outcomes := make(chan outcome, len(storageAddresses))
+	hedgeDelay := statusHedgeDelay
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		// A node that waits for a silent peer's report needs ReportTimeout, so a short timeout hedges early.
+		hedgeDelay = min(hedgeDelay, time.Until(deadline)/statusHedgesPerTimeout)
+	}
 	lastErr := errNoAddresses
 	for startedCount, failedCount := 0, 0; failedCount < len(storageAddresses); {
 		if startedCount < len(storageAddresses) {
@@ -58,7 +64,7 @@ func FetchClusterStatus(ctx context.Context, pool *transport.Pool, storageAddres
 			}
 			lastErr = result.err
 			failedCount++
-		case <-time.After(statusHedgeDelay):
+		case <-time.After(hedgeDelay):
 		}
 	}
 	return nil, fmt.Errorf("fetch the cluster status: %w", lastErr)

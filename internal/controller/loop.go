@@ -37,6 +37,7 @@ type controlLoop struct {
 	nextRoundAt      time.Time
 	stateVersion     uint64
 	shardsSyncedAt   time.Time
+	gatewaysSyncedAt time.Time
 	failedRoundCount int
 }
 
@@ -92,6 +93,7 @@ func (l *controlLoop) runRound() {
 	if !isActive || now.Sub(l.shardsSyncedAt) >= l.config.ShardSyncInterval {
 		l.syncShards(view)
 	}
+	l.syncGateways(view, now)
 	l.nextRoundAt = now.Add(min(activePauseFactor*planningTime, maxPauseIntervalCount*l.config.ActivePollInterval))
 	if !isActive || l.failedRoundCount >= maxFastFailedRounds {
 		l.nextRoundAt = now.Add(min(max(stablePauseFactor*planningTime, l.config.PollInterval), maxPauseIntervalCount*l.config.PollInterval))

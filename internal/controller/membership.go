@@ -112,6 +112,9 @@ func (s *Service) administerCluster(ctx context.Context, request *wire.ClusterAd
 			return reviseConfig(state, action.ApplyConfig, request.ExpectedRevision)
 		case *wire.ClusterAdminRequest_ChangeAccess:
 			return reviseAccess(state, action.ChangeAccess)
+		case *wire.ClusterAdminRequest_DismissGateways:
+			dismissGateways(state, action.DismissGateways.GetAddresses())
+			return nil
 		case *wire.ClusterAdminRequest_ReadState:
 			return nil
 		default:

@@ -54,6 +54,7 @@ func newMetrics() *metrics {
 		return countMatches(s.Nodes, func(node *wire.NodeStatus) bool { return !node.Node.IsRetired() && !node.Live })
 	})
 	addGauge("gateways", "Gateways that clients can discover.", func(s *wire.ClusterStatus) int { return len(s.GatewayAddresses) })
+	addGauge("lost_gateways", "Gateways that left without draining and were not dismissed.", func(s *wire.ClusterStatus) int { return len(s.LostGateways) })
 	addGauge("config_revision", "Most recent revision of the configuration.", func(s *wire.ClusterStatus) int { return int(s.ConfigRevision) })
 	return m
 }

@@ -19,7 +19,7 @@ func fetchReport(ctx context.Context, pool *transport.Pool, address string, time
 		return nil, err
 	}
 	if request.KnownReplicasDigest != 0 && report.ReplicasDigest == request.KnownReplicasDigest {
-		report.Replicas, report.GatewayAddresses = known.Replicas, known.GatewayAddresses
+		report.Replicas, report.GatewayAddresses, report.DrainedGatewayAddresses = known.Replicas, known.GatewayAddresses, known.DrainedGatewayAddresses
 	}
 	return report, nil
 }

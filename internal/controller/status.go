@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
@@ -55,6 +56,7 @@ func summarizeStatus(view *clusterView) *wire.ClusterStatus {
 	}
 	slices.Sort(status.GatewayAddresses)
 	status.GatewayAddresses = slices.Compact(status.GatewayAddresses)
+	status.LostGateways = listLostGateways(reviseGateways(view.state.GetGateways(), view, time.Now()))
 	for _, shard := range view.shards {
 		for _, replica := range shard.descriptor.Replicas {
 			status.Nodes[view.nodeByID[replica.NodeId].index].ReplicaCount++

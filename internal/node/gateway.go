@@ -135,13 +135,14 @@ func (g *Gateway) Ready() bool {
 func (g *Gateway) Shutdown(ctx context.Context) error {
 	g.stopping.Store(true)
 	g.gateway.Withdraw()
-	var httpDrain sync.WaitGroup
+	var drain sync.WaitGroup
+	drain.Go(func() { g.gateway.ConfirmWithdrawal(ctx) })
 	var httpErr error
 	if g.httpServer != nil {
-		httpDrain.Go(func() { httpErr = g.httpServer.Shutdown(ctx) })
+		drain.Go(func() { httpErr = g.httpServer.Shutdown(ctx) })
 	}
 	err := g.server.Shutdown(ctx)
-	httpDrain.Wait()
+	drain.Wait()
 	return errors.Join(err, httpErr, g.Close())
 }
 

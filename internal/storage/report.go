@@ -8,7 +8,7 @@ import (
 func (n *Node) handleNodeReport(call *transport.Call, request *wire.NodeReportRequest) {
 	report := n.buildReport()
 	if report.ReplicasDigest = computeReplicasDigest(report.Replicas); report.ReplicasDigest == request.KnownReplicasDigest {
-		report.Replicas, report.GatewayAddresses = nil, nil
+		report.Replicas, report.GatewayAddresses, report.DrainedGatewayAddresses = nil, nil, nil
 	}
 	call.Reply(report)
 }
@@ -40,6 +40,7 @@ func (n *Node) buildReport() *wire.NodeReport {
 		Condition:           n.getHealth().Condition,
 		GatewayAddresses:    n.gateways.list.load().GetAddresses(),
 	}
+	report.DrainedGatewayAddresses = n.gateways.listDrainedAddresses()
 	for _, member := range n.replicas.GetTable().ByShard {
 		replicaReport := member.BuildReport()
 		replicaReport.RefusalReasons = n.listRefusalReasons(member)

@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -202,11 +203,16 @@ func computeDigest(message interface{ MarshalVT() ([]byte, error) }) uint64 {
 // announcementGrace is how long a gateway stays listed after its watch should have been renewed.
 const announcementGrace = 5 * time.Second
 
+// drainRetention is how long a withdrawal is reported, so that a controller learns of it after an outage too.
+const drainRetention = 10 * time.Minute
+
 // gatewayRegistry lists the gateways that watch this node. Every gateway watches every storage
 // node, so the list needs no consensus.
 type gatewayRegistry struct {
 	mutex   sync.Mutex
 	entries map[uint64]announcement
+	// drainedAt has the time of each address's withdrawal, until the address is announced again.
+	drainedAt map[string]time.Time
 	// isModified is true if entries has addresses that list may lack, or the reverse.
 	isModified bool
 	list       watchable[*wire.GatewayList]
@@ -224,7 +230,7 @@ type announcement struct {
 func (g *gatewayRegistry) announce(connection context.Context, request *wire.WatchLeadershipRequest, now time.Time) {
 	g.mutex.Lock()
 	if g.entries == nil {
-		g.entries = make(map[uint64]announcement)
+		g.entries, g.drainedAt = map[uint64]announcement{}, map[string]time.Time{}
 	}
 	previous := g.entries[request.GatewayId]
 	g.entries[request.GatewayId] = announcement{
@@ -232,6 +238,11 @@ func (g *gatewayRegistry) announce(connection context.Context, request *wire.Wat
 		zone:       strings.Clone(request.GatewayZone),
 		connection: connection,
 		expiresAt:  now.Add(getMaxWait(request.MaxWaitMs) + announcementGrace),
+	}
+	if request.GatewayAddress != "" {
+		delete(g.drainedAt, request.GatewayAddress)
+	} else if previous.address != "" {
+		g.drainedAt[strings.Clone(previous.address)] = now
 	}
 	isChanged := previous.address != request.GatewayAddress
 	g.isModified = g.isModified || isChanged
@@ -241,6 +252,13 @@ func (g *gatewayRegistry) announce(connection context.Context, request *wire.Wat
 	if isChanged && isUrgent {
 		g.prune(now)
 	}
+}
+
+func (g *gatewayRegistry) listDrainedAddresses() []string {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	maps.DeleteFunc(g.drainedAt, func(_ string, drainedAt time.Time) bool { return time.Since(drainedAt) > drainRetention })
+	return slices.Sorted(maps.Keys(g.drainedAt))
 }
 
 // findZone returns false for a gateway that is not listed.

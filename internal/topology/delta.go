@@ -42,7 +42,7 @@ func ApplyDelta(known *wire.ClusterState, delta *wire.ClusterStateDelta) *wire.C
 func replaceShards(state *wire.ClusterState, shards []*wire.ShardDescriptor) *wire.ClusterState {
 	return &wire.ClusterState{
 		ClusterId: state.ClusterId, Version: state.Version, TopologyVersion: state.TopologyVersion,
-		Nodes: state.Nodes, Config: state.Config, Shards: shards, EntryVersion: state.EntryVersion,
+		Nodes: state.Nodes, Config: state.Config, Shards: shards, EntryVersion: state.EntryVersion, Gateways: state.Gateways,
 	}
 }
 

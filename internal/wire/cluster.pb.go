@@ -142,7 +142,10 @@ type ClusterState struct {
 	// The most recent version that changed nodes or shards, or 0 if none has.
 	TopologyVersion uint64 `protobuf:"varint,6,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	// The entry version that shards may use. It never decreases. 0 means 1.
-	EntryVersion  uint32 `protobuf:"varint,40,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
+	EntryVersion uint32 `protobuf:"varint,40,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
+	// The gateways that were listed and have neither drained nor been dismissed, sorted by address.
+	// Only the status uses them: discovery needs no consensus.
+	Gateways      []*KnownGateway `protobuf:"bytes,70,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +229,66 @@ func (x *ClusterState) GetEntryVersion() uint32 {
 	return 0
 }
 
+func (x *ClusterState) GetGateways() []*KnownGateway {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
+type KnownGateway struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// When the controller found that no storage node lists the gateway, or 0.
+	LostUnixMs    int64 `protobuf:"varint,2,opt,name=lost_unix_ms,json=lostUnixMs,proto3" json:"lost_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KnownGateway) Reset() {
+	*x = KnownGateway{}
+	mi := &file_internal_wire_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownGateway) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownGateway) ProtoMessage() {}
+
+func (x *KnownGateway) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownGateway.ProtoReflect.Descriptor instead.
+func (*KnownGateway) Descriptor() ([]byte, []int) {
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KnownGateway) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *KnownGateway) GetLostUnixMs() int64 {
+	if x != nil {
+		return x.LostUnixMs
+	}
+	return 0
+}
+
 // ClusterStateDelta is a ClusterState without the shards that its predecessor has too.
 type ClusterStateDelta struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -238,7 +301,7 @@ type ClusterStateDelta struct {
 
 func (x *ClusterStateDelta) Reset() {
 	*x = ClusterStateDelta{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[1]
+	mi := &file_internal_wire_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +313,7 @@ func (x *ClusterStateDelta) String() string {
 func (*ClusterStateDelta) ProtoMessage() {}
 
 func (x *ClusterStateDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[1]
+	mi := &file_internal_wire_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +326,7 @@ func (x *ClusterStateDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStateDelta.ProtoReflect.Descriptor instead.
 func (*ClusterStateDelta) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ClusterStateDelta) GetState() *ClusterState {
@@ -294,7 +357,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[2]
+	mi := &file_internal_wire_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +369,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[2]
+	mi := &file_internal_wire_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +382,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Node) GetId() uint64 {
@@ -375,7 +438,7 @@ type ClusterConfig struct {
 
 func (x *ClusterConfig) Reset() {
 	*x = ClusterConfig{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[3]
+	mi := &file_internal_wire_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +450,7 @@ func (x *ClusterConfig) String() string {
 func (*ClusterConfig) ProtoMessage() {}
 
 func (x *ClusterConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[3]
+	mi := &file_internal_wire_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +463,7 @@ func (x *ClusterConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterConfig.ProtoReflect.Descriptor instead.
 func (*ClusterConfig) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClusterConfig) GetRevision() uint64 {
@@ -464,7 +527,7 @@ type ConnectionCaps struct {
 
 func (x *ConnectionCaps) Reset() {
 	*x = ConnectionCaps{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[4]
+	mi := &file_internal_wire_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +539,7 @@ func (x *ConnectionCaps) String() string {
 func (*ConnectionCaps) ProtoMessage() {}
 
 func (x *ConnectionCaps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[4]
+	mi := &file_internal_wire_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +552,7 @@ func (x *ConnectionCaps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionCaps.ProtoReflect.Descriptor instead.
 func (*ConnectionCaps) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ConnectionCaps) GetMaxAgeMs() uint32 {
@@ -528,7 +591,7 @@ type ShardLimits struct {
 
 func (x *ShardLimits) Reset() {
 	*x = ShardLimits{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[5]
+	mi := &file_internal_wire_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +603,7 @@ func (x *ShardLimits) String() string {
 func (*ShardLimits) ProtoMessage() {}
 
 func (x *ShardLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[5]
+	mi := &file_internal_wire_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +616,7 @@ func (x *ShardLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLimits.ProtoReflect.Descriptor instead.
 func (*ShardLimits) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardLimits) GetMaxSizeMib() uint32 {
@@ -595,7 +658,7 @@ type AccessPolicy struct {
 
 func (x *AccessPolicy) Reset() {
 	*x = AccessPolicy{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[6]
+	mi := &file_internal_wire_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +670,7 @@ func (x *AccessPolicy) String() string {
 func (*AccessPolicy) ProtoMessage() {}
 
 func (x *AccessPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[6]
+	mi := &file_internal_wire_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +683,7 @@ func (x *AccessPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessPolicy.ProtoReflect.Descriptor instead.
 func (*AccessPolicy) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AccessPolicy) GetTokens() []*Token {
@@ -652,7 +715,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[7]
+	mi := &file_internal_wire_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +727,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[7]
+	mi := &file_internal_wire_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +740,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Token) GetHash() []byte {
@@ -727,7 +790,7 @@ type RevokedCertificate struct {
 
 func (x *RevokedCertificate) Reset() {
 	*x = RevokedCertificate{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[8]
+	mi := &file_internal_wire_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +802,7 @@ func (x *RevokedCertificate) String() string {
 func (*RevokedCertificate) ProtoMessage() {}
 
 func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[8]
+	mi := &file_internal_wire_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +815,7 @@ func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedCertificate.ProtoReflect.Descriptor instead.
 func (*RevokedCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RevokedCertificate) GetSerial() string {
@@ -780,7 +843,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[9]
+	mi := &file_internal_wire_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +855,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[9]
+	mi := &file_internal_wire_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +868,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Namespace) GetName() string {
@@ -836,7 +899,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[10]
+	mi := &file_internal_wire_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +911,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[10]
+	mi := &file_internal_wire_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +924,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Tenant) GetName() string {
@@ -907,7 +970,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[11]
+	mi := &file_internal_wire_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +982,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[11]
+	mi := &file_internal_wire_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +995,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -979,7 +1042,7 @@ type ShardDescriptor struct {
 
 func (x *ShardDescriptor) Reset() {
 	*x = ShardDescriptor{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[12]
+	mi := &file_internal_wire_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1054,7 @@ func (x *ShardDescriptor) String() string {
 func (*ShardDescriptor) ProtoMessage() {}
 
 func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[12]
+	mi := &file_internal_wire_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1067,7 @@ func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDescriptor.ProtoReflect.Descriptor instead.
 func (*ShardDescriptor) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardDescriptor) GetShardId() uint64 {
@@ -1062,7 +1125,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[13]
+	mi := &file_internal_wire_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1137,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[13]
+	mi := &file_internal_wire_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1150,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Split) GetChild() *ShardDescriptor {
@@ -1115,7 +1178,7 @@ type WatchClusterStateRequest struct {
 
 func (x *WatchClusterStateRequest) Reset() {
 	*x = WatchClusterStateRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[14]
+	mi := &file_internal_wire_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1190,7 @@ func (x *WatchClusterStateRequest) String() string {
 func (*WatchClusterStateRequest) ProtoMessage() {}
 
 func (x *WatchClusterStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[14]
+	mi := &file_internal_wire_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1203,7 @@ func (x *WatchClusterStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchClusterStateRequest.ProtoReflect.Descriptor instead.
 func (*WatchClusterStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchClusterStateRequest) GetKnownVersion() uint64 {
@@ -1169,7 +1232,7 @@ type WatchClusterStateResponse struct {
 
 func (x *WatchClusterStateResponse) Reset() {
 	*x = WatchClusterStateResponse{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[15]
+	mi := &file_internal_wire_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1244,7 @@ func (x *WatchClusterStateResponse) String() string {
 func (*WatchClusterStateResponse) ProtoMessage() {}
 
 func (x *WatchClusterStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[15]
+	mi := &file_internal_wire_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1257,7 @@ func (x *WatchClusterStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchClusterStateResponse.ProtoReflect.Descriptor instead.
 func (*WatchClusterStateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchClusterStateResponse) GetState() *ClusterState {
@@ -1234,7 +1297,7 @@ type WatchLeadershipRequest struct {
 
 func (x *WatchLeadershipRequest) Reset() {
 	*x = WatchLeadershipRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[16]
+	mi := &file_internal_wire_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1309,7 @@ func (x *WatchLeadershipRequest) String() string {
 func (*WatchLeadershipRequest) ProtoMessage() {}
 
 func (x *WatchLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[16]
+	mi := &file_internal_wire_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1322,7 @@ func (x *WatchLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*WatchLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchLeadershipRequest) GetKnownDigest() uint64 {
@@ -1326,7 +1389,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[17]
+	mi := &file_internal_wire_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1401,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[17]
+	mi := &file_internal_wire_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1414,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Leadership) GetDigest() uint64 {
@@ -1392,7 +1455,7 @@ type NodeReportRequest struct {
 
 func (x *NodeReportRequest) Reset() {
 	*x = NodeReportRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[18]
+	mi := &file_internal_wire_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1467,7 @@ func (x *NodeReportRequest) String() string {
 func (*NodeReportRequest) ProtoMessage() {}
 
 func (x *NodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[18]
+	mi := &file_internal_wire_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1480,7 @@ func (x *NodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportRequest.ProtoReflect.Descriptor instead.
 func (*NodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeReportRequest) GetKnownReplicasDigest() uint64 {
@@ -1445,18 +1508,20 @@ type NodeReport struct {
 	// The node's write pressure is lasting or recurring, so rebalancing gives it nothing.
 	DiskSlow bool `protobuf:"varint,11,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
 	// Covers the replicas, apart from their usage and log positions. If it equals the request's digest,
-	// replicas and gateway_addresses are omitted.
+	// replicas, gateway_addresses and drained_gateway_addresses are omitted.
 	ReplicasDigest uint64 `protobuf:"fixed64,20,opt,name=replicas_digest,json=replicasDigest,proto3" json:"replicas_digest,omitempty"`
 	// The highest entry version that the node can apply. 0 means 1.
 	MaxEntryVersion uint32        `protobuf:"varint,40,opt,name=max_entry_version,json=maxEntryVersion,proto3" json:"max_entry_version,omitempty"`
 	Condition       NodeCondition `protobuf:"varint,60,opt,name=condition,proto3,enum=kvgate.v1.NodeCondition" json:"condition,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The addresses whose last announcement to this node was a recent withdrawal.
+	DrainedGatewayAddresses []string `protobuf:"bytes,70,rep,name=drained_gateway_addresses,json=drainedGatewayAddresses,proto3" json:"drained_gateway_addresses,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[19]
+	mi := &file_internal_wire_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1533,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[19]
+	mi := &file_internal_wire_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1546,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -1582,6 +1647,13 @@ func (x *NodeReport) GetCondition() NodeCondition {
 	return NodeCondition_NODE_CONDITION_HEALTHY
 }
 
+func (x *NodeReport) GetDrainedGatewayAddresses() []string {
+	if x != nil {
+		return x.DrainedGatewayAddresses
+	}
+	return nil
+}
+
 // PeerReport is one node's view of another with which it shares a shard.
 type PeerReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1600,7 +1672,7 @@ type PeerReport struct {
 
 func (x *PeerReport) Reset() {
 	*x = PeerReport{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[20]
+	mi := &file_internal_wire_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1684,7 @@ func (x *PeerReport) String() string {
 func (*PeerReport) ProtoMessage() {}
 
 func (x *PeerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[20]
+	mi := &file_internal_wire_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1697,7 @@ func (x *PeerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerReport.ProtoReflect.Descriptor instead.
 func (*PeerReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PeerReport) GetNodeId() uint64 {
@@ -1704,7 +1776,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[21]
+	mi := &file_internal_wire_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1788,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[21]
+	mi := &file_internal_wire_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1801,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaReport) GetShardId() uint64 {
@@ -1883,7 +1955,7 @@ type ShardUsage struct {
 
 func (x *ShardUsage) Reset() {
 	*x = ShardUsage{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[22]
+	mi := &file_internal_wire_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +1967,7 @@ func (x *ShardUsage) String() string {
 func (*ShardUsage) ProtoMessage() {}
 
 func (x *ShardUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[22]
+	mi := &file_internal_wire_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +1980,7 @@ func (x *ShardUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUsage.ProtoReflect.Descriptor instead.
 func (*ShardUsage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardUsage) GetSizeBytes() uint64 {
@@ -1958,7 +2030,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[23]
+	mi := &file_internal_wire_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2042,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[23]
+	mi := &file_internal_wire_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2055,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BootstrapRequest) GetState() *ClusterState {
@@ -2020,7 +2092,7 @@ type ShardAdminRequest struct {
 
 func (x *ShardAdminRequest) Reset() {
 	*x = ShardAdminRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[24]
+	mi := &file_internal_wire_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2104,7 @@ func (x *ShardAdminRequest) String() string {
 func (*ShardAdminRequest) ProtoMessage() {}
 
 func (x *ShardAdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[24]
+	mi := &file_internal_wire_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2117,7 @@ func (x *ShardAdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAdminRequest.ProtoReflect.Descriptor instead.
 func (*ShardAdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardAdminRequest) GetNodeId() uint64 {
@@ -2199,7 +2271,7 @@ type SplitShard struct {
 
 func (x *SplitShard) Reset() {
 	*x = SplitShard{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[25]
+	mi := &file_internal_wire_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2283,7 @@ func (x *SplitShard) String() string {
 func (*SplitShard) ProtoMessage() {}
 
 func (x *SplitShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[25]
+	mi := &file_internal_wire_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2296,7 @@ func (x *SplitShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitShard.ProtoReflect.Descriptor instead.
 func (*SplitShard) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SplitShard) GetConfigIndex() uint64 {
@@ -2262,7 +2334,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[26]
+	mi := &file_internal_wire_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2346,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[26]
+	mi := &file_internal_wire_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2359,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChangeReplicas) GetConfigIndex() uint64 {
@@ -2341,7 +2413,7 @@ type TrustSurvivors struct {
 
 func (x *TrustSurvivors) Reset() {
 	*x = TrustSurvivors{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[27]
+	mi := &file_internal_wire_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2425,7 @@ func (x *TrustSurvivors) String() string {
 func (*TrustSurvivors) ProtoMessage() {}
 
 func (x *TrustSurvivors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[27]
+	mi := &file_internal_wire_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2438,7 @@ func (x *TrustSurvivors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustSurvivors.ProtoReflect.Descriptor instead.
 func (*TrustSurvivors) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TrustSurvivors) GetLostNodeIds() []uint64 {
@@ -2390,7 +2462,7 @@ type ForceReconfiguration struct {
 
 func (x *ForceReconfiguration) Reset() {
 	*x = ForceReconfiguration{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[28]
+	mi := &file_internal_wire_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2474,7 @@ func (x *ForceReconfiguration) String() string {
 func (*ForceReconfiguration) ProtoMessage() {}
 
 func (x *ForceReconfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[28]
+	mi := &file_internal_wire_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2487,7 @@ func (x *ForceReconfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceReconfiguration.ProtoReflect.Descriptor instead.
 func (*ForceReconfiguration) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ForceReconfiguration) GetLostNodeIds() []uint64 {
@@ -2451,7 +2523,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[29]
+	mi := &file_internal_wire_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2535,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[29]
+	mi := &file_internal_wire_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2548,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AdminResponse) GetCode() Code {
@@ -2513,7 +2585,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[30]
+	mi := &file_internal_wire_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2597,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[30]
+	mi := &file_internal_wire_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2610,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *JoinRequest) GetNode() *Node {
@@ -2565,6 +2637,7 @@ type ClusterAdminRequest struct {
 	//	*ClusterAdminRequest_ApplyConfig
 	//	*ClusterAdminRequest_ReadState
 	//	*ClusterAdminRequest_ChangeAccess
+	//	*ClusterAdminRequest_DismissGateways
 	Action isClusterAdminRequest_Action `protobuf_oneof:"action"`
 	// With apply_config: the revision that the change replaces. 0 means any.
 	ExpectedRevision uint64 `protobuf:"varint,8,opt,name=expected_revision,json=expectedRevision,proto3" json:"expected_revision,omitempty"`
@@ -2574,7 +2647,7 @@ type ClusterAdminRequest struct {
 
 func (x *ClusterAdminRequest) Reset() {
 	*x = ClusterAdminRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[31]
+	mi := &file_internal_wire_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2586,7 +2659,7 @@ func (x *ClusterAdminRequest) String() string {
 func (*ClusterAdminRequest) ProtoMessage() {}
 
 func (x *ClusterAdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[31]
+	mi := &file_internal_wire_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2599,7 +2672,7 @@ func (x *ClusterAdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterAdminRequest.ProtoReflect.Descriptor instead.
 func (*ClusterAdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ClusterAdminRequest) GetAction() isClusterAdminRequest_Action {
@@ -2663,6 +2736,15 @@ func (x *ClusterAdminRequest) GetChangeAccess() *AccessPolicy {
 	return nil
 }
 
+func (x *ClusterAdminRequest) GetDismissGateways() *DismissGateways {
+	if x != nil {
+		if x, ok := x.Action.(*ClusterAdminRequest_DismissGateways); ok {
+			return x.DismissGateways
+		}
+	}
+	return nil
+}
+
 func (x *ClusterAdminRequest) GetExpectedRevision() uint64 {
 	if x != nil {
 		return x.ExpectedRevision
@@ -2701,6 +2783,10 @@ type ClusterAdminRequest_ChangeAccess struct {
 	ChangeAccess *AccessPolicy `protobuf:"bytes,16,opt,name=change_access,json=changeAccess,proto3,oneof"`
 }
 
+type ClusterAdminRequest_DismissGateways struct {
+	DismissGateways *DismissGateways `protobuf:"bytes,70,opt,name=dismiss_gateways,json=dismissGateways,proto3,oneof"`
+}
+
 func (*ClusterAdminRequest_DrainNode) isClusterAdminRequest_Action() {}
 
 func (*ClusterAdminRequest_UndrainNode) isClusterAdminRequest_Action() {}
@@ -2713,6 +2799,53 @@ func (*ClusterAdminRequest_ReadState) isClusterAdminRequest_Action() {}
 
 func (*ClusterAdminRequest_ChangeAccess) isClusterAdminRequest_Action() {}
 
+func (*ClusterAdminRequest_DismissGateways) isClusterAdminRequest_Action() {}
+
+// DismissGateways removes addresses from ClusterState.gateways.
+type DismissGateways struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DismissGateways) Reset() {
+	*x = DismissGateways{}
+	mi := &file_internal_wire_cluster_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DismissGateways) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DismissGateways) ProtoMessage() {}
+
+func (x *DismissGateways) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_cluster_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DismissGateways.ProtoReflect.Descriptor instead.
+func (*DismissGateways) Descriptor() ([]byte, []int) {
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *DismissGateways) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 type ClusterStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2721,7 +2854,7 @@ type ClusterStatusRequest struct {
 
 func (x *ClusterStatusRequest) Reset() {
 	*x = ClusterStatusRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[32]
+	mi := &file_internal_wire_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2866,7 @@ func (x *ClusterStatusRequest) String() string {
 func (*ClusterStatusRequest) ProtoMessage() {}
 
 func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[32]
+	mi := &file_internal_wire_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2879,7 @@ func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*ClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 type ClusterStatus struct {
@@ -2766,14 +2899,16 @@ type ClusterStatus struct {
 	// In hash order, the metadata shard first.
 	Shards []*ShardSummary `protobuf:"bytes,20,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Why users' calls are being refused, apart from overload. Ordered by reason.
-	Refusals      []*Refusal `protobuf:"bytes,50,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	Refusals []*Refusal `protobuf:"bytes,50,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	// The known gateways that no live node lists, sorted by address.
+	LostGateways  []*KnownGateway `protobuf:"bytes,70,rep,name=lost_gateways,json=lostGateways,proto3" json:"lost_gateways,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[33]
+	mi := &file_internal_wire_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2920,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[33]
+	mi := &file_internal_wire_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2933,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ClusterStatus) GetError() string {
@@ -2878,6 +3013,13 @@ func (x *ClusterStatus) GetRefusals() []*Refusal {
 	return nil
 }
 
+func (x *ClusterStatus) GetLostGateways() []*KnownGateway {
+	if x != nil {
+		return x.LostGateways
+	}
+	return nil
+}
+
 type ShardSummary struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	ShardId  uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
@@ -2894,7 +3036,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[34]
+	mi := &file_internal_wire_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +3048,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[34]
+	mi := &file_internal_wire_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3061,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ShardSummary) GetShardId() uint64 {
@@ -2972,7 +3114,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[35]
+	mi := &file_internal_wire_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3126,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[35]
+	mi := &file_internal_wire_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3139,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -3053,7 +3195,7 @@ type ShardProblem struct {
 
 func (x *ShardProblem) Reset() {
 	*x = ShardProblem{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[36]
+	mi := &file_internal_wire_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +3207,7 @@ func (x *ShardProblem) String() string {
 func (*ShardProblem) ProtoMessage() {}
 
 func (x *ShardProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[36]
+	mi := &file_internal_wire_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3220,7 @@ func (x *ShardProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProblem.ProtoReflect.Descriptor instead.
 func (*ShardProblem) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ShardProblem) GetShardId() uint64 {
@@ -3106,7 +3248,7 @@ var File_internal_wire_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/cluster.proto\x12\tkvgate.v1\x1a\x18internal/wire/data.proto\x1a\x1ainternal/wire/health.proto\x1a\x1binternal/wire/refusal.proto\"\xa4\x02\n" +
+	"\x1binternal/wire/cluster.proto\x12\tkvgate.v1\x1a\x18internal/wire/data.proto\x1a\x1ainternal/wire/health.proto\x1a\x1binternal/wire/refusal.proto\"\xd9\x02\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -3115,7 +3257,12 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\v2\x1a.kvgate.v1.ShardDescriptorR\x06shards\x120\n" +
 	"\x06config\x18\x05 \x01(\v2\x18.kvgate.v1.ClusterConfigR\x06config\x12)\n" +
 	"\x10topology_version\x18\x06 \x01(\x04R\x0ftopologyVersion\x12#\n" +
-	"\rentry_version\x18( \x01(\rR\fentryVersion\"g\n" +
+	"\rentry_version\x18( \x01(\rR\fentryVersion\x123\n" +
+	"\bgateways\x18F \x03(\v2\x17.kvgate.v1.KnownGatewayR\bgateways\"J\n" +
+	"\fKnownGateway\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12 \n" +
+	"\flost_unix_ms\x18\x02 \x01(\x03R\n" +
+	"lostUnixMs\"g\n" +
 	"\x11ClusterStateDelta\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.kvgate.v1.ClusterStateR\x05state\x12#\n" +
 	"\rshards_digest\x18\x02 \x01(\x06R\fshardsDigest\"\x84\x01\n" +
@@ -3207,7 +3354,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\atime_ms\x18( \x01(\x04R\x06timeMs\x12,\n" +
 	"\x12suspected_node_ids\x18< \x03(\x06R\x10suspectedNodeIds\"G\n" +
 	"\x11NodeReportRequest\x122\n" +
-	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\xc8\x04\n" +
+	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\x84\x05\n" +
 	"\n" +
 	"NodeReport\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12 \n" +
@@ -3225,7 +3372,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\tdisk_slow\x18\v \x01(\bR\bdiskSlow\x12'\n" +
 	"\x0freplicas_digest\x18\x14 \x01(\x06R\x0ereplicasDigest\x12*\n" +
 	"\x11max_entry_version\x18( \x01(\rR\x0fmaxEntryVersion\x126\n" +
-	"\tcondition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tcondition\"\xc5\x01\n" +
+	"\tcondition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tcondition\x12:\n" +
+	"\x19drained_gateway_addresses\x18F \x03(\tR\x17drainedGatewayAddresses\"\xc5\x01\n" +
 	"\n" +
 	"PeerReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12%\n" +
@@ -3305,7 +3453,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\vJoinRequest\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\x06R\tclusterId\"\xd5\x02\n" +
+	"cluster_id\x18\x02 \x01(\x06R\tclusterId\"\x9e\x03\n" +
 	"\x13ClusterAdminRequest\x12\x1f\n" +
 	"\n" +
 	"drain_node\x18\x01 \x01(\tH\x00R\tdrainNode\x12#\n" +
@@ -3315,10 +3463,13 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\fapply_config\x18\x04 \x01(\v2\x18.kvgate.v1.ClusterConfigH\x00R\vapplyConfig\x12\x1f\n" +
 	"\n" +
 	"read_state\x18\x05 \x01(\bH\x00R\treadState\x12>\n" +
-	"\rchange_access\x18\x10 \x01(\v2\x17.kvgate.v1.AccessPolicyH\x00R\fchangeAccess\x12+\n" +
+	"\rchange_access\x18\x10 \x01(\v2\x17.kvgate.v1.AccessPolicyH\x00R\fchangeAccess\x12G\n" +
+	"\x10dismiss_gateways\x18F \x01(\v2\x1a.kvgate.v1.DismissGatewaysH\x00R\x0fdismissGateways\x12+\n" +
 	"\x11expected_revision\x18\b \x01(\x04R\x10expectedRevisionB\b\n" +
-	"\x06action\"\x16\n" +
-	"\x14ClusterStatusRequest\"\xf7\x03\n" +
+	"\x06action\"/\n" +
+	"\x0fDismissGateways\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x16\n" +
+	"\x14ClusterStatusRequest\"\xb5\x04\n" +
 	"\rClusterStatus\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -3332,7 +3483,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x0f \x01(\x06R\tclusterId\x12/\n" +
 	"\x06shards\x18\x14 \x03(\v2\x17.kvgate.v1.ShardSummaryR\x06shards\x12.\n" +
-	"\brefusals\x182 \x03(\v2\x12.kvgate.v1.RefusalR\brefusals\"\xb7\x01\n" +
+	"\brefusals\x182 \x03(\v2\x12.kvgate.v1.RefusalR\brefusals\x12<\n" +
+	"\rlost_gateways\x18F \x03(\v2\x17.kvgate.v1.KnownGatewayR\flostGateways\"\xb7\x01\n" +
 	"\fShardSummary\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1b\n" +
 	"\tlast_hash\x18\x02 \x01(\x06R\blastHash\x12$\n" +
@@ -3375,105 +3527,110 @@ func file_internal_wire_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_wire_cluster_proto_goTypes = []any{
 	(NodeState)(0),                    // 0: kvgate.v1.NodeState
 	(ReplicaRole)(0),                  // 1: kvgate.v1.ReplicaRole
 	(*ClusterState)(nil),              // 2: kvgate.v1.ClusterState
-	(*ClusterStateDelta)(nil),         // 3: kvgate.v1.ClusterStateDelta
-	(*Node)(nil),                      // 4: kvgate.v1.Node
-	(*ClusterConfig)(nil),             // 5: kvgate.v1.ClusterConfig
-	(*ConnectionCaps)(nil),            // 6: kvgate.v1.ConnectionCaps
-	(*ShardLimits)(nil),               // 7: kvgate.v1.ShardLimits
-	(*AccessPolicy)(nil),              // 8: kvgate.v1.AccessPolicy
-	(*Token)(nil),                     // 9: kvgate.v1.Token
-	(*RevokedCertificate)(nil),        // 10: kvgate.v1.RevokedCertificate
-	(*Namespace)(nil),                 // 11: kvgate.v1.Namespace
-	(*Tenant)(nil),                    // 12: kvgate.v1.Tenant
-	(*Replica)(nil),                   // 13: kvgate.v1.Replica
-	(*ShardDescriptor)(nil),           // 14: kvgate.v1.ShardDescriptor
-	(*Split)(nil),                     // 15: kvgate.v1.Split
-	(*WatchClusterStateRequest)(nil),  // 16: kvgate.v1.WatchClusterStateRequest
-	(*WatchClusterStateResponse)(nil), // 17: kvgate.v1.WatchClusterStateResponse
-	(*WatchLeadershipRequest)(nil),    // 18: kvgate.v1.WatchLeadershipRequest
-	(*Leadership)(nil),                // 19: kvgate.v1.Leadership
-	(*NodeReportRequest)(nil),         // 20: kvgate.v1.NodeReportRequest
-	(*NodeReport)(nil),                // 21: kvgate.v1.NodeReport
-	(*PeerReport)(nil),                // 22: kvgate.v1.PeerReport
-	(*ReplicaReport)(nil),             // 23: kvgate.v1.ReplicaReport
-	(*ShardUsage)(nil),                // 24: kvgate.v1.ShardUsage
-	(*BootstrapRequest)(nil),          // 25: kvgate.v1.BootstrapRequest
-	(*ShardAdminRequest)(nil),         // 26: kvgate.v1.ShardAdminRequest
-	(*SplitShard)(nil),                // 27: kvgate.v1.SplitShard
-	(*ChangeReplicas)(nil),            // 28: kvgate.v1.ChangeReplicas
-	(*TrustSurvivors)(nil),            // 29: kvgate.v1.TrustSurvivors
-	(*ForceReconfiguration)(nil),      // 30: kvgate.v1.ForceReconfiguration
-	(*AdminResponse)(nil),             // 31: kvgate.v1.AdminResponse
-	(*JoinRequest)(nil),               // 32: kvgate.v1.JoinRequest
-	(*ClusterAdminRequest)(nil),       // 33: kvgate.v1.ClusterAdminRequest
-	(*ClusterStatusRequest)(nil),      // 34: kvgate.v1.ClusterStatusRequest
-	(*ClusterStatus)(nil),             // 35: kvgate.v1.ClusterStatus
-	(*ShardSummary)(nil),              // 36: kvgate.v1.ShardSummary
-	(*NodeStatus)(nil),                // 37: kvgate.v1.NodeStatus
-	(*ShardProblem)(nil),              // 38: kvgate.v1.ShardProblem
-	(*HashRange)(nil),                 // 39: kvgate.v1.HashRange
-	(*ShardLeader)(nil),               // 40: kvgate.v1.ShardLeader
-	(NodeCondition)(0),                // 41: kvgate.v1.NodeCondition
-	(RefusalReason)(0),                // 42: kvgate.v1.RefusalReason
-	(Code)(0),                         // 43: kvgate.v1.Code
-	(*Refusal)(nil),                   // 44: kvgate.v1.Refusal
+	(*KnownGateway)(nil),              // 3: kvgate.v1.KnownGateway
+	(*ClusterStateDelta)(nil),         // 4: kvgate.v1.ClusterStateDelta
+	(*Node)(nil),                      // 5: kvgate.v1.Node
+	(*ClusterConfig)(nil),             // 6: kvgate.v1.ClusterConfig
+	(*ConnectionCaps)(nil),            // 7: kvgate.v1.ConnectionCaps
+	(*ShardLimits)(nil),               // 8: kvgate.v1.ShardLimits
+	(*AccessPolicy)(nil),              // 9: kvgate.v1.AccessPolicy
+	(*Token)(nil),                     // 10: kvgate.v1.Token
+	(*RevokedCertificate)(nil),        // 11: kvgate.v1.RevokedCertificate
+	(*Namespace)(nil),                 // 12: kvgate.v1.Namespace
+	(*Tenant)(nil),                    // 13: kvgate.v1.Tenant
+	(*Replica)(nil),                   // 14: kvgate.v1.Replica
+	(*ShardDescriptor)(nil),           // 15: kvgate.v1.ShardDescriptor
+	(*Split)(nil),                     // 16: kvgate.v1.Split
+	(*WatchClusterStateRequest)(nil),  // 17: kvgate.v1.WatchClusterStateRequest
+	(*WatchClusterStateResponse)(nil), // 18: kvgate.v1.WatchClusterStateResponse
+	(*WatchLeadershipRequest)(nil),    // 19: kvgate.v1.WatchLeadershipRequest
+	(*Leadership)(nil),                // 20: kvgate.v1.Leadership
+	(*NodeReportRequest)(nil),         // 21: kvgate.v1.NodeReportRequest
+	(*NodeReport)(nil),                // 22: kvgate.v1.NodeReport
+	(*PeerReport)(nil),                // 23: kvgate.v1.PeerReport
+	(*ReplicaReport)(nil),             // 24: kvgate.v1.ReplicaReport
+	(*ShardUsage)(nil),                // 25: kvgate.v1.ShardUsage
+	(*BootstrapRequest)(nil),          // 26: kvgate.v1.BootstrapRequest
+	(*ShardAdminRequest)(nil),         // 27: kvgate.v1.ShardAdminRequest
+	(*SplitShard)(nil),                // 28: kvgate.v1.SplitShard
+	(*ChangeReplicas)(nil),            // 29: kvgate.v1.ChangeReplicas
+	(*TrustSurvivors)(nil),            // 30: kvgate.v1.TrustSurvivors
+	(*ForceReconfiguration)(nil),      // 31: kvgate.v1.ForceReconfiguration
+	(*AdminResponse)(nil),             // 32: kvgate.v1.AdminResponse
+	(*JoinRequest)(nil),               // 33: kvgate.v1.JoinRequest
+	(*ClusterAdminRequest)(nil),       // 34: kvgate.v1.ClusterAdminRequest
+	(*DismissGateways)(nil),           // 35: kvgate.v1.DismissGateways
+	(*ClusterStatusRequest)(nil),      // 36: kvgate.v1.ClusterStatusRequest
+	(*ClusterStatus)(nil),             // 37: kvgate.v1.ClusterStatus
+	(*ShardSummary)(nil),              // 38: kvgate.v1.ShardSummary
+	(*NodeStatus)(nil),                // 39: kvgate.v1.NodeStatus
+	(*ShardProblem)(nil),              // 40: kvgate.v1.ShardProblem
+	(*HashRange)(nil),                 // 41: kvgate.v1.HashRange
+	(*ShardLeader)(nil),               // 42: kvgate.v1.ShardLeader
+	(NodeCondition)(0),                // 43: kvgate.v1.NodeCondition
+	(RefusalReason)(0),                // 44: kvgate.v1.RefusalReason
+	(Code)(0),                         // 45: kvgate.v1.Code
+	(*Refusal)(nil),                   // 46: kvgate.v1.Refusal
 }
 var file_internal_wire_cluster_proto_depIdxs = []int32{
-	4,  // 0: kvgate.v1.ClusterState.nodes:type_name -> kvgate.v1.Node
-	14, // 1: kvgate.v1.ClusterState.shards:type_name -> kvgate.v1.ShardDescriptor
-	5,  // 2: kvgate.v1.ClusterState.config:type_name -> kvgate.v1.ClusterConfig
-	2,  // 3: kvgate.v1.ClusterStateDelta.state:type_name -> kvgate.v1.ClusterState
-	0,  // 4: kvgate.v1.Node.state:type_name -> kvgate.v1.NodeState
-	11, // 5: kvgate.v1.ClusterConfig.namespaces:type_name -> kvgate.v1.Namespace
-	12, // 6: kvgate.v1.ClusterConfig.tenants:type_name -> kvgate.v1.Tenant
-	6,  // 7: kvgate.v1.ClusterConfig.connections:type_name -> kvgate.v1.ConnectionCaps
-	7,  // 8: kvgate.v1.ClusterConfig.shards:type_name -> kvgate.v1.ShardLimits
-	8,  // 9: kvgate.v1.ClusterConfig.access:type_name -> kvgate.v1.AccessPolicy
-	9,  // 10: kvgate.v1.AccessPolicy.tokens:type_name -> kvgate.v1.Token
-	10, // 11: kvgate.v1.AccessPolicy.revoked_certificates:type_name -> kvgate.v1.RevokedCertificate
-	1,  // 12: kvgate.v1.Replica.role:type_name -> kvgate.v1.ReplicaRole
-	39, // 13: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
-	13, // 14: kvgate.v1.ShardDescriptor.replicas:type_name -> kvgate.v1.Replica
-	15, // 15: kvgate.v1.ShardDescriptor.splits:type_name -> kvgate.v1.Split
-	14, // 16: kvgate.v1.Split.child:type_name -> kvgate.v1.ShardDescriptor
-	2,  // 17: kvgate.v1.WatchClusterStateResponse.state:type_name -> kvgate.v1.ClusterState
-	40, // 18: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
-	4,  // 19: kvgate.v1.NodeReport.node:type_name -> kvgate.v1.Node
-	23, // 20: kvgate.v1.NodeReport.replicas:type_name -> kvgate.v1.ReplicaReport
-	22, // 21: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
-	41, // 22: kvgate.v1.NodeReport.condition:type_name -> kvgate.v1.NodeCondition
-	41, // 23: kvgate.v1.PeerReport.judgement:type_name -> kvgate.v1.NodeCondition
-	14, // 24: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
-	24, // 25: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
-	42, // 26: kvgate.v1.ReplicaReport.refusal_reasons:type_name -> kvgate.v1.RefusalReason
-	2,  // 27: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
-	28, // 28: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
-	14, // 29: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
-	29, // 30: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
-	30, // 31: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
-	27, // 32: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
-	14, // 33: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
-	43, // 34: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
-	2,  // 35: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
-	4,  // 36: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
-	5,  // 37: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
-	8,  // 38: kvgate.v1.ClusterAdminRequest.change_access:type_name -> kvgate.v1.AccessPolicy
-	37, // 39: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
-	38, // 40: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
-	36, // 41: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
-	44, // 42: kvgate.v1.ClusterStatus.refusals:type_name -> kvgate.v1.Refusal
-	4,  // 43: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
-	41, // 44: kvgate.v1.NodeStatus.condition:type_name -> kvgate.v1.NodeCondition
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	5,  // 0: kvgate.v1.ClusterState.nodes:type_name -> kvgate.v1.Node
+	15, // 1: kvgate.v1.ClusterState.shards:type_name -> kvgate.v1.ShardDescriptor
+	6,  // 2: kvgate.v1.ClusterState.config:type_name -> kvgate.v1.ClusterConfig
+	3,  // 3: kvgate.v1.ClusterState.gateways:type_name -> kvgate.v1.KnownGateway
+	2,  // 4: kvgate.v1.ClusterStateDelta.state:type_name -> kvgate.v1.ClusterState
+	0,  // 5: kvgate.v1.Node.state:type_name -> kvgate.v1.NodeState
+	12, // 6: kvgate.v1.ClusterConfig.namespaces:type_name -> kvgate.v1.Namespace
+	13, // 7: kvgate.v1.ClusterConfig.tenants:type_name -> kvgate.v1.Tenant
+	7,  // 8: kvgate.v1.ClusterConfig.connections:type_name -> kvgate.v1.ConnectionCaps
+	8,  // 9: kvgate.v1.ClusterConfig.shards:type_name -> kvgate.v1.ShardLimits
+	9,  // 10: kvgate.v1.ClusterConfig.access:type_name -> kvgate.v1.AccessPolicy
+	10, // 11: kvgate.v1.AccessPolicy.tokens:type_name -> kvgate.v1.Token
+	11, // 12: kvgate.v1.AccessPolicy.revoked_certificates:type_name -> kvgate.v1.RevokedCertificate
+	1,  // 13: kvgate.v1.Replica.role:type_name -> kvgate.v1.ReplicaRole
+	41, // 14: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
+	14, // 15: kvgate.v1.ShardDescriptor.replicas:type_name -> kvgate.v1.Replica
+	16, // 16: kvgate.v1.ShardDescriptor.splits:type_name -> kvgate.v1.Split
+	15, // 17: kvgate.v1.Split.child:type_name -> kvgate.v1.ShardDescriptor
+	2,  // 18: kvgate.v1.WatchClusterStateResponse.state:type_name -> kvgate.v1.ClusterState
+	42, // 19: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
+	5,  // 20: kvgate.v1.NodeReport.node:type_name -> kvgate.v1.Node
+	24, // 21: kvgate.v1.NodeReport.replicas:type_name -> kvgate.v1.ReplicaReport
+	23, // 22: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
+	43, // 23: kvgate.v1.NodeReport.condition:type_name -> kvgate.v1.NodeCondition
+	43, // 24: kvgate.v1.PeerReport.judgement:type_name -> kvgate.v1.NodeCondition
+	15, // 25: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
+	25, // 26: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
+	44, // 27: kvgate.v1.ReplicaReport.refusal_reasons:type_name -> kvgate.v1.RefusalReason
+	2,  // 28: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
+	29, // 29: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
+	15, // 30: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
+	30, // 31: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
+	31, // 32: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
+	28, // 33: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
+	15, // 34: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
+	45, // 35: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
+	2,  // 36: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
+	5,  // 37: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
+	6,  // 38: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
+	9,  // 39: kvgate.v1.ClusterAdminRequest.change_access:type_name -> kvgate.v1.AccessPolicy
+	35, // 40: kvgate.v1.ClusterAdminRequest.dismiss_gateways:type_name -> kvgate.v1.DismissGateways
+	39, // 41: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
+	40, // 42: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
+	38, // 43: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
+	46, // 44: kvgate.v1.ClusterStatus.refusals:type_name -> kvgate.v1.Refusal
+	3,  // 45: kvgate.v1.ClusterStatus.lost_gateways:type_name -> kvgate.v1.KnownGateway
+	5,  // 46: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
+	43, // 47: kvgate.v1.NodeStatus.condition:type_name -> kvgate.v1.NodeCondition
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_cluster_proto_init() }
@@ -3484,7 +3641,7 @@ func file_internal_wire_cluster_proto_init() {
 	file_internal_wire_data_proto_init()
 	file_internal_wire_health_proto_init()
 	file_internal_wire_refusal_proto_init()
-	file_internal_wire_cluster_proto_msgTypes[24].OneofWrappers = []any{
+	file_internal_wire_cluster_proto_msgTypes[25].OneofWrappers = []any{
 		(*ShardAdminRequest_ChangeReplicas)(nil),
 		(*ShardAdminRequest_TransferLeadershipTo)(nil),
 		(*ShardAdminRequest_ComputeChecksum)(nil),
@@ -3493,13 +3650,14 @@ func file_internal_wire_cluster_proto_init() {
 		(*ShardAdminRequest_ForceReconfiguration)(nil),
 		(*ShardAdminRequest_SplitShard)(nil),
 	}
-	file_internal_wire_cluster_proto_msgTypes[31].OneofWrappers = []any{
+	file_internal_wire_cluster_proto_msgTypes[32].OneofWrappers = []any{
 		(*ClusterAdminRequest_DrainNode)(nil),
 		(*ClusterAdminRequest_UndrainNode)(nil),
 		(*ClusterAdminRequest_RemoveNode)(nil),
 		(*ClusterAdminRequest_ApplyConfig)(nil),
 		(*ClusterAdminRequest_ReadState)(nil),
 		(*ClusterAdminRequest_ChangeAccess)(nil),
+		(*ClusterAdminRequest_DismissGateways)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3507,7 +3665,7 @@ func file_internal_wire_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_cluster_proto_rawDesc), len(file_internal_wire_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
