@@ -38,7 +38,7 @@ func TestEndpoints(t *testing.T) {
 		{path: "/metrics", expectedStatus: 200, expectedText: "example_total 0"},
 		{path: "/v1/status", status: &wire.ClusterStatus{ShardCount: 48}, expectedStatus: 200, expectedText: `{"shard_count":48,` +
 			`"unavailable_shard_count":0,"under_replicated_shard_count":0,"shared_zone_shard_count":0,"config_revision":0,` +
-			`"nodes":[],"problems":[],"shared_zone_shards":[],"gateways":[],"refusals":[]}`},
+			`"nodes":[],"problems":[],"shared_zone_shards":[],"gateways":[],"lost_gateways":[],"refusals":[]}`},
 		{path: "/v1/status", status: degraded, expectedStatus: 200, expectedText: `"shared_zone_shards":[{"shard_id":7,"zone":"zone-0"}]`},
 		{path: "/v1/status", status: degraded, expectedStatus: 200, expectedText: `"id":"00000000000000ff","name":"","zone":"","address":"","state":"draining"`},
 		{path: "/v1/status", err: errors.New("no answer"), expectedStatus: 503, expectedText: "no answer"},

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/admin"
 )
 
 type outcomeJSON struct {
@@ -78,7 +79,7 @@ func (o outcomeJSON) formatText() string {
 		text += fmt.Sprintf(" version=%d", o.Version)
 	}
 	if len(o.Value) > 0 {
-		text += " value=" + quoteIfNeeded(string(o.Value))
+		text += " value=" + admin.QuoteIfNeeded(string(o.Value))
 	}
 	if o.ResultExpired {
 		text += " result_expired=true"

@@ -14,7 +14,7 @@ import (
 
 func formatLostGateways(text *strings.Builder, gateways []admin.LostGateway) {
 	for _, gateway := range gateways {
-		fmt.Fprintf(text, "\nGateway %s is lost since %s", quoteIfNeeded(gateway.Address), gateway.LostAt.Format(time.RFC3339))
+		fmt.Fprintf(text, "\nGateway %s is lost since %s", admin.QuoteIfNeeded(gateway.Address), gateway.LostAt.Format(time.RFC3339))
 	}
 	if len(gateways) > 0 {
 		text.WriteString("\nRestart a lost gateway, or run 'kvgate node dismiss ADDRESS' if it will not return.")

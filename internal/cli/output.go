@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strconv"
-	"strings"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -50,15 +48,6 @@ func (f *outputFlag) printResult(output io.Writer, document any, text string) er
 	}
 	_, err := fmt.Fprintln(output, text)
 	return err
-}
-
-// quoteIfNeeded keeps a field on one line and in one column, and control bytes away from the terminal.
-func quoteIfNeeded(text string) string {
-	isUnprintable := func(character rune) bool { return !strconv.IsPrint(character) }
-	if text == "" || text[0] == '"' || !utf8.ValidString(text) || strings.ContainsFunc(text, isUnprintable) {
-		return strconv.Quote(text)
-	}
-	return text
 }
 
 // isCharacterDevice reports whether stream is a terminal or a device such as /dev/null.

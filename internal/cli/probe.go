@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kiwave/kvgate/internal/admin"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -57,5 +58,5 @@ func sendProbe(request *http.Request) error {
 		return nil
 	}
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxProbeBodyBytes)) // The status is the result.
-	return fmt.Errorf("%s answered %d: %s", request.URL, response.StatusCode, quoteIfNeeded(strings.TrimSpace(string(body))))
+	return fmt.Errorf("%s answered %d: %s", request.URL, response.StatusCode, admin.QuoteIfNeeded(strings.TrimSpace(string(body))))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/admin"
 )
 
 const scanPageLimit = 1000
@@ -113,7 +114,7 @@ func (f *clientFlags) printScan(ctx context.Context, store *client.Client, parti
 			if printedCount++; printedCount > 1 && f.isJSON() {
 				fmt.Fprint(output, ",")
 			}
-			line := fmt.Sprintf("%s\t%d\t%s", quoteIfNeeded(item.SortKey), item.Version, quoteIfNeeded(string(item.Value)))
+			line := fmt.Sprintf("%s\t%d\t%s", admin.QuoteIfNeeded(item.SortKey), item.Version, admin.QuoteIfNeeded(string(item.Value)))
 			if err := f.printResult(output, newItemJSON(item), line); err != nil {
 				return err
 			}

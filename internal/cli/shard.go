@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kiwave/kvgate/internal/admin"
 	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -77,7 +78,7 @@ func formatShards(shards []shardJSON) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "SHARD\tFIRST HASH\tLAST HASH\tSIZE\tCALLS/S\tWRITES/S\tLEADER\tVOTERS\tLEARNERS")
-	formatNames := func(names ...string) string { return quoteIfNeeded(cmp.Or(strings.Join(names, ","), "none")) }
+	formatNames := func(names ...string) string { return admin.QuoteIfNeeded(cmp.Or(strings.Join(names, ","), "none")) }
 	for _, shard := range shards {
 		fmt.Fprintf(table, "%d\t%s\t%s\t%.1f MiB\t%.0f\t%.0f\t%s\t%s\t%s\n", shard.ShardID, shard.FirstHash, shard.LastHash,
 			float64(shard.SizeBytes)/(1<<20), shard.CallsPerSecond, shard.WritesPerSecond,

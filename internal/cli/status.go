@@ -130,7 +130,7 @@ func formatStatus(status admin.Status) string {
 		if node.Live {
 			diskFree = fmt.Sprintf("%.1f GiB", float64(node.DiskFreeBytes)/(1<<30))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%t\t%d\t%d\t%s\n", quoteIfNeeded(node.Name), node.ID, quoteIfNeeded(node.Zone), node.Address,
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%t\t%d\t%d\t%s\n", admin.QuoteIfNeeded(node.Name), node.ID, admin.QuoteIfNeeded(node.Zone), node.Address,
 			node.State, node.Live, node.ReplicaCount, node.LeaderCount, diskFree)
 	}
 	_ = table.Flush() // A strings.Builder does not fail.
@@ -163,7 +163,7 @@ var conditionTexts = map[string]string{
 func formatConditions(text *strings.Builder, nodes []admin.NodeStatus) {
 	for _, node := range nodes {
 		if explanation, found := conditionTexts[node.Condition]; found {
-			fmt.Fprintf(text, "\nNode %s gives up its leaderships (%s): %s", quoteIfNeeded(node.Name), node.Condition, explanation)
+			fmt.Fprintf(text, "\nNode %s gives up its leaderships (%s): %s", admin.QuoteIfNeeded(node.Name), node.Condition, explanation)
 		}
 	}
 }
@@ -174,7 +174,7 @@ func formatSharedZones(text *strings.Builder, shards []admin.SharedZoneShard) {
 		shardIDsByZone[shard.Zone] = append(shardIDsByZone[shard.Zone], shard.ShardID)
 	}
 	for _, zone := range slices.Sorted(maps.Keys(shardIDsByZone)) {
-		fmt.Fprintf(text, "\nShards with two voters in zone %s, which stop if it fails: %s", quoteIfNeeded(zone), formatShardIDs(shardIDsByZone[zone]))
+		fmt.Fprintf(text, "\nShards with two voters in zone %s, which stop if it fails: %s", admin.QuoteIfNeeded(zone), formatShardIDs(shardIDsByZone[zone]))
 	}
 }
 

@@ -22,6 +22,7 @@ const (
 
 // clusterSummary is the status in the form that the page draws.
 type clusterSummary struct {
+	// ShardCount includes the metadata shard, as the other counts do.
 	ShardCount           uint32 `json:"shard_count"`
 	UnavailableCount     uint32 `json:"unavailable_count"`
 	UnderReplicatedCount uint32 `json:"under_replicated_count"`
@@ -31,7 +32,8 @@ type clusterSummary struct {
 	ShardStates string        `json:"shard_states"`
 	Nodes       []nodeSummary `json:"nodes"`
 	// Problems lists unavailable shards first.
-	Problems []admin.ShardProblem `json:"problems"`
+	Problems     []admin.ShardProblem `json:"problems"`
+	LostGateways []admin.LostGateway  `json:"lost_gateways"`
 }
 
 type nodeSummary struct {
@@ -42,8 +44,9 @@ type nodeSummary struct {
 func summarizeCluster(status *wire.ClusterStatus) *clusterSummary {
 	converted := admin.NewStatus(status)
 	summary := &clusterSummary{
-		ShardCount: status.ShardCount, UnavailableCount: status.UnavailableShardCount, UnderReplicatedCount: status.UnderReplicatedShardCount,
+		ShardCount: status.ShardCount + 1, UnavailableCount: status.UnavailableShardCount, UnderReplicatedCount: status.UnderReplicatedShardCount,
 		SharedZoneCount: converted.SharedZoneShardCount, ShardIDs: []uint64{}, Nodes: []nodeSummary{}, Problems: []admin.ShardProblem{},
+		LostGateways: converted.LostGateways,
 	}
 	problems := map[uint64]*wire.ShardProblem{}
 	for _, problem := range status.Problems {

@@ -36,9 +36,10 @@ type collection struct {
 // clusterState is immutable.
 type clusterState struct {
 	// status is the most recent answer, or nil. It is outdated if failure is set.
-	status  *wire.ClusterStatus
-	summary *clusterSummary
-	failure string
+	status      *wire.ClusterStatus
+	summary     *clusterSummary
+	failure     string
+	fetchedAtMs int64
 }
 
 func runCollection(ctx context.Context, config Config, publish func([]byte)) {
@@ -82,7 +83,7 @@ func (c *collection) updateStatus(ctx context.Context) {
 	defer cancel()
 	status, err := c.config.FetchStatus(ctx)
 	if err == nil {
-		c.cluster.Store(&clusterState{status: status, summary: summarizeCluster(status)})
+		c.cluster.Store(&clusterState{status: status, summary: summarizeCluster(status), fetchedAtMs: time.Now().UnixMilli()})
 		return
 	}
 	outdated := *c.cluster.Load()

@@ -91,6 +91,10 @@ func buildReport(index, second, sampleCount int) *wire.Telemetry {
 	report := &wire.Telemetry{
 		DurationUs: 1e6, CallCount: 3000, SampledCallCount: 3000, CallTimeUs: uint64(load * 20e6), QueueDelayUs: uint32(delay),
 		LatencyCounts: append(make([]uint32, latencyBucket), 600, 200, 100, 50, 30, 15, 0, 0, 3, 2),
+		Actions: []*wire.ActionCount{
+			{Tenant: []byte(markupTenant), StartedCount: 100, RefusedCount: 55},
+			{Tenant: fmt.Appendf(nil, "service-%d", index%fixtureTenantCount), StartedCount: 10},
+		},
 		Refusals: []*wire.RefusalCount{
 			{Tenant: []byte(markupTenant), Cause: "overload", CallCount: 40},
 			{Tenant: []byte(markupTenant), Cause: "tenant_limit", CallCount: 20},
@@ -115,6 +119,7 @@ func (f *fleetFixture) fetchStatus(context.Context) (*wire.ClusterStatus, error)
 	}
 	failedSeconds := f.getSecond() - nodeFailure
 	status := &wire.ClusterStatus{ShardCount: fixtureShardCount, GatewayAddresses: f.addresses, Shards: []*wire.ShardSummary{{LeaderNodeId: 1}}}
+	status.LostGateways = []*wire.KnownGateway{{Address: "gateway-600:7406", LostUnixMs: f.startedAt.UnixMilli()}}
 	for index := range uint64(fixtureNodeCount) {
 		status.Nodes = append(status.Nodes, &wire.NodeStatus{
 			Node: &wire.Node{Id: index + 1, Name: fmt.Sprint("storage-", index), Zone: fmt.Sprint("zone-", index%3), Address: fmt.Sprintf("storage-%d:7400", index)},

@@ -37,19 +37,30 @@ function countPixels(canvasID, colorName) {
 
 await test("the totals and the repair progress describe the incident", async () => {
   const totals = await page.innerText("#totals");
-  for (const text of ["1.8M", "600", "1 not answering", "120", "1 unreachable", "4,096", "1 unavailable"]) {
+  for (const text of [
+    "1.8M",
+    "50% refused",
+    "601",
+    "2 not answering",
+    "120",
+    "1 unreachable",
+    "4,097",
+    "1 unavailable",
+  ]) {
     assert.ok(totals.includes(text), `expected ${text} in ${totals}`);
   }
   assert.match(await page.innerText("#repair-text"), /^(68|70) of 103 shards repaired; about 3\d s left/);
   assert.match(await page.innerText("#nodes tbody tr"), /^storage-6\s+unreachable/);
+  assert.match(await page.innerText("#lost-gateways tbody"), /^gateway-600:7406\s+2000-01-01T00:00:00Z/);
+  assert.match(await page.innerText("#actions tbody tr"), /^<img.*\s55%$/);
   assert.match(await page.innerText("#shard-legend"), /two voters in one zone 1\b/);
 });
 
 await test("tenant names and partition keys stay text", async () => {
-  assert.equal(await page.innerText("#refusals td"), String.raw`<img src=x onerror=\"document.title='run'\">`);
+  assert.equal(await page.innerText("#refusals td"), `<img src=x onerror="document.title='run'">`);
   assert.equal(
     await page.innerText("#partitions td"),
-    String.raw`</td><script>document.title='run'</script>\u202e\xff`,
+    String.raw`"</td><script>document.title='run'</script>\u202e\xff"`,
   );
   assert.equal(await page.locator("main img, main script").count(), 0);
   assert.equal(await page.title(), "kvgate");
@@ -93,10 +104,22 @@ for (const colorScheme of ["light", "dark"]) {
 
 await test("the page has no errors and loads nothing from elsewhere", () => assert.deepEqual(failures, []));
 
+await test("a paused page and a table with a selection say since when they are outdated", async () => {
+  const waitForFreshness = (text) => page.getByText(text, { exact: true }).waitFor();
+  await page.click("#pause");
+  await waitForFreshness(`Paused: not updated since ${LAST_SNAPSHOT_TIME}`);
+  await page.click("#pause");
+  await waitForFreshness("Live");
+  await page.evaluate(() => getSelection().selectAllChildren(document.querySelector("#partitions td")));
+  await waitForFreshness(`The table with selected text is not updated since ${LAST_SNAPSHOT_TIME}`);
+  await page.evaluate(() => getSelection().removeAllRanges());
+  await waitForFreshness("Live");
+});
+
 await test("a silent server is reported", async () => {
   await page.route("**/events", () => {});
   await page.clock.fastForward(10_000);
-  await page.getByText("No data from this address").waitFor();
+  await page.getByText(`No data from this address since ${LAST_SNAPSHOT_TIME}`).waitFor();
 });
 
 await browser.close();

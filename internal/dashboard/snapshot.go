@@ -2,9 +2,9 @@ package dashboard
 
 import (
 	"math"
-	"strconv"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/admin"
 	"github.com/kiwave/kvgate/internal/telemetry"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -26,6 +26,9 @@ type snapshot struct {
 	Partitions  []hotPartition   `json:"partitions"`
 	Cluster     *clusterSummary  `json:"cluster"`
 	StatusError string           `json:"status_error"`
+	// StatusTimeMs is when Cluster was fetched, or 0.
+	StatusTimeMs int64           `json:"status_time_ms"`
+	Actions      []tenantActions `json:"actions"`
 }
 
 // gatewayColumns has parallel slices, which take a third of the bytes of one object per gateway.
@@ -37,8 +40,8 @@ type gatewayColumns struct {
 
 func newSnapshot(now time.Time, cluster *clusterState, reports []*wire.Telemetry, recent *recentTraffic) *snapshot {
 	s := &snapshot{
-		TimeMs: now.UnixMilli(), Cluster: cluster.summary, StatusError: cluster.failure,
-		Refusals: recent.listRefusals(), Partitions: recent.listHotPartitions(cluster.status),
+		TimeMs: now.UnixMilli(), Cluster: cluster.summary, StatusError: cluster.failure, StatusTimeMs: cluster.fetchedAtMs,
+		Actions: recent.listActions(), Refusals: recent.listRefusals(), Partitions: recent.listHotPartitions(cluster.status),
 		Gateways: gatewayColumns{
 			Addresses:   append([]string{}, cluster.status.GetGatewayAddresses()...),
 			Concurrency: make([]float64, len(reports)), QueueDelayMs: make([]float64, len(reports)),
@@ -78,9 +81,11 @@ func roundToHundredths(value float64) float64 {
 	return math.Round(value*100) / 100
 }
 
-// escapeText makes a user's bytes printable without loss. Control and direction characters would
-// otherwise let one name look like another.
+// escapeText leaves printable text as it is, so that it can be copied, and quotes any other. Control and
+// direction characters would otherwise let one name look like another.
 func escapeText(text string) string {
-	quoted := strconv.Quote(text)
-	return quoted[1 : len(quoted)-1]
+	if text == "" {
+		return ""
+	}
+	return admin.QuoteIfNeeded(text)
 }

@@ -25,6 +25,7 @@ type trafficRound struct {
 	// refusals has calls per second.
 	refusals   map[refusalKey]float64
 	partitions map[partitionKey]partitionEstimate
+	actions    map[tenantKey]actionRates
 }
 
 type refusalKey struct {
@@ -67,7 +68,7 @@ type hotPartition struct {
 }
 
 func (t *recentTraffic) addRound(reports []*wire.Telemetry) {
-	round := trafficRound{refusals: map[refusalKey]float64{}, partitions: map[partitionKey]partitionEstimate{}}
+	round := trafficRound{refusals: map[refusalKey]float64{}, partitions: map[partitionKey]partitionEstimate{}, actions: sumActionRates(reports)}
 	for _, report := range reports {
 		for _, refusal := range report.GetRefusals() {
 			round.refusals[refusalKey{tenantKey{string(refusal.Tenant), refusal.IsRemainder}, refusal.Cause}] += computeRate(report, refusal.CallCount)

@@ -51,6 +51,7 @@ type window struct {
 	latencies               Histogram
 	refusals                map[refusalKey]*wire.RefusalCount
 	partitions              reservoir
+	actions                 actionCounts
 }
 
 type refusalKey struct {
@@ -122,7 +123,7 @@ func (r *Recorder) Report(now time.Time, outstandingCalls, maxSampleCount int) *
 		DurationUs: previous.DurationUs, CallCount: previous.CallCount, CallTimeUs: previous.CallTimeUs,
 		QueueDelayUs: previous.QueueDelayUs, LatencyCounts: previous.LatencyCounts, Refusals: previous.Refusals,
 		PartitionSamples: previous.PartitionSamples[:min(len(previous.PartitionSamples), maxSampleCount)],
-		SampledCallCount: previous.SampledCallCount,
+		SampledCallCount: previous.SampledCallCount, Actions: previous.Actions,
 	}
 }
 
@@ -150,6 +151,7 @@ func (w *window) summarize(now time.Time) *wire.Telemetry {
 		LatencyCounts:    w.latencies.listCounts(),
 		Refusals:         listLargestRefusals(w.refusals),
 		PartitionSamples: w.partitions.shuffleSamples(),
+		Actions:          w.actions.listLargestCounts(),
 		SampledCallCount: uint64(w.partitions.callCount),
 	}
 }

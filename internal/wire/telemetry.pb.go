@@ -88,8 +88,10 @@ type Telemetry struct {
 	// A uniform random sample of sampled_call_count calls.
 	PartitionSamples []*PartitionSample `protobuf:"bytes,7,rep,name=partition_samples,json=partitionSamples,proto3" json:"partition_samples,omitempty"`
 	SampledCallCount uint64             `protobuf:"varint,8,opt,name=sampled_call_count,json=sampledCallCount,proto3" json:"sampled_call_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The tenants with the most refused actions, and then the sum of the others.
+	Actions       []*ActionCount `protobuf:"bytes,9,rep,name=actions,proto3" json:"actions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Telemetry) Reset() {
@@ -178,6 +180,84 @@ func (x *Telemetry) GetSampledCallCount() uint64 {
 	return 0
 }
 
+func (x *Telemetry) GetActions() []*ActionCount {
+	if x != nil {
+		return x.Actions
+	}
+	return nil
+}
+
+// ActionCount includes the actions that clients refused without sending them.
+type ActionCount struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant []byte                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Refused actions included.
+	StartedCount uint64 `protobuf:"varint,2,opt,name=started_count,json=startedCount,proto3" json:"started_count,omitempty"`
+	RefusedCount uint64 `protobuf:"varint,3,opt,name=refused_count,json=refusedCount,proto3" json:"refused_count,omitempty"`
+	// The entry sums the tenants that are not listed.
+	IsRemainder   bool `protobuf:"varint,4,opt,name=is_remainder,json=isRemainder,proto3" json:"is_remainder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActionCount) Reset() {
+	*x = ActionCount{}
+	mi := &file_internal_wire_telemetry_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActionCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActionCount) ProtoMessage() {}
+
+func (x *ActionCount) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_telemetry_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActionCount.ProtoReflect.Descriptor instead.
+func (*ActionCount) Descriptor() ([]byte, []int) {
+	return file_internal_wire_telemetry_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ActionCount) GetTenant() []byte {
+	if x != nil {
+		return x.Tenant
+	}
+	return nil
+}
+
+func (x *ActionCount) GetStartedCount() uint64 {
+	if x != nil {
+		return x.StartedCount
+	}
+	return 0
+}
+
+func (x *ActionCount) GetRefusedCount() uint64 {
+	if x != nil {
+		return x.RefusedCount
+	}
+	return 0
+}
+
+func (x *ActionCount) GetIsRemainder() bool {
+	if x != nil {
+		return x.IsRemainder
+	}
+	return false
+}
+
 type RefusalCount struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Tenant    []byte                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -191,7 +271,7 @@ type RefusalCount struct {
 
 func (x *RefusalCount) Reset() {
 	*x = RefusalCount{}
-	mi := &file_internal_wire_telemetry_proto_msgTypes[2]
+	mi := &file_internal_wire_telemetry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +283,7 @@ func (x *RefusalCount) String() string {
 func (*RefusalCount) ProtoMessage() {}
 
 func (x *RefusalCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_telemetry_proto_msgTypes[2]
+	mi := &file_internal_wire_telemetry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +296,7 @@ func (x *RefusalCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalCount.ProtoReflect.Descriptor instead.
 func (*RefusalCount) Descriptor() ([]byte, []int) {
-	return file_internal_wire_telemetry_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_telemetry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RefusalCount) GetTenant() []byte {
@@ -260,7 +340,7 @@ type PartitionSample struct {
 
 func (x *PartitionSample) Reset() {
 	*x = PartitionSample{}
-	mi := &file_internal_wire_telemetry_proto_msgTypes[3]
+	mi := &file_internal_wire_telemetry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -272,7 +352,7 @@ func (x *PartitionSample) String() string {
 func (*PartitionSample) ProtoMessage() {}
 
 func (x *PartitionSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_telemetry_proto_msgTypes[3]
+	mi := &file_internal_wire_telemetry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -285,7 +365,7 @@ func (x *PartitionSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSample.ProtoReflect.Descriptor instead.
 func (*PartitionSample) Descriptor() ([]byte, []int) {
-	return file_internal_wire_telemetry_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_telemetry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PartitionSample) GetNamespace() string {
@@ -322,7 +402,7 @@ const file_internal_wire_telemetry_proto_rawDesc = "" +
 	"\n" +
 	"\x1dinternal/wire/telemetry.proto\x12\tkvgate.v1\"<\n" +
 	"\x10TelemetryRequest\x12(\n" +
-	"\x10max_sample_count\x18\x01 \x01(\rR\x0emaxSampleCount\"\xe6\x02\n" +
+	"\x10max_sample_count\x18\x01 \x01(\rR\x0emaxSampleCount\"\x98\x03\n" +
 	"\tTelemetry\x12\x1f\n" +
 	"\vduration_us\x18\x01 \x01(\x04R\n" +
 	"durationUs\x12\x1d\n" +
@@ -334,7 +414,13 @@ const file_internal_wire_telemetry_proto_rawDesc = "" +
 	"\x0elatency_counts\x18\x05 \x03(\rR\rlatencyCounts\x123\n" +
 	"\brefusals\x18\x06 \x03(\v2\x17.kvgate.v1.RefusalCountR\brefusals\x12G\n" +
 	"\x11partition_samples\x18\a \x03(\v2\x1a.kvgate.v1.PartitionSampleR\x10partitionSamples\x12,\n" +
-	"\x12sampled_call_count\x18\b \x01(\x04R\x10sampledCallCount\"~\n" +
+	"\x12sampled_call_count\x18\b \x01(\x04R\x10sampledCallCount\x120\n" +
+	"\aactions\x18\t \x03(\v2\x16.kvgate.v1.ActionCountR\aactions\"\x92\x01\n" +
+	"\vActionCount\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12#\n" +
+	"\rstarted_count\x18\x02 \x01(\x04R\fstartedCount\x12#\n" +
+	"\rrefused_count\x18\x03 \x01(\x04R\frefusedCount\x12!\n" +
+	"\fis_remainder\x18\x04 \x01(\bR\visRemainder\"~\n" +
 	"\fRefusalCount\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1d\n" +
@@ -360,21 +446,23 @@ func file_internal_wire_telemetry_proto_rawDescGZIP() []byte {
 	return file_internal_wire_telemetry_proto_rawDescData
 }
 
-var file_internal_wire_telemetry_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_wire_telemetry_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_telemetry_proto_goTypes = []any{
 	(*TelemetryRequest)(nil), // 0: kvgate.v1.TelemetryRequest
 	(*Telemetry)(nil),        // 1: kvgate.v1.Telemetry
-	(*RefusalCount)(nil),     // 2: kvgate.v1.RefusalCount
-	(*PartitionSample)(nil),  // 3: kvgate.v1.PartitionSample
+	(*ActionCount)(nil),      // 2: kvgate.v1.ActionCount
+	(*RefusalCount)(nil),     // 3: kvgate.v1.RefusalCount
+	(*PartitionSample)(nil),  // 4: kvgate.v1.PartitionSample
 }
 var file_internal_wire_telemetry_proto_depIdxs = []int32{
-	2, // 0: kvgate.v1.Telemetry.refusals:type_name -> kvgate.v1.RefusalCount
-	3, // 1: kvgate.v1.Telemetry.partition_samples:type_name -> kvgate.v1.PartitionSample
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: kvgate.v1.Telemetry.refusals:type_name -> kvgate.v1.RefusalCount
+	4, // 1: kvgate.v1.Telemetry.partition_samples:type_name -> kvgate.v1.PartitionSample
+	2, // 2: kvgate.v1.Telemetry.actions:type_name -> kvgate.v1.ActionCount
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_telemetry_proto_init() }
@@ -388,7 +476,7 @@ func file_internal_wire_telemetry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_telemetry_proto_rawDesc), len(file_internal_wire_telemetry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,7 +28,8 @@ export function createElement(tag, className, ...children) {
  */
 
 /**
- * Leaves a table alone while part of it is selected, so that a key can be copied.
+ * Leaves a table alone while part of it is selected, so that a key can be copied. Its attribute
+ * data-outdated-since then has the time of its rows.
  * @template Row
  * @param {string} id
  * @param {Row[]} rows
@@ -38,7 +39,12 @@ export function createElement(tag, className, ...children) {
 export function renderTable(id, rows, emptyText, columns) {
   const container = getElement(id);
   const selection = getSelection();
-  if (selection && !selection.isCollapsed && container.contains(selection.anchorNode)) return;
+  if (selection && !selection.isCollapsed && container.contains(selection.anchorNode)) {
+    container.dataset.outdatedSince = container.dataset.time;
+    return;
+  }
+  delete container.dataset.outdatedSince;
+  container.dataset.time = getElement("time").textContent ?? "";
   if (rows.length === 0) {
     container.replaceChildren(createElement("p", "muted", emptyText));
     return;

@@ -20,6 +20,7 @@ let latestView;
 let pausedView;
 /** @type {EventSource | undefined} */
 let stream;
+let isConnected = true;
 let silenceTimer = 0;
 let hiddenTimer = 0;
 let animationFrame = 0;
@@ -33,7 +34,6 @@ function openStream() {
     latestView = { snapshot, history: appendSample(latestView?.history ?? [], snapshot) };
     showConnection(true);
     restartSilenceTimer();
-    if (!pausedView) scheduleRender();
   };
   restartSilenceTimer();
 }
@@ -52,13 +52,29 @@ function restartSilenceTimer() {
   }, SILENCE_TIMEOUT_MS);
 }
 
-/** @param {boolean} isConnected */
-function showConnection(isConnected) {
-  const [element, text] = [getElement("connection"), isConnected ? "Live" : "No data from this address; reconnecting"];
-  // A screen reader announces every assignment.
-  if (element.textContent !== text) element.textContent = text;
-  element.className = isConnected ? "good" : "critical";
+/** @param {boolean} isReceiving */
+function showConnection(isReceiving) {
+  isConnected = isReceiving;
   document.body.classList.toggle("is-disconnected", !isConnected);
+  scheduleRender();
+}
+
+/**
+ * The page is live only if every part of it is current.
+ * @param {Snapshot | undefined} snapshot
+ * @returns {[text: string, severity: string]}
+ */
+function describeFreshness(snapshot) {
+  if (!snapshot) return isConnected ? ["Connecting", ""] : ["No data from this address; reconnecting", "critical"];
+  const time = formatTime(snapshot.time_ms);
+  if (pausedView) return [`Paused: not updated since ${time}`, "warning"];
+  if (!isConnected) return [`No data from this address since ${time}; reconnecting`, "critical"];
+  if (snapshot.status_error) {
+    const since = snapshot.status_time_ms ? `since ${formatTime(snapshot.status_time_ms)}` : "yet";
+    return [`No cluster status ${since}`, "critical"];
+  }
+  const tableTime = document.querySelector("[data-outdated-since]")?.getAttribute("data-outdated-since");
+  return tableTime ? [`The table with selected text is not updated since ${tableTime}`, "warning"] : ["Live", "good"];
 }
 
 /** A hidden tab gets no animation frames, so it draws nothing. */
@@ -69,8 +85,15 @@ function scheduleRender() {
 
 function renderPage() {
   const view = pausedView ?? latestView;
-  if (!view) return;
-  const { snapshot, history } = view;
+  if (view) renderView(view);
+  const [element, [text, severity]] = [getElement("connection"), describeFreshness(view?.snapshot)];
+  // A screen reader announces every assignment.
+  if (element.textContent !== text) element.textContent = text;
+  element.className = severity;
+}
+
+/** @param {View} view */
+function renderView({ snapshot, history }) {
   getElement("time").textContent = formatTime(snapshot.time_ms);
   Object.assign(getElement("status-error"), {
     hidden: !snapshot.status_error,
@@ -93,7 +116,10 @@ function togglePause() {
 function handleVisibilityChange() {
   clearTimeout(hiddenTimer);
   if (document.hidden) hiddenTimer = setTimeout(closeStream, HISTORY_SECONDS * 1000);
-  else if (!stream) openStream();
+  else if (!stream) {
+    showConnection(false);
+    openStream();
+  }
 }
 
 getElement("pause").addEventListener("click", togglePause);

@@ -13,8 +13,12 @@
  * @property {HotPartition[]} partitions
  * @property {Cluster | null} cluster
  * @property {string} status_error
+ * @property {number} status_time_ms
+ * @property {TenantActions[]} actions
  *
  * @typedef {{tenant: string, is_remainder: boolean, per_second: number, causes: Record<string, number>}} TenantRefusals
+ * @typedef {{tenant: string, is_remainder: boolean, started_per_second: number,
+ *   refused_per_second: number}} TenantActions
  * @typedef {{namespace: string, key: string, is_truncated: boolean, calls_per_second: number, share: number,
  *   shard_id: number, leader: string}} HotPartition
  * @typedef {{name: string, zone: string, address: string, state: string, live: boolean, replica_count: number,
@@ -28,6 +32,7 @@
  * @property {number[]} shard_ids
  * @property {string} shard_states
  * @property {StorageNode[]} nodes
+ * @property {{address: string, lost_at: string}[]} lost_gateways
  * @property {{shard_id: number, unavailable: boolean, cause: string}[]} problems
  */
 
@@ -93,6 +98,15 @@ export function getColumn(sample, latest) {
  */
 export function getConcurrencyRatio(sample, concurrency) {
   return concurrency / Math.max(sample.meanConcurrency, 1);
+}
+
+/**
+ * A refusal can be counted in the window after its arrival, so the fraction is capped.
+ * @param {number} refusedPerSecond
+ * @param {number} totalPerSecond
+ */
+export function getRefusedFraction(refusedPerSecond, totalPerSecond) {
+  return refusedPerSecond && Math.min(refusedPerSecond / totalPerSecond, 1);
 }
 
 /** @param {number[]} values */

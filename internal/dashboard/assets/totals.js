@@ -2,7 +2,7 @@
 
 import { createElement, getElement } from "./dom.js";
 import { formatCount, formatDuration, formatNumber, formatPercent } from "./format.js";
-import { getConcurrencyRatio, NO_ANSWER } from "./snapshot.js";
+import { getConcurrencyRatio, getRefusedFraction, NO_ANSWER, sumValues } from "./snapshot.js";
 
 /** @import { Cluster, Sample, Snapshot } from "./snapshot.js" */
 /** @typedef {{title: string, value: string, detail: string, severity?: "warning" | "critical"}} Total */
@@ -15,7 +15,11 @@ const MAX_BALANCED_RATIO = 2;
  * @param {Sample} sample
  */
 export function renderTotals(snapshot, sample) {
-  const totals = [...listGatewayTotals(sample), ...listStorageTotals(snapshot.status_error ? null : snapshot.cluster)];
+  const totals = [
+    getActionTotal(snapshot),
+    ...listGatewayTotals(sample, snapshot.cluster?.lost_gateways.length ?? 0),
+    ...listStorageTotals(snapshot.status_error ? null : snapshot.cluster),
+  ];
   const renderTotal = (/** @type {Total} */ { title, value, detail, severity }) =>
     createElement(
       "div",
@@ -28,15 +32,31 @@ export function renderTotals(snapshot, sample) {
 }
 
 /**
+ * @param {Snapshot} snapshot
+ * @returns {Total}
+ */
+function getActionTotal({ actions }) {
+  const startedPerSecond = sumValues(actions.map((row) => row.started_per_second));
+  const fraction = getRefusedFraction(sumValues(actions.map((row) => row.refused_per_second)), startedPerSecond);
+  return {
+    title: "Actions per second",
+    value: formatNumber(startedPerSecond),
+    detail: `${formatPercent(fraction)} refused in 10 s`,
+    severity: fraction >= 0.01 ? "warning" : undefined,
+  };
+}
+
+/**
  * @param {Sample} sample
+ * @param {number} lostCount
  * @returns {Total[]}
  */
-function listGatewayTotals(sample) {
+function listGatewayTotals(sample, lostCount) {
   const { concurrency } = sample.gateways;
   const silentCount = concurrency.filter((value) => value === NO_ANSWER).length;
   const maxConcurrency = Math.max(0, ...concurrency);
   const maxRatio = getConcurrencyRatio(sample, maxConcurrency);
-  const refusedFraction = sample.refusedPerSecond && Math.min(sample.refusedPerSecond / sample.callsPerSecond, 1);
+  const refusedFraction = getRefusedFraction(sample.refusedPerSecond, sample.callsPerSecond);
   return [
     {
       title: "Calls per second",
@@ -53,9 +73,9 @@ function listGatewayTotals(sample) {
     },
     {
       title: "Gateways",
-      value: formatCount(concurrency.length),
-      detail: `${formatCount(silentCount)} not answering`,
-      severity: concurrency.length === silentCount ? "critical" : silentCount > 0 ? "warning" : undefined,
+      value: formatCount(concurrency.length + lostCount),
+      detail: `${formatCount(silentCount + lostCount)} not answering`,
+      severity: concurrency.length === silentCount ? "critical" : silentCount + lostCount > 0 ? "warning" : undefined,
     },
   ];
 }

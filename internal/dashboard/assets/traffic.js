@@ -1,9 +1,9 @@
 // Latency, call rates, and the tables of gateways, tenants and partitions.
 
-import { createElement, renderTable } from "./dom.js";
+import { createElement, getElement, renderTable } from "./dom.js";
 import { formatDuration, formatNumber, formatPercent } from "./format.js";
 import { drawLineChart } from "./line_chart.js";
-import { getConcurrencyRatio, NO_ANSWER } from "./snapshot.js";
+import { getConcurrencyRatio, getRefusedFraction, NO_ANSWER } from "./snapshot.js";
 
 /** @import { HotPartition, Sample, Snapshot, TenantRefusals } from "./snapshot.js" */
 
@@ -24,6 +24,22 @@ export function renderTraffic(snapshot, history) {
     { label: "refused", color: "red", getValue: (sample) => sample.refusedPerSecond },
   ]);
   renderGateways(history[history.length - 1]);
+  const lostGateways = snapshot.cluster?.lost_gateways ?? [];
+  getElement("lost-section").hidden = lostGateways.length === 0;
+  renderTable("lost-gateways", lostGateways, "", [
+    { title: "Address", render: (row) => createElement("span", "critical", row.address) },
+    { title: "Lost since", render: (row) => row.lost_at },
+  ]);
+  renderTable("actions", snapshot.actions, "No action was reported.", [
+    { title: "Tenant", kind: "text", render: renderTenant },
+    { title: "Started", kind: "number", render: (row) => formatNumber(row.started_per_second) },
+    { title: "Refused", kind: "number", render: (row) => formatNumber(row.refused_per_second) },
+    {
+      title: "Refused share",
+      kind: "number",
+      render: (row) => formatPercent(getRefusedFraction(row.refused_per_second, row.started_per_second)),
+    },
+  ]);
   renderTable("refusals", snapshot.refusals, "No call was refused.", [
     { title: "Tenant", kind: "text", render: renderTenant },
     { title: "Refused", kind: "number", render: (row) => formatNumber(row.per_second) },
@@ -66,7 +82,7 @@ function renderGateways(sample) {
   ]);
 }
 
-/** @param {TenantRefusals} row */
+/** @param {{tenant: string, is_remainder: boolean}} row */
 function renderTenant({ tenant, is_remainder: isRemainder }) {
   if (isRemainder) return createElement("em", "muted", "other tenants");
   return tenant || createElement("em", "muted", "no tenant");
