@@ -36,6 +36,16 @@ func (l *lane) computeWindowLocked() int {
 // Unlike Execute it can return CODE_RESPONSE_FULL, for an operation that no attempt has executed, so
 // that the caller decides how many bytes of results it holds.
 func (c *Client) ExecuteIndependent(operations []*wire.Operation, timeout time.Duration, decision admission.Decision, results []*wire.Result) []*wire.Result {
+	return c.executeIndependent(nil, operations, timeout, decision, results)
+}
+
+// ExecuteIndependentInAction is ExecuteIndependent for the action of ctx, of which it uses nothing else. The
+// operations get a frame of their own, because a gateway admits or refuses a frame as a whole.
+func (c *Client) ExecuteIndependentInAction(ctx context.Context, operations []*wire.Operation, timeout time.Duration, results []*wire.Result) []*wire.Result {
+	return c.executeIndependent(findAction(ctx), operations, timeout, admission.Decision{}, results)
+}
+
+func (c *Client) executeIndependent(named *action, operations []*wire.Operation, timeout time.Duration, decision admission.Decision, results []*wire.Result) []*wire.Result {
 	now := time.Now()
 	var waiter sync.WaitGroup
 	states := make([]operationState, len(operations))
@@ -49,8 +59,8 @@ func (c *Client) ExecuteIndependent(operations []*wire.Operation, timeout time.D
 		}
 	}
 	waiter.Add(len(sendable))
-	if len(sendable) >= maxMergedOperations || payloadBytes > maxMergedCallBytes {
-		run := c.core.newExecution(c.namespace, nil, "", now.Add(timeout))
+	if named != nil && len(sendable) > 0 || len(sendable) >= maxMergedOperations || payloadBytes > maxMergedCallBytes {
+		run := c.core.newExecution(c.namespace, named, "", now.Add(timeout))
 		run.states, run.decision = sendable, decision
 		run.start()
 	} else if len(sendable) > 0 {

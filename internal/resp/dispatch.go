@@ -42,6 +42,7 @@ func init() {
 		"discard": {arity: 1, run: (*session).runDiscard, allowsTransaction: true},
 		"unwatch": {arity: 1, run: func(s *session, _ [][]byte) { s.confirmState(stateWatch) }},
 
+		"kvgate.action":         {arity: -1, run: (*session).runAction},
 		"kvgate.once":           {arity: -3, run: (*session).runOnce, allowsTransaction: true},
 		"kvgate.lookup":         {arity: -2, run: (*session).runLookup},
 		"kvgate.resolve":        {arity: 3, run: (*session).runResolve},

@@ -1,12 +1,14 @@
 // Package resp adapts the Redis protocol (RESP2 and RESP3) of docs/redis.md to an Executor.
 //
 // One goroutine per connection parses every command that has arrived, executes them together and
-// writes their replies. Package rediscmd defines the commands that touch data.
+// writes their replies. It passes the commands of a named action to a segment, which does that instead.
+// Package rediscmd defines the commands that touch data.
 //
 // Invariants:
 //   - Replies are in command order. A connection has at most one operation in flight per partition, so
 //     its commands on one partition take effect in order, whatever the executor retries.
 //   - Unless the user has asked for ordering by partition, so do its commands on different partitions.
+//   - Both orders hold among the commands of one action, and among those outside actions.
 //   - A command fails if it depends on connection state that the client has tried in vain to set.
 //   - A command is atomic or gets an error, unless the user has asked for splitting across partitions.
 //   - Memory is bounded: connections by their count, and buffers per connection and by shared pools.

@@ -56,6 +56,12 @@ func (e *storeExecutor) FindShedding(time.Time, []byte) admission.Shedding {
 	return admission.Shedding{}
 }
 
+func (e *storeExecutor) StartAction(uint64, int32) ActionExecutor {
+	return func(operations []*wire.Operation, timeout time.Duration, results []*wire.Result) []*wire.Result {
+		return e.ExecuteIndependent(operations, timeout, admission.Decision{}, results)
+	}
+}
+
 func (e *storeExecutor) applyLocked(operation *wire.Operation) *wire.Result {
 	if !operation.IsWrite() {
 		reads := []kv.ReadCall{{Shard: e.shard, Hash: operation.RoutingHash(), Operation: operation, Result: &wire.Result{}}}

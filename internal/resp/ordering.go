@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/kiwave/kvgate/internal/rediscmd"
@@ -12,14 +13,22 @@ import (
 // finished on average, so that a run of n reads of changing keys costs O(n) operations.
 const lookaheadFactor = 4
 
+// parseOrdering returns a message if mode is invalid.
+func parseOrdering(mode []byte) (isByPartition bool, message string) {
+	if isByPartition = rediscmd.IsKeyword(mode, "partition"); !isByPartition && !rediscmd.IsKeyword(mode, "connection") {
+		message = fmt.Sprintf("ERR ordering=%.64q is unknown, expected CONNECTION or PARTITION", mode)
+	}
+	return isByPartition, message
+}
+
 func (s *session) runOrdering(arguments [][]byte) {
-	isByPartition := rediscmd.IsKeyword(arguments[1], "partition")
-	if !isByPartition && !rediscmd.IsKeyword(arguments[1], "connection") {
-		s.replyError("ERR ordering=%.64q is unknown, expected CONNECTION or PARTITION", arguments[1])
+	isByPartition, message := parseOrdering(arguments[1])
+	if message != "" {
+		s.reject(message)
 		return
 	}
 	s.flushPending()
-	s.pipeline.ordersByPartition = isByPartition
+	s.settings.ordersByPartition, s.pipeline.ordersByPartition = isByPartition, isByPartition
 	s.confirmState(stateOrdering)
 }
 

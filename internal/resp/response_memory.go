@@ -66,7 +66,7 @@ func (p *pipeline) fetchReserved(operation *wire.Operation, sizeBytes int, deadl
 	result := replyMemoryRefusal
 	for remaining := time.Until(deadline); remaining > 0 && !p.server.isStopping.Load(); remaining = time.Until(deadline) {
 		if p.heldCharge.TryAdd(sizeBytes) {
-			result = p.server.executor.ExecuteIndependent([]*wire.Operation{operation}, max(remaining, memoryPollInterval), p.shedder.decision, nil)[0]
+			result = p.shedder.executeWithin(max(remaining, memoryPollInterval), []*wire.Operation{operation}, nil)[0]
 			p.heldCharge.Add(measureResult(result) - sizeBytes)
 			break
 		}

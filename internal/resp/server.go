@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/connlimit"
 	"github.com/kiwave/kvgate/internal/fdlimit"
@@ -22,6 +24,7 @@ import (
 type Executor interface {
 	ExecuteIndependent(operations []*wire.Operation, timeout time.Duration, decision admission.Decision, results []*wire.Result) []*wire.Result
 	FindShedding(now time.Time, partitionKey []byte) admission.Shedding
+	StartAction(actionID uint64, priority int32) ActionExecutor
 }
 
 // DefaultTimeout is below the read timeouts of common clients, so that a client learns of an unknown
@@ -72,6 +75,9 @@ type Server struct {
 	cursors      cursorTable
 	fingerprints fingerprintTable
 	replies      replyHistory
+	actions      *actionTable
+	// segmentMemory has maxSegmentBytes.
+	segmentMemory *semaphore.Weighted
 	// admission watches how long clients wait for their replies.
 	admission *admission.Controller
 	// waitingCount is the number of connections that wait for the executor.
@@ -94,6 +100,7 @@ func NewServer(executor Executor, options Options) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{executor: executor, limiter: connlimit.New(options.MaxConnections), options: options, startedAt: time.Now(), sessions: map[*session]struct{}{}}
 	s.admission, s.fingerprints = admission.New(admission.Config{}), newFingerprintTable()
+	s.actions, s.segmentMemory = newActionTable(), semaphore.NewWeighted(maxSegmentBytes)
 	options.ResponsePool.AddEvictor(s.evictSlowReaders)
 	return s
 }

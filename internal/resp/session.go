@@ -43,8 +43,12 @@ type session struct {
 	// machine runs the commands that have no key.
 	machine rediscmd.Machine
 
-	// sessionBuffers is nil while the session waits for input.
+	// workspace and its sessionBuffers are nil while the session waits for input.
+	workspace *workspace
 	*sessionBuffers
+	// latestSegment is nil until the connection has named an action.
+	latestSegment *segment
+	sequences     sequenceTable
 	// emitReply is bound once, since a method value per batch would allocate.
 	emitReply func(*call) error
 	// err ends the session once the current command is handled.
@@ -70,6 +74,8 @@ type settings struct {
 	protocolVersion                   int
 	name, libraryName, libraryVersion string
 	splitsAcrossPartitions            bool
+	// ordersByPartition is pipeline.ordersByPartition for an action that does not set it, and outside actions.
+	ordersByPartition bool
 }
 
 func newSession(server *Server, connection net.Conn) *session {
@@ -97,7 +103,8 @@ func (s *session) resetSettings() {
 	s.settings = settings{protocolVersion: 2, splitsAcrossPartitions: s.server.options.SplitsAcrossPartitions}
 	s.setAuthenticated(s.server.options.CheckPassword == nil)
 	s.endTransaction()
-	s.refusedStates, s.pipeline.ordersByPartition = 0, s.server.options.OrdersByPartition
+	s.refusedStates, s.settings.ordersByPartition = 0, s.server.options.OrdersByPartition
+	s.enterScope(actionScope{}, s.settings.ordersByPartition)
 }
 
 func (s *session) setAuthenticated(isAuthenticated bool) {
@@ -125,14 +132,15 @@ func (s *session) serve() error {
 
 // answerInput executes every complete command in the reader and sends the replies.
 func (s *session) answerInput() error {
-	defer s.releaseWorkspace(s.acquireWorkspace())
+	s.acquireWorkspace()
+	defer s.releaseWorkspace()
 	parseErr := s.handleInput()
 	if !s.isProtected && s.isAuthenticated {
 		s.isProtected = s.server.limiter.Protect(s.connection, 0)
 	}
-	s.flushPending()
+	s.submitPending()
 	s.pipeline.shedder.finishInput(s.reader.hasPartialCommand())
-	s.sendOutput()
+	s.submitOutput()
 	return errors.Join(s.err, parseErr)
 }
 
@@ -197,50 +205,31 @@ func (s *session) fail(err error) {
 	}
 }
 
-// flushPending executes the pending calls and appends their replies to the output.
+// flushPending executes the pending calls, after every segment, and appends their replies to the output.
 func (s *session) flushPending() {
-	if len(s.pending) > 0 {
+	if err := s.latestSegment.waitUntilDone(); err != nil {
+		s.fail(err)
+	} else if len(s.pending) > 0 {
 		s.fail(s.pipeline.execute(s.pending, !s.pipeline.ordersByPartition, s.emitReply))
-		clear(s.pending)
 	}
-	if s.pending, s.arena = s.pending[:0], s.arena[:0]; cap(s.arena) > maxRetainedBytes {
-		s.arena = nil
-	}
+	s.resetPending()
 }
 
 func (s *session) appendOutput(reply []byte) error {
-	isUnchanged := s.settings.protocolVersion == 3 || reply[0] == rediscmd.TypeBulk
-	if isUnchanged && len(reply) >= maxOutputBytes {
-		return errors.Join(s.writeOutput(), s.writer.write(reply))
-	}
-	if !isUnchanged {
-		s.output = appendAsRESP2(s.output, reply)
-	} else {
-		s.output = append(s.output, reply...)
-	}
-	if len(s.output) < maxOutputBytes {
-		return nil
-	}
-	return s.writeOutput()
+	return s.getReplyStream().appendReply(reply)
 }
 
 func (s *session) sendOutput() {
 	if len(s.output) > 0 {
-		s.fail(s.writeOutput())
+		s.fail(s.getReplyStream().flush())
 	}
-}
-
-func (s *session) writeOutput() error {
-	err := s.writer.write(s.output)
-	if s.output = s.output[:0]; cap(s.output) > maxRetainedBytes {
-		s.output = nil
-	}
-	return err
 }
 
 // finish tells the client the cause if it can act on it, and closes the connection.
 func (s *session) finish(cause error) {
-	defer s.releaseWorkspace(s.acquireWorkspace())
+	s.acquireWorkspace()
+	defer s.releaseWorkspace()
+	cause = errors.Join(cause, s.latestSegment.waitUntilDone())
 	var violation protocolError
 	switch {
 	case errors.As(cause, &violation):

@@ -35,12 +35,14 @@ type timestampedConnection interface {
 	ReceivedAt() time.Time
 }
 
-// shedder admits or refuses a connection's input. A Redis client names no action, so the commands that it has
+// shedder admits or refuses a connection's input. Unless the client names an action, the commands that it has
 // sent together are decided together, and the connection keeps its rank while the client continues promptly.
 // A refusal ends the rank: a pool that reuses its latest connection would otherwise send everything to one
 // that is refused. A new rank comes from the server's replyHistory.
 type shedder struct {
 	server *Server
+	// scope takes over the decision and the execution while it has an action.
+	scope actionScope
 	// socket is nil unless the connection implements it.
 	socket   timestampedConnection
 	decision admission.Decision
@@ -64,6 +66,9 @@ func newShedder(server *Server, connection net.Conn) shedder {
 
 // admit reports whether commandCount commands may run. partitionKey is that of the first.
 func (s *shedder) admit(partitionKey []byte, commandCount int) bool {
+	if s.scope.action != nil {
+		return true
+	}
 	if s.isDecided && s.commandCount < wire.MaxBatchOperations {
 		s.commandCount += commandCount
 		return !s.isRefused
@@ -88,9 +93,12 @@ func (s *shedder) admit(partitionKey []byte, commandCount int) bool {
 
 // executeRound runs operations of admitted commands and appends their results to results.
 func (s *shedder) executeRound(operations []*wire.Operation, results []*wire.Result) []*wire.Result {
+	if s.scope.action != nil {
+		return s.executeWithin(s.server.options.Timeout, operations, results)
+	}
 	server, startedAt := s.server, time.Now()
 	server.waitingCount.Add(1)
-	results = server.executor.ExecuteIndependent(operations, server.options.Timeout, s.decision, results)
+	results = s.executeWithin(server.options.Timeout, operations, results)
 	waitingCount := server.waitingCount.Add(-1)
 	s.answeredAt, s.decision.InProgress, s.roundCount = time.Now(), true, s.roundCount+1
 	for _, result := range results {
@@ -106,6 +114,13 @@ func (s *shedder) executeRound(operations []*wire.Operation, results []*wire.Res
 	// An excess of 0 is reported too, or the controller would learn the usual delay from overloads alone.
 	server.admission.ObserveDelay(s.answeredAt, admission.Reads, excessWait)
 	return results
+}
+
+func (s *shedder) executeWithin(timeout time.Duration, operations []*wire.Operation, results []*wire.Result) []*wire.Result {
+	if s.scope.action != nil {
+		return s.scope.executeOperations(s.server.actions, operations, timeout, results)
+	}
+	return s.server.executor.ExecuteIndependent(operations, timeout, s.decision, results)
 }
 
 // finishInput precedes the last replies to one read. If that ended within a command, the pipeline continues.

@@ -45,6 +45,7 @@ func (c *testClient) isPipelineServed(writeCount int) bool {
 
 // queueExecutor serves one round at a time, in 1 ms.
 type queueExecutor struct {
+	Executor
 	shedding admission.Shedding
 
 	mutex     sync.Mutex

@@ -31,14 +31,20 @@ type roundBuffers struct {
 
 var workspacePool = sync.Pool{New: func() any { return &workspace{roundBuffers: roundBuffers{groupIndexes: map[uint64]int{}}} }}
 
-func (s *session) acquireWorkspace() *workspace {
-	acquired := workspacePool.Get().(*workspace)
-	s.sessionBuffers, s.pipeline.roundBuffers = &acquired.sessionBuffers, &acquired.roundBuffers
-	return acquired
+func (b *sessionBuffers) resetPending() {
+	clear(b.pending)
+	if b.pending, b.arena = b.pending[:0], b.arena[:0]; cap(b.arena) > maxRetainedBytes {
+		b.arena = nil
+	}
+}
+
+func (s *session) acquireWorkspace() {
+	s.workspace = workspacePool.Get().(*workspace)
+	s.sessionBuffers, s.pipeline.roundBuffers = &s.workspace.sessionBuffers, &s.workspace.roundBuffers
 }
 
 // releaseWorkspace requires that no call is pending and all output is sent.
-func (s *session) releaseWorkspace(released *workspace) {
-	s.sessionBuffers, s.pipeline.roundBuffers = nil, nil
-	workspacePool.Put(released)
+func (s *session) releaseWorkspace() {
+	workspacePool.Put(s.workspace)
+	s.workspace, s.sessionBuffers, s.pipeline.roundBuffers = nil, nil, nil
 }

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -147,10 +148,20 @@ func (u *Upstream) ExecuteIndependent(operations []*wire.Operation, timeout time
 	if refusal == nil {
 		return u.client.ExecuteIndependent(operations, remaining, decision, results)
 	}
-	for range operations {
-		results = append(results, refusal)
+	return append(results, slices.Repeat([]*wire.Result{refusal}, len(operations))...)
+}
+
+// StartAction implements resp.Executor.
+func (u *Upstream) StartAction(actionID uint64, priority int32) func([]*wire.Operation, time.Duration, []*wire.Result) []*wire.Result {
+	// ResumeAction accepts every encoded action whose ID is not 0.
+	ctx, _ := client.ResumeAction(context.Background(), wire.EncodeAction(&wire.Request{ActionId: actionID, Priority: priority}))
+	return func(operations []*wire.Operation, timeout time.Duration, results []*wire.Result) []*wire.Result {
+		remaining, refusal := u.waitForConnection(timeout)
+		if refusal == nil {
+			return u.client.ExecuteIndependentInAction(ctx, operations, remaining, results)
+		}
+		return append(results, slices.Repeat([]*wire.Result{refusal}, len(operations))...)
 	}
-	return results
 }
 
 // FindShedding implements resp.Executor.

@@ -1,0 +1,48 @@
+package resp
+
+import (
+	"github.com/kiwave/kvgate/internal/rediscmd"
+)
+
+// A replyStream buffers the replies of a session or a segment, and writes them after those of previous.
+type replyStream struct {
+	writer          *writer
+	output          *[]byte
+	protocolVersion int
+	previous        *segment
+}
+
+func (s *session) getReplyStream() replyStream {
+	return replyStream{&s.writer, &s.output, s.settings.protocolVersion, s.latestSegment}
+}
+
+// appendReply takes RESP3.
+func (r replyStream) appendReply(reply []byte) error {
+	isUnchanged := r.protocolVersion == 3 || reply[0] == rediscmd.TypeBulk
+	if isUnchanged && len(reply) >= maxOutputBytes {
+		if err := r.flush(); err != nil {
+			return err
+		}
+		return r.writer.write(reply)
+	}
+	if !isUnchanged {
+		*r.output = appendAsRESP2(*r.output, reply)
+	} else {
+		*r.output = append(*r.output, reply...)
+	}
+	if len(*r.output) < maxOutputBytes {
+		return nil
+	}
+	return r.flush()
+}
+
+func (r replyStream) flush() error {
+	err := r.previous.waitUntilDone()
+	if err == nil {
+		err = r.writer.write(*r.output)
+	}
+	if *r.output = (*r.output)[:0]; cap(*r.output) > maxRetainedBytes {
+		*r.output = nil
+	}
+	return err
+}

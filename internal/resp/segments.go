@@ -1,0 +1,155 @@
+package resp
+
+import (
+	"errors"
+	"maps"
+)
+
+const (
+	// maxSegmentBytes bounds the segments of all connections. Past it, a session executes its calls itself.
+	maxSegmentBytes = 32 << 20
+	// segmentOverheadBytes covers a segment's goroutine and uncharged results, and callOverheadBytes a call and its operation.
+	segmentOverheadBytes = 24 << 10
+	callOverheadBytes    = 256
+	// minSweepCount is the least number of sequences at which a session drops the idle ones.
+	minSweepCount = 16
+)
+
+// A segment is consecutive calls of one named action. It runs on a goroutine of its own while the session reads
+// on, so that the actions of one connection are concurrent. Only their replies wait for each other.
+type segment struct {
+	// done is closed once the replies of this segment and of all earlier ones are written, or err is set.
+	done chan struct{}
+	err  error
+}
+
+// waitUntilDone returns the error that has ended the connection, or nil. s may be nil.
+func (s *segment) waitUntilDone() error {
+	if s == nil {
+		return nil
+	}
+	<-s.done
+	return s.err
+}
+
+// isDone is true for nil.
+func (s *segment) isDone() bool {
+	if s == nil {
+		return true
+	}
+	select {
+	case <-s.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// A sequence is a connection's commands of one action, or those outside actions. Order holds within a sequence.
+type sequence struct {
+	latestSegment *segment
+	// unresolved is pipeline.unresolved. It belongs to the sequence's running segment, if there is one.
+	unresolved map[string][]byte
+}
+
+// sequenceTable has a connection's sequences by action ID. 0 is no action.
+type sequenceTable struct {
+	current    *sequence
+	byActionID map[uint64]*sequence
+	sweepCount int
+}
+
+// switchSequence requires that no call is pending. action may be nil.
+func (s *session) switchSequence(action *namedAction) {
+	table := &s.sequences
+	if table.byActionID == nil {
+		table.byActionID = map[uint64]*sequence{}
+		if len(s.pipeline.unresolved) > 0 {
+			table.byActionID[0] = &sequence{unresolved: s.pipeline.unresolved}
+		}
+	}
+	if len(table.byActionID) >= max(table.sweepCount, minSweepCount) && table.dropIdleSequences() > maxUnresolvedWrites {
+		s.fail(errTooManyUnresolved)
+	}
+	var actionID uint64
+	if action != nil {
+		actionID = action.id
+	}
+	if table.current = table.byActionID[actionID]; table.current == nil {
+		table.current = &sequence{unresolved: map[string][]byte{}}
+		table.byActionID[actionID] = table.current
+	}
+	s.pipeline.unresolved = table.current.unresolved
+}
+
+// dropIdleSequences returns the number of unresolved writes that finished segments have left.
+func (t *sequenceTable) dropIdleSequences() (unresolvedCount int) {
+	maps.DeleteFunc(t.byActionID, func(_ uint64, candidate *sequence) bool {
+		if !candidate.latestSegment.isDone() || candidate.latestSegment.waitUntilDone() != nil {
+			return false
+		}
+		unresolvedCount += len(candidate.unresolved)
+		return len(candidate.unresolved) == 0
+	})
+	t.sweepCount = 2 * len(t.byActionID)
+	return unresolvedCount
+}
+
+// submitPending is flushPending, but need not wait for the calls of a named action.
+func (s *session) submitPending() {
+	if len(s.pending) > 0 && (s.pipeline.shedder.scope.action == nil || !s.tryStartSegment()) {
+		s.flushPending()
+	}
+}
+
+// submitOutput is sendOutput, but need not wait for the replies of the segments. No call may be pending.
+func (s *session) submitOutput() {
+	if len(s.output) > 0 && (s.latestSegment.isDone() || !s.tryStartSegment()) {
+		s.sendOutput()
+	}
+}
+
+// tryStartSegment passes the workspace, with its output and pending calls, to a new segment if there is memory for one.
+func (s *session) tryStartSegment() bool {
+	sizeBytes := int64(segmentOverheadBytes + len(s.output))
+	for index := range s.pending {
+		sizeBytes += int64(callOverheadBytes + len(s.pending[index].commands) + len(s.pending[index].reply))
+	}
+	if !s.server.segmentMemory.TryAcquire(sizeBytes) {
+		return false
+	}
+	owned, stream, started := s.workspace, s.getReplyStream(), &segment{done: make(chan struct{})}
+	executor := &pipeline{
+		server: s.server, writer: &s.writer, shedder: shedder{server: s.server, scope: s.pipeline.shedder.scope},
+		ordersByPartition: s.pipeline.ordersByPartition, unresolved: s.pipeline.unresolved,
+		heldCharge: s.newResponseCharge(), roundBuffers: &owned.roundBuffers,
+		sendReplies: func() {
+			if stream.previous.isDone() {
+				_ = stream.flush() // The segment's last flush returns the same error.
+			}
+		},
+	}
+	predecessor := s.sequences.current.latestSegment
+	s.latestSegment, s.sequences.current.latestSegment = started, started
+	s.acquireWorkspace()
+	go func() {
+		defer close(started.done)
+		defer s.server.segmentMemory.Release(sizeBytes)
+		if started.err = executor.runSegment(predecessor, owned.pending, stream); started.err != nil {
+			_ = s.connection.Close() // This ends the session's read. An error means that it is already closed.
+			return
+		}
+		owned.resetPending()
+		workspacePool.Put(owned)
+	}()
+	return true
+}
+
+// runSegment executes calls after predecessor, the action's previous segment, and writes their replies.
+func (p *pipeline) runSegment(predecessor *segment, calls []call, stream replyStream) error {
+	err := predecessor.waitUntilDone()
+	if err == nil {
+		err = p.execute(calls, !p.ordersByPartition, func(finished *call) error { return stream.appendReply(finished.reply) })
+	}
+	return errors.Join(err, stream.flush())
+}
