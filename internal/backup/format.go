@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// formatVersion is the version of the files that this release writes. An earlier release would restore a
-	// record whose result has expired as a write that was not applied, so it must not read them.
-	formatVersion = 2
+	// formatVersion is the version of the files that this release writes. An earlier release would misread
+	// their records or lack their Redis lists. Restoring a format version requires the entry version with the same number.
+	formatVersion = 3
 	// minFormatVersion is the oldest version that it reads.
 	minFormatVersion = 1
 )

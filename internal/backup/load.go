@@ -49,7 +49,7 @@ func (r *restoration) loadPart(ctx context.Context, listed *part) error {
 func (r *restoration) prepareEntries(entries *wire.BackupEntries) []hashedEntry {
 	prepared := make([]hashedEntry, 0, len(entries.Rows)+len(entries.Records))
 	for _, row := range entries.Rows {
-		row.NamespaceId = r.namespaceIDs[row.NamespaceId]
+		row.NamespaceId = r.namespaceIDs[row.NamespaceId&^wire.ListNamespaceBit] | row.NamespaceId&wire.ListNamespaceBit
 		prepared = append(prepared, hashedEntry{wire.PartitionHash(row.PartitionKey), row})
 	}
 	for _, record := range entries.Records {

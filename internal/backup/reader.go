@@ -183,7 +183,7 @@ type entry interface {
 func checkPartitions[Entry entry](entries []Entry, listed *part, namespaceNames map[uint32]string) error {
 	hashRange := listed.getHashRange()
 	for _, checked := range entries {
-		if namespaceNames[checked.GetNamespaceId()] == "" || !hashRange.Contains(wire.PartitionHash(checked.GetPartitionKey())) {
+		if namespaceNames[checked.GetNamespaceId()&^wire.ListNamespaceBit] == "" || !hashRange.Contains(wire.PartitionHash(checked.GetPartitionKey())) {
 			return fmt.Errorf("namespace_id=%d, partition_key=%.100q does not belong to the part", checked.GetNamespaceId(), checked.GetPartitionKey())
 		}
 	}

@@ -279,12 +279,12 @@ func (r *restoration) applyToShards(ctx context.Context, newStep func(*wire.Shar
 	return cmp.Or(append([]error{err}, conflicts...)...)
 }
 
-// checkEntryVersions refuses shards that would load the entries of a later format by the rules of the first.
+// checkEntryVersions refuses shards that would load the entries of a later format by the rules of an earlier one.
 func (r *restoration) checkEntryVersions() error {
 	for _, shard := range r.shards {
-		if formatVersion := r.source.manifest.formatVersion; formatVersion > minFormatVersion && shard.State.EntryVersion < wire.EntryVersion2 {
+		if formatVersion := r.source.manifest.formatVersion; formatVersion > minFormatVersion && int(shard.State.EntryVersion) < formatVersion {
 			return fmt.Errorf("%w: a backup of format_version=%d needs entry_version=%d, which shard_id=%d does not have; upgrade every storage node first",
-				ErrConflict, formatVersion, wire.EntryVersion2, shard.State.Shard.ShardId)
+				ErrConflict, formatVersion, formatVersion, shard.State.Shard.ShardId)
 		}
 	}
 	return nil

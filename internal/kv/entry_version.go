@@ -10,7 +10,7 @@ import (
 // ValidateOperation returns the failure of an operation that must be neither executed nor proposed, or
 // nil. Batch.Apply can decode every operation that passes.
 func ValidateOperation(namespaceID uint32, operation *wire.Operation) *wire.Result {
-	if namespaceID == stagingNamespaceID && operation.Type != wire.OpRestore {
+	if (namespaceID == stagingNamespaceID || wire.IsListNamespace(namespaceID)) && operation.Type != wire.OpRestore {
 		return wire.NewFailure(wire.CodeInvalidArgument, "namespace_id=%d is reserved", namespaceID)
 	}
 	if failure := wire.ValidateStorageOperation(namespaceID, operation); failure != nil || operation.Type != wire.OpRedisWrite {

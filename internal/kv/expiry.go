@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -9,7 +10,7 @@ import (
 )
 
 // FindExpired examines about maxRows rows from cursor on, and returns the keys of those that are
-// expired by replicated time. A nil cursor is the start of the shard, and next is nil at its end.
+// expired by replicated time, or are dead list elements. A nil cursor is the start of the shard, and next is nil at its end.
 // It may miss rows that were written after that start. It is safe to call from any goroutine.
 func (sh *Shard) FindExpired(cursor []byte, maxRows int) (keys [][]byte, next []byte, err error) {
 	if err := sh.store.engine.Acquire(); err != nil {
@@ -29,13 +30,16 @@ func (sh *Shard) FindExpired(cursor []byte, maxRows int) (keys [][]byte, next []
 	if bytes.Compare(lower, upper) >= 0 {
 		return nil, nil, nil
 	}
-	rows := view{db: sh.store.db}
+	rows, filter := view{db: sh.store.db}, deadRowFilter{reader: sh.store.db, state: state}
+	var filterErr error
 	next, err = rows.visitRows(lower, upper, max(maxRows, 1), func(key []byte, stored layout.Row) {
-		if stored.IsExpired(state.TimeMs) {
+		if isDead, err := filter.isDead(key, stored); err != nil {
+			filterErr = err
+		} else if isDead {
 			keys = append(keys, bytes.Clone(key))
 		}
 	})
-	return keys, next, rows.closeIterator(err)
+	return keys, next, rows.closeIterator(errors.Join(err, filterErr))
 }
 
 // DeleteExpired deletes those of keys, from FindExpired, that are still expired. It must be called
@@ -57,12 +61,17 @@ func (sh *Shard) DeleteExpired(keys [][]byte) error {
 func (sh *Shard) writeExpiredDeletions(batch *pebble.Batch, rows *view, keys [][]byte) error {
 	state := sh.State()
 	lower, upper := rowSegment.getBounds(state.Shard.HashRange)
+	filter := deadRowFilter{reader: sh.store.db, state: state}
 	for _, key := range keys {
 		if bytes.Compare(key, lower) < 0 || bytes.Compare(key, upper) >= 0 {
 			continue
 		}
 		stored, err := rows.getRow(key)
-		if err == nil && stored.IsExpired(state.TimeMs) {
+		isDead := false
+		if err == nil && stored.Version != 0 {
+			isDead, err = filter.isDead(key, stored)
+		}
+		if isDead {
 			sh.cache.RecordRemoval(key)
 			err = batch.Delete(key, nil)
 		}

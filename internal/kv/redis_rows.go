@@ -59,11 +59,15 @@ func mixFingerprint(fingerprint, value uint64) uint64 {
 }
 
 func (r *redisRows) Get(sortKey []byte) (rediscmd.Row, bool) {
+	return r.getRow(r.target, sortKey)
+}
+
+func (r *redisRows) getRow(target partition, sortKey []byte) (rediscmd.Row, bool) {
 	if r.isVoid() {
 		return rediscmd.Row{}, false
 	}
 	// The view's keyBuffer holds the key of the request record meanwhile.
-	key := r.target.appendRowKey(r.view.redis.keyBuffer[:0], sortKey)
+	key := target.appendRowKey(r.view.redis.keyBuffer[:0], sortKey)
 	r.view.redis.keyBuffer = key
 	var stored layout.Row
 	switch {

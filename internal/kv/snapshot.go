@@ -142,6 +142,7 @@ func (s *Snapshot) visitSegment(position *snapshotPosition, remainingBytes *int,
 		return err
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
+	filter := deadRowFilter{reader: s.snapshot.Reader(), state: s.state}
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		if *remainingBytes <= 0 {
 			position.nextKey = bytes.Clone(iterator.Key())
@@ -152,11 +153,14 @@ func (s *Snapshot) visitSegment(position *snapshotPosition, remainingBytes *int,
 			return err
 		}
 		*remainingBytes -= resultOverheadBytes + len(iterator.Key()) + len(value)
-		var stored layout.Row
+		isDead := false
 		if current == rowSegment {
-			stored, err = readRow(iterator)
+			var stored layout.Row
+			if stored, err = readRow(iterator); err == nil {
+				isDead, err = filter.isDead(iterator.Key(), stored)
+			}
 		}
-		if err == nil && !stored.IsExpired(s.state.TimeMs) {
+		if err == nil && !isDead {
 			err = visit(iterator.Key(), value)
 		}
 		if err != nil {

@@ -64,8 +64,13 @@ func (m *Machine) expireKey(state keyState, timeMs int64) bool {
 	return m.rewriteExpiry(state, uint64(timeMs))
 }
 
-// rewriteExpiry sets expiresAtMs in every row of an existing key. It returns false after an error.
+// rewriteExpiry sets expiresAtMs in every row of an existing key, or in a list's header. It returns false after an error.
 func (m *Machine) rewriteExpiry(state keyState, expiresAtMs uint64) bool {
+	if state.keyType == typeList {
+		updated := m.decodeList(Row{Value: state.Value, ExpiresAtMs: expiresAtMs})
+		updated.storeHeader()
+		return true
+	}
 	if state.keyType == typeString {
 		if !m.charge(len(state.Value)) {
 			return false

@@ -6,14 +6,17 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// checkNotString replies with an error and returns false if the key is a string. Unlike loadKey it
+// checkHashType replies with an error and returns false if the key is a string or a list. Unlike loadKey it
 // needs no scan.
-func (m *Machine) checkNotString() bool {
-	_, isString := m.rows.Get(m.getSortKey(nil))
-	if isString {
+func (m *Machine) checkHashType() bool {
+	_, hasOtherType := m.rows.Get(m.getSortKey(nil))
+	if !hasOtherType {
+		_, hasOtherType = m.getListHeader()
+	}
+	if hasOtherType {
 		m.replyError(MessageWrongType)
 	}
-	return !isString
+	return !hasOtherType
 }
 
 // checkFieldName replies with an error and returns false if field cannot be stored.
@@ -26,7 +29,7 @@ func (m *Machine) checkFieldName(field []byte) bool {
 	return isValid
 }
 
-// getField must follow checkNotString, since the empty field has the sort key of the string.
+// getField must follow checkHashType, since the empty field has the sort key of the string.
 func (m *Machine) getField(field []byte) (Row, bool) {
 	if m.prefixBytes+len(field) > wire.MaxKeyBytes {
 		return Row{}, false
@@ -41,14 +44,14 @@ func (m *Machine) scanFields(visit func(field []byte, row Row) bool) {
 }
 
 func runHGet(m *Machine, arguments [][]byte) {
-	if m.checkNotString() {
+	if m.checkHashType() {
 		row, found := m.getField(arguments[2])
 		m.replyValue(row.Value, found)
 	}
 }
 
 func runHMGet(m *Machine, arguments [][]byte) {
-	if !m.checkNotString() {
+	if !m.checkHashType() {
 		return
 	}
 	m.replies = AppendHeader(m.replies, TypeArray, len(arguments)-2)
@@ -60,14 +63,14 @@ func runHMGet(m *Machine, arguments [][]byte) {
 }
 
 func runHExists(m *Machine, arguments [][]byte) {
-	if m.checkNotString() {
+	if m.checkHashType() {
 		_, found := m.getField(arguments[2])
 		m.replyBoolean(found)
 	}
 }
 
 func runHStrlen(m *Machine, arguments [][]byte) {
-	if m.checkNotString() {
+	if m.checkHashType() {
 		row, _ := m.getField(arguments[2])
 		m.replyInteger(int64(len(row.Value)))
 	}
@@ -83,7 +86,7 @@ const (
 
 // listHash replies with parts of each field and returns the number of fields, or false after an error.
 func (m *Machine) listHash(parts listParts) (fieldCount int, ok bool) {
-	if ok = m.checkNotString(); !ok {
+	if ok = m.checkHashType(); !ok {
 		return 0, false
 	}
 	m.scanFields(func(field []byte, row Row) bool {
@@ -122,7 +125,7 @@ func newHashListing(parts listParts) func(*Machine, [][]byte) {
 
 // putFields stores the pairs of HSET and returns the number of new fields, or false after an error.
 func (m *Machine) putFields(arguments [][]byte) (addedCount int64, ok bool) {
-	if !m.checkPairs(arguments, 2) || !m.checkNotString() {
+	if !m.checkPairs(arguments, 2) || !m.checkHashType() {
 		return 0, false
 	}
 	for index := 2; index < len(arguments); index += 2 {
@@ -163,7 +166,7 @@ func runHMSet(m *Machine, arguments [][]byte) {
 
 // updateField stores what update returns, unless that is nil. update replies.
 func (m *Machine) updateField(field []byte, update func(stored []byte, exists bool) []byte) {
-	if !m.checkNotString() || !m.checkFieldName(field) {
+	if !m.checkHashType() || !m.checkFieldName(field) {
 		return
 	}
 	row, exists := m.getField(field)
@@ -187,7 +190,7 @@ func runHSetNX(m *Machine, arguments [][]byte) {
 }
 
 func runHDel(m *Machine, arguments [][]byte) {
-	if !m.checkNotString() {
+	if !m.checkHashType() {
 		return
 	}
 	var deletedCount int64

@@ -6,15 +6,21 @@ const (
 	typeNone keyType = iota
 	typeString
 	typeHash
+	typeList
 )
 
-var keyTypeNames = [...]string{typeNone: "none", typeString: "string", typeHash: "hash"}
+var keyTypeNames = [...]string{typeNone: "none", typeString: "string", typeHash: "hash", typeList: "list"}
 
-// A keyState is what the rows say about a key. Row is the string, or the first field of a hash
+// A keyState is what the rows say about a key. Row is the string, a list's header, or the first field of a hash
 // without its value. Every field carries the hash's expiry time, so the first one stands for all.
 type keyState struct {
 	keyType keyType
 	Row
+}
+
+// isCollection reports whether the key is a hash or a list.
+func (s keyState) isCollection() bool {
+	return s.keyType == typeHash || s.keyType == typeList
 }
 
 // newField returns a row with value for a field that is added to the key.
@@ -27,7 +33,7 @@ func (s keyState) newField(value []byte) Row {
 
 // getInheritedExpiry returns the expiry time that was set on the key itself, and not on one of its fields.
 func (s keyState) getInheritedExpiry() uint64 {
-	if s.keyType == typeString {
+	if s.keyType != typeHash {
 		return s.ExpiresAtMs
 	}
 	return s.newField(nil).ExpiresAtMs
@@ -46,9 +52,13 @@ func (m *Machine) getSortKey(field []byte) []byte {
 	return m.sortKey
 }
 
+// loadKey decides the type of a key to which other interfaces have added rows: a string hides a list, and both hide fields.
 func (m *Machine) loadKey() keyState {
 	if row, found := m.rows.Get(m.getSortKey(nil)); found {
 		return keyState{typeString, row}
+	}
+	if header, found := m.getListHeader(); found {
+		return keyState{typeList, header}
 	}
 	return m.loadHash()
 }
@@ -61,10 +71,10 @@ func (m *Machine) loadHash() (state keyState) {
 	return state
 }
 
-// loadString replies with an error and returns false if the key is a hash.
+// loadString replies with an error and returns false if the key is a hash or a list.
 func (m *Machine) loadString() (keyState, bool) {
 	state := m.loadKey()
-	if state.keyType == typeHash {
+	if state.isCollection() {
 		m.replyError(MessageWrongType)
 		return state, false
 	}
@@ -73,6 +83,8 @@ func (m *Machine) loadString() (keyState, bool) {
 
 func (m *Machine) deleteKey() {
 	m.rows.DeletePrefix(m.getSortKey(nil))
+	deleted := m.loadListRows()
+	deleted.deleteRows()
 }
 
 func runDel(m *Machine, arguments [][]byte) {

@@ -42,6 +42,22 @@ func AppendSortKeyPrefix(buffer, key []byte) []byte {
 	return appendSized(buffer, key)
 }
 
+// FindKeyOfRow is the inverse of GetPartitionKey and AppendSortKeyPrefix. It returns nil for a row that no
+// Redis key maps to, which other interfaces can write.
+func FindKeyOfRow(partitionKey, sortKey []byte) (key []byte, prefixBytes int) {
+	if findHashTag(partitionKey) == nil {
+		return partitionKey, 0
+	}
+	length, size := binary.Uvarint(sortKey)
+	if size <= 0 || sortKey[size-1] == 0 || length > uint64(len(sortKey)-size) {
+		return nil, 0
+	}
+	if key = sortKey[size : size+int(length)]; !bytes.Equal(findHashTag(key), partitionKey) {
+		return nil, 0
+	}
+	return key, size + len(key)
+}
+
 // ValidateKey returns "" or the error reply for a key that cannot be stored.
 func ValidateKey(key []byte) string {
 	limitBytes := wire.MaxKeyBytes

@@ -45,6 +45,17 @@ type Rows interface {
 	DeletePrefix(prefix []byte)
 	// GetEntryVersion returns the entry version whose rules apply.
 	GetEntryVersion() uint32
+	GetListRows() ListRows
+}
+
+// ListRows holds the lists of a partition, apart from its other rows. Its methods are like those of Rows.
+type ListRows interface {
+	Get(sortKey []byte) (row Row, found bool)
+	// GetElement is Get for a row that a live header contains.
+	GetElement(sortKey []byte) (value []byte, found bool)
+	Put(sortKey []byte, row Row)
+	Delete(sortKey []byte)
+	DeletePrefix(prefix []byte)
 }
 
 // An Outcome is the result of a program.

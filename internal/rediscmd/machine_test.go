@@ -30,6 +30,7 @@ func (r mapRows) Scan(prefix []byte, visit func([]byte, Row) bool) {
 
 func (r mapRows) Put(sortKey []byte, row Row) { r[string(sortKey)] = row }
 func (mapRows) GetEntryVersion() uint32       { return wire.EntryVersion2 }
+func (mapRows) GetListRows() ListRows         { return nil }
 func (r mapRows) Delete(sortKey []byte)       { delete(r, string(sortKey)) }
 
 func (r mapRows) DeletePrefix(prefix []byte) {

@@ -17,11 +17,15 @@ const (
 
 // Errors that Redis words the same for many commands.
 const (
-	MessageSyntax     = "ERR syntax error"
-	MessageNotInteger = "ERR value is not an integer or out of range"
-	MessageWrongType  = "WRONGTYPE Operation against a key holding the wrong kind of value"
-	messageNotFloat   = "ERR value is not a valid float"
+	MessageSyntax      = "ERR syntax error"
+	MessageNotInteger  = "ERR value is not an integer or out of range"
+	MessageWrongType   = "WRONGTYPE Operation against a key holding the wrong kind of value"
+	messageNotFloat    = "ERR value is not a valid float"
+	messageNotPositive = "ERR value is out of range, must be positive"
 )
+
+// NullArray is the one RESP2 encoding among the replies, because RESP3 does not distinguish it from a null string.
+const NullArray = "*-1\r\n"
 
 // AppendHeader appends a type byte with a length or an element count.
 func AppendHeader(buffer []byte, replyType byte, count int) []byte {

@@ -98,7 +98,7 @@ func runSet(m *Machine, arguments [][]byte) {
 
 func (m *Machine) setString(value []byte, options setOptions, timeMs int64) {
 	state := m.loadKey()
-	if state.keyType == typeHash && (options.returnsPrevious || options.condition == "ifeq") {
+	if state.isCollection() && (options.returnsPrevious || options.condition == "ifeq") {
 		m.replyError(MessageWrongType)
 		return
 	}
@@ -126,7 +126,7 @@ func (m *Machine) setString(value []byte, options setOptions, timeMs int64) {
 
 // putString replaces the key, whose state is previous. It retains value.
 func (m *Machine) putString(previous keyState, value []byte, expiresAtMs uint64) {
-	if previous.keyType == typeHash {
+	if previous.isCollection() {
 		m.deleteKey()
 	}
 	m.rows.Put(m.getSortKey(nil), Row{Value: value, ExpiresAtMs: expiresAtMs})

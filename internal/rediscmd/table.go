@@ -22,14 +22,18 @@ type definition struct {
 	// Arity counts the name and the arguments. As in Redis, -N means at least N.
 	Arity int
 	// KeyStep is the distance between keys, which start at argument 1. It is 0 for a command with one
-	// key and NoKeys for a command with none.
+	// key, and may be NoKeys or TwoKeys.
 	KeyStep int
 	flags   wire.RedisFlags
 	run     func(m *Machine, arguments [][]byte)
 }
 
-// NoKeys is the KeyStep of a command without a key.
-const NoKeys = -1
+const (
+	// NoKeys is the KeyStep of a command without a key.
+	NoKeys = -1
+	// TwoKeys is the KeyStep of a command with a source key and a destination key.
+	TwoKeys = -2
+)
 
 const (
 	removes = wire.RedisWrites
@@ -95,7 +99,25 @@ var version1Commands = []definition{
 	{"hincrbyfloat", 4, 0, stores, runHIncrByFloat},
 }
 
-var version3Commands = []definition{}
+var version3Commands = []definition{
+	{"lpush", -3, 0, stores, newPush(listHead, false)},
+	{"rpush", -3, 0, stores, newPush(listTail, false)},
+	{"lpushx", -3, 0, stores, newPush(listHead, true)},
+	{"rpushx", -3, 0, stores, newPush(listTail, true)},
+	{"lpop", -2, 0, removes, newPop(listHead)},
+	{"rpop", -2, 0, removes, newPop(listTail)},
+	{"llen", 2, 0, 0, runLLen},
+	{"lindex", 3, 0, 0, runLIndex},
+	{"lrange", 4, 0, 0, runLRange},
+	{"lpos", -3, 0, 0, runLPos},
+	{"lset", 4, 0, stores, runLSet},
+	{"ltrim", 4, 0, removes, runLTrim},
+	{"lrem", 4, 0, stores, runLRem},
+	{"linsert", 5, 0, stores, runLInsert},
+	{"lmove", 5, TwoKeys, stores, runLMove},
+	{"rpoplpush", 3, TwoKeys, stores, runRPopLPush},
+	{RestoreElementCommand, 5, 0, expires, runLRestore},
+}
 
 var commands = slices.Concat(newCommands(wire.EntryVersion1, version1Commands), newCommands(wire.EntryVersion3, version3Commands))
 
@@ -141,6 +163,12 @@ func (c *Command) GetFlags(arguments [][]byte) wire.RedisFlags {
 // IterateKeys yields the index in arguments and the content of each key.
 func (c *Command) IterateKeys(arguments [][]byte) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
+		if c.KeyStep == TwoKeys {
+			if yield(1, arguments[1]) {
+				yield(2, arguments[2])
+			}
+			return
+		}
 		for index := 1; c.KeyStep != NoKeys && index < len(arguments); index += c.KeyStep {
 			if !yield(index, arguments[index]) || c.KeyStep == 0 {
 				return

@@ -49,6 +49,8 @@ func (s *session) runCrossPartition(arguments [][]byte) {
 
 func (s *session) runAcrossPartitions(command *rediscmd.Command, arguments [][]byte) {
 	switch isSplit := s.settings.splitsAcrossPartitions; {
+	case command.KeyStep == rediscmd.TwoKeys:
+		s.replyError(messageCrossPartition)
 	case (len(arguments)-1)%command.KeyStep != 0:
 		s.reply(rediscmd.AppendError(nil, rediscmd.DescribeWrongArity(command.Name)))
 	case command.Name == "msetnx":

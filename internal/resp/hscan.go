@@ -109,9 +109,26 @@ func (s *session) runHScan(arguments [][]byte) {
 		s.reply(s.pipeline.refuseAfter(cause))
 	} else if result := s.pipeline.executeOperation(scan); result.Code != wire.CodeOK {
 		s.reply(encodeFailure(result))
+	} else if failure := s.checkEmptyHashPage(key, result.GetDetail()); failure != nil {
+		s.reply(failure)
 	} else {
 		s.reply(s.encodeScanPage(key, len(scan.SortKey), result.GetDetail(), options))
 	}
+}
+
+// checkEmptyHashPage returns nil or an error reply. A scan does not see a list, so it cannot tell one from an absent key.
+func (s *session) checkEmptyHashPage(key []byte, page *wire.ResultDetail) []byte {
+	if len(page.GetItems()) > 0 || page.GetResumeAfter() != nil {
+		return nil
+	}
+	program := rediscmd.AppendCommand(rediscmd.AppendProgramHeader(nil, 0), [][]byte{[]byte("hexists"), key, nil})
+	switch result := s.pipeline.executeOperation(&wire.Operation{Type: wire.OpRedisRead, PartitionKey: rediscmd.GetPartitionKey(key), Value: program}); {
+	case result.Code != wire.CodeOK:
+		return encodeFailure(result)
+	case parseToken(result.Value).replyType == rediscmd.TypeError:
+		return bytes.Clone(result.Value)
+	}
+	return nil
 }
 
 func (s *session) encodeScanPage(key []byte, prefixBytes int, page *wire.ResultDetail, options scanOptions) []byte {

@@ -117,6 +117,8 @@ func describeCommands() map[string]any {
 		switch command.KeyStep {
 		case rediscmd.NoKeys:
 			describe(command.Name, command.Arity, "fast", 0, 0, 0)
+		case rediscmd.TwoKeys:
+			describe(command.Name, command.Arity, flag, 1, 2, 1)
 		case 0:
 			describe(command.Name, command.Arity, flag, 1, 1, 1)
 		default:

@@ -35,6 +35,9 @@ func parseToken(input []byte) token {
 		}
 		return parsed
 	}
+	if bytes.HasPrefix(input, []byte(rediscmd.NullArray)) {
+		return token{replyType: rediscmd.TypeNull, size: len(rediscmd.NullArray)}
+	}
 	length, lineBytes, isValid := parseLengthLine(input)
 	if !isValid || lineBytes == 0 || length < 0 || length > int64(len(input)-lineBytes) {
 		return token{}
@@ -68,7 +71,7 @@ func cutReply(input []byte) (reply, rest []byte) {
 // appendAsRESP2 converts a well-formed RESP3 reply.
 func appendAsRESP2(output, reply []byte) []byte {
 	for next := parseToken(reply); next.size > 0; next = parseToken(reply) {
-		switch next.replyType {
+		switch reply[0] {
 		case rediscmd.TypeNull:
 			output = append(output, "$-1\r\n"...)
 		case rediscmd.TypeMap, rediscmd.TypeSet:
@@ -81,6 +84,23 @@ func appendAsRESP2(output, reply []byte) []byte {
 		reply = reply[next.size:]
 	}
 	return output
+}
+
+// convertNullArrays returns a well-formed reply with RESP3's null in place of each rediscmd.NullArray.
+func convertNullArrays(reply []byte) []byte {
+	if reply[0] == rediscmd.TypeBulk || !bytes.Contains(reply, []byte(rediscmd.NullArray)) {
+		return reply
+	}
+	converted := make([]byte, 0, len(reply))
+	for next := parseToken(reply); next.size > 0; next = parseToken(reply) {
+		if next.replyType == rediscmd.TypeNull {
+			converted = rediscmd.AppendNull(converted)
+		} else {
+			converted = append(converted, reply[:next.size]...)
+		}
+		reply = reply[next.size:]
+	}
+	return converted
 }
 
 func encodeError(format string, arguments ...any) []byte {

@@ -19,7 +19,7 @@ import (
 var differentialSeedCount = flag.Int("differential.seeds", 8, "number of random command sequences per protocol version")
 
 const (
-	pipelinesPerSeed = 50
+	pipelinesPerSeed = 100
 	// expiryToleranceSeconds is above the duration of a test and below the spacing of generated times.
 	expiryToleranceSeconds = 400
 )

@@ -68,6 +68,29 @@ hscan KEY 0 match PATTERN
 ping VALUE?
 echo VALUE`), "\n")
 
+// listTemplates is like commandTemplates.
+var listTemplates = strings.Split(strings.TrimSpace(`
+lpush KEY ELEMENT+ ELEMENT+
+rpush KEY ELEMENT+ ELEMENT+
+rpush KEY VALUE+
+lpushx KEY ELEMENT+
+rpushx KEY ELEMENT+
+lpop KEY INDEX?
+rpop KEY INDEX? INTEGER?
+llen KEY
+lindex KEY OFFSET
+lset KEY OFFSET ELEMENT
+lrange KEY OFFSET OFFSET
+lrange KEY 0 -1
+lrange KEY 0 -1
+ltrim KEY OFFSET OFFSET
+lrem KEY INDEX ELEMENT
+linsert KEY SIDE ELEMENT ELEMENT
+lpos KEY ELEMENT LPOSOPTION? LPOSOPTION? LPOSOPTION?
+lmove TAGGEDKEY TAGGEDKEY END END
+rpoplpush TAGGEDKEY TAGGEDKEY
+del KEY`), "\n")
+
 var (
 	integerTexts = []string{"0", "1", "-1", "7", "-300", "9223372036854775807", "-9223372036854775808", "9223372036854775808", "01", "+1", " 1", ""}
 	floatTexts   = []string{"0.1", "-2.5", "3", "1e3", "5.0e-3", ".5", "1e-20", "123456789.123456789", "1e30", "1e5000", "inf", "-inf", "nan", "1 ", "", "x"}
@@ -82,6 +105,8 @@ type generator struct {
 	// taggedKeys share a partition. Some are prefixes of others.
 	taggedKeys, allKeys []string
 	usedDurations       map[int]bool
+	// listPercent is the share of list commands in the current pipeline. Lists grow only while it is high.
+	listPercent int
 }
 
 func newGenerator(seed uint64, prefix string) *generator {
@@ -120,6 +145,7 @@ func (g *generator) expandWord(word string, keys []string) []string {
 	choices := map[string][]string{
 		"KEY": keys, "TAGGEDKEY": g.taggedKeys, "FIELD": fieldNames, "INTEGER": integerTexts, "FLOAT": floatTexts, "PATTERN": globPatterns,
 		"INDEX": {"0", "1", "3", "-1", "-2", "-100", "40", "x"}, "CONDITION": {"NX", "xx", "GT", "lt", "gt", "LT", "other"},
+		"ELEMENT": {"a", "a", "b", "", "*-1\r\n"}, "SIDE": {"before", "AFTER", "after", "x"}, "END": {"left", "LEFT", "right", "RIGHT", "x"},
 		"VALUE": [][]string{integerTexts[:5], integerTexts, floatTexts, otherTexts}[g.random.IntN(4)],
 	}
 	switch word {
@@ -131,6 +157,10 @@ func (g *generator) expandWord(word string, keys []string) []string {
 		return []string{g.generateExpiry(distantUnixSeconds, 1)}
 	case "TIMEMS":
 		return []string{g.generateExpiry(distantUnixSeconds, 1000)}
+	case "OFFSET":
+		return expand("INDEX", "INDEX", "INDEX", "INTEGER")
+	case "LPOSOPTION":
+		return expand("rank INDEX", "RANK -1", "count INDEX", "count 0", "maxlen INDEX", "rank")
 	case "PAIR":
 		return expand("KEY VALUE")
 	case "TAGGEDPAIR":
@@ -164,7 +194,11 @@ func (g *generator) expandTemplate(template string, keys []string) (command []st
 }
 
 func (g *generator) generateCommand(keys []string) []string {
-	command := g.expandTemplate(g.pickText(commandTemplates...), keys)
+	templates := commandTemplates
+	if g.random.IntN(100) < g.listPercent {
+		templates = listTemplates
+	}
+	command := g.expandTemplate(g.pickText(templates...), keys)
 	if g.random.IntN(60) == 0 && command[0] != "hscan" {
 		command = command[:max(len(command)-1, 1)]
 	}
@@ -173,6 +207,7 @@ func (g *generator) generateCommand(keys []string) []string {
 
 // generatePipeline returns up to about 30 commands, in which every transaction is closed.
 func (g *generator) generatePipeline() (commands [][]string) {
+	g.listPercent = []int{10, 90}[g.random.IntN(2)]
 	for range 1 + g.random.IntN(30) {
 		if g.random.IntN(12) > 0 {
 			commands = append(commands, g.generateCommand(g.allKeys))

@@ -30,6 +30,7 @@ func Export(ctx context.Context, cluster *backup.Cluster, namespace string, outp
 		return fmt.Errorf("namespace=%.128q: %w", namespace, ErrNamespaceNotFound)
 	}
 	progress.StartPhase("export")
+	lists := listExporter{openLists: map[listID]*openList{}}
 	var outputMutex sync.Mutex
 	buffers := sync.Pool{New: func() any { return new([]byte) }}
 	return cluster.VisitRows(ctx, progress, func(rows []*wire.BackupRow) error {
@@ -38,8 +39,14 @@ func Export(ctx context.Context, cluster *backup.Cluster, namespace string, outp
 		var rowCount int64
 		*buffer = (*buffer)[:0]
 		for _, row := range rows {
-			if name, isSelected := names[row.NamespaceId]; isSelected {
+			start := len(*buffer)
+			switch name, isSelected := names[row.NamespaceId&^wire.ListNamespaceBit]; {
+			case isSelected && wire.IsListNamespace(row.NamespaceId):
+				*buffer = lists.appendLine(*buffer, name, row)
+			case isSelected:
 				*buffer = appendLine(*buffer, name, row)
+			}
+			if len(*buffer) > start {
 				rowCount++
 			}
 		}

@@ -34,10 +34,15 @@ func appendLine(buffer []byte, namespace string, row *wire.BackupRow) []byte {
 	buffer = appendKey(buffer, `{"namespace`, []byte(namespace))
 	buffer = appendKey(buffer, `,"partition_key`, row.PartitionKey)
 	buffer = appendKey(buffer, `,"sort_key`, row.SortKey)
+	return appendContent(buffer, row, row.ExpiresAtMs)
+}
+
+// appendContent appends the rest of a line after its keys.
+func appendContent(buffer []byte, row *wire.BackupRow, expiresAtMs uint64) []byte {
 	buffer = base64.StdEncoding.AppendEncode(append(buffer, `,"value":"`...), row.Value)
 	buffer = strconv.AppendUint(append(buffer, `","version":"`...), row.Version, 10)
-	if row.ExpiresAtMs != 0 {
-		buffer = time.UnixMilli(int64(min(row.ExpiresAtMs, maxExpiresAtMs))).UTC().AppendFormat(append(buffer, `","expires_at":"`...), timeLayout)
+	if expiresAtMs != 0 {
+		buffer = time.UnixMilli(int64(min(expiresAtMs, maxExpiresAtMs))).UTC().AppendFormat(append(buffer, `","expires_at":"`...), timeLayout)
 	}
 	return append(buffer, "\"}\n"...)
 }
@@ -59,6 +64,9 @@ type lineJSON struct {
 	PartitionKeyBase64 *[]byte `json:"partition_key_base64"`
 	SortKey            *string `json:"sort_key"`
 	SortKeyBase64      *[]byte `json:"sort_key_base64"`
+	ListKey            *string `json:"list_key"`
+	ListKeyBase64      *[]byte `json:"list_key_base64"`
+	ListIndex          *uint64 `json:"list_index"`
 	Value              *[]byte `json:"value"`
 	ValueText          *string `json:"value_text"`
 	TTL                *string `json:"ttl"`
@@ -88,6 +96,9 @@ func (l *line) parse(text []byte) error {
 		}
 	}
 	l.put = &wire.Operation{Type: wire.OpPut}
+	if fields.ListKey != nil || fields.ListKeyBase64 != nil || fields.ListIndex != nil {
+		return l.parseListElement(&fields)
+	}
 	err := cmp.Or(
 		selectField(&l.put.PartitionKey, "partition_key", fields.PartitionKey, "partition_key_base64", fields.PartitionKeyBase64),
 		selectField(&l.put.SortKey, "sort_key", fields.SortKey, "sort_key_base64", fields.SortKeyBase64),
@@ -158,6 +169,8 @@ func explainJSONError(text []byte, err error) error {
 		return fmt.Errorf("field %.100q is unknown", name)
 	case name == "":
 		return errors.New("expected a JSON object")
+	case name == "list_index":
+		return errors.New("list_index is not an integer of at least 0")
 	case name == "value":
 		return errors.New("value is not a string in standard base64; use value_text for text")
 	case strings.HasSuffix(name, "_base64"):

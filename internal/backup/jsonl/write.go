@@ -59,6 +59,8 @@ func (i *importer) resolveNamespace(ctx context.Context, current *line) error {
 
 type rowKey struct {
 	partitionKey, sortKey string
+	// isList is set for the list elements of a partition, which share one transaction per batch.
+	isList bool
 }
 
 // writeLines sends only the last line of each key in a batch, so that a retry cannot reorder a key's lines.
@@ -73,9 +75,12 @@ func (i *importer) writeLines(ctx context.Context, lines []*line) (unwrittenNumb
 			current := lines[count]
 			sizeBytes += current.put.PayloadBytes()
 			key := getRowKey(current.put)
-			if index, isRepeated := indexes[key]; isRepeated {
+			switch index, isRepeated := indexes[key]; {
+			case isRepeated && key.isList:
+				puts[index].Value = append(puts[index].Value, current.put.Value[wire.RedisProgramHeaderBytes:]...)
+			case isRepeated:
 				puts[index] = current.put
-			} else {
+			default:
 				indexes[key], puts = len(puts), append(puts, current.put)
 			}
 		}
@@ -95,7 +100,7 @@ func (i *importer) writeLines(ctx context.Context, lines []*line) (unwrittenNumb
 }
 
 func getRowKey(put *wire.Operation) rowKey {
-	return rowKey{string(put.PartitionKey), string(put.SortKey)}
+	return rowKey{string(put.PartitionKey), string(put.SortKey), put.IsRedis()}
 }
 
 // executeOperations repeats the operations that may yet succeed. A write keeps the request ID that the
@@ -112,7 +117,8 @@ func (i *importer) executeOperations(ctx context.Context, namespace string, oper
 		for index, operation := range operations {
 			switch result := response.ResultAt(index); {
 			case result.Code == wire.CodeOK || result.Code == wire.CodeNotFound:
-			case result.Code.IsRefusal() || result.Code == wire.CodeOutcomeUnknown || result.Code == wire.CodeDeadlineExceeded:
+			case result.Code.IsRefusal() || result.Code == wire.CodeOutcomeUnknown || result.Code == wire.CodeDeadlineExceeded ||
+				result.Code == wire.CodeResponseFull:
 				failed, failure = append(failed, operation), result
 			default:
 				return operations, cmp.Or[error](context.Cause(ctx), rejectionError{result})
