@@ -115,7 +115,7 @@ func (e *execution) prepareTaskLocked(now time.Time, index int, operation *wire.
 		e.prepareLookupLocked(now, index)
 		return
 	}
-	task.hash = wire.PartitionHash(operation.PartitionKey)
+	task.hash = operation.RoutingHash()
 	if len(operation.RequestId) == 0 && operation.IsWrite() {
 		operation.RequestId = e.gateway.clock.NewRequestID(now, task.hash)
 	}

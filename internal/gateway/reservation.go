@@ -182,7 +182,8 @@ func (e *execution) retainResponseLocked(now time.Time, frame *frame, response *
 }
 
 func returnsData(operation *wire.Operation, result *wire.Result) bool {
-	return result.Code == wire.CodeOK && (operation.Type == wire.OpGet || operation.Type == wire.OpScan || operation.Type == wire.OpRedisRead)
+	return result.Code == wire.CodeOK && (operation.Type == wire.OpGet || operation.Type == wire.OpScan || operation.Type == wire.OpRedisRead ||
+		operation.Type == wire.OpListKeys)
 }
 
 // refuseDiscardedLocked ends the tasks of a frame whose response the transport discarded. Sending

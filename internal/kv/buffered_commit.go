@@ -91,7 +91,7 @@ func (r *PendingRead) cacheBufferedRows() (hasFound bool) {
 // drainBuffers must precede the read's iterator.
 func (r *PendingRead) drainBuffers() (err error) {
 	for index := 0; index < len(r.steps) && err == nil; index++ {
-		if call := r.steps[index].call; call.Operation.Type == wire.OpLookup {
+		if call := r.steps[index].call; call.Operation.Type == wire.OpLookup || call.Operation.Type == wire.OpListKeys {
 			err = call.Shard.buffer.Drain()
 		} else {
 			err = call.Shard.buffer.DrainGroup(call.Hash)

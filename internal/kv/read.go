@@ -264,6 +264,8 @@ func (v *view) executeRead(namespaceID uint32, step readStep, budget *responseBu
 		err = v.executeScan(target, step, budget)
 	case wire.OpRedisRead:
 		err = v.executeRedisRead(target, step, budget)
+	case wire.OpListKeys:
+		err = v.executeKeyListing(namespaceID, step, budget)
 	case wire.OpLookup:
 		err = v.executeLookup(target, step)
 	default:

@@ -22,14 +22,15 @@ type cursorTable struct {
 }
 
 type scanPosition struct {
+	// keyHash is that of the key of HSCAN, or wire.MetadataHash for SCAN.
 	keyHash     uint64
 	resumeAfter []byte
 }
 
-// add returns a random cursor, so that one from another sidecar is not mistaken for a known one.
+// add returns a random cursor, so that one from another sidecar is not mistaken for a known one. It is above
+// the cursors that are hashes, and below 2^53, so JavaScript represents it exactly.
 func (t *cursorTable) add(position scanPosition) int64 {
-	const maxExactJavaScriptInteger = 1<<53 - 1
-	cursor := 1 + rand.Int64N(maxExactJavaScriptInteger)
+	cursor := 1<<cursorHashBits | rand.Int64N(1<<cursorHashBits)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.current == nil || len(t.current) == cursorGenerationSize {
@@ -50,16 +51,19 @@ func (t *cursorTable) find(cursor int64) (scanPosition, bool) {
 }
 
 type scanOptions struct {
-	pattern     []byte
-	limit       uint32
-	omitsValues bool
+	pattern, typeName []byte
+	limit             uint32
+	omitsValues       bool
 }
 
-// parseScanOptions also returns "" or an error reply.
-func parseScanOptions(arguments [][]byte) (options scanOptions, message string) {
+// parseScanOptions also returns "" or an error reply. extraKeyword is the option that is valid besides MATCH and COUNT.
+func parseScanOptions(arguments [][]byte, extraKeyword string) (options scanOptions, message string) {
 	for options.pattern = []byte("*"); len(arguments) > 0; arguments = arguments[1:] {
 		switch keyword := arguments[0]; {
-		case rediscmd.IsKeyword(keyword, "novalues"):
+		case extraKeyword == "type" && rediscmd.IsKeyword(keyword, extraKeyword) && len(arguments) > 1:
+			arguments = arguments[1:]
+			options.typeName = arguments[0]
+		case extraKeyword == "novalues" && rediscmd.IsKeyword(keyword, extraKeyword):
 			options.omitsValues = true
 		case rediscmd.IsKeyword(keyword, "match") && len(arguments) > 1:
 			if arguments = arguments[1:]; len(arguments[0]) > maxPatternBytes {
@@ -89,7 +93,7 @@ func (s *session) runHScan(arguments [][]byte) {
 		return
 	}
 	key := arguments[1]
-	options, message := parseScanOptions(arguments[3:])
+	options, message := parseScanOptions(arguments[3:], "novalues")
 	if message = cmp.Or(rediscmd.ValidateKey(key), message); message != "" {
 		s.reply(rediscmd.AppendError(nil, message))
 		return

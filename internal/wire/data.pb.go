@@ -285,6 +285,10 @@ const (
 	// value is a program of Redis commands on the partition; see redis.go. Result.value has their replies.
 	OperationType_OPERATION_TYPE_REDIS_READ  OperationType = 10
 	OperationType_OPERATION_TYPE_REDIS_WRITE OperationType = 11
+	// Lists up to options.limit Redis keys of one shard, in hash order. partition_key and value together are a
+	// position; see key_listing.go. Each item has a key as its sort_key and the name of its type as its value.
+	// resume_after is the next position, absent after the last shard, and Result.version counts the rows examined.
+	OperationType_OPERATION_TYPE_LIST_KEYS OperationType = 12
 	// value is a RestoreStep for options.hash_range. Gateways reject it.
 	OperationType_OPERATION_TYPE_RESTORE OperationType = 100
 )
@@ -304,6 +308,7 @@ var (
 		9:   "OPERATION_TYPE_RESOLVE",
 		10:  "OPERATION_TYPE_REDIS_READ",
 		11:  "OPERATION_TYPE_REDIS_WRITE",
+		12:  "OPERATION_TYPE_LIST_KEYS",
 		100: "OPERATION_TYPE_RESTORE",
 	}
 	OperationType_value = map[string]int32{
@@ -319,6 +324,7 @@ var (
 		"OPERATION_TYPE_RESOLVE":      9,
 		"OPERATION_TYPE_REDIS_READ":   10,
 		"OPERATION_TYPE_REDIS_WRITE":  11,
+		"OPERATION_TYPE_LIST_KEYS":    12,
 		"OPERATION_TYPE_RESTORE":      100,
 	}
 )
@@ -2166,7 +2172,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x14CODE_OUTCOME_UNKNOWN\x10\x10\x12\x16\n" +
 	"\x12CODE_RESPONSE_FULL\x10\x11\x12\x13\n" +
 	"\x0fCODE_NOT_LEADER\x10\x12\x12\x17\n" +
-	"\x13CODE_RESULT_EXPIRED\x10\x13*\x85\x03\n" +
+	"\x13CODE_RESULT_EXPIRED\x10\x13*\xa3\x03\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_GET\x10\x01\x12\x16\n" +
@@ -2180,7 +2186,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x16OPERATION_TYPE_RESOLVE\x10\t\x12\x1d\n" +
 	"\x19OPERATION_TYPE_REDIS_READ\x10\n" +
 	"\x12\x1e\n" +
-	"\x1aOPERATION_TYPE_REDIS_WRITE\x10\v\x12\x1a\n" +
+	"\x1aOPERATION_TYPE_REDIS_WRITE\x10\v\x12\x1c\n" +
+	"\x18OPERATION_TYPE_LIST_KEYS\x10\f\x12\x1a\n" +
 	"\x16OPERATION_TYPE_RESTORE\x10dB(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
 
 var (

@@ -37,12 +37,15 @@ func (x *Operation) RoutingHash() uint64 {
 	if hashRange := x.GetOptions().GetHashRange(); hashRange != nil {
 		return hashRange.First
 	}
+	if x.Type == OpListKeys {
+		return x.getListingHash()
+	}
 	return PartitionHash(x.PartitionKey)
 }
 
 // IsWrite reports whether the operation goes through the Raft log and can have an unknown outcome.
 func (x *Operation) IsWrite() bool {
-	return x.Type != OpGet && x.Type != OpScan && x.Type != OpLookup && x.Type != OpRedisRead
+	return x.Type != OpGet && x.Type != OpScan && x.Type != OpLookup && x.Type != OpRedisRead && x.Type != OpListKeys
 }
 
 // HasSingleKey reports whether the operation touches only the key that it names.

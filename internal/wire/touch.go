@@ -89,7 +89,7 @@ func (f *CommandFootprint) addOperation(encoded []byte) error {
 		}
 	}
 	switch hash := PartitionHash(partitionKey); operationType {
-	case OpGet, OpScan, OpRedisRead, OpLookup, OpResolve:
+	case OpGet, OpScan, OpRedisRead, OpListKeys, OpLookup, OpResolve:
 	case OpPut, OpDelete, OpIncrement:
 		f.Hashes = append(f.Hashes, hashTouchedKey(hash, sortKey), hash+anyWriteOffset)
 	case OpDeleteRange, OpAtomicBatch, OpRedisWrite:

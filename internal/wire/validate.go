@@ -105,6 +105,9 @@ func validateFields(operation *Operation) *Result {
 	if operation.IsRedis() {
 		return validateRedisProgram(operation)
 	}
+	if operation.Type == OpListKeys {
+		return validateKeyListing(operation)
+	}
 	if operation.Type < OpGet || operation.Type > OpResolve {
 		return NewFailure(CodeInvalidArgument, "operation type=%d is unknown", operation.Type)
 	}

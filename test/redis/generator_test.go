@@ -68,7 +68,7 @@ hscan KEY 0 match PATTERN
 ping VALUE?
 echo VALUE`), "\n")
 
-// listTemplates is like commandTemplates.
+// listTemplates is like commandTemplates. LSET has only small indexes, because Valkey accepts -2^63 as 0.
 var listTemplates = strings.Split(strings.TrimSpace(`
 lpush KEY ELEMENT+ ELEMENT+
 rpush KEY ELEMENT+ ELEMENT+
@@ -79,7 +79,7 @@ lpop KEY INDEX?
 rpop KEY INDEX? INTEGER?
 llen KEY
 lindex KEY OFFSET
-lset KEY OFFSET ELEMENT
+lset KEY INDEX ELEMENT
 lrange KEY OFFSET OFFSET
 lrange KEY 0 -1
 lrange KEY 0 -1

@@ -1,0 +1,146 @@
+package resp
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"strconv"
+
+	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	// cursorHashBits is the size of a SCAN cursor that is the start of a hash, which any sidecar can continue.
+	cursorHashBits = 52
+	// One SCAN returns once it has passed maxScanRows rows or read maxScanPages pages, whatever it has found.
+	maxScanRows  = 16 << 10
+	maxScanPages = 64
+	// KEYS fails past either limit.
+	maxKeysRows       = 1_000_000
+	maxKeysReplyBytes = 8 << 20
+)
+
+// A keyScan collects the matching keys of consecutive pages. Positions are independent of shards, so a split
+// or a move between two pages loses no key.
+type keyScan struct {
+	pipeline *pipeline
+	options  scanOptions
+	// position is nil at the end of the namespace.
+	position []byte
+	// encodedKeys has matchCount bulk strings.
+	encodedKeys                    []byte
+	matchCount, keyCount, rowCount int
+}
+
+// startKeyScan orders the scan after the connection's earlier writes. It replies with an error and returns nil if it cannot.
+func (s *session) startKeyScan(position []byte, options scanOptions) *keyScan {
+	if !s.checkStates(keyCommandStates) {
+		return nil
+	}
+	s.flushPending()
+	if cause := s.pipeline.resolveAllWrites(&call{}); cause != nil {
+		s.reply(s.pipeline.refuseAfter(cause))
+		return nil
+	}
+	return &keyScan{pipeline: &s.pipeline, options: options, position: position}
+}
+
+// readPage returns nil or an error reply.
+func (k *keyScan) readPage(limit int) []byte {
+	result := k.pipeline.executeOperation(wire.NewKeyListing(k.position, uint32(limit)))
+	if result.Code != wire.CodeOK {
+		return encodeFailure(result)
+	}
+	for _, item := range result.GetDetail().GetItems() {
+		if k.keyCount++; (k.options.typeName == nil || bytes.EqualFold(k.options.typeName, item.Value)) && matchGlob(k.options.pattern, item.SortKey) {
+			k.encodedKeys = rediscmd.AppendBulk(k.encodedKeys, item.SortKey)
+			k.matchCount++
+		}
+	}
+	k.position, k.rowCount = bytes.Clone(result.GetDetail().GetResumeAfter()), k.rowCount+int(result.Version)
+	return nil
+}
+
+func (k *keyScan) encodeKeys() []byte {
+	return slices.Concat(rediscmd.AppendHeader(nil, rediscmd.TypeArray, k.matchCount), k.encodedKeys)
+}
+
+func encodeHashPosition(cursor int64) []byte {
+	return binary.BigEndian.AppendUint64(nil, uint64(cursor)<<(64-cursorHashBits))
+}
+
+// encodeKeyCursor needs the table only for a position among the keys of one hash tag.
+func (t *cursorTable) encodeKeyCursor(position []byte) int64 {
+	if position == nil {
+		return 0
+	}
+	if cursor := int64(binary.BigEndian.Uint64(position) >> (64 - cursorHashBits)); bytes.Equal(encodeHashPosition(cursor), position) {
+		return cursor
+	}
+	return t.add(scanPosition{wire.MetadataHash, position})
+}
+
+// decodeKeyCursor returns nil for an invalid cursor.
+func (t *cursorTable) decodeKeyCursor(text []byte) []byte {
+	cursor, isInteger := rediscmd.ParseInteger(text)
+	if isInteger && cursor>>cursorHashBits == 0 {
+		return encodeHashPosition(cursor)
+	}
+	if position, found := t.find(cursor); found && position.keyHash == wire.MetadataHash {
+		return position.resumeAfter
+	}
+	return nil
+}
+
+// runScan handles SCAN cursor [MATCH pattern] [COUNT count] [TYPE type].
+func (s *session) runScan(arguments [][]byte) {
+	position := s.server.cursors.decodeKeyCursor(arguments[1])
+	if position == nil {
+		s.replyError("ERR invalid cursor: this sidecar has no cursor=%.32q; start again from 0", arguments[1])
+		return
+	}
+	options, message := parseScanOptions(arguments[2:], "type")
+	if message != "" {
+		s.reply(rediscmd.AppendError(nil, message))
+		return
+	}
+	scan, limit := s.startKeyScan(position, options), int(cmp.Or(options.limit, wire.DefaultScanLimit))
+	if scan == nil {
+		return
+	}
+	for pageCount := 0; scan.position != nil && scan.keyCount < limit && scan.rowCount < maxScanRows && pageCount < maxScanPages; pageCount++ {
+		if failure := scan.readPage(limit - scan.keyCount); failure != nil {
+			s.reply(failure)
+			return
+		}
+	}
+	s.reply(encodeAggregate(rediscmd.TypeArray, strconv.FormatInt(s.server.cursors.encodeKeyCursor(scan.position), 10), scan.encodeKeys()))
+}
+
+// runKeys handles KEYS pattern as one complete scan.
+func (s *session) runKeys(arguments [][]byte) {
+	options, message := parseScanOptions([][]byte{[]byte("match"), arguments[1]}, "")
+	if message != "" {
+		s.reply(rediscmd.AppendError(nil, message))
+	} else if scan := s.startKeyScan(encodeHashPosition(0), options); scan != nil {
+		s.reply(s.collectKeys(scan))
+	}
+}
+
+func (s *session) collectKeys(scan *keyScan) []byte {
+	charge := s.newResponseCharge()
+	defer charge.Release()
+	for scan.position != nil {
+		switch failure := scan.readPage(wire.MaxScanLimit); {
+		case failure != nil:
+			return failure
+		case scan.rowCount > maxKeysRows || len(scan.encodedKeys) > maxKeysReplyBytes:
+			return encodeError("ERR KEYS exceeds the limit of %d rows to examine or %d bytes to return; use SCAN", maxKeysRows, maxKeysReplyBytes)
+		case len(scan.encodedKeys) > max(charge.Size(), unchargedResultBytes) && !charge.TryAdd(len(scan.encodedKeys)-charge.Size()):
+			return encodeFailure(replyMemoryRefusal)
+		}
+	}
+	return scan.encodeKeys()
+}
