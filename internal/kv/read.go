@@ -29,6 +29,8 @@ type ReadCall struct {
 	NeedsLog bool
 	// ExpiresAtMs is set to the earliest expiry time of the live rows that the read met, or to 0.
 	ExpiresAtMs uint64
+	// LastHash is set to the end of the hashes that a key listing has covered.
+	LastHash uint64
 	// Reserver may be nil.
 	Reserver Reserver
 }

@@ -1,0 +1,99 @@
+package kv
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"testing"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// listKeys returns the type of each key, and the number of rows examined. selectShard, if set, runs before each page.
+func (f *fixture) listKeys(limit uint32, selectShard func(hash uint64) *fixture) (types map[string]string, rowCount uint64) {
+	types = map[string]string{}
+	for position := make([]byte, wire.ListingHashBytes); position != nil; {
+		operation, owner := wire.NewKeyListing(position, limit), f
+		if selectShard != nil {
+			owner = selectShard(operation.RoutingHash())
+		}
+		result := owner.read(operation)
+		requireCode(f.t, result, wire.CodeOK)
+		for _, item := range result.Detail.Items {
+			if types[string(item.SortKey)] != "" {
+				f.t.Fatalf("key=%q was listed twice", item.SortKey)
+			}
+			types[string(item.SortKey)] = string(item.Value)
+		}
+		if position, rowCount = result.Detail.ResumeAfter, rowCount+result.Version; bytes.Contains(position, []byte("foreign")) {
+			f.t.Fatalf("position=%q has a key of another namespace", position)
+		}
+		if result.Version > maxListingSteps+2*listingSegmentKeys {
+			f.t.Fatalf("one page examined %d rows, expected about %d at most", result.Version, maxListingSteps)
+		}
+	}
+	return types, rowCount
+}
+
+func TestKeyListingReturnsEachKeyOnceAcrossSplits(t *testing.T) {
+	f, expected := newListFixture(t), map[string]string{"wide": "hash", "long": "list"}
+	for index := range 600 {
+		key, kind := fmt.Sprintf([]string{"key%d", "{tag}%d"}[index%2], index), index%3
+		f.apply(newProgram(0, fmt.Sprintf([]string{"set %s v", "hset %s a 1 b 2", "rpush %s a b"}[kind], key)))
+		switch index % 5 {
+		case 0:
+			f.apply(newProgram(0, "del "+key))
+		case 1:
+			f.apply(newProgram(0, "pexpire "+key+" 1"))
+		default:
+			expected[key] = []string{"string", "hash", "list"}[kind]
+		}
+	}
+	f.pushElements("long", 20_000)
+	f.apply(generateOperations(20_000, func(index int) *wire.Operation { return newPut("wide", formatSortKey(index), "v") })...)
+	f.apply(newPut("{tag}", "unreachable", "v"), newPut("a{tag}", "", "v"))
+	f.timeMs++
+	f.apply()
+	if actual, rowCount := f.listKeys(7, nil); !maps.Equal(actual, expected) || rowCount > 2000 {
+		t.Fatalf("listed %d keys and examined %d rows, expected %d keys and at most 2000 rows", len(actual), rowCount, len(expected))
+	}
+
+	f.apply(generateOperations(19_999, func(index int) *wire.Operation { return newOperation(wire.OpDelete, "wide", formatSortKey(index)) })...)
+	foreign := f.newCommand(generateOperations(20_000, func(index int) *wire.Operation { return newPut(fmt.Sprint("foreign", index), "", "v") })...)
+	foreign.Requests[0].NamespaceId++
+	_, err := f.commitCommand(foreign)
+	requireNoError(t, err)
+	shards, pageCount := []*fixture{f}, 0
+	splitAndSelect := func(hash uint64) *fixture {
+		for index := 0; ; index++ {
+			if !shards[index].shard.State().Shard.HashRange.Contains(hash) {
+				continue
+			}
+			if pageCount++; pageCount%3 > 0 || len(shards) == 8 {
+				return shards[index]
+			}
+			shards = append(shards, shards[index].splitInMiddle())
+			index--
+		}
+	}
+	for _, limit := range []uint32{wire.MaxScanLimit, 1} {
+		if actual, _ := f.listKeys(limit, splitAndSelect); !maps.Equal(actual, expected) || len(shards) == 1 {
+			t.Errorf("limit=%d listed %d keys in %d shards, expected %d keys in several", limit, len(actual), len(shards), len(expected))
+		}
+	}
+}
+
+func TestKeyListingInTheLogSeesEarlierWrites(t *testing.T) {
+	f := newListFixture(t)
+	f.apply(newProgram(0, "set expired v px 1"), newProgram(0, "set deleted v"))
+	f.timeMs++
+	listing := wire.NewKeyListing(make([]byte, wire.ListingHashBytes), 0)
+	calls := f.newCalls(listing)
+	if requireNoError(t, f.store.Read(nil, testNamespaceID, calls, wire.MaxResponseBytes)); !calls[0].NeedsLog {
+		t.Fatalf("result=%v before replicated time had expired the key", calls[0].Result)
+	}
+	items := f.apply(newProgram(0, "del deleted"), newProgram(0, "rpush added v"), listing)[2].Detail.Items
+	if len(items) != 1 || string(items[0].SortKey) != "added" {
+		t.Errorf("items=%v, expected only the added key", items)
+	}
+}
