@@ -93,8 +93,8 @@ func TestManifestMustListEveryPartInAKnownVersion(t *testing.T) {
 	original.BackupID++
 	requireNoError(t, writeDocument(t.Context(), store, manifestName, original))
 	requireDamage(t, store, original.Parts[0].getIndexName(), "does not describe")
-	requireNoError(t, store.Put(t.Context(), manifestName, []byte(`{"format_version": 3}`)))
-	requireDamage(t, store, manifestName, "format_version=3")
+	requireNoError(t, store.Put(t.Context(), manifestName, []byte(`{"format_version": 4}`)))
+	requireDamage(t, store, manifestName, "format_version=4")
 }
 
 func TestVersionFloorExceedsEarlierRestores(t *testing.T) {

@@ -61,11 +61,8 @@ func (v *view) executeKeyListing(namespaceID uint32, step readStep, budget *resp
 	if listing.page.ResumeAfter == nil && hashRange.Last != math.MaxUint64 {
 		listing.page.ResumeAfter = binary.BigEndian.AppendUint64(nil, hashRange.Last+1)
 	}
-	call.Result.Detail, call.Result.Version = listing.page, uint64(listing.stepCount)
+	call.Result.Detail, call.Result.Version, call.LastHash = listing.page, uint64(listing.stepCount), hashRange.Last
 	budget.remainingBytes -= listing.stepCount * skippedKeyBytes
-	if step.batch == nil && !call.Shard.State().Shard.HashRange.EqualVT(hashRange) {
-		setResult(call.Result, wire.NewFailure(wire.CodeNotLeader, "shard_id=%d was split during the listing", step.state.Shard.ShardId))
-	}
 	return err
 }
 

@@ -73,8 +73,8 @@ func TestReplicasAgreeWhateverListRowsTheyReclaim(t *testing.T) {
 		}
 		keeper.timeMs += 500
 		reclaimer.timeMs = keeper.timeMs
-		if expected, actual := keeper.apply(operation)[0], reclaimer.apply(operation)[0]; !expected.EqualVT(actual) || strings.Contains(string(actual.Value), "-ERR") {
-			t.Fatalf("step=%d: result=%.200v, expected %.200v and no error", step, actual, expected)
+		if expected, actual := keeper.apply(operation)[0], reclaimer.apply(operation)[0]; !expected.EqualVT(actual) || strings.Contains(string(actual.Value), "damaged") {
+			t.Fatalf("step=%d: result=%.200v, expected %.200v and no missing element", step, actual, expected)
 		}
 		requireNoError(t, reclaimer.shard.DeleteExpired(reclaimer.findExpiredKeys(100)))
 		if step%100 == 50 {

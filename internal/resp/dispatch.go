@@ -36,6 +36,8 @@ func init() {
 		"info":    {arity: -1, run: (*session).runInfo},
 		"time":    {arity: 1, run: (*session).runTime},
 		"hscan":   {arity: -3, run: (*session).runHScan},
+		"scan":    {arity: -2, run: (*session).runScan},
+		"keys":    {arity: 2, run: (*session).runKeys},
 
 		"multi":   {arity: 1, run: (*session).runMulti, allowsTransaction: true},
 		"exec":    {arity: 1, run: (*session).runExec, allowsTransaction: true},
@@ -51,17 +53,22 @@ func init() {
 	}
 }
 
-// unsupportedReasons explains the absence of commands that users of strings and hashes look for.
+const reasonBlocking = "no command blocks; poll with LPOP, RPOP or LMOVE"
+
+// unsupportedReasons explains the absence of commands that users of strings, hashes and lists look for.
 var unsupportedReasons = map[string]string{
-	"watch":    "use SET with NX, XX or IFEQ, DELIFEQ, HSETNX or an increment",
-	"keys":     "keys cannot be listed across partitions",
-	"scan":     "keys cannot be listed across partitions",
-	"dbsize":   "keys cannot be counted across partitions",
-	"flushdb":  "it cannot be atomic across partitions",
-	"flushall": "it cannot be atomic across partitions",
-	"eval":     "there are no scripts; use MULTI with one hash tag, SET with IFEQ, or DELIFEQ",
-	"evalsha":  "there are no scripts; use MULTI with one hash tag, SET with IFEQ, or DELIFEQ",
-	"cluster":  "connect to the sidecar as to a standalone server",
+	"watch":      "use SET with NX, XX or IFEQ, DELIFEQ, HSETNX or an increment",
+	"dbsize":     "keys cannot be counted across partitions",
+	"flushdb":    "it cannot be atomic across partitions",
+	"flushall":   "it cannot be atomic across partitions",
+	"eval":       "there are no scripts; use MULTI with one hash tag, SET with IFEQ, or DELIFEQ",
+	"evalsha":    "there are no scripts; use MULTI with one hash tag, SET with IFEQ, or DELIFEQ",
+	"cluster":    "connect to the sidecar as to a standalone server",
+	"blpop":      reasonBlocking,
+	"brpop":      reasonBlocking,
+	"blmove":     reasonBlocking,
+	"brpoplpush": reasonBlocking,
+	"blmpop":     reasonBlocking,
 }
 
 // dispatch answers one command or adds it to the pending calls.

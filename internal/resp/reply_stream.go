@@ -18,6 +18,9 @@ func (s *session) getReplyStream() replyStream {
 
 // appendReply takes RESP3.
 func (r replyStream) appendReply(reply []byte) error {
+	if r.protocolVersion == 3 {
+		reply = convertNullArrays(reply)
+	}
 	isUnchanged := r.protocolVersion == 3 || reply[0] == rediscmd.TypeBulk
 	if isUnchanged && len(reply) >= maxOutputBytes {
 		if err := r.flush(); err != nil {

@@ -221,7 +221,7 @@ func (s *readSet) finish() {
 		switch read := &s.shards[target.shardIndex]; {
 		case read.superseded || !read.leadership.IsQuorum(read.confirmed):
 			e.results[target.operationIndex] = read.replica.BuildNotLeader()
-		case max(s.calls[index].Hash, s.calls[index].Operation.GetOptions().GetHashRange().GetLast()) > read.lastHash:
+		case max(s.calls[index].Hash, s.calls[index].LastHash, s.calls[index].Operation.GetOptions().GetHashRange().GetLast()) > read.lastHash:
 			e.results[target.operationIndex] = read.replica.BuildNotLeader()
 		case s.calls[index].NeedsLog:
 			// The entry commits the time by which the row has expired, so it can never reappear.

@@ -48,7 +48,7 @@ func TestListsSurviveRestoreAndImport(t *testing.T) {
 	if lineCount := strings.Count(exported, "\n"); lineCount != 1500*len(keys) {
 		t.Fatalf("the export has %d lines, expected one per element", lineCount)
 	}
-	target.startCommand(exported, "import", "--into-namespace", "imported", "--start-line", "700").requireExit(2, "is past the end of list")
+	target.startCommand(exported, "import", "--into-namespace", "imported", "--start-line", "700").requireExit(6, "is past the end of list")
 	for _, startLine := range []string{"1", "700"} {
 		target.runCommand(exported, "import", "--into-namespace", "imported", "--start-line", startLine)
 	}
