@@ -116,26 +116,32 @@ func TestListCommandPastTheLimitChangesNothing(t *testing.T) {
 	requireReplies(t, f.read(newProgram(0, "llen k")), ":3")
 }
 
-func TestQueuePassesNoDeadRows(t *testing.T) {
-	f, roundCount := newListFixture(t), 20
-	if testing.Short() {
-		roundCount = 1
-	}
-	f.apply(newProgram(0, "rpush q first"))
+// countQueueSteps returns the keys that list commands pass after roundCount times 50,000 pushes and pops.
+func countQueueSteps(t *testing.T, roundCount int) uint64 {
+	f := newListFixture(t)
+	f.apply(newProgram(0, "rpush q e49999"))
 	for range roundCount {
 		f.pushElements("q", 50_000)
 		for range 10 {
 			f.apply(newProgram(0, slices.Repeat([]string{"lpop q 50"}, 100)...))
 		}
 	}
-	stepCount := f.store.scanStepCount.Load()
+	startCount := f.store.scanStepCount.Load()
 	requireReplies(t, f.read(newProgram(0, "lrange q 0 -1")), "*1 $6 e49999")
 	commands := slices.Repeat([]string{"rpop q", "llen q", "lpush q v", "del q", "rpush q v"}, 1000)
 	requireCode(t, f.apply(newProgram(wire.RedisTransaction, commands...))[0], wire.CodeOK)
-	if stepCount = f.store.scanStepCount.Load() - stepCount; stepCount > uint64(len(commands)) {
-		t.Errorf("%d commands passed %d keys, expected at most one each", len(commands), stepCount)
-	}
 	if keys, rowCount := f.listKeys(10, nil); len(keys) != 1 || rowCount > 2*listingSegmentKeys {
 		t.Errorf("a listing examined %d rows for keys=%v, expected at most %d for one key", rowCount, keys, 2*listingSegmentKeys)
+	}
+	return f.store.scanStepCount.Load() - startCount
+}
+
+func TestQueuePassesNoDeadRows(t *testing.T) {
+	roundCount := 20
+	if testing.Short() {
+		roundCount = 1
+	}
+	if expected, actual := countQueueSteps(t, 0), countQueueSteps(t, roundCount); actual > expected {
+		t.Errorf("the commands passed %d keys, expected at most the %d of a new queue", actual, expected)
 	}
 }
