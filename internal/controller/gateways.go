@@ -13,7 +13,7 @@ import (
 const (
 	// maxLostGatewayCount bounds the cluster state of a fleet whose gateways crash and return at new addresses.
 	maxLostGatewayCount = 2048
-	// gatewaySyncInterval bounds the updates while a fleet starts, because each one wakes every gateway.
+	// gatewaySyncInterval bounds the updates while a fleet starts, because each one is written on every storage node.
 	gatewaySyncInterval = time.Second
 )
 
@@ -61,7 +61,14 @@ func (l *controlLoop) syncGateways(view *clusterView, now time.Time) {
 	ctx, cancel := context.WithTimeout(l.ctx, l.config.ReportTimeout)
 	defer cancel()
 	_, err := l.commitChange(ctx, func(state *wire.ClusterState) error {
-		state.Gateways = reviseGateways(state.Gateways, view, now)
+		revised := reviseGateways(state.Gateways, view, now)
+		if slices.EqualFunc(state.Gateways, revised, (*wire.KnownGateway).EqualVT) {
+			return nil
+		}
+		if state.LastEquivalentVersion != state.Version {
+			state.FirstEquivalentVersion = state.Version
+		}
+		state.Gateways, state.LastEquivalentVersion = revised, state.Version+1
 		return nil
 	})
 	if err != nil && !errors.Is(err, context.Canceled) {

@@ -67,6 +67,9 @@ func getMaxWait(maxWaitMs uint32) time.Duration {
 func (n *Node) handleWatchClusterState(call *transport.Call, request *wire.WatchClusterStateRequest) (response *wire.WatchClusterStateResponse) {
 	defer func() { n.metrics.countWatchReply(response) }()
 	state, changed := n.clusterState.waitUntil(call, n.Done(), request.MaxWaitMs, func(state *wire.ClusterState) bool {
+		if state.GetVersion() == state.GetLastEquivalentVersion() {
+			return state.GetFirstEquivalentVersion() > request.KnownVersion
+		}
 		return state.GetVersion() > request.KnownVersion
 	})
 	if !changed {

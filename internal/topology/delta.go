@@ -43,6 +43,7 @@ func replaceShards(state *wire.ClusterState, shards []*wire.ShardDescriptor) *wi
 	return &wire.ClusterState{
 		ClusterId: state.ClusterId, Version: state.Version, TopologyVersion: state.TopologyVersion,
 		Nodes: state.Nodes, Config: state.Config, Shards: shards, EntryVersion: state.EntryVersion, Gateways: state.Gateways,
+		FirstEquivalentVersion: state.FirstEquivalentVersion, LastEquivalentVersion: state.LastEquivalentVersion,
 	}
 }
 

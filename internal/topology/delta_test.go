@@ -55,6 +55,7 @@ func TestDeltaNeedsItsPredecessorsShards(t *testing.T) {
 // A field that the delta drops would be lost on every node.
 func TestDeltaCoversEveryFieldOfState(t *testing.T) {
 	state := buildDeltaTestState()
+	state.FirstEquivalentVersion, state.LastEquivalentVersion = 1, 2
 	state.Gateways = []*wire.KnownGateway{{Address: "gateway:1"}}
 	state.EntryVersion = wire.MaxEntryVersion
 	copied := NewDelta(nil, state).State.ProtoReflect()

@@ -145,9 +145,12 @@ type ClusterState struct {
 	EntryVersion uint32 `protobuf:"varint,40,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
 	// The gateways that were listed and have neither drained nor been dismissed, sorted by address.
 	// Only the status uses them: discovery needs no consensus.
-	Gateways      []*KnownGateway `protobuf:"bytes,70,rep,name=gateways,proto3" json:"gateways,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Gateways []*KnownGateway `protobuf:"bytes,70,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// The latest range of versions, inclusive, that differ only in gateways. A watch is not answered within it.
+	FirstEquivalentVersion uint64 `protobuf:"varint,71,opt,name=first_equivalent_version,json=firstEquivalentVersion,proto3" json:"first_equivalent_version,omitempty"`
+	LastEquivalentVersion  uint64 `protobuf:"varint,72,opt,name=last_equivalent_version,json=lastEquivalentVersion,proto3" json:"last_equivalent_version,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ClusterState) Reset() {
@@ -234,6 +237,20 @@ func (x *ClusterState) GetGateways() []*KnownGateway {
 		return x.Gateways
 	}
 	return nil
+}
+
+func (x *ClusterState) GetFirstEquivalentVersion() uint64 {
+	if x != nil {
+		return x.FirstEquivalentVersion
+	}
+	return 0
+}
+
+func (x *ClusterState) GetLastEquivalentVersion() uint64 {
+	if x != nil {
+		return x.LastEquivalentVersion
+	}
+	return 0
 }
 
 type KnownGateway struct {
@@ -3248,7 +3265,7 @@ var File_internal_wire_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/cluster.proto\x12\tkvgate.v1\x1a\x18internal/wire/data.proto\x1a\x1ainternal/wire/health.proto\x1a\x1binternal/wire/refusal.proto\"\xd9\x02\n" +
+	"\x1binternal/wire/cluster.proto\x12\tkvgate.v1\x1a\x18internal/wire/data.proto\x1a\x1ainternal/wire/health.proto\x1a\x1binternal/wire/refusal.proto\"\xcb\x03\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -3258,7 +3275,9 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x06config\x18\x05 \x01(\v2\x18.kvgate.v1.ClusterConfigR\x06config\x12)\n" +
 	"\x10topology_version\x18\x06 \x01(\x04R\x0ftopologyVersion\x12#\n" +
 	"\rentry_version\x18( \x01(\rR\fentryVersion\x123\n" +
-	"\bgateways\x18F \x03(\v2\x17.kvgate.v1.KnownGatewayR\bgateways\"J\n" +
+	"\bgateways\x18F \x03(\v2\x17.kvgate.v1.KnownGatewayR\bgateways\x128\n" +
+	"\x18first_equivalent_version\x18G \x01(\x04R\x16firstEquivalentVersion\x126\n" +
+	"\x17last_equivalent_version\x18H \x01(\x04R\x15lastEquivalentVersion\"J\n" +
 	"\fKnownGateway\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12 \n" +
 	"\flost_unix_ms\x18\x02 \x01(\x03R\n" +

@@ -31,6 +31,8 @@ func (m *ClusterState) CloneVT() *ClusterState {
 	r.Config = m.Config.CloneVT()
 	r.TopologyVersion = m.TopologyVersion
 	r.EntryVersion = m.EntryVersion
+	r.FirstEquivalentVersion = m.FirstEquivalentVersion
+	r.LastEquivalentVersion = m.LastEquivalentVersion
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -1177,6 +1179,12 @@ func (this *ClusterState) EqualVT(that *ClusterState) bool {
 				return false
 			}
 		}
+	}
+	if this.FirstEquivalentVersion != that.FirstEquivalentVersion {
+		return false
+	}
+	if this.LastEquivalentVersion != that.LastEquivalentVersion {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2902,6 +2910,20 @@ func (m *ClusterState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastEquivalentVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastEquivalentVersion))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.FirstEquivalentVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstEquivalentVersion))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
 	}
 	if len(m.Gateways) > 0 {
 		for iNdEx := len(m.Gateways) - 1; iNdEx >= 0; iNdEx-- {
@@ -5743,6 +5765,12 @@ func (m *ClusterState) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.FirstEquivalentVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstEquivalentVersion))
+	}
+	if m.LastEquivalentVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastEquivalentVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7096,6 +7124,44 @@ func (m *ClusterState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstEquivalentVersion", wireType)
+			}
+			m.FirstEquivalentVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstEquivalentVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastEquivalentVersion", wireType)
+			}
+			m.LastEquivalentVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastEquivalentVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13623,6 +13689,44 @@ func (m *ClusterState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstEquivalentVersion", wireType)
+			}
+			m.FirstEquivalentVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstEquivalentVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastEquivalentVersion", wireType)
+			}
+			m.LastEquivalentVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastEquivalentVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

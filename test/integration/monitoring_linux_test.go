@@ -73,7 +73,7 @@ func startHotPartitionLoad(t *testing.T, kv *client.Client) (expectedText string
 			_, _ = kv.Get(t.Context(), client.Key{Partition: "hot\x00key"})
 		}
 	})
-	return `"namespace":"default","key":"hot\\x00key"`
+	return `"namespace":"default","key":"\"hot\\x00key\""`
 }
 
 func TestMonitoringOfASecureCluster(t *testing.T) {
