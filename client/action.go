@@ -27,6 +27,8 @@ type action struct {
 	pendingStartCount atomic.Int32
 	// refusedUntil, in Unix nanoseconds, makes a refusal hold for the concurrent calls of the action.
 	refusedUntil atomic.Int64
+	// isCounted is set once this or an earlier process has counted the action for monitoring.
+	isCounted atomic.Bool
 	// isConcurrent is set once single calls of the action have overlapped.
 	isConcurrent atomic.Bool
 	// groupCount counts the sealed groups of its single calls, and latestWakeGroup has those that finished last.
@@ -120,6 +122,7 @@ func ResumeAction(ctx context.Context, encoded string) (context.Context, error) 
 func convertToAction(header *wire.Request) *action {
 	described := &action{id: header.ActionId, priority: header.Priority}
 	if header.ActionInProgress {
+		described.isCounted.Store(true)
 		described.recordAdmission(time.Now(), actionStart{header.ActionOrigin, header.ActionPartition, header.ShedLevel})
 	}
 	return described

@@ -66,6 +66,7 @@ func (e *execution) transmitLocked(now time.Time, next *attempt) {
 	request.SetTimeout(e.deadline.Sub(now))
 	request.TraceParent, request.ClusterId = e.traceParent, e.core.fleet.cluster.id.Load()
 	e.describeActionLocked(request)
+	e.core.actionCounter.moveCountTo(request)
 	next.isInProgress = request.ActionInProgress
 	for index, state := range next.states {
 		request.Operations[index] = state.operation

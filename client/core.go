@@ -16,6 +16,8 @@ import (
 // core is the state that the clients of all namespaces share. A call passes through it in this
 // order: batcher (single calls only), execution, fleet, transport.
 type core struct {
+	actionCounter actionCounter
+
 	config    Config
 	fleet     *fleet
 	batcher   batcher

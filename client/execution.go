@@ -52,6 +52,9 @@ type execution struct {
 	startedAt time.Time
 	sheddingState
 	unfinishedCount int
+	// actionCount goes to the core when the execution completes.
+	actionCount          actionCount
+	hasFinishedOperation bool
 	// finishedCalls, unless nil, are woken at the end of the current event.
 	finishedCalls *wakeGroup
 	// occupiesWindow ends with the event that sets isAnsweredOrOverdue or isComplete.
@@ -151,6 +154,7 @@ func (e *execution) finishLocked(state *operationState, cause error) {
 		return
 	}
 	state.settle(cause)
+	e.countActionLocked(state)
 	if !e.startedAt.IsZero() {
 		e.unfinishedCount--
 	}
@@ -169,6 +173,7 @@ func (e *execution) unlock(now time.Time) {
 	switch {
 	case e.startedAt.IsZero() || e.isComplete:
 	case e.unfinishedCount == 0:
+		e.core.actionCounter.addCount(e.tenant, e.actionCount)
 		e.completeLocked(now)
 	default:
 		e.setTimerLocked(now)

@@ -123,6 +123,9 @@ func (g *Gateway) countArrival(now time.Time, request *wire.Request, callCount i
 	g.metrics.calls.Add(float64(callCount))
 	g.metrics.queueWait.Observe(queueDelay.Seconds())
 	g.telemetry.RecordArrival(now, request, callCount, queueDelay)
+	if request.StartedActionCount > 0 {
+		g.telemetry.RecordActions(request.Tenant, request.StartedActionCount, request.RefusedActionCount)
+	}
 }
 
 func (g *Gateway) countCompletion(callCount int, latency time.Duration, results []*wire.Result) {
@@ -171,4 +174,13 @@ func (g *Gateway) handleTelemetry(call *transport.Call) {
 		return
 	}
 	call.Reply(g.telemetry.Report(time.Now(), g.ledger.OutstandingCalls(), int(min(request.MaxSampleCount, telemetry.MaxSampleCount))))
+}
+
+// countFirstRequest counts the action of an HTTP client, which reports none itself.
+func (g *Gateway) countFirstRequest(tenant string, response *wire.Response) {
+	var refusedCount uint32
+	if response.GetFailure().GetCode().IsRefusal() {
+		refusedCount = 1
+	}
+	g.telemetry.RecordActions(tenant, 1, refusedCount)
 }

@@ -19,6 +19,14 @@ const maxExecuteResponseBytes = 32 << 20
 // remaining reads CODE_TOO_LARGE. The caller accounts for the memory of the response, and of a request
 // above ledger.MaxSmallBytes.
 func (g *Gateway) Execute(ctx context.Context, request *wire.Request) *wire.Response {
+	response := g.executeStages(ctx, request)
+	if !request.ActionInProgress {
+		g.countFirstRequest(request.Tenant, response)
+	}
+	return response
+}
+
+func (g *Gateway) executeStages(ctx context.Context, request *wire.Request) *wire.Response {
 	receivedAt := wire.GetReceivedAt(ctx)
 	deadline := receivedAt.Add(request.Timeout())
 	if ctxDeadline, ok := ctx.Deadline(); ok && ctxDeadline.Before(deadline) {

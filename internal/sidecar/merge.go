@@ -24,6 +24,7 @@ func (u *Upstream) executeMerged(request *wire.Request) *wire.Result {
 	shedding := u.client.FindShedding(startedAt, operation.PartitionKey)
 	ticket := admission.Ticket{Flow: admission.Flow{Partition: wire.PartitionHash(operation.PartitionKey)}, IsStandalone: true, ActionID: rand.Uint64()}
 	if shedding.Refuses(startedAt, &ticket) {
+		u.client.CountRefusedAction()
 		return shedRefusal
 	}
 	decision := admission.Decision{ActionID: admission.MakeActionID(rand.Float64() * math.Exp(-float64(shedding.Level))), Level: shedding.Level}

@@ -994,9 +994,13 @@ type Request struct {
 	TraceParent string `protobuf:"bytes,20,opt,name=trace_parent,json=traceParent,proto3" json:"trace_parent,omitempty"`
 	// Set by a gateway for a quorum read. The node reads the operations, if there are any, from its own
 	// replicas and asks no other node. The results are valid only with the evidence of a second replica.
-	ReadQuery     *ReadQuery `protobuf:"bytes,50,opt,name=read_query,json=readQuery,proto3" json:"read_query,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReadQuery *ReadQuery `protobuf:"bytes,50,opt,name=read_query,json=readQuery,proto3" json:"read_query,omitempty"`
+	// Set by clients, for monitoring: the tenant's actions since the client's previous request, and how many of
+	// them were refused. Only the client knows, because it refuses most without sending them and retries others.
+	StartedActionCount uint32 `protobuf:"varint,70,opt,name=started_action_count,json=startedActionCount,proto3" json:"started_action_count,omitempty"`
+	RefusedActionCount uint32 `protobuf:"varint,71,opt,name=refused_action_count,json=refusedActionCount,proto3" json:"refused_action_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -1160,6 +1164,20 @@ func (x *Request) GetReadQuery() *ReadQuery {
 		return x.ReadQuery
 	}
 	return nil
+}
+
+func (x *Request) GetStartedActionCount() uint32 {
+	if x != nil {
+		return x.StartedActionCount
+	}
+	return 0
+}
+
+func (x *Request) GetRefusedActionCount() uint32 {
+	if x != nil {
+		return x.RefusedActionCount
+	}
+	return 0
 }
 
 // ReadQuery asks a node for the ReadEvidence of its replicas of shard_ids.
@@ -2025,7 +2043,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x14\n" +
 	"\x05final\x18\x02 \x01(\bR\x05final\x12)\n" +
 	"\x06result\x18\x03 \x01(\v2\x11.kvgate.v1.ResultR\x06result\x12?\n" +
-	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\"\x8a\x06\n" +
+	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\"\xee\x06\n" +
 	"\aRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12!\n" +
 	"\fnamespace_id\x18\x02 \x01(\rR\vnamespaceId\x12\x1d\n" +
@@ -2052,7 +2070,9 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x12concurrency_report\x18\x0f \x01(\v2\x1c.kvgate.v1.ConcurrencyReportR\x11concurrencyReport\x12!\n" +
 	"\ftrace_parent\x18\x14 \x01(\tR\vtraceParent\x123\n" +
 	"\n" +
-	"read_query\x182 \x01(\v2\x14.kvgate.v1.ReadQueryR\treadQuery\"w\n" +
+	"read_query\x182 \x01(\v2\x14.kvgate.v1.ReadQueryR\treadQuery\x120\n" +
+	"\x14started_action_count\x18F \x01(\rR\x12startedActionCount\x120\n" +
+	"\x14refused_action_count\x18G \x01(\rR\x12refusedActionCount\"w\n" +
 	"\tReadQuery\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\x04R\bshardIds\x12*\n" +
 	"\x11touch_hash_counts\x18\x02 \x03(\rR\x0ftouchHashCounts\x12!\n" +

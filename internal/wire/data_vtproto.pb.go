@@ -250,6 +250,8 @@ func (m *Request) CloneVT() *Request {
 	r.ConcurrencyReport = m.ConcurrencyReport.CloneVT()
 	r.TraceParent = m.TraceParent
 	r.ReadQuery = m.ReadQuery.CloneVT()
+	r.StartedActionCount = m.StartedActionCount
+	r.RefusedActionCount = m.RefusedActionCount
 	if rhs := m.Operations; rhs != nil {
 		tmpContainer := make([]*Operation, len(rhs))
 		for k, v := range rhs {
@@ -872,6 +874,12 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if !this.ReadQuery.EqualVT(that.ReadQuery) {
+		return false
+	}
+	if this.StartedActionCount != that.StartedActionCount {
+		return false
+	}
+	if this.RefusedActionCount != that.RefusedActionCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1833,6 +1841,20 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RefusedActionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedActionCount))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.StartedActionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartedActionCount))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.ReadQuery != nil {
 		size, err := m.ReadQuery.MarshalToSizedBufferVT(dAtA[:i])
@@ -2986,6 +3008,12 @@ func (m *Request) SizeVT() (n int) {
 	if m.ReadQuery != nil {
 		l = m.ReadQuery.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StartedActionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartedActionCount))
+	}
+	if m.RefusedActionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefusedActionCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5092,6 +5120,44 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedActionCount", wireType)
+			}
+			m.StartedActionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartedActionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedActionCount", wireType)
+			}
+			m.RefusedActionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusedActionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8666,6 +8732,44 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedActionCount", wireType)
+			}
+			m.StartedActionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartedActionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedActionCount", wireType)
+			}
+			m.RefusedActionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusedActionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
