@@ -79,7 +79,7 @@ func (c Config) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 }
 
 func (c Config) serveStatus(writer http.ResponseWriter, request *http.Request) {
-	ctx, cancel := context.WithTimeout(request.Context(), statusTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), statusTimeout)
 	defer cancel()
 	status, err := c.FetchStatus(ctx)
 	if err == nil && status.Error != "" {

@@ -35,6 +35,9 @@ func (s *byteSize) Set(text string) error {
 	if err != nil || !ok || count == 0 || count > math.MaxInt64/unit {
 		return fmt.Errorf("expected a positive whole number with a unit, such as 512MiB or 4GiB")
 	}
+	if unitName == "" && count < 1<<20 {
+		return fmt.Errorf("the size has no unit, so it would mean %d bytes; write %[1]dMiB or %[1]dB", count)
+	}
 	*s = byteSize(count * unit)
 	return nil
 }

@@ -39,6 +39,8 @@ func TestFlagsOverrideVariablesWhichOverrideTheSettingsFile(t *testing.T) {
 func TestInvalidSettingsNameTheirLine(t *testing.T) {
 	for content, expected := range map[string]string{
 		"zone: a\nsedes: [a:1]": `line 2: key="sedes" is unknown`,
+		"cache-size: 4096":      "has no unit",
+		"seeds:\n\t- a:1":       "line 2 is indented with a tab",
 		"cache-size: much":      "line 1: invalid argument",
 		"zone: [a, b]":          `key="zone" must have a value of type string`,
 		"zone:":                 `key "zone" has no value`,

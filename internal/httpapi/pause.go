@@ -51,6 +51,7 @@ func (e *exchange) waitForHint() *problem {
 	case <-timer.C:
 	case <-s.draining.Done():
 	case <-e.request.Context().Done():
+		return newResultProblem(wire.NewRefusal(wire.CodeOverloaded, time.Until(resumeAt), "the client stopped sending before the previous refusal's Retry-After"), nil)
 	}
 	e.startedAt = time.Now()
 	// A paused connection adds no concurrency, so the pause must not count toward its rebalancing.

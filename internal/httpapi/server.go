@@ -215,7 +215,8 @@ func (e *exchange) executeCall() (*wire.Response, *problem) {
 	if failure := cmp.Or(wire.ValidateRequest(&e.call), e.grant.AuthorizeRequest(&e.call)); failure != nil {
 		return nil, newResultProblem(failure, nil)
 	}
-	ctx := e.request.Context()
+	// net/http cancels the context when the client half-closes, although it still reads. The timeout bounds the call.
+	ctx := context.WithoutCancel(e.request.Context())
 	if !e.hasExecuted {
 		e.hasExecuted, ctx = true, wire.WithReceivedAt(ctx, e.getReceivedAt())
 	}

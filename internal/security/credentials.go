@@ -158,6 +158,11 @@ func (m *material) buildConfigs(pair tls.Certificate, roots *x509.CertPool, role
 		ClientAuth: tls.VerifyClientCertIfGiven, ClientCAs: roots,
 	}
 	m.publicServer = &tls.Config{MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true, Certificates: m.server.Certificates}
+	// Without explicit keys, a result of GetConfigForClient uses those of the listener's configuration, which outlives
+	// a reload. These functions use the keys of this version, and keep their automatic rotation.
+	for _, config := range []*tls.Config{m.server, m.publicServer} {
+		config.WrapSession, config.UnwrapSession = config.EncryptTicket, config.DecryptTicket
+	}
 	m.client = &tls.Config{
 		MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: wire.NodeServerName, ClientSessionCache: transport.NewSessionCache(),
 		// With Certificates, a client would withhold one whose authority the server does not list, and

@@ -34,7 +34,7 @@ func Decode(content []byte, destination any) (Document, error) {
 	if err := decoder.Decode(destination); errors.Is(err, io.EOF) {
 		return Document{}, errors.New("the file is empty")
 	} else if err != nil {
-		return Document{}, rewordError(err)
+		return Document{}, rewordError(content, err)
 	}
 	if err := decoder.Decode(new(yaml.Node)); !errors.Is(err, io.EOF) {
 		return Document{}, errors.New("the file must hold one YAML document")
@@ -136,9 +136,14 @@ var firstLineErrorPattern = regexp.MustCompile(`^yaml: ((?:found|did not find|co
 
 const maxReportedErrorCount = 10
 
-func rewordError(err error) error {
+var tabIndentPattern = regexp.MustCompile(`(?m)^ *\t`)
+
+func rewordError(content []byte, err error) error {
 	typeError, ok := errors.AsType[*yaml.TypeError](err)
 	if !ok {
+		if tab := tabIndentPattern.FindIndex(content); tab != nil && strings.HasPrefix(err.Error(), "yaml:") {
+			return fmt.Errorf("line %d is indented with a tab, but YAML needs spaces (%w)", bytes.Count(content[:tab[0]], []byte("\n"))+1, err)
+		}
 		if match := firstLineErrorPattern.FindStringSubmatch(err.Error()); match != nil {
 			return errors.New("yaml: line 1: " + match[1])
 		}

@@ -60,7 +60,7 @@ func (c Catalog) Load(source string, destination any) error {
 		_, err = Decode(content, destination)
 	}
 	if err != nil {
-		return fmt.Errorf("%s %s: %w", c.Noun, source, rewordError(err))
+		return fmt.Errorf("%s %s: %w", c.Noun, source, rewordError(content, err))
 	}
 	return nil
 }

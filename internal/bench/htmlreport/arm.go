@@ -71,6 +71,12 @@ type document struct {
 	AdmittedP99Ms    figure `json:"burst_admitted_p99_ms"`
 	ActionP99Ms      figure `json:"action_p99_ms"`
 	ActionsPerSecond figure `json:"actions_per_second"`
+
+	Offered   int64 `json:"offered_actions"`
+	Succeeded int64 `json:"succeeded_actions"`
+	Refused   int64 `json:"refused_actions"`
+	Failed    int64 `json:"failed_actions"`
+	Dropped   int64 `json:"dropped_actions"`
 }
 
 // The labels of Arm.figures.
@@ -130,6 +136,12 @@ func newArm(run *document) (Arm, error) {
 		}
 	}
 	arm.notes = []string{fmt.Sprint("seed ", run.Seed)}
+	arm.notes = append(arm.notes, fmt.Sprintf("actions: %d offered, %d succeeded, %d refused, %d failed, %d dropped",
+		run.Offered, run.Succeeded, run.Refused, run.Failed, run.Dropped))
+	// In a burst's report, action_p99_ms repeats baseline_p99_ms.
+	if run.AdmittedP99Ms.isPresent {
+		delete(arm.figures, labelActionP99)
+	}
 	if run.WrongAnswers > 0 {
 		arm.notes = append(arm.notes, fmt.Sprint(run.WrongAnswers, " WRONG ANSWERS"))
 	}

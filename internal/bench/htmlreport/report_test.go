@@ -85,3 +85,12 @@ func TestMalformedReportsAreRejected(t *testing.T) {
 		}
 	}
 }
+
+func TestBurstPageCountsRefusalsAndLabelsTheBaseline(t *testing.T) {
+	burst := newBurst("burst", 10)
+	burst.Refused = 55
+	page, _ := renderReport(t, burst)
+	if !strings.Contains(page, "55 refused") || !strings.Contains(page, "<th>"+labelBaselineP99) || strings.Contains(page, "<th>"+labelActionP99) {
+		t.Error("expected the refusal count, and the baseline p99 under its own label only")
+	}
+}

@@ -3,13 +3,15 @@ package report
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // maxTenantRows limits the baseline tenants in the text summary. The JSON report has all.
 const maxTenantRows = 8
 
 // Burst is the report of a burst scenario. Its common fields describe the whole timeline: baseline,
-// bursts and the period after them. Times are seconds from the start of the baseline.
+// bursts and the period after them, except that the action latencies are the baseline's.
+// Times are seconds from the start of the baseline.
 type Burst struct {
 	Common
 	ClientKind string `json:"client_kind"`
@@ -133,7 +135,12 @@ func (b *Burst) ListRows() []Row {
 		rows = append(rows, Row{"tenant " + tenant.Name, fmt.Sprintf("%.2f%% of %d succeeded, p99 %s ms (%s ms before)",
 			100*float64(tenant.BurstSuccessRatio), tenant.BurstOffered, tenant.BurstP99Ms, tenant.BaselineP99Ms)})
 	}
-	rows = append(rows, b.Common.ListRows()...)
+	for _, row := range b.Common.ListRows() {
+		if strings.HasPrefix(row.Label, "action p") {
+			row.Label += " before the burst"
+		}
+		rows = append(rows, row)
+	}
 	for _, target := range b.Targets {
 		rows = append(rows, target.formatRow())
 	}
