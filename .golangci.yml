@@ -81,6 +81,7 @@ linters:
           allow:
             - github.com/kiwave/kvgate/internal/backup
             - github.com/kiwave/kvgate/internal/controller
+            - github.com/kiwave/kvgate/internal/rediscmd
             - github.com/kiwave/kvgate/internal/topology
             - github.com/kiwave/kvgate/internal/transport
             - github.com/kiwave/kvgate/internal/wire

@@ -51,3 +51,8 @@ in 52 bits, which JavaScript clients represent exactly and any sidecar can conti
 
 `LPOP` with a count answers an absent key with RESP2's null array, which RESP3 cannot express, so stored replies have that one RESP2
 encoding. Valkey's `LSET` accepts the index -2^63 on a short list; kvgate answers that it is out of range.
+
+## Backups
+
+A backup holds the list rows as they are stored, and an export decodes them, so `backup` may now import `rediscmd`. A later change of
+the list layout therefore has to convert the rows of backup format 3.
