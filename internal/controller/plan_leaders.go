@@ -13,7 +13,7 @@ func (p *planner) rebalanceLeaders() {
 		if !p.acceptsTransfer(shard) {
 			continue
 		}
-		if !shard.leader.node.isHealthy() {
+		if !shard.leader.node.mayKeepLeaders() {
 			if successor := p.chooseLeader(shard); successor != nil && p.getNode(successor).isStable {
 				p.transferLeadership(shard, successor, "transfer leadership off an unhealthy node")
 			}

@@ -163,7 +163,12 @@ func (n *nodeView) isEvicted() bool {
 
 // isHealthy reports whether the node may receive replicas and leaders.
 func (n *nodeView) isHealthy() bool {
-	return n.isLive() && !n.needsUpgrade && !n.isDraining() && !n.report.DiskFull && !n.report.DiskStalled
+	return n.mayKeepLeaders() && !n.report.DiskFull
+}
+
+// mayKeepLeaders is true for a full disk. Such a node transfers its leaderships by itself, if another voter has clearly more space.
+func (n *nodeView) mayKeepLeaders() bool {
+	return n.isLive() && !n.needsUpgrade && !n.isDraining() && !n.report.DiskStalled
 }
 
 // hasQuorum reports whether the voters selected by include are a quorum.

@@ -13,6 +13,8 @@ type Assessment struct {
 	IsSuspected bool
 	// IsAvoided means that reads should be confirmed by other voters.
 	IsAvoided bool
+	// HasMoreSpace means that this node's disk is full, and that the peer's has clearly more free space.
+	HasMoreSpace bool
 }
 
 // peerRecord has the evidence on one peer.
@@ -22,9 +24,11 @@ type peerRecord struct {
 	reports     map[uint64]report
 	incarnation uint64
 	// restarted hides the verdicts on the peer's previous process.
-	restarted  latch
-	listedAt   time.Duration
-	assessment Assessment
+	restarted latch
+	// similarSpace delays Assessment.HasMoreSpace.
+	similarSpace latch
+	listedAt     time.Duration
+	assessment   Assessment
 }
 
 type report struct {
@@ -81,9 +85,10 @@ func (m *Monitor) judgePeer(now time.Duration, gatewayCounts map[string]int, pee
 	}
 	record.advance(now, m.config.TickInterval, minFaultTime, observed)
 	record.assessment = Assessment{
-		Judgement:   record.condition,
-		IsSuspected: peer.IsLive && (record.condition != Healthy || isEvidenceValid && len(counts.complaintsByZone) > 0),
-		IsAvoided:   max(record.condition, peer.Status.Condition) == Slow || isOutlier(peer.PeakRoundTrip, m.referenceRoundTrip),
+		Judgement:    record.condition,
+		IsSuspected:  peer.IsLive && (record.condition != Healthy || isEvidenceValid && len(counts.complaintsByZone) > 0),
+		IsAvoided:    max(record.condition, peer.Status.Condition) == Slow || isOutlier(peer.PeakRoundTrip, m.referenceRoundTrip),
+		HasMoreSpace: record.compareSpace(now, peer.Status.Space, m.status.Space),
 	}
 }
 

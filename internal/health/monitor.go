@@ -29,8 +29,9 @@ type Sample struct {
 	// QueueDelay is the recent wait of a request, and SheddingAge the time since one was last refused.
 	QueueDelay, SheddingAge time.Duration
 	// CPUTime is the CPU time that the process has used, divided by its CPU count.
-	CPUTime                                                   time.Duration
-	IsDiskFull, IsDiskExhausted, HasWritePressure, HasBacklog bool
+	CPUTime                      time.Duration
+	Space                        SpaceLevel
+	HasWritePressure, HasBacklog bool
 	// IsDelayedBySnapshots means that requests take longer than they did without snapshots.
 	IsDelayedBySnapshots bool
 	// GatewayCounts has the number of gateways in each zone. Those without a zone are in zone "".
@@ -42,9 +43,9 @@ type Status struct {
 	// Condition is the worst of the node's judgement of its disk and its peers' judgements of it.
 	Condition Condition
 	// IsStalled makes peers treat the node as failed, although it still answers.
-	IsStalled bool
-	// IsDiskFull means that the node takes no writes that add data, and IsDiskExhausted that it takes none.
-	IsDiskFull, IsDiskExhausted, HasWritePressure bool
+	IsStalled        bool
+	Space            SpaceLevel
+	HasWritePressure bool
 	// HasBacklog means that compactions were recently well behind.
 	HasBacklog bool
 	// IsCongested makes the snapshots from and to the node yield.
@@ -123,8 +124,7 @@ func (m *Monitor) observeLoad(now time.Duration, sample Sample) (isStarved bool)
 	isShedding := sample.SheddingAge < signalWindow
 	isCongested := sample.IsDelayedBySnapshots || sample.HasWritePressure || sample.SyncAge > longDelay/2 || sample.QueueDelay > shortDelay
 
-	m.status.IsDiskFull, m.status.IsDiskExhausted = sample.IsDiskFull, sample.IsDiskExhausted
-	m.status.HasWritePressure = sample.HasWritePressure
+	m.status.Space, m.status.HasWritePressure = sample.Space, sample.HasWritePressure
 	m.status.IsOverloaded = isStarved || isShedding
 	m.status.IsSaturated = m.saturated.update(now, isShedding && m.utilization >= saturatedUtilization, signalWindow)
 	m.status.IsCongested = m.congested.update(now, isCongested, CongestionWindow)

@@ -235,14 +235,18 @@ func TestOnlyNodeThatUsesItsCPUsIsSaturated(t *testing.T) {
 func TestTransfersEndAndEvictAtMostOneVoter(t *testing.T) {
 	var statuses []Status
 	for condition := range Unreachable + 1 {
-		statuses = append(statuses, Status{Condition: condition}, Status{Condition: condition, IsDiskFull: true},
-			Status{Condition: condition, IsDiskFull: true, IsDiskExhausted: true}, Status{Condition: condition, IsOverloaded: true})
+		statuses = append(statuses, Status{Condition: condition, IsOverloaded: true})
+		for space := range SpaceExhausted + 1 {
+			statuses = append(statuses, Status{Condition: condition, Space: space})
+		}
 	}
 	for index := range len(statuses) * len(statuses) * len(statuses) {
 		count := len(statuses)
 		voters := [3]Status{statuses[index%count], statuses[index/count%count], statuses[index/count/count]}
 		getWorstOther := func(leader int) Condition { return max(voters[(leader+1)%3].Condition, voters[(leader+2)%3].Condition) }
-		transfers := func(from, to int) bool { return ShouldTransfer(voters[from], voters[to], getWorstOther(from)) }
+		transfers := func(from, to int) bool {
+			return ShouldTransfer(voters[from], voters[to], getWorstOther(from), hasMoreSpace(voters[to].Space, voters[from].Space))
+		}
 		if transfers(0, 1) && (transfers(1, 0) || transfers(1, 2) && transfers(2, 0)) {
 			t.Fatalf("voters=%+v pass a leadership in a cycle", voters)
 		}

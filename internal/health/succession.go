@@ -17,12 +17,11 @@ func IsUnusable(condition Condition) bool {
 }
 
 // ShouldTransfer reports whether a leader should give a shard to the live voter successor. worstOther is
-// as in IsEvicted.
-func ShouldTransfer(leader, successor Status, worstOther Condition) bool {
-	hasCapacity := !successor.IsDiskFull && !successor.HasWritePressure && !successor.IsOverloaded
+// as in IsEvicted, and hasMoreSpace is from the leader's Assessment of successor.
+func ShouldTransfer(leader, successor Status, worstOther Condition, hasMoreSpace bool) bool {
+	hasCapacity := successor.Space < SpaceFull && !successor.HasWritePressure && !successor.IsOverloaded
 	if IsEvicted(leader.Condition, worstOther) && (hasCapacity || IsUnusable(leader.Condition)) {
 		return true
 	}
-	hasMoreSpace := leader.IsDiskFull && !successor.IsDiskFull || leader.IsDiskExhausted && !successor.IsDiskExhausted
 	return hasMoreSpace && !IsUnusable(successor.Condition)
 }

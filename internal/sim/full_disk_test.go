@@ -2,6 +2,8 @@ package sim_test
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -78,4 +80,41 @@ func TestLeaderWithBlockedRaftWorkersIsReplaced(t *testing.T) {
 			t.Logf("the destruction returned error=%v; the Raft log may have removed the replica first", err)
 		}
 	}, disableController, func(_ string, config *node.StorageConfig) { config.WorkerCount = 1 })
+}
+
+// Equal disks cross each threshold in turn, and compactions take them across it and back.
+func TestEquallyFullDisksMoveNoLeader(t *testing.T) {
+	runScenario(t, sim.Options{ShardCount: 3}, func(t *testing.T, s *scenario) {
+		setFreePercent := func(name string, percent int64) { s.DiskFaults(name).SetFreeBytes(smallReserveBytes * percent / 100) }
+		s.putValues(10, 100, 0)
+		s.requireNoEviction(func() {
+			for _, fullName := range s.StorageNames() {
+				for _, name := range s.StorageNames() {
+					setFreePercent(name, 120)
+				}
+				setFreePercent(fullName, 80)
+				time.Sleep(5 * time.Second)
+				s.waitForRefusals(time.Second)
+				s.putValues(10, 100, 0)
+			}
+			for _, name := range s.StorageNames() {
+				setFreePercent(name, 80)
+				time.Sleep(5 * time.Second)
+			}
+			s.waitForRefusals(time.Second, wire.RefusalReason_REFUSAL_REASON_DISK_FULL)
+			s.verifyValues()
+			s.deleteKeys(slices.Collect(maps.Keys(s.acknowledged)))
+			for _, name := range s.StorageNames() {
+				s.DiskFaults(name).SetFreeBytes(-1)
+			}
+			s.requireService(2 * time.Second)
+			time.Sleep(5 * time.Second)
+		})
+
+		leaderName := s.FindLeader(1)
+		setFreePercent(leaderName, 80)
+		if time.Sleep(time.Second); s.FindLeader(1) == leaderName {
+			t.Errorf("node=%s has the only full disk, and still leads", leaderName)
+		}
+	}, useSmallDisk)
 }

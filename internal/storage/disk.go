@@ -4,10 +4,14 @@ import (
 	"cmp"
 	"sync/atomic"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/health"
 )
 
 const (
 	diskCheckInterval = 250 * time.Millisecond
+	// maxFullExtension bounds how long a disk that has regained its reserve stays full while it is compacted.
+	maxFullExtension = 5 * time.Second
 	// The reserve is the working space of flushes and compactions, so it grows with the store: it is an eighth
 	// of the store within these bounds, and never more than a fifth of the file system.
 	minDiskReserveBytes, maxDiskReserveBytes = 1 << 30, 8 << 30
@@ -29,14 +33,20 @@ type diskBudget struct{ reserveBytes int64 }
 // getLogShrinkBytes is the free space that the Raft log leaves, down to getMinLogBytes.
 func (b diskBudget) getLogShrinkBytes() int64 { return 2 * b.reserveBytes }
 
-// getLowBytes is the free space below which the node reclaims the space of dead rows at once.
-func (b diskBudget) getLowBytes() int64 { return b.reserveBytes * 3 / 2 }
-
-// getCriticalBytes is the free space below which leaders send the node only the entries that need its vote.
-func (b diskBudget) getCriticalBytes() int64 { return b.reserveBytes / 2 }
-
-// getExhaustedBytes is the free space below which the node takes no write of a client.
-func (b diskBudget) getExhaustedBytes() int64 { return b.reserveBytes / 4 }
+func (b diskBudget) classifySpace(freeBytes int64) health.SpaceLevel {
+	switch {
+	case freeBytes >= b.reserveBytes*3/2:
+		return health.SpaceAmple
+	case freeBytes >= b.reserveBytes:
+		return health.SpaceLow
+	case freeBytes >= b.reserveBytes/2:
+		return health.SpaceFull
+	case freeBytes >= b.reserveBytes/4:
+		return health.SpaceCritical
+	default:
+		return health.SpaceExhausted
+	}
+}
 
 // getReplicationFloorBytes is the free space below which the node accepts no entry and no snapshot. Above
 // it, a shard can still elect a leader and advance its time, which expires rows and request records.
@@ -54,13 +64,14 @@ type diskHealth struct {
 	freeBytes                        atomic.Uint64
 	// freeBytesAtLogStart is the latest sample of freeBytes, plus the space of all entries written before it.
 	freeBytesAtLogStart atomic.Int64
-	// low means that the free space is below getLowBytes. reclaimUntil is the uptime until which its effects last.
-	low          atomic.Bool
+	// level is the health.SpaceLevel as of the latest sample.
+	level atomic.Uint32
+	// fullAt is the uptime at which the reserve was last in use. Only checkDiskSpace uses it.
+	fullAt time.Duration
+	// isCompacted means that the disk is full and that reclamation has found no more tables to compact.
+	isCompacted atomic.Bool
+	// reclaimUntil is the uptime until which the effects of a low disk last.
 	reclaimUntil atomic.Int64
-	// full means that the reserve is in use. It is kept for deletes, flushes and compactions.
-	full atomic.Bool
-	// exhausted means that three quarters of the reserve are used, and deletes are refused too.
-	exhausted atomic.Bool
 	// snapshotsRefusedUntil is the uptime until which a full disk accepts no snapshot.
 	snapshotsRefusedUntil atomic.Int64
 }
@@ -102,20 +113,43 @@ func (n *Node) checkDiskSpace() {
 	freeBytes, storeBytes := int64(min(usage.AvailBytes, unknownFreeBytes)), int64(n.store.Statistics().DiskBytes)
 	budget := diskBudget{min(max(storeBytes/storeBytesPerReserveByte, disk.minReserveBytes), disk.maxReserveBytes)}
 	disk.reserveBytes.Store(budget.reserveBytes)
+	level := disk.extendFullLevel(n.scope.GetUptime(), budget.classifySpace(freeBytes), budget.classifySpace(n.estimateFreeBytes()))
+	previous := health.SpaceLevel(disk.level.Swap(uint32(level)))
 	disk.freeBytes.Store(usage.AvailBytes)
 	disk.freeBytesAtLogStart.Store(freeBytes + diskBytesPerLogByte*writtenBytes)
 	n.log.LimitRetainBytes(max(n.log.SizeBytes()+freeBytes-budget.getLogShrinkBytes(), budget.getMinLogBytes()))
 
-	if disk.low.Store(freeBytes < budget.getLowBytes()); disk.low.Load() {
+	if level >= health.SpaceLow {
 		disk.reclaimUntil.Store(int64(n.scope.GetUptime() + reclamationDuration))
 	}
-	isFull, isExhausted := freeBytes < budget.reserveBytes, freeBytes < budget.getExhaustedBytes()
-	wasFull, wasExhausted := disk.full.Swap(isFull), disk.exhausted.Swap(isExhausted)
-	if wasFull != isFull || wasExhausted != isExhausted {
-		n.logger.Warn("disk space changed", "full", isFull, "exhausted", isExhausted, "free_bytes", freeBytes, "reserve_bytes", budget.reserveBytes)
+	if level != previous && max(level, previous) >= health.SpaceFull {
+		n.logger.Warn("disk space changed", "full", level >= health.SpaceFull, "exhausted", level == health.SpaceExhausted,
+			"free_bytes", freeBytes, "reserve_bytes", budget.reserveBytes)
 		n.replicas.TickAll()
 	}
 }
+
+// extendFullLevel returns the level of a disk whose new sample is at level sampled, and whose estimate before it was at level
+// estimated. A full disk stays full while it is low and reclamation still frees space. It would otherwise
+// accept and refuse writes in turn with each compaction, and every such cycle breaks the actions in progress.
+func (d *diskHealth) extendFullLevel(now time.Duration, sampled, estimated health.SpaceLevel) health.SpaceLevel {
+	isFull := health.SpaceLevel(d.level.Load()) >= health.SpaceFull && !d.isCompacted.Load() && now-d.fullAt < maxFullExtension
+	if max(sampled, estimated) >= health.SpaceFull {
+		d.fullAt, isFull = now, true
+	}
+	if isFull && sampled == health.SpaceLow {
+		return health.SpaceFull
+	}
+	return sampled
+}
+
+// getSpaceLevel includes the entries since the last sample.
+func (n *Node) getSpaceLevel() health.SpaceLevel {
+	return max(health.SpaceLevel(n.disk.level.Load()), n.disk.getBudget().classifySpace(n.estimateFreeBytes()))
+}
+
+// isDiskFull reports whether the reserve is in use. It is kept for deletes, flushes and compactions.
+func (n *Node) isDiskFull() bool { return n.getSpaceLevel() >= health.SpaceFull }
 
 // estimateFreeBytes subtracts the entries since the last sample, which could otherwise use up a small
 // disk's reserve before the next one.

@@ -77,8 +77,7 @@ func (n *Node) sampleHealth(now time.Duration) health.Sample {
 		BlockedAge:           max(syncAge, n.replicas.CountBlockedTime(), n.store.StallAge()),
 		QueueDelay:           n.admission.GetDelay(wallTime, admission.Queue),
 		SheddingAge:          wallTime.Sub(n.admission.LastSheddingAt()),
-		IsDiskFull:           n.disk.full.Load(),
-		IsDiskExhausted:      n.disk.exhausted.Load(),
+		Space:                n.getSpaceLevel(),
 		HasWritePressure:     n.getWritePressure() != "",
 		HasBacklog:           n.store.HasBacklog(),
 		IsDelayedBySnapshots: n.snapshots.SampleLatency(now),
@@ -134,9 +133,10 @@ func (n *Node) handleProbe(call *transport.Call, probe *wire.StorageProbe) {
 
 // addHealth sets the fields of heartbeat that describe the disk and those that come from the monitor.
 func (n *Node) addHealth(heartbeat *wire.Heartbeat) {
-	heartbeat.DiskFull, heartbeat.DiskExhausted = n.disk.full.Load(), n.disk.exhausted.Load()
-	heartbeat.DiskCritical, heartbeat.WritePressure = n.estimateFreeBytes() < n.disk.getBudget().getCriticalBytes(), n.getWritePressure()
-	status := n.getHealth()
+	space, status := n.getSpaceLevel(), n.getHealth()
+	heartbeat.DiskLow, heartbeat.DiskFull = space >= health.SpaceLow, space >= health.SpaceFull
+	heartbeat.DiskCritical, heartbeat.DiskExhausted = space >= health.SpaceCritical, space >= health.SpaceExhausted
+	heartbeat.WritePressure = n.getWritePressure()
 	heartbeat.Condition, heartbeat.DiskSlow = status.Condition, n.health.isDiskSlow.Load()
 	heartbeat.DiskStalled, heartbeat.CompactionBacklog = status.IsStalled || n.scope.IsStopped(), status.HasBacklog
 	heartbeat.Congested, heartbeat.Overloaded, heartbeat.Saturated = status.IsCongested, status.IsOverloaded, status.IsSaturated

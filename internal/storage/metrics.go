@@ -109,7 +109,7 @@ func (m *metrics) register(n *Node) {
 			return 0
 		})
 	}
-	addFlag("disk_full", "1 if only the reserve of the disk is free.", n.disk.full.Load)
+	addFlag("disk_full", "1 if only the reserve of the disk is free.", n.isDiskFull)
 	addFlag("disk_stalled", "1 if the disk is blocked, so that peers treat the node as failed.", func() bool { return n.getHealth().IsStalled })
 	addFlag("evicted", "1 if the node gives up its leaderships because it is slow or gateways cannot reach it.",
 		func() bool { return n.getHealth().Condition != health.Healthy })

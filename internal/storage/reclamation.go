@@ -12,7 +12,7 @@ const (
 	// reclamationDuration is how long a node goes on reclaiming after its disk was low, so that the rest of
 	// a bulk deletion also returns its space.
 	reclamationDuration = 10 * time.Minute
-	// The memtable is flushed at these intervals while the disk is low, and afterwards.
+	// The memtable is flushed at these intervals while the disk is full, and during the rest of a reclamation.
 	urgentFlushInterval, reclamationFlushInterval = time.Second, 20 * time.Second
 	// recordPurgeInterval lets the shards of a node, whose records expire at the same hour, share a compaction.
 	recordPurgeInterval = time.Minute
@@ -33,14 +33,13 @@ func (n *Node) runSpaceReclamation() {
 	// failureCount moves on from a table whose compaction does not fit.
 	var failureCount int
 	for interval := time.Duration(0); n.scope.Sleep(interval); {
-		if interval = urgentFlushInterval; !n.isReclaimingSpace() {
+		if interval = diskCheckInterval; !n.isReclaimingSpace() {
 			continue
 		}
-		isLow, flushInterval := n.disk.low.Load(), reclamationFlushInterval
-		if isLow {
+		// Urgent reclamation compacts every table into the last level. It would never end while puts are accepted.
+		isUrgent, flushInterval := n.isDiskFull(), reclamationFlushInterval
+		if isUrgent {
 			flushInterval = urgentFlushInterval
-		}
-		if n.disk.full.Load() {
 			if revokedCount := n.store.RevokeSnapshots(); revokedCount > 0 {
 				n.logger.Warn("revoked snapshots that kept dead rows on a full disk", "revoked_count", revokedCount)
 			}
@@ -52,7 +51,9 @@ func (n *Node) runSpaceReclamation() {
 			}
 			flushedAt = n.scope.GetUptime()
 		}
-		switch foundTable, err := n.store.ReclaimSpace(n.scope.Context(), isLow, failureCount); {
+		foundTable, err := n.store.ReclaimSpace(n.scope.Context(), isUrgent, failureCount)
+		n.disk.isCompacted.Store(isUrgent && !foundTable)
+		switch {
 		case errors.Is(err, kv.ErrNoSpaceToCompact):
 			failureCount++
 		case err != nil:
@@ -69,7 +70,7 @@ func (n *Node) runSpaceReclamation() {
 func (n *Node) checkSnapshotSpace(chunkBytes int, isNewReplica bool) error {
 	disk, now := &n.disk, n.scope.GetUptime()
 	switch {
-	case !disk.full.Load():
+	case !n.isDiskFull():
 		return nil
 	case isNewReplica || now < time.Duration(disk.snapshotsRefusedUntil.Load()):
 		return errors.New("the disk is full")

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/storage/replica"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -25,12 +26,17 @@ func (n *Node) listRefusalReasons(member *replica.Replica) (reasons []wire.Refus
 }
 
 // findDiskRefusalReason returns DISK_EXHAUSTED if the shard takes no write, and DISK_FULL if it takes
-// only those that add no data.
+// only those that add no data. A full leader counts as one voter, like a full follower, so a transfer
+// between disks that are about equally full would gain nothing.
 func (n *Node) findDiskRefusalReason(current *replica.Leadership) wire.RefusalReason {
-	switch freeBytes, budget := n.estimateFreeBytes(), n.disk.getBudget(); {
-	case freeBytes < budget.getExhaustedBytes() || current.LacksQuorum(func(state *peer.State) bool { return state.IsDiskExhausted }):
+	space := n.getSpaceLevel()
+	hasQuorumBelow := func(level health.SpaceLevel) bool {
+		return current.HasQuorumOf(space < level, func(state *peer.State) bool { return state.Health.Space < level })
+	}
+	switch {
+	case space == health.SpaceExhausted || !hasQuorumBelow(health.SpaceExhausted):
 		return wire.RefusalReason_REFUSAL_REASON_DISK_EXHAUSTED
-	case freeBytes < budget.reserveBytes || current.LacksQuorum(func(state *peer.State) bool { return state.IsDiskFull }):
+	case space == health.SpaceCritical || !hasQuorumBelow(health.SpaceFull):
 		return wire.RefusalReason_REFUSAL_REASON_DISK_FULL
 	default:
 		return wire.RefusalReason_REFUSAL_REASON_UNSPECIFIED

@@ -35,7 +35,7 @@ func (n *Node) buildReport() *wire.NodeReport {
 		MaxEntryVersion:     n.config.MaxEntryVersion,
 		DiskFreeBytes:       n.disk.freeBytes.Load(),
 		DiskStalled:         n.getHealth().IsStalled,
-		DiskFull:            n.disk.full.Load(),
+		DiskFull:            n.isDiskFull(),
 		DiskSlow:            n.health.isDiskSlow.Load(),
 		Condition:           n.getHealth().Condition,
 		GatewayAddresses:    n.gateways.list.load().GetAddresses(),

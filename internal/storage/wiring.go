@@ -101,8 +101,4 @@ func (n replicaHost) CanAppend() bool { return n.canAppend() }
 
 func (n replicaHost) ObserveLeadershipChange() { n.leadershipChanged.Notify() }
 
-func (n replicaHost) GetDiskSpace() replica.DiskSpace {
-	return replica.DiskSpace{
-		IsLow: n.disk.low.Load(), IsFull: n.disk.full.Load(), IsExhausted: n.disk.exhausted.Load(), IsReclaiming: n.isReclaimingSpace(),
-	}
-}
+func (n replicaHost) IsReclaimingSpace() bool { return n.isReclaimingSpace() }

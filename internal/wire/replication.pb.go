@@ -667,7 +667,9 @@ type Heartbeat struct {
 	DiskStalled         bool   `protobuf:"varint,4,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	// Why the sender cannot accept more writes, or empty.
 	WritePressure string `protobuf:"bytes,5,opt,name=write_pressure,json=writePressure,proto3" json:"write_pressure,omitempty"`
-	DiskFull      bool   `protobuf:"varint,6,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// The sender's free space is close to its disk reserve, or less.
+	DiskLow  bool `protobuf:"varint,72,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
+	DiskFull bool `protobuf:"varint,6,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// The sender has used half of its disk reserve, and needs the rest for compactions and snapshots.
 	DiskCritical bool `protobuf:"varint,71,opt,name=disk_critical,json=diskCritical,proto3" json:"disk_critical,omitempty"`
 	// The sender has used three quarters of its disk reserve, so deletes are refused too.
@@ -766,6 +768,13 @@ func (x *Heartbeat) GetWritePressure() string {
 		return x.WritePressure
 	}
 	return ""
+}
+
+func (x *Heartbeat) GetDiskLow() bool {
+	if x != nil {
+		return x.DiskLow
+	}
+	return false
 }
 
 func (x *Heartbeat) GetDiskFull() bool {
@@ -1702,13 +1711,14 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"fromNodeId\x12)\n" +
 	"\x10from_incarnation\x18\x03 \x01(\x06R\x0ffromIncarnation\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\xee\x06\n" +
+	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\x89\a\n" +
 	"\tHeartbeat\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x122\n" +
 	"\x15cluster_state_version\x18\x03 \x01(\x04R\x13clusterStateVersion\x12!\n" +
 	"\fdisk_stalled\x18\x04 \x01(\bR\vdiskStalled\x12%\n" +
-	"\x0ewrite_pressure\x18\x05 \x01(\tR\rwritePressure\x12\x1b\n" +
+	"\x0ewrite_pressure\x18\x05 \x01(\tR\rwritePressure\x12\x19\n" +
+	"\bdisk_low\x18H \x01(\bR\adiskLow\x12\x1b\n" +
 	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12#\n" +
 	"\rdisk_critical\x18G \x01(\bR\fdiskCritical\x12%\n" +
 	"\x0edisk_exhausted\x18F \x01(\bR\rdiskExhausted\x12\x1b\n" +

@@ -220,6 +220,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.ClusterStateVersion = m.ClusterStateVersion
 	r.DiskStalled = m.DiskStalled
 	r.WritePressure = m.WritePressure
+	r.DiskLow = m.DiskLow
 	r.DiskFull = m.DiskFull
 	r.DiskCritical = m.DiskCritical
 	r.DiskExhausted = m.DiskExhausted
@@ -878,6 +879,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.DiskCritical != that.DiskCritical {
+		return false
+	}
+	if this.DiskLow != that.DiskLow {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1836,6 +1840,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskLow {
+		i--
+		if m.DiskLow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.DiskCritical {
 		i--
@@ -3049,6 +3065,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 		n += 3
 	}
 	if m.DiskCritical {
+		n += 3
+	}
+	if m.DiskLow {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5132,6 +5151,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DiskCritical = bool(v != 0)
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskLow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskLow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8853,6 +8892,26 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DiskCritical = bool(v != 0)
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskLow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskLow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -92,7 +92,6 @@ func (p *Peer) recordHeartbeat(heartbeat *wire.Heartbeat, sentAt time.Duration) 
 			state.Incarnation, state.Witness = heartbeat.Envelope.FromIncarnation, state.Witness.addProcess(heartbeat)
 		}
 		state.IsLive, state.IsRefused = !heartbeat.DiskStalled, false
-		state.IsDiskFull, state.IsDiskCritical, state.IsDiskExhausted = heartbeat.DiskFull, heartbeat.DiskCritical, heartbeat.DiskExhausted
 		state.WritePressure = heartbeat.WritePressure
 		state.Health, state.Judgement = decodeHealth(heartbeat), heartbeat.Judgement
 		state.MaxEntryVersion = max(heartbeat.MaxEntryVersion, wire.EntryVersion1)

@@ -89,15 +89,15 @@ func (p *Peer) updateState(change func(*State)) {
 	p.state.Store(&state)
 	p.stateMutex.Unlock()
 
-	if state.GetCondition() != previous.GetCondition() {
+	if state.GetCondition() != previous.GetCondition() || state.Assessment.HasMoreSpace != previous.Assessment.HasMoreSpace {
 		p.set.host.ObservePeerChange()
 	}
 	if state.IsLive == previous.IsLive && state.Incarnation == previous.Incarnation &&
-		state.IsDiskFull == previous.IsDiskFull && state.IsDiskCritical == previous.IsDiskCritical && state.IsDiskExhausted == previous.IsDiskExhausted {
+		max(state.Health.Space, health.SpaceLow) == max(previous.Health.Space, health.SpaceLow) {
 		return
 	}
 	p.set.config.Logger.Info("peer changed", "peer", p.set.host.ClusterState().FindNode(p.ID).GetName(),
-		"live", state.IsLive, "refused", state.IsRefused, "disk_full", state.IsDiskFull)
+		"live", state.IsLive, "refused", state.IsRefused, "disk_full", state.Health.Space >= health.SpaceFull)
 	if !state.IsLive {
 		p.abortConfirmations()
 	}

@@ -16,11 +16,8 @@ type State struct {
 	IsLive    bool
 	IsRefused bool
 	// Epoch counts the transitions to live. Messages may have been lost between two epochs.
-	Epoch           uint64
-	IsDiskFull      bool
-	IsDiskCritical  bool
-	IsDiskExhausted bool
-	WritePressure   string
+	Epoch         uint64
+	WritePressure string
 	// Health is what the peer says of itself, and Judgement what it says of this node.
 	Health    health.Status
 	Judgement health.Condition
@@ -49,8 +46,7 @@ func (s *State) GetCondition() health.Condition {
 // decodeHealth returns the sender's status.
 func decodeHealth(heartbeat *wire.Heartbeat) health.Status {
 	status := health.Status{
-		Condition: heartbeat.Condition, IsStalled: heartbeat.DiskStalled,
-		IsDiskFull: heartbeat.DiskFull, IsDiskExhausted: heartbeat.DiskExhausted,
+		Condition: heartbeat.Condition, IsStalled: heartbeat.DiskStalled, Space: decodeSpaceLevel(heartbeat),
 		HasWritePressure: heartbeat.WritePressure != "", HasBacklog: heartbeat.CompactionBacklog,
 		IsCongested: heartbeat.Congested, IsOverloaded: heartbeat.Overloaded, IsSaturated: heartbeat.Saturated,
 		SlowSyncPercent: heartbeat.SlowSyncPercent, PeakBlockedTime: time.Duration(heartbeat.PeakBlockedMs) * time.Millisecond,
@@ -62,10 +58,25 @@ func decodeHealth(heartbeat *wire.Heartbeat) health.Status {
 	return status
 }
 
+func decodeSpaceLevel(heartbeat *wire.Heartbeat) health.SpaceLevel {
+	switch {
+	case heartbeat.DiskExhausted:
+		return health.SpaceExhausted
+	case heartbeat.DiskCritical:
+		return health.SpaceCritical
+	case heartbeat.DiskFull:
+		return health.SpaceFull
+	case heartbeat.DiskLow:
+		return health.SpaceLow
+	default:
+		return health.SpaceAmple
+	}
+}
+
 // AcceptsEntries reports whether a follower can take a new entry at once. One with a full disk still needs the deletes, and the
 // entries before them.
 func (s *State) AcceptsEntries() bool {
-	return !s.IsDiskCritical && s.WritePressure == ""
+	return s.Health.Space < health.SpaceCritical && s.WritePressure == ""
 }
 
 // WitnessSighting is what this process has seen of a peer's witness. It is in no file, so neither an old

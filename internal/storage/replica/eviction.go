@@ -13,20 +13,18 @@ import (
 
 // transferIfUnfit gives the shard to another voter if package health prefers one.
 func (r *Replica) transferIfUnfit(current *Leadership) {
-	own, space := *r.host.GetHealth(), r.host.GetDiskSpace()
-	// The disk monitor wakes the replicas before the next tick samples this.
-	own.IsDiskFull, own.IsDiskExhausted = space.IsFull, space.IsExhausted
-	if own.Condition == health.Healthy && !own.IsDiskFull {
+	own := *r.host.GetHealth()
+	if own.Condition == health.Healthy && own.Space < health.SpaceFull {
 		return
 	}
 	worstOther := r.findWorstCondition(r.ID)
-	if health.IsEvicted(own.Condition, worstOther) {
+	if health.IsEvicted(own.Condition, worstOther) || own.Space >= health.SpaceCritical {
 		r.scheduleTick(activeTickInterval)
 	}
 	r.transferToBestVoter(current, func(state *peer.State) bool {
 		successor := state.Health
 		successor.Condition = state.GetCondition()
-		return health.ShouldTransfer(own, successor, worstOther)
+		return health.ShouldTransfer(own, successor, worstOther, state.Assessment.HasMoreSpace)
 	})
 }
 

@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"github.com/kiwave/kvgate/internal/health"
+)
 
 const (
 	// Each step examines expiryStepRows rows. The pause is short while steps find many expired rows,
@@ -33,7 +37,7 @@ func (s *Set) runExpiry() {
 			shardIndex++
 		}
 		interval = idleExpiryInterval
-		if space := s.host.GetDiskSpace(); expiredCount > expiryStepRows/10 || space.IsLow || expiredCount > 0 && space.IsReclaiming {
+		if expiredCount > expiryStepRows/10 || s.host.GetHealth().Space >= health.SpaceLow || expiredCount > 0 && s.host.IsReclaimingSpace() {
 			interval = busyExpiryInterval
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -15,8 +16,8 @@ type Leadership struct {
 	Descriptor *wire.ShardDescriptor
 	// Voters are the other voters, in the order in which reads ask them.
 	Voters []RemoteVoter
-	// quorums has bit m set if the leader and the voters in mask m are a quorum.
-	quorums uint64
+	// quorums has bit m set if the leader and the voters in mask m are a quorum, and remoteQuorums if those voters alone are.
+	quorums, remoteQuorums uint64
 }
 
 // RemoteVoter is a voter on another node.
@@ -44,11 +45,15 @@ func (r *Replica) newLeadership(term uint64, descriptor *wire.ShardDescriptor) *
 		return cmp.Compare(left.Peer.ID-r.config.NodeID, right.Peer.ID-r.config.NodeID)
 	})
 	for mask := range 1 << len(created.Voters) {
-		if descriptor.HasQuorum(func(member *wire.Replica) bool {
+		isSelected := func(member *wire.Replica) bool {
 			index := slices.IndexFunc(created.Voters, func(voter RemoteVoter) bool { return voter.replicaID == member.Id })
-			return member.Id == r.ID || mask&(1<<index) != 0
-		}) {
+			return index >= 0 && mask&(1<<index) != 0
+		}
+		if descriptor.HasQuorum(func(member *wire.Replica) bool { return member.Id == r.ID || isSelected(member) }) {
 			created.quorums |= 1 << mask
+		}
+		if descriptor.HasQuorum(isSelected) {
+			created.remoteQuorums |= 1 << mask
 		}
 	}
 	return created
@@ -71,13 +76,18 @@ func (l *Leadership) IsQuorum(mask VoterMask) bool {
 
 // hasQuorum reports whether the leader and the live voters that satisfy accept are a quorum.
 func (l *Leadership) hasQuorum(accept func(*peer.State) bool) bool {
+	return l.HasQuorumOf(true, accept)
+}
+
+// HasQuorumOf reports whether the live voters that satisfy accept, and the leader if includesLeader is set, are a quorum.
+func (l *Leadership) HasQuorumOf(includesLeader bool, accept func(*peer.State) bool) bool {
 	var mask VoterMask
 	for index, voter := range l.Voters {
 		if state := voter.Peer.GetState(); state.IsLive && accept(state) {
 			mask |= 1 << index
 		}
 	}
-	return l.IsQuorum(mask)
+	return includesLeader && l.IsQuorum(mask) || l.remoteQuorums&(1<<mask) != 0
 }
 
 // HasLiveQuorum reports whether the leader and the live voters are a quorum.
@@ -94,7 +104,9 @@ func (l *Leadership) LacksQuorum(isFaulty func(*peer.State) bool) bool {
 // pressure is left behind instead; see isPausedFollower.
 func (l *Leadership) GetFollowerPressure() string {
 	for _, voter := range l.Voters {
-		if state := voter.Peer.GetState(); state.IsLive && state.WritePressure != "" && l.LacksQuorum(func(state *peer.State) bool { return state.IsDiskExhausted || state.WritePressure != "" }) {
+		if state := voter.Peer.GetState(); state.IsLive && state.WritePressure != "" && l.LacksQuorum(func(state *peer.State) bool {
+			return state.Health.Space == health.SpaceExhausted || state.WritePressure != ""
+		}) {
 			return state.WritePressure
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -19,7 +20,7 @@ const reclamationTimeAdvanceInterval = 5 * time.Second
 // the time and the entry version, so a shard with writes in flight does not.
 func (r *Replica) proposeMaintenance(current *Leadership) {
 	state := r.GetState()
-	if len(state.RecordMigrationCursor) > 0 && !r.host.GetDiskSpace().IsFull {
+	if len(state.RecordMigrationCursor) > 0 && r.host.GetHealth().Space < health.SpaceFull {
 		r.scheduleTick(activeTickInterval)
 		isMigrating := slices.ContainsFunc(r.proposals.inFlight, func(own *proposal) bool { return own.command.MigrateRecords })
 		if !isMigrating && !r.host.GetHealth().IsCongested {
@@ -36,11 +37,11 @@ func (r *Replica) proposeMaintenance(current *Leadership) {
 // getTimeAdvanceInterval bounds how far the replicated time of an idle shard lags.
 func (r *Replica) getTimeAdvanceInterval(current *Leadership) time.Duration {
 	for _, voter := range current.Voters {
-		if state := voter.Peer.GetState(); state.IsLive && state.IsDiskFull {
+		if state := voter.Peer.GetState(); state.IsLive && state.Health.Space >= health.SpaceFull {
 			return reclamationTimeAdvanceInterval
 		}
 	}
-	if r.host.GetDiskSpace().IsReclaiming {
+	if r.host.IsReclaimingSpace() {
 		return reclamationTimeAdvanceInterval
 	}
 	return timeAdvanceInterval

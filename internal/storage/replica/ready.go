@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -170,7 +171,7 @@ func (r *Replica) isPausedFollower(remote *peer.Peer, message *raftpb.Message) b
 	if len(message.Entries) == 0 || state.AcceptsEntries() || current == nil || !current.hasQuorum((*peer.State).AcceptsEntries) {
 		return false
 	}
-	if state.IsDiskCritical {
+	if state.Health.Space >= health.SpaceCritical {
 		r.sendReplacementSnapshot(remote, message.GetTo())
 	}
 	return true

@@ -50,22 +50,12 @@ type Host interface {
 	ClusterState() *wire.ClusterState
 	// GetHealth returns the status as of the last tick. The caller must not modify it.
 	GetHealth() *health.Status
-	// GetDiskSpace returns the latest sample, which can be newer than that of GetHealth.
-	GetDiskSpace() DiskSpace
+	// IsReclaimingSpace reports whether the node frees the space of dead rows early.
+	IsReclaimingSpace() bool
 	// CanAppend reports whether the node may add entries to its log.
 	CanAppend() bool
 	// ObserveLeadershipChange follows each change in the result of Set.ListLeaderships.
 	ObserveLeadershipChange()
-}
-
-// DiskSpace describes the free space of the node's disk.
-type DiskSpace struct {
-	// IsLow means that the free space is close to the reserve.
-	IsLow bool
-	// IsFull means that the reserve is in use, and IsExhausted that deletes are refused too.
-	IsFull, IsExhausted bool
-	// IsReclaiming means that the node frees the space of dead rows early.
-	IsReclaiming bool
 }
 
 // Set is the replicas of one node. After Load it is safe for concurrent use.
