@@ -30,7 +30,7 @@ type Progress struct {
 // Status is a reading of Progress.
 type Status struct {
 	Phase string
-	// Fraction is the finished share of the hash space. It includes the work of earlier runs.
+	// Fraction is the finished share of the work. It includes the work of earlier runs.
 	Fraction float64
 	// Counts is the work of this phase in this run.
 	Counts
@@ -55,6 +55,13 @@ func (p *Progress) AddCounts(counts Counts) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.status.add(counts)
+}
+
+// SetFraction sets Status.Fraction.
+func (p *Progress) SetFraction(fraction float64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.status.Fraction = fraction
 }
 
 func (p *Progress) finishRange(hashRange *wire.HashRange) {

@@ -22,11 +22,6 @@ const DefaultParallelism = 16
 // maxQueuedBlocks bounds the blocks that are being parsed, and those that are being written.
 const maxQueuedBlocks = 4
 
-// Executor runs requests, as client.Client does.
-type Executor interface {
-	Execute(context.Context, *wire.Request) *wire.Response
-}
-
 // ImportOptions modifies Import. A zero field selects its default.
 type ImportOptions struct {
 	// DefaultNamespace applies to lines without a namespace. IntoNamespace, if set, applies to all lines.
@@ -62,7 +57,7 @@ type ImportResult struct {
 // of a key's lines.
 type importer struct {
 	ImportOptions
-	executor Executor
+	sender   backup.Sender
 	progress *backup.Progress
 	lanes    []chan laneTask
 	// namespaceErrors has the result of checking each namespace. Only the dispatcher uses it.
@@ -84,11 +79,12 @@ type dispatchedBlock struct {
 
 // Import writes each line of input as a put. If it stops at an invalid line, the error is a *LineError,
 // all earlier lines are written and no later one is. A read of input may outlive the call.
-func Import(ctx context.Context, executor Executor, input io.Reader, options ImportOptions, progress *backup.Progress) (ImportResult, error) {
+func Import(ctx context.Context, executor backup.Executor, input io.Reader, options ImportOptions, progress *backup.Progress) (ImportResult, error) {
 	options.Parallelism = cmp.Or(options.Parallelism, DefaultParallelism)
 	options.CallTimeout = cmp.Or(options.CallTimeout, wire.DefaultTimeout)
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, backup.DefaultRetryTimeout)
-	i := &importer{ImportOptions: options, executor: executor, progress: progress, namespaceErrors: map[string]error{}}
+	i := &importer{ImportOptions: options, progress: progress, namespaceErrors: map[string]error{}}
+	i.sender = backup.Sender{Executor: executor, CallTimeout: options.CallTimeout, RetryTimeout: options.RetryTimeout}
 	i.result.NextLine = max(options.StartLine, 1)
 	progress.StartPhase("import")
 	group, ctx := errgroup.WithContext(ctx)

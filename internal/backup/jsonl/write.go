@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/kiwave/kvgate/internal/backup"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -18,20 +16,9 @@ const (
 	// A batch ends at batchLineCount lines or at batchBytes.
 	batchLineCount = 1024
 	batchBytes     = 1 << 20
-	// importPriority makes overload refuse the import before a tenant's other calls.
-	importPriority = -2
-	minRetryDelay  = 20 * time.Millisecond
-	maxRetryDelay  = time.Second
 	// maxCheckedNamespaces bounds the memory for input with a different unknown namespace on each line.
 	maxCheckedNamespaces = 16 << 10
 )
-
-// rejectionError is a failure that a retry does not change.
-type rejectionError struct{ result *wire.Result }
-
-func (e rejectionError) Error() string {
-	return e.result.Code.Name() + ": " + e.result.GetDetail().GetMessage()
-}
 
 // resolveNamespace makes a line invalid if the cluster rejects its namespace. A read finds that out
 // before any later line is sent.
@@ -43,8 +30,8 @@ func (i *importer) resolveNamespace(ctx context.Context, current *line) error {
 	rejection, isChecked := i.namespaceErrors[current.namespace]
 	if !isChecked {
 		read := &wire.Operation{Type: wire.OpGet, PartitionKey: current.put.PartitionKey}
-		_, err := i.executeOperations(ctx, current.namespace, []*wire.Operation{read})
-		if failure, ok := errors.AsType[rejectionError](err); ok && failure.result.Code != wire.CodeUnauthenticated {
+		_, err := i.sender.SendOperations(ctx, current.namespace, []*wire.Operation{read})
+		if failure, ok := errors.AsType[backup.RejectionError](err); ok && failure.Result.Code != wire.CodeUnauthenticated {
 			rejection = err
 		} else if err != nil {
 			return err
@@ -84,10 +71,10 @@ func (i *importer) writeLines(ctx context.Context, lines []*line) (unwrittenNumb
 				indexes[key], puts = len(puts), append(puts, current.put)
 			}
 		}
-		if unfinished, err := i.executeOperations(ctx, lines[0].namespace, puts); err != nil {
+		if results, err := i.sender.SendOperations(ctx, lines[0].namespace, puts); err != nil {
 			unwrittenNumber = math.MaxInt64
 			for index, current := range lines {
-				if index >= count || slices.Contains(unfinished, puts[indexes[getRowKey(current.put)]]) {
+				if index >= count || results[indexes[getRowKey(current.put)]] == nil {
 					unwrittenNumber = min(unwrittenNumber, current.number)
 				}
 			}
@@ -101,39 +88,4 @@ func (i *importer) writeLines(ctx context.Context, lines []*line) (unwrittenNumb
 
 func getRowKey(put *wire.Operation) rowKey {
 	return rowKey{string(put.PartitionKey), string(put.SortKey), put.IsRedis()}
-}
-
-// executeOperations repeats the operations that may yet succeed. A write keeps the request ID that the
-// executor gave it, so a delayed attempt cannot overwrite a later line. With an error it returns the
-// operations that may not have succeeded.
-func (i *importer) executeOperations(ctx context.Context, namespace string, operations []*wire.Operation) ([]*wire.Operation, error) {
-	deadline := time.Now().Add(i.RetryTimeout)
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		request := &wire.Request{Namespace: namespace, Priority: importPriority, Operations: operations}
-		request.SetTimeout(i.CallTimeout)
-		response := i.executor.Execute(ctx, request)
-		var failed []*wire.Operation
-		var failure *wire.Result
-		for index, operation := range operations {
-			switch result := response.ResultAt(index); {
-			case result.Code == wire.CodeOK || result.Code == wire.CodeNotFound:
-			case result.Code.IsRefusal() || result.Code == wire.CodeOutcomeUnknown || result.Code == wire.CodeDeadlineExceeded ||
-				result.Code == wire.CodeResponseFull:
-				failed, failure = append(failed, operation), result
-			default:
-				return operations, cmp.Or[error](context.Cause(ctx), rejectionError{result})
-			}
-		}
-		if operations = failed; len(failed) == 0 {
-			return nil, nil
-		}
-		if time.Now().After(deadline) {
-			return operations, fmt.Errorf("%w after retries for %s: %s", backup.ErrUnavailable, i.RetryTimeout, rejectionError{failure}.Error())
-		}
-		select {
-		case <-time.After(max(failure.RetryAfter(), delay/2) + rand.N(delay/2)):
-		case <-ctx.Done():
-			return operations, context.Cause(ctx)
-		}
-	}
 }
