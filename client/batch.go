@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -107,6 +108,11 @@ func (b *Batch) DeletePartition(partition string, options ...WriteOption) int {
 	return b.list.record(setWrite(b.list.add(), wire.OpDeleteRange, Key{Partition: partition}, options))
 }
 
+// SetTTL appends a change of the TTL of key.
+func (b *Batch) SetTTL(key Key, ttl time.Duration, options ...WriteOption) int {
+	return b.list.record(setTTLChange(b.list.add(), key, ttl, options))
+}
+
 // ScanPage appends a read of one page of partition.
 func (b *Batch) ScanPage(partition string, options ScanOptions) int {
 	return b.list.record(setScan(b.list.add(), partition, options))
@@ -183,8 +189,14 @@ func (b *AtomicBatch) DeleteRange(prefix string) int {
 	return b.list.record(setDeleteRange(b.list.add(), "", prefix, nil))
 }
 
+// SetTTL appends a change of the TTL of sortKey, which must exist.
+func (b *AtomicBatch) SetTTL(sortKey string, ttl time.Duration, options ...WriteOption) int {
+	return b.list.record(setTTLChange(b.list.add(), Key{Sort: sortKey}, ttl, options))
+}
+
 // Atomic applies batch to partition, all or none, and returns one result per write. If one write's
-// condition fails, the error matches ErrConditionFailed. The only valid option is WithRequestID.
+// condition fails, the error matches ErrConditionFailed, and Error.FailedIndex names that write.
+// The only valid option is WithRequestID.
 func (c *Client) Atomic(ctx context.Context, partition string, batch *AtomicBatch, options ...WriteOption) ([]Result, error) {
 	for index, failure := range batch.list.failures {
 		if failure != nil {

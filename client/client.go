@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -51,7 +52,7 @@ func (c *Client) Get(ctx context.Context, key Key) (Item, error) {
 	if err != nil {
 		return Item{}, err
 	}
-	return Item{SortKey: key.Sort, Value: slices.Clip(result.Value), Version: result.Version}, nil
+	return Item{SortKey: key.Sort, Value: slices.Clip(result.Value), Version: result.Version, ExpiresAt: convertExpiry(result.ExpiresAtMs)}, nil
 }
 
 // Put stores value at key and returns the key's new version.
@@ -78,6 +79,15 @@ func (c *Client) Increment(ctx context.Context, key Key, delta int64, options ..
 	result, err := c.executeCall(ctx, call, setIncrement(&call.operation, key, delta, options))
 	value, err = Result{Value: result.GetValue(), Err: err}.ParseInt()
 	return value, result.GetVersion(), err
+}
+
+// SetTTL makes key expire after ttl and keeps its value. It returns the key's new version, or an error
+// that matches ErrNotFound.
+func (c *Client) SetTTL(ctx context.Context, key Key, ttl time.Duration, options ...WriteOption) (version uint64, err error) {
+	call := acquireCall()
+	defer call.release()
+	result, err := c.executeCall(ctx, call, setTTLChange(&call.operation, key, ttl, options))
+	return result.GetVersion(), err
 }
 
 // DeleteRange atomically removes the keys of partition whose sort key starts with prefix. An empty
@@ -160,7 +170,9 @@ func (c *Client) fetchOutcome(ctx context.Context, operationType wire.OperationT
 		outcome.Result = &Result{}
 		outcome.Result.set(original, &call.operation, nil)
 		for _, element := range original.GetDetail().GetResults() {
-			outcome.AtomicResults = append(outcome.AtomicResults, Result{Value: slices.Clip(element.Value), Version: element.Version})
+			var converted Result
+			converted.set(element, &call.operation, nil)
+			outcome.AtomicResults = append(outcome.AtomicResults, converted)
 		}
 	}
 	return outcome, nil

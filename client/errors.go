@@ -56,8 +56,9 @@ type Error struct {
 	// RequestID identifies a write, for a later retry, Client.Lookup or Client.Resolve.
 	RequestID string
 
-	sentinel error
-	cause    error
+	failedIndex *uint32
+	sentinel    error
+	cause       error
 }
 
 // Error returns the code, the message and the request ID.
@@ -70,6 +71,15 @@ func (e *Error) Error() string {
 		text += fmt.Sprintf(" (request_id=%q)", e.RequestID)
 	}
 	return text
+}
+
+// FailedIndex returns the index of the write that made an atomic batch fail, as by its condition.
+// ok is false for every other error.
+func (e *Error) FailedIndex() (index int, ok bool) {
+	if e.failedIndex == nil {
+		return 0, false
+	}
+	return int(*e.failedIndex), true
 }
 
 // Is reports whether target is a sentinel for the error's code.
@@ -117,7 +127,7 @@ func newError(failure *wire.Result, requestID []byte, cause error) error {
 			code = "canceled"
 		}
 	}
-	return &Error{
+	converted := &Error{
 		Code:       code,
 		Message:    failure.GetDetail().GetMessage(),
 		RetryAfter: failure.RetryAfter(),
@@ -125,6 +135,10 @@ func newError(failure *wire.Result, requestID []byte, cause error) error {
 		sentinel:   sentinels[failure.Code],
 		cause:      cause,
 	}
+	if failure.Detail != nil {
+		converted.failedIndex = failure.Detail.FailedIndex
+	}
+	return converted
 }
 
 func newInvalidArgument(format string, arguments ...any) error {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"time"
 	"unsafe"
 
@@ -16,6 +17,9 @@ type Key struct {
 type ScanOptions struct {
 	// Prefix restricts the scan to sort keys that start with it.
 	Prefix string
+	// Start and End restrict the scan to sort keys from Start up to, but without, End. Start is the lower
+	// bound also if Reverse is set. An empty one is no bound.
+	Start, End string
 	// Limit is the most items in one page. The default is 100.
 	Limit int
 	// Reverse scans in descending order of sort key.
@@ -36,6 +40,7 @@ type writeOptionKind uint8
 
 const (
 	optionTTL writeOptionKind = iota + 1
+	optionInitialTTL
 	optionIfVersion
 	optionIfAbsent
 	optionIfPresent
@@ -44,6 +49,12 @@ const (
 
 // WithTTL makes the key of a put or an increment expire after ttl, rounded up to a millisecond.
 func WithTTL(ttl time.Duration) WriteOption { return WriteOption{kind: optionTTL, ttl: ttl} }
+
+// WithInitialTTL is WithTTL for an increment that creates its key. An existing key keeps its expiry time,
+// so the counter of a rate limiter resets ttl after its first increment.
+func WithInitialTTL(ttl time.Duration) WriteOption {
+	return WriteOption{kind: optionInitialTTL, ttl: ttl}
+}
 
 // IfVersion applies the write only if the key exists with version, which must be positive.
 func IfVersion(version uint64) WriteOption {
@@ -99,6 +110,14 @@ func setIncrement(operation *wire.Operation, key Key, delta int64, options []Wri
 	return setWrite(operation, wire.OpIncrement, key, options)
 }
 
+func setTTLChange(operation *wire.Operation, key Key, ttl time.Duration, options []WriteOption) *wire.Result {
+	failure := setWrite(operation, wire.OpSetTTL, key, options)
+	if operation.GetOptions().GetTtlMs() != 0 {
+		return wire.NewFailure(wire.CodeInvalidArgument, "WithTTL is not valid for SetTTL, which has ttl=%s", ttl)
+	}
+	return cmp.Or(failure, WithTTL(ttl).applyTo(operation))
+}
+
 func setDeleteRange(operation *wire.Operation, partition, prefix string, options []WriteOption) *wire.Result {
 	if prefix == "" {
 		return wire.NewFailure(wire.CodeInvalidArgument, "prefix is empty; use DeletePartition to delete every key")
@@ -119,11 +138,15 @@ func setWrite(operation *wire.Operation, operationType wire.OperationType, key K
 // applyTo rejects the zero values that the wire format would read as an absent option.
 func (o WriteOption) applyTo(operation *wire.Operation) *wire.Result {
 	switch o.kind {
-	case optionTTL:
+	case optionTTL, optionInitialTTL:
 		if o.ttl <= 0 {
 			return wire.NewFailure(wire.CodeInvalidArgument, "ttl=%s is not positive", o.ttl)
 		}
-		ensureOptions(operation).TtlMs = uint64((o.ttl-1)/time.Millisecond) + 1
+		if ttlMs := uint64((o.ttl-1)/time.Millisecond) + 1; o.kind == optionTTL {
+			ensureOptions(operation).TtlMs = ttlMs
+		} else {
+			ensureOptions(operation).InitialTtlMs = ttlMs
+		}
 	case optionIfVersion:
 		if o.version == 0 {
 			return wire.NewFailure(wire.CodeInvalidArgument, "if_version=0 matches no key; use IfAbsent")
@@ -149,7 +172,7 @@ func setScan(operation *wire.Operation, partition string, options ScanOptions) *
 	}
 	scan := ensureOptions(operation)
 	scan.Limit = uint32(min(options.Limit, wire.MaxScanLimit))
-	scan.Reverse = options.Reverse
+	scan.Reverse, scan.StartKey, scan.EndKey = options.Reverse, viewBytes(options.Start), viewBytes(options.End)
 	return wire.ApplyCursor(operation, options.Cursor)
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -16,6 +17,8 @@ type Item struct {
 	Value   []byte
 	// Version is positive and only increases, also across delete and re-create.
 	Version uint64
+	// ExpiresAt is when the key expires, by the cluster's clock. It is zero if the key has no TTL.
+	ExpiresAt time.Time
 }
 
 // Page is one page of a scan. It may be short or empty although more items follow.
@@ -31,6 +34,8 @@ type Result struct {
 	Value []byte
 	// Version is the key's version; for a delete, the removed version or 0.
 	Version uint64
+	// ExpiresAt is the key's expiry time after a get, put, increment or SetTTL, or zero if it has none.
+	ExpiresAt time.Time
 	// Items and NextCursor are the page of a scan.
 	Items      []Item
 	NextCursor string
@@ -70,7 +75,7 @@ func (r *Result) set(result *wire.Result, operation *wire.Operation, cause error
 		return
 	}
 	// Values alias one payload. Clipping keeps a caller's append from overwriting the next value.
-	r.Value, r.Version = slices.Clip(result.Value), result.Version
+	r.Value, r.Version, r.ExpiresAt = slices.Clip(result.Value), result.Version, convertExpiry(result.ExpiresAtMs)
 	if result.Detail == nil {
 		return
 	}
@@ -84,6 +89,16 @@ func (r *Result) set(result *wire.Result, operation *wire.Operation, cause error
 	keys.Grow(keyBytes)
 	for index, item := range result.Detail.Items {
 		keys.Write(item.SortKey)
-		r.Items[index] = Item{SortKey: keys.String()[keys.Len()-len(item.SortKey):], Value: slices.Clip(item.Value), Version: item.Version}
+		r.Items[index] = Item{
+			SortKey: keys.String()[keys.Len()-len(item.SortKey):], Value: slices.Clip(item.Value),
+			Version: item.Version, ExpiresAt: convertExpiry(item.ExpiresAtMs),
+		}
 	}
+}
+
+func convertExpiry(expiresAtMs uint64) time.Time {
+	if expiresAtMs == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(int64(expiresAtMs))
 }

@@ -53,8 +53,8 @@ func (s *Schedule) deriveResult(results []*wire.Result, index int) *wire.Result 
 	case write.Type == wire.OpDelete:
 		return &wire.Result{Code: wire.CodeNotFound}
 	case write.Type == wire.OpIncrement:
-		return &wire.Result{Value: bytes.Clone(result.Value), Version: result.Version}
+		return &wire.Result{Value: bytes.Clone(result.Value), Version: result.Version, ExpiresAtMs: result.ExpiresAtMs}
 	default:
-		return &wire.Result{Value: bytes.Clone(write.Value), Version: result.Version}
+		return &wire.Result{Value: bytes.Clone(write.Value), Version: result.Version, ExpiresAtMs: result.ExpiresAtMs}
 	}
 }

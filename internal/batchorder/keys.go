@@ -22,7 +22,7 @@ type span struct {
 // its whole partition.
 func appendSpans(spans []span, partitionKey []byte, operation *wire.Operation) []span {
 	switch operation.Type {
-	case wire.OpGet, wire.OpPut, wire.OpDelete, wire.OpIncrement:
+	case wire.OpGet, wire.OpPut, wire.OpDelete, wire.OpIncrement, wire.OpSetTTL:
 		return append(spans, span{partitionKey: partitionKey, sortKey: operation.SortKey})
 	case wire.OpScan, wire.OpDeleteRange:
 		return append(spans, span{partitionKey: partitionKey, sortKey: operation.SortKey, isPrefix: true})

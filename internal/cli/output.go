@@ -18,11 +18,15 @@ type itemJSON struct {
 	SortKeyBase64 []byte  `json:"sort_key_base64,omitempty"`
 	Value         []byte  `json:"value"`
 	Version       uint64  `json:"version,string"`
+	ExpiresAtMs   int64   `json:"expires_at_ms,omitempty"`
 }
 
 func newItemJSON(item client.Item) itemJSON {
 	// A nil slice would be encoded as null.
 	converted := itemJSON{Value: append([]byte{}, item.Value...), Version: item.Version}
+	if !item.ExpiresAt.IsZero() {
+		converted.ExpiresAtMs = item.ExpiresAt.UnixMilli()
+	}
 	if utf8.ValidString(item.SortKey) {
 		converted.SortKey = &item.SortKey
 	} else {

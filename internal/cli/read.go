@@ -34,7 +34,7 @@ func newGetCommand() *cobra.Command {
 		Long:  "Print a value exactly as stored; only a terminal gets a final newline. The exit code is 3 if\nthe key is absent.",
 		Example: `  kvgate get user:42 theme
   kvgate get user:42 avatar > avatar.png
-  kvgate get user:42 theme --output json    # with the version; the value is base64`,
+  kvgate get user:42 theme --output json    # with the version and expiry; the value is base64`,
 		Args: expectArguments(2, 2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.runRequest(command, func(ctx context.Context, store *client.Client) error {
@@ -88,6 +88,8 @@ func newScanCommand() *cobra.Command {
 	}
 	flags.registerWithNamespace(command)
 	command.Flags().StringVar(&options.Prefix, "prefix", "", "list only the sort keys that start with this")
+	command.Flags().StringVar(&options.Start, "start", "", "list only the sort keys at or above this")
+	command.Flags().StringVar(&options.End, "end", "", "list only the sort keys below this")
 	command.Flags().IntVar(&options.Limit, "limit", 0, "the most keys to list (default all)")
 	command.Flags().BoolVar(&options.Reverse, "reverse", false, "list in descending order")
 	return command

@@ -74,7 +74,7 @@ func newRootCommand(stdout io.Writer) *cobra.Command {
 		root.AddCommand(commands...)
 	}
 	addGroup("Servers:", newDevCommand(), newStorageCommand(), newGatewayCommand(), newSidecarCommand())
-	addGroup("Data:", newGetCommand(), newPutCommand(), newDeleteCommand(), newScanCommand(), newIncrementCommand(), newLookupCommand())
+	addGroup("Data:", newGetCommand(), newPutCommand(), newDeleteCommand(), newScanCommand(), newIncrementCommand(), newSetTTLCommand(), newLookupCommand())
 	addGroup("Administration:", newInitCommand(), newStatusCommand(), newProbeCommand(), newDashboardCommand(), newNodeCommand(), newShardCommand(), newCredentialsCommand(), newTokenCommand(), newConfigCommand())
 	addGroup("Backup and bulk transfer:", newBackupCommand(), newRestoreCommand(), newImportCommand(), newExportCommand())
 	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {

@@ -13,11 +13,11 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// writeFlags are the flags of put, delete and increment.
+// writeFlags are the flags of put, delete, increment and set-ttl.
 type writeFlags struct {
 	clientFlags
 	requestID           string
-	ttl                 time.Duration
+	ttl, initialTTL     time.Duration
 	ifVersion           uint64
 	ifAbsent, ifPresent bool
 }
@@ -49,6 +49,7 @@ func (f *writeFlags) buildOptions(command *cobra.Command) ([]client.WriteOption,
 	}{
 		{"request-id", f.requestID != "", client.WithRequestID(f.requestID)},
 		{"ttl", f.ttl > 0, client.WithTTL(f.ttl)},
+		{"initial-ttl", f.initialTTL > 0, client.WithInitialTTL(f.initialTTL)},
 		{"if-version", f.ifVersion > 0, client.IfVersion(f.ifVersion)},
 	} {
 		if flag.isValid {
@@ -98,6 +99,36 @@ func newPutCommand() *cobra.Command {
 		},
 	}
 	flags.registerWrite(command, true)
+	return command
+}
+
+func newSetTTLCommand() *cobra.Command {
+	var flags writeFlags
+	command := &cobra.Command{
+		Use:     "set-ttl PARTITION_KEY SORT_KEY TTL",
+		Short:   "Change when a key expires",
+		Long:    "Make a key expire after TTL, keep its value, and print its new version. The exit code is 3 if\nthe key is absent.",
+		Example: `  kvgate set-ttl session:9 state 30m`,
+		Args:    expectArguments(3, 3),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			options, err := flags.buildOptions(command)
+			if err != nil {
+				return err
+			}
+			ttl, err := time.ParseDuration(arguments[2])
+			if err != nil || ttl <= 0 {
+				return newUsageError("TTL=%q, expected a positive duration with a unit, such as 30s or 24h", arguments[2])
+			}
+			return flags.runRequest(command, func(ctx context.Context, store *client.Client) error {
+				version, err := store.SetTTL(ctx, client.Key{Partition: arguments[0], Sort: arguments[1]}, ttl, options...)
+				if err != nil {
+					return err
+				}
+				return flags.printResult(command.OutOrStdout(), writeJSON{Version: version}, fmt.Sprintf("OK version=%d", version))
+			})
+		},
+	}
+	flags.registerWrite(command, false)
 	return command
 }
 
@@ -195,5 +226,6 @@ func newIncrementCommand() *cobra.Command {
 		},
 	}
 	flags.registerWrite(command, true)
+	command.Flags().DurationVar(&flags.initialTTL, "initial-ttl", 0, "like --ttl, but only if the increment creates the key")
 	return command
 }

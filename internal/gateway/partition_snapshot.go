@@ -107,7 +107,7 @@ func (e *execution) readSnapshotLocked(group *readGroup) []*wire.Result {
 			return bytes.Compare(item.SortKey, sortKey)
 		})
 		if result := results[position]; isPresent {
-			result.Value, result.Version = items[found].Value, items[found].Version
+			result.Value, result.Version, result.ExpiresAtMs = items[found].Value, items[found].Version, items[found].ExpiresAtMs
 			sizeBytes += len(result.Value)
 		} else {
 			result.Code = wire.CodeNotFound

@@ -73,6 +73,7 @@ func dropValues(operations []*wire.Operation) (heldBytes int) {
 	for _, operation := range operations {
 		operation.Value = nil
 		heldBytes += operationOverheadBytes + len(operation.PartitionKey) + len(operation.SortKey) + dropValues(operation.Options.GetOperations())
+		heldBytes += len(operation.Options.GetStartKey()) + len(operation.Options.GetEndKey())
 	}
 	return heldBytes
 }
@@ -91,7 +92,7 @@ func (w *jsonWriter) writeResult(operation *wire.Operation, result *wire.Result)
 	case wire.OpGet, wire.OpIncrement:
 		w.writeBase64(`,"value":`, result.Value)
 		w.writeVersion(result.Version)
-	case wire.OpPut:
+	case wire.OpPut, wire.OpSetTTL:
 		w.writeVersion(result.Version)
 	case wire.OpScan:
 		w.writeText(",")
@@ -99,6 +100,7 @@ func (w *jsonWriter) writeResult(operation *wire.Operation, result *wire.Result)
 	case wire.OpAtomicBatch:
 		w.writeNestedResults(operation.Options.GetOperations(), result.Detail.GetResults())
 	}
+	w.writeExpiry(result.ExpiresAtMs)
 	w.writeText("}")
 }
 

@@ -236,7 +236,7 @@ func (d *batchDecoder) readFieldValue(operation *decodedOperation, field fieldSe
 	case fieldOp:
 		text := d.readString(name)
 		if operation.Type, ok = operationTypesByName[string(text)]; !ok {
-			return newInvalidArgument("op=%.100q, expected get, put, delete, increment, scan, delete_range or atomic", text)
+			return newInvalidArgument("op=%.100q, expected get, put, delete, increment, set_ttl, scan, delete_range or atomic", text)
 		}
 	case fieldPartitionKey:
 		operation.PartitionKey = d.readPayload(name, isBase64)
@@ -247,7 +247,13 @@ func (d *batchDecoder) readFieldValue(operation *decodedOperation, field fieldSe
 	case fieldValue:
 		operation.Value = d.readPayload(name, true)
 	case fieldTTL:
-		ensureOptions(operation.Operation).TtlMs, problem = parseTTL(string(d.readString(name)))
+		ensureOptions(operation.Operation).TtlMs, problem = parseTTL(name, string(d.readString(name)))
+	case fieldInitialTTL:
+		ensureOptions(operation.Operation).InitialTtlMs, problem = parseTTL(name, string(d.readString(name)))
+	case fieldStart:
+		ensureOptions(operation.Operation).StartKey = d.readPayload(name, isBase64)
+	case fieldEnd:
+		ensureOptions(operation.Operation).EndKey = d.readPayload(name, isBase64)
 	case fieldIfVersion:
 		text := d.readInteger(name)
 		if ensureOptions(operation.Operation).IfVersion, ok = parseVersion(text); !ok {

@@ -7,7 +7,7 @@ import (
 )
 
 // fieldSet is a set of the fields of a batch operation.
-type fieldSet uint16
+type fieldSet uint32
 
 const (
 	fieldOp fieldSet = 1 << iota
@@ -26,9 +26,12 @@ const (
 	fieldCursor
 	fieldAll
 	fieldOperations
+	fieldInitialTTL
+	fieldStart
+	fieldEnd
 
 	// binaryFields also have a form with the suffix _base64.
-	binaryFields    = fieldPartitionKey | fieldSortKey | fieldPrefix | fieldRequestID
+	binaryFields    = fieldPartitionKey | fieldSortKey | fieldPrefix | fieldRequestID | fieldStart | fieldEnd
 	conditionFields = fieldIfVersion | fieldIfAbsent | fieldIfPresent
 	// topLevelFields belong to an atomic operation as a whole, not to the operations inside it.
 	topLevelFields = fieldPartitionKey | fieldRequestID
@@ -37,12 +40,12 @@ const (
 // fieldNames is indexed by a field's bit position.
 var fieldNames = [...]string{
 	"op", "partition_key", "sort_key", "prefix", "request_id", "value", "ttl", "if_version",
-	"if_absent", "if_present", "delta", "limit", "reverse", "cursor", "all", "operations",
+	"if_absent", "if_present", "delta", "limit", "reverse", "cursor", "all", "operations", "initial_ttl", "start", "end",
 }
 
 // getFirstName returns the name of the first field of a set that is not empty.
 func (s fieldSet) getFirstName() string {
-	return fieldNames[bits.TrailingZeros16(uint16(s))]
+	return fieldNames[bits.TrailingZeros32(uint32(s))]
 }
 
 // operationSchema lists an operation's fields besides op and partition_key, which all require.
@@ -55,8 +58,9 @@ var operationSchemas = map[wire.OperationType]operationSchema{
 	wire.OpGet:         {"get", fieldSortKey, fieldRequestID},
 	wire.OpPut:         {"put", fieldSortKey | fieldValue, fieldRequestID | fieldTTL | conditionFields},
 	wire.OpDelete:      {"delete", fieldSortKey, fieldRequestID | conditionFields},
-	wire.OpIncrement:   {"increment", fieldSortKey | fieldDelta, fieldRequestID | fieldTTL | conditionFields},
-	wire.OpScan:        {"scan", 0, fieldRequestID | fieldPrefix | fieldLimit | fieldReverse | fieldCursor},
+	wire.OpIncrement:   {"increment", fieldSortKey | fieldDelta, fieldRequestID | fieldTTL | fieldInitialTTL | conditionFields},
+	wire.OpSetTTL:      {"set_ttl", fieldSortKey | fieldTTL, fieldRequestID | conditionFields},
+	wire.OpScan:        {"scan", 0, fieldRequestID | fieldPrefix | fieldStart | fieldEnd | fieldLimit | fieldReverse | fieldCursor},
 	wire.OpDeleteRange: {"delete_range", 0, fieldRequestID | fieldPrefix | fieldAll},
 	wire.OpAtomicBatch: {"atomic", fieldOperations, fieldRequestID},
 }

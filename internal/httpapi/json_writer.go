@@ -83,6 +83,13 @@ func (w *jsonWriter) writeVersion(version uint64) {
 	}
 }
 
+// writeExpiry writes an expires_at_ms field unless expiresAtMs is 0.
+func (w *jsonWriter) writeExpiry(expiresAtMs uint64) {
+	if expiresAtMs != 0 {
+		w.writeInteger(`,"expires_at_ms":`, int64(expiresAtMs))
+	}
+}
+
 func (w *jsonWriter) writeBase64(prefix string, value []byte) {
 	w.buffer = append(append(w.buffer, prefix...), '"')
 	for len(value) > 0 && !w.isBroken {

@@ -23,14 +23,14 @@ func (e *exchange) serveGet() *problem {
 	}
 	// Both quotes are part of the search, so it matches whole tags, weak or strong, in a list.
 	if cached := e.headers.ifNoneMatch; cached == "*" || cached != "" && strings.Contains(cached, formatEntityTag(result.Version)) {
-		e.setEntityTag(result.Version)
+		e.setKeyHeaders(result)
 		e.writer.WriteHeader(http.StatusNotModified)
 		return nil
 	}
 	if !e.download.tryAdd(len(result.Value)) {
 		return newBufferRefusal("response")
 	}
-	e.setEntityTag(result.Version)
+	e.setKeyHeaders(result)
 	e.writeResponse(http.StatusOK, contentTypeBinary, result.Value)
 	return nil
 }
@@ -57,10 +57,17 @@ func (e *exchange) serveDelete() *problem {
 	return e.completeWrite()
 }
 
+func (e *exchange) serveSetTTL() *problem {
+	if problem := e.prepareWrite(wire.OpSetTTL); problem != nil {
+		return problem
+	}
+	return e.completeWrite()
+}
+
 func (e *exchange) serveIncrement() *problem {
 	text, ok := e.query.lookUp(parameterIncrement)
 	if !ok {
-		return newInvalidArgument("increment is missing: POST to a key needs ?increment=N, and PUT stores a value")
+		return newInvalidArgument("increment is missing: POST to a key needs ?increment=N, PUT stores a value, and PATCH changes a TTL")
 	}
 	var problem *problem
 	if ensureOptions(&e.operation).Delta, problem = parseDelta("increment", text); problem != nil {
@@ -92,7 +99,12 @@ func (e *exchange) prepareWrite(operationType wire.OperationType) (problem *prob
 	operation, headers := &e.operation, &e.headers
 	operation.Type, operation.RequestId = operationType, []byte(headers.requestID)
 	if text, ok := e.query.lookUp(parameterTTL); ok {
-		if ensureOptions(operation).TtlMs, problem = parseTTL(text); problem != nil {
+		if ensureOptions(operation).TtlMs, problem = parseTTL("ttl", text); problem != nil {
+			return problem
+		}
+	}
+	if text, ok := e.query.lookUp(parameterInitialTTL); ok {
+		if ensureOptions(operation).InitialTtlMs, problem = parseTTL("initial_ttl", text); problem != nil {
 			return problem
 		}
 	}
@@ -116,8 +128,8 @@ func (e *exchange) completeWrite() *problem {
 	if problem != nil {
 		return problem
 	}
-	if storesValue(e.operation.Type) {
-		e.setEntityTag(result.Version)
+	if e.operation.Type.StoresRow() {
+		e.setKeyHeaders(result)
 	}
 	if e.operation.Type == wire.OpIncrement {
 		e.writeResponse(http.StatusOK, contentTypeText, result.Value)
@@ -125,10 +137,6 @@ func (e *exchange) completeWrite() *problem {
 		e.writeResponse(http.StatusOK, nil, nil)
 	}
 	return nil
-}
-
-func storesValue(operationType wire.OperationType) bool {
-	return operationType == wire.OpPut || operationType == wire.OpIncrement
 }
 
 func ensureOptions(operation *wire.Operation) *wire.OperationOptions {

@@ -37,11 +37,17 @@ paths:
       responses:
         "200":
           description: The value.
-          headers: {ETag: {$ref: "#/components/headers/ETag"}, Kvgate-Action: {$ref: "#/components/headers/Action"}}
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+            Kvgate-Expires-At-Ms: {$ref: "#/components/headers/ExpiresAtMs"}
+            Kvgate-Action: {$ref: "#/components/headers/Action"}
           content: {application/octet-stream: {}}
         "304":
           description: The key has a version that `If-None-Match` lists.
-          headers: {ETag: {$ref: "#/components/headers/ETag"}, Kvgate-Action: {$ref: "#/components/headers/Action"}}
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+            Kvgate-Expires-At-Ms: {$ref: "#/components/headers/ExpiresAtMs"}
+            Kvgate-Action: {$ref: "#/components/headers/Action"}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -60,10 +66,16 @@ paths:
       responses:
         "200":
           description: The key exists.
-          headers: {ETag: {$ref: "#/components/headers/ETag"}, Kvgate-Action: {$ref: "#/components/headers/Action"}}
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+            Kvgate-Expires-At-Ms: {$ref: "#/components/headers/ExpiresAtMs"}
+            Kvgate-Action: {$ref: "#/components/headers/Action"}
         "304":
           description: The key has a version that `If-None-Match` lists.
-          headers: {ETag: {$ref: "#/components/headers/ETag"}, Kvgate-Action: {$ref: "#/components/headers/Action"}}
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+            Kvgate-Expires-At-Ms: {$ref: "#/components/headers/ExpiresAtMs"}
+            Kvgate-Action: {$ref: "#/components/headers/Action"}
         default: {description: The status that GET would return.}
     put:
       operationId: putValue
@@ -80,7 +92,10 @@ paths:
       responses:
         "200":
           description: The value is saved.
-          headers: {ETag: {$ref: "#/components/headers/ETag"}, Kvgate-Action: {$ref: "#/components/headers/Action"}}
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+            Kvgate-Expires-At-Ms: {$ref: "#/components/headers/ExpiresAtMs"}
+            Kvgate-Action: {$ref: "#/components/headers/Action"}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -100,6 +115,7 @@ paths:
       description: An absent key counts as 0. Without `ttl` it keeps the key's expiry.
       parameters:
         - $ref: "#/components/parameters/increment"
+        - $ref: "#/components/parameters/initialTtl"
         - $ref: "#/components/parameters/ttl"
         - $ref: "#/components/parameters/idempotencyKey"
         - $ref: "#/components/parameters/ifMatch"
@@ -107,8 +123,38 @@ paths:
       responses:
         "200":
           description: The new value.
-          headers: {ETag: {$ref: "#/components/headers/ETag"}, Kvgate-Action: {$ref: "#/components/headers/Action"}}
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+            Kvgate-Expires-At-Ms: {$ref: "#/components/headers/ExpiresAtMs"}
+            Kvgate-Action: {$ref: "#/components/headers/Action"}
           content: {text/plain: {schema: {$ref: "#/components/schemas/Decimal"}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "413": {$ref: "#/components/responses/ContentTooLarge"}
+        "422": {$ref: "#/components/responses/UnprocessableContent"}
+        "429": {$ref: "#/components/responses/TooManyRequests"}
+        "503": {$ref: "#/components/responses/ServiceUnavailable"}
+        "504": {$ref: "#/components/responses/GatewayTimeout"}
+    patch:
+      operationId: setTtl
+      summary: Change when a key expires
+      description: It keeps the value, and needs `ttl`.
+      parameters:
+        - $ref: "#/components/parameters/ttl"
+        - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/ifMatch"
+      responses:
+        "200":
+          description: The key has the TTL and a new version.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+            Kvgate-Expires-At-Ms: {$ref: "#/components/headers/ExpiresAtMs"}
+            Kvgate-Action: {$ref: "#/components/headers/Action"}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -160,6 +206,8 @@ paths:
       summary: Read a page of a partition
       parameters:
         - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/start"
+        - $ref: "#/components/parameters/end"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/reverse"
         - $ref: "#/components/parameters/cursor"
@@ -181,6 +229,8 @@ paths:
       summary: Scan without a response body
       parameters:
         - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/start"
+        - $ref: "#/components/parameters/end"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/reverse"
         - $ref: "#/components/parameters/cursor"
@@ -367,6 +417,11 @@ components:
       in: query
       description: The time until the key expires, at most 100 years.
       schema: {$ref: "#/components/schemas/Duration"}
+    initialTtl:
+      name: initial_ttl
+      in: query
+      description: The TTL of a key that this increment creates. It excludes `ttl`.
+      schema: {$ref: "#/components/schemas/Duration"}
     increment:
       name: increment
       in: query
@@ -377,6 +432,16 @@ components:
       name: prefix
       in: query
       description: Only sort keys that start with it.
+      schema: {type: string}
+    start:
+      name: start
+      in: query
+      description: Only sort keys at or above it, also in a reverse scan.
+      schema: {type: string}
+    end:
+      name: end
+      in: query
+      description: Only sort keys below it, unless it is empty.
       schema: {type: string}
     limit:
       name: limit
@@ -467,6 +532,9 @@ components:
       required: true
       description: The key's version, in quotes.
       schema: {type: string, pattern: '^"[1-9][0-9]*"$'}
+    ExpiresAtMs:
+      description: Set when the key has a TTL.
+      schema: {$ref: "#/components/schemas/ExpiryTime"}
     RetryAfter:
       required: true
       description: When to try again, in seconds.
@@ -590,6 +658,10 @@ components:
       description: It only increases for a key, also across delete and re-create.
       type: string
       pattern: "^[1-9][0-9]*$"
+    ExpiryTime:
+      description: When the key expires, in Unix milliseconds by the cluster's clock. It is absent for a key without a TTL.
+      type: integer
+      minimum: 1
     Duration:
       description: A positive number with a unit, such as 500ms, 30s or 1h30m.
       type: string
@@ -625,6 +697,7 @@ components:
             - deadline_exceeded
             - outcome_unknown
         detail: {type: string}
+        failed_index: {type: integer, minimum: 0, description: The index of the operation that made an `atomic` fail.}
         retry_after_ms: {type: integer, minimum: 1}
         request_id: {type: string, description: "With `outcome_unknown`, the ID of the write."}
         request_id_base64: {$ref: "#/components/schemas/Bytes"}
@@ -638,6 +711,7 @@ components:
         sort_key_base64: {$ref: "#/components/schemas/Bytes"}
         value: {$ref: "#/components/schemas/Bytes"}
         version: {$ref: "#/components/schemas/Version"}
+        expires_at_ms: {$ref: "#/components/schemas/ExpiryTime"}
     Page:
       type: object
       required: [items]
@@ -654,23 +728,24 @@ components:
         operations: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Operation"}}
     Operation:
       description: |
-        Every operation needs `partition_key`, except inside `atomic`, which takes puts, deletes, increments and range
-        deletes without `partition_key` or `request_id`. A field and its `_base64` form exclude each other.
+        Every operation needs `partition_key`, except inside `atomic`, which takes puts, deletes, increments, TTL changes
+        and range deletes without `partition_key` or `request_id`. A field and its `_base64` form exclude each other.
 
         | `op` | Required | Optional |
         | --- | --- | --- |
         | `get` | `sort_key` | |
         | `put` | `sort_key`, `value` | `ttl`, `if_version`, `if_absent`, `if_present`, `request_id` |
         | `delete` | `sort_key` | `if_version`, `if_absent`, `if_present`, `request_id` |
-        | `increment` | `sort_key`, `delta` | `ttl`, `if_version`, `if_absent`, `if_present`, `request_id` |
-        | `scan` | | `prefix`, `limit`, `reverse`, `cursor` |
+        | `increment` | `sort_key`, `delta` | `ttl` or `initial_ttl`, `if_version`, `if_absent`, `if_present`, `request_id` |
+        | `set_ttl` | `sort_key`, `ttl` | `if_version`, `request_id` |
+        | `scan` | | `prefix`, `start`, `end`, `limit`, `reverse`, `cursor` |
         | `delete_range` | `prefix` or `all` | `request_id` |
         | `atomic` | `operations` | `request_id` |
       type: object
       required: [op]
       additionalProperties: false
       properties:
-        op: {type: string, enum: [get, put, delete, increment, scan, delete_range, atomic]}
+        op: {type: string, enum: [get, put, delete, increment, set_ttl, scan, delete_range, atomic]}
         partition_key: {type: string, minLength: 1}
         partition_key_base64: {$ref: "#/components/schemas/Bytes"}
         sort_key: {type: string}
@@ -681,6 +756,11 @@ components:
         request_id_base64: {$ref: "#/components/schemas/Bytes"}
         value: {$ref: "#/components/schemas/Bytes"}
         ttl: {$ref: "#/components/schemas/Duration"}
+        initial_ttl: {$ref: "#/components/schemas/Duration"}
+        start: {type: string}
+        start_base64: {$ref: "#/components/schemas/Bytes"}
+        end: {type: string}
+        end_base64: {$ref: "#/components/schemas/Bytes"}
         if_version: {$ref: "#/components/schemas/Integer"}
         if_absent: {type: boolean}
         if_present: {type: boolean}
@@ -704,6 +784,7 @@ components:
         status: {type: integer, description: The HTTP status of the operation.}
         value: {$ref: "#/components/schemas/Bytes"}
         version: {$ref: "#/components/schemas/Version"}
+        expires_at_ms: {$ref: "#/components/schemas/ExpiryTime"}
         items: {type: array, items: {$ref: "#/components/schemas/Item"}}
         next_cursor: {type: string}
         results: {type: array, items: {$ref: "#/components/schemas/Result"}}
@@ -715,5 +796,5 @@ components:
       properties:
         outcome: {type: string, enum: [applied, not_applied]}
         final: {type: boolean, description: "If false, a delayed attempt may still apply."}
-        op: {type: string, enum: [put, delete, increment, delete_range, atomic]}
+        op: {type: string, enum: [put, delete, increment, set_ttl, delete_range, atomic]}
         result: {$ref: "#/components/schemas/Result"}

@@ -20,6 +20,8 @@ type problem struct {
 	RetryAfterMs int64
 	// RequestID is set for an unknown outcome.
 	RequestID []byte
+	// FailedIndex is set if one of its operations made an atomic batch fail.
+	FailedIndex *uint32
 }
 
 func appendProblem(buffer []byte, p *problem) []byte {
@@ -28,6 +30,9 @@ func appendProblem(buffer []byte, p *problem) []byte {
 	buffer = appendString(appendString(buffer, `,"code":`, p.Code), `,"detail":`, p.Detail)
 	if p.RetryAfterMs != 0 {
 		buffer = strconv.AppendInt(append(buffer, `,"retry_after_ms":`...), p.RetryAfterMs, 10)
+	}
+	if p.FailedIndex != nil {
+		buffer = strconv.AppendUint(append(buffer, `,"failed_index":`...), uint64(*p.FailedIndex), 10)
 	}
 	if !utf8.Valid(p.RequestID) {
 		buffer = appendString(buffer, `,"request_id_base64":`, base64.StdEncoding.EncodeToString(p.RequestID))
@@ -65,6 +70,9 @@ func newResultProblem(result *wire.Result, operation *wire.Operation) *problem {
 	}
 	status := getHTTPStatus(code)
 	converted := &problem{Title: http.StatusText(status), Status: status, Code: code.Name(), Detail: cmp.Or(detail, http.StatusText(status))}
+	if result.Detail != nil {
+		converted.FailedIndex = result.Detail.FailedIndex
+	}
 	if code.IsRefusal() {
 		converted.RetryAfterMs = max(result.RetryAfter().Milliseconds(), 1)
 	}

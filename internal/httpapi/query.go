@@ -23,10 +23,15 @@ const (
 	parameterCursor
 	parameterAll
 	parameterPartitionKey
+	parameterInitialTTL
+	parameterStart
+	parameterEnd
 	parameterCount
 )
 
-var parameterNames = [parameterCount]string{"timeout", "ttl", "increment", "limit", "prefix", "reverse", "cursor", "all", "partition_key"}
+var parameterNames = [parameterCount]string{
+	"timeout", "ttl", "increment", "limit", "prefix", "reverse", "cursor", "all", "partition_key", "initial_ttl", "start", "end",
+}
 
 type parameterSet uint16
 
@@ -108,8 +113,8 @@ func parseDuration(name, text string, limit time.Duration) (time.Duration, *prob
 }
 
 // parseTTL returns milliseconds. It rounds up, because 0 would mean no expiry.
-func parseTTL(text string) (uint64, *problem) {
-	ttl, problem := parseDuration("ttl", text, wire.MaxTTL)
+func parseTTL(name, text string) (uint64, *problem) {
+	ttl, problem := parseDuration(name, text, wire.MaxTTL)
 	return uint64((ttl + time.Millisecond - 1) / time.Millisecond), problem
 }
 

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"strconv"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // Constant header values are shared, which saves an allocation each. net/http does not modify them.
@@ -17,8 +19,11 @@ var (
 	connectionClose    = []string{"close"}
 )
 
-func (e *exchange) setEntityTag(version uint64) {
-	e.writer.Header()["ETag"] = []string{formatEntityTag(version)}
+func (e *exchange) setKeyHeaders(result *wire.Result) {
+	e.writer.Header()["ETag"] = []string{formatEntityTag(result.Version)}
+	if result.ExpiresAtMs != 0 {
+		e.writer.Header()["Kvgate-Expires-At-Ms"] = []string{strconv.FormatUint(result.ExpiresAtMs, 10)}
+	}
 }
 
 func (e *exchange) writeResponse(status int, contentType []string, body []byte) {

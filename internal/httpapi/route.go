@@ -19,20 +19,21 @@ type endpoint struct {
 
 // resource is the endpoints of one kind of path. HEAD is served by get.
 type resource struct {
-	get, put, post, delete *endpoint
-	allow                  string
+	get, put, post, patch, delete *endpoint
+	allow                         string
 }
 
 var (
 	keyResource = resource{
 		get:    &endpoint{serve: (*exchange).serveGet, acceptsRequestID: true, acceptsConditions: true},
 		put:    &endpoint{serve: (*exchange).servePut, parameters: newParameterSet(parameterTTL), acceptsRequestID: true, acceptsConditions: true},
-		post:   &endpoint{serve: (*exchange).serveIncrement, parameters: newParameterSet(parameterIncrement, parameterTTL), acceptsRequestID: true, acceptsConditions: true},
+		post:   &endpoint{serve: (*exchange).serveIncrement, parameters: newParameterSet(parameterIncrement, parameterTTL, parameterInitialTTL), acceptsRequestID: true, acceptsConditions: true},
+		patch:  &endpoint{serve: (*exchange).serveSetTTL, parameters: newParameterSet(parameterTTL), acceptsRequestID: true, acceptsConditions: true},
 		delete: &endpoint{serve: (*exchange).serveDelete, acceptsRequestID: true, acceptsConditions: true},
-		allow:  "GET, HEAD, PUT, POST, DELETE",
+		allow:  "GET, HEAD, PUT, POST, PATCH, DELETE",
 	}
 	partitionResource = resource{
-		get:    &endpoint{serve: (*exchange).serveScan, parameters: newParameterSet(parameterLimit, parameterPrefix, parameterReverse, parameterCursor), acceptsRequestID: true},
+		get:    &endpoint{serve: (*exchange).serveScan, parameters: newParameterSet(parameterLimit, parameterPrefix, parameterStart, parameterEnd, parameterReverse, parameterCursor), acceptsRequestID: true},
 		delete: &endpoint{serve: (*exchange).serveDeleteRange, parameters: newParameterSet(parameterAll, parameterPrefix), acceptsRequestID: true},
 		allow:  "GET, HEAD, DELETE",
 	}
@@ -55,6 +56,8 @@ func (r *resource) findEndpoint(method string) *endpoint {
 		return r.put
 	case http.MethodPost:
 		return r.post
+	case http.MethodPatch:
+		return r.patch
 	case http.MethodDelete:
 		return r.delete
 	}

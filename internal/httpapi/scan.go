@@ -15,6 +15,7 @@ const (
 func (e *exchange) serveScan() *problem {
 	options := ensureOptions(&e.operation)
 	e.operation.Type, e.operation.SortKey, options.Limit = wire.OpScan, []byte(e.query.values[parameterPrefix]), wire.DefaultScanLimit
+	options.StartKey, options.EndKey = []byte(e.query.values[parameterStart]), []byte(e.query.values[parameterEnd])
 	var problem *problem
 	if options.Reverse, problem = e.query.parseBoolean(parameterReverse); problem != nil {
 		return problem
@@ -60,9 +61,8 @@ func (e *exchange) fetchPage() (*wire.ResultDetail, *problem) {
 			break
 		}
 		e.call.SetTimeout(remaining)
-		e.operation.Options = &wire.OperationOptions{
-			Limit: uint32(limit - len(page.Items)), Reverse: e.operation.Options.Reverse, ResumeAfter: page.ResumeAfter,
-		}
+		e.operation.Options = e.operation.Options.CloneVT()
+		e.operation.Options.Limit, e.operation.Options.ResumeAfter = uint32(limit-len(page.Items)), page.ResumeAfter
 	}
 	return page, nil
 }
@@ -78,6 +78,7 @@ func (w *jsonWriter) writePageFields(scan *wire.Operation, page *wire.ResultDeta
 		}
 		w.writeBase64(`,"value":`, item.Value)
 		w.writeVersion(item.Version)
+		w.writeExpiry(item.ExpiresAtMs)
 		w.writeText("}")
 	})
 	if resumeAfter := page.GetResumeAfter(); resumeAfter != nil {

@@ -6,7 +6,7 @@ import (
 )
 
 // The first page of a scan leaves the rows that it passed in the partition cache, up to these limits.
-// Later pages do not, because a traversal reads each of them once.
+// Later pages do not, because a traversal reads each of them once. Neither does a scan with a start or end key.
 const (
 	maxRecordedRows  = 256
 	maxRecordedBytes = 256 << 10

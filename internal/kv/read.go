@@ -308,7 +308,7 @@ func (step *readStep) setGetResult(stored layout.Row) {
 	case stored.IsExpired(call.NowMs):
 		call.NeedsLog = true
 	default:
-		call.Result.Value, call.Result.Version = stored.Value, stored.Version
+		call.Result.Value, call.Result.Version, call.Result.ExpiresAtMs = stored.Value, stored.Version, stored.ExpiresAtMs
 		call.observeExpiry(stored)
 	}
 }
@@ -323,4 +323,5 @@ func checkOwnership(state *wire.ShardState, hash uint64) *wire.Result {
 
 func setResult(target, source *wire.Result) {
 	target.Code, target.Value, target.Version, target.Detail = source.Code, source.Value, source.Version, source.Detail
+	target.ExpiresAtMs = source.ExpiresAtMs
 }

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/kiwave/kvgate/internal/kv/cache"
 	"github.com/kiwave/kvgate/internal/kv/layout"
@@ -61,7 +62,7 @@ func (v *view) executeScan(target partition, step readStep, budget *responseBudg
 	defer scanner.stop()
 	v.arena.expectedValueCount += page.limit
 	var recorder scanRecorder
-	if step.cacheEpoch%2 == 0 && (options == nil || options.ResumeAfter == nil) {
+	if step.cacheEpoch%2 == 0 && (options == nil || options.ResumeAfter == nil && len(options.StartKey)+len(options.EndKey) == 0) {
 		recorder.rows = v.scratch.Reset()
 	}
 	err = page.fill(func() (cursorPosition, error) { return recorder.advanceScanner(scanner, page.Prefix) }, step, &v.arena)
@@ -73,9 +74,15 @@ func (v *view) executeScan(target partition, step readStep, budget *responseBudg
 	return err
 }
 
-// getScanBounds intersects the keys that have prefix with the keys that follow options.ResumeAfter.
+// getScanBounds intersects the keys that have prefix with the range of options, and with the keys that follow options.ResumeAfter.
 func getScanBounds(target partition, prefix []byte, options *wire.OperationOptions) (lower, upper []byte) {
 	lower, upper = prefix, layout.GetPrefixEnd(prefix)
+	if start := options.GetStartKey(); len(start) > 0 {
+		lower = slices.MaxFunc([][]byte{lower, target.encodeRowKey(start)}, bytes.Compare)
+	}
+	if end := options.GetEndKey(); len(end) > 0 {
+		upper = slices.MinFunc([][]byte{upper, target.encodeRowKey(end)}, bytes.Compare)
+	}
 	if options == nil || options.ResumeAfter == nil {
 		return lower, upper
 	}
@@ -132,7 +139,7 @@ func (p *scanPage) addItem(sortKey []byte, stored layout.Row, values *arena) {
 	}
 	item := &p.itemSlab[0]
 	p.itemSlab = p.itemSlab[1:]
-	item.SortKey, item.Value, item.Version = sortKey, stored.Value, stored.Version
+	item.SortKey, item.Value, item.Version, item.ExpiresAtMs = sortKey, stored.Value, stored.Version, stored.ExpiresAtMs
 	if !p.isFromCache {
 		values.expectedValueCount--
 		item.SortKey, item.Value = values.copyBytes(sortKey), values.copyBytes(stored.Value)

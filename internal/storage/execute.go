@@ -262,7 +262,7 @@ func (n *Node) admitWrites(member *replica.Replica, request *wire.Request) *wire
 
 func addsData(operations []*wire.Operation) bool {
 	for _, operation := range operations {
-		if operation.Type == wire.OpPut || operation.Type == wire.OpIncrement || operation.Type == wire.OpRestore ||
+		if operation.Type.StoresRow() || operation.Type == wire.OpRestore ||
 			operation.HasRedisFlag(wire.RedisAddsData) || addsData(operation.GetOptions().GetOperations()) {
 			return true
 		}

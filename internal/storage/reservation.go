@@ -85,7 +85,7 @@ func (m *resultMemory) coverResults(count int, getResult func(index int) (*wire.
 			isCovered = m.charge.TryAdd(sizeBytes) && isCovered
 		default:
 			if refusal := m.Reserve(sizeBytes); refusal != nil {
-				result.Code, result.Value, result.Version, result.Detail = refusal.Code, nil, 0, refusal.Detail
+				result.Code, result.Value, result.Version, result.ExpiresAtMs, result.Detail = refusal.Code, nil, 0, 0, refusal.Detail
 			}
 		}
 	}

@@ -30,7 +30,7 @@ func ApplyCursor(scan *Operation, text string) *Result {
 	if err != nil || len(cursor) < cursorHeaderBytes || cursor[0] != cursorFormatVersion ||
 		binary.BigEndian.Uint32(cursor[1:]) != computeCursorChecksum(scan, cursor[cursorHeaderBytes:]) {
 		return NewFailure(CodeInvalidArgument,
-			"cursor=%.100q is not a next cursor of a scan with this partition key, prefix and direction", text)
+			"cursor=%.100q is not a next cursor of a scan with this partition key, prefix, range and direction", text)
 	}
 	if scan.Options == nil {
 		scan.Options = &OperationOptions{}
@@ -46,7 +46,11 @@ func computeCursorChecksum(scan *Operation, resumeAfter []byte) uint32 {
 	if scan.GetOptions().GetReverse() {
 		content[0] = 1
 	}
-	for _, field := range [][]byte{scan.GetPartitionKey(), scan.GetSortKey(), resumeAfter} {
+	fields := [][]byte{scan.GetPartitionKey(), scan.GetSortKey(), resumeAfter}
+	if start, end := scan.GetOptions().GetStartKey(), scan.GetOptions().GetEndKey(); len(start)+len(end) > 0 {
+		fields = append(fields, start, end)
+	}
+	for _, field := range fields {
 		content = append(binary.AppendUvarint(content, uint64(len(field))), field...)
 	}
 	return crc32.ChecksumIEEE(content)

@@ -289,6 +289,8 @@ const (
 	// position; see key_listing.go. Each item has a key as its sort_key and the name of its type as its value.
 	// resume_after is the next position, absent after the last shard, and Result.version counts the rows examined.
 	OperationType_OPERATION_TYPE_LIST_KEYS OperationType = 12
+	// Gives an existing key the TTL options.ttl_ms and a new version, and keeps its value.
+	OperationType_OPERATION_TYPE_SET_TTL OperationType = 13
 	// value is a RestoreStep for options.hash_range. Gateways reject it.
 	OperationType_OPERATION_TYPE_RESTORE OperationType = 100
 )
@@ -309,6 +311,7 @@ var (
 		10:  "OPERATION_TYPE_REDIS_READ",
 		11:  "OPERATION_TYPE_REDIS_WRITE",
 		12:  "OPERATION_TYPE_LIST_KEYS",
+		13:  "OPERATION_TYPE_SET_TTL",
 		100: "OPERATION_TYPE_RESTORE",
 	}
 	OperationType_value = map[string]int32{
@@ -325,6 +328,7 @@ var (
 		"OPERATION_TYPE_REDIS_READ":   10,
 		"OPERATION_TYPE_REDIS_WRITE":  11,
 		"OPERATION_TYPE_LIST_KEYS":    12,
+		"OPERATION_TYPE_SET_TTL":      13,
 		"OPERATION_TYPE_RESTORE":      100,
 	}
 )
@@ -443,7 +447,7 @@ func (x *Operation) GetOptions() *OperationOptions {
 
 type OperationOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Put and increment. 0 means no expiry for a put, and keeps the expiry for an increment.
+	// Put, increment and set TTL. 0 means no expiry for a put, and keeps the expiry for an increment.
 	TtlMs uint64 `protobuf:"varint,1,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// Put, delete and increment: the key must exist with this version. 0 means no condition.
 	IfVersion uint64 `protobuf:"varint,2,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
@@ -466,7 +470,12 @@ type OperationOptions struct {
 	HashRange *HashRange `protobuf:"bytes,10,opt,name=hash_range,json=hashRange,proto3" json:"hash_range,omitempty"`
 	// Put: the expiry time in Unix milliseconds, or 0. It replaces ttl_ms, which a node of a release
 	// without this field uses.
-	ExpiresAtMs   uint64 `protobuf:"varint,11,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	ExpiresAtMs uint64 `protobuf:"varint,11,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// Increment: the TTL of a key that the increment creates. An existing key keeps its expiry.
+	InitialTtlMs uint64 `protobuf:"varint,20,opt,name=initial_ttl_ms,json=initialTtlMs,proto3" json:"initial_ttl_ms,omitempty"`
+	// Scan: only sort keys from start_key up to, but without, end_key, in either direction. Empty means no bound.
+	StartKey      []byte `protobuf:"bytes,21,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey        []byte `protobuf:"bytes,22,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +587,27 @@ func (x *OperationOptions) GetExpiresAtMs() uint64 {
 	return 0
 }
 
+func (x *OperationOptions) GetInitialTtlMs() uint64 {
+	if x != nil {
+		return x.InitialTtlMs
+	}
+	return 0
+}
+
+func (x *OperationOptions) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *OperationOptions) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
 // HashRange is an inclusive range of partition hashes.
 type HashRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -639,7 +669,9 @@ type Result struct {
 	// Get, put and increment: the key's version. Delete: the removed version, or 0 if absent.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// Absent for a successful get, put, delete or increment, and for CODE_NOT_FOUND.
-	Detail        *ResultDetail `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail *ResultDetail `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Get, and from entry version 3 also put, increment and set TTL: the key's expiry time in Unix milliseconds, or 0.
+	ExpiresAtMs   uint64 `protobuf:"varint,5,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -702,6 +734,13 @@ func (x *Result) GetDetail() *ResultDetail {
 	return nil
 }
 
+func (x *Result) GetExpiresAtMs() uint64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
 type ResultDetail struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cause of an error, with the parameter and its value.
@@ -721,7 +760,9 @@ type ResultDetail struct {
 	// From a storage node, with CODE_OVERLOADED: the size of the read's result, for which no memory was reserved.
 	RequiredBytes uint32 `protobuf:"varint,30,opt,name=required_bytes,json=requiredBytes,proto3" json:"required_bytes,omitempty"`
 	// If a request ID was rejected for the time that it embeds: the shard's time, in Unix milliseconds.
-	ShardTimeMs   uint64 `protobuf:"varint,20,opt,name=shard_time_ms,json=shardTimeMs,proto3" json:"shard_time_ms,omitempty"`
+	ShardTimeMs uint64 `protobuf:"varint,20,opt,name=shard_time_ms,json=shardTimeMs,proto3" json:"shard_time_ms,omitempty"`
+	// Failed atomic batch, from entry version 3: the index of the operation that failed.
+	FailedIndex   *uint32 `protobuf:"varint,21,opt,name=failed_index,json=failedIndex,proto3,oneof" json:"failed_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -819,11 +860,20 @@ func (x *ResultDetail) GetShardTimeMs() uint64 {
 	return 0
 }
 
+func (x *ResultDetail) GetFailedIndex() uint32 {
+	if x != nil && x.FailedIndex != nil {
+		return *x.FailedIndex
+	}
+	return 0
+}
+
 type Item struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SortKey       []byte                 `protobuf:"bytes,1,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	SortKey []byte                 `protobuf:"bytes,1,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
+	Value   []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// The expiry time in Unix milliseconds, or 0.
+	ExpiresAtMs   uint64 `protobuf:"varint,4,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -875,6 +925,13 @@ func (x *Item) GetValue() []byte {
 func (x *Item) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Item) GetExpiresAtMs() uint64 {
+	if x != nil {
+		return x.ExpiresAtMs
 	}
 	return 0
 }
@@ -1996,7 +2053,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\fR\trequestId\x125\n" +
-	"\aoptions\x18\x06 \x01(\v2\x1b.kvgate.v1.OperationOptionsR\aoptions\"\x92\x03\n" +
+	"\aoptions\x18\x06 \x01(\v2\x1b.kvgate.v1.OperationOptionsR\aoptions\"\xee\x03\n" +
 	"\x10OperationOptions\x12\x15\n" +
 	"\x06ttl_ms\x18\x01 \x01(\x04R\x05ttlMs\x12\x1d\n" +
 	"\n" +
@@ -2014,16 +2071,20 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\n" +
 	"hash_range\x18\n" +
 	" \x01(\v2\x14.kvgate.v1.HashRangeR\thashRange\x12\"\n" +
-	"\rexpires_at_ms\x18\v \x01(\x04R\vexpiresAtMsB\x0f\n" +
+	"\rexpires_at_ms\x18\v \x01(\x04R\vexpiresAtMs\x12$\n" +
+	"\x0einitial_ttl_ms\x18\x14 \x01(\x04R\finitialTtlMs\x12\x1b\n" +
+	"\tstart_key\x18\x15 \x01(\fR\bstartKey\x12\x17\n" +
+	"\aend_key\x18\x16 \x01(\fR\x06endKeyB\x0f\n" +
 	"\r_resume_after\"5\n" +
 	"\tHashRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x06R\x04last\"\x8e\x01\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\"\xb2\x01\n" +
 	"\x06Result\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.kvgate.v1.CodeR\x04code\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12/\n" +
-	"\x06detail\x18\x04 \x01(\v2\x17.kvgate.v1.ResultDetailR\x06detail\"\x8b\x03\n" +
+	"\x06detail\x18\x04 \x01(\v2\x17.kvgate.v1.ResultDetailR\x06detail\x12\"\n" +
+	"\rexpires_at_ms\x18\x05 \x01(\x04R\vexpiresAtMs\"\xc4\x03\n" +
 	"\fResultDetail\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12.\n" +
@@ -2033,12 +2094,15 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\aresults\x18\x06 \x03(\v2\x11.kvgate.v1.ResultR\aresults\x123\n" +
 	"\aoutcome\x18\a \x01(\v2\x19.kvgate.v1.RequestOutcomeR\aoutcome\x12%\n" +
 	"\x0erequired_bytes\x18\x1e \x01(\rR\rrequiredBytes\x12\"\n" +
-	"\rshard_time_ms\x18\x14 \x01(\x04R\vshardTimeMsB\x0f\n" +
-	"\r_resume_after\"Q\n" +
+	"\rshard_time_ms\x18\x14 \x01(\x04R\vshardTimeMs\x12&\n" +
+	"\ffailed_index\x18\x15 \x01(\rH\x01R\vfailedIndex\x88\x01\x01B\x0f\n" +
+	"\r_resume_afterB\x0f\n" +
+	"\r_failed_index\"u\n" +
 	"\x04Item\x12\x19\n" +
 	"\bsort_key\x18\x01 \x01(\fR\asortKey\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xac\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\"\n" +
+	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\"\xac\x01\n" +
 	"\x0eRequestOutcome\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x14\n" +
 	"\x05final\x18\x02 \x01(\bR\x05final\x12)\n" +
@@ -2192,7 +2256,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x14CODE_OUTCOME_UNKNOWN\x10\x10\x12\x16\n" +
 	"\x12CODE_RESPONSE_FULL\x10\x11\x12\x13\n" +
 	"\x0fCODE_NOT_LEADER\x10\x12\x12\x17\n" +
-	"\x13CODE_RESULT_EXPIRED\x10\x13*\xa3\x03\n" +
+	"\x13CODE_RESULT_EXPIRED\x10\x13*\xbf\x03\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_GET\x10\x01\x12\x16\n" +
@@ -2208,6 +2272,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_REDIS_WRITE\x10\v\x12\x1c\n" +
 	"\x18OPERATION_TYPE_LIST_KEYS\x10\f\x12\x1a\n" +
+	"\x16OPERATION_TYPE_SET_TTL\x10\r\x12\x1a\n" +
 	"\x16OPERATION_TYPE_RESTORE\x10dB(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
 
 var (

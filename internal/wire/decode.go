@@ -35,6 +35,7 @@ const (
 	tagResultValue           = 2<<3 | bytesType
 	tagResultVersion         = 3<<3 | varintType
 	tagResultDetail          = 4<<3 | bytesType
+	tagResultExpiresAt       = 5<<3 | varintType
 	tagDetailItems           = 4<<3 | bytesType
 	tagDetailResults         = 6<<3 | bytesType
 	tagDetailOutcome         = 7<<3 | bytesType
@@ -156,6 +157,8 @@ func (a *Arena) decodeResult(result *Result, data []byte, depth int) error {
 			result.Value = reader.getBytes()
 		case tagResultVersion:
 			result.Version = reader.varint
+		case tagResultExpiresAt:
+			result.ExpiresAtMs = reader.varint
 		case tagResultDetail:
 			reader.err = a.decodeDetail(allocateIfNil(&result.Detail), reader.getBytes(), depth)
 		default:

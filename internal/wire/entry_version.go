@@ -63,7 +63,7 @@ func (x *Operation) checkDecodable() error {
 		if failure := validateRedisProgram(x); failure.GetCode() == CodeInvalidArgument {
 			return errors.New(failure.Detail.Message)
 		}
-	case x.Type < OpGet || x.Type > OpResolve:
+	case !x.isRowOperation():
 		return fmt.Errorf("operation type=%d is unknown", x.Type)
 	}
 	for index, nested := range x.GetOptions().GetOperations() {

@@ -13,6 +13,7 @@ const (
 	OpAtomicBatch = OperationType_OPERATION_TYPE_ATOMIC_BATCH
 	OpLookup      = OperationType_OPERATION_TYPE_LOOKUP
 	OpResolve     = OperationType_OPERATION_TYPE_RESOLVE
+	OpSetTTL      = OperationType_OPERATION_TYPE_SET_TTL
 	OpRestore     = OperationType_OPERATION_TYPE_RESTORE
 )
 
@@ -48,15 +49,29 @@ func (x *Operation) IsWrite() bool {
 	return x.Type != OpGet && x.Type != OpScan && x.Type != OpLookup && x.Type != OpRedisRead && x.Type != OpListKeys
 }
 
+// isRowOperation reports whether the type is known, and is validated by its sort key, value and options.
+func (x *Operation) isRowOperation() bool {
+	return x.Type >= OpGet && x.Type <= OpResolve || x.Type == OpSetTTL
+}
+
+// StoresRow reports whether a successful operation of this type gives its key a new version.
+func (x OperationType) StoresRow() bool {
+	return x == OpPut || x == OpIncrement || x == OpSetTTL
+}
+
 // HasSingleKey reports whether the operation touches only the key that it names.
 func (x *Operation) HasSingleKey() bool {
-	return x.Type == OpGet || x.Type == OpPut || x.Type == OpDelete || x.Type == OpIncrement
+	return x.Type == OpGet || x.Type == OpPut || x.Type == OpDelete || x.Type == OpIncrement || x.Type == OpSetTTL
 }
 
 // PayloadBytes returns the size that counts toward MaxBatchBytes.
 func (x *Operation) PayloadBytes() int {
 	size := len(x.PartitionKey) + len(x.SortKey) + len(x.Value) + len(x.RequestId)
-	for _, nested := range x.GetOptions().GetOperations() {
+	if x.Options == nil {
+		return size
+	}
+	size += len(x.Options.StartKey) + len(x.Options.EndKey)
+	for _, nested := range x.Options.Operations {
 		size += len(nested.SortKey) + len(nested.Value)
 	}
 	return size

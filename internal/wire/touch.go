@@ -90,7 +90,7 @@ func (f *CommandFootprint) addOperation(encoded []byte) error {
 	}
 	switch hash := PartitionHash(partitionKey); operationType {
 	case OpGet, OpScan, OpRedisRead, OpListKeys, OpLookup, OpResolve:
-	case OpPut, OpDelete, OpIncrement:
+	case OpPut, OpDelete, OpIncrement, OpSetTTL:
 		f.Hashes = append(f.Hashes, hashTouchedKey(hash, sortKey), hash+anyWriteOffset)
 	case OpDeleteRange, OpAtomicBatch, OpRedisWrite:
 		f.Hashes = append(f.Hashes, hash+rangeWriteOffset, hash+anyWriteOffset)

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"bytes"
+	"cmp"
 	"math"
 	"time"
 )
@@ -108,7 +110,7 @@ func validateFields(operation *Operation) *Result {
 	if operation.Type == OpListKeys {
 		return validateKeyListing(operation)
 	}
-	if operation.Type < OpGet || operation.Type > OpResolve {
+	if !operation.isRowOperation() {
 		return NewFailure(CodeInvalidArgument, "operation type=%d is unknown", operation.Type)
 	}
 	if failure := checkSize("sort_key", len(operation.SortKey), MaxKeyBytes); failure != nil {
@@ -120,6 +122,9 @@ func validateFields(operation *Operation) *Result {
 	if len(operation.Value) > 0 && operation.Type != OpPut {
 		return NewFailure(CodeInvalidArgument, "value is only valid for a put")
 	}
+	if operation.Type == OpSetTTL && operation.GetOptions().GetTtlMs() == 0 {
+		return NewFailure(CodeInvalidArgument, "ttl is missing")
+	}
 	if operation.Options == nil {
 		return nil
 	}
@@ -127,13 +132,17 @@ func validateFields(operation *Operation) *Result {
 }
 
 func validateOptions(operationType OperationType, options *OperationOptions) *Result {
-	storesValue := operationType == OpPut || operationType == OpIncrement
+	storesValue := operationType.StoresRow()
 	hasCondition := options.IfVersion != 0 || options.IfAbsent || options.IfPresent
 	switch {
 	case options.TtlMs > uint64(MaxTTL/time.Millisecond):
 		return NewFailure(CodeInvalidArgument, "ttl=%dms exceeds the limit of %s", options.TtlMs, MaxTTL)
 	case options.TtlMs != 0 && !storesValue:
 		return NewFailure(CodeInvalidArgument, "ttl=%dms is only valid for a put or an increment", options.TtlMs)
+	case options.InitialTtlMs > uint64(MaxTTL/time.Millisecond):
+		return NewFailure(CodeInvalidArgument, "initial_ttl=%dms exceeds the limit of %s", options.InitialTtlMs, MaxTTL)
+	case options.InitialTtlMs != 0 && (operationType != OpIncrement || options.TtlMs != 0):
+		return NewFailure(CodeInvalidArgument, "initial_ttl=%dms is only valid for an increment without a ttl", options.InitialTtlMs)
 	case options.ExpiresAtMs != 0 && (operationType != OpPut || options.ExpiresAtMs > math.MaxInt64):
 		return NewFailure(CodeInvalidArgument, "expires_at_ms=%d is only valid for a put, and below 2^63", options.ExpiresAtMs)
 	case hasCondition && !storesValue && operationType != OpDelete:
@@ -145,7 +154,19 @@ func validateOptions(operationType OperationType, options *OperationOptions) *Re
 	case options.HashRange != nil && operationType != OpLookup:
 		return NewFailure(CodeInvalidArgument, "hash_range is reserved for gateways")
 	}
-	return checkSize("cursor", len(options.ResumeAfter), MaxKeyBytes)
+	return validateScanRange(operationType, options)
+}
+
+func validateScanRange(operationType OperationType, options *OperationOptions) *Result {
+	start, end := options.StartKey, options.EndKey
+	switch {
+	case len(start)+len(end) > 0 && operationType != OpScan:
+		return NewFailure(CodeInvalidArgument, "start and end are only valid for a scan")
+	case len(end) > 0 && bytes.Compare(start, end) > 0:
+		return NewFailure(CodeInvalidArgument, "start=%.100q is above end=%.100q; start is the lower bound, also in a reverse scan", start, end)
+	}
+	return cmp.Or(checkSize("start", len(start), MaxKeyBytes), checkSize("end", len(end), MaxKeyBytes),
+		checkSize("cursor", len(options.ResumeAfter), MaxKeyBytes))
 }
 
 func validateAtomicBatch(operations []*Operation) *Result {
@@ -154,9 +175,9 @@ func validateAtomicBatch(operations []*Operation) *Result {
 	}
 	for index, operation := range operations {
 		switch operation.Type {
-		case OpPut, OpDelete, OpIncrement, OpDeleteRange:
+		case OpPut, OpDelete, OpIncrement, OpDeleteRange, OpSetTTL:
 		default:
-			return NewFailure(CodeInvalidArgument, "operations[%d] of an atomic batch must be a put, delete, increment or range delete", index)
+			return NewFailure(CodeInvalidArgument, "operations[%d] of an atomic batch must be a put, delete, increment, range delete or TTL change", index)
 		}
 		if len(operation.PartitionKey) > 0 || len(operation.RequestId) > 0 {
 			return NewFailure(CodeInvalidArgument, "operations[%d] of an atomic batch has its own partition_key or request_id", index)
