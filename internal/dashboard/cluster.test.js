@@ -16,6 +16,7 @@ await test("a page that is opened later names the lost gateway and a copyable ke
   await page.getByText("Live", { exact: true }).waitFor();
   await page.locator("#lost-gateways").getByText(LOST_ADDRESS, { exact: true }).waitFor();
   await page.locator("#totals div", { hasText: `Gateways${GATEWAY_COUNT}1 not answering` }).waitFor();
+  await page.locator("#actions").getByText("chat", { exact: true }).waitFor();
   await page.locator("#partitions").getByText(HOT_KEY, { exact: true }).waitFor();
   if (DASHBOARD_SCREENSHOTS)
     await page.screenshot({ path: path.join(DASHBOARD_SCREENSHOTS, "cluster.png"), fullPage: true });

@@ -17,10 +17,14 @@ import (
 	"github.com/kiwave/kvgate/internal/localcluster"
 )
 
-var dashboardGatewayCount = flag.Int("dashboard-gateways", 3, "gateway processes of TestDashboardNamesAGatewayThatWasPausedEarlier")
+// The full form of the test is -dashboard-gateways 600 -dashboard-pause 30s.
+var (
+	dashboardGatewayCount  = flag.Int("dashboard-gateways", 3, "gateway processes of the browser test")
+	dashboardPauseDuration = flag.Duration("dashboard-pause", 0, "least time from the gateway's pause to the opening of the page")
+)
 
 func TestDashboardNamesAGatewayThatWasPausedEarlier(t *testing.T) {
-	const pageDirectory, hotKey, pauseDuration = "../../internal/dashboard", `user:{"path":"a\b"}`, 30 * time.Second
+	const pageDirectory, hotKey = "../../internal/dashboard", `user:{"path":"a\b"}`
 	chromiumPath, err := exec.LookPath("chromium")
 	if _, moduleErr := os.Stat(pageDirectory + "/node_modules/playwright-core"); err != nil || moduleErr != nil || testing.Short() {
 		t.Skip("is not short, and needs chromium on PATH and `make lint-dashboard` for playwright-core")
@@ -30,10 +34,10 @@ func TestDashboardNamesAGatewayThatWasPausedEarlier(t *testing.T) {
 	paused := c.Manifest().Nodes[c.Layout().StorageCount+1]
 	requireNoError(t, c.Signal(paused.Name, syscall.SIGSTOP))
 	defer func() { requireNoError(t, c.Kill(paused.Name)) }()
-	time.Sleep(pauseDuration)
-	if status := c.requireCommand(t, "status"); !strings.Contains(status, "Gateway "+paused.Address+" is lost since") {
-		t.Errorf("the status does not name address=%s:\n%s", paused.Address, status)
-	}
+	time.Sleep(*dashboardPauseDuration)
+	waitUntil(c.ctx, t, "the status names the paused gateway", func() bool {
+		return strings.Contains(c.requireCommand(t, "status"), "Gateway "+paused.Address+" is lost since")
+	})
 
 	kv, err := c.dialClient(t, client.Config{TLS: c.trust, Token: c.createToken(t, "chat", "default")})
 	requireNoError(t, err)
