@@ -90,6 +90,7 @@ func (e *execution) start(now time.Time) {
 			e.quorum.leaderOnlyCount++
 		}
 	}
+	e.refuseWritesIfShardIsFullLocked(now)
 	if e.gateway.addExecution(e) {
 		e.startQuorumReadsLocked(now)
 		e.dispatchLocked(now)

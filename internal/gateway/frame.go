@@ -196,6 +196,7 @@ func (g *Gateway) recordResponse(now time.Time, node *storageNode, sentAt time.T
 	}
 	g.concurrency.ObserveFleetMean(now, float64(load.GetFleetMeanConcurrency()))
 	g.recordStorageReport(now, node, load.GetShedReport())
+	g.recordFullShards(age, node, load.GetFullShardIds())
 }
 
 // failFrameLocked parks the tasks of a frame that got no response.

@@ -82,7 +82,9 @@ type Gateway struct {
 	seedChannels *transport.Pool
 	// storageSheddingUntil is when every node's report has expired, relative to startedAt.
 	storageSheddingUntil atomic.Int64
-	hotPartitions        hotPartitionSet
+	// fullShardsUntil is the same for the nodes' fullShards.
+	fullShardsUntil atomic.Int64
+	hotPartitions   hotPartitionSet
 	// parked counts the requests that wait for a leader.
 	parked ledger.Destination
 

@@ -25,6 +25,8 @@ type storageNode struct {
 	waiting   ledger.Destination
 	report    atomic.Pointer[admission.Report]
 	stopWatch context.CancelFunc
+	// fullShards is nil while all of the node's shards accept data.
+	fullShards atomic.Pointer[fullShardList]
 	// reportedAt is the gateway's age at the last report to this node.
 	reportedAt atomic.Int64
 	// failingSince is the gateway's age at the first of consecutive failed dials, or 0.

@@ -2,12 +2,14 @@ package sim_test
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/sim"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -115,6 +117,33 @@ func TestEquallyFullDisksMoveNoLeader(t *testing.T) {
 		setFreePercent(leaderName, 80)
 		if time.Sleep(time.Second); s.FindLeader(1) == leaderName {
 			t.Errorf("node=%s has the only full disk, and still leads", leaderName)
+		}
+	}, useSmallDisk)
+}
+
+func TestActionOnFullDisksAppliesNoneOfABatchWithAPut(t *testing.T) {
+	runScenario(t, sim.Options{ShardCount: 3}, func(t *testing.T, s *scenario) {
+		s.putValues(20, 100, 0)
+		for _, name := range s.StorageNames() {
+			s.DiskFaults(name).SetFreeBytes(smallReserveBytes * 8 / 10)
+		}
+		time.Sleep(time.Second)
+		var reads, writes client.Batch
+		for key := range s.acknowledged {
+			reads.Get(key)
+			writes.Delete(key)
+		}
+		writes.Put(s.getUnusedKey(), nil)
+		ctx := client.WithAction(t.Context())
+		_, err := s.kv.Do(ctx, &reads)
+		s.requireNoError(err)
+		results, _ := s.kv.Do(ctx, &writes)
+		if err := results[writes.Len()-1].Err; !errors.Is(err, client.ErrUnavailable) {
+			t.Fatalf("the put returned error=%v, expected a refusal", err)
+		}
+		s.verifyValues()
+		for key := range s.acknowledged {
+			s.requireNoError(s.kv.Delete(ctx, key))
 		}
 	}, useSmallDisk)
 }

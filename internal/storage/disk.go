@@ -70,6 +70,8 @@ type diskHealth struct {
 	fullAt time.Duration
 	// isCompacted means that the disk is full and that reclamation has found no more tables to compact.
 	isCompacted atomic.Bool
+	// fullShardIDs is Load.FullShardIds as of the last tick, or nil if there are none.
+	fullShardIDs atomic.Pointer[[]uint64]
 	// reclaimUntil is the uptime until which the effects of a low disk last.
 	reclaimUntil atomic.Int64
 	// snapshotsRefusedUntil is the uptime until which a full disk accepts no snapshot.

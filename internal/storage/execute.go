@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -197,6 +198,7 @@ func (e *execution) reply(response *wire.Response) {
 		QueueDelayUs:     uint32(controller.GetDelay(now, admission.Queue).Microseconds()),
 		ResidenceUs:      uint32(now.Sub(e.call.ReceivedAt).Microseconds()),
 		ShedReport:       convertReport(controller.GetReport()),
+		FullShardIds:     e.node.getFullShardIDs(),
 	}
 	if report := e.request.ConcurrencyReport; report != nil {
 		response.Load.FleetMeanConcurrency = e.node.gateways.load.exchangeReport(now, report, len(e.node.gateways.list.load().GetAddresses()))
@@ -247,7 +249,7 @@ func (n *Node) admitWrites(member *replica.Replica, request *wire.Request) *wire
 		return nil
 	}
 	if reason := n.findDiskRefusalReason(current); reason == wire.RefusalReason_REFUSAL_REASON_DISK_EXHAUSTED ||
-		reason == wire.RefusalReason_REFUSAL_REASON_DISK_FULL && addsData(request.Operations) {
+		reason == wire.RefusalReason_REFUSAL_REASON_DISK_FULL && slices.ContainsFunc(request.Operations, (*wire.Operation).AddsData) {
 		return wire.NewRefusal(wire.CodeUnavailable, diskFullRetryAfter, "the shard's disks are full")
 	}
 	pressure := n.getWritePressure()
@@ -258,14 +260,4 @@ func (n *Node) admitWrites(member *replica.Replica, request *wire.Request) *wire
 		return wire.NewRefusal(wire.CodeOverloaded, overloadRetryAfter, "storage is overloaded: "+pressure)
 	}
 	return nil
-}
-
-func addsData(operations []*wire.Operation) bool {
-	for _, operation := range operations {
-		if operation.Type.StoresRow() || operation.Type == wire.OpRestore ||
-			operation.HasRedisFlag(wire.RedisAddsData) || addsData(operation.GetOptions().GetOperations()) {
-			return true
-		}
-	}
-	return false
 }

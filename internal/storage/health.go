@@ -67,6 +67,7 @@ func (n *Node) advanceHealth() {
 	for _, remote := range remotes {
 		n.publishAssessment(remote)
 	}
+	n.updateFullShardIDs(h.peers)
 }
 
 func (n *Node) sampleHealth(now time.Duration) health.Sample {

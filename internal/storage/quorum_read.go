@@ -37,7 +37,11 @@ func (n *Node) answerReadQuery(call *transport.Call, query *wire.ReadQuery) {
 	n.metrics.readQueries.Inc()
 	call.Reply(&wire.Response{
 		ReadEvidence: n.collectEvidence(call.Arena, query),
-		Load:         &wire.Load{ResidenceUs: uint32(time.Since(call.ReceivedAt).Microseconds()), ShedReport: convertReport(n.admission.GetReport())},
+		Load: &wire.Load{
+			ResidenceUs:  uint32(time.Since(call.ReceivedAt).Microseconds()),
+			ShedReport:   convertReport(n.admission.GetReport()),
+			FullShardIds: n.getFullShardIDs(),
+		},
 	})
 	call.Arena.Release()
 }

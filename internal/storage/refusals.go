@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"slices"
+
 	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/storage/replica"
@@ -41,4 +43,29 @@ func (n *Node) findDiskRefusalReason(current *replica.Leadership) wire.RefusalRe
 	default:
 		return wire.RefusalReason_REFUSAL_REASON_UNSPECIFIED
 	}
+}
+
+// updateFullShardIDs runs once per tick. It visits no replica while all disks have space.
+func (n *Node) updateFullShardIDs(peers []health.Peer) {
+	if !n.isDiskFull() && !slices.ContainsFunc(peers, func(remote health.Peer) bool { return remote.Status.Space >= health.SpaceFull }) {
+		n.disk.fullShardIDs.Store(nil)
+		return
+	}
+	var shardIDs []uint64
+	for _, member := range n.replicas.GetTable().ByHash {
+		current := member.GetLeadership()
+		if member.ShardID != wire.MetadataShardID && current != nil && current.HasLiveQuorum() &&
+			n.findDiskRefusalReason(current) != wire.RefusalReason_REFUSAL_REASON_UNSPECIFIED {
+			shardIDs = append(shardIDs, member.ShardID)
+		}
+	}
+	n.disk.fullShardIDs.Store(&shardIDs)
+}
+
+// getFullShardIDs returns the shards that this node leads and that refuse writes that add data. The caller must not modify them.
+func (n *Node) getFullShardIDs() []uint64 {
+	if shardIDs := n.disk.fullShardIDs.Load(); shardIDs != nil {
+		return *shardIDs
+	}
+	return nil
 }

@@ -1498,6 +1498,8 @@ type Load struct {
 	IsShed bool `protobuf:"varint,9,opt,name=is_shed,json=isShed,proto3" json:"is_shed,omitempty"`
 	// From a storage node that sheds.
 	ShedReport *ShedReport `protobuf:"bytes,8,opt,name=shed_report,json=shedReport,proto3" json:"shed_report,omitempty"`
+	// From a storage node: the shards that it leads and that refuse writes that add data.
+	FullShardIds []uint64 `protobuf:"varint,33,rep,packed,name=full_shard_ids,json=fullShardIds,proto3" json:"full_shard_ids,omitempty"`
 	// From a gateway: its concurrency over the fleet's mean, minus 1, averaged over about a second.
 	ConcurrencyExcess float32 `protobuf:"fixed32,5,opt,name=concurrency_excess,json=concurrencyExcess,proto3" json:"concurrency_excess,omitempty"`
 	// From a gateway: the recent fraction of calls that it refused as CODE_UNAVAILABLE.
@@ -1599,6 +1601,13 @@ func (x *Load) GetIsShed() bool {
 func (x *Load) GetShedReport() *ShedReport {
 	if x != nil {
 		return x.ShedReport
+	}
+	return nil
+}
+
+func (x *Load) GetFullShardIds() []uint64 {
+	if x != nil {
+		return x.FullShardIds
 	}
 	return nil
 }
@@ -2158,7 +2167,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x11.kvgate.v1.ResultR\aresults\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.kvgate.v1.ResultR\afailure\x12#\n" +
 	"\x04load\x18\x03 \x01(\v2\x0f.kvgate.v1.LoadR\x04load\x12<\n" +
-	"\rread_evidence\x182 \x03(\v2\x17.kvgate.v1.ReadEvidenceR\freadEvidence\"\xf7\x04\n" +
+	"\rread_evidence\x182 \x03(\v2\x17.kvgate.v1.ReadEvidenceR\freadEvidence\"\x9d\x05\n" +
 	"\x04Load\x12+\n" +
 	"\x11outstanding_calls\x18\x01 \x01(\rR\x10outstandingCalls\x12$\n" +
 	"\x0equeue_delay_us\x18\x02 \x01(\rR\fqueueDelayUs\x12\x1d\n" +
@@ -2170,7 +2179,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	" \x01(\x02R\x0eadmissionLevel\x12\x17\n" +
 	"\ais_shed\x18\t \x01(\bR\x06isShed\x126\n" +
 	"\vshed_report\x18\b \x01(\v2\x15.kvgate.v1.ShedReportR\n" +
-	"shedReport\x12-\n" +
+	"shedReport\x12$\n" +
+	"\x0efull_shard_ids\x18! \x03(\x04R\ffullShardIds\x12-\n" +
 	"\x12concurrency_excess\x18\x05 \x01(\x02R\x11concurrencyExcess\x12+\n" +
 	"\x11unavailable_ratio\x18\r \x01(\x02R\x10unavailableRatio\x124\n" +
 	"\x16fleet_mean_concurrency\x18\x0e \x01(\x02R\x14fleetMeanConcurrency\x12'\n" +

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/cespare/xxhash/v2"
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 // Short names of the operation types.
 const (
@@ -42,6 +46,12 @@ func (x *Operation) RoutingHash() uint64 {
 		return x.getListingHash()
 	}
 	return PartitionHash(x.PartitionKey)
+}
+
+// AddsData reports whether a shard with full disks refuses the operation.
+func (x *Operation) AddsData() bool {
+	return x.Type.StoresRow() || x.Type == OpRestore || x.HasRedisFlag(RedisAddsData) ||
+		slices.ContainsFunc(x.GetOptions().GetOperations(), (*Operation).AddsData)
 }
 
 // IsWrite reports whether the operation goes through the Raft log and can have an unknown outcome.
