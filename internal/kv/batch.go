@@ -48,6 +48,7 @@ func (sh *Shard) NewBatch() *Batch {
 		TimeMs:                current.TimeMs,
 		RequestWatermarkMs:    current.RequestWatermarkMs,
 		RequestIdEndMs:        current.RequestIdEndMs,
+		Watches:               current.Watches,
 		Restore:               current.Restore,
 		EntryVersion:          current.EntryVersion,
 		RecordMigrationCursor: current.RecordMigrationCursor,
@@ -96,6 +97,7 @@ func (b *Batch) Apply(index, term uint64, command *wire.Command, needResults boo
 func (b *Batch) advanceTime(timeMs uint64) {
 	const retentionMs = uint64(wire.RequestIDRetention / time.Millisecond)
 	b.state.TimeMs = max(b.state.TimeMs, timeMs)
+	b.endExpiredWatches()
 	if b.state.TimeMs > retentionMs {
 		b.state.RequestWatermarkMs = max(b.state.RequestWatermarkMs, (b.state.TimeMs-retentionMs)/hourMs*hourMs)
 	}

@@ -97,6 +97,7 @@ func (b *Batch) putRow(key []byte, updated layout.Row, ttlMs uint64) uint64 {
 	if ttlMs != 0 {
 		updated.ExpiresAtMs, updated.IsHashExpiry = b.ttlStartMs+ttlMs, false
 	}
+	b.endWatchesOfRow(key)
 	b.view.pendingRows.setRow(key, updated)
 	return updated.Version
 }

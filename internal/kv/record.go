@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -104,7 +105,7 @@ func computeDigest(operation *wire.Operation) uint64 {
 }
 
 func addToDigest(digest *xxhash.Digest, operation *wire.Operation) {
-	options := operation.GetOptions()
+	options, value := operation.GetOptions(), rediscmd.GetRequestContent(operation)
 	var conditionFlags uint64
 	if options.GetIfAbsent() {
 		conditionFlags |= 1
@@ -113,9 +114,9 @@ func addToDigest(digest *xxhash.Digest, operation *wire.Operation) {
 		conditionFlags |= 2
 	}
 	addIntegers(digest, uint64(operation.Type), conditionFlags, options.GetIfVersion(), options.GetTtlMs(),
-		uint64(options.GetDelta()), uint64(len(operation.SortKey)), uint64(len(operation.Value)))
+		uint64(options.GetDelta()), uint64(len(operation.SortKey)), uint64(len(value)))
 	addBytes(digest, operation.SortKey)
-	addBytes(digest, operation.Value)
+	addBytes(digest, value)
 	if expiresAtMs := options.GetExpiresAtMs(); expiresAtMs != 0 {
 		addIntegers(digest, expiresAtMs)
 	}

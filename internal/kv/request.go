@@ -3,6 +3,7 @@ package kv
 import (
 	"time"
 
+	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -41,8 +42,8 @@ func (b *Batch) applyWrite(namespaceID uint32, operation *wire.Operation) (*wire
 		return getRetryResult(id, stored, digest), nil
 	}
 	result, err := b.applyMutation(target, operation)
-	if err != nil {
-		return nil, err
+	if err != nil || rediscmd.IsConflict(operation, result) {
+		return result, err
 	}
 	return result, b.recordResult(key, &record{operationType: operation.Type, digest: digest, result: result}, b.state.TimeMs)
 }

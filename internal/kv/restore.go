@@ -46,6 +46,7 @@ func (b *Batch) applyRestoreStep(operation *wire.Operation) (*wire.Result, error
 		return wire.NewFailure(wire.CodeInvalidArgument, "the restore step is malformed"), nil
 	}
 	b.shard.restoreStepCount.Add(1)
+	b.state.Watches = nil
 	isOwnBackup := current.GetBackupId() == step.BackupId
 	switch {
 	case step.GetLock() != nil:

@@ -74,6 +74,9 @@ func (s *Snapshot) Checksum(ctx context.Context) (uint64, error) {
 	digest, state := xxhash.New(), s.state
 	addIntegers(digest, state.Shard.ShardId, state.Shard.ConfigIndex, state.AppliedIndex, state.AppliedTerm,
 		state.LastVersion, state.TimeMs, state.RequestWatermarkMs)
+	for _, watch := range state.Watches {
+		addIntegers(digest, watch.PrefixHash, watch.Token, watch.ExpiresAtMs)
+	}
 	if state.EntryVersion >= wire.EntryVersion2 {
 		addIntegers(digest, uint64(state.EntryVersion), state.CanonicalIdStartMs)
 		addBytes(digest, state.RecordMigrationCursor)

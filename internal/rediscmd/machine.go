@@ -107,6 +107,9 @@ func (m *Machine) Run(operation *wire.Operation, rows Rows, nowMs uint64) Outcom
 	if err := m.decodeProgram(operation, entryVersion); err != nil {
 		return Outcome{Failure: wire.NewFailure(wire.CodeInvalidArgument, "invalid Redis program: %v", err)}
 	}
+	if operation.HasRedisFlag(wire.RedisConditional) {
+		return m.runConditional()
+	}
 	if operation.HasRedisFlag(wire.RedisTransaction) {
 		return m.runTransaction()
 	}
@@ -125,15 +128,23 @@ func (m *Machine) Run(operation *wire.Operation, rows Rows, nowMs uint64) Outcom
 }
 
 func (m *Machine) runTransaction() Outcome {
-	m.workLimitBytes = MaxWorkBytes
 	m.replies = AppendHeader(m.replies, TypeArray, len(m.invocations))
-	for _, next := range m.invocations {
-		if m.runCommand(next); m.limitError != "" {
-			return Outcome{WorkBytes: m.workBytes, Failure: wire.NewFailure(wire.CodeTooLarge,
-				"the transaction was not applied, because '%s' failed: %s", next.command.Name, m.limitError)}
-		}
+	if failure := m.runAtomically(m.invocations); failure != nil {
+		return Outcome{WorkBytes: m.workBytes, Failure: failure}
 	}
 	return Outcome{Replies: m.replies, WorkBytes: m.workBytes}
+}
+
+// runAtomically returns nil, or the failure after which the writes of invocations must be undone.
+func (m *Machine) runAtomically(invocations []invocation) *wire.Result {
+	m.workLimitBytes = m.workBytes + MaxWorkBytes
+	for _, next := range invocations {
+		if m.runCommand(next); m.limitError != "" {
+			return wire.NewFailure(wire.CodeTooLarge,
+				"the transaction was not applied, because '%s' failed: %s", next.command.Name, m.limitError)
+		}
+	}
+	return nil
 }
 
 func (m *Machine) reset(rows Rows, nowMs uint64) {

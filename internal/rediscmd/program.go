@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -24,6 +25,23 @@ func AppendCommand(buffer []byte, arguments [][]byte) []byte {
 		buffer = appendSized(buffer, argument)
 	}
 	return buffer
+}
+
+// IterateCommands yields the arguments of each of commands, which AppendCommand has encoded.
+func IterateCommands(commands []byte) iter.Seq[[][]byte] {
+	return func(yield func([][]byte) bool) {
+		for rest := commands; len(rest) > 0; {
+			count, size := binary.Uvarint(rest)
+			arguments := make([][]byte, count)
+			rest = rest[size:]
+			for index := range arguments {
+				arguments[index], rest, _ = cutSized(rest)
+			}
+			if !yield(arguments) {
+				return
+			}
+		}
+	}
 }
 
 // An invocation is a decoded command. Its arguments alias the program.
@@ -54,11 +72,14 @@ func (m *Machine) decodeProgram(operation *wire.Operation, entryVersion uint32) 
 			end := size + int(length)
 			m.arguments, rest = append(m.arguments, rest[size:end:end]), rest[end:]
 		}
-		decoded := invocation{FindCommand(m.arguments[start]), m.arguments[start:]}
+		decoded := invocation{commandsByName[string(m.arguments[start])], m.arguments[start:]}
 		if err := decoded.validate(operation, entryVersion); err != nil {
 			return err
 		}
 		m.invocations = append(m.invocations, decoded)
+	}
+	if operation.HasRedisFlag(wire.RedisConditional) && (len(m.invocations) == 0 || m.invocations[0].command.Name != commitCommand) {
+		return fmt.Errorf("a conditional program must start with %s", commitCommand)
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ type Command struct {
 	definition
 	// entryVersion is the first entry version that has the command.
 	entryVersion uint32
+	isInternal   bool
 }
 
 type definition struct {
@@ -123,25 +124,28 @@ var commands = slices.Concat(newCommands(wire.EntryVersion1, version1Commands), 
 
 func newCommands(entryVersion uint32, definitions []definition) (created []Command) {
 	for _, next := range definitions {
-		created = append(created, Command{next, entryVersion})
+		created = append(created, Command{definition: next, entryVersion: entryVersion})
 	}
 	return created
 }
 
 var commandsByName = func() map[string]*Command {
 	byName := make(map[string]*Command, len(commands))
-	for index := range commands {
-		byName[commands[index].Name] = &commands[index]
+	for _, command := range slices.Concat(commands, newInternalCommands()) {
+		byName[command.Name] = &command
 	}
 	return byName
 }()
 
 // FindCommand returns the command with the lower-case name, or nil.
 func FindCommand(name []byte) *Command {
-	return commandsByName[string(name)]
+	if command := commandsByName[string(name)]; command != nil && !command.isInternal {
+		return command
+	}
+	return nil
 }
 
-// ListCommands returns every command.
+// ListCommands returns every command that a client can send.
 func ListCommands() []Command {
 	return slices.Clone(commands)
 }

@@ -27,7 +27,7 @@ func TestRefusedStateFailsTheCommandsThatDependOnIt(t *testing.T) {
 
 func TestRefusalWithoutDependentCommandsChangesNothing(t *testing.T) {
 	c := newFixture(t, Options{}).dial()
-	c.exchange("hello 4;auth secret;client maint_notifications on;readonly;lpush l x;client reply on;set k v", "-", "-", "-", "-", "-", "+OK", "+OK")
+	c.exchange("hello 4;auth secret;client maint_notifications on;readonly;sadd l x;client reply on;set k v", "-", "-", "-", "-", "-", "+OK", "+OK")
 	c.exchange("kvgate.crosspartition x;strlen k;exists k j;kvgate.crosspartition atomic;exists k j", "-", ":1", "-ERR an earlier KVGATE.CROSS", "+OK", ":1")
 }
 
@@ -43,10 +43,10 @@ func TestStateRefusedInATransactionOrBeforeAuthenticationStaysRefused(t *testing
 func TestRefusedWatchAbortsTheNextTransaction(t *testing.T) {
 	c := newFixture(t, Options{}).dial()
 	for _, exec := range []string{"exec", "kvgate.once id exec"} {
-		c.exchange("watch k;exec;discard;get k;multi;set k v;"+exec+";get k", "-", "-ERR EXEC", "-ERR DISCARD", "$-1", "+OK", "+QUEUED", "-EXECABORT", "$-1")
+		c.exchange("watch k j;exec;discard;get k;multi;set k v;"+exec+";get k", "-", "-ERR EXEC", "-ERR DISCARD", "$-1", "+OK", "+QUEUED", "-EXECABORT", "$-1")
 	}
 	c.exchange("multi;incr k;exec", "+OK", "+QUEUED", "*1", ":1")
-	c.exchange("watch k;unwatch;multi;incr k;exec", "-", "+OK", "+OK", "+QUEUED", "*1", ":2")
+	c.exchange("watch k j;unwatch;multi;incr k;exec", "-", "+OK", "+OK", "+QUEUED", "*1", ":2")
 }
 
 func TestSuppressingRepliesClosesTheConnection(t *testing.T) {

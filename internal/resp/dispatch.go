@@ -42,7 +42,14 @@ func init() {
 		"multi":   {arity: 1, run: (*session).runMulti, allowsTransaction: true},
 		"exec":    {arity: 1, run: (*session).runExec, allowsTransaction: true},
 		"discard": {arity: 1, run: (*session).runDiscard, allowsTransaction: true},
-		"unwatch": {arity: 1, run: func(s *session, _ [][]byte) { s.confirmState(stateWatch) }},
+		"watch":   {arity: -2, run: (*session).runWatch},
+		"unwatch": {arity: 1, run: (*session).runUnwatch},
+
+		"eval":       {arity: -firstKeyIndex, run: (*session).runEval, allowsTransaction: true},
+		"evalsha":    {arity: -firstKeyIndex, run: (*session).runEval, allowsTransaction: true},
+		"eval_ro":    {arity: -firstKeyIndex, run: (*session).runEval, allowsTransaction: true},
+		"evalsha_ro": {arity: -firstKeyIndex, run: (*session).runEval, allowsTransaction: true},
+		"script":     {arity: -2, run: (*session).runScript},
 
 		"kvgate.action":         {arity: -1, run: (*session).runAction},
 		"kvgate.once":           {arity: -3, run: (*session).runOnce, allowsTransaction: true},
@@ -57,12 +64,9 @@ const reasonBlocking = "no command blocks; poll with LPOP, RPOP or LMOVE"
 
 // unsupportedReasons explains the absence of commands that users of strings, hashes and lists look for.
 var unsupportedReasons = map[string]string{
-	"watch":      "use SET with NX, XX or IFEQ, DELIFEQ, HSETNX or an increment",
 	"dbsize":     "keys cannot be counted across partitions",
 	"flushdb":    "it cannot be atomic across partitions",
 	"flushall":   "it cannot be atomic across partitions",
-	"eval":       "there are no scripts; use MULTI with one hash tag, SET with IFEQ, or DELIFEQ",
-	"evalsha":    "there are no scripts; use MULTI with one hash tag, SET with IFEQ, or DELIFEQ",
 	"cluster":    "connect to the sidecar as to a standalone server",
 	"blpop":      reasonBlocking,
 	"brpop":      reasonBlocking,
@@ -79,6 +83,7 @@ func (s *session) dispatch(arguments [][]byte) {
 		return
 	}
 	command, found := sessionCommands[string(name)]
+	s.watched.isIncomplete = s.refusedStates&stateWatch != 0
 	s.refusedStates |= findRequestedState(arguments)
 	switch {
 	case string(name) == "post" || string(name) == "host:":
@@ -142,7 +147,7 @@ func (s *session) dispatchData(command *rediscmd.Command, arguments [][]byte, re
 	switch {
 	case partitionKey != nil && !s.checkStates(keyCommandStates):
 	case s.transaction != nil:
-		s.queueCommand(command, arguments, partitionKey, isSinglePartition)
+		s.queueCommand(command.GetFlags(arguments), arguments, partitionKey, isSinglePartition)
 	case !isSinglePartition && requestID != nil:
 		s.replyError("%s; a request ID covers one partition", messageCrossPartition)
 	case !isSinglePartition && !s.checkStates(stateCrossPartition):

@@ -72,7 +72,8 @@ func (e *storeExecutor) applyLocked(operation *wire.Operation) *wire.Result {
 	}
 	batch := e.shard.NewBatch()
 	results, err := batch.Apply(e.shard.State().AppliedIndex+1, 1, &wire.Command{
-		TimeMs: uint64(time.Now().UnixMilli()), Requests: []*wire.Request{{NamespaceId: 1, Operations: []*wire.Operation{operation.CloneVT()}}},
+		EntryVersion: wire.MaxEntryVersion,
+		TimeMs:       uint64(time.Now().UnixMilli()), Requests: []*wire.Request{{NamespaceId: 1, Operations: []*wire.Operation{operation.CloneVT()}}},
 	}, true)
 	if err != nil || batch.Commit() != nil {
 		panic("the in-memory store failed")

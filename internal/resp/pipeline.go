@@ -37,6 +37,8 @@ type call struct {
 	commands  []byte
 	flags     wire.RedisFlags
 	requestID []byte
+	// job, if set, runs in place of the program.
+	job *scriptJob
 	// needsReadProgram is set on a read whose reply was too large for a program with writes.
 	needsReadProgram bool
 	// next is the index of the following call of the same program.
@@ -150,7 +152,7 @@ func (p *pipeline) runRound(calls []call, callCount int) {
 func (p *pipeline) executeGroups(calls []call, apply func(*group, *wire.Operation, *wire.Result) bool) {
 	operations := p.buildOperations(calls)
 	var abandoned map[string]*wire.Result
-	for index, result := range p.executeOperations(operations) {
+	for index, result := range p.executeOperationsAndJobs(calls, operations) {
 		if operation := operations[index]; !apply(&p.groups[index], operation, result) {
 			if abandoned == nil {
 				abandoned = map[string]*wire.Result{}
@@ -266,6 +268,9 @@ func (p *pipeline) applyResult(calls []call, sent *group, operation *wire.Operat
 	case code == wire.CodeOK:
 		p.distributeReplies(calls, sent, result)
 		return true
+	case rediscmd.IsConflict(operation, result):
+		calls[sent.first].reply = abortedReply
+		return true
 	case code == wire.CodeOutcomeUnknown:
 		if p.unresolved == nil {
 			p.unresolved = map[string][]byte{}
@@ -306,6 +311,9 @@ func (p *pipeline) failCalls(calls []call, sent *group, operation *wire.Operatio
 		failed := &calls[index]
 		if failed.reply != nil {
 			continue
+		}
+		if failed.job != nil {
+			position = failed.job.replyIndex
 		}
 		if failed.reply = reply; failure.Code == wire.CodeOutcomeUnknown && failed.isWrite() {
 			failed.reply = encodeUnknownOutcome(failure, operation.RequestId, position)

@@ -20,8 +20,10 @@ func (s *session) runOnce(arguments [][]byte) {
 		s.executeTransaction(requestID)
 	case s.transaction != nil:
 		s.reject("ERR inside MULTI a request ID covers the whole transaction; end it with KVGATE.ONCE request_id EXEC")
+	case evalNames[string(name)] != "" && len(wrapped) >= firstKeyIndex:
+		s.dispatchScript(wrapped, requestID)
 	case command == nil || !command.IsWrite():
-		s.replyError("ERR KVGATE.ONCE needs a write command or EXEC, got '%.64s'", name)
+		s.replyError("ERR KVGATE.ONCE needs a write command, a script or EXEC, got '%.64s'", name)
 	default:
 		s.dispatchData(command, wrapped, requestID)
 	}

@@ -75,6 +75,8 @@ type Server struct {
 	cursors      cursorTable
 	fingerprints fingerprintTable
 	replies      replyHistory
+	scripts      *scriptCache
+	scheduler    scriptScheduler
 	actions      *actionTable
 	// segmentMemory has maxSegmentBytes.
 	segmentMemory *semaphore.Weighted
@@ -101,6 +103,7 @@ func NewServer(executor Executor, options Options) *Server {
 	s := &Server{executor: executor, limiter: connlimit.New(options.MaxConnections), options: options, startedAt: time.Now(), sessions: map[*session]struct{}{}}
 	s.admission, s.fingerprints = admission.New(admission.Config{}), newFingerprintTable()
 	s.actions, s.segmentMemory = newActionTable(), semaphore.NewWeighted(maxSegmentBytes)
+	s.scripts = newScriptCache()
 	options.ResponsePool.AddEvictor(s.evictSlowReaders)
 	return s
 }

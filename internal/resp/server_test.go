@@ -17,8 +17,8 @@ import (
 
 func TestHandshake(t *testing.T) {
 	c := newFixture(t, Options{}).dial()
-	c.exchange("auth secret;auth default any;hello 4;select 1;client setname 'a b';client setname a;client getname;watch a",
-		"-ERR AUTH <password> called without", "+OK", "-NOPROTO", "-ERR DB index", "-ERR Client names", "+OK", "$1", "a", "-ERR unknown command 'watch': kvgate")
+	c.exchange("auth secret;auth default any;hello 4;select 1;client setname 'a b';client setname a;client getname;dbsize",
+		"-ERR AUTH <password> called without", "+OK", "-NOPROTO", "-ERR DB index", "-ERR Client names", "+OK", "$1", "a", "-ERR unknown command 'dbsize': kvgate")
 	helloReply := append([]string{"%7"}, make([]string, 25)...)
 	c.exchange("select 0;get a;hello 3;get a;reset;get a;quit;ping", slices.Concat([]string{"+OK", "$-1"}, helloReply, []string{"_", "+RESET", "$-1", "+OK"})...)
 	c.expectClosed()

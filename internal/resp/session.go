@@ -67,6 +67,7 @@ type session struct {
 	refusedStates stateSet
 	// transaction is nil outside MULTI.
 	transaction *transaction
+	watched     watchSet
 }
 
 // settings is what RESET returns to the default.

@@ -93,12 +93,17 @@ func (s *shedder) admit(partitionKey []byte, commandCount int) bool {
 
 // executeRound runs operations of admitted commands and appends their results to results.
 func (s *shedder) executeRound(operations []*wire.Operation, results []*wire.Result) []*wire.Result {
+	return s.measureRound(func() []*wire.Result { return s.executeWithin(s.server.options.Timeout, operations, results) })
+}
+
+// measureRound returns the results of waitForResults, and reports its duration to the sidecar's admission control.
+func (s *shedder) measureRound(waitForResults func() []*wire.Result) []*wire.Result {
 	if s.scope.action != nil {
-		return s.executeWithin(s.server.options.Timeout, operations, results)
+		return waitForResults()
 	}
 	server, startedAt := s.server, time.Now()
 	server.waitingCount.Add(1)
-	results = s.executeWithin(server.options.Timeout, operations, results)
+	results := waitForResults()
 	waitingCount := server.waitingCount.Add(-1)
 	s.answeredAt, s.decision.InProgress, s.roundCount = time.Now(), true, s.roundCount+1
 	for _, result := range results {

@@ -3,9 +3,11 @@ package resp
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/redisscript"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -15,8 +17,10 @@ var queuedReply = rediscmd.AppendStatus(nil, "QUEUED")
 type transaction struct {
 	partitionKey  []byte
 	commands      []byte
+	scripts       []*redisscript.Script
 	flags         wire.RedisFlags
 	argumentCount int
+	scriptBytes   int
 	charge        ledger.Charge
 	// isDoomed is set once a command has been rejected. EXEC then runs nothing.
 	isDoomed bool
@@ -27,11 +31,11 @@ func (s *session) runMulti([][]byte) {
 		s.reject("ERR Command 'multi' not allowed inside a transaction")
 		return
 	}
-	s.transaction = &transaction{flags: wire.RedisTransaction, charge: s.newRequestCharge()}
+	s.transaction = &transaction{partitionKey: s.watched.partitionKey, flags: wire.RedisTransaction, charge: s.newRequestCharge()}
 	s.confirmState(stateMulti)
 }
 
-func (s *session) queueCommand(command *rediscmd.Command, arguments [][]byte, partitionKey []byte, isSinglePartition bool) {
+func (s *session) queueCommand(flags wire.RedisFlags, arguments [][]byte, partitionKey []byte, isSinglePartition bool) {
 	open := s.transaction
 	if open.partitionKey == nil {
 		open.partitionKey = bytes.Clone(partitionKey)
@@ -41,8 +45,8 @@ func (s *session) queueCommand(command *rediscmd.Command, arguments [][]byte, pa
 		return
 	}
 	if !open.isDoomed {
-		if message := open.add(command, arguments); message != "" {
-			open.commands = nil
+		if message := open.add(flags, arguments); message != "" {
+			open.commands, open.scripts = nil, nil
 			open.charge.Release()
 			s.reject(message)
 			return
@@ -52,18 +56,28 @@ func (s *session) queueCommand(command *rediscmd.Command, arguments [][]byte, pa
 }
 
 // add returns "" or an error reply.
-func (t *transaction) add(command *rediscmd.Command, arguments [][]byte) string {
-	previousBytes := len(t.commands)
+func (t *transaction) add(flags wire.RedisFlags, arguments [][]byte) string {
 	t.commands = rediscmd.AppendCommand(t.commands, arguments)
-	t.flags |= command.GetFlags(arguments)
+	t.flags |= flags
 	t.argumentCount += len(arguments)
 	if wire.RedisProgramHeaderBytes+len(t.commands) > wire.MaxRedisProgramBytes || t.argumentCount > wire.MaxRedisArguments {
 		return fmt.Sprintf("ERR the transaction exceeds the limit of %d bytes or %d arguments", wire.MaxRedisProgramBytes, wire.MaxRedisArguments)
 	}
-	if !t.charge.TryAdd(len(t.commands) - previousBytes) {
+	if !t.charge.TryAdd(len(t.commands) + t.scriptBytes - t.charge.Size()) {
 		return describeRefusal(wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, errInputBudget.Error()))
 	}
 	return ""
+}
+
+// addScript must precede the add of each EVALSHA. script may be nil.
+func (t *transaction) addScript(script *redisscript.Script) {
+	if t.isDoomed {
+		return
+	}
+	if script != nil && !slices.Contains(t.scripts, script) {
+		t.scriptBytes += script.SizeBytes
+	}
+	t.scripts = append(t.scripts, script)
 }
 
 func (s *session) runExec([][]byte) {
@@ -71,7 +85,7 @@ func (s *session) runExec([][]byte) {
 }
 
 func (s *session) executeTransaction(requestID []byte) {
-	refused := s.refusedStates
+	refused, watches := s.refusedStates, s.watched.conditions
 	switch ended := s.endTransaction(); {
 	case refused&stateWatch != 0 && ended != nil:
 		s.replyError("EXECABORT Transaction discarded because the WATCH before it was refused.")
@@ -79,6 +93,14 @@ func (s *session) executeTransaction(requestID []byte) {
 		s.replyError("EXECABORT Transaction discarded because of previous errors.")
 	case ended == nil:
 		s.replyError("ERR EXEC without MULTI")
+	case ended.scripts != nil:
+		s.addJob(ended.partitionKey, &scriptJob{commands: ended.commands, scripts: ended.scripts, isTransaction: true, watches: watches, requestID: requestID})
+	case watches != nil:
+		// Only the log can validate a watch, so even a transaction of reads is a write.
+		commit := rediscmd.Commit{
+			RequestDigest: computeRequestDigest(true, ended.commands), Conditions: watches, Commands: ended.commands, Flags: ended.flags | wire.RedisWrites,
+		}
+		s.pending = append(s.pending, call{partitionKey: ended.partitionKey, commands: commit.AppendCommands(nil), flags: commit.GetFlags(), requestID: requestID})
 	case ended.partitionKey == nil:
 		s.runWithoutKeys(ended.flags, ended.commands)
 	default:
@@ -99,6 +121,7 @@ func (s *session) endTransaction() *transaction {
 	ended := s.transaction
 	if ended != nil || s.refusedStates&stateMulti != 0 {
 		s.refusedStates &^= stateMulti | stateWatch
+		s.watched = watchSet{}
 	}
 	if s.transaction = nil; ended != nil {
 		ended.charge.Release()

@@ -34,6 +34,8 @@ const (
 	// RedisFingerprint makes a read return a fingerprint as Result.Version. If two runs of a program
 	// return the same one, other than 0, its replies were the same at every moment between them.
 	RedisFingerprint
+	// RedisConditional marks a rediscmd.Commit. It needs EntryVersion3.
+	RedisConditional
 
 	redisFlagsEnd
 )

@@ -109,7 +109,9 @@ type ShardState struct {
 	// canonical spelling. That of an earlier ID may have any.
 	CanonicalIdStartMs uint64 `protobuf:"varint,40,opt,name=canonical_id_start_ms,json=canonicalIdStartMs,proto3" json:"canonical_id_start_ms,omitempty"`
 	// Absent unless a backup has been or is being restored. Both halves of a split inherit it.
-	Restore       *RestoreState `protobuf:"bytes,15,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore *RestoreState `protobuf:"bytes,15,opt,name=restore,proto3" json:"restore,omitempty"`
+	// In the order of expires_at_ms.
+	Watches       []*Watch `protobuf:"bytes,14,rep,name=watches,proto3" json:"watches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +223,84 @@ func (x *ShardState) GetRestore() *RestoreState {
 	return nil
 }
 
+func (x *ShardState) GetWatches() []*Watch {
+	if x != nil {
+		return x.Watches
+	}
+	return nil
+}
+
+// Watch is a Redis key that has not been written since a WATCH.
+type Watch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These identify the prefix of the key's row keys.
+	PrefixHash  uint64 `protobuf:"fixed64,1,opt,name=prefix_hash,json=prefixHash,proto3" json:"prefix_hash,omitempty"`
+	PrefixBytes uint32 `protobuf:"varint,2,opt,name=prefix_bytes,json=prefixBytes,proto3" json:"prefix_bytes,omitempty"`
+	// A key version that no row has.
+	Token         uint64 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
+	ExpiresAtMs   uint64 `protobuf:"varint,4,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Watch) Reset() {
+	*x = Watch{}
+	mi := &file_internal_wire_replication_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Watch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Watch) ProtoMessage() {}
+
+func (x *Watch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replication_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Watch.ProtoReflect.Descriptor instead.
+func (*Watch) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Watch) GetPrefixHash() uint64 {
+	if x != nil {
+		return x.PrefixHash
+	}
+	return 0
+}
+
+func (x *Watch) GetPrefixBytes() uint32 {
+	if x != nil {
+		return x.PrefixBytes
+	}
+	return 0
+}
+
+func (x *Watch) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *Watch) GetExpiresAtMs() uint64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
 // RestoreState is a shard's progress in a restore.
 type RestoreState struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -239,7 +319,7 @@ type RestoreState struct {
 
 func (x *RestoreState) Reset() {
 	*x = RestoreState{}
-	mi := &file_internal_wire_replication_proto_msgTypes[2]
+	mi := &file_internal_wire_replication_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +331,7 @@ func (x *RestoreState) String() string {
 func (*RestoreState) ProtoMessage() {}
 
 func (x *RestoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[2]
+	mi := &file_internal_wire_replication_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +344,7 @@ func (x *RestoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
 func (*RestoreState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RestoreState) GetBackupId() uint64 {
@@ -315,7 +395,7 @@ type LoadPosition struct {
 
 func (x *LoadPosition) Reset() {
 	*x = LoadPosition{}
-	mi := &file_internal_wire_replication_proto_msgTypes[3]
+	mi := &file_internal_wire_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +407,7 @@ func (x *LoadPosition) String() string {
 func (*LoadPosition) ProtoMessage() {}
 
 func (x *LoadPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[3]
+	mi := &file_internal_wire_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +420,7 @@ func (x *LoadPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadPosition.ProtoReflect.Descriptor instead.
 func (*LoadPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LoadPosition) GetTerm() uint64 {
@@ -379,7 +459,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_wire_replication_proto_msgTypes[4]
+	mi := &file_internal_wire_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +471,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[4]
+	mi := &file_internal_wire_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +484,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tombstone) GetShardId() uint64 {
@@ -455,7 +535,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_wire_replication_proto_msgTypes[5]
+	mi := &file_internal_wire_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +547,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[5]
+	mi := &file_internal_wire_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +560,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Command) GetTimeMs() uint64 {
@@ -540,7 +620,7 @@ type ConfigurationChange struct {
 
 func (x *ConfigurationChange) Reset() {
 	*x = ConfigurationChange{}
-	mi := &file_internal_wire_replication_proto_msgTypes[6]
+	mi := &file_internal_wire_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +632,7 @@ func (x *ConfigurationChange) String() string {
 func (*ConfigurationChange) ProtoMessage() {}
 
 func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[6]
+	mi := &file_internal_wire_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +645,7 @@ func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationChange.ProtoReflect.Descriptor instead.
 func (*ConfigurationChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ConfigurationChange) GetExpectedConfigIndex() uint64 {
@@ -602,7 +682,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_internal_wire_replication_proto_msgTypes[7]
+	mi := &file_internal_wire_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +694,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[7]
+	mi := &file_internal_wire_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +707,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Envelope) GetClusterId() uint64 {
@@ -707,7 +787,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_wire_replication_proto_msgTypes[8]
+	mi := &file_internal_wire_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +799,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[8]
+	mi := &file_internal_wire_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +812,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Heartbeat) GetEnvelope() *Envelope {
@@ -908,7 +988,7 @@ type PeerBatch struct {
 
 func (x *PeerBatch) Reset() {
 	*x = PeerBatch{}
-	mi := &file_internal_wire_replication_proto_msgTypes[9]
+	mi := &file_internal_wire_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1000,7 @@ func (x *PeerBatch) String() string {
 func (*PeerBatch) ProtoMessage() {}
 
 func (x *PeerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[9]
+	mi := &file_internal_wire_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1013,7 @@ func (x *PeerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerBatch.ProtoReflect.Descriptor instead.
 func (*PeerBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerBatch) GetEnvelope() *Envelope {
@@ -974,7 +1054,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_wire_replication_proto_msgTypes[10]
+	mi := &file_internal_wire_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1066,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[10]
+	mi := &file_internal_wire_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1079,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PeerMessage) GetShardId() uint64 {
@@ -1072,7 +1152,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_wire_replication_proto_msgTypes[11]
+	mi := &file_internal_wire_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1164,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[11]
+	mi := &file_internal_wire_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1177,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -1183,7 +1263,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_internal_wire_replication_proto_msgTypes[12]
+	mi := &file_internal_wire_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1275,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[12]
+	mi := &file_internal_wire_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1288,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -1251,7 +1331,7 @@ type Floor struct {
 
 func (x *Floor) Reset() {
 	*x = Floor{}
-	mi := &file_internal_wire_replication_proto_msgTypes[13]
+	mi := &file_internal_wire_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1343,7 @@ func (x *Floor) String() string {
 func (*Floor) ProtoMessage() {}
 
 func (x *Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[13]
+	mi := &file_internal_wire_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1356,7 @@ func (x *Floor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Floor.ProtoReflect.Descriptor instead.
 func (*Floor) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Floor) GetTerm() uint64 {
@@ -1309,7 +1389,7 @@ type FloorQuery struct {
 
 func (x *FloorQuery) Reset() {
 	*x = FloorQuery{}
-	mi := &file_internal_wire_replication_proto_msgTypes[14]
+	mi := &file_internal_wire_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1401,7 @@ func (x *FloorQuery) String() string {
 func (*FloorQuery) ProtoMessage() {}
 
 func (x *FloorQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[14]
+	mi := &file_internal_wire_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1414,7 @@ func (x *FloorQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorQuery.ProtoReflect.Descriptor instead.
 func (*FloorQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FloorQuery) GetNonce() uint64 {
@@ -1365,7 +1445,7 @@ type FloorAnswer struct {
 
 func (x *FloorAnswer) Reset() {
 	*x = FloorAnswer{}
-	mi := &file_internal_wire_replication_proto_msgTypes[15]
+	mi := &file_internal_wire_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1457,7 @@ func (x *FloorAnswer) String() string {
 func (*FloorAnswer) ProtoMessage() {}
 
 func (x *FloorAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[15]
+	mi := &file_internal_wire_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1470,7 @@ func (x *FloorAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorAnswer.ProtoReflect.Descriptor instead.
 func (*FloorAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FloorAnswer) GetNonce() uint64 {
@@ -1456,7 +1536,7 @@ type ConfirmTermsRequest struct {
 
 func (x *ConfirmTermsRequest) Reset() {
 	*x = ConfirmTermsRequest{}
-	mi := &file_internal_wire_replication_proto_msgTypes[16]
+	mi := &file_internal_wire_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1548,7 @@ func (x *ConfirmTermsRequest) String() string {
 func (*ConfirmTermsRequest) ProtoMessage() {}
 
 func (x *ConfirmTermsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[16]
+	mi := &file_internal_wire_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1561,7 @@ func (x *ConfirmTermsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTermsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmTermsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ConfirmTermsRequest) GetEnvelope() *Envelope {
@@ -1522,7 +1602,7 @@ type ConfirmTermsResponse struct {
 
 func (x *ConfirmTermsResponse) Reset() {
 	*x = ConfirmTermsResponse{}
-	mi := &file_internal_wire_replication_proto_msgTypes[17]
+	mi := &file_internal_wire_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1614,7 @@ func (x *ConfirmTermsResponse) String() string {
 func (*ConfirmTermsResponse) ProtoMessage() {}
 
 func (x *ConfirmTermsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[17]
+	mi := &file_internal_wire_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1627,7 @@ func (x *ConfirmTermsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTermsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmTermsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConfirmTermsResponse) GetConfirmed() []bool {
@@ -1575,7 +1655,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_wire_replication_proto_msgTypes[18]
+	mi := &file_internal_wire_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1667,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[18]
+	mi := &file_internal_wire_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1680,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotChunk) GetEnvelope() *Envelope {
@@ -1660,7 +1740,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12<\n" +
-	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\xe2\x03\n" +
+	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\x8e\x04\n" +
 	"\n" +
 	"ShardState\x120\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -1673,7 +1753,14 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\rentry_version\x18\b \x01(\rR\fentryVersion\x126\n" +
 	"\x17record_migration_cursor\x18\t \x01(\fR\x15recordMigrationCursor\x121\n" +
 	"\x15canonical_id_start_ms\x18( \x01(\x04R\x12canonicalIdStartMs\x121\n" +
-	"\arestore\x18\x0f \x01(\v2\x17.kvgate.v1.RestoreStateR\arestore\"\xd0\x01\n" +
+	"\arestore\x18\x0f \x01(\v2\x17.kvgate.v1.RestoreStateR\arestore\x12*\n" +
+	"\awatches\x18\x0e \x03(\v2\x10.kvgate.v1.WatchR\awatches\"\x85\x01\n" +
+	"\x05Watch\x12\x1f\n" +
+	"\vprefix_hash\x18\x01 \x01(\x06R\n" +
+	"prefixHash\x12!\n" +
+	"\fprefix_bytes\x18\x02 \x01(\rR\vprefixBytes\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\x12\"\n" +
+	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\"\xd0\x01\n" +
 	"\fRestoreState\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x06R\bbackupId\x12\x16\n" +
 	"\x06locked\x18\x02 \x01(\bR\x06locked\x129\n" +
@@ -1815,70 +1902,72 @@ func file_internal_wire_replication_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replication_proto_rawDescData
 }
 
-var file_internal_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_wire_replication_proto_goTypes = []any{
 	(*NodeIdentity)(nil),         // 0: kvgate.v1.NodeIdentity
 	(*ShardState)(nil),           // 1: kvgate.v1.ShardState
-	(*RestoreState)(nil),         // 2: kvgate.v1.RestoreState
-	(*LoadPosition)(nil),         // 3: kvgate.v1.LoadPosition
-	(*Tombstone)(nil),            // 4: kvgate.v1.Tombstone
-	(*Command)(nil),              // 5: kvgate.v1.Command
-	(*ConfigurationChange)(nil),  // 6: kvgate.v1.ConfigurationChange
-	(*Envelope)(nil),             // 7: kvgate.v1.Envelope
-	(*Heartbeat)(nil),            // 8: kvgate.v1.Heartbeat
-	(*PeerBatch)(nil),            // 9: kvgate.v1.PeerBatch
-	(*PeerMessage)(nil),          // 10: kvgate.v1.PeerMessage
-	(*RaftMessage)(nil),          // 11: kvgate.v1.RaftMessage
-	(*LogEntry)(nil),             // 12: kvgate.v1.LogEntry
-	(*Floor)(nil),                // 13: kvgate.v1.Floor
-	(*FloorQuery)(nil),           // 14: kvgate.v1.FloorQuery
-	(*FloorAnswer)(nil),          // 15: kvgate.v1.FloorAnswer
-	(*ConfirmTermsRequest)(nil),  // 16: kvgate.v1.ConfirmTermsRequest
-	(*ConfirmTermsResponse)(nil), // 17: kvgate.v1.ConfirmTermsResponse
-	(*SnapshotChunk)(nil),        // 18: kvgate.v1.SnapshotChunk
-	(*ClusterState)(nil),         // 19: kvgate.v1.ClusterState
-	(*ShardDescriptor)(nil),      // 20: kvgate.v1.ShardDescriptor
-	(*HashRange)(nil),            // 21: kvgate.v1.HashRange
-	(*Request)(nil),              // 22: kvgate.v1.Request
-	(*Node)(nil),                 // 23: kvgate.v1.Node
-	(NodeCondition)(0),           // 24: kvgate.v1.NodeCondition
+	(*Watch)(nil),                // 2: kvgate.v1.Watch
+	(*RestoreState)(nil),         // 3: kvgate.v1.RestoreState
+	(*LoadPosition)(nil),         // 4: kvgate.v1.LoadPosition
+	(*Tombstone)(nil),            // 5: kvgate.v1.Tombstone
+	(*Command)(nil),              // 6: kvgate.v1.Command
+	(*ConfigurationChange)(nil),  // 7: kvgate.v1.ConfigurationChange
+	(*Envelope)(nil),             // 8: kvgate.v1.Envelope
+	(*Heartbeat)(nil),            // 9: kvgate.v1.Heartbeat
+	(*PeerBatch)(nil),            // 10: kvgate.v1.PeerBatch
+	(*PeerMessage)(nil),          // 11: kvgate.v1.PeerMessage
+	(*RaftMessage)(nil),          // 12: kvgate.v1.RaftMessage
+	(*LogEntry)(nil),             // 13: kvgate.v1.LogEntry
+	(*Floor)(nil),                // 14: kvgate.v1.Floor
+	(*FloorQuery)(nil),           // 15: kvgate.v1.FloorQuery
+	(*FloorAnswer)(nil),          // 16: kvgate.v1.FloorAnswer
+	(*ConfirmTermsRequest)(nil),  // 17: kvgate.v1.ConfirmTermsRequest
+	(*ConfirmTermsResponse)(nil), // 18: kvgate.v1.ConfirmTermsResponse
+	(*SnapshotChunk)(nil),        // 19: kvgate.v1.SnapshotChunk
+	(*ClusterState)(nil),         // 20: kvgate.v1.ClusterState
+	(*ShardDescriptor)(nil),      // 21: kvgate.v1.ShardDescriptor
+	(*HashRange)(nil),            // 22: kvgate.v1.HashRange
+	(*Request)(nil),              // 23: kvgate.v1.Request
+	(*Node)(nil),                 // 24: kvgate.v1.Node
+	(NodeCondition)(0),           // 25: kvgate.v1.NodeCondition
 }
 var file_internal_wire_replication_proto_depIdxs = []int32{
-	19, // 0: kvgate.v1.NodeIdentity.cluster_state:type_name -> kvgate.v1.ClusterState
-	20, // 1: kvgate.v1.ShardState.shard:type_name -> kvgate.v1.ShardDescriptor
-	2,  // 2: kvgate.v1.ShardState.restore:type_name -> kvgate.v1.RestoreState
-	21, // 3: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
-	3,  // 4: kvgate.v1.RestoreState.last_loads:type_name -> kvgate.v1.LoadPosition
-	21, // 5: kvgate.v1.LoadPosition.hash_range:type_name -> kvgate.v1.HashRange
-	20, // 6: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
-	13, // 7: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.Floor
-	22, // 8: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
-	20, // 9: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
-	20, // 10: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
-	7,  // 11: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
-	23, // 12: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
-	24, // 13: kvgate.v1.Heartbeat.condition:type_name -> kvgate.v1.NodeCondition
-	24, // 14: kvgate.v1.Heartbeat.judgement:type_name -> kvgate.v1.NodeCondition
-	7,  // 15: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
-	10, // 16: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
-	11, // 17: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
-	14, // 18: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
-	15, // 19: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
-	20, // 20: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
-	12, // 21: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
-	13, // 22: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.Floor
-	20, // 23: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
-	20, // 24: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
-	13, // 25: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.Floor
-	13, // 26: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.Floor
-	7,  // 27: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
-	7,  // 28: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
-	1,  // 29: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	20, // 0: kvgate.v1.NodeIdentity.cluster_state:type_name -> kvgate.v1.ClusterState
+	21, // 1: kvgate.v1.ShardState.shard:type_name -> kvgate.v1.ShardDescriptor
+	3,  // 2: kvgate.v1.ShardState.restore:type_name -> kvgate.v1.RestoreState
+	2,  // 3: kvgate.v1.ShardState.watches:type_name -> kvgate.v1.Watch
+	22, // 4: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
+	4,  // 5: kvgate.v1.RestoreState.last_loads:type_name -> kvgate.v1.LoadPosition
+	22, // 6: kvgate.v1.LoadPosition.hash_range:type_name -> kvgate.v1.HashRange
+	21, // 7: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
+	14, // 8: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.Floor
+	23, // 9: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
+	21, // 10: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
+	21, // 11: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
+	8,  // 12: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
+	24, // 13: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
+	25, // 14: kvgate.v1.Heartbeat.condition:type_name -> kvgate.v1.NodeCondition
+	25, // 15: kvgate.v1.Heartbeat.judgement:type_name -> kvgate.v1.NodeCondition
+	8,  // 16: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
+	11, // 17: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
+	12, // 18: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
+	15, // 19: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
+	16, // 20: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
+	21, // 21: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
+	13, // 22: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
+	14, // 23: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.Floor
+	21, // 24: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
+	21, // 25: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
+	14, // 26: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.Floor
+	14, // 27: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.Floor
+	8,  // 28: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
+	8,  // 29: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
+	1,  // 30: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replication_proto_init() }
@@ -1895,7 +1984,7 @@ func file_internal_wire_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replication_proto_rawDesc), len(file_internal_wire_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

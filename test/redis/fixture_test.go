@@ -60,7 +60,7 @@ func runTests(m *testing.M) int {
 }
 
 func newClusterOptions(options localcluster.Options) localcluster.Options {
-	options.Binary, options.GatewayCount, options.ShardCount, options.SidecarCount = binaryPath, 2, 6, 1
+	options.Binary, options.GatewayCount, options.ShardCount, options.SidecarCount = binaryPath, 2, 6, max(options.SidecarCount, 1)
 	options.SidecarArgs = slices.Concat(sidecarOptions, options.SidecarArgs)
 	return options
 }

@@ -1,0 +1,94 @@
+package rediscmd
+
+import (
+	"bytes"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	// A command's first fetch has up to firstFetchCount reads, and each further one twice as many, up to maxFetchCount.
+	firstFetchCount = 64
+	maxFetchCount   = 8192
+	// maxDraftArguments leaves room in a program for its header and the conditions of WATCH.
+	maxDraftArguments = wire.MaxRedisArguments - 1024
+)
+
+// A Draft runs commands in the sidecar, on the rows of a ReadSet and its own earlier writes. Its Commit runs the same write
+// commands on the same rows at the same time, and so has the same effect.
+type Draft struct {
+	reads   *ReadSet
+	rows    *overlay
+	machine Machine
+	commit  Commit
+	// argumentCount is that of the conditions and commands. readBytes and writeBytes are their work.
+	argumentCount, readBytes, writeBytes int
+}
+
+// StartDraft returns an empty draft, which replaces any earlier one of s.
+func (s *ReadSet) StartDraft() *Draft {
+	for _, read := range s.used {
+		read.isUsed = false
+	}
+	s.used = nil
+	return &Draft{reads: s, rows: newOverlay(s)}
+}
+
+func newDraftLimitFailure() *wire.Result {
+	return wire.NewFailure(wire.CodeTooLarge, "the script was not applied: its reads or writes exceed the limit of %d bytes or %d arguments",
+		MaxWorkBytes, maxDraftArguments)
+}
+
+// GetTimeMs returns the time of every command of the draft, or a failure.
+func (d *Draft) GetTimeMs() (timeMs uint64, failure *wire.Result) {
+	if d.reads.timeMs == 0 {
+		failure = d.reads.fetchMissing(0)
+	}
+	return d.reads.timeMs, failure
+}
+
+// RunCommand returns the reply of a valid command on the partition, or a failure after which the draft is unusable.
+func (d *Draft) RunCommand(command *Command, arguments [][]byte) ([]byte, *wire.Result) {
+	flags := command.GetFlags(arguments)
+	operation := &wire.Operation{Type: wire.OpRedisWrite, PartitionKey: d.reads.partitionKey, Value: AppendCommand(AppendProgramHeader(nil, flags|wire.RedisTransaction), arguments)}
+	for fetchCount := firstFetchCount; ; fetchCount = min(2*fetchCount, maxFetchCount) {
+		attempt := newOverlay(d.rows)
+		outcome := d.machine.Run(operation, attempt, d.reads.timeMs)
+		if len(d.reads.missing) > 0 || d.reads.timeMs == 0 && command.KeyStep != NoKeys {
+			if failure := d.reads.fetchMissing(fetchCount); failure != nil {
+				return nil, failure
+			}
+			continue
+		}
+		if outcome.Failure != nil {
+			return nil, outcome.Failure
+		}
+		reply := outcome.Replies[len("*1\r\n"):]
+		for _, read := range d.reads.used[len(d.commit.Conditions):] {
+			d.commit.Conditions = append(d.commit.Conditions, read.Condition)
+			d.argumentCount += int(read.Command[0])
+			d.readBytes += RowWorkBytes*max(len(read.rows), 1) + len(read.Reply)
+		}
+		if command.IsWrite() && reply[0] != TypeError {
+			attempt.flushWrites()
+			d.commit.Commands, d.commit.Flags = append(d.commit.Commands, operation.Value[wire.RedisProgramHeaderBytes:]...), d.commit.Flags|flags
+			d.argumentCount, d.writeBytes = d.argumentCount+len(arguments), d.writeBytes+max(outcome.WorkBytes, len(operation.Value))
+		}
+		if max(d.readBytes, d.writeBytes) > MaxWorkBytes || d.argumentCount > maxDraftArguments {
+			return nil, newDraftLimitFailure()
+		}
+		return bytes.Clone(reply), nil
+	}
+}
+
+// GetWorkBytes measures what the draft has read and written.
+func (d *Draft) GetWorkBytes() int {
+	return d.readBytes + d.writeBytes
+}
+
+// BuildCommit returns the draft's conditions and commands.
+func (d *Draft) BuildCommit() *Commit {
+	commit := d.commit
+	commit.TimeMs = d.reads.timeMs
+	return &commit
+}

@@ -1,0 +1,208 @@
+package rediscmd
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"strconv"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	// firstPageBytes is the limit of the first page of a scan. Each further page starts over with pageGrowthFactor times as much.
+	firstPageBytes   = 2 << 10
+	pageGrowthFactor = 16
+)
+
+// A fetchedRead is a read of rows and its reply.
+type fetchedRead struct {
+	Condition
+	rows               []pageRow
+	isComplete, isUsed bool
+}
+
+// A ReadSet caches the rows of one partition that the sidecar has fetched, and records those that a Draft depends on.
+// Absent rows and the ends of ranges are part of the replies, and an expired row is absent.
+type ReadSet struct {
+	// rowWriter is nil, because a Draft never flushes its writes.
+	rowWriter
+	partitionKey []byte
+	execute      func(*wire.Operation) *wire.Result
+	// timeMs is the storage node's clock at the first fetch, or 0 before it.
+	timeMs     uint64
+	fetchCount int
+	// reads is keyed by encoded command. A value without a Reply is in missing.
+	reads   map[string]*fetchedRead
+	missing []*fetchedRead
+	// used has the reads of the current Draft.
+	used         []*fetchedRead
+	fetchedBytes int
+}
+
+// NewReadSet returns an empty set that fetches with execute. The results must stay unchanged.
+func NewReadSet(partitionKey []byte, execute func(*wire.Operation) *wire.Result) *ReadSet {
+	return &ReadSet{partitionKey: partitionKey, execute: execute, reads: map[string]*fetchedRead{}}
+}
+
+// IsAtomic reports whether all rows are from one moment.
+func (s *ReadSet) IsAtomic() bool {
+	return s.fetchCount <= 1
+}
+
+// cutBulk splits off the bulk string at the start of replies. reply is nil if there is none.
+func cutBulk(replies []byte) (reply, content, rest []byte) {
+	line, body, _ := bytes.Cut(replies, []byte("\r\n"))
+	digits, isBulk := bytes.CutPrefix(line, []byte{TypeBulk})
+	length, isInteger := ParseInteger(digits)
+	if !isBulk || !isInteger || length < 0 || length > int64(len(body)-2) {
+		return nil, nil, nil
+	}
+	return replies[:len(line)+int(length)+4], body[:length], body[length+2:]
+}
+
+// storeReplies caches replies, which are the time and then one for each of reads. It reports whether it had them all.
+func (s *ReadSet) storeReplies(reads []Condition, replies []byte) bool {
+	s.fetchCount, s.fetchedBytes = s.fetchCount+1, s.fetchedBytes+len(replies)
+	_, content, replies := cutBulk(replies)
+	if s.timeMs == 0 {
+		timeMs, _ := binary.Uvarint(content)
+		s.timeMs = max(timeMs, 1)
+	}
+	for _, read := range reads {
+		read.Reply, content, replies = cutBulk(replies)
+		if read.Reply == nil {
+			return false
+		}
+		if rows, isComplete, isPage := decodePage(content); isPage {
+			s.reads[string(read.Command)] = &fetchedRead{Condition: read, rows: rows, isComplete: isComplete}
+		}
+		s.fetchedBytes += RowWorkBytes + len(read.Command)
+	}
+	return true
+}
+
+// Refresh replaces the cached rows with those that the conflict of commit has returned.
+func (s *ReadSet) Refresh(commit *Commit, conflict *wire.Result) {
+	*s = *NewReadSet(s.partitionKey, s.execute)
+	s.storeReplies(commit.Conditions, conflict.Value)
+}
+
+// HaveHeld reports whether conditions, which are the first of their program, are not the cause of its conflict.
+func HaveHeld(conditions []Condition, conflict *wire.Result) bool {
+	_, _, replies := cutBulk(conflict.Value)
+	for _, condition := range conditions {
+		var hasHeld bool
+		if replies, hasHeld = bytes.CutPrefix(replies, condition.Reply); !hasHeld {
+			return false
+		}
+	}
+	return true
+}
+
+// fetchMissing fetches the time and up to maxCount of the missing reads. It returns nil or the failure.
+func (s *ReadSet) fetchMissing(maxCount int) *wire.Result {
+	// RedisFingerprint keeps gateways from answering with a cached time.
+	program := AppendCommand(AppendProgramHeader(nil, wire.RedisTransaction|wire.RedisFingerprint), [][]byte{[]byte(timeCommand)})
+	var reads []Condition
+	for index, read := range s.missing {
+		if delete(s.reads, string(read.Command)); index < maxCount {
+			program, reads = append(program, read.Command...), append(reads, read.Condition)
+		}
+	}
+	s.missing = nil
+	switch result := s.execute(&wire.Operation{Type: wire.OpRedisRead, PartitionKey: s.partitionKey, Value: program}); {
+	case result.Code != wire.CodeOK:
+		return result
+	case !s.storeReplies(reads, result.Value):
+		return wire.NewFailure(wire.CodeInvalidArgument, "the storage node's reply to a read of rows is malformed")
+	case s.fetchedBytes > 2*MaxWorkBytes:
+		return newDraftLimitFailure()
+	}
+	return nil
+}
+
+// findRead returns the cached result of a command. If there is none, it adds the command to s.missing and returns nil.
+func (s *ReadSet) findRead(command []byte) *fetchedRead {
+	read := s.reads[string(command)]
+	if read == nil {
+		read = &fetchedRead{Condition: Condition{Command: command}}
+		s.reads[string(command)], s.missing = read, append(s.missing, read)
+	}
+	if read.Reply == nil {
+		return nil
+	}
+	// After a miss, the command is on a path that the real rows may not lead to.
+	if !read.isUsed && len(s.missing) == 0 {
+		read.isUsed, s.used = true, append(s.used, read)
+	}
+	return read
+}
+
+func encodePageCommand(prefix []byte, limitBytes int64) []byte {
+	return AppendCommand(nil, [][]byte{[]byte(pageCommand), prefix, strconv.AppendInt(nil, limitBytes, 10)})
+}
+
+func (s *ReadSet) findRow(commandName string, sortKey []byte) (row Row, found, isCached bool) {
+	read := s.findRead(AppendCommand(nil, [][]byte{[]byte(commandName), sortKey}))
+	if read == nil || len(read.rows) == 0 {
+		return Row{}, false, read != nil
+	}
+	return read.rows[0].Row, true, true
+}
+
+// Get implements Rows. A missing row counts as absent, so that one run of a command finds many of them.
+func (s *ReadSet) Get(sortKey []byte) (Row, bool) {
+	var prefix []byte
+	if findHashTag(s.partitionKey) != nil {
+		prefix = findTaggedPrefix(sortKey)
+	}
+	if page := s.reads[string(encodePageCommand(prefix, firstPageBytes))]; page != nil && page.isComplete {
+		s.findRead(page.Command)
+		index, found := slices.BinarySearchFunc(page.rows, sortKey, func(row pageRow, target []byte) int { return bytes.Compare(row.sortKey, target) })
+		if !found {
+			return Row{}, false
+		}
+		return page.rows[index].Row, true
+	}
+	row, found, _ := s.findRow(rowCommand, sortKey)
+	return row, found
+}
+
+// Scan implements Rows.
+func (s *ReadSet) Scan(prefix []byte, visit func(sortKey []byte, row Row) bool) {
+	for limitBytes, visitedCount := int64(firstPageBytes), 0; ; limitBytes *= pageGrowthFactor {
+		page := s.findRead(encodePageCommand(prefix, limitBytes))
+		if page == nil {
+			return
+		}
+		for ; visitedCount < len(page.rows); visitedCount++ {
+			if row := page.rows[visitedCount]; !visit(row.sortKey, row.Row) {
+				return
+			}
+		}
+		if page.isComplete {
+			return
+		}
+		limitBytes = max(limitBytes, int64(len(page.Reply)))
+	}
+}
+
+// GetEntryVersion implements Rows.
+func (s *ReadSet) GetEntryVersion() uint32 { return wire.EntryVersion3 }
+
+// GetListRows implements Rows.
+func (s *ReadSet) GetListRows() ListRows { return fetchedLists{s} }
+
+type fetchedLists struct{ *ReadSet }
+
+func (l fetchedLists) Get(sortKey []byte) (Row, bool) {
+	row, found, _ := l.findRow(headerCommand, sortKey)
+	return row, found
+}
+
+// GetElement returns a missing element as empty, because a command stops at an absent one.
+func (l fetchedLists) GetElement(sortKey []byte) ([]byte, bool) {
+	row, found, isCached := l.findRow(elementCommand, sortKey)
+	return row.Value, found || !isCached
+}

@@ -1,0 +1,184 @@
+package redisscript
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	lua "github.com/yuin/gopher-lua"
+
+	"github.com/kiwave/kvgate/internal/rediscmd"
+)
+
+const maxReplyDepth = 100
+
+var errReplyLimit = fmt.Errorf("its reply exceeds the limit of %d bytes or %d levels", rediscmd.MaxWorkBytes, maxReplyDepth)
+
+var redisLibrary = newLibrary("", "", nil, map[string]builtin{
+	"call":         runRedisCall,
+	"pcall":        func(e *execution) int { return e.pushResults(e.callCommand()) },
+	"error_reply":  runErrorReply,
+	"status_reply": func(e *execution) int { return e.pushResults(e.newReplyTable("ok", e.checkString(1))) },
+	"sha1hex":      func(e *execution) int { return e.pushResults(lua.LString(ComputeSHA1([]byte(e.checkString(1))))) },
+	"setresp":      runSetResp,
+	// Only the effects of a script are ever replicated.
+	"replicate_commands": func(e *execution) int { return e.pushResults(lua.LTrue) },
+	// A client cannot write to the sidecar's log.
+	"log": func(*execution) int { return 0 },
+}).addConstant("LOG_DEBUG", lua.LNumber(0)).addConstant("LOG_VERBOSE", lua.LNumber(1)).
+	addConstant("LOG_NOTICE", lua.LNumber(2)).addConstant("LOG_WARNING", lua.LNumber(3))
+
+func getStringField(value lua.LValue, name string) (string, bool) {
+	table, isTable := value.(*lua.LTable)
+	if !isTable {
+		return "", false
+	}
+	text, isString := table.RawGetString(name).(lua.LString)
+	return string(text), isString
+}
+
+func (e *execution) newReplyTable(field, text string) lua.LValue {
+	e.charge(tableBytes + 2*entryBytes + len(text))
+	table := e.state.CreateTable(0, 1)
+	table.RawSetString(field, lua.LString(text))
+	return table
+}
+
+func runErrorReply(e *execution) int {
+	message := strings.Trim(strings.TrimPrefix(e.checkString(1), "-"), "\r\n")
+	if !strings.Contains(message, " ") {
+		message = "ERR " + message
+	}
+	return e.pushResults(e.newReplyTable("err", message))
+}
+
+func runSetResp(e *execution) int {
+	if e.checkInteger(1) != 2 {
+		e.state.RaiseError("kvgate supports only redis.setresp(2)")
+	}
+	return 0
+}
+
+func runRedisCall(e *execution) int {
+	reply := e.callCommand()
+	if _, isError := getStringField(reply, "err"); isError {
+		e.state.Error(reply, 0)
+	}
+	return e.pushResults(reply)
+}
+
+// formatArgumentNumber loses no precision, unlike formatNumber.
+func formatArgumentNumber(value float64) string {
+	switch magnitude := math.Abs(value); {
+	case !isFinite(value):
+		return formatNumber(value)
+	case float64(truncateNumber(value)) == value:
+		return strconv.FormatInt(int64(value), 10)
+	case magnitude >= 1e-6 && magnitude < 1<<63:
+		return strconv.FormatFloat(value, 'f', -1, 64)
+	}
+	return strings.Replace(strconv.FormatFloat(value, 'e', -1, 64), "e-0", "e-", 1)
+}
+
+func (e *execution) callCommand() lua.LValue {
+	arguments := make([][]byte, e.state.GetTop())
+	if len(arguments) == 0 {
+		return e.newReplyTable("err", "ERR Please specify at least one argument for this call")
+	}
+	for index := range arguments {
+		var text string
+		switch argument := e.state.Get(index + 1).(type) {
+		case lua.LString:
+			text = string(argument)
+		case lua.LNumber:
+			text = formatArgumentNumber(float64(argument))
+		default:
+			return e.newReplyTable("err", "ERR Command arguments must be strings or integers")
+		}
+		e.charge(len(text))
+		arguments[index] = []byte(text)
+	}
+	remaining := time.Until(e.deadline)
+	if !e.timer.Stop() || remaining <= 0 {
+		e.abort(e.newTimeLimitError())
+	}
+	readToken, err := e.Call(arguments)
+	e.deadline = time.Now().Add(remaining)
+	e.timer.Reset(remaining)
+	if err != nil {
+		e.abort(err)
+	}
+	return e.convertReply(readToken)
+}
+
+// convertReply converts a reply as Redis converts its RESP2 form.
+func (e *execution) convertReply(readToken func() Token) lua.LValue {
+	switch token := readToken(); token.Type {
+	case rediscmd.TypeInteger:
+		value, _ := rediscmd.ParseInteger(token.Content)
+		return lua.LNumber(value)
+	case rediscmd.TypeBulk:
+		return e.newString(token.Content)
+	case rediscmd.TypeStatus:
+		return e.newReplyTable("ok", string(token.Content))
+	case rediscmd.TypeError:
+		return e.newReplyTable("err", string(token.Content))
+	case rediscmd.TypeNull:
+		return lua.LFalse
+	default:
+		return e.newSequence(token.ChildCount, func(int) lua.LValue { return e.convertReply(readToken) })
+	}
+}
+
+func (e *execution) appendReply(reply []byte, value lua.LValue, depth int) []byte {
+	if e.checkCancellation(); depth > maxReplyDepth {
+		e.abort(errReplyLimit)
+	}
+	switch value := value.(type) {
+	case lua.LString:
+		e.charge(len(value))
+		reply = rediscmd.AppendBulk(reply, string(value))
+	case lua.LNumber:
+		reply = rediscmd.AppendInteger(reply, truncateNumber(float64(value)))
+	case *lua.LTable:
+		reply = e.appendTableReply(reply, value, depth)
+	default:
+		if value == lua.LTrue {
+			reply = rediscmd.AppendInteger(reply, 1)
+		} else {
+			reply = rediscmd.AppendNull(reply)
+		}
+	}
+	if len(reply) > rediscmd.MaxWorkBytes {
+		e.abort(errReplyLimit)
+	}
+	return reply
+}
+
+func (e *execution) appendTableReply(reply []byte, table *lua.LTable, depth int) []byte {
+	if message, isError := getStringField(table, "err"); isError {
+		return rediscmd.AppendError(reply, message)
+	}
+	if status, isStatus := getStringField(table, "ok"); isStatus {
+		// AppendError replaces the line breaks.
+		extended := rediscmd.AppendError(reply, status)
+		extended[len(reply)] = rediscmd.TypeStatus
+		return extended
+	}
+	for _, name := range []string{"double", "map", "set", "big_number", "verbatim_string"} {
+		if table.RawGetString(name) != lua.LNil && table.RawGetInt(1) == lua.LNil {
+			e.abort(fmt.Errorf("kvgate does not support a reply table with the field %q", name))
+		}
+	}
+	length := 0
+	for table.RawGetInt(length+1) != lua.LNil {
+		length++
+	}
+	reply = rediscmd.AppendHeader(reply, rediscmd.TypeArray, length)
+	for index := range length {
+		reply = e.appendReply(reply, table.RawGetInt(index+1), depth+1)
+	}
+	return reply
+}

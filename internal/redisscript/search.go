@@ -1,0 +1,140 @@
+package redisscript
+
+import (
+	"strings"
+
+	lua "github.com/yuin/gopher-lua"
+)
+
+// newMatcher takes the subject and the pattern from the first two arguments.
+func (e *execution) newMatcher() (_ *matcher, pattern string) {
+	return &matcher{execution: e, subject: e.checkString(1)}, e.checkString(2)
+}
+
+// findMatch returns the first match from index on. end is noMatch if there is none.
+func (m *matcher) findMatch(index int, pattern string) (start, end int) {
+	pattern, isAnchored := strings.CutPrefix(pattern, "^")
+	for ; index <= len(m.subject); index++ {
+		m.captures, m.depth = m.captures[:0], 0
+		if end = m.matchAt(index, pattern); end != noMatch || isAnchored {
+			return index, end
+		}
+	}
+	return 0, noMatch
+}
+
+// listCaptures returns the captures of a match, or the whole match if it has none.
+func (m *matcher) listCaptures(start, end int) (values []lua.LValue) {
+	if len(m.captures) == 0 {
+		return []lua.LValue{lua.LString(m.subject[start:end])}
+	}
+	for index := range m.captures {
+		values = append(values, m.getCapture(index))
+	}
+	return values
+}
+
+func (m *matcher) getStartIndex() int {
+	return min(max(resolvePosition(m.getOptionalInteger(3, 1), m.subject)-1, 0), len(m.subject))
+}
+
+func runFind(e *execution) int {
+	m, pattern := e.newMatcher()
+	index := m.getStartIndex()
+	if lua.LVAsBool(e.state.Get(4)) || !strings.ContainsAny(pattern, "^$*+?.([%-") {
+		if offset := strings.Index(m.subject[index:], pattern); offset >= 0 {
+			return e.pushResults(lua.LNumber(index+offset+1), lua.LNumber(index+offset+len(pattern)))
+		}
+	} else if start, end := m.findMatch(index, pattern); end != noMatch {
+		return e.pushResults(lua.LNumber(start+1), lua.LNumber(end)) + e.pushResults(m.listCaptures(start, end)[:len(m.captures)]...)
+	}
+	return e.pushResults(lua.LNil)
+}
+
+func runMatch(e *execution) int {
+	m, pattern := e.newMatcher()
+	if start, end := m.findMatch(m.getStartIndex(), pattern); end != noMatch {
+		return e.pushResults(m.listCaptures(start, end)...)
+	}
+	return e.pushResults(lua.LNil)
+}
+
+func runGMatch(e *execution) int {
+	m, pattern := e.newMatcher()
+	// In gmatch, a caret is not an anchor.
+	if strings.HasPrefix(pattern, "^") {
+		pattern = "%" + pattern
+	}
+	e.charge(closureBytes + len(pattern))
+	index := 0
+	return e.pushResults(newFunction(func(e *execution) int {
+		start, end := m.findMatch(index, pattern)
+		if end == noMatch {
+			return 0
+		}
+		index = max(end, start+1)
+		return e.pushResults(m.listCaptures(start, end)...)
+	}))
+}
+
+func runGSub(e *execution) int {
+	m, pattern := e.newMatcher()
+	e.state.CheckTypes(3, lua.LTString, lua.LTNumber, lua.LTTable, lua.LTFunction)
+	maxCount := e.getOptionalInteger(4, len(m.subject)+1)
+	if strings.HasPrefix(pattern, "^") {
+		maxCount = min(maxCount, 1)
+	}
+	var result strings.Builder
+	count, copiedBytes := 0, 0
+	for index := 0; count < maxCount; count++ {
+		start, end := m.findMatch(index, pattern)
+		if end == noMatch {
+			break
+		}
+		e.writeString(&result, m.subject[copiedBytes:start])
+		m.writeReplacement(&result, e.state.Get(3), m.subject[start:end], m.listCaptures(start, end))
+		copiedBytes, index = end, max(end, start+1)
+	}
+	e.writeString(&result, m.subject[copiedBytes:])
+	return e.pushResults(lua.LString(result.String()), lua.LNumber(count))
+}
+
+func (m *matcher) writeReplacement(result *strings.Builder, replacement lua.LValue, match string, captures []lua.LValue) {
+	if template, isTemplate := convertToString(replacement); isTemplate {
+		m.expandTemplate(result, template, match, captures)
+		return
+	}
+	if replacement.Type() == lua.LTTable {
+		replacement = m.state.GetTable(replacement, captures[0])
+	} else {
+		replacement = m.callFunction(replacement, captures...)
+	}
+	text, isText := convertToString(replacement)
+	if lua.LVIsFalse(replacement) {
+		text = match
+	} else if !isText {
+		m.state.RaiseError("invalid replacement value (a %s)", replacement.Type())
+	}
+	m.writeString(result, text)
+}
+
+func (m *matcher) expandTemplate(result *strings.Builder, template, match string, captures []lua.LValue) {
+	for {
+		literal, rest, found := strings.Cut(template, "%")
+		if m.writeString(result, literal); !found {
+			return
+		}
+		switch {
+		case rest == "" || matchesClass(rest[0], 'd') && int(rest[0]-'0') > len(captures):
+			m.state.RaiseError("invalid capture index")
+		case rest[0] == '0':
+			m.writeString(result, match)
+		case matchesClass(rest[0], 'd'):
+			text, _ := convertToString(captures[rest[0]-'1'])
+			m.writeString(result, text)
+		default:
+			m.writeString(result, rest[:1])
+		}
+		template = rest[1:]
+	}
+}

@@ -1,0 +1,153 @@
+package redisscript
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	lua "github.com/yuin/gopher-lua"
+)
+
+var stringLibrary = newLibrary("", "", nil, map[string]builtin{
+	"byte": runByte, "char": runChar, "format": runFormat, "rep": runRep, "sub": runSub,
+	"find": runFind, "match": runMatch, "gmatch": runGMatch, "gsub": runGSub,
+	"len":     func(e *execution) int { return e.pushResults(lua.LNumber(len(e.checkString(1)))) },
+	"lower":   newTransformation(func(content []byte) { changeCase(content, 'A', 'a') }),
+	"upper":   newTransformation(func(content []byte) { changeCase(content, 'a', 'A') }),
+	"reverse": newTransformation(slices.Reverse[[]byte]),
+})
+
+func newTransformation(transform func([]byte)) builtin {
+	return func(e *execution) int {
+		content := []byte(e.checkString(1))
+		transform(content)
+		return e.pushResults(e.newString(content))
+	}
+}
+
+// changeCase moves the ASCII letters of the alphabet that starts at from.
+func changeCase(content []byte, from, to byte) {
+	for index, character := range content {
+		if character-from < 26 {
+			content[index] = character - from + to
+		}
+	}
+}
+
+// resolvePosition converts a position that counts from the end if it is negative.
+func resolvePosition(position int, text string) int {
+	if position < 0 {
+		return max(position+len(text)+1, 0)
+	}
+	return position
+}
+
+func sliceString(text string, first, last int) string {
+	end := min(resolvePosition(last, text), len(text))
+	return text[min(max(resolvePosition(first, text), 1)-1, end):end]
+}
+
+func runSub(e *execution) int {
+	return e.pushResults(lua.LString(sliceString(e.checkString(1), e.checkInteger(2), e.getOptionalInteger(3, -1))))
+}
+
+func runByte(e *execution) int {
+	first := e.getOptionalInteger(2, 1)
+	selected := sliceString(e.checkString(1), first, e.getOptionalInteger(3, first))
+	if len(selected) > maxResultCount {
+		e.state.RaiseError("string slice too long")
+	}
+	for _, character := range []byte(selected) {
+		e.state.Push(lua.LNumber(character))
+	}
+	return len(selected)
+}
+
+func runChar(e *execution) int {
+	content := make([]byte, e.state.GetTop())
+	for index := range content {
+		code := e.checkInteger(index + 1)
+		if content[index] = byte(code); int(content[index]) != code {
+			e.state.ArgError(index+1, "invalid value")
+		}
+	}
+	return e.pushResults(e.newString(content))
+}
+
+func runRep(e *execution) int {
+	text, count := e.checkString(1), max(e.checkInteger(2), 0)
+	e.charge(len(text) * count)
+	return e.pushResults(lua.LString(strings.Repeat(text, count)))
+}
+
+// directivePattern matches the flags, width, precision and conversion after a percent sign.
+var directivePattern = regexp.MustCompile(`^([-+ #0]{0,5})(\d{0,2})(\.\d{0,2})?([cdiouxXeEfgGqs%])`)
+
+var quoteReplacer = strings.NewReplacer(`"`, `\"`, `\`, `\\`, "\n", "\\\n", "\r", `\r`, "\x00", `\000`)
+
+func runFormat(e *execution) int {
+	var result strings.Builder
+	for format, position := e.checkString(1), 1; ; {
+		literal, rest, found := strings.Cut(format, "%")
+		if e.writeString(&result, literal); !found {
+			return e.pushResults(lua.LString(result.String()))
+		}
+		directive := directivePattern.FindStringSubmatch(rest)
+		if directive == nil {
+			e.state.RaiseError("invalid option '%%%.8s' to 'format'", rest)
+			return 0
+		}
+		if format = rest[len(directive[0]):]; directive[4] == "%" {
+			e.writeString(&result, "%")
+			continue
+		}
+		position++
+		e.writeString(&result, e.formatArgument(position, directive[1], directive[2], directive[3], directive[4]))
+	}
+}
+
+func (e *execution) formatArgument(position int, flags, width, precision, conversion string) string {
+	var text string
+	switch prefix := "%" + flags + width + precision; conversion {
+	case "d", "i":
+		return fmt.Sprintf(prefix+"d", truncateNumber(e.checkNumber(position)))
+	case "o", "u", "x", "X":
+		return fmt.Sprintf(prefix+strings.Replace(conversion, "u", "d", 1), uint64(truncateNumber(e.checkNumber(position))))
+	case "q":
+		return `"` + e.escapeString(quoteReplacer, e.checkString(position)) + `"`
+	case "c":
+		text = string([]byte{byte(e.checkInteger(position))})
+	case "s":
+		// Package fmt counts runes, and C counts bytes.
+		if text = e.checkString(position); precision != "" {
+			maxBytes, _ := strconv.Atoi(precision[1:])
+			text = text[:min(len(text), maxBytes)]
+		}
+	default:
+		number := e.checkNumber(position)
+		if precision == "" {
+			prefix += ".6"
+		}
+		if isFinite(number) {
+			return fmt.Sprintf(prefix+conversion, number)
+		}
+		text = formatNumber(number)
+	}
+	minBytes, _ := strconv.Atoi(width)
+	padding := strings.Repeat(" ", max(minBytes-len(text), 0))
+	if strings.Contains(flags, "-") {
+		return text + padding
+	}
+	return padding + text
+}
+
+// escapeString charges in chunks, because replacer can make text several times as long. It must replace single bytes.
+func (e *execution) escapeString(replacer *strings.Replacer, text string) string {
+	var result strings.Builder
+	for start := 0; start < len(text); start += reservationBytes {
+		e.writeString(&result, replacer.Replace(text[start:min(start+reservationBytes, len(text))]))
+	}
+	return result.String()
+}
