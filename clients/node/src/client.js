@@ -1,0 +1,126 @@
+import { clearTimeout, setTimeout } from "node:timers";
+
+import { Redis } from "ioredis";
+
+import { getAction } from "./action.js";
+import { DeadlineExceededError, KvgateError, OutcomeUnknownError } from "./errors.js";
+import { getRequests } from "./stage.js";
+
+/** The sidecar answers at the deadline. Its reply may take this much longer to arrive. */
+const REPLY_MARGIN_MS = 250;
+/** Replies are in order, so a stage shares a connection only when this many are in use. */
+const MAX_CONNECTION_COUNT = 64;
+
+/** @typedef {Pick<import("ioredis").RedisOptions, "password" | "tls" | "connectTimeout">} ClientOptions */
+
+/** One socket. ioredis must not reconnect it, because it would send commands again without their action. */
+class Connection {
+  stageCount = 0;
+
+  /** @param {string} url @param {ClientOptions} options */
+  constructor(url, options) {
+    this.redis = new Redis(url, { ...options, protocol: 2, retryStrategy: null, enableReadyCheck: false, disableClientInfo: true });
+    /** @type {Promise<Error | undefined>} */
+    this.connectError = new Promise((resolve) => {
+      this.redis.once("ready", () => resolve(undefined));
+      this.redis.once("end", () => resolve(new Error("the connection was closed")));
+      this.redis.on("error", resolve);
+    });
+  }
+
+  /**
+   * @param {import("./stage.js").Command[]} commands
+   * @returns {Promise<unknown[]>} A reply or an Error for each command.
+   */
+  async fetchReplies(commands) {
+    const pipeline = this.redis.pipeline();
+    for (const command of commands) pipeline.callBuffer(command[0], command.slice(1));
+    return ((await pipeline.exec()) ?? []).map(([error, reply]) => error ?? reply);
+  }
+}
+
+/** A client for the kvgate sidecar. Routing, batching and retries happen in the sidecar. */
+export class Client {
+  #url;
+  #options;
+  /** @type {Set<Connection>} */
+  #connections = new Set();
+
+  /** @param {string} [url] @param {ClientOptions} [options] */
+  constructor(url = "redis://127.0.0.1:6379", options = {}) {
+    this.#url = url;
+    this.#options = options;
+  }
+
+  /**
+   * Runs stage in the current action. If a call fails, this rejects with its KvgateError; the others may have applied.
+   * @param {import("./stage.js").Stage} stage
+   */
+  async run(stage) {
+    const requests = getRequests(stage);
+    await this.#sendRequests(requests.filter((request) => !request.isApplied));
+    const errors = requests.map((request) => request.failure ?? request.results.find((result) => result instanceof KvgateError));
+    // No other error may hide an unknown outcome.
+    const error = errors.find((candidate) => candidate instanceof OutcomeUnknownError) ?? errors.find(Boolean);
+    if (error) throw error;
+  }
+
+  /** Closes the connections. Writes in progress get an unknown outcome. */
+  close() {
+    for (const connection of this.#connections) this.#closeConnection(connection);
+  }
+
+  /** @param {import("./stage.js").Request[]} requests */
+  async #sendRequests(requests) {
+    const action = getAction();
+    const connection = this.#selectConnection();
+    let timer;
+    /** @type {Promise<Error>} */
+    const timeoutError = new Promise((resolve) => {
+      timer = setTimeout(() => {
+        resolve(new DeadlineExceededError("TIMEOUT the sidecar did not answer before the action's deadline"));
+        if (connection.stageCount === 1) this.#closeConnection(connection);
+      }, action.getRemainingMs() + REPLY_MARGIN_MS);
+    });
+    connection.stageCount++;
+    try {
+      const connectError = connection.redis.status !== "ready" && (await Promise.race([connection.connectError, timeoutError]));
+      if (connectError) {
+        for (const request of requests) request.recordFailure(connectError);
+        return;
+      }
+      const commands = [action.buildCommand(), ...requests.flatMap((request) => request.commands)];
+      const outcome = await Promise.race([connection.fetchReplies(commands), timeoutError]);
+      const replies = outcome instanceof Error ? commands.map(() => outcome) : outcome;
+      // If KVGATE.ACTION has failed, so has every command after it.
+      let start = 1;
+      for (const request of requests) {
+        request.recordReplies(replies.slice(start, start + request.commands.length));
+        start += request.commands.length;
+      }
+    } finally {
+      clearTimeout(timer);
+      connection.stageCount--;
+    }
+  }
+
+  #selectConnection() {
+    let selected;
+    for (const connection of this.#connections) {
+      if (connection.redis.status === "end") this.#connections.delete(connection);
+      else if (connection.stageCount === 0) return connection;
+      else if (!selected || connection.stageCount < selected.stageCount) selected = connection;
+    }
+    if (!selected || this.#connections.size < MAX_CONNECTION_COUNT) {
+      selected = new Connection(this.#url, this.#options);
+      this.#connections.add(selected);
+    }
+    return selected;
+  }
+
+  /** @param {Connection} connection */
+  #closeConnection(connection) {
+    this.#connections.delete(connection);
+    connection.redis.disconnect();
+  }
+}

@@ -1,0 +1,247 @@
+import { v7 as createUuidV7 } from "uuid";
+
+import { convertError, KvgateError, OutcomeUnknownError } from "./errors.js";
+
+/** @typedef {string | Buffer} Key */
+/** @typedef {string | Buffer | number} Argument */
+/** @typedef {[string, ...Argument[]]} Command */
+
+/** These codes say nothing about an earlier attempt of the same write. */
+const INCONCLUSIVE_CODES = new Set(["OVERLOADED", "UNAVAILABLE", "TIMEOUT", "NOAUTH", "WRONGPASS", "NOPERM"]);
+
+/** Returns a UUIDv7. */
+export function createRequestId() {
+  return createUuidV7();
+}
+
+/**
+ * One command of a stage.
+ * @template T
+ */
+export class Call {
+  #request;
+  #index;
+  #convert;
+
+  /**
+   * @param {Request} request
+   * @param {number} index
+   * @param {(reply: any) => T} convert
+   */
+  constructor(request, index, convert) {
+    this.#request = request;
+    this.#index = index;
+    this.#convert = convert;
+  }
+
+  /** Returns the command's result or throws its KvgateError. */
+  getResult() {
+    const reply = this.#request.failure ?? this.#request.results[this.#index];
+    if (reply === undefined) throw new Error("the call's stage has not run");
+    if (reply instanceof KvgateError) throw reply;
+    return this.#convert(reply);
+  }
+}
+
+/** A command or a transaction. A read has no requestId. */
+export class Request {
+  isApplied = false;
+  isUncertain = false;
+  /** @type {unknown[]} */
+  results = [];
+  /** @type {KvgateError | undefined} */
+  failure;
+
+  /**
+   * @param {Command[]} commands
+   * @param {string} [requestId]
+   */
+  constructor(commands, requestId) {
+    this.commands = commands;
+    this.requestId = requestId;
+  }
+
+  /** @param {any[]} replies A reply or an Error for each of commands, which have been sent. */
+  recordReplies(replies) {
+    const error = replies.find((reply) => reply instanceof Error);
+    if (error) {
+      this.isUncertain ||= error.name !== "ReplyError";
+      this.recordFailure(error);
+      return;
+    }
+    /** @type {unknown[]} */
+    const results = replies.length === 1 ? replies : replies.at(-1);
+    this.results = results.map((result) => (result instanceof Error ? convertError(result) : result));
+    this.failure = undefined;
+    this.isApplied = this.requestId !== undefined;
+  }
+
+  /** @param {Error} cause */
+  recordFailure(cause) {
+    this.failure = convertError(cause, this.requestId);
+    if (this.requestId !== undefined && this.isUncertain && INCONCLUSIVE_CODES.has(this.failure.code)) {
+      this.failure = new OutcomeUnknownError(`OUTCOMEUNKNOWN request_id=${this.requestId}: ${this.failure.message}`, this.requestId);
+    }
+    this.isUncertain ||= this.failure instanceof OutcomeUnknownError;
+  }
+}
+
+/** @param {Buffer | null} reply */
+const decodeText = (reply) => reply?.toString() ?? null;
+
+/** @param {Buffer[]} reply */
+function decodeMap(reply) {
+  /** @type {Map<string, string>} */
+  const fields = new Map();
+  for (let index = 0; index < reply.length; index += 2) fields.set(String(reply[index]), String(reply[index + 1]));
+  return fields;
+}
+
+/** Redis commands with typed results. Values are decoded as UTF-8, except by read and write, and times are in seconds. */
+export class Commands {
+  #addCall;
+
+  /** @param {<T>(command: Command, convert: (reply: any) => T, isWrite: boolean) => Call<T>} addCall */
+  constructor(addCall) {
+    this.#addCall = addCall;
+  }
+
+  /**
+   * Adds any read command. Strings in its result are Buffers.
+   * @param {Command} command
+   * @returns {Call<unknown>}
+   */
+  read(...command) {
+    return this.#addCall(command, (reply) => reply, false);
+  }
+
+  /**
+   * Adds any command that writes to one partition. Strings in its result are Buffers.
+   * @param {Command} command
+   * @returns {Call<unknown>}
+   */
+  write(...command) {
+    return this.#addCall(command, (reply) => reply, true);
+  }
+
+  /** @param {Key} key */
+  get(key) {
+    return this.#addCall(["GET", key], decodeText, false);
+  }
+
+  /** @param {Key} key @param {Argument} value @param {{ex?: number, nx?: boolean}} [options] */
+  set(key, value, { ex, nx } = {}) {
+    return this.#addCall(["SET", key, value, ...(ex === undefined ? [] : ["EX", ex]), ...(nx ? ["NX"] : [])], Boolean, true);
+  }
+
+  /** @param {Key} key */
+  del(key) {
+    return this.#addCall(["DEL", key], Boolean, true);
+  }
+
+  /** @param {Key} key */
+  incrby(key, amount = 1) {
+    return this.#addCall(["INCRBY", key, amount], decodeInteger, true);
+  }
+
+  /** @param {Key} key @param {number} seconds @param {{nx?: boolean}} [options] */
+  expire(key, seconds, { nx } = {}) {
+    return this.#addCall(["EXPIRE", key, seconds, ...(nx ? ["NX"] : [])], Boolean, true);
+  }
+
+  /** @param {Key} key @param {Key} field */
+  hget(key, field) {
+    return this.#addCall(["HGET", key, field], decodeText, false);
+  }
+
+  /** @param {Key} key */
+  hgetall(key) {
+    return this.#addCall(["HGETALL", key], decodeMap, false);
+  }
+
+  /** @param {Key} key @param {Record<string, Argument>} fields */
+  hset(key, fields) {
+    return this.#addCall(["HSET", key, ...Object.entries(fields).flat()], decodeInteger, true);
+  }
+
+  /** @param {Key} key @param {Key[]} fields */
+  hdel(key, ...fields) {
+    return this.#addCall(["HDEL", key, ...fields], decodeInteger, true);
+  }
+
+  /** @param {Key} key @param {Key} field */
+  hincrby(key, field, amount = 1) {
+    return this.#addCall(["HINCRBY", key, field, amount], decodeInteger, true);
+  }
+
+  /** @param {Key} key @param {Argument[]} values */
+  rpush(key, ...values) {
+    return this.#addCall(["RPUSH", key, ...values], decodeInteger, true);
+  }
+
+  /** @param {Key} key @param {number} start @param {number} stop */
+  lrange(key, start, stop) {
+    return this.#addCall(["LRANGE", key, start, stop], (/** @type {Buffer[]} */ reply) => reply.map(String), false);
+  }
+
+  /** @param {Key} key @param {number} start @param {number} stop */
+  ltrim(key, start, stop) {
+    return this.#addCall(["LTRIM", key, start, stop], Boolean, true);
+  }
+}
+
+/** @param {number} reply */
+function decodeInteger(reply) {
+  if (!Number.isSafeInteger(reply)) throw new RangeError(`the command was applied, but result=${reply} is not a safe integer`);
+  return reply;
+}
+
+/** @type {(stage: Stage) => Request[]} */
+export let getRequests;
+
+/**
+ * Calls that are sent together. Those on one partition keep their order, and the others are concurrent.
+ * Each write gets a request ID when it is added, so it applies at most once however often the stage runs.
+ */
+export class Stage extends Commands {
+  /** @type {Request[]} */
+  #requests = [];
+
+  static {
+    getRequests = (stage) => stage.#requests;
+  }
+
+  constructor() {
+    super((command, convert, isWrite) => {
+      const requestId = isWrite ? createRequestId() : undefined;
+      return new Call(this.#addRequest([requestId ? ["KVGATE.ONCE", requestId, ...command] : command], requestId), 0, convert);
+    });
+  }
+
+  /** @param {Command[]} commands @param {string} [requestId] */
+  #addRequest(commands, requestId) {
+    const request = new Request(commands, requestId);
+    this.#requests.push(request);
+    return request;
+  }
+
+  /** Adds commands on one partition that run atomically. A saved requestId extends at-most-once across stages and processes. */
+  addTransaction(requestId = createRequestId()) {
+    const request = this.#addRequest([["MULTI"], ["KVGATE.ONCE", requestId, "EXEC"]], requestId);
+    let callCount = 0;
+    return new Commands((command, convert) => {
+      if (request.isApplied || request.isUncertain) throw new Error(`the transaction with requestId=${requestId} has already run`);
+      request.commands.splice(-1, 0, command);
+      return new Call(request, callCount++, convert);
+    });
+  }
+
+  /**
+   * Asks whether the write to key with requestId has applied. If it has not, it never will.
+   * @param {string} requestId
+   * @param {Key} key
+   */
+  resolve(requestId, key) {
+    return new Call(this.#addRequest([["KVGATE.RESOLVE", requestId, key]]), 0, (reply) => decodeMap(reply).get("outcome") === "applied");
+  }
+}

@@ -1,0 +1,112 @@
+// Tests against the sidecar at KVGATE_URL, which `go test ./test/chat` starts.
+import assert from "node:assert/strict";
+import { Buffer } from "node:buffer";
+import { randomUUID } from "node:crypto";
+import { once } from "node:events";
+import { createServer } from "node:net";
+import { env } from "node:process";
+import { after, test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+
+import * as kvgate from "kvgate";
+
+import { getAction } from "../src/action.js";
+
+const client = new kvgate.Client(env.KVGATE_URL ?? assert.fail("KVGATE_URL is not set"));
+after(() => client.close());
+
+/** Starts a sidecar that answers a write with writeReply, or disconnects if that is null. */
+async function startMock(context, writeReply) {
+  const server = createServer((socket) => socket.on("data", () => (writeReply === null ? socket.end() : socket.write(`+OK\r\n${writeReply}`))));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const mockClient = new kvgate.Client(`redis://127.0.0.1:${server.address().port}`);
+  context.after(() => {
+    mockClient.close();
+    server.close();
+  });
+  return { server, client: mockClient };
+}
+
+test("results are typed", async () => {
+  const [stage, text, fields, items] = [new kvgate.Stage(), randomUUID(), randomUUID(), randomUUID()];
+  const cases = [
+    [stage.get(text), null],
+    [stage.set(text, "é\r\n", { ex: 60 }), true],
+    [stage.set(text, "other", { nx: true }), false],
+    [stage.expire(text, 5, { nx: true }), false],
+    [stage.get(text), "é\r\n"],
+    [stage.write("APPEND", text, Buffer.of(255)), 5],
+    [stage.read("GETRANGE", text, 4, 4), Buffer.of(255)],
+    [stage.del(text), true],
+    [stage.hset(fields, { a: 1, b: "2" }), 2],
+    [stage.hincrby(fields, "a", 2), 3],
+    [stage.hget(fields, "b"), "2"],
+    [stage.hdel(fields, "b"), 1],
+    [stage.hgetall(fields), new Map([["a", "3"]])],
+    [stage.addTransaction().hgetall(fields), new Map([["a", "3"]])],
+    [stage.rpush(items, "x", "y", "z"), 3],
+    [stage.ltrim(items, -2, -1), true],
+    [stage.lrange(items, 0, -1), ["y", "z"]],
+  ];
+  assert.throws(() => cases[0][0].getResult(), /has not run/);
+  await client.run(stage);
+  for (const [call, expected] of cases) assert.deepEqual(call.getResult(), expected);
+});
+
+test("a request ID applies once", async () => {
+  const [key, requestId] = [randomUUID(), kvgate.createRequestId()];
+  for (let attempt = 0; attempt < 2; attempt++) {
+    const stage = new kvgate.Stage();
+    const calls = [stage.addTransaction(requestId).incrby(key), stage.resolve(requestId, key), stage.resolve(kvgate.createRequestId(), key)];
+    await client.run(stage);
+    assert.deepEqual(calls.map((call) => call.getResult()), [1, true, false]);
+  }
+});
+
+test("calls fail separately", async () => {
+  const [key, stage] = [randomUUID(), new kvgate.Stage()];
+  const [count, wrongType, transaction] = [stage.incrby(key), stage.addTransaction().hget(key, "a"), stage.addTransaction()];
+  const aborted = transaction.incrby(key);
+  transaction.incrby("another partition");
+  await assert.rejects(client.run(stage), kvgate.CommandError);
+  assert.equal(count.getResult(), 1);
+  assert.throws(() => wrongType.getResult(), { code: "WRONGTYPE" });
+  assert.throws(() => aborted.getResult(), { code: "CROSSSLOT" });
+});
+
+test("actions that share connections keep their own deadlines", async () => {
+  const key = randomUUID();
+  const incrementWithin = (timeoutMs) =>
+    kvgate.runAction({ timeoutMs }, async () => {
+      const [action, stage] = [getAction(), new kvgate.Stage()];
+      const count = stage.incrby(key);
+      await setImmediate();
+      await client.run(stage);
+      assert.equal(getAction(), action);
+      return count.getResult();
+    });
+  const results = await Promise.all(
+    Array.from({ length: 200 }, () => Promise.all([incrementWithin(60_000), assert.rejects(incrementWithin(0), kvgate.DeadlineExceededError)])),
+  );
+  assert.deepEqual(new Set(results.map(([count]) => count - 1)), new Set(results.keys()));
+});
+
+test("a refusal does not hide an earlier unknown outcome", async (context) => {
+  const overloaded = await startMock(context, "-OVERLOADED retry_after_ms=250 not applied\r\n");
+  for (const writeReply of [null, "", "-OUTCOMEUNKNOWN request_id=x index=0 no quorum\r\n"]) {
+    const [stage, failing] = [new kvgate.Stage(), await startMock(context, writeReply)];
+    const count = stage.incrby(randomUUID());
+    await assert.rejects(overloaded.client.run(stage), { name: "OverloadedError", retryAfterMs: 250 });
+    await assert.rejects(kvgate.runAction({ timeoutMs: 1000 }, () => failing.client.run(stage)), kvgate.OutcomeUnknownError);
+    await assert.rejects(overloaded.client.run(stage), kvgate.OutcomeUnknownError);
+    await client.run(stage);
+    assert.equal(count.getResult(), 1);
+  }
+});
+
+test("an unsent write is refused", async (context) => {
+  const [stage, stopped] = [new kvgate.Stage(), await startMock(context, null)];
+  stage.incrby("key");
+  await once(stopped.server.close(), "close");
+  await assert.rejects(stopped.client.run(stage), kvgate.UnavailableError);
+});

@@ -1,0 +1,142 @@
+"""Clients that run each stage on a pooled connection of its own."""
+
+import asyncio
+from typing import Any, Self
+
+import redis
+import redis.asyncio
+
+from ._action import DEFAULT_TIMEOUT, get_action
+from ._errors import convert_error
+from ._stage import Command, Stage
+
+DEFAULT_URL = "redis://127.0.0.1:6379"
+# The sidecar answers at the deadline. Its reply may take this many more seconds to arrive.
+_REPLY_MARGIN = 0.25
+_CONNECTION_ERRORS = (redis.ConnectionError, redis.TimeoutError, redis.InvalidResponse, OSError)
+
+
+class _Attempt:
+    """One run of a stage."""
+
+    def __init__(self, stage: Stage) -> None:
+        self._action = get_action()
+        self._requests = stage._list_unapplied_requests()
+
+    def get_timeout(self) -> float:
+        return self._action.get_remaining_seconds() + _REPLY_MARGIN
+
+    def build_commands(self) -> list[Command]:
+        return [self._action.build_command(), *(command for request in self._requests for command in request.commands)]
+
+    def record_replies(self, replies: list[object]) -> None:
+        # If KVGATE.ACTION has failed, so has every command after it.
+        start = 1
+        for request in self._requests:
+            end = start + len(request.commands)
+            request.record_replies(replies[start:end])
+            start = end
+
+    def record_interruption(self, cause: BaseException) -> None:
+        """Record that the commands may have been sent, and that their replies will not be read."""
+        error = convert_error(ConnectionError(repr(cause)))
+        for request in self._requests:
+            request.is_uncertain = True
+            request.record_failure(error)
+
+    def record_failure(self, cause: Exception) -> None:
+        error = convert_error(cause)
+        for request in self._requests:
+            request.record_failure(error)
+
+
+class Client:
+    """A thread-safe client. `options` are those of redis.ConnectionPool, such as password and ssl_ca_certs."""
+
+    def __init__(self, url: str = DEFAULT_URL, **options: Any) -> None:
+        # The action's deadline bounds only the wait for a reply. socket_timeout bounds connecting and sending.
+        self._pool: Any = redis.ConnectionPool.from_url(url, **{"socket_timeout": DEFAULT_TIMEOUT, **options})
+
+    def run(self, stage: Stage) -> None:
+        """Run `stage` in the current action. If a call fails, raise its KvgateError; the others may have applied."""
+        attempt = _Attempt(stage)
+        try:
+            attempt.record_replies(self._fetch_replies(attempt))
+        except _CONNECTION_ERRORS as error:
+            attempt.record_failure(error)
+        stage._raise_error()
+
+    def _fetch_replies(self, attempt: _Attempt) -> list[object]:
+        connection = self._pool.get_connection()
+        replies: list[object] = []
+        try:
+            commands = attempt.build_commands()
+            connection.send_packed_command(connection.pack_commands(commands))
+            for _ in commands:
+                if not connection.can_read(attempt.get_timeout()):
+                    raise TimeoutError
+                try:
+                    replies.append(connection.read_response())
+                except redis.ResponseError as error:
+                    replies.append(error)
+        except BaseException as error:
+            attempt.record_interruption(error)
+            connection.disconnect()
+            raise
+        finally:
+            self._pool.release(connection)
+        return replies
+
+    def close(self) -> None:
+        self._pool.disconnect()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class AsyncClient:
+    """A client for one event loop. `options` are those of redis.asyncio.ConnectionPool."""
+
+    def __init__(self, url: str = DEFAULT_URL, **options: Any) -> None:
+        self._pool: Any = redis.asyncio.ConnectionPool.from_url(url, **options)
+
+    async def run(self, stage: Stage) -> None:
+        """Run `stage` in the current action. If a call fails, raise its KvgateError; the others may have applied."""
+        attempt = _Attempt(stage)
+        try:
+            async with asyncio.timeout(attempt.get_timeout()):
+                attempt.record_replies(await self._fetch_replies(attempt))
+        except _CONNECTION_ERRORS as error:
+            attempt.record_failure(error)
+        stage._raise_error()
+
+    async def _fetch_replies(self, attempt: _Attempt) -> list[object]:
+        connection = await self._pool.get_connection()
+        replies: list[object] = []
+        try:
+            commands = attempt.build_commands()
+            await connection.send_packed_command(connection.pack_commands(commands))
+            for _ in commands:
+                try:
+                    replies.append(await connection.read_response())
+                except redis.ResponseError as error:
+                    replies.append(error)
+        except BaseException as error:
+            attempt.record_interruption(error)
+            await connection.disconnect(nowait=True)
+            raise
+        finally:
+            await self._pool.release(connection)
+        return replies
+
+    async def aclose(self) -> None:
+        await self._pool.disconnect()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.aclose()

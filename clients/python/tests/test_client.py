@@ -1,0 +1,132 @@
+"""Tests against the sidecar at KVGATE_URL, which `go test ./test/chat` starts."""
+
+import asyncio
+import os
+import socket
+import unittest
+import uuid
+
+import kvgate
+from kvgate._action import get_action
+
+
+class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
+    def setUp(self):
+        self.key = f"{{{uuid.uuid4()}}}"
+
+    async def run_stage(self, stage, url=os.environ["KVGATE_URL"]):
+        async with kvgate.AsyncClient(url) as client:
+            await client.run(stage)
+
+    async def start_mock(self, write_reply):
+        """Return the URL of a sidecar that answers one write with write_reply, or disconnects if that is None."""
+
+        async def serve_connection(reader, writer):
+            while data := await reader.read(65536):
+                if b"KVGATE.ONCE" not in data:
+                    writer.write(b"+OK\r\n" * data.count(b"*"))
+                elif write_reply is None:
+                    break
+                else:
+                    writer.write(b"+OK\r\n" + write_reply)
+            writer.close()
+
+        server = await asyncio.start_server(serve_connection, "127.0.0.1", 0)
+        self.addCleanup(server.close)
+        return f"redis://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+
+    async def test_typed_results(self):
+        stage, text, fields, items = kvgate.Stage(), *(str(uuid.uuid4()) for _ in range(3))
+        cases = [
+            (stage.get(text), None),
+            (stage.set(text, b"\xff\r\n", ex=60), True),
+            (stage.set(text, "other", nx=True), False),
+            (stage.expire(text, 5, nx=True), False),
+            (stage.write("APPEND", text, "!"), 4),
+            (stage.get(text), b"\xff\r\n!"),
+            (stage.delete(text), True),
+            (stage.hset(fields, {"a": 1, "b": "2"}), 2),
+            (stage.hincrby(fields, "a", 2), 3),
+            (stage.hget(fields, "b"), b"2"),
+            (stage.hdel(fields, "b"), 1),
+            (stage.hgetall(fields), {b"a": b"3"}),
+            (stage.rpush(items, "x", "y", "z"), 3),
+            (stage.ltrim(items, -2, -1), True),
+            (stage.lrange(items, 0, -1), [b"y", b"z"]),
+            (stage.read("LLEN", items), 2),
+        ]
+        self.assertRaises(RuntimeError, cases[0][0].result)
+        await self.run_stage(stage)
+        self.assertEqual([call.result() for call, _ in cases], [expected for _, expected in cases])
+
+    async def test_request_id_applies_once(self):
+        request_id = kvgate.create_request_id()
+        self.assertEqual(uuid.UUID(request_id).version, 7)
+        for _ in range(2):
+            stage = kvgate.Stage()
+            count = stage.add_transaction(request_id).incrby(self.key)
+            outcomes = [stage.resolve(resolved, self.key) for resolved in (request_id, kvgate.create_request_id())]
+            await self.run_stage(stage)
+            self.assertEqual([call.result() for call in (count, *outcomes)], [1, True, False])
+
+    async def test_calls_fail_separately(self):
+        stage = kvgate.Stage()
+        count, wrong_type = stage.incrby(self.key), stage.add_transaction().hget(self.key, "a")
+        transaction = stage.add_transaction()
+        aborted = transaction.incrby(self.key)
+        transaction.incrby("another partition")
+        with self.assertRaises(kvgate.CommandError):
+            await self.run_stage(stage)
+        self.assertEqual(count.result(), 1)
+        self.assertRaisesRegex(kvgate.CommandError, "^WRONGTYPE", wrong_type.result)
+        self.assertRaisesRegex(kvgate.CommandError, "^CROSSSLOT", aborted.result)
+
+    async def test_write_after_the_deadline_is_not_applied(self):
+        late, stage = kvgate.Stage(), kvgate.Stage()
+        late.incrby(self.key)
+        with kvgate.start_action(timeout=0), self.assertRaises(kvgate.DeadlineExceededError):
+            await self.run_stage(late)
+        value = stage.get(self.key)
+        await self.run_stage(stage)
+        self.assertIsNone(value.result())
+
+    async def test_refusal_does_not_hide_an_earlier_unknown_outcome(self):
+        overloaded_url = await self.start_mock(b"-OVERLOADED retry_after_ms=250 not applied\r\n")
+        for write_reply in (None, b"", b"-OUTCOMEUNKNOWN request_id=x index=0 no quorum\r\n"):
+            stage = kvgate.Stage()
+            count = stage.incrby(str(uuid.uuid4()))
+            with self.assertRaises(kvgate.OverloadedError) as raised:
+                await self.run_stage(stage, overloaded_url)
+            self.assertEqual(raised.exception.retry_after, 0.25)
+            with kvgate.start_action(timeout=1), self.assertRaises(kvgate.OutcomeUnknownError):
+                await self.run_stage(stage, await self.start_mock(write_reply))
+            with self.assertRaises(kvgate.OutcomeUnknownError):
+                await self.run_stage(stage, overloaded_url)
+            await self.run_stage(stage)
+            self.assertEqual(count.result(), 1)
+
+    async def test_unsent_write_is_refused(self):
+        stage = kvgate.Stage()
+        stage.incrby(self.key)
+        with socket.socket() as reserved, self.assertRaises(kvgate.UnavailableError):
+            reserved.bind(("127.0.0.1", 0))
+            await self.run_stage(stage, f"redis://127.0.0.1:{reserved.getsockname()[1]}")
+
+
+class ClientTest(AsyncClientTest):
+    async def run_stage(self, stage, url=os.environ["KVGATE_URL"]):
+        with kvgate.Client(url) as client:
+            await asyncio.to_thread(client.run, stage)
+
+
+class ActionTest(unittest.IsolatedAsyncioTestCase):
+    async def test_tasks_inherit_only_their_own_action(self):
+        async def get_action_id():
+            return get_action().build_command()[1]
+
+        async def collect_action_ids():
+            with kvgate.start_action():
+                return set(await asyncio.gather(get_action_id(), get_action_id()))
+
+        first, second = await asyncio.gather(collect_action_ids(), collect_action_ids())
+        self.assertEqual((len(first), len(second), len(first | second)), (1, 1, 2))

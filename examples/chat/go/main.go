@@ -1,0 +1,66 @@
+// Command go is the chat backend of docs/modelling.md.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"log"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/examples/chat/go/store"
+)
+
+const maxBodyBytes = 1 << 20
+
+var (
+	seeds   = flag.String("kvgate", "127.0.0.1:7406", "gateway addresses, separated by commas")
+	port    = flag.Int("port", 8080, "HTTP port on loopback")
+	timeout = flag.Float64("timeout", 2, "deadline of a request, in seconds")
+)
+
+func main() {
+	flag.Parse()
+	db, err := client.Dial(context.Background(), client.Config{Seeds: strings.Split(*seeds, ","), Tenant: "chat"})
+	if err != nil {
+		log.Fatal(err)
+	}
+	handleAction("PUT /users/{user}/settings", func(ctx context.Context, user string, body map[string]string) (any, error) {
+		return struct{}{}, store.SaveSettings(ctx, db, user, body)
+	})
+	handleAction("POST /users/{user}/messages", func(ctx context.Context, user string, body map[string]string) (any, error) {
+		return store.SendMessage(ctx, db, user, body["device"], body["text"])
+	})
+	server := http.Server{Addr: "127.0.0.1:" + strconv.Itoa(*port), ReadTimeout: time.Minute}
+	log.Fatal(server.ListenAndServe())
+}
+
+// handleAction runs each request for pattern as one kvgate action.
+func handleAction(pattern string, run func(ctx context.Context, user string, body map[string]string) (any, error)) {
+	http.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+		var body map[string]string
+		if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxBodyBytes)).Decode(&body); err != nil || len(body) == 0 {
+			http.Error(writer, "expected a JSON object of strings", http.StatusBadRequest)
+			return
+		}
+		ctx, cancel := context.WithTimeout(client.WithAction(request.Context()), time.Duration(*timeout*float64(time.Second)))
+		defer cancel()
+		switch response, err := run(ctx, request.PathValue("user"), body); {
+		case errors.Is(err, store.ErrNotAdmitted):
+			writer.Header().Set("Retry-After", "1")
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		case errors.Is(err, store.ErrRateLimited):
+			http.Error(writer, err.Error(), http.StatusTooManyRequests)
+		case err != nil:
+			http.Error(writer, err.Error(), http.StatusBadGateway)
+		default:
+			writer.Header().Set("Content-Type", "application/json")
+			_ = json.NewEncoder(writer).Encode(response) // An error means that the client has disconnected.
+		}
+	})
+}

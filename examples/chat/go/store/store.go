@@ -1,0 +1,134 @@
+// Package store keeps a chat product's settings, history and sessions in kvgate, as docs/modelling.md describes.
+package store
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/kiwave/kvgate/client"
+)
+
+const (
+	pluginCount          = 10
+	settingsPerPlugin    = 27
+	flagsPerPlugin       = 3
+	historyLength        = 20
+	maxMessagesPerMinute = 600
+	sessionTTL           = 30 * time.Minute
+)
+
+var (
+	// ErrRateLimited means that the user has sent too many messages.
+	ErrRateLimited = errors.New("too many messages in this minute")
+	// ErrNotAdmitted means that kvgate refused the action at its first stage.
+	ErrNotAdmitted = errors.New("the action was not admitted")
+)
+
+// Turn is the response to a message.
+type Turn struct {
+	Number int64  `json:"number"`
+	Answer string `json:"answer"`
+	// History has the newest messages before this turn, oldest first.
+	History        []string `json:"history"`
+	PreviousDevice string   `json:"previous_device"`
+}
+
+// SaveSettings writes all of settings or none.
+func SaveSettings(ctx context.Context, db *client.Client, user string, settings map[string]string) error {
+	var writes client.AtomicBatch
+	for name, value := range settings {
+		writes.Put(name, []byte(value))
+	}
+	_, err := db.Atomic(ctx, "settings:"+user, &writes)
+	return err
+}
+
+// SendMessage makes about 300 calls in 12 stages. ctx should have an action.
+func SendMessage(ctx context.Context, db *client.Client, user, device, text string) (turn Turn, err error) {
+	session := client.Key{Partition: "session:" + user}
+	var batch client.Batch
+	rate := batch.Increment(client.Key{Partition: "rate:" + user}, 1, client.WithInitialTTL(time.Minute))
+	previousDevice := batch.Get(session)
+	history := batch.ScanPage("chat:"+user, client.ScanOptions{Prefix: "message/", Reverse: true, Limit: historyLength})
+	results, err := runBatch(ctx, db, &batch)
+	if errors.Is(err, client.ErrOverloaded) {
+		return turn, fmt.Errorf("%w: %w", ErrNotAdmitted, err)
+	} else if err != nil {
+		return turn, err
+	}
+	if messageCount, err := results[rate].ParseInt(); err != nil || messageCount > maxMessagesPerMinute {
+		return turn, cmp.Or(err, ErrRateLimited)
+	}
+	turn = Turn{PreviousDevice: string(results[previousDevice].Value), History: []string{}}
+	for _, item := range slices.Backward(results[history].Items) {
+		turn.History = append(turn.History, string(item.Value))
+	}
+
+	if turn.Answer, err = computeAnswer(ctx, db, user, text); err != nil {
+		return turn, err
+	}
+
+	sessionError := make(chan error, 1)
+	go func() {
+		_, err := db.Put(ctx, session, []byte(device), client.WithTTL(sessionTTL))
+		sessionError <- err
+	}()
+	turn.Number, err = appendTurn(ctx, db, user, text, turn.Answer)
+	return turn, errors.Join(err, <-sessionError)
+}
+
+// computeAnswer runs plugins in sequence, each of which reads its own configuration. A digest replaces the model.
+func computeAnswer(ctx context.Context, db *client.Client, user, text string) (string, error) {
+	prompt, settings := []byte(text), "settings:"+user
+	var batch client.Batch
+	for plugin := range pluginCount {
+		batch.Reset()
+		for index := range settingsPerPlugin {
+			batch.Get(client.Key{Partition: settings, Sort: fmt.Sprintf("plugin%d.option%d", plugin, index)})
+		}
+		for index := range flagsPerPlugin {
+			batch.Get(client.Key{Partition: "flags", Sort: fmt.Sprintf("plugin%d.flag%d", plugin, index)})
+		}
+		results, err := runBatch(ctx, db, &batch)
+		if err != nil {
+			return "", err
+		}
+		for _, result := range results {
+			prompt = append(append(prompt, '\n'), result.Value...)
+		}
+	}
+	return fmt.Sprintf("%x", sha256.Sum256(prompt)), nil
+}
+
+func appendTurn(ctx context.Context, db *client.Client, user string, messages ...string) (turnNumber int64, err error) {
+	var writes client.AtomicBatch
+	// A UUIDv7 sorts by time.
+	turnID := uuid.Must(uuid.NewV7())
+	for index, message := range messages {
+		writes.Put(fmt.Sprintf("message/%s/%d", turnID, index), []byte(message))
+	}
+	counter := writes.Increment("turns", 1)
+	results, err := db.Atomic(ctx, "chat:"+user, &writes)
+	if err != nil {
+		return 0, err
+	}
+	return results[counter].ParseInt()
+}
+
+// runBatch returns the first error other than an absent key.
+func runBatch(ctx context.Context, db *client.Client, batch *client.Batch) ([]client.Result, error) {
+	results, err := db.Do(ctx, batch)
+	for _, result := range results {
+		if result.Err != nil && !errors.Is(result.Err, client.ErrNotFound) {
+			return nil, result.Err
+		}
+	}
+	return results, err
+}

@@ -1,0 +1,106 @@
+"""The chat backend of docs/modelling.md."""
+
+import argparse
+import hashlib
+from collections.abc import Awaitable, Callable
+
+import kvgate
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+PLUGIN_COUNT = 10
+SETTINGS_PER_PLUGIN = 27
+FLAGS_PER_PLUGIN = 3
+HISTORY_LENGTH = 20
+MAX_MESSAGES_PER_MINUTE = 600
+SESSION_SECONDS = 30 * 60
+
+Endpoint = Callable[[kvgate.AsyncClient, str, dict[str, str]], Awaitable[object]]
+
+
+async def save_settings(db: kvgate.AsyncClient, user: str, body: dict[str, str]) -> object:
+    stage = kvgate.Stage()
+    stage.hset(f"settings:{user}", body)
+    await db.run(stage)
+    return {}
+
+
+async def send_message(db: kvgate.AsyncClient, user: str, body: dict[str, str]) -> object:
+    """Make about 300 calls in 12 stages."""
+    text, chat = body.get("text", ""), f"{{chat:{user}}}"
+    stage = kvgate.Stage()
+    limiter = stage.add_transaction()
+    message_count = limiter.incrby(f"rate:{user}")
+    limiter.expire(f"rate:{user}", 60, nx=True)
+    previous_device = stage.get(f"session:{user}")
+    history = stage.lrange(f"{chat}:history", -HISTORY_LENGTH, -1)
+    try:
+        await db.run(stage)
+    except kvgate.OverloadedError as error:
+        raise web.HTTPServiceUnavailable(headers={"Retry-After": "1"}, text=str(error)) from error
+    if message_count.result() > MAX_MESSAGES_PER_MINUTE:
+        raise web.HTTPTooManyRequests(text="too many messages in this minute")
+
+    answer = await compute_answer(db, user, text)
+
+    stage = kvgate.Stage()
+    turn = stage.add_transaction()
+    turn.rpush(f"{chat}:history", text, answer)
+    number = turn.incrby(f"{chat}:turns")
+    stage.set(f"session:{user}", body.get("device", ""), ex=SESSION_SECONDS)
+    await db.run(stage)
+    return {
+        "number": number.result(),
+        "answer": answer,
+        "history": [message.decode() for message in history.result()],
+        "previous_device": (previous_device.result() or b"").decode(),
+    }
+
+
+async def compute_answer(db: kvgate.AsyncClient, user: str, text: str) -> str:
+    """Run plugins in sequence, each of which reads its own configuration. A digest replaces the model."""
+    prompt, settings = [text.encode()], f"settings:{user}"
+    for plugin in range(PLUGIN_COUNT):
+        stage = kvgate.Stage()
+        calls = [stage.hget(settings, f"plugin{plugin}.option{index}") for index in range(SETTINGS_PER_PLUGIN)]
+        calls += [stage.hget("flags", f"plugin{plugin}.flag{index}") for index in range(FLAGS_PER_PLUGIN)]
+        await db.run(stage)
+        prompt += [call.result() or b"" for call in calls]
+    return hashlib.sha256(b"\n".join(prompt)).hexdigest()
+
+
+def create_handler(db: kvgate.AsyncClient, timeout: float, endpoint: Endpoint) -> Handler:
+    """Run each request as one kvgate action."""
+
+    async def handle_request(request: web.Request) -> web.Response:
+        try:
+            body = await request.json()
+        except ValueError:
+            body = None
+        if not body or not isinstance(body, dict) or not all(isinstance(value, str) for value in body.values()):
+            raise web.HTTPBadRequest(text="expected a JSON object of strings")
+        try:
+            with kvgate.start_action(timeout=timeout):
+                return web.json_response(await endpoint(db, request.match_info["user"], body))
+        except kvgate.KvgateError as error:
+            raise web.HTTPBadGateway(text=str(error)) from error
+
+    return handle_request
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--kvgate", default="redis://127.0.0.1:7418", help="URL of the sidecar")
+    parser.add_argument("--port", type=int, default=8080, help="HTTP port on loopback")
+    parser.add_argument("--timeout", type=float, default=2, help="deadline of a request, in seconds")
+    options = parser.parse_args()
+    db = kvgate.AsyncClient(options.kvgate)
+    application = web.Application()
+    application.router.add_put("/users/{user}/settings", create_handler(db, options.timeout, save_settings))
+    application.router.add_post("/users/{user}/messages", create_handler(db, options.timeout, send_message))
+    application.on_cleanup.append(lambda _: db.aclose())
+    web.run_app(application, host="127.0.0.1", port=options.port, access_log=None)
+
+
+if __name__ == "__main__":
+    main()
