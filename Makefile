@@ -10,7 +10,7 @@ GENERATORS := $(TOOLS)/buf $(TOOLS)/protoc-gen-go $(TOOLS)/protoc-gen-go-vtproto
 # Tests are compiled with the tags of a release.
 export GOFLAGS += -tags=$(shell cat scripts/build-tags)
 
-.PHONY: help build release image test-install deploy-tools lint-scripts test test-nocgo test-race test-mutations simulate lint lint-dashboard promtool generate check-generated dev bench peers seaweedfs redis-clients lint-redis-clients clean
+.PHONY: help build release image test-install deploy-tools lint-scripts test test-nocgo test-race test-mutations simulate lint lint-dashboard promtool generate check-generated dev bench peers seaweedfs redis-clients lint-redis-clients packages lint-packages clean
 
 help: ## List the commands
 	@grep -E '^[a-z-]+:.*## ' $(MAKEFILE_LIST) | sed -E 's/:.*## /\t/' | expand -t 18
@@ -95,8 +95,17 @@ lint-redis-clients: redis-clients ## Lint the Python and JavaScript tests of tes
 	$(TOOLS)/peers/ruff check --no-cache test/redis/clients
 	npm run --prefix test/redis/clients lint
 
+packages: $(TOOLS)/python/bin/mypy clients/node/node_modules examples/chat/node/node_modules ## Install what clients and examples need; needs micromamba and npm
+
+lint-packages: packages ## Lint and type-check the Python and JavaScript of clients and examples
+	$(TOOLS)/python/bin/ruff check --no-cache --config clients/python/pyproject.toml clients/python examples/chat/python
+	$(TOOLS)/python/bin/mypy --strict --cache-dir $(TOOLS)/mypy-cache clients/python/src examples/chat/python
+	npm run --silent --prefix clients/node check
+	clients/node/node_modules/.bin/eslint --max-warnings 0 --config clients/node/eslint.config.js examples/chat/node
+	clients/node/node_modules/.bin/tsc --project examples/chat/node
+
 clean: ## Remove build output and tools
-	rm -rf bin $(TOOLS) internal/dashboard/node_modules test/redis/clients/node_modules
+	rm -rf bin $(TOOLS) internal/dashboard/node_modules test/redis/clients/node_modules clients/node/node_modules examples/chat/node/node_modules
 
 $(TOOLS)/buf:
 	GOBIN=$(TOOLS) go install github.com/bufbuild/buf/cmd/buf@$(BUF_VERSION)
@@ -146,4 +155,11 @@ $(TOOLS)/peers/redis-cli:
 
 test/redis/clients/node_modules: test/redis/clients/package-lock.json
 	npm ci --no-audit --no-fund --prefix $(@D)
+	touch $@
+
+$(TOOLS)/python/bin/mypy:
+	micromamba create -y -q -p $(TOOLS)/python -c conda-forge 'redis-py>=7.4,<8' hiredis aiohttp pip setuptools ruff mypy
+
+clients/node/node_modules examples/chat/node/node_modules: %/node_modules: %/package-lock.json
+	cd $(@D) && npm ci --no-audit --no-fund
 	touch $@
