@@ -26,10 +26,8 @@ linters:
               desc: this package imports no other kvgate package
         wire-only:
           files: ["**/internal/transport/**", "**/internal/batchorder/**", "**/internal/topology/**", "**/internal/httpapi/**", "**/internal/resp/**", "**/internal/rediscmd/**", "**/internal/health/**", "!$test"]
-          files: ["**/internal/transport/**", "**/internal/batchorder/**", "**/internal/topology/**", "**/internal/httpapi/**", "**/internal/resp/**", "**/internal/redisscript/**", "**/internal/health/**", "!$test"]
           list-mode: lax
-          allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/admission, github.com/kiwave/kvgate/internal/connlimit, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/rediscmd, github.com/kiwave/kvgate/internal/ledger, github.com/kiwave/kvgate/internal/transport/eventloop]
-          allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/admission, github.com/kiwave/kvgate/internal/connlimit, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/redisscript, github.com/kiwave/kvgate/internal/ledger, github.com/kiwave/kvgate/internal/transport/eventloop]
+          allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/admission, github.com/kiwave/kvgate/internal/connlimit, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/rediscmd, github.com/kiwave/kvgate/internal/redisscript, github.com/kiwave/kvgate/internal/ledger, github.com/kiwave/kvgate/internal/transport/eventloop]
           deny:
             - pkg: github.com/kiwave/kvgate
               desc: this package imports only wire, admission, connlimit, fdlimit, rediscmd, redisscript, ledger and eventloop
@@ -37,7 +35,6 @@ linters:
           files: ["**/internal/kv/*.go", "!$test"]
           list-mode: lax
           allow: [github.com/kiwave/kvgate/internal/kv, github.com/kiwave/kvgate/internal/rediscmd, github.com/kiwave/kvgate/internal/wire]
-          allow: [github.com/kiwave/kvgate/internal/kv, github.com/kiwave/kvgate/internal/redisscript, github.com/kiwave/kvgate/internal/wire]
           deny:
             - pkg: github.com/kiwave/kvgate
               desc: the state machine imports only its subpackages, rediscmd and wire
@@ -85,7 +82,6 @@ linters:
             - github.com/kiwave/kvgate/internal/backup
             - github.com/kiwave/kvgate/internal/controller
             - github.com/kiwave/kvgate/internal/rediscmd
-            - github.com/kiwave/kvgate/internal/redisscript
             - github.com/kiwave/kvgate/internal/topology
             - github.com/kiwave/kvgate/internal/transport
             - github.com/kiwave/kvgate/internal/wire
