@@ -20,6 +20,9 @@ const maxPointDeletions = 256
 // A Batch applies consecutive log entries of one shard and commits them atomically. It holds no
 // resource, so it can be dropped instead of committed, and must be after an error.
 type Batch struct {
+	// copiedValueBytes is the size of the values whose TTL the current request has changed.
+	copiedValueBytes int
+
 	shard *Shard
 	// state is private to the batch until Commit publishes it.
 	state  *wire.ShardState
@@ -121,9 +124,12 @@ func (b *Batch) applyCommand(command *wire.Command, needResults bool) (results [
 		}
 		budget := responseBudget{remainingBytes: request.ResponseBudget()}
 		redisBudgetBytes := request.ResponseBudget()
+		b.copiedValueBytes = 0
 		for operationIndex, operation := range request.Operations {
 			var result *wire.Result
 			switch {
+			case b.copiedValueBytes > maxCopiedValueBytes && operation.IsWrite():
+				result = newCopyLimitRefusal()
 			case operation.Type == wire.OpRedisWrite:
 				result, err = b.applyBudgetedRedisWrite(request.NamespaceId, operation, &redisBudgetBytes)
 			case operation.IsWrite():

@@ -31,15 +31,22 @@ func (b *Batch) applyAtomicBatch(target partition, operations []*wire.Operation)
 		b.view.pendingRows = changes.parent
 		changes.release()
 	}()
-	results := make([]*wire.Result, len(operations))
+	results, copyLimitBytes := make([]*wire.Result, len(operations)), b.copiedValueBytes+maxCopiedValueBytes
 	for index, operation := range operations {
 		result, err := b.applySingleMutation(target, operation)
 		if err != nil {
 			return nil, err
 		}
+		if b.copiedValueBytes > copyLimitBytes {
+			result = wire.NewFailure(wire.CodeTooLarge, "the atomic batch changes the TTL of more than %d bytes of values", maxCopiedValueBytes)
+		}
 		if result.Code != wire.CodeOK {
 			b.state.LastVersion = lastVersion
-			return wire.NewFailure(result.Code, "operations[%d]: %s", index, result.Detail.Message), nil
+			failure := wire.NewFailure(result.Code, "operations[%d]: %s", index, result.Detail.Message)
+			if b.state.EntryVersion >= wire.EntryVersion3 {
+				failure.Detail.FailedIndex = new(uint32(index))
+			}
+			return failure, nil
 		}
 		results[index] = result
 	}
@@ -49,7 +56,7 @@ func (b *Batch) applyAtomicBatch(target partition, operations []*wire.Operation)
 func (b *Batch) applySingleMutation(target partition, operation *wire.Operation) (*wire.Result, error) {
 	key := b.memory.keepAppended(target.appendRowKey(b.memory.encoded, operation.SortKey))
 	switch operation.Type {
-	case wire.OpPut, wire.OpDelete, wire.OpIncrement:
+	case wire.OpPut, wire.OpDelete, wire.OpIncrement, wire.OpSetTTL:
 		return b.applyRowMutation(key, operation)
 	case wire.OpDeleteRange:
 		b.view.pendingRows.deletePrefix(key)
@@ -82,21 +89,32 @@ func (b *Batch) applyRowMutation(key []byte, operation *wire.Operation) (*wire.R
 		return &wire.Result{Version: previous.Version}, nil
 	case wire.OpIncrement:
 		return b.applyIncrement(key, operation, previous), nil
+	case wire.OpSetTTL:
+		return b.applySetTTL(key, operation, previous), nil
 	default:
 		if expiresAtMs := options.GetExpiresAtMs(); expiresAtMs != 0 {
-			return &wire.Result{Version: b.putRow(key, layout.Row{Value: operation.Value, ExpiresAtMs: expiresAtMs}, 0)}, nil
+			return b.storeRow(key, layout.Row{Value: operation.Value, ExpiresAtMs: expiresAtMs}, 0), nil
 		}
-		return &wire.Result{Version: b.putRow(key, layout.Row{Value: operation.Value}, options.GetTtlMs())}, nil
+		return b.storeRow(key, layout.Row{Value: operation.Value}, options.GetTtlMs()), nil
 	}
 }
 
-// putRow gives updated the next version, which it returns, and a new expiry time unless ttlMs is 0.
-func (b *Batch) putRow(key []byte, updated layout.Row, ttlMs uint64) uint64 {
-	b.state.LastVersion++
-	updated.Version = b.state.LastVersion
+// storeRow is putRow with a new expiry time, unless ttlMs is 0. It returns the result of the write.
+func (b *Batch) storeRow(key []byte, updated layout.Row, ttlMs uint64) *wire.Result {
 	if ttlMs != 0 {
 		updated.ExpiresAtMs, updated.IsHashExpiry = b.ttlStartMs+ttlMs, false
 	}
+	result := &wire.Result{Version: b.putRow(key, updated)}
+	if b.state.EntryVersion >= wire.EntryVersion3 {
+		result.ExpiresAtMs = updated.ExpiresAtMs
+	}
+	return result
+}
+
+// putRow gives updated the next version, which it returns.
+func (b *Batch) putRow(key []byte, updated layout.Row) uint64 {
+	b.state.LastVersion++
+	updated.Version = b.state.LastVersion
 	b.endWatchesOfRow(key)
 	b.view.pendingRows.setRow(key, updated)
 	return updated.Version
@@ -132,8 +150,13 @@ func (b *Batch) applyIncrement(key []byte, operation *wire.Operation, previous l
 		return wire.NewFailure(wire.CodeIntegerOverflow, "increment=%d overflows value=%d of sort_key=%q", delta, current, operation.SortKey)
 	}
 	value := strconv.AppendInt(nil, sum, 10)
-	version := b.putRow(key, layout.Row{Value: value, ExpiresAtMs: previous.ExpiresAtMs, IsHashExpiry: previous.IsHashExpiry}, operation.GetOptions().GetTtlMs())
-	return &wire.Result{Value: value, Version: version}
+	ttlMs := operation.GetOptions().GetTtlMs()
+	if ttlMs == 0 && previous.Version == 0 {
+		ttlMs = operation.GetOptions().GetInitialTtlMs()
+	}
+	result := b.storeRow(key, layout.Row{Value: value, ExpiresAtMs: previous.ExpiresAtMs, IsHashExpiry: previous.IsHashExpiry}, ttlMs)
+	result.Value = value
+	return result
 }
 
 // parseCanonicalInteger accepts only what strconv.FormatInt produces: no "+1", "01" or "-0".

@@ -120,6 +120,9 @@ func addToDigest(digest *xxhash.Digest, operation *wire.Operation) {
 	if expiresAtMs := options.GetExpiresAtMs(); expiresAtMs != 0 {
 		addIntegers(digest, expiresAtMs)
 	}
+	if initialTTLMs := options.GetInitialTtlMs(); initialTTLMs != 0 {
+		addIntegers(digest, initialTTLMs)
+	}
 }
 
 func addIntegers(digest *xxhash.Digest, values ...uint64) {

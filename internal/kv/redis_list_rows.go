@@ -40,7 +40,7 @@ func (l redisListRows) GetElement(sortKey []byte) ([]byte, bool) {
 }
 
 func (l redisListRows) Put(sortKey []byte, row rediscmd.Row) {
-	l.rows.step.batch.putRow(l.getPartition().encodeRowKey(sortKey), layout.Row{Value: row.Value, ExpiresAtMs: row.ExpiresAtMs}, 0)
+	l.rows.step.batch.putRow(l.getPartition().encodeRowKey(sortKey), layout.Row{Value: row.Value, ExpiresAtMs: row.ExpiresAtMs})
 }
 
 func (l redisListRows) Delete(sortKey []byte) {

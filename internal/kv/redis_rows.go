@@ -161,7 +161,7 @@ func (r *redisRows) scanStoredRows(keys cache.Scan, visit func(sortKey []byte, r
 
 func (r *redisRows) Put(sortKey []byte, updated rediscmd.Row) {
 	stored := layout.Row{Value: updated.Value, ExpiresAtMs: updated.ExpiresAtMs, IsHashExpiry: updated.IsHashExpiry && r.marksHashExpiry()}
-	r.step.batch.putRow(r.target.encodeRowKey(sortKey), stored, 0)
+	r.step.batch.putRow(r.target.encodeRowKey(sortKey), stored)
 }
 
 func (r *redisRows) Delete(sortKey []byte) {
