@@ -1,0 +1,71 @@
+package redisimport
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strconv"
+
+	"github.com/google/renameio/v2"
+)
+
+// firstCursor starts a SCAN, and is returned with its last page.
+const firstCursor = "0"
+
+// ErrForeignCheckpoint means that the checkpoint file was not written by this import.
+var ErrForeignCheckpoint = errors.New("the file is not a checkpoint of this import")
+
+// A job identifies what is copied where.
+type job struct {
+	Source string `json:"source"`
+	// Match is quoted, because JSON cannot hold every pattern.
+	Match     string `json:"match"`
+	ClusterID uint64 `json:"cluster_id,string"`
+	Namespace string `json:"namespace"`
+}
+
+type checkpoint struct {
+	Job job `json:"job"`
+	// RunID identifies the source's process. Each process orders its keys differently, so Cursor holds for no other.
+	RunID  string `json:"run_id"`
+	Cursor string `json:"cursor"`
+	Result
+}
+
+func (i *importer) loadCheckpoint(runID string) error {
+	i.checkpoint = checkpoint{Job: job{i.Source.String(), strconv.Quote(i.Match), i.ClusterID, i.Namespace}, RunID: runID, Cursor: firstCursor}
+	content, err := os.ReadFile(i.CheckpointPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var saved checkpoint
+	switch err := json.Unmarshal(content, &saved); {
+	case err != nil:
+		return fmt.Errorf("%s: %w: %w", i.CheckpointPath, ErrForeignCheckpoint, err)
+	case saved.Cursor == firstCursor:
+		// That run failed on its first page, so there is no progress to protect.
+	case saved.Job != i.checkpoint.Job:
+		return fmt.Errorf("%s: %w: it has %+v, expected %+v", i.CheckpointPath, ErrForeignCheckpoint, saved.Job, i.checkpoint.Job)
+	case runID == "" || saved.RunID != runID:
+		i.ReportNotice(fmt.Sprintf("starting again, because the source has run_id=%q and the checkpoint has %q", runID, saved.RunID))
+	default:
+		i.checkpoint = saved
+		i.ReportNotice(fmt.Sprintf("resuming after %d copied and %d skipped keys", saved.CopiedCount, saved.SkippedCount))
+	}
+	return nil
+}
+
+func (i *importer) saveCheckpoint() error {
+	content, err := json.Marshal(i.checkpoint)
+	if err == nil {
+		err = renameio.WriteFile(i.CheckpointPath, content, 0o600)
+	}
+	if err != nil {
+		return fmt.Errorf("save checkpoint %s: %w", i.CheckpointPath, err)
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package redisimport
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/kiwave/kvgate/internal/backup"
+	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// errKeyRemoved means that a key expired or was deleted after the scan returned it.
+var errKeyRemoved = errors.New("the key no longer exists")
+
+// A keyType has the commands that read and write one type of key.
+type keyType struct {
+	lengthCommand, readCommand, writeCommand string
+	readArguments                            []any
+	// argumentsPerRow is the number of arguments of writeCommand that make one row.
+	argumentsPerRow int
+	// estimatedUnitBytes converts the reply of lengthCommand to a size.
+	estimatedUnitBytes int
+}
+
+var (
+	stringType = &keyType{"STRLEN", "GET", "set", nil, 1, 1}
+	hashType   = &keyType{"HLEN", "HGETALL", "hset", nil, 2, 1 << 10}
+	listType   = &keyType{"LLEN", "LRANGE", "rpush", []any{0, -1}, 1, 1 << 10}
+	// keyTypes is indexed by the reply of TYPE.
+	keyTypes = map[string]*keyType{"string": stringType, "hash": hashType, "list": listType}
+)
+
+// An entry is a key of the source.
+type entry struct {
+	*keyType
+	key            string
+	estimatedBytes int
+	// content is a string's value, a hash's fields and values in turn, or a list's elements.
+	content [][]byte
+	// expiresAtMs is by the source's clock, or 0.
+	expiresAtMs int64
+	// err is why the key is not copied.
+	err error
+}
+
+func (e *entry) hasFailed() bool { return e.err != nil }
+
+func (e *entry) describeSkip() string {
+	return fmt.Sprintf("skipped key=%.200q: %v", e.key, e.err)
+}
+
+func (e *entry) countData() backup.Counts {
+	counts := backup.Counts{RowCount: int64(len(e.content) / e.argumentsPerRow), StoredBytes: int64(len(e.key))}
+	for _, argument := range e.content {
+		counts.StoredBytes += int64(len(argument))
+	}
+	return counts
+}
+
+// validateContent finds what cannot be stored before any part of the key replaces the destination's.
+func (e *entry) validateContent() error {
+	maxFieldBytes := wire.MaxKeyBytes - len(rediscmd.AppendSortKeyPrefix(nil, []byte(e.key)))
+	for index, argument := range e.content {
+		if isField := e.keyType == hashType && index%2 == 0; isField && (len(argument) == 0 || len(argument) > maxFieldBytes) {
+			return fmt.Errorf("field=%.100q is %d bytes, expected 1 to %d", argument, len(argument), maxFieldBytes)
+		}
+		if err := checkValueSize(len(argument)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkValueSize(sizeBytes int) error {
+	if sizeBytes > wire.MaxValueBytes {
+		return fmt.Errorf("a value is %d bytes, the limit is %d", sizeBytes, wire.MaxValueBytes)
+	}
+	return nil
+}

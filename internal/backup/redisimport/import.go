@@ -1,0 +1,136 @@
+// Package redisimport copies strings, hashes, lists and their expiry times from a running Redis or Valkey server.
+//
+// Invariants:
+//   - The source gets only reads, and each key is read with its expiry time in one transaction.
+//   - Keys are written by Redis commands, so they are stored as a sidecar would store them.
+//   - Copying a key replaces it, so any part of the work can be repeated.
+//   - A checkpoint is saved only after every key before its cursor is acknowledged or reported as skipped.
+//   - No error or checkpoint contains a password.
+package redisimport
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kiwave/kvgate/internal/backup"
+)
+
+// keysPerWorker is the number of keys that one SCAN requests for each worker.
+const keysPerWorker = 512
+
+// Options configure Import.
+type Options struct {
+	Source Source
+	// Match is the pattern of the keys to copy, as for SCAN.
+	Match     string
+	Namespace string
+	// ClusterID identifies the destination in the checkpoint.
+	ClusterID      uint64
+	CheckpointPath string
+	Parallelism    int
+	// ReportNotice gets one message for each skipped key, and for a checkpoint that was found. Calls do not overlap.
+	ReportNotice func(message string)
+}
+
+// Result counts keys, including those of earlier runs. SCAN can return a key twice, which then counts twice.
+type Result struct {
+	CopiedCount  int64 `json:"copied_count"`
+	SkippedCount int64 `json:"skipped_count"`
+}
+
+type importer struct {
+	Options
+	sender   backup.Sender
+	progress *backup.Progress
+
+	mutex sync.Mutex
+	// checkpoint.Result is guarded by mutex while workers run.
+	checkpoint checkpoint
+}
+
+// Import copies every key that exists on the source from start to end. It continues from the checkpoint
+// if there is one, and removes it once the scan is complete.
+func Import(ctx context.Context, sender backup.Sender, options Options, progress *backup.Progress) (Result, error) {
+	i := &importer{Options: options, sender: sender, progress: progress}
+	connections := make([]sourceConnection, options.Parallelism)
+	for index := range connections {
+		connection, err := options.Source.dialServer(ctx)
+		if err != nil {
+			return Result{}, err
+		}
+		defer connection.Close()
+		defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+		connections[index] = connection
+	}
+	err := i.copyDatabase(ctx, connections)
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return i.checkpoint.Result, err
+}
+
+func (i *importer) copyDatabase(ctx context.Context, connections []sourceConnection) error {
+	server, err := connections[0].describeServer()
+	if err != nil {
+		return err
+	}
+	if server.isClusterNode && !i.Source.IsClusterNode {
+		return ErrClusterNode
+	}
+	if err := i.loadCheckpoint(server.runID); err != nil {
+		return err
+	}
+	i.progress.StartPhase("copying")
+	for {
+		// The first save finds an unwritable path before anything is copied.
+		if err := i.saveCheckpoint(); err != nil {
+			return err
+		}
+		keys, cursor, err := connections[0].scanKeys(i.checkpoint.Cursor, i.Match, keysPerWorker*len(connections))
+		if err != nil {
+			return err
+		}
+		if err := i.copyPage(ctx, connections, keys); err != nil {
+			return err
+		}
+		if i.checkpoint.Cursor = cursor; cursor == firstCursor {
+			return os.Remove(i.CheckpointPath)
+		}
+		if i.Match == "*" {
+			i.progress.SetFraction(min(float64(i.checkpoint.CopiedCount+i.checkpoint.SkippedCount)/float64(max(server.keyCount, 1)), 1))
+		}
+	}
+}
+
+// copyPage gives each key to one worker, because the parts of two copies of a long list must not interleave.
+func (i *importer) copyPage(ctx context.Context, connections []sourceConnection, keys []string) error {
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
+	workers, ctx := errgroup.WithContext(ctx)
+	for index, connection := range connections {
+		share := keys[index*len(keys)/len(connections) : (index+1)*len(keys)/len(connections)]
+		workers.Go(func() error {
+			return connection.readKeys(share, func(entries []*entry) error { return i.writeEntries(ctx, entries) })
+		})
+	}
+	return workers.Wait()
+}
+
+// recordEntry counts an entry that is written or skipped.
+func (i *importer) recordEntry(finished *entry) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	switch {
+	case finished.err == nil:
+		i.checkpoint.CopiedCount++
+		i.progress.AddCounts(finished.countData())
+	case !errors.Is(finished.err, errKeyRemoved):
+		i.checkpoint.SkippedCount++
+		i.ReportNotice(finished.describeSkip())
+	}
+}

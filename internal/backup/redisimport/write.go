@@ -1,0 +1,114 @@
+package redisimport
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	// A transaction ends at transactionBytes, and a request at requestBytes.
+	transactionBytes = 1 << 20
+	requestBytes     = 1 << 20
+	// rowOverheadBytes limits a transaction to 4,096 rows.
+	rowOverheadBytes = 256
+)
+
+// A transaction writes one key, or one part of a large hash or list.
+type transaction struct {
+	entry     *entry
+	operation *wire.Operation
+}
+
+// writeEntries sends one transaction of each unfinished key per round, so the parts of a key apply in order.
+func (i *importer) writeEntries(ctx context.Context, entries []*entry) error {
+	var rounds [][]transaction
+	for _, current := range selectReadable(entries) {
+		if current.err = current.validateContent(); current.hasFailed() {
+			continue
+		}
+		for index, operation := range encodeEntry(current) {
+			if index == len(rounds) {
+				rounds = append(rounds, nil)
+			}
+			rounds[index] = append(rounds[index], transaction{current, operation})
+		}
+	}
+	for _, round := range rounds {
+		for round = slices.DeleteFunc(round, func(t transaction) bool { return t.entry.hasFailed() }); len(round) > 0; {
+			if err := i.sendTransactions(ctx, takeLeading(&round, requestBytes, func(t transaction) int { return t.operation.PayloadBytes() })); err != nil {
+				return err
+			}
+		}
+	}
+	for _, current := range entries {
+		i.recordEntry(current)
+	}
+	return nil
+}
+
+func (i *importer) sendTransactions(ctx context.Context, transactions []transaction) error {
+	operations := make([]*wire.Operation, len(transactions))
+	for index, current := range transactions {
+		operations[index] = current.operation
+	}
+	results, err := i.sender.SendOperations(ctx, i.Namespace, operations)
+	if err != nil {
+		return fmt.Errorf("write to namespace=%q: %w", i.Namespace, err)
+	}
+	for index, result := range results {
+		// The replies are integers, statuses and errors, so a line that starts with a minus is an error.
+		if _, reply, isError := bytes.Cut(result.Value, []byte("\r\n-")); isError {
+			message, _, _ := bytes.Cut(reply, []byte("\r\n"))
+			transactions[index].entry.err = fmt.Errorf("its copy is incomplete: %s", message)
+		}
+	}
+	return nil
+}
+
+// encodeEntry returns the transactions that replace the key. Each one repeats the expiry time. Otherwise a key
+// that expires between two of them would be created again without one.
+func encodeEntry(e *entry) (operations []*wire.Operation) {
+	key := []byte(e.key)
+	for rows := slices.Collect(slices.Chunk(e.content, e.argumentsPerRow)); len(rows) > 0; {
+		var commands [][][]byte
+		if len(operations) == 0 && e.keyType != stringType {
+			commands = append(commands, [][]byte{[]byte("del"), key})
+		}
+		write := [][]byte{[]byte(e.writeCommand), key}
+		for _, row := range takeLeading(&rows, transactionBytes, getRowBytes) {
+			write = append(write, row...)
+		}
+		commands = append(commands, write)
+		if e.expiresAtMs != 0 {
+			commands = append(commands, [][]byte{[]byte("pexpireat"), key, strconv.AppendInt(nil, e.expiresAtMs, 10), []byte("NX")})
+		}
+		operations = append(operations, encodeTransaction(key, commands))
+	}
+	return operations
+}
+
+func getRowBytes(row [][]byte) int {
+	sizeBytes := rowOverheadBytes
+	for _, argument := range row {
+		sizeBytes += len(argument)
+	}
+	return sizeBytes
+}
+
+func encodeTransaction(key []byte, commands [][][]byte) *wire.Operation {
+	flags := wire.RedisTransaction
+	for _, arguments := range commands {
+		flags |= rediscmd.FindCommand(arguments[0]).GetFlags(arguments)
+	}
+	program := rediscmd.AppendProgramHeader(nil, flags)
+	for _, arguments := range commands {
+		program = rediscmd.AppendCommand(program, arguments)
+	}
+	return &wire.Operation{Type: wire.OpRedisWrite, PartitionKey: rediscmd.GetPartitionKey(key), Value: program}
+}

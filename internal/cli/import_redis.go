@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kiwave/kvgate/internal/backup"
+	"github.com/kiwave/kvgate/internal/backup/jsonl"
+	"github.com/kiwave/kvgate/internal/backup/redisimport"
+)
+
+// redisImportRun is one run of 'import-redis'.
+type redisImportRun struct {
+	flags        transferFlags
+	options      redisimport.Options
+	sourceCAPath string
+}
+
+func newImportRedisCommand() *cobra.Command {
+	var run redisImportRun
+	command := &cobra.Command{
+		Use:   "import-redis SOURCE",
+		Short: "Copy keys from a running Redis or Valkey",
+		Long: "Copy strings, hashes and lists with their expiry times, replacing the keys of the same names.\n" +
+			"SOURCE is HOST:PORT or redis[s]://[USER@]HOST[:PORT][/DATABASE], and REDISCLI_AUTH is its password.\n\n" +
+			"After an interruption, the same command continues from its checkpoint. A key that cannot be\n" +
+			"stored, such as a sorted set, is named on stderr and makes the exit code 2.",
+		Example: "  kvgate import-redis localhost:6379\n  kvgate import-redis rediss://migration@cache.example.com/2 --match 'session:*' --namespace sessions",
+		Args:    expectArguments(1, 1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := run.parseSource(arguments[0]); err != nil {
+				return err
+			}
+			if run.options.Match == "" || run.options.CheckpointPath == "" {
+				return newUsageError("--match=%q and --checkpoint=%q must not be empty", run.options.Match, run.options.CheckpointPath)
+			}
+			return run.flags.runTransfer(command, func(ctx context.Context) error { return run.copyKeys(ctx, command) })
+		},
+	}
+	run.flags.registerWithNamespace(command)
+	run.flags.registerProgress(command, jsonl.DefaultParallelism)
+	run.flags.registerRetryTimeout(command)
+	flags := command.Flags()
+	flags.StringVar(&run.options.Match, "match", "*", "copy only the keys that match this `pattern`, as in SCAN")
+	flags.StringVar(&run.options.CheckpointPath, "checkpoint", "import-redis.checkpoint", "`file` that records the progress until the import ends")
+	flags.StringVar(&run.sourceCAPath, "source-ca-file", "", "PEM `file` with the authorities of a rediss source (default the system's)")
+	flags.BoolVar(&run.options.Source.IsClusterNode, "cluster-node", false, "copy the keys of one primary of a Redis Cluster")
+	return command
+}
+
+// parseSource never quotes text, which can contain a password.
+func (r *redisImportRun) parseSource(text string) error {
+	if !strings.Contains(text, "://") {
+		text = "redis://" + text
+	}
+	address, err := url.Parse(text)
+	if err != nil || address.Scheme != "redis" && address.Scheme != "rediss" || address.Hostname() == "" ||
+		address.RawQuery+address.Fragment+strings.TrimLeft(strings.TrimPrefix(address.Path, "/"), "0123456789") != "" {
+		return newUsageError("SOURCE is not HOST:PORT or redis[s]://[USER@]HOST[:PORT][/DATABASE]; pass a password in REDISCLI_AUTH")
+	}
+	if _, hasPassword := address.User.Password(); !hasPassword && (address.User != nil || os.Getenv("REDISCLI_AUTH") != "") {
+		address.User = url.UserPassword(address.User.Username(), os.Getenv("REDISCLI_AUTH"))
+	}
+	if r.options.Source.URL = address; r.sourceCAPath == "" {
+		return nil
+	}
+	if address.Scheme != "rediss" {
+		return newUsageError("--source-ca-file=%s needs a SOURCE that starts with rediss://", r.sourceCAPath)
+	}
+	certificates, err := os.ReadFile(r.sourceCAPath)
+	if err != nil {
+		return usageError{err}
+	}
+	r.options.Source.TLS = &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: x509.NewCertPool()}
+	if !r.options.Source.TLS.RootCAs.AppendCertsFromPEM(certificates) {
+		return newUsageError("--source-ca-file=%s has no PEM certificate", r.sourceCAPath)
+	}
+	return nil
+}
+
+func (r *redisImportRun) copyKeys(ctx context.Context, command *cobra.Command) error {
+	store, err := r.flags.dialCluster(ctx)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	options := r.options
+	options.Namespace, options.ClusterID, options.Parallelism = r.flags.namespace, store.ClusterID(), r.flags.parallelism
+	options.Source.Timeout = r.flags.timeout
+	options.ReportNotice = func(message string) { fmt.Fprintln(command.ErrOrStderr(), message) }
+	sender := backup.Sender{Executor: store, CallTimeout: r.flags.timeout, RetryTimeout: r.flags.retryTimeout}
+	result, err := redisimport.Import(ctx, sender, options, &r.flags.progress)
+	switch {
+	case errors.Is(err, redisimport.ErrClusterNode):
+		return exitError{err, exitUsage, "Run the command for each primary, with --cluster-node."}
+	case errors.Is(err, redisimport.ErrForeignCheckpoint):
+		return exitError{err, exitUsage, "Remove the file, or name another with --checkpoint."}
+	case err != nil:
+		return classifyTransferError(err, fmt.Sprintf("%d keys are copied. Repeat the command to continue.", result.CopiedCount))
+	}
+	if err := r.flags.printResult(command.OutOrStdout(), result, fmt.Sprintf("Copied %d keys.", result.CopiedCount)); err != nil {
+		return err
+	}
+	if result.SkippedCount > 0 {
+		return exitError{fmt.Errorf("skipped %d keys that cannot be stored", result.SkippedCount), exitUsage, ""}
+	}
+	return nil
+}
