@@ -72,7 +72,7 @@ func (m *model) execute(namespaceID uint32, operation *wire.Operation) *wire.Res
 		return m.mutateRows(key, operation)
 	}
 	if stored, found := m.rows[key]; found {
-		return &wire.Result{Value: []byte(stored.value), Version: stored.version}
+		return &wire.Result{Value: []byte(stored.value), Version: stored.version, ExpiresAtMs: stored.expiresAtMs}
 	}
 	return &wire.Result{Code: wire.CodeNotFound}
 }
@@ -138,8 +138,9 @@ func (m *model) scanRows(prefix modelKey, options *wire.OperationOptions) *wire.
 	}
 	detail := &wire.ResultDetail{}
 	for key, stored := range m.rows {
-		if key.hasPrefix(prefix) && (options.ResumeAfter == nil || strings.Compare(key.name, string(options.ResumeAfter)) == direction) {
-			detail.Items = append(detail.Items, &wire.Item{SortKey: []byte(key.name), Value: []byte(stored.value), Version: stored.version})
+		isInRange := key.name >= string(options.StartKey) && (len(options.EndKey) == 0 || key.name < string(options.EndKey))
+		if key.hasPrefix(prefix) && isInRange && (options.ResumeAfter == nil || strings.Compare(key.name, string(options.ResumeAfter)) == direction) {
+			detail.Items = append(detail.Items, &wire.Item{SortKey: []byte(key.name), Value: []byte(stored.value), Version: stored.version, ExpiresAtMs: stored.expiresAtMs})
 		}
 	}
 	slices.SortFunc(detail.Items, func(left, right *wire.Item) int { return direction * slices.Compare(left.SortKey, right.SortKey) })
@@ -163,6 +164,8 @@ func (m *model) mutateRows(key modelKey, operation *wire.Operation) *wire.Result
 	case operation.Type == wire.OpDelete:
 		delete(m.rows, key)
 		return &wire.Result{Version: previous.version}
+	case operation.Type == wire.OpSetTTL && !found:
+		return &wire.Result{Code: wire.CodeNotFound}
 	}
 	updated, result := modelRow{value: string(operation.Value)}, &wire.Result{}
 	if operation.Type == wire.OpIncrement {
@@ -177,8 +180,17 @@ func (m *model) mutateRows(key modelKey, operation *wire.Operation) *wire.Result
 		}
 		updated, result.Value = modelRow{value: sum.String(), expiresAtMs: previous.expiresAtMs}, []byte(sum.String())
 	}
+	if operation.Type == wire.OpSetTTL {
+		updated.value = previous.value
+	}
+	if options.InitialTtlMs != 0 && !found {
+		updated.expiresAtMs = m.timeMs + options.InitialTtlMs
+	}
 	if options.TtlMs != 0 {
 		updated.expiresAtMs = m.timeMs + options.TtlMs
+	}
+	if m.entryVersion >= wire.EntryVersion3 {
+		result.ExpiresAtMs = updated.expiresAtMs
 	}
 	m.lastVersion++
 	updated.version, result.Version = m.lastVersion, m.lastVersion

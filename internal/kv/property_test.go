@@ -27,7 +27,7 @@ func TestShardMatchesModel(t *testing.T) {
 			follower: newEmptyFixture(t).withShard(1, hashRange.First, hashRange.Last),
 			model:    newModel(hashRange),
 		}
-		state.model.entryVersion = drawFrom[uint32](t, "entry_version", wire.EntryVersion2, wire.EntryVersion2, 0)
+		state.model.entryVersion = drawFrom[uint32](t, "entry_version", wire.EntryVersion3, wire.EntryVersion2, 0)
 		t.Repeat(map[string]func(*rapid.T){
 			"apply":        state.applyBatch,
 			"apply again":  state.applyBatch,
@@ -62,6 +62,10 @@ func drawSortKey(t *rapid.T) string {
 
 func (s *propertyState) drawMutation(t *rapid.T) *wire.Operation {
 	operationType := drawFrom(t, "type", wire.OpPut, wire.OpPut, wire.OpPut, wire.OpIncrement, wire.OpDelete, wire.OpDeleteRange)
+	isVersion3 := s.model.entryVersion >= wire.EntryVersion3
+	if isVersion3 && operationType == wire.OpPut {
+		operationType = drawFrom(t, "put_or_set_ttl", wire.OpPut, wire.OpPut, wire.OpSetTTL)
+	}
 	operation := withOptions(newOperation(operationType, "", drawSortKey(t)), &wire.OperationOptions{})
 	switch operationType {
 	case wire.OpDeleteRange:
@@ -71,7 +75,12 @@ func (s *propertyState) drawMutation(t *rapid.T) *wire.Operation {
 	case wire.OpIncrement:
 		operation.Options.Delta = drawFrom[int64](t, "delta", 1, 0, -1, math.MaxInt64, math.MinInt64)
 	}
-	if operationType != wire.OpDelete {
+	switch {
+	case operationType == wire.OpSetTTL:
+		operation.Options.TtlMs = drawFrom[uint64](t, "ttl", 1, 10, hourMs)
+	case operationType == wire.OpIncrement && isVersion3 && rapid.Bool().Draw(t, "has_initial_ttl"):
+		operation.Options.InitialTtlMs = drawFrom[uint64](t, "ttl", 1, 10, hourMs)
+	case operationType != wire.OpDelete:
 		operation.Options.TtlMs = drawFrom[uint64](t, "ttl", 0, 0, 1, 10, hourMs)
 	}
 	switch rapid.IntRange(0, 9).Draw(t, "condition") {
@@ -117,6 +126,9 @@ func (s *propertyState) drawRead(t *rapid.T) *wire.Operation {
 	switch {
 	case operation.Type == wire.OpScan:
 		operation.Options = &wire.OperationOptions{Limit: rapid.Uint32Range(0, 3).Draw(t, "limit"), Reverse: rapid.Bool().Draw(t, "reverse")}
+		if rapid.Bool().Draw(t, "has_range") {
+			operation.Options.StartKey, operation.Options.EndKey = []byte(drawSortKey(t)), []byte(drawSortKey(t))
+		}
 		if rapid.Bool().Draw(t, "resume") {
 			operation.Options.ResumeAfter = []byte(drawSortKey(t))
 		}

@@ -52,6 +52,8 @@ func (e *storeExecutor) ExecuteIndependent(operations []*wire.Operation, _ time.
 	return append(results, answers...)
 }
 
+func (e *storeExecutor) CountRefusedAction() {}
+
 func (e *storeExecutor) FindShedding(time.Time, []byte) admission.Shedding {
 	return admission.Shedding{}
 }

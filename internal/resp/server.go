@@ -24,6 +24,7 @@ import (
 type Executor interface {
 	ExecuteIndependent(operations []*wire.Operation, timeout time.Duration, decision admission.Decision, results []*wire.Result) []*wire.Result
 	FindShedding(now time.Time, partitionKey []byte) admission.Shedding
+	CountRefusedAction()
 	StartAction(actionID uint64, priority int32) ActionExecutor
 }
 

@@ -85,7 +85,9 @@ func (s *shedder) admit(partitionKey []byte, commandCount int) bool {
 	shedding := s.server.admission.GetReport().Lookup(now, &ticket.Flow).Max(s.server.executor.FindShedding(now, partitionKey))
 	s.isDecided, s.isRefused, s.commandCount = true, shedding.Refuses(now, &ticket), commandCount
 	s.decision.Level, s.decision.InProgress = shedding.Level, false
-	if !s.isRefused {
+	if s.isRefused {
+		s.server.executor.CountRefusedAction()
+	} else {
 		s.server.admission.RecordWork(now, &ticket, admission.Work{Calls: commandCount, Timeout: replyWaitTolerance * s.server.options.Timeout, Level: shedding.Level})
 	}
 	return !s.isRefused

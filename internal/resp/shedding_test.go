@@ -46,12 +46,15 @@ func (c *testClient) isPipelineServed(writeCount int) bool {
 // queueExecutor serves one round at a time, in 1 ms.
 type queueExecutor struct {
 	Executor
-	shedding admission.Shedding
+	shedding     admission.Shedding
+	refusedCount atomic.Int64
 
 	mutex     sync.Mutex
 	idleAt    time.Time
 	decisions []admission.Decision
 }
+
+func (e *queueExecutor) CountRefusedAction() { e.refusedCount.Add(1) }
 
 func (e *queueExecutor) FindShedding(time.Time, []byte) admission.Shedding { return e.shedding }
 
@@ -92,6 +95,9 @@ func TestGatewayLevelAdmitsWholeActionsOfAConnection(t *testing.T) {
 		// The level admits 110 of 300 actions, with a standard deviation of 8.
 		if servedCount < 60 || servedCount > 160 {
 			t.Errorf("served_count=%d, expected about 110", servedCount)
+		}
+		if refusedCount := int(executor.refusedCount.Load()); refusedCount != 300-servedCount {
+			t.Errorf("refused_count=%d, expected %d", refusedCount, 300-servedCount)
 		}
 		for index, decision := range executor.decisions {
 			if decision.Level != shedding.Level || decision.InProgress != (index%2 == 1) || shedding.Refuses(time.Now(), &admission.Ticket{ActionID: decision.ActionID}) {

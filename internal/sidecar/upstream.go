@@ -172,6 +172,13 @@ func (u *Upstream) FindShedding(now time.Time, partitionKey []byte) admission.Sh
 	return u.client.FindShedding(now, partitionKey)
 }
 
+// CountRefusedAction implements resp.Executor.
+func (u *Upstream) CountRefusedAction() {
+	if u.isConnected() {
+		u.client.CountRefusedAction()
+	}
+}
+
 // GetStats returns the client's counters, which are zero until it has connected.
 func (u *Upstream) GetStats() client.Stats {
 	if !u.isConnected() {

@@ -102,14 +102,17 @@ type apiCall struct{ method, path, body string }
 var apiCalls = []apiCall{
 	{"PUT", keyURL + "?ttl=1h&timeout=30s", "1"},
 	{"POST", keyURL + "?increment=-5&ttl=1h30m", ""},
+	{"PATCH", keyURL + "?ttl=2h", ""},
 	{"GET", keyURL + "?", ""},
 	{"POST", "/v1/batch?", batchPrefix + `[
 		{"op": "put", "partition_key": "p", "sort_key_base64": "/w==", "value": "", "ttl": "1h", "if_absent": true, "request_id": "put"},
 		{"op": "get", "partition_key_base64": "cA==", "sort_key": "s"}, {"op": "get", "partition_key": "p", "sort_key": "absent"},
 		{"op": "delete", "partition_key": "q", "sort_key": "", "if_version": "7"}, {"op": "delete", "partition_key": "q", "sort_key": "", "if_present": true},
-		{"op": "scan", "partition_key": "p", "limit": 1, "reverse": true, "prefix_base64": "", "cursor": ""},
+		{"op": "scan", "partition_key": "p", "limit": 1, "reverse": true, "prefix_base64": "", "cursor": "", "start": "a", "end_base64": ""},
+		{"op": "atomic", "partition_key": "q", "operations": [{"op": "set_ttl", "sort_key": "absent", "ttl": "1h"}]},
 		{"op": "atomic", "partition_key": "q", "request_id_base64": "YXRvbWlj", "operations": [
-			{"op": "increment", "sort_key": "n", "delta": 1}, {"op": "delete_range", "prefix": "n"}, {"op": "delete_range", "all": true}]}]}`},
+			{"op": "increment", "sort_key": "n", "delta": 1, "initial_ttl": "1h"}, {"op": "set_ttl", "sort_key": "n", "ttl": "2h"},
+			{"op": "delete_range", "prefix": "n"}, {"op": "delete_range", "all": true}]}]}`},
 	{"GET", "/v1/kv/default/p?limit=1&reverse=true&prefix=", ""},
 	{"GET", "/v1/requests/default/atomic?partition_key=q", ""},
 	{"POST", "/v1/requests/default/fenced/resolve?partition_key=p", ""},
@@ -200,7 +203,7 @@ func (c *apiChecker) checkRoutes(base string) {
 	c.requireSameSet("paths", strings.Split(paths, ", "), slices.Collect(maps.Keys(c.description.Paths.Map())))
 	for template, item := range c.description.Paths.Map() {
 		url := base + regexp.MustCompile(`\{\w+\}`).ReplaceAllString(template, "x")
-		refusal := sendAPIRequest(c.t, newAPIRequest(c.t, "PATCH", url, ""))
+		refusal := sendAPIRequest(c.t, newAPIRequest(c.t, "TRACE", url, ""))
 		c.covered[refusal.Code] = true
 		c.requireSameSet("methods of "+template, strings.Split(refusal.header.Get("Allow"), ", "), slices.Collect(maps.Keys(item.Operations())))
 		for method, operation := range item.Operations() {
