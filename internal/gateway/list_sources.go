@@ -18,6 +18,10 @@ import (
 // bounds what each receives per second, whatever the fleet's size.
 const listIntervalPerGateway = 4 * time.Millisecond
 
+// listSourceWait gives the two sources together the poll rate of one. A silent source delays only the removal of an
+// address, which clients avoid meanwhile, because the other source reports additions.
+const listSourceWait = 2 * singleSourceWait
+
 var errNoListSource = errors.New("no other storage node is reachable")
 
 // listSources merges the gateway lists of two storage nodes in different zones. A node lists only the
@@ -65,7 +69,7 @@ func (g *Gateway) watchListSource(index int) {
 		if isNew {
 			digest = 0
 		}
-		wait := addJitter(singleSourceWait)
+		wait := addJitter(listSourceWait)
 		request := &wire.WatchGatewaysRequest{KnownDigest: digest, MaxWaitMs: uint32(wait.Milliseconds())}
 		response := &wire.GatewayList{}
 		err := callWithTimeout(g.ctx, wait+pollGrace, node.channel, wire.Method_METHOD_WATCH_GATEWAYS, request, response)
