@@ -10,7 +10,8 @@ import (
 const (
 	maxEventCount = 32
 	// maxBatchTime bounds the delay that later connections of a batch add to the output of the first.
-	maxBatchTime = 250 * time.Microsecond
+	// A lower bound costs more writes at saturation (journal/data-path-profile.md).
+	maxBatchTime = time.Millisecond
 	// maxRunTime bounds how long a loop that always finds events keeps its processor from other goroutines.
 	maxRunTime = time.Millisecond
 )
