@@ -67,7 +67,7 @@ static void *prefault_pages(void *argument) {
 	return NULL;
 }
 
-// Does for a memtable what heapRegion.prefaultPages does for the Go heap.
+// Does for a memtable, or a new part of the C heap, what heapRegion.prefaultPages does for the Go heap.
 static void start_prefault(uintptr_t start, uintptr_t end) {
 	struct address_range *range = malloc(sizeof *range);
 	if (range == NULL) {
@@ -102,8 +102,16 @@ void *__wrap_calloc(size_t count, size_t size) {
 		if (count * size >= MIN_PREFAULT_BYTES) {
 			start_prefault(start, start + count * size);
 		}
-	} else if (start < heap_end && atomic_exchange(&advised_heap_end, heap_end) != heap_end) {
-		advise_huge_pages(start, heap_end);
+	} else if (start < heap_end) {
+		uintptr_t previous_end = atomic_exchange(&advised_heap_end, heap_end);
+		if (previous_end != heap_end) {
+			advise_huge_pages(start, heap_end);
+		}
+		// A read would otherwise fault each new page under the allocator's lock. The heap's first part
+		// is not prefaulted, because a node with little data never uses it (journal/burst.md).
+		if (previous_end != 0 && previous_end < heap_end) {
+			start_prefault(previous_end, heap_end);
+		}
 	}
 	return memory;
 }
