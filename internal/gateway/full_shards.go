@@ -7,13 +7,10 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-const (
-	fullShardRetryAfter = time.Second
-	// fullShardListLifetime outlasts a client's backoff, so that its retry is refused too.
-	fullShardListLifetime = 5 * fullShardRetryAfter
-)
+// fullShardListLifetime outlasts a client's backoff, so that its retry is refused too.
+const fullShardListLifetime = 2 * wire.FullDiskRetryAfter
 
-var fullShardRefusal = wire.NewRefusal(wire.CodeUnavailable, fullShardRetryAfter,
+var fullShardRefusal = wire.NewRefusal(wire.CodeUnavailable, wire.FullDiskRetryAfter,
 	"the request adds data to a shard whose disks are full; send deletes in a request of their own")
 
 // fullShardList is a storage node's latest Load.FullShardIds. It is immutable.

@@ -15,10 +15,7 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-const (
-	overloadRetryAfter = 50 * time.Millisecond
-	diskFullRetryAfter = time.Second
-)
+const overloadRetryAfter = 50 * time.Millisecond
 
 // execution is one request in progress. It is split into a readSet and one writeSet per shard,
 // which fill disjoint results; the last one to finish sends the response and releases call.Arena.
@@ -250,7 +247,7 @@ func (n *Node) admitWrites(member *replica.Replica, request *wire.Request) *wire
 	}
 	if reason := n.findDiskRefusalReason(current); reason == wire.RefusalReason_REFUSAL_REASON_DISK_EXHAUSTED ||
 		reason == wire.RefusalReason_REFUSAL_REASON_DISK_FULL && slices.ContainsFunc(request.Operations, (*wire.Operation).AddsData) {
-		return wire.NewRefusal(wire.CodeUnavailable, diskFullRetryAfter, "the shard's disks are full")
+		return wire.NewRefusal(wire.CodeUnavailable, wire.FullDiskRetryAfter, "the shard's disks are full")
 	}
 	pressure := n.getWritePressure()
 	if pressure == "" {
