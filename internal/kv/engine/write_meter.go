@@ -59,9 +59,11 @@ func (m *writeMeter) computeDebtRatio(sublevelCount int64) float64 {
 	if backlog <= 0 || m.integralRate == 0 {
 		return 0
 	}
-	// The mean lags, so the current sublevels take over once they have used half of the mean's headroom.
-	headroom := min(pressureSublevelCount-m.meanDepth, 2*float64(pressureSublevelCount-1-sublevelCount))
-	return min(m.recentRate, m.smoothedRate) / m.integralRate * backlog / max(headroom, 1)
+	// The cost of compactions varies over minutes. The square root lets the depth absorb that, instead of the admitted rate.
+	meanCorrection := math.Sqrt(backlog / max(pressureSublevelCount-m.meanDepth, 1))
+	// The mean lags, so the current sublevels take over as they approach write pressure.
+	currentCorrection := backlog / max(2*float64(pressureSublevelCount-1-sublevelCount), 1)
+	return min(m.recentRate, m.smoothedRate) / m.integralRate * max(meanCorrection, currentCorrection)
 }
 
 // computeRelativeRate returns the recent rate over the mean one, or 1 if that is less.
