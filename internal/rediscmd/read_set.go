@@ -157,8 +157,12 @@ func (s *ReadSet) Get(sortKey []byte) (Row, bool) {
 	if findHashTag(s.partitionKey) != nil {
 		prefix = findTaggedPrefix(sortKey)
 	}
-	if page := s.reads[string(encodePageCommand(prefix, firstPageBytes))]; page != nil && page.isComplete {
-		s.findRead(page.Command)
+	// A string is the first row of its page, so it is not fetched twice.
+	pageRead := encodePageCommand(prefix, firstPageBytes)
+	if page := s.reads[string(pageRead)]; page != nil && page.isComplete || len(sortKey) == len(prefix) {
+		if page = s.findRead(pageRead); page == nil {
+			return Row{}, false
+		}
 		index, found := slices.BinarySearchFunc(page.rows, sortKey, func(row pageRow, target []byte) int { return bytes.Compare(row.sortKey, target) })
 		if !found {
 			return Row{}, false

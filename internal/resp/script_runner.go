@@ -26,13 +26,13 @@ func (b *scriptBatch) draftCommit() (commit *rediscmd.Commit, jobCount int, fail
 	if b.charge.Release(); !b.charge.TryAdd(batchOverheadBytes) {
 		return nil, 0, replyMemoryRefusal
 	}
-	runner := &scriptRunner{scriptBatch: b, draft: b.reads.StartDraft(), timeLimit: min(b.jobs[0].shedder.server.options.Timeout/2, time.Second)}
+	runner := &scriptRunner{scriptBatch: b, draft: b.reads.StartDraft(), deadline: b.jobs[0].deadline, timeLimit: min(b.jobs[0].shedder.server.options.Timeout/2, time.Second)}
 	replies, err := runner.runJob(b.jobs[0])
 	if commit, jobCount = runner.draft.BuildCommit(), 1; err != nil {
 		return commit, jobCount, convertInterruption(commit, err)
 	}
-	for deadline := time.Now().Add(maxBatchDuration); jobCount < len(b.jobs) && time.Now().Before(deadline); jobCount++ {
-		runner.timeLimit = time.Until(deadline)
+	for runner.deadline = time.Now().Add(maxBatchDuration); jobCount < len(b.jobs) && runner.checkDeadline() == nil; jobCount++ {
+		runner.timeLimit = time.Until(runner.deadline)
 		reply, err := runner.runJob(b.jobs[jobCount])
 		extended := runner.draft.BuildCommit()
 		// The first jobs do not need the log if they only read.
@@ -69,13 +69,18 @@ func convertInterruption(commit *rediscmd.Commit, err error) *wire.Result {
 // A scriptRunner runs jobs on one draft.
 type scriptRunner struct {
 	*scriptBatch
-	draft     *rediscmd.Draft
+	draft *rediscmd.Draft
+	// timeLimit bounds the Lua code of one script, and deadline the current job with its commands.
 	timeLimit time.Duration
+	deadline  time.Time
 }
 
 func (r *scriptRunner) runJob(job *scriptJob) (replies []byte, err error) {
 	commandCount, scripts := 0, job.scripts
 	for arguments := range rediscmd.IterateCommands(job.commands) {
+		if err := r.checkDeadline(); err != nil {
+			return nil, err
+		}
 		var reply []byte
 		if command := rediscmd.FindCommand(arguments[0]); command != nil {
 			reply, err = r.runCommand(command, arguments)
@@ -97,7 +102,7 @@ func (r *scriptRunner) runJob(job *scriptJob) (replies []byte, err error) {
 }
 
 func (r *scriptRunner) checkDeadline() error {
-	if time.Now().After(r.jobs[0].deadline) {
+	if time.Now().After(r.deadline) {
 		return resultError{scriptDeadlineRefusal}
 	}
 	return nil
@@ -108,12 +113,12 @@ func (r *scriptRunner) runCommand(command *rediscmd.Command, arguments [][]byte)
 	if failure != nil {
 		return nil, resultError{failure}
 	}
-	return reply, r.checkDeadline()
+	return reply, nil
 }
 
 func (r *scriptRunner) runScript(script *redisscript.Script, arguments [][]byte) ([]byte, error) {
-	if err := r.checkDeadline(); err != nil || script == nil {
-		return encodeError(messageNoScript), err
+	if script == nil {
+		return encodeError(messageNoScript), nil
 	}
 	charge := ledger.Charge{Pool: r.charge.Pool, Peer: r.charge.Peer}
 	defer charge.Release()
@@ -134,6 +139,9 @@ func (r *scriptRunner) runScript(script *redisscript.Script, arguments [][]byte)
 
 // handleCall answers a redis.call. What Redis would run and kvgate cannot is an error, so that the script has no partial effect.
 func (r *scriptRunner) handleCall(arguments [][]byte, isReadOnly bool) ([]byte, error) {
+	if err := r.checkDeadline(); err != nil {
+		return nil, err
+	}
 	name := foldName(arguments[0])
 	command := rediscmd.FindCommand(name)
 	switch {

@@ -176,6 +176,33 @@ func TestWatchNoticesEveryChange(t *testing.T) {
 	client.exchange("watch k;del k;multi;set k new;kvgate.once id exec;exists k", "+OK", ":1", "+OK", "+QUEUED", "*1", "+OK", ":0")
 }
 
+func TestEvictedWatchAbortsItsTransaction(t *testing.T) {
+	f := newFixture(t, Options{})
+	client, other := f.dial(), f.dial()
+	client.exchange("watch k", "+OK")
+	for index := range 256 {
+		other.exchange(fmt.Sprintf("watch k%d;unwatch", index), "+OK", "+OK")
+	}
+	client.exchange("multi;incr k;exec", "+OK", "+QUEUED", "*-1")
+}
+
+func TestFailingScriptDoesNotAffectItsBatch(t *testing.T) {
+	f := newFixture(t, Options{Timeout: time.Minute})
+	newJob := func(ending string) *scriptJob {
+		script, _ := f.server.scripts.loadScript([]byte("local count = redis.call('incr', KEYS[1]) " + ending))
+		return &scriptJob{
+			commands: rediscmd.AppendCommand(nil, bytes.Fields([]byte("evalsha "+script.SHA1+" 1 k"))), scripts: []*redisscript.Script{script},
+			shedder: shedder{server: f.server}, deadline: time.Now().Add(time.Minute), done: make(chan struct{}),
+		}
+	}
+	for index, ending := range []string{"while true do end", "while true do redis.call('time') end", "redis.call('get', 'other')"} {
+		first, expected := newJob("return count"), fmt.Sprintf(":%d\r\n", index+1)
+		if finishedCount := runScriptBatch([]byte("k"), []*scriptJob{first, newJob(ending)}); finishedCount != 1 || string(first.result.Value) != expected {
+			t.Fatalf("%s: finished_count=%d and the first result is %v, expected 1 and %q", ending, finishedCount, first.result, expected)
+		}
+	}
+}
+
 func TestWatchCoversOnePartition(t *testing.T) {
 	client := newFixture(t, Options{}).dial()
 	client.exchange("watch a b;watch a;multi;incr a;exec", "-CROSSSLOT", "+OK", "+OK", "+QUEUED", "-EXECABORT")

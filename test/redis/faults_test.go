@@ -72,6 +72,24 @@ func (c *counterClient) runPipeline() error {
 	return err
 }
 
+// runSharedScript increments c.key, which other clients share, in a script. It adds the new count to counts if the script has applied.
+func (c *counterClient) runSharedScript(counts *sync.Map) error {
+	replies, err := c.connection.runPipeline([]string{"eval", "local count = (redis.call('get', KEYS[1]) or 0) + 1 redis.call('set', KEYS[1], count) return count", "1", c.key})
+	answer := replies[0]
+	isApplied := !isRefusal(answer) && !strings.HasPrefix(answer.Text, "TIMEOUT")
+	if match := unknownOutcomePattern.FindStringSubmatch(answer.Text); match != nil {
+		position, _ := strconv.Atoi(match[2])
+		answer, isApplied, err = c.resolveReply(match[1], position)
+	}
+	if err != nil || !isApplied {
+		return err
+	}
+	if _, isRepeated := counts.LoadOrStore(answer.Text, true); isRepeated || answer.Type != ':' {
+		return fmt.Errorf("the script returned %s, expected a new count", answer)
+	}
+	return nil
+}
+
 // TestPipelinesStayOrderedAndApplyOnceUnderFaults pauses and kills gateways and storage nodes. With its
 // short timeout some outcomes are unknown, and the clients resolve them.
 func TestPipelinesStayOrderedAndApplyOnceUnderFaults(t *testing.T) {
@@ -93,6 +111,17 @@ func TestPipelinesStayOrderedAndApplyOnceUnderFaults(t *testing.T) {
 				}
 				progress.Add(int64(counter.count - previous.count))
 				unknownCount.Add(int64(counter.unknownCount - previous.unknownCount))
+			}
+		})
+	}
+	var sharedCounts sync.Map
+	for range 8 {
+		counter := &counterClient{connection: dialRedis(t, findSidecar(cluster).RedisAddress), key: "shared"}
+		running.Go(func() {
+			for !isStopping.Load() && !t.Failed() {
+				if err := counter.runSharedScript(&sharedCounts); err != nil {
+					t.Error(err)
+				}
 			}
 		})
 	}
@@ -121,4 +150,13 @@ func TestPipelinesStayOrderedAndApplyOnceUnderFaults(t *testing.T) {
 	if stopClients(); unknownCount.Load() == 0 {
 		t.Error("no outcome was unknown, so the faults have tested too little")
 	}
+	appliedCount := 0
+	for range sharedCounts.Range {
+		appliedCount++
+	}
+	stored := reply{Type: '-'}
+	for reader := dialRedis(t, findSidecar(cluster).RedisAddress); stored.Type == '-'; {
+		stored = reader.runCommand(t, "get", "shared")
+	}
+	requireEqual(t, stored.Text, strconv.Itoa(appliedCount))
 }
