@@ -35,7 +35,7 @@ func (s *ReadSet) StartDraft() *Draft {
 }
 
 func newDraftLimitFailure() *wire.Result {
-	return wire.NewFailure(wire.CodeTooLarge, "the script was not applied: its reads or writes exceed the limit of %d bytes or %d arguments",
+	return wire.NewFailure(wire.CodeTooLarge, "its reads or writes exceed the limit of %d bytes or %d arguments",
 		MaxWorkBytes, maxDraftArguments)
 }
 
@@ -47,13 +47,17 @@ func (d *Draft) GetTimeMs() (timeMs uint64, failure *wire.Result) {
 	return d.reads.timeMs, failure
 }
 
-// RunCommand returns the reply of a valid command on the partition, or a failure after which the draft is unusable.
+// RunCommand returns the reply of a valid command on the partition, or a failure after which only the draft's conditions are valid.
+// They include the reads of the failed command, since rows of different moments can be the cause.
 func (d *Draft) RunCommand(command *Command, arguments [][]byte) ([]byte, *wire.Result) {
 	flags := command.GetFlags(arguments)
 	operation := &wire.Operation{Type: wire.OpRedisWrite, PartitionKey: d.reads.partitionKey, Value: AppendCommand(AppendProgramHeader(nil, flags|wire.RedisTransaction), arguments)}
 	for fetchCount := firstFetchCount; ; fetchCount = min(2*fetchCount, maxFetchCount) {
 		attempt := newOverlay(d.rows)
 		outcome := d.machine.Run(operation, attempt, d.reads.timeMs)
+		if !d.addConditions() {
+			return nil, newDraftLimitFailure()
+		}
 		if len(d.reads.missing) > 0 || d.reads.timeMs == 0 && command.KeyStep != NoKeys {
 			if failure := d.reads.fetchMissing(fetchCount); failure != nil {
 				return nil, failure
@@ -64,21 +68,29 @@ func (d *Draft) RunCommand(command *Command, arguments [][]byte) ([]byte, *wire.
 			return nil, outcome.Failure
 		}
 		reply := outcome.Replies[len("*1\r\n"):]
-		for _, read := range d.reads.used[len(d.commit.Conditions):] {
-			d.commit.Conditions = append(d.commit.Conditions, read.Condition)
-			d.argumentCount += int(read.Command[0])
-			d.readBytes += RowWorkBytes*max(len(read.rows), 1) + len(read.Reply)
-		}
 		if command.IsWrite() && reply[0] != TypeError {
 			attempt.flushWrites()
 			d.commit.Commands, d.commit.Flags = append(d.commit.Commands, operation.Value[wire.RedisProgramHeaderBytes:]...), d.commit.Flags|flags
 			d.argumentCount, d.writeBytes = d.argumentCount+len(arguments), d.writeBytes+max(outcome.WorkBytes, len(operation.Value))
 		}
-		if max(d.readBytes, d.writeBytes) > MaxWorkBytes || d.argumentCount > maxDraftArguments {
+		if d.writeBytes > MaxWorkBytes || d.argumentCount > maxDraftArguments {
 			return nil, newDraftLimitFailure()
 		}
 		return bytes.Clone(reply), nil
 	}
+}
+
+// addConditions adds the reads that the last command has used, as far as they fit in a program. It reports whether all did.
+func (d *Draft) addConditions() bool {
+	for _, read := range d.reads.used[len(d.commit.Conditions):] {
+		d.argumentCount += int(read.Command[0])
+		d.readBytes += RowWorkBytes*max(len(read.rows), 1) + len(read.Command) + len(read.Reply)
+		if d.readBytes > MaxWorkBytes || d.argumentCount > maxDraftArguments {
+			return false
+		}
+		d.commit.Conditions = append(d.commit.Conditions, read.Condition)
+	}
+	return true
 }
 
 // GetWorkBytes measures what the draft has read and written.

@@ -70,7 +70,9 @@ func (e *storeExecutor) applyLocked(operation *wire.Operation) *wire.Result {
 		if err := e.store.Read(nil, 1, reads, wire.MaxResponseBytes); err != nil {
 			panic(err)
 		}
-		return reads[0].Result
+		if !reads[0].NeedsLog {
+			return reads[0].Result
+		}
 	}
 	batch := e.shard.NewBatch()
 	results, err := batch.Apply(e.shard.State().AppliedIndex+1, 1, &wire.Command{

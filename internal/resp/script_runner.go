@@ -59,8 +59,6 @@ func convertInterruption(commit *rediscmd.Commit, err error) *wire.Result {
 		prefix = "CROSSSLOT"
 	case isResult && failed.result.Code != wire.CodeTooLarge:
 		return failed.result
-	case isResult:
-		commit.Conditions = nil
 	}
 	commit.Commands, commit.Flags, commit.Replies = nil, 0, encodeError("%s the script was not applied: %v", prefix, err)
 	return nil

@@ -52,6 +52,25 @@ func TestScriptRerunsAfterConflict(t *testing.T) {
 	}
 }
 
+func TestScriptRerunsAfterInconsistentFetches(t *testing.T) {
+	for _, prefix := range []string{"", "kvgate.once id "} {
+		for _, command := range []string{"'lpop', KEYS[1]", "'lindex', KEYS[1], 0", "'lmove', KEYS[1], KEYS[1], 'left', 'right'"} {
+			f := newFixture(t, Options{})
+			client := f.dial()
+			client.exchange("rpush k a b", ":2")
+			f.writeBefore(1, func(operation *wire.Operation) bool { return bytes.Contains(operation.Value, []byte("kvgate.element")) }, "lpop k")
+			client.exchange(prefix+`eval "return redis.call(`+command+`)" 1 k`, "$1", "b")
+		}
+	}
+}
+
+func TestScriptReadsUpToTheLimit(t *testing.T) {
+	client := newFixture(t, Options{Timeout: time.Minute}).dial()
+	client.exchange("setrange {t}a 4194303 x;setrange {t}b 4194303 x", ":4194304", ":4194304")
+	const script = `eval "local sum = 0 for _, key in ipairs(KEYS) do sum = sum + #redis.call('get', key) end return sum" `
+	client.exchange(script+"1 {t}a;"+script+"2 {t}a {t}b", ":4194304", "-ERR the script was not applied: its reads")
+}
+
 func TestScriptSeesExpiryBeforeItsCommit(t *testing.T) {
 	f := newFixture(t, Options{Timeout: time.Minute})
 	client := f.dial()

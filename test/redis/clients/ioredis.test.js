@@ -51,7 +51,7 @@ test("a client of another database cannot write to database 0", async (context) 
 test("a transaction after a refused WATCH aborts", async (context) => {
   const redis = new Redis(process.env.REDIS_URL);
   context.after(() => redis.quit());
-  await assert.rejects(redis.watch("ioredis:watched"), /unknown command/);
+  await assert.rejects(redis.watch("ioredis:watched", "ioredis:other"), /CROSSSLOT/);
   await assert.rejects(redis.multi().set("ioredis:watched", "lost update").exec(), /EXECABORT/);
   assert.equal(await redis.get("ioredis:watched"), null);
 });
