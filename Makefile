@@ -89,7 +89,7 @@ peers: $(TOOLS)/peers/etcd $(TOOLS)/peers/valkey-server ## Install etcd and valk
 
 seaweedfs: $(TOOLS)/peers/weed ## Install SeaweedFS, for the S3 backup test, into .tools/peers; needs micromamba
 
-redis-clients: $(TOOLS)/peers/redis-cli test/redis/clients/node_modules ## Install the Redis clients of test/redis; needs micromamba and npm
+redis-clients: $(TOOLS)/peers/redis-cli $(TOOLS)/peers/python-with-libraries test/redis/clients/node_modules ## Install the Redis clients of test/redis; needs micromamba and npm
 
 lint-redis-clients: redis-clients ## Lint the Python and JavaScript tests of test/redis
 	$(TOOLS)/peers/ruff check --no-cache test/redis/clients
@@ -152,6 +152,11 @@ $(TOOLS)/peers/redis-cli:
 	mkdir -p $(@D)
 	ln -sf $(TOOLS)/redis-clients/bin/python $(@D)/python-with-redis
 	ln -sf $(TOOLS)/redis-clients/bin/ruff $(TOOLS)/redis-clients/bin/redis-benchmark $(TOOLS)/redis-clients/bin/redis-cli $(@D)
+
+# LangChain constrains the version of Python, so the libraries have an environment of their own.
+$(TOOLS)/peers/python-with-libraries:
+	micromamba create -y -q -p $(TOOLS)/redis-libraries -c conda-forge redis-py django langchain-community
+	mkdir -p $(@D) && ln -sf $(TOOLS)/redis-libraries/bin/python $@
 
 test/redis/clients/node_modules: test/redis/clients/package-lock.json
 	npm ci --no-audit --no-fund --prefix $(@D)
