@@ -77,3 +77,39 @@ Such a table now gets the deletion of a range key above it, which changes no con
 | A snapshot of only the shard's range (`EventuallyFileOnlySnapshot`) | It references every file of its version, so it keeps more |
 | Revoke a snapshot on a full disk once it has kept R/16, by Pebble's count | Steady overwrites could end every attempt at a repair |
 | **The same, and a retry may keep twice as much** | One mechanism in the engine covers moves, backups, exports and checksums |
+
+## Disks that fill during an overload
+
+`overload-30m` had 2,109 elections, broke 5% of its actions and served nothing at its end, with 23 GB for three nodes.
+
+**The space was live data.** That run served 1.96 million actions, or about 1,500 a second; its `--rate 500` was only the nominal capacity. In a short run, 155,000 `chat` actions added about 550 MiB to each
+store, which is 3.6 KB per action and replica. An action appends four messages that are never deleted, and leaves 15 request records. That extrapolates to 21 GB. The state directory
+matched Pebble's own count, and each Raft log had shrunk to its minimum. Every `chat` action adds data, so no goodput is the right result on full disks.
+
+The rest was reproduced with three nodes on one 512 MiB tmpfs and one vCPU each, 4 gateways and 2,000 actions/s for 60 s. The file system was then doubled.
+
+| Cause | Change |
+| --- | --- |
+| Each compaction took the disk across the reserve and back, and the nodes sampled that up to 250 ms apart. The first to notice transferred all its shards. The controller also moved leaders off a full node, and later back | A full leader counts as one voter until half of its reserve is used. It transfers only to a peer that has been two levels better for 400 ms. The controller leaves that to the node |
+| Below 1.5 R, reclamation pushed every new table into the last level at full speed, which never ends under puts. At 240 actions/s on a 1 GiB disk, each node used its whole CPU instead of half, and action p50 was 67 ms instead of 7 | That needs a full disk now. The disk then stays full for up to 5 s while it frees space |
+| A stage's deletes were applied and its puts refused | Leaders list their full shards in each response, and the gateway refuses all the writes of such a request |
+| With a retry hint of 1 s, thousands of actions waited, resumed together, applied a write each and timed out | The hint is 5 s |
+
+| One run each, seed 1 | Elections | Succeeded | Broken | Broken per 2 s in the last 10 s of the overload | Failed, not refused | Refusal p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before (885b2f4) | 586 | 22,129 | 8,344 | 164 to 517 | 3,675 | 1,507 |
+| The first three changes; invalid, because the generator lagged by 30 ms | 0 | 19,058 | 12,272 | 0 to 2 | 6,761 | 1,614 |
+| All four | 0 | 21,129 | 7,501 | 0 to 2 | 231 | 180 |
+
+In all three, service returned within 2 s of the enlargement.
+
+**Actions still break each time a disk becomes full,** because those in progress have already written. That happened 10 times in the last run, against 19 before: compactions free some space, and
+the overload refills a margin of 50 MiB within 2 s. Refusals also start earlier than before, because overwritten rows are no longer compacted early. A disk with the usual reserve was not measured.
+
+| Rejected, by reasoning | Why |
+| --- | --- |
+| Shed new actions as the free space approaches the reserve | A first request does not say whether its action will add data, so reads and deletes would be refused too |
+| Resume only at 1.25 R | A disk that has less than that with no rows would never resume |
+| A gateway that refuses the puts itself | Tried. Nothing then renews its list, so the client's retry passed and applied the deletes |
+
+An option that was not built: the SDK marks an action that has already added data, and such actions may use part of the reserve.

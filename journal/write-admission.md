@@ -93,3 +93,21 @@ and that the unchanged model failed. It is restored. The rate overshot while lev
 
 `overload-compaction` at 169 actions/s for 10 minutes, with the integral over 16, passed with a stability of 0.97, but the servers no longer shed at that rate. At 260 actions/s for 4 minutes with caches of 128 MiB, both integrals
 **missed** the stability target with 0.75, and neither broke an action. The run with 16 missed the recovery. The run with 32 met it, but its baseline p99 was 514 ms against 121. Each is one run on its own machine.
+
+## The loop's gain
+
+`overload-compaction` with one vCPU per storage node and 2 gateways, for 10 minutes. The traces show a cycle of about 4 minutes. The nodes take 300 to 340 actions/s while level 0 deepens to 15, and
+then only 200 to 230 at a depth of 17, until the debt falls. Near 16, one sublevel changed the sustainable rate by a quarter. The correction is now its square root:
+
+    sustainable rate = mean write rate × √((24 − depth) / (depth − 8))
+
+| One run each | Offered | Shed | Sustained | Stability | Broken | Admitted p99, ms | Recovery |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before, seed 1 | 260 | 0.6% | 258 | 0.96 | 0 | 741 | 17 s |
+| Before, seed 1, 6 minutes with caches of 128 MiB | 325 | 52% | 138 | 0.77 | 0.42% | 1,540 | 17 s, from a baseline p99 of 319 ms |
+| Before, seed 2 | 351 | 15% | 285 | 0.74 | 0.06% | 1,327 | Not within 40 s |
+| Square root, seed 2 | 351 | 15% | 280 | 0.800 | 0 | 926 | Not within 40 s |
+
+That meets the target of 0.8 with no margin, and one pair of runs does not prove the gain. Windows of 30 s below 250 actions/s fell from three to one.
+
+**Recovery is still missed at that rate.** Refusals end, but each node has about 4 GB of debt, and its compactions share one vCPU with the requests. Action p50 was 50 to 130 ms, against 17 on the empty store.
