@@ -60,6 +60,11 @@ func (b *Batch) applySingleMutation(target partition, operation *wire.Operation)
 		return b.applyRowMutation(key, operation)
 	case wire.OpDeleteRange:
 		b.view.pendingRows.deletePrefix(key)
+		// A non-empty prefix could match the elements of a list without its header.
+		if len(operation.SortKey) == 0 && b.state.EntryVersion >= wire.EntryVersion3 {
+			target.namespaceID |= wire.ListNamespaceBit
+			b.view.pendingRows.deletePrefix(target.encodeRowKey(nil))
+		}
 		return &wire.Result{}, nil
 	default:
 		return wire.NewFailure(wire.CodeInvalidArgument, "operation type=%d is not valid here", operation.Type), nil

@@ -93,11 +93,25 @@ func TestOtherInterfacesCannotReachListRows(t *testing.T) {
 	if items := f.read(newOperation(wire.OpScan, "k", "")).Detail.GetItems(); len(items) > 0 {
 		t.Errorf("a scan returned items=%v, expected none", items)
 	}
-	f.apply(newOperation(wire.OpDeleteRange, "k", ""), newPut("k", "field", "v"))
+	f.apply(newOperation(wire.OpDeleteRange, "k", "\x80"), newPut("k", "field", "v"))
 	requireReplies(t, f.read(newProgram(0, "type k", "lrange k 0 -1")), "+list *2 $2 e0 $2 e1")
 	f.apply(newPut("k", "", "v"))
 	requireReplies(t, f.apply(newProgram(0, "type k", "del k", "exists k"))[0], "+string :1 :0")
 	requireCode(t, ValidateOperation(testNamespaceID|wire.ListNamespaceBit, newPut("k", "", "v")), wire.CodeInvalidArgument)
+}
+
+func TestPartitionDeleteRemovesLists(t *testing.T) {
+	f := newListFixture(t)
+	f.pushElements("kept", 2)
+	for key, elementCount := range map[string]int{"k": 2, "{t}a": 2, "{t}b": 1000} {
+		f.pushElements(key, elementCount)
+		requireReplies(t, f.read(newProgram(0, "lindex "+key+" 0")), "$2 e0")
+	}
+	f.apply(newOperation(wire.OpDeleteRange, "k", ""), newOperation(wire.OpDeleteRange, "{t}", ""))
+	requireReplies(t, f.read(newProgram(0, "exists k")), ":0")
+	requireReplies(t, f.read(newProgram(0, "exists {t}a {t}b")), ":0")
+	requireReplies(t, f.read(newProgram(0, "lrange kept 0 -1")), "*2 $2 e0 $2 e1")
+	f.requireKeysAfterReclaiming(3)
 }
 
 func TestListCommandIsUnknownInEntryVersion1(t *testing.T) {
