@@ -24,7 +24,7 @@ type event struct {
 	Start, End                                               time.Duration
 	Order                                                    int64
 	Version, IfVersion                                       uint64
-	IsAbsent                                                 bool
+	IsAbsent, KeepsValue                                     bool
 	Values                                                   []int64
 }
 
@@ -48,6 +48,11 @@ func checkHistory(events []event) *verdict {
 	for index := range events {
 		e := &events[index]
 		v.counts[strings.TrimSpace(e.Kind+" "+e.Protocol+e.Promise+" "+e.Outcome)]++
+		if e.Outcome == applied && e.KeepsValue {
+			v.counts["ttl changes"]++
+		} else if _, sortKey, _ := strings.Cut(e.Key, "/"); e.Outcome == applied && (sortKey == "list" || sortKey == "queue") {
+			v.counts[sortKey+" writes"]++
+		}
 		switch {
 		case e.Outcome == unexpected:
 			v.addViolation("documented-errors", "the reply is not a documented one", e)
@@ -87,11 +92,29 @@ func (v *verdict) checkKey(key string, events []*event) {
 		if e.IfVersion != 0 && e.IfVersion != previous.Version || e.Version != 0 && e.Version <= highestVersion {
 			v.addViolation("versions", "a condition was ignored or a version did not increase", previous, e)
 		}
+		if e.KeepsValue {
+			e.Detail = previous.Detail
+		}
 		previous, highestVersion = e, max(highestVersion, e.Version)
+	}
+	if strings.HasSuffix(key, "/list") {
+		v.checkElements(effective, writes)
 	}
 	highest := v.checkRealTimeOrder(key, effective, writes, undecidedCount)
 	if surplus := highest - int64(len(writes)); !isRegister(key) && surplus > int64(undecidedCount) {
 		v.addViolation("refusal-or-at-most-once", fmt.Sprintf("key=%s reached %d with applied=%d and undecided=%d", key, highest, len(writes), undecidedCount))
+	}
+}
+
+// checkElements requires each element that was read to be at the index that its push returned.
+func (v *verdict) checkElements(events []*event, pushes map[int64]*event) {
+	for _, e := range events {
+		for index, element := range e.Values {
+			if push := pushes[e.Order-int64(len(e.Values)-1-index)]; push != nil && parseOrder(push.Detail) != element {
+				v.addViolation("list", fmt.Sprintf("a read at %v returned element=%d at the index of this push", e.End, element), push)
+				break
+			}
+		}
 	}
 }
 
@@ -166,7 +189,8 @@ func listOutages(events []event, minimum time.Duration) (outages [][2]time.Durat
 	return outages
 }
 
-// plantedViolations each change one event of a correct history, and name the promise that must then be violated.
+// plantedViolations each change one event of a correct history, or all if isTarget is nil,
+// and name the promise that must then be violated.
 var plantedViolations = []struct {
 	name, promise string
 	isTarget      func(*event) bool
@@ -190,6 +214,27 @@ var plantedViolations = []struct {
 	{"torn MGET", "atomic-mget", matchPromise("atomic-mget"), incrementFirstValue},
 	{"wrong lookup", "lookup", matchPromise("lookup"), incrementFirstValue},
 	{"foreign namespace", "tenant-separation", matchPromise("tenant-separation"), incrementFirstValue},
+	{"reordered list", "list", isListRead, func(e *event) { e.Values = append([]int64{e.Values[1], e.Values[0]}, e.Values[2:]...) }},
+	{"repeated push", "list", isListRead, func(e *event) { e.Values = append([]int64{e.Values[1]}, e.Values[1:]...) }},
+	{"lost push", "durability", matchAppliedWrite("redis", ":list:"), func(e *event) { e.Order-- }},
+	{"element popped twice", "durability", matchAppliedWrite("redis", ":queue:"), func(e *event) { e.Order-- }},
+	{"element never popped", "queue", matchPromise("queue"), incrementFirstValue},
+	{"lost update of a script", "durability", matchAppliedWrite("script", ":shared:"), func(e *event) { e.Order-- }},
+	{"applied refusal of a script", "refusal-or-at-most-once", matchAppliedWrite("script", ":optimistic:"), func(e *event) { e.Outcome = refused }},
+	{"lost update after WATCH", "durability", matchAppliedWrite("watch", ":optimistic:"), func(e *event) { e.Order-- }},
+	{"applied abort after WATCH", "refusal-or-at-most-once", matchAppliedWrite("watch", ":optimistic:"), func(e *event) { e.Outcome = refused }},
+	{"TTL change with another value", "linearizability", nil, func(e *event) { e.KeepsValue = e.KeepsValue || isRegister(e.Key) && e.Protocol == "http" }},
+	{"renewed initial TTL", "initial-ttl", matchPromise("initial-ttl"), incrementFirstValue},
+	{"incomplete range", "scan-range", matchPromise("scan-range"), incrementFirstValue},
+	{"key missing from SCAN", "key-listing", matchPromise("key-listing"), incrementFirstValue},
+}
+
+func isListRead(e *event) bool { return e.Protocol == "list" && len(e.Values) > 2 }
+
+func matchAppliedWrite(protocolName, keyPart string) func(*event) bool {
+	return func(e *event) bool {
+		return e.Outcome == applied && e.Protocol == protocolName && strings.Contains(e.Key, keyPart) && e.Order > 2
+	}
 }
 
 func isAppliedIncrement(e *event) bool {
@@ -209,6 +254,8 @@ func checkPlantedViolations(events []event) (missedCount int) {
 		for index := range changed {
 			if e := &changed[index]; planted.change == nil && e.Kind == kindExpiry {
 				e.Start += 100 * time.Millisecond
+			} else if planted.isTarget == nil {
+				planted.change(e)
 			} else if planted.change != nil && planted.isTarget(e) {
 				planted.change(e)
 				break

@@ -29,12 +29,15 @@ type row struct {
 	exists         bool
 }
 
-// write is a put, a delete, a range delete or an increment by 1. An increment of several sortKeys is atomic.
+// write is a put, a delete, a range delete, a TTL change, a push, a pop or an increment by 1.
+// An increment of several sortKeys is atomic.
 type write struct {
 	operation, partition, value, requestID string
 	sortKeys                               []string
-	ttl                                    time.Duration
+	ttl, initialTTL                        time.Duration
 	ifVersion                              uint64
+	// precedesTTLChange means that reads can return the value with a later version.
+	precedesTTLChange bool
 }
 
 type reply struct {
@@ -120,6 +123,9 @@ func (p sdkProtocol) sendWrite(ctx context.Context, w write) reply {
 	if w.ttl != 0 {
 		options = append(options, client.WithTTL(w.ttl))
 	}
+	if w.initialTTL != 0 {
+		options = append(options, client.WithInitialTTL(w.initialTTL))
+	}
 	if w.ifVersion != 0 {
 		options = append(options, client.IfVersion(w.ifVersion))
 	}
@@ -140,6 +146,10 @@ func (p sdkProtocol) sendWrite(ctx context.Context, w write) reply {
 		value := []byte(w.value)
 		results[0].Version, err = p.db.Put(ctx, key, value, options...)
 		clear(value)
+	case w.operation == "set_ttl":
+		if results[0].Version, err = p.db.SetTTL(ctx, key, w.ttl, client.WithRequestID(w.requestID)); errors.Is(err, client.ErrNotFound) {
+			return reply{outcome: notApplied}
+		}
 	case w.operation == "delete":
 		err = p.db.Delete(ctx, key, options...)
 	default:
@@ -292,7 +302,7 @@ func (p httpProtocol) getRows(ctx context.Context, partition string, sortKeys []
 }
 
 func (p httpProtocol) scanRows(ctx context.Context, partition string, options client.ScanOptions) (rows []row, _ error) {
-	query := url.Values{"limit": {strconv.Itoa(options.Limit)}, "reverse": {strconv.FormatBool(options.Reverse)}}
+	query := url.Values{"limit": {strconv.Itoa(options.Limit)}, "reverse": {strconv.FormatBool(options.Reverse)}, "start": {options.Start}, "end": {options.End}}
 	for {
 		page := p.sendRequest(ctx, http.MethodGet, p.getPath(partition), query, http.Header{}, nil)
 		if page.Status != http.StatusOK {
@@ -326,6 +336,8 @@ func (p httpProtocol) sendWrite(ctx context.Context, w write) reply {
 		method = http.MethodPut
 	case "increment":
 		method, query["increment"] = http.MethodPost, []string{"1"}
+	case "set_ttl":
+		method = http.MethodPatch
 	case "delete_range":
 		path, query["prefix"] = p.getPath(w.partition), w.sortKeys
 	}
@@ -335,7 +347,14 @@ func (p httpProtocol) sendWrite(ctx context.Context, w write) reply {
 	if w.ifVersion != 0 {
 		header.Set("If-Match", fmt.Sprintf(`"%d"`, w.ifVersion))
 	}
-	return p.sendRequest(ctx, method, path, query, header, []byte(w.value)).getReply()
+	if w.initialTTL != 0 {
+		query.Set("initial_ttl", fmt.Sprintf("%dms", w.initialTTL.Milliseconds()))
+	}
+	result := p.sendRequest(ctx, method, path, query, header, []byte(w.value))
+	if w.operation == "set_ttl" && result.Status == http.StatusNotFound {
+		return reply{outcome: notApplied}
+	}
+	return result.getReply()
 }
 
 func (p httpProtocol) resolveWrite(ctx context.Context, w write) reply {
@@ -352,18 +371,27 @@ func (p httpProtocol) resolveWrite(ctx context.Context, w write) reply {
 	return result.Result.getReply()
 }
 
-// redisProtocol treats a partition as a hash. It supports only increments.
+// redisProtocol treats a partition as a hash or a list. Its writes are increments, pushes and pops.
 type redisProtocol struct{ sidecars []*redis.Client }
 
 var (
-	redisRefusalPattern = regexp.MustCompile(`^(OVERLOADED|UNAVAILABLE) .*retry_after_ms=\d`)
+	redisRefusalPattern = regexp.MustCompile(`^(OVERLOADED|UNAVAILABLE) .*retry_after_ms=\d|^TIMEOUT .*not applied`)
 	redisUnknownPattern = regexp.MustCompile(`^OUTCOMEUNKNOWN request_id=(\S+) index=(\d+)`)
 )
 
 func (redisProtocol) getName() string { return "redis" }
 
-func (p redisProtocol) sendPipeline(ctx context.Context, commands ...[]any) (replies []*redis.Cmd) {
+// sendPipeline sends a quarter of the pipelines as a named action, some with a deadline of a few milliseconds.
+func (p redisProtocol) sendPipeline(ctx context.Context, commands ...[]any) []*redis.Cmd {
 	pipeline := pickRandom(p.sidecars).Pipeline()
+	if rand.N(4) != 0 {
+		return executePipeline(ctx, pipeline, commands...)
+	}
+	action := []any{"KVGATE.ACTION", rand.Int(), "TIMEOUT", pickRandom([]int{1500, 1500, 1500, 1 + rand.N(15)})}
+	return executePipeline(ctx, pipeline, slices.Concat([][]any{action}, commands, [][]any{{"KVGATE.ACTION"}})...)[1 : 1+len(commands)]
+}
+
+func executePipeline(ctx context.Context, pipeline redis.Pipeliner, commands ...[]any) (replies []*redis.Cmd) {
 	for _, command := range commands {
 		replies = append(replies, pipeline.Do(ctx, command...))
 	}
@@ -430,7 +458,12 @@ func (p redisProtocol) scanRows(ctx context.Context, partition string, options c
 }
 
 func (p redisProtocol) sendWrite(ctx context.Context, w write) reply {
-	if len(w.sortKeys) == 1 {
+	switch {
+	case w.operation == "push":
+		return convertRedisReply(p.sendPipeline(ctx, []any{"KVGATE.ONCE", w.requestID, "RPUSH", w.partition, w.value})[0])
+	case w.operation == "pop":
+		return convertRedisReply(p.sendPipeline(ctx, []any{"KVGATE.ONCE", w.requestID, "LPOP", w.partition})[0])
+	case len(w.sortKeys) == 1:
 		return convertRedisReply(p.sendPipeline(ctx, []any{"KVGATE.ONCE", w.requestID, "HINCRBY", w.partition, w.sortKeys[0], 1})[0])
 	}
 	commands := [][]any{{"MULTI"}}

@@ -110,12 +110,16 @@ func (r *recorder) addComparison(kind, promise, key string, values ...int64) {
 	r.addEvent(event{Kind: kind, Promise: promise, Key: key, End: r.getOffset(), Values: values})
 }
 
+func (w write) returnsOrder() bool {
+	return w.operation == "increment" || w.operation == "push" || w.operation == "pop"
+}
+
 // listResultValues returns the part of a reply that a repetition must reproduce.
 func listResultValues(w write, answer reply) (values []int64) {
 	values = []int64{0, 0, 0}
 	if answer.outcome == applied {
 		values[0] = 1
-		if w.operation == "increment" {
+		if w.returnsOrder() {
 			values[1] = parseOrder(answer.rows[0].value)
 		}
 		if !strings.HasPrefix(w.operation, "delete") {
@@ -192,7 +196,7 @@ func (r *recorder) newWriteEvent(p protocol, w write, start time.Duration, answe
 	}
 	if answer.outcome != applied {
 		result.Detail = answer.detail
-	} else if values := listResultValues(w, answer); w.operation == "increment" {
+	} else if values := listResultValues(w, answer); w.returnsOrder() {
 		result.Order, result.Version = values[1], uint64(values[2])
 	} else {
 		result.Version = uint64(values[2])
@@ -201,7 +205,11 @@ func (r *recorder) newWriteEvent(p protocol, w write, start time.Duration, answe
 }
 
 func (r *recorder) incrementKeys(partition string, sortKeys ...string) {
-	result, answer := r.executeWrite(r.pickProtocol(), write{operation: "increment", partition: partition, sortKeys: sortKeys})
+	r.incrementKeysWith(r.pickProtocol(), partition, sortKeys...)
+}
+
+func (r *recorder) incrementKeysWith(p protocol, partition string, sortKeys ...string) {
+	result, answer := r.executeWrite(p, write{operation: "increment", partition: partition, sortKeys: sortKeys})
 	if r.addEvent(result); len(sortKeys) > 1 && answer.outcome == applied {
 		r.compareGroup(partition, answer.rows)
 	}
@@ -274,6 +282,9 @@ func (r *recorder) writeUntilApplied(ctx context.Context, w write, key string, o
 	for ctx.Err() == nil {
 		result, _ := r.executeWrite(r.pickVersionedProtocol(), w)
 		result.Key, result.Order, result.IsAbsent = key, order, w.operation != "put"
+		if w.precedesTTLChange {
+			result.Version = 0
+		}
 		if r.addEvent(result); result.Outcome == applied || result.Outcome == unknown {
 			return result, result.Outcome == applied
 		}
@@ -281,15 +292,23 @@ func (r *recorder) writeUntilApplied(ctx context.Context, w write, key string, o
 	return event{}, false
 }
 
-// toggleKey alternates a put with a delete, a range delete or an expiry.
+// toggleKey alternates a put with a delete, a range delete or an expiry, which the put or a TTL change sets.
 func (r *recorder) toggleKey(ctx context.Context, partition string, interval time.Duration) {
 	key := partition + "/toggle"
 	for order := int64(1); ; order += 2 {
 		w := write{operation: "put", partition: partition, sortKeys: []string{"toggle"}, value: strconv.FormatInt(order, 10)}
-		if rand.N(2) == 0 {
-			w.ttl = time.Duration(100+rand.N(900)) * time.Millisecond
+		ttl := time.Duration(100+rand.N(900)) * time.Millisecond
+		switch rand.N(4) {
+		case 0:
+			w.ttl = ttl
+		case 1:
+			w.precedesTTLChange = true
 		}
 		put, isApplied := r.writeUntilApplied(ctx, w, key, order)
+		if isApplied && w.precedesTTLChange {
+			w.ttl = ttl
+			put, isApplied = r.setTTLUntilApplied(ctx, w)
+		}
 		if !isApplied {
 			return
 		}
@@ -344,6 +363,32 @@ func (r *recorder) scanLedger(partition string) bool {
 	}
 	r.addComparison(kindEqual, "scan", partition, length, int64(len(rows)))
 	return true
+}
+
+// scanLedgerRange requires a scan between two keys of a finished ledger to return exactly that range.
+func (r *recorder) scanLedgerRange(writerIndex int) {
+	finishedCount, first := r.ledgerIndexes[writerIndex].Load(), 1+rand.N(ledgerLength)
+	if finishedCount == 0 {
+		return
+	}
+	ctx, cancel := newCallContext()
+	defer cancel()
+	partition, expectedCount := r.getLedger(writerIndex, rand.N(finishedCount)), 1+rand.N(ledgerLength+1-first)
+	options := client.ScanOptions{Start: fmt.Sprintf("%04d", first), End: fmt.Sprintf("%04d", first+expectedCount), Limit: 5 + rand.N(50), Reverse: rand.N(2) == 0}
+	rows, err := r.pickVersionedProtocol().scanRows(ctx, partition, options)
+	if err != nil {
+		return
+	}
+	if options.Reverse {
+		slices.Reverse(rows)
+	}
+	var correctCount int64
+	for index, item := range rows {
+		if parseOrder(item.value) == int64(first+index) {
+			correctCount++
+		}
+	}
+	r.addComparison(kindEqual, "scan-range", partition, int64(expectedCount), int64(len(rows)), correctCount)
 }
 
 // sendOrderedBatch mixes gets and increments of one counter in an SDK batch with automatic request IDs.
@@ -466,7 +511,20 @@ func (r *recorder) runWorkload(ctx context.Context) {
 	hotSortKeys := slices.Repeat([]string{"0", "1", "2", "3", "toggle"}, 4)
 	repeatAction(20, interval, func() { r.readKeys(r.pickProtocol(), pickPartition("hot", 2), hotSortKeys...) })
 	repeatAction(1, 10*interval, r.probeForeignNamespace)
+	repeatAction(6, 2*interval, func() { r.incrementOptimistically(pickPartition("optimistic", 4)) })
+	repeatAction(2, interval, func() { r.readGroupWithScript(pickPartition("optimistic", 4)) })
+	repeatAction(1, interval, func() { r.readGroup(pickPartition("optimistic", 4)) })
+	repeatAction(6, interval, r.incrementWithSharedCommit)
+	repeatAction(6, 2*interval, func() { r.pushElement(pickPartition("list", listCount)) })
+	repeatAction(2, interval, func() { r.readList(pickPartition("list", listCount), -20) })
+	repeatAction(2, interval, func() { r.renewRegister(pickPartition("value", registerCount)) })
+	repeatAction(1, 2*interval, func() { r.scanLedgerRange(rand.N(ledgerCount)) })
+	repeatAction(1, 20*interval, func() { r.scanLedgerKeys(ctx) })
+	for index := range queueCount {
+		group.Go(func() { r.runQueue(ctx, r.getPartition("queue", index)) })
+	}
 	for index := range 2 {
+		group.Go(func() { r.incrementWithInitialTTL(ctx, r.getPartition("limiter", index)) })
 		group.Go(func() { r.toggleKey(ctx, r.getPartition("hot", index), time.Second) })
 	}
 	for index := range toggleCount {
@@ -491,8 +549,14 @@ func (r *recorder) readBack() {
 	for key := range keySet {
 		tasks <- func() bool {
 			partition, sortKey, hasSortKey := strings.Cut(key, "/")
-			if !hasSortKey {
+			switch {
+			case !hasSortKey:
 				return r.scanLedger(partition)
+			case sortKey == "list":
+				return r.readList(partition, 0)
+			case sortKey == "queue":
+				// runQueue has popped every element.
+				return true
 			}
 			_, isRead := r.readKeys(r.sdk, partition, sortKey)
 			return isRead
