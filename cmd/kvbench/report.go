@@ -49,6 +49,7 @@ func (f *reportFlags) writeReport(summary io.Writer, result report.Report) (err 
 	if result == nil {
 		return nil
 	}
+	result.GetCommon().Summary = result.ListRows()
 	if f.output == formatJSON {
 		return errors.Join(f.plots.plotResult(result), json.NewEncoder(summary).Encode(result))
 	}

@@ -136,7 +136,7 @@ func (w *redisWorkload) abortTransaction(random *rand.Rand, ledger string) {
 		finalCommand, expectedStart string
 	}{
 		{[]any{"PING"}, "DISCARD", "OK"},
-		{[]any{"LPUSH", ledger + "list", "a"}, "EXEC", "EXECABORT"},
+		{[]any{"SADD", ledger + "list", "a"}, "EXEC", "EXECABORT"},
 		{[]any{"INCR", redisKeyPrefix + "other-partition"}, "EXEC", "EXECABORT"},
 		{[]any{"SETRANGE", ledger + "large", maxStringBytes, "a"}, "EXEC", "ERR"},
 	}

@@ -24,6 +24,7 @@ type Arm struct {
 	title      string
 	figures    map[string]report.Figure
 	notes      []string
+	summary    []report.Row
 	bursts     []report.Span
 	intervals  []interval
 	endSeconds float64
@@ -63,6 +64,7 @@ type document struct {
 	Bursts        []report.Span `json:"bursts"`
 	Timeline      []interval    `json:"timeline"`
 	Series        []interval    `json:"series"`
+	Summary       []report.Row  `json:"summary"`
 
 	Recovery         figure `json:"recovery_seconds"`
 	ConcurrencyRatio figure `json:"max_concurrency_ratio"`
@@ -135,7 +137,7 @@ func newArm(run *document) (Arm, error) {
 			arm.figures[label] = candidate.value
 		}
 	}
-	arm.notes = []string{fmt.Sprint("seed ", run.Seed)}
+	arm.summary, arm.notes = run.Summary, []string{fmt.Sprint("seed ", run.Seed)}
 	arm.notes = append(arm.notes, fmt.Sprintf("actions: %d offered, %d succeeded, %d refused, %d failed, %d dropped",
 		run.Offered, run.Succeeded, run.Refused, run.Failed, run.Dropped))
 	// In a burst's report, action_p99_ms repeats baseline_p99_ms.

@@ -6,6 +6,8 @@ import (
 	"io"
 	"slices"
 	"strings"
+
+	"github.com/kiwave/kvgate/internal/bench/report"
 )
 
 // svgColumnCount is the number of arms in each row of a picture.
@@ -53,17 +55,24 @@ p { color: #656d76 }
 {{end}}</table>
 <p>An action counts at its scheduled arrival, and is infinitely slow unless it succeeds. The burst or fault is shaded.
 A heat map has one row per gateway or group of gateways, ordered by their load after the burst.</p>
-{{range .Pictures}}{{.}}{{end}}
+{{range .Sections}}{{.Picture}}{{with .Summary}}<table>
+{{range .}}<tr><th scope="row">{{.Label}}</th><td>{{.Value}}</td></tr>
+{{end}}</table>
+{{end}}{{end}}
 </body>
 </html>
 `))
 
 // WriteHTML writes a page with a table of figures and the plots of each arm.
 func WriteHTML(output io.Writer, arms []Arm) error {
+	type section struct {
+		Picture template.HTML
+		Summary []report.Row
+	}
 	var page struct {
 		Labels   []string
 		Rows     [][]string
-		Pictures []template.HTML
+		Sections []section
 	}
 	for _, label := range []string{labelRecovery, labelRatio, labelGoodput, labelBaselineP99, labelAdmittedP99, labelActionP99, labelActionRate} {
 		if slices.ContainsFunc(arms, func(arm Arm) bool { _, exists := arm.figures[label]; return exists }) {
@@ -81,7 +90,7 @@ func WriteHTML(output io.Writer, arms []Arm) error {
 			row = append(row, cell)
 		}
 		page.Rows = append(page.Rows, append(row, strings.Join(arm.notes, "; ")))
-		page.Pictures = append(page.Pictures, template.HTML(formatPicture(arms[index:index+1], shared))) //nolint:gosec // drawText escapes all text.
+		page.Sections = append(page.Sections, section{template.HTML(formatPicture(arms[index:index+1], shared)), arm.summary}) //nolint:gosec // drawText escapes all text.
 	}
 	return pageTemplate.Execute(output, page)
 }

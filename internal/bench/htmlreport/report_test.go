@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"encoding/xml"
+	"html"
 	"math"
 	"slices"
 	"strings"
@@ -82,6 +83,18 @@ func TestMalformedReportsAreRejected(t *testing.T) {
 	} {
 		if _, err := ReadArm(strings.NewReader(content)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("ReadArm(%s) returned error=%v, expected %q", content, err, expected)
+		}
+	}
+}
+
+func TestPageHasEveryRowOfTheTextSummary(t *testing.T) {
+	burst := newBurst("burst", 10)
+	burst.FirstError = "<script>"
+	burst.Summary = burst.ListRows()
+	page, _ := renderReport(t, burst)
+	for _, row := range burst.Summary {
+		if !strings.Contains(page, html.EscapeString(row.Label)+"</th><td>"+html.EscapeString(row.Value)) {
+			t.Errorf("the page lacks row=%q", row)
 		}
 	}
 }

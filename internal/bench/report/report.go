@@ -49,7 +49,10 @@ type Report interface {
 }
 
 // Row is one line of the text summary.
-type Row struct{ Label, Value string }
+type Row struct {
+	Label string `json:"label"`
+	Value string `json:"value"`
+}
 
 // Common holds the fields of every report.
 type Common struct {
@@ -63,6 +66,8 @@ type Common struct {
 
 	Measurement
 	Series []Interval `json:"series,omitempty"`
+	// Summary holds the rows of the text summary, so that a saved report can show them again.
+	Summary []Row `json:"summary,omitempty"`
 	// Parameters holds every parameter of the run, in the layout of a scenario file.
 	Parameters map[string]any `json:"parameters,omitempty"`
 }
