@@ -50,8 +50,6 @@ type Config struct {
 	CallSampleStride int
 	// CPUCount is the number of CPUs that the node may use. The default is GOMAXPROCS.
 	CPUCount int
-	// IsGCMarking, if set, reports whether the garbage collector is marking. Flushes and compactions then pause.
-	IsGCMarking func() bool
 	// ReadCPUTime, if set, returns the CPU time that the node has used.
 	ReadCPUTime func() time.Duration
 	// WorkerCount sizes the Raft and request worker pools.

@@ -80,7 +80,6 @@ func Open(directory string, options Options) (*Engine, error) {
 		return nil, fmt.Errorf("rewrite the manifests: %w", err)
 	}
 	e.pacer = newPacer(e.pressure, options.CPUCount)
-	e.pacer.isGCMarking = options.IsGCMarking
 	scheduler := newCompactionScheduler(e.health)
 	e.pebbleOptions = newPebbleOptions(options, e.health, e.pacer, scheduler)
 	// The database holds its own reference.

@@ -41,8 +41,6 @@ type Options struct {
 	MinFreeBytes int64
 	// CPUCount is the number of CPUs that flushes and compactions share with requests. The default is GOMAXPROCS.
 	CPUCount int
-	// IsGCMarking, if set, lets flushes and compactions pause for the process's garbage collections.
-	IsGCMarking func() bool
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 	// OnFailure is called at most once, with corruption or an I/O error that stops the store. It may

@@ -14,11 +14,6 @@ const (
 
 	// minBackgroundRate is the budget of a store that only serves reads, in bytes per second and CPU.
 	minBackgroundRate = 1 << 20
-
-	// gcPauseTime spans the marking of a garbage collection, and the queue of requests that it leaves.
-	gcPauseTime = 60 * time.Millisecond
-	// minGCPauseInterval keeps frequent collections from starving the jobs.
-	minGCPauseInterval = 16 * gcPauseTime
 )
 
 // A pacer gives flushes and compactions one budget of bytes, in proportion to the current write rate. They
@@ -32,9 +27,6 @@ type pacer struct {
 	callCount, committedBytes atomic.Int64
 	// waiterCount counts the calls that wait for a flush, and compactionWaiterCount those that wait for a compaction.
 	waiterCount, compactionWaiterCount atomic.Int64
-	// isGCMarking may be nil. pausedAt is the start of the last pause for a collection, or nil.
-	isGCMarking func() bool
-	pausedAt    atomic.Pointer[time.Time]
 	// writes is used only by advance.
 	writes writeMeter
 }
@@ -89,23 +81,9 @@ func (p *pacer) isUrgent(isFlush bool) bool {
 	return status.sublevelCount >= pressureSublevelCount-1 || p.compactionWaiterCount.Load() > 0
 }
 
-// pauseForGC stops every paced job when a collection starts, so that requests compete with only one of the two
-// (journal/burst.md).
-func (p *pacer) pauseForGC() {
-	pausedAt := p.pausedAt.Load()
-	if p.isGCMarking != nil && p.isGCMarking() && p.budget.Limit() != rate.Inf && (pausedAt == nil || time.Since(*pausedAt) >= minGCPauseInterval) {
-		pausedAt = new(time.Now())
-		p.pausedAt.Store(pausedAt)
-	}
-	if pausedAt != nil {
-		time.Sleep(gcPauseTime - time.Since(*pausedAt))
-	}
-}
-
 // waitForBudget charges a large write in parts, so that it notices when the job becomes urgent.
 func (p *pacer) waitForBudget(sizeBytes int, isFlush bool) {
 	for burstBytes := p.budget.Burst(); sizeBytes > 0 && !p.isUrgent(isFlush); sizeBytes -= burstBytes {
-		p.pauseForGC()
 		now := time.Now()
 		time.Sleep(p.budget.ReserveN(now, min(sizeBytes, burstBytes)).DelayFrom(now))
 		// Unused budget accumulates, so a job that falls behind it stops yielding and takes its share of the CPUs.

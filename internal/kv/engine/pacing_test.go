@@ -98,30 +98,3 @@ func TestPacingSparesUrgentAndHarmlessWork(t *testing.T) {
 		}
 	}
 }
-
-func TestPausesForGCTakeABoundedShareOfTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		p, isMarking := newPacer(newPressureMonitor(pacedMemTableBytes), 2), true
-		p.pressure.publishStatus(&pressureStatus{})
-		p.isGCMarking = func() bool { return isMarking }
-		checkWait := func(state string, expected time.Duration) {
-			start := time.Now()
-			if p.waitForBudget(1, false); time.Since(start).Round(time.Millisecond) != expected {
-				t.Errorf("%s: wait=%s, expected %s", state, time.Since(start), expected)
-			}
-		}
-		checkWait("idle store", 0)
-		p.recordCall(0)
-		p.advance(time.Second)
-		checkWait("first collection", gcPauseTime)
-		checkWait("collection within minGCPauseInterval", 0)
-		time.Sleep(minGCPauseInterval)
-		isMarking = false
-		checkWait("no collection", 0)
-		isMarking = true
-		p.compactionWaiterCount.Add(1)
-		checkWait("urgent job", 0)
-		p.compactionWaiterCount.Add(-1)
-		checkWait("later collection", gcPauseTime)
-	})
-}
