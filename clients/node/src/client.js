@@ -1,6 +1,6 @@
 import { clearTimeout, setTimeout } from "node:timers";
 
-import { Redis } from "ioredis";
+import { Command, Redis } from "ioredis";
 
 import { getAction } from "./action.js";
 import { DeadlineExceededError, KvgateError, OutcomeUnknownError } from "./errors.js";
@@ -32,10 +32,23 @@ class Connection {
    * @param {import("./stage.js").Command[]} commands
    * @returns {Promise<unknown[]>} A reply or an Error for each command.
    */
-  async fetchReplies(commands) {
-    const pipeline = this.redis.pipeline();
-    for (const command of commands) pipeline.callBuffer(command[0], command.slice(1));
-    return ((await pipeline.exec()) ?? []).map(([error, reply]) => error ?? reply);
+  fetchReplies(commands) {
+    // An ioredis pipeline settles three promises per command, which doubles the CPU time of a stage.
+    return new Promise((resolve) => {
+      const replies = new Array(commands.length);
+      let missingCount = commands.length;
+      const prepared = commands.map(([name, ...commandArguments], index) => {
+        const command = new Command(name, commandArguments);
+        command.resolve = command.reject = (reply) => {
+          replies[index] = reply;
+          if (--missingCount === 0) resolve(replies);
+        };
+        return command;
+      });
+      this.redis.stream.cork();
+      for (const command of prepared) this.redis.sendCommand(command);
+      this.redis.stream.uncork();
+    });
   }
 }
 

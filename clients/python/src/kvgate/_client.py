@@ -3,6 +3,7 @@
 import asyncio
 from typing import Any, Self
 
+import hiredis
 import redis
 import redis.asyncio
 
@@ -14,6 +15,11 @@ DEFAULT_URL = "redis://127.0.0.1:6379"
 # The sidecar answers at the deadline. Its reply may take this many more seconds to arrive.
 _REPLY_MARGIN = 0.25
 _CONNECTION_ERRORS = (redis.ConnectionError, redis.TimeoutError, redis.InvalidResponse, OSError)
+
+
+def _encode_commands(commands: list[Command]) -> list[bytes]:
+    # The encoder of redis.asyncio is written in Python, and takes a third of a stage's CPU time.
+    return [b"".join(map(hiredis.pack_command, commands))]
 
 
 class _Attempt:
@@ -71,7 +77,7 @@ class Client:
         replies: list[object] = []
         try:
             commands = attempt.build_commands()
-            connection.send_packed_command(connection.pack_commands(commands))
+            connection.send_packed_command(_encode_commands(commands))
             for _ in commands:
                 if not connection.can_read(attempt.get_timeout()):
                     raise TimeoutError
@@ -118,7 +124,7 @@ class AsyncClient:
         replies: list[object] = []
         try:
             commands = attempt.build_commands()
-            await connection.send_packed_command(connection.pack_commands(commands))
+            await connection.send_packed_command(_encode_commands(commands))
             for _ in commands:
                 try:
                     replies.append(await connection.read_response())
