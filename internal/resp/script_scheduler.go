@@ -53,10 +53,9 @@ func (s *scriptScheduler) takeBatch(partitionKey string, unfinished []*scriptJob
 		switch {
 		case job.shedder.scope.deadline.Equal(job.deadline) && !now.Before(job.deadline):
 			job.finishWith(actionPastDeadline)
-		// A commit shortly before its deadline would risk an unknown outcome.
-		case !job.shedder.scope.deadline.Equal(job.deadline) && job.deadline.Sub(now) < job.shedder.server.options.Timeout/4:
+		case !job.shedder.scope.deadline.Equal(job.deadline) && job.isNearDeadline(now):
 			job.finishWith(scriptQueueRefusal)
-		case len(batch) == 0 || len(batch) < maxProgramCommands && batch[0].canShareCommit(job):
+		case len(batch) == 0 || len(batch) < maxProgramCommands && batch[0].canShareCommit(job, now):
 			batch = append(batch, job)
 		default:
 			waiting = append(waiting, job)
@@ -68,8 +67,16 @@ func (s *scriptScheduler) takeBatch(partitionKey string, unfinished []*scriptJob
 	return batch
 }
 
+// isNearDeadline reports whether a commit that starts at now would risk an unknown outcome.
+func (j *scriptJob) isNearDeadline(now time.Time) bool {
+	return j.deadline.Sub(now) < j.shedder.server.options.Timeout/4
+}
+
 // canShareCommit reports whether other can run with the automatic request ID, the deadline and the admission of j.
-func (j *scriptJob) canShareCommit(other *scriptJob) bool {
+func (j *scriptJob) canShareCommit(other *scriptJob, now time.Time) bool {
+	if j.isNearDeadline(now) && other.deadline.After(j.deadline) {
+		return false
+	}
 	action := other.shedder.scope.action
 	return j.requestID == nil && other.requestID == nil && j.watches == nil && other.watches == nil &&
 		!other.deadline.Before(j.deadline) && (action == nil || action.isAdmitted.Load())
