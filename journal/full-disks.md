@@ -113,3 +113,5 @@ the overload refills a margin of 50 MiB within 2 s. Refusals also start earlier 
 | A gateway that refuses the puts itself | Tried. Nothing then renews its list, so the client's retry passed and applied the deletes |
 
 An option that was not built: the SDK marks an action that has already added data, and such actions may use part of the reserve.
+
+With enough disk, `overload-30m` at 1537be7 with seed 31 served 1.33 million actions with no election. Each store ended at 4.5 to 4.7 GiB, which confirms the 3.6 KB per action.
