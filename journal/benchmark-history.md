@@ -225,7 +225,7 @@ baseline of 77 ms; the median was 1.3 times. The data had grown from 88 MiB to 2
 `docs/benchmarks.md` has this commit's figures. The isolation and Redis rows, the random workloads and the 8-vCPU comparisons are from slightly earlier commits, which their own entries name.
 
 - **Fault runs.** Seeds 9401 (TLS), 9402 and 9403 passed, as did simulation seeds 2000001 to 2002000. Seeds 9202, 9205 and 9206 had failed on earlier commits while they shared a machine. Alone, at this commit, each passed.
-- **`overload-30m` failed, and was not traced.** It served 1.96 million actions with 23 GB of free disk for three nodes, so the disk probably filled. Goodput held for 21 minutes and then swung between 0 and 850 actions/s. That would not excuse 2,109 elections. Repeat it with a large disk, and trace the elections on a full one.
+- **`overload-30m` failed.** It served 1.96 million actions with 23 GB of free disk for three nodes, so the disk probably filled. Goodput held for 21 minutes and then swung between 0 and 850 actions/s. That would not excuse 2,109 elections. [The causes](full-disks.md#disks-that-fill-during-an-overload) were traced later.
 - **`overload-no-quorum`** seeds 311 to 313 ran side by side, and all slowed within the same few seconds, while result files were being merged on other cores.
 - **A starved storage node on separate machines**, at 150 actions/s: no action failed, and p99 was 799 ms in the first 7 s and then 202 ms, against a baseline of 170. The other slow-node cases did not run there.
 - **Fewer processors per process.** With `GOMAXPROCS` of 8, 2 and 6 for storage, gateways and the generator, an earlier commit saturated at 1.39 and 1.43 million calls/s, against 1.07 and 1.28. The defaults were not tuned to that.
