@@ -19,7 +19,8 @@ _CONNECTION_ERRORS = (redis.ConnectionError, redis.TimeoutError, redis.InvalidRe
 
 def _encode_commands(commands: list[Command]) -> list[bytes]:
     # The encoder of redis.asyncio is written in Python, and takes a third of a stage's CPU time.
-    return [b"".join(map(hiredis.pack_command, commands))]
+    # The type stub of pack_command declares a tuple of one element, but the function accepts any length.
+    return [b"".join(map(hiredis.pack_command, commands))]  # type: ignore[arg-type]
 
 
 class _Attempt:
