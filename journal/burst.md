@@ -212,3 +212,29 @@ outside the forced flush, in ms:
 | `GOMAXPROCS=2` instead of 4 | 45 | 146 |
 
 More headroom makes a peak rarer, not lower. One run does not justify its memory, so the default stays.
+
+## Collections beside compactions
+
+Two runs on 32 vCPUs at `--rate 1534`, with 45 s after the burst, logged collections, table writes and an fsync probe. `burst-1s` recovered in 0.75 s against a baseline p99 of 62 ms,
+and `burst-10x` in 1 s against 35 ms. Of the 14 slowest 250 ms intervals after each burst, 8 and 12 had a collection on a storage node. No fsync took more than 9 ms. The storage CPUs are about 73% busy
+at the baseline load and 83% during a compaction of level 0, which lasts about 50 s. The generator's own collections also raise p99.
+
+The storage heap is already small for the collector. On 8 vCPUs it had 29,000 live objects, whose marking still took about 10 ms of CPU time.
+
+The variants below alternated every 2 s within a run of `burst-none` on 32 vCPUs, so they share the host's noise. The figures are the action p99 of 250 ms intervals, in ms, with 35 to 51 intervals that had a collection.
+
+| Run | Variant | With a collection: mean, highest | Without: mean |
+| --- | --- | --- | --- |
+| 1 | Default | 38.5, 100 | 27.7 |
+| 1 | Storage event loops do not yield during marking | 37.7, 79 | 28.0 |
+| 1 | They never yield | 37.3, 63 | 29.7 |
+| 2 | Default | 35.8, 57 | 26.4 |
+| 2 | The pacer's token bucket holds 200 ms of its current rate | 33.5, 58 | 27.0 |
+| 2 | Flushes and compactions sleep 60 ms when marking starts | 30.1, 46 | 25.8 |
+
+The last variant halves the rise. Commit ca5c439 has it, with a limit of one pause in 960 ms that was not measured. Commit 26bee47 removes it, because it reads the runtime's write barrier flag
+through `go:linkname`. Its effect on recovery time was not measured.
+
+**Page faults in the block cache.** An execution trace showed reads that faulted in huge pages inside `calloc` while the cache grew. Each new part of the C heap is now prefaulted.
+In two alternating pairs of 8 s traces on 8 busy vCPUs, calls above 2 ms fell from 88 and 86 to 2 and 5. Those runs also prefaulted the heap's first part, which the final code omits to keep idle nodes small.
+This can lower the baseline p99, and with it the limit for recovery. It does not address the late peaks.
