@@ -340,3 +340,36 @@ The rehearsal had recurring gaps of 1 s after a power loss of all nodes. They di
 
 Not covered: the bounds on p99 and concurrency after a burst, wrong clocks, full disks, drains, more than three storage nodes, backups,
 upgrades, `trust-survivors` and failures of the sidecars. No bug was planted in the answers before the leader's fsync, the write buffers or the sidecar.
+
+## Lists, scripts and TTL changes, on one machine
+
+**This check did not run on separate machines, nor on the last product commit, `10af2ba`.** The latest commit checked is `e60c588`.
+
+| Promise | Check |
+| --- | --- |
+| A push is neither lost, repeated nor reordered | `RPUSH` returns a counter's values, and every element that is read is at the index of its push |
+| A pop returns each element once, in order | Two consumers pop 1, 2, 3 and so on, directly and in scripts, until the list is empty |
+| Scripts and `WATCH` lose no update and apply at most once | They read and then set three counters through two sidecars, beside plain increments. Unknown outcomes are repeated or resolved |
+| Scripts that share a commit get their own replies | An unknown outcome is resolved by its ID and index |
+| A TTL change keeps the value, and expires nothing early | A read of its version returns the previous write's value |
+| An initial TTL is set once | `ExpiresAt` never changes |
+| `SCAN` and scan ranges are complete | They return every finished ledger, or exactly the range |
+| Named actions keep the other promises | A quarter of the pipelines are actions, some with a deadline of 1 to 15 ms |
+
+The cluster had 3 storage nodes, 2 gateways, 2 sidecars under load, and TLS. Faults were drawn from SIGKILLs, pauses of one process or of a majority, and splits.
+
+| Commit | Duration | Events | Violations |
+| --- | --- | --- | --- |
+| `832a7e7` | 45 s, 8 faults | 1,873,263 | 5,891: 60 as below, and the rest because storage did not yet implement TTL changes and initial TTLs |
+| `7518f1a` | 100 s, 24 faults | 4,989,442 | 151, as below |
+| `e60c588` | 25 s | 1,377,670 | 0 |
+
+**`LPOP` in a script reported `the list is damaged` on an intact list** while another client popped it. The sidecar fetched the header and the
+element at different moments, and did not validate the reads of a failed command. `KVGATE.ONCE` recorded that error as the reply. On `7518f1a`
+145 replies had it. The other 6 reports were on the same queues, probably that error as `KVGATE.RESOLVE` returns it. `f6f679e` fixed it.
+
+All 29 changes of `-mode plant` were reported in the history of `e60c588`. No bug was planted in the servers.
+
+Not covered: power loss, partitions, old, empty and full disks, a flood, recovery from a burst, wrong clocks, backups, the upgrade to entry
+version 3, and the admission of a named action as a whole. On `7518f1a`, whose run killed both sidecars, 219 Redis writes stayed undecided,
+which weakens the at-most-once check of their keys.
