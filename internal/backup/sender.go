@@ -10,12 +10,8 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-const (
-	// importPriority makes overload refuse an import before a tenant's other calls.
-	importPriority = -2
-	minResendDelay = 20 * time.Millisecond
-	maxResendDelay = time.Second
-)
+// importPriority makes overload refuse an import before a tenant's other calls.
+const importPriority = -2
 
 // Executor sends a request to the gateways. It gives each write without a request ID one, in place.
 type Executor interface {
@@ -40,7 +36,7 @@ type Sender struct {
 // to operations. With an error, those of the operations that may not have succeeded are nil.
 func (s Sender) SendOperations(ctx context.Context, namespace string, operations []*wire.Operation) ([]*wire.Result, error) {
 	results, deadline := make([]*wire.Result, len(operations)), time.Now().Add(s.RetryTimeout)
-	for delay := minResendDelay; ; delay = min(2*delay, maxResendDelay) {
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		request := &wire.Request{Namespace: namespace, Priority: importPriority}
 		var indexes []int
 		for index, operation := range operations {

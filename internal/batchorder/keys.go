@@ -21,9 +21,10 @@ type span struct {
 // appendSpans appends what operation touches. A lookup, a resolve or a Redis program counts as touching
 // its whole partition.
 func appendSpans(spans []span, partitionKey []byte, operation *wire.Operation) []span {
-	switch operation.Type {
-	case wire.OpGet, wire.OpPut, wire.OpDelete, wire.OpIncrement, wire.OpSetTTL:
+	if operation.HasSingleKey() {
 		return append(spans, span{partitionKey: partitionKey, sortKey: operation.SortKey})
+	}
+	switch operation.Type {
 	case wire.OpScan, wire.OpDeleteRange:
 		return append(spans, span{partitionKey: partitionKey, sortKey: operation.SortKey, isPrefix: true})
 	case wire.OpAtomicBatch:

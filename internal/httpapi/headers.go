@@ -5,8 +5,6 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -79,7 +77,7 @@ func (e *exchange) parseHeader(endpoint *endpoint, name, value string) *problem 
 	case name == headerTenant && utf8.ValidString(value):
 		e.call.Tenant = value
 	case name == headerActionID:
-		e.call.ActionId = max(xxhash.Sum64String(value), 1)
+		e.call.ActionId = wire.HashActionID(value)
 	case name == headerInProgress && (value == "true" || value == "false"):
 		e.call.ActionInProgress = value == "true"
 	case name == headerPriority:

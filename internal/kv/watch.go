@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -18,9 +17,8 @@ const (
 
 // hashWatchedPrefix ignores wire.ListNamespaceBit, so that a watch covers the rows of a list too.
 func hashWatchedPrefix(rowKeyPrefix []byte) uint64 {
-	fromNamespace := rowKeyPrefix[1+layout.PositionBytes:]
-	namespaceID := binary.BigEndian.Uint32(fromNamespace) &^ wire.ListNamespaceBit
-	return mixFingerprint(xxhash.Sum64(fromNamespace[layout.NamespaceBytes:]), uint64(namespaceID))
+	namespaceID := layout.GetNamespaceID(rowKeyPrefix) &^ wire.ListNamespaceBit
+	return mixFingerprint(xxhash.Sum64(rowKeyPrefix[1+layout.PositionBytes+layout.NamespaceBytes:]), uint64(namespaceID))
 }
 
 // GetWatchToken implements the watches of package rediscmd. A read outside the log finds none,

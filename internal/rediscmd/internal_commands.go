@@ -2,7 +2,6 @@ package rediscmd
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -88,15 +87,6 @@ func appendPageRow(page, sortKey []byte, row Row) []byte {
 		expiry |= 1
 	}
 	return appendSized(appendSized(binary.AppendUvarint(page, expiry), sortKey), row.Value)
-}
-
-// cutSized reverses appendSized.
-func cutSized(input []byte) (data, rest []byte, ok bool) {
-	length, size := binary.Uvarint(input)
-	if size <= 0 || length > uint64(len(input)-size) {
-		return nil, nil, false
-	}
-	return slices.Clip(input[size : size+int(length)]), input[size+int(length):], true
 }
 
 func decodePage(page []byte) (rows []pageRow, isComplete, ok bool) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -48,14 +49,22 @@ func FindKeyOfRow(partitionKey, sortKey []byte) (key []byte, prefixBytes int) {
 	if findHashTag(partitionKey) == nil {
 		return partitionKey, 0
 	}
-	length, size := binary.Uvarint(sortKey)
-	if size <= 0 || sortKey[size-1] == 0 || length > uint64(len(sortKey)-size) {
+	key, suffix, ok := cutSized(sortKey)
+	prefixBytes = len(sortKey) - len(suffix)
+	// AppendSortKeyPrefix never writes a length whose last byte is 0.
+	if !ok || sortKey[prefixBytes-len(key)-1] == 0 || !bytes.Equal(findHashTag(key), partitionKey) {
 		return nil, 0
 	}
-	if key = sortKey[size : size+int(length)]; !bytes.Equal(findHashTag(key), partitionKey) {
-		return nil, 0
+	return key, prefixBytes
+}
+
+// findTaggedPrefix returns the prefix that sortKey has if it belongs to a key with a hash tag, or nil.
+func findTaggedPrefix(sortKey []byte) []byte {
+	_, suffix, ok := cutSized(sortKey)
+	if !ok {
+		return nil
 	}
-	return key, size + len(key)
+	return sortKey[:len(sortKey)-len(suffix)]
 }
 
 // ValidateKey returns "" or the error reply for a key that cannot be stored.
@@ -72,4 +81,13 @@ func ValidateKey(key []byte) string {
 
 func appendSized(buffer, data []byte) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(data))), data...)
+}
+
+// cutSized reverses appendSized.
+func cutSized(input []byte) (data, rest []byte, ok bool) {
+	length, size := binary.Uvarint(input)
+	if size <= 0 || length > uint64(len(input)-size) {
+		return nil, nil, false
+	}
+	return slices.Clip(input[size : size+int(length)]), input[size+int(length):], true
 }

@@ -1,7 +1,6 @@
 package rediscmd
 
 import (
-	"encoding/binary"
 	"maps"
 	"slices"
 	"strings"
@@ -28,15 +27,6 @@ type rowWriter interface {
 type writeSet struct {
 	rows            *btreemap.BTreeMap[string, pendingRow]
 	deletedPrefixes map[string]bool
-}
-
-// findTaggedPrefix returns the prefix that sortKey has if it belongs to a key with a hash tag, or nil.
-func findTaggedPrefix(sortKey []byte) []byte {
-	length, size := binary.Uvarint(sortKey)
-	if size <= 0 || length > uint64(len(sortKey)-size) {
-		return nil
-	}
-	return sortKey[:size+int(length)]
 }
 
 // findRow reports whether the set has written or deleted the row.

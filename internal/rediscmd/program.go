@@ -65,12 +65,11 @@ func (m *Machine) decodeProgram(operation *wire.Operation, entryVersion uint32) 
 		rest = rest[size:]
 		start := len(m.arguments)
 		for range count {
-			length, size := binary.Uvarint(rest)
-			if size <= 0 || length > uint64(len(rest)-size) || length > wire.MaxValueBytes {
+			argument, following, ok := cutSized(rest)
+			if !ok || len(argument) > wire.MaxValueBytes {
 				return errMalformedProgram
 			}
-			end := size + int(length)
-			m.arguments, rest = append(m.arguments, rest[size:end:end]), rest[end:]
+			m.arguments, rest = append(m.arguments, argument), following
 		}
 		decoded := invocation{commandsByName[string(m.arguments[start])], m.arguments[start:]}
 		if err := decoded.validate(operation, entryVersion); err != nil {

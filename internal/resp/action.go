@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/kiwave/kvgate/internal/admission"
@@ -157,8 +156,7 @@ func (s *session) runAction(arguments [][]byte) {
 			s.reject(message)
 			return
 		}
-		// The HTTP API hashes Kvgate-Action-Id alike, so an ID has the same rank in both protocols.
-		id := max(xxhash.Sum64(actionID), 1)
+		id := wire.HashActionID(string(actionID))
 		scope = actionScope{s.server.actions.findOrStartAction(s.server.executor, id, options.priority), options.deadline}
 	}
 	s.submitPending()

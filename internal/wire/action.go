@@ -1,6 +1,16 @@
 package wire
 
-import "encoding/base64"
+import (
+	"encoding/base64"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// HashActionID returns the Request.ActionId of an ID that a client has chosen. It is never 0. Every protocol
+// uses it, so that an ID has the same rank in all of them.
+func HashActionID(text string) uint64 {
+	return max(xxhash.Sum64String(text), 1)
+}
 
 // EncodeAction returns the action that request belongs to as a short URL-safe string.
 func EncodeAction(request *Request) string {

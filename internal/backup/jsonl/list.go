@@ -83,11 +83,9 @@ func (l *line) parseListElement(fields *lineJSON) error {
 	case len(value) > wire.MaxValueBytes:
 		return fmt.Errorf("value is %d bytes, the limit is %d", len(value), wire.MaxValueBytes)
 	}
-	program := rediscmd.AppendProgramHeader(nil, wire.RedisWrites|wire.RedisAddsData|wire.RedisSetsTTL|wire.RedisTransaction)
-	program = rediscmd.AppendCommand(program, [][]byte{
+	l.put = rediscmd.NewWriteTransaction(key, [][]byte{
 		[]byte(rediscmd.RestoreElementCommand), key, strconv.AppendUint(nil, *fields.ListIndex, 10), value,
 		strconv.AppendUint(nil, l.put.Options.GetExpiresAtMs(), 10),
 	})
-	l.put = &wire.Operation{Type: wire.OpRedisWrite, PartitionKey: rediscmd.GetPartitionKey(key), Value: program}
 	return nil
 }

@@ -88,7 +88,7 @@ func encodeEntry(e *entry) (operations []*wire.Operation) {
 		if e.expiresAtMs != 0 {
 			commands = append(commands, [][]byte{[]byte("pexpireat"), key, strconv.AppendInt(nil, e.expiresAtMs, 10), []byte("NX")})
 		}
-		operations = append(operations, encodeTransaction(key, commands))
+		operations = append(operations, rediscmd.NewWriteTransaction(key, commands...))
 	}
 	return operations
 }
@@ -99,16 +99,4 @@ func getRowBytes(row [][]byte) int {
 		sizeBytes += len(argument)
 	}
 	return sizeBytes
-}
-
-func encodeTransaction(key []byte, commands [][][]byte) *wire.Operation {
-	flags := wire.RedisTransaction
-	for _, arguments := range commands {
-		flags |= rediscmd.FindCommand(arguments[0]).GetFlags(arguments)
-	}
-	program := rediscmd.AppendProgramHeader(nil, flags)
-	for _, arguments := range commands {
-		program = rediscmd.AppendCommand(program, arguments)
-	}
-	return &wire.Operation{Type: wire.OpRedisWrite, PartitionKey: rediscmd.GetPartitionKey(key), Value: program}
 }
