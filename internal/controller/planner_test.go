@@ -236,7 +236,18 @@ func TestFullNodeGetsNoReplicasOrLeaders(t *testing.T) {
 	m.runUntilIdle()
 	summary := m.requireRepaired()
 	requireEqual(t, "replica_count", summary.replicaCounts[joiner.Id], 0)
-	requireEqual(t, "leader_count", summary.leaderCounts[m.state.Nodes[1].Id], 16)
+	fullNodeID := m.state.Nodes[1].Id
+	requireEqual(t, "leader_count", summary.leaderCounts[fullNodeID], 16)
+
+	// After those transfers, balancing would return the leaderships if the disk were not full.
+	for _, shard := range m.shards {
+		if shard.leaderNodeID == fullNodeID {
+			shard.leaderNodeID = m.state.Nodes[0].Id
+			shard.term++
+		}
+	}
+	m.runUntilIdle()
+	requireEqual(t, "leader_count after the node's own transfers", m.requireRepaired().leaderCounts[fullNodeID], 0)
 }
 
 func TestStuckLearnerIsRemovedAndRetried(t *testing.T) {
