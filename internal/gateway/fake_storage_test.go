@@ -124,7 +124,7 @@ func (c *fakeCluster) startNode(nodeID uint64) *wire.Node {
 
 func (c *fakeCluster) startGateway(config Config) {
 	config.Address, config.Network = gatewayAddress, c.network.Host("gateway")
-	config.Seeds = []string{"storage-1:1", "storage-2:1"}
+	config.Seeds = append(config.Seeds, "storage-1:1", "storage-2:1")
 	gateway, err := New(config)
 	if err != nil {
 		c.t.Fatal(err)

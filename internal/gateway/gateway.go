@@ -80,6 +80,8 @@ type Gateway struct {
 	viewChanged chan struct{}
 	// seedChannels reach the seeds that the cluster state does not list under the same address.
 	seedChannels *transport.Pool
+	// silenceDetected has capacity 1, and tells the cluster state's poll to check its source.
+	silenceDetected chan struct{}
 	// storageSheddingUntil is when every node's report has expired, relative to startedAt.
 	storageSheddingUntil atomic.Int64
 	// fullShardsUntil is the same for the nodes' fullShards.
@@ -117,17 +119,18 @@ func New(config Config) (*Gateway, error) {
 	limits := ledger.New(config.Limits)
 	config.Admission.GetOutstandingCalls = limits.OutstandingCalls
 	g := &Gateway{
-		config:       config,
-		id:           rand.Uint64() | 1,
-		admission:    admission.New(config.Admission),
-		scheduler:    schedulerdelay.NewMonitor(),
-		ledger:       limits,
-		directory:    newDirectory(config.Address, config.Zone),
-		prober:       nodeProber{tickDue: make(chan struct{}, 1)},
-		viewChanged:  make(chan struct{}, 1),
-		seedChannels: transport.NewPool(transport.ChannelOptions{Network: config.Network}),
-		executions:   map[*execution]struct{}{},
+		config:      config,
+		id:          rand.Uint64() | 1,
+		admission:   admission.New(config.Admission),
+		scheduler:   schedulerdelay.NewMonitor(),
+		ledger:      limits,
+		directory:   newDirectory(config.Address, config.Zone),
+		prober:      nodeProber{tickDue: make(chan struct{}, 1)},
+		viewChanged: make(chan struct{}, 1),
+		executions:  map[*execution]struct{}{},
 	}
+	g.seedChannels = transport.NewPool(transport.ChannelOptions{Network: config.Network, OnSilence: g.handleSilence})
+	g.silenceDetected = make(chan struct{}, 1)
 	g.startedAt, g.hotPartitions.policy = time.Now(), config.Reads.HotPartitions
 	g.view.Store(&view{&membership{}, topology.NewRoutingTable()})
 	g.metrics = newMetrics(g)

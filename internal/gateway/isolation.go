@@ -49,6 +49,12 @@ func (v *view) reachesCluster() bool {
 
 // handleSilence runs while a storage node leaves a ping unanswered.
 func (g *Gateway) handleSilence() {
-	g.checkNodeConnections()
+	for _, source := range g.listStateSources() {
+		source.CheckLiveness()
+	}
+	select {
+	case g.silenceDetected <- struct{}{}:
+	default:
+	}
 	g.refreshDirectory()
 }

@@ -91,9 +91,3 @@ func (v *view) selectReachableNode(age time.Duration, shardID uint64, failureCou
 	}
 	return noNode
 }
-
-func (g *Gateway) checkNodeConnections() {
-	for _, node := range g.view.Load().nodes {
-		node.channel.CheckLiveness()
-	}
-}

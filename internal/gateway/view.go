@@ -126,6 +126,10 @@ func (g *Gateway) applyClusterState(state *wire.ClusterState) {
 			node.channel.Close()
 		}
 	}
+	// An unused connection would still look usable after the node has left the seed's address.
+	for _, node := range members.nodes {
+		g.seedChannels.Remove(node.address)
+	}
 }
 
 func (g *Gateway) parseMembership(state *wire.ClusterState, previous *membership) *membership {

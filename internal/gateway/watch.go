@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/transport"
@@ -99,70 +97,4 @@ func (g *Gateway) watchLeadership(ctx context.Context, node *storageNode, cluste
 		digest = response.Digest
 		return err
 	})
-}
-
-// watchClusterState asks another node each time, so one that is cut off from the metadata shard
-// cannot keep the gateway on an old version.
-func (g *Gateway) watchClusterState() {
-	sourceIndex := rand.IntN(1 << 30)
-	g.repeatPoll(g.ctx, "cluster_state", func() error {
-		known := g.view.Load().membership
-		wait := addJitter(singleSourceWait)
-		if known.version == 0 {
-			wait = addJitter(startupWait)
-		}
-		sourceIndex++
-		channel := g.selectSource(sourceIndex)
-		request := &wire.WatchClusterStateRequest{KnownVersion: known.version, MaxWaitMs: uint32(wait.Milliseconds())}
-		response := &wire.WatchClusterStateResponse{}
-		if err := g.pollSource(wait, channel, wire.Method_METHOD_WATCH_CLUSTER_STATE, request, response); err != nil {
-			return err
-		}
-		state := response.State
-		if state.GetVersion() <= known.version {
-			return nil
-		}
-		if known.version != 0 && state.ClusterId != known.clusterID {
-			return fmt.Errorf("storage node %s has cluster_id=%x, expected %x", channel.Address(), state.ClusterId, known.clusterID)
-		}
-		if response.TopologyUnchanged {
-			g.applyConfig(state)
-		} else {
-			g.applyClusterState(state)
-			g.refreshDirectory()
-		}
-		return nil
-	})
-}
-
-// pollSource resets a silent seed channel. watchLeadership does so for the nodes' channels.
-func (g *Gateway) pollSource(wait time.Duration, source source, method wire.Method, request transport.Marshaler, response vtResponse) error {
-	err := callWithTimeout(g.ctx, wait+pollGrace, source.Channel, method, request, response)
-	if source.isSeed && errors.Is(err, context.DeadlineExceeded) {
-		source.Reset()
-	}
-	return err
-}
-
-// source is a storage node to poll.
-type source struct {
-	*transport.Channel
-	isSeed bool
-}
-
-// selectSource returns a known node or a seed. Seeds stay in use in case every known address changes.
-func (g *Gateway) selectSource(index int) source {
-	nodes := g.view.Load().nodes
-	seeds := slices.DeleteFunc(slices.Clone(g.config.Seeds), func(seed string) bool {
-		return slices.ContainsFunc(nodes, func(node *storageNode) bool { return node.address == seed })
-	})
-	// Each silent address takes seconds, and after a move most of them can be silent.
-	if reachable := slices.DeleteFunc(slices.Clone(nodes), (*storageNode).isFailing); len(reachable)+len(seeds) > 0 {
-		nodes = reachable
-	}
-	index %= len(nodes) + len(seeds)
-	if index < len(nodes) {
-		return source{Channel: nodes[index].channel}
-	}
-	return source{Channel: g.seedChannels.Get(seeds[index-len(nodes)]), isSeed: true}
 }
