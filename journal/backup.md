@@ -21,7 +21,7 @@ size, and makes resumption a search for gaps. The leader confirms its term with 
 removed, `TestOnlyAConfirmedLeaderOpensARange` fails. A barrier through the log was the alternative, but a cluster with full disks refuses it,
 and that is when a backup is most needed.
 
-An export only promises recent rows, so it continues a lost snapshot at its cursor. Restarting the range would print rows twice.
+An export cannot restart the range of a lost snapshot, which would print rows twice. See [Exports of whole partitions](#exports-of-whole-partitions).
 
 ## Files
 
@@ -125,3 +125,40 @@ with 4, and the repeated command leaves 400.
 | **The mark names the log positions of its loads** | Chosen. A shard keeps the last load of each term, and a log with that entry has the earlier ones of the term |
 
 An unlock then requires marks for the shard's whole range. A repeated restore locks and loads whichever shards are not complete, and skips the others.
+
+## Exports of whole partitions
+
+An export first promised only recent rows, and continued a lost snapshot at its cursor. Lists made that a wrong answer. With a pop of 20
+between the two snapshots, the export had the elements 0 to 5 and then 20 onward. A hash could mix old and new fields, a hash that had become a
+list came out as both, and an element that `RPOPLPUSH` had moved was in neither list. `TestExportHasOneStateOfAPartitionAfterASnapshotLoss`
+failed in all four cases. A backup never had the fault, because it reads a lost part again from its start.
+
+The options were compared by reasoning; only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Print an interrupted list again from index 0 | Import would cope, but other readers get duplicates, and a hash has no line that removes a field |
+| Continue if the list header's version is the same | Covers only lists, and has no answer if it differs |
+| Buffer the whole part | Up to 2.4 GB per snapshot, and every byte goes through a file |
+| **Buffer the last partition of each read, and resume at its hash** | Chosen. Only a partition above 8 MiB reaches a temporary file |
+
+The unit is the partition hash, because a partition's lists have another namespace ID than its other rows. A resumed snapshot starts inside a
+bucket, so a read of rows alone no longer starts at the bucket's first hash.
+
+## A review of lists
+
+Each fault was reproduced before its fix.
+
+- A list that was imported over a string was written but hidden: the import exited with 0, and `LPOP` answered `WRONGTYPE`. The first guess was an
+  ignored `WRONGTYPE` reply, but `KVGATE.LRESTORE` never gives one. Index 0 now deletes the key first, as `import-redis` does. A key can have both a
+  list and SDK rows, so an export prints lists first, and an import never has both in one batch, where a retry could reorder them.
+- The import did ignore error replies, since a transaction with one has the code OK. By reading, only a `list_index` of 2^63 or more caused one. That is now an
+  invalid line, and any error reply stops the import. `import-redis` already checked its replies.
+- A restore refused a target whose only data was an expired list. An idle shard's replicated time lags, and the command dropped the expired header but
+  not its elements.
+
+## One retry loop
+
+Calls to storage nodes ignored `retry_after` and gave up at `deadline_exceeded`, and imports did neither. No reason was found, so both use one loop. Two
+differences remain as its parameters. Calls to storage nodes refresh their own routes. They also do not count overload toward the timeout, because
+the command's other ranges can hold all 16 snapshots of a node. An import has a low priority, so overload could refuse it forever.

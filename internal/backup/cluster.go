@@ -27,12 +27,8 @@ const (
 	DefaultRetryTimeout = 2 * time.Minute
 )
 
-const (
-	minRetryDelay = 20 * time.Millisecond
-	maxRetryDelay = time.Second
-	// reportTimeout is short because every refresh of the routes waits for a paused node.
-	reportTimeout = 2 * time.Second
-)
+// reportTimeout is short because every refresh of the routes waits for a paused node.
+const reportTimeout = 2 * time.Second
 
 var (
 	// ErrUnavailable means that part of the cluster did not answer within Options.RetryTimeout.
@@ -188,40 +184,12 @@ func (c *Cluster) callNode(ctx context.Context, address string, method wire.Meth
 	return nil
 }
 
-// retryCall repeats an idempotent attempt after an error, a refusal or an unknown outcome.
+// retryCall repeats an idempotent call to a storage node. Overload does not count toward the timeout, because this
+// command's other ranges can occupy all of a node's snapshots for longer than that.
 func (c *Cluster) retryCall(ctx context.Context, attempt func() (*wire.Result, error)) error {
-	deadline := time.Now().Add(c.options.RetryTimeout)
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		result, err := attempt()
-		code := result.GetCode()
-		if err == nil && code == wire.CodeOK {
-			return nil
-		}
-		if rejection, ok := errors.AsType[*transport.RejectionError](err); ok {
-			code = rejection.Code
-		} else if err == nil {
-			err = fmt.Errorf("%s: %s", code.Name(), result.GetDetail().GetMessage())
-		}
-		switch {
-		case ctx.Err() != nil:
-			return context.Cause(ctx)
-		case code == wire.CodeConditionFailed:
-			return fmt.Errorf("%w: %s", ErrConflict, result.GetDetail().GetMessage())
-		case code != wire.CodeOK && !code.IsRefusal() && code != wire.CodeOutcomeUnknown:
-			return err
-		case code == wire.CodeOverloaded:
-			// The node is working, perhaps on this command's other ranges.
-			deadline = time.Now().Add(c.options.RetryTimeout)
-		case time.Now().After(deadline):
-			return fmt.Errorf("%w after retries for %s: %w", ErrUnavailable, c.options.RetryTimeout, err)
-		}
-		select {
-		case <-time.After(delay/2 + rand.N(delay/2)):
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-		if code != wire.CodeOverloaded {
-			c.refreshRoutes(ctx)
-		}
+	err := retryPolicy{timeout: c.options.RetryTimeout, ignoresOverload: true, refreshRoutes: c.refreshRoutes}.runAttempts(ctx, attempt)
+	if rejection, ok := errors.AsType[RejectionError](err); ok && rejection.Result.Code == wire.CodeConditionFailed {
+		return fmt.Errorf("%w: %s", ErrConflict, rejection.Result.GetDetail().GetMessage())
 	}
+	return err
 }

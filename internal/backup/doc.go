@@ -3,6 +3,7 @@
 //
 // Invariants:
 //   - A part is one snapshot of a hash range, so a partition's rows and request records agree.
+//   - An export outputs a partition only after it has read all of it from one snapshot.
 //   - A file is written after the files that it lists, and the manifest last.
 //   - No byte of a file is used before its checksum has been verified.
 //   - A restore locks every shard before it loads an entry, and unlocks none before all are loaded.

@@ -1,10 +1,9 @@
 package backup
 
 import (
-	"cmp"
+	"bytes"
 	"context"
-	"fmt"
-	"math/rand/v2"
+	"errors"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
@@ -18,13 +17,6 @@ type Executor interface {
 	Execute(ctx context.Context, request *wire.Request) *wire.Response
 }
 
-// RejectionError is a failure that a retry does not change.
-type RejectionError struct{ Result *wire.Result }
-
-func (e RejectionError) Error() string {
-	return e.Result.Code.Name() + ": " + e.Result.GetDetail().GetMessage()
-}
-
 // A Sender executes the operations of an import, through overloads and outages of up to RetryTimeout.
 type Sender struct {
 	Executor                  Executor
@@ -35,8 +27,8 @@ type Sender struct {
 // gave it, so it applies once and a delayed attempt cannot overwrite a later write. The results are parallel
 // to operations. With an error, those of the operations that may not have succeeded are nil.
 func (s Sender) SendOperations(ctx context.Context, namespace string, operations []*wire.Operation) ([]*wire.Result, error) {
-	results, deadline := make([]*wire.Result, len(operations)), time.Now().Add(s.RetryTimeout)
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	results := make([]*wire.Result, len(operations))
+	err := retryPolicy{timeout: s.RetryTimeout}.runAttempts(ctx, func() (failure *wire.Result, _ error) {
 		request := &wire.Request{Namespace: namespace, Priority: importPriority}
 		var indexes []int
 		for index, operation := range operations {
@@ -46,27 +38,26 @@ func (s Sender) SendOperations(ctx context.Context, namespace string, operations
 		}
 		request.SetTimeout(s.CallTimeout)
 		response := s.Executor.Execute(ctx, request)
-		var failure *wire.Result
 		for position, index := range indexes {
 			switch result := response.ResultAt(position); {
-			case result.Code == wire.CodeOK || result.Code == wire.CodeNotFound:
+			case result.Code == wire.CodeOK || result.Code == wire.CodeNotFound && !operations[index].IsWrite():
 				results[index] = result
-			case result.Code.IsRetryable():
+			case failure == nil || failure.Code.IsRetryable():
 				failure = result
-			default:
-				return results, cmp.Or[error](context.Cause(ctx), RejectionError{result})
 			}
 		}
-		if failure == nil {
-			return results, nil
-		}
-		if time.Now().After(deadline) {
-			return results, fmt.Errorf("%w after retries for %s: %s", ErrUnavailable, s.RetryTimeout, RejectionError{failure}.Error())
-		}
-		select {
-		case <-time.After(max(failure.RetryAfter(), delay/2) + rand.N(delay/2)):
-		case <-ctx.Done():
-			return results, context.Cause(ctx)
-		}
+		return failure, nil
+	})
+	return results, err
+}
+
+// FindErrorReply returns the first error among the replies of a Redis transaction, or nil. Such a result has CodeOK,
+// although a command has not applied. The transaction's commands must not reply with bulk strings.
+func FindErrorReply(result *wire.Result) error {
+	_, reply, isError := bytes.Cut(result.Value, []byte("\r\n-"))
+	if !isError {
+		return nil
 	}
+	message, _, _ := bytes.Cut(reply, []byte("\r\n"))
+	return errors.New(string(message))
 }

@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -31,14 +31,17 @@ type snapshot struct {
 	address string
 	cursor  []byte
 	isRead  bool
+	// resumeHash is where the replacement of a lost snapshot starts. A visit raises it once it has
+	// finished all lower hashes, so no partition is read from two snapshots.
+	resumeHash uint64
+	// hasExpiredList is set while the last list header that was read has expired.
+	hasExpiredList bool
 }
 
 // traversal reads hash ranges through snapshots.
 type traversal struct {
 	targetBytes uint64
 	rowsOnly    bool
-	// continuesAfterLoss starts the replacement of a lost snapshot at its cursor, not at the beginning.
-	continuesAfterLoss bool
 	// acceptsLocked also visits shards with an unfinished restore.
 	acceptsLocked bool
 	// visit is called concurrently. It returns the error of snapshot.readEntries, if there is one.
@@ -50,33 +53,33 @@ type traversal struct {
 func (c *Cluster) traverseRanges(ctx context.Context, ranges []*wire.HashRange, t traversal) error {
 	group, ctx := errgroup.WithContext(ctx)
 	slots := semaphore.NewWeighted(int64(c.options.Parallelism))
-	var startRange func(hashRange *wire.HashRange, cursor []byte)
-	startRange = func(hashRange *wire.HashRange, cursor []byte) {
+	var startRange func(*wire.HashRange)
+	startRange = func(hashRange *wire.HashRange) {
 		group.Go(func() error {
 			if err := slots.Acquire(ctx, 1); err != nil {
 				return err
 			}
 			defer slots.Release(1)
-			return c.traversePrefix(ctx, t, hashRange, cursor, startRange)
+			return c.traversePrefix(ctx, t, hashRange, startRange)
 		})
 	}
 	for _, hashRange := range c.splitByShard(ranges) {
-		startRange(hashRange, nil)
+		startRange(hashRange)
 	}
 	return group.Wait()
 }
 
 // traversePrefix visits a prefix of hashRange and passes the rest to startRange.
-func (c *Cluster) traversePrefix(ctx context.Context, t traversal, hashRange *wire.HashRange, cursor []byte, startRange func(*wire.HashRange, []byte)) error {
+func (c *Cluster) traversePrefix(ctx context.Context, t traversal, hashRange *wire.HashRange, startRange func(*wire.HashRange)) error {
 	for lossCount := 1; ; lossCount++ {
 		opened, err := c.openSnapshot(ctx, &wire.OpenRangeRequest{HashRange: hashRange, TargetBytes: t.targetBytes, RowsOnly: t.rowsOnly})
 		if err != nil {
 			return fmt.Errorf("read from hash=%016x: %w", hashRange.First, err)
 		}
 		if rest := cutRange(hashRange, opened.HashRange.Last); rest != nil {
-			startRange(rest, cursor)
+			startRange(rest)
 		}
-		hashRange, opened.cursor = opened.HashRange, cursor
+		hashRange, opened.resumeHash = opened.HashRange, opened.HashRange.First
 		if restore := opened.State.Restore; restore.GetLocked() && !t.acceptsLocked {
 			err = fmt.Errorf("%w: the restore of backup_id=%016x into this cluster has not finished", ErrConflict, restore.BackupId)
 		} else {
@@ -86,8 +89,8 @@ func (c *Cluster) traversePrefix(ctx context.Context, t traversal, hashRange *wi
 		switch {
 		case !errors.Is(err, errSnapshotLost):
 			return err
-		case t.continuesAfterLoss && string(opened.cursor) != string(cursor):
-			cursor, lossCount = opened.cursor, 0
+		case opened.resumeHash > hashRange.First:
+			hashRange, lossCount = &wire.HashRange{First: opened.resumeHash, Last: hashRange.Last}, 0
 		case lossCount == maxSnapshotLossCount:
 			return fmt.Errorf("%w: read from hash=%016x failed %d times: %w", ErrUnavailable, hashRange.First, lossCount, err)
 		}
@@ -138,7 +141,21 @@ func (s *snapshot) readLiveRows(ctx context.Context, maxBytes uint32) ([]*wire.B
 	if err := entries.UnmarshalVTUnsafe(response.Entries); err != nil {
 		return nil, fmt.Errorf("decode the entries from address=%s: %w", s.address, err)
 	}
-	return slices.DeleteFunc(entries.Rows, func(row *wire.BackupRow) bool { return row.ExpiresAtMs != 0 && row.ExpiresAtMs <= s.NowMs }), nil
+	liveRows := entries.Rows[:0]
+	for _, row := range entries.Rows {
+		isExpired := row.ExpiresAtMs != 0 && row.ExpiresAtMs <= s.NowMs
+		// An element follows its header, which alone has the list's expiry time.
+		if wire.IsListNamespace(row.NamespaceId) {
+			if !rediscmd.DecodeListRowKey(row.PartitionKey, row.SortKey).IsElement {
+				s.hasExpiredList = isExpired
+			}
+			isExpired = s.hasExpiredList
+		}
+		if !isExpired {
+			liveRows = append(liveRows, row)
+		}
+	}
+	return liveRows, nil
 }
 
 // close ignores a failure, because the node also closes an idle snapshot.
@@ -146,24 +163,4 @@ func (s *snapshot) close(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
 	defer cancel()
 	_ = s.cluster.callNode(ctx, s.address, wire.Method_METHOD_READ_RANGE, &wire.ReadRangeRequest{SnapshotId: s.SnapshotId}, &wire.ReadRangeResponse{})
-}
-
-// VisitRows passes every row that has not expired to visit, once, in groups and concurrently. Each row
-// is at least as recent as the call.
-func (c *Cluster) VisitRows(ctx context.Context, progress *Progress, visit func([]*wire.BackupRow) error) error {
-	visitSnapshot := func(ctx context.Context, source *snapshot) error {
-		for !source.isRead {
-			rows, err := source.readLiveRows(ctx, messageBytes)
-			if err != nil {
-				return err
-			}
-			if err := visit(rows); err != nil {
-				return err
-			}
-		}
-		progress.finishRange(source.HashRange)
-		return nil
-	}
-	return c.traverseRanges(ctx, []*wire.HashRange{newFullRange()},
-		traversal{targetBytes: partBytes, rowsOnly: true, continuesAfterLoss: true, visit: visitSnapshot})
 }

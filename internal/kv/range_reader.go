@@ -49,8 +49,11 @@ func (s *Snapshot) NewRangeReader(request *wire.OpenRangeRequest) (*RangeReader,
 		partCount := sizeBytes/request.TargetBytes + 1
 		hashRange.Last = min(hashRange.Last, (hashRange.First+(hashRange.Last-hashRange.First)/partCount)|bucketMask)
 	}
-	// A timed or opaque record is positioned at the start of its bucket.
-	positions := &wire.HashRange{First: max(hashRange.First&^bucketMask, shardRange.First), Last: hashRange.Last}
+	positions := &wire.HashRange{First: hashRange.First, Last: hashRange.Last}
+	if !request.RowsOnly {
+		// A timed or opaque record is positioned at the start of its bucket.
+		positions.First = max(hashRange.First&^bucketMask, shardRange.First)
+	}
 	reader := &RangeReader{snapshot: *s, segments: []segment{rowSegment}, hashRange: hashRange}
 	reader.snapshot.state = &wire.ShardState{Shard: &wire.ShardDescriptor{HashRange: positions}, TimeMs: s.state.TimeMs}
 	var err error

@@ -14,7 +14,8 @@ import (
 // ErrNamespaceNotFound means that the namespace to export does not exist.
 var ErrNamespaceNotFound = errors.New("the namespace does not exist")
 
-// Export writes the rows of namespace, or of all namespaces if it is empty, in no particular order.
+// Export writes the rows of namespace, or of all namespaces if it is empty. Each partition is from one moment,
+// and the partitions are in no particular order.
 func Export(ctx context.Context, cluster *backup.Cluster, namespace string, output io.Writer, progress *backup.Progress) error {
 	config, err := cluster.FetchConfig(ctx)
 	if err != nil {
@@ -30,30 +31,58 @@ func Export(ctx context.Context, cluster *backup.Cluster, namespace string, outp
 		return fmt.Errorf("namespace=%.128q: %w", namespace, ErrNamespaceNotFound)
 	}
 	progress.StartPhase("export")
-	lists := listExporter{openLists: map[listID]*openList{}}
 	var outputMutex sync.Mutex
-	buffers := sync.Pool{New: func() any { return new([]byte) }}
-	return cluster.VisitRows(ctx, progress, func(rows []*wire.BackupRow) error {
-		buffer := buffers.Get().(*[]byte)
-		defer buffers.Put(buffer)
-		var rowCount int64
-		*buffer = (*buffer)[:0]
-		for _, row := range rows {
-			start := len(*buffer)
-			switch name, isSelected := names[row.NamespaceId&^wire.ListNamespaceBit]; {
-			case isSelected && wire.IsListNamespace(row.NamespaceId):
-				*buffer = lists.appendLine(*buffer, name, row)
-			case isSelected:
-				*buffer = appendLine(*buffer, name, row)
-			}
-			if len(*buffer) > start {
-				rowCount++
-			}
-		}
-		progress.AddCounts(backup.Counts{RowCount: rowCount, StoredBytes: int64(len(*buffer))})
-		outputMutex.Lock()
-		defer outputMutex.Unlock()
-		_, err := output.Write(*buffer)
-		return err
+	return cluster.VisitRows(ctx, progress, func() backup.RowSink {
+		return &lineSink{namespaceNames: names, output: output, outputMutex: &outputMutex, progress: progress}
 	})
+}
+
+// A lineSink is a backup.RowSink that writes lines.
+type lineSink struct {
+	// namespaceNames has the namespaces to export, by ID.
+	namespaceNames map[uint32]string
+	output         io.Writer
+	outputMutex    *sync.Mutex
+	progress       *backup.Progress
+
+	lists               listExporter
+	listLines, rowLines spool
+	// counts covers the lines in the spools.
+	counts backup.Counts
+}
+
+func (s *lineSink) AddRows(rows []*wire.BackupRow) error {
+	for _, row := range rows {
+		name, isSelected := s.namespaceNames[row.NamespaceId&^wire.ListNamespaceBit]
+		if !isSelected {
+			continue
+		}
+		lines, appendRow := &s.rowLines, appendLine
+		if wire.IsListNamespace(row.NamespaceId) {
+			lines, appendRow = &s.listLines, s.lists.appendLine
+		}
+		start := len(lines.buffer)
+		if lines.buffer = appendRow(lines.buffer, name, row); len(lines.buffer) > start {
+			s.counts.RowCount++
+			s.counts.StoredBytes += int64(len(lines.buffer) - start)
+		}
+	}
+	return errors.Join(s.listLines.limitMemory(), s.rowLines.limitMemory())
+}
+
+// Commit writes the lists first, because the import of a list deletes the other rows of its key.
+func (s *lineSink) Commit() error {
+	s.progress.AddCounts(s.counts)
+	s.counts = backup.Counts{}
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	if err := s.listLines.flushLines(s.output); err != nil {
+		return err
+	}
+	return s.rowLines.flushLines(s.output)
+}
+
+func (s *lineSink) Close() {
+	s.listLines.discardLines()
+	s.rowLines.discardLines()
 }

@@ -81,6 +81,8 @@ type line struct {
 	err       error
 	namespace string
 	put       *wire.Operation
+	// listKey is nil unless the line is a list element.
+	listKey []byte
 }
 
 var rejectUnknownFields = json.RejectUnknownMembers(true)

@@ -4,66 +4,35 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
-	"sync"
 
 	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// A listExporter turns the rows of Redis lists into one line per element. It needs the rows of each list in
-// key order, in which the header is first. It is safe for concurrent use.
+// A listExporter turns the rows of Redis lists into one line per element. It needs the live rows of one snapshot
+// in key order, in which each header is followed by its elements.
 type listExporter struct {
-	mutex     sync.Mutex
-	openLists map[listID]*openList
-}
-
-type listID struct {
-	namespaceID uint32
-	key         string
-}
-
-// An openList is a list whose last element has not been exported.
-type openList struct {
-	rediscmd.ListExtent
-	expiresAtMs uint64
-	nextIndex   int64
+	// headPosition and expiresAtMs are those of the last header.
+	headPosition, expiresAtMs uint64
 }
 
 func (e *listExporter) appendLine(buffer []byte, namespace string, row *wire.BackupRow) []byte {
 	rowKey := rediscmd.DecodeListRowKey(row.PartitionKey, row.SortKey)
-	index, expiresAtMs, isElement := e.observeRow(rowKey, row)
-	if !isElement {
+	if !rowKey.IsElement {
+		e.headPosition, e.expiresAtMs = rediscmd.DecodeListExtent(row.Value).Head, row.ExpiresAtMs
 		return buffer
 	}
 	buffer = appendKey(buffer, `{"namespace`, []byte(namespace))
 	buffer = appendKey(buffer, `,"list_key`, rowKey.Key)
-	buffer = strconv.AppendInt(append(buffer, `,"list_index":`...), index, 10)
-	return appendContent(buffer, row, expiresAtMs)
+	buffer = strconv.AppendUint(append(buffer, `,"list_index":`...), rowKey.Position-e.headPosition, 10)
+	return appendContent(buffer, row, e.expiresAtMs)
 }
 
-// observeRow skips an element outside its header, which an export sees if it continues from a later snapshot.
-func (e *listExporter) observeRow(rowKey rediscmd.ListRowKey, row *wire.BackupRow) (index int64, expiresAtMs uint64, isElement bool) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	id := listID{row.NamespaceId, string(rowKey.Key)}
-	if !rowKey.IsElement {
-		e.openLists[id] = &openList{ListExtent: rediscmd.DecodeListExtent(row.Value), expiresAtMs: row.ExpiresAtMs}
-		return 0, 0, false
-	}
-	list := e.openLists[id]
-	if list == nil || !list.Contains(rowKey.Position) {
-		return 0, 0, false
-	}
-	if !list.Contains(rowKey.Position + 1) {
-		delete(e.openLists, id)
-	}
-	list.nextIndex++
-	return list.nextIndex - 1, list.expiresAtMs, true
-}
-
-// parseListElement makes l.put a Redis transaction of one command.
+// parseListElement makes l.put a Redis transaction. Index 0 deletes the key first, because a string would hide the
+// list, and the fields of a hash would reappear after its last pop.
 func (l *line) parseListElement(fields *lineJSON) error {
 	var key, value []byte
 	err := cmp.Or(
@@ -78,14 +47,21 @@ func (l *line) parseListElement(fields *lineJSON) error {
 		return errors.New("partition_key, sort_key and ttl are not valid for a list element")
 	case fields.ListIndex == nil:
 		return errors.New("list_index is missing")
+	case *fields.ListIndex > math.MaxInt64:
+		return fmt.Errorf("list_index=%d exceeds the limit of %d", *fields.ListIndex, int64(math.MaxInt64))
 	case keyMessage != "":
 		return errors.New("list_" + strings.TrimPrefix(keyMessage, "ERR "))
 	case len(value) > wire.MaxValueBytes:
 		return fmt.Errorf("value is %d bytes, the limit is %d", len(value), wire.MaxValueBytes)
 	}
-	l.put = rediscmd.NewWriteTransaction(key, [][]byte{
+	var commands [][][]byte
+	if *fields.ListIndex == 0 {
+		commands = append(commands, [][]byte{[]byte("del"), key})
+	}
+	commands = append(commands, [][]byte{
 		[]byte(rediscmd.RestoreElementCommand), key, strconv.AppendUint(nil, *fields.ListIndex, 10), value,
 		strconv.AppendUint(nil, l.put.Options.GetExpiresAtMs(), 10),
 	})
+	l.listKey, l.put = key, rediscmd.NewWriteTransaction(key, commands...)
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/kiwave/kvgate/internal/backup"
+	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -57,8 +58,8 @@ func (i *importer) writeLines(ctx context.Context, lines []*line) (unwrittenNumb
 	for len(lines) > 0 {
 		puts := make([]*wire.Operation, 0, min(len(lines), batchLineCount))
 		indexes := make(map[rowKey]int, cap(puts))
-		count, sizeBytes := 0, 0
-		for ; count < min(len(lines), batchLineCount) && sizeBytes < batchBytes && lines[count].namespace == lines[0].namespace; count++ {
+		count, sizeBytes, maxCount := 0, 0, countIndependentLines(lines[:min(len(lines), batchLineCount)])
+		for ; count < maxCount && sizeBytes < batchBytes && lines[count].namespace == lines[0].namespace; count++ {
 			current := lines[count]
 			sizeBytes += current.put.PayloadBytes()
 			key := getRowKey(current.put)
@@ -71,7 +72,7 @@ func (i *importer) writeLines(ctx context.Context, lines []*line) (unwrittenNumb
 				indexes[key], puts = len(puts), append(puts, current.put)
 			}
 		}
-		if results, err := i.sender.SendOperations(ctx, lines[0].namespace, puts); err != nil {
+		if results, err := i.sendBatch(ctx, lines[0].namespace, puts); err != nil {
 			unwrittenNumber = math.MaxInt64
 			for index, current := range lines {
 				if index >= count || results[indexes[getRowKey(current.put)]] == nil {
@@ -84,6 +85,40 @@ func (i *importer) writeLines(ctx context.Context, lines []*line) (unwrittenNumb
 		lines = lines[count:]
 	}
 	return math.MaxInt64, nil
+}
+
+// countIndependentLines returns the number of leading lines in which no Redis key has both a list element and a row.
+// A list deletes the rows of its key, so a retry must not reorder the two.
+func countIndependentLines(lines []*line) int {
+	if !slices.ContainsFunc(lines, func(current *line) bool { return current.listKey != nil }) {
+		return len(lines)
+	}
+	isListByKey := map[string]bool{}
+	for index, current := range lines {
+		key, isList := current.listKey, current.listKey != nil
+		if !isList {
+			key, _ = rediscmd.FindKeyOfRow(current.put.PartitionKey, current.put.SortKey)
+		}
+		if wasList, isRepeated := isListByKey[string(key)]; isRepeated && wasList != isList {
+			return index
+		}
+		isListByKey[string(key)] = isList
+	}
+	return len(lines)
+}
+
+// sendBatch is Sender.SendOperations, except that a transaction with an error reply fails too.
+func (i *importer) sendBatch(ctx context.Context, namespace string, puts []*wire.Operation) ([]*wire.Result, error) {
+	results, err := i.sender.SendOperations(ctx, namespace, puts)
+	for index, result := range results {
+		if result == nil || !puts[index].IsRedis() {
+			continue
+		}
+		if replyErr := backup.FindErrorReply(result); replyErr != nil {
+			results[index], err = nil, cmp.Or(err, fmt.Errorf("a list in partition_key=%.100q: %w", puts[index].PartitionKey, replyErr))
+		}
+	}
+	return results, err
 }
 
 func getRowKey(put *wire.Operation) rowKey {

@@ -1,12 +1,12 @@
 package redisimport
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
 	"strconv"
 
+	"github.com/kiwave/kvgate/internal/backup"
 	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -62,10 +62,8 @@ func (i *importer) sendTransactions(ctx context.Context, transactions []transact
 		return fmt.Errorf("write to namespace=%q: %w", i.Namespace, err)
 	}
 	for index, result := range results {
-		// The replies are integers, statuses and errors, so a line that starts with a minus is an error.
-		if _, reply, isError := bytes.Cut(result.Value, []byte("\r\n-")); isError {
-			message, _, _ := bytes.Cut(reply, []byte("\r\n"))
-			transactions[index].entry.err = fmt.Errorf("its copy is incomplete: %s", message)
+		if err := backup.FindErrorReply(result); err != nil {
+			transactions[index].entry.err = fmt.Errorf("its copy is incomplete: %w", err)
 		}
 	}
 	return nil

@@ -1,0 +1,71 @@
+package backup
+
+import (
+	"context"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// A RowSink receives the rows of one snapshot, in key order.
+type RowSink interface {
+	// AddRows buffers rows until the next Commit.
+	AddRows(rows []*wire.BackupRow) error
+	// Commit outputs the buffered rows, which are whole partitions.
+	Commit() error
+	// Close discards the rows that are not committed.
+	Close()
+}
+
+// VisitRows commits every row that has not expired, once, to one of several concurrent sinks. All rows of a
+// partition are from one snapshot, which is at least as recent as the call.
+func (c *Cluster) VisitRows(ctx context.Context, progress *Progress, newSink func() RowSink) error {
+	visit := func(ctx context.Context, source *snapshot) error {
+		sink := newSink()
+		defer sink.Close()
+		return source.copyRows(ctx, sink, progress)
+	}
+	return c.traverseRanges(ctx, []*wire.HashRange{newFullRange()}, traversal{targetBytes: partBytes, rowsOnly: true, visit: visit})
+}
+
+// copyRows leaves the last partition of each read uncommitted, because the next read may continue it.
+func (s *snapshot) copyRows(ctx context.Context, sink RowSink, progress *Progress) error {
+	commitRows := func(rows []*wire.BackupRow, endHash uint64) error {
+		if err := sink.AddRows(rows); err != nil {
+			return err
+		}
+		progress.finishRange(&wire.HashRange{First: s.resumeHash, Last: endHash})
+		s.resumeHash = endHash
+		return sink.Commit()
+	}
+	for {
+		rows, err := s.readLiveRows(ctx, messageBytes)
+		if err != nil {
+			return err
+		}
+		if s.isRead {
+			return commitRows(rows, s.HashRange.Last)
+		}
+		if start, hash := findLastPartition(rows); hash > s.resumeHash {
+			if err := commitRows(rows[:start], hash); err != nil {
+				return err
+			}
+			rows = rows[start:]
+		}
+		if err := sink.AddRows(rows); err != nil {
+			return err
+		}
+	}
+}
+
+// findLastPartition returns the partition hash of the last row, and the index of the first row with that hash.
+// Rows are in hash order, so those also include the partition's lists. Without rows, both results are 0.
+func findLastPartition(rows []*wire.BackupRow) (start int, hash uint64) {
+	if len(rows) == 0 {
+		return 0, 0
+	}
+	start, hash = len(rows)-1, wire.PartitionHash(rows[len(rows)-1].PartitionKey)
+	for start > 0 && wire.PartitionHash(rows[start-1].PartitionKey) == hash {
+		start--
+	}
+	return start, hash
+}
