@@ -12,6 +12,8 @@ type redisState struct {
 	machine   rediscmd.Machine
 	rows      redisRows
 	keyBuffer []byte
+	// prefetchedHashes has the rows between StartPrefetch and FinishPrefetch.
+	prefetchedHashes []uint64
 }
 
 // getRedisState allocates the state on first use, since most batches have no Redis program.

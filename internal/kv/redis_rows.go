@@ -62,6 +62,22 @@ func (r *redisRows) Get(sortKey []byte) (rediscmd.Row, bool) {
 	return r.getRow(r.target, sortKey)
 }
 
+// StartPrefetch implements rediscmd.Prefetcher.
+func (r *redisRows) StartPrefetch(sortKey []byte) {
+	if state := r.view.redis; r.isCacheOnly {
+		state.prefetchedHashes = append(state.prefetchedHashes, r.shard.cache.PrefetchIndex(r.target.hash, r.target.namespaceID, sortKey))
+	}
+}
+
+// FinishPrefetch implements rediscmd.Prefetcher.
+func (r *redisRows) FinishPrefetch() {
+	state := r.view.redis
+	for _, rowHash := range state.prefetchedHashes {
+		r.shard.cache.PrefetchRow(rowHash)
+	}
+	state.prefetchedHashes = state.prefetchedHashes[:0]
+}
+
 func (r *redisRows) getRow(target partition, sortKey []byte) (rediscmd.Row, bool) {
 	if r.isVoid() {
 		return rediscmd.Row{}, false

@@ -1,6 +1,7 @@
 package rediscmd
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/kiwave/kvgate/internal/wire"
@@ -43,8 +44,24 @@ func (m *Machine) scanFields(visit func(field []byte, row Row) bool) {
 	})
 }
 
+// prefetchFields prepares the rows of the HGET commands among invocations.
+func (m *Machine) prefetchFields(invocations []invocation) {
+	prefetcher, canPrefetch := m.rows.(Prefetcher)
+	if !canPrefetch {
+		return
+	}
+	for _, next := range invocations {
+		if next.command.Name == "hget" && len(next.arguments[2]) <= wire.MaxKeyBytes {
+			m.selectKey(next.arguments[1])
+			prefetcher.StartPrefetch(m.getSortKey(next.arguments[2]))
+		}
+	}
+	prefetcher.FinishPrefetch()
+}
+
 func runHGet(m *Machine, arguments [][]byte) {
-	if m.checkHashType() {
+	if bytes.Equal(arguments[1], m.checkedHashKey) || m.checkHashType() {
+		m.checkedHashKey = arguments[1]
 		row, found := m.getField(arguments[2])
 		m.replyValue(row.Value, found)
 	}

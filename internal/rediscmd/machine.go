@@ -48,6 +48,15 @@ type Rows interface {
 	GetListRows() ListRows
 }
 
+// PrefetchCount is the most rows that one Prefetcher.FinishPrefetch covers.
+const PrefetchCount = 32
+
+// A Prefetcher is Rows that can overlap the memory accesses of several calls of Get. It changes no result.
+type Prefetcher interface {
+	StartPrefetch(sortKey []byte)
+	FinishPrefetch()
+}
+
 // ListRows holds the lists of a partition, apart from its other rows. Its methods are like those of Rows.
 type ListRows interface {
 	Get(sortKey []byte) (row Row, found bool)
@@ -83,6 +92,8 @@ type Machine struct {
 	sortKey     []byte
 	prefixBytes int
 
+	// checkedHashKey is the key of the latest HGET that passed checkHashType, unless a write has followed.
+	checkedHashKey []byte
 	// edited is the string that the latest write has built, if that was an APPEND or a SETRANGE.
 	edited editedString
 
@@ -114,6 +125,9 @@ func (m *Machine) Run(operation *wire.Operation, rows Rows, nowMs uint64) Outcom
 		return m.runTransaction()
 	}
 	for index, next := range m.invocations {
+		if index%PrefetchCount == 0 && index+1 < len(m.invocations) {
+			m.prefetchFields(m.invocations[index:min(index+PrefetchCount, len(m.invocations))])
+		}
 		m.workLimitBytes = m.workBytes + MaxWorkBytes
 		m.runCommand(next)
 		if operation.IsWrite() && !next.command.IsWrite() && len(m.replies) > maxRecordedReadBytes {
@@ -154,7 +168,7 @@ func (m *Machine) reset(rows Rows, nowMs uint64) {
 func (m *Machine) releaseReferences() {
 	clear(m.arguments)
 	clear(m.invocations)
-	m.rows, m.edited = nil, editedString{}
+	m.rows, m.edited, m.checkedHashKey = nil, editedString{}, nil
 	if cap(m.replies) > maxRetainedBytes || cap(m.arguments) > maxRetainedArguments {
 		*m = Machine{}
 	}
@@ -164,6 +178,9 @@ func (m *Machine) runCommand(next invocation) {
 	m.replyStart = len(m.replies)
 	if next.command.KeyStep != NoKeys {
 		m.selectKey(next.arguments[1])
+	}
+	if next.command.IsWrite() {
+		m.checkedHashKey = nil
 	}
 	if next.command.IsWrite() && !m.edited.isContinuedBy(next) {
 		m.edited = editedString{}
