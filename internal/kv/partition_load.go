@@ -3,6 +3,7 @@ package kv
 import (
 	"github.com/kiwave/kvgate/internal/kv/cache"
 	"github.com/kiwave/kvgate/internal/kv/layout"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // countPartitionGets returns how many leading steps are gets of one partition, or 1.
@@ -14,13 +15,23 @@ func countPartitionGets(steps []readStep) int {
 	return count
 }
 
-// loadPartition returns nil unless the gets, which missed the cache, justify loading their partition.
-func (r *PendingRead) loadPartition(namespaceID uint32, gets []readStep, budget *responseBudget) (*cache.Range, error) {
-	if len(gets) < cache.MinGetsPerLoad || gets[0].cacheEpoch%2 == 1 || budget.remainingBytes <= 0 {
+// A partitionLoad is the number of seeks that a load of the partition in one namespace would replace.
+type partitionLoad struct {
+	namespaceID uint32
+	getCount    int
+}
+
+// loadPartition returns nil unless steps, which missed the cache, justify loading their partition. They are gets, or one other read.
+func (r *PendingRead) loadPartition(namespaceID uint32, steps []readStep, budget *responseBudget) (*cache.Range, error) {
+	call, load := steps[0].call, steps[0].load
+	if call.Operation.Type == wire.OpGet {
+		load = partitionLoad{namespaceID, len(steps)}
+	}
+	if load.getCount < cache.MinGetsPerLoad || steps[0].cacheEpoch%2 == 1 || budget.remainingBytes <= 0 {
 		return nil, nil
 	}
-	call, getCount := gets[0].call, min(len(gets), cache.MaxGetsPerLoad)
-	prefix := partition{hash: call.Hash, namespaceID: namespaceID, key: call.Operation.PartitionKey}.encodeRowKey(nil)
+	getCount := min(load.getCount, cache.MaxGetsPerLoad)
+	prefix := partition{hash: call.Hash, namespaceID: load.namespaceID, key: call.Operation.PartitionKey}.encodeRowKey(nil)
 	if !call.Shard.cache.IsWorthLoading(prefix, getCount) {
 		return nil, nil
 	}

@@ -45,7 +45,9 @@ type readStep struct {
 	removalMark uint64
 	// recordsScans is set if a Redis read has missed the caches only in a scan, which shows that its key is read repeatedly.
 	recordsScans bool
-	// loaded is the get's partition, if the view has just read all of it.
+	// load is from the largest prefetch of a Redis read.
+	load partitionLoad
+	// loaded is the partition of the get or of load, if the view has just read all of it.
 	loaded *cache.Range
 	// batch is set for a read through the log.
 	batch *Batch

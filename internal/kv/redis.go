@@ -9,11 +9,10 @@ import (
 
 // redisState is a view's reusable memory for Redis programs.
 type redisState struct {
-	machine   rediscmd.Machine
-	rows      redisRows
-	keyBuffer []byte
-	// prefetchedHashes has the rows between StartPrefetch and FinishPrefetch.
-	prefetchedHashes []uint64
+	machine    rediscmd.Machine
+	rows       redisRows
+	keyBuffer  []byte
+	prefetched prefetchedRows
 }
 
 // getRedisState allocates the state on first use, since most batches have no Redis program.
@@ -66,7 +65,7 @@ func (v *view) executeCachedRedisRead(namespaceID uint32, step *readStep, budget
 	defer rows.release()
 	rows.isCacheOnly = true
 	outcome := v.runRedisRead(rows)
-	step.recordsScans = rows.step.recordsScans
+	step.recordsScans, step.load = rows.step.recordsScans, rows.step.load
 	// Hits never use up the budget, so the first call is served even if it is a miss.
 	costBytes := max(outcome.WorkBytes, len(outcome.Replies)) + resultOverheadBytes
 	if costBytes >= budget.remainingBytes {
@@ -100,6 +99,7 @@ func (s *redisState) startRead(v *view, target partition, step readStep) *redisR
 
 // release drops the references to the request, since views are pooled.
 func (r *redisRows) release() {
+	r.view.redis.prefetched.reset()
 	*r = redisRows{}
 }
 

@@ -62,30 +62,24 @@ func (r *redisRows) Get(sortKey []byte) (rediscmd.Row, bool) {
 	return r.getRow(r.target, sortKey)
 }
 
-// StartPrefetch implements rediscmd.Prefetcher.
-func (r *redisRows) StartPrefetch(sortKey []byte) {
-	if state := r.view.redis; r.isCacheOnly {
-		state.prefetchedHashes = append(state.prefetchedHashes, r.shard.cache.PrefetchIndex(r.target.hash, r.target.namespaceID, sortKey))
-	}
-}
-
-// FinishPrefetch implements rediscmd.Prefetcher.
-func (r *redisRows) FinishPrefetch() {
-	state := r.view.redis
-	for _, rowHash := range state.prefetchedHashes {
-		r.shard.cache.PrefetchRow(rowHash)
-	}
-	state.prefetchedHashes = state.prefetchedHashes[:0]
-}
-
 func (r *redisRows) getRow(target partition, sortKey []byte) (rediscmd.Row, bool) {
 	if r.isVoid() {
 		return rediscmd.Row{}, false
 	}
+	stored, isKnown := r.findKnownRow(target.namespaceID, sortKey)
+	if !isKnown {
+		stored = r.fetchRow(target, sortKey)
+	}
+	if !r.observeRow(stored) {
+		return rediscmd.Row{}, false
+	}
+	return r.convertRow(stored), true
+}
+
+func (r *redisRows) fetchRow(target partition, sortKey []byte) (stored layout.Row) {
 	// The view's keyBuffer holds the key of the request record meanwhile.
 	key := target.appendRowKey(r.view.redis.keyBuffer[:0], sortKey)
 	r.view.redis.keyBuffer = key
-	var stored layout.Row
 	switch {
 	case r.step.batch != nil:
 		stored, r.err = r.step.batch.getRow(key)
@@ -98,10 +92,7 @@ func (r *redisRows) getRow(target partition, sortKey []byte) (rediscmd.Row, bool
 			r.shard.cache.FillRow(key, stored, r.step.cacheEpoch, &r.view.cacheBuffers)
 		}
 	}
-	if !r.observeRow(stored) {
-		return rediscmd.Row{}, false
-	}
-	return r.convertRow(stored), true
+	return stored
 }
 
 func (r *redisRows) GetEntryVersion() uint32 {

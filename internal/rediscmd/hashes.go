@@ -8,16 +8,21 @@ import (
 )
 
 // checkHashType replies with an error and returns false if the key is a string or a list. Unlike loadKey it
-// needs no scan.
+// needs no scan. The caller must not turn the key into a string or a list.
 func (m *Machine) checkHashType() bool {
+	if m.checkedHashKey != nil && bytes.Equal(m.key, m.checkedHashKey) {
+		return true
+	}
 	_, hasOtherType := m.rows.Get(m.getSortKey(nil))
 	if !hasOtherType {
 		_, hasOtherType = m.getListHeader()
 	}
 	if hasOtherType {
 		m.replyError(MessageWrongType)
+		return false
 	}
-	return !hasOtherType
+	m.checkedHashKey = m.key
+	return true
 }
 
 // checkFieldName replies with an error and returns false if field cannot be stored.
@@ -30,9 +35,13 @@ func (m *Machine) checkFieldName(field []byte) bool {
 	return isValid
 }
 
+func (m *Machine) isFieldStorable(field []byte) bool {
+	return m.prefixBytes+len(field) <= wire.MaxKeyBytes
+}
+
 // getField must follow checkHashType, since the empty field has the sort key of the string.
 func (m *Machine) getField(field []byte) (Row, bool) {
-	if m.prefixBytes+len(field) > wire.MaxKeyBytes {
+	if !m.isFieldStorable(field) {
 		return Row{}, false
 	}
 	return m.rows.Get(m.getSortKey(field))
@@ -44,24 +53,8 @@ func (m *Machine) scanFields(visit func(field []byte, row Row) bool) {
 	})
 }
 
-// prefetchFields prepares the rows of the HGET commands among invocations.
-func (m *Machine) prefetchFields(invocations []invocation) {
-	prefetcher, canPrefetch := m.rows.(Prefetcher)
-	if !canPrefetch {
-		return
-	}
-	for _, next := range invocations {
-		if next.command.Name == "hget" && len(next.arguments[2]) <= wire.MaxKeyBytes {
-			m.selectKey(next.arguments[1])
-			prefetcher.StartPrefetch(m.getSortKey(next.arguments[2]))
-		}
-	}
-	prefetcher.FinishPrefetch()
-}
-
 func runHGet(m *Machine, arguments [][]byte) {
-	if bytes.Equal(arguments[1], m.checkedHashKey) || m.checkHashType() {
-		m.checkedHashKey = arguments[1]
+	if m.checkHashType() {
 		row, found := m.getField(arguments[2])
 		m.replyValue(row.Value, found)
 	}
@@ -72,9 +65,12 @@ func runHMGet(m *Machine, arguments [][]byte) {
 		return
 	}
 	m.replies = AppendHeader(m.replies, TypeArray, len(arguments)-2)
-	for _, field := range arguments[2:] {
-		if row, found := m.getField(field); !m.replyValue(row.Value, found) {
-			return
+	for fields := range slices.Chunk(arguments[2:], MaxPrefetchCount) {
+		m.prefetchFields(fields)
+		for _, field := range fields {
+			if row, found := m.getField(field); !m.replyValue(row.Value, found) {
+				return
+			}
 		}
 	}
 }

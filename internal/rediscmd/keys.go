@@ -1,5 +1,7 @@
 package rediscmd
 
+import "bytes"
+
 type keyType uint8
 
 const (
@@ -41,7 +43,10 @@ func (s keyState) getInheritedExpiry() uint64 {
 
 // selectKey makes key the subject of the methods below.
 func (m *Machine) selectKey(key []byte) {
-	m.sortKey = AppendSortKeyPrefix(m.sortKey[:0], key)
+	if m.key != nil && bytes.Equal(key, m.key) {
+		return
+	}
+	m.key, m.sortKey = key, AppendSortKeyPrefix(m.sortKey[:0], key)
 	m.prefixBytes = len(m.sortKey)
 }
 

@@ -149,6 +149,9 @@ func runLRange(m *Machine, arguments [][]byte) {
 		m.replies = AppendHeader(m.replies, TypeArray, int(count))
 	}
 	for offset := int64(0); ok && offset < count; offset++ {
+		if offset%MaxPrefetchCount == 0 {
+			source.prefetchElements(first+offset, count-offset)
+		}
 		ok = m.replyElement(&source, first+offset)
 	}
 }

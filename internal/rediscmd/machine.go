@@ -48,15 +48,6 @@ type Rows interface {
 	GetListRows() ListRows
 }
 
-// PrefetchCount is the most rows that one Prefetcher.FinishPrefetch covers.
-const PrefetchCount = 32
-
-// A Prefetcher is Rows that can overlap the memory accesses of several calls of Get. It changes no result.
-type Prefetcher interface {
-	StartPrefetch(sortKey []byte)
-	FinishPrefetch()
-}
-
 // ListRows holds the lists of a partition, apart from its other rows. Its methods are like those of Rows.
 type ListRows interface {
 	Get(sortKey []byte) (row Row, found bool)
@@ -84,16 +75,18 @@ type Outcome struct {
 type Machine struct {
 	rows  Rows
 	nowMs int64
+	// isReadOnly is set for a program without writes.
+	isReadOnly bool
 
 	invocations []invocation
 	arguments   [][]byte
 
 	// sortKey starts with the prefixBytes of the selected key.
-	sortKey     []byte
-	prefixBytes int
-
-	// checkedHashKey is the key of the latest HGET that passed checkHashType, unless a write has followed.
+	key, sortKey []byte
+	prefixBytes  int
+	// checkedHashKey is the latest key that has passed checkHashType since the start of the last write.
 	checkedHashKey []byte
+
 	// edited is the string that the latest write has built, if that was an APPEND or a SETRANGE.
 	edited editedString
 
@@ -109,6 +102,7 @@ type Machine struct {
 // Run executes the program in operation. Relative expiry times start at nowMs.
 func (m *Machine) Run(operation *wire.Operation, rows Rows, nowMs uint64) Outcome {
 	m.reset(rows, nowMs)
+	m.isReadOnly = !operation.IsWrite()
 	defer m.releaseReferences()
 	// A read is not replicated, so it may use every command.
 	entryVersion := uint32(wire.MaxEntryVersion)
@@ -124,9 +118,10 @@ func (m *Machine) Run(operation *wire.Operation, rows Rows, nowMs uint64) Outcom
 	if operation.HasRedisFlag(wire.RedisTransaction) {
 		return m.runTransaction()
 	}
+	prefetchEnd := 0
 	for index, next := range m.invocations {
-		if index%PrefetchCount == 0 && index+1 < len(m.invocations) {
-			m.prefetchFields(m.invocations[index:min(index+PrefetchCount, len(m.invocations))])
+		if index == prefetchEnd {
+			prefetchEnd += m.prefetchCommands(m.invocations[index:])
 		}
 		m.workLimitBytes = m.workBytes + MaxWorkBytes
 		m.runCommand(next)
@@ -152,7 +147,11 @@ func (m *Machine) runTransaction() Outcome {
 // runAtomically returns nil, or the failure after which the writes of invocations must be undone.
 func (m *Machine) runAtomically(invocations []invocation) *wire.Result {
 	m.workLimitBytes = m.workBytes + MaxWorkBytes
-	for _, next := range invocations {
+	prefetchEnd := 0
+	for index, next := range invocations {
+		if index == prefetchEnd {
+			prefetchEnd += m.prefetchCommands(invocations[index:])
+		}
 		if m.runCommand(next); m.limitError != "" {
 			return wire.NewFailure(wire.CodeTooLarge,
 				"the transaction was not applied, because '%s' failed: %s", next.command.Name, m.limitError)
@@ -168,7 +167,7 @@ func (m *Machine) reset(rows Rows, nowMs uint64) {
 func (m *Machine) releaseReferences() {
 	clear(m.arguments)
 	clear(m.invocations)
-	m.rows, m.edited, m.checkedHashKey = nil, editedString{}, nil
+	m.rows, m.edited, m.key, m.checkedHashKey = nil, editedString{}, nil, nil
 	if cap(m.replies) > maxRetainedBytes || cap(m.arguments) > maxRetainedArguments {
 		*m = Machine{}
 	}
@@ -180,10 +179,9 @@ func (m *Machine) runCommand(next invocation) {
 		m.selectKey(next.arguments[1])
 	}
 	if next.command.IsWrite() {
-		m.checkedHashKey = nil
-	}
-	if next.command.IsWrite() && !m.edited.isContinuedBy(next) {
-		m.edited = editedString{}
+		if m.checkedHashKey = nil; !m.edited.isContinuedBy(next) {
+			m.edited = editedString{}
+		}
 	}
 	next.command.run(m, next.arguments)
 }

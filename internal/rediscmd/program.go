@@ -71,9 +71,14 @@ func (m *Machine) decodeProgram(operation *wire.Operation, entryVersion uint32) 
 			}
 			m.arguments, rest = append(m.arguments, argument), following
 		}
-		decoded := invocation{commandsByName[string(m.arguments[start])], m.arguments[start:]}
-		if err := decoded.validate(operation, entryVersion); err != nil {
-			return err
+		decoded := invocation{arguments: m.arguments[start:]}
+		if last := len(m.invocations) - 1; last >= 0 && m.invocations[last].impliesValidity(decoded.arguments) {
+			decoded.command = m.invocations[last].command
+		} else {
+			decoded.command = commandsByName[string(decoded.arguments[0])]
+			if err := decoded.validate(operation, entryVersion); err != nil {
+				return err
+			}
 		}
 		m.invocations = append(m.invocations, decoded)
 	}
@@ -81,6 +86,12 @@ func (m *Machine) decodeProgram(operation *wire.Operation, entryVersion uint32) 
 		return fmt.Errorf("a conditional program must start with %s", commitCommand)
 	}
 	return nil
+}
+
+// impliesValidity reports whether arguments equal those of i, which is valid, in all that validate examines.
+func (i invocation) impliesValidity(arguments [][]byte) bool {
+	return i.command.KeyStep == 0 && len(arguments) == i.command.Arity &&
+		string(arguments[0]) == i.command.Name && bytes.Equal(arguments[1], i.arguments[1])
 }
 
 func (i invocation) validate(operation *wire.Operation, entryVersion uint32) error {

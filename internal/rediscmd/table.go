@@ -15,6 +15,7 @@ type Command struct {
 	// entryVersion is the first entry version that has the command.
 	entryVersion uint32
 	isInternal   bool
+	readRow      readRow
 }
 
 type definition struct {
@@ -124,7 +125,7 @@ var commands = slices.Concat(newCommands(wire.EntryVersion1, version1Commands), 
 
 func newCommands(entryVersion uint32, definitions []definition) (created []Command) {
 	for _, next := range definitions {
-		created = append(created, Command{definition: next, entryVersion: entryVersion})
+		created = append(created, Command{definition: next, entryVersion: entryVersion, readRow: readRowsByName[next.Name]})
 	}
 	return created
 }

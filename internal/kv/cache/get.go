@@ -74,6 +74,9 @@ func (c *Shard) GetRows(prefix []byte, gets []Get, buffers *Buffers) (epoch uint
 	if stripe.mayHavePartition(partitionID) {
 		stripe.getPartitionRows(prefix, gets)
 	}
+	if len(gets) > 1 {
+		c.prefetchSingleRows(partitionID, gets)
+	}
 	buffers.values = buffers.values[:0]
 	for index := range gets {
 		if get := &gets[index]; !get.IsHit {
@@ -107,6 +110,20 @@ func (s *cacheStripe) getPartitionRows(prefix []byte, gets []Get) {
 			_, found := rows.findRecord(get.SortKey, get.sortKeyHash)
 			get.IsHit = found == nil || found.decodeRow(&get.Row)
 			partition.markReferenced()
+		}
+	}
+}
+
+// prefetchSingleRows overlaps the memory accesses of the gets that their partition has not answered.
+func (c *Cache) prefetchSingleRows(partitionID uint64, gets []Get) {
+	for index := range gets {
+		if get := &gets[index]; !get.IsHit {
+			c.rows.prefetchIndex(computeRowHash(partitionID, get.sortKeyHash))
+		}
+	}
+	for index := range gets {
+		if get := &gets[index]; !get.IsHit {
+			c.rows.prefetchEntry(computeRowHash(partitionID, get.sortKeyHash))
 		}
 	}
 }
