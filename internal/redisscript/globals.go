@@ -4,6 +4,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"sync"
 
 	lua "github.com/yuin/gopher-lua"
 )
@@ -11,23 +12,24 @@ import (
 // A library is the immutable content of a global table.
 type library map[string]lua.LValue
 
-// stockGlobals has gopher-lua's libraries, which no script sees.
-var stockGlobals = lua.NewState().G.Global
-
-// newLibrary returns the functions of own, and the functions stockNames of gopher-lua's library name after adapt.
-func newLibrary(name, stockNames string, adapt func(*lua.LFunction) *lua.LFunction, own map[string]builtin) library {
+func newLibrary(functions map[string]builtin) library {
 	created := library{}
-	for functionName := range strings.FieldsSeq(stockNames) {
-		function := stockGlobals.RawGetString(name).(*lua.LTable).RawGetString(functionName).(*lua.LFunction)
+	for name, run := range functions {
+		created[name] = newFunction(run)
+	}
+	return created
+}
+
+// addStockFunctions adds the functions of stock that names lists, after adapt unless that is nil.
+func (l library) addStockFunctions(stock lua.LValue, names string, adapt func(*lua.LFunction) *lua.LFunction) library {
+	for name := range strings.FieldsSeq(names) {
+		function := stock.(*lua.LTable).RawGetString(name).(*lua.LFunction)
 		if adapt != nil {
 			function = adapt(function)
 		}
-		created[functionName] = function
+		l[name] = function
 	}
-	for functionName, run := range own {
-		created[functionName] = newFunction(run)
-	}
-	return created
+	return l
 }
 
 func (l library) addConstant(name string, value lua.LValue) library {
@@ -35,18 +37,26 @@ func (l library) addConstant(name string, value lua.LValue) library {
 	return l
 }
 
-var baseLibrary = newLibrary("_G", "error getmetatable ipairs next pairs rawequal rawget select type", nil, map[string]builtin{
-	"assert": runAssert, "pcall": runPCall, "xpcall": runXPCall, "rawset": runRawSet, "setmetatable": runSetMetatable,
-	"tonumber": runToNumber, "tostring": runToString, "unpack": runUnpack,
-}).addConstant("_VERSION", lua.LString(lua.LuaVersion))
+// baseLibraryName is the key of the global functions among the libraries.
+const baseLibraryName = "_G"
 
-var mathLibrary = newLibrary("math",
-	"abs acos asin atan atan2 ceil cos cosh deg exp floor fmod frexp ldexp log log10 max min modf pow rad random sin sinh sqrt tan tanh",
-	convertNumberArguments, nil).addConstant("pi", lua.LNumber(math.Pi)).addConstant("huge", lua.LNumber(math.Inf(1)))
-
-var libraries = map[string]library{
-	"string": stringLibrary, "table": tableLibrary, "math": mathLibrary, "cjson": jsonLibrary, "redis": redisLibrary, "server": redisLibrary,
-}
+// getLibraries returns the libraries by name. It builds them on first use, since that takes a Lua state and only a sidecar runs scripts.
+var getLibraries = sync.OnceValue(func() map[string]library {
+	state := lua.NewState()
+	defer state.Close()
+	baseLibrary := newLibrary(map[string]builtin{
+		"assert": runAssert, "pcall": runPCall, "xpcall": runXPCall, "rawset": runRawSet, "setmetatable": runSetMetatable,
+		"tonumber": runToNumber, "tostring": runToString, "unpack": runUnpack,
+	}).addStockFunctions(state.G.Global, "error getmetatable ipairs next pairs rawequal rawget select type", nil).
+		addConstant("_VERSION", lua.LString(lua.LuaVersion))
+	mathLibrary := library{}.addStockFunctions(state.GetGlobal("math"),
+		"abs acos asin atan atan2 ceil cos cosh deg exp floor fmod frexp ldexp log log10 max min modf pow rad random sin sinh sqrt tan tanh",
+		convertNumberArguments).addConstant("pi", lua.LNumber(math.Pi)).addConstant("huge", lua.LNumber(math.Inf(1)))
+	return map[string]library{
+		baseLibraryName: baseLibrary, "math": mathLibrary, "table": newLibrary(tableFunctions).addStockFunctions(state.GetGlobal("table"), "getn", nil),
+		"string": stringLibrary, "cjson": jsonLibrary, "redis": redisLibrary, "server": redisLibrary,
+	}
+})
 
 func convertNumberArguments(stock *lua.LFunction) *lua.LFunction {
 	return newFunction(func(e *execution) int {
@@ -83,9 +93,12 @@ func findStringMethod(e *execution) int {
 
 func loadGlobal(e *execution) int {
 	name := e.checkString(2)
-	value := baseLibrary[name]
+	libraries := getLibraries()
+	value := libraries[baseLibraryName][name]
 	switch members := libraries[name]; {
 	case value != nil:
+	case name == baseLibraryName:
+		value = e.state.G.Global
 	case members != nil:
 		table := e.state.CreateTable(0, len(members))
 		for memberName, member := range members {
@@ -97,8 +110,6 @@ func loadGlobal(e *execution) int {
 		value = e.newSequence(len(e.Keys), func(index int) lua.LValue { return e.newString(e.Keys[index]) })
 	case name == "ARGV":
 		value = e.newSequence(len(e.Arguments), func(index int) lua.LValue { return e.newString(e.Arguments[index]) })
-	case name == "_G":
-		value = e.state.G.Global
 	default:
 		e.state.RaiseError("Script attempted to access nonexistent global variable '%.128s'", name)
 	}

@@ -20,7 +20,7 @@ const (
 
 var jsonNull = &lua.LUserData{Metatable: lua.LNil}
 
-var jsonLibrary = newLibrary("", "", nil, map[string]builtin{"encode": runJSONEncode, "decode": runJSONDecode}).addConstant("null", jsonNull)
+var jsonLibrary = newLibrary(map[string]builtin{"encode": runJSONEncode, "decode": runJSONDecode}).addConstant("null", jsonNull)
 
 // jsonReplacer escapes as lua-cjson does, which leaves invalid UTF-8 unchanged.
 var jsonReplacer = func() *strings.Replacer {

@@ -16,7 +16,7 @@ const maxReplyDepth = 100
 
 var errReplyLimit = fmt.Errorf("its reply exceeds the limit of %d bytes or %d levels", rediscmd.MaxWorkBytes, maxReplyDepth)
 
-var redisLibrary = newLibrary("", "", nil, map[string]builtin{
+var redisLibrary = newLibrary(map[string]builtin{
 	"call":         runRedisCall,
 	"pcall":        func(e *execution) int { return e.pushResults(e.callCommand()) },
 	"error_reply":  runErrorReply,

@@ -10,7 +10,7 @@ import (
 	lua "github.com/yuin/gopher-lua"
 )
 
-var stringLibrary = newLibrary("", "", nil, map[string]builtin{
+var stringLibrary = newLibrary(map[string]builtin{
 	"byte": runByte, "char": runChar, "format": runFormat, "rep": runRep, "sub": runSub,
 	"find": runFind, "match": runMatch, "gmatch": runGMatch, "gsub": runGSub,
 	"len":     func(e *execution) int { return e.pushResults(lua.LNumber(len(e.checkString(1)))) },

@@ -10,9 +10,9 @@ import (
 // maxResultCount is Lua's limit on the results of a library function.
 const maxResultCount = 8000
 
-var tableLibrary = newLibrary("table", "getn", nil, map[string]builtin{
+var tableFunctions = map[string]builtin{
 	"concat": runTableConcat, "insert": runTableInsert, "remove": runTableRemove, "sort": runTableSort,
-})
+}
 
 func runUnpack(e *execution) int {
 	table := e.state.CheckTable(1)
