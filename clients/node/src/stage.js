@@ -1,3 +1,5 @@
+import { inspect } from "node:util";
+
 import { v7 as createUuidV7 } from "uuid";
 
 import { convertError, KvgateError, OutcomeUnknownError } from "./errors.js";
@@ -97,6 +99,23 @@ function decodeMap(reply) {
   return fields;
 }
 
+/** @param {unknown} value */
+const isPlainObject = (value) => Object.prototype.toString.call(value) === "[object Object]";
+
+/**
+ * Rejects the forms of other Redis clients, such as "EX", 60 and { EX: 60 }, which would otherwise have no effect.
+ * @template {object} T
+ * @param {string} methodName
+ * @param {T} options
+ * @param {string[]} optionNames
+ */
+function checkOptions(methodName, options, optionNames) {
+  if (!isPlainObject(options) || Object.keys(options).some((name) => !optionNames.includes(name))) {
+    throw new TypeError(`${methodName}: options=${inspect(options)}, expected an object with only ${optionNames.join(" or ")}`);
+  }
+  return options;
+}
+
 /** Redis commands with typed results. Values are decoded as UTF-8, except by read and write, and times are in seconds. */
 export class Commands {
   #addCall;
@@ -130,7 +149,8 @@ export class Commands {
   }
 
   /** @param {Key} key @param {Argument} value @param {{ex?: number, nx?: boolean}} [options] */
-  set(key, value, { ex, nx } = {}) {
+  set(key, value, options = {}) {
+    const { ex, nx } = checkOptions("set", options, ["ex", "nx"]);
     return this.#addCall(["SET", key, value, ...(ex === undefined ? [] : ["EX", ex]), ...(nx ? ["NX"] : [])], Boolean, true);
   }
 
@@ -145,7 +165,8 @@ export class Commands {
   }
 
   /** @param {Key} key @param {number} seconds @param {{nx?: boolean}} [options] */
-  expire(key, seconds, { nx } = {}) {
+  expire(key, seconds, options = {}) {
+    const { nx } = checkOptions("expire", options, ["nx"]);
     return this.#addCall(["EXPIRE", key, seconds, ...(nx ? ["NX"] : [])], Boolean, true);
   }
 
@@ -161,6 +182,7 @@ export class Commands {
 
   /** @param {Key} key @param {Record<string, Argument>} fields */
   hset(key, fields) {
+    if (!isPlainObject(fields)) throw new TypeError(`hset: fields=${inspect(fields)}, expected an object such as { field: value }`);
     return this.#addCall(["HSET", key, ...Object.entries(fields).flat()], decodeInteger, true);
   }
 

@@ -27,6 +27,15 @@ async function startMock(context, writeReply) {
   return { server, client: mockClient };
 }
 
+test("the argument forms of other Redis clients are rejected", () => {
+  const stage = new kvgate.Stage();
+  assert.throws(() => stage.set("key", "value", "EX", 60), /^TypeError: set: options='EX'/);
+  assert.throws(() => stage.set("key", "value", { EX: 60 }), /^TypeError: set: options=\{ EX: 60 \}/);
+  assert.throws(() => stage.expire("key", 60, "NX"), /^TypeError: expire: options='NX'/);
+  assert.throws(() => stage.hset("key", "field", "value"), /^TypeError: hset: fields='field'/);
+  assert.throws(() => stage.hset("key", new Map([["field", "value"]])), /^TypeError: hset: fields=Map/);
+});
+
 test("results are typed", async () => {
   const [stage, text, fields, items] = [new kvgate.Stage(), randomUUID(), randomUUID(), randomUUID()];
   const cases = [

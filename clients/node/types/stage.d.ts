@@ -54,7 +54,7 @@ export class Commands {
     /** @param {Key} key */
     get(key: Key): Call<string | null>;
     /** @param {Key} key @param {Argument} value @param {{ex?: number, nx?: boolean}} [options] */
-    set(key: Key, value: Argument, { ex, nx }?: {
+    set(key: Key, value: Argument, options?: {
         ex?: number;
         nx?: boolean;
     }): Call<boolean>;
@@ -63,7 +63,7 @@ export class Commands {
     /** @param {Key} key */
     incrby(key: Key, amount?: number): Call<number>;
     /** @param {Key} key @param {number} seconds @param {{nx?: boolean}} [options] */
-    expire(key: Key, seconds: number, { nx }?: {
+    expire(key: Key, seconds: number, options?: {
         nx?: boolean;
     }): Call<boolean>;
     /** @param {Key} key @param {Key} field */
