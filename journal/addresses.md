@@ -23,8 +23,7 @@ live, kept while the peer answers there, and dropped otherwise. A wrong hint cos
   hints. It checks its record for as long as it runs, because a node with an old disk can believe at first that the record is right.
 - Status follows the hints too. Otherwise `trust-survivors` could not reach a survivor that moved while the metadata shard waits.
 
-Gateways get no hints. They learn the recorded state from any seed or known node, and skip the nodes whose dials fail, since each silent
-address costs seconds.
+Gateways get no hints. They learn the recorded state from any seed or known node; see [below](#a-gateway-that-knew-half-of-a-move).
 
 ## An address no longer retires a node
 
@@ -40,6 +39,37 @@ was meant for another ID, and heartbeats and the controller dial again when anot
 Five of the next 600 seeds showed the converse. The heartbeats' connection reached the right node under an address that it had left, so the peer stayed live
 and hints were ignored, while Raft's connection went elsewhere. A heartbeat whose answer has another address now causes a new dial too. A relayed hint
 no longer replaces one that is being tried.
+
+## A gateway that knew half of a move
+
+`TestNodesRestartAtOtherAddresses/all_of_many_move` failed about once in 100 runs: writes had resumed, and then a get found no reachable leader.
+Logs of each commit and each poll showed the cause. The metadata shard records one address per version, here six versions from 1.48 s to 1.54 s.
+A gateway whose poll was at the one live seed took the first two or three, and so served some shards. But every poll goes to the next source, and that was an old
+address. It waited 2 s for that dial, and for the next one, while it had a working connection to a node with the newest state. Skipping the nodes whose dials fail
+did not help, because a dial fails only after 2 s, and seeds were never skipped.
+
+The fault did not need a move. Every dead seed hid every change of the cluster state, also of the configuration, for 2 s in each rotation.
+
+| Option | Verdict |
+| --- | --- |
+| Record all known addresses in one version | Not built. It shortens the 60 ms, but nodes can restart at any interval, and dead seeds would still hide changes |
+| Stay with a source until it fails | Not built. A source that is cut off from the metadata shard would keep the gateway on an old version |
+| Poll several sources at once | Not built. Each sends the whole shard map to every gateway |
+| Poll only connected sources | Not built. After a swap, a node's connection is closed as misrouted, so a source with a newer state might never have a turn |
+| **Keep the rotation, and cancel a poll whose source is not connected** | Chosen |
+
+A poll waits 20 ms for a connection. Then the gateway dials all seeds, and the first check that finds another source connected moves the poll there. The
+abandoned dial continues, so a distant source is connected at its next turn. A poll also moves when its connection leaves pings unanswered, and
+a failed poll is repeated at a connected source without a backoff. There is still one poll at a time, and no timer while its source is connected.
+
+| Test | Failures before | After |
+| --- | --- | --- |
+| `all_of_many_move` | 9 of 1,000 | 0 of 2,000, and 0 of 400 with the race detector |
+| `gateway.TestEachNewAddressArrivesPromptlyDespiteDeadSeeds` | 100 of 100 | 0 of 300 |
+| `gateway.TestGatewayFollowsMoveOfAllNodesThroughOneSeed` | 100 of 100 | 0 of 300 |
+
+1,049 simulation seeds with 558 address changes passed afterwards. Two delays remain. A connected source with an old state holds a poll for about 3 s.
+And a node that restarts at a new address can spend 1 s on a metadata voter's old address before it tries the hints, which is why the first version above took until 1.48 s.
 
 ## Measured
 
