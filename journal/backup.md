@@ -149,10 +149,12 @@ bucket, so a read of rows alone no longer starts at the bucket's first hash.
 
 Each fault was reproduced before its fix.
 
+- **A backup with a list whose key has a hash tag and more than 1,014 bytes could not be restored**, and the attempt left the cluster locked. An element's
+  sort key is the key plus 10 bytes, and a restore step applied the SDK's limit of 1,024 to it. Such backups are intact, and restore now.
 - A list that was imported over a string was written but hidden: the import exited with 0, and `LPOP` answered `WRONGTYPE`. The first guess was an
   ignored `WRONGTYPE` reply, but `KVGATE.LRESTORE` never gives one. Index 0 now deletes the key first, as `import-redis` does. A key can have both a
   list and SDK rows, so an export prints lists first, and an import never has both in one batch, where a retry could reorder them.
-- The import did ignore error replies, since a transaction with one has the code OK. By reading, only a `list_index` of 2^63 or more caused one. That is now an
+- The import did ignore error replies, since a transaction with one has the code OK. A `list_index` of 2^63 gave "Imported 1 rows" and no list. That is now an
   invalid line, and any error reply stops the import. `import-redis` already checked its replies.
 - A restore refused a target whose only data was an expired list. An idle shard's replicated time lags, and the command dropped the expired header but
   not its elements.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/kv/layout"
+	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -143,7 +144,14 @@ func (b *Batch) checkEntries(entries *wire.BackupEntries, hashRange *wire.HashRa
 		return namespaceID != wire.MetadataNamespaceID && len(key) <= wire.MaxKeyBytes && hashRange.Contains(wire.PartitionHash(key))
 	}
 	for _, entry := range entries.GetRows() {
-		if !isValidPartition(entry.NamespaceId, entry.PartitionKey) || len(entry.SortKey) > wire.MaxKeyBytes || len(entry.Value) > wire.MaxValueBytes ||
+		sortKey := entry.SortKey
+		if b.state.EntryVersion >= wire.EntryVersion3 && wire.IsListNamespace(entry.NamespaceId) {
+			// The position of an element does not count toward the limit.
+			if decoded := rediscmd.DecodeListRowKey(entry.PartitionKey, sortKey); decoded.IsElement {
+				sortKey = decoded.HeaderSortKey
+			}
+		}
+		if !isValidPartition(entry.NamespaceId, entry.PartitionKey) || len(sortKey) > wire.MaxKeyBytes || len(entry.Value) > wire.MaxValueBytes ||
 			entry.Version == 0 || entry.Version > b.state.LastVersion {
 			return wire.NewFailure(wire.CodeInvalidArgument, "the row with partition_key=%.100q, sort_key=%.100q and version=%d is invalid",
 				entry.PartitionKey, entry.SortKey, entry.Version)

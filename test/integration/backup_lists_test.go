@@ -35,7 +35,8 @@ func TestListsSurviveRestoreAndImport(t *testing.T) {
 	source, target, directory := startTransferCluster(t, 3, 2), startTransferCluster(t, 3, 3), t.TempDir()
 	source.runCommand("namespaces: [default, chat]\n", "config", "apply", "-")
 	target.runCommand("namespaces: [default, imported]\n", "config", "apply", "-")
-	keys := []string{"history", "{user}:a", "{user}:b", "\xff"}
+	// The last two keys have the maximum length, with and without a hash tag.
+	keys := []string{"history", "{user}:a", "{user}:b", "\xff", "{user}" + strings.Repeat("k", 1016), strings.Repeat("k", 1024)}
 	for _, key := range keys {
 		push := []byte("lpush " + key)
 		for index := range 2000 {
