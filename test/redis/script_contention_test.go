@@ -10,9 +10,14 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/localcluster"
+	"github.com/kiwave/kvgate/internal/resp"
 )
 
-var contentionCallCount = flag.Int("contention.calls", 10, "number of scripts per connection on the contended key")
+var (
+	contentionCallCount = flag.Int("contention.calls", 10, "number of scripts per connection on the contended key")
+	// This is off by default, because a busy machine can exceed the timeout.
+	usesDefaultTimeout = flag.Bool("contention.default-timeout", false, "run the contended scripts with the sidecar's default timeout")
+)
 
 const rateLimiterScript = `
 redis.call('set', KEYS[1], 0, 'EX', 1000, 'NX')
@@ -21,8 +26,12 @@ return {redis.call('incrby', KEYS[1], 1), redis.call('pttl', KEYS[1]), redis.cal
 // TestContendedScriptCountsEachCallOnce logs the rate and the latency, but does not check them.
 func TestContendedScriptCountsEachCallOnce(t *testing.T) {
 	t.Parallel()
+	options := localcluster.Options{SidecarCount: 2}
+	if *usesDefaultTimeout {
+		options.SidecarArgs = []string{"--timeout", resp.DefaultTimeout.String()}
+	}
 	var addresses []string
-	for _, node := range startCluster(t, localcluster.Options{SidecarCount: 2}).Manifest().Nodes {
+	for _, node := range startCluster(t, options).Manifest().Nodes {
 		if node.RedisAddress != "" {
 			addresses = append(addresses, node.RedisAddress)
 		}
