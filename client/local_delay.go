@@ -34,20 +34,18 @@ func (e *execution) findLocalSheddingLocked(now time.Time) admission.Shedding {
 	return e.core.local.controller.GetReport().Lookup(now, &e.ticket.Flow)
 }
 
-// recordLocalLoadLocked follows the decision on an execution's first frame. A healthy process reports only
-// the starts of its actions, from which the controller tells a surge from a pause.
+// recordLocalLoadLocked follows the decision on an execution's first frame. A healthy process reports every
+// stage too, because the controller must know the cost of a whole action when a burst begins.
 func (e *execution) recordLocalLoadLocked(now time.Time, callCount int) {
 	local := &e.core.local
 	local.scheduler.RecordCalls(callCount)
 	if e.action == nil || e.ticket.IsStandalone {
 		return
 	}
-	delay := local.scheduler.EstimateDelay(now)
-	isStrained := delay > 0 || local.controller.GetReport() != nil
-	if isStrained {
+	if delay := local.scheduler.EstimateDelay(now); delay > 0 || local.controller.GetReport() != nil {
 		local.controller.ObserveDelay(now, admission.Queue, delay)
 	}
-	if e.previous != nil && (isStrained || !e.ticket.InProgress) {
+	if e.previous != nil {
 		local.controller.RecordWork(now, &e.ticket, admission.Work{Calls: callCount, Timeout: e.deadline.Sub(now), Level: e.level})
 	}
 }

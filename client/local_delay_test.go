@@ -13,8 +13,9 @@ import (
 
 // fakeProcessor is one CPU with a FIFO queue.
 type fakeProcessor struct {
-	mutex  sync.Mutex
-	idleAt time.Time
+	mutex     sync.Mutex
+	idleAt    time.Time
+	peakDelay time.Duration
 }
 
 func (p *fakeProcessor) getDelay() time.Duration {
@@ -26,7 +27,7 @@ func (p *fakeProcessor) getDelay() time.Duration {
 func (p *fakeProcessor) runFor(cost time.Duration) {
 	p.mutex.Lock()
 	delay := max(time.Until(p.idleAt), 0) + cost
-	p.idleAt = time.Now().Add(delay)
+	p.idleAt, p.peakDelay = time.Now().Add(delay), max(p.peakDelay, delay)
 	p.mutex.Unlock()
 	time.Sleep(delay)
 }
@@ -71,6 +72,19 @@ func TestProcessShortOfCPUShedsOnlyNewActions(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		expectEqual(t, "refusals after the burst", offerActions(t, db, processor, 7*time.Millisecond, time.Second).refused.Load(), 0)
+	})
+}
+
+func TestHealthyProcessLearnsTheCostOfWholeActions(t *testing.T) {
+	runWithCluster(t, 2, client.Config{}, func(t *testing.T, _ *fakeCluster, db *client.Client) {
+		processor := &fakeProcessor{}
+		db.SetSchedulerDelay(processor.getDelay)
+		offerActions(t, db, processor, 7*time.Millisecond, 3*time.Second)
+		offerActions(t, db, processor, 800*time.Microsecond, time.Second)
+		// The delay is in virtual time. With the cost of only the first stage, it exceeds 150 ms.
+		if processor.peakDelay > 100*time.Millisecond {
+			t.Errorf("peakDelay=%s at the start of a burst, expected at most 100ms", processor.peakDelay)
+		}
 	})
 }
 
