@@ -10,11 +10,16 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/bench/target"
 	"github.com/kiwave/kvgate/internal/bench/workload"
 )
+
+// maxIdleWorkers bounds the stacks and buffers that outlast a burst. Every garbage collection scans them,
+// which would raise the latency that is measured after the burst.
+const maxIdleWorkers = 64
 
 var errActionTimeout = errors.New("the action exceeded action_timeout")
 
@@ -63,9 +68,11 @@ type runner struct {
 	startedAt   time.Time
 	pollerTimer *pollerTimer
 	// arrivals is unbuffered: a send succeeds only if a worker is idle.
-	arrivals    chan arrival
-	workers     sync.WaitGroup
-	workerCount int
+	arrivals               chan arrival
+	workers                sync.WaitGroup
+	workerCount, idleCount atomic.Int64
+	// actors has the buffers of the workers that have ended.
+	actors sync.Pool
 }
 
 // Run offers the schedule, waits for the last action and returns one summary per interval. If ctx
@@ -77,6 +84,7 @@ func Run(ctx context.Context, config Config) ([]*Summary, error) {
 	}
 	defer pollerTimer.close()
 	r := &runner{Config: config, startedAt: time.Now(), pollerTimer: pollerTimer, arrivals: make(chan arrival)}
+	r.actors.New = func() any { return r.Workload.NewActor(r.Target) }
 	dispatched := make(chan *interval, config.Schedule.TotalDuration()/config.Interval+1)
 	stop := make(chan struct{})
 	go func() {
@@ -158,21 +166,29 @@ func (r *runner) startAction(ctx context.Context, next arrival) {
 		return
 	default:
 	}
-	if r.workerCount >= r.MaxOutstanding {
+	if r.workerCount.Load() >= int64(r.MaxOutstanding) {
 		next.interval.endAction(func(summary *Summary) {
 			summary.OfferedCount++
 			summary.DroppedCount++
 		})
 		return
 	}
-	r.workerCount++
-	r.workers.Go(func() {
-		actor := r.Workload.NewActor(r.Target)
+	r.workerCount.Add(1)
+	r.workers.Go(func() { r.runWorker(ctx, next) })
+}
+
+// runWorker runs next, and further actions until maxIdleWorkers others are idle.
+func (r *runner) runWorker(ctx context.Context, next arrival) {
+	defer r.workerCount.Add(-1)
+	actor := r.actors.Get().(*workload.Actor)
+	defer r.actors.Put(actor)
+	for isOpen := true; isOpen; {
 		r.runAction(ctx, actor, next)
-		for next := range r.arrivals {
-			r.runAction(ctx, actor, next)
+		if isOpen = r.idleCount.Add(1) <= maxIdleWorkers; isOpen {
+			next, isOpen = <-r.arrivals
 		}
-	})
+		r.idleCount.Add(-1)
+	}
 }
 
 func (r *runner) runAction(ctx context.Context, actor *workload.Actor, next arrival) {

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"strconv"
 	"strings"
@@ -31,6 +32,8 @@ type Options struct {
 	// ReusesLatest sends each pipeline on the idle connection that was used last, as the pools of redis-py,
 	// go-redis and Jedis do. Otherwise the connections are used in rotation. It requires IsPipelined.
 	ReusesLatest bool
+	// NamesActions starts each pipeline with KVGATE.ACTION, which only a sidecar accepts.
+	NamesActions bool
 }
 
 // Target implements target.Target.
@@ -51,6 +54,8 @@ type job struct {
 	ctx      context.Context
 	requests []peer.Request
 	done     *sync.WaitGroup
+	// actionID is empty unless Options.NamesActions is set.
+	actionID []byte
 }
 
 // New returns a target that connects to address on demand.
@@ -115,9 +120,15 @@ type executor struct {
 	target   *Target
 	requests []peer.Request
 	done     sync.WaitGroup
+	actionID []byte
 }
 
-func (e *executor) BeginAction(ctx context.Context, _ int) context.Context { return ctx }
+func (e *executor) BeginAction(ctx context.Context, _ int) context.Context {
+	if e.target.options.NamesActions {
+		e.actionID = strconv.AppendUint(e.actionID[:0], rand.Uint64(), 16)
+	}
+	return ctx
+}
 
 func (e *executor) ExecuteStage(ctx context.Context, calls []target.Call) {
 	e.requests = peer.AppendRequests(e.requests[:0], calls)
@@ -127,7 +138,7 @@ func (e *executor) ExecuteStage(ctx context.Context, calls []target.Call) {
 	}
 	for start := 0; start < len(e.requests); start += jobSize {
 		e.done.Add(1)
-		e.target.submitJob(job{ctx, e.requests[start : start+jobSize], &e.done})
+		e.target.submitJob(job{ctx, e.requests[start : start+jobSize], &e.done, e.actionID})
 	}
 	e.target.pipelineCount.Add(uint64(len(e.requests) / jobSize))
 	e.done.Wait()
@@ -155,7 +166,12 @@ func (c *connection) executeJob(next job) {
 		}
 		return
 	}
-	err := c.sendRequests(next.ctx, next.requests)
+	err := c.sendJob(next)
+	if err == nil && len(next.actionID) > 0 {
+		var named target.Result
+		named, err = c.readResult()
+		err = errors.Join(err, named.Err)
+	}
 	for index := 0; index < len(next.requests) && err == nil; index++ {
 		next.requests[index].Call.Result, err = c.readResult()
 	}
@@ -165,22 +181,25 @@ func (c *connection) executeJob(next job) {
 	}
 }
 
-func (c *connection) sendRequests(ctx context.Context, requests []peer.Request) (err error) {
+func (c *connection) sendJob(next job) (err error) {
 	if c.socket == nil {
-		if c.socket, err = new(net.Dialer).DialContext(ctx, "tcp", c.address); err != nil {
+		if c.socket, err = new(net.Dialer).DialContext(next.ctx, "tcp", c.address); err != nil {
 			return err
 		}
 		c.reader = bufio.NewReaderSize(c.socket, 64<<10)
 	}
 	c.output = c.output[:0]
-	for _, request := range requests {
+	if len(next.actionID) > 0 {
+		c.output = rediscmd.AppendBulk(append(c.output, "*2\r\n$13\r\nKVGATE.ACTION\r\n"...), next.actionID)
+	}
+	for _, request := range next.requests {
 		if request.Call.Kind == target.Get {
 			c.output = rediscmd.AppendBulk(append(c.output, "*2\r\n$3\r\nGET\r\n"...), request.Key)
 		} else {
 			c.output = rediscmd.AppendBulk(rediscmd.AppendBulk(append(c.output, "*3\r\n$3\r\nSET\r\n"...), request.Key), request.Call.Value)
 		}
 	}
-	deadline, _ := ctx.Deadline()
+	deadline, _ := next.ctx.Deadline()
 	if err := c.socket.SetDeadline(deadline); err != nil {
 		return err
 	}

@@ -303,9 +303,9 @@ func mergeStreams(baseline, added []*load.Summary) []*load.Summary {
 
 func (r *burstRun) selectGroup(tenantIndex int, offset time.Duration) *load.Group {
 	switch sinceFirst := offset - r.burst.BaselineDuration; {
-	case sinceFirst < 0:
+	case offset < r.burst.getBaselineEnd():
 		return &r.tenants[tenantIndex].before
-	case int(sinceFirst/(r.burst.Duration+r.burst.Gap)) < r.burst.Count && sinceFirst%(r.burst.Duration+r.burst.Gap) < r.burst.Duration:
+	case sinceFirst >= 0 && int(sinceFirst/(r.burst.Duration+r.burst.Gap)) < r.burst.Count && sinceFirst%(r.burst.Duration+r.burst.Gap) < r.burst.Duration:
 		return &r.tenants[tenantIndex].during
 	default:
 		return nil

@@ -25,7 +25,9 @@ func dialBurstStore(ctx context.Context, cluster *kvgateCluster, spec *Spec) (ta
 	if err := checkPeerWorkload(&spec.Workload.Spec); err != nil {
 		return nil, err
 	}
-	return cluster.dialSidecar(resptarget.Options{ConnectionCount: spec.Burst.RedisConnections, IsPipelined: true, ReusesLatest: spec.Burst.RedisReusesLatest})
+	return cluster.dialSidecar(resptarget.Options{
+		ConnectionCount: spec.Burst.RedisConnections, IsPipelined: true, ReusesLatest: spec.Burst.RedisReusesLatest, NamesActions: spec.Burst.RedisNamesActions,
+	})
 }
 
 // clientSetup describes a set of clients. Client i belongs to the tenant named tenantPrefix followed

@@ -36,6 +36,7 @@ type BurstSpec struct {
 	HTTP              httptarget.Spec `yaml:"http"`
 	RedisConnections  int             `yaml:"redis_connections" range:"1,9000"`
 	RedisReusesLatest bool            `yaml:"redis_reuses_latest"`
+	RedisNamesActions bool            `yaml:"redis_names_actions"`
 	OwnCapacity       bool            `yaml:"own_capacity"`
 
 	Recovery RecoverySpec `yaml:"recovery"`
@@ -117,6 +118,12 @@ func (s *BurstSpec) getAddedClientKind() string { return cmp.Or(s.Source.ClientK
 
 func (s *BurstSpec) getAddedRate(capacity float64) float64 {
 	return cmp.Or(s.Source.Rate, (s.Load-s.BaselineLoad)*capacity)
+}
+
+// getBaselineEnd returns the end of the arrivals that give the baseline's latency. Later actions may still run when
+// the first burst begins, and its delays and refusals would raise the figure that they are compared with.
+func (s *BurstSpec) getBaselineEnd() time.Duration {
+	return s.BaselineDuration - min(s.BaselineDuration/4, time.Second)
 }
 
 // getEnd returns when the last burst and its slowdown have ended.

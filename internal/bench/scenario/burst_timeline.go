@@ -164,7 +164,7 @@ func (r *burstRun) buildReport(t *timeline) *report.Burst {
 		FrameCount:       framesAfter - framesBefore,
 	}, r.spec.MaxGeneratorLag)}
 
-	baselineEnd, during := t.countIntervals(r.burst.BaselineDuration), t.mergeBursts()
+	baselineEnd, during := t.countIntervals(r.burst.getBaselineEnd()), t.mergeBursts()
 	baseline := load.MergeSummaries(t.series[:baselineEnd])
 	baselineP99 := baseline.ActionPercentileMs(99)
 	// The percentiles of the whole run are infinite, because a burst has refused actions.

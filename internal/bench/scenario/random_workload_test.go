@@ -18,6 +18,7 @@ var (
 	usesHTTP          = flag.Bool("workloads.http", false, "send the workloads of batches over HTTP with action headers, which takes several times as long")
 	knownCapacity     = flag.Float64("workloads.capacity", 0, "the capacity that an earlier run of the seed found; 0 searches for it, which takes most of the time")
 	networkDelay      = flag.Duration("workloads.network-delay", 0, "the delay that every link adds in each direction")
+	usesFullPeriods   = flag.Bool("workloads.full-periods", false, "use the baseline, the recovery windows and the final period of the burst scenario, which takes about twice as long")
 	logsSeries        = flag.Bool("workloads.series", false, "print every interval of a random workload")
 )
 
@@ -74,6 +75,14 @@ func drawVirtualBurst(t *testing.T, seed uint64) (burst *virtualBurst, descripti
 		shape.Tenants.MultiTenantFraction, spec.Burst.Load, spec.Burst.Source.OwnTenant, frameFactor, bottleneck, burst.slowMachine)
 }
 
+func restoreFullPeriods(t *testing.T, spec *Spec) {
+	full, err := LoadSpec("burst")
+	if err != nil {
+		t.Fatal(err)
+	}
+	spec.Burst.BaselineDuration, spec.Burst.Recovery, spec.Duration = full.Burst.BaselineDuration, full.Burst.Recovery, full.Duration
+}
+
 // TestRandomWorkloadsRecover requires the mandatory bounds of every workload, and the targets of 95 in 100.
 func TestRandomWorkloadsRecover(t *testing.T) {
 	t.Parallel()
@@ -85,6 +94,9 @@ func TestRandomWorkloadsRecover(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			burst, description := drawVirtualBurst(t, seed)
 			burst.knownCapacity, burst.networkDelay = *knownCapacity, *networkDelay
+			if *usesFullPeriods {
+				restoreFullPeriods(t, burst.spec)
+			}
 			figures := burst.run(t)
 			t.Logf("RESULT %d %s | %s", seed, &figures, description)
 			if *logsSeries {

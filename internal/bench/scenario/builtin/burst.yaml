@@ -97,6 +97,8 @@ burst:
   redis_connections: 2048
   # Whether a pipeline takes the idle connection that was used last, instead of the next in rotation.
   redis_reuses_latest: false
+  # Whether each pipeline begins with KVGATE.ACTION.
+  redis_names_actions: false
   # Whether the capacity search uses client_kind instead of the SDK.
   own_capacity: false
 

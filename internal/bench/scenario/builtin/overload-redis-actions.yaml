@@ -1,0 +1,6 @@
+# overload-redis with clients that name their actions with KVGATE.ACTION.
+extends: overload-redis
+burst:
+  redis_names_actions: true
+  targets:
+    broken_action_ratio: {max: 0.01}
