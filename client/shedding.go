@@ -133,7 +133,7 @@ func (e *execution) recordSheddingLocked(now time.Time, answered *attempt, respo
 	// The level of an action in progress is that of the tenant that started it, which may be another.
 	if e.origin == 0 || e.origin == e.core.fleet.origin.Load() {
 		shedding := admission.Shedding{Level: load.GetShedLevel(), IsHotPartition: load.GetShedPartition() != 0}
-		e.core.fleet.advice.Record(now, answered.route.backend.Address(), &e.ticket, shedding)
+		e.core.fleet.advice.Record(now, answered.route.backend.Address(), &e.ticket, shedding, load.GetStorageShedLevel())
 	}
 	if response.Failure != nil || e.ticket.InProgress {
 		return

@@ -140,3 +140,21 @@ func TestResumedActionKeepsItsAdmissionUntilItsCallsAreSpent(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusalForStorageIsNotRepeatedOnAnotherGateway(t *testing.T) {
+	for storageLevel, expectedCount := range map[float32]int{0: 2, 8: 1} {
+		runWithCluster(t, 2, client.Config{}, func(t *testing.T, cluster *fakeCluster, db *client.Client) {
+			cluster.setResponder(func(receivedRequest) *wire.Response {
+				return &wire.Response{
+					Failure: wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, "shed"),
+					Load:    &wire.Load{ShedLevel: 8, StorageShedLevel: storageLevel, IsShed: true},
+				}
+			})
+			ctx, err := client.ResumeAction(t.Context(), wire.EncodeAction(&wire.Request{ActionId: admission.MakeActionID(0.5)}))
+			requireNoError(t, err)
+			_, err = db.Get(ctx, newKey(0))
+			expectError(t, err, client.ErrOverloaded)
+			expectEqual(t, "requests", len(cluster.getRequests()), expectedCount)
+		})
+	}
+}

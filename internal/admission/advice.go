@@ -8,9 +8,9 @@ import (
 )
 
 // Advice remembers the levels that gateways returned to one client, so that it refuses a new action
-// without sending. A level counts only as far as the last two distinct gateways agree, so that one
-// overloaded gateway does not keep the client from using the others. A level fades within
-// ReportLifetime, and actions of low rank always pass and renew it.
+// without sending. A gateway's own level counts only as far as the last two distinct gateways agree, so that one
+// overloaded gateway does not keep the client from using the others. The storage nodes' level counts at once.
+// A level fades within ReportLifetime, and actions of low rank always pass and renew it.
 //
 // The zero value is empty. It is safe for concurrent use, and takes no lock while empty.
 type Advice struct {
@@ -26,7 +26,11 @@ type adviceKey struct {
 	isStandalone bool
 }
 
-type adviceEntry struct{ latest, previous gatewayLevel }
+type adviceEntry struct {
+	latest, previous gatewayLevel
+	// storageLevel arrived with latest.
+	storageLevel float32
+}
 
 type gatewayLevel struct {
 	gateway    string
@@ -38,8 +42,8 @@ func (g *gatewayLevel) getLevel(now time.Time) float32 {
 	return fadeLevel(g.level, now.Sub(g.receivedAt))
 }
 
-// Record stores what gateway returned in its answer to ticket.
-func (a *Advice) Record(now time.Time, gateway string, ticket *Ticket, shedding Shedding) {
+// Record stores what gateway returned in its answer to ticket. storageLevel is the part of shedding.Level that every gateway applies.
+func (a *Advice) Record(now time.Time, gateway string, ticket *Ticket, shedding Shedding, storageLevel float32) {
 	if !(shedding.Level > 0) && !a.isActive.Load() {
 		return
 	}
@@ -66,7 +70,7 @@ func (a *Advice) Record(now time.Time, gateway string, ticket *Ticket, shedding 
 	if entry.latest.gateway != gateway {
 		entry.previous = entry.latest
 	}
-	entry.latest = gatewayLevel{gateway, shedding.Level, now}
+	entry.latest, entry.storageLevel = gatewayLevel{gateway, shedding.Level, now}, storageLevel
 }
 
 func (a *Advice) sweepLocked(now time.Time) {
@@ -94,7 +98,8 @@ func (a *Advice) Lookup(now time.Time, ticket *Ticket) Shedding {
 		entry = a.entries[key]
 	}
 	if entry != nil {
-		shedding.Level = min(entry.latest.getLevel(now), entry.previous.getLevel(now))
+		confirmedLevel := max(entry.previous.getLevel(now), fadeLevel(entry.storageLevel, now.Sub(entry.latest.receivedAt)))
+		shedding.Level = min(entry.latest.getLevel(now), confirmedLevel)
 	}
 	return shedding
 }

@@ -163,8 +163,8 @@ func TestAdviceNeedsTwoGatewaysAndSeparatesHotPartition(t *testing.T) {
 	hot, other := &Ticket{Flow: Flow{Tenant: 1, Partition: 7}}, &Ticket{Flow: Flow{Tenant: 1, Partition: 8}}
 	for _, gateway := range []string{"first", "first", "second"} {
 		expectBetween(t, "level before two gateways agree", float64(advice.Lookup(modelEpoch, hot).Level), 0, 0)
-		advice.Record(modelEpoch, gateway, hot, Shedding{Level: 3, IsHotPartition: true})
-		advice.Record(modelEpoch, gateway, other, Shedding{})
+		advice.Record(modelEpoch, gateway, hot, Shedding{Level: 3, IsHotPartition: true}, 0)
+		advice.Record(modelEpoch, gateway, other, Shedding{}, 0)
 	}
 	expectBetween(t, "level of the hot partition", float64(advice.Lookup(modelEpoch, hot).Level), 3, 3)
 	expectBetween(t, "level of another partition", float64(advice.Lookup(modelEpoch, other).Level), 0, 0)

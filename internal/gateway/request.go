@@ -120,7 +120,7 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 	shedding, timeout := g.judgeTicket(now, view, &e.ticket, request.Operations), e.deadline.Sub(now)
 	if cause, refusal := g.findRefusal(now, &e.ticket, shedding, timeout); refusal != nil {
 		e.countRefusals(cause, callCount)
-		load := e.addShedding(g.getLoad(now), view, shedding.advised)
+		load := e.addShedding(g.getLoad(now), view, shedding)
 		// An action in progress that only this gateway refuses can continue on another.
 		load.IsShed = cause == causeStorage || cause == causeOverload && !e.ticket.InProgress
 		return &wire.Response{Failure: refusal, Load: load}

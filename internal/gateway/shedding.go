@@ -69,13 +69,15 @@ type verdict struct {
 	own, applied admission.Shedding
 	// advised is what the client may apply to further requests of the flow, whatever their keys.
 	advised admission.Shedding
+	// storageLevel is the part of advised.Level that every gateway applies.
+	storageLevel float32
 }
 
 // judgeTicket combines the levels of the gateway and of the storage nodes. A named action can reach any node
 // later, so all of them count. For a standalone request, only those that lead the shards of operations do.
 func (g *Gateway) judgeTicket(now time.Time, view *view, ticket *admission.Ticket, operations []*wire.Operation) verdict {
 	own := g.admission.GetReport().Lookup(now, &ticket.Flow)
-	result := verdict{own, own, own}
+	result := verdict{own, own, own, 0}
 	if now.Sub(g.startedAt) >= time.Duration(g.storageSheddingUntil.Load()) {
 		return result
 	}
@@ -87,7 +89,7 @@ func (g *Gateway) judgeTicket(now time.Time, view *view, ticket *admission.Ticke
 		}
 	}
 	if !ticket.IsStandalone {
-		return verdict{own, own.Max(highest), own.Max(highest)}
+		return verdict{own, own.Max(highest), own.Max(highest), highest.Level}
 	}
 	previousNode := noNode
 	for _, operation := range operations {
@@ -95,7 +97,7 @@ func (g *Gateway) judgeTicket(now time.Time, view *view, ticket *admission.Ticke
 			result.applied, previousNode = result.applied.Max(view.nodes[nodeIndex].report.Load().Lookup(now, &ticket.Flow)), nodeIndex
 		}
 	}
-	if result.advised = own.Max(lowest); result.applied.IsHotPartition {
+	if result.advised, result.storageLevel = own.Max(lowest), lowest.Level; result.applied.IsHotPartition {
 		result.advised = result.applied
 	}
 	return result
@@ -146,11 +148,11 @@ func (e *execution) describeAction(request *wire.Request) {
 func (e *execution) buildLoad(now time.Time) *wire.Load {
 	g := e.gateway
 	view := g.view.Load()
-	return e.addShedding(g.getLoad(now), view, g.judgeTicket(now, view, &e.ticket, e.request.Operations).advised)
+	return e.addShedding(g.getLoad(now), view, g.judgeTicket(now, view, &e.ticket, e.request.Operations))
 }
 
-func (e *execution) addShedding(load *wire.Load, view *view, advised admission.Shedding) *wire.Load {
-	if load.ShedLevel = advised.Level; advised.IsHotPartition {
+func (e *execution) addShedding(load *wire.Load, view *view, shedding verdict) *wire.Load {
+	if load.ShedLevel, load.StorageShedLevel = shedding.advised.Level, shedding.storageLevel; shedding.advised.IsHotPartition {
 		load.ShedPartition = e.ticket.Partition
 	}
 	if !e.ticket.InProgress && !e.ticket.IsStandalone {

@@ -31,8 +31,8 @@ func TestGatewayDecidesOncePerActionForAllStorageNodes(t *testing.T) {
 			return <-c.startCall(header)
 		}
 		c.update(func() { c.loads = map[uint64]*wire.Load{1: newRefusingLoad(t, "heavy")} })
-		if level := call(&wire.Request{Tenant: "heavy", ActionId: 1}, newGet(1)).Load.GetShedLevel(); level < 6 {
-			t.Errorf("shed_level=%v, expected the level of node 1", level)
+		if load := call(&wire.Request{Tenant: "heavy", ActionId: 1}, newGet(1)).Load; load.GetShedLevel() < 6 || load.GetStorageShedLevel() < 6 {
+			t.Errorf("load=%v, expected the level of node 1 in shed_level and storage_shed_level", load)
 		}
 		// The action could reach node 1 later, so it does not start on node 2.
 		refused := call(&wire.Request{Tenant: "heavy", ActionId: 1}, newPut(2, "refused"))

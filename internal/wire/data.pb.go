@@ -1487,6 +1487,8 @@ type Load struct {
 	QueueDelayUs     uint32                 `protobuf:"varint,2,opt,name=queue_delay_us,json=queueDelayUs,proto3" json:"queue_delay_us,omitempty"`
 	// From a gateway under overload: the fraction exp(-shed_level) of new actions like this request's is admitted.
 	ShedLevel float32 `protobuf:"fixed32,3,opt,name=shed_level,json=shedLevel,proto3" json:"shed_level,omitempty"`
+	// The part of shed_level that storage nodes ask for, and that every gateway therefore applies.
+	StorageShedLevel float32 `protobuf:"fixed32,11,opt,name=storage_shed_level,json=storageShedLevel,proto3" json:"storage_shed_level,omitempty"`
 	// If not 0, shed_level applies only to the actions that start on the partition with this hash.
 	ShedPartition uint64 `protobuf:"fixed64,4,opt,name=shed_partition,json=shedPartition,proto3" json:"shed_partition,omitempty"`
 	// From a gateway, in answer to an action's first request: a reference to the caller's tenant. On a secure
@@ -1566,6 +1568,13 @@ func (x *Load) GetQueueDelayUs() uint32 {
 func (x *Load) GetShedLevel() float32 {
 	if x != nil {
 		return x.ShedLevel
+	}
+	return 0
+}
+
+func (x *Load) GetStorageShedLevel() float32 {
+	if x != nil {
+		return x.StorageShedLevel
 	}
 	return 0
 }
@@ -2167,12 +2176,13 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x11.kvgate.v1.ResultR\aresults\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.kvgate.v1.ResultR\afailure\x12#\n" +
 	"\x04load\x18\x03 \x01(\v2\x0f.kvgate.v1.LoadR\x04load\x12<\n" +
-	"\rread_evidence\x182 \x03(\v2\x17.kvgate.v1.ReadEvidenceR\freadEvidence\"\x9d\x05\n" +
+	"\rread_evidence\x182 \x03(\v2\x17.kvgate.v1.ReadEvidenceR\freadEvidence\"\xcb\x05\n" +
 	"\x04Load\x12+\n" +
 	"\x11outstanding_calls\x18\x01 \x01(\rR\x10outstandingCalls\x12$\n" +
 	"\x0equeue_delay_us\x18\x02 \x01(\rR\fqueueDelayUs\x12\x1d\n" +
 	"\n" +
-	"shed_level\x18\x03 \x01(\x02R\tshedLevel\x12%\n" +
+	"shed_level\x18\x03 \x01(\x02R\tshedLevel\x12,\n" +
+	"\x12storage_shed_level\x18\v \x01(\x02R\x10storageShedLevel\x12%\n" +
 	"\x0eshed_partition\x18\x04 \x01(\x06R\rshedPartition\x12#\n" +
 	"\raction_origin\x18\a \x01(\x06R\factionOrigin\x12'\n" +
 	"\x0fadmission_level\x18\n" +

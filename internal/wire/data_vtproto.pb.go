@@ -382,6 +382,7 @@ func (m *Load) CloneVT() *Load {
 	r.OutstandingCalls = m.OutstandingCalls
 	r.QueueDelayUs = m.QueueDelayUs
 	r.ShedLevel = m.ShedLevel
+	r.StorageShedLevel = m.StorageShedLevel
 	r.ShedPartition = m.ShedPartition
 	r.ActionOrigin = m.ActionOrigin
 	r.AdmissionLevel = m.AdmissionLevel
@@ -1105,6 +1106,9 @@ func (this *Load) EqualVT(that *Load) bool {
 		return false
 	}
 	if this.AdmissionLevel != that.AdmissionLevel {
+		return false
+	}
+	if this.StorageShedLevel != that.StorageShedLevel {
 		return false
 	}
 	if this.ClusterId != that.ClusterId {
@@ -2415,6 +2419,12 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x61
 	}
+	if m.StorageShedLevel != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.StorageShedLevel))))
+		i--
+		dAtA[i] = 0x5d
+	}
 	if m.AdmissionLevel != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.AdmissionLevel))))
@@ -3278,6 +3288,9 @@ func (m *Load) SizeVT() (n int) {
 		n += 2
 	}
 	if m.AdmissionLevel != 0 {
+		n += 5
+	}
+	if m.StorageShedLevel != 0 {
 		n += 5
 	}
 	if m.ClusterId != 0 {
@@ -6309,6 +6322,17 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.AdmissionLevel = float32(math.Float32frombits(v))
+		case 11:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageShedLevel", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.StorageShedLevel = float32(math.Float32frombits(v))
 		case 12:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
@@ -10136,6 +10160,17 @@ func (m *Load) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.AdmissionLevel = float32(math.Float32frombits(v))
+		case 11:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageShedLevel", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.StorageShedLevel = float32(math.Float32frombits(v))
 		case 12:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
