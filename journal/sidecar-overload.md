@@ -149,3 +149,16 @@ Each run searched for its own capacity. The targets are a goodput of 0.5, 1% of 
   action. In the first, p99 then varied from 20 to 170 ms, with the storage nodes at 77 to 97% of their CPUs.
 - A trace of the collector in another run, at 1,300 actions/s, shows the likely cause of both. In the process of the generator and the SDK, a collection took 10 to 19 ms before the burst, 100 to 216 ms during it, and 33 to 50 ms until the load
   ended. The generator keeps every worker that a burst has started, with its buffers. That run passed with a goodput of 0.76, and the build before this page's later changes reached 0.57 at the same rate and hedged 0.16%. Ending idle workers was not tried.
+
+## The SDK underestimated an action's cost
+
+A healthy process reported only first requests. In a trace of `overload-starved-client`, a burst began with a cost of 105 calls and 4 stages for actions of 300 calls and 12 stages,
+and the level fell to 0 while five times the capacity arrived. The process now reports every stage, which takes the controller's lock for each frame. That cost was not measured.
+
+| | First requests only | Every stage |
+| --- | --- | --- |
+| Peak scheduler delay in virtual time, 20 and 40 runs | 155 to 168 ms | 62 to 72 ms |
+| Admitted p99, one shortened run each at `--rate 1200` on busy cores | 1,646 ms | 1,097 ms |
+| Hedged calls in those runs | 0.24% | 0 |
+
+Those runs were too short to show a recovery. The generator now also ends its idle workers, because its collections took 9 to 15 ms before a burst and 78 to 93 ms after it. The effect of that was not measured.
