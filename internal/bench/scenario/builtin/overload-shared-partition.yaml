@@ -7,9 +7,6 @@ workload:
   tenants: {count: 0, multi_tenant_fraction: 0}
   get_mix: {settings: 33, sessions: 8, counters: 3, absent: 14, shared: 9, flags: 33}
 burst:
-  # Merged single calls get cheaper as they queue, so the servers can complete over 4 times the capacity.
-  # At 5 times, a burst would saturate them only part of the time.
-  load: 10
   targets:
     goodput_over_control: {min: 0.8}
     broken_action_ratio: {max: 0.01}
