@@ -12,8 +12,8 @@ import (
 
 const callsPerAction = 300
 
-// runActionBenchmark times actions against a loopback gateway that answers every read at once.
-func runActionBenchmark(b *testing.B, runAction func(context.Context, *client.Client, []client.Key)) {
+// dialNullGateway returns a client of a loopback gateway that answers every read at once.
+func dialNullGateway(b *testing.B) *client.Client {
 	results := slices.Repeat([]*wire.Result{{Value: make([]byte, 100), Version: 1}}, callsPerAction)
 	handleControl := newFakeCluster().newHandler("benchmark")
 	address, stop := serveOnLoopback(func(call *transport.Call) {
@@ -25,10 +25,15 @@ func runActionBenchmark(b *testing.B, runAction func(context.Context, *client.Cl
 		exitOnError(err)
 		call.Reply(&wire.Response{Results: results[:len(request.Operations)]})
 	})
-	defer stop()
+	b.Cleanup(stop)
 	db, err := client.Dial(b.Context(), client.Config{Seeds: []string{address}})
 	requireNoError(b, err)
-	defer db.Close()
+	b.Cleanup(func() { _ = db.Close() })
+	return db
+}
+
+func runActionBenchmark(b *testing.B, runAction func(context.Context, *client.Client, []client.Key)) {
+	db := dialNullGateway(b)
 	keys := make([]client.Key, callsPerAction)
 	for index := range keys {
 		keys[index] = newKey(index)
@@ -59,5 +64,25 @@ func BenchmarkActionAsGoroutines(b *testing.B) {
 			_, err := db.Get(ctx, keys[index])
 			exitOnError(err)
 		})
+	})
+}
+
+// BenchmarkConcurrentFrames times one frame of one call, which is the worst case for the client's shared mutexes.
+func BenchmarkConcurrentFrames(b *testing.B) {
+	const stageCount, goroutinesPerCPU = 12, 64
+	db, key := dialNullGateway(b), newKey(0)
+	b.SetParallelism(goroutinesPerCPU)
+	b.ResetTimer()
+	b.RunParallel(func(iterations *testing.PB) {
+		var batch client.Batch
+		batch.Get(key)
+		for iterations.Next() {
+			ctx := client.WithAction(context.Background())
+			for stageIndex := 0; stageIndex == 0 || stageIndex < stageCount && iterations.Next(); stageIndex++ {
+				results, err := db.Do(ctx, &batch)
+				exitOnError(err)
+				exitOnError(results[0].Err)
+			}
+		}
 	})
 }
