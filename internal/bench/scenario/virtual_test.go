@@ -218,7 +218,7 @@ func (v *virtualBurst) measureBurst(ctx context.Context, cluster *sim.Cluster, r
 	during := measured.mergeBursts()
 	figures.series = measured.series
 	figures.quiet, figures.added = load.MergeSummaries(measured.selectBursts(baseline, 0)), load.MergeSummaries(measured.selectBursts(added, 0))
-	figures.baselineP99Ms = load.MergeSummaries(baseline[:measured.countIntervals(r.burst.BaselineDuration)]).ActionPercentileMs(99)
+	figures.baselineP99Ms = load.MergeSummaries(baseline[:measured.countIntervals(r.burst.getBaselineEnd())]).ActionPercentileMs(99)
 	figures.measured = &burstMeasurement{timeline: measured, baseline: baseline, added: added, report: &report.Burst{BaselineP99Ms: report.Figure(figures.baselineP99Ms)}}
 	figures.recoverySeconds = measured.computeRecoverySeconds(figures.baselineP99Ms)
 	figures.goodputRatio, figures.brokenRatio = during.PerSecond(during.SucceededCount)/figures.capacity, during.BrokenRatio()
