@@ -290,3 +290,15 @@ func TestMakeActionIDInvertsTheRank(t *testing.T) {
 		expectBetween(t, "rank", convertToRank(MakeActionID(rank)), rank-1e-9, rank+1e-9)
 	}
 }
+
+func TestFlowGrowsByItsAdmittedTrafficWhileWindowsHaveLowWeight(t *testing.T) {
+	const actionsPerSecond, actionCost, windowWeight = 200, 50, 0.05
+	table, ticket := flowTable{tenants: map[uint64]*tenantMeter{}}, &Ticket{Flow: Flow{Tenant: 1}}
+	for range actionsPerSecond * 5 {
+		table.record(ticket, actionCost, 1, windowWeight)
+		table.decay(flowDecay{offered: 1, admitted: computeDecay(time.Second/actionsPerSecond, flowTimeConstant), usual: 1})
+	}
+	flow := table.findTenant(ticket.Tenant).flows[ticket.getPriorityIndex()]
+	expectBetween(t, "arrival rate over the admitted one", flow.arrivalRate/actionsPerSecond, 0.95, 1.05)
+	expectBetween(t, "demand over the admitted one", flow.demand/actionsPerSecond/actionCost, 0.95, 1.05)
+}

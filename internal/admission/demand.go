@@ -46,7 +46,7 @@ type demandMeter struct {
 	arrivalRate, arrivalCount, arrivalSeconds float64
 	// excessArrivals is a decaying count of the actions beyond usualArrivalRate.
 	usualArrivalRate, excessArrivals float64
-	actionCost                       float64
+	actionCost, stageCount           float64
 	// admitted and completedCalls decay with rateTimeConstant. throughput is the cost of the completed calls.
 	admitted                                     traffic
 	completedCalls, outstandingCalls, throughput float64
@@ -54,9 +54,7 @@ type demandMeter struct {
 
 func (d *demandMeter) getDemand() float64 { return d.arrivalRate * d.actionCost }
 
-func (d *demandMeter) getStageCount() float64 {
-	return max(d.recent.requests, 1) / max(d.recent.actions, 1)
-}
+func (d *demandMeter) getStageCount() float64 { return max(d.stageCount, 1) }
 
 // closeWindow ages every sum by elapsed, and the usual rate by usualDecay. weight is Controller.windowWeight.
 func (d *demandMeter) closeWindow(elapsed time.Duration, weight, usualDecay, outstandingCalls float64) {
@@ -66,6 +64,9 @@ func (d *demandMeter) closeWindow(elapsed time.Duration, weight, usualDecay, out
 		actionCost := d.recent.cost / d.recent.starts
 		d.actionCost = actionCost + max(d.actionCost-actionCost, 0)*recentDecay
 	}
+	// The stage count falls slowly for the same reason. It would otherwise raise the targets just as a burst begins.
+	stageCount := min(max(d.recent.requests, 1)/max(d.recent.actions, 1), maxStageCount)
+	d.stageCount = stageCount + max(d.stageCount-stageCount, 0)*computeDecay(elapsed, usualTimeConstant)
 	d.admitted.accumulate(rateDecay, window)
 	d.completedCalls = max(d.completedCalls*rateDecay+window.calls+d.outstandingCalls-outstandingCalls, 0)
 	d.throughput = d.completedCalls / rateTimeConstant.Seconds() * d.admitted.cost / max(d.admitted.calls, 1)

@@ -15,17 +15,26 @@ type flowMeter struct {
 	demand, arrivalRate float64
 	// These follow both while nothing is shed.
 	usualDemand, usualArrivalRate float64
+	// These count only the admitted traffic, and ignore Controller.windowWeight.
+	admittedDemand, admittedRate float64
 }
 
 func (m *flowMeter) add(other *flowMeter) {
 	m.demand, m.usualDemand = m.demand+other.demand, m.usualDemand+other.usualDemand
 	m.arrivalRate, m.usualArrivalRate = m.arrivalRate+other.arrivalRate, m.usualArrivalRate+other.usualArrivalRate
+	m.admittedDemand, m.admittedRate = m.admittedDemand+other.admittedDemand, m.admittedRate+other.admittedRate
 }
 
-func (m *flowMeter) decay(factor, usualFactor float64) {
-	m.demand, m.arrivalRate = m.demand*factor, m.arrivalRate*factor
-	m.usualDemand += (m.demand - m.usualDemand) * (1 - usualFactor)
-	m.usualArrivalRate += (m.arrivalRate - m.usualArrivalRate) * (1 - usualFactor)
+// flowDecay has the factors by which one window shrinks the sums of a flowMeter.
+type flowDecay struct{ offered, admitted, usual float64 }
+
+// decay keeps the offered traffic at or above the admitted one. Otherwise a spared flow could burst
+// unmeasured, because the queue that it builds lowers the weight of every window.
+func (m *flowMeter) decay(factors flowDecay) {
+	m.admittedDemand, m.admittedRate = m.admittedDemand*factors.admitted, m.admittedRate*factors.admitted
+	m.demand, m.arrivalRate = max(m.demand*factors.offered, m.admittedDemand), max(m.arrivalRate*factors.offered, m.admittedRate)
+	m.usualDemand += (m.demand - m.usualDemand) * (1 - factors.usual)
+	m.usualArrivalRate += (m.arrivalRate - m.usualArrivalRate) * (1 - factors.usual)
 }
 
 func (m *flowMeter) computeArrivalGrowth() float64 { return m.arrivalRate / (m.usualArrivalRate + 1) }
@@ -60,14 +69,14 @@ type tenantMeter struct {
 }
 
 // decay returns the demand that remains.
-func (t *tenantMeter) decay(factor, usualFactor float64) (demand float64) {
-	t.startCount, t.usage = t.startCount*factor, t.usage*factor
+func (t *tenantMeter) decay(factors flowDecay) (demand float64) {
+	t.startCount, t.usage = t.startCount*factors.offered, t.usage*factors.offered
 	for index := range t.flows {
 		flow := &t.flows[index]
 		if flow.demand == 0 {
 			continue
 		}
-		if flow.decay(factor, usualFactor); flow.demand < 1.0/minSampleCount {
+		if flow.decay(factors); flow.demand < 1.0/minSampleCount {
 			*flow = flowMeter{}
 		}
 		demand += flow.demand
@@ -88,7 +97,7 @@ type flowTable struct {
 
 // record counts an admitted request that stands for offeredCount offered ones.
 func (t *flowTable) record(ticket *Ticket, cost, starts, offeredCount float64) {
-	sample := &flowMeter{demand: cost * offeredCount, arrivalRate: starts * offeredCount}
+	sample := &flowMeter{demand: cost * offeredCount, arrivalRate: starts * offeredCount, admittedDemand: cost, admittedRate: starts}
 	t.total.add(sample)
 	hasPartition := ticket.Partition != 0 && ticket.Partition != runningKey
 	if hasPartition && t.partitions[ticket.Partition%partitionBucketCount].record(ticket, sample, &t.total, starts) {
@@ -119,15 +128,15 @@ func (t *flowTable) isConfigured(key uint64) bool {
 }
 
 // decay ages every sum. If the table is full, it frees at least half of it, so that a new burst gets a meter at once.
-func (t *flowTable) decay(factor, usualFactor float64) {
-	t.total.decay(factor, usualFactor)
+func (t *flowTable) decay(factors flowDecay) {
+	t.total.decay(factors)
 	for index := range t.partitions {
-		t.partitions[index].decay(factor, usualFactor, &t.total)
+		t.partitions[index].decay(factors, &t.total)
 	}
-	t.overflow.decay(factor, usualFactor)
+	t.overflow.decay(factors)
 	isFull := len(t.tenants) >= maxTenants
 	for key, tenant := range t.tenants {
-		if demand := tenant.decay(factor, usualFactor); demand == 0 || isFull && demand < 2*t.total.demand/maxTenants && !t.isConfigured(key) {
+		if demand := tenant.decay(factors); demand == 0 || isFull && demand < 2*t.total.demand/maxTenants && !t.isConfigured(key) {
 			t.overflow.flows.add(&tenant.flows)
 			delete(t.tenants, key)
 		}

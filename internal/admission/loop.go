@@ -34,6 +34,8 @@ func (c *Controller) closeDueWindowLocked(now time.Time) {
 	c.closeDemandWindowsLocked(elapsed, isHealthy)
 	if !c.isOverloaded && !c.config.Disabled && c.detectOverloadLocked(elapsed) {
 		c.isOverloaded, c.lastSheddingAt = true, now
+		// The usual rate has followed the start of this overload, which would hide the next one. That of the flows lags behind it.
+		c.demand.usualArrivalRate = min(c.demand.usualArrivalRate, c.flows.total.usualArrivalRate)
 	}
 	c.maxLinkDelay = c.computeMaxLinkDelayLocked()
 	var report *Report
@@ -84,7 +86,8 @@ func (c *Controller) closeDemandWindowsLocked(elapsed time.Duration, isHealthy b
 	// The actions that were admitted under a correction keep arriving for a while.
 	c.windowWeight = math.Pow(c.windowWeight, computeDecay(elapsed, 2*delayTimeConstant))
 	c.demand.closeWindow(elapsed, c.windowWeight, usualDecay, float64(outstandingCalls))
-	c.flows.decay(math.Pow(computeDecay(elapsed, flowTimeConstant), c.windowWeight), usualDecay)
+	decay := computeDecay(elapsed, flowTimeConstant)
+	c.flows.decay(flowDecay{offered: math.Pow(decay, c.windowWeight), admitted: decay, usual: usualDecay})
 }
 
 // computeLevelsLocked admits the capacity times the target over the delay. That is the rate of a window

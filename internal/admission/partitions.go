@@ -35,10 +35,10 @@ func (b *partitionBucket) record(ticket *Ticket, sample, total *flowMeter, start
 	return b.isCulprit
 }
 
-func (b *partitionBucket) decay(factor, usualFactor float64, total *flowMeter) {
-	b.all.decay(factor, usualFactor)
-	b.candidate.decay(factor, 1)
-	b.votes, b.startCount = b.votes*factor, b.startCount*factor
+func (b *partitionBucket) decay(factors flowDecay, total *flowMeter) {
+	b.all.decay(factors)
+	b.candidate.decay(flowDecay{offered: factors.offered, admitted: factors.admitted, usual: 1})
+	b.votes, b.startCount = b.votes*factors.offered, b.startCount*factors.offered
 	b.classify(total)
 }
 

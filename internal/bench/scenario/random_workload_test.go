@@ -114,3 +114,24 @@ func TestRandomWorkloadsRecover(t *testing.T) {
 		t.Errorf("%d of %d workloads missed a recovery within 2 s or a goodput of 0.9, expected at most 1 in 20", missCount, *workloadCount)
 	}
 }
+
+// In both workloads the gateways are the bottleneck, and all tenants burst to 10 times the capacity. Each burst
+// begins while the estimates of the usual load still include the one before.
+func TestRepeatedBurstsBreakFewActions(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("a workload takes minutes with the race detector")
+	}
+	for seed, capacity := range map[uint64]float64{3093: 268, 3199: 320} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			burst, _ := drawVirtualBurst(t, seed)
+			spec := burst.spec
+			spec.Burst.Capacity, spec.Burst.BaselineDuration, spec.Duration = capacity, 3*time.Second, time.Second
+			spec.Burst.Count, spec.Burst.Duration, spec.Burst.Gap = 3, 2500*time.Millisecond, 3500*time.Millisecond
+			result := burst.run(t)
+			expectFigure(t, "broken_action_ratio", result.brokenRatio, 0, 0.01)
+			expectFigure(t, "burst_goodput_ratio", result.goodputRatio, 0.9, 3)
+		})
+	}
+}
