@@ -132,7 +132,7 @@ func (s *session) tryStartSegment() bool {
 	predecessor := s.sequences.current.latestSegment
 	s.latestSegment, s.sequences.current.latestSegment = started, started
 	s.acquireWorkspace()
-	go func() {
+	s.server.segmentWorkers.startTask(func() {
 		defer close(started.done)
 		defer s.server.segmentMemory.Release(sizeBytes)
 		if started.err = executor.runSegment(predecessor, owned.pending, stream); started.err != nil {
@@ -141,7 +141,7 @@ func (s *session) tryStartSegment() bool {
 		}
 		owned.resetPending()
 		workspacePool.Put(owned)
-	}()
+	})
 	return true
 }
 

@@ -80,7 +80,8 @@ type Server struct {
 	scheduler    scriptScheduler
 	actions      *actionTable
 	// segmentMemory has maxSegmentBytes.
-	segmentMemory *semaphore.Weighted
+	segmentMemory  *semaphore.Weighted
+	segmentWorkers *workerPool
 	// admission watches how long clients wait for their replies.
 	admission *admission.Controller
 	// waitingCount is the number of connections that wait for the executor.
@@ -104,7 +105,7 @@ func NewServer(executor Executor, options Options) *Server {
 	s := &Server{executor: executor, limiter: connlimit.New(options.MaxConnections), options: options, startedAt: time.Now(), sessions: map[*session]struct{}{}}
 	s.admission, s.fingerprints = admission.New(admission.Config{}), newFingerprintTable()
 	s.actions, s.segmentMemory = newActionTable(), semaphore.NewWeighted(maxSegmentBytes)
-	s.scripts = newScriptCache()
+	s.scripts, s.segmentWorkers = newScriptCache(), newWorkerPool()
 	options.ResponsePool.AddEvictor(s.evictSlowReaders)
 	return s
 }
@@ -183,6 +184,7 @@ func (s *Server) Close() {
 }
 
 func (s *Server) stop(interrupt func(net.Conn)) {
+	s.segmentWorkers.stop()
 	s.mutex.Lock()
 	s.isStopping.Store(true)
 	listeners := s.listeners
