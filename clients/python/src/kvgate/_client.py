@@ -6,6 +6,7 @@ from typing import Any, Self
 import hiredis
 import redis
 import redis.asyncio
+from redis.driver_info import DriverInfo
 
 from ._action import DEFAULT_TIMEOUT, get_action
 from ._errors import convert_error
@@ -15,6 +16,8 @@ DEFAULT_URL = "redis://127.0.0.1:6379"
 # The sidecar answers at the deadline. Its reply may take this many more seconds to arrive.
 _REPLY_MARGIN = 0.25
 _CONNECTION_ERRORS = (redis.ConnectionError, redis.TimeoutError, redis.InvalidResponse, OSError)
+# By default each connection parses redis-py's metadata and sends CLIENT SETINFO, and a burst opens hundreds.
+_DEFAULT_OPTIONS: dict[str, Any] = {"driver_info": DriverInfo(name="", lib_version="")}
 
 
 def _encode_commands(commands: list[Command]) -> list[bytes]:
@@ -62,7 +65,8 @@ class Client:
 
     def __init__(self, url: str = DEFAULT_URL, **options: Any) -> None:
         # The action's deadline bounds only the wait for a reply. socket_timeout bounds connecting and sending.
-        self._pool: Any = redis.ConnectionPool.from_url(url, **{"socket_timeout": DEFAULT_TIMEOUT, **options})
+        options = {**_DEFAULT_OPTIONS, "socket_timeout": DEFAULT_TIMEOUT, **options}
+        self._pool: Any = redis.ConnectionPool.from_url(url, **options)
 
     def run(self, stage: Stage) -> None:
         """Run `stage` in the current action. If a call fails, raise its KvgateError; the others may have applied."""
@@ -108,7 +112,7 @@ class AsyncClient:
     """A client for one event loop. `options` are those of redis.asyncio.ConnectionPool."""
 
     def __init__(self, url: str = DEFAULT_URL, **options: Any) -> None:
-        self._pool: Any = redis.asyncio.ConnectionPool.from_url(url, **options)
+        self._pool: Any = redis.asyncio.ConnectionPool.from_url(url, **{**_DEFAULT_OPTIONS, **options})
 
     async def run(self, stage: Stage) -> None:
         """Run `stage` in the current action. If a call fails, raise its KvgateError; the others may have applied."""
