@@ -156,8 +156,14 @@ Each fault was reproduced before its fix.
   list and SDK rows, so an export prints lists first, and an import never has both in one batch, where a retry could reorder them.
 - The import did ignore error replies, since a transaction with one has the code OK. A `list_index` of 2^63 gave "Imported 1 rows" and no list. That is now an
   invalid line, and any error reply stops the import. `import-redis` already checked its replies.
+- An `import-redis` that was interrupted inside a large list left its first parts. If the source deleted the key before the next run, that run
+  exited with 0 and the truncated list stayed. The checkpoint now names such keys before their first write.
 - A restore refused a target whose only data was an expired list. An idle shard's replicated time lags, and the command dropped the expired header but
   not its elements.
+
+Two runs on `kvgate dev` had 1,508 lists, among them one of 498,000 elements and one of 4 MiB elements, and a writer that rotated 12,000 elements between two
+lists. Storage nodes were killed six times during two concurrent exports. The earlier build's had 9,283 and 8,993 of those elements, and the new build's had all, in
+order. In the second run, a backup, a restore and an import were each interrupted, resumed and run through two or three kills, and every list and expiry time was equal.
 
 ## One retry loop
 

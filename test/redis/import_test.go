@@ -63,6 +63,7 @@ func TestImportRedis(t *testing.T) {
 		"names the keys that it skips":          testSkippedKeys,
 		"resumes after a failure":               testImportResumption,
 		"selects a database and a pattern":      testImportSelection,
+		"leaves no part of an interrupted key":  testInterruptedKey,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newImportFixture(t, cluster)) })
 	}

@@ -1,11 +1,13 @@
 package redisimport
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strconv"
 
 	"github.com/google/renameio/v2"
@@ -31,7 +33,10 @@ type checkpoint struct {
 	// RunID identifies the source's process. Each process orders its keys differently, so Cursor holds for no other.
 	RunID  string `json:"run_id"`
 	Cursor string `json:"cursor"`
+	// Result counts the keys before Cursor.
 	Result
+	// UnfinishedKeys has the keys after Cursor of which the destination may have only the first parts.
+	UnfinishedKeys [][]byte `json:"unfinished_keys,omitempty"`
 }
 
 func (i *importer) loadCheckpoint(runID string) error {
@@ -46,17 +51,34 @@ func (i *importer) loadCheckpoint(runID string) error {
 	switch err := json.Unmarshal(content, &saved); {
 	case err != nil:
 		return fmt.Errorf("%s: %w: %w", i.CheckpointPath, ErrForeignCheckpoint, err)
-	case saved.Cursor == firstCursor:
+	case saved.Cursor == firstCursor && len(saved.UnfinishedKeys) == 0:
 		// That run failed on its first page, so there is no progress to protect.
 	case saved.Job != i.checkpoint.Job:
 		return fmt.Errorf("%s: %w: it has %+v, expected %+v", i.CheckpointPath, ErrForeignCheckpoint, saved.Job, i.checkpoint.Job)
 	case runID == "" || saved.RunID != runID:
+		i.checkpoint.UnfinishedKeys = saved.UnfinishedKeys
 		i.ReportNotice(fmt.Sprintf("starting again, because the source has run_id=%q and the checkpoint has %q", runID, saved.RunID))
 	default:
 		i.checkpoint = saved
 		i.ReportNotice(fmt.Sprintf("resuming after %d copied and %d skipped keys", saved.CopiedCount, saved.SkippedCount))
 	}
 	return nil
+}
+
+// markKeys saves whether keys are unfinished, which they are from before their first write until after their last.
+func (i *importer) markKeys(keys [][]byte, isUnfinished bool) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.checkpoint.UnfinishedKeys = slices.DeleteFunc(i.checkpoint.UnfinishedKeys, func(listed []byte) bool {
+		return slices.ContainsFunc(keys, func(key []byte) bool { return bytes.Equal(key, listed) })
+	})
+	if isUnfinished {
+		i.checkpoint.UnfinishedKeys = append(i.checkpoint.UnfinishedKeys, keys...)
+	}
+	return i.saveCheckpoint()
 }
 
 func (i *importer) saveCheckpoint() error {

@@ -5,12 +5,14 @@
 //   - Keys are written by Redis commands, so they are stored as a sidecar would store them.
 //   - Copying a key replaces it, so any part of the work can be repeated.
 //   - A checkpoint is saved only after every key before its cursor is acknowledged or reported as skipped.
+//   - A key of several transactions is in the checkpoint before its first one, so a finished import leaves no partial key unreported.
 //   - No error or checkpoint contains a password.
 package redisimport
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"sync"
@@ -18,6 +20,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kiwave/kvgate/internal/backup"
+	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // keysPerWorker is the number of keys that one SCAN requests for each worker.
@@ -48,9 +52,11 @@ type importer struct {
 	sender   backup.Sender
 	progress *backup.Progress
 
-	mutex sync.Mutex
-	// checkpoint.Result is guarded by mutex while workers run.
+	// mutex guards the following fields while workers run.
+	mutex      sync.Mutex
 	checkpoint checkpoint
+	// result includes the current page.
+	result Result
 }
 
 // Import copies every key that exists on the source from start to end. It continues from the checkpoint
@@ -71,7 +77,7 @@ func Import(ctx context.Context, sender backup.Sender, options Options, progress
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
-	return i.checkpoint.Result, err
+	return i.result, err
 }
 
 func (i *importer) copyDatabase(ctx context.Context, connections []sourceConnection) error {
@@ -86,7 +92,12 @@ func (i *importer) copyDatabase(ctx context.Context, connections []sourceConnect
 		return err
 	}
 	i.progress.StartPhase("copying")
+	i.result = i.checkpoint.Result
+	if err := i.replaceUnfinishedKeys(ctx, connections); err != nil {
+		return err
+	}
 	for {
+		i.checkpoint.Result, i.checkpoint.UnfinishedKeys = i.result, nil
 		// The first save finds an unwritable path before anything is copied.
 		if err := i.saveCheckpoint(); err != nil {
 			return err
@@ -102,9 +113,26 @@ func (i *importer) copyDatabase(ctx context.Context, connections []sourceConnect
 			return os.Remove(i.CheckpointPath)
 		}
 		if i.Match == "*" {
-			i.progress.SetFraction(min(float64(i.checkpoint.CopiedCount+i.checkpoint.SkippedCount)/float64(max(server.keyCount, 1)), 1))
+			i.progress.SetFraction(min(float64(i.result.CopiedCount+i.result.SkippedCount)/float64(max(server.keyCount, 1)), 1))
 		}
 	}
+}
+
+// replaceUnfinishedKeys deletes what an interrupted run may have copied in part, and copies those keys again.
+// The scan alone would miss a key that the source has deleted since.
+func (i *importer) replaceUnfinishedKeys(ctx context.Context, connections []sourceConnection) error {
+	var keys []string
+	for _, key := range i.checkpoint.UnfinishedKeys {
+		deletion := rediscmd.NewWriteTransaction(key, [][]byte{[]byte("del"), key})
+		if _, err := i.sender.SendOperations(ctx, i.Namespace, []*wire.Operation{deletion}); err != nil {
+			return fmt.Errorf("delete the partial copy of key=%.200q: %w", key, err)
+		}
+		keys = append(keys, string(key))
+	}
+	err := i.copyPage(ctx, connections, keys)
+	// The scan counts these keys when it returns them again.
+	i.result.CopiedCount = i.checkpoint.CopiedCount
+	return err
 }
 
 // copyPage gives each key to one worker, because the parts of two copies of a long list must not interleave.
@@ -127,10 +155,10 @@ func (i *importer) recordEntry(finished *entry) {
 	defer i.mutex.Unlock()
 	switch {
 	case finished.err == nil:
-		i.checkpoint.CopiedCount++
+		i.result.CopiedCount++
 		i.progress.AddCounts(finished.countData())
 	case !errors.Is(finished.err, errKeyRemoved):
-		i.checkpoint.SkippedCount++
+		i.result.SkippedCount++
 		i.ReportNotice(finished.describeSkip())
 	}
 }

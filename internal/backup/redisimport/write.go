@@ -28,6 +28,7 @@ type transaction struct {
 // writeEntries sends one transaction of each unfinished key per round, so the parts of a key apply in order.
 func (i *importer) writeEntries(ctx context.Context, entries []*entry) error {
 	var rounds [][]transaction
+	var multipartKeys [][]byte
 	for _, current := range selectReadable(entries) {
 		if current.err = current.validateContent(); current.hasFailed() {
 			continue
@@ -37,7 +38,13 @@ func (i *importer) writeEntries(ctx context.Context, entries []*entry) error {
 				rounds = append(rounds, nil)
 			}
 			rounds[index] = append(rounds[index], transaction{current, operation})
+			if index == 1 {
+				multipartKeys = append(multipartKeys, []byte(current.key))
+			}
 		}
+	}
+	if err := i.markKeys(multipartKeys, true); err != nil {
+		return err
 	}
 	for _, round := range rounds {
 		for round = slices.DeleteFunc(round, func(t transaction) bool { return t.entry.hasFailed() }); len(round) > 0; {
@@ -49,7 +56,7 @@ func (i *importer) writeEntries(ctx context.Context, entries []*entry) error {
 	for _, current := range entries {
 		i.recordEntry(current)
 	}
-	return nil
+	return i.markKeys(multipartKeys, false)
 }
 
 func (i *importer) sendTransactions(ctx context.Context, transactions []transaction) error {
