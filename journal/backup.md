@@ -170,3 +170,10 @@ order. In the second run, a backup, a restore and an import were each interrupte
 Calls to storage nodes ignored `retry_after` and gave up at `deadline_exceeded`, and imports did neither. No reason was found, so both use one loop. Two
 differences remain as its parameters. Calls to storage nodes refresh their own routes. They also do not count overload toward the timeout, because
 the command's other ranges can hold all 16 snapshots of a node. An import has a low priority, so overload could refuse it forever.
+
+## The speed of import-redis
+
+A million strings took 32 to 35 s on 4 vCPUs. In a fourth run of 33 s, the storage nodes used 92 s of CPU time, the command 17 s, Valkey 6 s and the gateways 4 s.
+In 8 s of one node's profile, 62% was `loadKey`: a `SET` of an absent key looks for a string, a list header and a hash field in Pebble, on every replica. Nothing was changed.
+
+Buffering partitions did not slow the export of those keys: 0.6 to 0.8 s in six runs, against 0.8 to 1.4 s before. The earlier build ran first in each pair, and its three slowest runs were the first after an import.
