@@ -80,6 +80,7 @@ func Open(directory string, options Options) (*Engine, error) {
 		return nil, fmt.Errorf("rewrite the manifests: %w", err)
 	}
 	e.pacer = newPacer(e.pressure, options.CPUCount)
+	e.pacer.countGCPauses = options.CountGCPauses
 	scheduler := newCompactionScheduler(e.health)
 	e.pebbleOptions = newPebbleOptions(options, e.health, e.pacer, scheduler)
 	// The database holds its own reference.

@@ -41,6 +41,8 @@ type Options struct {
 	MinFreeBytes int64
 	// CPUCount is the number of CPUs that flushes and compactions share with requests. The default is GOMAXPROCS.
 	CPUCount int
+	// CountGCPauses, if set, lets flushes and compactions yield the CPUs to the garbage collector.
+	CountGCPauses func() uint64
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 	// OnFailure is called at most once, with corruption or an I/O error that stops the store. It may

@@ -14,6 +14,9 @@ const (
 
 	// minBackgroundRate is the budget of a store that only serves reads, in bytes per second and CPU.
 	minBackgroundRate = 1 << 20
+
+	// gcYieldTime spans one phase of a garbage collection, marking or sweeping, on a node with two CPUs.
+	gcYieldTime = 30 * time.Millisecond
 )
 
 // A pacer gives flushes and compactions one budget of bytes, in proportion to the current write rate. They
@@ -27,6 +30,8 @@ type pacer struct {
 	callCount, committedBytes atomic.Int64
 	// waiterCount counts the calls that wait for a flush, and compactionWaiterCount those that wait for a compaction.
 	waiterCount, compactionWaiterCount atomic.Int64
+	// countGCPauses may be nil.
+	countGCPauses func() uint64
 	// writes is used only by advance.
 	writes writeMeter
 }
@@ -114,9 +119,26 @@ type pacedFile struct {
 	vfs.File
 	pacer   *pacer
 	isFlush bool
+	// gcPauseCount is the count at the previous write, or 0.
+	gcPauseCount uint64
+}
+
+// yieldToGC sleeps when a phase of a garbage collection has started since the previous write, so that requests compete
+// with only one of the two (journal/burst.md). Frequent collections cannot starve a job: its debt lifts the budget.
+func (f *pacedFile) yieldToGC() {
+	p := f.pacer
+	if p.countGCPauses == nil {
+		return
+	}
+	previousCount := f.gcPauseCount
+	f.gcPauseCount = p.countGCPauses()
+	if previousCount != 0 && f.gcPauseCount != previousCount && p.budget.Limit() != rate.Inf && !p.isUrgent(f.isFlush) {
+		time.Sleep(gcYieldTime)
+	}
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
+	f.yieldToGC()
 	f.pacer.waitForBudget(len(data), f.isFlush)
 	return f.File.Write(data)
 }
