@@ -30,4 +30,65 @@ Each figure is from one run on CPUs that other work shared.
 The first Node run was limited by its own processes, where no server sees the queue. The packages still have no shedding of their own.
 
 The guess that one program of 27 `HGET` would be cheaper than 27 gets was wrong. Each made three dependent cache lookups, in 30% of a storage node's CPU time.
-The gain of the last row is within the noise of those runs. The [final runs](../docs/benchmarks.md#chat-backends) had quieter CPUs, and no arm without that change, which is not merged.
+The gain of the last row is within the noise of those runs. That prefetch is commit 71dddde, and c316980 replaced it.
+
+## Backends written from the docs alone
+
+A Python and a Node backend were written from the README and the guides, without reading the product's source or the examples. Each action made about 300 calls:
+a rate limiter, a session, a history list and 10 stages of 30 fields. A checker compared every response with a model, and every user's history and counter at the end.
+It ran 10 users, then 1,500 at once, then killed a storage node, then returned to 10, for 5 s each. The storage nodes and gateways shared one vCPU.
+
+| Finding | Fix |
+| --- | --- |
+| The guide named `set`, `expire` and `hset` without their arguments | It has the signatures |
+| In Node, the guess `set(key, value, "EX", 1800)` stored a session without a TTL and reported success. `expire(key, 60, "NX")` likewise dropped its option, so a rate limit would never reset under steady traffic | Both throw a `TypeError`, as do `{ EX: 1800 }` and `hset(key, field, value)` |
+
+The Python guesses were right. No run had a wrong response, a lost write or a repeated one.
+
+| Code | Backend | Succeeded in the burst | With a node killed | Failures other than a first-stage refusal |
+| --- | --- | --- | --- | --- |
+| Before the changes below | Python | 1,009 | 2,416 | In the burst: 56 refusals and 111 unknown outcomes at the last stage, and 52 timeouts |
+| | Node | 1,207 | 1,891 | None at the last stage; the checker did not tell the earlier stages apart |
+| After them, two runs | Python | 1,722 and 1,606 | 2,417 and 3,126 | None |
+| | Node | 1,536 and 2,650 | 2,597 and 3,489 | None |
+
+The first Python run's actions took up to their whole deadline of 2 s. Its cause was not isolated: admission control also changed between the two sets, and so did the placement of the sidecar.
+
+## Reads of several rows
+
+With the first prefetch, cached Redis reads still took 17.6% of the servers' CPU time in a burst, and the SDK's gets 5.4%. The SDK's gets load their partition after a miss and are then
+looked up under one lock. A Redis program looked up each field in the cache of single rows, and `LRANGE` missed after every push, because a commit adds no row to that cache.
+
+The shares below are from `perf` over the burst of `test/chat`, one run each. They vary much less than goodput does.
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| One lookup for up to 32 fields, strings or elements, a load of the partition after a miss, and one validation of a repeated command and key | Cached reads, share of the servers' CPU | 17.6% | 9.4 to 11.0% |
+| | Reads that missed the caches | 4.2% | 2.2 to 4.4% |
+| | Of the first row, decoding programs | 2.7% | 1.5 to 1.6% |
+| Reuse the goroutines of segments | Stack growth, share of the sidecar's CPU | 7.0 to 8.1% | 0.2%, plus 1.3% for the pool |
+| Python: no `CLIENT SETINFO`, for which redis-py parses its package metadata on every connection | CPU per new connection, three runs | 0.90 to 0.98 ms | 0.28 to 0.31 ms |
+
+- The type check still reads the list header, once per program and key instead of once per command. It cannot be dropped, because a list hides the fields that other interfaces write under its key.
+- A first version let the store keep the machine's sort keys. A command that fails with `WRONGTYPE` leaves its row untaken, and a later command then overwrote the key of that row,
+  which could have returned another field's value. The store now copies the keys.
+- Merging `HGET` into `HMGET` in the packages was not built, since batching belongs in the sidecar.
+
+What remains is mostly batching. Through six backend processes the stages reach the servers spread out, so system calls take 26 to 29% of the servers' CPU, against 17 to 23% with the SDK
+in one process. The Go backend, which has no sidecar, loses about as much goodput. In one run the first 500 ms of the burst finished 288 actions with the SDK, 50 with Python and 28 with Node.
+
+## Goodput
+
+Actions per second at an offered 2,000, in the order of the runs. The machine's load average was 24 to 37 on 32 vCPUs. No action was broken in any run.
+"Without" is the same commit without the first prefetch and the two server changes above.
+
+| Client | The three rounds of the [table](../docs/benchmarks.md#chat-backends) | Six more rounds | Their action p99 at 150 actions/s, median |
+| --- | --- | --- | --- |
+| Go SDK | 551, 618, 672 | 592, 559, 994, 538, 516, 577 | 60 ms |
+| Go backend | 516, 508, 743 | | |
+| Python | 520, 659, 548 | 589, 523, 545, 451, 379, 619 | 66 ms |
+| Python, without | | 434, 654, 414, 433, 444, 409 | 595 ms |
+| Node | 543, 544, 576 | 599, 717, 595, 632, 544, 449 | 82 ms |
+| Node, without | | 546, 598, 509, 384, 369, 329 | 397 ms |
+
+Earlier single rounds of the first change alone gave Python 0.81 and Node 0.69 of the SDK's 1,058 actions/s, under `perf`.
