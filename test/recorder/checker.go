@@ -227,6 +227,12 @@ var plantedViolations = []struct {
 	{"renewed initial TTL", "initial-ttl", matchPromise("initial-ttl"), incrementFirstValue},
 	{"incomplete range", "scan-range", matchPromise("scan-range"), incrementFirstValue},
 	{"key missing from SCAN", "key-listing", matchPromise("key-listing"), incrementFirstValue},
+	{"torn HMGET", "atomic-hmget", matchPromise("atomic-hmget"), incrementFirstValue},
+	{"torn LRANGE", "atomic-lrange", matchPromise("atomic-lrange"), incrementFirstValue},
+	{"older field later in a pipeline", "read-pipeline", matchPromise("read-pipeline"), incrementFirstValue},
+	{"torn transaction of reads", "read-transaction", matchPromise("read-transaction"), incrementFirstValue},
+	{"missing WRONGTYPE", "key-type", matchPromise("key-type"), incrementFirstValue},
+	{"stale hash", "linearizability", func(e *event) bool { return e.Kind == kindRead && e.Protocol == "profile" && e.Order > 4 }, func(e *event) { e.Order = 1 }},
 }
 
 func isListRead(e *event) bool { return e.Protocol == "list" && len(e.Values) > 2 }

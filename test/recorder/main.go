@@ -150,7 +150,7 @@ func printTimeline(events []event) {
 func runMode() (failureCount int) {
 	switch *mode {
 	case "check":
-		return printVerdict(loadHistory())
+		return printVerdict(loadHistoryWithExport())
 	case "timeline":
 		_, events := loadHistory()
 		printTimeline(events)

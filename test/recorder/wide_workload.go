@@ -227,6 +227,11 @@ func (r *recorder) runWideWorkload(bulkContext context.Context) {
 	repeatAction(ctx, 12, 30*time.Millisecond, r.sendAction)
 	repeatAction(ctx, 4, 10*time.Millisecond, r.readUsers)
 	repeatAction(ctx, 8, 4*time.Millisecond, func() { r.readGuardedKeys(rand.N(guardCount)) })
+	repeatAction(ctx, 6, 10*time.Millisecond, r.readProfilesInPipeline)
+	repeatAction(ctx, 4, 10*time.Millisecond, func() { r.readProfileInTransaction(r.getProfile(pickProfileIndex(profileCount))) })
+	for index := range profileWriterCount {
+		group.Go(func() { r.writeProfiles(ctx, index) })
+	}
 	repeatAction(bulkContext, *bulkWorkerCount, 20*time.Millisecond, r.writeBulkValue)
 	repeatAction(bulkContext, 2, 20*time.Millisecond, func() { partition, sortKey := r.pickBulkKey(); r.readKeys(r.sdk, partition, sortKey) })
 	for index := range guardCount {

@@ -330,12 +330,14 @@ func (r *recorder) getLedger(writerIndex int, ledgerIndex int64) string {
 	return r.getPartition("ledger", int(ledgerIndex)*ledgerCount+writerIndex)
 }
 
+func formatLedgerKey(order int64) string { return fmt.Sprintf("%04d", order) }
+
 // appendLedgers puts the keys 1 to ledgerLength of one partition after another, each once.
 func (r *recorder) appendLedgers(ctx context.Context, writerIndex int) {
 	for ; ; r.ledgerIndexes[writerIndex].Add(1) {
 		partition := r.getLedger(writerIndex, r.ledgerIndexes[writerIndex].Load())
 		for order := int64(1); order <= ledgerLength; order++ {
-			w := write{operation: "put", partition: partition, sortKeys: []string{fmt.Sprintf("%04d", order)}, value: strconv.FormatInt(order, 10)}
+			w := write{operation: "put", partition: partition, sortKeys: []string{formatLedgerKey(order)}, value: strconv.FormatInt(order, 10)}
 			if _, isApplied := r.writeUntilApplied(ctx, w, partition, order); !isApplied {
 				return
 			}
@@ -537,14 +539,19 @@ func (r *recorder) runWorkload(ctx context.Context) {
 	group.Wait()
 }
 
-// readBack reads every key after the last write, and then repeats or resolves a sample of the writes.
-func (r *recorder) readBack() {
+func (r *recorder) collectWrittenKeys() map[string]bool {
 	keySet := map[string]bool{}
 	for _, e := range r.events {
 		if e.Kind == kindWrite {
 			keySet[e.Key] = true
 		}
 	}
+	return keySet
+}
+
+// readBack reads every key after the last write, and then repeats or resolves a sample of the writes.
+func (r *recorder) readBack() {
+	keySet := r.collectWrittenKeys()
 	tasks := make(chan func() bool, len(keySet)+len(r.samples))
 	for key := range keySet {
 		tasks <- func() bool {
@@ -554,6 +561,8 @@ func (r *recorder) readBack() {
 				return r.scanLedger(partition)
 			case sortKey == "list":
 				return r.readList(partition, 0)
+			case sortKey == "profile":
+				return r.readProfileInTransaction(partition)
 			case sortKey == "queue":
 				// runQueue has popped every element.
 				return true
