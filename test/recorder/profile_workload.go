@@ -17,6 +17,8 @@ const (
 	profileCount, profileWriterCount, profileFieldCount, profileListLength = 600, 6, 40, 50
 	// fieldOffset times a field's index is added to its value, so that the value of another field is a wrong generation.
 	fieldOffset = 1_000_000
+	// The busy profiles follow the others. Their frequent writes and long reads make a commit during a read likely.
+	busyProfileCount, busyCommandCount = 2, 300
 )
 
 func (r *recorder) getProfile(index int) string {
@@ -55,11 +57,11 @@ func (p profileProtocol) sendWrite(ctx context.Context, w write) reply {
 	return convertRedisReply(replies[len(replies)-1])
 }
 
-// writeProfiles is the only writer of the profiles whose index modulo profileWriterCount is writerIndex.
-func (r *recorder) writeProfiles(ctx context.Context, writerIndex int) {
+// writeProfiles must be the only writer of the profiles that pickIndex returns.
+func (r *recorder) writeProfiles(ctx context.Context, interval time.Duration, pickIndex func() int) {
 	generations := map[string]int64{}
-	for ; ctx.Err() == nil; time.Sleep(rand.N(40 * time.Millisecond)) {
-		partition := r.getProfile(pickProfileIndex(profileCount/profileWriterCount)*profileWriterCount + writerIndex)
+	for ; ctx.Err() == nil; time.Sleep(rand.N(2 * interval)) {
+		partition := r.getProfile(pickIndex())
 		generation := generations[partition] + 1
 		result, _ := r.executeWrite(profileProtocol{r.redis}, write{operation: "put", partition: partition, sortKeys: []string{"profile"}, value: strconv.FormatInt(generation, 10)})
 		result.Order = generation
@@ -109,7 +111,7 @@ func decodeGenerations(command []any, rows []row) (generations []int64) {
 func (r *recorder) addProfileRead(promise, partition string, start, end time.Duration, generations []int64) {
 	r.addEvent(event{Kind: kindRead, Key: partition + "/profile", Protocol: "profile", Start: start, End: end, Order: generations[0]})
 	if len(generations) > 1 {
-		r.addComparison(kindEqual, promise, partition, generations...)
+		r.addComparison(kindEqual, promise, partition, append([]int64{generations[0]}, slices.Compact(generations[1:])...)...)
 	}
 }
 
@@ -146,9 +148,9 @@ func (r *recorder) readProfilesInPipeline() {
 }
 
 // readProfileInTransaction requires all commands to return one generation, and the key "variant" to have that generation's type.
-func (r *recorder) readProfileInTransaction(partition string) bool {
+func (r *recorder) readProfileInTransaction(partition string, commandCount int) bool {
 	var commands [][]any
-	for range 2 + rand.N(1+rand.N(50)) {
+	for range commandCount {
 		commands = append(commands, pickProfileRead(partition))
 	}
 	variantIndex := -1

@@ -228,9 +228,16 @@ func (r *recorder) runWideWorkload(bulkContext context.Context) {
 	repeatAction(ctx, 4, 10*time.Millisecond, r.readUsers)
 	repeatAction(ctx, 8, 4*time.Millisecond, func() { r.readGuardedKeys(rand.N(guardCount)) })
 	repeatAction(ctx, 6, 10*time.Millisecond, r.readProfilesInPipeline)
-	repeatAction(ctx, 4, 10*time.Millisecond, func() { r.readProfileInTransaction(r.getProfile(pickProfileIndex(profileCount))) })
+	repeatAction(ctx, 4, 10*time.Millisecond, func() {
+		r.readProfileInTransaction(r.getProfile(pickProfileIndex(profileCount)), 2+rand.N(1+rand.N(50)))
+	})
 	for index := range profileWriterCount {
-		group.Go(func() { r.writeProfiles(ctx, index) })
+		pickIndex := func() int { return pickProfileIndex(profileCount/profileWriterCount)*profileWriterCount + index }
+		group.Go(func() { r.writeProfiles(ctx, 20*time.Millisecond, pickIndex) })
+	}
+	for index := range busyProfileCount {
+		group.Go(func() { r.writeProfiles(ctx, time.Millisecond, func() int { return profileCount + index }) })
+		repeatAction(ctx, 2, 10*time.Millisecond, func() { r.readProfileInTransaction(r.getProfile(profileCount+index), busyCommandCount) })
 	}
 	repeatAction(bulkContext, *bulkWorkerCount, 20*time.Millisecond, r.writeBulkValue)
 	repeatAction(bulkContext, 2, 20*time.Millisecond, func() { partition, sortKey := r.pickBulkKey(); r.readKeys(r.sdk, partition, sortKey) })

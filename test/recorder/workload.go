@@ -562,7 +562,7 @@ func (r *recorder) readBack() {
 			case sortKey == "list":
 				return r.readList(partition, 0)
 			case sortKey == "profile":
-				return r.readProfileInTransaction(partition)
+				return r.readProfileInTransaction(partition, profileFieldCount)
 			case sortKey == "queue":
 				// runQueue has popped every element.
 				return true
