@@ -238,3 +238,41 @@ through `go:linkname`. Its effect on recovery time was not measured.
 **Page faults in the block cache.** An execution trace showed reads that faulted in huge pages inside `calloc` while the cache grew. Each new part of the C heap is now prefaulted.
 In two alternating pairs of 8 s traces on 8 busy vCPUs, calls above 2 ms fell from 88 and 86 to 2 and 5. Those runs also prefaulted the heap's first part, which the final code omits to keep idle nodes small.
 This can lower the baseline p99, and with it the limit for recovery. It does not address the late peaks.
+
+## Yielding to collections through a public API
+
+`runtime/metrics` counts the collector's stop-the-world pauses, which occur when marking starts and when sweeping starts. A paced job now sleeps 30 ms when that count has changed since its previous block.
+That replaces the `go:linkname` of ca5c439 and its limit on the share of time, because a job that falls behind raises the debt, which lifts the budget.
+
+**Where the CPU time goes.** `perf` sampled the storage nodes in two runs of `burst` with 16 gateways and two CPUs per node. The figures are ms per node in 250 ms.
+
+| | Requests and Raft | Applying | Flushes and table writes | Compactions | Marking and sweeping |
+| --- | --- | --- | --- | --- | --- |
+| Before the burst | 288, 290 | 45, 46 | 19, 18 | 0, 0 | 3.8, 3.8 |
+| After it | 259, 273 | 48, 48 | 28, 27 | 43, 41 | 5.5, 5.3 |
+
+The scenario's baseline has no compaction at all, and the period after the burst is never without one. One collection then costs about 23 ms of marking and 19 ms of sweeping, every 2 s on each node.
+It was in 7 of the 10 slowest intervals of the first run, and in all 8 of the second.
+
+**Variants**, which alternated every 3 s within a run at a constant load, on a busy machine. The figures are the median, the 90th and the 97th percentile of the action p99 of about 120 intervals, in ms.
+
+| Variant | On disk | On a tmpfs |
+| --- | --- | --- |
+| No yielding to collections | 63, 102, 157 | 49, 80, 101 |
+| 30 ms for each phase (kept) | 57, 95, 112 | 48, 64, 72 |
+| A job calls `sched_yield` until that returns within 10 µs, or until it is 300 ms behind its budget | 63, 106, 155 | 48, 69, 95 |
+| The same, with a sleep of 1 ms between two calls | 64, 116, 182 | 54, 73, 82 |
+
+The last two were meant to confine compactions to idle CPU time, whatever causes the queue. They did not lower the median, and were not committed.
+
+**Alternating runs of `burst`** on an idle 32-vCPU machine at `--rate 1534`, with 45 s after the burst, did not show that this is enough. They still had the generator's idle workers.
+
+| | Recovery, s | Intervals above 1.5 times the baseline | Baseline p99, ms |
+| --- | --- | --- | --- |
+| b03fbb0 | 0.75, never, never | 0, 25, 13 | 60, 39, 31 |
+| With yielding | Never in all three | 6, 5, 6 | 39, 35, 31 |
+
+The one run that recovered did so against a baseline that a stall had doubled.
+
+**Moving the partition cache off the heap was estimated, and not built.** A build that caches no partition marked for about 12 ms instead of 24, and swept as long as before, because sweeping follows the
+garbage. The rest of the heap is about 17,000 objects with no large owner. Results refer to the cache's memory without a copy, so that move would also need a copy in every cached read.
