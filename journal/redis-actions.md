@@ -92,3 +92,6 @@ Actions per second at an offered 2,000, in the order of the runs. The machine's 
 | Node, without | | 546, 598, 509, 384, 369, 329 | 397 ms |
 
 Earlier single rounds of the first change alone gave Python 0.81 and Node 0.69 of the SDK's 1,058 actions/s, under `perf`.
+
+Three further rounds at 493fe20, with a load average of 10 to 22, gave the SDK 493, 506 and 416, Python 500, 466 and 410, Node 425, 413 and 328, and the Go backend 395, 414 and 346.
+So Node had 0.79 to 0.86 of the SDK's goodput there, and the Go backend, which uses the SDK itself, 0.80 to 0.83. No action was broken.
