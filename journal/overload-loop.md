@@ -114,6 +114,48 @@ Real processes ran shortened scenarios on 8 vCPUs of a busy machine, at several 
 
 In two of these searches, a trial at 819 actions/s had unsuccessful actions, and both ended at 611.
 
+## The cause of seed 3199's broken actions
+
+Five more runs of seed 3199 broke nothing, and neither did nine other tuning seeds with gateways as the bottleneck and a tenfold burst. A run has one onset, so the next runs had several: bursts of 2.5 s,
+3.5 s apart, at a given capacity. With eight bursts, four runs of seed 3199 broke 52 to 70% of their actions. A trace of each gateway's controller showed three faults.
+
+- **A spared tenant could burst unmeasured.** At the start of a general burst, some of 12 tenants have not yet doubled in one gateway's few samples, so they get level 0. They build a queue, the
+  correction takes the weight of a window to 0.05, and their meters then grow 20 times too slowly. The other tenants stayed at level 5 for over 3 s while the delay of a link rose to 380 ms. A flow's offered
+  traffic is now never below its admitted traffic, which is counted without that weight.
+- **The usual arrival rate learned the onset.** It rose from 33 to 54, 82 and 106 actions/s in three onsets at an unchanged baseline, and is frozen during an overload, so each detection came later.
+  When an overload begins, it now falls back to the flows' usual rate, which lags.
+- **The stage count fell at the onset,** from about 20 to 7, because the first actions had not sent their later requests. That doubled the limit. It now falls with the usual time constant.
+
+The first fault matches the original failure, in which the actions of the first 3 s broke. That run had no trace, so this is an inference. No constant was added.
+The cells have the broken actions and the admitted p99 of four bursts, from one run each. The timeout is 2 s.
+
+| Variant | Seed 3199, 6 stages | Seed 3093, 20 stages | Seed 3035, 20 stages |
+| --- | --- | --- | --- |
+| Before | 47%, 1,982 ms | 19%, 1,999 ms | 5.1%, 1,974 ms |
+| Offered at least admitted | 0.5%, 1,974 ms | 18%, 1,999 ms | 3.1%, 1,974 ms |
+| That, and the usual rate falls back (A) | 0, 1,147 ms | 0, 1,827 ms | 1.2%, 1,933 ms |
+| A, and the action's cost falls over 2 s instead of 1 | 0, 1,028 ms | 0, 1,761 ms | 0.1%, 1,884 ms |
+| A, and the cost is divided by a lagging count of starts | 0, 1,163 ms | 0, 1,737 ms | 0, 1,786 ms |
+| A, and the cost falls over 2 s and not while starts surge | | 0, 1,712 ms | 0.2%, 1,786 ms |
+| **A, and the stage count falls slowly** | 0 in three bursts | 0, 1,409 ms | 0, 1,491 ms |
+| That, and the cost falls over 2 s | | 0, 1,327 ms | 0, 1,622 ms |
+| That, and not while starts surge | | 0, 1,270 ms | 0, 1,466 ms |
+
+The changes to the cost added little to the chosen variant, and would overestimate a burst of cheap actions, so they were left out. `TestRepeatedBurstsBreakFewActions` keeps two of these workloads.
+
+**A wrong guess:** that a delay excused during the capacity search had raised the targets. No delay was excused in any of the seven traces with eight bursts.
+
+**The cost is goodput in a short burst.** In five runs each of `TestBurstRecoversUnlessPoolsAreLIFO/SDK`, it was 1.11 to 1.41 before, 1.11 to 1.23 with A and 1.08 to 1.16 with the chosen variant, and 1.03 in a sixth.
+Seven tuning seeds with one bursting tenant had a goodput of 0.92 to 1.65 before and 0.95 to 1.44 after. Their quiet tenants' lowest success ratio was 99.77% before and 99.99% after, but 99.44% in one of four further runs after.
+
+## Recovery in seeds 3185 and 3189
+
+The simulation is not deterministic, and neither miss came back: both seeds recovered within 0.25 s, with the short periods and with those of `burst`, before any change to the controller.
+The short test ends about 8 s after the burst and needs 4 s of healthy windows, so "no recovery" there means more than about 4 s, not more than 30. Its p99 of 500 actions is the fifth slowest one.
+In the long run of seed 3185, single intervals reached 40 ms before the burst and 86 ms long after it, against a baseline p99 of 27.
+
+The virtual baseline now omits its last second, as the real one does. That lowers the baseline's p99, so the test became stricter.
+
 ## Open
 
 1. **The onset of a tenfold burst** still dominates the quiet tenants' p99 over a short burst: in the 26 unseen workloads with one bursting tenant it was 1.8 to 40 times the baseline, with a median of 3.9, and four had less than 99.9% success (97.7% at worst).

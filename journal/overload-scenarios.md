@@ -68,3 +68,12 @@ What these runs do not show:
 - `compaction` was given a rate, and one storage core may have been the limit, not compaction. With a searched capacity of 14 actions/s it
   served everything, and missed two targets only because so few actions make the figures noisy.
 - In `multi-tenant`, `unreachable-node` and `compaction` over 1% of the actions failed before the situation began, so those runs have no recovery time.
+
+## Changes to the scenarios
+
+| Change | Decision |
+| --- | --- |
+| The baseline omits its last second | Kept. The burst delayed those actions and raised the p99 that recovery is compared with, so the bound is now lower. A run in which the burst refuses some of them now has a recovery time |
+| The generator ends its idle workers | Kept. Arrivals, deadlines and the limit on outstanding actions are unchanged. [Its effect](sidecar-overload.md#the-sdk-underestimated-an-actions-cost) is on the generator's collections |
+| `overload-redis-actions` | Kept. It adds a scenario with one more bound |
+| `overload-shared-partition` at 10 times the capacity | Reverted. A burst is defined as 5 times, the change followed a miss, and no run showed that it is as strict. Its reason was that 5 times saturates the servers only part of the time |

@@ -153,7 +153,7 @@ Each run searched for its own capacity. The targets are a goodput of 0.5, 1% of 
 ## The SDK underestimated an action's cost
 
 A healthy process reported only first requests. In a trace of `overload-starved-client`, a burst began with a cost of 105 calls and 4 stages for actions of 300 calls and 12 stages,
-and the level fell to 0 while five times the capacity arrived. The process now reports every stage, which takes the controller's lock for each frame. That cost was not measured.
+and the level fell to 0 while five times the capacity arrived. The process now reports every stage, which takes the controller's lock for each frame. Its cost is [below](#the-cost-of-the-mutexes).
 
 | | First requests only | Every stage |
 | --- | --- | --- |
@@ -161,4 +161,31 @@ and the level fell to 0 while five times the capacity arrived. The process now r
 | Admitted p99, one shortened run each at `--rate 1200` on busy cores | 1,646 ms | 1,097 ms |
 | Hedged calls in those runs | 0.24% | 0 |
 
-Those runs were too short to show a recovery. The generator now also ends its idle workers, because its collections took 9 to 15 ms before a burst and 78 to 93 ms after it. The effect of that was not measured.
+Those runs were too short to show a recovery. The generator now also ends its idle workers, because its collections took 9 to 15 ms before a burst and 78 to 93 ms after it.
+One run each of `overload-starved-client` with seed 14 and `--rate 1165` shows that change alone, on 8 vCPUs of a busy machine:
+
+| Generator | Marking before, during and after the burst, ms | Goodput | Admitted p99, ms | Recovery |
+| --- | --- | --- | --- | --- |
+| Keeps every worker | 8 to 16, 105 to 205, 29 to 56 | 0.65 | 1,278 | 0.25 s |
+| Ends idle workers | 8 to 19, 40 to 69, 9 to 23 | 0.81 | 561 | 0.25 s |
+
+The old generator recovered too, from a baseline p99 of 109 ms that hides a collection. So the slow collections are confirmed and gone, but the missed recovery itself was not reproduced.
+With a searched capacity, seed 13 found 921 actions/s and recovered in 0.25 s. Seed 11 shared its CPUs with another cluster, found 360 and passed, but there the servers refused, not the SDK.
+On 8 vCPUs the storage nodes use 80 to 97% of their CPUs at the baseline, so they are not far from saturation as the scenario intends.
+
+## The cost of the mutexes
+
+Every frame takes the controller's mutex and that of `actionCounter`. `BenchmarkConcurrentFrames` sends frames of one call from 512 goroutines to a gateway in the same process. On 8 vCPUs, in four alternating runs:
+
+| Variant | µs per frame |
+| --- | --- |
+| First requests only | 4.7 to 6.1 |
+| Every stage | 5.0 to 5.8 |
+| Every stage, and no frame reads `actionCounter` | 5.3 to 6.2 |
+
+The differences are within the noise. In a profile, `RecordWork` had 0.7% of the CPU time and 15% of the wait for mutexes, as much as the balancer, and the transport had 34%. `actionCounter` had 1.2% of the CPU time.
+A frame already takes the mutexes of the balancer, the registry and the channel, so both stay. More than 8 CPUs were not measured.
+
+## A refusal for storage needs no second gateway
+
+Every gateway applies the storage nodes' level, so the SDK now applies it after one answer, from `Load.storage_shed_level`. A gateway that omits the field gets the old rule. The gain was not measured by itself.
