@@ -189,3 +189,17 @@ A frame already takes the mutexes of the balancer, the registry and the channel,
 ## A refusal for storage needs no second gateway
 
 Every gateway applies the storage nodes' level, so the SDK now applies it after one answer, from `Load.storage_shed_level`. A gateway that omits the field gets the old rule. The gain was not measured by itself.
+
+## Recovery of `overload-redis`
+
+Each run searched for its own capacity, on 8 vCPUs of a busy machine. No action timed out and no answer was wrong.
+
+| `overload-` | Seed | Capacity | Goodput | Refusal p99, ms | Broken | Baseline p99, ms | Recovery |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `redis`, sharing its CPUs with another cluster | 12 | 88 | 3.42 | 5 | 19% | 230 | 0.25 s |
+| `redis` | 15 | 200 | 1.35 | 4 | 29% | 190 | **None** |
+| `redis` | 17 | 285 | 0.96 | 10 | 38% | 301 | 0 s |
+| `redis-actions` | 16 | 125 | 1.36 | 4 | 0 | 184 | 0.5 s |
+
+With seed 15, p99 was back at 120 to 210 ms about a second after the burst, and stayed there for 5 s. It then rose to 350 ms twice, while the storage nodes' CPU use did not rise. So no backlog of the burst remained,
+but the cause of the rise was not found. The run ends 20 s after the burst and needs 10 healthy seconds, so it cannot show a recovery between 10 and 30 s. A run without a burst would show the noise, and is still missing.

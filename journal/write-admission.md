@@ -111,3 +111,15 @@ then only 200 to 230 at a depth of 17, until the debt falls. Near 16, one sublev
 That meets the target of 0.8 with no margin, and one pair of runs does not prove the gain. Windows of 30 s below 250 actions/s fell from three to one.
 
 **Recovery is still missed at that rate.** Refusals end, but each node has about 4 GB of debt, and its compactions share one vCPU with the requests. Action p50 was 50 to 130 ms, against 17 on the empty store.
+
+## A spoiled run, and a guess about the recovery
+
+One run with seed 18 and `--rate 540` had one vCPU per storage node, one for both gateways and one for the generator. It logged the pacer every 2 s, and was meant to try other budgets after the burst.
+After 318 s, a busy process in `SCHED_IDLE` was started on the gateways' CPU and another on the generator's, on the assumption that they would take only idle time. Goodput fell to about 0 at once, and the generator lagged by 872 ms,
+so the run is invalid. Goodput returned within seconds when the two were paused. Why they delayed the gateways or the generator that much was not traced.
+
+From 120 s until then the storage nodes used 98 to 99% of their CPUs and the debt ratio stayed at or below 0.8, so the CPU caused the shedding. The budget averaged 79 MB/s while flushes and compactions wrote 42.
+The baseline alone took 74% of those CPUs on the empty store.
+
+The guess, which no run has tested: a budget above what one CPU can write limits nothing, and a job that is behind its budget does not yield. With 4 GB of debt that may still hold after the burst. The option to try is a
+cap at the bytes that were actually written per memtable. A baseline at the store's final size is still missing too.
