@@ -156,6 +156,27 @@ In the long run of seed 3185, single intervals reached 40 ms before the burst an
 
 The virtual baseline now omits its last second, as the real one does. That lowers the baseline's p99, so the test became stricter.
 
+## Results on seeds 4001 to 4100
+
+Each ran once with the short periods, at the commit "admission: measure a spared flow's burst, and keep a burst's start out of the estimates". The 30 s hold of `-workloads.full-periods` was not run on them.
+
+| Of 100 unseen workloads | Count | Target | The others |
+| --- | --- | --- | --- |
+| Recovery within 2 s and a goodput of 0.9 | 93 | 95: **missed** | 4005 (0.87), 4007 (0.86), 4031 (0.89), 4040 (0.84), 4050 (0.81), 4099 (0.82), 4037 (2.75 s) |
+| Recovery within the run | 100 | All | |
+| At most 1% broken | 100 | All | 4014, 4040 and 4081 broke 0.15 to 0.32%. All three have one stage and a tenfold burst |
+
+Four of the six low goodputs have one bursting tenant, and so the strict target. Four have one stage. To see whether the change caused them, four ran again with each controller, once, with `-workloads.capacity`:
+
+| Seed | Goodput before | Goodput after |
+| --- | --- | --- |
+| 4007 | 0.82 | 0.82 |
+| 4031 | 0.85 | 0.80 |
+| 4040 | 0.82, and 4.2% broken | 0.92, and 0.15% broken |
+| 4050 | 0.74 | 0.72 |
+
+The earlier controller misses on all four too. Nothing was tuned on these seeds.
+
 ## Open
 
 1. **The onset of a tenfold burst** still dominates the quiet tenants' p99 over a short burst: in the 26 unseen workloads with one bursting tenant it was 1.8 to 40 times the baseline, with a median of 3.9, and four had less than 99.9% success (97.7% at worst).

@@ -116,7 +116,7 @@ That meets the target of 0.8 with no margin, and one pair of runs does not prove
 
 One run with seed 18 and `--rate 540` had one vCPU per storage node, one for both gateways and one for the generator. It logged the pacer every 2 s, and was meant to try other budgets after the burst.
 After 318 s, a busy process in `SCHED_IDLE` was started on the gateways' CPU and another on the generator's, on the assumption that they would take only idle time. Goodput fell to about 0 at once, and the generator lagged by 872 ms,
-so the run is invalid. Goodput returned within seconds when the two were paused. Why they delayed the gateways or the generator that much was not traced.
+so the run is invalid. Goodput returned within seconds when the two were paused. Each had its own scheduler autogroup, which probably gave it an equal share. Why goodput fell that far was not traced.
 
 From 120 s until then the storage nodes used 98 to 99% of their CPUs and the debt ratio stayed at or below 0.8, so the CPU caused the shedding. The budget averaged 79 MB/s while flushes and compactions wrote 42.
 The baseline alone took 74% of those CPUs on the empty store.
