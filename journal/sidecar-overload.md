@@ -202,4 +202,7 @@ Each run searched for its own capacity, on 8 vCPUs of a busy machine. No action 
 | `redis-actions` | 16 | 125 | 1.36 | 4 | 0 | 184 | 0.5 s |
 
 With seed 15, p99 was back at 120 to 210 ms about a second after the burst, and stayed there for 5 s. It then rose to 350 ms twice, while the storage nodes' CPU use did not rise. So no backlog of the burst remained,
-but the cause of the rise was not found. The run ends 20 s after the burst and needs 10 healthy seconds, so it cannot show a recovery between 10 and 30 s. A run without a burst would show the noise, and is still missing.
+but the cause of the rise was not found. The run ends 20 s after the burst and needs 10 healthy seconds, so it cannot show a recovery between 10 and 30 s.
+
+Two later runs had the same rate and no burst. Their baseline p99 was 463 and 369 ms, with 6% and 1% of steal time, against 190 ms in the run that missed. The highest p99 of 0.75 s ranged from 204 to 582 ms in one
+and from 129 to 399 ms in the other, though both passed. So the rise to 350 ms is within what this machine shows without a burst.
