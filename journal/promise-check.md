@@ -373,3 +373,92 @@ All 29 changes of `-mode plant` were reported in the history of `e60c588`. No bu
 Not covered: power loss, partitions, old, empty and full disks, a flood, recovery from a burst, wrong clocks, backups, the upgrade to entry
 version 3, and the admission of a named action as a whole. On `7518f1a`, whose run killed both sidecars, 219 Redis writes stayed undecided,
 which weakens the at-most-once check of their keys.
+
+## The check at `a135611`, on separate machines
+
+This check covers everything in the previous section under power loss and partitions. It also follows the prefetching of Redis reads with
+partition loads, the cached type check of a hash, the sidecar's reused goroutines, the gateway's poll of the cluster state, the export
+from one snapshot per partition and the changes to admission. **It found no wrong answer, no lost write and no panic.**
+
+The recorder had no check that a read of several fields is from one moment while the fields change in place. Now one write sets 40 fields of
+a hash to the next generation, and under a hash tag also a list, a string and a key whose type alternates. Each value encodes its field.
+`-export` adds every written key to the history as a read that lasts as long as the export, or as the backup that it was restored from.
+
+```sh
+go run ./test/recorder -mode check -export rows.jsonl -export-start-ms START -export-end-ms END
+```
+
+### Runs
+
+The cluster had 3 storage VMs with 4 vCPUs, 2 gateway VMs with 3 vCPUs, and TLS. One VM with 8 vCPUs ran the recorder, the floods and two sidecars.
+Except for the first old disk and the empty disk, a storage node also lost its witness with its power, as in a reboot. The VMs took 7.2 core-hours.
+The table has every run of the unchanged build on them.
+
+| Load | Cache | Faults | Events | Violations |
+| --- | --- | --- | --- | --- |
+| All shards busy, 260 s | 64 MiB | One full and two one-way partitions of a storage node together with a gateway; long and short pauses; power loss of one, two and all storage nodes and of a gateway; three splits; a disk from before them; an empty disk; a flood | 9,147,737 | 0 |
+| The same, 250 s | Default | A storage node cut off from its peers, from both gateways, and with a gateway from everything; pauses of a gateway, a sidecar, one and two storage nodes; a killed sidecar; power loss of all storage nodes after three splits and beside a slow disk, of one in a flood, and of both gateways; 10% packet loss; a disk from before the splits | 9,004,295 | 0 |
+| All shards busy for 35 s, then one for 40 s | Default, then 64 MiB | Power loss of all storage nodes in each phase | 1,288,568 | 0 |
+
+Each of the first two runs had an export and a backup. Those of the first overlapped the power loss of one node and then of two, and those of
+the second the splits and the power loss of all nodes. All four exited with 0, and both backups were verified and restored into a cluster with 5 shards.
+No server logged an error, and every run ended fully replicated with no command.
+
+| Promise | Count in the three runs |
+| --- | --- |
+| Keys are linearizable, and no acknowledged write is lost | 15,798,525 reads and 1,804,131 applied writes |
+| A request ID applies at most once | 113,213 repetitions |
+| A refusal has a retry hint and never applies | 75,081 refusals, which include aborts after `WATCH` |
+| An unknown outcome can be decided | 155,728 unknown outcomes and 9,406 late resolves |
+| Atomic batches, `MULTI` and scripts are whole | 338,637 comparisons |
+| Batches, connections and pipelines keep their order; `MGET` is atomic | 54,871 batches, 76,084 pairs, 94,001 comparisons of guarded reads, 41,097 `MGET` |
+| `HMGET` and `LRANGE` are from one moment | 192,975 and 84,480 replies |
+| Pipelined `HGET`, `HMGET`, `LRANGE` and `GET` never go backwards | 132,908 sequences |
+| A transaction of those reads is from one moment, with the right `WRONGTYPE` | 148,622 transactions, 68,296 with a key that changes its type |
+| Pushes and pops are neither lost, repeated nor reordered | 64,397 pushes to lists, 31,046 pops |
+| Scripts and `WATCH` lose no update | 86,192 and 10,061 applied writes |
+| A TTL expires nothing early, a change keeps the value, and an initial one is set once | 3,973 expiries, 37,358 changes, 18,244 comparisons |
+| Scans, scan ranges and `SCAN` are complete | 49,307, 11,086 and 395 |
+| Tenants are separate | 4,860 attempts |
+| An export or a backup has every earlier write, and each partition from one moment | Over 22,000 keys in each of the four |
+
+116 Redis writes and scripts stayed undecided, all in the run that killed a sidecar. A write without an ID cannot be resolved once its
+connection is lost, and it weakens the at-most-once check of its key.
+
+### Planted bugs
+
+All 35 changes of `-mode plant` were reported in the history of the third run. On one machine, an export that was dated 5 s too late gave 3,060
+violations, and one without the rows of one sort key 697. Four bugs were planted in the storage nodes, the last three in runs of 25 s on one machine.
+
+| Bug | Violations |
+| --- | --- |
+| The Raft log is not synced | 271,776 after a power loss of all storage VMs |
+| A read keeps a hash's type check for the next key | 408 |
+| A Redis read finds no row in a partition that it has just loaded | 481 |
+| A cached Redis read ignores a concurrent commit | **None at first.** 6 after two hashes got frequent writes and transactions of 300 reads, which the runs above have. The check is weak for this race |
+
+### Gaps in service
+
+These are the merged periods in which some counter had no acknowledged write for at least 0.7 s. The VMs' speed varies between runs.
+
+| Fault | Period |
+| --- | --- |
+| One storage node loses power, is cut off from its peers, loses packets, or returns with an old or empty disk | None |
+| One storage node pauses | None in pauses of about 1 s and 9 s; 1.1 s at the end of one of 4 s |
+| Overlapping short pauses of all storage nodes | 0.7 s |
+| A storage node is cut off from both gateways | 0.9 s |
+| Two storage nodes pause for 3 s | 3.5 s |
+| Power loss of two storage nodes | 4.1 s, ending about 2 s after the restart |
+| Power loss of all storage nodes, four times | 3.8 to 5.5 s, ending 2.7 to 4.4 s after the restart. The longest was during a backup and an export, just after splits |
+| A storage node and a gateway are cut off from the other servers for 6 s | 2.5 to 2.8 s, and up to 1.2 s when the partition heals |
+| The same, and from the clients too | 7.4 s |
+| One or both gateways lose power; a sidecar is killed and restarts after 1 s | 1.8 s; 1.3 s |
+| A gateway or a sidecar pauses for 3 s | 3.3 s |
+| A flood of 10 s | 10.0 and 10.2 s, by shedding. In the first, at least 47 of the 48 counters had a write in every second, and shedding ended within 3 s of the flood |
+
+While a gateway was cut off or paused, the slow writes were those of HTTP clients, which keep choosing it. SDK and Redis writes of the counters took
+at most 1.0 s then.
+
+Not covered: the bounds on p99 and concurrency after a burst, wrong clocks, full disks, drains, more than three storage nodes, changed addresses,
+the upgrade to entry version 3, `trust-survivors`, `import` and `import-redis`, request records and short TTLs in a restored backup, faults during a
+restore, and the admission of a named action as a whole. No bug was planted in the sidecar, the gateway or the export.
