@@ -86,6 +86,12 @@ export class Client {
   /** @param {import("./stage.js").Request[]} requests */
   async #sendRequests(requests) {
     const action = getAction();
+    if (action.getRemainingMs() === 0) {
+      // If the stage were sent, a late reply would leave the outcome of its writes unknown.
+      const error = new DeadlineExceededError("TIMEOUT the action's deadline passed before the stage was sent");
+      for (const request of requests) request.recordFailure(error);
+      return;
+    }
     const connection = this.#selectConnection();
     let timer;
     /** @type {Promise<Error>} */

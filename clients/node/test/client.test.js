@@ -6,7 +6,7 @@ import { once } from "node:events";
 import { createServer } from "node:net";
 import { env } from "node:process";
 import { after, test } from "node:test";
-import { setImmediate } from "node:timers/promises";
+import { setImmediate, setTimeout } from "node:timers/promises";
 
 import * as kvgate from "kvgate";
 
@@ -98,6 +98,33 @@ test("actions that share connections keep their own deadlines", async () => {
     Array.from({ length: 200 }, () => Promise.all([incrementWithin(60_000), assert.rejects(incrementWithin(0), kvgate.DeadlineExceededError)])),
   );
   assert.deepEqual(new Set(results.map(([count]) => count - 1)), new Set(results.keys()));
+});
+
+test("each stage on a shared connection sends its own deadline", { timeout: 60_000 }, async (context) => {
+  const { server, client: mockClient } = await startMock(context, "");
+  let received = "";
+  const listSentTimeouts = () => Array.from(received.matchAll(/TIMEOUT\r\n\$\d+\r\n(\d+)\r\n/g), (match) => Number(match[1]));
+  server.removeAllListeners("connection");
+  server.on("connection", (socket) => socket.on("data", (data) => (received += data)));
+  const timeoutsMs = Array.from({ length: 200 }, (_, index) => (index + 1) * 1_000_000);
+  const runs = timeoutsMs.map((timeoutMs) => {
+    const stage = new kvgate.Stage();
+    stage.get("key");
+    return assert.rejects(kvgate.runAction({ timeoutMs }, () => mockClient.run(stage)), kvgate.UnavailableError);
+  });
+  while (listSentTimeouts().length < timeoutsMs.length) await setTimeout(5, undefined, { signal: context.signal });
+  mockClient.close();
+  await Promise.all(runs);
+  assert.deepEqual(new Set(listSentTimeouts().map((sentMs) => Math.ceil(sentMs / 1_000_000) * 1_000_000)), new Set(timeoutsMs));
+});
+
+test("a stage after the deadline is not sent", async (context) => {
+  const [stage, silent] = [new kvgate.Stage(), await startMock(context, "")];
+  const runWithin = (timeoutMs) => kvgate.runAction({ timeoutMs }, () => silent.client.run(stage));
+  stage.incrby(randomUUID());
+  await assert.rejects(runWithin(0), kvgate.DeadlineExceededError);
+  await assert.rejects(runWithin(1000), kvgate.OutcomeUnknownError);
+  await assert.rejects(runWithin(0), kvgate.OutcomeUnknownError);
 });
 
 test("a refusal does not hide an earlier unknown outcome", async (context) => {

@@ -90,6 +90,16 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
         await self.run_stage(stage)
         self.assertIsNone(value.result())
 
+    async def test_stage_after_the_deadline_is_not_sent(self):
+        stage, silent_url = kvgate.Stage(), await self.start_mock(b"")
+        stage.incrby(self.key)
+        with kvgate.start_action(timeout=0), self.assertRaises(kvgate.DeadlineExceededError):
+            await self.run_stage(stage, silent_url)
+        with kvgate.start_action(timeout=1), self.assertRaises(kvgate.OutcomeUnknownError):
+            await self.run_stage(stage, silent_url)
+        with kvgate.start_action(timeout=0), self.assertRaises(kvgate.OutcomeUnknownError):
+            await self.run_stage(stage, silent_url)
+
     async def test_refusal_does_not_hide_an_earlier_unknown_outcome(self):
         overloaded_url = await self.start_mock(b"-OVERLOADED retry_after_ms=250 not applied\r\n")
         for write_reply in (None, b"", b"-OUTCOMEUNKNOWN request_id=x index=0 no quorum\r\n"):

@@ -9,7 +9,7 @@ import redis.asyncio
 from redis.driver_info import DriverInfo
 
 from ._action import DEFAULT_TIMEOUT, get_action
-from ._errors import convert_error
+from ._errors import DeadlineExceededError, convert_error
 from ._stage import Command, Stage
 
 DEFAULT_URL = "redis://127.0.0.1:6379"
@@ -35,6 +35,11 @@ class _Attempt:
 
     def get_timeout(self) -> float:
         return self._action.get_remaining_seconds() + _REPLY_MARGIN
+
+    def check_deadline(self) -> None:
+        """Raise after the deadline. If the stage were sent then, a late reply would leave its outcome unknown."""
+        if self._action.get_remaining_seconds() == 0:
+            raise DeadlineExceededError("TIMEOUT the action's deadline passed before the stage was sent")
 
     def build_commands(self) -> list[Command]:
         return [self._action.build_command(), *(command for request in self._requests for command in request.commands)]
@@ -72,8 +77,9 @@ class Client:
         """Run `stage` in the current action. If a call fails, raise its KvgateError; the others may have applied."""
         attempt = _Attempt(stage)
         try:
+            attempt.check_deadline()
             attempt.record_replies(self._fetch_replies(attempt))
-        except _CONNECTION_ERRORS as error:
+        except (DeadlineExceededError, *_CONNECTION_ERRORS) as error:
             attempt.record_failure(error)
         stage._raise_error()
 
@@ -118,9 +124,10 @@ class AsyncClient:
         """Run `stage` in the current action. If a call fails, raise its KvgateError; the others may have applied."""
         attempt = _Attempt(stage)
         try:
+            attempt.check_deadline()
             async with asyncio.timeout(attempt.get_timeout()):
                 attempt.record_replies(await self._fetch_replies(attempt))
-        except _CONNECTION_ERRORS as error:
+        except (DeadlineExceededError, *_CONNECTION_ERRORS) as error:
             attempt.record_failure(error)
         stage._raise_error()
 

@@ -56,6 +56,8 @@ _ERROR_TYPES: dict[str, type[KvgateError]] = {
 
 def convert_error(error: Exception) -> KvgateError:
     """Classify an error reply, or a connection error that cannot have followed a write."""
+    if isinstance(error, KvgateError):
+        return error
     if isinstance(error, TimeoutError | redis.TimeoutError):
         return DeadlineExceededError("TIMEOUT the sidecar did not answer before the action's deadline")
     if not isinstance(error, redis.ResponseError | redis.AuthenticationError):
