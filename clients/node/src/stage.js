@@ -8,8 +8,8 @@ import { convertError, KvgateError, OutcomeUnknownError } from "./errors.js";
 /** @typedef {string | Buffer | number} Argument */
 /** @typedef {[string, ...Argument[]]} Command */
 
-/** These codes say nothing about an earlier attempt of the same write. */
-const INCONCLUSIVE_CODES = new Set(["OVERLOADED", "UNAVAILABLE", "TIMEOUT", "NOAUTH", "WRONGPASS", "NOPERM"]);
+/** Only these codes are final for a request ID. Any other may come from an attempt that did not reach its record. */
+const FINAL_CODES = new Set(["FENCED", "IDCONFLICT", "IDEXPIRED", "RESULTEXPIRED", "WRONGTYPE"]);
 
 /** Returns a UUIDv7. */
 export function createRequestId() {
@@ -81,10 +81,11 @@ export class Request {
   /** @param {Error} cause */
   recordFailure(cause) {
     this.failure = convertError(cause, this.requestId);
-    if (this.requestId !== undefined && this.isUncertain && INCONCLUSIVE_CODES.has(this.failure.code)) {
+    if (this.failure instanceof OutcomeUnknownError) {
+      this.isUncertain = true;
+    } else if (this.requestId !== undefined && this.isUncertain && !FINAL_CODES.has(this.failure.code)) {
       this.failure = new OutcomeUnknownError(`OUTCOMEUNKNOWN request_id=${this.requestId}: ${this.failure.message}`, this.requestId);
     }
-    this.isUncertain ||= this.failure instanceof OutcomeUnknownError;
   }
 }
 
@@ -264,6 +265,6 @@ export class Stage extends Commands {
    * @param {Key} key
    */
   resolve(requestId, key) {
-    return new Call(this.#addRequest([["KVGATE.RESOLVE", requestId, key]]), 0, (reply) => decodeMap(reply).get("outcome") === "applied");
+    return new Call(this.#addRequest([["KVGATE.RESOLVE", requestId, key]], requestId), 0, (reply) => decodeMap(reply).get("outcome") === "applied");
   }
 }

@@ -140,6 +140,29 @@ test("a refusal does not hide an earlier unknown outcome", async (context) => {
   }
 });
 
+test("only a final error replaces an unknown outcome", async (context) => {
+  const stage = new kvgate.Stage();
+  stage.write("EVALSHA", "0".repeat(40), 1, "key");
+  for (const [writeReply, expectedType] of [
+    ["-NOSCRIPT No matching script\r\n", kvgate.CommandError],
+    [null, kvgate.OutcomeUnknownError],
+    ["-NOSCRIPT No matching script\r\n", kvgate.OutcomeUnknownError],
+    ["-ERR an earlier KVGATE.ACTION was refused\r\n", kvgate.OutcomeUnknownError],
+    ["-TRYAGAIN the script's keys have changed\r\n", kvgate.OutcomeUnknownError],
+    ["-FENCED the ID was resolved as not applied\r\n", kvgate.CommandError],
+  ]) {
+    await assert.rejects((await startMock(context, writeReply)).client.run(stage), expectedType);
+  }
+});
+
+test("an unanswered resolve names its request ID", async (context) => {
+  for (const reply of [null, "-OUTCOMEUNKNOWN no quorum\r\n"]) {
+    const stage = new kvgate.Stage();
+    stage.resolve("earlier-id", "key");
+    await assert.rejects((await startMock(context, reply)).client.run(stage), { name: "OutcomeUnknownError", requestId: "earlier-id" });
+  }
+});
+
 test("an unsent write is refused", async (context) => {
   const [stage, stopped] = [new kvgate.Stage(), await startMock(context, null)];
   stage.incrby("key");

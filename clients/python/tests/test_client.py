@@ -23,7 +23,7 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
 
         async def serve_connection(reader, writer):
             while data := await reader.read(65536):
-                if b"KVGATE.ONCE" not in data:
+                if b"KVGATE.ONCE" not in data and b"KVGATE.RESOLVE" not in data:
                     writer.write(b"+OK\r\n" * data.count(b"*"))
                 elif write_reply is None:
                     break
@@ -114,6 +114,28 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
                 await self.run_stage(stage, overloaded_url)
             await self.run_stage(stage)
             self.assertEqual(count.result(), 1)
+
+    async def test_only_a_final_error_replaces_an_unknown_outcome(self):
+        stage = kvgate.Stage()
+        stage.write("EVALSHA", "0" * 40, 1, self.key)
+        for write_reply, expected_type in (
+            (b"-NOSCRIPT No matching script\r\n", kvgate.CommandError),
+            (None, kvgate.OutcomeUnknownError),
+            (b"-NOSCRIPT No matching script\r\n", kvgate.OutcomeUnknownError),
+            (b"-ERR an earlier KVGATE.ACTION was refused\r\n", kvgate.OutcomeUnknownError),
+            (b"-TRYAGAIN the script's keys have changed\r\n", kvgate.OutcomeUnknownError),
+            (b"-FENCED the ID was resolved as not applied\r\n", kvgate.CommandError),
+        ):
+            with self.assertRaises(expected_type):
+                await self.run_stage(stage, await self.start_mock(write_reply))
+
+    async def test_unanswered_resolve_names_its_request_id(self):
+        for reply in (None, b"-OUTCOMEUNKNOWN no quorum\r\n"):
+            stage = kvgate.Stage()
+            stage.resolve("earlier-id", self.key)
+            with self.assertRaises(kvgate.OutcomeUnknownError) as raised:
+                await self.run_stage(stage, await self.start_mock(reply))
+            self.assertEqual(raised.exception.request_id, "earlier-id")
 
     async def test_unsent_write_is_refused(self):
         stage = kvgate.Stage()

@@ -15,8 +15,8 @@ Key = str | bytes
 Argument = str | bytes | int | float
 Command = tuple[Argument, ...]
 
-# These codes say nothing about an earlier attempt of the same write.
-_INCONCLUSIVE_CODES = frozenset({"OVERLOADED", "UNAVAILABLE", "TIMEOUT", "NOAUTH", "WRONGPASS", "NOPERM"})
+# Only these codes are final for a request ID. Any other may come from an attempt that did not reach its record.
+_FINAL_CODES = frozenset({"FENCED", "IDCONFLICT", "IDEXPIRED", "RESULTEXPIRED", "WRONGTYPE"})
 _NO_REPLY = object()
 
 
@@ -68,9 +68,10 @@ class Request:
             call._reply = convert_error(reply) if isinstance(reply, Exception) else reply
 
     def record_failure(self, error: KvgateError) -> None:
-        if self.request_id is not None and self.is_uncertain and error.code in _INCONCLUSIVE_CODES:
+        self.is_uncertain = self.is_uncertain or error.code == "OUTCOMEUNKNOWN"
+        is_accurate = isinstance(error, OutcomeUnknownError) or error.code in _FINAL_CODES
+        if self.request_id is not None and self.is_uncertain and not is_accurate:
             error = OutcomeUnknownError(f"OUTCOMEUNKNOWN request_id={self.request_id}: {error}", self.request_id)
-        self.is_uncertain = self.is_uncertain or isinstance(error, OutcomeUnknownError)
         for call in self.calls:
             call._reply = error
 
@@ -179,8 +180,9 @@ class Stage(Commands):
 
     def resolve(self, request_id: str, key: Key) -> Call[bool]:
         """Ask whether the write to `key` with `request_id` has applied. If it has not, it never will."""
-        command = (b"KVGATE.RESOLVE", request_id, key)
-        return self._add_call(command, lambda reply: _convert_map(reply)[b"outcome"] == b"applied")
+        call: Call[bool] = Call(lambda reply: _convert_map(reply)[b"outcome"] == b"applied")
+        self._requests.append(Request([(b"KVGATE.RESOLVE", request_id, key)], [call], request_id))
+        return call
 
     def _list_unapplied_requests(self) -> list[Request]:
         return [request for request in self._requests if not request.is_applied]
