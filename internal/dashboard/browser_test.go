@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,7 +30,9 @@ func TestPageInChromium(t *testing.T) {
 		events = v.listEvents()
 	})
 	var replay sync.Once
+	var isSilent atomic.Bool
 	mux := http.NewServeMux()
+	mux.HandleFunc("POST /silence", func(http.ResponseWriter, *http.Request) { isSilent.Store(true) })
 	mux.Handle("/prefix/", http.StripPrefix("/prefix", New(Config{})))
 	mux.HandleFunc("/prefix/events", func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Type", "text/event-stream")
@@ -37,8 +40,9 @@ func TestPageInChromium(t *testing.T) {
 		replay.Do(func() { _, _ = writer.Write(slices.Concat(events...)) })
 		// Repeating the last event keeps the page live and unchanged.
 		for http.NewResponseController(writer).Flush() == nil && request.Context().Err() == nil {
-			time.Sleep(200 * time.Millisecond)
-			_, _ = writer.Write(events[len(events)-1])
+			if time.Sleep(200 * time.Millisecond); !isSilent.Load() {
+				_, _ = writer.Write(events[len(events)-1])
+			}
 		}
 	})
 	server := httptest.NewServer(mux)

@@ -14,7 +14,6 @@ const failures = [];
 page.on("pageerror", (error) => failures.push(error.message));
 page.on("console", (message) => message.type() === "error" && failures.push(message.text()));
 page.on("request", (request) => request.url().startsWith(DASHBOARD_URL) || failures.push(request.url()));
-await page.clock.install();
 await page.goto(DASHBOARD_URL);
 await page.getByText(LAST_SNAPSHOT_TIME).waitFor({ timeout: 120_000 });
 
@@ -117,8 +116,7 @@ await test("a paused page and a table with a selection say since when they are o
 });
 
 await test("a silent server is reported", async () => {
-  await page.route("**/events", () => {});
-  await page.clock.fastForward(10_000);
+  assert.ok((await page.request.post(new URL("/silence", DASHBOARD_URL).href)).ok());
   await page.getByText(`No data from this address since ${LAST_SNAPSHOT_TIME}`).waitFor();
 });
 
