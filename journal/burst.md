@@ -276,3 +276,22 @@ The one run that recovered did so against a baseline that a stall had doubled.
 
 **Moving the partition cache off the heap was estimated, and not built.** A build that caches no partition marked for about 12 ms instead of 24, and swept as long as before, because sweeping follows the
 garbage. The rest of the heap is about 17,000 objects with no large owner. Results refer to the cache's memory without a copy, so that move would also need a copy in every cached read.
+
+## Against the release, at a135611
+
+The versions ran alternately on an idle 32-vCPU machine, each with its own kvbench, with seeds 19200 to 19205. Today's generator ends its idle workers and omits the last second from the baseline.
+Steal is the CPU time that the host withheld during the run.
+
+| Scenario | 8f21311 at `--rate 839`: recovery, baseline p99, steal | a135611: rate, recovery, baseline p99, steal |
+| --- | --- | --- |
+| `burst` | 28.75 s, 73 ms, 67 s | 839, 11.5 s, 81 ms, 199 s |
+| `burst-kill` | 27.75 s, 47 ms, 54 s | 839, 0.5 s, 21 ms, 0 s |
+| `burst-writes` | 25.25 s, 32 ms, 2 s | 839, 0.75 s, 22 ms, 1 s |
+| `burst` | 14.5 s, 30 ms, 0 s | 1,534, 7.75 s, 33 ms, 1 s |
+| `burst-kill` | Never, 27 ms, 0 s | 1,534, 0.75 s, 32 ms, 0 s |
+| `burst-writes` | 3.5 s, 27 ms, 0 s | 1,534, 19.5 s, 31 ms, 1 s |
+
+One interval of 250 ms decided each of the two slow recoveries at 1,534: 94 ms at 7 s after the burst, and 123 ms at 19 s. The storage CPUs were about 90% busy in both.
+A `burst` and a `burst-none` on a machine with about 15% steal time recovered in 0.75 and 0 s, but against baselines of 190 ms, so they show nothing.
+
+The same fleet at 1,534 had these earlier results, which the table in docs/benchmarks.md no longer lists: `burst` 0.75 s twice, `burst-kill` never and 0.75 s, and `burst-writes` 16.5 s.
