@@ -3,7 +3,6 @@ package resp
 import (
 	"bytes"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/ledger"
@@ -50,7 +49,9 @@ func (s *session) dispatchScript(arguments [][]byte, requestID []byte) {
 	partitionKey, message := findScriptPartition(arguments)
 	var script *redisscript.Script
 	if bytes.HasPrefix(arguments[0], []byte("evalsha")) {
-		script = s.server.scripts.findScript(strings.ToLower(string(arguments[1])))
+		// The request's digest must not depend on whether this sidecar has the script.
+		arguments[1] = bytes.ToLower(arguments[1])
+		script = s.server.scripts.findScript(string(arguments[1]))
 	} else if message == "" {
 		script, message = s.server.scripts.loadScript(arguments[1])
 	}
