@@ -92,6 +92,16 @@ export class Request {
 /** @param {Buffer | null} reply */
 const decodeText = (reply) => reply?.toString() ?? null;
 
+/**
+ * Throws the error of a write that has run and failed.
+ * @param {any[]} reply
+ */
+function decodeOutcome(reply) {
+  const replies = reply[reply.findIndex((element) => String(element) === "replies") + 1];
+  if (replies.length === 1 && replies[0] instanceof Error) throw convertError(replies[0]);
+  return decodeMap(reply).get("outcome") === "applied";
+}
+
 /** @param {Buffer[]} reply */
 function decodeMap(reply) {
   /** @type {Map<string, string>} */
@@ -265,6 +275,6 @@ export class Stage extends Commands {
    * @param {Key} key
    */
   resolve(requestId, key) {
-    return new Call(this.#addRequest([["KVGATE.RESOLVE", requestId, key]], requestId), 0, (reply) => decodeMap(reply).get("outcome") === "applied");
+    return new Call(this.#addRequest([["KVGATE.RESOLVE", requestId, key]], requestId), 0, decodeOutcome);
   }
 }

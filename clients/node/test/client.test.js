@@ -163,6 +163,16 @@ test("an unanswered resolve names its request ID", async (context) => {
   }
 });
 
+test("resolve throws the error of a failed write", async () => {
+  const [failing, stage, key, requestId] = [new kvgate.Stage(), new kvgate.Stage(), randomUUID(), kvgate.createRequestId()];
+  failing.set(key, "text");
+  failing.read("KVGATE.ONCE", requestId, "INCR", key);
+  await assert.rejects(client.run(failing), kvgate.CommandError);
+  const outcome = stage.resolve(requestId, key);
+  await client.run(stage);
+  assert.throws(() => outcome.getResult(), { name: "CommandError", message: /not an integer/ });
+});
+
 test("an unsent write is refused", async (context) => {
   const [stage, stopped] = [new kvgate.Stage(), await startMock(context, null)];
   stage.incrby("key");

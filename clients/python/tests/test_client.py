@@ -137,6 +137,28 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
                 await self.run_stage(stage, await self.start_mock(reply))
             self.assertEqual(raised.exception.request_id, "earlier-id")
 
+    async def test_resolve_raises_the_error_of_a_failed_write(self):
+        failing, stage, request_id = kvgate.Stage(), kvgate.Stage(), kvgate.create_request_id()
+        failing.set(self.key, "text")
+        failing.read("KVGATE.ONCE", request_id, "INCR", self.key)
+        with self.assertRaises(kvgate.CommandError):
+            await self.run_stage(failing)
+        outcome = stage.resolve(request_id, self.key)
+        await self.run_stage(stage)
+        self.assertRaisesRegex(kvgate.CommandError, "not an integer", outcome.result)
+
+    async def test_resent_transaction_ignores_the_script_cache_and_the_case_of_the_sha(self):
+        request_id, stage = kvgate.create_request_id(), kvgate.Stage()
+        sha = stage.read("SCRIPT", "LOAD", "return redis.call('INCR', KEYS[1])")
+        await self.run_stage(stage)
+        for _ in range(2):
+            stage, flush = kvgate.Stage(), kvgate.Stage()
+            count = stage.add_transaction(request_id).write("EVALSHA", sha.result().upper(), 1, self.key)
+            await self.run_stage(stage)
+            self.assertEqual(count.result(), 1)
+            flush.read("SCRIPT", "FLUSH")
+            await self.run_stage(flush)
+
     async def test_unsent_write_is_refused(self):
         stage = kvgate.Stage()
         stage.incrby(self.key)

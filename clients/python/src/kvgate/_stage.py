@@ -80,6 +80,14 @@ def _keep_reply(reply: Any) -> Any:
     return reply
 
 
+def _convert_outcome(reply: Any) -> bool:
+    fields = _convert_map(reply)
+    match fields[b"replies"]:
+        case [Exception() as error]:
+            raise convert_error(error)
+    return bool(fields[b"outcome"] == b"applied")
+
+
 def _convert_map(reply: Any) -> dict[bytes, Any]:
     return reply if isinstance(reply, dict) else dict(zip(reply[::2], reply[1::2], strict=True))
 
@@ -179,8 +187,11 @@ class Stage(Commands):
         return Transaction(self._requests[-1])
 
     def resolve(self, request_id: str, key: Key) -> Call[bool]:
-        """Ask whether the write to `key` with `request_id` has applied. If it has not, it never will."""
-        call: Call[bool] = Call(lambda reply: _convert_map(reply)[b"outcome"] == b"applied")
+        """Ask whether the write to `key` with `request_id` has applied. If it has not, it never will.
+
+        If a single command has run and failed, the call's result raises that error.
+        """
+        call: Call[bool] = Call(_convert_outcome)
         self._requests.append(Request([(b"KVGATE.RESOLVE", request_id, key)], [call], request_id))
         return call
 
