@@ -462,3 +462,42 @@ at most 1.0 s then.
 Not covered: the bounds on p99 and concurrency after a burst, wrong clocks, full disks, drains, more than three storage nodes, changed addresses,
 the upgrade to entry version 3, `trust-survivors`, `import` and `import-redis`, request records and short TTLs in a restored backup, faults during a
 restore, and the admission of a named action as a whole. No bug was planted in the sidecar, the gateway or the export.
+
+## The Python and Node packages, and the check at `853b1ff`
+
+**`853b1ff` was checked on one machine only, with no violation.** Its only change to Go product code since `a135611`, the last commit checked
+on separate machines, is in `internal/resp/eval.go`.
+
+The packages were first checked at `b1e00e1` on one machine, in runs of 20 s and 170 s with 46 SIGKILLs and pauses of storage nodes, gateways and
+the sidecar. No write was lost or repeated in 463,260 stage runs, and the checker detected 33 of 33 planted errors. That check and a later review found four faults.
+
+| Found | Fault | Fix |
+| --- | --- | --- |
+| Check at `b1e00e1` | After an unknown outcome, a rerun that got `NOSCRIPT` or the `ERR` of a refused `KVGATE.ACTION` raised `CommandError` although the write had applied | `9faa41c` |
+| Check at `b1e00e1` | An unanswered `resolve` raised an inconsistent error without its request ID | `9faa41c` |
+| Review of `ef97938` | A resent transaction with `EVALSHA` and an uppercase SHA got `IDCONFLICT` from a sidecar without the script although it had applied | `503583d` |
+| Review of `ef97938` | `resolve` returned true for a command that ran and failed | `853b1ff` |
+
+Two runs at `853b1ff` shared 12 cores. Each ran once, and no server logged an error or a panic.
+
+| Clients | Faults | Record | Violations |
+| --- | --- | --- | --- |
+| SDK, HTTP and Redis (`test/recorder`), 60 s | SIGKILL of one and of all storage nodes, a gateway and a sidecar; short pauses; two splits; an old and an empty disk; a flood | 1,316,690 events, and an export and a restored backup taken under load | 0 |
+| Python, synchronous and asynchronous, and Node, 100 s | 23 faults: SIGKILL of one, two and all storage nodes, one and both gateways and the sidecar; pauses of each role; SIGTERM of the sidecar. Then SIGKILL of every server before the final reads | 252,645 stage runs | 0 |
+
+| Promise of the packages | Count at `853b1ff` |
+| --- | --- |
+| No acknowledged write is lost; a write applies at most once | 187,529; 193,251 writes |
+| A refused write never applies | 111,403 writes |
+| An outcome stays unknown, with the same request ID, until a final reply | 84,287 reruns; 46,171 writes with an unknown outcome |
+| The answer of `resolve` is final, and an unanswered one has the request ID | 15,211 and 6,614 calls |
+| Reads are current, and a stage keeps its order on a key | 93,802 reads and 31,639 pairs |
+| A stage that first runs after its deadline fails with `DeadlineExceededError` | 23,580 runs |
+
+The checker reported all 12 errors that were planted in this record for the first two faults. Without load, direct reproductions of the first, third and
+fourth fault give the documented result; the third ran from Python only. The error of a resolved write that failed is raised by the call's
+result and not by `run`. A script that fails after a write keeps that write, and its `resolve` raises the script's error.
+
+Not covered at `853b1ff`: separate machines, power loss, network partitions, packet loss, and everything that the previous section does not cover.
+The packages were never checked on separate machines, and the last two fixes were checked only by their reproductions, without load.
+The packages' load generator and checker are not in the repository.
