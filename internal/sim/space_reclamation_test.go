@@ -263,6 +263,12 @@ func TestBackupStartsAgainAfterItsSnapshotIsRevoked(t *testing.T) {
 			outcome <- err
 		}()
 		time.Sleep(time.Second)
+		// Puts are refused once a majority is full, so fillDisks may leave the backup's source above its reserve.
+		for _, name := range s.StorageNames() {
+			if !s.requireReport(name).DiskFull {
+				s.DiskFaults(name).SetFreeBytes(smallReserveBytes * 7 / 8)
+			}
+		}
 		s.deleteKeys(keys[:len(keys)/2])
 		if time.Sleep(5 * time.Second); s.CountLogs("revoked snapshots") == 0 {
 			t.Fatal("the scenario needs a revoked snapshot")
