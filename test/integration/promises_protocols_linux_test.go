@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -42,7 +43,7 @@ func TestPromisesOverSDKAndRedis(t *testing.T) {
 			slices.Repeat([]func(*rand.Rand){run.runRandomOperation, sdk.accessLargeValue, redis.accessCounter, redis.checkPipelines, redis.runRandomTransaction}, 2),
 			[]func(*rand.Rand){sdk.checkExpiry, redis.advanceAlternatingKeys, redis.checkAlternatingKeys, run.splitRandomShard, run.advanceDrain, backups.takeBackup}))()
 		for run.addCount("faults", 0) < *promiseFaultCount && !t.Failed() {
-			run.injectFaultsDuringReconfiguration()
+			run.injectFaultsDuringReconfiguration(sdk)
 		}
 		waitUntil(ctx, t, "a split and two drains have completed", func() bool {
 			return run.addCount("splits", 0) > 0 && run.addCount("drains", 0) >= 2 || t.Failed()
@@ -55,12 +56,12 @@ func TestPromisesOverSDKAndRedis(t *testing.T) {
 		"backups", "backed up writes")
 }
 
-func (r promiseRun) injectFaultsDuringReconfiguration() {
+func (r promiseRun) injectFaultsDuringReconfiguration(sdk *sdkWorkload) {
 	faults := map[string]func(victim *devNode){
 		"kill":           func(victim *devNode) { r.restartStorage(victim, syscall.SIGKILL) },
 		"terminate":      func(victim *devNode) { r.restartStorage(victim, syscall.SIGTERM) },
 		"pause":          r.pauseStorage,
-		"pause majority": r.pauseMajority,
+		"pause majority": func(*devNode) { r.pauseMajority(sdk) },
 		"older copy":     r.restoreOlderCopy,
 		"empty disk":     r.eraseDisk,
 		"gateways":       r.interruptGateways,
@@ -114,13 +115,22 @@ func (r promiseRun) advanceDrain(*rand.Rand) {
 	}
 }
 
-// pauseMajority outlasts the sidecar's timeout of 2 s, so that Redis writes have unknown outcomes.
-func (r promiseRun) pauseMajority(*devNode) {
+// pauseMajority outlasts the sidecar's timeout of 2 s, so that Redis writes have unknown outcomes. By then
+// every SDK client may be repeating an earlier call, so it starts new calls until a write has been refused.
+func (r promiseRun) pauseMajority(sdk *sdkWorkload) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
 	for _, node := range r.storage[1:3] {
 		r.pauseNode(node)
 		defer r.resumeNode(node)
 	}
 	time.Sleep(2500 * time.Millisecond)
+	initialCount := r.addCount("SDK refused writes", 0)
+	waitUntil(r.ctx, r.t, "an SDK write is refused", func() bool {
+		random := rand.New(rand.NewPCG(*promiseSeed, uint64(r.addCount("SDK calls without a quorum", 1))))
+		calls.Go(func() { sdk.runRandomOperation(random) })
+		return r.addCount("SDK refused writes", 0) > initialCount || r.t.Failed()
+	})
 }
 
 func (r promiseRun) interruptSidecars(*devNode) {
