@@ -153,7 +153,7 @@ func (e *execution) finishLocked(state *operationState, cause error) {
 	if state.isDone {
 		return
 	}
-	state.settle(cause)
+	state.decideOutcome(cause)
 	e.countActionLocked(state)
 	if !e.startedAt.IsZero() {
 		e.unfinishedCount--

@@ -41,7 +41,7 @@ func (c *singleCall) release() {
 	}
 }
 
-func (c *singleCall) wake() {
+func (c *singleCall) wakeCaller() {
 	if c.done != nil {
 		close(c.done)
 		return
@@ -80,7 +80,7 @@ func (c *core) submitCall(ctx context.Context, namespace string, call *singleCal
 		return false
 	}
 	if err := ctx.Err(); err != nil {
-		state.settle(err)
+		state.decideOutcome(err)
 		return false
 	}
 	key := laneKey{namespace: namespace, action: findAction(ctx), isWrite: call.operation.IsWrite(), traceParent: findTraceParent(ctx)}

@@ -47,10 +47,10 @@ func (s *operationState) prepare(clock *wire.ClusterClock, now time.Time, operat
 	return true
 }
 
-// settle turns the latest answer into the final result. It is the only place that classifies
+// decideOutcome turns the latest answer into the final result. It is the only place that classifies
 // errors: a write is reported as not applied only if every attempt has said so, or if the answer
 // came from the request record, which all attempts share.
-func (s *operationState) settle(cause error) {
+func (s *operationState) decideOutcome(cause error) {
 	s.isDone = true
 	if s.result != nil && (s.isConclusive() || s.isSkippedForCaller()) {
 		return

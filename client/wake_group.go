@@ -60,7 +60,7 @@ func (w *wakeGroup) wakeCallers() {
 	if w.startedAt.IsZero() {
 		wakeAllCalls(first)
 	} else {
-		first.wake()
+		first.wakeCaller()
 	}
 }
 
@@ -68,7 +68,7 @@ func wakeAllCalls(call *singleCall) {
 	for call != nil {
 		woken := call
 		call, woken.next = woken.next, nil
-		woken.wake()
+		woken.wakeCaller()
 	}
 }
 
@@ -79,7 +79,7 @@ func (w *wakeGroup) recordResumption(next *singleCall) {
 	}
 	resumedCount := time.Duration(w.callCount - w.runnableCount.Load())
 	if next != nil && time.Since(w.startedAt) < min(threadWakeTime+resumedCount*promptCallerTime, maxSequentialWakeTime) {
-		next.wake()
+		next.wakeCaller()
 	} else {
 		wakeAllCalls(next)
 	}

@@ -82,7 +82,7 @@ func (c *Controller) RecordWork(now time.Time, ticket *Ticket, work Work) {
 	// One large request is no burst, and must not set the cost of an action.
 	cost := calls + min(float64(work.Bytes)/bytesPerCall, c.demand.recent.cost/minSampleCount)
 	request := traffic{cost: cost, calls: calls, requests: 1, starts: starts, offeredStarts: starts * offeredCount, actions: ticket.countActions()}
-	if c.demand.window.accumulate(1, &request); offeredCount > 1 || !c.isOverloaded {
+	if c.demand.window.addTraffic(1, &request); offeredCount > 1 || !c.isOverloaded {
 		c.demand.sampleCount += starts / offeredCount
 	}
 	c.flows.record(ticket, cost, starts, offeredCount*c.windowWeight)

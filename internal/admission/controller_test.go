@@ -296,7 +296,7 @@ func TestFlowGrowsByItsAdmittedTrafficWhileWindowsHaveLowWeight(t *testing.T) {
 	table, ticket := flowTable{tenants: map[uint64]*tenantMeter{}}, &Ticket{Flow: Flow{Tenant: 1}}
 	for range actionsPerSecond * 5 {
 		table.record(ticket, actionCost, 1, windowWeight)
-		table.decay(flowDecay{offered: 1, admitted: computeDecay(time.Second/actionsPerSecond, flowTimeConstant), usual: 1})
+		table.applyDecay(flowDecay{offered: 1, admitted: computeDecay(time.Second/actionsPerSecond, flowTimeConstant), usual: 1})
 	}
 	flow := table.findTenant(ticket.Tenant).flows[ticket.getPriorityIndex()]
 	expectBetween(t, "arrival rate over the admitted one", flow.arrivalRate/actionsPerSecond, 0.95, 1.05)

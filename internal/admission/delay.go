@@ -36,7 +36,7 @@ type decayingMean struct{ sum, count float64 }
 
 func (m *decayingMean) add(sum, count float64) { m.sum, m.count = m.sum+sum, m.count+count }
 
-func (m *decayingMean) decay(factor float64) { m.sum, m.count = m.sum*factor, m.count*factor }
+func (m *decayingMean) applyDecay(factor float64) { m.sum, m.count = m.sum*factor, m.count*factor }
 
 // get tends to 0 once the samples have decayed.
 func (m *decayingMean) get() float64 { return m.sum / (m.count + 1.0/minSampleCount) }
@@ -44,11 +44,11 @@ func (m *decayingMean) get() float64 { return m.sum / (m.count + 1.0/minSampleCo
 // laggingMean is a decayingMean of a decayingMean. The two stages keep the start of a burst out of it.
 type laggingMean struct{ first, second decayingMean }
 
-// accumulate decays both stages by factor, and adds count samples with the given sum.
-func (m *laggingMean) accumulate(factor, sum, count float64) {
-	m.first.decay(factor)
+// addSamples decays both stages by factor, and adds count samples with the given sum.
+func (m *laggingMean) addSamples(factor, sum, count float64) {
+	m.first.applyDecay(factor)
 	m.first.add(sum, count)
-	m.second.decay(factor)
+	m.second.applyDecay(factor)
 	m.second.add(m.first.sum*(1-factor), m.first.count*(1-factor))
 }
 
@@ -97,9 +97,9 @@ func (d *delayMeter) getRecentDelay() time.Duration {
 }
 
 func (d *delayMeter) closeWindow(elapsed time.Duration) {
-	d.recent.decay(computeDecay(elapsed, delayTimeConstant))
+	d.recent.applyDecay(computeDecay(elapsed, delayTimeConstant))
 	d.recent.add(d.window.sum, d.window.count)
-	d.current.decay(computeDecay(elapsed, delayTimeConstant) * math.Exp(-d.window.count/minSampleCount))
+	d.current.applyDecay(computeDecay(elapsed, delayTimeConstant) * math.Exp(-d.window.count/minSampleCount))
 	d.current.add(d.window.sum, d.window.count)
 	d.window, d.windowDeviation = decayingMean{}, 0
 }
@@ -120,8 +120,8 @@ func (d *delayMeter) learnUsualDelay(elapsed time.Duration, isSurging bool, base
 	}
 	factor := computeDecay(2*elapsed, usualTimeConstant)
 	maxSum := max(maxDelay, d.usual.get(), d.excused) * d.window.count
-	d.usual.accumulate(factor, min(d.window.sum, maxSum), d.window.count)
-	d.usualDeviation.accumulate(factor, min(d.windowDeviation, maxSum), d.window.count)
+	d.usual.addSamples(factor, min(d.window.sum, maxSum), d.window.count)
+	d.usualDeviation.addSamples(factor, min(d.windowDeviation, maxSum), d.window.count)
 }
 
 // excuseDelay takes every window. A server with a backlog stays busy. If shedding has cut its completions to a third

@@ -27,8 +27,8 @@ type traffic struct {
 	actions float64
 }
 
-// accumulate multiplies every sum by decay, and adds other.
-func (t *traffic) accumulate(decay float64, other *traffic) {
+// addTraffic multiplies every sum by decay, and adds other.
+func (t *traffic) addTraffic(decay float64, other *traffic) {
 	t.cost, t.calls, t.requests = t.cost*decay+other.cost, t.calls*decay+other.calls, t.requests*decay+other.requests
 	t.starts, t.offeredStarts, t.actions = t.starts*decay+other.starts, t.offeredStarts*decay+other.offeredStarts, t.actions*decay+other.actions
 }
@@ -59,7 +59,7 @@ func (d *demandMeter) getStageCount() float64 { return max(d.stageCount, 1) }
 // closeWindow ages every sum by elapsed, and the usual rate by usualDecay. weight is Controller.windowWeight.
 func (d *demandMeter) closeWindow(elapsed time.Duration, weight, usualDecay, outstandingCalls float64) {
 	window, recentDecay, rateDecay := &d.window, computeDecay(elapsed, flowTimeConstant), computeDecay(elapsed, rateTimeConstant)
-	if d.recent.accumulate(recentDecay, window); window.starts > 0 {
+	if d.recent.addTraffic(recentDecay, window); window.starts > 0 {
 		// The cost falls slowly, because the first actions of a burst have not sent their later requests yet.
 		actionCost := d.recent.cost / d.recent.starts
 		d.actionCost = actionCost + max(d.actionCost-actionCost, 0)*recentDecay
@@ -67,7 +67,7 @@ func (d *demandMeter) closeWindow(elapsed time.Duration, weight, usualDecay, out
 	// The stage count falls slowly for the same reason. It would otherwise raise the targets just as a burst begins.
 	stageCount := min(max(d.recent.requests, 1)/max(d.recent.actions, 1), maxStageCount)
 	d.stageCount = stageCount + max(d.stageCount-stageCount, 0)*computeDecay(elapsed, usualTimeConstant)
-	d.admitted.accumulate(rateDecay, window)
+	d.admitted.addTraffic(rateDecay, window)
 	d.completedCalls = max(d.completedCalls*rateDecay+window.calls+d.outstandingCalls-outstandingCalls, 0)
 	d.throughput = d.completedCalls / rateTimeConstant.Seconds() * d.admitted.cost / max(d.admitted.calls, 1)
 

@@ -28,9 +28,9 @@ func (m *flowMeter) add(other *flowMeter) {
 // flowDecay has the factors by which one window shrinks the sums of a flowMeter.
 type flowDecay struct{ offered, admitted, usual float64 }
 
-// decay keeps the offered traffic at or above the admitted one. Otherwise a spared flow could burst
+// applyDecay keeps the offered traffic at or above the admitted one. Otherwise a spared flow could burst
 // unmeasured, because the queue that it builds lowers the weight of every window.
-func (m *flowMeter) decay(factors flowDecay) {
+func (m *flowMeter) applyDecay(factors flowDecay) {
 	m.admittedDemand, m.admittedRate = m.admittedDemand*factors.admitted, m.admittedRate*factors.admitted
 	m.demand, m.arrivalRate = max(m.demand*factors.offered, m.admittedDemand), max(m.arrivalRate*factors.offered, m.admittedRate)
 	m.usualDemand += (m.demand - m.usualDemand) * (1 - factors.usual)
@@ -68,15 +68,15 @@ type tenantMeter struct {
 	isHeavy bool
 }
 
-// decay returns the demand that remains.
-func (t *tenantMeter) decay(factors flowDecay) (demand float64) {
+// applyDecay returns the demand that remains.
+func (t *tenantMeter) applyDecay(factors flowDecay) (demand float64) {
 	t.startCount, t.usage = t.startCount*factors.offered, t.usage*factors.offered
 	for index := range t.flows {
 		flow := &t.flows[index]
 		if flow.demand == 0 {
 			continue
 		}
-		if flow.decay(factors); flow.demand < 1.0/minSampleCount {
+		if flow.applyDecay(factors); flow.demand < 1.0/minSampleCount {
 			*flow = flowMeter{}
 		}
 		demand += flow.demand
@@ -127,16 +127,16 @@ func (t *flowTable) isConfigured(key uint64) bool {
 	return hasWeight
 }
 
-// decay ages every sum. If the table is full, it frees at least half of it, so that a new burst gets a meter at once.
-func (t *flowTable) decay(factors flowDecay) {
-	t.total.decay(factors)
+// applyDecay ages every sum. If the table is full, it frees at least half of it, so that a new burst gets a meter at once.
+func (t *flowTable) applyDecay(factors flowDecay) {
+	t.total.applyDecay(factors)
 	for index := range t.partitions {
-		t.partitions[index].decay(factors, &t.total)
+		t.partitions[index].applyDecay(factors, &t.total)
 	}
-	t.overflow.decay(factors)
+	t.overflow.applyDecay(factors)
 	isFull := len(t.tenants) >= maxTenants
 	for key, tenant := range t.tenants {
-		if demand := tenant.decay(factors); demand == 0 || isFull && demand < 2*t.total.demand/maxTenants && !t.isConfigured(key) {
+		if demand := tenant.applyDecay(factors); demand == 0 || isFull && demand < 2*t.total.demand/maxTenants && !t.isConfigured(key) {
 			t.overflow.flows.add(&tenant.flows)
 			delete(t.tenants, key)
 		}

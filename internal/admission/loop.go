@@ -70,8 +70,8 @@ func (c *Controller) closeDelayWindowsLocked(elapsed time.Duration, isHealthy bo
 		c.usualCallerTolerance = c.callerTolerance.get()
 	}
 	c.tolerance.Store(int64(c.computeToleranceLocked(Downstream) * float64(time.Second)))
-	c.timeoutSlack.decay(rateDecay)
-	c.callerTolerance.decay(rateDecay)
+	c.timeoutSlack.applyDecay(rateDecay)
+	c.callerTolerance.applyDecay(rateDecay)
 }
 
 func (c *Controller) closeDemandWindowsLocked(elapsed time.Duration, isHealthy bool) {
@@ -87,7 +87,7 @@ func (c *Controller) closeDemandWindowsLocked(elapsed time.Duration, isHealthy b
 	c.windowWeight = math.Pow(c.windowWeight, computeDecay(elapsed, 2*delayTimeConstant))
 	c.demand.closeWindow(elapsed, c.windowWeight, usualDecay, float64(outstandingCalls))
 	decay := computeDecay(elapsed, flowTimeConstant)
-	c.flows.decay(flowDecay{offered: math.Pow(decay, c.windowWeight), admitted: decay, usual: usualDecay})
+	c.flows.applyDecay(flowDecay{offered: math.Pow(decay, c.windowWeight), admitted: decay, usual: usualDecay})
 }
 
 // computeLevelsLocked admits the capacity times the target over the delay. That is the rate of a window

@@ -31,18 +31,18 @@ func (b *partitionBucket) record(ticket *Ticket, sample, total *flowMeter, start
 		b.startCount, b.lastActionID = b.startCount+starts, ticket.ActionID
 	}
 	// A whole burst can arrive within one window, and would then count as the growth of its tenants.
-	b.classify(total)
+	b.classifyPartition(total)
 	return b.isCulprit
 }
 
-func (b *partitionBucket) decay(factors flowDecay, total *flowMeter) {
-	b.all.decay(factors)
-	b.candidate.decay(flowDecay{offered: factors.offered, admitted: factors.admitted, usual: 1})
+func (b *partitionBucket) applyDecay(factors flowDecay, total *flowMeter) {
+	b.all.applyDecay(factors)
+	b.candidate.applyDecay(flowDecay{offered: factors.offered, admitted: factors.admitted, usual: 1})
 	b.votes, b.startCount = b.votes*factors.offered, b.startCount*factors.offered
-	b.classify(total)
+	b.classifyPartition(total)
 }
 
-func (b *partitionBucket) classify(total *flowMeter) {
+func (b *partitionBucket) classifyPartition(total *flowMeter) {
 	if !b.isHot && b.startCount <= minSampleCount {
 		return
 	}

@@ -11,11 +11,11 @@ import (
 
 // FetchConfig returns the committed configuration.
 func (c *Cluster) FetchConfig(ctx context.Context) (*wire.ClusterConfig, error) {
-	return c.administer(ctx, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_ReadState{ReadState: true}})
+	return c.sendAdminRequest(ctx, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_ReadState{ReadState: true}})
 }
 
-// administer returns the configuration after request.
-func (c *Cluster) administer(ctx context.Context, request *wire.ClusterAdminRequest) (config *wire.ClusterConfig, err error) {
+// sendAdminRequest returns the configuration after request.
+func (c *Cluster) sendAdminRequest(ctx context.Context, request *wire.ClusterAdminRequest) (config *wire.ClusterConfig, err error) {
 	err = c.retryCall(ctx, func() (*wire.Result, error) {
 		callCtx, cancel := context.WithTimeout(ctx, c.options.CallTimeout)
 		defer cancel()
@@ -44,7 +44,7 @@ func (r *restoration) restoreConfig(ctx context.Context) (revision uint64, err e
 			requested.Namespaces = append(requested.Namespaces, namespace)
 		}
 	}
-	_, err = r.cluster.administer(ctx, &wire.ClusterAdminRequest{
+	_, err = r.cluster.sendAdminRequest(ctx, &wire.ClusterAdminRequest{
 		Action: &wire.ClusterAdminRequest_ApplyConfig{ApplyConfig: requested}, ExpectedRevision: current.Revision,
 	})
 	if err != nil {
@@ -54,7 +54,7 @@ func (r *restoration) restoreConfig(ctx context.Context) (revision uint64, err e
 	if r.RestoreTokens {
 		access.Tokens = r.source.config.Access.GetTokens()
 	}
-	restored, err := r.cluster.administer(ctx, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_ChangeAccess{ChangeAccess: access}})
+	restored, err := r.cluster.sendAdminRequest(ctx, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_ChangeAccess{ChangeAccess: access}})
 	if err != nil {
 		return 0, err
 	}

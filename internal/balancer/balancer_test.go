@@ -40,7 +40,7 @@ func listAddresses(gatewayCount int) []string {
 	return addresses
 }
 
-func (f *fixture) advance(duration time.Duration) { f.now = f.now.Add(duration) }
+func (f *fixture) advanceClock(duration time.Duration) { f.now = f.now.Add(duration) }
 
 func (f *fixture) begin(backend *Backend, callCount int) *Frame {
 	frame := &Frame{}
@@ -80,7 +80,7 @@ func TestSequentialRequestsSpreadEvenly(t *testing.T) {
 		backend, _ := f.Pick(f.now, nil)
 		frameCounts[backend]++
 		frame := f.begin(backend, 1)
-		f.advance(time.Millisecond)
+		f.advanceClock(time.Millisecond)
 		f.Complete(f.now, frame, Load{OutstandingCalls: 1}, 0)
 	}
 	for _, backend := range f.subset {
@@ -98,7 +98,7 @@ func TestFastRefusingGatewayIsAvoidedUntilItRecovers(t *testing.T) {
 			inFlight = inFlight[1:]
 		}
 		for range frameCount {
-			f.advance(time.Millisecond)
+			f.advanceClock(time.Millisecond)
 			for len(inFlight) > 0 && f.now.Sub(inFlight[0].sentAt) >= 100*time.Millisecond {
 				complete()
 			}
@@ -139,7 +139,7 @@ func TestEachSignalSteersTrafficAndExpires(t *testing.T) {
 			expectBetween(t, "share before the signal", f.measureShare(f.subset[0], nil), 0.45, 0.55)
 			record(f, f.subset[0])
 			expectBetween(t, "share", f.measureShare(f.subset[0], nil), 0, 0)
-			f.advance(2 * time.Second)
+			f.advanceClock(2 * time.Second)
 			expectBetween(t, "share after 2 s", f.measureShare(f.subset[0], nil), 0.45, 0.55)
 		})
 	}
@@ -157,7 +157,7 @@ func TestCallsSentSinceReportCount(t *testing.T) {
 func TestOverdueFrameOutweighsLoad(t *testing.T) {
 	f := newFixture(2, Options{})
 	f.begin(f.subset[0], 1)
-	f.advance(20 * time.Millisecond)
+	f.advanceClock(20 * time.Millisecond)
 	f.begin(f.subset[1], 300)
 	expectBetween(t, "share of the silent backend", f.measureShare(f.subset[0], nil), 0, 0)
 }
@@ -168,7 +168,7 @@ func TestUnansweredProbeMeansStalled(t *testing.T) {
 	if !f.Suspect(f.now, backend) || f.Suspect(f.now, backend) || f.IsStalled(f.now, backend) {
 		t.Fatal("expected exactly one probe, and no stall before it is overdue")
 	}
-	f.advance(f.HedgeDelay(f.now))
+	f.advanceClock(f.HedgeDelay(f.now))
 	expectBetween(t, "share while stalled", f.measureShare(backend, nil), 0, 0)
 	if f.IsStalled(f.now.Add(stallLifetime), backend) {
 		t.Error("the stall outlived its evidence")
@@ -216,7 +216,7 @@ func TestSubsetFollowsConcurrency(t *testing.T) {
 	for _, frame := range frames {
 		f.Complete(f.now, frame, Load{}, 0)
 	}
-	f.advance(peakLifetime)
+	f.advanceClock(peakLifetime)
 	f.Pick(f.now, nil)
 	expectBetween(t, "size after the burst", float64(openCount), 20, 21)
 }
@@ -229,9 +229,9 @@ func TestSubsetRotatesAndSupplementsFailedMembers(t *testing.T) {
 	if !initial[7].inSubset || len(f.subset) != 21 {
 		t.Errorf("inSubset=%t subset_size=%d after a failure, expected true and 21", initial[7].inSubset, len(f.subset))
 	}
-	f.advance(peakLifetime)
+	f.advanceClock(peakLifetime)
 	for range 150 {
-		f.advance(time.Second)
+		f.advanceClock(time.Second)
 		f.Pick(f.now, nil)
 		expectBetween(t, "subset size", float64(len(f.subset)), 20, 21)
 	}
@@ -247,7 +247,7 @@ func TestFleetWideFailureAtMostDoublesSubset(t *testing.T) {
 		for _, backend := range f.subset {
 			f.RecordFailure(f.now, backend)
 		}
-		f.advance(maintenanceInterval)
+		f.advanceClock(maintenanceInterval)
 		f.Pick(f.now, nil)
 	}
 	expectBetween(t, "joins in 20 s", float64(joinCount), 40, 40)
@@ -271,7 +271,7 @@ func TestProbeRateIsBounded(t *testing.T) {
 	f := newBusyFixture(20, Options{})
 	probeCount := 0.0
 	for range 10_000 {
-		f.advance(time.Millisecond)
+		f.advanceClock(time.Millisecond)
 		if backend := f.NextProbe(f.now); backend != nil {
 			probeCount++
 			f.RecordReport(f.now, backend, Load{})
@@ -285,7 +285,7 @@ func TestHedgeDelayFollowsLatency(t *testing.T) {
 	measureDelayMs := func(latency time.Duration, frameCount int) float64 {
 		for range frameCount {
 			frame := f.begin(f.subset[0], 1)
-			f.advance(latency)
+			f.advanceClock(latency)
 			f.Complete(f.now, frame, Load{}, 0)
 		}
 		return float64(f.HedgeDelay(f.now).Milliseconds())

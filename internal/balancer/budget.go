@@ -30,13 +30,13 @@ func NewHedgeBudget() Budget { return Budget{ratio: hedgeRatio} }
 
 // Deposit credits the first attempt of callCount calls.
 func (b *Budget) Deposit(now time.Time, callCount int) {
-	b.advance(now)
+	b.decayCredit(now)
 	b.creditCalls += b.ratio * float64(callCount)
 }
 
 // Withdraw reports whether a frame with callCount calls may be re-sent, and charges it if so.
 func (b *Budget) Withdraw(now time.Time, callCount int) bool {
-	b.advance(now)
+	b.decayCredit(now)
 	switch {
 	case b.creditCalls >= float64(callCount):
 		b.creditCalls -= float64(callCount)
@@ -48,7 +48,7 @@ func (b *Budget) Withdraw(now time.Time, callCount int) bool {
 	return true
 }
 
-func (b *Budget) advance(now time.Time) {
+func (b *Budget) decayCredit(now time.Time) {
 	elapsed := float64(now.Sub(b.updatedAt))
 	if elapsed <= 0 {
 		return

@@ -14,7 +14,7 @@ func TestUnansweredProbeLagsOnlyBehindAnother(t *testing.T) {
 	expectBetween(t, "check delay in ms", f.ComputeCheckDelay(f.now, chosen).Seconds()*1000, 2, 2)
 	expectLag := func(elapsed time.Duration, expected bool) {
 		t.Helper()
-		if f.advance(elapsed); f.IsLagging(f.now, chosen) != expected {
+		if f.advanceClock(elapsed); f.IsLagging(f.now, chosen) != expected {
 			t.Errorf("IsLagging=%t after %s, expected %t", !expected, f.now.Sub(chosen.verifiedAt), expected)
 		}
 	}
@@ -29,7 +29,7 @@ func TestUnansweredProbeLagsOnlyBehindAnother(t *testing.T) {
 	expectBetween(t, "share after a late answer", f.measureShare(chosen, nil), 0, 0)
 	expectBetween(t, "recheck delay of the first frame in ms", f.ComputeRecheckDelay(f.now, chosen).Seconds()*1000, 60, 60)
 	expectBetween(t, "check delay of a new frame in ms", f.ComputeCheckDelay(f.now, chosen).Seconds()*1000, 100, 100)
-	f.advance(reportLifetime)
+	f.advanceClock(reportLifetime)
 	expectBetween(t, "share once that has expired", f.measureShare(chosen, nil), 0.45, 0.55)
 }
 
@@ -38,6 +38,6 @@ func TestBackendWithoutReportIsAvoidedOnlyWhileReportsAreCollected(t *testing.T)
 	f.Verify(f.now, f.subset[0])
 	f.RecordProbeAnswer(f.now, f.subset[0], Load{})
 	expectBetween(t, "share without a report", f.measureShare(f.subset[1], nil), 0, 0)
-	f.advance(probeInterval)
+	f.advanceClock(probeInterval)
 	expectBetween(t, "share afterwards", f.measureShare(f.subset[1], nil), 0.45, 0.55)
 }

@@ -10,7 +10,7 @@ func (f *fixture) sendFrames(frameCount int, interval time.Duration) {
 	for range frameCount {
 		backend, _ := f.Pick(f.now, nil)
 		f.Complete(f.now, f.begin(backend, 25), Load{}, 0)
-		f.advance(interval)
+		f.advanceClock(interval)
 	}
 }
 
@@ -21,7 +21,7 @@ func TestSubsetFollowsFrameRate(t *testing.T) {
 	sendRareActions := func() {
 		for range 30 {
 			f.sendFrames(13, 10*time.Millisecond)
-			f.advance(20 * time.Second)
+			f.advanceClock(20 * time.Second)
 		}
 	}
 	sendRareActions()

@@ -28,7 +28,7 @@ func TestSubsetHasLocalAndRemoteMembers(t *testing.T) {
 	for seed := range uint64(50) {
 		f := newZonedFixture(seed)
 		for range 20 {
-			f.advance(rotationInterval)
+			f.advanceClock(rotationInterval)
 			f.Pick(f.now, nil)
 			if !slices.ContainsFunc(f.subset, func(backend *Backend) bool { return backend.isLocal }) ||
 				!slices.ContainsFunc(f.subset, func(backend *Backend) bool { return !backend.isLocal }) {

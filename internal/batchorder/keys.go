@@ -57,7 +57,7 @@ func (s *span) contains(other *span) bool {
 // marks has one positive number for reads and one for writes, or 0 for none.
 type marks struct{ read, write int32 }
 
-func (m *marks) raise(other marks) {
+func (m *marks) mergeMarks(other marks) {
 	m.read, m.write = max(m.read, other.read), max(m.write, other.write)
 }
 
@@ -107,9 +107,9 @@ func (k *keyIndex) build(operations []*wire.Operation, isIncluded func(index int
 
 func (k *keyIndex) findMarks(operationIndex int) (found marks) {
 	for _, touched := range k.spans[k.offsets[operationIndex]:k.offsets[operationIndex+1]] {
-		found.raise(k.nodes[touched.node].subtree)
+		found.mergeMarks(k.nodes[touched.node].subtree)
 		for node := k.nodes[touched.node].parent; node >= 0; node = k.nodes[node].parent {
-			found.raise(k.nodes[node].own)
+			found.mergeMarks(k.nodes[node].own)
 		}
 	}
 	return found
@@ -117,9 +117,9 @@ func (k *keyIndex) findMarks(operationIndex int) (found marks) {
 
 func (k *keyIndex) addMarks(operationIndex int, added marks) {
 	for _, touched := range k.spans[k.offsets[operationIndex]:k.offsets[operationIndex+1]] {
-		k.nodes[touched.node].own.raise(added)
+		k.nodes[touched.node].own.mergeMarks(added)
 		for node := touched.node; node >= 0; node = k.nodes[node].parent {
-			k.nodes[node].subtree.raise(added)
+			k.nodes[node].subtree.mergeMarks(added)
 		}
 	}
 }

@@ -71,7 +71,7 @@ func (d *directory) setRevocations(access *wire.AccessPolicy) {
 	}
 }
 
-func (d *directory) withdraw() {
+func (d *directory) withdrawGateway() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.withdrawn = true

@@ -122,8 +122,8 @@ func (e *execution) prepareTaskLocked(now time.Time, index int, operation *wire.
 	}
 }
 
-// advance reacts to the timer or to a view change.
-func (e *execution) advance() {
+// reconcileAttempts reacts to the timer or to a view change.
+func (e *execution) reconcileAttempts() {
 	e.mutex.Lock()
 	now := time.Now()
 	if !e.finished {
@@ -217,7 +217,7 @@ func (e *execution) armTimerLocked(now time.Time) {
 		}
 	}
 	if e.timer == nil {
-		e.timer = time.AfterFunc(wakeAt.Sub(now), e.advance)
+		e.timer = time.AfterFunc(wakeAt.Sub(now), e.reconcileAttempts)
 	} else if !wakeAt.Equal(e.timerAt) {
 		e.timer.Reset(wakeAt.Sub(now))
 	}

@@ -212,7 +212,7 @@ func (g *Gateway) ClusterID() uint64 {
 
 // Withdraw removes the gateway from the gateway list. It goes on serving requests.
 func (g *Gateway) Withdraw() {
-	g.directory.withdraw()
+	g.directory.withdrawGateway()
 	g.stopAnnouncement()
 }
 
@@ -282,7 +282,7 @@ func (g *Gateway) rerouteOnViewChange() {
 			return
 		case <-g.viewChanged:
 			for _, execution := range g.listExecutions() {
-				execution.advance()
+				execution.reconcileAttempts()
 			}
 		}
 	}

@@ -102,7 +102,7 @@ func (g *Gateway) runProber() {
 		samples = members.sampleNodes(age, samples[:0])
 
 		g.prober.mutex.Lock()
-		dueNodeIDs := g.prober.prober.Advance(age, samples, members.listPeers)
+		dueNodeIDs := g.prober.prober.ScheduleProbes(age, samples, members.listPeers)
 		probe := &wire.StorageProbe{GatewayId: g.id, Verdicts: g.prober.prober.ListVerdicts()}
 		g.prober.mutex.Unlock()
 

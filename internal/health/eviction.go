@@ -42,8 +42,8 @@ type observation struct {
 	isWell bool
 }
 
-// advance takes one tick of length interval. The node is evicted once its faults total minFaultTime.
-func (e *eviction) advance(now, interval, minFaultTime time.Duration, observed observation) {
+// updateCondition takes one tick of length interval. The node is evicted once its faults total minFaultTime.
+func (e *eviction) updateCondition(now, interval, minFaultTime time.Duration, observed observation) {
 	isEvicted := e.condition != Healthy
 	if observed.fault != Healthy || isEvicted && !observed.isWell {
 		e.doubtedAt = now

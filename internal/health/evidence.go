@@ -44,7 +44,7 @@ func (m *Monitor) RecordVerdict(now time.Duration, gatewayID uint64, zone string
 	}
 }
 
-// GetAssessment returns the view of a peer as of the last Advance.
+// GetAssessment returns the view of a peer as of the last UpdateStatus.
 func (m *Monitor) GetAssessment(nodeID uint64) Assessment {
 	if record := m.peers[nodeID]; record != nil {
 		return record.assessment
@@ -83,7 +83,7 @@ func (m *Monitor) judgePeer(now time.Duration, gatewayCounts map[string]int, pee
 	if isEvidenceValid && !peer.Status.IsSaturated && counts.isConclusive(gatewayCounts) {
 		observed = observation{fault: fault}
 	}
-	record.advance(now, m.config.TickInterval, minFaultTime, observed)
+	record.updateCondition(now, m.config.TickInterval, minFaultTime, observed)
 	record.assessment = Assessment{
 		Judgement:    record.condition,
 		IsSuspected:  peer.IsLive && (record.condition != Healthy || isEvidenceValid && len(counts.complaintsByZone) > 0),

@@ -15,7 +15,7 @@ const (
 
 // Config has the settings of a Monitor.
 type Config struct {
-	// TickInterval is the period of Advance. Waits are counted in ticks, so time in which the process
+	// TickInterval is the period of UpdateStatus. Waits are counted in ticks, so time in which the process
 	// did not run is no fault of its disk or of its peers.
 	TickInterval time.Duration
 	// StallTimeout is the shortest time after which a blocked disk is stalled.
@@ -92,8 +92,8 @@ func NewMonitor(config Config) *Monitor {
 	return &Monitor{config: config, peers: map[uint64]*peerRecord{}}
 }
 
-// Advance takes one tick, and returns the node's status. It does not retain its arguments.
-func (m *Monitor) Advance(now time.Duration, sample Sample, peers []Peer) Status {
+// UpdateStatus takes one tick, and returns the node's status. It does not retain its arguments.
+func (m *Monitor) UpdateStatus(now time.Duration, sample Sample, peers []Peer) Status {
 	isStarved := m.observeLoad(now, sample)
 	m.observeStall(sample.BlockedAge, isStarved, peers)
 	m.observeDisk(now, sample, peers)
@@ -172,7 +172,7 @@ func (m *Monitor) observeDisk(now time.Duration, sample Sample, peers []Peer) {
 	if hasSlowSyncs || hasLocalPressure {
 		observed = observation{fault: SlowDisk}
 	}
-	m.disk.advance(now, m.config.TickInterval, m.config.StallTimeout/2, observed)
+	m.disk.updateCondition(now, m.config.TickInterval, m.config.StallTimeout/2, observed)
 }
 
 // holdsForMost reports whether predicate holds for most live peers.

@@ -50,7 +50,7 @@ func (f *monitorFixture) advanceBy(duration time.Duration) {
 				}
 			}
 		}
-		f.Advance(f.now, f.sample, f.peers)
+		f.UpdateStatus(f.now, f.sample, f.peers)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// ProbeInterval is the period of Prober.Advance, and of the probes until there is a verdict.
+	// ProbeInterval is the period of Prober.ScheduleProbes, and of the probes until there is a verdict.
 	ProbeInterval = 50 * time.Millisecond
 	// probeWindowCount is the number of recent probes from which a verdict follows.
 	probeWindowCount = 16
@@ -75,9 +75,9 @@ type inquiry struct {
 	suspectedAt, probedAt, reportedAt time.Duration
 }
 
-// Advance takes one tick, and returns the nodes to probe now. Each probe must carry ListVerdicts and end
+// ScheduleProbes takes one tick, and returns the nodes to probe now. Each probe must carry ListVerdicts and end
 // in RecordProbe. nodes has all storage nodes, and listPeers returns those that share a shard with one.
-func (p *Prober) Advance(now time.Duration, nodes []NodeSample, listPeers func(nodeID uint64) []uint64) (nodeIDs []uint64) {
+func (p *Prober) ScheduleProbes(now time.Duration, nodes []NodeSample, listPeers func(nodeID uint64) []uint64) (nodeIDs []uint64) {
 	p.updateTargets(now, nodes)
 	p.startInquiries(now, nodes)
 	for _, node := range nodes {
@@ -107,7 +107,7 @@ func (p *Prober) RecordProbe(now time.Duration, nodeID uint64, isAnswered bool) 
 	}
 }
 
-// ListVerdicts returns the verdict of each inquiry. While there is none, Advance need not run without traffic.
+// ListVerdicts returns the verdict of each inquiry. While there is none, ScheduleProbes need not run without traffic.
 func (p *Prober) ListVerdicts() (verdicts []*wire.NodeVerdict) {
 	for _, suspect := range p.targets {
 		if suspect.inquiry != nil {

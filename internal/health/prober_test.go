@@ -53,7 +53,7 @@ func runProber(duration time.Duration, nodeCount int, getSuspectDelay, getOtherD
 				prober.RecordProbe(answerAt, nodeID, true)
 			}
 		}
-		for _, nodeID := range prober.Advance(now, samples, listPeers) {
+		for _, nodeID := range prober.ScheduleProbes(now, samples, listPeers) {
 			answerTimes[nodeID] = now + getDelay(nodeID, now)
 			run.probeCount++
 		}

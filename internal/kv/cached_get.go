@@ -46,7 +46,7 @@ func (r *PendingRead) planGets(calls []ReadCall, state *wire.ShardState) (count 
 			}
 			step.call.resetResult()
 			step.setGetResult(get.Row)
-			r.budget.charge(step.call.Result)
+			r.budget.chargeResult(step.call.Result)
 		}
 		r.addStep(&step, isHit)
 	}

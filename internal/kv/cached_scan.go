@@ -47,7 +47,7 @@ func (p *scanPage) fillFromCache(step readStep, values *arena) error {
 	p.isFromCache = true
 	return step.call.Shard.cache.ScanRows(p.Scan, func(cursor cache.Cursor) error {
 		return p.fill(func() (position cursorPosition, err error) {
-			if position.key, position.row, err = cursor.Advance(); position.row.Version == 0 {
+			if position.key, position.row, err = cursor.ReadNextRow(); position.row.Version == 0 {
 				position.state = cursorExhausted
 			}
 			return position, err
@@ -64,7 +64,7 @@ type scanRecorder struct {
 
 // advanceScanner records and returns the next position, whose key is a sort key.
 func (r *scanRecorder) advanceScanner(scanner *rowScanner, partitionPrefix []byte) (cursorPosition, error) {
-	position, err := scanner.advance()
+	position, err := scanner.readNext()
 	if err == nil && position.state != cursorExhausted {
 		position.key = position.key[len(partitionPrefix):]
 	}

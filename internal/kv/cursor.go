@@ -12,7 +12,7 @@ import (
 type cursorState uint8
 
 const (
-	// cursorAtRow: key and row are valid until the next advance.
+	// cursorAtRow: key and row are valid until the cursor moves.
 	cursorAtRow cursorState = iota
 	// cursorPaused: the key budget is spent. Every row up to and including key has been returned.
 	cursorPaused
@@ -77,7 +77,7 @@ func (c *storedCursor) observeKey(key []byte) bool {
 	return false
 }
 
-func (c *storedCursor) advance() (cursorPosition, error) {
+func (c *storedCursor) readNext() (cursorPosition, error) {
 	validity := pebble.IterAtLimit
 	if !c.isBudgetSpent {
 		validity = c.stepIterator()
@@ -133,11 +133,11 @@ func (c *mergedCursor) countSteps() uint64 {
 	return c.stored.countSteps() + c.advanceCount
 }
 
-func (c *mergedCursor) advance() (cursorPosition, error) {
+func (c *mergedCursor) readNext() (cursorPosition, error) {
 	c.advanceCount++
 	if !c.hasHead {
 		var err error
-		if c.head, err = c.stored.advance(); err != nil {
+		if c.head, err = c.stored.readNext(); err != nil {
 			return cursorPosition{}, err
 		}
 		c.hasHead = true

@@ -40,5 +40,5 @@ func (b *Batch) visitCommittedRows(lower, upper []byte, maxKeyCount int, visit f
 		return nil, err
 	}
 	defer scanner.stop()
-	return visitPositions(scanner.advance, func(key []byte, _ layout.Row) { visit(key) })
+	return visitPositions(scanner.readNext, func(key []byte, _ layout.Row) { visit(key) })
 }

@@ -78,7 +78,7 @@ func (l *keyListing) isPageFull() bool {
 // fillPage reads at most two live rows of each key, and seeks past the others.
 func (l *keyListing) fillPage() error {
 	for segmentStart := 0; !l.step.call.NeedsLog; {
-		position, err := l.cursor.advance()
+		position, err := l.cursor.readNext()
 		if err != nil || position.state == cursorExhausted {
 			return err
 		}

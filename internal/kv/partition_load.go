@@ -47,7 +47,7 @@ func (v *view) loadPartition(prefix []byte, getCount int) (*cache.Range, error) 
 	v.cursor.start(prefix, end, false, getCount*cache.LoadedRowsPerGet)
 	defer v.cursor.stop()
 	for remainingBytes := getCount * cache.LoadedBytesPerGet; ; {
-		position, err := v.cursor.advance()
+		position, err := v.cursor.readNext()
 		if err != nil {
 			return nil, err
 		}

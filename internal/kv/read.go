@@ -239,7 +239,7 @@ func (b *responseBudget) allowsCachedGet(value []byte) bool {
 	return b.remainingBytes > len(value)+resultOverheadBytes
 }
 
-func (b *responseBudget) charge(result *wire.Result) {
+func (b *responseBudget) chargeResult(result *wire.Result) {
 	b.hasServedRead = true
 	b.remainingBytes -= resultOverheadBytes + len(result.Value) + result.Detail.SizeVT() + int(result.Detail.GetRequiredBytes())
 }
@@ -275,7 +275,7 @@ func (v *view) executeRead(namespaceID uint32, step readStep, budget *responseBu
 	default:
 		setResult(call.Result, wire.NewFailure(wire.CodeInvalidArgument, "operation type=%d is not a read", call.Operation.Type))
 	}
-	budget.charge(call.Result)
+	budget.chargeResult(call.Result)
 	return err
 }
 

@@ -127,7 +127,7 @@ func (r *redisRows) Scan(prefix []byte, visit func(sortKey []byte, row rediscmd.
 func (r *redisRows) scanCachedRows(keys cache.Scan, visit func(sortKey []byte, row rediscmd.Row) bool) {
 	r.hasCacheMiss = r.step.cacheEpoch%2 == 1 || r.shard.cache.ScanRows(keys, func(cursor cache.Cursor) error {
 		for {
-			sortKey, cached, err := cursor.Advance()
+			sortKey, cached, err := cursor.ReadNextRow()
 			if cached.Version == 0 || r.observeRow(cached) && !visit(sortKey, r.convertRow(cached)) {
 				return err
 			}

@@ -70,8 +70,8 @@ func (v *view) startScan(shard *Shard, step readStep, keys scanRange) (*rowScann
 	return s, nil
 }
 
-func (s *rowScanner) advance() (cursorPosition, error) {
-	return s.top.advance()
+func (s *rowScanner) readNext() (cursorPosition, error) {
+	return s.top.readNext()
 }
 
 // countSteps returns about the number of keys and versions that the scan has passed, live ones included.

@@ -97,10 +97,10 @@ func getScanBounds(target partition, prefix []byte, options *wire.OperationOptio
 }
 
 // fill reads one live row past a full page, so that the last page has no ResumeAfter. The keys of
-// advance's positions are sort keys.
-func (p *scanPage) fill(advance func() (cursorPosition, error), step readStep, values *arena) error {
+// The positions of readNext are sort keys.
+func (p *scanPage) fill(readNext func() (cursorPosition, error), step readStep, values *arena) error {
 	for {
-		position, err := advance()
+		position, err := readNext()
 		if err != nil || position.state == cursorExhausted {
 			return err
 		}

@@ -18,7 +18,7 @@ const (
 // A segmentCursor iterates over one key range after another.
 type segmentCursor interface {
 	startSegment(lower, upper []byte, reverse bool)
-	advance() (cursorPosition, error)
+	readNext() (cursorPosition, error)
 	// countSteps returns a counter of the keys and versions that have been passed.
 	countSteps() uint64
 }
@@ -68,9 +68,9 @@ func (c *skippingCursor) countSteps() uint64 {
 	return c.source.countSteps() + c.seekCount*seekSteps
 }
 
-func (c *skippingCursor) advance() (cursorPosition, error) {
+func (c *skippingCursor) readNext() (cursorPosition, error) {
 	for c.segmentUpper != nil || c.startNextSegment() {
-		position, err := c.source.advance()
+		position, err := c.source.readNext()
 		if err != nil {
 			c.hasRunEnd = false
 			return position, err

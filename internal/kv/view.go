@@ -125,13 +125,13 @@ func (v *view) visitRows(lower, upper []byte, maxKeyCount int, visit func(key []
 	}
 	v.cursor.start(lower, upper, false, maxKeyCount)
 	defer v.cursor.stop()
-	return visitPositions(v.cursor.advance, visit)
+	return visitPositions(v.cursor.readNext, visit)
 }
 
 // visitPositions calls visit for each row of a forward cursor. If that pauses, it returns the lower bound of the rest.
-func visitPositions(advance func() (cursorPosition, error), visit func(key []byte, stored layout.Row)) (next []byte, err error) {
+func visitPositions(readNext func() (cursorPosition, error), visit func(key []byte, stored layout.Row)) (next []byte, err error) {
 	for {
-		position, err := advance()
+		position, err := readNext()
 		if err != nil || position.state == cursorExhausted {
 			return nil, err
 		}

@@ -75,7 +75,7 @@ func (p *Pacer) Enqueue(source DelaySource, read *PacedRead) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if read.expiresAt = read.Deadline.Add(-time.Until(read.Deadline) / 2); len(p.waiting) == 0 {
-		time.AfterFunc(0, func() { p.advance(source) })
+		time.AfterFunc(0, func() { p.dispatchReads(source) })
 	} else {
 		read.round = p.waiting[0].round
 	}
@@ -88,8 +88,8 @@ func (p *Pacer) Enqueue(source DelaySource, read *PacedRead) {
 	p.waiting = slices.Insert(p.waiting, index, read)
 }
 
-// advance starts the next read if the gap has ended, and gives up those that have waited too long.
-func (p *Pacer) advance(source DelaySource) {
+// dispatchReads starts the next read if the gap has ended, and gives up those that have waited too long.
+func (p *Pacer) dispatchReads(source DelaySource) {
 	var started, expired []*PacedRead
 	p.mutex.Lock()
 	now := time.Now()
@@ -110,7 +110,7 @@ func (p *Pacer) advance(source DelaySource) {
 		return isExpired
 	})
 	if len(p.waiting) > 0 {
-		time.AfterFunc(gap, func() { p.advance(source) })
+		time.AfterFunc(gap, func() { p.dispatchReads(source) })
 	}
 	p.mutex.Unlock()
 	for _, read := range started {

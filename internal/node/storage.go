@@ -84,7 +84,7 @@ func StartStorage(config StorageConfig) (*Storage, error) {
 		s.finish()
 		return nil, err
 	}
-	s.goroutines.Go(s.supervise)
+	s.goroutines.Go(s.superviseInstance)
 	return s, nil
 }
 
@@ -171,8 +171,8 @@ func (s *Storage) closeInstance() error {
 	return instance.node.Close()
 }
 
-// supervise owns the current instance: it alone closes and replaces it.
-func (s *Storage) supervise() {
+// superviseInstance owns the current instance: it alone closes and replaces it.
+func (s *Storage) superviseInstance() {
 	for {
 		node := s.Node()
 		select {

@@ -201,7 +201,7 @@ func (f *fixture) editSegment(sequence uint32, edit func(data []byte)) {
 
 func (f *fixture) corruptEntry(l *Log, index uint64) {
 	p := l.index.getPosition(index)
-	f.editSegment(p.sequence(), func(data []byte) { data[p.offset()+fixtureEntryBytes/2] ^= 1 })
+	f.editSegment(p.getSequence(), func(data []byte) { data[p.getOffset()+fixtureEntryBytes/2] ^= 1 })
 }
 
 // stallWrites blocks each write until it receives from release.

@@ -111,12 +111,12 @@ func (l *Log) collectCached(lo, hi uint64, result *entryCollector) (storedRun, e
 		return storedRun{}, nil
 	}
 	p := l.index.getPosition(lo)
-	run := storedRun{offset: p.offset(), lo: lo, hi: lo + 1}
+	run := storedRun{offset: p.getOffset(), lo: lo, hi: lo + 1}
 	for run.hi < hi && l.index.getPosition(run.hi) == p {
 		run.hi++
 	}
 	var err error
-	run.segment, err = l.store.acquireSegment(p.sequence())
+	run.segment, err = l.store.acquireSegment(p.getSequence())
 	return run, err
 }
 

@@ -53,7 +53,7 @@ func (s *Store) openSegments(sequences []uint32) error {
 		if err != nil {
 			return fmt.Errorf("segment=%d: %w", sequence, err)
 		}
-		if i == len(s.segments) && (i == 0 || opened.follows(s.segments[i-1])) {
+		if i == len(s.segments) && (i == 0 || opened.isSuccessorOf(s.segments[i-1])) {
 			s.segments = append(s.segments, opened)
 		} else if err := opened.file.Close(); err != nil {
 			return err
@@ -62,7 +62,7 @@ func (s *Store) openSegments(sequences []uint32) error {
 	return nil
 }
 
-func (s *segment) follows(previous *segment) bool {
+func (s *segment) isSuccessorOf(previous *segment) bool {
 	return s.sequence == previous.sequence+1 && s.previousSalt == previous.salt
 }
 

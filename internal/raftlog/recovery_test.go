@@ -17,7 +17,7 @@ func TestTornTailIsDiscardedSilently(t *testing.T) {
 			l := f.store.Create(1, 1)
 			f.appendEntries(l, 3, false)
 			p := l.index.getPosition(3)
-			f.editSegment(p.sequence(), func(data []byte) { clear(data[p.offset()+keptBytes:]) })
+			f.editSegment(p.getSequence(), func(data []byte) { clear(data[p.getOffset()+keptBytes:]) })
 			f.crashAndReopen()
 			f.requireEntries(f.store.Logs()[0], 2)
 			f.appendEntries(f.store.Logs()[0], 2, false)
@@ -40,9 +40,9 @@ func TestBitFlipEndsTheLogAtItsRecord(t *testing.T) {
 		entryBytes := l.index.getPosition(2) - l.index.getPosition(1)
 		for _, lastInSegment := range []uint64{2, 4, 6} {
 			end := l.index.getPosition(lastInSegment) + entryBytes
-			for flipped := max(makePosition(end.sequence(), 0), l.index.getPosition(1)); flipped < end; flipped++ {
+			for flipped := max(makePosition(end.getSequence(), 0), l.index.getPosition(1)); flipped < end; flipped++ {
 				f.memFS = original.CrashClone(vfs.CrashCloneCfg{})
-				f.editSegment(flipped.sequence(), func(data []byte) { data[flipped.offset()] ^= 1 << (flipped % 8) })
+				f.editSegment(flipped.getSequence(), func(data []byte) { data[flipped.getOffset()] ^= 1 << (flipped % 8) })
 				f.warnings.Reset()
 				f.openStore()
 				var expectedLast uint64

@@ -35,8 +35,8 @@ func makePosition(sequence uint32, offset int64) position {
 	return position(sequence)<<32 | position(offset)
 }
 
-func (p position) sequence() uint32 { return uint32(p >> 32) }
-func (p position) offset() int64    { return int64(uint32(p)) }
+func (p position) getSequence() uint32 { return uint32(p >> 32) }
+func (p position) getOffset() int64    { return int64(uint32(p)) }
 
 type segmentHeader struct {
 	sequence uint32

@@ -123,7 +123,7 @@ func (l *Log) isRetaining(sequence uint32) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	index := l.retainIndex.Load()
-	return l.index.contains(index) && l.index.getPosition(index).sequence() == sequence
+	return l.index.contains(index) && l.index.getPosition(index).getSequence() == sequence
 }
 
 // flushState calls FlushState only if the segment holds an applied entry that is not flushed. A busy state machine has
@@ -175,7 +175,7 @@ func (l *Log) raiseFlushedIndex(generation, index uint64) {
 // oldest segment, which has the given sequence. If there are none, lo equals hi.
 func (l *Log) findRunLocked(sequence uint32, afterIndex uint64) (lo, hi uint64) {
 	isInSegment := func(index uint64) bool {
-		return l.index.contains(index) && l.index.getPosition(index).sequence() == sequence
+		return l.index.contains(index) && l.index.getPosition(index).getSequence() == sequence
 	}
 	lo = max(afterIndex, l.index.base.index) + 1
 	for lo <= l.relocatedIndex && !isInSegment(lo) {

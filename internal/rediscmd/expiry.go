@@ -49,7 +49,7 @@ func (m *Machine) loadKeyExpiry() (state keyState, ok bool) {
 			state.ExpiresAtMs = 0
 			return false
 		}
-		ok = m.charge(0)
+		ok = m.chargeRow(0)
 		return ok
 	})
 	return state, ok
@@ -72,7 +72,7 @@ func (m *Machine) rewriteExpiry(state keyState, expiresAtMs uint64) bool {
 		return true
 	}
 	if state.keyType == typeString {
-		if !m.charge(len(state.Value)) {
+		if !m.chargeRow(len(state.Value)) {
 			return false
 		}
 		m.putString(state, bytes.Clone(state.Value), expiresAtMs)
@@ -82,7 +82,7 @@ func (m *Machine) rewriteExpiry(state keyState, expiresAtMs uint64) bool {
 	isWithinLimit := true
 	isCurrent := func(row Row) bool { return row.ExpiresAtMs == expiresAtMs && (row.IsHashExpiry || expiresAtMs == 0) }
 	m.scanFields(func(field []byte, row Row) bool {
-		if isWithinLimit = m.charge(len(field) + len(row.Value)); isWithinLimit && !isCurrent(row) {
+		if isWithinLimit = m.chargeRow(len(field) + len(row.Value)); isWithinLimit && !isCurrent(row) {
 			fields, values = append(fields, bytes.Clone(field)), append(values, bytes.Clone(row.Value))
 		}
 		return isWithinLimit

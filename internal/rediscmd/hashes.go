@@ -111,7 +111,7 @@ func (m *Machine) listHash(parts listParts) (fieldCount int, ok bool) {
 		if parts&listValues != 0 {
 			m.replyBulk(row.Value)
 		}
-		ok = m.charge(len(m.replies) - start)
+		ok = m.chargeRow(len(m.replies) - start)
 		return ok
 	})
 	return fieldCount, ok

@@ -60,7 +60,7 @@ func newStamp(startsWatch bool) func(*Machine, [][]byte) {
 		}
 		m.rows.Scan(m.getSortKey(nil), func([]byte, Row) bool {
 			rowCount++
-			isWithinLimit = m.charge(0)
+			isWithinLimit = m.chargeRow(0)
 			return isWithinLimit
 		})
 		if isWithinLimit {
@@ -128,7 +128,7 @@ func runPage(m *Machine, arguments [][]byte) {
 			page = append(page, pageContinues...)
 			return false
 		}
-		if ok = m.charge(len(sortKey) + len(row.Value)); ok {
+		if ok = m.chargeRow(len(sortKey) + len(row.Value)); ok {
 			page = appendPageRow(page, sortKey, row)
 		}
 		return ok

@@ -108,7 +108,7 @@ func (l *list) readElement(index int64) (value []byte, ok bool) {
 		l.machine.replyLimitError("ERR the list is damaged: it has no row for index=%d", index)
 		return nil, false
 	}
-	if ok = l.machine.charge(len(value)); !ok {
+	if ok = l.machine.chargeRow(len(value)); !ok {
 		l.machine.replyLimitError("ERR the elements to read exceed the limit of %d bytes, at %d bytes per element plus its size; "+
 			"use a smaller range or count", MaxWorkBytes, RowWorkBytes)
 	}

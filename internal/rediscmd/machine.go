@@ -186,9 +186,9 @@ func (m *Machine) runCommand(next invocation) {
 	next.command.run(m, next.arguments)
 }
 
-// charge counts a row of which sizeBytes are returned or rewritten. If that exceeds the limit, it
+// chargeRow counts a row of which sizeBytes are returned or rewritten. If that exceeds the limit, it
 // replies with an error and returns false. A command charges before it writes.
-func (m *Machine) charge(sizeBytes int) bool {
+func (m *Machine) chargeRow(sizeBytes int) bool {
 	if m.workBytes += RowWorkBytes + sizeBytes; m.workBytes <= m.workLimitBytes {
 		return true
 	}
@@ -223,7 +223,7 @@ func (m *Machine) replyBoolean(value bool) {
 // replyValue replies with a stored value, or null unless found. It returns false after an error.
 func (m *Machine) replyValue(value []byte, found bool) bool {
 	switch {
-	case !m.charge(len(value)):
+	case !m.chargeRow(len(value)):
 		return false
 	case found:
 		m.replyBulk(value)

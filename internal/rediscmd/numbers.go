@@ -74,7 +74,7 @@ func (m *Machine) addFloat(stored []byte, exists bool, delta *big.Float, notFloa
 		return nil
 	}
 	// The time to format a float grows with its exponent, however few digits result.
-	if exponent := sum.MantExp(nil); !m.charge(max(exponent, -exponent)) {
+	if exponent := sum.MantExp(nil); !m.chargeRow(max(exponent, -exponent)) {
 		return nil
 	}
 	text := bytes.TrimSuffix(bytes.TrimRight(sum.Append(nil, 'f', floatDecimalCount), "0"), []byte("."))

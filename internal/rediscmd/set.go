@@ -161,7 +161,7 @@ func runGetEx(m *Machine, arguments [][]byte) {
 	case !ok:
 	case state.keyType == typeNone:
 		m.replyNull()
-	case !m.charge(len(state.Value)):
+	case !m.chargeRow(len(state.Value)):
 	default:
 		m.replyBulk(state.Value)
 		// The reply has been charged for the same bytes as the rewrite.

@@ -122,11 +122,11 @@ func (m *Machine) overwriteRange(state keyState, key []byte, offset int64, data 
 	length := max(len(state.Value), int(offset)+len(data))
 	value := m.edited.value
 	if value == nil {
-		if !m.charge(length) {
+		if !m.chargeRow(length) {
 			return
 		}
 		value = append(make([]byte, 0, length), state.Value...)
-	} else if !m.charge(max(length-len(value), len(data))) {
+	} else if !m.chargeRow(max(length-len(value), len(data))) {
 		return
 	}
 	value = append(value, make([]byte, length-len(value))...)

@@ -104,7 +104,7 @@ func loadGlobal(e *execution) int {
 		for memberName, member := range members {
 			table.RawSetString(memberName, member)
 		}
-		e.charge(tableBytes + len(members)*entryBytes)
+		e.chargeAllocation(tableBytes + len(members)*entryBytes)
 		value = table
 	case name == "KEYS":
 		value = e.newSequence(len(e.Keys), func(index int) lua.LValue { return e.newString(e.Keys[index]) })
@@ -133,7 +133,7 @@ func (e *execution) catchError(handle func(raised lua.LValue) lua.LValue) int {
 		return e.state.GetTop()
 	}
 	message, _ := convertToString(raised)
-	e.charge(len(message))
+	e.chargeAllocation(len(message))
 	return e.pushResults(lua.LFalse, handle(raised))
 }
 

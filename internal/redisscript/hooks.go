@@ -31,17 +31,17 @@ var (
 )
 
 func chargeStaticBytes(e *execution) int {
-	e.charge(e.state.CheckInt(1))
+	e.chargeAllocation(e.state.CheckInt(1))
 	return 0
 }
 
 func chargeElements(e *execution) int {
-	e.charge(firstEntryBytes/4 + e.state.GetTop()*entryBytes)
+	e.chargeAllocation(firstEntryBytes/4 + e.state.GetTop()*entryBytes)
 	return e.state.GetTop()
 }
 
 func chargeConstructorKey(e *execution) int {
-	e.charge(firstEntryBytes/4 + getArrayIndex(e.state.Get(1))*arraySlotBytes)
+	e.chargeAllocation(firstEntryBytes/4 + getArrayIndex(e.state.Get(1))*arraySlotBytes)
 	return e.pushResults(e.state.Get(1))
 }
 
@@ -76,7 +76,7 @@ func (e *execution) chargeEntry(table *lua.LTable, key lua.LValue) {
 	case table.RawGetInt(index-1) == lua.LNil:
 		sizeBytes = firstEntryBytes/4 + max(index-table.Len(), 0)*arraySlotBytes
 	}
-	e.charge(sizeBytes)
+	e.chargeAllocation(sizeBytes)
 }
 
 func (e *execution) storeRaw(table *lua.LTable, key, value lua.LValue) {
@@ -147,7 +147,7 @@ func concatenateOperands(e *execution) int {
 			text, _ = convertToString(e.state.Get(index))
 			parts, sizeBytes = append(parts, text), sizeBytes+len(text)
 		}
-		e.charge(sizeBytes)
+		e.chargeAllocation(sizeBytes)
 		slices.Reverse(parts)
 		right = lua.LString(strings.Join(parts, ""))
 	}

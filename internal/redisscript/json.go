@@ -40,7 +40,7 @@ func runJSONEncode(e *execution) int {
 func (e *execution) encodeJSON(result *strings.Builder, value lua.LValue, depth int) {
 	switch value := value.(type) {
 	case lua.LString:
-		e.charge(len(`""`))
+		e.chargeAllocation(len(`""`))
 		result.WriteString(`"` + e.escapeString(jsonReplacer, string(value)) + `"`)
 	case lua.LNumber:
 		if !isFinite(float64(value)) {
@@ -105,7 +105,7 @@ func (e *execution) encodeJSONTable(result *strings.Builder, table *lua.LTable, 
 
 func runJSONDecode(e *execution) int {
 	text := e.checkString(1)
-	e.charge(len(text))
+	e.chargeAllocation(len(text))
 	decoder := jsontext.NewDecoder(strings.NewReader(text), jsontext.AllowDuplicateNames(true))
 	value := e.decodeJSON(decoder)
 	if _, err := decoder.ReadToken(); !errors.Is(err, io.EOF) {
@@ -134,18 +134,18 @@ func (e *execution) decodeJSON(decoder *jsontext.Decoder) lua.LValue {
 		number, _ := parseNumber(token.String())
 		return lua.LNumber(number)
 	case '[':
-		e.charge(tableBytes)
+		e.chargeAllocation(tableBytes)
 		table := e.state.CreateTable(1, 0)
 		for element := e.decodeJSON(decoder); element != nil; element = e.decodeJSON(decoder) {
-			e.charge(entryBytes)
+			e.chargeAllocation(entryBytes)
 			table.Append(element)
 		}
 		return table
 	case '{':
-		e.charge(tableBytes)
+		e.chargeAllocation(tableBytes)
 		table := e.state.CreateTable(0, 1)
 		for name := e.decodeJSON(decoder); name != nil; name = e.decodeJSON(decoder) {
-			e.charge(2 * entryBytes)
+			e.chargeAllocation(2 * entryBytes)
 			table.RawSet(name, e.decodeJSON(decoder))
 		}
 		return table

@@ -40,7 +40,7 @@ func getStringField(value lua.LValue, name string) (string, bool) {
 }
 
 func (e *execution) newReplyTable(field, text string) lua.LValue {
-	e.charge(tableBytes + 2*entryBytes + len(text))
+	e.chargeAllocation(tableBytes + 2*entryBytes + len(text))
 	table := e.state.CreateTable(0, 1)
 	table.RawSetString(field, lua.LString(text))
 	return table
@@ -97,7 +97,7 @@ func (e *execution) callCommand() lua.LValue {
 		default:
 			return e.newReplyTable("err", "ERR Command arguments must be strings or integers")
 		}
-		e.charge(len(text))
+		e.chargeAllocation(len(text))
 		arguments[index] = []byte(text)
 	}
 	remaining := time.Until(e.deadline)
@@ -138,7 +138,7 @@ func (e *execution) appendReply(reply []byte, value lua.LValue, depth int) []byt
 	}
 	switch value := value.(type) {
 	case lua.LString:
-		e.charge(len(value))
+		e.chargeAllocation(len(value))
 		reply = rediscmd.AppendBulk(reply, string(value))
 	case lua.LNumber:
 		reply = rediscmd.AppendInteger(reply, truncateNumber(float64(value)))

@@ -193,8 +193,8 @@ func (e *execution) checkCancellation() {
 	}
 }
 
-// charge must precede an allocation that can be much larger than the values it is made from, and may follow any other.
-func (e *execution) charge(sizeBytes int) {
+// chargeAllocation must precede an allocation that can be much larger than the values it is made from, and may follow any other.
+func (e *execution) chargeAllocation(sizeBytes int) {
 	e.checkCancellation()
 	if sizeBytes > MaxAllocatedBytes-e.allocatedBytes {
 		e.abort(errMemoryLimit)
@@ -209,13 +209,13 @@ func (e *execution) charge(sizeBytes int) {
 }
 
 func (e *execution) writeString(builder *strings.Builder, text string) {
-	e.charge(len(text))
+	e.chargeAllocation(len(text))
 	builder.WriteString(text)
 }
 
 // newSequence returns a table with count elements.
 func (e *execution) newSequence(count int, getElement func(index int) lua.LValue) *lua.LTable {
-	e.charge(tableBytes + count*entryBytes)
+	e.chargeAllocation(tableBytes + count*entryBytes)
 	table := e.state.CreateTable(count, 0)
 	for index := range count {
 		table.RawSetInt(index+1, getElement(index))
@@ -224,7 +224,7 @@ func (e *execution) newSequence(count int, getElement func(index int) lua.LValue
 }
 
 func (e *execution) newString(content []byte) lua.LValue {
-	e.charge(len(content))
+	e.chargeAllocation(len(content))
 	return lua.LString(content)
 }
 

@@ -65,7 +65,7 @@ func runGMatch(e *execution) int {
 	if strings.HasPrefix(pattern, "^") {
 		pattern = "%" + pattern
 	}
-	e.charge(closureBytes + len(pattern))
+	e.chargeAllocation(closureBytes + len(pattern))
 	index := 0
 	return e.pushResults(newFunction(func(e *execution) int {
 		start, end := m.findMatch(index, pattern)

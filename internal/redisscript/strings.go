@@ -78,7 +78,7 @@ func runChar(e *execution) int {
 
 func runRep(e *execution) int {
 	text, count := e.checkString(1), max(e.checkInteger(2), 0)
-	e.charge(len(text) * count)
+	e.chargeAllocation(len(text) * count)
 	return e.pushResults(lua.LString(strings.Repeat(text, count)))
 }
 

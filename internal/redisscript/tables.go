@@ -73,7 +73,7 @@ func runTableRemove(e *execution) int {
 
 func runTableSort(e *execution) int {
 	table, isLess := e.state.CheckTable(1), e.state.OptFunction(2, nil)
-	e.charge(table.Len() * arraySlotBytes)
+	e.chargeAllocation(table.Len() * arraySlotBytes)
 	values := make([]lua.LValue, table.Len())
 	for index := range values {
 		values[index] = table.RawGetInt(index + 1)

@@ -110,7 +110,7 @@ func (c *Credentials) Reload() (isChanged bool, err error) {
 		loaded, err = previous, fmt.Errorf("credentials=%s: %w", c.directory, err)
 	}
 	c.material.Store(loaded)
-	c.enforce()
+	c.revalidateConnections()
 	return loaded != previous, err
 }
 

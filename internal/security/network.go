@@ -133,9 +133,9 @@ func (c *Credentials) checkPeer(remote *peer, now time.Time) (*wire.Grant, *wire
 	return nil, newUnauthenticated("certificate serial=%s has expired, or its authority is no longer trusted", remote.serial)
 }
 
-// enforce closes the connections whose credential is no longer valid. It rotates those that were
+// revalidateConnections closes the connections whose credential is no longer valid. It rotates those that were
 // opened with earlier files, so that revoking this process's earlier certificate breaks nothing.
-func (c *Credentials) enforce() {
+func (c *Credentials) revalidateConnections() {
 	var invalid, outdated []*transport.TLSConn
 	now := time.Now()
 	c.mutex.Lock()

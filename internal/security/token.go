@@ -72,7 +72,7 @@ func (c *Credentials) SetPolicy(config *wire.ClusterConfig) {
 		}
 	}
 	c.policy.Store(parsed)
-	c.enforce()
+	c.revalidateConnections()
 }
 
 // SetRevocations is SetPolicy for a sidecar, which learns only the serial numbers of revoked certificates.

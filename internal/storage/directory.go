@@ -107,8 +107,8 @@ func (d *directory) saveIdentity(identity *wire.NodeIdentity) error {
 	return d.syncDirectory(d.getPath())
 }
 
-// quarantine moves the identity and its data aside, and returns their new path.
-func (d *directory) quarantine() (string, error) {
+// quarantineData moves the identity and its data aside, and returns their new path.
+func (d *directory) quarantineData() (string, error) {
 	path := d.fs.PathJoin(d.root, "quarantine-"+time.Now().UTC().Format("20060102T150405.000000000"))
 	if err := d.fs.Rename(d.getPath(), path); err != nil {
 		return "", err

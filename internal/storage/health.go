@@ -49,7 +49,7 @@ func (n *Node) advanceHealth() {
 		}
 	}
 	h.mutex.Lock()
-	status := h.monitor.Advance(now, sample, h.peers)
+	status := h.monitor.UpdateStatus(now, sample, h.peers)
 	h.isDiskSlow.Store(h.monitor.IsDiskSlow())
 	h.mutex.Unlock()
 

@@ -290,7 +290,7 @@ func (n *Node) Close() error {
 		closeErrors = append(closeErrors, n.store.Close())
 	}
 	if errors.Is(n.Err(), ErrRejoin) {
-		path, err := n.directory.quarantine()
+		path, err := n.directory.quarantineData()
 		n.logger.Warn("data quarantined", "path", path, "cause", n.Err(), "error", err)
 		// Errors from closing corrupt stores do not keep the node from rejoining.
 		closeErrors = []error{err}

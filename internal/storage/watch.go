@@ -109,7 +109,7 @@ func (n *Node) handleWatchLeadership(call *transport.Call, request *wire.WatchLe
 	if n.peers.CloseIfMisrouted(call, request.NodeId) {
 		return
 	}
-	n.gateways.announce(call.Context(), request, time.Now())
+	n.gateways.registerGateway(call.Context(), request, time.Now())
 	started := n.scope.Spawn(func() {
 		leadership, changed := n.leadership.waitUntil(call, n.Done(), request.MaxWaitMs, func(leadership *wire.Leadership) bool {
 			return leadership.Digest != request.KnownDigest
@@ -230,7 +230,7 @@ type announcement struct {
 	expiresAt     time.Time
 }
 
-func (g *gatewayRegistry) announce(connection context.Context, request *wire.WatchLeadershipRequest, now time.Time) {
+func (g *gatewayRegistry) registerGateway(connection context.Context, request *wire.WatchLeadershipRequest, now time.Time) {
 	g.mutex.Lock()
 	if g.entries == nil {
 		g.entries, g.drainedAt = map[uint64]announcement{}, map[string]time.Time{}

@@ -49,12 +49,12 @@ func TestALargeFleetsJoinsWaitForThePruneButAWithdrawalDoesNot(t *testing.T) {
 		}
 	}
 	for index := range gatewayCount {
-		registry.announce(context.Background(), &wire.WatchLeadershipRequest{GatewayId: uint64(index), GatewayAddress: strconv.Itoa(index)}, now)
+		registry.registerGateway(context.Background(), &wire.WatchLeadershipRequest{GatewayId: uint64(index), GatewayAddress: strconv.Itoa(index)}, now)
 	}
 	requireListed(minPacedGatewayCount - 1)
 	registry.prune(now)
 	requireListed(gatewayCount)
-	registry.announce(context.Background(), &wire.WatchLeadershipRequest{GatewayId: 0}, now)
+	registry.registerGateway(context.Background(), &wire.WatchLeadershipRequest{GatewayId: 0}, now)
 	requireListed(gatewayCount - 1)
 	registry.prune(now.Add(2 * announcementGrace))
 	requireListed(0)

@@ -170,14 +170,14 @@ func (c *serverConnection) acceptCall(h header, call *Call) (bool, error) {
 		return false, call.deny()
 	}
 	if !c.isProtected {
-		err := c.protect(h.method)
+		err := c.preventEviction(h.method)
 		return err == nil, err
 	}
 	return true, nil
 }
 
-// protect exempts the connection from eviction, at its first call.
-func (c *serverConnection) protect(method wire.Method) error {
+// preventEviction exempts the connection from eviction, at its first call.
+func (c *serverConnection) preventEviction(method wire.Method) error {
 	reservedCount := 0
 	if method < wire.Method_METHOD_HEARTBEAT {
 		reservedCount = c.server.options.ReservedConnections

@@ -65,7 +65,7 @@ func (a *Arena) DecodeRequest(payload []byte) (*Request, error) {
 	reader := fieldReader{data: payload}
 	for reader.next() {
 		if reader.tag != tagRequestOperations {
-			reader.delegate(request)
+			reader.unmarshalField(request)
 			continue
 		}
 		// The first nested operation takes the count of its atomic batch; see CallCount.
@@ -97,7 +97,7 @@ func decodeOperation(operation *Operation, data []byte, maxNested int) error {
 		case tagOperationOptions:
 			reader.err = decodeOptions(allocateIfNil(&operation.Options), reader.getBytes(), maxNested)
 		default:
-			reader.delegate(operation)
+			reader.unmarshalField(operation)
 		}
 	}
 	return reader.err
@@ -112,7 +112,7 @@ func decodeOptions(options *OperationOptions, data []byte, maxNested int) error 
 	reader := fieldReader{data: data, err: err}
 	for reader.next() {
 		if reader.tag != tagOptionsOperations {
-			reader.delegate(options)
+			reader.unmarshalField(options)
 			continue
 		}
 		reader.err = decodeOperation(nested[0], reader.getBytes(), 0)
@@ -135,7 +135,7 @@ func (a *Arena) DecodeResponse(payload []byte) (*Response, error) {
 		case tagResponseFailure:
 			reader.err = a.decodeResult(allocateIfNil(&response.Failure), reader.getBytes(), 0)
 		default:
-			reader.delegate(response)
+			reader.unmarshalField(response)
 		}
 	}
 	if reader.err != nil {
@@ -162,7 +162,7 @@ func (a *Arena) decodeResult(result *Result, data []byte, depth int) error {
 		case tagResultDetail:
 			reader.err = a.decodeDetail(allocateIfNil(&result.Detail), reader.getBytes(), depth)
 		default:
-			reader.delegate(result)
+			reader.unmarshalField(result)
 		}
 	}
 	return reader.err
@@ -192,7 +192,7 @@ func (a *Arena) decodeDetail(detail *ResultDetail, data []byte, depth int) error
 		case tagDetailOutcome:
 			reader.err = a.decodeOutcome(allocateIfNil(&detail.Outcome), reader.getBytes(), depth)
 		default:
-			reader.delegate(detail)
+			reader.unmarshalField(detail)
 		}
 	}
 	return reader.err
@@ -204,7 +204,7 @@ func (a *Arena) decodeOutcome(outcome *RequestOutcome, data []byte, depth int) e
 		if reader.tag == tagOutcomeResult {
 			reader.err = a.decodeResult(allocateIfNil(&outcome.Result), reader.getBytes(), depth+1)
 		} else {
-			reader.delegate(outcome)
+			reader.unmarshalField(outcome)
 		}
 	}
 	return reader.err
@@ -312,8 +312,8 @@ func (r *fieldReader) readVarint() uint64 {
 	return value
 }
 
-// delegate merges the current field into message with the generated decoder. That copies it, so a
+// unmarshalField merges the current field into message with the generated decoder. That copies it, so a
 // string such as a tenant's name may outlive the payload.
-func (r *fieldReader) delegate(message interface{ UnmarshalVT([]byte) error }) {
+func (r *fieldReader) unmarshalField(message interface{ UnmarshalVT([]byte) error }) {
 	r.err = message.UnmarshalVT(r.data[r.start:r.end])
 }

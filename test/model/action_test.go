@@ -117,18 +117,18 @@ func (s *system) listProposals(actions []action, id uint8) []action {
 	if s.used.writes < s.scope.limit.writes && (!isChanging || s.hasMutation(writeDuringChange)) {
 		actions = append(actions, action{kind: actionWrite, node: id})
 	}
-	if !isChanging && current.isJoint() && current.voters().has(id) {
+	if !isChanging && current.isJoint() && current.getVoters().has(id) {
 		actions = append(actions, action{kind: actionLeaveJoint, node: id})
 	}
 	if isChanging || current.isJoint() || s.used.changes == s.scope.limit.changes {
 		return actions
 	}
-	isFull := current.voters().count() == 3
+	isFull := current.getVoters().count() == 3
 	for target := range s.scope.nodeCount {
-		if isFull && target != id && current.voters().has(target) {
+		if isFull && target != id && current.getVoters().has(target) {
 			actions = append(actions, action{kind: actionDemote, node: id, target: target})
 		}
-		if current.voters().has(target) || !current.members().has(target) {
+		if current.getVoters().has(target) || !current.getMembers().has(target) {
 			continue
 		}
 		actions = append(actions, action{kind: actionRemove, node: id, target: target})
@@ -136,7 +136,7 @@ func (s *system) listProposals(actions []action, id uint8) []action {
 			actions = append(actions, action{kind: actionPromote, node: id, target: target})
 		}
 		for demoted := range s.scope.nodeCount {
-			if demoted != id && current.voters().has(demoted) {
+			if demoted != id && current.getVoters().has(demoted) {
 				actions = append(actions, action{kind: actionSwap, node: id, target: target, argument: demoted})
 			}
 		}
@@ -164,7 +164,7 @@ func (s *system) listRequests(actions []action, id uint8) []action {
 		case target == id:
 		case r.role == roleCandidate && current.allVoters().has(target) && !r.responders.has(target):
 			add(actionRequestVote, 0)
-		case r.role == roleLeader && current.members().has(target):
+		case r.role == roleLeader && current.getMembers().has(target):
 			add(actionHeartbeat, 0)
 			for lastIndex := max(r.match[target], 1); lastIndex <= r.length; lastIndex++ {
 				add(actionAppend, lastIndex)
@@ -220,7 +220,7 @@ func (s *system) applyAction(a action) {
 func (s *system) proposeChange(a action) {
 	r := &s.replicas[a.node]
 	current := r.getCommitted()
-	voters, outgoing, members := current.voters(), nodeSet(0), current.members()
+	voters, outgoing, members := current.getVoters(), nodeSet(0), current.getMembers()
 	switch a.kind {
 	case actionDemote:
 		if !s.hasMutation(demoteDirectly) {

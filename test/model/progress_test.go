@@ -77,7 +77,7 @@ func (s *system) replicateLog(id uint8) bool {
 	s.syncDisk(id)
 	isComplete := true
 	for target := range s.scope.nodeCount {
-		if target != id && leader.role == roleLeader && leader.getCommitted().members().has(target) {
+		if target != id && leader.role == roleLeader && leader.getCommitted().getMembers().has(target) {
 			s.sendRequest(s.buildAppend(id, target, leader.length), deliverBoth)
 			r := &s.replicas[target]
 			isComplete = isComplete && r.role == roleFollower && r.floor == 0 && r.commit == leader.length

@@ -30,7 +30,7 @@ func (s *system) sampleEvidence(id uint8) (sample evidence) {
 		return sample
 	case r.floor != 0 && !s.hasMutation(witnessReadBelowFloor):
 		return sample
-	case (!current.voters().has(id) || current.isJoint()) && !s.hasMutation(witnessReadWithoutQuorum):
+	case (!current.getVoters().has(id) || current.isJoint()) && !s.hasMutation(witnessReadWithoutQuorum):
 		return sample
 	}
 	sample.configIndex, sample.dataIndex = uint8(current.index), min(r.commit, r.leaderApplied)
@@ -85,7 +85,7 @@ func (s *system) checkLeadersHaveApplied(index uint8) {
 	for id := range s.scope.nodeCount {
 		leader := &s.replicas[id]
 		// A leader serves once it has applied an entry of its term.
-		if leader.role != roleLeader || leader.entries[leader.leaderApplied].term() != leader.term || leader.leaderApplied >= index {
+		if leader.role != roleLeader || leader.entries[leader.leaderApplied].getTerm() != leader.term || leader.leaderApplied >= index {
 			continue
 		}
 		var confirmers nodeSet

@@ -51,7 +51,7 @@ func (s *system) recordVote(id, voterID uint8) {
 // entries after it.
 func (s *system) advanceCommit(id uint8) {
 	r := &s.replicas[id]
-	for index := r.length; r.role == roleLeader && index > r.commit && r.entries[index].term() == r.term; index-- {
+	for index := r.length; r.role == roleLeader && index > r.commit && r.entries[index].getTerm() == r.term; index-- {
 		var holders nodeSet
 		for other, match := range r.match {
 			if match >= index {
@@ -131,7 +131,7 @@ func (s *system) receiveRaftMessage(m *message) (response message) {
 		response = s.receiveAppend(m)
 	case messageHeartbeat:
 		r.setRole(roleFollower)
-		if r.entries[r.length].term() == m.term || s.hasMutation(trustHeartbeatCommit) {
+		if r.entries[r.length].getTerm() == m.term || s.hasMutation(trustHeartbeatCommit) {
 			s.commitEntries(m.to, min(m.index, r.length))
 		}
 	default:
@@ -152,13 +152,13 @@ func (s *system) receiveAppend(m *message) message {
 	r := &s.replicas[m.to]
 	if m.index >= r.commit && r.getPosition(min(m.index, r.length)) != m.log.getPosition(m.index) {
 		hint := min(m.index, r.length)
-		for r.entries[hint].term() > m.log.entries[m.index].term() {
+		for r.entries[hint].getTerm() > m.log.entries[m.index].getTerm() {
 			hint--
 		}
 		return message{kind: messageAppendRejected, index: m.index, hint: hint}
 	}
 	for index := m.index + 1; index <= m.log.length; index++ {
-		if index <= r.length && r.entries[index].term() == m.log.entries[index].term() {
+		if index <= r.length && r.entries[index].getTerm() == m.log.entries[index].getTerm() {
 			continue
 		}
 		if index <= r.commit {

@@ -25,20 +25,20 @@ func newEntry(term uint8, voters, outgoing, members nodeSet) entry {
 	return entry(term) | entry(voters)<<4 | entry(outgoing)<<8 | entry(members)<<12
 }
 
-func (e entry) term() uint8           { return uint8(e & 15) }
-func (e entry) voters() nodeSet       { return nodeSet(e >> 4 & 15) }
-func (e entry) outgoing() nodeSet     { return nodeSet(e >> 8 & 15) }
-func (e entry) members() nodeSet      { return nodeSet(e >> 12) }
-func (e entry) allVoters() nodeSet    { return e.voters() | e.outgoing() }
-func (e entry) isJoint() bool         { return e.outgoing() != 0 }
-func (e entry) isConfiguration() bool { return e.members() != 0 }
-func (e entry) isWrite() bool         { return !e.isConfiguration() && e.voters() != 0 }
+func (e entry) getTerm() uint8             { return uint8(e & 15) }
+func (e entry) getVoters() nodeSet         { return nodeSet(e >> 4 & 15) }
+func (e entry) getOutgoingVoters() nodeSet { return nodeSet(e >> 8 & 15) }
+func (e entry) getMembers() nodeSet        { return nodeSet(e >> 12) }
+func (e entry) allVoters() nodeSet         { return e.getVoters() | e.getOutgoingVoters() }
+func (e entry) isJoint() bool              { return e.getOutgoingVoters() != 0 }
+func (e entry) isConfiguration() bool      { return e.getMembers() != 0 }
+func (e entry) isWrite() bool              { return !e.isConfiguration() && e.getVoters() != 0 }
 
-func (e entry) provesRemoval(id uint8) bool { return e.isConfiguration() && !e.members().has(id) }
+func (e entry) provesRemoval(id uint8) bool { return e.isConfiguration() && !e.getMembers().has(id) }
 
 func (e entry) hasQuorum(nodes nodeSet) bool {
 	hasMajority := func(half nodeSet) bool { return 2*(half&nodes).count() > half.count() }
-	return hasMajority(e.voters()) && (!e.isJoint() || hasMajority(e.outgoing()))
+	return hasMajority(e.getVoters()) && (!e.isJoint() || hasMajority(e.getOutgoingVoters()))
 }
 
 // position is term<<8 | index, so that a more up-to-date log has a greater position.
@@ -57,7 +57,7 @@ type raftLog struct {
 }
 
 func (l *raftLog) getPosition(index uint8) position {
-	return position(l.entries[index].term())<<8 | position(index)
+	return position(l.entries[index].getTerm())<<8 | position(index)
 }
 
 func (l *raftLog) appendEntry(next entry) {
@@ -144,7 +144,7 @@ func (r *replica) setRole(next role) {
 }
 
 func (r *replica) isServing() bool {
-	return r.role == roleLeader && r.entries[r.commit].term() == r.term
+	return r.role == roleLeader && r.entries[r.commit].getTerm() == r.term
 }
 
 type messageKind uint8

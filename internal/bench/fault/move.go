@@ -17,7 +17,7 @@ func (i *injection) startMove(ctx context.Context) error {
 	}
 	for _, name := range append([]string{i.victim}, excludeNames(i.ListNames(localcluster.RoleStorage), i.victim)...) {
 		i.drainedNode = i.before.reports[name].Node
-		if err := i.administer(ctx, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_DrainNode{DrainNode: name}}); err != nil {
+		if err := i.sendAdminRequest(ctx, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_DrainNode{DrainNode: name}}); err != nil {
 			return err
 		}
 		participants, err := i.waitForHeldMove(ctx)
@@ -107,10 +107,10 @@ func (i *injection) finishMove(ctx context.Context) error {
 }
 
 func (i *injection) undrainNode(ctx context.Context) error {
-	return i.administer(ctx, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_UndrainNode{UndrainNode: i.drainedNode.Name}})
+	return i.sendAdminRequest(ctx, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_UndrainNode{UndrainNode: i.drainedNode.Name}})
 }
 
-func (i *injection) administer(ctx context.Context, request *wire.ClusterAdminRequest) error {
+func (i *injection) sendAdminRequest(ctx context.Context, request *wire.ClusterAdminRequest) error {
 	return i.waitUntil(ctx, confirmationTimeout, func() error {
 		_, err := controller.Administer(ctx, i.pool, i.listRunningStorageAddresses(), request)
 		if errors.As(err, new(*controller.RequestError)) {

@@ -124,7 +124,7 @@ func (r *IndexedRows) setRow(sortKey []byte, changed layout.Row) {
 	*chunk = appendRecord(*chunk, sortKey, changed)
 	// The cost of a rebuild is in proportion to the writes that lead to any of these limits.
 	if len(r.order) == cap(r.order) || r.lastChunkIndex == maxChunkCount-1 || r.chunkBytes > r.getUsefulBytes()*7/4 {
-		r.rebuild()
+		r.rebuildChunks()
 	}
 }
 
@@ -142,8 +142,8 @@ func (r *IndexedRows) reserveBytes(sizeBytes int) *[]byte {
 	return &r.chunks[r.lastChunkIndex]
 }
 
-// rebuild copies the current records into one chunk.
-func (r *IndexedRows) rebuild() {
+// rebuildChunks copies the current records into one chunk.
+func (r *IndexedRows) rebuildChunks() {
 	for _, slotIndex := range r.order {
 		prefetch(&r.getRecord(r.slots[slotIndex])[keyLengthOffset])
 	}

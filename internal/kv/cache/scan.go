@@ -72,8 +72,8 @@ func (c *Cursor) getRecord(index int) record {
 	return c.rows.getRecord(c.rows.slots[c.order[index]])
 }
 
-// Advance returns the next row, or an absent one at the end. Sort keys and values stay valid.
-func (c *Cursor) Advance() (sortKey []byte, next layout.Row, err error) {
+// ReadNextRow returns the next row, or an absent one at the end. Sort keys and values stay valid.
+func (c *Cursor) ReadNextRow() (sortKey []byte, next layout.Row, err error) {
 	for c.visitedCount < len(c.order) {
 		for ; c.prefetchedCount < min(c.visitedCount+cursorPrefetchDistance, len(c.order)); c.prefetchedCount++ {
 			prefetch(&c.getRecord(c.prefetchedCount)[keyLengthOffset])

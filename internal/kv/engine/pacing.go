@@ -32,7 +32,7 @@ type pacer struct {
 	waiterCount, compactionWaiterCount atomic.Int64
 	// countGCPauses may be nil.
 	countGCPauses func() uint64
-	// writes is used only by advance.
+	// writes is used only by updateBudget.
 	writes writeMeter
 }
 
@@ -57,12 +57,12 @@ func (e *Engine) RecordRead() {
 // AdvancePacing sets the budget of flushes and compactions, and returns the recent write rate over the rate that
 // they can sustain. One goroutine calls it many times a second with a monotonic time. Without it nothing is paced.
 func (e *Engine) AdvancePacing(now time.Duration) (debtRatio float64) {
-	return e.pacer.advance(now)
+	return e.pacer.updateBudget(now)
 }
 
-func (p *pacer) advance(now time.Duration) (debtRatio float64) {
+func (p *pacer) updateBudget(now time.Duration) (debtRatio float64) {
 	status, memTableBytes := p.pressure.status.Load(), float64(p.pressure.memTableBytes)
-	p.writes.advance(now, float64(p.committedBytes.Swap(0))/memTableBytes, status.depth)
+	p.writes.updateRates(now, float64(p.committedBytes.Swap(0))/memTableBytes, status.depth)
 	debtRatio = p.writes.computeDebtRatio(status.sublevelCount)
 	limit := rate.Inf
 	// The budget is lifted shortly before the debt ratio would shed actions.

@@ -27,7 +27,7 @@ func (c pacingCase) measureJobDuration(t *testing.T) (duration time.Duration) {
 		p.pressure.publishStatus(&c.status)
 		for index, writeRate := range c.writeRates {
 			p.recordCall(writeRate)
-			p.advance(time.Duration(index+1) * time.Second)
+			p.updateBudget(time.Duration(index+1) * time.Second)
 		}
 		if c.configure != nil {
 			c.configure(p)
@@ -83,7 +83,7 @@ func TestDebtOfBurstIsRepaidNoFasterThanUsual(t *testing.T) {
 func TestPacingSparesUrgentAndHarmlessWork(t *testing.T) {
 	for name, test := range map[string]pacingCase{
 		"manifest":           {category: "pebble-manifest"},
-		"idle store":         {category: compactionWriteCategory, configure: func(p *pacer) { p.advance(time.Minute) }},
+		"idle store":         {category: compactionWriteCategory, configure: func(p *pacer) { p.updateBudget(time.Minute) }},
 		"awaited flush":      {category: flushWriteCategory, configure: func(p *pacer) { p.waiterCount.Add(1) }},
 		"awaited compaction": {category: compactionWriteCategory, configure: func(p *pacer) { p.compactionWaiterCount.Add(1) }},
 		"deep level 0":       {category: compactionWriteCategory, status: pressureStatus{sublevelCount: pressureSublevelCount}},
@@ -118,7 +118,7 @@ func TestPacedJobYieldsOncePerGCPhase(t *testing.T) {
 		checkWait("first write", 0, 0)
 		checkWait("idle store", 1, 0)
 		p.recordCall(0)
-		p.advance(time.Second)
+		p.updateBudget(time.Second)
 		checkWait("start of a phase", 1, gcYieldTime)
 		checkWait("same phase", 0, 0)
 		p.compactionWaiterCount.Add(1)

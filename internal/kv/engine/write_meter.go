@@ -34,8 +34,8 @@ type writeMeter struct {
 	meanDepth float64
 }
 
-// advance takes the memtables that were written since the previous call.
-func (m *writeMeter) advance(now time.Duration, memTableCount, depth float64) {
+// updateRates takes the memtables that were written since the previous call.
+func (m *writeMeter) updateRates(now time.Duration, memTableCount, depth float64) {
 	elapsedSeconds := (now - m.advancedAt).Seconds()
 	if elapsedSeconds <= 0 {
 		return

@@ -75,7 +75,7 @@ func (m *writeModel) advanceTree(written float64) {
 	} else if m.sublevelCount >= compactionSublevelCount {
 		m.compactingCount = min(m.sublevelCount, compactionSublevelCount+m.random.IntN(3))
 	}
-	m.meter.advance(m.now, applied, float64(m.sublevelCount))
+	m.meter.updateRates(m.now, applied, float64(m.sublevelCount))
 	m.controller.ObserveDebt(m.meter.computeDebtRatio(int64(m.sublevelCount)))
 }
 

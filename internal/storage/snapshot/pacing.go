@@ -43,8 +43,8 @@ func newRatePacer(bytesPerSecond int) *ratePacer {
 	return &ratePacer{maxRate: maxRate, limiter: rate.NewLimiter(maxRate, yieldLimiter.Burst()), yieldLimiter: yieldLimiter}
 }
 
-// advance runs once per latencyWindow. With foreground traffic, a repair starts at the minimum rate.
-func (p *ratePacer) advance(isTransferring, hasForeground bool) {
+// updateRate runs once per latencyWindow. With foreground traffic, a repair starts at the minimum rate.
+func (p *ratePacer) updateRate(isTransferring, hasForeground bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch minRate := p.yieldLimiter.Limit(); {
@@ -133,6 +133,6 @@ func (t *Transfers) SampleLatency(now time.Duration) (isDelayed bool) {
 	monitor.windowEnd = now + latencyWindow
 	isTransferring := now < monitor.transferringUntil
 	hasForeground, isElevated := monitor.closeWindow(!isTransferring || now-monitor.uncongestedAt > health.CongestionWindow)
-	t.pacer.advance(isTransferring, hasForeground)
+	t.pacer.updateRate(isTransferring, hasForeground)
 	return isTransferring && (isElevated || t.config.Store.HasBacklog())
 }

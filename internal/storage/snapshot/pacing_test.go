@@ -19,10 +19,10 @@ func TestSnapshotRateFollowsForegroundTraffic(t *testing.T) {
 			t.Fatalf("%s: rate=%v and chunk_bytes=%d, expected %v and about %d", step, limiter.Limit(), chunkBytes, expected, expectedChunkBytes)
 		}
 	}
-	pacer.advance(false, true)
+	pacer.updateRate(false, true)
 	requireRate("before a transfer", minRate, minChunkBytes)
 	for range rampDuration/latencyWindow + 1 {
-		pacer.advance(true, true)
+		pacer.updateRate(true, true)
 	}
 	requireRate("after the ramp", maxRate, maxChunkBytes)
 	now := time.Now()
@@ -35,7 +35,7 @@ func TestSnapshotRateFollowsForegroundTraffic(t *testing.T) {
 		pacer.decreaseRate(now)
 	}
 	requireRate("after repeated congestion", minRate, minChunkBytes)
-	pacer.advance(true, false)
+	pacer.updateRate(true, false)
 	requireRate("without foreground traffic", maxRate, maxChunkBytes)
 }
 

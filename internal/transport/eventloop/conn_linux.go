@@ -78,7 +78,7 @@ func (c *Conn) Attach() error {
 	}
 	c.descriptor = descriptor
 	_ = c.Conn.Close() // The duplicate keeps the socket open.
-	return c.poller.control(unix.EPOLL_CTL_ADD, descriptor)
+	return c.poller.controlDescriptor(unix.EPOLL_CTL_ADD, descriptor)
 }
 
 // Serve calls onReadable on a loop whenever the attached connection may have data, an error or the end of
@@ -105,7 +105,7 @@ func (c *Conn) Serve(onReadable func() (isFull bool, err error)) (err error) {
 // read until onReadable returns. Outside onReadable, the caller of Serve may call it to no effect.
 func (c *Conn) LeaveLoop() {
 	if c.loop != nil && !c.loop.hasLeft {
-		c.loop.leave()
+		c.loop.detachGoroutine()
 	}
 }
 
@@ -151,7 +151,7 @@ func (c *Conn) handleInput(l *loop) {
 // requestEvent makes epoll report the connection again if it is ready.
 func (c *Conn) requestEvent() error {
 	var err error
-	if closeErr := c.Control(func(uintptr) { err = c.poller.control(unix.EPOLL_CTL_MOD, c.descriptor) }); closeErr != nil {
+	if closeErr := c.Control(func(uintptr) { err = c.poller.controlDescriptor(unix.EPOLL_CTL_MOD, c.descriptor) }); closeErr != nil {
 		return closeErr
 	}
 	return err

@@ -30,8 +30,8 @@ func newEpollInstance(isAwaited bool) (epollInstance, error) {
 	return instance, nil
 }
 
-// control adds, modifies or deletes a descriptor. Adding or modifying it causes an event if it is ready.
-func (e epollInstance) control(operation, descriptor int, events uint32) error {
+// controlDescriptor adds, modifies or deletes a descriptor. Adding or modifying it causes an event if it is ready.
+func (e epollInstance) controlDescriptor(operation, descriptor int, events uint32) error {
 	var errno syscall.Errno
 	if err := e.raw.Control(func(instance uintptr) {
 		event := unix.EpollEvent{Events: events, Fd: int32(descriptor)}

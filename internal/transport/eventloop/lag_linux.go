@@ -22,7 +22,7 @@ type lagMeter struct {
 
 func (m *lagMeter) startSampleIfDue(p *poller, now time.Time) {
 	if !m.isMarked && now.Sub(m.markedAt) >= lagSampleInterval {
-		m.markedAt, m.isMarked = now, p.control(unix.EPOLL_CTL_MOD, m.marker) == nil
+		m.markedAt, m.isMarked = now, p.controlDescriptor(unix.EPOLL_CTL_MOD, m.marker) == nil
 	}
 }
 

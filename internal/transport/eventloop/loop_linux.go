@@ -106,8 +106,8 @@ func (l *loop) handleBatch() {
 	l.tasks = group.endBatch(l.tasks)
 }
 
-// leave ends the batch, and passes its remaining connections to a new goroutine that replaces this one.
-func (l *loop) leave() {
+// detachGoroutine ends the batch, and passes its remaining connections to a new goroutine that replaces this one.
+func (l *loop) detachGoroutine() {
 	l.hasLeft = true
 	l.tasks = l.poller.group.endBatch(l.tasks)
 	replacement := newLoop(l.poller)

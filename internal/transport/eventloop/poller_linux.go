@@ -56,11 +56,11 @@ func (p *poller) openInstances() (err error) {
 		if *notifier, err = newEpollInstance(true); err != nil {
 			return err
 		}
-		if err := notifier.control(unix.EPOLL_CTL_ADD, p.descriptor, unix.EPOLLONESHOT); err != nil {
+		if err := notifier.controlDescriptor(unix.EPOLL_CTL_ADD, p.descriptor, unix.EPOLLONESHOT); err != nil {
 			return err
 		}
 	}
-	return p.control(unix.EPOLL_CTL_ADD, p.lagMeter.marker)
+	return p.controlDescriptor(unix.EPOLL_CTL_ADD, p.lagMeter.marker)
 }
 
 func (p *poller) closeDescriptors() {
@@ -86,7 +86,7 @@ func (g *Group) addConnection(descriptor int, conn *Conn) (_ *poller, err error)
 // removeConnection ends the poller and its loops after the last connection.
 func (p *poller) removeConnection(descriptor int) {
 	// Closing alone would leave the socket in the epoll instance while a forked child holds a duplicate.
-	_ = p.control(unix.EPOLL_CTL_DEL, descriptor)
+	_ = p.controlDescriptor(unix.EPOLL_CTL_DEL, descriptor)
 	p.group.pollerMutex.Lock()
 	defer p.group.pollerMutex.Unlock()
 	p.mutex.Lock()
@@ -102,9 +102,9 @@ func (p *poller) removeConnection(descriptor int) {
 	p.closeDescriptors()
 }
 
-// control adds, modifies or deletes a descriptor. Its events are edge-triggered, so that only one loop gets each.
-func (p *poller) control(operation, descriptor int) error {
-	return p.instance.control(operation, descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET)
+// controlDescriptor adds, modifies or deletes a descriptor. Its events are edge-triggered, so that only one loop gets each.
+func (p *poller) controlDescriptor(operation, descriptor int) error {
+	return p.instance.controlDescriptor(operation, descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET)
 }
 
 // takeEvents appends the connections that l must read to l.ready. A waiter gives up its role.
@@ -157,7 +157,7 @@ func (p *poller) appointWaiterLocked() {
 func (p *poller) armNotifierLocked() epollInstance {
 	p.hasWaiter = true
 	// Modifying allocates nothing in the kernel, so it fails only once the poller is closed.
-	_ = p.waiterNotifier.control(unix.EPOLL_CTL_MOD, p.descriptor, unix.EPOLLIN|unix.EPOLLONESHOT)
+	_ = p.waiterNotifier.controlDescriptor(unix.EPOLL_CTL_MOD, p.descriptor, unix.EPOLLIN|unix.EPOLLONESHOT)
 	return p.waiterNotifier
 }
 
