@@ -176,8 +176,8 @@ func TestConcurrentHTTPCallsGetTheirOwnValues(t *testing.T) {
 	}
 }
 
+// The test is not parallel, because its response takes the shared sidecar's whole budget for the tenant.
 func TestHTTPBatchStopsReadingAtItsLimit(t *testing.T) {
-	t.Parallel()
 	sidecar := getSharedSidecar(t)
 	dialRedis(t, sidecar.RedisAddress).runCommand(t, "hset", "large:1", "f", strings.Repeat("x", 4<<20))
 	const get = `{"op":"get","partition_key":"large:1","sort_key":"f"}`
