@@ -132,7 +132,7 @@ func New(config Config) (*Gateway, error) {
 	g.seedChannels = transport.NewPool(transport.ChannelOptions{Network: config.Network, OnSilence: g.handleSilence})
 	g.silenceDetected = make(chan struct{}, 1)
 	g.startedAt, g.hotPartitions.policy = time.Now(), config.Reads.HotPartitions
-	g.view.Store(&view{&membership{}, topology.NewRoutingTable()})
+	g.view.Store(newView(&membership{}, topology.NewRoutingTable()))
 	g.metrics = newMetrics(g)
 	if err := g.metrics.register(config.Registerer); err != nil {
 		return nil, err

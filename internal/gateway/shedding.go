@@ -73,8 +73,9 @@ type verdict struct {
 	storageLevel float32
 }
 
-// judgeTicket combines the levels of the gateway and of the storage nodes. A named action can reach any node
-// later, so all of them count. For a standalone request, only those that lead the shards of operations do.
+// judgeTicket combines the levels of the gateway and of the storage nodes. A named action can reach any leader
+// later, so all of them count. For a standalone request, only those that lead the shards of operations do. No action
+// depends on a node without a leadership, which is often one that was evicted and whose level describes that fault.
 func (g *Gateway) judgeTicket(now time.Time, view *view, ticket *admission.Ticket, operations []*wire.Operation) verdict {
 	own := g.admission.GetReport().Lookup(now, &ticket.Flow)
 	result := verdict{own, own, own, 0}
@@ -82,7 +83,7 @@ func (g *Gateway) judgeTicket(now time.Time, view *view, ticket *admission.Ticke
 		return result
 	}
 	var lowest, highest admission.Shedding
-	for index, node := range view.nodes {
+	for index, node := range view.listLeaderNodes() {
 		shedding := node.report.Load().Lookup(now, &ticket.Flow)
 		if highest = highest.Max(shedding); index == 0 || shedding.Level < lowest.Level {
 			lowest = shedding

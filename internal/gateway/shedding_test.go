@@ -52,6 +52,22 @@ func TestGatewayDecidesOncePerActionForAllStorageNodes(t *testing.T) {
 	})
 }
 
+func TestLevelOfNodeWithoutLeadershipRefusesNothing(t *testing.T) {
+	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
+		startAction := func() timedResponse {
+			return <-c.startCall(&wire.Request{Namespace: "default", Tenant: "heavy", ActionId: 1, Operations: []*wire.Operation{newGet(1)}})
+		}
+		c.update(func() { c.loads = map[uint64]*wire.Load{1: newRefusingLoad(t, "heavy")} })
+		startAction().requireCodes(t, wire.CodeNotFound)
+		for shardID := uint64(1); shardID <= fakeShardCount; shardID += fakeNodeCount {
+			startAction().requireCodes(t, wire.CodeOverloaded)
+			c.electLeader(shardID, 2, true)
+			advanceTime(10 * time.Millisecond)
+		}
+		startAction().requireCodes(t, wire.CodeNotFound)
+	})
+}
+
 func TestActionInProgressThatOneGatewayRefusesMayContinueOnAnother(t *testing.T) {
 	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
 		c.gateway.admission.ObserveDebt(100) // Starts the overload at once.

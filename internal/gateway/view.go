@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/kiwave/kvgate/internal/admission"
@@ -51,6 +52,20 @@ type membership struct {
 type view struct {
 	*membership
 	table *topology.RoutingTable
+	// listLeaderNodes returns the nodes that lead a data shard. It walks the table only at its first call.
+	listLeaderNodes func() []*storageNode
+}
+
+func newView(members *membership, table *topology.RoutingTable) *view {
+	return &view{members, table, sync.OnceValue(func() []*storageNode {
+		isLeader := map[uint64]bool{}
+		for route := range table.Routes() {
+			if route.Last != wire.MetadataHash {
+				isLeader[route.LeaderNodeID] = true
+			}
+		}
+		return slices.DeleteFunc(slices.Clone(members.nodes), func(node *storageNode) bool { return !isLeader[node.id] })
+	})}
 }
 
 func (m *membership) findNode(nodeID uint64) int32 {
@@ -98,7 +113,7 @@ func (g *Gateway) learnLeaders(leaders []*wire.ShardLeader) {
 	current := g.view.Load()
 	if table := current.table.WithLeaders(leaders); table != current.table {
 		current.recordElections(leaders)
-		g.publishViewLocked(&view{current.membership, table})
+		g.publishViewLocked(newView(current.membership, table))
 	}
 }
 
@@ -117,7 +132,7 @@ func (g *Gateway) applyClusterState(state *wire.ClusterState) {
 	members.settings = g.parseSettings(state.Config)
 
 	g.viewMutex.Lock()
-	g.publishViewLocked(&view{members, g.view.Load().table.WithShards(state.Shards)})
+	g.publishViewLocked(newView(members, g.view.Load().table.WithShards(state.Shards)))
 	g.viewMutex.Unlock()
 
 	for _, node := range previous.nodes {
