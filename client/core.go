@@ -6,9 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/batchorder"
-	"github.com/kiwave/kvgate/internal/schedulerdelay"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -18,12 +16,13 @@ import (
 type core struct {
 	actionCounter actionCounter
 
-	config    Config
-	fleet     *fleet
-	batcher   batcher
-	registry  executionRegistry
-	discovery *discovery
-	local     localLoad
+	config      Config
+	fleet       *fleet
+	batcher     batcher
+	registry    executionRegistry
+	discovery   *discovery
+	local       localLoad
+	releaseLoad func()
 	// lifetime ends when the client is closed.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -31,8 +30,8 @@ type core struct {
 }
 
 func startCore(ctx context.Context, config Config) (*core, error) {
-	scheduler := schedulerdelay.NewMonitor()
-	c := &core{config: config, fleet: newFleet(config), local: localLoad{scheduler, admission.New(admission.Config{})}}
+	c := &core{config: config, fleet: newFleet(config)}
+	c.local, c.releaseLoad = selectSharedLoad(config.Network).acquireLoad()
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc
@@ -48,7 +47,6 @@ func startCore(ctx context.Context, config Config) (*core, error) {
 		return nil, newError(wire.NewFailure(wire.CodeUnavailable, "no gateway in Seeds=%q answered: %v", config.Seeds, err), nil, ctx.Err())
 	}
 	c.watcher.Go(func() { c.discovery.watch(c.lifetime) })
-	c.watcher.Go(func() { scheduler.Run(c.lifetime) })
 	return c, nil
 }
 
@@ -58,6 +56,7 @@ func (c *core) close() {
 	c.endLifetime()
 	c.registry.abortAll()
 	c.watcher.Wait()
+	c.releaseLoad()
 }
 
 // Execute sends request with the client's balancing and retries, and returns one result per

@@ -11,20 +11,6 @@ import (
 // processRefusal is the result of an operation whose action the process itself has no CPU for.
 var processRefusal = wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, "this process is short of CPU and is shedding new actions, so the request was not sent")
 
-// localLoad sheds named actions while the process's own goroutines queue for a CPU. The cluster cannot
-// see that queue, and without shedding every action would miss its deadline in it.
-type localLoad struct {
-	scheduler interface {
-		RecordCalls(callCount int) time.Duration
-		EstimateDelay(now time.Time) time.Duration
-	}
-	controller *admission.Controller
-}
-
-func (l *localLoad) isOverloaded(now time.Time) bool {
-	return now.Sub(l.controller.LastSheddingAt()) < overloadLifetime
-}
-
 // findLocalSheddingLocked returns the process's own shedding of the execution. Calls outside an action are
 // exempt: refusing some of each job's calls would save little, and a batch job has no other queue to wait in.
 func (e *execution) findLocalSheddingLocked(now time.Time) admission.Shedding {
@@ -42,9 +28,8 @@ func (e *execution) recordLocalLoadLocked(now time.Time, callCount int) {
 	if e.action == nil || e.ticket.IsStandalone {
 		return
 	}
-	if delay := local.scheduler.EstimateDelay(now); delay > 0 || local.controller.GetReport() != nil {
-		local.controller.ObserveDelay(now, admission.Queue, delay)
-	}
+	// A delay of 0 is reported too, or the controller would learn the usual delay from its peaks alone.
+	local.controller.ObserveDelay(now, admission.Queue, local.scheduler.EstimateDelay(now))
 	if e.previous != nil {
 		local.controller.RecordWork(now, &e.ticket, admission.Work{Calls: callCount, Timeout: e.deadline.Sub(now), Level: e.level})
 	}

@@ -11,6 +11,8 @@ type Config struct {
 	// Disabled sheds nothing and only measures. It saves nothing and removes the protection against overload,
 	// so it is only for the control arm of a benchmark. See journal/admission.md.
 	Disabled bool
+	// IsClient means that requests start in this process, so that their responses also wait for its CPU.
+	IsClient bool
 	// GetOutstandingCalls, if set, returns the calls that are admitted and not yet answered. It must not block.
 	GetOutstandingCalls func() int
 }

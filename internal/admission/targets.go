@@ -52,8 +52,8 @@ func (c *Controller) computeTargetsLocked(resource Resource) targets {
 	stageCount := c.demand.getStageCount()
 	stageLimit := maxLimitRatio * minDelayLimit.Seconds() / stageCount
 	holdTolerance := 2 * tolerance
-	if resource <= Link && c.delays[Link].usual.get() > 0 {
-		// A request and its response each wait for a gateway's CPU, and all stages together must leave most of the timeout.
+	if resource <= Link && (c.config.IsClient || c.delays[Link].usual.get() > 0) {
+		// A request and its response each wait for the CPU of a client or a gateway, and all stages together must leave most of the timeout.
 		baseLimit *= min(3*maxLimitRatio/min(stageCount, maxStageCount/2), 1)
 		tolerance, holdTolerance = min(tolerance, baseLimit)/2, min(holdTolerance, baseLimit/significantRatio)
 	}
