@@ -79,3 +79,17 @@ and a request queue is congested from 10 ms instead of 5. The gateways' evidence
 - A hot shard that saturates its leader's link looks like a slow node. It would then move from voter to voter, at the pace of the backoff.
 - A node is late only at 8 times its peers' round trip, so 100 ms of delay is not detected where that exceeds 12 ms.
 - In a fleet of 64 gateways or more in which most have no traffic to the node, the eviction waits for their next poll, up to 12.5 s.
+
+## The level of an evicted node
+
+Two runs on 32 vCPUs with a contended host refused actions at half of the capacity, with the cause `storage`.
+
+| Scenario | Refusals |
+| --- | --- |
+| `overload-lossy-node` | Up to 87% of the new actions, from 0.25 to 2.5 s after the loss began, although calls were fast again after 1 s. More followed a stall of 0.4 s, 2 s later |
+| `overload-unreachable-node` | Up to 64%, for 1.75 s after the node became reachable again |
+
+A gateway applied the highest level of all storage nodes to a new action. An evicted node gets no more requests, so its last level fades for a second at the gateway and
+for another at the clients. A node that becomes reachable gets all its delayed frames at once, which looks like a burst. Both explanations are inferred from the timelines and the code; no trace named the node.
+
+Only nodes that lead a data shard count now. Reads already avoid a follower that sheds, and no action depends on one.
