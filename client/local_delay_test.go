@@ -88,6 +88,33 @@ func TestHealthyProcessLearnsTheCostOfWholeActions(t *testing.T) {
 	})
 }
 
+func TestDelayFromOtherWorkBelowTheLimitRefusesNoLongAction(t *testing.T) {
+	runWithCluster(t, 2, client.Config{}, func(t *testing.T, _ *fakeCluster, db *client.Client) {
+		var delay atomic.Int64
+		db.SetSchedulerDelay(func() time.Duration { return time.Duration(delay.Load()) })
+		var refusedCount atomic.Int32
+		var actions sync.WaitGroup
+		for index := range 500 {
+			if time.Sleep(16 * time.Millisecond); index == 250 {
+				delay.Store(int64(20 * time.Millisecond))
+			}
+			actions.Go(func() {
+				ctx, cancel := context.WithTimeout(client.WithAction(t.Context()), 2*time.Second)
+				defer cancel()
+				for range 30 {
+					time.Sleep(time.Duration(delay.Load()))
+					if _, err := db.Get(ctx, newKey(index)); errors.Is(err, client.ErrOverloaded) {
+						refusedCount.Add(1)
+						return
+					}
+				}
+			})
+		}
+		actions.Wait()
+		expectEqual(t, "refused actions", refusedCount.Load(), 0)
+	})
+}
+
 func TestCallsOutsideActionsAreNotShedForLocalDelay(t *testing.T) {
 	runWithCluster(t, 2, client.Config{}, func(t *testing.T, _ *fakeCluster, db *client.Client) {
 		processor := &fakeProcessor{}

@@ -41,6 +41,9 @@ The first row ran beside each of the others.
 
 The third variant still accepted the other clients' delay in one run, and would refuse sooner in an application that is merely busy. It was three lines and was not committed.
 
+A also lowered the limit at which shedding starts. Review showed in virtual time that an outside delay of 20 ms then refused 13% of the actions of 30 stages, against none before.
+So the final code keeps that limit and lowers only the targets that apply during a clear overload.
+
 A client with its own `Config.Network` keeps its own controller. Simulated hosts run in separate `synctest` bubbles, which cannot share a goroutine or a clock.
 So a process with many such clients still has the first fault.
 

@@ -92,4 +92,5 @@ Two runs on 32 vCPUs with a contended host refused actions at half of the capaci
 A gateway applied the highest level of all storage nodes to a new action. An evicted node gets no more requests, so its last level fades for a second at the gateway and
 for another at the clients. A node that becomes reachable gets all its delayed frames at once, which looks like a burst. Both explanations are inferred from the timelines and the code; no trace named the node.
 
-Only nodes that lead a data shard count now. Reads already avoid a follower that sheds, and no action depends on one.
+The first fix counted only nodes that lead a data shard. Review pointed out that a quorum can need a follower whose compactions fall behind, when a peer is dead or
+behind too. A report now says whether it comes with such debt, and then counts whatever the node leads.

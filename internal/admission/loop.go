@@ -43,7 +43,7 @@ func (c *Controller) closeDueWindowLocked(now time.Time) {
 		report = c.computeLevelsLocked(min(elapsed, delayTimeConstant))
 	}
 	if report != nil {
-		report.CreatedAt, c.lastSheddingAt = now, now
+		report.HasDebt, report.CreatedAt, c.lastSheddingAt = c.debtRatio > 1/significantRatio, now, now
 	}
 	c.report.Store(report)
 }

@@ -54,8 +54,12 @@ func (c *Controller) computeTargetsLocked(resource Resource) targets {
 	holdTolerance := 2 * tolerance
 	if resource <= Link && (c.config.IsClient || c.delays[Link].usual.get() > 0) {
 		// A request and its response each wait for the CPU of a client or a gateway, and all stages together must leave most of the timeout.
-		baseLimit *= min(3*maxLimitRatio/min(stageCount, maxStageCount/2), 1)
-		tolerance, holdTolerance = min(tolerance, baseLimit)/2, min(holdTolerance, baseLimit/significantRatio)
+		reducedLimit := baseLimit * min(3*maxLimitRatio/min(stageCount, maxStageCount/2), 1)
+		tolerance, holdTolerance = min(tolerance, reducedLimit)/2, min(holdTolerance, reducedLimit/significantRatio)
+		// A client keeps the higher limit, because the application's other work delays it too.
+		if !c.config.IsClient {
+			baseLimit = reducedLimit
+		}
 	}
 	hold := max(usual+max(holdTolerance, stageLimit/significantRatio), excused)
 	// A queue with less work than a window runs empty between two steps of the loop.

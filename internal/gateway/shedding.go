@@ -74,8 +74,9 @@ type verdict struct {
 }
 
 // judgeTicket combines the levels of the gateway and of the storage nodes. A named action can reach any leader
-// later, so all of them count. For a standalone request, only those that lead the shards of operations do. No action
-// depends on a node without a leadership, which is often one that was evicted and whose level describes that fault.
+// later, so all of them count. For a standalone request, only those that lead the shards of operations do. A node
+// without a leadership was often evicted, and its delay describes that fault. It counts only for its compaction debt,
+// which it reports when a quorum may need it.
 func (g *Gateway) judgeTicket(now time.Time, view *view, ticket *admission.Ticket, operations []*wire.Operation) verdict {
 	own := g.admission.GetReport().Lookup(now, &ticket.Flow)
 	result := verdict{own, own, own, 0}
@@ -83,10 +84,15 @@ func (g *Gateway) judgeTicket(now time.Time, view *view, ticket *admission.Ticke
 		return result
 	}
 	var lowest, highest admission.Shedding
-	for index, node := range view.listLeaderNodes() {
-		shedding := node.report.Load().Lookup(now, &ticket.Flow)
-		if highest = highest.Max(shedding); index == 0 || shedding.Level < lowest.Level {
-			lowest = shedding
+	isLeader, isFirst := view.markLeaders(), true
+	for index, node := range view.nodes {
+		report := node.report.Load()
+		if !isLeader[index] && (report == nil || !report.HasDebt) {
+			continue
+		}
+		shedding := report.Lookup(now, &ticket.Flow)
+		if highest = highest.Max(shedding); isFirst || shedding.Level < lowest.Level {
+			lowest, isFirst = shedding, false
 		}
 	}
 	if !ticket.IsStandalone {
@@ -128,7 +134,7 @@ var (
 // recordStorageReport keeps what node returned with a response. report is nil if the node sheds nothing.
 func (g *Gateway) recordStorageReport(now time.Time, node *storageNode, report *wire.ShedReport) {
 	if report != nil {
-		node.report.Store(&admission.Report{Keys: report.Keys, Levels: report.Levels, CreatedAt: now})
+		node.report.Store(&admission.Report{Keys: report.Keys, Levels: report.Levels, HasDebt: report.HasDebt, CreatedAt: now})
 		g.storageSheddingUntil.Store(int64(now.Sub(g.startedAt) + admission.ReportLifetime))
 	} else if node.report.Load() != nil {
 		node.report.Store(nil)

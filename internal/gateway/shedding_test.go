@@ -18,8 +18,8 @@ func newRefusingLoad(t *testing.T, tenant string) *wire.Load {
 		controller.RecordWork(now.Add(time.Duration(index)*time.Millisecond), ticket, admission.Work{Calls: 1, Level: 6})
 	}
 	report := controller.GetReport()
-	if report == nil {
-		t.Fatal("the controller sheds nothing")
+	if report == nil || !report.HasDebt {
+		t.Fatalf("report=%v, expected levels and has_debt", report)
 	}
 	return &wire.Load{ShedReport: &wire.ShedReport{Keys: report.Keys, Levels: slices.Repeat([]float32{7}, len(report.Keys))}}
 }
@@ -52,20 +52,24 @@ func TestGatewayDecidesOncePerActionForAllStorageNodes(t *testing.T) {
 	})
 }
 
-func TestLevelOfNodeWithoutLeadershipRefusesNothing(t *testing.T) {
-	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
-		startAction := func() timedResponse {
-			return <-c.startCall(&wire.Request{Namespace: "default", Tenant: "heavy", ActionId: 1, Operations: []*wire.Operation{newGet(1)}})
-		}
-		c.update(func() { c.loads = map[uint64]*wire.Load{1: newRefusingLoad(t, "heavy")} })
-		startAction().requireCodes(t, wire.CodeNotFound)
-		for shardID := uint64(1); shardID <= fakeShardCount; shardID += fakeNodeCount {
-			startAction().requireCodes(t, wire.CodeOverloaded)
-			c.electLeader(shardID, 2, true)
-			advanceTime(10 * time.Millisecond)
-		}
-		startAction().requireCodes(t, wire.CodeNotFound)
-	})
+func TestLevelOfNodeWithoutLeadershipCountsOnlyForDebt(t *testing.T) {
+	for hasDebt, expectedCode := range map[bool]wire.Code{false: wire.CodeNotFound, true: wire.CodeOverloaded} {
+		runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
+			startAction := func() timedResponse {
+				return <-c.startCall(&wire.Request{Namespace: "default", Tenant: "heavy", ActionId: 1, Operations: []*wire.Operation{newGet(1)}})
+			}
+			load := newRefusingLoad(t, "heavy")
+			load.ShedReport.HasDebt = hasDebt
+			c.update(func() { c.loads = map[uint64]*wire.Load{1: load} })
+			startAction().requireCodes(t, wire.CodeNotFound)
+			for shardID := uint64(1); shardID <= fakeShardCount; shardID += fakeNodeCount {
+				startAction().requireCodes(t, wire.CodeOverloaded)
+				c.electLeader(shardID, 2, true)
+				advanceTime(10 * time.Millisecond)
+			}
+			startAction().requireCodes(t, expectedCode)
+		})
+	}
 }
 
 func TestActionInProgressThatOneGatewayRefusesMayContinueOnAnother(t *testing.T) {

@@ -52,19 +52,19 @@ type membership struct {
 type view struct {
 	*membership
 	table *topology.RoutingTable
-	// listLeaderNodes returns the nodes that lead a data shard. It walks the table only at its first call.
-	listLeaderNodes func() []*storageNode
+	// markLeaders reports, by node index, which nodes lead a data shard. It walks the table only at its first call.
+	markLeaders func() []bool
 }
 
 func newView(members *membership, table *topology.RoutingTable) *view {
-	return &view{members, table, sync.OnceValue(func() []*storageNode {
-		isLeader := map[uint64]bool{}
+	return &view{members, table, sync.OnceValue(func() []bool {
+		isLeader := make([]bool, len(members.nodes))
 		for route := range table.Routes() {
-			if route.Last != wire.MetadataHash {
-				isLeader[route.LeaderNodeID] = true
+			if index := members.findNode(route.LeaderNodeID); index != noNode && route.Last != wire.MetadataHash {
+				isLeader[index] = true
 			}
 		}
-		return slices.DeleteFunc(slices.Clone(members.nodes), func(node *storageNode) bool { return !isLeader[node.id] })
+		return isLeader
 	})}
 }
 

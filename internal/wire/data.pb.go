@@ -1681,8 +1681,10 @@ func (x *Load) GetClusterId() uint64 {
 type ShedReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// keys and levels are parallel.
-	Keys          []uint64  `protobuf:"fixed64,1,rep,packed,name=keys,proto3" json:"keys,omitempty"`
-	Levels        []float32 `protobuf:"fixed32,2,rep,packed,name=levels,proto3" json:"levels,omitempty"`
+	Keys   []uint64  `protobuf:"fixed64,1,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	Levels []float32 `protobuf:"fixed32,2,rep,packed,name=levels,proto3" json:"levels,omitempty"`
+	// has_debt means that the write rate is near or above what the node's compactions can sustain.
+	HasDebt       bool `protobuf:"varint,3,opt,name=has_debt,json=hasDebt,proto3" json:"has_debt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1729,6 +1731,13 @@ func (x *ShedReport) GetLevels() []float32 {
 		return x.Levels
 	}
 	return nil
+}
+
+func (x *ShedReport) GetHasDebt() bool {
+	if x != nil {
+		return x.HasDebt
+	}
+	return false
 }
 
 // ConcurrencyReport is a gateway's recent mean of outstanding calls.
@@ -2200,11 +2209,12 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"gateway_id\x18\x14 \x01(\x06R\tgatewayId\x12\x1b\n" +
 	"\tuptime_us\x18\x15 \x01(\x04R\buptimeUs\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\f \x01(\x06R\tclusterId\"8\n" +
+	"cluster_id\x18\f \x01(\x06R\tclusterId\"S\n" +
 	"\n" +
 	"ShedReport\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\x06R\x04keys\x12\x16\n" +
-	"\x06levels\x18\x02 \x03(\x02R\x06levels\"T\n" +
+	"\x06levels\x18\x02 \x03(\x02R\x06levels\x12\x19\n" +
+	"\bhas_debt\x18\x03 \x01(\bR\ahasDebt\"T\n" +
 	"\x11ConcurrencyReport\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\x06R\tgatewayId\x12 \n" +

@@ -417,6 +417,7 @@ func (m *ShedReport) CloneVT() *ShedReport {
 		return (*ShedReport)(nil)
 	}
 	r := new(ShedReport)
+	r.HasDebt = m.HasDebt
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1171,6 +1172,9 @@ func (this *ShedReport) EqualVT(that *ShedReport) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.HasDebt != that.HasDebt {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2523,6 +2527,16 @@ func (m *ShedReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasDebt {
+		i--
+		if m.HasDebt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Levels) > 0 {
 		for iNdEx := len(m.Levels) - 1; iNdEx >= 0; iNdEx-- {
 			f1 := math.Float32bits(float32(m.Levels[iNdEx]))
@@ -3333,6 +3347,9 @@ func (m *ShedReport) SizeVT() (n int) {
 	}
 	if len(m.Levels) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Levels)*4)) + len(m.Levels)*4
+	}
+	if m.HasDebt {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6646,6 +6663,26 @@ func (m *ShedReport) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Levels", wireType)
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDebt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDebt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10484,6 +10521,26 @@ func (m *ShedReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Levels", wireType)
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDebt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDebt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
