@@ -501,3 +501,52 @@ result and not by `run`. A script that fails after a write keeps that write, and
 Not covered at `853b1ff`: separate machines, power loss, network partitions, packet loss, and everything that the previous section does not cover.
 The packages were never checked on separate machines, and the last two fixes were checked only by their reproductions, without load.
 The packages' load generator and checker are not in the repository.
+
+## The checks at `3a97d69` and `be0bb82`, on separate machines
+
+These checks follow the SDK clients' shared overload controller and the changes to which storage nodes' levels a gateway applies.
+**They found no wrong answer, no lost write and no applied refusal. One documented time was missed:** at `be0bb82`, a storage node that lost 10% of
+its outgoing packets kept its leaderships for 6.8 s, where the guarantees say about 2 s. At `3a97d69` it lost them within about 2 s, but was judged
+slow only after 3.3 s. Each is one trial, and the cause is unknown. A node that was cut off from the gateways was evicted within 1 s, three times.
+
+The cluster had 3 storage VMs and 2 gateway VMs with 3 vCPUs each, and TLS. One VM with 7 vCPUs ran the recorder and two sidecars, and one with 3 the floods.
+The VMs took 7.0 core-hours. A temporary change spread the recorder's actions over four more SDK clients in its process, and over 370 that it closed after one action.
+The table has every run. No server logged an error, and every run ended fully replicated with no command.
+
+| Commit | Faults | Events | Violations |
+| --- | --- | --- | --- |
+| `3a97d69`, 175 s | Power loss of one, two and all storage nodes and of a gateway; full and one-way partitions; pauses of one and two storage nodes and of a gateway; two splits; a disk from before them; an empty disk | 5,333,010 | 0 |
+| `3a97d69`, 200 s | A storage node cut off from the gateways; packet loss; the recorder on one CPU; three floods, during which a storage node was cut off from the gateways, lost power or paused, and all lost power | 6,178,122 | 0 |
+| `3a97d69`, 45 s | The recorder shares one CPU with six busy loops for 15 s | 979,119 | 0 |
+| `be0bb82`, 240 s | Power loss of one and two storage nodes; a partition; a pause; two splits; an old and an empty disk; packet loss; the busy loops; two floods, during which a storage node was cut off from the gateways, all disks were limited to 20 MiB/s, and one and all storage nodes lost power | 6,711,715 | 0 |
+
+| Promise | Count at `3a97d69` | Count at `be0bb82` |
+| --- | --- | --- |
+| Keys are linearizable, and no acknowledged write is lost | 10,111,941 reads and 1,150,515 applied writes | 5,441,547 and 589,376 |
+| A request ID applies at most once | 71,683 repetitions | 33,803 |
+| A refusal never applies | 95,167 refusals, 73,933 of them for overload | 95,678 and 83,467 |
+| The same for the SDK's own shedding | 1,740 of those, all in the third run | None occurred |
+| An unknown outcome can be decided | 105,813, all decided | 57,458, all decided |
+| Atomic batches, `MULTI` and scripts are whole | 212,830 comparisons | 113,016 |
+| Scans are complete; a TTL expires nothing early; tenants are separate | 31,499; 2,886; 3,515 | 17,876; 1,672; 2,087 |
+
+The recorder's checks of order, lists and reads from one moment ran too. All 35 changes of `-mode plant` were reported in the history of the third run.
+No bug was planted in the servers.
+
+The next table has the longest period in which one of 48 counters had no acknowledged write, from 0.7 s. The VMs' speed varies between runs.
+
+| Fault | Longest gap of one counter |
+| --- | --- |
+| One storage node loses power or packets, pauses, is cut off from its peers, or returns with an old or empty disk | None |
+| A storage node is cut off from both gateways | 0.9 s, and none when it is reconnected |
+| Two storage nodes pause for 3 s | 3.5 s |
+| Two or all storage nodes lose power, and restart after 2 s | 4.4 to 4.9 s; 5.8 and 6.7 s in a flood |
+| A storage node and a gateway are cut off from the other servers for 5 to 6 s | 1.9 and 2.1 s, and up to 1.7 s when the partition heals; 6.3 s if it is one-way |
+| A gateway loses power; a gateway pauses for 3 s | 1.4 s; 3.2 s |
+| A flood with a fault of one storage node | Up to 3.8 s. The recorder's SDK refusals for shedding fell below 10 per second within 2 s of each flood's end |
+
+During the faults that involved a gateway, only HTTP writes of the counters were slow. SDK and Redis writes took at most 0.4 s.
+
+Not covered: the SDK's own shedding at `be0bb82`, and shedding for a follower's compaction debt, of which that run showed no sign with at most 7 sublevels in level 0.
+Nor were the bounds on p99 and concurrency after a burst, wrong clocks, full disks, drains, more than three storage nodes, changed addresses, upgrades,
+`trust-survivors`, backups, exports, imports, failures of the sidecars, and the Python and Node packages. The floods' own writes are not recorded.
