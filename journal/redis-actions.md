@@ -95,3 +95,22 @@ Earlier single rounds of the first change alone gave Python 0.81 and Node 0.69 o
 
 Three further rounds at 493fe20, with a load average of 10 to 22, gave the SDK 493, 506 and 416, Python 500, 466 and 410, Node 425, 413 and 328, and the Go backend 395, 414 and 346.
 So Node had 0.79 to 0.86 of the SDK's goodput there, and the Go backend, which uses the SDK itself, 0.80 to 0.83. No action was broken.
+
+## Actions of 60 rounds
+
+`overload-redis-actions` on 10 vCPUs broke 98 to 99% of its actions in three runs, while the host withheld a fifth of the CPU time. On a quiet host it broke 88 to 92% at `--rate 61`,
+where the burst only just exceeds the real capacity. The wrong guess was a regression from [the shared client controller](client-overload.md); the earlier build did the same.
+
+Ordered pipelines make such an action about 60 sequential requests. A trace showed a storage node that held its writes at 34 ms, near its limit of 1/64 of the timeout. So one resource
+was allowed the whole timeout, and hardly anything was shed. Gateways already lowered their limit by the number of waits. Storage nodes now use the same function, which changes nothing up to 24 stages.
+
+| Side by side, one seed for each rate | Broken | Goodput over the given capacity |
+| --- | --- | --- |
+| `--rate 61`, before | 88% | 0.39 |
+| After, two clusters | 8%, 24% | 2.26, 1.96 |
+| `--rate 150`, before | 0 | 1.22 |
+| After, two clusters | 0, 0 | 1.18, 1.20 |
+
+**That still misses 1%.** In those two runs the actions of the burst's first 3 s broke. A traced run on a contended host broke 50%: the node's stage count was 25 when shedding began, because
+the burst's actions had not sent their later requests yet, and a usual delay of 9 ms then kept the target at 21 ms. Freezing the count during a surge, and a target from each
+request's remaining time, were not tried.

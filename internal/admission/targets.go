@@ -45,21 +45,27 @@ func (c *Controller) computeToleranceLocked(resource Resource) float64 {
 	return min(max(tolerance, c.usualCallerTolerance), c.computeBaseLimitLocked()/2)
 }
 
+// reduceLimit returns a limit at which an action's waitCount sequential waits leave most of its timeout.
+func reduceLimit(baseLimit, waitCount float64) float64 {
+	return baseLimit * min(6*maxLimitRatio/min(waitCount, maxStageCount), 1)
+}
+
 func (c *Controller) computeTargetsLocked(resource Resource) targets {
 	baseLimit, tolerance := c.computeBaseLimitLocked(), c.computeToleranceLocked(resource)
 	usual, excused := c.delays[resource].usual.get(), 2*min(c.delays[resource].excused, maxLimitRatio*baseLimit)
 	// An action waits once per stage, so a shorter one can afford a longer queue, which keeps the server busy.
 	stageCount := c.demand.getStageCount()
 	stageLimit := maxLimitRatio * minDelayLimit.Seconds() / stageCount
-	holdTolerance := 2 * tolerance
+	reducedLimit, holdTolerance := reduceLimit(baseLimit, stageCount), 2*tolerance
 	if resource <= Link && (c.config.IsClient || c.delays[Link].usual.get() > 0) {
-		// A request and its response each wait for the CPU of a client or a gateway, and all stages together must leave most of the timeout.
-		reducedLimit := baseLimit * min(3*maxLimitRatio/min(stageCount, maxStageCount/2), 1)
-		tolerance, holdTolerance = min(tolerance, reducedLimit)/2, min(holdTolerance, reducedLimit/significantRatio)
-		// A client keeps the higher limit, because the application's other work delays it too.
-		if !c.config.IsClient {
-			baseLimit = reducedLimit
-		}
+		// A request and its response each wait for the CPU of a client or a gateway.
+		reducedLimit = reduceLimit(baseLimit, 2*stageCount)
+		tolerance, holdTolerance = tolerance/2, min(holdTolerance, reducedLimit/significantRatio)
+	}
+	tolerance, holdTolerance = min(tolerance, reducedLimit/2), min(holdTolerance, reducedLimit)
+	// A client keeps the higher limit, because the application's other work delays it too.
+	if !c.config.IsClient {
+		baseLimit = reducedLimit
 	}
 	hold := max(usual+max(holdTolerance, stageLimit/significantRatio), excused)
 	// A queue with less work than a window runs empty between two steps of the loop.
