@@ -550,3 +550,23 @@ During the faults that involved a gateway, only HTTP writes of the counters were
 Not covered: the SDK's own shedding at `be0bb82`, and shedding for a follower's compaction debt, of which that run showed no sign with at most 7 sublevels in level 0.
 Nor were the bounds on p99 and concurrency after a burst, wrong clocks, full disks, drains, more than three storage nodes, changed addresses, upgrades,
 `trust-survivors`, backups, exports, imports, failures of the sidecars, and the Python and Node packages. The floods' own writes are not recorded.
+
+## The check at `a9bf707`, on separate machines
+
+**A model that did not write the code found no wrong answer, no lost write and no applied refusal.** The VMs, TLS and recorder were set up as in the previous
+check, and took 3.6 core-hours. The table has every run. No server logged an error, and both runs ended fully replicated with no command.
+
+| Run | Reads | Applied writes | Refusals (for overload) | Unknown outcomes, all decided | Violations |
+| --- | --- | --- | --- | --- | --- |
+| SDK, HTTP and Redis, 175 s: power loss of one, two and all storage nodes; a partition; a pause; a split; an old and an empty disk; a flood, during which one and all storage nodes lost power | 2,806,740 | 314,188 | 16,245 (10,280) | 34,066 | 0 |
+| A temporary SDK workload, 50 s: actions of 60 stages with a 2 s timeout; storage nodes on one CPU each; 8 workers, and 1,000 more for 25 s, during which one storage node lost power | 2,428,033 | 254,498 | 66,915 (66,474) | 2,998 | 0 |
+
+The first run also checked 19,757 repeated request IDs, 55,567 atomic groups, 9,292 scans, 1,120 expiries and 1,350 calls to a foreign namespace. All 35 changes
+of `-mode plant` were reported in its history. A counter's longest gap was 4.3 to 6.5 s after two or all storage nodes lost power, 1.2 s after one did in the flood,
+and once 0.8 s with no fault. About 2 s after the flood ended, storage shed ordinary load for about 3.5 s: 2,575 SDK writes were refused, and the cause is unknown.
+
+In the second run, 1,954 actions completed, and 57% of the successful stages belonged to actions that failed later. At most 8 actions per second completed in the
+first 3 s of the burst and in the 3 s after the power loss, and 19 to 174 in its other seconds. An action took about 1.3 s without the burst. No earlier commit was compared.
+
+Not covered: faults of gateways and sidecars, packet loss, one-way partitions, the SDK's shedding for its own CPU, and the rest of the previous check's list.
+The stage count that the storage nodes estimated was not observed. No bug was planted in the servers.
