@@ -177,6 +177,11 @@ Four of the six low goodputs have one bursting tenant, and so the strict target.
 
 The earlier controller misses on all four too. Nothing was tuned on these seeds.
 
+## Results on seeds 4101 to 4200
+
+Each ran once at a9bf707. All recovered within 1.5 s, and 94 had a goodput of 0.9. The others were 4123 (0.87), 4132 (0.89), 4139 (0.88), 4156 (0.89), 4159 (0.89) and 4172 (0.88).
+Five of those have one bursting tenant. The sixth, 4156, broke 1.4% of its actions, and no other seed broke any.
+
 ## Open
 
 1. **The onset of a tenfold burst** still dominates the quiet tenants' p99 over a short burst: in the 26 unseen workloads with one bursting tenant it was 1.8 to 40 times the baseline, with a median of 3.9, and four had less than 99.9% success (97.7% at worst).

@@ -77,3 +77,47 @@ What these runs do not show:
 | The generator ends its idle workers | Kept. Arrivals, deadlines and the limit on outstanding actions are unchanged. [Its effect](sidecar-overload.md#the-sdk-underestimated-an-actions-cost) is on the generator's collections |
 | `overload-redis-actions` | Kept. It adds a scenario with one more bound |
 | `overload-shared-partition` at 10 times the capacity | Reverted. A burst is defined as 5 times, the change followed a miss, and no run showed that it is as strict. Its reason was that 5 times saturates the servers only part of the time |
+
+## Three seeds on 8 vCPUs, before a135611
+
+| `overload-` | Measured | Runs that met every target |
+| --- | --- | --- |
+| `shared-partition` | Goodput 0.72 to 0.94 of the control, against 0.8; no broken action | 2 of 3 |
+| `multi-tenant` | No broken action; one run did not recover | 2 of 3 |
+| `many-tenants` | Goodput 1.44 to 1.76; refusal p99 5 to 19 ms, against 10 | **1 of 3** |
+| `ignored-hints` | Others' p99 1.4 to 2.5 times | **1 of 3** |
+| `slow-reader` | Others' p99 0.9 to 2.4 times | 2 of 3 |
+| `paused-leader` | Others' p99 1.2 to 4.0 times | 2 of 3 |
+| `starved-node`, `delayed-node`, `lossy-node` | Others' p99 at most 1.4 times | 9 of 9 |
+| `unreachable-node` | Others' p99 0.5 to 2.9 times | 2 of 3 |
+| `throttled-gateway` | Others' p99 0.9 to just above 2 times | 2 of 3 |
+| `no-quorum` | Every refusal has a hint, and no write has an unknown outcome. Three runs side by side did not recover, because p99 rose from about 4 to 9 ms in all at the same moment. Three further seeds passed on an idle machine | 3 of 6 |
+| `redis` | No timeout; goodput 0.96 to 3.42, against 0.5; refusal p99 4 to 10 ms, which its verdict ignores; 19 to 38% of the actions broken. One run did not recover within the 20 s that follow the burst | 2 of 3 |
+| `redis-actions`, one run | No timeout and no broken action; goodput 1.36; recovery in 0.5 s | 1 of 1 |
+| `starved-sidecar` | No timeout; goodput 0.78 to 1.95; refusal p99 14 to 16 ms, which its verdict ignores | 3 of 3 |
+| `starved-client`, one of the runs with `--rate 1165` | No timeout; goodput 0.81 to 2.01; recovery within 0.25 s; at most 0.05% of the calls hedged | 3 of 3 |
+| `compaction`, with one vCPU per storage node, 2 gateways and `--rate 540` | 280 actions/s sustained, with 15% shed and no broken action; stability 0.800, against 0.8; no recovery within 40 s | **0 of 1** |
+
+## One seed on 32 vCPUs, at 70252bd
+
+Seed 21001, with `--duration 40s`. Steal is the CPU time that the host withheld during a run of about 90 s. The figures in docs/benchmarks.md are from be0bb82, with seeds 23000 to 23002.
+
+| `overload-` | Steal, s | Capacity | Recovery, s | Verdict |
+| --- | --- | --- | --- | --- |
+| `shared-partition` | 59 | 1,990 | 0.5 | **0.76 of the control**, and invalid; see [client-overload.md](client-overload.md) |
+| `multi-tenant` | 1 | 2,914 | 0.25 | Pass |
+| `many-tenants` | 2 | 2,914 | 7.25 | Pass; refusal p99 0.6 ms |
+| `ignored-hints` | 2 | 2,914 | 6.5 | Pass; others' p99 1.7 times |
+| `slow-reader` | 2 | 3,277 | 0 | Pass; 1.7 times |
+| `paused-leader` | 0 | 1,000 | 0 | Pass; 1.0 times |
+| `starved-node` | 1 | 2,303 | 25.5 | Pass; 1.2 times |
+| `delayed-node` | 255 | 1,821 | 7.75 | Pass; 1.1 times |
+| `lossy-node` | 388 | 1,619 | **None** | **97.9% success**; see [node-health.md](node-health.md#the-level-of-an-evicted-node) |
+| `unreachable-node` | 294 | 1,619 | 10.75 | Pass, but with refusals when the node returned |
+| `throttled-gateway` | 39 | 250 | 15.75 | Pass; 1.5 times |
+| `no-quorum` | 28 | 1,000 | 1.25 | Pass |
+| `redis` | 265 | 500 | 0.25 | Pass; goodput 0.68, 47% broken |
+| `starved-sidecar` | 58 | 500 | 14.75 | Pass; goodput 0.80, 21% broken |
+| `starved-client` | 415 | 800 | 0.5 | **5% timeouts**, 21% broken |
+
+In the slow recoveries on a quiet host, the storage nodes' CPU use was about 80% in the baseline and 90% afterwards, which fits [the first compaction](burst.md#collections-beside-compactions).

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestLimitLeavesHalfOfTheTimeoutForEveryStageCount(t *testing.T) {
+func TestLimitOfFastNodeLeavesHalfOfTheTimeoutForEveryStageCount(t *testing.T) {
 	server := newScriptedServer(func(s *scriptedServer, _ int) { s.ObserveDelay(s.now, Writes, 3*time.Millisecond) })
 	for stageCount := 1.0; stageCount <= maxStageCount; stageCount++ {
 		server.demand.stageCount = stageCount
