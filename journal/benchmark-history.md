@@ -247,3 +247,19 @@ One saturated run of each on 32 vCPUs with 3 storage nodes, from `perf record -a
 | Idle on the machine | 9.1 | | 14.4 |
 
 Per call, socket calls cost about as much as the skeleton's. The gap is in user space, and the largest part is the unclassified per-call work, so forwarding without decoding is the next candidate.
+
+## Three versions, at 70252bd
+
+967242c, 8f21311 and 70252bd ran alternately. docs/benchmarks.md has the runs with at most 15 s of steal time, a bound that was chosen after the first two rounds.
+These are all three complete saturated rounds, in thousand calls/s, with the steal time in seconds in parentheses.
+
+| | 967242c | 8f21311 | 70252bd |
+| --- | --- | --- | --- |
+| 3 nodes | 494 (99), 597 (56), 647 (25) | 1,070 (24), 1,209 (4), 1,116 (2) | 852 (83), 1,303 (10), 682 (115) |
+| 24 nodes | 354 (109), 567 (7), 312 (82) | 352 (108), 636 (5), 443 (48) | 490 (124), 796 (7), 548 (120) |
+
+Further rounds at a9bf707 were abandoned: the host withheld 280 to 480 s per run, and no version exceeded 170,000 calls/s. So the cost of the
+[shared client controller](client-overload.md)'s mutex at saturation is not measured.
+
+A new profile of 70252bd at 1.32 million calls/s was flat. System calls took 31% of the gateways and 22% of the storage nodes, compression 8% of the storage nodes, and allocation 6 to 7% of
+each, with no call site above 1%. With the data on a tmpfs, one run served 1.50 million.

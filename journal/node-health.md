@@ -94,3 +94,5 @@ for another at the clients. A node that becomes reachable gets all its delayed f
 
 The first fix counted only nodes that lead a data shard. Review pointed out that a quorum can need a follower whose compactions fall behind, when a peer is dead or
 behind too. A report now says whether it comes with such debt, and then counts whatever the node leads.
+
+Only a unit test covers the final form. The first form refused nothing in three runs each of both scenarios, but at a ninth of the load above.
