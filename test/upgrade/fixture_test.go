@@ -20,6 +20,7 @@ import (
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/simnet"
 	"github.com/kiwave/kvgate/internal/storage"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // The addresses are those of testdata/generate, on a simulated network.
@@ -39,7 +40,11 @@ type archive struct {
 	directory string
 	// timeMs is the time in its UUIDs.
 	timeMs int64
+	// entryVersion is the highest one of the release that wrote it.
+	entryVersion uint32
 }
+
+var entryVersionsByArchive = map[string]uint32{"format1.tar.gz": wire.EntryVersion1, "format2.tar.gz": wire.EntryVersion3}
 
 // extractArchive also advances the virtual time to a minute after the archive was written.
 func extractArchive(t *testing.T, name string) archive {
@@ -70,7 +75,7 @@ func extractArchive(t *testing.T, name string) archive {
 	timeMs, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
 	requireNoError(t, err)
 	time.Sleep(time.Until(time.UnixMilli(timeMs)) + time.Minute)
-	return archive{directory: root.Name(), timeMs: timeMs}
+	return archive{directory: root.Name(), timeMs: timeMs, entryVersion: entryVersionsByArchive[name]}
 }
 
 func (a archive) formatUUID(lastDigit string) string {

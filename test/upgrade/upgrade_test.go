@@ -44,8 +44,16 @@ func TestFormat1StoreHasOnlyTheFlushedPartition(t *testing.T) {
 }
 
 func TestFormat1DataDirectoriesOpenWhole(t *testing.T) {
+	checkDataDirectories(t, "format1.tar.gz")
+}
+
+func TestFormat2DataDirectoriesOpenWhole(t *testing.T) {
+	checkDataDirectories(t, "format2.tar.gz")
+}
+
+func checkDataDirectories(t *testing.T, archiveName string) {
 	synctest.Test(t, func(t *testing.T) {
-		fixture := extractArchive(t, "format1.tar.gz")
+		fixture := extractArchive(t, archiveName)
 		nodes := newCluster(t, fixture.loadDisk)
 		nodes.start(t, 0)
 		fixture.checkContent(t, nodes.dialClient(t))
@@ -56,9 +64,17 @@ func TestFormat1DataDirectoriesOpenWhole(t *testing.T) {
 }
 
 func TestFormat1BackupRestoresWhole(t *testing.T) {
+	checkBackup(t, "format1.tar.gz")
+}
+
+func TestFormat2BackupRestoresWhole(t *testing.T) {
+	checkBackup(t, "format2.tar.gz")
+}
+
+func checkBackup(t *testing.T, archiveName string) {
 	for age, check := range map[time.Duration]func(archive, *testing.T, *client.Client){0: archive.checkContent, 26 * time.Hour: archive.checkExpiredContent} {
 		synctest.Test(t, func(t *testing.T) {
-			fixture := extractArchive(t, "format1.tar.gz")
+			fixture := extractArchive(t, archiveName)
 			time.Sleep(age)
 			nodes := newCluster(t, newEmptyDisk)
 			nodes.start(t, 0)
@@ -95,9 +111,13 @@ func runRedisCommand(t *testing.T, store *client.Client, requestID, command stri
 }
 
 // checkRows expects an absent key for an empty value.
-func checkRows(t *testing.T, store *client.Client, partitionKey, expiringValue string) {
+func (a archive) checkRows(t *testing.T, store *client.Client, partitionKey, expiringValue string) {
 	t.Helper()
 	expectedValues := map[string]string{"plain": "value", "expiring": expiringValue, "large": string(make([]byte, 1_500_000)), "deleted": "", "counter": "7"}
+	if a.entryVersion >= wire.EntryVersion3 {
+		expectedValues["counter"], expectedValues["renewed"] = "6", "value"
+		checkVersion3Keys(t, store, partitionKey, expiringValue != "")
+	}
 	for sortKey, expected := range expectedValues {
 		item, err := store.Get(t.Context(), client.Key{Partition: partitionKey, Sort: sortKey})
 		if string(item.Value) != expected || err != nil && (expected != "" || !errors.Is(err, client.ErrNotFound)) {
@@ -106,6 +126,29 @@ func checkRows(t *testing.T, store *client.Client, partitionKey, expiringValue s
 	}
 	if result := runRedisCommand(t, store, "", "hget {"+partitionKey+"}hash field"); string(result.Value) != "$5\r\nvalue\r\n" {
 		t.Errorf("the hash of %s has result=%v, expected its field", partitionKey, result)
+	}
+}
+
+func checkVersion3Keys(t *testing.T, store *client.Client, partitionKey string, isBeforeExpiry bool) {
+	t.Helper()
+	expectedReplies := map[string]string{
+		"lrange {P}list 0 -1": "*2\r\n$1\r\nc\r\n$1\r\nd\r\n", "llen {P}expiring-list": ":0\r\n",
+		"strlen {P}shared": ":2000\r\n", "get {P}scripted": "$1\r\n5\r\n", "get {P}watched": "$5\r\nvalue\r\n",
+	}
+	if isBeforeExpiry {
+		expectedReplies["llen {P}expiring-list"] = ":1\r\n"
+	}
+	for command, expected := range expectedReplies {
+		checkReply(t, store, partitionKey, "", command, expected)
+	}
+}
+
+// checkReply replaces the hash tag {P} of command with that of partitionKey.
+func checkReply(t *testing.T, store *client.Client, partitionKey, requestID, command, expected string) {
+	t.Helper()
+	command = strings.ReplaceAll(command, "{P}", "{"+partitionKey+"}")
+	if result := runRedisCommand(t, store, requestID, command); string(result.Value) != expected {
+		t.Errorf("command=%q with request_id=%q has result=%.200v, expected %.40q", command, requestID, result, expected)
 	}
 }
 
@@ -119,7 +162,14 @@ func (a archive) checkContent(t *testing.T, store *client.Client) {
 		a.formatUUID("b"): 5, strings.ToUpper(a.formatUUID("b")): 5,
 		a.formatUUID("c"): 6, strings.ToUpper(a.formatUUID("c")): 7,
 	}
+	if a.entryVersion >= wire.EntryVersion2 {
+		expectedValues[strings.ToUpper(a.formatUUID("c"))] = 6
+	}
 	for _, partitionKey := range partitionKeys {
+		if a.entryVersion >= wire.EntryVersion3 {
+			checkReply(t, store, partitionKey, "order-9", "lpop {P}list", "$1\r\nb\r\n")
+			checkReply(t, store, partitionKey, a.formatUUID("e"), "getex {P}shared EX 172800", "$2000\r\n"+strings.Repeat("0", 2000)+"\r\n")
+		}
 		counter := client.Key{Partition: partitionKey, Sort: "counter"}
 		for requestID, expected := range expectedValues {
 			if value, _, err := store.Increment(t.Context(), counter, 1, client.WithRequestID(requestID)); err != nil || value != expected {
@@ -132,7 +182,7 @@ func (a archive) checkContent(t *testing.T, store *client.Client) {
 		if result := runRedisCommand(t, store, "order-8", "getdel {"+partitionKey+"}draft"); string(result.Value) != "$6\r\nsecret\r\n" {
 			t.Errorf("retry of GETDEL in %s: result=%v, expected the deleted value", partitionKey, result)
 		}
-		checkRows(t, store, partitionKey, "value")
+		a.checkRows(t, store, partitionKey, "value")
 	}
 }
 
@@ -152,6 +202,6 @@ func (a archive) checkExpiredContent(t *testing.T, store *client.Client) {
 		if err != nil || !outcome.Applied || !errors.Is(outcome.Result.Err, client.ErrResultExpired) || outcome.Result.Value != nil {
 			t.Errorf("lookup of GETDEL in %s: outcome=%+v, error=%v, expected it to be applied without a result", partitionKey, outcome, err)
 		}
-		checkRows(t, store, partitionKey, "")
+		a.checkRows(t, store, partitionKey, "")
 	}
 }
