@@ -110,6 +110,7 @@ func (b *Batch) applyCommand(command *wire.Command, needResults bool) (results [
 	if err := b.adoptEntryVersion(command); err != nil {
 		return nil, err
 	}
+	b.state.LastVersion = max(b.state.LastVersion, command.MinLastVersion)
 	if command.MigrateRecords {
 		if err := b.migrateRecords(); err != nil {
 			return nil, err

@@ -51,8 +51,8 @@ func TestUndecodableWriteFailsValidationAndStopsReplica(t *testing.T) {
 
 func TestUnknownEntryVersionStopsReplica(t *testing.T) {
 	f := newFixture(t)
-	if _, err := f.commitCommand(&wire.Command{EntryVersion: wire.MaxEntryVersion + 1}); err == nil || !strings.Contains(err.Error(), "entry_version=4") {
-		t.Fatalf("error=%v, expected one that names entry_version=4", err)
+	if _, err := f.commitCommand(&wire.Command{EntryVersion: wire.MaxEntryVersion + 1}); err == nil || !strings.Contains(err.Error(), "entry_version=5") {
+		t.Fatalf("error=%v, expected one that names entry_version=5", err)
 	}
 }
 
@@ -75,5 +75,19 @@ func TestFormatVersionFollowsEntryVersion(t *testing.T) {
 		target := newEmptyFixture(t)
 		requireNoError(t, target.installChunks(source.shard.State(), chunks))
 		requireFormatVersion(target.crash(), uint64(step.expectedVersion))
+	}
+}
+
+func TestMinLastVersionOnlyRaisesCounterAndNeedsVersion4(t *testing.T) {
+	f := newFixture(t)
+	if _, err := f.commitCommand(&wire.Command{EntryVersion: wire.EntryVersion3, MinLastVersion: 1 << 60}); err == nil {
+		t.Fatal("a command of entry_version=3 applied min_last_version")
+	}
+	for _, minLastVersion := range []uint64{1 << 60, 1 << 59} {
+		_, err := f.commitCommand(&wire.Command{EntryVersion: wire.EntryVersion4, MinLastVersion: minLastVersion})
+		requireNoError(t, err)
+		if lastVersion := f.shard.State().LastVersion; lastVersion != 1<<60 {
+			t.Fatalf("last_version=%d after min_last_version=%d, expected %d", lastVersion, minLastVersion, 1<<60)
+		}
 	}
 }

@@ -10,11 +10,12 @@ import (
 // the earlier versions stay, because logs are replayed. In every message, 0 stands for EntryVersion1.
 const (
 	EntryVersion1 = 1
-	// EntryVersion2 and EntryVersion3 are described in docs/storage-format.md.
+	// EntryVersion2 and the later versions are described in docs/storage-format.md.
 	EntryVersion2 = 2
 	EntryVersion3 = 3
+	EntryVersion4 = 4
 	// MaxEntryVersion is the highest version that this release applies.
-	MaxEntryVersion = EntryVersion3
+	MaxEntryVersion = EntryVersion4
 )
 
 // CheckEntryVersion returns an error unless a node with maxEntryVersion can apply entryVersion.
@@ -29,6 +30,9 @@ func CheckEntryVersion(entryVersion, maxEntryVersion uint32) error {
 // release does not know. A command of EntryVersion1 always passes: its leader did not validate it, and an
 // invalid write in it fails alike on every release.
 func (x *Command) CheckDecodable() error {
+	if x.MinLastVersion != 0 && x.EntryVersion < EntryVersion4 {
+		return fmt.Errorf("command of entry_version=%d has min_last_version=%d", x.EntryVersion, x.MinLastVersion)
+	}
 	if err := CheckEntryVersion(x.EntryVersion, MaxEntryVersion); err != nil || x.EntryVersion < EntryVersion2 {
 		return err
 	}

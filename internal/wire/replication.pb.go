@@ -529,6 +529,8 @@ type Command struct {
 	EntryVersion uint32 `protobuf:"varint,6,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
 	// Converts the next records at ShardState.record_migration_cursor.
 	MigrateRecords bool `protobuf:"varint,7,opt,name=migrate_records,json=migrateRecords,proto3" json:"migrate_records,omitempty"`
+	// Raises ShardState.last_version to this value before the requests apply. It needs entry version 4.
+	MinLastVersion uint64 `protobuf:"varint,8,opt,name=min_last_version,json=minLastVersion,proto3" json:"min_last_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -603,6 +605,13 @@ func (x *Command) GetMigrateRecords() bool {
 		return x.MigrateRecords
 	}
 	return false
+}
+
+func (x *Command) GetMinLastVersion() uint64 {
+	if x != nil {
+		return x.MinLastVersion
+	}
+	return 0
 }
 
 // ConfigurationChange is the context of a Raft configuration entry.
@@ -1778,7 +1787,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x120\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12&\n" +
-	"\x05floor\x18\x04 \x01(\v2\x10.kvgate.v1.FloorR\x05floor\"\xed\x01\n" +
+	"\x05floor\x18\x04 \x01(\v2\x10.kvgate.v1.FloorR\x05floor\"\x97\x02\n" +
 	"\aCommand\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12.\n" +
 	"\brequests\x18\x03 \x03(\v2\x12.kvgate.v1.RequestR\brequests\x12)\n" +
@@ -1786,7 +1795,8 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\fttl_start_ms\x18\x05 \x01(\x04R\n" +
 	"ttlStartMs\x12#\n" +
 	"\rentry_version\x18\x06 \x01(\rR\fentryVersion\x12'\n" +
-	"\x0fmigrate_records\x18\a \x01(\bR\x0emigrateRecords\"\xad\x01\n" +
+	"\x0fmigrate_records\x18\a \x01(\bR\x0emigrateRecords\x12(\n" +
+	"\x10min_last_version\x18\b \x01(\x04R\x0eminLastVersion\"\xad\x01\n" +
 	"\x13ConfigurationChange\x122\n" +
 	"\x15expected_config_index\x18\x02 \x01(\x04R\x13expectedConfigIndex\x120\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x120\n" +

@@ -180,6 +180,7 @@ func (m *Command) CloneVT() *Command {
 	r.TtlStartMs = m.TtlStartMs
 	r.EntryVersion = m.EntryVersion
 	r.MigrateRecords = m.MigrateRecords
+	r.MinLastVersion = m.MinLastVersion
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -802,6 +803,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.MigrateRecords != that.MigrateRecords {
+		return false
+	}
+	if this.MinLastVersion != that.MinLastVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1783,6 +1787,11 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinLastVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinLastVersion))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.MigrateRecords {
 		i--
@@ -3107,6 +3116,9 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.MigrateRecords {
 		n += 2
+	}
+	if m.MinLastVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinLastVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4709,6 +4721,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MigrateRecords = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinLastVersion", wireType)
+			}
+			m.MinLastVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinLastVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8594,6 +8625,25 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MigrateRecords = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinLastVersion", wireType)
+			}
+			m.MinLastVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinLastVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
