@@ -2,8 +2,10 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
 
 	"github.com/kiwave/kvgate/internal/wire"
@@ -95,5 +97,97 @@ func TestKeyListingInTheLogSeesEarlierWrites(t *testing.T) {
 	items := f.apply(newProgram(0, "del deleted"), newProgram(0, "rpush added v"), listing)[2].Detail.Items
 	if len(items) != 1 || string(items[0].SortKey) != "added" {
 		t.Errorf("items=%v, expected only the added key", items)
+	}
+}
+
+func (f *fixture) putForeignPartitions(count int, value string) {
+	command := f.newCommand(generateOperations(count, func(index int) *wire.Operation { return newPut(fmt.Sprint("foreign", index), "k", value) })...)
+	command.Requests[0].NamespaceId++
+	_, err := f.commitCommand(command)
+	requireNoError(f.t, err)
+}
+
+func encodeListingHash(hash uint64) []byte {
+	return binary.BigEndian.AppendUint64(nil, hash)
+}
+
+func TestKeyListingDoesNotDependOnFewForeignRows(t *testing.T) {
+	alone, shared := newListFixture(t), newListFixture(t)
+	shared.putForeignPartitions(6, strings.Repeat("v", 2<<20))
+	shared.putForeignPartitions(1, "v")
+	for _, f := range []*fixture{alone, shared} {
+		f.apply(newProgram(0, "set a v"), newProgram(0, "set b v"), newProgram(0, "rpush c v"))
+	}
+	for index := range 6 {
+		hash := wire.PartitionHash(fmt.Append(nil, "foreign", index))
+		for _, start := range []uint64{0, hash, hash + 1} {
+			for limit := range uint32(4) {
+				operation := wire.NewKeyListing(encodeListingHash(start), limit)
+				if actual, expected := shared.read(operation), alone.read(operation); !actual.EqualVT(expected) {
+					t.Errorf("start=%x, limit=%d: result=%v beside foreign rows, expected %v", start, limit, actual, expected)
+				}
+			}
+		}
+	}
+	for _, suffix := range [][]byte{{0}, binary.BigEndian.AppendUint32(nil, testNamespaceID+1)} {
+		requireCode(t, shared.read(wire.NewKeyListing(append(encodeListingHash(1), suffix...), 1)), wire.CodeInvalidArgument)
+	}
+}
+
+func TestKeyListingAmongManyForeignRowsRevealsNoHash(t *testing.T) {
+	const partitionCount = 1 << 15
+	f, pageCount := newListFixture(t), 0
+	f.putForeignPartitions(partitionCount, "v")
+	for position := encodeListingHash(0); position != nil; pageCount++ {
+		result := f.read(wire.NewKeyListing(position, 1))
+		// Half a budget spans about 2^-5 of the hashes.
+		if position = result.Detail.ResumeAfter; position != nil && (binary.BigEndian.Uint64(position)<<7 != 0 || result.Version != maxListingSteps) {
+			t.Fatalf("position=%x and row_count=%d, expected at most 7 significant bits and %d", position, result.Version, maxListingSteps)
+		}
+	}
+	if pageCount < partitionCount/maxListingSteps {
+		t.Errorf("page_count=%d, expected at least %d", pageCount, partitionCount/maxListingSteps)
+	}
+}
+
+// Between two pages, each key gets another type or a field that sorts earlier, and is never absent.
+func TestKeyListingReturnsKeysThatChangeBetweenPages(t *testing.T) {
+	const keyCount = 30
+	writes := []string{"hset %s z v", "hset %s y v", "rpush %s v", "set %s v", "rpush %s v"}
+	for firstWrite := range writes {
+		f, listed := newListFixture(t), map[string]bool{}
+		for position, pageIndex := encodeListingHash(0), firstWrite; position != nil; pageIndex++ {
+			for index := range keyCount {
+				key := fmt.Sprint("{tag}", index)
+				f.apply(newProgram(0, "del "+key, fmt.Sprintf(writes[pageIndex%len(writes)], key)))
+			}
+			page := f.read(wire.NewKeyListing(position, 4)).Detail
+			for _, item := range page.Items {
+				listed[string(item.SortKey)] = true
+			}
+			position = page.ResumeAfter
+		}
+		if len(listed) != keyCount {
+			t.Errorf("first_write=%d: listed %d keys, expected %d", firstWrite, len(listed), keyCount)
+		}
+	}
+}
+
+func TestKeyListingRechecksHashAfterPausingAmongItsDeadFields(t *testing.T) {
+	for _, write := range []string{"hset k a v", "rpush k v"} {
+		f := newListFixture(t)
+		f.apply(newProgram(0, "hset k"+formatFields("v")+" z v"))
+		f.apply(newProgram(0, "hdel k"+formatFields("")))
+		page := f.read(wire.NewKeyListing(encodeListingHash(0), 0)).Detail
+		if len(page.Items) > 0 || page.ResumeAfter == nil {
+			t.Fatalf("page=%v, expected it to end among the dead fields", page)
+		}
+		f.apply(newProgram(0, "hdel k z", write))
+		for len(page.Items) == 0 && page.ResumeAfter != nil {
+			page = f.read(wire.NewKeyListing(page.ResumeAfter, 0)).Detail
+		}
+		if len(page.Items) != 1 {
+			t.Errorf("items=%v after %q, expected the key", page.Items, write)
+		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	// cursorHashBits is the size of a SCAN cursor that is the start of a hash, which any sidecar can continue.
-	cursorHashBits = 52
+	cursorHashBits = wire.ListingCursorBits
 	// One SCAN returns once it has passed maxScanRows rows or read maxScanPages pages, whatever it has found.
 	maxScanRows  = 16 << 10
 	maxScanPages = 64
@@ -71,12 +71,14 @@ func encodeHashPosition(cursor int64) []byte {
 	return binary.BigEndian.AppendUint64(nil, uint64(cursor)<<(64-cursorHashBits))
 }
 
-// encodeKeyCursor needs the table only for a position among the keys of one hash tag.
-func (t *cursorTable) encodeKeyCursor(position []byte) int64 {
+// encodeKeyCursor needs the table only for a position inside a partition. It rounds any other one down, such as the
+// first hash of a shard, provided that the scan still advances from start.
+func (t *cursorTable) encodeKeyCursor(start, position []byte) int64 {
 	if position == nil {
 		return 0
 	}
-	if cursor := int64(binary.BigEndian.Uint64(position) >> (64 - cursorHashBits)); bytes.Equal(encodeHashPosition(cursor), position) {
+	cursor := int64(binary.BigEndian.Uint64(position) >> (64 - cursorHashBits))
+	if len(position) == wire.ListingHashBytes && bytes.Compare(encodeHashPosition(cursor), start) > 0 {
 		return cursor
 	}
 	return t.add(scanPosition{wire.MetadataHash, position})
@@ -116,7 +118,7 @@ func (s *session) runScan(arguments [][]byte) {
 			return
 		}
 	}
-	s.reply(encodeAggregate(rediscmd.TypeArray, strconv.FormatInt(s.server.cursors.encodeKeyCursor(scan.position), 10), scan.encodeKeys()))
+	s.reply(encodeAggregate(rediscmd.TypeArray, strconv.FormatInt(s.server.cursors.encodeKeyCursor(position, scan.position), 10), scan.encodeKeys()))
 }
 
 // runKeys handles KEYS pattern as one complete scan.

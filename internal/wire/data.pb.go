@@ -287,7 +287,7 @@ const (
 	OperationType_OPERATION_TYPE_REDIS_WRITE OperationType = 11
 	// Lists up to options.limit Redis keys of one shard, in hash order. partition_key and value together are a
 	// position; see key_listing.go. Each item has a key as its sort_key and the name of its type as its value.
-	// resume_after is the next position, absent after the last shard, and Result.version counts the rows examined.
+	// resume_after is the next position, absent after the last shard, and Result.version estimates the rows examined.
 	OperationType_OPERATION_TYPE_LIST_KEYS OperationType = 12
 	// Gives an existing key the TTL options.ttl_ms and a new version, and keeps its value.
 	OperationType_OPERATION_TYPE_SET_TTL OperationType = 13

@@ -7,7 +7,9 @@ const OpListKeys = OperationType_OPERATION_TYPE_LIST_KEYS
 
 // A listing position is a partition hash in big-endian order, and then a suffix that only storage nodes interpret.
 const (
-	ListingHashBytes      = 8
+	ListingHashBytes = 8
+	// ListingCursorBits is the number of high bits of a hash that a Redis cursor can hold.
+	ListingCursorBits     = 52
 	maxListingSuffixBytes = 3 * MaxKeyBytes
 )
 

@@ -1,0 +1,145 @@
+package kv
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/kiwave/kvgate/internal/kv/engine"
+	"github.com/kiwave/kvgate/internal/kv/layout"
+	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// A keyRange collects the Redis keys among the rows of one hash and namespace ID for a keyListing. Its positions
+// are the parts of row keys that follow prefix.
+type keyRange struct {
+	listing *keyListing
+	prefix  []byte
+
+	keys                 []listedKey
+	sizeBytes, stepCount int
+	// next is the position at which the range has more rows, or nil.
+	next []byte
+}
+
+type listedKey struct {
+	// start is the position that all rows of the key begin with.
+	start []byte
+	item  *wire.Item
+}
+
+func getListedBytes(item *wire.Item) int {
+	return resultOverheadBytes + len(item.SortKey)
+}
+
+// findKeyStart returns the start of the Redis key that contains position, or position if there is none.
+func (r *keyRange) findKeyStart(position []byte) []byte {
+	decoded, err := decodeDataKey(slices.Concat(r.prefix, position))
+	if err != nil {
+		return position // A position between two keys need not be a row key.
+	}
+	if key, prefixBytes := rediscmd.FindKeyOfRow(decoded.name, decoded.suffix); key != nil {
+		return position[:len(position)-len(decoded.suffix)+prefixBytes]
+	}
+	return position
+}
+
+// collectKeys reads from start up to end, or to the end of the range if end is nil.
+func (r *keyRange) collectKeys(start, end []byte) error {
+	lower, upper := slices.Concat(r.prefix, start), layout.GetPrefixEnd(r.prefix)
+	if end != nil {
+		upper = slices.Concat(r.prefix, end)
+	}
+	stepBudget := max(r.listing.stepBudget-r.listing.stepCount, 2*listingSegmentKeys)
+	if keyStart := slices.Concat(r.prefix, r.findKeyStart(start)); len(keyStart) < len(lower) {
+		// The previous page ended among this key's dead rows. If the rest is dead too, the key can have a new row among those.
+		keyEnd := layout.GetPrefixEnd(keyStart)
+		if err := r.readRows(lower, keyEnd, stepBudget); err != nil || r.next != nil {
+			return err
+		}
+		if len(r.keys) == 0 {
+			if err := r.readRows(keyStart, lower, math.MaxInt); err != nil {
+				return err
+			}
+		}
+		lower = keyEnd
+	}
+	return r.readRows(lower, upper, stepBudget)
+}
+
+// readRows reads the first live row of each key, and seeks past the others. It sets next once it has more keys than
+// the page can take, or stepCount has reached stepBudget.
+func (r *keyRange) readRows(lower, upper []byte, stepBudget int) error {
+	l := r.listing
+	for needsSeek := true; bytes.Compare(lower, upper) < 0 && !l.step.call.NeedsLog; {
+		if needsSeek {
+			l.seekCursor(lower, upper)
+		}
+		position, err := l.cursor.readNext()
+		if err != nil || position.state == cursorExhausted {
+			return err
+		}
+		if position.state == cursorAtRow {
+			l.ownRowCount++
+		}
+		if r.stepCount >= stepBudget || len(l.page.Items)+len(r.keys) >= l.limit || l.sizeBytes+r.sizeBytes >= maxListingPageBytes {
+			r.next = r.selectNextPosition(lower, position)
+			return nil
+		}
+		r.stepCount += countListingSteps(position)
+		finishedPrefix, err := r.visitRow(position.key, position.row)
+		if err != nil {
+			return err
+		}
+		if needsSeek = finishedPrefix != nil || position.state == cursorPaused; finishedPrefix != nil {
+			lower = layout.GetPrefixEnd(finishedPrefix)
+		} else {
+			lower = layout.GetSuccessor(position.key)
+		}
+	}
+	return nil
+}
+
+// selectNextPosition returns the start of the key of position, unless the range has already passed that.
+func (r *keyRange) selectNextPosition(lower []byte, position cursorPosition) []byte {
+	keyStart, passed := r.findKeyStart(position.key[len(r.prefix):]), lower[len(r.prefix):]
+	if bytes.Compare(keyStart, passed) < 0 {
+		return bytes.Clone(passed)
+	}
+	return bytes.Clone(keyStart)
+}
+
+// visitRow gets an absent row for a key at which the cursor has paused. It returns the prefix of the rows that can
+// add nothing more, or nil.
+func (r *keyRange) visitRow(key []byte, stored layout.Row) ([]byte, error) {
+	decoded, err := decodeDataKey(key)
+	if err != nil {
+		return nil, engine.MarkCorruption(err)
+	}
+	step := r.listing.step
+	redisKey, prefixBytes := rediscmd.FindKeyOfRow(decoded.name, decoded.suffix)
+	isList, hasSuffix, isLive := wire.IsListNamespace(decoded.namespaceID), len(decoded.suffix) > prefixBytes, stored.IsLive(step.state.TimeMs)
+	keyPrefix := key[:len(key)-len(decoded.suffix)+prefixBytes]
+	switch {
+	case redisKey == nil || !isLive && !isList:
+		return nil, nil
+	case isList && (hasSuffix || !isLive):
+		// The header is a list's first row, so this list has no live one.
+	case stored.IsExpired(step.call.NowMs):
+		step.call.NeedsLog = true
+	case isList:
+		r.addKey(keyPrefix, redisKey, "list")
+	case hasSuffix:
+		r.addKey(keyPrefix, redisKey, "hash")
+	default:
+		r.addKey(keyPrefix, redisKey, "string")
+	}
+	return keyPrefix, nil
+}
+
+func (r *keyRange) addKey(keyPrefix, key []byte, typeName string) {
+	item := &wire.Item{SortKey: bytes.Clone(key), Value: []byte(typeName)}
+	r.keys = append(r.keys, listedKey{start: bytes.Clone(keyPrefix[len(r.prefix):]), item: item})
+	r.sizeBytes += getListedBytes(item)
+}
