@@ -9,6 +9,12 @@ const bearerScheme = "Bearer"
 func (e *exchange) authenticate() *problem {
 	authenticateToken := e.server.options.AuthenticateToken
 	if authenticateToken == nil {
+		if checkAnonymous := e.server.options.CheckAnonymous; checkAnonymous != nil {
+			if failure := checkAnonymous(e.request); failure != nil {
+				e.writer.Header()["Connection"] = connectionClose
+				return newResultProblem(failure, nil)
+			}
+		}
 		e.protectConnection()
 		return nil
 	}

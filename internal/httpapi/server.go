@@ -65,6 +65,8 @@ type Options struct {
 	Ledger *ledger.Ledger
 	// AuthenticateToken returns the grant of a bearer token, or else a failure. nil allows every request.
 	AuthenticateToken func(token string, now time.Time) (*wire.Grant, *wire.Result)
+	// CheckAnonymous returns nil or a failure for each request, if AuthenticateToken is nil. It may be nil.
+	CheckAnonymous func(*http.Request) *wire.Result
 	// Fleet may be nil.
 	Fleet  Fleet
 	Logger *slog.Logger

@@ -104,6 +104,7 @@ func (g *Gateway) start(config GatewayConfig) error {
 			return err
 		}
 		config.HTTP.Logger, config.HTTP.Fleet, config.HTTP.Ledger = g.logger, g.gateway, g.gateway.Ledger()
+		config.HTTP.CheckAnonymous = g.credentials.CheckBrowserAccess
 		g.httpServer = httpapi.NewServer(g.gateway, config.HTTP)
 		g.startServing(g.httpServer.Serve, addTLS(transport.AddTimestamps(listener), g.credentials.NewServerTLS()))
 	}

@@ -110,7 +110,7 @@ func (s *Sidecar) startHTTP(config SidecarConfig) error {
 		return err
 	}
 	// The SDK balances each request, so there is nothing to gain from closing a client's connection.
-	options := httpapi.Options{MaxConnectionAge: -1, MaxConnectionRequests: -1, Logger: s.logger}
+	options := httpapi.Options{MaxConnectionAge: -1, MaxConnectionRequests: -1, CheckAnonymous: s.credentials.CheckBrowserAccess, Logger: s.logger}
 	if config.Passwords != nil {
 		options.AuthenticateToken = config.Passwords.AuthenticateToken
 	}

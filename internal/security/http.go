@@ -56,13 +56,14 @@ func (c *Credentials) FormatURL(address, path string) string {
 }
 
 // ProtectAdminHandler guards a whole admin port. Health probes are open, metrics and status need the
-// monitor or the admin role, and every other path needs the admin role.
+// monitor or the admin role, and every other path needs the admin role. If c is nil, it only keeps web pages out.
 func (c *Credentials) ProtectAdminHandler(handler http.Handler) http.Handler {
-	if c == nil {
-		return handler
-	}
 	monitored, restricted := c.RequireRole(handler, RoleAdmin, RoleMonitor), c.RequireRole(handler, RoleAdmin)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if failure := c.CheckBrowserAccess(request); failure != nil {
+			writeRejection(writer, failure)
+			return
+		}
 		switch request.URL.EscapedPath() {
 		case "/healthz", "/readyz":
 			handler.ServeHTTP(writer, request)
@@ -87,17 +88,21 @@ func (c *Credentials) RequireRole(handler http.Handler, roles ...Role) http.Hand
 			return
 		}
 		c.counters.rejections.Add(1)
-		status := http.StatusUnauthorized
-		if failure.Code == wire.CodePermissionDenied {
-			status = http.StatusForbidden
-		}
-		// The certificate belongs to the connection, so only a new one can succeed.
-		writer.Header().Set("Connection", "close")
-		writer.Header().Set("Content-Type", "application/problem+json")
-		writer.WriteHeader(status)
-		_ = json.NewEncoder(writer).Encode(map[string]any{ // An error means that the client is gone.
-			"title": http.StatusText(status), "status": status, "code": failure.Code.Name(), "detail": failure.Detail.Message,
-		})
+		writeRejection(writer, failure)
+	})
+}
+
+func writeRejection(writer http.ResponseWriter, failure *wire.Result) {
+	status := http.StatusUnauthorized
+	if failure.Code == wire.CodePermissionDenied {
+		status = http.StatusForbidden
+	}
+	// The certificate belongs to the connection, so only a new one can succeed.
+	writer.Header().Set("Connection", "close")
+	writer.Header().Set("Content-Type", "application/problem+json")
+	writer.WriteHeader(status)
+	_ = json.NewEncoder(writer).Encode(map[string]any{ // An error means that the client is gone.
+		"title": http.StatusText(status), "status": status, "code": failure.Code.Name(), "detail": failure.Detail.Message,
 	})
 }
 

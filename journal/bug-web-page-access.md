@@ -1,0 +1,18 @@
+# A web page could delete and read data through the loopback ports
+
+**Found by** the model-run test of the security guards.
+
+**How it showed.** A page of another site in Chromium posted a `text/plain` batch to a gateway and a sidecar, which deleted a partition. Requests with a foreign `Host`
+succeeded on the HTTP and admin ports, so after DNS rebinding a page could read everything. A sidecar without a password acted with its production token.
+
+**Cause.** Loopback was the only protection of a port without credentials, and a browser is on loopback.
+
+**Fix** (`security/browser.go`). Every admin port, and every HTTP port that asks for no token, applies `http.CrossOriginProtection`, also to reads other than
+following a link. Without TLS it checks `Host` too. The Redis port already rejected HTTP, and the binary port needs a preface that no browser can send.
+
+**A first attempt** allowed only `localhost` and IP addresses. That rejected hand-written clients and a proxy's upstream name, such as `Host: kvgate`. No site can
+register a name without a dot, but a hostile local network can answer for one, so those are allowed only without `Accept-Language`.
+
+**Test.** `TestPortsWithoutCredentialsRejectWebPages`.
+
+**Cost.** A program that reaches a port without TLS through a DNS name with a dot must use `localhost` or the address.
