@@ -83,6 +83,11 @@ func (n *Node) handleExecute(call *transport.Call) {
 		call.Reply(&wire.Response{Failure: failure})
 		return
 	}
+	// A client names its namespace, and leaves the ID at that of the metadata. Its seeds may be storage nodes.
+	if request.Namespace != "" && request.NamespaceId == wire.MetadataNamespaceID {
+		call.Reply(&wire.Response{Failure: wire.NewRefusal(wire.CodeUnavailable, ledger.RetryAfter, "address="+n.config.Address+" is a storage node, not a gateway")})
+		return
+	}
 	if n.scope.IsStopped() {
 		call.Reply(&wire.Response{Failure: &wire.Result{Code: wire.CodeNotLeader}})
 		return
