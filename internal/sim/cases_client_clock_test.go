@@ -45,3 +45,19 @@ func TestRejectedRequestIDCorrectsTheClockOfAClientWithoutDiscovery(t *testing.T
 		}
 	})
 }
+
+func TestSlowClockBesideDeadVoterExpiresNoGeneratedRequestID(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		key := client.Key{Partition: "p"}
+		s.requireNoError(s.putValue(key, 1))
+		s.SetClockOffset("s0", -30*time.Hour)
+		s.Crash("s1")
+		for range 30 {
+			time.Sleep(time.Second)
+			s.requireNoError(s.putValue(key, 1))
+			if result, err := s.Execute("g0", &wire.Operation{Type: wire.OpPut, PartitionKey: []byte("q")}); err != nil || result.Code != wire.CodeOK {
+				t.Fatalf("put with the gateway's ID: result=%v, error=%v, expected success", result, err)
+			}
+		}
+	})
+}

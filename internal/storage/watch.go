@@ -130,8 +130,9 @@ func (n *Node) handleWatchLeadership(call *transport.Call, request *wire.WatchLe
 func (n *Node) getShardTimeMs(announced *wire.Leadership) uint64 {
 	for _, shard := range announced.Shards {
 		if member := n.replicas.GetTable().ByShard[shard.ShardId]; member != nil {
-			if current := member.GetLeadership(); current != nil {
-				return current.GetTimeMs(n.peers.ReadClock())
+			// Of two clocks that disagree, either can be the wrong one.
+			if current, now := member.GetLeadership(), n.peers.ReadClock(); current != nil && !current.HasAmbiguousTime(now) {
+				return current.GetTimeMs(now)
 			}
 		}
 	}
