@@ -219,5 +219,6 @@ func TestUnansweredWriteExitsWithItsRequestID(t *testing.T) {
 	}, transport.ServerOptions{})
 	defer server.Close()
 	go func() { _ = server.Serve(listener) }()
-	requireResult(t, "put p s v --request-id r1 --address "+listener.Addr().String(), exitOutcomeUnknown, `--request-id "r1"`)
+	requireResult(t, "put p's s v --request-id $r1 -n billing --address "+listener.Addr().String(), exitOutcomeUnknown,
+		`--request-id '$r1', or run: kvgate lookup --resolve --namespace 'billing' --address '`+listener.Addr().String()+`' -- '$r1' 'p'\''s'`)
 }

@@ -81,8 +81,7 @@ func classifyError(err error, commandPath string) (exitCode int, advice string) 
 func classifyClientError(err *client.Error) (exitCode int, advice string) {
 	switch {
 	case errors.Is(err, client.ErrOutcomeUnknown):
-		return exitOutcomeUnknown, fmt.Sprintf("The write may have applied. Repeat the command with --request-id %q, "+
-			"or run: kvgate lookup %[1]q", err.RequestID)
+		return exitOutcomeUnknown, "The outcome is unknown. Repeat the command."
 	case errors.Is(err, client.ErrRefused), string(err.Code) == wire.CodeDeadlineExceeded.Name():
 		return exitUnavailable, "Nothing was changed. Try again, or check the cluster with 'kvgate status'."
 	case errors.Is(err, client.ErrNotFound):

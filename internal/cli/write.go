@@ -2,9 +2,11 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -70,6 +72,30 @@ func (f *writeFlags) buildOptions(command *cobra.Command) ([]client.WriteOption,
 	return options, nil
 }
 
+// runWrite is runRequest, with advice for an unknown outcome. A request ID means nothing in another cluster, namespace or partition.
+func (f *writeFlags) runWrite(command *cobra.Command, partition string, write func(context.Context, *client.Client) error) error {
+	err := f.runRequest(command, write)
+	failure, ok := errors.AsType[*client.Error](err)
+	if !ok || !errors.Is(err, client.ErrOutcomeUnknown) {
+		return err
+	}
+	lookup := "kvgate lookup --resolve --namespace " + quoteForShell(f.namespace)
+	for _, flag := range [][2]string{
+		{"address", strings.Join(f.addresses, ",")}, {"cluster", f.manifestPath},
+		{"credentials", f.files.Credentials}, {"ca-file", f.files.CAFile}, {"token-file", f.files.TokenFile},
+	} {
+		if command.Flags().Changed(flag[0]) {
+			lookup += " --" + flag[0] + " " + quoteForShell(flag[1])
+		}
+	}
+	return exitError{err, exitOutcomeUnknown, fmt.Sprintf("The write may have applied. Repeat the command with --request-id %s, or run: %s -- %[1]s %[3]s",
+		quoteForShell(failure.RequestID), lookup, quoteForShell(partition))}
+}
+
+func quoteForShell(word string) string {
+	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+}
+
 func newPutCommand() *cobra.Command {
 	var flags writeFlags
 	command := &cobra.Command{
@@ -89,7 +115,7 @@ func newPutCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return flags.runRequest(command, func(ctx context.Context, store *client.Client) error {
+			return flags.runWrite(command, arguments[0], func(ctx context.Context, store *client.Client) error {
 				version, err := store.Put(ctx, client.Key{Partition: arguments[0], Sort: arguments[1]}, value, options...)
 				if err != nil {
 					return err
@@ -119,7 +145,7 @@ func newSetTTLCommand() *cobra.Command {
 			if err != nil || ttl <= 0 {
 				return newUsageError("TTL=%q, expected a positive duration with a unit, such as 30s or 24h", arguments[2])
 			}
-			return flags.runRequest(command, func(ctx context.Context, store *client.Client) error {
+			return flags.runWrite(command, arguments[0], func(ctx context.Context, store *client.Client) error {
 				version, err := store.SetTTL(ctx, client.Key{Partition: arguments[0], Sort: arguments[1]}, ttl, options...)
 				if err != nil {
 					return err
@@ -173,7 +199,7 @@ func newDeleteCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return flags.runRequest(command, func(ctx context.Context, store *client.Client) (err error) {
+			return flags.runWrite(command, arguments[0], func(ctx context.Context, store *client.Client) (err error) {
 				switch {
 				case hasSortKey:
 					err = store.Delete(ctx, client.Key{Partition: arguments[0], Sort: arguments[1]}, options...)
@@ -215,7 +241,7 @@ func newIncrementCommand() *cobra.Command {
 					return newUsageError("DELTA=%q, expected a signed 64-bit decimal integer", arguments[2])
 				}
 			}
-			return flags.runRequest(command, func(ctx context.Context, store *client.Client) error {
+			return flags.runWrite(command, arguments[0], func(ctx context.Context, store *client.Client) error {
 				value, version, err := store.Increment(ctx, client.Key{Partition: arguments[0], Sort: arguments[1]}, delta, options...)
 				if err != nil {
 					return err
