@@ -25,7 +25,7 @@ type action struct {
 	renewalCount atomic.Uint64
 	// pendingStartCount counts the executions that wait for a gateway's decision on the action.
 	pendingStartCount atomic.Int32
-	// refusedUntil, in Unix nanoseconds, makes a refusal hold for the concurrent calls of the action.
+	// refusedUntil, from monotonic.ConvertToNanos, makes a refusal hold for the concurrent calls of the action.
 	refusedUntil atomic.Int64
 	// isCounted is set once this or an earlier process has counted the action for monitoring.
 	isCounted atomic.Bool

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/monotonic"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -84,7 +85,7 @@ func (e *execution) withholdIfShedLocked(now time.Time) bool {
 	e.level = max(shedding.Level, e.decision.Level)
 	isShed, hasPendingSibling := e.isShed || shedding.Refuses(now, &e.ticket), false
 	if e.action != nil {
-		isShed = isShed || now.UnixNano() < e.action.refusedUntil.Load()
+		isShed = isShed || monotonic.ConvertToNanos(now) < e.action.refusedUntil.Load()
 		e.setPendingStartLocked(!isShed)
 		// A sibling records its admission before it stops counting, so the count is read first.
 		hasPendingSibling = e.action.pendingStartCount.Load() > 0
@@ -98,8 +99,8 @@ func (e *execution) withholdIfShedLocked(now time.Time) bool {
 	}
 	if hasPendingSibling {
 		e.scheduleLocked(now.Add(siblingPollInterval), reasonRetry)
-	} else if e.action != nil && now.UnixNano() >= e.action.refusedUntil.Load() {
-		e.action.refusedUntil.Store(now.Add(admission.RetryAfter).UnixNano())
+	} else if e.action != nil && monotonic.ConvertToNanos(now) >= e.action.refusedUntil.Load() {
+		e.action.refusedUntil.Store(monotonic.ConvertToNanos(now.Add(admission.RetryAfter)))
 	}
 	for _, state := range e.states {
 		if !state.isDone && state.result == nil {

@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/monotonic"
 )
 
 // UnavailabilityMeter is the gateway's side of Load.UnavailableRatio: a moving average over frames
@@ -25,7 +27,7 @@ func (m *UnavailabilityMeter) RecordFrame(now time.Time, unavailableCount, resul
 	if ratio < 1e-3 {
 		ratio = 0
 	}
-	m.sampledAtNano.Store(now.UnixNano())
+	m.sampledAtNano.Store(monotonic.ConvertToNanos(now))
 	m.ratioBits.Store(math.Float64bits(ratio))
 }
 
@@ -35,5 +37,5 @@ func (m *UnavailabilityMeter) GetRatio(now time.Time) float64 {
 	if bits == 0 {
 		return 0
 	}
-	return math.Float64frombits(bits) * computeFade(now, time.Unix(0, m.sampledAtNano.Load()), reportLifetime)
+	return math.Float64frombits(bits) * computeFade(now, monotonic.ConvertToTime(m.sampledAtNano.Load()), reportLifetime)
 }

@@ -3,6 +3,8 @@ package ledger
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/monotonic"
 )
 
 const (
@@ -35,7 +37,7 @@ const (
 // hints are enforced until it has been nearly empty for markLifetime. The zero value is empty. It is safe for
 // concurrent use.
 type RefusalMeter struct {
-	// These are in Unix nanoseconds.
+	// These are from monotonic.ConvertToNanos.
 	emptyAt, enforcedUntil, escapedUntil atomic.Int64
 	freeCount                            atomic.Int32
 	// connectionLimit is the connectionCount above which the current enforcement has proved useless.
@@ -64,7 +66,7 @@ func (m *RefusalMeter) RecordRefusal(now time.Time, duration time.Duration) {
 		m.connectionLimit.Store(2 * m.connectionCount.Load())
 	}
 	if level == maxBackoff || isEnforced && level > RetryAfter {
-		m.enforcedUntil.Store(now.Add(markLifetime).UnixNano())
+		m.enforcedUntil.Store(monotonic.ConvertToNanos(now.Add(markLifetime)))
 	}
 }
 
@@ -72,14 +74,16 @@ func (m *RefusalMeter) RecordRefusal(now time.Time, duration time.Duration) {
 func (m *RefusalMeter) addCost(now time.Time, cost time.Duration) time.Duration {
 	for {
 		emptyAt := m.emptyAt.Load()
-		level := min(time.Duration(max(emptyAt-now.UnixNano(), 0))+cost, maxBackoff)
-		if m.emptyAt.CompareAndSwap(emptyAt, now.Add(level).UnixNano()) {
+		level := min(time.Duration(max(emptyAt-monotonic.ConvertToNanos(now), 0))+cost, maxBackoff)
+		if m.emptyAt.CompareAndSwap(emptyAt, monotonic.ConvertToNanos(now.Add(level))) {
 			return level
 		}
 	}
 }
 
-func (m *RefusalMeter) isEnforced(now time.Time) bool { return now.UnixNano() < m.enforcedUntil.Load() }
+func (m *RefusalMeter) isEnforced(now time.Time) bool {
+	return monotonic.ConvertToNanos(now) < m.enforcedUntil.Load()
+}
 
 // AddConnections changes the count of the tenant's connections. Pauses slow only callers that wait for each
 // answer. Other clients open a connection for each paused call, so the enforcement ends if the count doubles.
@@ -91,18 +95,20 @@ func (m *RefusalMeter) AddConnections(delta int32) {
 
 // RecordEscape notes that a client has closed a connection that carried only one refusal, before its hint had passed.
 func (m *RefusalMeter) RecordEscape(now time.Time) {
-	m.escapedUntil.Store(now.Add(RetryAfter).UnixNano())
+	m.escapedUntil.Store(monotonic.ConvertToNanos(now.Add(RetryAfter)))
 }
 
 // HasEscapes reports whether RecordEscape was called within RetryAfter. Such a client reconnects at once, and a
 // longer mark would pause the tenant after the overload.
-func (m *RefusalMeter) HasEscapes(now time.Time) bool { return now.UnixNano() < m.escapedUntil.Load() }
+func (m *RefusalMeter) HasEscapes(now time.Time) bool {
+	return monotonic.ConvertToNanos(now) < m.escapedUntil.Load()
+}
 
 // GetBackoff returns 0 while the tenant is within its share, which includes a burst of RetryAfter. Otherwise it
 // returns a hint that rises until clients that wait so long cause no more than that share. isIgnored means
 // that the longest hint has recently failed to achieve that.
 func (m *RefusalMeter) GetBackoff(now time.Time) (backoff time.Duration, isIgnored bool) {
-	if level := time.Duration(m.emptyAt.Load() - now.UnixNano()); level > RetryAfter {
+	if level := time.Duration(m.emptyAt.Load() - monotonic.ConvertToNanos(now)); level > RetryAfter {
 		return level, m.isEnforced(now)
 	}
 	return 0, false

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/monotonic"
+
 	"github.com/cespare/xxhash/v2"
 )
 
@@ -31,7 +33,7 @@ type Tenant struct {
 
 	// quota is nil without limits.
 	quota atomic.Pointer[namedQuota]
-	// contendedUntil is in Unix nanoseconds.
+	// contendedUntil is from monotonic.ConvertToNanos.
 	contendedUntil atomic.Int64
 	// lookupCount is guarded by the mutex of the lookupQueue.
 	lookupCount int
@@ -75,12 +77,12 @@ func (l *Ledger) SetTenants(quotas map[string]Quota) {
 // MarkContended records that a response of the tenant did not fit. The mark outlasts the next eviction,
 // which frees memory that all its waiting requests would otherwise claim at once.
 func (t *Tenant) MarkContended(now time.Time) {
-	t.contendedUntil.Store(now.Add(2 * EvictionInterval).UnixNano())
+	t.contendedUntil.Store(monotonic.ConvertToNanos(now.Add(2 * EvictionInterval)))
 }
 
 // IsContended reports whether the tenant's large responses must be reserved before they are requested.
 func (t *Tenant) IsContended(now time.Time) bool {
-	return now.UnixNano() < t.contendedUntil.Load()
+	return monotonic.ConvertToNanos(now) < t.contendedUntil.Load()
 }
 
 // CheckQuota returns the refusal that the tenant's quota would give callCount more calls, or nil. It

@@ -11,6 +11,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/monotonic"
 	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -36,7 +37,7 @@ type namedAction struct {
 	id         uint64
 	execute    ActionExecutor
 	isAdmitted atomic.Bool
-	// refusedUntil is in Unix nanoseconds, and counts only without isAdmitted.
+	// refusedUntil is from monotonic.ConvertToNanos, and counts only without isAdmitted.
 	refusedUntil atomic.Int64
 }
 
@@ -89,7 +90,7 @@ func (s actionScope) executeOperations(table *actionTable, operations []*wire.Op
 	if !s.deadline.IsZero() {
 		timeout = min(timeout, s.deadline.Sub(now))
 	}
-	if !action.isAdmitted.Load() && now.UnixNano() < action.refusedUntil.Load() {
+	if !action.isAdmitted.Load() && monotonic.ConvertToNanos(now) < action.refusedUntil.Load() {
 		return append(results, slices.Repeat([]*wire.Result{actionRefusal}, len(operations))...)
 	}
 	if timeout <= 0 {
@@ -101,7 +102,7 @@ func (s actionScope) executeOperations(table *actionTable, operations []*wire.Op
 	case slices.ContainsFunc(results[start:], func(result *wire.Result) bool { return result.Code != wire.CodeOverloaded }):
 		table.recordAdmission(action)
 	default:
-		action.refusedUntil.Store(now.Add(refusalLifetime).UnixNano())
+		action.refusedUntil.Store(monotonic.ConvertToNanos(now.Add(refusalLifetime)))
 	}
 	return results
 }
