@@ -20,17 +20,19 @@ linters:
     depguard:
       rules:
         leaves:
-          files: ["**/internal/wire/**", "**/internal/connlimit/**", "**/internal/fdlimit/**", "**/internal/balancer/**", "**/internal/admission/**", "**/internal/raftlog/**", "**/internal/ledger/**", "**/internal/schedulerdelay/**", "!$test"]
+          files: ["**/internal/wire/**", "**/internal/connlimit/**", "**/internal/fdlimit/**", "**/internal/balancer/**", "**/internal/admission/**", "**/internal/raftlog/**", "**/internal/ledger/**", "**/internal/schedulerdelay/**", "**/internal/monotonic/**", "!$test"]
+          list-mode: lax
+          allow: [github.com/kiwave/kvgate/internal/monotonic]
           deny:
             - pkg: github.com/kiwave/kvgate
-              desc: this package imports no other kvgate package
+              desc: this package imports no other kvgate package than monotonic
         wire-only:
           files: ["**/internal/transport/**", "**/internal/batchorder/**", "**/internal/topology/**", "**/internal/httpapi/**", "**/internal/resp/**", "**/internal/rediscmd/**", "**/internal/health/**", "!$test"]
           list-mode: lax
-          allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/admission, github.com/kiwave/kvgate/internal/connlimit, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/rediscmd, github.com/kiwave/kvgate/internal/redisscript, github.com/kiwave/kvgate/internal/ledger, github.com/kiwave/kvgate/internal/transport/eventloop]
+          allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/admission, github.com/kiwave/kvgate/internal/connlimit, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/rediscmd, github.com/kiwave/kvgate/internal/redisscript, github.com/kiwave/kvgate/internal/ledger, github.com/kiwave/kvgate/internal/monotonic, github.com/kiwave/kvgate/internal/transport/eventloop]
           deny:
             - pkg: github.com/kiwave/kvgate
-              desc: this package imports only wire, admission, connlimit, fdlimit, rediscmd, redisscript, ledger and eventloop
+              desc: this package imports only wire, admission, connlimit, fdlimit, rediscmd, redisscript, ledger, monotonic and eventloop
         kv:
           files: ["**/internal/kv/*.go", "!$test"]
           list-mode: lax
@@ -54,6 +56,7 @@ linters:
             - github.com/kiwave/kvgate/internal/admission
             - github.com/kiwave/kvgate/internal/balancer
             - github.com/kiwave/kvgate/internal/batchorder
+            - github.com/kiwave/kvgate/internal/monotonic
             - github.com/kiwave/kvgate/internal/schedulerdelay
             - github.com/kiwave/kvgate/internal/transport
             - github.com/kiwave/kvgate/internal/wire

@@ -220,5 +220,5 @@ func TestUnansweredWriteExitsWithItsRequestID(t *testing.T) {
 	defer server.Close()
 	go func() { _ = server.Serve(listener) }()
 	requireResult(t, "put p's s v --request-id $r1 -n billing --address "+listener.Addr().String(), exitOutcomeUnknown,
-		`--request-id '$r1', or run: kvgate lookup --resolve --namespace 'billing' --address '`+listener.Addr().String()+`' -- '$r1' 'p'\''s'`)
+		`--request-id '$r1', or run: kvgate lookup --resolve --namespace 'billing' --address '`+listener.Addr().String()+`' '$r1' 'p'\''s'`)
 }

@@ -88,7 +88,10 @@ func (f *writeFlags) runWrite(command *cobra.Command, partition string, write fu
 			lookup += " --" + flag[0] + " " + quoteForShell(flag[1])
 		}
 	}
-	return exitError{err, exitOutcomeUnknown, fmt.Sprintf("The write may have applied. Repeat the command with --request-id %s, or run: %s -- %[1]s %[3]s",
+	if strings.HasPrefix(failure.RequestID, "-") || strings.HasPrefix(partition, "-") {
+		lookup += " --"
+	}
+	return exitError{err, exitOutcomeUnknown, fmt.Sprintf("The write may have applied. Repeat the command with --request-id %s, or run: %s %[1]s %[3]s",
 		quoteForShell(failure.RequestID), lookup, quoteForShell(partition))}
 }
 
