@@ -100,6 +100,9 @@ func admitNode(state *wire.ClusterState, joiner *wire.Node) {
 }
 
 func (s *Service) administerCluster(ctx context.Context, request *wire.ClusterAdminRequest) (*wire.ClusterState, error) {
+	if clusterID := s.config.Node.ClusterState().ClusterId; request.ClusterId != 0 && request.ClusterId != clusterID {
+		return nil, fmt.Errorf("the node belongs to cluster_id=%016x, expected %016x", clusterID, request.ClusterId)
+	}
 	return s.commitChange(ctx, func(state *wire.ClusterState) error {
 		switch action := request.Action.(type) {
 		case *wire.ClusterAdminRequest_DrainNode:

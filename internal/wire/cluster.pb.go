@@ -2658,8 +2658,10 @@ type ClusterAdminRequest struct {
 	Action isClusterAdminRequest_Action `protobuf_oneof:"action"`
 	// With apply_config: the revision that the change replaces. 0 means any.
 	ExpectedRevision uint64 `protobuf:"varint,8,opt,name=expected_revision,json=expectedRevision,proto3" json:"expected_revision,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unless 0, a node of another cluster changes nothing and answers CODE_UNAVAILABLE.
+	ClusterId     uint64 `protobuf:"fixed64,9,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterAdminRequest) Reset() {
@@ -2765,6 +2767,13 @@ func (x *ClusterAdminRequest) GetDismissGateways() *DismissGateways {
 func (x *ClusterAdminRequest) GetExpectedRevision() uint64 {
 	if x != nil {
 		return x.ExpectedRevision
+	}
+	return 0
+}
+
+func (x *ClusterAdminRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
 	}
 	return 0
 }
@@ -3472,7 +3481,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\vJoinRequest\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\x06R\tclusterId\"\x9e\x03\n" +
+	"cluster_id\x18\x02 \x01(\x06R\tclusterId\"\xbd\x03\n" +
 	"\x13ClusterAdminRequest\x12\x1f\n" +
 	"\n" +
 	"drain_node\x18\x01 \x01(\tH\x00R\tdrainNode\x12#\n" +
@@ -3484,7 +3493,9 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"read_state\x18\x05 \x01(\bH\x00R\treadState\x12>\n" +
 	"\rchange_access\x18\x10 \x01(\v2\x17.kvgate.v1.AccessPolicyH\x00R\fchangeAccess\x12G\n" +
 	"\x10dismiss_gateways\x18F \x01(\v2\x1a.kvgate.v1.DismissGatewaysH\x00R\x0fdismissGateways\x12+\n" +
-	"\x11expected_revision\x18\b \x01(\x04R\x10expectedRevisionB\b\n" +
+	"\x11expected_revision\x18\b \x01(\x04R\x10expectedRevision\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\t \x01(\x06R\tclusterIdB\b\n" +
 	"\x06action\"/\n" +
 	"\x0fDismissGateways\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x16\n" +

@@ -864,6 +864,7 @@ func (m *ClusterAdminRequest) CloneVT() *ClusterAdminRequest {
 	}
 	r := new(ClusterAdminRequest)
 	r.ExpectedRevision = m.ExpectedRevision
+	r.ClusterId = m.ClusterId
 	if m.Action != nil {
 		r.Action = m.Action.(interface {
 			CloneVT() isClusterAdminRequest_Action
@@ -2461,6 +2462,9 @@ func (this *ClusterAdminRequest) EqualVT(that *ClusterAdminRequest) bool {
 		}
 	}
 	if this.ExpectedRevision != that.ExpectedRevision {
+		return false
+	}
+	if this.ClusterId != that.ClusterId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5185,6 +5189,12 @@ func (m *ClusterAdminRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.ClusterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.ExpectedRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedRevision))
 		i--
@@ -6644,6 +6654,9 @@ func (m *ClusterAdminRequest) SizeVT() (n int) {
 	}
 	if m.ExpectedRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpectedRevision))
+	}
+	if m.ClusterId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12367,6 +12380,16 @@ func (m *ClusterAdminRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 16:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChangeAccess", wireType)
@@ -18997,6 +19020,16 @@ func (m *ClusterAdminRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 16:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChangeAccess", wireType)
