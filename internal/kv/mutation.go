@@ -98,7 +98,8 @@ func (b *Batch) applyRowMutation(key []byte, operation *wire.Operation) (*wire.R
 		return b.applySetTTL(key, operation, previous), nil
 	default:
 		if expiresAtMs := options.GetExpiresAtMs(); expiresAtMs != 0 {
-			return b.storeRow(key, layout.Row{Value: operation.Value, ExpiresAtMs: expiresAtMs}, 0), nil
+			isHashExpiry := options.IsHashExpiry && b.state.EntryVersion >= wire.EntryVersion4
+			return b.storeRow(key, layout.Row{Value: operation.Value, ExpiresAtMs: expiresAtMs, IsHashExpiry: isHashExpiry}, 0), nil
 		}
 		return b.storeRow(key, layout.Row{Value: operation.Value}, options.GetTtlMs()), nil
 	}

@@ -12,6 +12,8 @@ func GetRequiredEntryVersion(operation *wire.Operation) uint32 {
 	switch {
 	case !operation.IsWrite():
 		return version
+	case operation.GetOptions().GetIsHashExpiry():
+		return wire.EntryVersion4
 	case operation.Type == wire.OpSetTTL || operation.GetOptions().GetInitialTtlMs() != 0:
 		return wire.EntryVersion3
 	case operation.Type == wire.OpRedisWrite:

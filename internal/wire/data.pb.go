@@ -471,6 +471,8 @@ type OperationOptions struct {
 	// Put: the expiry time in Unix milliseconds, or 0. It replaces ttl_ms, which a node of a release
 	// without this field uses.
 	ExpiresAtMs uint64 `protobuf:"varint,11,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// Put with expires_at_ms: that time belongs to the row's whole Redis hash, so later fields inherit it. Needs entry version 4.
+	IsHashExpiry bool `protobuf:"varint,12,opt,name=is_hash_expiry,json=isHashExpiry,proto3" json:"is_hash_expiry,omitempty"`
 	// Increment: the TTL of a key that the increment creates. An existing key keeps its expiry.
 	InitialTtlMs uint64 `protobuf:"varint,20,opt,name=initial_ttl_ms,json=initialTtlMs,proto3" json:"initial_ttl_ms,omitempty"`
 	// Scan: only sort keys from start_key up to, but without, end_key, in either direction. Empty means no bound.
@@ -585,6 +587,13 @@ func (x *OperationOptions) GetExpiresAtMs() uint64 {
 		return x.ExpiresAtMs
 	}
 	return 0
+}
+
+func (x *OperationOptions) GetIsHashExpiry() bool {
+	if x != nil {
+		return x.IsHashExpiry
+	}
+	return false
 }
 
 func (x *OperationOptions) GetInitialTtlMs() uint64 {
@@ -2080,7 +2089,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\fR\trequestId\x125\n" +
-	"\aoptions\x18\x06 \x01(\v2\x1b.kvgate.v1.OperationOptionsR\aoptions\"\xee\x03\n" +
+	"\aoptions\x18\x06 \x01(\v2\x1b.kvgate.v1.OperationOptionsR\aoptions\"\x94\x04\n" +
 	"\x10OperationOptions\x12\x15\n" +
 	"\x06ttl_ms\x18\x01 \x01(\x04R\x05ttlMs\x12\x1d\n" +
 	"\n" +
@@ -2099,6 +2108,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"hash_range\x18\n" +
 	" \x01(\v2\x14.kvgate.v1.HashRangeR\thashRange\x12\"\n" +
 	"\rexpires_at_ms\x18\v \x01(\x04R\vexpiresAtMs\x12$\n" +
+	"\x0eis_hash_expiry\x18\f \x01(\bR\fisHashExpiry\x12$\n" +
 	"\x0einitial_ttl_ms\x18\x14 \x01(\x04R\finitialTtlMs\x12\x1b\n" +
 	"\tstart_key\x18\x15 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x16 \x01(\fR\x06endKeyB\x0f\n" +

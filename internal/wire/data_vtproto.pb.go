@@ -74,6 +74,7 @@ func (m *OperationOptions) CloneVT() *OperationOptions {
 	r.Reverse = m.Reverse
 	r.HashRange = m.HashRange.CloneVT()
 	r.ExpiresAtMs = m.ExpiresAtMs
+	r.IsHashExpiry = m.IsHashExpiry
 	r.InitialTtlMs = m.InitialTtlMs
 	if rhs := m.ResumeAfter; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -637,6 +638,9 @@ func (this *OperationOptions) EqualVT(that *OperationOptions) bool {
 		return false
 	}
 	if this.ExpiresAtMs != that.ExpiresAtMs {
+		return false
+	}
+	if this.IsHashExpiry != that.IsHashExpiry {
 		return false
 	}
 	if this.InitialTtlMs != that.InitialTtlMs {
@@ -1471,6 +1475,16 @@ func (m *OperationOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.IsHashExpiry {
+		i--
+		if m.IsHashExpiry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.ExpiresAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresAtMs))
@@ -2940,6 +2954,9 @@ func (m *OperationOptions) SizeVT() (n int) {
 	if m.ExpiresAtMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresAtMs))
 	}
+	if m.IsHashExpiry {
+		n += 2
+	}
 	if m.InitialTtlMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InitialTtlMs))
 	}
@@ -4002,6 +4019,26 @@ func (m *OperationOptions) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHashExpiry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHashExpiry = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InitialTtlMs", wireType)
@@ -7862,6 +7899,26 @@ func (m *OperationOptions) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHashExpiry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHashExpiry = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InitialTtlMs", wireType)

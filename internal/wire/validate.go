@@ -145,6 +145,8 @@ func validateOptions(operationType OperationType, options *OperationOptions) *Re
 		return NewFailure(CodeInvalidArgument, "initial_ttl=%dms is only valid for an increment without a ttl", options.InitialTtlMs)
 	case options.ExpiresAtMs != 0 && (operationType != OpPut || options.ExpiresAtMs > math.MaxInt64):
 		return NewFailure(CodeInvalidArgument, "expires_at_ms=%d is only valid for a put, and below 2^63", options.ExpiresAtMs)
+	case options.IsHashExpiry && options.ExpiresAtMs == 0:
+		return NewFailure(CodeInvalidArgument, "is_hash_expiry is only valid with expires_at_ms")
 	case hasCondition && !storesValue && operationType != OpDelete:
 		return NewFailure(CodeInvalidArgument, "a condition is only valid for a put, a delete or an increment")
 	case options.IfAbsent && (options.IfVersion != 0 || options.IfPresent):
