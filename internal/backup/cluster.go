@@ -62,6 +62,8 @@ type routing struct {
 	// addresses has the address of each node ID.
 	addresses map[uint64]string
 	clusterID uint64
+	// liveAddresses has the nodes that answered the last refresh as members of the cluster.
+	liveAddresses []string
 }
 
 // Connect returns the cluster of the storage nodes at addresses.
@@ -74,7 +76,7 @@ func Connect(ctx context.Context, pool *transport.Pool, addresses []string, opti
 		c.limiter = rate.NewLimiter(rate.Limit(options.MaxBytesPerSecond), maxMessageBytes)
 		c.limiter.AllowN(time.Now(), maxMessageBytes)
 	}
-	state, err := c.readState(ctx, addresses)
+	state, err := c.administer(ctx, addresses, 0, newReadStateRequest())
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
@@ -93,17 +95,32 @@ func (r *routing) addNodes(state *wire.ClusterState) {
 	}
 }
 
-// ListAddresses returns the storage nodes in random order, so that retries get past a paused node.
+// ListAddresses returns the live storage nodes in random order, so that retries get past a paused node. The
+// address of a dead node can belong to another cluster.
 func (c *Cluster) ListAddresses() []string {
-	addresses := slices.Collect(maps.Values(c.routing.Load().addresses))
+	addresses := slices.Clone(c.routing.Load().liveAddresses)
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
 	return addresses
 }
 
-func (c *Cluster) readState(ctx context.Context, addresses []string) (*wire.ClusterState, error) {
+// ID returns the cluster's ID.
+func (c *Cluster) ID() uint64 { return c.routing.Load().clusterID }
+
+func newReadStateRequest() *wire.ClusterAdminRequest {
+	return &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_ReadState{ReadState: true}}
+}
+
+// administer returns the state after request. Unless clusterID is 0, that is the state of no other cluster.
+func (c *Cluster) administer(ctx context.Context, addresses []string, clusterID uint64, request *wire.ClusterAdminRequest) (*wire.ClusterState, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.options.CallTimeout)
 	defer cancel()
-	return controller.Administer(ctx, c.pool, addresses, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_ReadState{ReadState: true}})
+	request.ClusterId = clusterID
+	state, err := controller.Administer(ctx, c.pool, addresses, request)
+	// A node of an earlier release ignores the request's cluster ID.
+	if err == nil && clusterID != 0 && state.GetClusterId() != clusterID {
+		return nil, fmt.Errorf("a node of cluster_id=%016x answered, expected %016x", state.GetClusterId(), clusterID)
+	}
+	return state, err
 }
 
 // refreshRoutes learns the leaders from the nodes' own reports, which need no metadata shard.
@@ -113,10 +130,11 @@ func (c *Cluster) refreshRoutes(ctx context.Context) {
 		next := &routing{table: current.table, addresses: maps.Clone(current.addresses), clusterID: current.clusterID}
 		var leaders []*wire.ShardLeader
 		var newest *wire.NodeReport
-		for _, report := range controller.CollectReports(ctx, c.pool, c.ListAddresses(), reportTimeout) {
+		for _, report := range controller.CollectReports(ctx, c.pool, slices.Collect(maps.Values(current.addresses)), reportTimeout) {
 			if report.ClusterId != current.clusterID {
 				continue
 			}
+			next.liveAddresses = append(next.liveAddresses, report.Node.Address)
 			if newest == nil || report.ClusterStateVersion > newest.ClusterStateVersion {
 				newest = report
 			}
@@ -131,7 +149,7 @@ func (c *Cluster) refreshRoutes(ctx context.Context) {
 		if newest != nil {
 			stateCtx, cancel := context.WithTimeout(ctx, reportTimeout)
 			defer cancel()
-			state, _ := c.readState(stateCtx, []string{newest.Node.Address}) // Without it, the known nodes stay.
+			state, _ := c.administer(stateCtx, []string{newest.Node.Address}, current.clusterID, newReadStateRequest()) // Without it, the known nodes stay.
 			next.addNodes(state)
 		}
 		next.table = next.table.WithLeaders(leaders)

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/kiwave/kvgate/internal/controller"
@@ -11,15 +12,13 @@ import (
 
 // FetchConfig returns the committed configuration.
 func (c *Cluster) FetchConfig(ctx context.Context) (*wire.ClusterConfig, error) {
-	return c.sendAdminRequest(ctx, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_ReadState{ReadState: true}})
+	return c.sendAdminRequest(ctx, newReadStateRequest())
 }
 
 // sendAdminRequest returns the configuration after request.
 func (c *Cluster) sendAdminRequest(ctx context.Context, request *wire.ClusterAdminRequest) (config *wire.ClusterConfig, err error) {
 	err = c.retryCall(ctx, func() (*wire.Result, error) {
-		callCtx, cancel := context.WithTimeout(ctx, c.options.CallTimeout)
-		defer cancel()
-		state, err := controller.Administer(callCtx, c.pool, c.ListAddresses(), request)
+		state, err := c.administer(ctx, c.ListAddresses(), c.ID(), request)
 		if rejection, ok := errors.AsType[*controller.RequestError](err); ok {
 			return wire.NewFailure(rejection.Code, "%s", rejection.Message), nil
 		}
@@ -29,42 +28,74 @@ func (c *Cluster) sendAdminRequest(ctx context.Context, request *wire.ClusterAdm
 	return config, err
 }
 
-// restoreConfig keeps the cluster's own namespaces, which cannot be dropped, and its own tokens.
-func (r *restoration) restoreConfig(ctx context.Context) (revision uint64, err error) {
+// mergeConfig adds the backup's namespaces to the cluster's, which cannot be dropped. With replacesSettings, it
+// also applies the backup's tenants and limits.
+func (r *restoration) mergeConfig(ctx context.Context, replacesSettings bool) (*wire.ClusterConfig, error) {
+	// A node of an earlier release would apply the change to its own cluster, so it must not be asked.
+	r.cluster.refreshRoutes(ctx)
 	current, err := r.cluster.FetchConfig(ctx)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	requested, other := r.source.config.CloneVT(), current
-	if r.KeepConfig {
-		requested, other = current, r.source.config
+	requested, other := current, r.source.config
+	if replacesSettings {
+		requested, other = r.source.config.CloneVT(), current
 	}
 	for _, namespace := range other.Namespaces {
 		if !slices.ContainsFunc(requested.Namespaces, func(listed *wire.Namespace) bool { return listed.Name == namespace.Name }) {
 			requested.Namespaces = append(requested.Namespaces, namespace)
 		}
 	}
-	_, err = r.cluster.sendAdminRequest(ctx, &wire.ClusterAdminRequest{
+	return r.cluster.sendAdminRequest(ctx, &wire.ClusterAdminRequest{
 		Action: &wire.ClusterAdminRequest_ApplyConfig{ApplyConfig: requested}, ExpectedRevision: current.Revision,
 	})
+}
+
+func (r *restoration) changeAccess(ctx context.Context, change *wire.AccessPolicy) (*wire.ClusterConfig, error) {
+	return r.cluster.sendAdminRequest(ctx, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_ChangeAccess{ChangeAccess: change}})
+}
+
+// prepareConfig creates the namespaces that the entries need, and revokes certificates. The rest of the
+// configuration follows the entries, because discarding an unfinished restore cannot revert it.
+func (r *restoration) prepareConfig(ctx context.Context) (*wire.ClusterConfig, error) {
+	merged, err := r.mergeConfig(ctx, false)
 	if err != nil {
-		return 0, err
-	}
-	access := &wire.AccessPolicy{RevokedCertificates: r.source.config.Access.GetRevokedCertificates()}
-	if r.RestoreTokens {
-		access.Tokens = r.source.config.Access.GetTokens()
-	}
-	restored, err := r.cluster.sendAdminRequest(ctx, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_ChangeAccess{ChangeAccess: access}})
-	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	idsByName := map[string]uint32{}
-	for _, namespace := range restored.Namespaces {
+	for _, namespace := range merged.Namespaces {
 		idsByName[namespace.Name] = namespace.Id
 	}
 	r.namespaceIDs = map[uint32]uint32{}
 	for id, name := range r.source.namespaceNames {
-		r.namespaceIDs[id] = idsByName[name]
+		if r.namespaceIDs[id] = idsByName[name]; r.namespaceIDs[id] == 0 {
+			return nil, fmt.Errorf("namespace=%q is missing from revision=%d", name, merged.Revision)
+		}
 	}
-	return restored.Revision, nil
+	return r.changeAccess(ctx, &wire.AccessPolicy{RevokedCertificates: r.source.config.Access.GetRevokedCertificates()})
+}
+
+// restoreTokens must follow the last unlock, so that no token outlives a discarded restore.
+func (r *restoration) restoreTokens(ctx context.Context) (revision uint64, err error) {
+	r.cluster.refreshRoutes(ctx) // See mergeConfig.
+	config, err := r.changeAccess(ctx, &wire.AccessPolicy{Tokens: r.source.config.Access.GetTokens()})
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrTokensMissing, err)
+	}
+	return config.Revision, nil
+}
+
+// hasMissingToken reports whether the cluster does not know a token of the backup that has not expired.
+func (r *restoration) hasMissingToken(ctx context.Context) (bool, error) {
+	config, err := r.cluster.FetchConfig(ctx)
+	if err != nil {
+		return false, err
+	}
+	isKnown := map[string]bool{}
+	for _, token := range config.Access.GetTokens() {
+		isKnown[string(token.Hash)] = true
+	}
+	return slices.ContainsFunc(r.source.config.Access.GetTokens(), func(token *wire.Token) bool {
+		return !isKnown[string(token.Hash)] && token.ExpiresUnixMs > r.getTime().UnixMilli()
+	}), nil
 }

@@ -34,6 +34,8 @@ type creation struct {
 
 	mutex sync.Mutex
 	parts []*part
+	// formatVersion is the highest of the parts.
+	formatVersion int
 }
 
 type fileBuffers struct {
@@ -66,7 +68,7 @@ func Create(ctx context.Context, cluster *Cluster, store objectstore.Store, resu
 
 // claimStore writes the header.
 func (c *creation) claimStore(ctx context.Context, resume bool) error {
-	clusterID, location := Hex(c.cluster.routing.Load().clusterID), c.store.FormatPath("")
+	clusterID, location := Hex(c.cluster.ID()), c.store.FormatPath("")
 	c.header.Identity = Identity{BackupID: Hex(max(rand.Uint64(), 1)), ClusterID: clusterID, StartedAt: time.Now().UTC()}
 	var existingName string
 	for object, err := range c.store.List(ctx, "") {
@@ -112,14 +114,15 @@ func (c *creation) findMissingRanges(ctx context.Context) ([]*wire.HashRange, er
 	}
 	var missing []*wire.HashRange
 	rest := newFullRange()
-	for _, kept := range stored {
+	for _, index := range stored {
+		kept := &index.Part
 		if !rest.Covers(kept.getHashRange()) || sizes[kept.getDataDirectory()] != kept.StoredBytes {
 			continue
 		}
 		if first := uint64(kept.First); first > rest.First {
 			missing = append(missing, &wire.HashRange{First: rest.First, Last: first - 1})
 		}
-		c.addPart(kept)
+		c.addPart(index)
 		rest = cutRange(rest, uint64(kept.Last))
 	}
 	if rest != nil {
@@ -128,9 +131,9 @@ func (c *creation) findMissingRanges(ctx context.Context) ([]*wire.HashRange, er
 	return missing, nil
 }
 
-// readStoredParts returns the parts that have an intact index, in hash order.
-func (c *creation) readStoredParts(ctx context.Context) ([]*part, error) {
-	var stored []*part
+// readStoredParts returns the intact indexes in hash order, without their file lists.
+func (c *creation) readStoredParts(ctx context.Context) ([]*partIndex, error) {
+	var stored []*partIndex
 	var group errgroup.Group
 	group.SetLimit(c.cluster.options.Parallelism)
 	for object, err := range c.store.List(ctx, indexDirectory) {
@@ -141,10 +144,10 @@ func (c *creation) readStoredParts(ctx context.Context) ([]*part, error) {
 			var index partIndex
 			err := readDocument(ctx, c.store, object.Name, &index)
 			if err == nil && index.BackupID == c.header.BackupID && index.Part.getIndexName() == object.Name {
-				kept := index.Part // A copy does not retain the file list.
+				index.Files = nil
 				c.mutex.Lock()
 				defer c.mutex.Unlock()
-				stored = append(stored, &kept)
+				stored = append(stored, &index)
 			}
 			if errors.As(err, new(*DamageError)) {
 				return nil
@@ -153,12 +156,8 @@ func (c *creation) readStoredParts(ctx context.Context) ([]*part, error) {
 		})
 	}
 	err := group.Wait()
-	sortParts(stored)
+	slices.SortFunc(stored, func(a, b *partIndex) int { return cmp.Compare(a.Part.First, b.Part.First) })
 	return stored, err
-}
-
-func sortParts(parts []*part) {
-	slices.SortFunc(parts, func(a, b *part) int { return cmp.Compare(a.First, b.First) })
 }
 
 func (c *creation) measureDataDirectories(ctx context.Context) (map[string]int64, error) {
@@ -172,11 +171,12 @@ func (c *creation) measureDataDirectories(ctx context.Context) (map[string]int64
 	return sizes, nil
 }
 
-func (c *creation) addPart(complete *part) {
+func (c *creation) addPart(index *partIndex) {
+	complete := index.Part // A copy does not retain the file list.
 	c.progress.finishRange(complete.getHashRange())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.parts = append(c.parts, complete)
+	c.parts, c.formatVersion = append(c.parts, &complete), max(c.formatVersion, index.formatVersion)
 }
 
 func (c *creation) writePart(ctx context.Context, source *snapshot) error {
@@ -196,10 +196,13 @@ func (c *creation) writePart(ctx context.Context, source *snapshot) error {
 			c.progress.AddCounts(file.Counts)
 		}
 	}
-	if err := writeDocument(ctx, c.store, written.getIndexName(), partIndex{BackupID: c.header.BackupID, Part: *written, Files: files}); err != nil {
+	index := &partIndex{BackupID: c.header.BackupID, Part: *written, Files: files}
+	// The release that the shard follows can then restore the backup, which a rollback needs.
+	index.formatVersion = min(int(source.State.EntryVersion), formatVersion)
+	if err := writeDocument(ctx, c.store, written.getIndexName(), index); err != nil {
 		return err
 	}
-	c.addPart(written)
+	c.addPart(index)
 	return nil
 }
 
@@ -229,8 +232,9 @@ func (c *creation) writeManifest(ctx context.Context) (*Summary, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the configuration: %w", err)
 	}
-	sortParts(c.parts)
-	finished := manifest{Summary: Summary{Identity: c.header.Identity, FinishedAt: time.Now().UTC()}, Parts: c.parts}
+	slices.SortFunc(c.parts, func(a, b *part) int { return cmp.Compare(a.First, b.First) })
+	finished := &manifest{Summary: Summary{Identity: c.header.Identity, FinishedAt: time.Now().UTC()}, Parts: c.parts}
+	finished.formatVersion = c.formatVersion
 	if finished.Config, err = (protojson.MarshalOptions{UseProtoNames: true}).Marshal(config); err != nil {
 		return nil, err
 	}
@@ -238,7 +242,12 @@ func (c *creation) writeManifest(ctx context.Context) (*Summary, error) {
 	if err := readDocument(ctx, c.store, headerName, &current); err != nil {
 		return nil, err
 	}
-	if current.RunID != c.header.RunID {
+	// Another process can have finished its backup between this one's check of the location and its header.
+	isFinished, err := hasFile(ctx, c.store, manifestName)
+	if err != nil {
+		return nil, err
+	}
+	if current.RunID != c.header.RunID || isFinished {
 		return nil, fmt.Errorf("%w: another process has taken over the backup in %s", ErrConflict, c.store.FormatPath(""))
 	}
 	sizes, err := c.measureDataDirectories(ctx)

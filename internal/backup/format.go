@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// formatVersion is the version of the files that this release writes. An earlier release would misread
-	// their records or lack their Redis lists. Restoring a format version requires the entry version with the same number.
+	// formatVersion is the highest version that this release reads and writes. Restoring a format version requires
+	// the entry version with the same number, so a file has the lowest one that can hold its entries.
 	formatVersion = 3
 	// minFormatVersion is the oldest version that it reads.
 	minFormatVersion = 1
@@ -32,8 +32,9 @@ const (
 	// fileBytes is the uncompressed size at which a data file ends. It is small enough to verify a
 	// whole file in memory and to upload it in one request.
 	fileBytes = 16 << 20
-	// maxFileBytes bounds every file, and the uncompressed content of a data file.
-	maxFileBytes = 64 << 20
+	// maxFileBytes bounds every file that is read, and the uncompressed content of a data file. A data file that an
+	// earlier release wrote can have a message of 64 MiB after fileBytes, and compression can add a little.
+	maxFileBytes = 96 << 20
 )
 
 // DamageError is a file that is missing, truncated or corrupt.
@@ -90,9 +91,17 @@ type manifest struct {
 	Config json.RawMessage `json:"config"`
 	// Parts tile the hashes of the data shards, in order.
 	Parts []*part `json:"parts"`
-	// formatVersion is that of the file from which the manifest was read.
+	versioned
+}
+
+// versioned is embedded in a document whose format version depends on its entries. Others have minFormatVersion.
+type versioned struct {
 	formatVersion int
 }
+
+func (v *versioned) getVersioned() *versioned { return v }
+
+type versionedDocument interface{ getVersioned() *versioned }
 
 // part is one snapshot of a hash range.
 type part struct {
@@ -126,6 +135,7 @@ type partIndex struct {
 	BackupID Hex        `json:"backup_id"`
 	Part     part       `json:"part"`
 	Files    []dataFile `json:"files"`
+	versioned
 }
 
 // dataFile describes one Zstandard frame that holds a wire.BackupEntries.
@@ -151,8 +161,12 @@ func writeDocument(ctx context.Context, store objectstore.Store, name string, do
 	if err != nil {
 		return err
 	}
+	version := minFormatVersion
+	if written, isVersioned := document.(versionedDocument); isVersioned {
+		version = max(version, written.getVersioned().formatVersion)
+	}
 	// The content is already compact, so the envelope embeds it unchanged.
-	encoded, err := json.Marshal(envelope{FormatVersion: formatVersion, SHA256: computeChecksum(content), Content: content})
+	encoded, err := json.Marshal(envelope{FormatVersion: version, SHA256: computeChecksum(content), Content: content})
 	if err != nil {
 		return err
 	}
@@ -188,8 +202,8 @@ func readDocument(ctx context.Context, store objectstore.Store, name string, doc
 	if err := json.Unmarshal(outer.Content, document); err != nil {
 		return newDamageError(store, name, "the content is invalid: %v", err)
 	}
-	if read, isManifest := document.(*manifest); isManifest {
-		read.formatVersion = outer.FormatVersion
+	if read, isVersioned := document.(versionedDocument); isVersioned {
+		read.getVersioned().formatVersion = outer.FormatVersion
 	}
 	return nil
 }

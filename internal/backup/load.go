@@ -149,7 +149,7 @@ func (r *restoration) applyToPrefix(ctx context.Context, hashRange *wire.HashRan
 		if err != nil {
 			return nil, err
 		}
-		request := &wire.Request{ClusterId: r.cluster.routing.Load().clusterID, NamespaceId: restoreNamespaceID, Tenant: restoreTenant, Operations: []*wire.Operation{{
+		request := &wire.Request{ClusterId: r.cluster.ID(), NamespaceId: restoreNamespaceID, Tenant: restoreTenant, Operations: []*wire.Operation{{
 			Type: wire.OpRestore, Value: value, Options: &wire.OperationOptions{HashRange: &wire.HashRange{First: hashRange.First, Last: last}},
 		}}}
 		request.SetTimeout(r.cluster.options.CallTimeout)

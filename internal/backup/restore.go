@@ -17,8 +17,12 @@ import (
 // surveyBytes is the size of the reads that look for a first row.
 const surveyBytes = 64 << 10
 
-// ErrUnfinished accompanies an error of Restore after which shards may be locked.
-var ErrUnfinished = errors.New("the restore has not finished")
+var (
+	// ErrUnfinished accompanies an error of Restore after which shards may be locked.
+	ErrUnfinished = errors.New("the restore has not finished")
+	// ErrTokensMissing accompanies an error of Restore after which the cluster serves, and may lack the backup's tokens.
+	ErrTokensMissing = errors.New("the data is restored, but the tokens may not be")
+)
 
 // RestoreOptions modifies Restore.
 type RestoreOptions struct {
@@ -48,6 +52,8 @@ type restoration struct {
 	// namespaceIDs maps the backup's namespace IDs to the cluster's.
 	namespaceIDs map[uint32]uint32
 	mayHoldLocks bool
+	// clockOffset is how far the local clock is behind the cluster's, or 0.
+	clockOffset time.Duration
 }
 
 // Restore loads source into cluster, which must have no rows, or continues an unfinished restore of
@@ -73,11 +79,15 @@ func (r *restoration) runPhases(ctx context.Context) (revision uint64, err error
 		return 0, err
 	}
 	if r.inspectOwnShards(); len(r.unlockedRanges) == len(r.shards) {
-		return 0, fmt.Errorf("%w: backup_id=%016x has already been restored into this cluster", ErrConflict, r.backupID)
+		return r.finishRestoredCluster(ctx)
 	}
 	// An unlocked shard proves that an earlier run has applied the configuration, which may have changed since.
 	r.KeepConfig = r.KeepConfig || len(r.unlockedRanges) > 0
-	if revision, err = r.loadBackup(ctx); err != nil {
+	revision, err = r.loadBackup(ctx)
+	if errors.Is(err, ErrConflict) && r.verifyUnlocked(ctx) == nil {
+		// An overlapping run has finished the restore.
+		return r.finishRestoredCluster(ctx)
+	} else if err != nil {
 		return 0, err
 	}
 	r.progress.StartPhase("unlock")
@@ -86,8 +96,29 @@ func (r *restoration) runPhases(ctx context.Context) (revision uint64, err error
 	}); err != nil {
 		return 0, err
 	}
-	return revision, r.verifyUnlocked(ctx)
+	if err := r.verifyUnlocked(ctx); err != nil {
+		return 0, err
+	}
+	if r.mayHoldLocks = false; r.RestoreTokens {
+		return r.restoreTokens(ctx)
+	}
+	return revision, nil
 }
+
+// finishRestoredCluster refuses a cluster in which another run has unlocked every shard, unless the tokens are left to do.
+func (r *restoration) finishRestoredCluster(ctx context.Context) (revision uint64, err error) {
+	if r.mayHoldLocks = false; r.RestoreTokens {
+		if isMissing, err := r.hasMissingToken(ctx); err != nil {
+			return 0, err
+		} else if isMissing {
+			return r.restoreTokens(ctx)
+		}
+	}
+	return 0, fmt.Errorf("%w: backup_id=%016x has already been restored into this cluster", ErrConflict, r.backupID)
+}
+
+// getTime returns the later of the local time and the cluster's.
+func (r *restoration) getTime() time.Time { return time.Now().Add(r.clockOffset) }
 
 // verifyUnlocked finds a shard whose unlock trust-survivors discarded while the restore waited for another.
 func (r *restoration) verifyUnlocked(ctx context.Context) error {
@@ -105,6 +136,7 @@ func (r *restoration) verifyUnlocked(ctx context.Context) error {
 func (r *restoration) surveyShards(ctx context.Context) (foundRow *wire.BackupRow, err error) {
 	var mutex sync.Mutex
 	visit := func(ctx context.Context, shard *snapshot) error {
+		clockOffset := time.Until(time.UnixMilli(int64(shard.NowMs)))
 		firstRow, err := r.findClientRow(ctx, shard)
 		if err != nil {
 			return err
@@ -113,6 +145,7 @@ func (r *restoration) surveyShards(ctx context.Context) (foundRow *wire.BackupRo
 		mutex.Lock()
 		defer mutex.Unlock()
 		r.shards, foundRow = append(r.shards, shard.OpenRangeResponse), cmp.Or(foundRow, firstRow)
+		r.clockOffset = max(r.clockOffset, clockOffset)
 		return nil
 	}
 	err = r.cluster.traverseRanges(ctx, []*wire.HashRange{newFullRange()}, traversal{rowsOnly: true, acceptsLocked: true, visit: visit})
@@ -184,8 +217,9 @@ func (r *restoration) loadBackup(ctx context.Context) (revision uint64, err erro
 	if err := r.lockShards(ctx); err != nil {
 		return 0, err
 	}
-	if revision, err = r.restoreConfig(ctx); err != nil {
-		return 0, fmt.Errorf("restore the configuration: %w", err)
+	config, err := r.prepareConfig(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("restore the namespaces and revocations: %w", err)
 	}
 	r.progress.StartPhase("restore")
 	for _, hashRange := range loaded {
@@ -193,9 +227,16 @@ func (r *restoration) loadBackup(ctx context.Context) (revision uint64, err erro
 	}
 	// Neighboring parts go to the same shard, so hash order would use few nodes at a time.
 	rand.Shuffle(len(pending), func(i, j int) { pending[i], pending[j] = pending[j], pending[i] })
-	return revision, runConcurrently(ctx, len(pending), r.cluster.options.Parallelism, func(ctx context.Context, index int) error {
+	err = runConcurrently(ctx, len(pending), r.cluster.options.Parallelism, func(ctx context.Context, index int) error {
 		return r.loadPart(ctx, pending[index])
 	})
+	if err != nil || r.KeepConfig {
+		return config.Revision, err
+	}
+	if config, err = r.mergeConfig(ctx, true); err != nil {
+		return 0, fmt.Errorf("restore the tenants and limits: %w", err)
+	}
+	return config.Revision, nil
 }
 
 // findPendingParts returns the parts that earlier runs have not loaded, and the ranges of the others.
@@ -233,11 +274,16 @@ func (r *restoration) lockShards(ctx context.Context) error {
 	for _, listed := range r.source.manifest.Parts {
 		lastVersion, watermarkMs = max(lastVersion, listed.LastVersion), max(watermarkMs, listed.RequestWatermarkMs)
 	}
-	lastVersion = computeVersionFloor(lastVersion, r.source.manifest.StartedAt, time.Now())
+	lastVersion = computeVersionFloor(lastVersion, r.source.manifest.StartedAt, r.getTime())
 	err := r.applyToShards(ctx, func(state *wire.ShardState) *wire.RestoreStep {
 		lock := &wire.RestoreLock{ExpectedLastVersion: state.LastVersion, MinLastVersion: lastVersion, MinRequestWatermarkMs: watermarkMs}
-		if r.DiscardUnfinished && state.Restore.GetLocked() {
-			lock.DiscardedBackupId = state.Restore.BackupId
+		if state.Restore.GetLocked() {
+			// An overlapping run can have unlocked the shard since, and deletes by clients do not raise its counter.
+			// Every lock has raised it above 0, so the step succeeds only while the shard is still locked.
+			lock.ExpectedLastVersion = 0
+			if r.DiscardUnfinished {
+				lock.DiscardedBackupId = state.Restore.BackupId
+			}
 		}
 		return &wire.RestoreStep{Action: &wire.RestoreStep_Lock{Lock: lock}}
 	})
@@ -259,9 +305,10 @@ func (r *restoration) cancelLocks(ctx context.Context, backupID uint64) error {
 
 // computeVersionFloor returns a version above all that clients can hold: those of the backup, those that
 // its cluster issued afterwards, and those of an earlier restore. It assumes that a shard averages less
-// than one write per microsecond.
+// than one write per microsecond. Its clock term is in nanoseconds, so that the margin which trust-survivors
+// adds to the counter of a restored cluster is less than the time that the recovery takes.
 func computeVersionFloor(lastVersion uint64, backupStartedAt, now time.Time) uint64 {
-	return max(lastVersion+uint64(max(now.Sub(backupStartedAt).Microseconds(), 0)), uint64(max(now.UnixMicro(), 0)))
+	return max(lastVersion+uint64(max(now.Sub(backupStartedAt).Microseconds(), 0)), uint64(max(now.UnixMicro(), 0))*uint64(time.Microsecond))
 }
 
 // applyToShards attempts the step on every shard, also after a failure, so that no step is still in flight

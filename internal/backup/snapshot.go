@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -16,6 +18,10 @@ const (
 	// messageBytes is the size of the entries in one call. A call exceeds it by at most one entry.
 	messageBytes    = 1 << 20
 	maxMessageBytes = messageBytes + 2*wire.MaxValueBytes
+	// maxPageBytes is above messageBytes plus the largest entry. With fileBytes it bounds a data file.
+	maxPageBytes = 16 << 20
+	// keepAliveInterval is well below the minute after which a node closes an unused snapshot.
+	keepAliveInterval = 15 * time.Second
 	// partBytes is the size on disk that a part aims for, and so the work that a failure repeats.
 	partBytes = 128 << 20
 	// maxSnapshotLossCount bounds the restarts of one range, which a very slow store would cause forever.
@@ -31,6 +37,8 @@ type snapshot struct {
 	address string
 	cursor  []byte
 	isRead  bool
+	// sizeShift divides the size of the next read by a power of two; see readPage.
+	sizeShift int
 	// resumeHash is where the replacement of a lost snapshot starts. A visit raises it once it has
 	// finished all lower hashes, so no partition is read from two snapshots.
 	resumeHash uint64
@@ -82,6 +90,9 @@ func (c *Cluster) traversePrefix(ctx context.Context, t traversal, hashRange *wi
 		hashRange, opened.resumeHash = opened.HashRange, opened.HashRange.First
 		if restore := opened.State.Restore; restore.GetLocked() && !t.acceptsLocked {
 			err = fmt.Errorf("%w: the restore of backup_id=%016x into this cluster has not finished", ErrConflict, restore.BackupId)
+		} else if opened.State.EntryVersion > wire.MaxEntryVersion {
+			err = fmt.Errorf("%w: the cluster has entry_version=%d, and this executable knows the rows of up to %d; upgrade it",
+				ErrConflict, opened.State.EntryVersion, wire.MaxEntryVersion)
 		} else {
 			err = t.visit(ctx, opened)
 		}
@@ -99,7 +110,7 @@ func (c *Cluster) traversePrefix(ctx context.Context, t traversal, hashRange *wi
 
 func (c *Cluster) openSnapshot(ctx context.Context, request *wire.OpenRangeRequest) (*snapshot, error) {
 	opened := &snapshot{cluster: c}
-	request.ClusterId = c.routing.Load().clusterID
+	request.ClusterId = c.ID()
 	return opened, c.retryCall(ctx, func() (*wire.Result, error) {
 		_, opened.address = c.findRoute(request.HashRange.First)
 		opened.OpenRangeResponse = &wire.OpenRangeResponse{}
@@ -110,24 +121,66 @@ func (c *Cluster) openSnapshot(ctx context.Context, request *wire.OpenRangeReque
 
 // readEntries returns the next entries, and sets isRead after the last ones.
 func (s *snapshot) readEntries(ctx context.Context, maxBytes uint32) (*wire.ReadRangeResponse, error) {
-	request := &wire.ReadRangeRequest{SnapshotId: s.SnapshotId, Cursor: s.cursor, MaxBytes: maxBytes}
 	var err error
 	// The snapshot survives a broken connection, so a second attempt can save reading it again.
 	for range 2 {
-		response := &wire.ReadRangeResponse{}
-		if err = s.cluster.callNode(ctx, s.address, wire.Method_METHOD_READ_RANGE, request, response); err != nil {
+		var response *wire.ReadRangeResponse
+		if response, err = s.readPage(ctx, maxBytes); err != nil {
 			continue
 		}
 		if response.Failure != nil {
 			return nil, fmt.Errorf("%w: address=%s: %s", errSnapshotLost, s.address, response.Failure.GetDetail().GetMessage())
 		}
 		s.cursor, s.isRead = response.NextCursor, len(response.NextCursor) == 0
-		return response, s.cluster.limiter.WaitN(ctx, min(len(response.Entries), maxMessageBytes))
+		return response, s.waitForRate(ctx, len(response.Entries))
 	}
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
 	return nil, fmt.Errorf("%w: %w", errSnapshotLost, err)
+}
+
+// readPage returns at most maxPageBytes of entries at the cursor. A node of an earlier release does not count the
+// results of records toward maxBytes, so a page that is too large is read again with a lower limit.
+func (s *snapshot) readPage(ctx context.Context, maxBytes uint32) (*wire.ReadRangeResponse, error) {
+	for ; ; s.sizeShift += 4 {
+		request := &wire.ReadRangeRequest{SnapshotId: s.SnapshotId, Cursor: s.cursor, MaxBytes: max(maxBytes>>s.sizeShift, 1)}
+		response := &wire.ReadRangeResponse{}
+		err := s.cluster.callNode(ctx, s.address, wire.Method_METHOD_READ_RANGE, request, response)
+		if err == nil && len(response.Entries) <= maxPageBytes {
+			if len(response.Entries) < int(maxBytes) {
+				s.sizeShift = max(s.sizeShift-1, 0)
+			}
+			return response, nil
+		}
+		// A node fails a call whose response exceeds the limit of a message.
+		if err == nil {
+			err = fmt.Errorf("address=%s returned %d bytes of entries, expected at most %d", s.address, len(response.Entries), maxPageBytes)
+		} else if !errors.As(err, new(*transport.RemoteError)) {
+			s.sizeShift += 4 // Building the page may have taken longer than the timeout.
+			return nil, err
+		}
+		if request.MaxBytes == 1 {
+			return nil, err
+		}
+	}
+}
+
+// waitForRate waits until the rate limit allows sizeBytes, and keeps the snapshot open meanwhile.
+func (s *snapshot) waitForRate(ctx context.Context, sizeBytes int) error {
+	allowed := time.After(s.cluster.limiter.ReserveN(time.Now(), min(sizeBytes, maxMessageBytes)).Delay())
+	for {
+		select {
+		case <-allowed:
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(keepAliveInterval):
+			// The cursor is above every key, so the read is empty. The next one reports a failure.
+			request := &wire.ReadRangeRequest{SnapshotId: s.SnapshotId, Cursor: []byte{0xff}, MaxBytes: 1}
+			_ = s.cluster.callNode(ctx, s.address, wire.Method_METHOD_READ_RANGE, request, &wire.ReadRangeResponse{})
+		}
+	}
 }
 
 // readLiveRows is readEntries for the rows that a read would return. An idle shard's replicated time

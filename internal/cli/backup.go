@@ -55,7 +55,7 @@ func newBackupCommand() *cobra.Command {
 				if err != nil {
 					return classifyTransferError(err, "The backup is incomplete. Repeat the command with --resume to continue it.")
 				}
-				return flags.printSummary(command, summary, "is complete")
+				return flags.printSummary(command, store, summary, "is complete")
 			})
 		},
 	}
@@ -89,7 +89,7 @@ func newVerifyCommand() *cobra.Command {
 				if err := source.Verify(ctx, flags.parallelism, &flags.progress); err != nil {
 					return err
 				}
-				return flags.printSummary(command, source.Summary(), "is intact")
+				return flags.printSummary(command, store, source.Summary(), "is intact")
 			})
 		},
 	}
@@ -99,7 +99,7 @@ func newVerifyCommand() *cobra.Command {
 	return command
 }
 
-func (f *transferFlags) printSummary(command *cobra.Command, summary *backup.Summary, outcome string) error {
-	return f.printResult(command.OutOrStdout(), summary, fmt.Sprintf("Backup %s %s: %s, taken from %s to %s.", summary.BackupID, outcome,
-		formatCounts(summary.Counts), summary.StartedAt.Format(time.RFC3339), summary.FinishedAt.Format(time.RFC3339)))
+func (f *transferFlags) printSummary(command *cobra.Command, store objectstore.Store, summary *backup.Summary, outcome string) error {
+	return f.printResult(command.OutOrStdout(), summary, fmt.Sprintf("Backup %s %s: %s, taken from %s to %s, in %s.", summary.BackupID, outcome,
+		formatCounts(summary.Counts), summary.StartedAt.Format(time.RFC3339), summary.FinishedAt.Format(time.RFC3339), store.FormatPath("")))
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -51,16 +52,17 @@ func newExportCommand() *cobra.Command {
 
 // exportToFile creates the file only once it is complete. A pipe or a device is written directly.
 func exportToFile(path string, export func(io.Writer) error) error {
-	info, err := os.Stat(path)
-	switch {
-	case err != nil:
-		return objectstore.WriteFile(path, func(file *os.File) error { return export(file) })
-	case info.Mode().IsRegular() || info.IsDir():
-		return exitError{fmt.Errorf("%s already exists", path), exitConflict, "Nothing was changed. Remove it, or name another file."}
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() && !info.IsDir() {
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		return errors.Join(export(file), file.Close())
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
+	if _, err := os.Lstat(path); err != nil {
+		if err := objectstore.CreateFile(path, func(file *os.File) error { return export(file) }); !errors.Is(err, fs.ErrExist) {
+			return err
+		}
 	}
-	return errors.Join(export(file), file.Close())
+	return exitError{fmt.Errorf("%s already exists", path), exitConflict, "Nothing was changed. Remove it, or name another file."}
 }

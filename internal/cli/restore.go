@@ -37,11 +37,14 @@ func newRestoreCommand() *cobra.Command {
 				if errors.Is(err, backup.ErrUnfinished) {
 					return classifyTransferError(err, "The cluster refuses clients until the restore has finished. Repeat the command to continue it.")
 				}
+				if errors.Is(err, backup.ErrTokensMissing) {
+					return exitError{err, exitOutcomeUnknown, "Repeat the command to add them."}
+				}
 				if err != nil {
 					return classifyTransferError(err, "Nothing was changed.")
 				}
-				flags.waitForGateways(ctx, pool, cluster.ListAddresses(), revision)
-				return flags.printSummary(command, source.Summary(), "is restored")
+				flags.waitForGateways(ctx, pool, cluster, revision)
+				return flags.printSummary(command, store, source.Summary(), "is restored")
 			})
 		},
 	}
@@ -56,10 +59,10 @@ func newRestoreCommand() *cobra.Command {
 
 // waitForGateways lets the next command use the restored namespaces. A gateway that is slower than the
 // timeout still gets them.
-func (f *transferFlags) waitForGateways(ctx context.Context, pool *transport.Pool, addresses []string, revision uint64) {
+func (f *transferFlags) waitForGateways(ctx context.Context, pool *transport.Pool, cluster *backup.Cluster, revision uint64) {
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
-	if status, err := controller.FetchStatus(ctx, pool, addresses); err == nil {
+	if status, err := controller.FetchClusterStatus(ctx, pool, cluster.ListAddresses(), cluster.ID()); err == nil {
 		controller.WaitForRevision(ctx, pool, status.GatewayAddresses, revision)
 	}
 }

@@ -20,6 +20,9 @@ const (
 	recordsFieldNumber protowire.Number = 2
 )
 
+// errPageFull ends a traversal before the entry that is being visited.
+var errPageFull = errors.New("the page is full")
+
 // A RangeReader reads the rows and request records of some partitions of a Snapshot as
 // wire.BackupEntries. One goroutine at a time may use it.
 type RangeReader struct {
@@ -27,6 +30,8 @@ type RangeReader struct {
 	snapshot  Snapshot
 	segments  []segment
 	hashRange *wire.HashRange
+	// RefusesLists fails a read that reaches a row of a Redis list, for a caller that would omit such rows.
+	RefusesLists bool
 }
 
 // NewRangeReader returns a reader, valid until the snapshot closes, of a prefix of request.HashRange.
@@ -68,7 +73,8 @@ func (s *Snapshot) NewRangeReader(request *wire.OpenRangeRequest) (*RangeReader,
 // HashRange returns the partition hashes that the reader covers.
 func (r *RangeReader) HashRange() *wire.HashRange { return r.hashRange }
 
-// ReadEntries returns about maxBytes of entries from cursor on. A cursor is the least key that has not been read.
+// ReadEntries returns the entries from cursor on, which exceed maxBytes by at most one entry. A cursor is the
+// least key that has not been read.
 func (r *RangeReader) ReadEntries(cursor []byte, maxBytes int) (*wire.ReadRangeResponse, error) {
 	positions := r.snapshot.state.Shard.HashRange
 	position := snapshotPosition{isStarted: true, segments: r.segments}
@@ -83,6 +89,11 @@ func (r *RangeReader) ReadEntries(cursor []byte, maxBytes int) (*wire.ReadRangeR
 	response := &wire.ReadRangeResponse{}
 	var scratch wire.BackupRow
 	err := r.snapshot.visitEntries(&position, maxBytes, func(key, value []byte) error {
+		// visitEntries counts the stored bytes, which exclude a record's shared or detached result.
+		if len(response.Entries) >= max(maxBytes, 1) || response.Failure != nil {
+			position.nextKey = bytes.Clone(key)
+			return errPageFull
+		}
 		if response.Entries == nil {
 			response.Entries = make([]byte, 0, maxBytes+maxBytes/16)
 		}
@@ -91,6 +102,9 @@ func (r *RangeReader) ReadEntries(cursor []byte, maxBytes int) (*wire.ReadRangeR
 		}
 		return nil
 	})
+	if errors.Is(err, errPageFull) {
+		err = nil
+	}
 	if response.NextCursor = position.nextKey; len(position.segments) > 0 && position.nextKey == nil {
 		response.NextCursor, _ = position.segments[0].getBounds(positions)
 	}
@@ -103,6 +117,8 @@ func (r *RangeReader) appendEntry(response *wire.ReadRangeResponse, scratch *wir
 	case err != nil:
 		return engine.MarkCorruption(err)
 	case decoded.namespaceID == stagingNamespaceID || decoded.isSharedResult():
+	case decoded.segment == rowSegment && r.RefusesLists && wire.IsListNamespace(decoded.namespaceID):
+		response.Failure = wire.NewFailure(wire.CodeInvalidArgument, "the cluster has Redis lists, which the calling release does not know; upgrade the kvgate executable")
 	case decoded.segment == rowSegment && r.hashRange.Contains(decoded.position):
 		stored, err := layout.DecodeRow(value)
 		if err != nil {

@@ -50,8 +50,18 @@ func (x *Operation) RoutingHash() uint64 {
 
 // AddsData reports whether a shard with full disks refuses the operation.
 func (x *Operation) AddsData() bool {
-	return x.Type.StoresRow() || x.Type == OpRestore || x.HasRedisFlag(RedisAddsData) ||
+	return x.Type.StoresRow() || x.isRestoreLoad() || x.HasRedisFlag(RedisAddsData) ||
 		slices.ContainsFunc(x.GetOptions().GetOperations(), (*Operation).AddsData)
+}
+
+// isRestoreLoad reports whether the operation is the kind of restore step that stores entries. Full disks must
+// not refuse the others, which discard or unlock what is loaded.
+func (x *Operation) isRestoreLoad() bool {
+	if x.Type != OpRestore {
+		return false
+	}
+	var step RestoreStep
+	return step.UnmarshalVTUnsafe(x.Value) != nil || step.GetLoad() != nil
 }
 
 // IsWrite reports whether the operation goes through the Raft log and can have an unknown outcome.

@@ -31,6 +31,33 @@ func (s directoryStore) Put(_ context.Context, name string, content []byte) erro
 
 // WriteFile atomically and durably gives the file at filePath the content that write produces.
 func WriteFile(filePath string, write func(*os.File) error) error {
+	return publishFile(filePath, write, os.Rename)
+}
+
+// CreateFile is WriteFile, but its error matches fs.ErrExist if filePath exists once the content is complete.
+func CreateFile(filePath string, write func(*os.File) error) error {
+	return publishFile(filePath, write, renameExclusively)
+}
+
+func renameExclusively(oldPath, newPath string) error {
+	if os.Link(oldPath, newPath) == nil {
+		return os.Remove(oldPath)
+	}
+	// Either newPath exists, or the file system has no hard links. An empty file then reserves the name.
+	reserved, err := os.OpenFile(newPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	if err = reserved.Close(); err == nil {
+		err = os.Rename(oldPath, newPath)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(newPath))
+	}
+	return nil
+}
+
+func publishFile(filePath string, write func(*os.File) error, rename func(oldPath, newPath string) error) error {
 	file, err := os.CreateTemp(filepath.Dir(filePath), filepath.Base(filePath)+".*.tmp")
 	if err != nil {
 		return err
@@ -39,7 +66,7 @@ func WriteFile(filePath string, write func(*os.File) error) error {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
-		err = os.Rename(file.Name(), filePath)
+		err = rename(file.Name(), filePath)
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))

@@ -45,6 +45,10 @@ func Open(location, s3Endpoint string) (Store, error) {
 		return openBucket(rest, s3Endpoint)
 	case hasScheme:
 		return nil, fmt.Errorf("the location has scheme=%q, expected a directory or s3://BUCKET/PREFIX", scheme)
+	case strings.HasPrefix(strings.ToLower(location), "s3:"):
+		return nil, errors.New(`the location starts with "s3:", expected s3://BUCKET/PREFIX; for a directory of that name, put ./ before it`)
+	case s3Endpoint != "":
+		return nil, fmt.Errorf("--s3-endpoint contradicts location=%q, which is a directory; expected s3://BUCKET/PREFIX", location)
 	}
 	return directoryStore{root: location}, nil
 }

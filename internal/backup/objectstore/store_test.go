@@ -16,6 +16,8 @@ func TestInvalidLocationsAreRejectedWithoutShowingSecrets(t *testing.T) {
 	for _, test := range []struct{ location, endpoint, expected string }{
 		{"", endpoint, "is empty"},
 		{"gs://bucket", endpoint, `scheme="gs"`},
+		{"s3:/bucket/monday", "", "expected s3://BUCKET"},
+		{"bucket/monday", endpoint, "--s3-endpoint contradicts"},
 		{"s3://", endpoint, "expected s3://BUCKET"},
 		{"s3://user:hunter2@bucket", endpoint, "without a port or credentials"},
 		{"s3://bucket", "127.0.0.1:1", "must be http://"},
