@@ -4,7 +4,6 @@ import (
 	"math"
 	"strconv"
 	"strings"
-	"sync"
 
 	lua "github.com/yuin/gopher-lua"
 )
@@ -20,72 +19,44 @@ func newLibrary(functions map[string]builtin) library {
 	return created
 }
 
-// addStockFunctions adds the functions of stock that names lists, after adapt unless that is nil.
-func (l library) addStockFunctions(stock lua.LValue, names string, adapt func(*lua.LFunction) *lua.LFunction) library {
-	for name := range strings.FieldsSeq(names) {
-		function := stock.(*lua.LTable).RawGetString(name).(*lua.LFunction)
-		if adapt != nil {
-			function = adapt(function)
-		}
-		l[name] = function
-	}
-	return l
-}
-
 func (l library) addConstant(name string, value lua.LValue) library {
 	l[name] = value
 	return l
 }
 
-// baseLibraryName is the key of the global functions among the libraries.
-const baseLibraryName = "_G"
+var baseLibrary = newLibrary(map[string]builtin{
+	"assert": runAssert, "error": runError, "pcall": runPCall, "xpcall": runXPCall, "getmetatable": runGetMetatable, "setmetatable": runSetMetatable,
+	"rawset": runRawSet, "next": runNext, "select": runSelect, "tonumber": runToNumber, "tostring": runToString, "unpack": runUnpack,
+	"ipairs":   func(e *execution) int { return e.pushResults(elementIterator, e.checkTable(1), lua.LNumber(0)) },
+	"pairs":    func(e *execution) int { return e.pushResults(pairIterator, e.checkTable(1), lua.LNil) },
+	"rawequal": func(e *execution) int { return e.pushResults(lua.LBool(e.checkAny(1) == e.checkAny(2))) },
+	"rawget":   func(e *execution) int { return e.pushResults(e.checkTable(1).getValue(e.checkAny(2))) },
+	"type":     func(e *execution) int { return e.pushResults(lua.LString(e.checkAny(1).Type().String())) },
+}).addConstant("_VERSION", lua.LString(lua.LuaVersion))
 
-// getLibraries returns the libraries by name. It builds them on first use, since that takes a Lua state and only a sidecar runs scripts.
-var getLibraries = sync.OnceValue(func() map[string]library {
-	state := lua.NewState()
-	defer state.Close()
-	baseLibrary := newLibrary(map[string]builtin{
-		"assert": runAssert, "pcall": runPCall, "xpcall": runXPCall, "rawset": runRawSet, "setmetatable": runSetMetatable,
-		"tonumber": runToNumber, "tostring": runToString, "unpack": runUnpack,
-	}).addStockFunctions(state.G.Global, "error getmetatable ipairs next pairs rawequal rawget select type", nil).
-		addConstant("_VERSION", lua.LString(lua.LuaVersion))
-	mathLibrary := library{}.addStockFunctions(state.GetGlobal("math"),
-		"abs acos asin atan atan2 ceil cos cosh deg exp floor fmod frexp ldexp log log10 max min modf pow rad random sin sinh sqrt tan tanh",
-		convertNumberArguments).addConstant("pi", lua.LNumber(math.Pi)).addConstant("huge", lua.LNumber(math.Inf(1)))
-	return map[string]library{
-		baseLibraryName: baseLibrary, "math": mathLibrary, "table": newLibrary(tableFunctions).addStockFunctions(state.GetGlobal("table"), "getn", nil),
-		"string": stringLibrary, "cjson": jsonLibrary, "redis": redisLibrary, "server": redisLibrary,
-	}
-})
+var elementIterator, pairIterator = newFunction(runNextElement), newFunction(runNext)
 
-func convertNumberArguments(stock *lua.LFunction) *lua.LFunction {
-	return newFunction(func(e *execution) int {
-		for position := e.state.GetTop(); position > 0; position-- {
-			e.state.Replace(position, lua.LNumber(e.checkNumber(position)))
-		}
-		return stock.GFunction(e.state)
-	})
+var libraries = map[string]library{
+	"math": mathLibrary, "table": tableLibrary, "string": stringLibrary, "cjson": jsonLibrary, "redis": redisLibrary, "server": redisLibrary,
 }
 
-// installGlobals makes each global load at its first use, since most scripts use few.
-func (e *execution) installGlobals() {
-	e.state.G.Global.Metatable = e.newProtectedMetatable(loadGlobal)
-	e.state.SetMetatable(lua.LString(""), e.newProtectedMetatable(findStringMethod))
-}
+// No script can reach these tables, so runs share them. Each global loads at its first use, since most scripts use few.
+var globalMetatable, stringMetatable = newProtectedMetatable(loadGlobal), newProtectedMetatable(findStringMethod)
 
-func (e *execution) newProtectedMetatable(index builtin) *lua.LTable {
-	metatable := e.state.CreateTable(0, 3)
-	metatable.RawSetString("__metatable", lua.LFalse)
-	metatable.RawSetString("__index", newFunction(index))
-	metatable.RawSetString("__newindex", newFunction(func(e *execution) int {
-		e.state.RaiseError("Attempt to modify a readonly table")
+func newProtectedMetatable(index builtin) *table {
+	metatable := &table{}
+	metatable.setValue(lua.LString("__metatable"), lua.LFalse)
+	metatable.setValue(lua.LString("__index"), newFunction(index))
+	metatable.setValue(lua.LString("__newindex"), newFunction(func(e *execution) int {
+		e.raiseError("Attempt to modify a readonly table")
 		return 0
 	}))
 	return metatable
 }
 
 func findStringMethod(e *execution) int {
-	if method, found := stringLibrary[e.state.Get(2).String()]; found {
+	name, _ := e.getArgument(2).(lua.LString)
+	if method, found := stringLibrary[string(name)]; found {
 		return e.pushResults(method)
 	}
 	return e.pushResults(lua.LNil)
@@ -93,99 +64,123 @@ func findStringMethod(e *execution) int {
 
 func loadGlobal(e *execution) int {
 	name := e.checkString(2)
-	libraries := getLibraries()
-	value := libraries[baseLibraryName][name]
+	value := baseLibrary[name]
 	switch members := libraries[name]; {
 	case value != nil:
-	case name == baseLibraryName:
-		value = e.state.G.Global
+	case name == "_G":
+		value = e.globals
 	case members != nil:
-		table := e.state.CreateTable(0, len(members))
-		for memberName, member := range members {
-			table.RawSetString(memberName, member)
-		}
 		e.chargeAllocation(tableBytes + len(members)*entryBytes)
-		value = table
+		created := newTable(0, len(members))
+		for memberName, member := range members {
+			created.setValue(lua.LString(memberName), member)
+		}
+		value = created
 	case name == "KEYS":
 		value = e.newSequence(len(e.Keys), func(index int) lua.LValue { return e.newString(e.Keys[index]) })
 	case name == "ARGV":
 		value = e.newSequence(len(e.Arguments), func(index int) lua.LValue { return e.newString(e.Arguments[index]) })
 	default:
-		e.state.RaiseError("Script attempted to access nonexistent global variable '%.128s'", name)
+		e.raiseError("Script attempted to access nonexistent global variable '%.128s'", name)
 	}
-	e.state.G.Global.RawSetString(name, value)
+	e.globals.setValue(lua.LString(name), value)
 	return e.pushResults(value)
 }
 
-func runAssert(e *execution) int {
-	if lua.LVIsFalse(e.state.CheckAny(1)) {
-		e.state.RaiseError("%s", e.state.OptString(2, "assertion failed!"))
+func runNext(e *execution) int {
+	key, value := e.checkTable(1).getNext(e.getArgument(2))
+	switch key {
+	case nil:
+		e.raiseError("invalid key to 'next'")
+	case lua.LNil:
+		return e.pushResults(key)
 	}
-	return e.state.GetTop()
+	return e.pushResults(key, value)
 }
 
-// catchError calls the function at the bottom of the stack. After an error it returns false and the result of handle.
-func (e *execution) catchError(handle func(raised lua.LValue) lua.LValue) int {
-	e.state.CheckAny(1)
-	raised := e.callProtected(e.state.GetTop() - 1)
-	if raised == nil {
-		e.state.Insert(lua.LTrue, 1)
-		return e.state.GetTop()
+func runNextElement(e *execution) int {
+	index := e.checkInteger(2) + 1
+	if value := e.checkTable(1).getElement(index); value != lua.LNil {
+		return e.pushResults(lua.LNumber(index), value)
 	}
-	message, _ := convertToString(raised)
-	e.chargeAllocation(len(message))
-	return e.pushResults(lua.LFalse, handle(raised))
+	return 0
 }
 
-// runPCall returns the error of redis.call as a string, as Redis does.
-func runPCall(e *execution) int {
-	return e.catchError(func(raised lua.LValue) lua.LValue {
-		if message, isError := getStringField(raised, "err"); isError {
-			return lua.LString(message)
-		}
-		return raised
-	})
-}
-
-func runXPCall(e *execution) int {
-	handler := e.state.CheckFunction(2)
-	e.state.SetTop(1)
-	return e.catchError(func(raised lua.LValue) lua.LValue { return e.callFunction(handler, raised) })
+func runSelect(e *execution) int {
+	if selector, _ := e.getArgument(1).(lua.LString); strings.HasPrefix(string(selector), "#") {
+		return e.pushResults(lua.LNumber(len(e.arguments) - 1))
+	}
+	index := e.checkInteger(1)
+	if index < 0 {
+		index += len(e.arguments)
+	}
+	if index < 1 {
+		e.raiseArgumentError(1, "index out of range")
+	}
+	// The results are the top of the stack already.
+	return max(len(e.arguments)-index, 0)
 }
 
 func runRawSet(e *execution) int {
-	e.storeRaw(e.state.CheckTable(1), e.state.CheckAny(2), e.state.CheckAny(3))
-	return e.pushResults(e.state.Get(1))
+	e.storeRaw(e.checkTable(1), e.checkAny(2), e.checkAny(3))
+	return e.pushResults(e.getArgument(1))
+}
+
+func runGetMetatable(e *execution) int {
+	visible := e.findHandler(e.checkAny(1), "__metatable")
+	if subject, isTable := e.getArgument(1).(*table); isTable && subject.metatable != nil && visible == lua.LNil {
+		visible = subject.metatable
+	}
+	return e.pushResults(visible)
 }
 
 func runSetMetatable(e *execution) int {
-	table := e.state.CheckTable(1)
-	e.state.CheckTypes(2, lua.LTNil, lua.LTTable)
-	if e.state.GetMetaField(table, "__metatable") != lua.LNil {
-		e.state.RaiseError("cannot change a protected metatable")
+	subject, metatable := e.checkTable(1), e.checkType(2, lua.LTTable, lua.LTNil)
+	if e.findHandler(subject, "__metatable") != lua.LNil {
+		e.raiseError("cannot change a protected metatable")
 	}
-	table.Metatable = e.state.Get(2)
-	return e.pushResults(table)
+	subject.metatable, _ = metatable.(*table)
+	return e.pushResults(subject)
 }
 
 func runToNumber(e *execution) int {
-	if base := e.getOptionalInteger(2, 10); base != 10 {
-		digits := strings.ToLower(strings.Trim(e.checkString(1), whitespace))
-		if base == 16 {
-			digits = strings.TrimPrefix(digits, "0x")
-		}
-		if value, err := strconv.ParseUint(digits, base, 64); err == nil || value == math.MaxUint64 {
-			return e.pushResults(lua.LNumber(value))
-		}
-	} else if value, isNumber := convertToNumber(e.state.CheckAny(1)); isNumber {
-		return e.pushResults(lua.LNumber(value))
+	var value float64
+	var isNumber bool
+	switch base := e.getOptionalInteger(2, 10); {
+	case base == 10:
+		value, isNumber = convertToNumber(e.checkAny(1))
+	case base < 2 || base > 36:
+		e.raiseArgumentError(2, "base out of range")
+	default:
+		value, isNumber = parseUnsigned(e.checkString(1), base)
 	}
-	return e.pushResults(lua.LNil)
+	if !isNumber {
+		return e.pushResults(lua.LNil)
+	}
+	return e.pushResults(lua.LNumber(value))
+}
+
+// parseUnsigned is C's strtoul, which saturates and negates modulo 2^64.
+func parseUnsigned(text string, base int) (float64, bool) {
+	digits, isNegative := cutSign(strings.ToLower(trimNumeral(text)))
+	if base == 16 {
+		digits = strings.TrimPrefix(digits, "0x")
+	}
+	value, err := strconv.ParseUint(digits, base, 64)
+	if isNegative && err == nil {
+		value = -value
+	}
+	return float64(value), err == nil || value == math.MaxUint64
 }
 
 func runToString(e *execution) int {
-	if text, isText := convertToString(e.state.CheckAny(1)); isText {
-		return e.pushResults(lua.LString(text))
+	value := e.checkAny(1)
+	if handler := e.findHandler(value, "__tostring"); handler != lua.LNil {
+		return e.pushResults(e.callFunction(handler, value))
 	}
-	return e.pushResults(e.state.ToStringMeta(e.state.Get(1)))
+	text, isText := convertToString(value)
+	if !isText {
+		text = value.String()
+	}
+	return e.pushResults(lua.LString(text))
 }

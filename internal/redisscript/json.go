@@ -33,7 +33,7 @@ var jsonReplacer = func() *strings.Replacer {
 
 func runJSONEncode(e *execution) int {
 	var result strings.Builder
-	e.encodeJSON(&result, e.state.CheckAny(1), 1)
+	e.encodeJSON(&result, e.checkAny(1), 1)
 	return e.pushResults(lua.LString(result.String()))
 }
 
@@ -44,28 +44,28 @@ func (e *execution) encodeJSON(result *strings.Builder, value lua.LValue, depth 
 		result.WriteString(`"` + e.escapeString(jsonReplacer, string(value)) + `"`)
 	case lua.LNumber:
 		if !isFinite(float64(value)) {
-			e.state.RaiseError("Cannot serialize number: must not be NaN or Inf")
+			e.raiseError("Cannot serialize number: must not be NaN or Inf")
 		}
 		e.writeString(result, formatNumber(float64(value)))
 	case lua.LBool:
 		e.writeString(result, value.String())
-	case *lua.LTable:
+	case *table:
 		if depth > maxJSONDepth {
-			e.state.RaiseError("Cannot serialize, excessive nesting (%d)", depth)
+			e.raiseError("Cannot serialize, excessive nesting (%d)", depth)
 		}
 		e.encodeJSONTable(result, value, depth)
 	default:
 		if value != lua.LNil && value != jsonNull {
-			e.state.RaiseError("Cannot serialize %s: type not supported", value.Type())
+			e.raiseError("Cannot serialize %s: type not supported", value.Type())
 		}
 		e.writeString(result, "null")
 	}
 }
 
 // measureJSONArray returns the highest key of table if all are positive integers, or else 0.
-func (e *execution) measureJSONArray(table *lua.LTable) int {
+func (e *execution) measureJSONArray(source *table) int {
 	var length, elementCount float64
-	for key, _ := table.Next(lua.LNil); key != lua.LNil; key, _ = table.Next(key) {
+	for key, _ := source.getNext(lua.LNil); key != lua.LNil; key, _ = source.getNext(key) {
 		index, _ := key.(lua.LNumber)
 		if index < 1 || math.Floor(float64(index)) != float64(index) {
 			return 0
@@ -73,26 +73,26 @@ func (e *execution) measureJSONArray(table *lua.LTable) int {
 		length, elementCount = max(length, float64(index)), elementCount+1
 	}
 	if length > safeSparseLength && length > sparseRatio*elementCount {
-		e.state.RaiseError("Cannot serialize table: excessively sparse array")
+		e.raiseError("Cannot serialize table: excessively sparse array")
 	}
 	return int(length)
 }
 
-func (e *execution) encodeJSONTable(result *strings.Builder, table *lua.LTable, depth int) {
-	if length := e.measureJSONArray(table); length > 0 {
+func (e *execution) encodeJSONTable(result *strings.Builder, source *table, depth int) {
+	if length := e.measureJSONArray(source); length > 0 {
 		for index, separator := 1, "["; index <= length; index, separator = index+1, "," {
 			e.writeString(result, separator)
-			e.encodeJSON(result, table.RawGetInt(index), depth+1)
+			e.encodeJSON(result, source.getElement(index), depth+1)
 		}
 		e.writeString(result, "]")
 		return
 	}
 	e.writeString(result, "{")
 	separator := ""
-	for key, value := table.Next(lua.LNil); key != lua.LNil; key, value = table.Next(key) {
+	for key, value := source.getNext(lua.LNil); key != lua.LNil; key, value = source.getNext(key) {
 		name, isText := convertToString(key)
 		if !isText {
-			e.state.RaiseError("Cannot serialize %s: table key must be a number or string", key.Type())
+			e.raiseError("Cannot serialize %s: table key must be a number or string", key.Type())
 		}
 		e.writeString(result, separator)
 		e.encodeJSON(result, lua.LString(name), depth)
@@ -109,7 +109,7 @@ func runJSONDecode(e *execution) int {
 	decoder := jsontext.NewDecoder(strings.NewReader(text), jsontext.AllowDuplicateNames(true))
 	value := e.decodeJSON(decoder)
 	if _, err := decoder.ReadToken(); !errors.Is(err, io.EOF) {
-		e.state.RaiseError("Expected the end of the JSON text at character %d", decoder.InputOffset())
+		e.raiseError("Expected the end of the JSON text at character %d", decoder.InputOffset())
 	}
 	return e.pushResults(value)
 }
@@ -118,10 +118,10 @@ func runJSONDecode(e *execution) int {
 func (e *execution) decodeJSON(decoder *jsontext.Decoder) lua.LValue {
 	token, err := decoder.ReadToken()
 	if err != nil {
-		e.state.RaiseError("Cannot decode JSON: %.256v", err)
+		e.raiseError("Cannot decode JSON: %.256v", err)
 	}
 	if decoder.StackDepth() > maxJSONDepth {
-		e.state.RaiseError("Found too many nested data structures (%d)", decoder.StackDepth())
+		e.raiseError("Found too many nested data structures (%d)", decoder.StackDepth())
 	}
 	switch kind := byte(token.Kind()); kind {
 	case 'n':
@@ -134,21 +134,20 @@ func (e *execution) decodeJSON(decoder *jsontext.Decoder) lua.LValue {
 		number, _ := parseNumber(token.String())
 		return lua.LNumber(number)
 	case '[':
+		var elements []lua.LValue
 		e.chargeAllocation(tableBytes)
-		table := e.state.CreateTable(1, 0)
 		for element := e.decodeJSON(decoder); element != nil; element = e.decodeJSON(decoder) {
 			e.chargeAllocation(entryBytes)
-			table.Append(element)
+			elements = append(elements, element)
 		}
-		return table
+		return &table{array: elements}
 	case '{':
 		e.chargeAllocation(tableBytes)
-		table := e.state.CreateTable(0, 1)
+		created := &table{}
 		for name := e.decodeJSON(decoder); name != nil; name = e.decodeJSON(decoder) {
-			e.chargeAllocation(2 * entryBytes)
-			table.RawSet(name, e.decodeJSON(decoder))
+			e.storeRaw(created, name, e.decodeJSON(decoder))
 		}
-		return table
+		return created
 	}
 	return nil
 }

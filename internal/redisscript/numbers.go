@@ -11,10 +11,29 @@ import (
 
 const whitespace = " \t\n\v\f\r"
 
+// trimNumeral removes the whitespace around text. As in C, a zero byte ends the text.
+func trimNumeral(text string) string {
+	text, _, _ = strings.Cut(text, "\x00")
+	return strings.Trim(text, whitespace)
+}
+
+func cutSign(text string) (rest string, isNegative bool) {
+	if rest, isNegative = strings.CutPrefix(text, "-"); isNegative {
+		return rest, true
+	}
+	return strings.TrimPrefix(text, "+"), false
+}
+
 // parseNumber is Lua's conversion of a string, which is C's strtod.
 func parseNumber(text string) (float64, bool) {
-	if text = strings.Trim(text, whitespace); strings.ContainsAny(text, "xX") && !strings.ContainsAny(text, "pP") {
+	if text = trimNumeral(text); strings.ContainsAny(text, "xX") && !strings.ContainsAny(text, "pP") {
 		text += "p0"
+	}
+	if rest, isNegative := cutSign(text); strings.EqualFold(rest, "nan") {
+		if isNegative {
+			return math.Copysign(math.NaN(), -1), true
+		}
+		return math.NaN(), true
 	}
 	value, err := strconv.ParseFloat(text, 64)
 	return value, (err == nil || errors.Is(err, strconv.ErrRange)) && !strings.Contains(text, "_")
@@ -22,6 +41,9 @@ func parseNumber(text string) (float64, bool) {
 
 // formatNumber is Lua's conversion of a number, which is C's %.14g.
 func formatNumber(value float64) string {
+	if math.IsNaN(value) && math.Signbit(value) {
+		return "-nan"
+	}
 	return strings.ToLower(strings.TrimPrefix(strconv.FormatFloat(value, 'g', 14, 64), "+"))
 }
 
@@ -55,32 +77,4 @@ func convertToNumber(value lua.LValue) (number float64, ok bool) {
 		return float64(value), true
 	}
 	return 0, false
-}
-
-func (e *execution) checkString(position int) string {
-	text, ok := convertToString(e.state.Get(position))
-	if !ok {
-		e.state.TypeError(position, lua.LTString)
-	}
-	return text
-}
-
-func (e *execution) checkNumber(position int) float64 {
-	number, ok := convertToNumber(e.state.Get(position))
-	if !ok {
-		e.state.TypeError(position, lua.LTNumber)
-	}
-	return number
-}
-
-// checkInteger clamps the argument to 32 bits, so that sums and products of arguments cannot overflow.
-func (e *execution) checkInteger(position int) int {
-	return int(min(max(truncateNumber(e.checkNumber(position)), math.MinInt32), math.MaxInt32))
-}
-
-func (e *execution) getOptionalInteger(position, defaultValue int) int {
-	if e.state.Get(position) == lua.LNil {
-		return defaultValue
-	}
-	return e.checkInteger(position)
 }

@@ -97,7 +97,7 @@ func (m *matcher) cutItem(pattern string) (item, rest string) {
 		size++
 	}
 	if size > len(pattern) {
-		m.state.RaiseError("%s", "malformed pattern (ends with '%' or is missing ']')")
+		m.raiseError("%s", "malformed pattern (ends with '%' or is missing ']')")
 	}
 	return pattern[:size], pattern[size:]
 }
@@ -105,7 +105,7 @@ func (m *matcher) cutItem(pattern string) (item, rest string) {
 // matchAt returns the end of the match of pattern that starts at index, or noMatch.
 func (m *matcher) matchAt(index int, pattern string) int {
 	if m.depth++; m.depth > maxPatternDepth {
-		m.state.RaiseError("pattern too complex")
+		m.raiseError("pattern too complex")
 	}
 	for pattern != "" && index != noMatch {
 		m.checkCancellation()
@@ -168,7 +168,7 @@ func (m *matcher) matchRepetition(index int, item string, quantifier byte, rest 
 
 func (m *matcher) startCapture(started capture, rest string) int {
 	if len(m.captures) == maxCaptureCount {
-		m.state.RaiseError("too many captures")
+		m.raiseError("too many captures")
 	}
 	m.captures = append(m.captures, started)
 	end := m.matchAt(started.start, rest)
@@ -189,13 +189,13 @@ func (m *matcher) endCapture(index int, rest string) int {
 			return end
 		}
 	}
-	m.state.RaiseError("invalid pattern capture")
+	m.raiseError("invalid pattern capture")
 	return noMatch
 }
 
 func (m *matcher) matchBalanced(index int, pattern string) (end int, rest string) {
 	if len(pattern) < 2 {
-		m.state.RaiseError("unbalanced pattern")
+		m.raiseError("unbalanced pattern")
 	}
 	if !strings.HasPrefix(m.subject[index:], pattern[:1]) {
 		return noMatch, ""
@@ -215,7 +215,7 @@ func (m *matcher) matchBalanced(index int, pattern string) (end int, rest string
 
 func (m *matcher) matchFrontier(index int, pattern string) (end int, rest string) {
 	if !strings.HasPrefix(pattern, "[") {
-		m.state.RaiseError("%s", "missing '[' after '%f' in pattern")
+		m.raiseError("%s", "missing '[' after '%f' in pattern")
 	}
 	item, rest := m.cutItem(pattern)
 	var previous, current byte
@@ -231,7 +231,7 @@ func (m *matcher) matchFrontier(index int, pattern string) (end int, rest string
 
 func (m *matcher) getCapture(index int) lua.LValue {
 	if index < 0 || index >= len(m.captures) || m.captures[index].end == openCapture {
-		m.state.RaiseError("invalid capture index or unfinished capture")
+		m.raiseError("invalid capture index or unfinished capture")
 	}
 	selected := m.captures[index]
 	if selected.end == positionCapture {

@@ -31,19 +31,19 @@ var redisLibrary = newLibrary(map[string]builtin{
 	addConstant("LOG_NOTICE", lua.LNumber(2)).addConstant("LOG_WARNING", lua.LNumber(3))
 
 func getStringField(value lua.LValue, name string) (string, bool) {
-	table, isTable := value.(*lua.LTable)
+	source, isTable := value.(*table)
 	if !isTable {
 		return "", false
 	}
-	text, isString := table.RawGetString(name).(lua.LString)
+	text, isString := source.getValue(lua.LString(name)).(lua.LString)
 	return string(text), isString
 }
 
 func (e *execution) newReplyTable(field, text string) lua.LValue {
-	e.chargeAllocation(tableBytes + 2*entryBytes + len(text))
-	table := e.state.CreateTable(0, 1)
-	table.RawSetString(field, lua.LString(text))
-	return table
+	e.chargeAllocation(tableBytes + entryBytes + len(text))
+	created := newTable(0, 1)
+	created.setValue(lua.LString(field), lua.LString(text))
+	return created
 }
 
 func runErrorReply(e *execution) int {
@@ -56,7 +56,7 @@ func runErrorReply(e *execution) int {
 
 func runSetResp(e *execution) int {
 	if e.checkInteger(1) != 2 {
-		e.state.RaiseError("kvgate supports only redis.setresp(2)")
+		e.raiseError("kvgate supports only redis.setresp(2)")
 	}
 	return 0
 }
@@ -64,7 +64,7 @@ func runSetResp(e *execution) int {
 func runRedisCall(e *execution) int {
 	reply := e.callCommand()
 	if _, isError := getStringField(reply, "err"); isError {
-		e.state.Error(reply, 0)
+		e.raiseValue(reply)
 	}
 	return e.pushResults(reply)
 }
@@ -83,13 +83,13 @@ func formatArgumentNumber(value float64) string {
 }
 
 func (e *execution) callCommand() lua.LValue {
-	arguments := make([][]byte, e.state.GetTop())
+	arguments := make([][]byte, len(e.arguments))
 	if len(arguments) == 0 {
 		return e.newReplyTable("err", "ERR Please specify at least one argument for this call")
 	}
 	for index := range arguments {
 		var text string
-		switch argument := e.state.Get(index + 1).(type) {
+		switch argument := e.getArgument(index + 1).(type) {
 		case lua.LString:
 			text = string(argument)
 		case lua.LNumber:
@@ -128,7 +128,13 @@ func (e *execution) convertReply(readToken func() Token) lua.LValue {
 	case rediscmd.TypeNull:
 		return lua.LFalse
 	default:
-		return e.newSequence(token.ChildCount, func(int) lua.LValue { return e.convertReply(readToken) })
+		// Redis grows this table element by element, and its length after a later deletion depends on that.
+		e.chargeAllocation(tableBytes)
+		created := &table{}
+		for index := range token.ChildCount {
+			e.storeRaw(created, lua.LNumber(index+1), e.convertReply(readToken))
+		}
+		return created
 	}
 }
 
@@ -142,7 +148,7 @@ func (e *execution) appendReply(reply []byte, value lua.LValue, depth int) []byt
 		reply = rediscmd.AppendBulk(reply, string(value))
 	case lua.LNumber:
 		reply = rediscmd.AppendInteger(reply, truncateNumber(float64(value)))
-	case *lua.LTable:
+	case *table:
 		reply = e.appendTableReply(reply, value, depth)
 	default:
 		if value == lua.LTrue {
@@ -157,28 +163,25 @@ func (e *execution) appendReply(reply []byte, value lua.LValue, depth int) []byt
 	return reply
 }
 
-func (e *execution) appendTableReply(reply []byte, table *lua.LTable, depth int) []byte {
-	if message, isError := getStringField(table, "err"); isError {
+func (e *execution) appendTableReply(reply []byte, source *table, depth int) []byte {
+	if message, isError := getStringField(source, "err"); isError {
 		return rediscmd.AppendError(reply, message)
 	}
-	if status, isStatus := getStringField(table, "ok"); isStatus {
+	if status, isStatus := getStringField(source, "ok"); isStatus {
 		// AppendError replaces the line breaks.
 		extended := rediscmd.AppendError(reply, status)
 		extended[len(reply)] = rediscmd.TypeStatus
 		return extended
 	}
 	for _, name := range []string{"double", "map", "set", "big_number", "verbatim_string"} {
-		if table.RawGetString(name) != lua.LNil && table.RawGetInt(1) == lua.LNil {
+		if source.getValue(lua.LString(name)) != lua.LNil && source.getElement(1) == lua.LNil {
 			e.abort(fmt.Errorf("kvgate does not support a reply table with the field %q", name))
 		}
 	}
-	length := 0
-	for table.RawGetInt(length+1) != lua.LNil {
-		length++
-	}
+	length := source.countLeadingElements()
 	reply = rediscmd.AppendHeader(reply, rediscmd.TypeArray, length)
 	for index := range length {
-		reply = e.appendReply(reply, table.RawGetInt(index+1), depth+1)
+		reply = e.appendReply(reply, source.getElement(index+1), depth+1)
 	}
 	return reply
 }

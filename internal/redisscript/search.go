@@ -41,7 +41,7 @@ func (m *matcher) getStartIndex() int {
 func runFind(e *execution) int {
 	m, pattern := e.newMatcher()
 	index := m.getStartIndex()
-	if lua.LVAsBool(e.state.Get(4)) || !strings.ContainsAny(pattern, "^$*+?.([%-") {
+	if lua.LVAsBool(e.getArgument(4)) || !strings.ContainsAny(pattern, "^$*+?.([%-") {
 		if offset := strings.Index(m.subject[index:], pattern); offset >= 0 {
 			return e.pushResults(lua.LNumber(index+offset+1), lua.LNumber(index+offset+len(pattern)))
 		}
@@ -79,7 +79,7 @@ func runGMatch(e *execution) int {
 
 func runGSub(e *execution) int {
 	m, pattern := e.newMatcher()
-	e.state.CheckTypes(3, lua.LTString, lua.LTNumber, lua.LTTable, lua.LTFunction)
+	e.checkType(3, lua.LTString, lua.LTNumber, lua.LTTable, lua.LTFunction)
 	maxCount := e.getOptionalInteger(4, len(m.subject)+1)
 	if strings.HasPrefix(pattern, "^") {
 		maxCount = min(maxCount, 1)
@@ -92,7 +92,7 @@ func runGSub(e *execution) int {
 			break
 		}
 		e.writeString(&result, m.subject[copiedBytes:start])
-		m.writeReplacement(&result, e.state.Get(3), m.subject[start:end], m.listCaptures(start, end))
+		m.writeReplacement(&result, e.getArgument(3), m.subject[start:end], m.listCaptures(start, end))
 		copiedBytes, index = end, max(end, start+1)
 	}
 	e.writeString(&result, m.subject[copiedBytes:])
@@ -105,7 +105,7 @@ func (m *matcher) writeReplacement(result *strings.Builder, replacement lua.LVal
 		return
 	}
 	if replacement.Type() == lua.LTTable {
-		replacement = m.state.GetTable(replacement, captures[0])
+		replacement = m.loadValue(replacement, captures[0])
 	} else {
 		replacement = m.callFunction(replacement, captures...)
 	}
@@ -113,7 +113,7 @@ func (m *matcher) writeReplacement(result *strings.Builder, replacement lua.LVal
 	if lua.LVIsFalse(replacement) {
 		text = match
 	} else if !isText {
-		m.state.RaiseError("invalid replacement value (a %s)", replacement.Type())
+		m.raiseError("invalid replacement value (a %s)", replacement.Type())
 	}
 	m.writeString(result, text)
 }
@@ -126,7 +126,7 @@ func (m *matcher) expandTemplate(result *strings.Builder, template, match string
 		}
 		switch {
 		case rest == "" || matchesClass(rest[0], 'd') && int(rest[0]-'0') > len(captures):
-			m.state.RaiseError("invalid capture index")
+			m.raiseError("invalid capture index")
 		case rest[0] == '0':
 			m.writeString(result, match)
 		case matchesClass(rest[0], 'd'):

@@ -57,20 +57,20 @@ func runByte(e *execution) int {
 	first := e.getOptionalInteger(2, 1)
 	selected := sliceString(e.checkString(1), first, e.getOptionalInteger(3, first))
 	if len(selected) > maxResultCount {
-		e.state.RaiseError("string slice too long")
+		e.raiseError("string slice too long")
 	}
 	for _, character := range []byte(selected) {
-		e.state.Push(lua.LNumber(character))
+		e.pushValue(lua.LNumber(character))
 	}
 	return len(selected)
 }
 
 func runChar(e *execution) int {
-	content := make([]byte, e.state.GetTop())
+	content := make([]byte, len(e.arguments))
 	for index := range content {
 		code := e.checkInteger(index + 1)
 		if content[index] = byte(code); int(content[index]) != code {
-			e.state.ArgError(index+1, "invalid value")
+			e.raiseArgumentError(index+1, "invalid value")
 		}
 	}
 	return e.pushResults(e.newString(content))
@@ -96,7 +96,7 @@ func runFormat(e *execution) int {
 		}
 		directive := directivePattern.FindStringSubmatch(rest)
 		if directive == nil {
-			e.state.RaiseError("invalid option '%%%.8s' to 'format'", rest)
+			e.raiseError("invalid option '%%%.8s' to 'format'", rest)
 			return 0
 		}
 		if format = rest[len(directive[0]):]; directive[4] == "%" {

@@ -1,7 +1,6 @@
 package redisscript
 
 import (
-	"sort"
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
@@ -10,32 +9,30 @@ import (
 // maxResultCount is Lua's limit on the results of a library function.
 const maxResultCount = 8000
 
-var tableFunctions = map[string]builtin{
+var tableLibrary = newLibrary(map[string]builtin{
 	"concat": runTableConcat, "insert": runTableInsert, "remove": runTableRemove, "sort": runTableSort,
-}
+	"getn": func(e *execution) int { return e.pushResults(lua.LNumber(e.checkTable(1).getLength())) },
+})
 
 func runUnpack(e *execution) int {
-	table := e.state.CheckTable(1)
-	first, last := e.getOptionalInteger(2, 1), e.getOptionalInteger(3, table.Len())
+	source := e.checkTable(1)
+	first, last := e.getOptionalInteger(2, 1), e.getOptionalInteger(3, source.getLength())
 	if last-first >= maxResultCount {
-		e.state.RaiseError("too many results to unpack")
+		e.raiseError("too many results to unpack")
 	}
 	for index := first; index <= last; index++ {
-		e.state.Push(table.RawGet(lua.LNumber(index)))
+		e.pushValue(source.getElement(index))
 	}
 	return max(last-first+1, 0)
 }
 
 func runTableConcat(e *execution) int {
-	table, separator := e.state.CheckTable(1), ""
-	if e.state.Get(2) != lua.LNil {
-		separator = e.checkString(2)
-	}
+	source, separator := e.checkTable(1), e.getOptionalString(2, "")
 	var result strings.Builder
-	for index, last := e.getOptionalInteger(3, 1), e.getOptionalInteger(4, table.Len()); index <= last; index++ {
-		text, isText := convertToString(table.RawGet(lua.LNumber(index)))
+	for index, last := e.getOptionalInteger(3, 1), e.getOptionalInteger(4, source.getLength()); index <= last; index++ {
+		text, isText := convertToString(source.getElement(index))
 		if !isText {
-			e.state.RaiseError("invalid value at index %d in table for 'concat'", index)
+			e.raiseError("invalid value at index %d in table for 'concat'", index)
 		}
 		if e.writeString(&result, text); index < last {
 			e.writeString(&result, separator)
@@ -44,48 +41,131 @@ func runTableConcat(e *execution) int {
 	return e.pushResults(lua.LString(result.String()))
 }
 
+// moveElement charges for no value in the array: a move does not add one, and each hole would otherwise cost an entry.
+func (e *execution) moveElement(target *table, from, to int) {
+	if value := target.getElement(from); to > 0 && to <= len(target.array) {
+		target.array[to-1] = value
+	} else {
+		e.storeRaw(target, lua.LNumber(to), value)
+	}
+}
+
 func runTableInsert(e *execution) int {
-	table := e.state.CheckTable(1)
-	end := table.Len() + 1
+	target := e.checkTable(1)
+	end := target.getLength() + 1
 	position := end
-	if e.state.GetTop() == 3 {
+	if len(e.arguments) == 3 {
 		position = e.checkInteger(2)
-	} else if e.state.GetTop() != 2 {
-		e.state.RaiseError("wrong number of arguments to 'insert'")
+	} else if len(e.arguments) != 2 {
+		e.raiseError("wrong number of arguments to 'insert'")
 	}
-	for index := end; index > position; index-- {
-		e.checkCancellation()
-		e.storeRaw(table, lua.LNumber(index), table.RawGet(lua.LNumber(index-1)))
+	if position < end {
+		e.storeRaw(target, lua.LNumber(end), target.getElement(end-1))
 	}
-	e.storeRaw(table, lua.LNumber(position), e.state.Get(-1))
+	for index := end - 1; index > position; index-- {
+		e.moveElement(target, index-1, index)
+	}
+	e.storeRaw(target, lua.LNumber(position), e.getArgument(len(e.arguments)))
 	return 0
 }
 
 func runTableRemove(e *execution) int {
-	table := e.state.CheckTable(1)
-	length := table.Len()
+	target := e.checkTable(1)
+	length := target.getLength()
 	position := e.getOptionalInteger(2, length)
 	if position < 1 || position > length {
 		return 0
 	}
-	return e.pushResults(table.Remove(position))
+	removed := target.getElement(position)
+	for index := position; index < length; index++ {
+		e.moveElement(target, index+1, index)
+	}
+	e.storeRaw(target, lua.LNumber(length), lua.LNil)
+	return e.pushResults(removed)
 }
 
 func runTableSort(e *execution) int {
-	table, isLess := e.state.CheckTable(1), e.state.OptFunction(2, nil)
-	e.chargeAllocation(table.Len() * arraySlotBytes)
-	values := make([]lua.LValue, table.Len())
-	for index := range values {
-		values[index] = table.RawGetInt(index + 1)
+	s := sorter{execution: e, target: e.checkTable(1), comparator: e.getArgument(2)}
+	if s.comparator != lua.LNil {
+		e.checkType(2, lua.LTFunction)
 	}
-	sort.Slice(values, func(left, right int) bool {
-		if e.checkCancellation(); isLess == nil {
-			return e.state.LessThan(values[left], values[right])
-		}
-		return lua.LVAsBool(e.callFunction(isLess, values[left], values[right]))
-	})
-	for index, value := range values {
-		table.RawSetInt(index+1, value)
-	}
+	s.sortRange(1, s.target.getLength())
 	return 0
+}
+
+// A sorter compares and swaps in the order of Lua 5.1's quicksort. The sort is not stable, so another would order equal elements differently.
+type sorter struct {
+	*execution
+	target     *table
+	comparator lua.LValue
+}
+
+func (s sorter) isBefore(left, right lua.LValue) bool {
+	if s.checkCancellation(); s.comparator == lua.LNil {
+		return s.isLess(left, right)
+	}
+	return lua.LVAsBool(s.callFunction(s.comparator, left, right))
+}
+
+func (s sorter) swapElements(first, second int) {
+	firstValue, secondValue := s.target.getElement(first), s.target.getElement(second)
+	s.storeRaw(s.target, lua.LNumber(first), secondValue)
+	s.storeRaw(s.target, lua.LNumber(second), firstValue)
+}
+
+// orderPair reports whether it has swapped the elements.
+func (s sorter) orderPair(lower, upper int) bool {
+	isReversed := s.isBefore(s.target.getElement(upper), s.target.getElement(lower))
+	if isReversed {
+		s.swapElements(lower, upper)
+	}
+	return isReversed
+}
+
+// sortRange includes both bounds. It recurses only into the smaller part.
+func (s sorter) sortRange(first, last int) {
+	for first < last {
+		if s.orderPair(first, last); last-first == 1 {
+			return
+		}
+		middle := (first + last) / 2
+		if !s.orderPair(first, middle) {
+			s.orderPair(middle, last)
+		}
+		if last-first == 2 {
+			return
+		}
+		if pivot := s.partitionRange(first, middle, last); pivot-first < last-pivot {
+			s.sortRange(first, pivot-1)
+			first = pivot + 1
+		} else {
+			s.sortRange(pivot+1, last)
+			last = pivot - 1
+		}
+	}
+}
+
+// partitionRange requires that the three elements are in order. It returns the new index of the middle one.
+func (s sorter) partitionRange(first, middle, last int) int {
+	pivot := s.target.getElement(middle)
+	s.swapElements(middle, last-1)
+	for lower, upper := first+1, last-2; ; lower, upper = lower+1, upper-1 {
+		for ; s.isBefore(s.target.getElement(lower), pivot); lower++ {
+			s.checkOrder(lower <= last)
+		}
+		for ; s.isBefore(pivot, s.target.getElement(upper)); upper-- {
+			s.checkOrder(upper >= first)
+		}
+		if upper < lower {
+			s.swapElements(last-1, lower)
+			return lower
+		}
+		s.swapElements(lower, upper)
+	}
+}
+
+func (s sorter) checkOrder(isInRange bool) {
+	if !isInRange {
+		s.raiseError("invalid order function for sorting")
+	}
 }

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ type scriptJob struct {
 	isTransaction bool
 	watches       []rediscmd.Condition
 	requestID     []byte
+	// randomSeed is the same for each run, so that a rerun reads the rows that are cached.
+	randomSeed uint64
 
 	// These fields belong to the scheduler from submitJob until done is closed.
 	shedder  shedder
@@ -91,6 +94,7 @@ func (s *session) addJob(partitionKey []byte, job *scriptJob) {
 	if partitionKey == nil {
 		job.requestID = nil
 	}
+	job.randomSeed = rand.Uint64()
 	s.pending = append(s.pending, call{partitionKey: partitionKey, commands: job.commands, flags: wire.RedisWrites | wire.RedisTransaction, requestID: job.requestID, job: job})
 }
 

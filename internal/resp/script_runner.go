@@ -83,7 +83,7 @@ func (r *scriptRunner) runJob(job *scriptJob) (replies []byte, err error) {
 		if command := rediscmd.FindCommand(arguments[0]); command != nil {
 			reply, err = r.runCommand(command, arguments)
 		} else {
-			reply, err = r.runScript(scripts[0], arguments)
+			reply, err = r.runScript(scripts[0], arguments, job.randomSeed+uint64(commandCount))
 			scripts = scripts[1:]
 		}
 		if err != nil {
@@ -114,7 +114,7 @@ func (r *scriptRunner) runCommand(command *rediscmd.Command, arguments [][]byte)
 	return reply, nil
 }
 
-func (r *scriptRunner) runScript(script *redisscript.Script, arguments [][]byte) ([]byte, error) {
+func (r *scriptRunner) runScript(script *redisscript.Script, arguments [][]byte, randomSeed uint64) ([]byte, error) {
 	if script == nil {
 		return encodeError(messageNoScript), nil
 	}
@@ -124,6 +124,7 @@ func (r *scriptRunner) runScript(script *redisscript.Script, arguments [][]byte)
 	isReadOnly := bytes.HasSuffix(arguments[0], []byte("_ro"))
 	return script.Run(redisscript.Invocation{
 		Keys: arguments[firstKeyIndex:][:keyCount], Arguments: arguments[firstKeyIndex:][keyCount:], Reserve: charge.TryAdd, TimeLimit: r.timeLimit,
+		RandomSeed: randomSeed,
 		Call: func(arguments [][]byte) (func() redisscript.Token, error) {
 			reply, err := r.handleCall(arguments, isReadOnly)
 			return func() redisscript.Token {
