@@ -42,3 +42,5 @@ gopher-lua is Lua 5.1 without cgo. It has no allocator hook, `t[6e7] = 1` alloca
 interrupted. So the syntax tree is rewritten to charge allocations, and the matcher is ours. Its source also differs from Lua where results matter: it reads `"010"`
 as octal and formats numbers with Go's rules. `PCall` itself panics on a stack overflow in a tail call, which the test of the limits found.
 A worker process with a memory limit would need none of the charging, but would add a round trip to each `redis.call`.
+
+The rewriting did not last: gopher-lua's compiler gave wrong results, and [an evaluator](bug-lua-and-keeps-old-value.md) replaced it.

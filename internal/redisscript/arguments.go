@@ -23,6 +23,13 @@ func (e *execution) checkAny(position int) lua.LValue {
 	return e.arguments[position-1]
 }
 
+func (e *execution) checkOnlyArgument() lua.LValue {
+	if len(e.arguments) != 1 {
+		e.raiseError("got %d arguments, expected 1", len(e.arguments))
+	}
+	return e.arguments[0]
+}
+
 func (e *execution) checkType(position int, expected ...lua.LValueType) lua.LValue {
 	if actual := e.getArgument(position).Type(); !slices.Contains(expected, actual) {
 		e.raiseArgumentError(position, expected[0].String()+" expected, got "+actual.String())
@@ -30,8 +37,9 @@ func (e *execution) checkType(position int, expected ...lua.LValueType) lua.LVal
 	return e.checkAny(position)
 }
 
-func (e *execution) checkTable(position int) *table {
-	return e.checkType(position, lua.LTTable).(*table)
+// checkTable returns the first argument.
+func (e *execution) checkTable() *table {
+	return e.checkType(1, lua.LTTable).(*table)
 }
 
 func (e *execution) checkString(position int) string {
@@ -40,6 +48,8 @@ func (e *execution) checkString(position int) string {
 }
 
 func (e *execution) checkNumber(position int) float64 {
+	// A builtin can have thousands of arguments, each a long numeral.
+	e.checkCancellation()
 	number, ok := convertToNumber(e.getArgument(position))
 	if !ok {
 		e.checkType(position, lua.LTNumber)
@@ -47,9 +57,21 @@ func (e *execution) checkNumber(position int) float64 {
 	return number
 }
 
-// checkInteger clamps the argument to 32 bits, so that sums and products of arguments cannot overflow.
+// checkInteger converts the argument to C's int.
 func (e *execution) checkInteger(position int) int {
+	return int(int32(truncateNumber(e.checkNumber(position))))
+}
+
+// checkOffset returns an offset or count of bytes. It clamps that to 32 bits, so that sums and products cannot overflow.
+func (e *execution) checkOffset(position int) int {
 	return int(min(max(truncateNumber(e.checkNumber(position)), math.MinInt32), math.MaxInt32))
+}
+
+func (e *execution) getOptionalOffset(position, defaultValue int) int {
+	if e.getArgument(position) == lua.LNil {
+		return defaultValue
+	}
+	return e.checkOffset(position)
 }
 
 func (e *execution) getOptionalInteger(position, defaultValue int) int {

@@ -27,10 +27,10 @@ func (l library) addConstant(name string, value lua.LValue) library {
 var baseLibrary = newLibrary(map[string]builtin{
 	"assert": runAssert, "error": runError, "pcall": runPCall, "xpcall": runXPCall, "getmetatable": runGetMetatable, "setmetatable": runSetMetatable,
 	"rawset": runRawSet, "next": runNext, "select": runSelect, "tonumber": runToNumber, "tostring": runToString, "unpack": runUnpack,
-	"ipairs":   func(e *execution) int { return e.pushResults(elementIterator, e.checkTable(1), lua.LNumber(0)) },
-	"pairs":    func(e *execution) int { return e.pushResults(pairIterator, e.checkTable(1), lua.LNil) },
+	"ipairs":   func(e *execution) int { return e.pushResults(elementIterator, e.checkTable(), lua.LNumber(0)) },
+	"pairs":    func(e *execution) int { return e.pushResults(pairIterator, e.checkTable(), lua.LNil) },
 	"rawequal": func(e *execution) int { return e.pushResults(lua.LBool(e.checkAny(1) == e.checkAny(2))) },
-	"rawget":   func(e *execution) int { return e.pushResults(e.checkTable(1).getValue(e.checkAny(2))) },
+	"rawget":   func(e *execution) int { return e.pushResults(e.checkTable().getValue(e.checkAny(2))) },
 	"type":     func(e *execution) int { return e.pushResults(lua.LString(e.checkAny(1).Type().String())) },
 }).addConstant("_VERSION", lua.LString(lua.LuaVersion))
 
@@ -88,7 +88,7 @@ func loadGlobal(e *execution) int {
 }
 
 func runNext(e *execution) int {
-	key, value := e.checkTable(1).getNext(e.getArgument(2))
+	key, value := e.checkTable().getNext(e.getArgument(2))
 	switch key {
 	case nil:
 		e.raiseError("invalid key to 'next'")
@@ -100,7 +100,7 @@ func runNext(e *execution) int {
 
 func runNextElement(e *execution) int {
 	index := e.checkInteger(2) + 1
-	if value := e.checkTable(1).getElement(index); value != lua.LNil {
+	if value := e.checkTable().getElement(index); value != lua.LNil {
 		return e.pushResults(lua.LNumber(index), value)
 	}
 	return 0
@@ -122,7 +122,7 @@ func runSelect(e *execution) int {
 }
 
 func runRawSet(e *execution) int {
-	e.storeRaw(e.checkTable(1), e.checkAny(2), e.checkAny(3))
+	e.storeRaw(e.checkTable(), e.checkAny(2), e.checkAny(3))
 	return e.pushResults(e.getArgument(1))
 }
 
@@ -135,7 +135,7 @@ func runGetMetatable(e *execution) int {
 }
 
 func runSetMetatable(e *execution) int {
-	subject, metatable := e.checkTable(1), e.checkType(2, lua.LTTable, lua.LTNil)
+	subject, metatable := e.checkTable(), e.checkType(2, lua.LTTable, lua.LTNil)
 	if e.findHandler(subject, "__metatable") != lua.LNil {
 		e.raiseError("cannot change a protected metatable")
 	}

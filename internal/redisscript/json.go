@@ -33,7 +33,7 @@ var jsonReplacer = func() *strings.Replacer {
 
 func runJSONEncode(e *execution) int {
 	var result strings.Builder
-	e.encodeJSON(&result, e.checkAny(1), 1)
+	e.encodeJSON(&result, e.checkOnlyArgument(), 1)
 	return e.pushResults(lua.LString(result.String()))
 }
 
@@ -104,6 +104,7 @@ func (e *execution) encodeJSONTable(result *strings.Builder, source *table, dept
 }
 
 func runJSONDecode(e *execution) int {
+	e.checkOnlyArgument()
 	text := e.checkString(1)
 	e.chargeAllocation(len(text))
 	decoder := jsontext.NewDecoder(strings.NewReader(text), jsontext.AllowDuplicateNames(true))
@@ -134,13 +135,12 @@ func (e *execution) decodeJSON(decoder *jsontext.Decoder) lua.LValue {
 		number, _ := parseNumber(token.String())
 		return lua.LNumber(number)
 	case '[':
-		var elements []lua.LValue
 		e.chargeAllocation(tableBytes)
-		for element := e.decodeJSON(decoder); element != nil; element = e.decodeJSON(decoder) {
-			e.chargeAllocation(entryBytes)
-			elements = append(elements, element)
+		created := &table{}
+		for index, element := 1, e.decodeJSON(decoder); element != nil; index, element = index+1, e.decodeJSON(decoder) {
+			e.storeRaw(created, lua.LNumber(index), element)
 		}
-		return &table{array: elements}
+		return created
 	case '{':
 		e.chargeAllocation(tableBytes)
 		created := &table{}

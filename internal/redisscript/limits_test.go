@@ -75,7 +75,7 @@ func TestTimeLimitInterruptsScript(t *testing.T) {
 	for _, source := range []string{
 		"while true do end",
 		"while true do pcall(function() while true do end end) end",
-		"local function f() return xpcall(f, f) end while true do f() end",
+		"local depth = 0 local function f() if depth < 100 then depth = depth + 1 xpcall(f, f) depth = depth - 1 end error() end while true do pcall(f) end",
 		"local function f() return f() end f()",
 		"string.find(('a'):rep(100), ('a*'):rep(30) .. 'b')",
 		"string.find(('('):rep(1e6), '%b()')",

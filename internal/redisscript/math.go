@@ -57,7 +57,6 @@ func newExtremum(isBetter func(candidate, best float64) bool) builtin {
 	return func(e *execution) int {
 		best := e.checkNumber(1)
 		for position := 2; position <= len(e.arguments); position++ {
-			e.checkCancellation()
 			if candidate := e.checkNumber(position); isBetter(candidate, best) {
 				best = candidate
 			}

@@ -11,10 +11,14 @@ import (
 
 const whitespace = " \t\n\v\f\r"
 
-// trimNumeral removes the whitespace around text. As in C, a zero byte ends the text.
-func trimNumeral(text string) string {
+// cutAtZeroByte returns the part of text that a C function reads.
+func cutAtZeroByte(text string) string {
 	text, _, _ = strings.Cut(text, "\x00")
-	return strings.Trim(text, whitespace)
+	return text
+}
+
+func trimNumeral(text string) string {
+	return strings.Trim(cutAtZeroByte(text), whitespace)
 }
 
 func cutSign(text string) (rest string, isNegative bool) {

@@ -19,9 +19,9 @@ var errReplyLimit = fmt.Errorf("its reply exceeds the limit of %d bytes or %d le
 var redisLibrary = newLibrary(map[string]builtin{
 	"call":         runRedisCall,
 	"pcall":        func(e *execution) int { return e.pushResults(e.callCommand()) },
-	"error_reply":  runErrorReply,
-	"status_reply": func(e *execution) int { return e.pushResults(e.newReplyTable("ok", e.checkString(1))) },
-	"sha1hex":      func(e *execution) int { return e.pushResults(lua.LString(ComputeSHA1([]byte(e.checkString(1))))) },
+	"error_reply":  newReplyBuilder("err", normalizeErrorMessage),
+	"status_reply": newReplyBuilder("ok", func(status string) string { return status }),
+	"sha1hex":      runSHA1Hex,
 	"setresp":      runSetResp,
 	// Only the effects of a script are ever replicated.
 	"replicate_commands": func(e *execution) int { return e.pushResults(lua.LTrue) },
@@ -46,12 +46,28 @@ func (e *execution) newReplyTable(field, text string) lua.LValue {
 	return created
 }
 
-func runErrorReply(e *execution) int {
-	message := strings.Trim(strings.TrimPrefix(e.checkString(1), "-"), "\r\n")
-	if !strings.Contains(message, " ") {
-		message = "ERR " + message
+// newReplyBuilder returns redis.error_reply or redis.status_reply, which return their own errors instead of raising them.
+func newReplyBuilder(field string, normalize func(string) string) builtin {
+	return func(e *execution) int {
+		if text, isString := e.getArgument(1).(lua.LString); isString && len(e.arguments) == 1 {
+			return e.pushResults(e.newReplyTable(field, normalize(string(text))))
+		}
+		return e.pushResults(e.newReplyTable("err", "ERR wrong number or type of arguments"))
 	}
-	return e.pushResults(e.newReplyTable("err", message))
+}
+
+func normalizeErrorMessage(message string) string {
+	message = strings.Trim(strings.TrimPrefix(cutAtZeroByte(message), "-"), "\r\n")
+	if !strings.Contains(message, " ") {
+		return "ERR " + message
+	}
+	return message
+}
+
+// runSHA1Hex takes any value that is not text as the empty string, as Redis does.
+func runSHA1Hex(e *execution) int {
+	text, _ := convertToString(e.checkOnlyArgument())
+	return e.pushResults(lua.LString(ComputeSHA1([]byte(text))))
 }
 
 func runSetResp(e *execution) int {
@@ -128,13 +144,7 @@ func (e *execution) convertReply(readToken func() Token) lua.LValue {
 	case rediscmd.TypeNull:
 		return lua.LFalse
 	default:
-		// Redis grows this table element by element, and its length after a later deletion depends on that.
-		e.chargeAllocation(tableBytes)
-		created := &table{}
-		for index := range token.ChildCount {
-			e.storeRaw(created, lua.LNumber(index+1), e.convertReply(readToken))
-		}
-		return created
+		return e.newSequence(token.ChildCount, func(int) lua.LValue { return e.convertReply(readToken) })
 	}
 }
 

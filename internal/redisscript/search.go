@@ -35,7 +35,7 @@ func (m *matcher) listCaptures(start, end int) (values []lua.LValue) {
 }
 
 func (m *matcher) getStartIndex() int {
-	return min(max(resolvePosition(m.getOptionalInteger(3, 1), m.subject)-1, 0), len(m.subject))
+	return min(max(resolvePosition(m.getOptionalOffset(3, 1), m.subject)-1, 0), len(m.subject))
 }
 
 func runFind(e *execution) int {

@@ -1,10 +1,7 @@
 package redisscript
 
 import (
-	"fmt"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
@@ -50,12 +47,12 @@ func sliceString(text string, first, last int) string {
 }
 
 func runSub(e *execution) int {
-	return e.pushResults(lua.LString(sliceString(e.checkString(1), e.checkInteger(2), e.getOptionalInteger(3, -1))))
+	return e.pushResults(lua.LString(sliceString(e.checkString(1), e.checkOffset(2), e.getOptionalOffset(3, -1))))
 }
 
 func runByte(e *execution) int {
-	first := e.getOptionalInteger(2, 1)
-	selected := sliceString(e.checkString(1), first, e.getOptionalInteger(3, first))
+	first := e.getOptionalOffset(2, 1)
+	selected := sliceString(e.checkString(1), first, e.getOptionalOffset(3, first))
 	if len(selected) > maxResultCount {
 		e.raiseError("string slice too long")
 	}
@@ -77,70 +74,9 @@ func runChar(e *execution) int {
 }
 
 func runRep(e *execution) int {
-	text, count := e.checkString(1), max(e.checkInteger(2), 0)
+	text, count := e.checkString(1), max(e.checkOffset(2), 0)
 	e.chargeAllocation(len(text) * count)
 	return e.pushResults(lua.LString(strings.Repeat(text, count)))
-}
-
-// directivePattern matches the flags, width, precision and conversion after a percent sign.
-var directivePattern = regexp.MustCompile(`^([-+ #0]{0,5})(\d{0,2})(\.\d{0,2})?([cdiouxXeEfgGqs%])`)
-
-var quoteReplacer = strings.NewReplacer(`"`, `\"`, `\`, `\\`, "\n", "\\\n", "\r", `\r`, "\x00", `\000`)
-
-func runFormat(e *execution) int {
-	var result strings.Builder
-	for format, position := e.checkString(1), 1; ; {
-		literal, rest, found := strings.Cut(format, "%")
-		if e.writeString(&result, literal); !found {
-			return e.pushResults(lua.LString(result.String()))
-		}
-		directive := directivePattern.FindStringSubmatch(rest)
-		if directive == nil {
-			e.raiseError("invalid option '%%%.8s' to 'format'", rest)
-			return 0
-		}
-		if format = rest[len(directive[0]):]; directive[4] == "%" {
-			e.writeString(&result, "%")
-			continue
-		}
-		position++
-		e.writeString(&result, e.formatArgument(position, directive[1], directive[2], directive[3], directive[4]))
-	}
-}
-
-func (e *execution) formatArgument(position int, flags, width, precision, conversion string) string {
-	var text string
-	switch prefix := "%" + flags + width + precision; conversion {
-	case "d", "i":
-		return fmt.Sprintf(prefix+"d", truncateNumber(e.checkNumber(position)))
-	case "o", "u", "x", "X":
-		return fmt.Sprintf(prefix+strings.Replace(conversion, "u", "d", 1), uint64(truncateNumber(e.checkNumber(position))))
-	case "q":
-		return `"` + e.escapeString(quoteReplacer, e.checkString(position)) + `"`
-	case "c":
-		text = string([]byte{byte(e.checkInteger(position))})
-	case "s":
-		// Package fmt counts runes, and C counts bytes.
-		if text = e.checkString(position); precision != "" {
-			maxBytes, _ := strconv.Atoi(precision[1:])
-			text = text[:min(len(text), maxBytes)]
-		}
-	default:
-		number := e.checkNumber(position)
-		if precision == "" {
-			prefix += ".6"
-		}
-		if isFinite(number) {
-			return fmt.Sprintf(prefix+conversion, number)
-		}
-		text = formatNumber(number)
-	}
-	minBytes, _ := strconv.Atoi(width)
-	padding := strings.Repeat(" ", max(minBytes-len(text), 0))
-	if strings.Contains(flags, "-") {
-		return text + padding
-	}
-	return padding + text
 }
 
 // escapeString charges in chunks, because replacer can make text several times as long. It must replace single bytes.

@@ -11,11 +11,11 @@ const maxResultCount = 8000
 
 var tableLibrary = newLibrary(map[string]builtin{
 	"concat": runTableConcat, "insert": runTableInsert, "remove": runTableRemove, "sort": runTableSort,
-	"getn": func(e *execution) int { return e.pushResults(lua.LNumber(e.checkTable(1).getLength())) },
+	"getn": func(e *execution) int { return e.pushResults(lua.LNumber(e.checkTable().getLength())) },
 })
 
 func runUnpack(e *execution) int {
-	source := e.checkTable(1)
+	source := e.checkTable()
 	first, last := e.getOptionalInteger(2, 1), e.getOptionalInteger(3, source.getLength())
 	if last-first >= maxResultCount {
 		e.raiseError("too many results to unpack")
@@ -27,7 +27,7 @@ func runUnpack(e *execution) int {
 }
 
 func runTableConcat(e *execution) int {
-	source, separator := e.checkTable(1), e.getOptionalString(2, "")
+	source, separator := e.checkTable(), e.getOptionalString(2, "")
 	var result strings.Builder
 	for index, last := e.getOptionalInteger(3, 1), e.getOptionalInteger(4, source.getLength()); index <= last; index++ {
 		text, isText := convertToString(source.getElement(index))
@@ -41,17 +41,8 @@ func runTableConcat(e *execution) int {
 	return e.pushResults(lua.LString(result.String()))
 }
 
-// moveElement charges for no value in the array: a move does not add one, and each hole would otherwise cost an entry.
-func (e *execution) moveElement(target *table, from, to int) {
-	if value := target.getElement(from); to > 0 && to <= len(target.array) {
-		target.array[to-1] = value
-	} else {
-		e.storeRaw(target, lua.LNumber(to), value)
-	}
-}
-
 func runTableInsert(e *execution) int {
-	target := e.checkTable(1)
+	target := e.checkTable()
 	end := target.getLength() + 1
 	position := end
 	if len(e.arguments) == 3 {
@@ -59,33 +50,39 @@ func runTableInsert(e *execution) int {
 	} else if len(e.arguments) != 2 {
 		e.raiseError("wrong number of arguments to 'insert'")
 	}
-	if position < end {
-		e.storeRaw(target, lua.LNumber(end), target.getElement(end-1))
-	}
-	for index := end - 1; index > position; index-- {
-		e.moveElement(target, index-1, index)
+	for index, first := end, max(position, 1); index > position; index-- {
+		// The store at end is the one that charges for the added element.
+		if first < index && index < end && index <= len(target.array) {
+			copy(target.array[first:index], target.array[first-1:])
+			index = first + 1
+		} else {
+			e.storeRaw(target, lua.LNumber(index), target.getElement(index-1))
+		}
 	}
 	e.storeRaw(target, lua.LNumber(position), e.getArgument(len(e.arguments)))
 	return 0
 }
 
 func runTableRemove(e *execution) int {
-	target := e.checkTable(1)
+	target := e.checkTable()
 	length := target.getLength()
 	position := e.getOptionalInteger(2, length)
 	if position < 1 || position > length {
 		return 0
 	}
 	removed := target.getElement(position)
-	for index := position; index < length; index++ {
-		e.moveElement(target, index+1, index)
+	if last := min(length, len(target.array)); position < last {
+		position += copy(target.array[position-1:], target.array[position:last])
+	}
+	for ; position < length; position++ {
+		e.storeRaw(target, lua.LNumber(position), target.getElement(position+1))
 	}
 	e.storeRaw(target, lua.LNumber(length), lua.LNil)
 	return e.pushResults(removed)
 }
 
 func runTableSort(e *execution) int {
-	s := sorter{execution: e, target: e.checkTable(1), comparator: e.getArgument(2)}
+	s := sorter{execution: e, target: e.checkTable(), comparator: e.getArgument(2)}
 	if s.comparator != lua.LNil {
 		e.checkType(2, lua.LTFunction)
 	}
