@@ -111,7 +111,7 @@ func (s *session) submitOutput() {
 
 // tryStartSegment passes the workspace, with its output and pending calls, to a new segment if there is memory for one.
 func (s *session) tryStartSegment() bool {
-	sizeBytes := int64(segmentOverheadBytes + len(s.output))
+	sizeBytes := int64(segmentOverheadBytes + len(s.output) + s.pendingScripts.sourceBytes)
 	for index := range s.pending {
 		sizeBytes += int64(callOverheadBytes + len(s.pending[index].commands) + len(s.pending[index].reply))
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/rediscmd"
-	"github.com/kiwave/kvgate/internal/redisscript"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -17,7 +16,7 @@ var queuedReply = rediscmd.AppendStatus(nil, "QUEUED")
 type transaction struct {
 	partitionKey  []byte
 	commands      []byte
-	scripts       []*redisscript.Script
+	scripts       []*loadedScript
 	flags         wire.RedisFlags
 	argumentCount int
 	scriptBytes   int
@@ -70,12 +69,12 @@ func (t *transaction) add(flags wire.RedisFlags, arguments [][]byte) string {
 }
 
 // addScript must precede the add of each EVALSHA. script may be nil.
-func (t *transaction) addScript(script *redisscript.Script) {
+func (t *transaction) addScript(script *loadedScript) {
 	if t.isDoomed {
 		return
 	}
 	if script != nil && !slices.Contains(t.scripts, script) {
-		t.scriptBytes += script.SizeBytes
+		t.scriptBytes += len(script.source)
 	}
 	t.scripts = append(t.scripts, script)
 }
