@@ -8,7 +8,6 @@ import (
 
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/rediscmd"
-	"github.com/kiwave/kvgate/internal/redisscript"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -16,6 +15,8 @@ const (
 	messageNoScript = "NOSCRIPT No matching script. Please use EVAL."
 	// firstKeyIndex is the index of the first key in the arguments of EVAL.
 	firstKeyIndex = 3
+	// maxPendingSourceBytes is the size of their distinct scripts past which a session executes its pending calls.
+	maxPendingSourceBytes = 256 << 10
 )
 
 // evalNames maps each form of EVAL to the name that it has in scriptJob.commands.
@@ -25,7 +26,7 @@ var evalNames = map[string]string{"eval": "evalsha", "evalsha": "evalsha", "eval
 type scriptJob struct {
 	// commands has one of scripts for each EVALSHA in it. A script is nil if it is not loaded.
 	commands      []byte
-	scripts       []*redisscript.Script
+	scripts       []*loadedScript
 	isTransaction bool
 	watches       []rediscmd.Condition
 	requestID     []byte
@@ -50,7 +51,7 @@ func (s *session) runEval(arguments [][]byte) {
 // dispatchScript handles a command of evalNames with a valid arity. requestID may be nil.
 func (s *session) dispatchScript(arguments [][]byte, requestID []byte) {
 	partitionKey, message := findScriptPartition(arguments)
-	var script *redisscript.Script
+	var script *loadedScript
 	if bytes.HasPrefix(arguments[0], []byte("evalsha")) {
 		// The request's digest must not depend on whether this sidecar has the script.
 		arguments[1] = bytes.ToLower(arguments[1])
@@ -60,7 +61,7 @@ func (s *session) dispatchScript(arguments [][]byte, requestID []byte) {
 	}
 	// EVAL and EVALSHA of one script are the same request.
 	if arguments[0] = []byte(evalNames[string(arguments[0])]); script != nil {
-		arguments[1] = []byte(script.SHA1)
+		arguments[1] = []byte(script.sha1)
 	}
 	switch {
 	case message != "":
@@ -72,7 +73,7 @@ func (s *session) dispatchScript(arguments [][]byte, requestID []byte) {
 	case script == nil:
 		s.reject(messageNoScript)
 	default:
-		s.addJob(bytes.Clone(partitionKey), &scriptJob{commands: rediscmd.AppendCommand(nil, arguments), scripts: []*redisscript.Script{script}, requestID: requestID})
+		s.addJob(bytes.Clone(partitionKey), &scriptJob{commands: rediscmd.AppendCommand(nil, arguments), scripts: []*loadedScript{script}, requestID: requestID})
 	}
 }
 
@@ -96,6 +97,27 @@ func (s *session) addJob(partitionKey []byte, job *scriptJob) {
 	}
 	job.randomSeed = rand.Uint64()
 	s.pending = append(s.pending, call{partitionKey: partitionKey, commands: job.commands, flags: wire.RedisWrites | wire.RedisTransaction, requestID: job.requestID, job: job})
+	if s.pendingScripts.addScripts(job.scripts); s.pendingScripts.sourceBytes > maxPendingSourceBytes {
+		s.flushPending()
+	}
+}
+
+// A scriptSet measures the sources that calls keep in memory, which an EVALSHA does not contain. The zero value is empty.
+type scriptSet struct {
+	members     map[*loadedScript]bool
+	sourceBytes int
+}
+
+// addScripts skips nil.
+func (s *scriptSet) addScripts(scripts []*loadedScript) {
+	if s.members == nil {
+		s.members = map[*loadedScript]bool{}
+	}
+	for _, script := range scripts {
+		if script != nil && !s.members[script] {
+			s.members[script], s.sourceBytes = true, s.sourceBytes+len(script.source)
+		}
+	}
 }
 
 // executeOperationsAndJobs is executeOperations for p.groups, except that a job runs in place of its group's operation.

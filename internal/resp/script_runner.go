@@ -14,6 +14,9 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
+// draftChargeStepBytes is the least growth of a draft that is charged for.
+const draftChargeStepBytes = 16 << 10
+
 var errForeignKey = errors.New("is not in the partition of the script's keys; declare each key, and give them one hash tag")
 
 // A resultError interrupts a script with the failure of an operation.
@@ -27,6 +30,8 @@ func (b *scriptBatch) draftCommit() (commit *rediscmd.Commit, jobCount int, fail
 		return nil, 0, replyMemoryRefusal
 	}
 	runner := &scriptRunner{scriptBatch: b, draft: b.reads.StartDraft(), deadline: b.jobs[0].deadline, timeLimit: min(b.jobs[0].shedder.server.options.Timeout/2, time.Second)}
+	runner.draftCharge = ledger.Charge{Pool: b.charge.Pool, Peer: b.charge.Peer}
+	defer runner.draftCharge.Release()
 	replies, err := runner.runJob(b.jobs[0])
 	if commit, jobCount = runner.draft.BuildCommit(), 1; err != nil {
 		return commit, jobCount, convertInterruption(commit, err)
@@ -68,6 +73,8 @@ func convertInterruption(commit *rediscmd.Commit, err error) *wire.Result {
 type scriptRunner struct {
 	*scriptBatch
 	draft *rediscmd.Draft
+	// draftCharge covers the rows that draft has written, and its record of those that it has read.
+	draftCharge ledger.Charge
 	// timeLimit bounds the Lua code of one script, and deadline the current job with its commands.
 	timeLimit time.Duration
 	deadline  time.Time
@@ -111,10 +118,13 @@ func (r *scriptRunner) runCommand(command *rediscmd.Command, arguments [][]byte)
 	if failure != nil {
 		return nil, resultError{failure}
 	}
+	if growthBytes := r.draft.GetWorkBytes() - r.draftCharge.Size(); growthBytes > draftChargeStepBytes && !r.draftCharge.TryAdd(growthBytes) {
+		return nil, resultError{replyMemoryRefusal}
+	}
 	return reply, nil
 }
 
-func (r *scriptRunner) runScript(script *redisscript.Script, arguments [][]byte, randomSeed uint64) ([]byte, error) {
+func (r *scriptRunner) runScript(script *loadedScript, arguments [][]byte, randomSeed uint64) ([]byte, error) {
 	if script == nil {
 		return encodeError(messageNoScript), nil
 	}
@@ -122,7 +132,7 @@ func (r *scriptRunner) runScript(script *redisscript.Script, arguments [][]byte,
 	defer charge.Release()
 	keyCount, _ := rediscmd.ParseInteger(arguments[2])
 	isReadOnly := bytes.HasSuffix(arguments[0], []byte("_ro"))
-	return script.Run(redisscript.Invocation{
+	return r.jobs[0].shedder.server.scripts.invokeScript(script, charge.Pool, redisscript.Invocation{
 		Keys: arguments[firstKeyIndex:][:keyCount], Arguments: arguments[firstKeyIndex:][keyCount:], Reserve: charge.TryAdd, TimeLimit: r.timeLimit,
 		RandomSeed: randomSeed,
 		Call: func(arguments [][]byte) (func() redisscript.Token, error) {

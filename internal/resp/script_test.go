@@ -210,7 +210,7 @@ func TestFailingScriptDoesNotAffectItsBatch(t *testing.T) {
 	newJob := func(ending string) *scriptJob {
 		script, _ := f.server.scripts.loadScript([]byte("local count = redis.call('incr', KEYS[1]) " + ending))
 		return &scriptJob{
-			commands: rediscmd.AppendCommand(nil, bytes.Fields([]byte("evalsha "+script.SHA1+" 1 k"))), scripts: []*redisscript.Script{script},
+			commands: rediscmd.AppendCommand(nil, bytes.Fields([]byte("evalsha "+script.sha1+" 1 k"))), scripts: []*loadedScript{script},
 			shedder: shedder{server: f.server}, deadline: time.Now().Add(time.Minute), done: make(chan struct{}),
 		}
 	}

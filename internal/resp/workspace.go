@@ -18,6 +18,8 @@ type sessionBuffers struct {
 	pending []call
 	arena   []byte
 	output  []byte
+	// pendingScripts has the scripts of pending.
+	pendingScripts scriptSet
 }
 
 type roundBuffers struct {
@@ -33,6 +35,7 @@ var workspacePool = sync.Pool{New: func() any { return &workspace{roundBuffers: 
 
 func (b *sessionBuffers) resetPending() {
 	clear(b.pending)
+	b.pendingScripts = scriptSet{}
 	if b.pending, b.arena = b.pending[:0], b.arena[:0]; cap(b.arena) > maxRetainedBytes {
 		b.arena = nil
 	}
