@@ -13,23 +13,27 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// maxPointDeletions is the largest range that is deleted key by key. Each range tombstone makes
-// Pebble refragment all those in the memtable on the next read, so they must stay rare.
-const maxPointDeletions = 256
+const (
+	// maxPointDeletions is the largest range that is deleted key by key. Each range tombstone makes
+	// Pebble refragment all those in the memtable on the next read, so they must stay rare.
+	maxPointDeletions = 256
+	// maxPointDeletionBytes bounds the rows that one commit loads for that.
+	maxPointDeletionBytes = 16 << 20
+	// minDeletedExpiredBytes is the length from which a batch deletes an expired value that it has loaded.
+	minDeletedExpiredBytes = 4 << 10
+)
 
-// A Batch applies consecutive log entries of one shard and commits them atomically. It holds no
-// resource, so it can be dropped instead of committed, and must be after an error.
+// A Batch applies consecutive log entries of one shard and commits them atomically, unless AllowParts is called.
+// It holds no resource, so it can be dropped instead of committed, and must be after an error.
 type Batch struct {
-	// copiedValueBytes is the size of the values whose TTL the current request has changed.
-	copiedValueBytes int
-
+	applyState
 	shard *Shard
 	// state is private to the batch until Commit publishes it.
 	state  *wire.ShardState
 	view   view
 	memory *batchMemory
-	// ttlStartMs is the time at which the TTLs of the current command start.
-	ttlStartMs uint64
+	// meter is that of the current write.
+	meter wire.WorkMeter
 	// childStates are those of the shards that the batch splits off.
 	childStates []*wire.ShardState
 	// redisWorkBytes is the cost of the last Redis program.
@@ -38,6 +42,24 @@ type Batch struct {
 	discard *discard
 	// hasMigratedRecords is set if the batch ends the migration of the shard's records.
 	hasMigratedRecords bool
+	// changesCursor is set if the batch writes or deletes the cursor of an entry that is committed in parts.
+	changesCursor bool
+	// pointDeletionBytes counts toward maxPointDeletionBytes.
+	pointDeletionBytes int
+}
+
+// applyState is the part of a Batch that outlasts the commit of a part.
+type applyState struct {
+	allowsParts bool
+	// previousIndex and previousTerm are those of the entry before the current one.
+	previousIndex, previousTerm uint64
+	// ttlStartMs is the time at which the TTLs of the current command start.
+	ttlStartMs uint64
+	progress   entryProgress
+	// takenFragmentCount is the number of staged fragments that the end of the current entry deletes.
+	takenFragmentCount uint32
+	// resultBytes is the cost of the results that the caller holds. It is local to the leader.
+	resultBytes int
 }
 
 // NewBatch returns an empty batch. A shard has at most one batch at a time.
@@ -80,7 +102,10 @@ func (b *Batch) Apply(index, term uint64, command *wire.Command, needResults boo
 	if index <= b.state.AppliedIndex {
 		panic(fmt.Sprintf("kv: shard_id=%d: index=%d is not above applied_index=%d", b.state.Shard.ShardId, index, b.state.AppliedIndex))
 	}
+	b.previousIndex, b.previousTerm = b.state.AppliedIndex, b.state.AppliedTerm
 	b.state.AppliedIndex, b.state.AppliedTerm = index, term
+	b.startEntry()
+	defer b.finishEntry()
 	if command == nil {
 		return nil, nil
 	}
@@ -111,7 +136,7 @@ func (b *Batch) applyCommand(command *wire.Command, needResults bool) (results [
 		return nil, err
 	}
 	b.state.LastVersion = max(b.state.LastVersion, command.MinLastVersion)
-	if command.MigrateRecords {
+	if command.MigrateRecords && b.progress.OperationCount == 0 {
 		if err := b.migrateRecords(); err != nil {
 			return nil, err
 		}
@@ -119,25 +144,24 @@ func (b *Batch) applyCommand(command *wire.Command, needResults bool) (results [
 	if needResults {
 		results = make([][]*wire.Result, len(command.Requests))
 	}
+	var position int64
 	for requestIndex, request := range command.Requests {
 		if needResults {
 			results[requestIndex] = make([]*wire.Result, len(request.Operations))
 		}
-		budget := responseBudget{remainingBytes: request.ResponseBudget()}
-		redisBudgetBytes := request.ResponseBudget()
-		b.copiedValueBytes = 0
+		current := newAppliedRequest(request, needResults)
 		for operationIndex, operation := range request.Operations {
-			var result *wire.Result
-			switch {
-			case b.copiedValueBytes > maxCopiedValueBytes && operation.IsWrite():
-				result = newCopyLimitRefusal()
-			case operation.Type == wire.OpRedisWrite:
-				result, err = b.applyBudgetedRedisWrite(request.NamespaceId, operation, &redisBudgetBytes)
-			case operation.IsWrite():
-				result, err = b.applyWrite(request.NamespaceId, operation)
-			case needResults:
-				result, err = b.applyRead(request.NamespaceId, operation, &budget)
+			// A part that was committed before a restart has applied the first operations.
+			if position++; position <= b.progress.OperationCount {
+				continue
 			}
+			if err := b.commitPartIfFull(); err != nil {
+				return nil, err
+			}
+			if b.progress.OperationCount = position; operationIndex == 0 {
+				b.progress.startRequest(request)
+			}
+			result, err := b.applyOperation(&current, operation)
 			if err == nil && result.GetCode() == wire.CodeInvalidArgument {
 				err = checkRejectedProgram(command, operation)
 			}
@@ -159,18 +183,22 @@ func (b *Batch) getRow(key []byte) (layout.Row, error) {
 		return pending, nil
 	}
 	stored, epoch, found := b.shard.cache.GetRow(key, &b.shard.applyBuffers)
-	if found {
-		return stored, nil
-	}
-	stored, err := b.view.getRow(key)
-	if err == nil {
+	if !found {
+		var err error
+		if stored, err = b.view.getRow(key); err != nil {
+			return stored, err
+		}
 		b.shard.cache.FillRow(key, stored, epoch, &b.shard.applyBuffers)
 	}
-	return stored, err
+	// No meter may count a dead row, so each large one is loaded only once.
+	if len(stored.Value) >= minDeletedExpiredBytes && stored.IsExpired(b.state.TimeMs) {
+		b.getBatchRows().setRow(bytes.Clone(key), layout.Row{})
+	}
+	return stored, nil
 }
 
 func (b *Batch) applyRead(namespaceID uint32, operation *wire.Operation, budget *responseBudget) (*wire.Result, error) {
-	call := ReadCall{Shard: b.shard, Hash: operation.RoutingHash(), Operation: operation, Result: &wire.Result{}}
+	call := ReadCall{Shard: b.shard, Hash: operation.RoutingHash(), Operation: operation, TTLStartMs: b.ttlStartMs, Result: &wire.Result{}}
 	b.view.arena.expectedValueCount = 0
 	return call.Result, b.view.executeRead(namespaceID, readStep{call: &call, state: b.state, cacheEpoch: cache.NoFill, batch: b}, budget)
 }
@@ -178,7 +206,8 @@ func (b *Batch) applyRead(namespaceID uint32, operation *wire.Operation, budget 
 // Commit makes the batch visible and then publishes its state. It is durable after the next
 // Store.Flush. Commit waits during a write stall. The batch cannot be used again.
 func (b *Batch) Commit() error {
-	sh, state := b.shard, b.state
+	b.deleteTakenFragments()
+	sh, state, changesCursor := b.shard, b.state, b.changesCursor
 	b.memory.cacheUpdate.Start(sh.cache)
 	err := b.commitChanges()
 	if err == nil {
@@ -187,6 +216,9 @@ func (b *Batch) Commit() error {
 	}
 	b.view.pendingRows.release()
 	*b = Batch{}
+	if err == nil && changesCursor && sh.cursor == nil {
+		err = sh.store.setPartialEntry(state.Shard.ShardId, false)
+	}
 	if err != nil {
 		return fmt.Errorf("commit index=%d of shard_id=%d: %w", state.AppliedIndex, state.Shard.ShardId, err)
 	}
@@ -203,6 +235,11 @@ func (b *Batch) commitChanges() error {
 	}
 	if err := b.shard.buffer.Drain(); err != nil {
 		return err
+	}
+	if b.state.EntryVersion != b.shard.State().EntryVersion {
+		if err := b.shard.store.raiseFormatVersion(b.state); err != nil {
+			return err
+		}
 	}
 	return b.shard.store.engine.Commit(func(batch *pebble.Batch) error {
 		return b.view.closeIterator(b.writeTo(batch))
@@ -235,11 +272,6 @@ func (b *Batch) writeTo(batch *pebble.Batch) error {
 	if err := b.writeChildStates(batch); err != nil {
 		return err
 	}
-	if b.state.EntryVersion != b.shard.State().EntryVersion {
-		if err := writeFormatVersion(batch, b.state); err != nil {
-			return err
-		}
-	}
 	return writeMessage(batch, encodeStateKey(b.state.Shard.ShardId), b.state)
 }
 
@@ -260,8 +292,11 @@ func (b *Batch) writePrefixDeletion(batch *pebble.Batch, prefix []byte) error {
 	}
 	var keys [][]byte
 	end := layout.GetPrefixEnd(prefix)
-	next, err := b.visitCommittedRows(prefix, end, maxPointDeletions, func(key []byte) {
+	// Past the limit on bytes, only an empty range needs no range tombstone.
+	next, err := b.visitCommittedRows(prefix, end, maxPointDeletions, func(key []byte, stored layout.Row) bool {
 		keys = append(keys, bytes.Clone(key))
+		b.pointDeletionBytes += len(key) + len(stored.Value)
+		return b.pointDeletionBytes <= maxPointDeletionBytes
 	})
 	if err != nil {
 		return err

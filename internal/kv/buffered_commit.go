@@ -23,10 +23,10 @@ func getBufferGroup(key []byte) uint64 {
 func (b *Batch) isBufferable() bool {
 	previous, rows := b.shard.State(), b.view.pendingRows
 	if b.state.Shard != previous.Shard || b.state.RequestWatermarkMs != previous.RequestWatermarkMs || b.state.EntryVersion != previous.EntryVersion ||
-		b.discard != nil || b.hasMigratedRecords || rows != nil && rows.deletedPrefixes != nil {
+		b.discard != nil || b.hasMigratedRecords || b.changesCursor || rows != nil && rows.deletedPrefixes != nil {
 		return false
 	}
-	return b.shard.buffer.IsWorthBuffering(len(b.memory.encoded) + rows.getValueBytes())
+	return b.shard.buffer.IsWorthBuffering(len(b.memory.encoded) + rows.getSizeBytes())
 }
 
 func (b *Batch) commitToBuffer() error {

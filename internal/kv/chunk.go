@@ -26,7 +26,7 @@ type chunkStream struct {
 }
 
 func (s *chunkStream) newChunk() []byte {
-	return []byte{getFormatVersion(s.state), 0}
+	return []byte{getChunkFormatVersion(s.state), 0}
 }
 
 func appendChunkEntry(chunk, key, value []byte) []byte {
@@ -69,7 +69,7 @@ func (s *chunkStream) openChunk(chunk []byte) ([]byte, error) {
 	if len(chunk) < chunkHeaderBytes+chunkChecksumBytes {
 		return nil, fmt.Errorf("chunk sequence=%d has only %d bytes", s.sequence, len(chunk))
 	}
-	if chunk[0] != getFormatVersion(s.state) || chunk[1]&^chunkFlagLast != 0 {
+	if chunk[0] != getChunkFormatVersion(s.state) || chunk[1]&^chunkFlagLast != 0 {
 		return nil, fmt.Errorf("chunk sequence=%d has unsupported format_version=%d or flags=%#x", s.sequence, chunk[0], chunk[1])
 	}
 	content := chunk[:len(chunk)-chunkChecksumBytes]

@@ -23,7 +23,7 @@ func (b *Batch) verifyDeadRange() error {
 	if previous := lower[:len(lower)-1]; lower[len(previous)] == 0 {
 		lower = previous
 	}
-	next, err := b.visitCommittedRows(lower, unverified.Upper, maxVerifiedKeys, func([]byte) {})
+	next, err := b.visitCommittedRows(lower, unverified.Upper, maxVerifiedKeys, limitVisitedBytes(func([]byte, layout.Row) {}))
 	if next == nil {
 		b.shard.cache.SetUnverifiedRange(nil)
 	} else {
@@ -33,12 +33,12 @@ func (b *Batch) verifyDeadRange() error {
 }
 
 // visitCommittedRows is view.visitRows within one partition, except that it may omit expired rows.
-func (b *Batch) visitCommittedRows(lower, upper []byte, maxKeyCount int, visit func(key []byte)) (next []byte, err error) {
+func (b *Batch) visitCommittedRows(lower, upper []byte, maxKeyCount int, visit rowVisitor) (next []byte, err error) {
 	scanner, err := b.view.startScan(b.shard, readStep{state: b.state, batch: b},
 		scanRange{lower: lower, upper: upper, maxKeyCount: maxKeyCount, ignoresPendingRows: true})
 	if err != nil {
 		return nil, err
 	}
 	defer scanner.stop()
-	return visitPositions(scanner.readNext, func(key []byte, _ layout.Row) { visit(key) })
+	return visitPositions(scanner.readNext, visit)
 }

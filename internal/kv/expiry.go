@@ -9,7 +9,7 @@ import (
 	"github.com/kiwave/kvgate/internal/kv/layout"
 )
 
-// FindExpired examines about maxRows rows from cursor on, and returns the keys of those that are
+// FindExpired examines about maxRows rows, or fewer large ones, from cursor on, and returns the keys of those that are
 // expired by replicated time, or are dead list elements. A nil cursor is the start of the shard, and next is nil at its end.
 // It may miss rows that were written after that start. It is safe to call from any goroutine.
 func (sh *Shard) FindExpired(cursor []byte, maxRows int) (keys [][]byte, next []byte, err error) {
@@ -32,13 +32,13 @@ func (sh *Shard) FindExpired(cursor []byte, maxRows int) (keys [][]byte, next []
 	}
 	rows, filter := view{db: sh.store.db}, deadRowFilter{reader: sh.store.db, state: state}
 	var filterErr error
-	next, err = rows.visitRows(lower, upper, max(maxRows, 1), func(key []byte, stored layout.Row) {
+	next, err = rows.visitRows(lower, upper, max(maxRows, 1), limitVisitedBytes(func(key []byte, stored layout.Row) {
 		if isDead, err := filter.isDead(key, stored); err != nil {
 			filterErr = err
 		} else if isDead {
 			keys = append(keys, bytes.Clone(key))
 		}
-	})
+	}))
 	return keys, next, rows.closeIterator(errors.Join(err, filterErr))
 }
 

@@ -3,6 +3,7 @@ package kv
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -10,19 +11,43 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// The versions of keys, values and snapshot chunks. A store keeps formatVersion1, which earlier releases
-// open, until it holds a shard of wire.EntryVersion2.
+// The versions of keys, values and snapshot chunks. A store has the lowest one that its shards allow, so that earlier
+// releases open it as long as they can.
 const (
-	formatVersion1   = 1
-	formatVersion2   = 2
-	maxFormatVersion = formatVersion2
+	formatVersion1 = 1
+	// formatVersion2 is for a shard of wire.EntryVersion2.
+	formatVersion2 = 2
+	// formatVersion3 is for a shard of wire.EntryVersion4, whose state an earlier release would take for damage. It is also
+	// for a shard with part of an entry, which such a release would apply again. No chunk has it.
+	formatVersion3   = 3
+	maxFormatVersion = formatVersion3
 )
 
+// storeFormat tracks the format version of a store.
+type storeFormat struct {
+	// slot guards the other fields. It is a channel because it is held across commits.
+	slot chan struct{}
+	// stateVersion is the version that the shards' states need. It never decreases.
+	stateVersion byte
+	// partialShardIDs has the shards that have committed part of an entry.
+	partialShardIDs  map[uint64]struct{}
+	committedVersion byte
+	// durableVersion is at most the stateVersion on disk.
+	durableVersion atomic.Uint32
+}
+
 func getFormatVersion(state *wire.ShardState) byte {
-	if state.EntryVersion >= wire.EntryVersion2 {
+	switch {
+	case state.EntryVersion >= wire.EntryVersion4:
+		return formatVersion3
+	case state.EntryVersion >= wire.EntryVersion2:
 		return formatVersion2
 	}
 	return formatVersion1
+}
+
+func getChunkFormatVersion(state *wire.ShardState) byte {
+	return min(getFormatVersion(state), formatVersion2)
 }
 
 // checkFormat writes the format version to a new store, where it precedes every other write.
@@ -30,15 +55,28 @@ func (s *Store) checkFormat() error {
 	version, err := s.loadFormatVersion()
 	switch {
 	case errors.Is(err, pebble.ErrNotFound):
-		return s.engine.Commit(func(batch *pebble.Batch) error {
-			return batch.Set([]byte{tableFormat}, []byte{formatVersion1}, nil)
-		})
+		return s.updateFormat(func(format *storeFormat) { format.stateVersion = formatVersion1 })
 	case err == nil && (version < formatVersion1 || version > maxFormatVersion):
 		return fmt.Errorf("format_version=%d is not supported, expected %d to %d; use the release that wrote it or a later one",
 			version, formatVersion1, maxFormatVersion)
 	}
-	s.durableFormatVersion.Store(version)
+	s.format.committedVersion = byte(version)
 	return err
+}
+
+// initializeFormat follows the loading of the shards. formatVersion3 ends if nothing needs it.
+func (s *Store) initializeFormat() error {
+	return s.updateFormat(func(format *storeFormat) {
+		if format.stateVersion = format.committedVersion; format.stateVersion == formatVersion3 {
+			format.stateVersion = formatVersion1
+		}
+		for _, shard := range s.shards {
+			if format.stateVersion = max(format.stateVersion, getFormatVersion(shard.State())); shard.cursor != nil {
+				format.partialShardIDs[shard.State().Shard.ShardId] = struct{}{}
+			}
+		}
+		format.durableVersion.Store(uint32(format.stateVersion))
+	})
 }
 
 func (s *Store) loadFormatVersion() (uint64, error) {
@@ -51,23 +89,52 @@ func (s *Store) loadFormatVersion() (uint64, error) {
 	return version, nil
 }
 
-// writeFormatVersion raises the store's format version to that of state, in the batch that stores state.
-func writeFormatVersion(batch *pebble.Batch, state *wire.ShardState) error {
-	if version := getFormatVersion(state); version > formatVersion1 {
-		return batch.Set([]byte{tableFormat}, []byte{version}, nil)
+// updateFormat calls change, and commits the resulting version. That is durable no later than any commit that follows.
+func (s *Store) updateFormat(change func(*storeFormat)) error {
+	format := &s.format
+	format.slot <- struct{}{}
+	defer func() { <-format.slot }()
+	change(format)
+	version := format.stateVersion
+	if len(format.partialShardIDs) > 0 {
+		version = max(version, formatVersion3)
 	}
-	return nil
-}
-
-// persistFormatVersion is writeFormatVersion for an ingestion, which can be durable before earlier batches are.
-func (s *Store) persistFormatVersion(state *wire.ShardState) error {
-	version := uint64(getFormatVersion(state))
-	if version <= max(s.durableFormatVersion.Load(), formatVersion1) {
+	if version == format.committedVersion {
 		return nil
 	}
-	err := s.engine.CommitDurably(func(batch *pebble.Batch) error { return writeFormatVersion(batch, state) })
+	err := s.engine.Commit(func(batch *pebble.Batch) error { return batch.Set([]byte{tableFormat}, []byte{version}, nil) })
 	if err == nil {
-		s.durableFormatVersion.Store(version)
+		format.committedVersion = version
+	}
+	return err
+}
+
+// raiseFormatVersion must precede the commit of state.
+func (s *Store) raiseFormatVersion(state *wire.ShardState) error {
+	return s.updateFormat(func(format *storeFormat) { format.stateVersion = max(format.stateVersion, getFormatVersion(state)) })
+}
+
+// setPartialEntry must precede the commit of a shard's cursor, and follow that of its deletion.
+func (s *Store) setPartialEntry(shardID uint64, isPartial bool) error {
+	return s.updateFormat(func(format *storeFormat) {
+		if delete(format.partialShardIDs, shardID); isPartial {
+			format.partialShardIDs[shardID] = struct{}{}
+		}
+	})
+}
+
+// persistFormatVersion is raiseFormatVersion for an ingestion, which can be durable before earlier batches are.
+func (s *Store) persistFormatVersion(state *wire.ShardState) error {
+	version := uint32(getFormatVersion(state))
+	if version <= s.format.durableVersion.Load() {
+		return nil
+	}
+	if err := s.raiseFormatVersion(state); err != nil {
+		return err
+	}
+	err := s.engine.Flush()
+	if err == nil {
+		s.format.durableVersion.Store(version)
 	}
 	return err
 }

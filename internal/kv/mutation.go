@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"strconv"
 
 	"github.com/kiwave/kvgate/internal/kv/layout"
@@ -12,9 +13,7 @@ const maxIntegerBytes = 20
 
 // applyMutation changes the pending rows. An operation that fails changes nothing.
 func (b *Batch) applyMutation(target partition, operation *wire.Operation) (*wire.Result, error) {
-	if b.view.pendingRows == nil {
-		b.view.pendingRows = newOverlay(nil)
-	}
+	b.getBatchRows()
 	if operation.Type == wire.OpRedisWrite {
 		return b.applyRedisProgram(target, operation)
 	}
@@ -24,24 +23,62 @@ func (b *Batch) applyMutation(target partition, operation *wire.Operation) (*wir
 	return b.applySingleMutation(target, operation)
 }
 
+// getBatchRows returns the overlay that the batch commits, and creates it on first use.
+func (b *Batch) getBatchRows() *overlay {
+	if b.view.pendingRows == nil {
+		b.view.pendingRows = newOverlay(nil)
+	}
+	return cmp.Or(b.view.pendingRows.parent, b.view.pendingRows)
+}
+
+// A savepoint is the state before an operation that may be undone.
+type savepoint struct {
+	lastVersion uint64
+	watches     []*wire.Watch
+}
+
+// startChanges directs the following writes to an overlay of their own, until keepChanges or undoChanges. So undoing
+// them takes no time that grows with the rest of the batch.
+func (b *Batch) startChanges() savepoint {
+	b.view.pendingRows = newOverlay(b.view.pendingRows)
+	return savepoint{b.state.LastVersion, b.state.Watches}
+}
+
+func (b *Batch) keepChanges() error {
+	defer b.releaseChanges()
+	return b.view.pendingRows.mergeIntoParent()
+}
+
+func (b *Batch) undoChanges(saved savepoint) {
+	b.releaseChanges()
+	if b.state.LastVersion = saved.lastVersion; b.state.EntryVersion >= wire.EntryVersion4 {
+		b.state.Watches = saved.watches
+	}
+}
+
+func (b *Batch) releaseChanges() {
+	changes := b.view.pendingRows
+	b.view.pendingRows = changes.parent
+	changes.release()
+}
+
 func (b *Batch) applyAtomicBatch(target partition, operations []*wire.Operation) (*wire.Result, error) {
-	changes, lastVersion := newOverlay(b.view.pendingRows), b.state.LastVersion
-	b.view.pendingRows = changes
-	defer func() {
-		b.view.pendingRows = changes.parent
-		changes.release()
-	}()
-	results, copyLimitBytes := make([]*wire.Result, len(operations)), b.copiedValueBytes+maxCopiedValueBytes
+	saved := b.startChanges()
+	results, copyLimitBytes := make([]*wire.Result, len(operations)), b.progress.CopiedValueBytes+maxCopiedValueBytes
 	for index, operation := range operations {
 		result, err := b.applySingleMutation(target, operation)
 		if err != nil {
 			return nil, err
 		}
-		if b.copiedValueBytes > copyLimitBytes {
+		if b.meter.IsExceeded() {
+			b.undoChanges(saved)
+			return b.newWorkLimitResult(), nil
+		}
+		if b.progress.CopiedValueBytes > copyLimitBytes {
 			result = wire.NewFailure(wire.CodeTooLarge, "the atomic batch changes the TTL of more than %d bytes of values", maxCopiedValueBytes)
 		}
 		if result.Code != wire.CodeOK {
-			b.state.LastVersion = lastVersion
+			b.undoChanges(saved)
 			failure := wire.NewFailure(result.Code, "operations[%d]: %s", index, result.Detail.Message)
 			if b.state.EntryVersion >= wire.EntryVersion3 {
 				failure.Detail.FailedIndex = new(uint32(index))
@@ -50,25 +87,26 @@ func (b *Batch) applyAtomicBatch(target partition, operations []*wire.Operation)
 		}
 		results[index] = result
 	}
-	return &wire.Result{Detail: &wire.ResultDetail{Results: results}}, changes.mergeIntoParent()
+	return &wire.Result{Detail: &wire.ResultDetail{Results: results}}, b.keepChanges()
 }
 
 func (b *Batch) applySingleMutation(target partition, operation *wire.Operation) (*wire.Result, error) {
 	key := b.memory.keepAppended(target.appendRowKey(b.memory.encoded, operation.SortKey))
-	switch operation.Type {
-	case wire.OpPut, wire.OpDelete, wire.OpIncrement, wire.OpSetTTL:
+	switch kind := operation.Type; {
+	case kind == wire.OpPut || kind == wire.OpDelete || kind == wire.OpIncrement || kind == wire.OpSetTTL && b.state.EntryVersion >= wire.EntryVersion3:
 		return b.applyRowMutation(key, operation)
-	case wire.OpDeleteRange:
-		b.view.pendingRows.deletePrefix(key)
-		// A non-empty prefix could match the elements of a list without its header.
-		if len(operation.SortKey) == 0 && b.state.EntryVersion >= wire.EntryVersion3 {
-			target.namespaceID |= wire.ListNamespaceBit
-			b.view.pendingRows.deletePrefix(target.encodeRowKey(nil))
-		}
-		return &wire.Result{}, nil
-	default:
+	case kind != wire.OpDeleteRange:
 		return wire.NewFailure(wire.CodeInvalidArgument, "operation type=%d is not valid here", operation.Type), nil
+	case !b.meter.ChargeWrite(len(key)):
+		return b.newWorkLimitResult(), nil
 	}
+	b.view.pendingRows.deletePrefix(key)
+	// A non-empty prefix could match the elements of a list without its header.
+	if len(operation.SortKey) == 0 && b.state.EntryVersion >= wire.EntryVersion3 {
+		target.namespaceID |= wire.ListNamespaceBit
+		b.view.pendingRows.deletePrefix(target.encodeRowKey(nil))
+	}
+	return &wire.Result{}, nil
 }
 
 func (b *Batch) applyRowMutation(key []byte, operation *wire.Operation) (*wire.Result, error) {
@@ -82,9 +120,19 @@ func (b *Batch) applyRowMutation(key []byte, operation *wire.Operation) (*wire.R
 		if stored.IsLive(b.state.TimeMs) {
 			previous = stored
 		}
+		if !b.meter.ChargeRead(len(key) + len(previous.Value)) {
+			return b.newWorkLimitResult(), nil
+		}
 	}
 	if failure := checkCondition(operation, previous.Version); failure != nil {
 		return failure, nil
+	}
+	writtenBytes := len(key) + len(operation.Value)
+	if operation.Type == wire.OpSetTTL {
+		writtenBytes += len(previous.Value)
+	}
+	if !b.meter.ChargeWrite(writtenBytes) {
+		return b.newWorkLimitResult(), nil
 	}
 	switch operation.Type {
 	case wire.OpDelete:
@@ -110,20 +158,20 @@ func (b *Batch) storeRow(key []byte, updated layout.Row, ttlMs uint64) *wire.Res
 	if ttlMs != 0 {
 		updated.ExpiresAtMs, updated.IsHashExpiry = b.ttlStartMs+ttlMs, false
 	}
-	result := &wire.Result{Version: b.putRow(key, updated)}
+	b.putRow(key, updated)
+	result := &wire.Result{Version: b.state.LastVersion}
 	if b.state.EntryVersion >= wire.EntryVersion3 {
 		result.ExpiresAtMs = updated.ExpiresAtMs
 	}
 	return result
 }
 
-// putRow gives updated the next version, which it returns.
-func (b *Batch) putRow(key []byte, updated layout.Row) uint64 {
+// putRow gives updated the next version, and returns the result of overlay.setRow.
+func (b *Batch) putRow(key []byte, updated layout.Row) (replaced layout.Row) {
 	b.state.LastVersion++
 	updated.Version = b.state.LastVersion
 	b.endWatchesOfRow(key)
-	b.view.pendingRows.setRow(key, updated)
-	return updated.Version
+	return b.view.pendingRows.setRow(key, updated)
 }
 
 // checkCondition returns nil if the operation's condition holds. A version of 0 means an absent key.
@@ -157,7 +205,7 @@ func (b *Batch) applyIncrement(key []byte, operation *wire.Operation, previous l
 	}
 	value := strconv.AppendInt(nil, sum, 10)
 	ttlMs := operation.GetOptions().GetTtlMs()
-	if ttlMs == 0 && previous.Version == 0 {
+	if ttlMs == 0 && previous.Version == 0 && b.state.EntryVersion >= wire.EntryVersion3 {
 		ttlMs = operation.GetOptions().GetInitialTtlMs()
 	}
 	result := b.storeRow(key, layout.Row{Value: value, ExpiresAtMs: previous.ExpiresAtMs, IsHashExpiry: previous.IsHashExpiry}, ttlMs)

@@ -11,7 +11,11 @@ import (
 	"github.com/kiwave/kvgate/internal/kv/layout"
 )
 
-const overlayTreeDegree, overlayFreeNodeCount = 8, 256
+const (
+	overlayTreeDegree, overlayFreeNodeCount = 8, 256
+	// overlayRowBytes approximates the memory of a row in a tree, apart from its key and value.
+	overlayRowBytes = 128
+)
 
 // An overlay holds uncommitted changes to rows. Each change and each read takes amortized
 // logarithmic time. An indexed Pebble batch has no rollback, and refragments all its range deletions
@@ -23,9 +27,9 @@ type overlay struct {
 	deletedPrefixes *btreemap.BTreeMap[[]byte, struct{}]
 	// deadRanges have no live row, whether stored or pending.
 	deadRanges cache.DeadRangeSet
-	// valueBytes counts the values ever set, replaced ones included.
-	valueBytes int
-	// parent holds older changes, for the overlay of an atomic batch.
+	// sizeBytes counts the keys and values ever set, replaced ones included.
+	sizeBytes int
+	// parent holds older changes, for the overlay of an operation that may be undone. It has no parent itself.
 	parent *overlay
 }
 
@@ -36,15 +40,6 @@ func newOverlay(parent *overlay) *overlay {
 	o := overlayPool.Get().(*overlay)
 	o.parent = parent
 	return o
-}
-
-// clone takes constant time, because the trees copy their nodes on write.
-func (o *overlay) clone() *overlay {
-	cloned := &overlay{rows: o.rows.Clone(), deadRanges: o.deadRanges.Clone(), valueBytes: o.valueBytes, parent: o.parent}
-	if o.deletedPrefixes != nil {
-		cloned.deletedPrefixes = o.deletedPrefixes.Clone()
-	}
-	return cloned
 }
 
 // release makes the overlay's memory reusable. The overlay must not be used again.
@@ -73,12 +68,14 @@ func (o *overlay) getRow(key []byte) (layout.Row, bool) {
 	return layout.Row{}, false
 }
 
-func (o *overlay) setRow(key []byte, pending layout.Row) {
-	o.rows.ReplaceOrInsert(key, pending)
-	o.valueBytes += len(pending.Value)
+// setRow returns the overlay's own previous row of key.
+func (o *overlay) setRow(key []byte, pending layout.Row) (replaced layout.Row) {
+	_, replaced, _ = o.rows.ReplaceOrInsert(key, pending)
+	o.sizeBytes += len(key) + len(pending.Value)
 	if pending.Version != 0 {
 		o.deadRanges.RemoveKey(key)
 	}
+	return replaced
 }
 
 func (o *overlay) hasDeletedPrefixOf(key []byte) bool {
@@ -92,6 +89,7 @@ func (o *overlay) hasDeletedPrefixOf(key []byte) bool {
 }
 
 func (o *overlay) deletePrefix(prefix []byte) {
+	o.sizeBytes += overlayRowBytes + len(prefix)
 	removePrefix(o.rows, prefix)
 	o.deadRanges.AddRange(cache.DeadRange{Lower: prefix, Upper: layout.GetPrefixEnd(prefix)})
 	if o.hasDeletedPrefixOf(prefix) {
@@ -114,11 +112,18 @@ func removePrefix[V any](tree *btreemap.BTreeMap[[]byte, V], prefix []byte) {
 	}
 }
 
-func (o *overlay) getValueBytes() int {
+func (o *overlay) getSizeBytes() int {
 	if o == nil {
 		return 0
 	}
-	return o.valueBytes
+	return o.sizeBytes
+}
+
+func (o *overlay) estimateMemoryBytes() int {
+	if o == nil {
+		return 0
+	}
+	return o.sizeBytes + o.rows.Len()*overlayRowBytes
 }
 
 // listRows returns the overlay's own rows in key order.

@@ -22,6 +22,8 @@ type ReadCall struct {
 	Operation *wire.Operation
 	// NowMs is the time that the caller would propose, in Unix milliseconds.
 	NowMs uint64
+	// TTLStartMs is the time at which the caller would start a TTL. It is the clock of a Redis program, unless that is earlier than NowMs.
+	TTLStartMs uint64
 	// Result is allocated by the caller and overwritten by Read.
 	Result *wire.Result
 	// NeedsLog is set if the read met a row that is expired by NowMs but not by replicated time. Result

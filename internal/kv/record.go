@@ -93,19 +93,19 @@ func newOutcomeResult(stored *record) *wire.Result {
 }
 
 // computeDigest identifies the effect of a write. It is part of the on-disk format: a new option
-// may contribute only when it is set, after the fields below.
-func computeDigest(operation *wire.Operation) uint64 {
+// may contribute only when it is set and the entry version has it, after the fields below.
+func computeDigest(operation *wire.Operation, entryVersion uint32) uint64 {
 	var digest xxhash.Digest
 	digest.Reset()
-	addToDigest(&digest, operation)
+	addToDigest(&digest, operation, entryVersion)
 	for _, nested := range operation.GetOptions().GetOperations() {
-		addToDigest(&digest, nested)
+		addToDigest(&digest, nested, entryVersion)
 	}
 	return digest.Sum64()
 }
 
-func addToDigest(digest *xxhash.Digest, operation *wire.Operation) {
-	options, value := operation.GetOptions(), rediscmd.GetRequestContent(operation)
+func addToDigest(digest *xxhash.Digest, operation *wire.Operation, entryVersion uint32) {
+	options, value := operation.GetOptions(), rediscmd.GetRequestContent(operation, entryVersion)
 	var conditionFlags uint64
 	if options.GetIfAbsent() {
 		conditionFlags |= 1
@@ -120,7 +120,7 @@ func addToDigest(digest *xxhash.Digest, operation *wire.Operation) {
 	if expiresAtMs := options.GetExpiresAtMs(); expiresAtMs != 0 {
 		addIntegers(digest, expiresAtMs)
 	}
-	if initialTTLMs := options.GetInitialTtlMs(); initialTTLMs != 0 {
+	if initialTTLMs := options.GetInitialTtlMs(); initialTTLMs != 0 && entryVersion >= wire.EntryVersion3 {
 		addIntegers(digest, initialTTLMs)
 	}
 }

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -11,6 +12,7 @@ import (
 type redisState struct {
 	machine    rediscmd.Machine
 	rows       redisRows
+	readMeter  wire.WorkMeter
 	keyBuffer  []byte
 	prefetched prefetchedRows
 }
@@ -26,30 +28,42 @@ func (v *view) getRedisState() *redisState {
 // applyBudgetedRedisWrite skips the write once the request has used up budget. A short command can
 // return or rewrite megabytes, so the size of a request does not bound its cost. The budget depends
 // only on the log and on logical content, and a skipped write leaves no record.
-func (b *Batch) applyBudgetedRedisWrite(namespaceID uint32, operation *wire.Operation, remainingBytes *int) (*wire.Result, error) {
-	if *remainingBytes <= 0 {
+func (b *Batch) applyBudgetedRedisWrite(namespaceID uint32, operation *wire.Operation) (*wire.Result, error) {
+	if b.progress.RedisBudgetBytes <= 0 {
 		return &wire.Result{Code: wire.CodeResponseFull}, nil
 	}
 	b.redisWorkBytes = 0
 	result, err := b.applyWrite(namespaceID, operation)
-	*remainingBytes -= max(b.redisWorkBytes, len(result.GetValue()))
+	b.progress.RedisBudgetBytes -= int64(max(b.redisWorkBytes, len(result.GetValue())))
 	return result, err
 }
 
 func (b *Batch) applyRedisProgram(target partition, operation *wire.Operation) (*wire.Result, error) {
-	savedRows, savedVersion := b.view.pendingRows, b.state.LastVersion
-	if operation.HasRedisFlag(wire.RedisTransaction) {
-		b.view.pendingRows = savedRows.clone()
+	outcome, err := b.runRedisWrite(target, operation, &b.meter, math.MaxInt)
+	switch {
+	case err != nil || !b.meter.IsExceeded():
+	case outcome.CommandCount > 0:
+		// These commands have just run within the limit.
+		outcome, err = b.runRedisWrite(target, operation, &wire.WorkMeter{LimitBytes: math.MaxInt}, outcome.CommandCount)
+	case b.hasReducedWorkLimit():
+		return b.newWorkLimitResult(), nil
 	}
-	state := b.view.getRedisState()
-	state.rows = redisRows{view: &b.view, shard: b.shard, target: target, step: readStep{state: b.state, batch: b}}
-	outcome := state.machine.Run(operation, &state.rows, b.ttlStartMs)
-	b.redisWorkBytes = outcome.WorkBytes
-	if outcome.Failure != nil {
-		b.view.pendingRows, b.state.LastVersion = savedRows, savedVersion
-		return outcome.Failure, state.rows.err
+	if b.redisWorkBytes = outcome.WorkBytes; outcome.Failure != nil {
+		return outcome.Failure, err
 	}
-	return &wire.Result{Value: bytes.Clone(outcome.Replies)}, state.rows.err
+	return &wire.Result{Value: bytes.Clone(outcome.Replies)}, err
+}
+
+// runRedisWrite undoes the program if it fails or exceeds meter.
+func (b *Batch) runRedisWrite(target partition, operation *wire.Operation, meter *wire.WorkMeter, maxCommandCount int) (rediscmd.Outcome, error) {
+	state, saved := b.view.getRedisState(), b.startChanges()
+	state.rows = redisRows{view: &b.view, shard: b.shard, target: target, step: readStep{state: b.state, batch: b}, meter: meter, startVersion: saved.lastVersion}
+	outcome := state.machine.RunPrefix(operation, &state.rows, b.ttlStartMs, maxCommandCount)
+	if state.rows.err != nil || outcome.Failure != nil || meter.IsExceeded() {
+		b.undoChanges(saved)
+		return outcome, state.rows.err
+	}
+	return outcome, b.keepChanges()
 }
 
 // executeCachedRedisRead reports whether the caches have answered the call. The cached rows are of
@@ -67,7 +81,7 @@ func (v *view) executeCachedRedisRead(namespaceID uint32, step *readStep, budget
 	outcome := v.runRedisRead(rows)
 	step.recordsScans, step.load = rows.step.recordsScans, rows.step.load
 	// Hits never use up the budget, so the first call is served even if it is a miss.
-	costBytes := max(outcome.WorkBytes, len(outcome.Replies)) + resultOverheadBytes
+	costBytes := rows.measureRead(outcome) + resultOverheadBytes
 	if costBytes >= budget.remainingBytes {
 		budget.isCacheExhausted = true
 		return false
@@ -88,12 +102,18 @@ func (v *view) executeRedisRead(target partition, step readStep, budget *respons
 	defer rows.release()
 	outcome := v.runRedisRead(rows)
 	v.setRedisResult(rows, outcome)
-	budget.remainingBytes -= max(outcome.WorkBytes-len(outcome.Replies), 0) + rows.skippedBytes
+	budget.remainingBytes -= rows.measureRead(outcome) - len(outcome.Replies) + rows.skippedBytes
 	return rows.err
 }
 
+// measureRead returns the response budget that a read costs. The meter decides only for one that loads much and returns little.
+func (r *redisRows) measureRead(outcome rediscmd.Outcome) int {
+	return max(outcome.WorkBytes, len(outcome.Replies), r.meter.SpentBytes/(wire.MaxOperationWorkBytes/wire.MaxResponseBytes))
+}
+
 func (s *redisState) startRead(v *view, target partition, step readStep) *redisRows {
-	s.rows = redisRows{view: v, shard: step.call.Shard, target: target, step: step, nowMs: step.call.NowMs}
+	s.readMeter = wire.WorkMeter{LimitBytes: wire.MaxOperationWorkBytes}
+	s.rows = redisRows{view: v, shard: step.call.Shard, target: target, step: step, nowMs: step.call.NowMs, meter: &s.readMeter, startVersion: math.MaxUint64}
 	return &s.rows
 }
 
@@ -104,7 +124,7 @@ func (r *redisRows) release() {
 }
 
 func (v *view) runRedisRead(rows *redisRows) rediscmd.Outcome {
-	return v.redis.machine.Run(rows.step.call.Operation, rows, max(rows.nowMs, rows.step.state.TimeMs))
+	return v.redis.machine.Run(rows.step.call.Operation, rows, max(rows.nowMs, rows.step.call.TTLStartMs, rows.step.state.TimeMs))
 }
 
 func (v *view) setRedisResult(rows *redisRows, outcome rediscmd.Outcome) {

@@ -26,13 +26,23 @@ func (l redisListRows) getPartition() partition {
 	return target
 }
 
+// Get returns an element only if its header contains it, from wire.EntryVersion4 on. Replicas differ in the others.
 func (l redisListRows) Get(sortKey []byte) (rediscmd.Row, bool) {
-	return l.rows.getRow(l.getPartition(), sortKey)
+	decoded := rediscmd.DecodeListRowKey(l.rows.target.key, sortKey)
+	if !decoded.IsElement || l.rows.GetEntryVersion() < wire.EntryVersion4 {
+		return l.rows.getRow(l.getPartition(), sortKey)
+	}
+	header, _ := l.rows.getRow(l.getPartition(), decoded.HeaderSortKey)
+	if !rediscmd.DecodeListExtent(header.Value).Contains(decoded.Position) {
+		return rediscmd.Row{}, false
+	}
+	value, found := l.GetElement(sortKey)
+	return rediscmd.Row{Value: value}, found
 }
 
 // GetElement sends a read through the log if its iterator is more recent than the list's expiry, and its state is not.
 func (l redisListRows) GetElement(sortKey []byte) ([]byte, bool) {
-	row, found := l.Get(sortKey)
+	row, found := l.rows.getRow(l.getPartition(), sortKey)
 	if !found && !l.rows.isVoid() && l.rows.step.batch == nil {
 		l.rows.needsLog = true
 	}
@@ -40,16 +50,11 @@ func (l redisListRows) GetElement(sortKey []byte) ([]byte, bool) {
 }
 
 func (l redisListRows) Put(sortKey []byte, row rediscmd.Row) {
-	l.rows.step.batch.putRow(l.getPartition().encodeRowKey(sortKey), layout.Row{Value: row.Value, ExpiresAtMs: row.ExpiresAtMs})
+	l.rows.setRow(l.getPartition(), sortKey, layout.Row{Value: row.Value, ExpiresAtMs: row.ExpiresAtMs})
 }
 
-func (l redisListRows) Delete(sortKey []byte) {
-	l.rows.view.pendingRows.setRow(l.getPartition().encodeRowKey(sortKey), layout.Row{})
-}
-
-func (l redisListRows) DeletePrefix(prefix []byte) {
-	l.rows.view.pendingRows.deletePrefix(l.getPartition().encodeRowKey(prefix))
-}
+func (l redisListRows) Delete(sortKey []byte)      { l.rows.deleteRow(l.getPartition(), sortKey) }
+func (l redisListRows) DeletePrefix(prefix []byte) { l.rows.deletePrefix(l.getPartition(), prefix) }
 
 // A deadRowFilter recognizes the stored rows that no operation can read: expired rows, and list elements that
 // no live header contains. A push overwrites such an element before a header contains it again, so replicas

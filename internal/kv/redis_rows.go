@@ -19,6 +19,10 @@ type redisRows struct {
 	isCacheOnly bool
 	// nowMs is the time by which a row that replicated time has not expired sets needsLog, or 0.
 	nowMs uint64
+	// meter is charged for every access, but for no dead row. Once it is exceeded, the program sees no rows and writes none.
+	meter *wire.WorkMeter
+	// startVersion is below the version of exactly the rows that the program has put.
+	startVersion uint64
 
 	// Each of these voids the program's outcome.
 	err                    error
@@ -34,7 +38,16 @@ type redisRows struct {
 }
 
 func (r *redisRows) isVoid() bool {
-	return r.err != nil || r.hasCacheMiss || r.needsLog
+	return r.err != nil || r.hasCacheMiss || r.needsLog || r.meter.IsExceeded()
+}
+
+// GetWorkMeter makes a rediscmd.Machine charge its own work too.
+func (r *redisRows) GetWorkMeter() *wire.WorkMeter {
+	return r.meter
+}
+
+func (r *redisRows) GetReplicatedTimeMs() uint64 {
+	return r.step.state.TimeMs
 }
 
 // observeRow accounts for stored and reports whether it is live.
@@ -71,6 +84,9 @@ func (r *redisRows) getRow(target partition, sortKey []byte) (rediscmd.Row, bool
 		stored = r.fetchRow(target, sortKey)
 	}
 	if !r.observeRow(stored) {
+		stored = layout.Row{}
+	}
+	if !r.chargeRead(sortKey, stored) || stored.Version == 0 {
 		return rediscmd.Row{}, false
 	}
 	return r.convertRow(stored), true
@@ -111,12 +127,15 @@ func (r *redisRows) convertRow(stored layout.Row) rediscmd.Row {
 
 // Scan cannot stop after some number of deleted or expired keys, as a scan page does: replicas hold
 // different ones, and a write must have the same result on all of them. It relies on dead ranges instead.
-func (r *redisRows) Scan(prefix []byte, visit func(sortKey []byte, row rediscmd.Row) bool) {
-	if r.isVoid() {
+func (r *redisRows) Scan(prefix, start []byte, visit func(sortKey []byte, row rediscmd.Row) bool) {
+	if r.isVoid() || !r.meter.ChargeRead(len(r.target.key)+len(start)) {
 		return
 	}
 	lower := r.target.encodeRowKey(prefix)
 	keys := cache.Scan{Prefix: lower[:len(lower)-len(prefix)], Lower: lower, Upper: layout.GetPrefixEnd(lower)}
+	if len(start) > len(prefix) {
+		keys.Lower = r.target.encodeRowKey(start)
+	}
 	if r.isCacheOnly {
 		r.scanCachedRows(keys, visit)
 	} else {
@@ -124,11 +143,21 @@ func (r *redisRows) Scan(prefix []byte, visit func(sortKey []byte, row rediscmd.
 	}
 }
 
+// chargeRead counts the read of a row that is live, or else the zero value. It reports whether the program may go on.
+func (r *redisRows) chargeRead(sortKey []byte, live layout.Row) bool {
+	sizeBytes := len(r.target.key) + len(sortKey)
+	// The program's own values are in memory, so a run of APPEND on one string costs its length only once.
+	if live.Version <= r.startVersion {
+		sizeBytes += len(live.Value)
+	}
+	return r.meter.ChargeRead(sizeBytes)
+}
+
 func (r *redisRows) scanCachedRows(keys cache.Scan, visit func(sortKey []byte, row rediscmd.Row) bool) {
 	r.hasCacheMiss = r.step.cacheEpoch%2 == 1 || r.shard.cache.ScanRows(keys, func(cursor cache.Cursor) error {
 		for {
 			sortKey, cached, err := cursor.ReadNextRow()
-			if cached.Version == 0 || r.observeRow(cached) && !visit(sortKey, r.convertRow(cached)) {
+			if cached.Version == 0 || r.observeRow(cached) && (!r.chargeRead(sortKey, cached) || !visit(sortKey, r.convertRow(cached))) {
 				return err
 			}
 		}
@@ -156,7 +185,7 @@ func (r *redisRows) scanStoredRows(keys cache.Scan, visit func(sortKey []byte, r
 			continue
 		}
 		liveCount++
-		if !visit(position.key, r.convertRow(position.row)) {
+		if !r.chargeRead(position.key, position.row) || !visit(position.key, r.convertRow(position.row)) {
 			break
 		}
 	}
@@ -168,13 +197,36 @@ func (r *redisRows) scanStoredRows(keys cache.Scan, visit func(sortKey []byte, r
 
 func (r *redisRows) Put(sortKey []byte, updated rediscmd.Row) {
 	stored := layout.Row{Value: updated.Value, ExpiresAtMs: updated.ExpiresAtMs, IsHashExpiry: updated.IsHashExpiry && r.marksHashExpiry()}
-	r.step.batch.putRow(r.target.encodeRowKey(sortKey), stored)
+	r.setRow(r.target, sortKey, stored)
 }
 
-func (r *redisRows) Delete(sortKey []byte) {
-	r.view.pendingRows.setRow(r.target.encodeRowKey(sortKey), layout.Row{})
+func (r *redisRows) Delete(sortKey []byte)      { r.deleteRow(r.target, sortKey) }
+func (r *redisRows) DeletePrefix(prefix []byte) { r.deletePrefix(r.target, prefix) }
+
+// setRow charges only the growth of a value that the program has put before, since the earlier one is never committed.
+func (r *redisRows) setRow(target partition, sortKey []byte, stored layout.Row) {
+	if key := r.chargeRowKey(target, sortKey); key != nil {
+		replaced := r.step.batch.putRow(key, stored)
+		r.meter.ChargeBytes(max(len(stored.Value)-len(replaced.Value), 0))
+	}
 }
 
-func (r *redisRows) DeletePrefix(prefix []byte) {
-	r.view.pendingRows.deletePrefix(r.target.encodeRowKey(prefix))
+func (r *redisRows) deleteRow(target partition, sortKey []byte) {
+	if key := r.chargeRowKey(target, sortKey); key != nil {
+		r.view.pendingRows.setRow(key, layout.Row{})
+	}
+}
+
+func (r *redisRows) deletePrefix(target partition, prefix []byte) {
+	if key := r.chargeRowKey(target, prefix); key != nil {
+		r.view.pendingRows.deletePrefix(key)
+	}
+}
+
+// chargeRowKey counts a write, and returns its row key, or nil past the limit.
+func (r *redisRows) chargeRowKey(target partition, sortKey []byte) []byte {
+	if !r.meter.ChargeWrite(len(target.key) + len(sortKey)) {
+		return nil
+	}
+	return target.encodeRowKey(sortKey)
 }

@@ -26,10 +26,13 @@ func (b *Batch) applyWrite(namespaceID uint32, operation *wire.Operation) (*wire
 	}
 	key := id.appendRecordKey(b.view.keyBuffer[:0], target, b.state.Shard.HashRange)
 	b.view.keyBuffer = key
-	digest := computeDigest(operation)
+	digest := computeDigest(operation, b.state.EntryVersion)
 	stored, err := b.findRecord(id, key, digest)
 	if err != nil {
 		return nil, err
+	}
+	if !b.meter.ChargeWrite(len(key) + stored.measureWork()) {
+		return b.newWorkLimitResult(), nil
 	}
 	if operation.Type == wire.OpResolve {
 		if stored == nil {
@@ -39,10 +42,10 @@ func (b *Batch) applyWrite(namespaceID uint32, operation *wire.Operation) (*wire
 		return newOutcomeResult(stored), err
 	}
 	if stored != nil {
-		return getRetryResult(id, stored, digest), nil
+		return b.getRetryResult(id, stored, operation, digest), nil
 	}
 	result, err := b.applyMutation(target, operation)
-	if err != nil || rediscmd.IsConflict(operation, result) {
+	if err != nil || result.Code.IsRefusal() || rediscmd.IsConflict(operation, result) {
 		return result, err
 	}
 	return result, b.recordResult(key, &record{operationType: operation.Type, digest: digest, result: result}, b.state.TimeMs)
@@ -82,15 +85,24 @@ func (b *Batch) checkRequestTime(id requestID) *wire.Result {
 	return checkExpiry(id, b.state.RequestWatermarkMs)
 }
 
-func getRetryResult(id requestID, stored *record, digest uint64) *wire.Result {
+func (b *Batch) getRetryResult(id requestID, stored *record, operation *wire.Operation, digest uint64) *wire.Result {
 	switch {
 	case stored.isFence:
 		return wire.NewFailure(wire.CodeRequestFenced, "request_id=%q is already resolved as not applied", id.raw)
-	case stored.digest != digest:
+	case stored.digest != digest && !b.isOtherForm(stored, operation):
 		return wire.NewFailure(wire.CodeRequestIDConflict, "request_id=%q was already used for a different operation in this partition", id.raw)
 	default:
 		return stored.result
 	}
+}
+
+// isOtherForm reports whether stored is the record of the same Redis transaction as operation, with WATCH or without.
+func (b *Batch) isOtherForm(stored *record, operation *wire.Operation) bool {
+	if b.state.EntryVersion < wire.EntryVersion4 || !operation.IsRedis() || rediscmd.ValidateProgram(operation) != nil {
+		return false
+	}
+	other := rediscmd.BuildOtherForm(operation)
+	return other != nil && stored.digest == computeDigest(other, b.state.EntryVersion)
 }
 
 func (b *Batch) addRecord(key []byte, added *record) error {

@@ -7,6 +7,7 @@ import (
 
 // GetRequiredEntryVersion returns the lowest entry version that a shard must follow before its leader
 // proposes operation, which has passed ValidateOperation. A read needs none, because only the leader executes it.
+// A new type of read would: a release that does not know it takes it for a write, at which its replica stops.
 func GetRequiredEntryVersion(operation *wire.Operation) uint32 {
 	version := uint32(wire.EntryVersion1)
 	switch {

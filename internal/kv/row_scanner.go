@@ -21,12 +21,18 @@ type rowScanner struct {
 	stored          storedSegments
 	committedRanges cache.CommittedDeadRanges
 	committed       skippingCursor
-	// merged and pending are used if the view has uncommitted rows.
-	merged  mergedCursor
-	pending skippingCursor
-	// top is &committed or &pending.
+	// layers[:layerCount] add the view's overlays to committed, the parent first.
+	layers     [2]overlayLayer
+	layerCount int
+	// top is &committed, or the cursor of the last layer.
 	top        *skippingCursor
 	startSteps uint64
+}
+
+// An overlayLayer applies one overlay to the rows of the cursor below it.
+type overlayLayer struct {
+	merged   mergedCursor
+	skipping skippingCursor
 }
 
 // A scanRange is the argument of view.startScan.
@@ -60,14 +66,23 @@ func (v *view) startScan(shard *Shard, step readStep, keys scanRange) (*rowScann
 	s.store = shard.store
 	s.committedRanges.SelectPartition(shard.cache, keys.lower, step.batch != nil)
 	s.committed.reset(&s.stored, &s.committedRanges, epoch, step.state.TimeMs)
-	if s.top = &s.committed; v.pendingRows != nil && !keys.ignoresPendingRows {
-		s.merged = mergedCursor{stored: &s.committed, pending: v.pendingRows}
-		s.pending.reset(&s.merged, &v.pendingRows.deadRanges, 0, step.state.TimeMs)
-		s.top = &s.pending
+	if s.top, s.layerCount = &s.committed, 0; !keys.ignoresPendingRows {
+		s.addLayers(v.pendingRows, step.state.TimeMs)
 	}
 	s.startSteps = s.top.countSteps()
 	s.top.startSegment(keys.lower, keys.upper, keys.reverse)
 	return s, nil
+}
+
+func (s *rowScanner) addLayers(pending *overlay, timeMs uint64) {
+	if pending == nil {
+		return
+	}
+	s.addLayers(pending.parent, timeMs)
+	layer := &s.layers[s.layerCount]
+	layer.merged = mergedCursor{stored: s.top, pending: pending}
+	layer.skipping.reset(&layer.merged, &pending.deadRanges, 0, timeMs)
+	s.top, s.layerCount = &layer.skipping, s.layerCount+1
 }
 
 func (s *rowScanner) readNext() (cursorPosition, error) {
@@ -81,15 +96,20 @@ func (s *rowScanner) countSteps() int {
 
 func (s *rowScanner) stop() {
 	s.store.scanStepCount.Add(uint64(s.countSteps()))
-	s.top.finishRun()
+	for index := range s.layerCount {
+		s.layers[index].skipping.finishRun()
+	}
 	s.committed.finishRun()
 	s.stored.stop()
 }
 
 // releaseReferences must be called when the view closes its iterator.
 func (s *rowScanner) releaseReferences() {
-	s.store, s.committedRanges, s.merged = nil, cache.CommittedDeadRanges{}, mergedCursor{}
-	s.pending.reset(nil, nil, 0, 0)
+	s.store, s.committedRanges = nil, cache.CommittedDeadRanges{}
+	for index := range s.layers {
+		s.layers[index].merged = mergedCursor{}
+		s.layers[index].skipping.reset(nil, nil, 0, 0)
+	}
 }
 
 // storedSegments is a storedCursor whose key budget covers all its segments.

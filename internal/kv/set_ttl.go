@@ -16,7 +16,7 @@ func (b *Batch) applySetTTL(key []byte, operation *wire.Operation, previous layo
 	if previous.Version == 0 {
 		return wire.NewFailure(wire.CodeNotFound, "sort_key=%q is absent", operation.SortKey)
 	}
-	b.copiedValueBytes += len(previous.Value)
+	b.progress.CopiedValueBytes += int64(len(previous.Value))
 	return b.storeRow(key, layout.Row{Value: bytes.Clone(previous.Value)}, operation.GetOptions().GetTtlMs())
 }
 

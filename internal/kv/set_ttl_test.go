@@ -8,7 +8,7 @@ import (
 )
 
 func TestTTLChangesCopyBoundedBytes(t *testing.T) {
-	f := newFixture(t)
+	f := newVersionedFixture(t, wire.EntryVersion3)
 	f.apply(newPut("p", "large", strings.Repeat("x", wire.MaxValueBytes)))
 	const allowedCount = maxCopiedValueBytes/wire.MaxValueBytes + 1
 	newChanges := func(partitionKey string) []*wire.Operation {
@@ -32,7 +32,7 @@ func TestTTLChangesCopyBoundedBytes(t *testing.T) {
 }
 
 func TestInitialTTLIsPartOfTheRequestDigest(t *testing.T) {
-	f := newFixture(t)
+	f := newVersionedFixture(t, wire.EntryVersion3)
 	for ttlMs, expected := range []wire.Code{wire.CodeOK, wire.CodeRequestIDConflict} {
 		increment := withOptions(newOperation(wire.OpIncrement, "p", "k"), &wire.OperationOptions{Delta: 1, InitialTtlMs: uint64(ttlMs)})
 		requireCode(t, f.apply(withRequestID(increment, "id"))[0], expected)

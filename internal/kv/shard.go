@@ -22,6 +22,8 @@ type Shard struct {
 	deletionWatermarkMs atomic.Uint64
 	// restoreStepCount counts the restore steps that this process has applied, before they are visible.
 	restoreStepCount atomic.Uint64
+	// cursor is nil unless the shard has committed part of an entry. It belongs to the apply goroutine.
+	cursor *entryCursor
 	// recentIDs is nil until the first write with a request ID.
 	recentIDs *recentIDs
 	cache     *cache.Shard
@@ -63,7 +65,7 @@ func (s *Store) CreateShards(states []*wire.ShardState) ([]*Shard, error) {
 			if err := writeMessage(batch, encodeStateKey(state.Shard.ShardId), state); err != nil {
 				return err
 			}
-			if err := writeFormatVersion(batch, state); err != nil {
+			if err := s.raiseFormatVersion(state); err != nil {
 				return err
 			}
 			existing = append(existing, state)

@@ -42,7 +42,9 @@ type snapshotPosition struct {
 func (sh *Shard) NewSnapshot() *Snapshot {
 	state := sh.State()
 	snapshot := &Snapshot{store: sh.store, state: state, stream: chunkStream{state: state}}
-	if snapshot.err = sh.buffer.Drain(); snapshot.err == nil {
+	if sh.cursor != nil {
+		snapshot.err = fmt.Errorf("%w: index=%d is partly applied", ErrSnapshotRevoked, sh.cursor.index)
+	} else if snapshot.err = sh.buffer.Drain(); snapshot.err == nil {
 		snapshot.snapshot, snapshot.err = sh.store.engine.NewSnapshot()
 	}
 	return snapshot

@@ -6,44 +6,55 @@ import (
 	"math"
 
 	"github.com/kiwave/kvgate/internal/kv/layout"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // stagingNamespaceID holds the fragments of a shard's incomplete command. They are rows at the shard's
 // first hash, so they are part of its snapshots and its checksum, and stay with it in a split.
 const stagingNamespaceID = math.MaxUint32
 
+func encodeStagingKey(state *wire.ShardState, sortKey []byte) []byte {
+	return partition{hash: state.Shard.HashRange.First, namespaceID: stagingNamespaceID}.encodeRowKey(sortKey)
+}
+
 func (b *Batch) encodeFragmentKey(index uint32) []byte {
-	staging := partition{hash: b.state.Shard.HashRange.First, namespaceID: stagingNamespaceID}
-	return staging.encodeRowKey(binary.BigEndian.AppendUint32(nil, index))
+	return encodeStagingKey(b.state, binary.BigEndian.AppendUint32(nil, index))
 }
 
 func (b *Batch) setFragmentRow(index uint32, fragment layout.Row) {
-	if b.view.pendingRows == nil {
-		b.view.pendingRows = newOverlay(nil)
+	b.getBatchRows().setRow(b.encodeFragmentKey(index), fragment)
+}
+
+func (b *Batch) deleteTakenFragments() {
+	for index := range b.takenFragmentCount {
+		b.setFragmentRow(index, layout.Row{})
 	}
-	b.view.pendingRows.setRow(b.encodeFragmentKey(index), fragment)
+	b.takenFragmentCount = 0
 }
 
 // StageFragment stores payload, which must stay unchanged until Commit returns, for TakeFragments.
 func (b *Batch) StageFragment(index uint32, payload []byte) {
+	b.deleteTakenFragments()
 	b.setFragmentRow(index, layout.Row{Version: 1, Value: payload})
 }
 
 // TakeFragments removes the staged fragments from index 0 up to the first absent one, and returns
-// their number. It passes each to visit, which must not retain it.
+// their number. It passes each to visit, which must not retain it. No part of the entry commits
+// the removal, so its replay still finds them.
 func (b *Batch) TakeFragments(visit func(payload []byte)) (count uint32, err error) {
 	if err := b.shard.store.engine.Acquire(); err != nil {
 		return 0, err
 	}
 	defer b.shard.store.engine.Release()
+	b.deleteTakenFragments()
 	for ; ; count++ {
 		var fragment layout.Row
 		if fragment, err = b.view.getRow(b.encodeFragmentKey(count)); err != nil || fragment.Version == 0 {
 			break
 		}
 		visit(fragment.Value)
-		b.setFragmentRow(count, layout.Row{})
 	}
+	b.takenFragmentCount = count
 	if err = b.view.closeIterator(err); err != nil {
 		return 0, fmt.Errorf("read fragment %d of shard_id=%d: %w", count, b.state.Shard.ShardId, err)
 	}

@@ -55,8 +55,10 @@ type Store struct {
 	ingestionSlot chan struct{}
 	// destructionCount counts the shards whose deletion may be visible but is not durable.
 	destructionCount atomic.Int64
-	// durableFormatVersion is at most the format version on disk.
-	durableFormatVersion atomic.Uint64
+	format           storeFormat
+	// Tests set partBytes to replace defaultPartBytes, and afterPart to interrupt an entry between two parts.
+	partBytes int
+	afterPart func() error
 }
 
 // Open opens the store in directory, and creates it if necessary.
@@ -74,6 +76,7 @@ func Open(directory string, options Options) (*Store, error) {
 		incomingDirectory: options.FS.PathJoin(directory, incomingDirectoryName),
 		rowCache:          cache.New(options.GetRowCacheBytes()),
 		ingestionSlot:     make(chan struct{}, 1),
+		format:            storeFormat{slot: make(chan struct{}, 1), partialShardIDs: map[uint64]struct{}{}},
 	}
 	if err := s.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("load store in directory=%q: %w", directory, err), s.Close())
@@ -99,7 +102,14 @@ func (s *Store) load() error {
 		if err := validateState(state); err != nil {
 			return engine.MarkCorruption(err)
 		}
-		s.shards = append(s.shards, s.newShard(state))
+		shard := s.newShard(state)
+		if err := shard.loadCursor(); err != nil {
+			return err
+		}
+		s.shards = append(s.shards, shard)
+	}
+	if err := s.initializeFormat(); err != nil {
+		return err
 	}
 	s.tombstones, err = loadMessages[wire.Tombstone](s.db, makeTableBounds(tableTombstone))
 	return err

@@ -117,9 +117,25 @@ func (v *view) getRecord(key []byte) (*record, error) {
 	return decoded, decoded.loadSharedResult(key, v.getRecord)
 }
 
-// visitRows calls visit for the committed rows from lower up to but excluding upper. If it stops
+// A rowVisitor returns false to end a traversal after its row.
+type rowVisitor func(key []byte, stored layout.Row) bool
+
+// maxVisitedBytes bounds the values that one step of a background traversal loads.
+const maxVisitedBytes = 16 << 20
+
+// limitVisitedBytes returns a visitor that calls visit, and stops at maxVisitedBytes.
+func limitVisitedBytes(visit func(key []byte, stored layout.Row)) rowVisitor {
+	visitedBytes := 0
+	return func(key []byte, stored layout.Row) bool {
+		visit(key, stored)
+		visitedBytes += len(stored.Value)
+		return visitedBytes < maxVisitedBytes
+	}
+}
+
+// visitRows calls visit for the committed rows from lower up to but excluding upper. If it stops early, as it does
 // after maxKeyCount keys, tombstones included, it returns the lower bound of the rest.
-func (v *view) visitRows(lower, upper []byte, maxKeyCount int, visit func(key []byte, stored layout.Row)) (next []byte, err error) {
+func (v *view) visitRows(lower, upper []byte, maxKeyCount int, visit rowVisitor) (next []byte, err error) {
 	if _, err := v.openIterator(); err != nil {
 		return nil, err
 	}
@@ -128,17 +144,16 @@ func (v *view) visitRows(lower, upper []byte, maxKeyCount int, visit func(key []
 	return visitPositions(v.cursor.readNext, visit)
 }
 
-// visitPositions calls visit for each row of a forward cursor. If that pauses, it returns the lower bound of the rest.
-func visitPositions(readNext func() (cursorPosition, error), visit func(key []byte, stored layout.Row)) (next []byte, err error) {
+// visitPositions calls visit for each row of a forward cursor. If that pauses or visit stops, it returns the lower bound of the rest.
+func visitPositions(readNext func() (cursorPosition, error), visit rowVisitor) (next []byte, err error) {
 	for {
 		position, err := readNext()
 		if err != nil || position.state == cursorExhausted {
 			return nil, err
 		}
-		if position.state == cursorPaused {
+		if position.state == cursorPaused || !visit(position.key, position.row) {
 			return layout.GetSuccessor(position.key), nil
 		}
-		visit(position.key, position.row)
 	}
 }
 

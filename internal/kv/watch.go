@@ -47,6 +47,13 @@ func (r *redisRows) GetWatchToken(prefix []byte, startsWatch bool) (token uint64
 	return token
 }
 
+// EndWatch implements the watches of package rediscmd.
+func (r *redisRows) EndWatch(sortKey []byte) {
+	if r.step.batch != nil {
+		r.step.batch.endWatchesOfRow(r.target.encodeRowKey(sortKey))
+	}
+}
+
 // endWatches copies the list, which published states share.
 func (b *Batch) endWatches(isEnded func(*wire.Watch) bool) {
 	if slices.ContainsFunc(b.state.Watches, isEnded) {

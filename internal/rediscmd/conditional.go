@@ -66,9 +66,14 @@ func (c *Commit) AppendCommands(buffer []byte) []byte {
 	return append(buffer, c.Commands...)
 }
 
-// GetRequestContent returns the part of operation.Value that its request record identifies it by.
-func GetRequestContent(operation *wire.Operation) []byte {
-	if !operation.HasRedisFlag(wire.RedisConditional) {
+// isConditional ignores the flag below wire.EntryVersion3, as the releases do that have only the earlier versions.
+func isConditional(operation *wire.Operation, entryVersion uint32) bool {
+	return entryVersion >= wire.EntryVersion3 && operation.HasRedisFlag(wire.RedisConditional)
+}
+
+// GetRequestContent returns the part of operation.Value that its request record identifies it by under entryVersion.
+func GetRequestContent(operation *wire.Operation, entryVersion uint32) []byte {
+	if !isConditional(operation, entryVersion) {
 		return operation.Value
 	}
 	commands := operation.Value[wire.RedisProgramHeaderBytes:]
@@ -77,6 +82,40 @@ func GetRequestContent(operation *wire.Operation) []byte {
 	_, afterName, _ := cutSized(arguments)
 	_, afterDigest, _ := cutSized(afterName)
 	return arguments[:len(arguments)-len(afterDigest)]
+}
+
+// ComputeRequestDigest returns the Commit.RequestDigest of the commands of a transaction or a script.
+func ComputeRequestDigest(isTransaction bool, commands []byte) []byte {
+	digest := sha256.New()
+	digest.Write(strconv.AppendBool(nil, isTransaction))
+	digest.Write(commands)
+	return digest.Sum(nil)
+}
+
+// BuildOtherForm returns the write that a transaction is with WATCH if operation is without, and the reverse. It has no
+// conditions, and serves only to recognize a resend, which need not repeat the WATCH. It is nil for any other operation.
+// A program must have passed ValidateProgram.
+func BuildOtherForm(operation *wire.Operation) *wire.Operation {
+	if !operation.HasRedisFlag(wire.RedisTransaction) {
+		return nil
+	}
+	flags, commands := wire.RedisFlags(operation.Value[1]), operation.Value[wire.RedisProgramHeaderBytes:]
+	other := &wire.Operation{Type: operation.Type}
+	if flags&wire.RedisConditional == 0 {
+		commit := Commit{RequestDigest: ComputeRequestDigest(true, commands), Flags: flags}
+		other.Value = commit.AppendCommands(AppendProgramHeader(nil, commit.GetFlags()))
+		return other
+	}
+	header, commands := cutCommand(commands)
+	conditionCount, _ := ParseInteger(header[2])
+	for ; conditionCount > 0 && len(commands) > 0; conditionCount-- {
+		_, commands = cutCommand(commands)
+	}
+	if !bytes.Equal(header[1], ComputeRequestDigest(true, commands)) {
+		return nil
+	}
+	other.Value = append(AppendProgramHeader(nil, flags&^wire.RedisConditional), commands...)
+	return other
 }
 
 // IsConflict reports whether result is that of a conditional program whose conditions did not hold. Such a program has no
@@ -95,16 +134,20 @@ func (m *Machine) runConditional() Outcome {
 	}
 	m.replyTime()
 	conditionStart := len(m.replies)
-	if failure := m.runAtomically(body[:conditionCount]); failure != nil {
+	failure := m.runAtomically(body[:conditionCount])
+	// The sidecar has checked the limit on the rows that it read, so they have changed. It has not for the stamps of watches.
+	hasGrownRows := failure != nil && m.rows.GetEntryVersion() >= wire.EntryVersion4 && !m.meter.IsExceeded() &&
+		slices.ContainsFunc(body[:conditionCount], func(read invocation) bool { return read.command.Name != StampCommand })
+	if failure != nil && !hasGrownRows {
 		return Outcome{WorkBytes: m.workBytes, Failure: failure}
 	}
-	if digest := sha256.Sum256(m.replies[conditionStart:]); !bytes.Equal(digest[:], header[3]) || timeMs != 0 && m.nowMs-timeMs > maxClockLagMs {
+	if digest := sha256.Sum256(m.replies[conditionStart:]); hasGrownRows || !bytes.Equal(digest[:], header[3]) || timeMs != 0 && m.nowMs-timeMs > maxClockLagMs {
 		conflict := wire.NewFailure(wire.CodeConditionFailed, "the rows that the Redis program depends on have changed")
 		conflict.Value = bytes.Clone(m.replies[:min(len(m.replies), maxConflictBytes)])
 		return Outcome{WorkBytes: m.workBytes, Failure: conflict}
 	}
 	if timeMs != 0 {
-		m.nowMs = timeMs
+		m.nowMs, m.expiredMs = timeMs, timeMs
 	}
 	// As in a Draft, the overlay keeps a row whose TTL has passed since timeMs visible to the later commands.
 	buffered := newOverlay(m.rows)
@@ -113,7 +156,10 @@ func (m *Machine) runConditional() Outcome {
 	if failure := m.runAtomically(body); failure != nil {
 		return Outcome{WorkBytes: m.workBytes, Failure: failure}
 	}
-	buffered.flushWrites()
+	if buffered.flushWrites(); m.meter.IsExceeded() {
+		return Outcome{WorkBytes: m.workBytes, Failure: wire.NewFailure(wire.CodeTooLarge,
+			"the transaction was not applied, because the rows to load and write exceed the work limit of %d bytes", wire.MaxOperationWorkBytes)}
+	}
 	if parts := header[commitHeaderArguments:]; len(parts) > 0 {
 		return Outcome{Replies: slices.Concat(parts...), WorkBytes: m.workBytes}
 	}

@@ -23,6 +23,7 @@ type Draft struct {
 	commit  Commit
 	// argumentCount is that of the conditions and commands. readBytes and writeBytes are their work.
 	argumentCount, readBytes, writeBytes int
+	usesClock                            bool
 }
 
 // StartDraft returns an empty draft, which replaces any earlier one of s.
@@ -41,10 +42,15 @@ func newDraftLimitFailure() *wire.Result {
 
 // GetTimeMs returns the time of every command of the draft, or a failure.
 func (d *Draft) GetTimeMs() (timeMs uint64, failure *wire.Result) {
-	if d.reads.timeMs == 0 {
+	if d.usesClock = true; d.reads.timeMs == 0 {
 		failure = d.reads.fetchMissing(0)
 	}
 	return d.reads.timeMs, failure
+}
+
+// UsesClock reports whether a command of the draft has depended on its time.
+func (d *Draft) UsesClock() bool {
+	return d.usesClock
 }
 
 // RunCommand returns the reply of a valid command on the partition, or a failure after which only the draft's conditions are valid.
@@ -55,7 +61,7 @@ func (d *Draft) RunCommand(command *Command, arguments [][]byte) ([]byte, *wire.
 	for fetchCount := firstFetchCount; ; fetchCount = min(2*fetchCount, maxFetchCount) {
 		attempt := newOverlay(d.rows)
 		outcome := d.machine.Run(operation, attempt, d.reads.timeMs)
-		if !d.addConditions() {
+		if d.usesClock = d.usesClock || d.machine.usesClock; !d.addConditions() {
 			return nil, newDraftLimitFailure()
 		}
 		if len(d.reads.missing) > 0 || d.reads.timeMs == 0 && command.KeyStep != NoKeys {
@@ -101,6 +107,8 @@ func (d *Draft) GetWorkBytes() int {
 // BuildCommit returns the draft's conditions and commands.
 func (d *Draft) BuildCommit() *Commit {
 	commit := d.commit
-	commit.TimeMs = d.reads.timeMs
+	if d.usesClock {
+		commit.TimeMs = d.reads.timeMs
+	}
 	return &commit
 }

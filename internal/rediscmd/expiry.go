@@ -29,7 +29,7 @@ func (m *Machine) parseExpiry(commandName, text []byte, format timeFormat, minim
 	}
 	var baseMs int64
 	if format.isRelative {
-		baseMs = m.nowMs
+		baseMs = m.readClockMs()
 	}
 	if value < minimum || value < math.MinInt64/format.unitMs || value > (math.MaxInt64-baseMs)/format.unitMs {
 		m.replyError(fmt.Sprintf("ERR invalid expire time in '%s' command", commandName))
@@ -56,8 +56,8 @@ func (m *Machine) loadKeyExpiry() (state keyState, ok bool) {
 }
 
 // expireKey makes an existing key expire at timeMs, or deletes it if that time has come.
-func (m *Machine) expireKey(state keyState, timeMs int64) bool {
-	if timeMs <= m.nowMs {
+func (m *Machine) expireKey(state keyState, timeMs int64, format timeFormat) bool {
+	if m.hasPassed(timeMs) || format.isRelative && timeMs <= m.readClockMs() {
 		m.deleteKey()
 		return true
 	}
@@ -150,7 +150,7 @@ func newExpire(format timeFormat) func(*Machine, [][]byte) {
 		}
 		if state.keyType == typeNone || !conditions.allowChange(int64(state.ExpiresAtMs), timeMs) {
 			m.replyInteger(0)
-		} else if m.expireKey(state, timeMs) {
+		} else if m.expireKey(state, timeMs, format) {
 			m.replyInteger(1)
 		}
 	}
@@ -167,7 +167,7 @@ func newTTL(format timeFormat) func(*Machine, [][]byte) {
 		default:
 			timeMs, unitMs := state.ExpiresAtMs, uint64(format.unitMs)
 			if format.isRelative {
-				timeMs -= min(timeMs, uint64(m.nowMs))
+				timeMs -= min(timeMs, uint64(m.readClockMs()))
 			}
 			m.replyInteger(int64((timeMs + unitMs/2) / unitMs))
 		}

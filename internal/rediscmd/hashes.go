@@ -48,7 +48,7 @@ func (m *Machine) getField(field []byte) (Row, bool) {
 }
 
 func (m *Machine) scanFields(visit func(field []byte, row Row) bool) {
-	m.rows.Scan(m.getSortKey(nil), func(sortKey []byte, row Row) bool {
+	m.scanKey(func(sortKey []byte, row Row) bool {
 		return visit(sortKey[m.prefixBytes:], row)
 	})
 }

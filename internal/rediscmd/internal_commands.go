@@ -43,6 +43,8 @@ type watchedRows interface {
 	// GetWatchToken returns the token of the watch on the key with the sort key prefix, or 0 if there is none
 	// and startsWatch is false. A write of any of the key's rows ends the watch. No token is used twice.
 	GetWatchToken(prefix []byte, startsWatch bool) uint64
+	// EndWatch ends the watch on the key of the row with sortKey, as a put of that row would.
+	EndWatch(sortKey []byte)
 }
 
 // newStamp returns a command that replies with the key's watch token and row count. While the token is the same, rows can
@@ -58,7 +60,7 @@ func newStamp(startsWatch bool) func(*Machine, [][]byte) {
 		if _, isList := m.getListHeader(); isList {
 			rowCount++
 		}
-		m.rows.Scan(m.getSortKey(nil), func([]byte, Row) bool {
+		m.scanKey(func([]byte, Row) bool {
 			rowCount++
 			isWithinLimit = m.chargeRow(0)
 			return isWithinLimit
@@ -70,7 +72,7 @@ func newStamp(startsWatch bool) func(*Machine, [][]byte) {
 }
 
 func (m *Machine) replyTime() {
-	m.replyBulk(binary.AppendUvarint(nil, uint64(m.nowMs)))
+	m.replyBulk(binary.AppendUvarint(nil, uint64(m.readClockMs())))
 }
 
 // A page is the content of the reply of a command that reads rows: the rows, and then pageContinues if there are more.
@@ -110,7 +112,13 @@ func (m *Machine) replyRow(row Row, found bool) {
 	m.replyValue(page, true)
 }
 
+// runElement handles KVGATE.ELEMENT sort_key. No header is known to contain the row, so only Get has the same result on all replicas.
 func runElement(m *Machine, arguments [][]byte) {
+	if m.rows.GetEntryVersion() >= wire.EntryVersion4 {
+		row, found := m.rows.GetListRows().Get(arguments[1])
+		m.replyRow(Row{Value: row.Value}, found)
+		return
+	}
 	value, found := m.rows.GetListRows().GetElement(arguments[1])
 	m.replyRow(Row{Value: value}, found)
 }
@@ -123,7 +131,11 @@ func runPage(m *Machine, arguments [][]byte) {
 	}
 	var page []byte
 	startBytes := m.workBytes
-	m.rows.Scan(arguments[1], func(sortKey []byte, row Row) bool {
+	if buffered, isBuffered := m.rows.(*overlay); isBuffered {
+		// The runs hold only for the prefix of a key.
+		buffered.deletedRuns = nil
+	}
+	m.rows.Scan(arguments[1], arguments[1], func(sortKey []byte, row Row) bool {
 		if int64(m.workBytes-startBytes) >= limitBytes {
 			page = append(page, pageContinues...)
 			return false

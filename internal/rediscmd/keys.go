@@ -57,6 +57,12 @@ func (m *Machine) getSortKey(field []byte) []byte {
 	return m.sortKey
 }
 
+// scanKey visits the string and the fields of the selected key.
+func (m *Machine) scanKey(visit func(sortKey []byte, row Row) bool) {
+	prefix := m.getSortKey(nil)
+	m.rows.Scan(prefix, prefix, visit)
+}
+
 // loadKey decides the type of a key to which other interfaces have added rows: a string hides a list, and both hide fields.
 func (m *Machine) loadKey() keyState {
 	if row, found := m.rows.Get(m.getSortKey(nil)); found {
@@ -69,7 +75,7 @@ func (m *Machine) loadKey() keyState {
 }
 
 func (m *Machine) loadHash() (state keyState) {
-	m.rows.Scan(m.getSortKey(nil), func(_ []byte, row Row) bool {
+	m.scanKey(func(_ []byte, row Row) bool {
 		state = keyState{typeHash, Row{nil, row.ExpiresAtMs, row.IsHashExpiry}}
 		return false
 	})

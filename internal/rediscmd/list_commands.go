@@ -219,7 +219,7 @@ func runLRestore(m *Machine, arguments [][]byte) {
 	expiresAtMs, isTimeValid := m.parseCount(arguments[4], messageNotPositive)
 	switch target := m.loadListRows(); {
 	case !isIndexValid || !isTimeValid:
-	case expiresAtMs != 0 && expiresAtMs <= m.nowMs:
+	case expiresAtMs != 0 && m.hasPassed(expiresAtMs):
 		target.deleteRows()
 		m.replyStatus("OK")
 	case index > target.Length:

@@ -2,6 +2,7 @@ package rediscmd
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -36,9 +37,9 @@ type Row struct {
 // may return anything, and then discards the program's outcome.
 type Rows interface {
 	Get(sortKey []byte) (row Row, found bool)
-	// Scan visits the rows whose sort key has prefix, in order, until visit returns false. visit must
-	// not use Rows.
-	Scan(prefix []byte, visit func(sortKey []byte, row Row) bool)
+	// Scan visits the rows whose sort key has prefix, in order from start on, until visit returns false. start is
+	// not below prefix. visit must not use Rows.
+	Scan(prefix, start []byte, visit func(sortKey []byte, row Row) bool)
 	// Put retains row.Value.
 	Put(sortKey []byte, row Row)
 	Delete(sortKey []byte)
@@ -58,6 +59,22 @@ type ListRows interface {
 	DeletePrefix(prefix []byte)
 }
 
+// replicatedRows is the Rows of a storage node.
+type replicatedRows interface {
+	// GetWorkMeter returns the meter that each access is charged to. An exceeded meter is a failure of Rows.
+	GetWorkMeter() *wire.WorkMeter
+	// GetReplicatedTimeMs returns the time by which rows expire.
+	GetReplicatedTimeMs() uint64
+}
+
+// findWorkMeter returns the meter of rows, or else one without a limit.
+func findWorkMeter(rows Rows) *wire.WorkMeter {
+	if replicated, isReplicated := rows.(replicatedRows); isReplicated {
+		return replicated.GetWorkMeter()
+	}
+	return &wire.WorkMeter{LimitBytes: math.MaxInt}
+}
+
 // An Outcome is the result of a program.
 type Outcome struct {
 	// Replies has one reply for each command that ran, or one in all for a transaction. A sequence may
@@ -68,13 +85,21 @@ type Outcome struct {
 	// Failure is set if the program is invalid or a transaction is past a limit. Only a transaction
 	// can have written by then, and the caller must undo its writes.
 	Failure *wire.Result
+	// CommandCount is the number of commands that a sequence completed before it exceeded the meter of its rows. The
+	// caller must then undo all its writes, and can repeat those of the completed commands with RunPrefix.
+	CommandCount int
 }
 
 // A Machine runs programs and reuses its memory. The zero value is ready. It is not safe for
 // concurrent use.
 type Machine struct {
 	rows  Rows
-	nowMs int64
+	meter *wire.WorkMeter
+	// Commands get nowMs from readClockMs, which sets usesClock.
+	nowMs     int64
+	usesClock bool
+	// expiredMs is the latest absolute expiry time that has passed. nowMs is from the fastest clock, and can be later.
+	expiredMs int64
 	// isReadOnly is set for a program without writes.
 	isReadOnly bool
 
@@ -101,6 +126,11 @@ type Machine struct {
 
 // Run executes the program in operation. Relative expiry times start at nowMs.
 func (m *Machine) Run(operation *wire.Operation, rows Rows, nowMs uint64) Outcome {
+	return m.RunPrefix(operation, rows, nowMs, math.MaxInt)
+}
+
+// RunPrefix is Run, except that a sequence stops after at most maxCommandCount commands.
+func (m *Machine) RunPrefix(operation *wire.Operation, rows Rows, nowMs uint64, maxCommandCount int) Outcome {
 	m.reset(rows, nowMs)
 	m.isReadOnly = !operation.IsWrite()
 	defer m.releaseReferences()
@@ -112,19 +142,25 @@ func (m *Machine) Run(operation *wire.Operation, rows Rows, nowMs uint64) Outcom
 	if err := m.decodeProgram(operation, entryVersion); err != nil {
 		return Outcome{Failure: wire.NewFailure(wire.CodeInvalidArgument, "invalid Redis program: %v", err)}
 	}
-	if operation.HasRedisFlag(wire.RedisConditional) {
+	if isConditional(operation, entryVersion) {
 		return m.runConditional()
 	}
 	if operation.HasRedisFlag(wire.RedisTransaction) {
 		return m.runTransaction()
 	}
 	prefetchEnd := 0
-	for index, next := range m.invocations {
+	for index, next := range m.invocations[:min(len(m.invocations), maxCommandCount)] {
 		if index == prefetchEnd {
 			prefetchEnd += m.prefetchCommands(m.invocations[index:])
 		}
 		m.workLimitBytes = m.workBytes + MaxWorkBytes
-		m.runCommand(next)
+		if m.runCommand(next); m.meter.IsExceeded() {
+			// A later command gets the whole limit when it is sent again.
+			if index > 0 {
+				m.replies = m.replies[:m.replyStart]
+			}
+			return Outcome{Replies: m.replies, WorkBytes: m.workBytes, CommandCount: index}
+		}
 		if operation.IsWrite() && !next.command.IsWrite() && len(m.replies) > maxRecordedReadBytes {
 			m.replies = m.replies[:m.replyStart]
 			break
@@ -162,14 +198,29 @@ func (m *Machine) runAtomically(invocations []invocation) *wire.Result {
 
 func (m *Machine) reset(rows Rows, nowMs uint64) {
 	m.rows, m.nowMs, m.replies, m.workBytes, m.limitError = rows, int64(nowMs), m.replies[:0], 0, ""
+	m.meter, m.usesClock, m.expiredMs = findWorkMeter(rows), false, m.nowMs
+	if replicated, isReplicated := rows.(replicatedRows); isReplicated && rows.GetEntryVersion() >= wire.EntryVersion4 {
+		m.expiredMs = int64(replicated.GetReplicatedTimeMs())
+	}
+}
+
+// hasPassed reports whether a row that expired at timeMs would be absent.
+func (m *Machine) hasPassed(timeMs int64) bool {
+	m.usesClock = true
+	return timeMs <= m.expiredMs
+}
+
+func (m *Machine) readClockMs() int64 {
+	m.usesClock = true
+	return m.nowMs
 }
 
 func (m *Machine) releaseReferences() {
 	clear(m.arguments)
 	clear(m.invocations)
-	m.rows, m.edited, m.key, m.checkedHashKey = nil, editedString{}, nil, nil
+	m.rows, m.meter, m.edited, m.key, m.checkedHashKey = nil, nil, editedString{}, nil, nil
 	if cap(m.replies) > maxRetainedBytes || cap(m.arguments) > maxRetainedArguments {
-		*m = Machine{}
+		*m = Machine{usesClock: m.usesClock}
 	}
 }
 
@@ -184,6 +235,9 @@ func (m *Machine) runCommand(next invocation) {
 		}
 	}
 	next.command.run(m, next.arguments)
+	if !m.meter.ChargeBytes(len(m.replies) - m.replyStart) {
+		m.replyLimitError("ERR the rows to load and write exceed the work limit of %d bytes; use fewer arguments or commands", wire.MaxOperationWorkBytes)
+	}
 }
 
 // chargeRow counts a row of which sizeBytes are returned or rewritten. If that exceeds the limit, it

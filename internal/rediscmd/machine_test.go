@@ -20,9 +20,9 @@ func (r mapRows) Get(sortKey []byte) (Row, bool) {
 	return row, found
 }
 
-func (r mapRows) Scan(prefix []byte, visit func([]byte, Row) bool) {
+func (r mapRows) Scan(prefix, start []byte, visit func([]byte, Row) bool) {
 	for _, sortKey := range slices.Sorted(maps.Keys(r)) {
-		if strings.HasPrefix(sortKey, string(prefix)) && !visit([]byte(sortKey), r[sortKey]) {
+		if strings.HasPrefix(sortKey, string(prefix)) && sortKey >= string(start) && !visit([]byte(sortKey), r[sortKey]) {
 			return
 		}
 	}

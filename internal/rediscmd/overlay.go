@@ -6,15 +6,15 @@ import (
 	"strings"
 
 	"github.com/RaduBerinde/btreemap"
+
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
-const writeSetDegree = 8
-
-// A pendingRow is a buffered write.
-type pendingRow struct {
-	Row
-	exists bool
-}
+const (
+	writeSetDegree = 8
+	// minDeletedRunRows is the length from which a seek past a run of deleted rows is faster than stepping over it.
+	minDeletedRunRows = 8
+)
 
 // rowWriter is the part that Rows and ListRows share.
 type rowWriter interface {
@@ -23,45 +23,100 @@ type rowWriter interface {
 	DeletePrefix(prefix []byte)
 }
 
+// A rowTree maps sort keys to rows. The zero value is empty.
+type rowTree struct {
+	rows *btreemap.BTreeMap[string, Row]
+}
+
+func (t *rowTree) getRow(sortKey []byte) (row Row, found bool) {
+	if t.rows != nil {
+		_, row, found = t.rows.Get(string(sortKey))
+	}
+	return row, found
+}
+
+// seekRow returns the first row from start on, if its sort key has prefix.
+func (t *rowTree) seekRow(start, prefix string) (sortKey string, row Row, found bool) {
+	if t.rows != nil {
+		for sortKey, row := range t.rows.Ascend(btreemap.GE(start), btreemap.Max[string]()) {
+			return sortKey, row, strings.HasPrefix(sortKey, prefix)
+		}
+	}
+	return "", Row{}, false
+}
+
+func (t *rowTree) setRow(sortKey string, row Row) {
+	if t.rows == nil {
+		t.rows = btreemap.New[string, Row](writeSetDegree, strings.Compare)
+	}
+	t.rows.ReplaceOrInsert(sortKey, row)
+}
+
+func (t *rowTree) removeRow(sortKey string) (found bool) {
+	if t.rows != nil {
+		_, _, found = t.rows.Delete(sortKey)
+	}
+	return found
+}
+
+func (t *rowTree) removePrefix(prefix string) (removedKeys []string) {
+	for sortKey, _, found := t.seekRow(prefix, prefix); found; sortKey, _, found = t.seekRow(prefix, prefix) {
+		t.removeRow(sortKey)
+		removedKeys = append(removedKeys, sortKey)
+	}
+	return removedKeys
+}
+
+func (t *rowTree) visitRows(visit func(sortKey string, row Row)) {
+	if t.rows != nil {
+		for sortKey, row := range t.rows.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
+			visit(sortKey, row)
+		}
+	}
+}
+
 // A writeSet buffers the writes to one key space. Each deleted prefix must be that of a Redis key.
 type writeSet struct {
-	rows            *btreemap.BTreeMap[string, pendingRow]
-	deletedPrefixes map[string]bool
+	// putRows and deletedRows are disjoint, and more recent than deletedPrefixes.
+	putRows, deletedRows rowTree
+	deletedPrefixes      map[string]bool
+	// undonePuts has the sort keys of the rows that were put and then deleted.
+	undonePuts []string
+	meter      *wire.WorkMeter
 }
 
 // findRow reports whether the set has written or deleted the row.
-func (w *writeSet) findRow(sortKey []byte) (pending pendingRow, isWritten bool) {
-	if w.rows != nil {
-		_, pending, isWritten = w.rows.Get(string(sortKey))
+func (w *writeSet) findRow(sortKey []byte) (row Row, exists, isWritten bool) {
+	if row, exists = w.putRows.getRow(sortKey); exists {
+		return row, true, true
 	}
-	return pending, isWritten || w.deletedPrefixes[""] || w.deletedPrefixes[string(findTaggedPrefix(sortKey))]
+	_, isWritten = w.deletedRows.getRow(sortKey)
+	return Row{}, false, isWritten || w.deletedPrefixes[""] || w.deletedPrefixes[string(findTaggedPrefix(sortKey))]
 }
 
-// seekRow returns the first written row from start on, if its sort key has prefix.
-func (w *writeSet) seekRow(start, prefix string) (sortKey string, pending pendingRow, found bool) {
-	if w.rows != nil {
-		for sortKey, pending := range w.rows.Ascend(btreemap.GE(start), btreemap.Max[string]()) {
-			return sortKey, pending, strings.HasPrefix(sortKey, prefix)
-		}
+// Put charges only a step. The bytes of the row count when it is flushed.
+func (w *writeSet) Put(sortKeyBytes []byte, row Row) {
+	if w.meter.ChargeRead(len(sortKeyBytes)) {
+		sortKey := string(sortKeyBytes)
+		w.deletedRows.removeRow(sortKey)
+		w.putRows.setRow(sortKey, row)
 	}
-	return "", pendingRow{}, false
 }
 
-func (w *writeSet) setRow(sortKey []byte, pending pendingRow) {
-	if w.rows == nil {
-		w.rows = btreemap.New[string, pendingRow](writeSetDegree, strings.Compare)
+func (w *writeSet) Delete(sortKeyBytes []byte) {
+	if !w.meter.ChargeRead(len(sortKeyBytes)) {
+		return
 	}
-	w.rows.ReplaceOrInsert(string(sortKey), pending)
+	sortKey := string(sortKeyBytes)
+	if w.deletedRows.setRow(sortKey, Row{}); w.putRows.removeRow(sortKey) {
+		w.undonePuts = append(w.undonePuts, sortKey)
+	}
 }
-
-func (w *writeSet) Put(sortKey []byte, row Row) { w.setRow(sortKey, pendingRow{row, true}) }
-func (w *writeSet) Delete(sortKey []byte)       { w.setRow(sortKey, pendingRow{}) }
 
 func (w *writeSet) DeletePrefix(prefixBytes []byte) {
 	prefix := string(prefixBytes)
-	for sortKey, _, found := w.seekRow(prefix, prefix); found; sortKey, _, found = w.seekRow(prefix, prefix) {
-		w.rows.Delete(sortKey)
-	}
+	w.deletedRows.removePrefix(prefix)
+	w.undonePuts = append(w.undonePuts, w.putRows.removePrefix(prefix)...)
 	if w.deletedPrefixes == nil {
 		w.deletedPrefixes = map[string]bool{}
 	}
@@ -73,16 +128,8 @@ func (w *writeSet) flushTo(target rowWriter) {
 	for _, prefix := range slices.Sorted(maps.Keys(w.deletedPrefixes)) {
 		target.DeletePrefix([]byte(prefix))
 	}
-	if w.rows == nil {
-		return
-	}
-	for sortKey, pending := range w.rows.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
-		if pending.exists {
-			target.Put([]byte(sortKey), pending.Row)
-		} else {
-			target.Delete([]byte(sortKey))
-		}
-	}
+	w.deletedRows.visitRows(func(sortKey string, _ Row) { target.Delete([]byte(sortKey)) })
+	w.putRows.visitRows(func(sortKey string, row Row) { target.Put([]byte(sortKey), row) })
 }
 
 // An overlay is Rows whose writes reach base only with flushWrites. Until then a written row does not expire.
@@ -90,6 +137,9 @@ type overlay struct {
 	writeSet
 	base  Rows
 	lists listOverlay
+	// deletedRuns maps the first sort key of consecutive rows of base that the overlay has deleted to the last one. A
+	// later put of such a row leaves the run valid, because a scan finds it in putRows.
+	deletedRuns map[string]string
 }
 
 type listOverlay struct {
@@ -98,33 +148,39 @@ type listOverlay struct {
 }
 
 func newOverlay(base Rows) *overlay {
-	return &overlay{base: base, lists: listOverlay{base: base.GetListRows()}}
+	empty := writeSet{meter: findWorkMeter(base)}
+	return &overlay{writeSet: empty, base: base, lists: listOverlay{writeSet: empty, base: base.GetListRows()}}
 }
 
 func (o *overlay) flushWrites() {
 	o.flushTo(o.base)
 	o.lists.flushTo(o.lists.base)
+	if watched, isWatchable := o.base.(watchedRows); isWatchable && o.GetEntryVersion() >= wire.EntryVersion4 {
+		for _, sortKey := range slices.Concat(o.undonePuts, o.lists.undonePuts) {
+			watched.EndWatch([]byte(sortKey))
+		}
+	}
 }
 
 func (o *overlay) GetEntryVersion() uint32 { return o.base.GetEntryVersion() }
 func (o *overlay) GetListRows() ListRows   { return &o.lists }
 
 func (o *overlay) Get(sortKey []byte) (Row, bool) {
-	if pending, isWritten := o.findRow(sortKey); isWritten {
-		return pending.Row, pending.exists
+	if row, exists, isWritten := o.findRow(sortKey); isWritten {
+		return row, exists
 	}
 	return o.base.Get(sortKey)
 }
 
-func (o *overlay) Scan(prefixBytes []byte, visit func(sortKey []byte, row Row) bool) {
+func (o *overlay) Scan(prefixBytes, start []byte, visit func(sortKey []byte, row Row) bool) {
 	prefix, continues := string(prefixBytes), true
-	pendingKey, pending, hasPending := o.seekRow(prefix, prefix)
+	pendingKey, pending, hasPending := o.putRows.seekRow(string(start), prefix)
 	visitPending := func() {
-		continues = !pending.exists || visit([]byte(pendingKey), pending.Row)
-		pendingKey, pending, hasPending = o.seekRow(pendingKey+"\x00", prefix)
+		continues = o.meter.ChargeRead(len(pendingKey)) && visit([]byte(pendingKey), pending)
+		pendingKey, pending, hasPending = o.putRows.seekRow(pendingKey+"\x00", prefix)
 	}
 	if !o.deletedPrefixes[prefix] {
-		o.base.Scan(prefixBytes, func(sortKey []byte, row Row) bool {
+		o.scanBase(prefixBytes, start, func(sortKey []byte, row Row, isDeleted bool) bool {
 			for continues && hasPending && pendingKey < string(sortKey) {
 				visitPending()
 			}
@@ -132,7 +188,7 @@ func (o *overlay) Scan(prefixBytes []byte, visit func(sortKey []byte, row Row) b
 			case !continues:
 			case hasPending && pendingKey == string(sortKey):
 				visitPending()
-			default:
+			case !isDeleted:
 				continues = visit(sortKey, row)
 			}
 			return continues
@@ -143,16 +199,55 @@ func (o *overlay) Scan(prefixBytes []byte, visit func(sortKey []byte, row Row) b
 	}
 }
 
+// scanBase visits the rows of base, and may omit those that the overlay has deleted. It steps over a long run of them only once.
+func (o *overlay) scanBase(prefix, start []byte, visit func(sortKey []byte, row Row, isDeleted bool) bool) {
+	var firstKey string
+	var lastKey []byte
+	runRowCount := 0
+	finishRun := func() {
+		if runRowCount >= minDeletedRunRows {
+			if o.deletedRuns == nil {
+				o.deletedRuns = map[string]string{}
+			}
+			o.deletedRuns[firstKey] = string(lastKey)
+		}
+		runRowCount = 0
+	}
+	defer finishRun()
+	for mustSeek := true; mustSeek; start = slices.Concat(lastKey, []byte{0}) {
+		mustSeek = false
+		o.base.Scan(prefix, start, func(sortKey []byte, row Row) bool {
+			_, isDeleted := o.deletedRows.getRow(sortKey)
+			if !isDeleted {
+				finishRun()
+			}
+			if !visit(sortKey, row, isDeleted) {
+				return false
+			}
+			knownLastKey, startsKnownRun := o.deletedRuns[string(sortKey)]
+			if runRowCount == 0 && (isDeleted || startsKnownRun) {
+				firstKey = string(sortKey)
+			}
+			if mustSeek = startsKnownRun; mustSeek {
+				lastKey, runRowCount = append(lastKey[:0], knownLastKey...), minDeletedRunRows
+			} else if isDeleted {
+				lastKey, runRowCount = append(lastKey[:0], sortKey...), runRowCount+1
+			}
+			return !mustSeek
+		})
+	}
+}
+
 func (o *listOverlay) Get(sortKey []byte) (Row, bool) {
-	if pending, isWritten := o.findRow(sortKey); isWritten {
-		return pending.Row, pending.exists
+	if row, exists, isWritten := o.findRow(sortKey); isWritten {
+		return row, exists
 	}
 	return o.base.Get(sortKey)
 }
 
 func (o *listOverlay) GetElement(sortKey []byte) ([]byte, bool) {
-	if pending, isWritten := o.findRow(sortKey); isWritten {
-		return pending.Value, pending.exists
+	if row, exists, isWritten := o.findRow(sortKey); isWritten {
+		return row.Value, exists
 	}
 	return o.base.GetElement(sortKey)
 }

@@ -31,17 +31,22 @@ func AppendCommand(buffer []byte, arguments [][]byte) []byte {
 func IterateCommands(commands []byte) iter.Seq[[][]byte] {
 	return func(yield func([][]byte) bool) {
 		for rest := commands; len(rest) > 0; {
-			count, size := binary.Uvarint(rest)
-			arguments := make([][]byte, count)
-			rest = rest[size:]
-			for index := range arguments {
-				arguments[index], rest, _ = cutSized(rest)
-			}
-			if !yield(arguments) {
+			var arguments [][]byte
+			if arguments, rest = cutCommand(rest); !yield(arguments) {
 				return
 			}
 		}
 	}
+}
+
+// cutCommand decodes the first of commands, which must be valid.
+func cutCommand(commands []byte) (arguments [][]byte, rest []byte) {
+	count, size := binary.Uvarint(commands)
+	arguments, rest = make([][]byte, count), commands[size:]
+	for index := range arguments {
+		arguments[index], rest, _ = cutSized(rest)
+	}
+	return arguments, rest
 }
 
 // An invocation is a decoded command. Its arguments alias the program.
@@ -82,7 +87,7 @@ func (m *Machine) decodeProgram(operation *wire.Operation, entryVersion uint32) 
 		}
 		m.invocations = append(m.invocations, decoded)
 	}
-	if operation.HasRedisFlag(wire.RedisConditional) && (len(m.invocations) == 0 || m.invocations[0].command.Name != commitCommand) {
+	if isConditional(operation, entryVersion) && (len(m.invocations) == 0 || m.invocations[0].command.Name != commitCommand) {
 		return fmt.Errorf("a conditional program must start with %s", commitCommand)
 	}
 	return nil

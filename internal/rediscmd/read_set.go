@@ -22,6 +22,11 @@ type fetchedRead struct {
 	isComplete, isUsed bool
 }
 
+// searchRow returns the index of the first row from sortKey on, and whether that has sortKey.
+func (r *fetchedRead) searchRow(sortKey []byte) (index int, found bool) {
+	return slices.BinarySearchFunc(r.rows, sortKey, func(row pageRow, target []byte) int { return bytes.Compare(row.sortKey, target) })
+}
+
 // A ReadSet caches the rows of one partition that the sidecar has fetched, and records those that a Draft depends on.
 // Absent rows and the ends of ranges are part of the replies, and an expired row is absent.
 type ReadSet struct {
@@ -82,10 +87,21 @@ func (s *ReadSet) storeReplies(reads []Condition, replies []byte) bool {
 	return true
 }
 
-// Refresh replaces the cached rows with those that the conflict of commit has returned.
+// Refresh replaces the time and the cached rows with those that the conflict of commit has returned. If the commit's time
+// was too old, it keeps the other rows, since fetching them again would take as long.
 func (s *ReadSet) Refresh(commit *Commit, conflict *wire.Result) {
+	previous := *s
 	*s = *NewReadSet(s.partitionKey, s.execute)
 	s.storeReplies(commit.Conditions, conflict.Value)
+	if commit.TimeMs == 0 || s.timeMs <= commit.TimeMs+maxClockLagMs {
+		return
+	}
+	for _, read := range previous.used {
+		if command := string(read.Command); s.reads[command] == nil {
+			s.reads[command], read.isUsed = read, false
+			s.fetchCount, s.fetchedBytes = s.fetchCount+1, s.fetchedBytes+RowWorkBytes+len(command)+len(read.Reply)
+		}
+	}
 }
 
 // HaveHeld reports whether conditions, which are the first of their program, are not the cause of its conflict.
@@ -163,7 +179,7 @@ func (s *ReadSet) Get(sortKey []byte) (Row, bool) {
 		if page = s.findRead(pageRead); page == nil {
 			return Row{}, false
 		}
-		index, found := slices.BinarySearchFunc(page.rows, sortKey, func(row pageRow, target []byte) int { return bytes.Compare(row.sortKey, target) })
+		index, found := page.searchRow(sortKey)
 		if !found {
 			return Row{}, false
 		}
@@ -174,13 +190,14 @@ func (s *ReadSet) Get(sortKey []byte) (Row, bool) {
 }
 
 // Scan implements Rows.
-func (s *ReadSet) Scan(prefix []byte, visit func(sortKey []byte, row Row) bool) {
+func (s *ReadSet) Scan(prefix, start []byte, visit func(sortKey []byte, row Row) bool) {
 	for limitBytes, visitedCount := int64(firstPageBytes), 0; ; limitBytes *= pageGrowthFactor {
 		page := s.findRead(encodePageCommand(prefix, limitBytes))
 		if page == nil {
 			return
 		}
-		for ; visitedCount < len(page.rows); visitedCount++ {
+		startIndex, _ := page.searchRow(start)
+		for visitedCount = max(visitedCount, startIndex); visitedCount < len(page.rows); visitedCount++ {
 			if row := page.rows[visitedCount]; !visit(row.sortKey, row.Row) {
 				return
 			}

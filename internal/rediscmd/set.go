@@ -1,6 +1,10 @@
 package rediscmd
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
 
 // setOptions are the options of SET and GETEX. Of the conditions, and of the expiry options, only one
 // may be given, but any number of times.
@@ -116,12 +120,32 @@ func (m *Machine) setString(value []byte, options setOptions, timeMs int64) {
 	switch {
 	case !isAllowed:
 	case options.expiry == "keepttl":
-		m.putString(state, value, state.getInheritedExpiry())
-	case timeMs == 0 || timeMs > m.nowMs:
-		m.putString(state, value, uint64(timeMs))
+		m.replaceKey(state, value, state.getInheritedExpiry())
+	case timeMs == 0 || !m.hasPassed(timeMs):
+		m.replaceKey(state, value, uint64(timeMs))
 	default:
 		m.deleteKey()
 	}
+}
+
+// replaceKey is putString that also removes the rows which a string hides. They would reappear when it expires.
+func (m *Machine) replaceKey(previous keyState, value []byte, expiresAtMs uint64) {
+	if previous.keyType == typeString && m.rows.GetEntryVersion() >= wire.EntryVersion4 && m.hasHiddenRows() {
+		m.deleteKey()
+	}
+	m.putString(previous, value, expiresAtMs)
+}
+
+// hasHiddenRows reports whether the selected key has a list or a field.
+func (m *Machine) hasHiddenRows() bool {
+	_, found := m.getListHeader()
+	if firstField := m.getSortKey([]byte{0}); !found {
+		m.rows.Scan(firstField[:m.prefixBytes], firstField, func([]byte, Row) bool {
+			found = true
+			return false
+		})
+	}
+	return found
 }
 
 // putString replaces the key, whose state is previous. It retains value.
@@ -165,7 +189,7 @@ func runGetEx(m *Machine, arguments [][]byte) {
 	default:
 		m.replyBulk(state.Value)
 		// The reply has been charged for the same bytes as the rewrite.
-		if timeMs > m.nowMs || options.expiry == "persist" && state.ExpiresAtMs != 0 {
+		if timeMs != 0 && !m.hasPassed(timeMs) || options.expiry == "persist" && state.ExpiresAtMs != 0 {
 			m.putString(state, bytes.Clone(state.Value), uint64(timeMs))
 		} else if timeMs != 0 {
 			m.deleteKey()
@@ -197,7 +221,7 @@ func runMSetNX(m *Machine, arguments [][]byte) {
 func (m *Machine) putStrings(pairs [][]byte) {
 	for ; len(pairs) > 0; pairs = pairs[2:] {
 		m.selectKey(pairs[0])
-		m.putString(m.loadKey(), pairs[1], 0)
+		m.replaceKey(m.loadKey(), pairs[1], 0)
 	}
 }
 

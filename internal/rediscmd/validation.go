@@ -15,7 +15,7 @@ func ValidateProgram(operation *wire.Operation) error {
 	return err
 }
 
-// GetRequiredEntryVersion returns the first entry version that has every command of a valid program.
+// GetRequiredEntryVersion returns the first entry version that has every command of a valid program, and that bounds its memory.
 func GetRequiredEntryVersion(operation *wire.Operation) uint32 {
 	entryVersion, _ := inspectProgram(operation)
 	return entryVersion
@@ -26,8 +26,15 @@ func inspectProgram(operation *wire.Operation) (entryVersion uint32, err error) 
 	defer validatorPool.Put(validator)
 	defer validator.releaseReferences()
 	entryVersion, err = wire.EntryVersion1, validator.decodeProgram(operation, wire.MaxEntryVersion)
+	// Each argument can become a row, whose key repeats the partition key and the Redis key.
+	rowKeyBytes := 0
 	for _, decoded := range validator.invocations {
-		entryVersion = max(entryVersion, decoded.command.entryVersion)
+		if entryVersion = max(entryVersion, decoded.command.entryVersion); decoded.command.IsWrite() {
+			rowKeyBytes += len(decoded.arguments) * (len(operation.PartitionKey) + len(decoded.arguments[1]))
+		}
+	}
+	if rowKeyBytes > wire.MaxOperationWorkBytes {
+		entryVersion = wire.EntryVersion4
 	}
 	return entryVersion, err
 }

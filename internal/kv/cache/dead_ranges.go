@@ -44,14 +44,6 @@ type DeadRangeSet struct {
 	sizeBytes int
 }
 
-// Clone takes constant time, because the tree copies its nodes on write.
-func (s *DeadRangeSet) Clone() DeadRangeSet {
-	if s.byUpper == nil {
-		return DeadRangeSet{}
-	}
-	return DeadRangeSet{byUpper: s.byUpper.Clone(), sizeBytes: s.sizeBytes}
-}
-
 // FindRange returns the first range that overlaps query and is dead at its epoch and time, or the last
 // if reverse is set.
 func (s *DeadRangeSet) FindRange(query DeadRange, reverse bool) (DeadRange, bool) {

@@ -63,8 +63,9 @@ func (r *Replica) applyCommands(entries []*raftpb.Entry) (int, error) {
 	var answers []answer
 	previousTerm := r.GetState().AppliedTerm
 	batch := r.shard.Load().NewBatch()
+	batch.AllowParts()
 	count, computeChecksum := 0, false
-	for ; count < len(entries) && entries[count].GetType() == raftpb.EntryNormal && !computeChecksum; count++ {
+	for ; count < len(entries) && entries[count].GetType() == raftpb.EntryNormal && !computeChecksum && !batch.IsFull(); count++ {
 		entry := entries[count]
 		if err := wire.CheckEntryVersion(getEntryVersion(entry), r.config.MaxEntryVersion); err != nil {
 			return 0, err

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -70,10 +71,21 @@ func (p *proposal) fail(failure *wire.Result) {
 
 func (s *proposalState) enqueue(writes []*Write, maxEntryBytes int) {
 	for _, write := range writes {
+		clearReadIDs(write.Request)
 		if write.sizeBytes > maxEntryBytes {
 			s.queuedLarge = append(s.queuedLarge, write)
 		} else {
 			s.queued = append(s.queued, write)
+		}
+	}
+}
+
+// clearReadIDs removes the request IDs that no read uses. A release that does not know a read's type applies it as an
+// invalid write, and would record that failure under the ID.
+func clearReadIDs(request *wire.Request) {
+	for _, operation := range request.Operations {
+		if len(operation.RequestId) > 0 && !operation.IsWrite() && operation.Type != wire.OpLookup {
+			operation.RequestId = nil
 		}
 	}
 }
@@ -105,12 +117,17 @@ func (r *Replica) proposeQueued() {
 	if current.Descriptor.IsJoint() {
 		r.leaveJointConfiguration(current)
 	}
-	for len(r.proposals.queued) > 0 && len(r.proposals.inFlight) < maxInFlightProposals && r.canPropose() {
-		if next := r.dequeueProposal(current, &r.proposals.queued); len(next.writes) > 0 {
+	r.proposeWhole(current, &r.proposals.queued, maxInFlightProposals)
+	r.proposeFragments(current)
+}
+
+// proposeWhole proposes the writes of queue without fragments, until maxInFlightCount proposals are in flight.
+func (r *Replica) proposeWhole(current *Leadership, queue *[]*Write, maxInFlightCount int) {
+	for len(*queue) > 0 && len(r.proposals.inFlight) < maxInFlightCount && r.canPropose() {
+		if next := r.dequeueProposal(current, queue); len(next.writes) > 0 {
 			r.propose(current, next)
 		}
 	}
-	r.proposeFragments(current)
 }
 
 func (r *Replica) canPropose() bool {
@@ -126,7 +143,7 @@ func (r *Replica) dequeueProposal(current *Leadership, queue *[]*Write) *proposa
 	count := 0
 	for size := 0; count < len(*queue); count++ {
 		write := (*queue)[count]
-		if size > 0 && size+write.sizeBytes > r.config.MaxEntryBytes {
+		if size > 0 && size+write.sizeBytes > r.config.MaxEntryBytes || len(next.writes) == kv.MaxEntryRequests {
 			break
 		}
 		if now.After(write.Deadline) {
@@ -149,8 +166,8 @@ func (r *Replica) dequeueProposal(current *Leadership, queue *[]*Write) *proposa
 
 func setsTTL(operations []*wire.Operation) bool {
 	return slices.ContainsFunc(operations, func(operation *wire.Operation) bool {
-		return operation.GetOptions().GetTtlMs() != 0 || operation.HasRedisFlag(wire.RedisSetsTTL) ||
-			setsTTL(operation.GetOptions().GetOperations())
+		options := operation.GetOptions()
+		return options.GetTtlMs() != 0 || options.GetInitialTtlMs() != 0 || operation.HasRedisFlag(wire.RedisSetsTTL) || setsTTL(options.GetOperations())
 	})
 }
 
@@ -169,7 +186,7 @@ func (r *Replica) propose(current *Leadership, next *proposal) {
 // current time, because a TTL would start in the past.
 func (r *Replica) completeCommand(current *Leadership, next *proposal) bool {
 	next.command.EntryVersion = r.selectEntryVersion()
-	next.command.TimeMs, next.command.TtlStartMs = current.getTimesMs(r.config.Peers.ReadClock())
+	next.command.TimeMs, next.command.TtlStartMs = current.GetTimesMs(r.config.Peers.ReadClock())
 	if next.command.TimeMs == 0 {
 		next.fail(r.BuildNotLeader())
 	}

@@ -24,14 +24,14 @@ func (l *Leadership) HasAmbiguousTime(now peer.ClockReading) bool {
 // GetTimeMs returns the second-highest clock among the live voters, so that one clock that jumps
 // forward expires nothing. It returns 0 if only the leader's own clock is known.
 func (l *Leadership) GetTimeMs(now peer.ClockReading) uint64 {
-	timeMs, _ := l.getTimesMs(now)
+	timeMs, _ := l.GetTimesMs(now)
 	return timeMs
 }
 
-// getTimesMs returns the result of GetTimeMs, and the time at which a TTL starts: the highest clock,
+// GetTimesMs returns the result of GetTimeMs, and the time at which a TTL starts: the highest clock,
 // unless it is over peer.MaxClockDifference plus a round trip ahead. The estimate of a peer's clock lags by the
 // delay of its fastest heartbeat, so a TTL that started at timeMs would end early once the heartbeats became faster.
-func (l *Leadership) getTimesMs(now peer.ClockReading) (timeMs, ttlStartMs uint64) {
+func (l *Leadership) GetTimesMs(now peer.ClockReading) (timeMs, ttlStartMs uint64) {
 	clocks := append(make([]int64, 0, 1+maxRemoteVoters), now.WallMs)
 	var maxLagMs int64
 	for _, voter := range l.Voters {

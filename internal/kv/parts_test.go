@@ -1,0 +1,63 @@
+package kv
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+func (f *fixture) requireStoreFormat(expected uint64) {
+	f.t.Helper()
+	if version, err := f.store.loadFormatVersion(); err != nil || version != expected {
+		f.t.Fatalf("format_version=%d, error=%v, expected %d", version, err, expected)
+	}
+}
+
+func TestOversizedEntryIsCommittedInPartsAcrossCrashes(t *testing.T) {
+	const requestCount = 40
+	f := newVersionedFixture(t, wire.EntryVersion3)
+	staging := f.shard.NewBatch()
+	staging.StageFragment(0, []byte("fragment"))
+	requireNoError(t, staging.Commit())
+	command := &wire.Command{EntryVersion: wire.EntryVersion3, TimeMs: f.timeMs}
+	for index := range requestCount {
+		command.Requests = append(command.Requests, f.newCommand(newProgram(0, fmt.Sprintf("setrange k%d 4194303 x", index)), newProgram(0, "incr count")).Requests...)
+	}
+	for partCount := 0; ; partCount++ {
+		f.store.afterPart = func() error { return errInterrupted }
+		batch := f.shard.NewBatch()
+		batch.AllowParts()
+		if count, err := batch.TakeFragments(func([]byte) {}); err != nil || count != 1 {
+			t.Fatalf("fragment_count=%d and error=%v after %d parts, expected the fragment", count, err, partCount)
+		}
+		_, err := batch.Apply(2, 1, command, false)
+		if !errors.Is(err, errInterrupted) {
+			if requireNoError(t, err); !batch.IsFull() || partCount != requestCount*wire.MaxValueBytes/defaultPartBytes {
+				t.Fatalf("part_count=%d and is_full=%t for %d values of 4 MiB", partCount, batch.IsFull(), requestCount)
+			}
+			requireNoError(t, batch.Commit())
+			break
+		}
+		requireNoError(t, f.store.Flush())
+		f = f.crash()
+		// An earlier release must get the partial entry neither from the disk nor in a snapshot.
+		f.requireStoreFormat(formatVersion3)
+		if _, err := f.shard.NewSnapshot().NextChunk(1); !errors.Is(err, ErrSnapshotRevoked) || f.shard.State().AppliedIndex != 1 {
+			t.Fatalf("error=%v and state=%v, expected no snapshot and the previous index", err, f.shard.State())
+		}
+	}
+	f.requireStoreFormat(formatVersion2)
+	requireReplies(t, f.read(newProgram(0, "get count")), "$2 40")
+	if keyCount, lastVersion := f.countStoredKeys(), f.shard.State().LastVersion; keyCount != requestCount+1 || lastVersion != 2*requestCount {
+		t.Fatalf("key_count=%d and last_version=%d, expected each write once, and no cursor or fragment", keyCount, lastVersion)
+	}
+}
+
+func TestStoreWithEntryVersion4HasFormat3(t *testing.T) {
+	source, target := newVersionedFixture(t, wire.EntryVersion4), newEmptyFixture(t)
+	source.withShard(0, 0, 0).raiseEntryVersion().requireStoreFormat(formatVersion3)
+	requireNoError(t, target.installChunks(source.shard.State(), source.readChunks(1<<10)))
+	target.crash().requireStoreFormat(formatVersion3)
+}
