@@ -43,9 +43,9 @@ type shardRead struct {
 	// state is from before the read.
 	state *wire.ShardState
 	// leadership is nil for a follower's quorum read.
-	leadership *replica.Leadership
-	nowMs      uint64
-	confirmed  replica.VoterMask
+	leadership        *replica.Leadership
+	nowMs, ttlStartMs uint64
+	confirmed         replica.VoterMask
 	// superseded means that the leadership ended before the read did.
 	superseded bool
 	hasFailed  bool
@@ -82,15 +82,16 @@ func (s *readSet) add(table *replica.Table, position int, hash uint64, operation
 			return
 		}
 		shard := member.GetShard()
+		timeMs, ttlStartMs := voters.GetTimesMs(s.clock)
 		s.shards = append(s.shards, shardRead{
-			replica: member, shard: shard, state: shard.State(), leadership: current, nowMs: member.GetReadTimeMs(voters.GetTimeMs(s.clock)),
+			replica: member, shard: shard, state: shard.State(), leadership: current, nowMs: member.GetReadTimeMs(timeMs), ttlStartMs: ttlStartMs,
 		})
 		s.shardSlots[position] = int32(len(s.shards))
 	}
 	shardIndex := s.shardSlots[position] - 1
 	read := &s.shards[shardIndex]
 	s.calls = append(s.calls, kv.ReadCall{
-		Shard: read.shard, Hash: hash, Operation: e.request.Operations[operationIndex], NowMs: read.nowMs, Reserver: &e.memory,
+		Shard: read.shard, Hash: hash, Operation: e.request.Operations[operationIndex], NowMs: read.nowMs, TTLStartMs: read.ttlStartMs, Reserver: &e.memory,
 	})
 	s.targets = append(s.targets, readTarget{int32(operationIndex), shardIndex})
 }
