@@ -52,6 +52,31 @@ func (e *execution) findCause(ctx context.Context) error {
 	}
 }
 
+// postponeOvertakingReads replaces the results of one attempt that could be older than that of an earlier read of the
+// same key: one that will be sent again, or that another attempt has answered. The batch must be unfinished.
+func postponeOvertakingReads(states []*operationState, results []*wire.Result) {
+	var order batchorder.ReadOrder
+	for index, state := range states {
+		cause := order.FindCause(index)
+		switch {
+		case cause != nil:
+			results[index] = cause
+		case state.isDone:
+			cause = &wire.Result{Code: wire.CodeResponseFull}
+		case results[index].Code.IsRetryable():
+			cause = results[index]
+		default:
+			continue
+		}
+		if order.Operations == nil {
+			for _, sent := range states {
+				order.Operations = append(order.Operations, sent.operation)
+			}
+		}
+		order.Postpone(index, cause)
+	}
+}
+
 // finishOvertakenWritesLocked ends the answered writes whose retry would reorder the writes to a key.
 func (e *execution) finishOvertakenWritesLocked(states []*operationState) {
 	operations, results := make([]*wire.Operation, len(states)), make([]*wire.Result, len(states))

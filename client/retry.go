@@ -69,6 +69,9 @@ func (e *execution) handleResponseLocked(now time.Time, answered *attempt, respo
 		e.core.batcher.queueing.addSample(now, now.Sub(e.startedAt))
 	}
 	needsDecision := e.removeAttemptLocked(answered)
+	if e.isOrdered && e.unfinishedCount > 0 && response.Failure == nil {
+		postponeOvertakingReads(answered.states, response.Results)
+	}
 	hasRetryableWrite, isServed := false, false
 	for index, state := range answered.states {
 		result := response.ResultAt(index)

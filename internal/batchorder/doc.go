@@ -9,6 +9,8 @@
 //   - Writes that share a key may share a stage. Gateways and storage nodes accept or refuse the writes
 //     of one partition in a request together, so the first copy that executes applies all of them in
 //     order, and every other copy finds their request records.
+//   - Reads that share a key may share a stage, and the later one is never in an earlier stage. One attempt
+//     serves both in order, or else ReadOrder makes the later one follow the other into its next attempt.
 //   - An operation is not sent if an earlier stage left a conflicting operation unfinished. A write
 //     with an unknown outcome could otherwise apply after it.
 package batchorder

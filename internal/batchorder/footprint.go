@@ -12,14 +12,14 @@ import (
 // A Footprint has the hashes of what a batch writes. It tells quickly that a read overlaps none of the
 // writes; a hash collision only costs time.
 type Footprint struct {
-	// hashes is a set with linear probing, at most a quarter full. 0 is an empty slot.
+	// hashes is a set with linear probing, at most 3/8 full. 0 is an empty slot.
 	hashes        []uint64
 	hasRangeWrite bool
 }
 
 // The hash of a key is that of its partition plus that of its sort key, or plus one of these.
 const (
-	// rangeWriteOffset is for a write that may touch any key of the partition.
+	// rangeWriteOffset is for a write that may touch any key of the partition, and for a scan beside a write.
 	rangeWriteOffset = 2
 	// anyWriteOffset is for every partition with a write.
 	anyWriteOffset = 4
@@ -58,10 +58,17 @@ func NewFootprint(operations []*wire.Operation) *Footprint {
 			f.hasRangeWrite = true
 		}
 	}
+	for _, operation := range operations {
+		if operation.Type == wire.OpScan && f.MayOverlap(operation) {
+			f.add(maphash.Bytes(footprintSeed, operation.PartitionKey) + rangeWriteOffset)
+			f.hasRangeWrite = true
+		}
+	}
 	return f
 }
 
-// MayOverlap reports whether operation may share a key with a write of the batch.
+// MayOverlap reports whether operation may share a key with a write of the batch, or with a scan that may. Reads
+// that share a key thus get the same answer.
 func (f *Footprint) MayOverlap(operation *wire.Operation) bool {
 	if f == nil {
 		return false

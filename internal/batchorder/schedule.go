@@ -48,7 +48,7 @@ func (s *Schedule) assignStages() {
 			continue
 		}
 		earlier := s.keys.findMarks(index)
-		stageNumber := earlier.write + 1
+		stageNumber := max(earlier.read, earlier.write+1)
 		if operation.IsWrite() && isRead(operation) {
 			stageNumber = max(earlier.read, earlier.write) + 1
 		} else if operation.IsWrite() {

@@ -38,7 +38,11 @@ func touchesKey(operation *wire.Operation, sortKey string) bool {
 }
 
 func hasConflict(left, right *wire.Operation) bool {
-	return (left.IsWrite() || right.IsWrite()) && bytes.Equal(left.PartitionKey, right.PartitionKey) &&
+	return (left.IsWrite() || right.IsWrite()) && sharesKey(left, right)
+}
+
+func sharesKey(left, right *wire.Operation) bool {
+	return bytes.Equal(left.PartitionKey, right.PartitionKey) &&
 		slices.ContainsFunc(sortKeys, func(sortKey string) bool { return touchesKey(left, sortKey) && touchesKey(right, sortKey) })
 }
 
@@ -48,8 +52,8 @@ func computeStages(operations []*wire.Operation) []int {
 	for index, operation := range operations {
 		for earlierIndex, earlier := range operations[:index] {
 			switch {
-			case !hasConflict(earlier, operation):
-			case earlier.IsWrite() && operation.IsWrite():
+			case !sharesKey(earlier, operation):
+			case earlier.IsWrite() == operation.IsWrite():
 				stages[index] = max(stages[index], stages[earlierIndex])
 			default:
 				stages[index] = max(stages[index], stages[earlierIndex]+1)

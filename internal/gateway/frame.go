@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/batchorder"
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -217,18 +219,24 @@ func (e *execution) applyResponseLocked(now time.Time, frame *frame, response *w
 	var hints []*wire.ShardLeader
 	var lastFailure *wire.Result
 	refusedCount, hasResized := 0, false
+	// parked has the reads that this execution sends again together, and unserved the others without their data.
+	var parked, unserved batchorder.ReadOrder
+	if response.Failure == nil {
+		parked.Operations, unserved.Operations = e.request.Operations, e.request.Operations
+	}
 	for resultIndex, index := range frame.taskIndexes {
 		task := &e.tasks[index]
 		if task.frame != frame {
 			continue
 		}
 		e.detachLocked(task)
-		result := response.ResultAt(resultIndex)
+		result := cmp.Or(unserved.FindCause(int(index)), parked.FindCause(int(index)), response.ResultAt(resultIndex))
 		// Before the node's deadline, these codes mean that it lost leadership.
 		isUnanswered := result.Code == wire.CodeOutcomeUnknown || result.Code == wire.CodeDeadlineExceeded
 		if result.Code == wire.CodeNotLeader || (isUnanswered && now.Before(frame.expiresAt)) {
 			task.unanswered = task.unanswered || isUnanswered
 			e.recordFailureLocked(now, task)
+			parked.Postpone(int(index), result)
 			lastFailure = result
 			if hint := result.GetDetail().GetLeader(); hint != nil {
 				hints = append(hints, hint)
@@ -238,7 +246,7 @@ func (e *execution) applyResponseLocked(now time.Time, frame *frame, response *w
 		if !result.Code.IsRefusal() && !isUnanswered {
 			e.gateway.outages.recordSuccess(task.route.ShardID)
 		}
-		hasResized = e.applyResultLocked(now, int(index), result, &refusedCount) || hasResized
+		hasResized = e.applyResultLocked(now, int(index), result, &unserved, &refusedCount) || hasResized
 	}
 	e.countRefusals(causeStorage, refusedCount)
 	if lastFailure == nil {
@@ -250,15 +258,23 @@ func (e *execution) applyResponseLocked(now time.Time, frame *frame, response *w
 }
 
 // applyResultLocked ends the task at index with a node's result, and counts a refusal in refusedCount. It returns
-// true instead if the task is a read that must be dispatched again with a reservation.
-func (e *execution) applyResultLocked(now time.Time, index int, result *wire.Result, refusedCount *int) (isResized bool) {
-	if result.Code.IsRefusal() {
-		if result.Detail.GetRequiredBytes() > 0 {
-			return e.resizeReadLocked(now, index, result)
+// true instead if the task is a read that must be dispatched again with a reservation. A read that does not get
+// its data is added to unserved, with the result for the later reads of its keys.
+func (e *execution) applyResultLocked(now time.Time, index int, result *wire.Result, unserved *batchorder.ReadOrder, refusedCount *int) (isResized bool) {
+	if result.Code.IsRefusal() && result.Detail.GetRequiredBytes() > 0 && unserved.FindCause(index) == nil {
+		if e.resizeReadLocked(now, index, result) {
+			unserved.Postpone(index, &wire.Result{Code: wire.CodeResponseFull})
+			return true
 		}
-		*refusedCount++
+	} else {
+		if result.Code.IsRefusal() {
+			*refusedCount++
+		}
+		e.settleLocked(index, e.chargeResponseBudgetLocked(e.tasks[index].operation, result))
 	}
-	e.settleLocked(index, e.chargeResponseBudgetLocked(e.tasks[index].operation, result))
+	if settled := e.results[index]; settled.Code.IsRetryable() {
+		unserved.Postpone(index, settled)
+	}
 	return false
 }
 

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/batchorder"
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
@@ -285,10 +287,11 @@ func (e *execution) judgeGroupLocked(now time.Time, group *readGroup) (hasReleas
 	if results := e.findProvenResults(group); results != nil {
 		group.isOver = true
 		e.releaseLocked(group)
-		refusedCount := 0
+		refusedCount, unserved := 0, batchorder.ReadOrder{Operations: e.request.Operations}
 		for position, index := range group.taskIndexes {
 			hasReleased = e.endOtherAttemptsLocked(&e.tasks[index]) || hasReleased
-			hasReleased = e.applyResultLocked(now, int(index), results[position], &refusedCount) || hasReleased
+			result := cmp.Or(unserved.FindCause(int(index)), results[position])
+			hasReleased = e.applyResultLocked(now, int(index), result, &unserved, &refusedCount) || hasReleased
 		}
 		e.countRefusals(causeStorage, refusedCount)
 		if group.kind == readKindLeader {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kiwave/kvgate/internal/batchorder"
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/storage/replica"
@@ -217,15 +218,17 @@ func (s *readSet) finish() {
 		return
 	}
 	var throughLog writeRouter
+	order := batchorder.ReadOrder{Operations: e.request.Operations}
 	for index, target := range s.targets {
 		switch read := &s.shards[target.shardIndex]; {
 		case read.superseded || !read.leadership.IsQuorum(read.confirmed):
 			e.results[target.operationIndex] = read.replica.BuildNotLeader()
 		case max(s.calls[index].Hash, s.calls[index].LastHash, s.calls[index].Operation.GetOptions().GetHashRange().GetLast()) > read.lastHash:
 			e.results[target.operationIndex] = read.replica.BuildNotLeader()
-		case s.calls[index].NeedsLog:
+		case s.calls[index].NeedsLog || order.FindCause(int(target.operationIndex)) != nil:
 			// The entry commits the time by which the row has expired, so it can never reappear.
 			throughLog.add(e, read.replica, int(target.operationIndex))
+			order.Postpone(int(target.operationIndex), s.calls[index].Result)
 		default:
 			e.results[target.operationIndex] = s.calls[index].Result
 		}
