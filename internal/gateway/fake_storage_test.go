@@ -94,6 +94,7 @@ func newFakeCluster(t *testing.T) *fakeCluster {
 		c.state.Nodes = append(c.state.Nodes, c.startNode(nodeID))
 		replicas = append(replicas, &wire.Replica{Id: nodeID, NodeId: nodeID})
 	}
+	c.state.Shards = append(c.state.Shards, &wire.ShardDescriptor{HashRange: &wire.HashRange{}, Replicas: replicas})
 	const width = math.MaxUint64 / fakeShardCount
 	for shardID := uint64(1); shardID <= fakeShardCount; shardID++ {
 		hashRange := &wire.HashRange{First: (shardID-1)*width + 1, Last: shardID * width}

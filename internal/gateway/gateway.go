@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"go.opentelemetry.io/otel/trace"
 
@@ -88,7 +90,8 @@ type Gateway struct {
 	fullShardsUntil atomic.Int64
 	hotPartitions   hotPartitionSet
 	// parked counts the requests that wait for a leader.
-	parked ledger.Destination
+	parked      ledger.Destination
+	stateChecks singleflight.Group
 
 	// ctx ends at Close, and announcement at Withdraw or Close.
 	ctx              context.Context

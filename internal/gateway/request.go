@@ -79,7 +79,10 @@ func (g *Gateway) startRequest(request *wire.Request, receivedAt, deadline time.
 	now := time.Now()
 	e := &execution{gateway: g, request: request, receivedAt: receivedAt, deadline: deadline, resources: held, reply: reply}
 	e.span = tracing.StartSpan(g.config.Tracer, spanName, request, receivedAt)
-	if response := g.admit(now, e, sizeBytes); response != nil {
+	if response := g.admit(now, e, sizeBytes); response == unknownNamespaceResponse {
+		g.answerUnknownNamespace(now, e, sizeBytes)
+		return nil
+	} else if response != nil {
 		e.span.End(response, e.getQueueDelay(now))
 		reply(response)
 		return nil
@@ -88,15 +91,15 @@ func (g *Gateway) startRequest(request *wire.Request, receivedAt, deadline time.
 	return e
 }
 
-// admit returns the response of a request that fails as a whole. Otherwise it sets e.ticket and
-// e.namespaceID.
+// admit returns the response of a request that fails as a whole, or unknownNamespaceResponse. Otherwise it
+// sets e.ticket and e.namespaceID.
 func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Response {
 	request := e.request
 	callCount := 0
 	for _, operation := range request.Operations {
 		callCount += operation.CountCommands()
 	}
-	e.schedulerDelay = g.scheduler.RecordCalls(callCount)
+	e.callCount, e.schedulerDelay = callCount, g.scheduler.RecordCalls(callCount)
 	g.admission.ObserveDelay(now, admission.Queue, e.getQueueDelay(now))
 	g.countArrival(now, request, callCount, e.getQueueDelay(now))
 
@@ -114,9 +117,9 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 	}
 	namespaceID, found := members.settings.namespaceIDs[request.Namespace]
 	if !found {
-		return g.newFailureResponse(now, wire.NewFailure(wire.CodeNamespaceNotFound, "namespace=%q does not exist", request.Namespace))
+		return unknownNamespaceResponse
 	}
-	e.namespaceID, e.callCount, e.ticket = namespaceID, callCount, view.newTicket(request)
+	e.namespaceID, e.ticket = namespaceID, view.newTicket(request)
 	shedding, timeout := g.judgeTicket(now, view, &e.ticket, request.Operations), e.deadline.Sub(now)
 	if cause, refusal := g.findRefusal(now, &e.ticket, shedding, timeout); refusal != nil {
 		e.countRefusals(cause, callCount)
