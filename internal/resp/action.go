@@ -170,4 +170,8 @@ func (s *session) enterScope(scope actionScope, ordersByPartition bool) {
 		s.switchSequence(scope.action)
 	}
 	s.pipeline.shedder.scope, s.pipeline.ordersByPartition = scope, ordersByPartition
+	if scope.action != nil {
+		// KVGATE.ACTION starts a pipeline, however closely it follows the previous input.
+		s.pipeline.refusals.firstInputNumber = s.continuation.latestInputNumber.Load()
+	}
 }

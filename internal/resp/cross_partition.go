@@ -2,9 +2,12 @@ package resp
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
+	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -19,7 +22,12 @@ const (
 	maxCollectedBytes = 16 << 20
 )
 
-var errStopCollecting = errors.New("the command has its reply")
+var (
+	errStopCollecting = errors.New("the command has its reply")
+	// snapshotRefusal is not Redis Cluster's TRYAGAIN, after which go-redis sends the whole pipeline again.
+	snapshotRefusal = wire.NewRefusal(wire.CodeUnavailable, admission.RetryAfter, fmt.Sprintf(
+		"keys in several partitions kept changing during %d reads, so there is no atomic reply; give them one hash tag, or read them with separate commands", maxSnapshotReads))
+)
 
 // A splitCommand is a command with keys in several partitions, as one command per partition.
 type splitCommand struct {
@@ -66,7 +74,7 @@ func (s *session) runAcrossPartitions(command *rediscmd.Command, arguments [][]b
 
 func (s *session) runSplit(split *splitCommand, run func(*splitCommand) []byte) {
 	s.flushPending()
-	if !s.pipeline.shedder.admit(split.parts[0].partitionKey, 0) {
+	if !s.pipeline.admit(split.parts[0].partitionKey, 0) {
 		s.server.stats.countFailure(wire.CodeOverloaded, 1)
 		s.reply(shedReply)
 		return
@@ -74,6 +82,18 @@ func (s *session) runSplit(split *splitCommand, run func(*splitCommand) []byte) 
 	split.charge = s.newResponseCharge()
 	defer split.charge.Release()
 	s.reply(run(split))
+	s.spreadRefusal(split.parts)
+}
+
+// spreadRefusal makes the failure of one of a command's parts cover the partitions of all.
+func (s *session) spreadRefusal(parts []call) {
+	var cause *wire.Result
+	for index := range parts {
+		cause = cmp.Or(cause, s.pipeline.refusals.findCause(parts[index].partitionKey))
+	}
+	for index := 0; cause != nil && index < len(parts); index++ {
+		s.pipeline.refusals.refusePartition(parts[index].partitionKey, cause)
+	}
 }
 
 func splitByPartition(command *rediscmd.Command, arguments [][]byte, flags wire.RedisFlags) *splitCommand {
@@ -115,6 +135,7 @@ func (s *session) collectParts(split *splitCommand) (results []partResult, failu
 		case collectedBytes > maxCollectedBytes:
 			failure = encodeError("ERR the reply exceeds the limit of %d bytes; ask for fewer keys", maxCollectedBytes)
 		case collectedBytes > unchargedResultBytes && !split.charge.TryAdd(len(finished.reply)):
+			s.pipeline.refusals.refusePartition(finished.partitionKey, replyMemoryRefusal)
 			failure = encodeFailure(replyMemoryRefusal)
 		default:
 			return nil
@@ -171,8 +192,8 @@ func (s *session) readSnapshot(split *splitCommand) []byte {
 		}
 		beforePrevious, previous = previous, current
 	}
-	return encodeError("TRYAGAIN keys in several partitions kept changing during %d reads, so there is no atomic reply; "+
-		"give them one hash tag, or read them with separate commands", maxSnapshotReads)
+	s.pipeline.refusals.refusePartition(split.parts[0].partitionKey, snapshotRefusal)
+	return encodeFailure(snapshotRefusal)
 }
 
 func countChangedParts(earlier, later []partResult) (count int) {

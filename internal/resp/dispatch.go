@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -83,8 +84,7 @@ func (s *session) dispatch(arguments [][]byte) {
 		return
 	}
 	command, found := sessionCommands[string(name)]
-	s.watched.isIncomplete = s.refusedStates&stateWatch != 0
-	s.refusedStates |= findRequestedState(arguments)
+	s.markRequestedState(arguments)
 	switch {
 	case string(name) == "post" || string(name) == "host:":
 		s.fail(errHTTPRequest)
@@ -92,14 +92,14 @@ func (s *session) dispatch(arguments [][]byte) {
 		s.replyError("ERR CLIENT REPLY is supported only with ON, because every command can be refused; closing the connection")
 		s.fail(errRepliesExpectedOff)
 	case !s.isAuthenticated && !command.allowsUnauthenticated:
-		if string(name) == "exec" || string(name) == "discard" {
+		if isExec(arguments) || string(name) == "discard" {
 			s.endTransaction()
 		}
 		s.replyError("NOAUTH Authentication required.")
 	case !found:
 		s.reject(describeUnknownCommand(arguments))
 	case !rediscmd.HasArity(command.arity, arguments):
-		s.reject(rediscmd.DescribeWrongArity(string(name)))
+		s.rejectCommand(arguments, rediscmd.DescribeWrongArity(string(name)))
 	case s.transaction != nil && !command.allowsTransaction:
 		s.reject(fmt.Sprintf("ERR Command '%s' not allowed inside a transaction", name))
 	default:
@@ -135,6 +135,50 @@ func (s *session) reject(message string) {
 		s.transaction.isDoomed = true
 	}
 	s.reply(rediscmd.AppendError(nil, message))
+}
+
+// rejectCommand is reject for any command. As in Redis, a rejected EXEC ends the transaction.
+func (s *session) rejectCommand(arguments [][]byte, message string) {
+	if isExec(arguments) {
+		s.endTransaction()
+		message = "EXECABORT Transaction discarded because of: " + strings.TrimPrefix(message, "ERR ")
+	}
+	s.reject(message)
+}
+
+func isExec(arguments [][]byte) bool {
+	return string(arguments[0]) == "exec" || string(arguments[0]) == "kvgate.once" && len(arguments) > 2 && rediscmd.IsKeyword(arguments[2], "exec")
+}
+
+func (s *session) markRequestedState(arguments [][]byte) {
+	s.watched.isIncomplete = s.refusedStates&stateWatch != 0
+	s.refusedStates |= findRequestedState(arguments)
+}
+
+// discardCommand leaves the connection's state as a rejected command does. The caller answers it.
+func (s *session) discardCommand(arguments [][]byte) {
+	name := foldName(arguments[0])
+	if s.markRequestedState(arguments); isExec(arguments) || string(name) == "discard" {
+		s.endTransaction()
+	} else if s.transaction != nil {
+		s.transaction.isDoomed = true
+	}
+}
+
+// rejectSkipped answers a skippedCommand.
+func (s *session) rejectSkipped(arguments [][]byte, cause error) {
+	if s.discardCommand(arguments); errors.Is(cause, errInputBudget) {
+		s.refuseCommand(inputBudgetRefusal)
+	} else {
+		s.rejectCommand(arguments, cause.Error())
+	}
+}
+
+// refuseCommand is reject for a command that may succeed later. It also refuses the rest of the pipeline.
+func (s *session) refuseCommand(refusal *wire.Result) {
+	s.flushPending()
+	s.pipeline.refusals.refuseAll(refusal)
+	s.reject(describeRefusal(refusal))
 }
 
 // dispatchData handles a command of package rediscmd. requestID may be nil.

@@ -112,6 +112,9 @@ func (s *session) runHScan(arguments [][]byte) {
 	if cause := s.pipeline.resolveWritesBefore(scan.PartitionKey); cause != nil {
 		s.reply(s.pipeline.refuseAfter(cause))
 	} else if result := s.pipeline.executeOperation(scan); result.Code != wire.CodeOK {
+		if isUnserved(result.Code) {
+			s.pipeline.refusals.refusePartition(scan.PartitionKey, result)
+		}
 		s.reply(encodeFailure(result))
 	} else if failure := s.checkEmptyHashPage(key, result.GetDetail()); failure != nil {
 		s.reply(failure)

@@ -18,17 +18,14 @@ const (
 	maxRoundBytes      = 2 << 20
 	// maxHeldBytes bounds the replies that wait for an earlier one. Past it, rounds have one operation.
 	maxHeldBytes = 8 << 20
-	// maxUnresolvedWrites bounds a connection's memory of unknown outcomes. Past it, the connection closes.
+	// maxUnresolvedWrites bounds a connection's memory of unknown outcomes. Past it, they are resolved before any command.
 	maxUnresolvedWrites = 4 * maxRoundOperations
 	// stepsPerSend is the number of steps after which a long pipeline sends the replies that it has, so
-	// that the client's read timeout does not cover the whole pipeline.
+	// that a client's timeout for one read does not cover the whole pipeline, and a closed connection is noticed.
 	stepsPerSend = 16
 )
 
-var (
-	errTooManyUnresolved = errors.New("too many writes have an unknown outcome")
-	malformedReply       = encodeError("ERR the storage node's reply is malformed")
-)
+var malformedReply = encodeError("ERR the storage node's reply is malformed")
 
 // A call is one command or transaction on one partition, or a reply that needs no operation.
 type call struct {
@@ -84,6 +81,7 @@ type pipeline struct {
 	// unresolved maps a partition key to the ID of a write whose outcome is unknown. That write could
 	// apply after a later command, so it is resolved before any command that must follow it.
 	unresolved map[string][]byte
+	refusals   refusalView
 	heldBytes  int
 	heldCharge ledger.Charge
 
@@ -93,11 +91,15 @@ type pipeline struct {
 // execute finishes calls and passes each to emit, in order, until emit returns an error. Unless
 // isOrdered is set, calls on different partitions are concurrent.
 func (p *pipeline) execute(calls []call, isOrdered bool, emit func(*call) error) error {
+	if len(calls) == 0 {
+		return nil
+	}
 	defer func() {
 		p.heldBytes = 0
 		p.heldCharge.Release()
 	}()
 	p.refuseIfShed(calls)
+	p.refuseFollowingCalls(calls)
 	for stepCount := 1; ; stepCount++ {
 		for ; len(calls) > 0 && calls[0].reply != nil; calls = calls[1:] {
 			if err := emit(&calls[0]); err != nil {
@@ -109,10 +111,10 @@ func (p *pipeline) execute(calls []call, isOrdered bool, emit func(*call) error)
 		if len(calls) == 0 {
 			return nil
 		}
-		if len(p.unresolved) > maxUnresolvedWrites {
-			return errTooManyUnresolved
-		}
-		if err := p.waitForClient(calls); err != nil {
+		if err := p.waitForClient(calls); errors.Is(err, errClientNotReading) {
+			p.refuseCalls(calls, backlogRefusal)
+			continue
+		} else if err != nil {
 			return err
 		}
 		if stepCount%stepsPerSend == 0 {
@@ -128,10 +130,10 @@ func (p *pipeline) execute(calls []call, isOrdered bool, emit func(*call) error)
 	}
 }
 
-// waitForClient blocks while the client has too many unread replies.
+// waitForClient blocks while the client has too many unread replies. It returns an error once the client is gone.
 func (p *pipeline) waitForClient(calls []call) error {
 	if p.updateHeldCharge(); p.writer.hasCapacity() {
-		return nil
+		return p.writer.getError()
 	}
 	// A reply refers to its whole frame, which no charge covers.
 	for index := range calls {
@@ -151,13 +153,11 @@ func (p *pipeline) runRound(calls []call, callCount int) {
 // executeGroups sends p.groups and passes each result to apply, which returns what applyResult does.
 func (p *pipeline) executeGroups(calls []call, apply func(*group, *wire.Operation, *wire.Result) bool) {
 	operations := p.buildOperations(calls)
-	var abandoned map[string]*wire.Result
+	hasFailed := false
 	for index, result := range p.executeOperationsAndJobs(calls, operations) {
 		if operation := operations[index]; !apply(&p.groups[index], operation, result) {
-			if abandoned == nil {
-				abandoned = map[string]*wire.Result{}
-			}
-			abandoned[string(operation.PartitionKey)] = result
+			p.refusals.refusePartition(operation.PartitionKey, result)
+			hasFailed = true
 		}
 		*operations[index] = wire.Operation{}
 	}
@@ -165,8 +165,8 @@ func (p *pipeline) executeGroups(calls []call, apply func(*group, *wire.Operatio
 	if cap(p.programs) > maxRetainedBytes {
 		p.programs = nil
 	}
-	if abandoned != nil {
-		p.refuseFollowingCalls(calls, abandoned)
+	if hasFailed {
+		p.refuseFollowingCalls(calls)
 	}
 }
 
@@ -272,13 +272,10 @@ func (p *pipeline) applyResult(calls []call, sent *group, operation *wire.Operat
 		calls[sent.first].reply = abortedReply
 		return true
 	case code == wire.CodeOutcomeUnknown:
-		if p.unresolved == nil {
-			p.unresolved = map[string][]byte{}
-		}
 		p.unresolved[string(operation.PartitionKey)] = bytes.Clone(operation.RequestId)
 	}
 	p.failCalls(calls, sent, operation, result)
-	return !code.IsRefusal() && code != wire.CodeOutcomeUnknown && code != wire.CodeDeadlineExceeded
+	return !isUnserved(code)
 }
 
 // distributeReplies leaves the calls after the last reply to the next round.

@@ -116,7 +116,8 @@ func TestWritesAcrossPartitions(t *testing.T) {
 		}
 		return nil
 	})
-	c.exchange("del a b;get b;mget b a", "-PARTIAL the command failed in 1 of 2", "$-1", "-UNAVAILABLE")
+	c.exchange("del a b;set c 1", "-PARTIAL the command failed in 1 of 2", "-UNAVAILABLE")
+	c.exchange("get b;get c;mget b a", "$-1", "$-1", "-UNAVAILABLE")
 }
 
 // A token moves around a ring between the reads of one MGET: the next key is created before the current
@@ -137,7 +138,7 @@ func TestMGetAcrossPartitionsIsAtomic(t *testing.T) {
 	})
 	snapshotCount := 0
 	for range 500 {
-		if strings.HasPrefix(c.exchange("mget 0 1 2", "")[0], "-TRYAGAIN") {
+		if strings.HasPrefix(c.exchange("mget 0 1 2", "")[0], "-UNAVAILABLE") {
 			continue
 		}
 		tokenCount := 0
@@ -166,7 +167,7 @@ func TestMGetToleratesOneHotPartition(t *testing.T) {
 		return &wire.Result{Value: fmt.Appendf(nil, "*1\r\n$1\r\n%d\r\n", readCount%10), Version: readCount}
 	})
 	// Only the second of the three reads lies within the time for which the other key is known.
-	f.dial().exchange("mget hot cold;mget hot1 hot2", "*2", "$1", "2", "$-1", "-TRYAGAIN")
+	f.dial().exchange("mget hot cold;mget hot1 hot2", "*2", "$1", "2", "$-1", "-UNAVAILABLE")
 }
 
 func TestHScanCursorBelongsToItsKey(t *testing.T) {

@@ -34,7 +34,8 @@ var (
 	// These suffice for HELLO and AUTH, and fit the smallest buffer.
 	unauthenticatedLimits = inputLimits{16, baseBufferBytes / 2, baseBufferBytes - 1}
 
-	errInputBudget = errors.New("the sidecar's memory for commands is in use")
+	errInputBudget     = errors.New("the sidecar's memory for commands is in use")
+	inputBudgetRefusal = wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, errInputBudget.Error())
 )
 
 // A protocolError is input after which the connection cannot continue. Its text is the reply.
@@ -63,11 +64,15 @@ type reader struct {
 	arguments [][]byte
 	// wasFilled is true if the last read filled the buffer.
 	wasFilled bool
+	// recentBytes is the size of the last read plus half of its previous value.
+	recentBytes int
+	// skipped is nil unless the current command is not stored.
+	skipped *skippedCommand
 }
 
 // hasPartialCommand reports whether input remains after parseCommand has returned nil.
 func (r *reader) hasPartialCommand() bool {
-	return r.start < len(r.buffer)
+	return r.start < len(r.buffer) || r.skipped != nil
 }
 
 // fill blocks until more input arrives.
@@ -78,9 +83,14 @@ func (r *reader) fill() error {
 	}
 	switch capacity := cap(r.buffer); {
 	case len(r.buffer) == capacity:
-		if !r.resize(max(min(2*capacity, r.limits.commandBytes+1), baseBufferBytes)) {
+		if r.resize(max(min(2*capacity, r.limits.commandBytes+maxLengthLineBytes), baseBufferBytes)) {
+			break
+		}
+		if r.buffer[0] != rediscmd.TypeArray {
 			return errInputBudget
 		}
+		r.startSkipping(errInputBudget)
+		return nil
 	case r.wasFilled && capacity < maxReadAheadBytes && r.limits == authenticatedLimits:
 		r.resize(2 * capacity)
 	case len(r.buffer) == 0 && capacity > keptBufferBytes && !r.wasFilled:
@@ -90,6 +100,7 @@ func (r *reader) fill() error {
 	r.buffer = r.buffer[:len(r.buffer)+size]
 	r.wasFilled = len(r.buffer) == cap(r.buffer)
 	if size > 0 {
+		r.recentBytes = r.recentBytes/2 + size
 		return nil
 	}
 	return err
@@ -106,9 +117,13 @@ func (r *reader) resize(capacity int) bool {
 	return true
 }
 
-// parseCommand returns the next complete command, or nil. It is valid until the reader is used again.
+// parseCommand returns the next complete command, or nil. It is valid until the reader is used again. With an
+// error, it is the arguments of a skippedCommand, and the connection can continue.
 func (r *reader) parseCommand() ([][]byte, error) {
 	for r.hasPartialCommand() {
+		if r.skipped != nil {
+			return r.skipArguments()
+		}
 		parse := r.parseArray
 		if r.buffer[r.start] != rediscmd.TypeArray {
 			parse = r.parseInline
@@ -118,7 +133,10 @@ func (r *reader) parseCommand() ([][]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if r.parsedBytes > r.limits.commandBytes || !isComplete && len(r.buffer)-r.start > r.limits.commandBytes {
+		if r.skipped != nil {
+			continue
+		}
+		if r.parsedBytes > r.limits.commandBytes {
 			return nil, newProtocolError("the command exceeds the limit of %d bytes", r.limits.commandBytes)
 		}
 		if !isComplete {
@@ -140,10 +158,10 @@ func (r *reader) parseArray(input []byte) (isComplete bool, err error) {
 			return false, newProtocolError("invalid multibulk length")
 		case lineBytes == 0:
 			return false, nil
-		case count > int64(r.limits.argumentCount):
-			return false, newProtocolError("invalid multibulk length %d, the limit is %d", count, r.limits.argumentCount)
 		}
-		r.parsedBytes, r.missingCount = lineBytes, int(max(count, 0))
+		if r.parsedBytes, r.missingCount = lineBytes, int(max(count, 0)); r.missingCount > r.limits.argumentCount {
+			return false, r.skipAtLimit("invalid multibulk length %d, the limit is %d", count, r.limits.argumentCount)
+		}
 	}
 	for ; r.missingCount > 0; r.missingCount-- {
 		if isComplete, err := r.parseBulk(input[r.parsedBytes:]); !isComplete {
@@ -157,21 +175,16 @@ func (r *reader) parseArray(input []byte) (isComplete bool, err error) {
 }
 
 func (r *reader) parseBulk(input []byte) (isComplete bool, err error) {
-	if len(input) == 0 {
-		return false, nil
-	}
-	if input[0] != rediscmd.TypeBulk {
-		return false, newProtocolError("expected '$', got %q", rune(input[0]))
-	}
-	length, lineBytes, isValid := parseLengthLine(input)
-	switch {
-	case !isValid || length < 0:
-		return false, newProtocolError("invalid bulk length")
-	case length > int64(r.limits.argumentBytes):
-		return false, newProtocolError("invalid bulk length %d, the limit is %d", length, r.limits.argumentBytes)
-	}
+	length, lineBytes, err := parseBulkHeader(input)
 	end := lineBytes + int(length)
-	if lineBytes == 0 || len(input) < end+2 {
+	switch {
+	case lineBytes == 0:
+		return false, err
+	case length > int64(r.limits.argumentBytes):
+		return false, r.skipAtLimit("invalid bulk length %d, the limit is %d", length, r.limits.argumentBytes)
+	case r.parsedBytes+end+2 > r.limits.commandBytes:
+		return false, r.skipAtLimit("the command exceeds the limit of %d bytes", r.limits.commandBytes)
+	case len(input) < end+2:
 		return false, nil
 	}
 	if input[end] != '\r' || input[end+1] != '\n' {
@@ -180,6 +193,18 @@ func (r *reader) parseBulk(input []byte) (isComplete bool, err error) {
 	r.bounds = append(r.bounds, int32(r.parsedBytes+lineBytes), int32(r.parsedBytes+end))
 	r.parsedBytes += end + 2
 	return true, nil
+}
+
+// parseBulkHeader returns 0 for lineBytes if the line is incomplete or invalid.
+func parseBulkHeader(input []byte) (length int64, lineBytes int, err error) {
+	if len(input) > 0 && input[0] != rediscmd.TypeBulk {
+		return 0, 0, newProtocolError("expected '$', got %q", rune(input[0]))
+	}
+	length, lineBytes, isValid := parseLengthLine(input)
+	if !isValid || length < 0 {
+		return 0, 0, newProtocolError("invalid bulk length")
+	}
+	return length, lineBytes, nil
 }
 
 // parseLengthLine parses a type byte, an integer and CRLF. lineBytes is 0 if the line is incomplete.

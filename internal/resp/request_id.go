@@ -15,8 +15,10 @@ func (s *session) runOnce(arguments [][]byte) {
 	name := foldName(wrapped[0])
 	switch command := rediscmd.FindCommand(name); {
 	case len(requestID) == 0 || len(requestID) > wire.MaxRequestIDBytes:
-		s.reject(fmt.Sprintf("ERR request_id is %d bytes, expected 1 to %d", len(requestID), wire.MaxRequestIDBytes))
-	case string(name) == "exec" && len(wrapped) == 1:
+		s.rejectCommand(arguments, fmt.Sprintf("ERR request_id is %d bytes, expected 1 to %d", len(requestID), wire.MaxRequestIDBytes))
+	case string(name) == "exec" && len(wrapped) > 1:
+		s.rejectCommand(arguments, rediscmd.DescribeWrongArity("exec"))
+	case string(name) == "exec":
 		s.executeTransaction(requestID)
 	case s.transaction != nil:
 		s.reject("ERR inside MULTI a request ID covers the whole transaction; end it with KVGATE.ONCE request_id EXEC")

@@ -80,7 +80,7 @@ func (p *pipeline) fetchReserved(operation *wire.Operation, sizeBytes int, deadl
 
 // executeOperation runs an operation that is not a Redis program. The caller must release p.heldCharge.
 func (p *pipeline) executeOperation(operation *wire.Operation) *wire.Result {
-	if !p.shedder.admit(operation.PartitionKey, 0) {
+	if !p.admit(operation.PartitionKey, 0) {
 		return shedRefusal
 	}
 	for {

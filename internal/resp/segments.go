@@ -3,6 +3,8 @@ package resp
 import (
 	"errors"
 	"maps"
+
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
@@ -48,8 +50,9 @@ func (s *segment) isDone() bool {
 // A sequence is a connection's commands of one action, or those outside actions. Order holds within a sequence.
 type sequence struct {
 	latestSegment *segment
-	// unresolved is pipeline.unresolved. It belongs to the sequence's running segment, if there is one.
+	// unresolved and refusals are those of pipeline. They belong to the sequence's running segment, if there is one.
 	unresolved map[string][]byte
+	refusals   *refusalSet
 }
 
 // sequenceTable has a connection's sequences by action ID. 0 is no action.
@@ -63,36 +66,47 @@ type sequenceTable struct {
 func (s *session) switchSequence(action *namedAction) {
 	table := &s.sequences
 	if table.byActionID == nil {
-		table.byActionID = map[uint64]*sequence{}
-		if len(s.pipeline.unresolved) > 0 {
-			table.byActionID[0] = &sequence{unresolved: s.pipeline.unresolved}
-		}
+		table.byActionID = map[uint64]*sequence{0: {unresolved: s.pipeline.unresolved, refusals: s.pipeline.refusals.set}}
 	}
-	if len(table.byActionID) >= max(table.sweepCount, minSweepCount) && table.dropIdleSequences() > maxUnresolvedWrites {
-		s.fail(errTooManyUnresolved)
-	}
+	failure := s.sweepSequences()
 	var actionID uint64
 	if action != nil {
 		actionID = action.id
 	}
 	if table.current = table.byActionID[actionID]; table.current == nil {
-		table.current = &sequence{unresolved: map[string][]byte{}}
-		table.byActionID[actionID] = table.current
+		table.current = &sequence{unresolved: map[string][]byte{}, refusals: &refusalSet{}}
+		if table.byActionID[actionID] = table.current; failure != nil {
+			*table.current.refusals = refusalSet{all: failure, lastInputNumber: s.continuation.latestInputNumber.Load()}
+		}
 	}
-	s.pipeline.unresolved = table.current.unresolved
+	s.pipeline.unresolved, s.pipeline.refusals.set = table.current.unresolved, table.current.refusals
 }
 
-// dropIdleSequences returns the number of unresolved writes that finished segments have left.
-func (t *sequenceTable) dropIdleSequences() (unresolvedCount int) {
-	maps.DeleteFunc(t.byActionID, func(_ uint64, candidate *sequence) bool {
+// sweepSequences drops the idle sequences, if it is due. It returns a failure if they have too many
+// unresolved writes, of which none can be resolved.
+func (s *session) sweepSequences() (failure *wire.Result) {
+	table, inputNumber := &s.sequences, s.continuation.latestInputNumber.Load()
+	if len(table.byActionID) < max(table.sweepCount, minSweepCount) {
+		return nil
+	}
+	var unresolvedSets []map[string][]byte
+	unresolvedCount := 0
+	maps.DeleteFunc(table.byActionID, func(_ uint64, candidate *sequence) bool {
 		if !candidate.latestSegment.isDone() || candidate.latestSegment.waitUntilDone() != nil {
 			return false
 		}
-		unresolvedCount += len(candidate.unresolved)
-		return len(candidate.unresolved) == 0
+		if len(candidate.unresolved) > 0 {
+			unresolvedSets, unresolvedCount = append(unresolvedSets, candidate.unresolved), unresolvedCount+len(candidate.unresolved)
+			return false
+		}
+		return candidate.refusals.lastInputNumber < inputNumber
 	})
-	t.sweepCount = 2 * len(t.byActionID)
-	return unresolvedCount
+	if table.sweepCount = 2 * len(table.byActionID); unresolvedCount <= maxUnresolvedWrites {
+		return nil
+	}
+	// The action that the connection is leaving may be refused or past its deadline.
+	table.sweepCount, s.pipeline.shedder.scope = 0, actionScope{}
+	return s.pipeline.resolveManyWrites(unresolvedSets...)
 }
 
 // submitPending is flushPending, but need not wait for the calls of a named action.
@@ -121,7 +135,7 @@ func (s *session) tryStartSegment() bool {
 	owned, stream, started := s.workspace, s.getReplyStream(), &segment{done: make(chan struct{})}
 	executor := &pipeline{
 		server: s.server, writer: &s.writer, shedder: shedder{server: s.server, scope: s.pipeline.shedder.scope},
-		ordersByPartition: s.pipeline.ordersByPartition, unresolved: s.pipeline.unresolved,
+		ordersByPartition: s.pipeline.ordersByPartition, unresolved: s.pipeline.unresolved, refusals: s.pipeline.refusals,
 		heldCharge: s.newResponseCharge(), roundBuffers: &owned.roundBuffers,
 		sendReplies: func() {
 			if stream.previous.isDone() {

@@ -48,18 +48,14 @@ func TestRemovedPasswordClosesItsConnections(t *testing.T) {
 
 func TestInvalidInputClosesTheConnectionAfterEarlierReplies(t *testing.T) {
 	f := newFixture(t, Options{})
-	largeArgument := fmt.Sprintf(";$%d;%s", wire.MaxValueBytes, strings.Repeat("x", wire.MaxValueBytes))
 	for input, expected := range map[string]string{
-		"*x":                                    "invalid multibulk length",
-		"*20003":                                "invalid multibulk length 20003, the limit is 20002",
-		"*1;$4194305":                           "invalid bulk length 4194305",
-		"*1;$9223372036854775807":               "invalid bulk length",
-		"*1;$-1":                                "invalid bulk length",
-		"*1;*1":                                 "expected '$', got '*'",
-		"*1;$1;abc":                             "expected CRLF",
-		`get "a`:                                "unbalanced quotes",
-		strings.Repeat("x", maxInlineBytes+1):   "too big inline request",
-		"*3" + strings.Repeat(largeArgument, 3): "the command exceeds the limit",
+		"*x":                                  "invalid multibulk length",
+		"*1;$9223372036854775807":             "invalid bulk length",
+		"*1;$-1":                              "invalid bulk length",
+		"*1;*1":                               "expected '$', got '*'",
+		"*1;$1;abc":                           "expected CRLF",
+		`get "a`:                              "unbalanced quotes",
+		strings.Repeat("x", maxInlineBytes+1): "too big inline request",
 	} {
 		c := f.dial()
 		c.exchange("incr a;"+input, ":", "-ERR Protocol error: "+expected)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/rediscmd"
-	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
@@ -35,6 +34,7 @@ var (
 type session struct {
 	server     *Server
 	connection net.Conn
+	input      input
 	reader     reader
 	writer     writer
 	pipeline   pipeline
@@ -49,6 +49,7 @@ type session struct {
 	// latestSegment is nil until the connection has named an action.
 	latestSegment *segment
 	sequences     sequenceTable
+	continuation  continuation
 	// emitReply is bound once, since a method value per batch would allocate.
 	emitReply func(*call) error
 	// err ends the session once the current command is handled.
@@ -56,7 +57,6 @@ type session struct {
 
 	id              int64
 	connectedAt     time.Time
-	hasReadDeadline bool
 	isAuthenticated bool
 	// isProtected exempts the connection from eviction at the limit of connections.
 	isProtected bool
@@ -82,11 +82,14 @@ type settings struct {
 func newSession(server *Server, connection net.Conn) *session {
 	options := &server.options
 	s := &session{server: server, connection: connection, id: server.stats.connectionCount.Add(1), connectedAt: time.Now()}
-	s.reader.source, s.reader.charge = connection, s.newRequestCharge()
+	s.input.server, s.input.connection, s.input.charge = server, connection, s.newRequestCharge()
+	s.reader.source, s.reader.charge, s.writer.input = &s.input, s.newRequestCharge(), &s.input
 	s.writer.connection, s.writer.stallTimeout, s.writer.charge = connection, options.StallTimeout, s.newResponseCharge()
 	s.writer.drained.L = &s.writer.mutex
 	s.writer.immediate, _ = connection.(immediateWriter)
 	s.pipeline = pipeline{server: server, shedder: newShedder(server, connection), sendReplies: s.sendOutput, writer: &s.writer, heldCharge: s.newResponseCharge()}
+	s.pipeline.refusals = refusalView{set: &refusalSet{}, latestInputNumber: &s.continuation.latestInputNumber}
+	s.pipeline.unresolved = map[string][]byte{}
 	s.emitReply = func(finished *call) error { return s.appendOutput(finished.reply) }
 	s.resetSettings()
 	return s
@@ -118,9 +121,11 @@ func (s *session) setAuthenticated(isAuthenticated bool) {
 // serve returns the reason for which the session ends.
 func (s *session) serve() error {
 	for {
+		gapTimeout := s.getGapTimeout()
 		if err := s.readInput(); err != nil {
 			return err
 		}
+		s.startInput(gapTimeout)
 		// Clients reconnect after a closed connection, but not after NOAUTH.
 		if check := s.server.options.CheckPassword; check != nil && s.isAuthenticated && !check(s.password) {
 			return errPasswordRemoved
@@ -136,32 +141,32 @@ func (s *session) answerInput() error {
 	s.acquireWorkspace()
 	defer s.releaseWorkspace()
 	parseErr := s.handleInput()
-	if !s.isProtected && s.isAuthenticated {
-		s.isProtected = s.server.limiter.Protect(s.connection, 0)
-	}
+	s.protectIfAuthenticated()
 	s.submitPending()
-	s.pipeline.shedder.finishInput(s.reader.hasPartialCommand())
+	s.pipeline.shedder.finishInput(s.finishInput())
 	s.submitOutput()
 	return errors.Join(s.err, parseErr)
 }
 
+func (s *session) protectIfAuthenticated() {
+	if !s.isProtected && s.isAuthenticated {
+		s.isProtected = s.server.limiter.Protect(s.connection, 0)
+	}
+}
+
 // readInput lets an authenticated client stay idle between commands for any time.
 func (s *session) readInput() error {
-	var deadline time.Time
-	if !s.isAuthenticated {
-		deadline = s.connectedAt.Add(s.server.options.StallTimeout)
-	} else if s.reader.hasPartialCommand() {
-		deadline = time.Now().Add(s.server.options.StallTimeout)
-	}
-	if s.hasReadDeadline || !deadline.IsZero() {
-		s.hasReadDeadline = !deadline.IsZero()
-		if err := s.connection.SetReadDeadline(deadline); err != nil {
-			return err
-		}
-	}
-	// Shutdown sets isStopping before its own deadline, so either that deadline or this check holds.
 	if s.server.isStopping.Load() {
 		return net.ErrClosed
+	}
+	if s.continuation.isRead {
+		return nil
+	}
+	s.input.deadline, s.input.ignoresShutdown = time.Time{}, false
+	if !s.isAuthenticated {
+		s.input.deadline = s.connectedAt.Add(s.server.options.StallTimeout)
+	} else if s.reader.hasPartialCommand() {
+		s.input.deadline = time.Now().Add(s.server.options.StallTimeout)
 	}
 	return s.reader.fill()
 }
@@ -175,11 +180,17 @@ func (s *session) handleInput() error {
 		if arguments == nil {
 			return err
 		}
-		if s.dispatch(arguments); len(s.pending) >= maxPendingCalls {
+		if s.protectIfAuthenticated(); err != nil {
+			s.rejectSkipped(arguments, err)
+		} else if s.dispatch(arguments); len(s.pending) >= maxPendingCalls {
 			s.flushPending()
 		}
 		s.pipeline.heldCharge.Release()
-		s.fail(s.writer.waitForCapacity())
+		if err := s.writer.waitForCapacity(); !errors.Is(err, errClientNotReading) {
+			s.fail(err)
+		} else if err := s.refuseInputUntilClientReads(); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -236,9 +247,12 @@ func (s *session) finish(cause error) {
 	case errors.As(cause, &violation):
 		s.output = rediscmd.AppendError(s.output, string(violation))
 	case errors.Is(cause, errInputBudget):
-		s.output = append(s.output, encodeFailure(wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, cause.Error()))...)
+		s.output = append(s.output, encodeFailure(inputBudgetRefusal)...)
+	case s.continuation.isExpected && (s.server.isStopping.Load() || errors.Is(cause, errPasswordRemoved)):
+		s.refuseRestOfPipeline()
 	}
 	s.endTransaction()
+	s.input.release()
 	s.reader.charge.Release()
 	s.reader.buffer = nil
 	// A TLS connection that has not finished its handshake reads while it writes.

@@ -1,7 +1,6 @@
 package resp
 
 import (
-	"crypto/tls"
 	"net"
 	"time"
 
@@ -57,10 +56,7 @@ type shedder struct {
 
 // newShedder expects a connection to behave as the others do, because a pool opens connections during a burst.
 func newShedder(server *Server, connection net.Conn) shedder {
-	if secured, isTLS := connection.(*tls.Conn); isTLS {
-		connection = secured.NetConn()
-	}
-	socket, _ := connection.(timestampedConnection)
+	socket, _ := unwrapTLS(connection).(timestampedConnection)
 	return shedder{server: server, socket: socket, previousRoundCount: int(server.latestRoundCount.Load())}
 }
 
@@ -110,7 +106,7 @@ func (s *shedder) measureRound(waitForResults func() []*wire.Result) []*wire.Res
 	s.answeredAt, s.decision.InProgress, s.roundCount = time.Now(), true, s.roundCount+1
 	for _, result := range results {
 		// The wait for a shard that does not answer says nothing about the load.
-		if result.Code.IsRetryable() && result.Code != wire.CodeResponseFull {
+		if isUnserved(result.Code) {
 			s.rankedAt = time.Time{}
 			return results
 		}
@@ -130,7 +126,7 @@ func (s *shedder) executeWithin(timeout time.Duration, operations []*wire.Operat
 	return s.server.executor.ExecuteIndependent(operations, timeout, s.decision, results)
 }
 
-// finishInput precedes the last replies to one read. If that ended within a command, the pipeline continues.
+// finishInput precedes the last replies to one read. isPartial means that the pipeline continues.
 func (s *shedder) finishInput(isPartial bool) {
 	if s.isDecided = s.isDecided && isPartial; !isPartial && s.roundCount > 0 {
 		s.server.latestRoundCount.Store(int64(s.roundCount))
@@ -139,9 +135,18 @@ func (s *shedder) finishInput(isPartial bool) {
 	}
 }
 
+// admit is shedder.admit, but a refusal covers the rest of the pipeline.
+func (p *pipeline) admit(partitionKey []byte, commandCount int) bool {
+	isAdmitted := p.shedder.admit(partitionKey, commandCount)
+	if !isAdmitted {
+		p.refusals.refuseAll(shedRefusal)
+	}
+	return isAdmitted
+}
+
 // refuseIfShed refuses every unfinished call, unless the connection's input is admitted.
 func (p *pipeline) refuseIfShed(calls []call) {
-	if len(calls) == 0 || p.shedder.admit(calls[0].partitionKey, len(calls)) {
+	if p.admit(calls[0].partitionKey, len(calls)) {
 		return
 	}
 	refusedCount := 0

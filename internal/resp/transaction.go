@@ -44,29 +44,31 @@ func (s *session) queueCommand(flags wire.RedisFlags, arguments [][]byte, partit
 		s.reject(messageCrossPartition + ", or use a pipeline without MULTI")
 		return
 	}
-	if !open.isDoomed {
-		if message := open.add(flags, arguments); message != "" {
-			open.commands, open.scripts = nil, nil
-			open.charge.Release()
-			s.reject(message)
-			return
-		}
+	if open.isDoomed {
+		s.reply(queuedReply)
+		return
 	}
-	s.reply(queuedReply)
+	switch open.add(flags, arguments); {
+	case wire.RedisProgramHeaderBytes+len(open.commands) > wire.MaxRedisProgramBytes || open.argumentCount > wire.MaxRedisArguments:
+		open.dropCommands()
+		s.reject(fmt.Sprintf("ERR the transaction exceeds the limit of %d bytes or %d arguments", wire.MaxRedisProgramBytes, wire.MaxRedisArguments))
+	case !open.charge.TryAdd(len(open.commands) + open.scriptBytes - open.charge.Size()):
+		open.dropCommands()
+		s.refuseCommand(inputBudgetRefusal)
+	default:
+		s.reply(queuedReply)
+	}
 }
 
-// add returns "" or an error reply.
-func (t *transaction) add(flags wire.RedisFlags, arguments [][]byte) string {
+func (t *transaction) add(flags wire.RedisFlags, arguments [][]byte) {
 	t.commands = rediscmd.AppendCommand(t.commands, arguments)
 	t.flags |= flags
 	t.argumentCount += len(arguments)
-	if wire.RedisProgramHeaderBytes+len(t.commands) > wire.MaxRedisProgramBytes || t.argumentCount > wire.MaxRedisArguments {
-		return fmt.Sprintf("ERR the transaction exceeds the limit of %d bytes or %d arguments", wire.MaxRedisProgramBytes, wire.MaxRedisArguments)
-	}
-	if !t.charge.TryAdd(len(t.commands) + t.scriptBytes - t.charge.Size()) {
-		return describeRefusal(wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, errInputBudget.Error()))
-	}
-	return ""
+}
+
+func (t *transaction) dropCommands() {
+	t.commands, t.scripts = nil, nil
+	t.charge.Release()
 }
 
 // addScript must precede the add of each EVALSHA. script may be nil.

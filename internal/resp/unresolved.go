@@ -22,8 +22,16 @@ func (p *pipeline) findFenceID(partitionKey []byte, next *call) []byte {
 }
 
 // resolveAllWrites resolves the writes that could otherwise apply after next, if the connection orders
-// all its commands. It returns nil or the failure.
+// all its commands, and those past maxUnresolvedWrites. It returns nil, or the failure that next would overtake.
 func (p *pipeline) resolveAllWrites(next *call) *wire.Result {
+	if p.refusals.isActive() && p.refusals.set.all != nil {
+		return p.refusals.set.all
+	}
+	for len(p.unresolved) > maxUnresolvedWrites {
+		if failure := p.resolveManyWrites(p.unresolved); failure != nil {
+			return failure
+		}
+	}
 	if p.ordersByPartition {
 		return nil
 	}
@@ -35,12 +43,20 @@ func (p *pipeline) resolveAllWrites(next *call) *wire.Result {
 	return nil
 }
 
-// resolveWritesBefore resolves the writes that must precede an operation on a partition.
+// resolveWritesBefore resolves the writes that must precede an operation on a partition. It returns nil, or
+// the failure that the operation would overtake.
 func (p *pipeline) resolveWritesBefore(partitionKey []byte) *wire.Result {
-	if failure := p.resolveAllWrites(&call{}); failure != nil {
-		return failure
+	cause := p.refusals.findCause(partitionKey)
+	if cause == nil {
+		cause = p.resolveAllWrites(&call{})
 	}
-	return p.resolveWrite(partitionKey, &call{})
+	if cause == nil {
+		cause = p.resolveWrite(partitionKey, &call{})
+	}
+	if cause != nil {
+		p.refusals.refusePartition(partitionKey, cause)
+	}
+	return cause
 }
 
 func (p *pipeline) resolveWrite(partitionKey []byte, next *call) *wire.Result {
@@ -55,38 +71,25 @@ func (p *pipeline) resolveWrite(partitionKey []byte, next *call) *wire.Result {
 	return nil
 }
 
-// refuseFollowingCalls refuses the unfinished calls of the partitions in abandoned. If the connection
-// orders all its commands, it also refuses every call after a write that has failed in this way.
-func (p *pipeline) refuseFollowingCalls(calls []call, abandoned map[string]*wire.Result) {
-	for index := range calls {
-		skipped := &calls[index]
-		cause := abandoned[string(skipped.partitionKey)]
-		if cause != nil && skipped.reply == nil {
-			skipped.reply = p.refuseAfter(cause)
-		}
-		if cause != nil && skipped.isWrite() && !p.ordersByPartition {
-			p.refuseCalls(calls[index:], cause)
-			return
+// resolveManyWrites resolves one round of the writes in sets, each of which is like p.unresolved. It returns a
+// failure if none could be resolved.
+func (p *pipeline) resolveManyWrites(sets ...map[string][]byte) (failure *wire.Result) {
+	var operations []*wire.Operation
+	var owners []map[string][]byte
+	for _, set := range sets {
+		for partitionKey, requestID := range set {
+			if len(operations) < maxRoundOperations {
+				operations, owners = append(operations, &wire.Operation{Type: wire.OpResolve, PartitionKey: []byte(partitionKey), RequestId: requestID}), append(owners, set)
+			}
 		}
 	}
-}
-
-// refuseCalls refuses every unfinished call.
-func (p *pipeline) refuseCalls(calls []call, cause *wire.Result) {
-	for index := range calls {
-		if calls[index].reply == nil {
-			calls[index].reply = p.refuseAfter(cause)
+	results := p.shedder.executeRound(operations, nil)
+	failure = results[0]
+	for index, result := range results {
+		if isResolved(result) {
+			delete(owners[index], string(operations[index].PartitionKey))
+			failure = nil
 		}
 	}
-}
-
-// refuseAfter returns the reply of a command that cannot run because an earlier one has failed with cause.
-func (p *pipeline) refuseAfter(cause *wire.Result) []byte {
-	code := wire.CodeUnavailable
-	if cause.Code == wire.CodeOverloaded {
-		code = cause.Code
-	}
-	p.server.stats.countFailure(code, 1)
-	return encodeFailure(wire.NewRefusal(code, cause.RetryAfter(),
-		"an earlier command of this connection has failed or is unresolved: "+cause.GetDetail().GetMessage()))
+	return failure
 }

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -15,7 +16,13 @@ const (
 	maxBacklogBytes = 64 << 20
 	// writeChunkBytes is the progress that a client must allow within each stall timeout.
 	writeChunkBytes = 64 << 10
+	// A client whose backlog has not fallen for readAheadDelay may be blocked in sending. After deadlockDelay, which
+	// precedes its eviction, it is taken to be.
+	readAheadDelay = 50 * time.Millisecond
+	deadlockDelay  = ledger.EvictionInterval / 2
 )
+
+var errClientNotReading = errors.New("the client reads no replies, and there is no memory for its further commands")
 
 // An immediateWriter writes what a socket takes without blocking. The blocking write of the rest reports any error.
 type immediateWriter interface {
@@ -26,6 +33,7 @@ type immediateWriter interface {
 // rest goes to a goroutine, so that the connection keeps reading from a client that is still writing.
 type writer struct {
 	connection net.Conn
+	input      *input
 	// immediate is nil unless the connection implements it.
 	immediate    immediateWriter
 	stallTimeout time.Duration
@@ -67,14 +75,29 @@ func (w *writer) hasCapacity() bool {
 	return backlogBytes == 0 || backlogBytes <= maxBacklogBytes && !w.charge.Pool.IsHeavy(nil, w.charge.Peer)
 }
 
-// waitForCapacity blocks until hasCapacity is true, which a failed connection also makes it.
+// waitForCapacity blocks until hasCapacity is true, which a failed connection also makes it. If the client
+// cannot finish sending meanwhile, it returns errClientNotReading.
 func (w *writer) waitForCapacity() error {
 	if w.hasCapacity() {
 		return nil
 	}
 	for !w.hasCapacity() {
+		if stalledFor := w.getStallDuration(); stalledFor >= readAheadDelay && !w.input.readAhead() && stalledFor >= deadlockDelay {
+			return errClientNotReading
+		}
 		time.Sleep(memoryPollInterval)
 	}
+	return w.getError()
+}
+
+func (w *writer) getStallDuration() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return time.Since(w.progressedAt)
+}
+
+// getError returns the error of a failed write, or nil.
+func (w *writer) getError() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.err

@@ -1,0 +1,116 @@
+package resp
+
+import (
+	"sync/atomic"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// maxRefusedPartitions bounds a refusalSet. Past it, the set covers every partition.
+const maxRefusedPartitions = 4 * maxRoundOperations
+
+// A refusalSet has the failures of a sequence that the rest of their pipeline must not overtake. The sidecar executes
+// a pipeline in parts, at boundaries that its client can neither see nor control.
+type refusalSet struct {
+	// all, unless nil, covers every partition.
+	all         *wire.Result
+	byPartition map[string]*wire.Result
+	// lastInputNumber is that of the connection's latest input at the latest failure. The client has sent a pipeline
+	// that starts no later without knowing of that failure.
+	lastInputNumber uint64
+}
+
+// A refusalView is a refusalSet as the commands of one pipeline see it.
+type refusalView struct {
+	set *refusalSet
+	// firstInputNumber is that of the input in which the pipeline starts.
+	firstInputNumber  uint64
+	latestInputNumber *atomic.Uint64
+}
+
+// isActive reports whether a failure applies to the pipeline. It forgets those that precede it.
+func (v refusalView) isActive() bool {
+	if v.set.lastInputNumber < v.firstInputNumber {
+		*v.set = refusalSet{}
+	}
+	return v.set.all != nil || v.set.byPartition != nil
+}
+
+// findCause returns the failure that a command on partitionKey would overtake, or nil.
+func (v refusalView) findCause(partitionKey []byte) *wire.Result {
+	if !v.isActive() || v.set.all != nil {
+		return v.set.all
+	}
+	return v.set.byPartition[string(partitionKey)]
+}
+
+// refuseAll makes cause refuse the rest of the pipeline.
+func (v refusalView) refuseAll(cause *wire.Result) {
+	if !v.isActive() || v.set.all == nil {
+		*v.set = refusalSet{all: cause.CloneVT()}
+	}
+	v.set.lastInputNumber = v.latestInputNumber.Load()
+}
+
+// refusePartition makes cause refuse the pipeline's later commands on partitionKey.
+func (v refusalView) refusePartition(partitionKey []byte, cause *wire.Result) {
+	switch {
+	case v.findCause(partitionKey) != nil:
+	case len(v.set.byPartition) == maxRefusedPartitions:
+		v.refuseAll(cause)
+	case v.set.byPartition == nil:
+		v.set.byPartition = map[string]*wire.Result{string(partitionKey): cause.CloneVT()}
+	default:
+		v.set.byPartition[string(partitionKey)] = cause.CloneVT()
+	}
+	v.set.lastInputNumber = v.latestInputNumber.Load()
+}
+
+// isUnserved reports whether a command that has failed with code may succeed if its client sends it again.
+func isUnserved(code wire.Code) bool {
+	return code.IsRetryable() && code != wire.CodeResponseFull
+}
+
+// refuseFollowingCalls refuses the unfinished calls that would overtake a failure in p.refusals. If the
+// connection orders all its commands, it also refuses every call after a write that has failed in this way.
+func (p *pipeline) refuseFollowingCalls(calls []call) {
+	if !p.refusals.isActive() {
+		return
+	}
+	for index := range calls {
+		skipped := &calls[index]
+		cause := p.refusals.findCause(skipped.partitionKey)
+		if cause == nil {
+			continue
+		}
+		if skipped.reply == nil {
+			skipped.reply = p.refuseAfter(cause)
+			p.refusals.refusePartition(skipped.partitionKey, cause)
+		}
+		if skipped.isWrite() && !p.ordersByPartition {
+			p.refuseCalls(calls[index:], cause)
+			return
+		}
+	}
+}
+
+// refuseCalls refuses every unfinished call, and the rest of the pipeline.
+func (p *pipeline) refuseCalls(calls []call, cause *wire.Result) {
+	p.refusals.refuseAll(cause)
+	for index := range calls {
+		if calls[index].reply == nil {
+			calls[index].reply = p.refuseAfter(cause)
+		}
+	}
+}
+
+// refuseAfter returns the reply of a command that cannot run because an earlier one has failed with cause.
+func (p *pipeline) refuseAfter(cause *wire.Result) []byte {
+	code := wire.CodeUnavailable
+	if cause.Code == wire.CodeOverloaded {
+		code = cause.Code
+	}
+	p.server.stats.countFailure(code, 1)
+	return encodeFailure(wire.NewRefusal(code, cause.RetryAfter(),
+		"an earlier command of this connection has failed or is unresolved: "+cause.GetDetail().GetMessage()))
+}

@@ -1,0 +1,24 @@
+# A pipeline's write applied after an earlier one was refused
+
+**Found by** the model-run test of the Redis protocol.
+
+**Symptom.** `SET data`, some other commands, `SET ready` in one `send`: the first was refused and the last applied. In the Python and Node packages, a second run of
+the stage then stored two writes to one key in the wrong order, in 34 of 90 stages around a gateway restart.
+
+**Cause.** A failure refused only the rest of one `pipeline.execute`. The sidecar divides a pipeline at the end of its read buffer, at 1,024 calls, and at each command
+that it runs in steps, and nothing remembered the failure across those boundaries.
+
+**Fix.** Each sequence has a `refusalSet`, which every path that refuses a command fills and every path that runs one consults. A refusal holds for each pipeline that had
+begun to arrive when it happened. A pipeline continues while a command is incomplete or the socket has more. Before it answers a refusal outside an action, the session
+looks for more input, because what arrives before the answer cannot be a reaction to it. After 4 KiB or more it waits up to 10 ms for that, since clients send long pipelines in parts.
+
+Not chosen: a refusal that holds until the next `KVGATE.ACTION` breaks a client that retries one command within its action. An unbounded wait for a quiet connection would
+refuse a busy multiplexed one for ever, so the waits of one pipeline end at 100 ms.
+
+A sender that pauses for longer, exactly between two commands, is byte for byte and in timing the same as one that has read the refusal and goes on. No server can tell them
+apart. The packages therefore do not rely on this: see `bug-stage-rerun-reorders-calls.md`.
+
+**Tests.** `TestWriteCannotOvertakeFailureInEarlierPartOfPipeline`, `TestWriteThatArrivesBeforeRefusalIsRefused`, `TestRefusalSpansPausesOfSenderButEnds` and
+`TestFailedReadOfSeveralPartitionsRefusesLaterWriteOfItsKeys` in `resp`. `TestWritesAcrossPartitions` expected a command to run after a failed split `DEL`, and expects its refusal instead.
+
+**Cost.** Not measured. The refusal of a pipeline of 4 KiB or more, outside an action, comes 10 ms later. More commands of a multiplexed connection are refused with a failed one.
