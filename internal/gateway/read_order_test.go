@@ -17,7 +17,7 @@ func TestLaterReadOfKeyFollowsPostponedRead(t *testing.T) {
 			runWithCluster(t, Config{Reads: ReadConfig{Path: path}}, func(t *testing.T, c *fakeCluster) {
 				// Each read returns a higher version than the one that executed before it.
 				var version uint64
-				c.setIntercept(func(_ uint64, operation *wire.Operation) *wire.Result {
+				c.setIntercept(func(_ uint64, _ *wire.Operation) *wire.Result {
 					if version++; version == 1 {
 						return firstScanResult
 					}
