@@ -116,7 +116,8 @@ func (b *scriptBatch) commitJobs() *wire.Result {
 			return result
 		}
 	}
-	return b.settleFailure(&wire.Result{Value: encodeError("TRYAGAIN not applied: the keys that the script reads changed during each of %d attempts", maxScriptAttempts)})
+	return b.settleFailure(wire.NewRefusal(wire.CodeUnavailable, admission.RetryAfter,
+		fmt.Sprintf("the keys that the script reads changed during each of %d attempts", maxScriptAttempts)))
 }
 
 // computeRequestDigest identifies the commands of a transaction or a script.

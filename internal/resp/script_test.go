@@ -106,13 +106,13 @@ func TestScriptRerunsAreBoundedAndLeaveNoRecord(t *testing.T) {
 		}
 		return isCommit(operation)
 	}, "incr k")
-	client.exchange(incrementScript+"k", "-TRYAGAIN")
+	client.exchange(incrementScript+"k", "-UNAVAILABLE")
 	client.exchange("kvgate.once id "+incrementScript+"k", "-OUTCOMEUNKNOWN request_id=id ")
 	client.exchange("kvgate.once id "+incrementScript+"k;set k 0", fmt.Sprint(":", 2*maxScriptAttempts+1), "+OK")
 	f.executor.mutex.Lock()
 	defer f.executor.mutex.Unlock()
 	if result := f.executor.applyLocked(duplicate); result.Code != wire.CodeRequestFenced {
-		t.Fatalf("a duplicate of the first attempt returned %v after TRYAGAIN, expected it to be fenced", result)
+		t.Fatalf("a duplicate of the first attempt returned %v after the refusal, expected it to be fenced", result)
 	}
 }
 
