@@ -259,12 +259,12 @@ func (p *pipeline) applyResult(calls []call, sent *group, operation *wire.Operat
 	if code == wire.CodeResponseFull {
 		return true
 	}
-	if len(p.unresolved) > 0 && isResolved(result) {
+	if len(p.unresolved) > 0 && isResolved(operation.RequestId, result) {
 		delete(p.unresolved, string(operation.PartitionKey))
 	}
 	switch {
 	case sent.fenceID != nil:
-		return isResolved(result)
+		return isResolved(operation.RequestId, result)
 	case code == wire.CodeOK:
 		p.distributeReplies(calls, sent, result)
 		return true
@@ -275,7 +275,8 @@ func (p *pipeline) applyResult(calls []call, sent *group, operation *wire.Operat
 		p.unresolved[string(operation.PartitionKey)] = bytes.Clone(operation.RequestId)
 	}
 	p.failCalls(calls, sent, operation, result)
-	return !isUnserved(code)
+	// The client sends a fenced write again under a new ID, which its later commands must not overtake.
+	return !isUnserved(code) && code != wire.CodeRequestFenced
 }
 
 // distributeReplies leaves the calls after the last reply to the next round.

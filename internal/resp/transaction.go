@@ -106,6 +106,10 @@ func (s *session) executeTransaction(requestID []byte) {
 	case ended.partitionKey == nil:
 		s.runWithoutKeys(ended.flags, ended.commands)
 	default:
+		if requestID != nil {
+			// Only the log can record the replies.
+			ended.flags |= wire.RedisWrites
+		}
 		s.pending = append(s.pending, call{partitionKey: ended.partitionKey, commands: ended.commands, flags: ended.flags, requestID: requestID})
 	}
 }

@@ -7,7 +7,11 @@ import (
 )
 
 // isResolved reports whether the result of a resolve, or of a retry, makes the write's outcome final.
-func isResolved(result *wire.Result) bool {
+func isResolved(requestID []byte, result *wire.Result) bool {
+	if shardTimeMs := result.GetDetail().GetShardTimeMs(); result.Code == wire.CodeInvalidArgument && shardTimeMs != 0 {
+		// The ID is from the future, and remains invalid for longer than any request lasts.
+		return wire.ParseRequestID(requestID).TimeMs > shardTimeMs+uint64((wire.MaxRequestIDClockSkew+wire.MaxTimeout).Milliseconds())
+	}
 	return result.Code == wire.CodeOK || result.Code == wire.CodeRequestIDExpired
 }
 
@@ -64,7 +68,7 @@ func (p *pipeline) resolveWrite(partitionKey []byte, next *call) *wire.Result {
 	if requestID == nil {
 		return nil
 	}
-	if result := p.executeOperation(&wire.Operation{Type: wire.OpResolve, PartitionKey: partitionKey, RequestId: requestID}); !isResolved(result) {
+	if result := p.executeOperation(&wire.Operation{Type: wire.OpResolve, PartitionKey: partitionKey, RequestId: requestID}); !isResolved(requestID, result) {
 		return result
 	}
 	delete(p.unresolved, string(partitionKey))
@@ -86,7 +90,7 @@ func (p *pipeline) resolveManyWrites(sets ...map[string][]byte) (failure *wire.R
 	results := p.shedder.executeRound(operations, nil)
 	failure = results[0]
 	for index, result := range results {
-		if isResolved(result) {
+		if isResolved(operations[index].RequestId, result) {
 			delete(owners[index], string(operations[index].PartitionKey))
 			failure = nil
 		}
