@@ -4,6 +4,7 @@ import { Command, Redis } from "ioredis";
 
 import { getAction } from "./action.js";
 import { DeadlineExceededError, KvgateError, OutcomeUnknownError } from "./errors.js";
+import { iterateRounds } from "./order.js";
 import { getRequests } from "./stage.js";
 
 /** The sidecar answers at the deadline. Its reply may take this much longer to arrive. */
@@ -70,8 +71,8 @@ export class Client {
    * @param {import("./stage.js").Stage} stage
    */
   async run(stage) {
-    const requests = getRequests(stage);
-    await this.#sendRequests(requests.filter((request) => !request.isApplied));
+    const [action, requests] = [getAction(), getRequests(stage)];
+    for (const round of iterateRounds(requests)) await this.#sendRequests(action, round);
     const errors = requests.map((request) => request.failure ?? request.results.find((result) => result instanceof KvgateError));
     // No other error may hide an unknown outcome.
     const error = errors.find((candidate) => candidate instanceof OutcomeUnknownError) ?? errors.find(Boolean);
@@ -83,9 +84,8 @@ export class Client {
     for (const connection of this.#connections) this.#closeConnection(connection);
   }
 
-  /** @param {import("./stage.js").Request[]} requests */
-  async #sendRequests(requests) {
-    const action = getAction();
+  /** @param {import("./action.js").Action} action @param {import("./stage.js").Request[]} requests */
+  async #sendRequests(action, requests) {
     if (action.getRemainingMs() === 0) {
       // If the stage were sent, a late reply would leave the outcome of its writes unknown.
       const error = new DeadlineExceededError("TIMEOUT the action's deadline passed before the stage was sent");

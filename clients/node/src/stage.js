@@ -2,7 +2,7 @@ import { inspect } from "node:util";
 
 import { v7 as createUuidV7 } from "uuid";
 
-import { convertError, KvgateError, OutcomeUnknownError } from "./errors.js";
+import { CommandError, convertError, KvgateError, OutcomeUnknownError } from "./errors.js";
 
 /** @typedef {string | Buffer} Key */
 /** @typedef {string | Buffer | number} Argument */
@@ -61,13 +61,26 @@ export class Request {
   constructor(commands, requestId) {
     this.commands = commands;
     this.requestId = requestId;
+    this.isWrite = requestId !== undefined;
+  }
+
+  /** Reports whether the latest run gave a result or a CommandError. */
+  hasAnswer() {
+    return this.failure ? this.failure instanceof CommandError : this.results.length > 0;
+  }
+
+  /** @param {string} requestId */
+  assignTransactionId(requestId) {
+    this.requestId = requestId;
+    this.isWrite = true;
+    this.commands.splice(-1, 1, ["KVGATE.ONCE", requestId, "EXEC"]);
   }
 
   /** @param {any[]} replies A reply or an Error for each of commands, which have been sent. */
   recordReplies(replies) {
     const error = replies.find((reply) => reply instanceof Error);
     if (error) {
-      this.isUncertain ||= error.name !== "ReplyError";
+      this.isUncertain ||= this.requestId !== undefined && error.name !== "ReplyError";
       this.recordFailure(error);
       return;
     }
@@ -258,12 +271,17 @@ export class Stage extends Commands {
     return request;
   }
 
-  /** Adds commands on one partition that run atomically. A saved requestId extends at-most-once across stages and processes. */
-  addTransaction(requestId = createRequestId()) {
-    const request = this.#addRequest([["MULTI"], ["KVGATE.ONCE", requestId, "EXEC"]], requestId);
+  /**
+   * Adds commands on one partition that run atomically. A saved requestId extends at-most-once across stages and processes.
+   * @param {string} [requestId]
+   */
+  addTransaction(requestId) {
+    const request = this.#addRequest([["MULTI"], ["EXEC"]]);
+    if (requestId !== undefined) request.assignTransactionId(requestId);
     let callCount = 0;
-    return new Commands((command, convert) => {
-      if (request.isApplied || request.isUncertain) throw new Error(`the transaction with requestId=${requestId} has already run`);
+    return new Commands((command, convert, isWrite) => {
+      if (request.isApplied || request.isUncertain) throw new Error(`the transaction with requestId=${request.requestId} has already run`);
+      if (isWrite && !request.isWrite) request.assignTransactionId(createRequestId());
       request.commands.splice(-1, 0, command);
       return new Call(request, callCount++, convert);
     });
@@ -275,6 +293,10 @@ export class Stage extends Commands {
    * @param {Key} key
    */
   resolve(requestId, key) {
-    return new Call(this.#addRequest([["KVGATE.RESOLVE", requestId, key]], requestId), 0, decodeOutcome);
+    const request = this.#addRequest([["KVGATE.RESOLVE", requestId, key]], requestId);
+    // The failure of a resolve says nothing about the write.
+    request.isWrite = false;
+    request.isUncertain = true;
+    return new Call(request, 0, decodeOutcome);
   }
 }

@@ -3,10 +3,11 @@ import assert from "node:assert/strict";
 import { Buffer } from "node:buffer";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { createServer } from "node:net";
+import { connect, createServer } from "node:net";
 import { env } from "node:process";
 import { after, test } from "node:test";
 import { setImmediate, setTimeout } from "node:timers/promises";
+import { URL } from "node:url";
 
 import * as kvgate from "kvgate";
 
@@ -160,6 +161,54 @@ test("an unanswered resolve names its request ID", async (context) => {
     const stage = new kvgate.Stage();
     stage.resolve("earlier-id", "key");
     await assert.rejects((await startMock(context, reply)).client.run(stage), { name: "OutcomeUnknownError", requestId: "earlier-id" });
+  }
+});
+
+test("a refused resolve has an unknown outcome", async (context) => {
+  const [late, refused] = [new kvgate.Stage(), new kvgate.Stage()];
+  for (const stage of [late, refused]) stage.resolve("earlier-id", "key");
+  await assert.rejects(kvgate.runAction({ timeoutMs: 0 }, () => client.run(late)), kvgate.OutcomeUnknownError);
+  await assert.rejects((await startMock(context, "-UNAVAILABLE retry_after_ms=1 not applied\r\n")).client.run(refused), kvgate.OutcomeUnknownError);
+});
+
+/** Returns a client behind a proxy that disconnects instead of forwarding lostReply. */
+async function startLossyProxy(context, lostReply) {
+  const { server, client: proxiedClient } = await startMock(context, null);
+  const sidecar = new URL(env.KVGATE_URL);
+  server.removeAllListeners("connection");
+  server.on("connection", (socket) => {
+    const upstream = connect(Number(sidecar.port), sidecar.hostname);
+    socket.pipe(upstream);
+    upstream.on("data", (data) => (data.includes(lostReply) ? socket.end() : socket.writable && socket.write(data)));
+  });
+  return proxiedClient;
+}
+
+test("a second run does not read its own later write", async (context) => {
+  for (const [lostReply, expectedType] of [["1000", kvgate.UnavailableError], [":1001", kvgate.OutcomeUnknownError]]) {
+    const [setup, stage, key] = [new kvgate.Stage(), new kvgate.Stage(), randomUUID()];
+    setup.set(key, 1000);
+    await client.run(setup);
+    const calls = [stage.get(key), stage.addTransaction().get(key), stage.incrby(key)];
+    await assert.rejects((await startLossyProxy(context, lostReply)).run(stage), expectedType);
+    for (let runIndex = 0; runIndex < 2; runIndex++) {
+      await client.run(stage);
+      assert.deepEqual(calls.map((call) => call.getResult()), ["1000", "1000", 1001]);
+    }
+  }
+});
+
+test("a write is not sent after a failure on its partition", async (context) => {
+  for (const [writeReply, expectedType] of [
+    ["-UNAVAILABLE retry_after_ms=1 not applied\r\n", kvgate.UnavailableError],
+    ["-OUTCOMEUNKNOWN request_id=x index=0 no quorum\r\n", kvgate.OutcomeUnknownError],
+    ["-FENCED the ID was resolved as not applied\r\n", kvgate.CommandError],
+  ]) {
+    const stage = new kvgate.Stage();
+    stage.set("{é}data", 1);
+    const ready = stage.set(Buffer.from("ready{é}"), 1);
+    await assert.rejects((await startMock(context, writeReply)).client.run(stage), expectedType);
+    assert.throws(() => ready.getResult(), { name: "UnavailableError", message: /not applied/ });
   }
 });
 

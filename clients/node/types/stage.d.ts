@@ -30,6 +30,11 @@ export class Request {
     failure: KvgateError | undefined;
     commands: Command[];
     requestId: string | undefined;
+    isWrite: boolean;
+    /** Reports whether the latest run gave a result or a CommandError. */
+    hasAnswer(): boolean;
+    /** @param {string} requestId */
+    assignTransactionId(requestId: string): void;
     /** @param {any[]} replies A reply or an Error for each of commands, which have been sent. */
     recordReplies(replies: any[]): void;
     /** @param {Error} cause */
@@ -92,7 +97,10 @@ export let getRequests: (stage: Stage) => Request[];
  */
 export class Stage extends Commands {
     constructor();
-    /** Adds commands on one partition that run atomically. A saved requestId extends at-most-once across stages and processes. */
+    /**
+     * Adds commands on one partition that run atomically. A saved requestId extends at-most-once across stages and processes.
+     * @param {string} [requestId]
+     */
     addTransaction(requestId?: string): Commands;
     /**
      * Asks whether the write to key with requestId has applied. If it has not, it never will.

@@ -4,6 +4,7 @@ import asyncio
 import os
 import socket
 import unittest
+import urllib.parse
 import uuid
 
 import kvgate
@@ -136,6 +137,61 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
             with self.assertRaises(kvgate.OutcomeUnknownError) as raised:
                 await self.run_stage(stage, await self.start_mock(reply))
             self.assertEqual(raised.exception.request_id, "earlier-id")
+
+    async def test_refused_resolve_has_an_unknown_outcome(self):
+        stage = kvgate.Stage()
+        stage.resolve("earlier-id", self.key)
+        with kvgate.start_action(timeout=0), self.assertRaises(kvgate.OutcomeUnknownError):
+            await self.run_stage(stage)
+        stage = kvgate.Stage()
+        stage.resolve("earlier-id", self.key)
+        with self.assertRaises(kvgate.OutcomeUnknownError):
+            await self.run_stage(stage, await self.start_mock(b"-UNAVAILABLE retry_after_ms=1 not applied\r\n"))
+
+    async def start_lossy_proxy(self, lost_reply):
+        """Return the URL of a proxy that disconnects instead of forwarding lost_reply."""
+
+        async def forward_bytes(reader, writer, is_lossy):
+            while (data := await reader.read(65536)) and not (is_lossy and lost_reply in data):
+                writer.write(data)
+            writer.close()
+
+        async def serve_connection(reader, writer):
+            sidecar = urllib.parse.urlsplit(os.environ["KVGATE_URL"])
+            upstream_reader, upstream_writer = await asyncio.open_connection(sidecar.hostname, sidecar.port)
+            await asyncio.gather(
+                forward_bytes(reader, upstream_writer, False), forward_bytes(upstream_reader, writer, True)
+            )
+
+        server = await asyncio.start_server(serve_connection, "127.0.0.1", 0)
+        self.addCleanup(server.close)
+        return f"redis://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+
+    async def test_second_run_does_not_read_its_own_later_write(self):
+        for lost_reply, expected_type in ((b"1000", kvgate.UnavailableError), (b":1001", kvgate.OutcomeUnknownError)):
+            setup, stage = kvgate.Stage(), kvgate.Stage()
+            setup.set(self.key + "count", 1000)
+            await self.run_stage(setup)
+            reads = [stage.get(self.key + "count"), stage.add_transaction().get(self.key + "count")]
+            count = stage.incrby(self.key + "count")
+            with self.assertRaises(expected_type):
+                await self.run_stage(stage, await self.start_lossy_proxy(lost_reply))
+            for _ in range(2):
+                await self.run_stage(stage)
+                self.assertEqual([call.result() for call in (*reads, count)], [b"1000", b"1000", 1001])
+
+    async def test_write_is_not_sent_after_a_failure_on_its_partition(self):
+        for write_reply, expected_type in (
+            (b"-UNAVAILABLE retry_after_ms=1 not applied\r\n", kvgate.UnavailableError),
+            (b"-OUTCOMEUNKNOWN request_id=x index=0 no quorum\r\n", kvgate.OutcomeUnknownError),
+            (b"-FENCED the ID was resolved as not applied\r\n", kvgate.CommandError),
+        ):
+            stage = kvgate.Stage()
+            stage.set(self.key + "data", 1)
+            ready = stage.set(f"ready{self.key}".encode(), 1)
+            with self.assertRaises(expected_type):
+                await self.run_stage(stage, await self.start_mock(write_reply))
+            self.assertRaisesRegex(kvgate.UnavailableError, "not applied", ready.result)
 
     async def test_resolve_raises_the_error_of_a_failed_write(self):
         failing, stage, request_id = kvgate.Stage(), kvgate.Stage(), kvgate.create_request_id()

@@ -8,9 +8,10 @@ import redis
 import redis.asyncio
 from redis.driver_info import DriverInfo
 
-from ._action import DEFAULT_TIMEOUT, get_action
+from ._action import DEFAULT_TIMEOUT, Action, get_action
 from ._errors import DeadlineExceededError, convert_error
-from ._stage import Command, Stage
+from ._order import iterate_rounds
+from ._stage import Command, Request, Stage
 
 DEFAULT_URL = "redis://127.0.0.1:6379"
 # The sidecar answers at the deadline. Its reply may take this many more seconds to arrive.
@@ -27,11 +28,10 @@ def _encode_commands(commands: list[Command]) -> list[bytes]:
 
 
 class _Attempt:
-    """One run of a stage."""
+    """One round trip to the sidecar."""
 
-    def __init__(self, stage: Stage) -> None:
-        self._action = get_action()
-        self._requests = stage._list_unapplied_requests()
+    def __init__(self, action: Action, requests: list[Request]) -> None:
+        self._action, self._requests = action, requests
 
     def get_timeout(self) -> float:
         return self._action.get_remaining_seconds() + _REPLY_MARGIN
@@ -56,7 +56,7 @@ class _Attempt:
         """Record that the commands may have been sent, and that their replies will not be read."""
         error = convert_error(ConnectionError(repr(cause)))
         for request in self._requests:
-            request.is_uncertain = True
+            request.is_uncertain = request.request_id is not None
             request.record_failure(error)
 
     def record_failure(self, cause: Exception) -> None:
@@ -75,12 +75,14 @@ class Client:
 
     def run(self, stage: Stage) -> None:
         """Run `stage` in the current action. If a call fails, raise its KvgateError; the others may have applied."""
-        attempt = _Attempt(stage)
-        try:
-            attempt.check_deadline()
-            attempt.record_replies(self._fetch_replies(attempt))
-        except (DeadlineExceededError, *_CONNECTION_ERRORS) as error:
-            attempt.record_failure(error)
+        action = get_action()
+        for requests in iterate_rounds(stage._requests):
+            attempt = _Attempt(action, requests)
+            try:
+                attempt.check_deadline()
+                attempt.record_replies(self._fetch_replies(attempt))
+            except (DeadlineExceededError, *_CONNECTION_ERRORS) as error:
+                attempt.record_failure(error)
         stage._raise_error()
 
     def _fetch_replies(self, attempt: _Attempt) -> list[object]:
@@ -122,13 +124,15 @@ class AsyncClient:
 
     async def run(self, stage: Stage) -> None:
         """Run `stage` in the current action. If a call fails, raise its KvgateError; the others may have applied."""
-        attempt = _Attempt(stage)
-        try:
-            attempt.check_deadline()
-            async with asyncio.timeout(attempt.get_timeout()):
-                attempt.record_replies(await self._fetch_replies(attempt))
-        except (DeadlineExceededError, *_CONNECTION_ERRORS) as error:
-            attempt.record_failure(error)
+        action = get_action()
+        for requests in iterate_rounds(stage._requests):
+            attempt = _Attempt(action, requests)
+            try:
+                attempt.check_deadline()
+                async with asyncio.timeout(attempt.get_timeout()):
+                    attempt.record_replies(await self._fetch_replies(attempt))
+            except (DeadlineExceededError, *_CONNECTION_ERRORS) as error:
+                attempt.record_failure(error)
         stage._raise_error()
 
     async def _fetch_replies(self, attempt: _Attempt) -> list[object]:

@@ -1,4 +1,4 @@
-"""The calls of one round trip. This module does no I/O."""
+"""The calls of one stage. This module does no I/O."""
 
 import secrets
 import time
@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping, Sequence
 from itertools import chain
 from typing import Any, Generic, TypeVar
 
-from ._errors import KvgateError, OutcomeUnknownError, convert_error
+from ._errors import CommandError, KvgateError, OutcomeUnknownError, convert_error
 
 T = TypeVar("T")
 Key = str | bytes
@@ -48,11 +48,21 @@ class Call(Generic[T]):
 class Request:
     """A command or a transaction. `request_id` is None for a read."""
 
-    __slots__ = ("calls", "commands", "is_applied", "is_uncertain", "request_id")
+    __slots__ = ("calls", "commands", "failure", "has_run", "is_applied", "is_uncertain", "is_write", "request_id")
 
     def __init__(self, commands: list[Command], calls: list[Call[Any]], request_id: str | None) -> None:
         self.commands, self.calls, self.request_id = commands, calls, request_id
-        self.is_applied = self.is_uncertain = False
+        self.has_run = self.is_applied = self.is_uncertain = False
+        self.is_write = request_id is not None
+        self.failure: KvgateError | None = None
+
+    def has_answer(self) -> bool:
+        """Report whether the latest run gave a result or a CommandError."""
+        return isinstance(self.failure, CommandError) if self.failure else self.has_run
+
+    def assign_transaction_id(self, request_id: str) -> None:
+        self.request_id, self.is_write = request_id, True
+        self.commands[-1] = (b"KVGATE.ONCE", request_id, b"EXEC")
 
     def record_replies(self, replies: Sequence[Any]) -> None:
         """Take one reply for each of `commands`."""
@@ -60,7 +70,7 @@ class Request:
             if isinstance(reply, Exception):
                 self.record_failure(convert_error(reply))
                 return
-        self.is_applied = self.request_id is not None
+        self.has_run, self.is_applied, self.failure = True, self.request_id is not None, None
         if len(self.commands) == 1:
             self.calls[0]._reply = replies[0]
             return
@@ -72,6 +82,7 @@ class Request:
         is_accurate = isinstance(error, OutcomeUnknownError) or error.code in _FINAL_CODES
         if self.request_id is not None and self.is_uncertain and not is_accurate:
             error = OutcomeUnknownError(f"OUTCOMEUNKNOWN request_id={self.request_id}: {error}", self.request_id)
+        self.failure = error
         for call in self.calls:
             call._reply = error
 
@@ -156,6 +167,8 @@ class Transaction(Commands):
     def _add_call(self, command: Command, convert: Callable[[Any], T], *, is_write: bool = False) -> Call[T]:
         if self._request.is_applied or self._request.is_uncertain:
             raise RuntimeError(f"the transaction with request_id={self._request.request_id} has already run")
+        if is_write and not self._request.is_write:
+            self._request.assign_transaction_id(create_request_id())
         call = Call(convert)
         self._request.commands.insert(-1, command)
         self._request.calls.append(call)
@@ -181,10 +194,11 @@ class Stage(Commands):
 
     def add_transaction(self, request_id: str | None = None) -> Transaction:
         """Add a transaction. A saved `request_id` extends at-most-once across stages and processes."""
-        if request_id is None:
-            request_id = create_request_id()
-        self._requests.append(Request([(b"MULTI",), (b"KVGATE.ONCE", request_id, b"EXEC")], [], request_id))
-        return Transaction(self._requests[-1])
+        request = Request([(b"MULTI",), (b"EXEC",)], [], None)
+        if request_id is not None:
+            request.assign_transaction_id(request_id)
+        self._requests.append(request)
+        return Transaction(request)
 
     def resolve(self, request_id: str, key: Key) -> Call[bool]:
         """Ask whether the write to `key` with `request_id` has applied. If it has not, it never will.
@@ -192,11 +206,11 @@ class Stage(Commands):
         If a single command has run and failed, the call's result raises that error.
         """
         call: Call[bool] = Call(_convert_outcome)
-        self._requests.append(Request([(b"KVGATE.RESOLVE", request_id, key)], [call], request_id))
+        request = Request([(b"KVGATE.RESOLVE", request_id, key)], [call], request_id)
+        # The failure of a resolve says nothing about the write.
+        request.is_write, request.is_uncertain = False, True
+        self._requests.append(request)
         return call
-
-    def _list_unapplied_requests(self) -> list[Request]:
-        return [request for request in self._requests if not request.is_applied]
 
     def _raise_error(self) -> None:
         """Raise an unknown outcome if there is one, because no other error may hide it, or else the first error."""
