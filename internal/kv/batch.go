@@ -195,6 +195,7 @@ func (b *Batch) Commit() error {
 }
 
 func (b *Batch) commitChanges() error {
+	b.shard.commitTimeMs.Store(b.state.TimeMs)
 	if err := b.verifyDeadRange(); err != nil {
 		return err
 	}

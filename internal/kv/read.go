@@ -24,8 +24,8 @@ type ReadCall struct {
 	NowMs uint64
 	// Result is allocated by the caller and overwritten by Read.
 	Result *wire.Result
-	// NeedsLog is set if the read met a row that is expired by NowMs but not by replicated time. Result
-	// is then meaningless, and the caller must send the read through the log.
+	// NeedsLog is set if the read met a row that is expired by NowMs, or by a concurrent commit, but not by the replicated
+	// time at its start. Result is then meaningless, and the caller must send the read through the log.
 	NeedsLog bool
 	// ExpiresAtMs is set to the earliest expiry time of the live rows that the read met, or to 0.
 	ExpiresAtMs uint64
@@ -101,6 +101,7 @@ func (s *Store) StartRead(memory *wire.Arena, namespaceID uint32, calls []ReadCa
 	if r.planSteps(); len(r.steps) > 0 {
 		return r, nil
 	}
+	checkExpiryTimes(calls)
 	r.release()
 	return nil, nil
 }
@@ -119,7 +120,9 @@ func (r *PendingRead) Finish() error {
 	if err := r.drainBuffers(); err != nil {
 		return err
 	}
-	return r.view.closeIterator(r.executeSteps(r.namespaceID, &r.budget))
+	err := r.executeSteps(r.namespaceID, &r.budget)
+	checkExpiryTimes(r.calls)
+	return r.view.closeIterator(err)
 }
 
 func (r *PendingRead) release() {

@@ -30,3 +30,20 @@ func TestReadReportsEarliestExpiryOfItsRows(t *testing.T) {
 		}
 	}
 }
+
+func TestReadReturnsNoExpiredRowBesideItsSuccessor(t *testing.T) {
+	for _, read := range []*wire.Operation{newOperation(wire.OpScan, "lease", ""), newProgram(0, "hkeys lease")} {
+		f := newFixture(t)
+		f.apply(withOptions(newPut("lease", "first", ""), &wire.OperationOptions{TtlMs: 10}))
+		calls := f.newCalls(read)
+		pending, err := f.store.StartRead(nil, testNamespaceID, calls, wire.MaxResponseBytes)
+		requireNoError(t, err)
+		f.timeMs += 10
+		f.apply(newPut("lease", "second", ""))
+		// The commit falls between the loads of the shard's state and of the cache's epoch.
+		pending.steps[0].cacheEpoch = f.shard.cache.GetEpoch(calls[0].Hash)
+		if requireNoError(t, pending.Finish()); !calls[0].NeedsLog {
+			t.Errorf("read=%v has result=%v, expected it to go through the log", read, calls[0].Result)
+		}
+	}
+}
