@@ -211,7 +211,7 @@ func (m *metadataStore) listCandidates(state *wire.ClusterState) []uint64 {
 func (m *metadataStore) sendOperation(ctx context.Context, address string, operation *wire.Operation) *wire.Result {
 	ctx, cancel := context.WithTimeout(ctx, metadataAttemptTimeout)
 	defer cancel()
-	request := &wire.Request{NamespaceId: wire.MetadataNamespaceID, Operations: []*wire.Operation{operation}}
+	request := &wire.Request{ClusterId: m.node.ClusterState().GetClusterId(), NamespaceId: wire.MetadataNamespaceID, Operations: []*wire.Operation{operation}}
 	request.SetTimeout(metadataAttemptTimeout)
 	response := &wire.Response{}
 	err := m.pool.Get(address).Call(ctx, wire.Method_METHOD_EXECUTE, request, response)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,14 @@ const (
 	spanName              = "kvgate.gateway/Execute"
 )
 
+// checkAddressee makes a caller that expects a storage node at this address try another one. Only clients name a namespace.
+func checkAddressee(request *wire.Request) *wire.Result {
+	if request.Namespace == "" {
+		return wire.NewFailure(wire.CodeNotLeader, "the request has no namespace name, and this is a gateway, not a storage node")
+	}
+	return nil
+}
+
 func (g *Gateway) handleExecute(call *transport.Call) {
 	decoding := ledger.Charge{Pool: g.ledger.Requests}
 	if refusal := g.reserveDecoding(call, &decoding); refusal != nil {
@@ -29,7 +38,7 @@ func (g *Gateway) handleExecute(call *transport.Call) {
 	decoding.Release()
 	switch {
 	case err == nil:
-		if failure := call.Grant.AuthorizeRequest(request); failure != nil {
+		if failure := cmp.Or(call.Grant.AuthorizeRequest(request), checkAddressee(request)); failure != nil {
 			call.Reply(g.newFailureResponse(time.Now(), failure))
 			return
 		}
