@@ -24,11 +24,12 @@ const compressionWindowBytes = 512 << 10
 
 // creation is one run of Create.
 type creation struct {
-	cluster  *Cluster
-	store    objectstore.Store
-	progress *Progress
-	header   header
-	encoder  *zstd.Encoder
+	cluster    *Cluster
+	store      objectstore.Store
+	progress   *Progress
+	header     header
+	encoder    *zstd.Encoder
+	namespaces *namespaceSet
 	// buffers holds *fileBuffers.
 	buffers sync.Pool
 
@@ -52,6 +53,7 @@ func Create(ctx context.Context, cluster *Cluster, store objectstore.Store, resu
 	}
 	defer encoder.Close()
 	c := &creation{cluster: cluster, store: store, progress: progress, encoder: encoder, buffers: sync.Pool{New: func() any { return &fileBuffers{} }}}
+	c.namespaces = &namespaceSet{fetchConfig: cluster.FetchConfig, exists: map[uint32]bool{}}
 	progress.StartPhase("backup")
 	if err := c.claimStore(ctx, resume); err != nil {
 		return nil, err
@@ -215,8 +217,20 @@ func (c *creation) writeDataFile(ctx context.Context, source *snapshot, name str
 		if err != nil {
 			return file, err
 		}
+		entries, err := source.decodeEntries(response)
+		if err != nil {
+			return file, err
+		}
+		omittedCount, err := c.namespaces.deleteUnknown(ctx, entries)
+		if err == nil && omittedCount > 0 {
+			c.progress.addOmitted(omittedCount)
+			response.Entries, err = entries.MarshalVT()
+		}
+		if err != nil {
+			return file, err
+		}
 		buffers.entries = append(buffers.entries, response.Entries...)
-		file.add(Counts{RowCount: int64(response.RowCount), RecordCount: int64(response.RecordCount)})
+		file.add(Counts{RowCount: int64(len(entries.Rows)), RecordCount: int64(len(entries.Records))})
 	}
 	if len(buffers.entries) == 0 {
 		return file, nil
@@ -231,6 +245,9 @@ func (c *creation) writeManifest(ctx context.Context) (*Summary, error) {
 	config, err := c.cluster.FetchConfig(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("read the configuration: %w", err)
+	}
+	if err := c.namespaces.checkConfig(config); err != nil {
+		return nil, err
 	}
 	slices.SortFunc(c.parts, func(a, b *part) int { return cmp.Compare(a.First, b.First) })
 	finished := &manifest{Summary: Summary{Identity: c.header.Identity, FinishedAt: time.Now().UTC()}, Parts: c.parts}

@@ -25,6 +25,8 @@ func (c *Counts) add(other Counts) {
 type Progress struct {
 	mutex  sync.Mutex
 	status Status
+	// omittedCount is that of the current phase.
+	omittedCount int64
 }
 
 // Status is a reading of Progress.
@@ -34,6 +36,9 @@ type Status struct {
 	Fraction float64
 	// Counts is the work of this phase in this run.
 	Counts
+	// OmittedCount is the number of rows and records that were left out because their namespace does not exist.
+	// Several phases can read the same ones, so it is the highest of any phase.
+	OmittedCount int64
 }
 
 // GetStatus returns the current status.
@@ -47,7 +52,14 @@ func (p *Progress) GetStatus() Status {
 func (p *Progress) StartPhase(phase string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.status = Status{Phase: phase}
+	p.status, p.omittedCount = Status{Phase: phase, OmittedCount: p.status.OmittedCount}, 0
+}
+
+func (p *Progress) addOmitted(count int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.omittedCount += int64(count)
+	p.status.OmittedCount = max(p.status.OmittedCount, p.omittedCount)
 }
 
 // AddCounts records finished work.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -141,6 +142,7 @@ func (r *Reader) readPart(ctx context.Context, listed *part, progress *Progress,
 		if err != nil {
 			return newDamageError(r.store, listed.getFileName(fileIndex), "%v", err)
 		}
+		progress.addOmitted(deleteEntries(entries, hasNoNamespace))
 		if err := visit(entries); err != nil {
 			return err
 		}
@@ -180,10 +182,24 @@ type entry interface {
 	SizeVT() int
 }
 
+func getNamespaceID(stored entry) uint32 { return stored.GetNamespaceId() &^ wire.ListNamespaceBit }
+
+// hasNoNamespace reports whether stored is from a request that reached a storage node of an earlier release without
+// passing a gateway. No gateway can read or delete such an entry.
+func hasNoNamespace(stored entry) bool { return getNamespaceID(stored) == wire.MetadataNamespaceID }
+
+// deleteEntries returns the number of entries that it has deleted.
+func deleteEntries(entries *wire.BackupEntries, isDeleted func(entry) bool) int {
+	count := len(entries.Rows) + len(entries.Records)
+	entries.Rows = slices.DeleteFunc(entries.Rows, func(row *wire.BackupRow) bool { return isDeleted(row) })
+	entries.Records = slices.DeleteFunc(entries.Records, func(record *wire.BackupRecord) bool { return isDeleted(record) })
+	return count - len(entries.Rows) - len(entries.Records)
+}
+
 func checkPartitions[Entry entry](entries []Entry, listed *part, namespaceNames map[uint32]string) error {
 	hashRange := listed.getHashRange()
 	for _, checked := range entries {
-		if namespaceNames[checked.GetNamespaceId()&^wire.ListNamespaceBit] == "" || !hashRange.Contains(wire.PartitionHash(checked.GetPartitionKey())) {
+		if namespaceNames[getNamespaceID(checked)] == "" && !hasNoNamespace(checked) || !hashRange.Contains(wire.PartitionHash(checked.GetPartitionKey())) {
 			return fmt.Errorf("namespace_id=%d, partition_key=%.100q does not belong to the part", checked.GetNamespaceId(), checked.GetPartitionKey())
 		}
 	}

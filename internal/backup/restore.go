@@ -78,7 +78,7 @@ func (r *restoration) runPhases(ctx context.Context) (revision uint64, err error
 	if err := r.checkEntryVersions(); err != nil {
 		return 0, err
 	}
-	if r.inspectOwnShards(); len(r.unlockedRanges) == len(r.shards) {
+	if len(r.unlockedRanges) == len(r.shards) {
 		return r.finishRestoredCluster(ctx)
 	}
 	// An unlocked shard proves that an earlier run has applied the configuration, which may have changed since.
@@ -135,6 +135,7 @@ func (r *restoration) verifyUnlocked(ctx context.Context) error {
 // a cluster in use does not interrupt it.
 func (r *restoration) surveyShards(ctx context.Context) (foundRow *wire.BackupRow, err error) {
 	var mutex sync.Mutex
+	firstRows := map[*wire.OpenRangeResponse]*wire.BackupRow{}
 	visit := func(ctx context.Context, shard *snapshot) error {
 		clockOffset := time.Until(time.UnixMilli(int64(shard.NowMs)))
 		firstRow, err := r.findClientRow(ctx, shard)
@@ -144,17 +145,19 @@ func (r *restoration) surveyShards(ctx context.Context) (foundRow *wire.BackupRo
 		r.progress.finishRange(shard.HashRange)
 		mutex.Lock()
 		defer mutex.Unlock()
-		r.shards, foundRow = append(r.shards, shard.OpenRangeResponse), cmp.Or(foundRow, firstRow)
+		r.shards, firstRows[shard.OpenRangeResponse] = append(r.shards, shard.OpenRangeResponse), firstRow
 		r.clockOffset = max(r.clockOffset, clockOffset)
 		return nil
 	}
-	err = r.cluster.traverseRanges(ctx, []*wire.HashRange{newFullRange()}, traversal{rowsOnly: true, acceptsLocked: true, visit: visit})
-	return foundRow, err
+	if err := r.cluster.traverseRanges(ctx, []*wire.HashRange{newFullRange()}, traversal{rowsOnly: true, acceptsLocked: true, visit: visit}); err != nil {
+		return nil, err
+	}
+	return r.inspectShards(firstRows), nil
 }
 
 func (r *restoration) findClientRow(ctx context.Context, shard *snapshot) (*wire.BackupRow, error) {
 	switch restore := shard.State.Restore; {
-	case restore.GetBackupId() == r.backupID || restore.GetLocked() && r.DiscardUnfinished:
+	case restore.GetLocked() && (restore.BackupId == r.backupID || r.DiscardUnfinished):
 		return nil, nil
 	case restore.GetLocked():
 		return nil, fmt.Errorf("%w: the restore of backup_id=%016x has not finished; finish it, or delete its data with --discard-unfinished",
@@ -165,8 +168,8 @@ func (r *restoration) findClientRow(ctx context.Context, shard *snapshot) (*wire
 		if err != nil {
 			return nil, err
 		}
-		if len(rows) > 0 {
-			return rows[0], nil
+		if index := slices.IndexFunc(rows, func(row *wire.BackupRow) bool { return !hasNoNamespace(row) }); index >= 0 {
+			return rows[index], nil
 		}
 	}
 	return nil, nil
@@ -176,6 +179,7 @@ func (r *restoration) findClientRow(ctx context.Context, shard *snapshot) (*wire
 // A client has written to another shard since, so no run could ever finish that restore.
 func (r *restoration) refuseNonEmptyCluster(ctx context.Context, foundRow *wire.BackupRow) error {
 	refusal := fmt.Errorf("%w: the cluster is not empty: it has partition_key=%.100q, sort_key=%.100q", ErrConflict, foundRow.PartitionKey, foundRow.SortKey)
+	r.mayHoldLocks = false // The refusal says which locks remain.
 	// isLoading has an entry for each backup that holds a lock.
 	isLoading := map[uint64]bool{}
 	for _, shard := range r.shards {
@@ -197,14 +201,29 @@ func (r *restoration) refuseNonEmptyCluster(ctx context.Context, foundRow *wire.
 	return fmt.Errorf("%w; restore into a new cluster", refusal)
 }
 
-func (r *restoration) inspectOwnShards() {
+// inspectShards finds the shards that an earlier run has locked or completed, and returns a row of any other.
+//
+// A shard keeps the mark of a finished restore after clients have emptied it. A restore unlocks its first shard
+// only once all are loading, so a shard in any other state shows that the marks are from before that restore.
+// A shard without a state can also have lost it to trust-survivors, so beside one only an empty shard's mark is stale.
+func (r *restoration) inspectShards(firstRows map[*wire.OpenRangeResponse]*wire.BackupRow) (foundRow *wire.BackupRow) {
+	var hasLaterRestore, hasShardWithoutState bool
 	for _, shard := range r.shards {
-		if restore := shard.State.Restore; restore.GetBackupId() == r.backupID && restore.Locked {
+		restore := shard.State.Restore
+		hasShardWithoutState = hasShardWithoutState || restore == nil
+		hasLaterRestore = hasLaterRestore || restore != nil && (restore.BackupId != r.backupID || restore.Locked && !restore.Loading)
+	}
+	for _, shard := range r.shards {
+		switch restore := shard.State.Restore; {
+		case restore.GetBackupId() == r.backupID && restore.Locked:
 			r.mayHoldLocks = true
-		} else if restore.GetBackupId() == r.backupID {
+		case restore.GetBackupId() == r.backupID && !hasLaterRestore && (firstRows[shard] != nil || !hasShardWithoutState):
 			r.unlockedRanges = append(r.unlockedRanges, shard.HashRange)
+		default:
+			foundRow = cmp.Or(foundRow, firstRows[shard])
 		}
 	}
+	return foundRow
 }
 
 func (r *restoration) loadBackup(ctx context.Context) (revision uint64, err error) {
@@ -215,6 +234,9 @@ func (r *restoration) loadBackup(ctx context.Context) (revision uint64, err erro
 		}
 	}
 	if err := r.lockShards(ctx); err != nil {
+		return 0, err
+	}
+	if err := r.startLoading(ctx); err != nil {
 		return 0, err
 	}
 	config, err := r.prepareConfig(ctx)
@@ -292,6 +314,15 @@ func (r *restoration) lockShards(ctx context.Context) error {
 	}
 	// A client has written since the survey, so the cluster is in use and must serve again.
 	return errors.Join(err, r.cancelLocks(ctx, r.backupID))
+}
+
+// startLoading deletes the request records and fences that the cluster had. They would answer for writes that the
+// backup lacks. It must follow the last lock, because a lock can be cancelled only until then.
+func (r *restoration) startLoading(ctx context.Context) error {
+	r.progress.StartPhase("clear")
+	return r.applyToShards(ctx, func(*wire.ShardState) *wire.RestoreStep {
+		return &wire.RestoreStep{Action: &wire.RestoreStep_Load{Load: &wire.BackupEntries{}}}
+	})
 }
 
 // cancelLocks releases the locks of backupID under which nothing was loaded.

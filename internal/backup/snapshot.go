@@ -183,6 +183,15 @@ func (s *snapshot) waitForRate(ctx context.Context, sizeBytes int) error {
 	}
 }
 
+// decodeEntries returns entries that alias response.
+func (s *snapshot) decodeEntries(response *wire.ReadRangeResponse) (*wire.BackupEntries, error) {
+	entries := &wire.BackupEntries{}
+	if err := entries.UnmarshalVTUnsafe(response.Entries); err != nil {
+		return nil, fmt.Errorf("decode the entries from address=%s: %w", s.address, err)
+	}
+	return entries, nil
+}
+
 // readLiveRows is readEntries for the rows that a read would return. An idle shard's replicated time
 // lags, so its snapshot can also have expired rows.
 func (s *snapshot) readLiveRows(ctx context.Context, maxBytes uint32) ([]*wire.BackupRow, error) {
@@ -190,9 +199,9 @@ func (s *snapshot) readLiveRows(ctx context.Context, maxBytes uint32) ([]*wire.B
 	if err != nil {
 		return nil, err
 	}
-	entries := &wire.BackupEntries{}
-	if err := entries.UnmarshalVTUnsafe(response.Entries); err != nil {
-		return nil, fmt.Errorf("decode the entries from address=%s: %w", s.address, err)
+	entries, err := s.decodeEntries(response)
+	if err != nil {
+		return nil, err
 	}
 	liveRows := entries.Rows[:0]
 	for _, row := range entries.Rows {

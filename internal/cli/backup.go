@@ -100,6 +100,9 @@ func newVerifyCommand() *cobra.Command {
 }
 
 func (f *transferFlags) printSummary(command *cobra.Command, store objectstore.Store, summary *backup.Summary, outcome string) error {
+	if count := f.progress.GetStatus().OmittedCount; count > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "Left out %d rows and request records that belong to no namespace, so no client can read them.\n", count)
+	}
 	return f.printResult(command.OutOrStdout(), summary, fmt.Sprintf("Backup %s %s: %s, taken from %s to %s, in %s.", summary.BackupID, outcome,
 		formatCounts(summary.Counts), summary.StartedAt.Format(time.RFC3339), summary.FinishedAt.Format(time.RFC3339), store.FormatPath("")))
 }

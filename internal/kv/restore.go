@@ -59,7 +59,10 @@ func (b *Batch) applyRestoreStep(operation *wire.Operation) (*wire.Result, error
 		b.state.Restore = &wire.RestoreState{BackupId: step.BackupId}
 	case step.GetCancel():
 		if isOwnBackup && current.Locked && !current.Loading {
-			b.state.Restore = nil
+			if b.state.Restore = nil; b.state.EntryVersion >= wire.EntryVersion4 {
+				// The empty state tells a later restore that the marks of finished ones on other shards are stale.
+				b.state.Restore = &wire.RestoreState{}
+			}
 		}
 	case !isOwnBackup || !current.Locked:
 		return wire.NewFailure(wire.CodeConditionFailed, "shard_id=%d is not locked for backup_id=%016x", b.state.Shard.ShardId, step.BackupId), nil
@@ -70,6 +73,12 @@ func (b *Batch) applyRestoreStep(operation *wire.Operation) (*wire.Result, error
 		loaded := wire.MergeHashRanges(append(slices.Clone(current.LoadedRanges), hashRange))
 		b.state.Restore = &wire.RestoreState{BackupId: step.BackupId, Locked: true, Loading: true, LoadedRanges: loaded, LastLoads: current.LastLoads}
 	default:
+		// An empty load starts the loading. The shard had no live row, but it can have the records of deleted ones.
+		if !current.Loading && step.GetLoad().SizeVT() == 0 && b.state.EntryVersion >= wire.EntryVersion4 {
+			if err := b.discardEntries(); err != nil {
+				return nil, err
+			}
+		}
 		b.state.Restore = &wire.RestoreState{BackupId: step.BackupId, Locked: true, Loading: true, LoadedRanges: current.LoadedRanges, LastLoads: current.LastLoads}
 		result, err := b.loadEntries(step.GetLoad(), hashRange)
 		if err == nil && result.Code == wire.CodeOK && b.checksHistory(step) {

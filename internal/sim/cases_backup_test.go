@@ -89,11 +89,7 @@ func TestOverlappingRestoreChangesNothingOnceTheOtherHasFinished(t *testing.T) {
 				}
 				s.interruptRestore(first, backup.RestoreOptions{})
 				finishFirstAndDelete := sync.OnceValue(func() error {
-					err := s.restoreFrom(first, backup.RestoreOptions{})
-					for key := range s.acknowledged {
-						err = errors.Join(err, s.kv.Delete(t.Context(), key))
-					}
-					return err
+					return errors.Join(s.restoreFrom(first, backup.RestoreOptions{}), s.deleteAcknowledgedKeys())
 				})
 				err := s.restoreFrom(hookedStore{second, finishFirstAndDelete}, backup.RestoreOptions{DiscardUnfinished: discards})
 				if !errors.Is(err, backup.ErrConflict) || errors.Is(err, backup.ErrUnfinished) || !discards && !strings.Contains(err.Error(), "already been restored") {
@@ -237,4 +233,58 @@ func TestRestoreStartsVersionsAtTheClustersClockIfThatIsLater(t *testing.T) {
 			t.Fatalf("version=%d, expected at least %d", version, minVersion)
 		}
 	})
+}
+
+func (s *scenario) deleteAcknowledgedKeys() (err error) {
+	for key := range s.acknowledged {
+		err = errors.Join(err, s.kv.Delete(s.t.Context(), key))
+	}
+	return err
+}
+
+func TestRestoreDeletesTheTargetsRecordsAndFences(t *testing.T) {
+	runScenario(t, sim.Options{ShardCount: 2}, func(t *testing.T, s *scenario) {
+		store, key := s.writeBackup(backup.Options{}), s.getUnusedKey()
+		requestIDs := []string{"opaque", s.kv.NewRequestID(key.Partition), "fenced"}
+		_, err := s.kv.Resolve(t.Context(), "fenced", key.Partition)
+		s.requireNoError(err)
+		for _, requestID := range requestIDs[:2] {
+			_, _, err := s.kv.Increment(t.Context(), key, 10, client.WithRequestID(requestID))
+			s.requireNoError(errors.Join(err, s.kv.Delete(t.Context(), key)))
+		}
+		s.requireNoError(s.restoreFrom(store, backup.RestoreOptions{}))
+		for index, requestID := range requestIDs {
+			if value, _, err := s.kv.Increment(t.Context(), key, 1, client.WithRequestID(requestID)); err != nil || value != int64(index+1) {
+				t.Fatalf("request_id=%q: value=%d and error=%v, expected %d", requestID, value, err, index+1)
+			}
+		}
+		s.CompareChecksums()
+	})
+}
+
+func TestRestoreLoadsShardWithTheMarkOfAnEarlierOne(t *testing.T) {
+	for _, entryVersion := range []uint32{wire.EntryVersion3, wire.EntryVersion4} {
+		t.Run(fmt.Sprint("entry_version=", entryVersion), func(t *testing.T) {
+			runScenario(t, sim.Options{ShardCount: 2}, func(t *testing.T, s *scenario) {
+				tuesday := s.writeOtherBackup(putSmallValues)
+				clear(s.acknowledged)
+				monday := s.writeOtherBackup(putSmallValues)
+				s.requireNoError(s.restoreFrom(monday, backup.RestoreOptions{}))
+				s.requireNoError(s.deleteAcknowledgedKeys())
+				key := s.getUnusedKey()
+				putKey := func() error { _, err := s.kv.Put(t.Context(), key, nil); return err }
+				if err := s.restoreFrom(hookedStore{tuesday, putKey}, backup.RestoreOptions{}); !errors.Is(err, backup.ErrConflict) {
+					t.Fatalf("error=%v, expected a conflict with the put", err)
+				}
+				if entryVersion >= wire.EntryVersion4 {
+					if err := s.restoreFrom(monday, backup.RestoreOptions{}); !errors.Is(err, backup.ErrConflict) {
+						t.Fatalf("error=%v, expected a refusal of the client's row", err)
+					}
+				}
+				s.requireNoError(s.kv.Delete(t.Context(), key))
+				s.requireNoError(s.restoreFrom(monday, backup.RestoreOptions{}))
+				s.verifyValues()
+			}, func(_ string, config *node.StorageConfig) { config.MaxEntryVersion = entryVersion })
+		})
+	}
 }

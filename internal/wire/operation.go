@@ -61,7 +61,7 @@ func (x *Operation) isRestoreLoad() bool {
 		return false
 	}
 	var step RestoreStep
-	return step.UnmarshalVTUnsafe(x.Value) != nil || step.GetLoad() != nil
+	return step.UnmarshalVTUnsafe(x.Value) != nil || step.GetLoad().SizeVT() > 0
 }
 
 // IsWrite reports whether the operation goes through the Raft log and can have an unknown outcome.
