@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -21,13 +22,17 @@ type Executor interface {
 type Sender struct {
 	Executor                  Executor
 	CallTimeout, RetryTimeout time.Duration
+	// Pending is nil only if no later import needs protection from this one's delayed writes.
+	Pending *PendingWrites
 }
 
-// SendOperations repeats the operations that may yet succeed. A write keeps the request ID that the executor
-// gave it, so it applies once and a delayed attempt cannot overwrite a later write. The results are parallel
-// to operations. With an error, those of the operations that may not have succeeded are nil.
+// SendOperations repeats the operations that may yet succeed. A write keeps its request ID, so it applies once and a
+// delayed attempt cannot overwrite a later write. The results are parallel to operations. With an error, those
+// of the operations that may not have succeeded are nil, and their writes stay pending.
 func (s Sender) SendOperations(ctx context.Context, namespace string, operations []*wire.Operation) ([]*wire.Result, error) {
 	results := make([]*wire.Result, len(operations))
+	var pendingNames []string
+	var saveErr error
 	err := retryPolicy{timeout: s.RetryTimeout}.runAttempts(ctx, func() (failure *wire.Result, _ error) {
 		request := &wire.Request{Namespace: namespace, Priority: importPriority}
 		var indexes []int
@@ -36,11 +41,24 @@ func (s Sender) SendOperations(ctx context.Context, namespace string, operations
 				indexes, request.Operations = append(indexes, index), append(request.Operations, operation)
 			}
 		}
+		if s.Pending != nil {
+			var name string
+			if name, saveErr = s.Pending.saveWrites(request); saveErr != nil {
+				return nil, nil
+			} else if name != "" {
+				pendingNames = append(pendingNames, name)
+			}
+		}
 		request.SetTimeout(s.CallTimeout)
 		response := s.Executor.Execute(ctx, request)
 		for position, index := range indexes {
-			switch result := response.ResultAt(position); {
-			case result.Code == wire.CodeOK || result.Code == wire.CodeNotFound && !operations[index].IsWrite():
+			result := response.ResultAt(position)
+			if result.Code == wire.CodeRequestFenced {
+				// An import that has just started took the write for one of a failed run.
+				operations[index].RequestId, result = nil, wire.NewFailure(wire.CodeUnavailable, "%s", result.GetDetail().GetMessage())
+			}
+			switch {
+			case isSuccess(operations[index], result):
 				results[index] = result
 			case failure == nil || failure.Code.IsRetryable():
 				failure = result
@@ -48,7 +66,18 @@ func (s Sender) SendOperations(ctx context.Context, namespace string, operations
 		}
 		return failure, nil
 	})
+	if err = cmp.Or(saveErr, err); err == nil {
+		for _, name := range pendingNames {
+			_ = s.Pending.state.removeFile(name) // A file that stays costs the next import one request.
+		}
+	}
 	return results, err
+}
+
+// isSuccess also accepts the absence of a key that is read, and the resolve of an ID that is too old to apply.
+func isSuccess(operation *wire.Operation, result *wire.Result) bool {
+	return result.Code == wire.CodeOK || result.Code == wire.CodeNotFound && !operation.IsWrite() ||
+		result.Code == wire.CodeRequestIDExpired && operation.Type == wire.OpResolve
 }
 
 // FindErrorReply returns the first error among the replies of a Redis transaction, or nil. Such a result has CodeOK,

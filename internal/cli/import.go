@@ -14,7 +14,7 @@ import (
 
 // importRun is one run of 'import'.
 type importRun struct {
-	flags        transferFlags
+	flags        importFlags
 	options      jsonl.ImportOptions
 	skipsInvalid bool
 }
@@ -46,12 +46,12 @@ func newImportCommand() *cobra.Command {
 				defer file.Close()
 				name, input = arguments[0], file
 			}
-			return run.flags.runTransfer(command, func(ctx context.Context) error { return run.importLines(ctx, command, name, input) })
+			return run.flags.runImport(command, func(ctx context.Context, target importTarget) error {
+				return run.importLines(ctx, command, target, name, input)
+			})
 		},
 	}
-	run.flags.registerWithNamespace(command)
-	run.flags.registerProgress(command, jsonl.DefaultParallelism)
-	run.flags.registerRetryTimeout(command)
+	run.flags.registerImport(command)
 	command.Flags().Lookup("namespace").Usage = "namespace of the lines that name none (or KVGATE_NAMESPACE)"
 	command.Flags().StringVar(&run.options.IntoNamespace, "into-namespace", "", "write every line to this namespace, whatever it names")
 	command.Flags().Int64Var(&run.options.StartLine, "start-line", 1, "skip the lines before this `number`")
@@ -59,27 +59,38 @@ func newImportCommand() *cobra.Command {
 	return command
 }
 
-func (r *importRun) importLines(ctx context.Context, command *cobra.Command, name string, input io.Reader) error {
-	store, err := r.flags.dialCluster(ctx)
-	if err != nil {
-		return err
+func isRegularFile(input io.Reader) bool {
+	file, isFile := input.(*os.File)
+	if !isFile {
+		return false
 	}
-	defer store.Close()
-	options := r.options
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular()
+}
+
+func (r *importRun) importLines(ctx context.Context, command *cobra.Command, target importTarget, name string, input io.Reader) error {
+	options, streamAdvice := r.options, ""
+	if options.Pending = target.sender.Pending; !isRegularFile(input) {
+		options.StreamState = target.state
+		streamAdvice = " If the earlier lines can differ, as those of another 'kvgate export' do, repeat it from the first line instead."
+	}
 	options.DefaultNamespace, options.Parallelism = r.flags.namespace, r.flags.parallelism
 	options.CallTimeout, options.RetryTimeout = r.flags.timeout, r.flags.retryTimeout
 	if r.skipsInvalid {
 		options.ReportInvalid = func(invalid *jsonl.LineError) { fmt.Fprintf(command.ErrOrStderr(), "%s: %v\n", name, invalid) }
 	}
-	result, err := jsonl.Import(ctx, store, input, options, &r.flags.progress)
+	result, err := jsonl.Import(ctx, target.sender.Executor, input, options, &r.flags.progress)
+	if errors.Is(err, jsonl.ErrWrongStartLine) {
+		return exitError{fmt.Errorf("%s: %w", name, err), exitUsage, "Nothing was changed. Repeat the command from the first line."}
+	}
 	if errors.As(err, new(*jsonl.LineError)) {
 		return exitError{fmt.Errorf("%s: %w", name, err), exitUsage, fmt.Sprintf(
-			"The %d rows before it are imported, and none after it. Correct it and repeat with --start-line %d, or add --skip-invalid.",
-			result.ImportedCount, result.NextLine)}
+			"The %d rows before it are imported, and none after it. Correct it and repeat with --start-line %d, or add --skip-invalid.%s",
+			result.ImportedCount, result.NextLine, streamAdvice)}
 	}
 	if err != nil {
 		return exitError{fmt.Errorf("%s: %w", name, err), exitOutcomeUnknown, fmt.Sprintf(
-			"The lines before line %d are imported, and later ones may be. Repeat the command with --start-line %[1]d.", result.NextLine)}
+			"The lines before line %d are imported, and later ones may be. Repeat the command with --start-line %[1]d.%s", result.NextLine, streamAdvice)}
 	}
 	if err := r.flags.printResult(command.OutOrStdout(), result, fmt.Sprintf("Imported %d rows.", result.ImportedCount)); err != nil {
 		return err

@@ -13,13 +13,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kiwave/kvgate/internal/backup"
-	"github.com/kiwave/kvgate/internal/backup/jsonl"
 	"github.com/kiwave/kvgate/internal/backup/redisimport"
 )
 
 // redisImportRun is one run of 'import-redis'.
 type redisImportRun struct {
-	flags        transferFlags
+	flags        importFlags
 	options      redisimport.Options
 	sourceCAPath string
 }
@@ -42,12 +41,10 @@ func newImportRedisCommand() *cobra.Command {
 			if run.options.Match == "" || run.options.CheckpointPath == "" {
 				return newUsageError("--match=%q and --checkpoint=%q must not be empty", run.options.Match, run.options.CheckpointPath)
 			}
-			return run.flags.runTransfer(command, func(ctx context.Context) error { return run.copyKeys(ctx, command) })
+			return run.flags.runImport(command, func(ctx context.Context, target importTarget) error { return run.copyKeys(ctx, command, target) })
 		},
 	}
-	run.flags.registerWithNamespace(command)
-	run.flags.registerProgress(command, jsonl.DefaultParallelism)
-	run.flags.registerRetryTimeout(command)
+	run.flags.registerImport(command)
 	flags := command.Flags()
 	flags.StringVar(&run.options.Match, "match", "*", "copy only the keys that match this `pattern`, as in SCAN")
 	flags.StringVar(&run.options.CheckpointPath, "checkpoint", "import-redis.checkpoint", "`file` that records the progress until the import ends")
@@ -86,31 +83,35 @@ func (r *redisImportRun) parseSource(text string) error {
 	return nil
 }
 
-func (r *redisImportRun) copyKeys(ctx context.Context, command *cobra.Command) error {
-	store, err := r.flags.dialCluster(ctx)
-	if err != nil {
-		return err
-	}
-	defer store.Close()
+func (r *redisImportRun) copyKeys(ctx context.Context, command *cobra.Command, target importTarget) error {
 	options := r.options
-	options.Namespace, options.ClusterID, options.Parallelism = r.flags.namespace, store.ClusterID(), r.flags.parallelism
+	options.Namespace, options.ClusterID, options.Parallelism = r.flags.namespace, target.clusterID, r.flags.parallelism
 	options.Source.Timeout = r.flags.timeout
 	options.ReportNotice = func(message string) { fmt.Fprintln(command.ErrOrStderr(), message) }
-	sender := backup.Sender{Executor: store, CallTimeout: r.flags.timeout, RetryTimeout: r.flags.retryTimeout}
-	result, err := redisimport.Import(ctx, sender, options, &r.flags.progress)
+	result, err := redisimport.Import(ctx, target.sender, options, &r.flags.progress)
+	advice := fmt.Sprintf("%d keys are copied. Repeat the command to continue.", result.CopiedCount)
 	switch {
 	case errors.Is(err, redisimport.ErrClusterNode):
 		return exitError{err, exitUsage, "Run the command for each primary, with --cluster-node."}
 	case errors.Is(err, redisimport.ErrForeignCheckpoint):
 		return exitError{err, exitUsage, "Remove the file, or name another with --checkpoint."}
+	case errors.Is(err, backup.ErrUnavailable) && target.sender.Pending.HasSentWrite():
+		return exitError{err, exitOutcomeUnknown, advice}
 	case err != nil:
-		return classifyTransferError(err, fmt.Sprintf("%d keys are copied. Repeat the command to continue.", result.CopiedCount))
+		return classifyTransferError(err, advice)
 	}
 	if err := r.flags.printResult(command.OutOrStdout(), result, fmt.Sprintf("Copied %d keys.", result.CopiedCount)); err != nil {
 		return err
 	}
+	var omissions []error
 	if result.SkippedCount > 0 {
-		return exitError{fmt.Errorf("skipped %d keys that cannot be stored", result.SkippedCount), exitUsage, ""}
+		omissions = append(omissions, fmt.Errorf("skipped %d keys that cannot be stored", result.SkippedCount))
+	}
+	if result.EvictedCount > 0 {
+		omissions = append(omissions, fmt.Errorf("the source has evicted %d keys during the import, which the copy may lack; raise its maxmemory", result.EvictedCount))
+	}
+	if len(omissions) > 0 {
+		return exitError{errors.Join(omissions...), exitUsage, ""}
 	}
 	return nil
 }

@@ -6,6 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/kiwave/kvgate/internal/backup"
 )
 
 const (
@@ -26,45 +30,72 @@ type block struct {
 	ends []int
 	// readErr is a failure to read the input after these lines.
 	readErr error
-	// nextLineNumber is the number of the line after the block.
-	nextLineNumber int64
-	parsed         chan struct{}
+	// end is the start of the line after the block.
+	end    position
+	parsed chan struct{}
 }
 
 type blockReader struct {
 	input     *bufio.Reader
 	startLine int64
-	lineCount int64
-	isDone    bool
+	// state is ImportOptions.StreamState.
+	state *backup.ImportState
+	// next is the start of the line that has not been read, and digest has the lines before it.
+	next   position
+	digest *xxhash.Digest
+	isDone bool
+}
+
+func newBlockReader(input io.Reader, options ImportOptions) *blockReader {
+	return &blockReader{input: bufio.NewReaderSize(input, 1<<20), startLine: options.StartLine, state: options.StreamState, next: position{number: 1}, digest: xxhash.New()}
 }
 
 // readBlock sets isDone with the last block.
 func (r *blockReader) readBlock() *block {
 	b := &block{parsed: make(chan struct{})}
 	for len(b.text) < blockBytes && len(b.lines) < blockLineCount && !r.isDone {
-		start := len(b.text)
-		isTooLong, err := r.appendLine(b)
-		if r.isDone = err != nil; err != nil && !errors.Is(err, io.EOF) {
-			b.readErr = fmt.Errorf("read line %d: %w", r.lineCount+1, err)
-			break
-		}
-		r.lineCount++
-		// Concatenated files have a mark at the start of each.
-		if bytes.HasPrefix(b.text[start:], byteOrderMark) {
-			copy(b.text[start:], "   ")
-		}
-		switch {
-		case r.lineCount < r.startLine || !isTooLong && len(bytes.Trim(b.text[start:], " \t\r\n")) == 0:
-			b.text = b.text[:start]
-		case isTooLong:
-			b.text, b.ends = b.text[:start], append(b.ends, start)
-			b.lines = append(b.lines, line{number: r.lineCount, err: fmt.Errorf("the line exceeds the limit of %d bytes", maxLineBytes)})
-		default:
-			b.lines, b.ends = append(b.lines, line{number: r.lineCount}), append(b.ends, len(b.text))
+		if b.readErr = r.readLine(b); b.readErr != nil {
+			r.isDone = true
 		}
 	}
-	b.nextLineNumber = r.lineCount + 1
+	b.end = r.next
 	return b
+}
+
+// readLine adds the next line to b, unless it is blank or skipped.
+func (r *blockReader) readLine(b *block) error {
+	start, current := len(b.text), r.next
+	if current.number == r.startLine {
+		if err := checkStart(r.state, current); err != nil {
+			return err
+		}
+	}
+	isTooLong, err := r.appendLine(b)
+	if r.isDone = errors.Is(err, io.EOF); err != nil && !r.isDone {
+		return fmt.Errorf("read line %d: %w", current.number, err)
+	}
+	if isTooLong || len(b.text) > start {
+		_, _ = r.digest.Write(b.text[start:]) // It never fails.
+		r.next = position{current.number + 1, r.digest.Sum64()}
+	}
+	// Concatenated files have a mark at the start of each.
+	if bytes.HasPrefix(b.text[start:], byteOrderMark) {
+		copy(b.text[start:], "   ")
+	}
+	switch {
+	case r.isDone && r.next.number < r.startLine:
+		return fmt.Errorf("%w=%d: it has only %d lines", ErrWrongStartLine, r.startLine, r.next.number-1)
+	case r.isDone && current.number < r.startLine:
+		return checkStart(r.state, r.next)
+	case current.number < r.startLine || !isTooLong && len(bytes.Trim(b.text[start:], " \t\r\n")) == 0:
+		b.text = b.text[:start]
+	case isTooLong:
+		b.text, b.ends = b.text[:start], append(b.ends, start)
+		b.lines = append(b.lines, line{position: current, err: fmt.Errorf("the line exceeds the limit of %d bytes", maxLineBytes)})
+	default:
+		b.lines, b.ends = append(b.lines, line{position: current}), append(b.ends, len(b.text))
+	}
+	return nil
 }
 
 // appendLine consumes one line, and appends at most maxLineBytes of it to b.text.

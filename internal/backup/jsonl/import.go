@@ -1,9 +1,9 @@
 package jsonl
 
 import (
-	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/bits"
@@ -34,6 +34,11 @@ type ImportOptions struct {
 	CallTimeout, RetryTimeout time.Duration
 	// ReportInvalid, if set, is given each invalid line in order, and the import continues.
 	ReportInvalid func(*LineError)
+	// Pending is backup.Sender.Pending.
+	Pending *backup.PendingWrites
+	// StreamState is set for an input that can differ each time, such as the output of an export. A failed import
+	// saves a checksum of the lines before its NextLine there, and an import from that line must have the same.
+	StreamState *backup.ImportState
 }
 
 // LineError is an invalid line.
@@ -63,6 +68,8 @@ type importer struct {
 	// namespaceErrors has the result of checking each namespace. Only the dispatcher uses it.
 	namespaceErrors map[string]error
 	result          ImportResult
+	// stop is the position of result.NextLine, once the input has been read up to there.
+	stop position
 }
 
 type laneTask struct {
@@ -71,7 +78,8 @@ type laneTask struct {
 }
 
 type dispatchedBlock struct {
-	lineCount, nextLineNumber int64
+	lineCount int64
+	end       position
 	// written is closed when pendingTaskCount reaches 0.
 	pendingTaskCount atomic.Int32
 	written          chan struct{}
@@ -84,7 +92,7 @@ func Import(ctx context.Context, executor backup.Executor, input io.Reader, opti
 	options.CallTimeout = cmp.Or(options.CallTimeout, wire.DefaultTimeout)
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, backup.DefaultRetryTimeout)
 	i := &importer{ImportOptions: options, progress: progress, namespaceErrors: map[string]error{}}
-	i.sender = backup.Sender{Executor: executor, CallTimeout: options.CallTimeout, RetryTimeout: options.RetryTimeout}
+	i.sender = backup.Sender{Executor: executor, CallTimeout: options.CallTimeout, RetryTimeout: options.RetryTimeout, Pending: options.Pending}
 	i.result.NextLine = max(options.StartLine, 1)
 	progress.StartPhase("import")
 	group, ctx := errgroup.WithContext(ctx)
@@ -94,7 +102,7 @@ func Import(ctx context.Context, executor backup.Executor, input io.Reader, opti
 		group.Go(func() error { return i.runLane(ctx, lane) })
 	}
 	blocks, dispatched := make(chan *block, maxQueuedBlocks), make(chan *dispatchedBlock, maxQueuedBlocks)
-	go readBlocks(ctx, &blockReader{input: bufio.NewReaderSize(input, 1<<20), startLine: options.StartLine}, blocks)
+	go readBlocks(ctx, newBlockReader(input, options), blocks)
 	group.Go(func() error { return i.collectBlocks(ctx, dispatched) })
 	// An error of the input does not cancel the group, so the lines before it are still written.
 	inputErr := i.dispatchBlocks(ctx, blocks, dispatched)
@@ -103,6 +111,9 @@ func Import(ctx context.Context, executor backup.Executor, input io.Reader, opti
 		close(lane)
 	}
 	err := cmp.Or(group.Wait(), inputErr)
+	if err != nil && !errors.Is(err, ErrWrongStartLine) {
+		err = errors.Join(err, saveStop(options.StreamState, i.stop))
+	}
 	return i.result, err
 }
 
@@ -145,7 +156,7 @@ func (i *importer) dispatchBlocks(ctx context.Context, blocks <-chan *block, dis
 }
 
 func (i *importer) dispatchBlock(ctx context.Context, source *block, dispatched chan<- *dispatchedBlock) error {
-	target := &dispatchedBlock{nextLineNumber: source.nextLineNumber, written: make(chan struct{})}
+	target := &dispatchedBlock{end: source.end, written: make(chan struct{})}
 	linesByLane := make([][]*line, len(i.lanes))
 	stopErr := source.readErr
 	for index := range source.lines {
@@ -163,7 +174,7 @@ func (i *importer) dispatchBlock(ctx context.Context, source *block, dispatched 
 		i.result.InvalidCount++
 		invalid := &LineError{Number: current.number, Cause: current.err}
 		if i.ReportInvalid == nil {
-			stopErr, target.nextLineNumber = invalid, current.number
+			stopErr, target.end = invalid, current.position
 			break
 		}
 		i.ReportInvalid(invalid)
@@ -188,12 +199,15 @@ func (i *importer) collectBlocks(ctx context.Context, dispatched <-chan *dispatc
 			}
 		}
 		i.result.ImportedCount += next.lineCount
-		i.result.NextLine = max(i.result.NextLine, next.nextLineNumber)
+		if next.end.number >= i.result.NextLine {
+			i.result.NextLine, i.stop = next.end.number, next.end
+		}
 	}
 	return nil
 }
 
 func (i *importer) runLane(ctx context.Context, lane <-chan laneTask) error {
+	expiries := listExpiries{}
 	for first := range lane {
 		// The tasks that arrived during the previous batch share the next one.
 		lines, blocks := first.lines, []*dispatchedBlock{first.block}
@@ -201,10 +215,13 @@ func (i *importer) runLane(ctx context.Context, lane <-chan laneTask) error {
 			next := <-lane
 			lines, blocks = append(lines, next.lines...), append(blocks, next.block)
 		}
+		if err := i.inheritExpiries(ctx, lines, expiries); err != nil {
+			return err
+		}
 		// A batch that fails in a later block may have finished the earlier ones.
 		unwrittenNumber, err := i.writeLines(ctx, lines)
 		for _, written := range blocks {
-			if written.nextLineNumber <= unwrittenNumber && written.pendingTaskCount.Add(-1) == 0 {
+			if written.end.number <= unwrittenNumber && written.pendingTaskCount.Add(-1) == 0 {
 				close(written.written)
 			}
 		}

@@ -44,7 +44,10 @@ func appendContent(buffer []byte, row *wire.BackupRow, expiresAtMs uint64) []byt
 	if expiresAtMs != 0 {
 		buffer = time.UnixMilli(int64(min(expiresAtMs, maxExpiresAtMs))).UTC().AppendFormat(append(buffer, `","expires_at":"`...), timeLayout)
 	}
-	return append(buffer, "\"}\n"...)
+	if buffer = append(buffer, '"'); row.IsHashExpiry {
+		buffer = append(buffer, `,"is_hash_expiry":true`...)
+	}
+	return append(buffer, "}\n"...)
 }
 
 // appendKey completes a field name, which gets the suffix _base64 unless key is UTF-8.
@@ -71,18 +74,21 @@ type lineJSON struct {
 	ValueText          *string `json:"value_text"`
 	TTL                *string `json:"ttl"`
 	ExpiresAt          *string `json:"expires_at"`
+	IsHashExpiry       bool    `json:"is_hash_expiry"`
 	// Version is ignored, because the cluster assigns versions.
 	Version jsontext.Value `json:"version"`
 }
 
-// line is a parsed line. If err is set, only number is valid.
+// line is a parsed line. If err is set, only position is valid.
 type line struct {
-	number    int64
+	position
 	err       error
 	namespace string
 	put       *wire.Operation
 	// listKey is nil unless the line is a list element.
 	listKey []byte
+	// element is valid with listKey.
+	element listElement
 }
 
 var rejectUnknownFields = json.RejectUnknownMembers(true)
@@ -135,6 +141,8 @@ func (l *line) parseExpiry(fields *lineJSON) error {
 	switch {
 	case fields.TTL != nil && fields.ExpiresAt != nil:
 		return errors.New("ttl and expires_at are both set, expected at most one")
+	case fields.IsHashExpiry && fields.ExpiresAt == nil:
+		return errors.New("is_hash_expiry is only valid with expires_at")
 	case fields.TTL != nil:
 		ttl, err := time.ParseDuration(*fields.TTL)
 		if err != nil || ttl <= 0 || ttl > wire.MaxTTL {
@@ -147,7 +155,7 @@ func (l *line) parseExpiry(fields *lineJSON) error {
 			return fmt.Errorf("expires_at=%.100q, expected an RFC 3339 time, such as 2030-01-02T15:04:05Z", *fields.ExpiresAt)
 		}
 		l.setTTL(time.Until(expiresAt))
-		l.put.Options.ExpiresAtMs = uint64(max(expiresAt.UnixMilli(), 1))
+		l.put.Options.ExpiresAtMs, l.put.Options.IsHashExpiry = uint64(max(expiresAt.UnixMilli(), 1)), fields.IsHashExpiry
 	}
 	return nil
 }
@@ -173,6 +181,8 @@ func explainJSONError(text []byte, err error) error {
 		return errors.New("expected a JSON object")
 	case name == "list_index":
 		return errors.New("list_index is not an integer of at least 0")
+	case name == "is_hash_expiry":
+		return errors.New("is_hash_expiry is not true or false")
 	case name == "value":
 		return errors.New("value is not a string in standard base64; use value_text for text")
 	case strings.HasSuffix(name, "_base64"):

@@ -35,6 +35,8 @@ type checkpoint struct {
 	Cursor string `json:"cursor"`
 	// Result counts the keys before Cursor.
 	Result
+	// InitialEvictedCount is the source's count of evicted keys when the scan began. Earlier releases did not save it.
+	InitialEvictedCount *int64 `json:"initial_evicted_count"`
 	// UnfinishedKeys has the keys after Cursor of which the destination may have only the first parts.
 	UnfinishedKeys [][]byte `json:"unfinished_keys,omitempty"`
 }

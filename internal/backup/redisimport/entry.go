@@ -18,14 +18,13 @@ type keyType struct {
 	readArguments                            []any
 	// argumentsPerRow is the number of arguments of writeCommand that make one row.
 	argumentsPerRow int
-	// estimatedUnitBytes converts the reply of lengthCommand to a size.
-	estimatedUnitBytes int
+	readPieces      func(c sourceConnection, e *entry, pieceLength int) error
 }
 
 var (
-	stringType = &keyType{"STRLEN", "GET", "set", nil, 1, 1}
-	hashType   = &keyType{"HLEN", "HGETALL", "hset", nil, 2, 1 << 10}
-	listType   = &keyType{"LLEN", "LRANGE", "rpush", []any{0, -1}, 1, 1 << 10}
+	stringType = &keyType{"STRLEN", "GET", "set", nil, 1, readStringPieces}
+	hashType   = &keyType{"HLEN", "HGETALL", "hset", nil, 2, readHashPieces}
+	listType   = &keyType{"LLEN", "LRANGE", "rpush", []any{0, -1}, 1, readListPieces}
 	// keyTypes is indexed by the reply of TYPE.
 	keyTypes = map[string]*keyType{"string": stringType, "hash": hashType, "list": listType}
 )
@@ -33,15 +32,24 @@ var (
 // An entry is a key of the source.
 type entry struct {
 	*keyType
-	key            string
-	estimatedBytes int
+	key string
+	// length is the reply of lengthCommand, and estimatedBytes the size of the reply of readCommand.
+	length, estimatedBytes int
 	// content is a string's value, a hash's fields and values in turn, or a list's elements.
 	content [][]byte
 	// expiresAtMs is by the source's clock, or 0.
 	expiresAtMs int64
+	// fieldExpiries has the expiry time of each field that expires before its hash.
+	fieldExpiries map[string]int64
+	// hasRemovedField is set if a field was removed before its expiry time could be read.
+	hasRemovedField bool
 	// err is why the key is not copied.
 	err error
 }
+
+func (e *entry) getEntry() *entry { return e }
+
+func (e *entry) getEstimatedBytes() int { return e.estimatedBytes }
 
 func (e *entry) hasFailed() bool { return e.err != nil }
 

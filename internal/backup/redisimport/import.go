@@ -1,7 +1,8 @@
 // Package redisimport copies strings, hashes, lists and their expiry times from a running Redis or Valkey server.
 //
 // Invariants:
-//   - The source gets only reads, and each key is read with its expiry time in one transaction.
+//   - The source gets only reads, and each key is read with its expiry time at one moment.
+//   - The replies that the source holds fit its free memory, and keys that it evicts meanwhile are reported.
 //   - Keys are written by Redis commands, so they are stored as a sidecar would store them.
 //   - Copying a key replaces it, so any part of the work can be repeated.
 //   - A checkpoint is saved only after every key before its cursor is acknowledged or reported as skipped.
@@ -10,6 +11,7 @@
 package redisimport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,12 +47,15 @@ type Options struct {
 type Result struct {
 	CopiedCount  int64 `json:"copied_count"`
 	SkippedCount int64 `json:"skipped_count"`
+	// EvictedCount is the number of keys, of any name or database, that the source has evicted since the scan began.
+	EvictedCount int64 `json:"evicted_count,omitempty"`
 }
 
 type importer struct {
 	Options
 	sender   backup.Sender
 	progress *backup.Progress
+	reader   keyReader
 
 	// mutex guards the following fields while workers run.
 	mutex      sync.Mutex
@@ -63,25 +68,38 @@ type importer struct {
 // if there is one, and removes it once the scan is complete.
 func Import(ctx context.Context, sender backup.Sender, options Options, progress *backup.Progress) (Result, error) {
 	i := &importer{Options: options, sender: sender, progress: progress}
-	connections := make([]sourceConnection, options.Parallelism)
-	for index := range connections {
-		connection, err := options.Source.dialServer(ctx)
-		if err != nil {
-			return Result{}, err
-		}
-		defer connection.Close()
-		defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
-		connections[index] = connection
-	}
-	err := i.copyDatabase(ctx, connections)
+	// Its end closes the connections.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	err := i.copyDatabase(ctx)
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
 	return i.result, err
 }
 
-func (i *importer) copyDatabase(ctx context.Context, connections []sourceConnection) error {
-	server, err := connections[0].describeServer()
+// connectSource returns the first connection of i.reader, which is free for other calls while no worker runs.
+func (i *importer) connectSource(ctx context.Context) (first sourceConnection, server serverDescription, err error) {
+	if first, err = i.Source.dialServer(ctx); err != nil {
+		return first, server, err
+	}
+	if server, err = first.describeServer(); err != nil {
+		return first, server, err
+	}
+	i.reader.budget = newMemoryBudget(server)
+	i.reader.connections = make(chan sourceConnection, i.reader.budget.limitConnections(i.Parallelism))
+	for i.reader.connections <- first; len(i.reader.connections) < cap(i.reader.connections); {
+		connection, err := i.Source.dialServer(ctx)
+		if err != nil {
+			return first, server, err
+		}
+		i.reader.connections <- connection
+	}
+	return first, server, nil
+}
+
+func (i *importer) copyDatabase(ctx context.Context) error {
+	control, server, err := i.connectSource(ctx)
 	if err != nil {
 		return err
 	}
@@ -91,9 +109,10 @@ func (i *importer) copyDatabase(ctx context.Context, connections []sourceConnect
 	if err := i.loadCheckpoint(server.runID); err != nil {
 		return err
 	}
+	i.checkpoint.InitialEvictedCount = cmp.Or(i.checkpoint.InitialEvictedCount, new(server.evictedCount))
 	i.progress.StartPhase("copying")
 	i.result = i.checkpoint.Result
-	if err := i.replaceUnfinishedKeys(ctx, connections); err != nil {
+	if err := i.replaceUnfinishedKeys(ctx); err != nil {
 		return err
 	}
 	for {
@@ -102,13 +121,18 @@ func (i *importer) copyDatabase(ctx context.Context, connections []sourceConnect
 		if err := i.saveCheckpoint(); err != nil {
 			return err
 		}
-		keys, cursor, err := connections[0].scanKeys(i.checkpoint.Cursor, i.Match, keysPerWorker*len(connections))
+		keys, cursor, err := control.scanKeys(i.checkpoint.Cursor, i.Match, keysPerWorker*i.Parallelism, i.reader.budget.replyBytes/scannedKeyBytes)
 		if err != nil {
 			return err
 		}
-		if err := i.copyPage(ctx, connections, keys); err != nil {
+		if err := i.copyPage(ctx, keys); err != nil {
 			return err
 		}
+		if server, err = control.describeServer(); err != nil {
+			return err
+		}
+		i.reader.budget = newMemoryBudget(server)
+		i.result.EvictedCount = max(i.result.EvictedCount, server.evictedCount-*i.checkpoint.InitialEvictedCount)
 		if i.checkpoint.Cursor = cursor; cursor == firstCursor {
 			return os.Remove(i.CheckpointPath)
 		}
@@ -120,7 +144,7 @@ func (i *importer) copyDatabase(ctx context.Context, connections []sourceConnect
 
 // replaceUnfinishedKeys deletes what an interrupted run may have copied in part, and copies those keys again.
 // The scan alone would miss a key that the source has deleted since.
-func (i *importer) replaceUnfinishedKeys(ctx context.Context, connections []sourceConnection) error {
+func (i *importer) replaceUnfinishedKeys(ctx context.Context) error {
 	var keys []string
 	for _, key := range i.checkpoint.UnfinishedKeys {
 		deletion := rediscmd.NewWriteTransaction(key, [][]byte{[]byte("del"), key})
@@ -129,21 +153,21 @@ func (i *importer) replaceUnfinishedKeys(ctx context.Context, connections []sour
 		}
 		keys = append(keys, string(key))
 	}
-	err := i.copyPage(ctx, connections, keys)
+	err := i.copyPage(ctx, keys)
 	// The scan counts these keys when it returns them again.
 	i.result.CopiedCount = i.checkpoint.CopiedCount
 	return err
 }
 
 // copyPage gives each key to one worker, because the parts of two copies of a long list must not interleave.
-func (i *importer) copyPage(ctx context.Context, connections []sourceConnection, keys []string) error {
+func (i *importer) copyPage(ctx context.Context, keys []string) error {
 	slices.Sort(keys)
 	keys = slices.Compact(keys)
 	workers, ctx := errgroup.WithContext(ctx)
-	for index, connection := range connections {
-		share := keys[index*len(keys)/len(connections) : (index+1)*len(keys)/len(connections)]
+	for index := range i.Parallelism {
+		share := keys[index*len(keys)/i.Parallelism : (index+1)*len(keys)/i.Parallelism]
 		workers.Go(func() error {
-			return connection.readKeys(share, func(entries []*entry) error { return i.writeEntries(ctx, entries) })
+			return i.reader.readKeys(ctx, share, func(entries []*entry) error { return i.writeEntries(ctx, entries) })
 		})
 	}
 	return workers.Wait()

@@ -1,10 +1,13 @@
 package redisimport
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/gomodule/redigo/redis"
 
@@ -12,29 +15,63 @@ import (
 )
 
 const (
-	// groupBytes is the estimated size of the values in one pipeline, which the source holds until they are read.
+	// groupBytes is the estimated size of the keys that a worker reads before it writes them.
 	groupBytes = 4 << 20
-	// maxReadAttempts bounds the reads of a key whose type changes between them.
-	maxReadAttempts = 3
+	// replyOverheadBytes is what a reply takes for each key or row, apart from the content.
+	replyOverheadBytes = 64
+	// assumedRowBytes is the size of a row of a source that refuses MEMORY USAGE.
+	assumedRowBytes = 1 << 10
+	// maxReadAttempts bounds the reads of a key that changes during them.
+	maxReadAttempts = 5
 )
 
-var errTypeChanged = errors.New("its type changed during every attempt to read it")
+var errKeyChanged = errors.New("it changed during every attempt to read it")
+
+// A keyReader lets any number of workers share the connections to the source.
+type keyReader struct {
+	// connections has those that are not in use.
+	connections chan sourceConnection
+	// budget is replaced between two pages of keys.
+	budget *memoryBudget
+	// refusesTransactions is set once the source has refused to queue a read, as Redis 7.0 does at its maxmemory.
+	refusesTransactions atomic.Bool
+	lacksFieldExpiry    atomic.Bool
+}
+
+// useConnection calls use once the budget has replyBytes.
+func (r *keyReader) useConnection(ctx context.Context, replyBytes int, use func(sourceConnection) error) error {
+	release, err := r.budget.reserveBytes(ctx, replyBytes)
+	if err != nil {
+		return err
+	}
+	defer release()
+	select {
+	case connection := <-r.connections:
+		// After an error the connection can have unread replies, so it is not used again.
+		if err = use(connection); err == nil {
+			r.connections <- connection
+		}
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
 
 // readKeys passes an entry for each of keys to consume, in groups of about groupBytes.
-func (c sourceConnection) readKeys(keys []string, consume func([]*entry) error) error {
+func (r *keyReader) readKeys(ctx context.Context, keys []string, consume func([]*entry) error) error {
 	for attempt := 1; len(keys) > 0; attempt++ {
-		entries, err := c.describeKeys(keys)
-		if err != nil {
+		entries := newEntries(keys)
+		if err := r.useConnection(ctx, len(keys)*replyOverheadBytes, func(c sourceConnection) error { return c.describeEntries(entries) }); err != nil {
 			return err
 		}
 		for keys = nil; len(entries) > 0; {
-			group := takeLeading(&entries, groupBytes, func(e *entry) int { return e.estimatedBytes })
-			if err := c.runPipeline(selectReadable(group), listReadCommands, parseContent); err != nil {
+			group := takeLeading(&entries, groupBytes, (*entry).getEstimatedBytes)
+			if err := r.readGroup(ctx, selectReadable(group)); err != nil {
 				return err
 			}
 			var finished []*entry
 			for _, current := range group {
-				if errors.Is(current.err, errTypeChanged) && attempt < maxReadAttempts {
+				if (errors.Is(current.err, errKeyChanged) || current.hasRemovedField) && attempt < maxReadAttempts {
 					keys = append(keys, current.key)
 				} else {
 					finished = append(finished, current)
@@ -44,6 +81,37 @@ func (c sourceConnection) readKeys(keys []string, consume func([]*entry) error) 
 				return err
 			}
 			clear(group)
+		}
+	}
+	return nil
+}
+
+// readGroup reads the content of entries in as few pipelines as the budget allows.
+func (r *keyReader) readGroup(ctx context.Context, entries []*entry) error {
+	pipelineBytes := min(r.budget.replyBytes/cap(r.connections), groupBytes)
+	for len(entries) > 0 {
+		pipeline, replyBytes := takeLeading(&entries, pipelineBytes, (*entry).getEstimatedBytes), 0
+		var whole, large []*entry
+		for _, current := range pipeline {
+			if replyBytes += current.estimatedBytes; current.estimatedBytes > r.budget.maxWholeKeyBytes {
+				large = append(large, current)
+			} else {
+				whole = append(whole, current)
+			}
+		}
+		err := r.useConnection(ctx, replyBytes, func(c sourceConnection) error {
+			if err := r.readWhole(c, whole); err != nil {
+				return err
+			}
+			for _, current := range large {
+				if err := c.readPieces(current, r.budget.replyBytes); err != nil {
+					return err
+				}
+			}
+			return r.readFieldExpiries(c, pipeline, pipelineBytes)
+		})
+		if err != nil {
+			return err
 		}
 	}
 	return nil
@@ -63,8 +131,7 @@ func selectReadable(entries []*entry) []*entry {
 	return slices.DeleteFunc(slices.Clone(entries), (*entry).hasFailed)
 }
 
-// describeKeys returns entries with a type and a size, or with an error.
-func (c sourceConnection) describeKeys(keys []string) ([]*entry, error) {
+func newEntries(keys []string) []*entry {
 	entries := make([]*entry, len(keys))
 	for index, key := range keys {
 		entries[index] = &entry{key: key}
@@ -72,16 +139,20 @@ func (c sourceConnection) describeKeys(keys []string) ([]*entry, error) {
 			entries[index].err = errors.New(strings.TrimPrefix(message, "ERR "))
 		}
 	}
-	listTypeCommands := func(e *entry) []sourceCommand { return []sourceCommand{newSourceCommand("TYPE", e.key)} }
-	if err := c.runPipeline(selectReadable(entries), listTypeCommands, parseType); err != nil {
-		return nil, err
-	}
-	listLengthCommands := func(e *entry) []sourceCommand { return []sourceCommand{newSourceCommand(e.lengthCommand, e.key)} }
-	return entries, c.runPipeline(selectReadable(entries), listLengthCommands, parseLength)
+	return entries
 }
 
-func parseType(e *entry, reply any) error {
-	name, err := redis.String(reply, nil)
+// describeEntries gives each entry a type and a size, or an error.
+func (c sourceConnection) describeEntries(entries []*entry) error {
+	listTypeCommands := func(e *entry) []sourceCommand { return []sourceCommand{newSourceCommand("TYPE", e.key)} }
+	if err := runPipeline(c, selectReadable(entries), listTypeCommands, parseType); err != nil {
+		return err
+	}
+	return runPipeline(c, selectReadable(entries), listSizeCommands, parseSize)
+}
+
+func parseType(e *entry, replies []any) error {
+	name, err := redis.String(replies[0], nil)
 	if e.keyType = keyTypes[name]; name == "none" {
 		e.err = errKeyRemoved
 	} else if e.keyType == nil {
@@ -90,51 +161,96 @@ func parseType(e *entry, reply any) error {
 	return err
 }
 
-func parseLength(e *entry, reply any) error {
-	length, err := redis.Int(reply, nil)
-	if e.estimatedBytes = length * e.estimatedUnitBytes; e.keyType == stringType {
-		e.err = checkValueSize(length)
+// listSizeCommands has every element measured, because a sample can miss the large ones.
+func listSizeCommands(e *entry) []sourceCommand {
+	commands := []sourceCommand{newSourceCommand(e.lengthCommand, e.key)}
+	if e.keyType != stringType {
+		commands = append(commands, newSourceCommand("MEMORY", "USAGE", e.key, "SAMPLES", 0))
+	}
+	return commands
+}
+
+func parseSize(e *entry, replies []any) (err error) {
+	if e.length, err = redis.Int(replies[0], nil); e.keyType == stringType {
+		e.estimatedBytes, e.err = e.length+replyOverheadBytes, checkValueSize(e.length)
+	} else if usedBytes, usageErr := redis.Int(replies[1], nil); usageErr == nil {
+		e.estimatedBytes = usedBytes + e.length*replyOverheadBytes
+	} else {
+		// The size is unknown, so no other such key shares the pipeline.
+		e.estimatedBytes = max(e.length*assumedRowBytes, groupBytes)
 	}
 	return err
 }
 
-// listReadCommands uses PTTL and TIME, because PEXPIRETIME needs Redis 7. They come first, so that the
+// listExpiryCommands uses PTTL and TIME, because PEXPIRETIME needs Redis 7. They precede the read, so that the
 // time of reading a large value is not between them.
-func listReadCommands(e *entry) []sourceCommand {
-	return []sourceCommand{
-		newSourceCommand("MULTI"), newSourceCommand("TIME"), newSourceCommand("PTTL", e.key),
-		newSourceCommand(e.readCommand, append([]any{e.key}, e.readArguments...)...), newSourceCommand("EXEC"),
-	}
+func listExpiryCommands(e *entry, first sourceCommand) []sourceCommand {
+	return []sourceCommand{first, newSourceCommand("TIME"), newSourceCommand("PTTL", e.key)}
 }
 
-func parseContent(e *entry, reply any) error {
-	replies, err := redis.Values(reply, nil)
-	if err != nil {
-		return err
+func listWatchCommands(e *entry) []sourceCommand {
+	return listExpiryCommands(e, newSourceCommand("WATCH", e.key))
+}
+
+// checkWatchCommands end with a nil reply if the key has changed since listWatchCommands.
+var checkWatchCommands = []sourceCommand{newSourceCommand("MULTI"), newSourceCommand("EXEC")}
+
+func (e *entry) newReadCommand() sourceCommand {
+	return newSourceCommand(e.readCommand, append([]any{e.key}, e.readArguments...)...)
+}
+
+// readWhole reads each entry with one command.
+func (r *keyReader) readWhole(c sourceConnection, entries []*entry) error {
+	if r.refusesTransactions.Load() {
+		listCommands := func(e *entry) []sourceCommand {
+			return append(append(listWatchCommands(e), e.newReadCommand()), checkWatchCommands...)
+		}
+		return runPipeline(c, entries, listCommands, func(e *entry, replies []any) error {
+			if err := findError(replies); err != nil || replies[5] == nil {
+				return cmp.Or(err, errKeyChanged)
+			}
+			return parseContent(e, replies[1:4])
+		})
 	}
-	var clock []any
-	var seconds, microseconds, ttlMs int64
-	if replies, err = redis.Scan(replies, &clock, &ttlMs); err == nil {
-		_, err = redis.Scan(clock, &seconds, &microseconds)
+	listCommands := func(e *entry) []sourceCommand {
+		return append(listExpiryCommands(e, newSourceCommand("MULTI")), e.newReadCommand(), newSourceCommand("EXEC"))
 	}
-	if err != nil || len(replies) != 1 {
-		return errors.Join(errors.New("the reply of EXEC is malformed"), err)
+	return runPipeline(c, entries, listCommands, func(e *entry, replies []any) error {
+		results, err := redis.Values(replies[4], findError(replies))
+		if hasErrorPrefix(err, "OOM") {
+			r.refusesTransactions.Store(true)
+			return errKeyChanged
+		} else if err != nil {
+			return err
+		}
+		return parseContent(e, results)
+	})
+}
+
+func parseExpiry(e *entry, timeReply, ttlReply any) error {
+	clock, timeErr := redis.Int64s(timeReply, nil)
+	ttlMs, ttlErr := redis.Int64(ttlReply, nil)
+	if err := cmp.Or(timeErr, ttlErr); err != nil || len(clock) != 2 {
+		return cmp.Or(err, errors.New("the reply of TIME is malformed"))
 	}
 	if ttlMs >= 0 {
-		e.expiresAtMs = seconds*1000 + microseconds/1000 + ttlMs
+		e.expiresAtMs = clock[0]*1000 + clock[1]/1000 + ttlMs
 	}
-	if value, isString := replies[0].([]byte); isString {
+	return nil
+}
+
+// parseContent takes the replies of TIME, PTTL and the read.
+func parseContent(e *entry, replies []any) (err error) {
+	if len(replies) != 3 {
+		return errors.New("the reply of EXEC is malformed")
+	}
+	if value, isString := replies[2].([]byte); isString {
 		e.content = [][]byte{value}
-	} else if replies[0] != nil {
-		e.content, err = redis.ByteSlices(replies[0], nil)
+	} else if replies[2] != nil {
+		e.content, err = redis.ByteSlices(replies[2], nil)
 	}
 	if len(e.content) == 0 {
 		e.err = errKeyRemoved
 	}
-	return err
-}
-
-func isWrongType(err error) bool {
-	reply, ok := errors.AsType[redis.Error](err)
-	return ok && strings.HasPrefix(string(reply), "WRONGTYPE")
+	return cmp.Or(err, parseExpiry(e, replies[0], replies[1]))
 }

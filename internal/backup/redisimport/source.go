@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
@@ -34,12 +35,14 @@ func (s Source) String() string {
 
 type sourceConnection struct{ redis.Conn }
 
+// dialServer returns a connection that closes when ctx ends.
 func (s Source) dialServer(ctx context.Context) (sourceConnection, error) {
 	connection, err := redis.DialURLContext(ctx, s.URL.String(), redis.DialTLSConfig(s.TLS),
 		redis.DialConnectTimeout(s.Timeout), redis.DialReadTimeout(s.Timeout), redis.DialWriteTimeout(s.Timeout))
 	if err != nil {
 		return sourceConnection{}, fmt.Errorf("connect to the source %s: %w", s, err)
 	}
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
 	return sourceConnection{connection}, nil
 }
 
@@ -47,6 +50,9 @@ type serverDescription struct {
 	runID         string
 	isClusterNode bool
 	keyCount      int64
+	// maxMemoryBytes is 0 without a limit.
+	maxMemoryBytes, usedMemoryBytes int64
+	evictedCount                    int64
 }
 
 func (c sourceConnection) describeServer() (server serverDescription, err error) {
@@ -54,12 +60,19 @@ func (c sourceConnection) describeServer() (server serverDescription, err error)
 	if err != nil {
 		return server, fmt.Errorf("source: INFO: %w", err)
 	}
+	integers := map[string]*int64{"maxmemory": &server.maxMemoryBytes, "used_memory": &server.usedMemoryBytes, "evicted_keys": &server.evictedCount}
 	for line := range strings.Lines(info) {
 		switch name, value, _ := strings.Cut(strings.TrimSpace(line), ":"); name {
 		case "run_id":
 			server.runID = value
 		case "cluster_enabled":
 			server.isClusterNode = value == "1"
+		default:
+			if target := integers[name]; target != nil {
+				if *target, err = strconv.ParseInt(value, 10, 64); err != nil {
+					return server, fmt.Errorf("source: INFO: %s: %w", name, err)
+				}
+			}
 		}
 	}
 	if server.keyCount, err = redis.Int64(c.Do("DBSIZE")); err != nil {
@@ -68,15 +81,21 @@ func (c sourceConnection) describeServer() (server serverDescription, err error)
 	return server, nil
 }
 
-func (c sourceConnection) scanKeys(cursor, pattern string, count int) (keys []string, nextCursor string, err error) {
-	reply, err := redis.Values(c.Do("SCAN", cursor, "MATCH", pattern, "COUNT", count))
-	if err == nil {
-		_, err = redis.Scan(reply, &nextCursor, &keys)
+// scanKeys advances cursor over about count keys, of which each reply has about countPerReply.
+func (c sourceConnection) scanKeys(cursor, pattern string, count, countPerReply int) (keys []string, nextCursor string, err error) {
+	for nextCursor = cursor; ; {
+		var found []string
+		reply, err := redis.Values(c.Do("SCAN", nextCursor, "MATCH", pattern, "COUNT", min(count, countPerReply)))
+		if err == nil {
+			_, err = redis.Scan(reply, &nextCursor, &found)
+		}
+		if err != nil {
+			return nil, "", fmt.Errorf("source: SCAN %s: %w", nextCursor, err)
+		}
+		if keys, count = append(keys, found...), count-countPerReply; count <= 0 || nextCursor == firstCursor {
+			return keys, nextCursor, nil
+		}
 	}
-	if err != nil {
-		return nil, "", fmt.Errorf("source: SCAN %s: %w", cursor, err)
-	}
-	return keys, nextCursor, nil
 }
 
 type sourceCommand struct {
@@ -88,11 +107,15 @@ func newSourceCommand(name string, arguments ...any) sourceCommand {
 	return sourceCommand{name, arguments}
 }
 
-// runPipeline sends the commands of all entries at once, and passes the reply to each entry's last command to parseReply.
-func (c sourceConnection) runPipeline(entries []*entry, listCommands func(*entry) []sourceCommand, parseReply func(*entry, any) error) error {
-	commandCounts := make([]int, len(entries))
-	for index, current := range entries {
-		for _, command := range listCommands(current) {
+// A pipelined is an entry, or a part of one.
+type pipelined interface{ getEntry() *entry }
+
+// runPipeline sends the commands of all items at once, and passes the replies to each item's commands to parseReplies.
+// An error reply is a redis.Error among them. If the key has changed, only its entry fails.
+func runPipeline[Item pipelined](c sourceConnection, items []Item, listCommands func(Item) []sourceCommand, parseReplies func(Item, []any) error) error {
+	commandCounts := make([]int, len(items))
+	for index, item := range items {
+		for _, command := range listCommands(item) {
 			commandCounts[index]++
 			if err := c.Send(command.name, command.arguments...); err != nil {
 				return fmt.Errorf("source: %w", err)
@@ -102,18 +125,45 @@ func (c sourceConnection) runPipeline(entries []*entry, listCommands func(*entry
 	if err := c.Flush(); err != nil {
 		return fmt.Errorf("source: %w", err)
 	}
-	for index, current := range entries {
-		for remainingCount := commandCounts[index]; remainingCount > 0; remainingCount-- {
-			reply, err := c.Receive()
-			if err == nil && remainingCount == 1 {
-				err = parseReply(current, reply)
-			}
-			if isWrongType(err) {
-				current.err = errTypeChanged
-			} else if err != nil {
-				return fmt.Errorf("source: read key=%.100q: %w", current.key, err)
-			}
+	for index, item := range items {
+		replies, err := c.receiveReplies(commandCounts[index])
+		if err == nil {
+			err = parseReplies(item, replies)
+		}
+		if hasErrorPrefix(err, "WRONGTYPE") || errors.Is(err, errKeyChanged) {
+			item.getEntry().err = errKeyChanged
+		} else if err != nil {
+			return fmt.Errorf("source: read key=%.100q: %w", item.getEntry().key, err)
 		}
 	}
 	return nil
+}
+
+func (c sourceConnection) receiveReplies(count int) ([]any, error) {
+	replies := make([]any, count)
+	for index := range replies {
+		reply, err := c.Receive()
+		if errorReply, isReply := errors.AsType[redis.Error](err); isReply {
+			reply = errorReply
+		} else if err != nil {
+			return nil, err
+		}
+		replies[index] = reply
+	}
+	return replies, nil
+}
+
+// findError returns the first error among replies, or nil.
+func findError(replies []any) error {
+	for _, reply := range replies {
+		if err, isError := reply.(redis.Error); isError {
+			return err
+		}
+	}
+	return nil
+}
+
+func hasErrorPrefix(err error, prefix string) bool {
+	reply, ok := errors.AsType[redis.Error](err)
+	return ok && strings.HasPrefix(string(reply), prefix)
 }

@@ -25,6 +25,11 @@ type transaction struct {
 	operation *wire.Operation
 }
 
+// getSizeBytes also keeps a request below wire.MaxBatchOperations.
+func (t transaction) getSizeBytes() int {
+	return max(t.operation.PayloadBytes(), t.operation.CallCount()*rowOverheadBytes)
+}
+
 // writeEntries sends one transaction of each unfinished key per round, so the parts of a key apply in order.
 func (i *importer) writeEntries(ctx context.Context, entries []*entry) error {
 	var rounds [][]transaction
@@ -48,7 +53,7 @@ func (i *importer) writeEntries(ctx context.Context, entries []*entry) error {
 	}
 	for _, round := range rounds {
 		for round = slices.DeleteFunc(round, func(t transaction) bool { return t.entry.hasFailed() }); len(round) > 0; {
-			if err := i.sendTransactions(ctx, takeLeading(&round, requestBytes, func(t transaction) int { return t.operation.PayloadBytes() })); err != nil {
+			if err := i.sendTransactions(ctx, takeLeading(&round, requestBytes, transaction.getSizeBytes)); err != nil {
 				return err
 			}
 		}
@@ -80,11 +85,20 @@ func (i *importer) sendTransactions(ctx context.Context, transactions []transact
 // that expires between two of them would be created again without one.
 func encodeEntry(e *entry) (operations []*wire.Operation) {
 	key := []byte(e.key)
-	for rows := slices.Collect(slices.Chunk(e.content, e.argumentsPerRow)); len(rows) > 0; {
-		var commands [][][]byte
-		if len(operations) == 0 && e.keyType != stringType {
-			commands = append(commands, [][]byte{[]byte("del"), key})
+	var rows, expiringFields [][][]byte
+	for row := range slices.Chunk(e.content, e.argumentsPerRow) {
+		if e.fieldExpiries[string(row[0])] != 0 {
+			expiringFields = append(expiringFields, row)
+		} else {
+			rows = append(rows, row)
 		}
+	}
+	// Even a string needs the deletion, because SET leaves the rows that an existing string hides.
+	commands := [][][]byte{{[]byte("del"), key}}
+	if len(rows) == 0 {
+		operations = append(operations, rediscmd.NewWriteTransaction(key, commands...))
+	}
+	for ; len(rows) > 0; commands = nil {
 		write := [][]byte{[]byte(e.writeCommand), key}
 		for _, row := range takeLeading(&rows, transactionBytes, getRowBytes) {
 			write = append(write, row...)
@@ -95,7 +109,7 @@ func encodeEntry(e *entry) (operations []*wire.Operation) {
 		}
 		operations = append(operations, rediscmd.NewWriteTransaction(key, commands...))
 	}
-	return operations
+	return append(operations, encodeExpiringFields(e, expiringFields)...)
 }
 
 func getRowBytes(row [][]byte) int {
