@@ -31,6 +31,10 @@ const (
 	NodeState_NODE_STATE_DRAINING NodeState = 1
 	// The identity is never used again. A process that holds it quarantines its data and rejoins.
 	NodeState_NODE_STATE_RETIRED NodeState = 2
+	// An operator has removed the node. It drains, and the controller retires it once it is a voter of no shard.
+	NodeState_NODE_STATE_REMOVING NodeState = 3
+	// Only in a ClusterStatus: the node is down, and another identity answers with its name at its address.
+	NodeState_NODE_STATE_REPLACED NodeState = 4
 )
 
 // Enum value maps for NodeState.
@@ -39,11 +43,15 @@ var (
 		0: "NODE_STATE_ACTIVE",
 		1: "NODE_STATE_DRAINING",
 		2: "NODE_STATE_RETIRED",
+		3: "NODE_STATE_REMOVING",
+		4: "NODE_STATE_REPLACED",
 	}
 	NodeState_value = map[string]int32{
 		"NODE_STATE_ACTIVE":   0,
 		"NODE_STATE_DRAINING": 1,
 		"NODE_STATE_RETIRED":  2,
+		"NODE_STATE_REMOVING": 3,
+		"NODE_STATE_REPLACED": 4,
 	}
 )
 
@@ -132,7 +140,7 @@ func (ReplicaRole) EnumDescriptor() ([]byte, []int) {
 type ClusterState struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// Increases with every change.
+	// Increases with every change. Its high bits are the generation, which trust-survivors increases.
 	Version uint64  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Nodes   []*Node `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The controller's copy of each shard's descriptor, in hash order, the metadata shard first. It
@@ -2246,7 +2254,7 @@ type ShardAdminRequest_DestroyRemovedReplica struct {
 }
 
 type ShardAdminRequest_TrustSurvivors struct {
-	// To a replica that awaits nodes: stop waiting for these. Acknowledged writes are lost
+	// To each surviving replica of a shard that awaits nodes: stop waiting for these. Acknowledged writes are lost
 	// if a surviving disk is an older copy.
 	TrustSurvivors *TrustSurvivors `protobuf:"bytes,7,opt,name=trust_survivors,json=trustSurvivors,proto3,oneof"`
 }
@@ -2422,8 +2430,10 @@ func (x *ChangeReplicas) GetOnlyIfUnreachable() bool {
 }
 
 type TrustSurvivors struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LostNodeIds   []uint64               `protobuf:"fixed64,1,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	LostNodeIds []uint64               `protobuf:"fixed64,1,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	// The generation that the shard enters. The node must have a cluster state of it. An earlier release sends 0.
+	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2465,16 +2475,27 @@ func (x *TrustSurvivors) GetLostNodeIds() []uint64 {
 	return nil
 }
 
+func (x *TrustSurvivors) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // ForceReconfiguration makes the recipient's log the shard's history, and the recipient and a new
 // replica on target_node_id its only members. It is idempotent.
 type ForceReconfiguration struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	LostNodeIds []uint64               `protobuf:"fixed64,1,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	// The newest committed descriptor that any live node knows. The recipient's may be older.
-	Replaced      *ShardDescriptor `protobuf:"bytes,2,opt,name=replaced,proto3" json:"replaced,omitempty"`
-	TargetNodeId  uint64           `protobuf:"fixed64,3,opt,name=target_node_id,json=targetNodeId,proto3" json:"target_node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replaced     *ShardDescriptor `protobuf:"bytes,2,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	TargetNodeId uint64           `protobuf:"fixed64,3,opt,name=target_node_id,json=targetNodeId,proto3" json:"target_node_id,omitempty"`
+	// As in TrustSurvivors.
+	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The survivors are a quorum of replaced, but another replica may have committed entries that they lack.
+	OverridesQuorum bool `protobuf:"varint,5,opt,name=overrides_quorum,json=overridesQuorum,proto3" json:"overrides_quorum,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ForceReconfiguration) Reset() {
@@ -2526,6 +2547,20 @@ func (x *ForceReconfiguration) GetTargetNodeId() uint64 {
 		return x.TargetNodeId
 	}
 	return 0
+}
+
+func (x *ForceReconfiguration) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ForceReconfiguration) GetOverridesQuorum() bool {
+	if x != nil {
+		return x.OverridesQuorum
+	}
+	return false
 }
 
 type AdminResponse struct {
@@ -2589,8 +2624,7 @@ func (x *AdminResponse) GetState() *ClusterState {
 	return nil
 }
 
-// JoinRequest adds a node, or updates the address of a known one. A new identity retires the
-// previous holder of its address.
+// JoinRequest adds a node, or updates the address of a known one. It retires no node.
 type JoinRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -3458,13 +3492,20 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x12promote_replica_id\x18\x03 \x01(\x04R\x10promoteReplicaId\x12*\n" +
 	"\x11demote_replica_id\x18\x04 \x01(\x04R\x0fdemoteReplicaId\x12*\n" +
 	"\x11remove_replica_id\x18\x05 \x01(\x04R\x0fremoveReplicaId\x12.\n" +
-	"\x13only_if_unreachable\x18\x06 \x01(\bR\x11onlyIfUnreachable\"4\n" +
+	"\x13only_if_unreachable\x18\x06 \x01(\bR\x11onlyIfUnreachable\"T\n" +
 	"\x0eTrustSurvivors\x12\"\n" +
-	"\rlost_node_ids\x18\x01 \x03(\x06R\vlostNodeIds\"\x98\x01\n" +
+	"\rlost_node_ids\x18\x01 \x03(\x06R\vlostNodeIds\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\"\xe3\x01\n" +
 	"\x14ForceReconfiguration\x12\"\n" +
 	"\rlost_node_ids\x18\x01 \x03(\x06R\vlostNodeIds\x126\n" +
 	"\breplaced\x18\x02 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\breplaced\x12$\n" +
-	"\x0etarget_node_id\x18\x03 \x01(\x06R\ftargetNodeId\"}\n" +
+	"\x0etarget_node_id\x18\x03 \x01(\x06R\ftargetNodeId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\x12)\n" +
+	"\x10overrides_quorum\x18\x05 \x01(\bR\x0foverridesQuorum\"}\n" +
 	"\rAdminResponse\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.kvgate.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12-\n" +
@@ -3522,11 +3563,13 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\fShardProblem\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12 \n" +
 	"\vunavailable\x18\x02 \x01(\bR\vunavailable\x12\x14\n" +
-	"\x05cause\x18\x03 \x01(\tR\x05cause*S\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause*\x85\x01\n" +
 	"\tNodeState\x12\x15\n" +
 	"\x11NODE_STATE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13NODE_STATE_DRAINING\x10\x01\x12\x16\n" +
-	"\x12NODE_STATE_RETIRED\x10\x02*\x81\x01\n" +
+	"\x12NODE_STATE_RETIRED\x10\x02\x12\x17\n" +
+	"\x13NODE_STATE_REMOVING\x10\x03\x12\x17\n" +
+	"\x13NODE_STATE_REPLACED\x10\x04*\x81\x01\n" +
 	"\vReplicaRole\x12\x16\n" +
 	"\x12REPLICA_ROLE_VOTER\x10\x00\x12\x18\n" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x01\x12\x1f\n" +
