@@ -29,7 +29,7 @@ func newNodeCommand() *cobra.Command {
 				return &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_UndrainNode{UndrainNode: name}}
 			}),
 		newNodeActionCommand("remove", "Retire a node's identity permanently",
-			"is removed. If its process runs, it rejoins as an empty node.",
+			"is removed. Once it is a voter of no shard its identity is retired, and if its process runs, it rejoins as an empty node.",
 			func(name string) *wire.ClusterAdminRequest {
 				return &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_RemoveNode{RemoveNode: name}}
 			}),

@@ -28,7 +28,7 @@ func (v *nodeVersions) findCommonVersion(view *clusterView, now time.Time, absen
 			known = nodeVersion{node.report.GetMaxEntryVersion(), now}
 		}
 		(*v)[node.Id] = known
-		if !node.IsRetired() && now.Sub(known.seenAt) < absenceTimeout {
+		if !node.hasDeparted() && now.Sub(known.seenAt) < absenceTimeout {
 			common = min(common, known.maxEntryVersion)
 		}
 	}

@@ -92,7 +92,7 @@ func (h *history) observeOutages(view *clusterView, now time.Time) {
 	nodeCounts, downCounts := map[string]int{}, map[string]int{}
 	nodeCount, downCount := 0, 0
 	for _, node := range view.nodes {
-		if node.IsRetired() {
+		if node.hasDeparted() {
 			continue
 		}
 		nodeCounts[node.Zone]++

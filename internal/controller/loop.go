@@ -89,7 +89,9 @@ func (l *controlLoop) runRound() {
 		l.failedRoundCount = 0
 	}
 
-	isActive := planned.inProgress || len(planned.steps) > 0
+	// A step of this round may have made a voter of a node that view shows as retirable.
+	hasRetired := !slices.ContainsFunc(planned.steps, promotesRemovingNode) && l.retireNodes(view)
+	isActive := planned.inProgress || len(planned.steps) > 0 || hasRetired
 	if !isActive || now.Sub(l.shardsSyncedAt) >= l.config.ShardSyncInterval {
 		l.syncShards(view)
 	}

@@ -40,7 +40,7 @@ func (s *Service) joinNode(ctx context.Context, request *wire.JoinRequest) (*wir
 			return nil
 		}
 		// The check follows the read and the put is conditional, so a join that was delayed cannot
-		// retire an identity that took over the address in the meantime.
+		// admit an identity that has left the address in the meantime.
 		if err := s.verifyJoiner(ctx, joiner); err != nil {
 			return err
 		}
@@ -84,17 +84,12 @@ func (s *Service) verifyJoiner(ctx context.Context, joiner *wire.Node) error {
 	return nil
 }
 
-// admitNode adds joiner or updates its attributes. A new identity retires only the node that had both its
-// address and its name. An address alone may have been left by a node whose move is not recorded yet.
+// admitNode adds joiner or updates its attributes. It retires no earlier identity with the same name and
+// address, whose data directory may only be unmounted. See retirement.go.
 func admitNode(state *wire.ClusterState, joiner *wire.Node) {
 	if known := state.FindNode(joiner.Id); known != nil {
 		known.Name, known.Zone, known.Address = joiner.Name, joiner.Zone, joiner.Address
 		return
-	}
-	for _, node := range state.Nodes {
-		if node.Address == joiner.Address && node.Name == joiner.Name {
-			node.State = wire.NodeState_NODE_STATE_RETIRED
-		}
 	}
 	state.Nodes = append(state.Nodes, &wire.Node{Id: joiner.Id, Name: joiner.Name, Zone: joiner.Zone, Address: joiner.Address})
 }
@@ -103,9 +98,9 @@ func (s *Service) administerCluster(ctx context.Context, request *wire.ClusterAd
 	return s.commitChange(ctx, func(state *wire.ClusterState) error {
 		switch action := request.Action.(type) {
 		case *wire.ClusterAdminRequest_DrainNode:
-			return setNodeState(state, action.DrainNode, wire.NodeState_NODE_STATE_DRAINING)
+			return setNodeState(s.collectView(ctx, state), action.DrainNode, wire.NodeState_NODE_STATE_DRAINING)
 		case *wire.ClusterAdminRequest_UndrainNode:
-			return setNodeState(state, action.UndrainNode, wire.NodeState_NODE_STATE_ACTIVE)
+			return setNodeState(s.collectView(ctx, state), action.UndrainNode, wire.NodeState_NODE_STATE_ACTIVE)
 		case *wire.ClusterAdminRequest_RemoveNode:
 			return removeNode(s.collectView(ctx, state), action.RemoveNode)
 		case *wire.ClusterAdminRequest_ApplyConfig:
@@ -123,8 +118,9 @@ func (s *Service) administerCluster(ctx context.Context, request *wire.ClusterAd
 	})
 }
 
-func setNodeState(state *wire.ClusterState, nameOrID string, nodeState wire.NodeState) error {
-	node, err := resolveNode(state, nameOrID)
+// setNodeState changes a node in view.state.
+func setNodeState(view *clusterView, nameOrID string, nodeState wire.NodeState) error {
+	node, err := resolveNode(view, nameOrID)
 	if err != nil {
 		return err
 	}
@@ -133,8 +129,8 @@ func setNodeState(state *wire.ClusterState, nameOrID string, nodeState wire.Node
 	}
 	if nodeState == wire.NodeState_NODE_STATE_DRAINING && node.State != nodeState {
 		remainingCount := 0
-		for _, other := range state.Nodes {
-			if other != node && other.State == wire.NodeState_NODE_STATE_ACTIVE {
+		for _, other := range view.nodes {
+			if other != node && !other.isReplaced() && other.State == wire.NodeState_NODE_STATE_ACTIVE {
 				remainingCount++
 			}
 		}
@@ -147,42 +143,46 @@ func setNodeState(state *wire.ClusterState, nameOrID string, nodeState wire.Node
 	return nil
 }
 
-// removeNode retires a node in view.state, unless a shard needs its disk.
+// removeNode retires a node in view.state that is a voter of no shard. It marks any other as removing, because
+// the shard can lose a second voter before the demotion commits.
 func removeNode(view *clusterView, nameOrID string) error {
-	node, err := resolveNode(view.state, nameOrID)
+	node, err := resolveNode(view, nameOrID)
 	if err != nil || node.IsRetired() {
 		return err
 	}
-	isLive := view.nodeByID[node.Id].isLive()
-	replicaCount := 0
+	replicaCount, mayBeVoter := 0, !node.isLive() && !view.hasCurrentDescriptors()
 	for _, shard := range view.shards {
 		replica := shard.descriptor.FindReplicaOnNode(node.Id)
 		if replica == nil {
 			continue
 		}
 		replicaCount++
-		if !isLive && replica.IsVoter() && !shard.isAvailable() {
+		mayBeVoter = mayBeVoter || replica.IsVoter()
+		if !node.isLive() && replica.IsVoter() && !shard.isAvailable() {
 			return newRequestError(wire.CodeConditionFailed, "node %q is a voter of shard_id=%d, which is unavailable and may need that disk; restore the shard first",
 				nameOrID, shard.descriptor.ShardId)
 		}
 	}
-	if isLive && replicaCount > 0 {
+	if node.isLive() && replicaCount > 0 {
 		return newRequestError(wire.CodeConditionFailed, "node %q is live and has %d replicas; drain it and wait until it has none", nameOrID, replicaCount)
 	}
 	node.State = wire.NodeState_NODE_STATE_RETIRED
+	if mayBeVoter {
+		node.State = wire.NodeState_NODE_STATE_REMOVING
+	}
 	return nil
 }
 
-// resolveNode returns the one node that matches nameOrID. It returns a retired node only if no other
-// node matches.
-func resolveNode(state *wire.ClusterState, nameOrID string) (*wire.Node, error) {
-	var match *wire.Node
-	for _, node := range state.Nodes {
+// resolveNode returns the one node in view.state that matches nameOrID. It returns a retired or replaced node only
+// if no other node matches.
+func resolveNode(view *clusterView, nameOrID string) (*nodeView, error) {
+	var match *nodeView
+	for _, node := range view.nodes[:len(view.state.Nodes)] {
 		switch {
-		case !matchesNode(node, nameOrID):
-		case match == nil || match.IsRetired():
+		case !matchesNode(node.Node, nameOrID):
+		case match == nil || match.IsRetired() || match.isReplaced() && !node.IsRetired():
 			match = node
-		case !node.IsRetired():
+		case !node.IsRetired() && !node.isReplaced():
 			return nil, newRequestError(wire.CodeInvalidArgument, "node %q is ambiguous: use the node ID %016x or %016x", nameOrID, match.Id, node.Id)
 		}
 	}

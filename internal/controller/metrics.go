@@ -47,11 +47,11 @@ func newMetrics() *metrics {
 	addGauge("copying_shards", "Shards with a learner on a live node.", func(s *wire.ClusterStatus) int {
 		return countMatches(s.Shards, func(shard *wire.ShardSummary) bool { return len(shard.LearnerNodeIds) > 0 })
 	})
-	addGauge("storage_nodes", "Storage nodes that are not retired.", func(s *wire.ClusterStatus) int {
-		return countMatches(s.Nodes, func(node *wire.NodeStatus) bool { return !node.Node.IsRetired() })
+	addGauge("storage_nodes", "Storage nodes that are neither retired nor replaced.", func(s *wire.ClusterStatus) int {
+		return countMatches(s.Nodes, func(node *wire.NodeStatus) bool { return !isOutOfUse(node) })
 	})
-	addGauge("unreachable_storage_nodes", "Storage nodes that are not retired and sent no report.", func(s *wire.ClusterStatus) int {
-		return countMatches(s.Nodes, func(node *wire.NodeStatus) bool { return !node.Node.IsRetired() && !node.Live })
+	addGauge("unreachable_storage_nodes", "Storage nodes that are neither retired nor replaced, and sent no report.", func(s *wire.ClusterStatus) int {
+		return countMatches(s.Nodes, func(node *wire.NodeStatus) bool { return !isOutOfUse(node) && !node.Live })
 	})
 	addGauge("gateways", "Gateways that clients can discover.", func(s *wire.ClusterStatus) int { return len(s.GatewayAddresses) })
 	addGauge("lost_gateways", "Gateways that left without draining and were not dismissed.", func(s *wire.ClusterStatus) int { return len(s.LostGateways) })

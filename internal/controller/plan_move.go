@@ -91,7 +91,7 @@ func (p *planner) startDrain(shard *shardPlan) {
 // still return. A drain waits for it, because two replicas in one zone would not survive that zone's failure.
 func (p *planner) expectsBetterZone(others []*nodePlan, target *nodePlan) bool {
 	return slices.ContainsFunc(p.nodes, func(node *nodePlan) bool {
-		mayReturn := !node.isLive() && !node.IsRetired() && !node.isDraining() &&
+		mayReturn := !node.isLive() && !node.hasDeparted() && !node.isDraining() &&
 			!hasLasted(p.history.nodes[node.Id].downSince, p.config.ReplaceSilentDelay, p.now)
 		return (node.isHealthy() || mayReturn) && countSameZone(others, node) < countSameZone(others, target)
 	})

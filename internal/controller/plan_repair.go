@@ -31,7 +31,7 @@ func (p *planner) isCorrupt(shard *shardPlan, replica *replicaView) bool {
 	return p.history.corrupt[replicaKey{shard.descriptor.ShardId, replica.id}]
 }
 
-// demoteFailedVoter makes a learner of a voter that is retired, corrupt or unreachable for both others.
+// demoteFailedVoter makes a learner of a voter that has departed, is corrupt or is unreachable for both others.
 func (p *planner) demoteFailedVoter(shard *shardPlan) {
 	if len(shard.voters) < topology.ReplicationFactor || !shard.acceptsStep() {
 		return
@@ -58,6 +58,8 @@ func (p *planner) diagnoseVoter(shard *shardPlan, voter *replicaView) string {
 	switch {
 	case voter.node.IsRetired():
 		return "demote the voter of a retired identity"
+	case voter.node.hasDeparted() && !p.isCorrupt(shard, voter):
+		return "demote the voter of a replaced or removed node"
 	case p.isCorrupt(shard, voter):
 		return "demote a corrupt voter"
 	}
@@ -92,7 +94,7 @@ func (p *planner) isDefective(shard *shardPlan, learner *replicaView) bool {
 // isViable reports whether the learner can become a voter. A repair also accepts a ready learner on a
 // draining or full node, since its data is already there.
 func (p *planner) isViable(shard *shardPlan, learner *replicaView) bool {
-	return shard.isReachable(learner) && !p.isDefective(shard, learner) &&
+	return shard.isReachable(learner) && !p.isDefective(shard, learner) && !learner.node.needsUpgrade && !learner.node.displacesRequiredVoter &&
 		(learner.node.isHealthy() || len(shard.voters) < topology.ReplicationFactor && shard.isReady(learner))
 }
 
@@ -100,7 +102,7 @@ func (p *planner) isViable(shard *shardPlan, learner *replicaView) bool {
 // a leader.
 func (p *planner) isLost(shard *shardPlan, learner *replicaView) bool {
 	node := learner.node
-	if node.IsRetired() {
+	if node.hasDeparted() {
 		return true
 	}
 	return !p.history.isInOutage(node, p.now) &&
@@ -181,7 +183,7 @@ func (p *planner) startRepair(shard *shardPlan) {
 		if !shard.isReachable(learner) && !p.isLost(shard, learner) {
 			return
 		}
-		if learner.node.IsRetired() {
+		if learner.node.hasDeparted() {
 			successor = p.findSuccessor(learner.node)
 		}
 	}
@@ -200,9 +202,9 @@ func (p *planner) startRepair(shard *shardPlan) {
 	}
 }
 
-// findSuccessor returns the identity that now has the address of retired, or nil.
-func (p *planner) findSuccessor(retired *nodeView) *nodePlan {
-	index := slices.IndexFunc(p.nodes, func(node *nodePlan) bool { return !node.IsRetired() && node.Address == retired.Address })
+// findSuccessor returns the identity that now has the address of departed, or nil.
+func (p *planner) findSuccessor(departed *nodeView) *nodePlan {
+	index := slices.IndexFunc(p.nodes, func(node *nodePlan) bool { return !node.hasDeparted() && node.Address == departed.Address })
 	if index < 0 {
 		return nil
 	}

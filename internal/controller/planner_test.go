@@ -179,7 +179,7 @@ func TestDrainMovesEverything(t *testing.T) {
 	m := newModelCluster(t, 1, 6, 3, 48, Config{})
 	// Some shards have all three voters on these nodes.
 	for _, replica := range m.shards[0].descriptor.Replicas {
-		if err := setNodeState(m.state, m.state.FindNode(replica.NodeId).Name, wire.NodeState_NODE_STATE_DRAINING); err != nil {
+		if err := setNodeState(m.buildView(), m.state.FindNode(replica.NodeId).Name, wire.NodeState_NODE_STATE_DRAINING); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -194,7 +194,7 @@ func TestDrainWaitsForARestartingNodeOfItsZone(t *testing.T) {
 	source, partner := m.state.Nodes[0], m.state.Nodes[3]
 	requireEqual(t, "partner's zone", partner.Zone, source.Zone)
 	m.stopNode(partner, false)
-	if err := setNodeState(m.state, source.Name, wire.NodeState_NODE_STATE_DRAINING); err != nil {
+	if err := setNodeState(m.buildView(), source.Name, wire.NodeState_NODE_STATE_DRAINING); err != nil {
 		t.Fatal(err)
 	}
 	m.runFor(5 * time.Second)
@@ -216,7 +216,7 @@ func TestDrainIgnoresALeftoverLearnerInAnotherZone(t *testing.T) {
 		}
 	}
 	m.applyChange(shard, nil, &wire.ChangeReplicas{ConfigIndex: shard.descriptor.ConfigIndex, AddLearnerNodeId: leftover.Id})
-	if err := setNodeState(m.state, source.Name, wire.NodeState_NODE_STATE_DRAINING); err != nil {
+	if err := setNodeState(m.buildView(), source.Name, wire.NodeState_NODE_STATE_DRAINING); err != nil {
 		t.Fatal(err)
 	}
 	for range 100 {
@@ -404,7 +404,7 @@ func injectRandomFault(m *modelCluster, zoneCount int) {
 		m.addNode(zoneCount)
 	case 4:
 		// The error for too few remaining nodes leaves the state unchanged.
-		_ = setNodeState(m.state, node.Name, wire.NodeState_NODE_STATE_DRAINING)
+		_ = setNodeState(m.buildView(), node.Name, wire.NodeState_NODE_STATE_DRAINING)
 	case 5:
 		node.State = wire.NodeState_NODE_STATE_ACTIVE
 	case 6:

@@ -77,7 +77,25 @@ func listRefusals(view *clusterView) []*wire.Refusal {
 			}
 		}
 	}
-	return set.listRefusals()
+	refusals := set.listRefusals()
+	for _, refusal := range refusals {
+		refusal.Advice = describeReplacedVoters(view, refusal) + refusal.Advice
+	}
+	return refusals
+}
+
+// describeReplacedVoters returns the advice for the named nodes that run, but without the disk that a shard needs.
+func describeReplacedVoters(view *clusterView, refusal *wire.Refusal) string {
+	var names []string
+	for _, node := range view.nodes {
+		if node.displacesRequiredVoter && slices.Contains(refusal.NodeNames, node.Name) {
+			names = append(names, node.Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return "These nodes run on another data directory than before, so check their --data-dir and volumes, and restart them: " + strings.Join(names, " ") + ". "
 }
 
 // explainUnavailability returns the first condition that keeps the shard from having a leader with a quorum.

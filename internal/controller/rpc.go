@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -77,7 +78,9 @@ func listAddresses(state *wire.ClusterState) []string {
 			addresses = append(addresses, node.Address)
 		}
 	}
-	return addresses
+	// A replaced node has the address of its successor.
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
 }
 
 // callAdmin sends a request whose response is an AdminResponse. A rejection is a *RequestError.

@@ -107,11 +107,12 @@ func TestWipedNodeRejoinsAndIsRepaired(t *testing.T) {
 		requireErrorText(t, err, "belongs to node")
 		state, err := c.sendJoin(2, original, clusterID)
 		requireNoError(t, err)
-		requireEqual(t, "the original is retired", state.FindNode(original.Id).IsRetired(), true)
+		requireEqual(t, "the original is retired while it is a voter", state.FindNode(original.Id).IsRetired(), false)
 		requireEqual(t, "the successor is retired", state.FindNode(successor.Id).IsRetired(), false)
 
 		time.Sleep(3 * time.Second)
 		requireEqual(t, "under_replicated_shard_count", c.fetchStatus().UnderReplicatedShardCount, 0)
+		requireEqual(t, "the original is retired after the repair", c.nodes[1].ClusterState().FindNode(original.Id).IsRetired(), true)
 		time.Sleep(5 * time.Second)
 		requireEqual(t, "node count in the status", len(c.fetchStatus().Nodes), 3)
 		c.runLocked(func() {
@@ -195,7 +196,10 @@ func TestRemoveKeepsADiskThatAShardNeeds(t *testing.T) {
 	m.restartNode(m.state.Nodes[1])
 	m.advanceRaft()
 	requireNoError(t, removeNode(m.buildView(), "storage-0"))
-	requireEqual(t, "is retired", m.state.Nodes[0].IsRetired(), true)
+	requireEqual(t, "state", m.state.Nodes[0].State, wire.NodeState_NODE_STATE_REMOVING)
+	requireEqual(t, "retirable node count before the demotion", len(m.buildView().listRetirableNodes()), 0)
+	m.runFor(time.Second)
+	requireEqual(t, "retirable node count after the demotion", len(m.buildView().listRetirableNodes()), 1)
 }
 
 func TestApplyConfigAddsOneRevisionDespiteALostResponse(t *testing.T) {

@@ -49,8 +49,13 @@ func summarizeStatus(view *clusterView) *wire.ClusterStatus {
 				isAwaited[nodeID] = true
 			}
 		}
+		described := node.Node
+		if node.isReplaced() {
+			described = described.CloneVT()
+			described.State = wire.NodeState_NODE_STATE_REPLACED
+		}
 		status.Nodes = append(status.Nodes, &wire.NodeStatus{
-			Node: node.Node, Live: node.isLive(), DiskFreeBytes: node.report.GetDiskFreeBytes(), Condition: node.condition,
+			Node: described, Live: node.isLive(), DiskFreeBytes: node.report.GetDiskFreeBytes(), Condition: node.condition,
 		})
 		status.GatewayAddresses = append(status.GatewayAddresses, node.report.GetGatewayAddresses()...)
 	}
@@ -81,9 +86,14 @@ func summarizeStatus(view *clusterView) *wire.ClusterStatus {
 	}
 	status.Refusals = listRefusals(view)
 	status.Nodes = slices.DeleteFunc(status.Nodes, func(node *wire.NodeStatus) bool {
-		return node.Node.IsRetired() && node.ReplicaCount == 0 && !isAwaited[node.Node.Id]
+		return isOutOfUse(node) && node.ReplicaCount == 0 && !isAwaited[node.Node.Id]
 	})
 	return status
+}
+
+// isOutOfUse reports whether the identity is not expected to answer.
+func isOutOfUse(node *wire.NodeStatus) bool {
+	return node.Node.IsRetired() || node.Node.State == wire.NodeState_NODE_STATE_REPLACED
 }
 
 func summarizeShard(shard *shardView) *wire.ShardSummary {
@@ -165,6 +175,8 @@ func describeReplica(view *clusterView, shard *shardView, replica *replicaView) 
 	switch {
 	case replica.node.IsRetired():
 		return "belongs to a retired identity"
+	case replica.node.isReplaced():
+		return "is in another data directory than that node runs on"
 	case !replica.node.isLive():
 		return "is unreachable"
 	case replica.node.needsUpgrade:

@@ -35,6 +35,11 @@ type nodeView struct {
 	condition wire.NodeCondition
 	// needsUpgrade is true for a live node that cannot apply the cluster's entry version.
 	needsUpgrade bool
+	// successor is nil unless the node is down and another identity answers with its name at its address.
+	successor *nodeView
+	// displacesRequiredVoter is true for the successor of a voter of an unavailable shard. It gets no replicas,
+	// because they would be lost to their shards when that voter's data directory returns.
+	displacesRequiredVoter bool
 }
 
 type shardView struct {
@@ -83,6 +88,7 @@ func newClusterView(state *wire.ClusterState, reports []*wire.NodeReport) *clust
 	for _, shard := range view.shards {
 		view.resolveReplicas(shard)
 	}
+	view.resolveSuccessors()
 	return view
 }
 
@@ -154,7 +160,9 @@ func (v *clusterView) resolveReplicas(shard *shardView) {
 
 func (n *nodeView) isLive() bool { return n.report != nil }
 
-func (n *nodeView) isDraining() bool { return n.State == wire.NodeState_NODE_STATE_DRAINING }
+func (n *nodeView) isDraining() bool {
+	return n.State == wire.NodeState_NODE_STATE_DRAINING || n.isRemoving()
+}
 
 // isEvicted reports whether the node gives its leaderships to other voters.
 func (n *nodeView) isEvicted() bool {
@@ -163,7 +171,7 @@ func (n *nodeView) isEvicted() bool {
 
 // isHealthy reports whether the node may receive replicas and leaders.
 func (n *nodeView) isHealthy() bool {
-	return n.mayKeepLeaders() && !n.report.DiskFull
+	return n.mayKeepLeaders() && !n.report.DiskFull && !n.displacesRequiredVoter
 }
 
 // mayKeepLeaders is true for a full disk. Such a node transfers its leaderships by itself, if another voter has clearly more space.

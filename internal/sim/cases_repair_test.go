@@ -244,7 +244,7 @@ func TestDrainAndRemoveKeepFullReplication(t *testing.T) {
 	})
 }
 
-// An identity is retired by an operator, or by a new identity at its address.
+// An identity is retired after an operator has removed it, or a new identity has replaced it.
 func TestRetiredIdentityQuarantinesItsData(t *testing.T) {
 	t.Parallel()
 	for _, isRemoved := range []bool{false, true} {
@@ -260,6 +260,7 @@ func TestRetiredIdentityQuarantinesItsData(t *testing.T) {
 					s.RestartWithEmptyDisk("s2")
 				}
 				s.WaitHealthy(recoveryTimeout)
+				s.waitForRetirement(nodeID)
 				value := s.incrementOn("g0")
 				s.RestartWithDisk("s2", retiredDisk)
 				stopReads := s.startLoop(5*time.Millisecond, func() { s.checkRead("s2", value) })

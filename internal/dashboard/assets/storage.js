@@ -60,7 +60,8 @@ function getUrgency(node) {
 
 /** @param {StorageNode} node */
 function renderNodeState({ live, state }) {
-  if (live || state === "retired") return createElement("span", state === "active" ? "" : "warning", state);
+  const isOutOfUse = state === "retired" || state === "replaced";
+  if (live || isOutOfUse) return createElement("span", state === "active" ? "" : "warning", state);
   return createElement("span", "critical", state === "active" ? "unreachable" : `${state}, unreachable`);
 }
 

@@ -88,7 +88,7 @@ function listStorageTotals(cluster) {
   if (!cluster) {
     return ["Storage nodes", "Shards"].map((title) => ({ title, value: "–", detail: "unknown", severity: "critical" }));
   }
-  const nodes = cluster.nodes.filter((node) => node.state !== "retired");
+  const nodes = cluster.nodes.filter((node) => node.state !== "retired" && node.state !== "replaced");
   const unreachableCount = nodes.filter((node) => !node.live).length;
   const isAtRisk = cluster.under_replicated_count + cluster.shared_zone_count > 0;
   return [
