@@ -2110,7 +2110,10 @@ type ShardAdminRequest struct {
 	//	*ShardAdminRequest_TrustSurvivors
 	//	*ShardAdminRequest_ForceReconfiguration
 	//	*ShardAdminRequest_SplitShard
-	Action        isShardAdminRequest_Action `protobuf_oneof:"action"`
+	Action isShardAdminRequest_Action `protobuf_oneof:"action"`
+	// The version of the cluster state from which a controller planned the request, or 0. A node refuses one of an
+	// earlier generation, because a lost node's controller can keep running.
+	StateVersion  uint64 `protobuf:"varint,13,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2227,6 +2230,13 @@ func (x *ShardAdminRequest) GetSplitShard() *SplitShard {
 		}
 	}
 	return nil
+}
+
+func (x *ShardAdminRequest) GetStateVersion() uint64 {
+	if x != nil {
+		return x.StateVersion
+	}
+	return 0
 }
 
 type isShardAdminRequest_Action interface {
@@ -3477,7 +3487,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x0fload_split_hash\x18\x05 \x01(\x06R\rloadSplitHash\"c\n" +
 	"\x10BootstrapRequest\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.kvgate.v1.ClusterStateR\x05state\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xaa\x04\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xcf\x04\n" +
 	"\x11ShardAdminRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12D\n" +
@@ -3488,7 +3498,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x0ftrust_survivors\x18\a \x01(\v2\x19.kvgate.v1.TrustSurvivorsH\x00R\x0etrustSurvivors\x12V\n" +
 	"\x15force_reconfiguration\x18\b \x01(\v2\x1f.kvgate.v1.ForceReconfigurationH\x00R\x14forceReconfiguration\x128\n" +
 	"\vsplit_shard\x18\f \x01(\v2\x15.kvgate.v1.SplitShardH\x00R\n" +
-	"splitShardB\b\n" +
+	"splitShard\x12#\n" +
+	"\rstate_version\x18\r \x01(\x04R\fstateVersionB\b\n" +
 	"\x06action\"N\n" +
 	"\n" +
 	"SplitShard\x12!\n" +

@@ -658,6 +658,7 @@ func (m *ShardAdminRequest) CloneVT() *ShardAdminRequest {
 	r := new(ShardAdminRequest)
 	r.NodeId = m.NodeId
 	r.ShardId = m.ShardId
+	r.StateVersion = m.StateVersion
 	if m.Action != nil {
 		r.Action = m.Action.(interface {
 			CloneVT() isShardAdminRequest_Action
@@ -2116,6 +2117,9 @@ func (this *ShardAdminRequest) EqualVT(that *ShardAdminRequest) bool {
 		return false
 	}
 	if this.ShardId != that.ShardId {
+		return false
+	}
+	if this.StateVersion != that.StateVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4707,6 +4711,11 @@ func (m *ShardAdminRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.StateVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateVersion))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.ShardId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardId))
 		i--
@@ -6477,6 +6486,9 @@ func (m *ShardAdminRequest) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Action.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.StateVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StateVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11469,6 +11481,25 @@ func (m *ShardAdminRequest) UnmarshalVT(dAtA []byte) error {
 				m.Action = &ShardAdminRequest_SplitShard{SplitShard: v}
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateVersion", wireType)
+			}
+			m.StateVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StateVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18151,6 +18182,25 @@ func (m *ShardAdminRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Action = &ShardAdminRequest_SplitShard{SplitShard: v}
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateVersion", wireType)
+			}
+			m.StateVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StateVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
