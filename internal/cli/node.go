@@ -106,37 +106,6 @@ func newDrainCommand() *cobra.Command {
 	return command
 }
 
-func newTrustSurvivorsCommand() *cobra.Command {
-	var flags clientFlags
-	var acceptsDataLoss bool
-	command := &cobra.Command{
-		Use:   "trust-survivors LOST_NAME... --accept-data-loss",
-		Short: "Stop waiting for nodes that will never return",
-		Long: "Let shards serve without nodes that are lost for good. A shard that has no quorum without them\n" +
-			"continues from its surviving voter's log. Acknowledged writes are lost if a surviving disk is an\n" +
-			"older copy, or if two of a shard's three voters are lost. Make sure that the lost nodes' processes\n" +
-			"have stopped, and use it only when 'kvgate status' shows shards that wait for those nodes.",
-		Example: "  kvgate node trust-survivors storage-2 --accept-data-loss",
-		Args:    cobra.MinimumNArgs(1),
-		RunE: func(command *cobra.Command, lostNames []string) error {
-			if !acceptsDataLoss {
-				return newUsageError("--accept-data-loss is required: acknowledged writes are lost if no surviving voter has them")
-			}
-			return flags.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) error {
-				replicaCount, err := controller.TrustSurvivors(ctx, pool, findStorageAddresses(ctx, pool, addresses), lostNames)
-				if err != nil {
-					return classifyAdminError(err)
-				}
-				return flags.printResult(command.OutOrStdout(), map[string]int{"replica_count": replicaCount},
-					fmt.Sprintf("%d replicas stopped waiting.", replicaCount))
-			})
-		},
-	}
-	flags.register(command)
-	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "confirm the risk")
-	return command
-}
-
 // findStorageAddresses returns the live storage nodes, because addresses may name gateways, which
 // serve no administration. If the status is unknown it returns addresses.
 func findStorageAddresses(ctx context.Context, pool *transport.Pool, addresses []string) []string {

@@ -60,7 +60,11 @@ func Bootstrap(ctx context.Context, network transport.Network, addresses []strin
 	for _, report := range reports[1:] {
 		group.Go(func() error { return bootstrapNode(report) })
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		// A rejection would claim that nothing has changed.
+		return fmt.Errorf("node %q is initialized, but another is not: %s", reports[0].Node.Name, err.Error())
+	}
+	return nil
 }
 
 // newInitialState sorts reports and derives the state from them alone, so that concurrent calls with

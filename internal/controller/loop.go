@@ -174,7 +174,7 @@ func (l *controlLoop) executeSteps(steps []step) int {
 
 func (l *controlLoop) executeStep(ctx context.Context, planned step) error {
 	err := ctx.Err()
-	if err == nil {
+	if planned.request.StateVersion = l.stateVersion; err == nil {
 		_, err = callAdmin(ctx, l.pool, planned.address, wire.Method_METHOD_SHARD_ADMIN, planned.request)
 	}
 	if err != nil {

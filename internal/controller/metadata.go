@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -65,11 +66,8 @@ func (m *metadataStore) readState(ctx context.Context) (*wire.ClusterState, uint
 		return nil, 0, fmt.Errorf("the metadata shard has cluster_id=%016x, expected %016x", stored.ClusterId, cached.ClusterId)
 	}
 	// The cache holds only committed states. It is ahead if a write followed the read, and a
-	// conditional put then fails; or if trust_survivors lost writes, and the put restores them.
-	if cached.Version > stored.Version {
-		return cached, result.Version, nil
-	}
-	return stored, result.Version, nil
+	// conditional put then fails; or if TrustSurvivors has published it, and the put stores it.
+	return topology.SelectNewerState(cached, stored), result.Version, nil
 }
 
 // decodeState returns an immutable state. The control loop reads the same value in most rounds.
@@ -107,7 +105,10 @@ func (m *metadataStore) updateState(ctx context.Context, mutate func(*wire.Clust
 			previous = current
 		}
 		next = current.CloneVT()
-		if err := mutate(next); err != nil {
+		if err := mutate(next); err != nil && outcomeUnknown {
+			// A rejection would claim that nothing has changed.
+			return nil, nil, fmt.Errorf("%w: %s", errOutcomeUnknown, err.Error())
+		} else if err != nil {
 			return nil, nil, err
 		}
 		if next.EqualVT(current) {

@@ -228,15 +228,16 @@ func TestTrustSurvivorsReachesOnlyReplicasThatAwaitTheNode(t *testing.T) {
 		c.runLocked(func() {
 			c.isMetadataDown = true
 			c.modifyReport = func(report *wire.NodeReport) {
+				report.MaxEntryVersion = wire.MaxEntryVersion
 				report.Replicas[3].Recovering, report.Replicas[3].AwaitedNodeIds = true, []uint64{lostNodeID}
 				report.Replicas[4].Recovering, report.Replicas[4].AwaitedNodeIds = true, []uint64{0xffff}
 			}
 		})
 		_, err := TrustSurvivors(t.Context(), c.pool, c.listAddresses(), []string{"storage-1"})
 		requireErrorText(t, err, "is live or unknown")
-		replicaCount, err := TrustSurvivors(t.Context(), c.pool, c.listAddresses(), []string{"storage-0"})
+		result, err := TrustSurvivors(t.Context(), c.pool, c.listAddresses(), []string{"storage-0"})
 		requireNoError(t, err)
-		requireEqual(t, "replica_count", replicaCount, 2)
+		requireEqual(t, "replica_count", result.ReplicaCount, 2)
 		c.runLocked(func() {
 			requireEqual(t, "request count", len(c.trustRequests), 2)
 			for _, request := range c.trustRequests {

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -101,4 +102,35 @@ func fetchView(ctx context.Context, pool *transport.Pool, addresses []string) (*
 		}
 	}
 	return newClusterView(state, collectReports(ctx, pool, liveAddresses, clientCallTimeout)), nil
+}
+
+// fetchNewestState returns the highest version that a live node has cached, with the addresses of status.
+func fetchNewestState(ctx context.Context, pool *transport.Pool, status *wire.ClusterStatus) (*wire.ClusterState, error) {
+	var newest *wire.ClusterState
+	for _, node := range status.Nodes {
+		if !node.Live {
+			continue
+		}
+		response := &wire.WatchClusterStateResponse{}
+		callCtx, cancel := context.WithTimeout(ctx, clientCallTimeout)
+		err := pool.Get(node.Node.Address).Call(callCtx, wire.Method_METHOD_WATCH_CLUSTER_STATE, &wire.WatchClusterStateRequest{}, response)
+		cancel()
+		if err != nil {
+			return nil, fmt.Errorf("fetch the cluster state from node %q: %w", node.Node.Name, err)
+		}
+		if response.State.GetVersion() > newest.GetVersion() {
+			newest = response.State
+		}
+	}
+	if newest == nil {
+		return nil, errors.New("no live node has a cluster state")
+	}
+	return relocateNodes(newest, func(node *wire.Node) string {
+		for _, listed := range status.Nodes {
+			if listed.Live && listed.Node.Id == node.Id {
+				return listed.Node.Address
+			}
+		}
+		return node.Address
+	}), nil
 }

@@ -1,252 +1,258 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// forcedStateVersionMargin makes a cluster state that bypasses the metadata shard supersede every
-// version that only the lost nodes know.
-const forcedStateVersionMargin = 1 << 20
+const (
+	// gatewayFenceTimeout exceeds the time for which a gateway polls one storage node, which may be a lost one.
+	gatewayFenceTimeout = 5 * time.Second
+	// stepDownTimeout exceeds the time that a leader without a quorum needs to step down.
+	stepDownTimeout = 5 * time.Second
+	// recoveryPassInterval lets the shards of one pass elect leaders and apply their logs.
+	recoveryPassInterval = time.Second
+)
+
+// RecoveryResult is what TrustSurvivors has changed.
+type RecoveryResult struct {
+	// Generation is 0 if nothing has changed.
+	Generation   uint64
+	RetiredNodes []*wire.Node
+	Shards       []RecoveredShard
+	// ReplicaCount is the number of replicas that stopped waiting or were reconfigured.
+	ReplicaCount int
+	// SilentGateways have not confirmed the retirements, so they may still use the lost nodes.
+	SilentGateways []string
+}
+
+// RecoveredShard is a shard that has been sent its requests.
+type RecoveredShard struct {
+	ShardID uint64 `json:"shard_id"`
+	// IsForced means that the shard keeps only the survivor's replica.
+	IsForced bool `json:"forced"`
+	// SurvivorName is the voter with the most up-to-date log, which ends at LastLogIndex.
+	SurvivorName string `json:"survivor"`
+	LastLogIndex uint64 `json:"last_log_index"`
+}
 
 // survivorRecovery is one run of TrustSurvivors.
 type survivorRecovery struct {
-	pool        *transport.Pool
-	lostNodeIDs []uint64
-	view        *clusterView
-	// emptyNodes answer at the address of a lost node and belong to no cluster.
-	emptyNodes []*wire.Node
-	// addedReplicaCounts has the new voters of this run, by node ID.
-	addedReplicaCounts map[uint64]int
+	*survey
+	result RecoveryResult
+	// view has the state that the run publishes.
+	view              *clusterView
+	abandonedShardIDs []uint64
+	publishedAt       time.Time
 }
 
-// TrustSurvivors makes every shard continue without lostNodeNames (names or hexadecimal IDs), and
-// returns the number of replicas that accepted. Replicas stop waiting for those nodes, and a shard
-// that has no quorum without them is reconfigured by force. Acknowledged writes that no surviving
-// voter has are lost. It works without the metadata shard, refuses a node that is live, and is idempotent.
-func TrustSurvivors(ctx context.Context, pool *transport.Pool, addresses []string, lostNodeNames []string) (int, error) {
-	status, err := FetchStatus(ctx, pool, addresses)
+// TrustSurvivors makes every shard continue without lostNodeNames (names or hexadecimal IDs). Replicas stop waiting
+// for those nodes, and a shard that has no quorum without them is reconfigured by force. Acknowledged writes that no
+// surviving voter has are lost. It works without the metadata shard.
+//
+// It changes nothing unless a shard needs it, and every such shard has a plan or is in abandonedShardIDs. It then
+// retires the lost nodes in a new generation, on the live nodes and the gateways, before any shard changes.
+// The result is valid with an error too.
+func TrustSurvivors(ctx context.Context, pool *transport.Pool, addresses []string, lostNodeNames []string, abandonedShardIDs ...uint64) (RecoveryResult, error) {
+	surveyed, err := surveyCluster(ctx, pool, addresses)
 	if err != nil {
-		return 0, err
+		return RecoveryResult{}, err
 	}
-	r := &survivorRecovery{pool: pool, addedReplicaCounts: map[uint64]int{}}
-	if r.lostNodeIDs, err = resolveLostNodes(status, lostNodeNames); err != nil {
-		return 0, err
-	}
-	state, err := fetchNewestState(ctx, pool, status)
+	r := &survivorRecovery{survey: surveyed, abandonedShardIDs: abandonedShardIDs}
+	lostNodes, err := r.prepareView(ctx, lostNodeNames)
 	if err != nil {
-		return 0, err
+		return RecoveryResult{}, err
 	}
-	if err := r.collectView(ctx, state); err != nil {
-		return 0, err
+	planned, err := planRecovery(r.view, abandonedShardIDs, nil)
+	if err != nil || len(planned) == 0 {
+		return RecoveryResult{}, err
 	}
-	if err := r.admitEmptyNodes(ctx); err != nil {
-		return 0, err
+	r.result.Generation, r.result.RetiredNodes = r.view.state.GetGeneration(), lostNodes
+	if err := r.publishState(ctx); err != nil {
+		return r.result, err
 	}
-	return r.recoverShards(ctx)
+	err = r.recoverShards(ctx, planned)
+	return r.result, err
 }
 
-// recoverShards makes another pass for the children that a forced reconfiguration has split off on its
-// survivor. Before that they have no surviving voter with data, or are unknown.
-func (r *survivorRecovery) recoverShards(ctx context.Context) (replicaCount int, err error) {
-	isRecovered := map[uint64]bool{}
-	for {
-		var failures []error
-		hasForced := false
-		for _, shard := range r.view.shards {
-			shardID := shard.descriptor.ShardId
-			if isRecovered[shardID] {
-				continue
-			}
-			acceptedCount, err := r.recoverShard(ctx, shard)
-			replicaCount += acceptedCount
-			if isRecovered[shardID] = err == nil; err != nil {
-				failures = append(failures, fmt.Errorf("shard_id=%d: %w", shardID, err))
-			}
-			hasForced = hasForced || err == nil && !r.hasSurvivingQuorum(shard)
-		}
-		if !hasForced {
-			return replicaCount, errors.Join(failures...)
-		}
-		// A child's replica reports its data a moment after its parent's response.
-		sleepContext(ctx, 2*retryDelay)
-		if err := r.collectView(ctx, r.view.state); err != nil {
-			return replicaCount, err
+// prepareView builds the next generation's state, and returns the nodes that it retires.
+func (r *survivorRecovery) prepareView(ctx context.Context, lostNodeNames []string) ([]*wire.Node, error) {
+	state, err := r.buildNewestState()
+	if err != nil {
+		return nil, err
+	}
+	reports := collectReports(ctx, r.pool, r.listStorageAddresses(), clientCallTimeout)
+	view := newClusterView(state, reports)
+	lostNodes, err := resolveLostNodes(view, lostNodeNames)
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range lostNodes {
+		node.State = wire.NodeState_NODE_STATE_RETIRED
+	}
+	admitEmptyNodes(view, reports)
+	generation := state.GetGeneration()
+	var descriptors []*wire.ShardDescriptor
+	for _, shard := range view.shards {
+		// An earlier release raised a shard's generation without the state's.
+		descriptors, generation = append(descriptors, shard.descriptor), max(generation, shard.descriptor.ConfigIndex/wire.ForcedIndexMargin)
+		for _, replica := range slices.Concat(shard.voters, shard.learners, shard.strays) {
+			generation = max(generation, replica.report.GetTerm()/wire.ForcedTermMargin)
 		}
 	}
+	state.Shards = topology.MergeShards(state.Shards, descriptors)
+	topology.AdvanceGeneration(state, generation+1)
+	r.view = newClusterView(state, reports)
+	return lostNodes, ctx.Err()
 }
 
-// resolveLostNodes returns every identity that matches a name and is not live. A wiped node has a
-// live identity and a lost one with the same name.
-func resolveLostNodes(status *wire.ClusterStatus, names []string) ([]uint64, error) {
+// resolveLostNodes returns the nodes of view.state that names select and that are not retired yet. A wiped node has
+// a live identity and a lost one with the same name.
+func resolveLostNodes(view *clusterView, names []string) ([]*wire.Node, error) {
 	if len(names) == 0 {
 		return nil, newRequestError(wire.CodeInvalidArgument, "the list of lost nodes is empty")
 	}
-	var nodeIDs []uint64
+	var lostNodes []*wire.Node
 	for _, name := range names {
-		previousCount := len(nodeIDs)
-		for _, node := range status.Nodes {
-			if !node.Live && matchesNode(node.Node, name) {
-				nodeIDs = append(nodeIDs, node.Node.Id)
-			}
-		}
-		if len(nodeIDs) == previousCount {
+		matches := slices.DeleteFunc(slices.Clone(view.nodes), func(node *nodeView) bool { return node.isLive() || !matchesNode(node.Node, name) })
+		if len(matches) == 0 {
 			return nil, newRequestError(wire.CodeInvalidArgument, "node %q is live or unknown; only a node that is down can be declared lost", name)
 		}
-	}
-	return nodeIDs, nil
-}
-
-// fetchNewestState returns the highest version that a live node has cached, with the addresses of status.
-func fetchNewestState(ctx context.Context, pool *transport.Pool, status *wire.ClusterStatus) (*wire.ClusterState, error) {
-	var newest *wire.ClusterState
-	for _, node := range status.Nodes {
-		if !node.Live {
+		matches = slices.DeleteFunc(matches, (*nodeView).IsRetired)
+		if len(matches) > 1 {
+			return nil, newRequestError(wire.CodeInvalidArgument, "node %q has several data directories that are down; name each lost one by its node ID, such as %016x or %016x",
+				name, matches[0].Id, matches[1].Id)
+		}
+		if len(matches) == 0 || slices.Contains(lostNodes, matches[0].Node) {
 			continue
 		}
-		response := &wire.WatchClusterStateResponse{}
-		callCtx, cancel := context.WithTimeout(ctx, clientCallTimeout)
-		err := pool.Get(node.Node.Address).Call(callCtx, wire.Method_METHOD_WATCH_CLUSTER_STATE, &wire.WatchClusterStateRequest{}, response)
-		cancel()
-		if err != nil {
-			return nil, fmt.Errorf("fetch the cluster state from node %q: %w", node.Node.Name, err)
-		}
-		if response.State.GetVersion() > newest.GetVersion() {
-			newest = response.State
-		}
-	}
-	if newest == nil {
-		return nil, errors.New("no live node has a cluster state")
-	}
-	return relocateNodes(newest, func(node *wire.Node) string {
-		for _, listed := range status.Nodes {
-			if listed.Live && listed.Node.Id == node.Id {
-				return listed.Node.Address
+		for _, observer := range view.nodes {
+			if peer := findPeerReport(observer, matches[0]); peer != nil && peer.UnreachableMs == 0 {
+				return nil, newRequestError(wire.CodeInvalidArgument, "node %q is live for node %q; only a node that is down can be declared lost", name, observer.Name)
 			}
 		}
-		return node.Address
-	}), nil
+		if view.state.FindNode(matches[0].Id) == nil {
+			// Only a descriptor has it.
+			view.state.Nodes = append(view.state.Nodes, matches[0].Node)
+		}
+		lostNodes = append(lostNodes, matches[0].Node)
+	}
+	return lostNodes, nil
 }
 
-func (r *survivorRecovery) isLost(nodeID uint64) bool { return slices.Contains(r.lostNodeIDs, nodeID) }
-
-func (r *survivorRecovery) hasSurvivingQuorum(shard *shardView) bool {
-	return shard.descriptor.HasQuorum(func(member *wire.Replica) bool { return !r.isLost(member.NodeId) })
-}
-
-func (r *survivorRecovery) collectView(ctx context.Context, state *wire.ClusterState) error {
-	reports := collectReports(ctx, r.pool, listAddresses(state), clientCallTimeout)
-	r.view, r.emptyNodes = newClusterView(state, reports), nil
+// admitEmptyNodes adds to view.state, and to the cluster of their reports, the nodes that answer at the address of a lost
+// node and belong to no cluster, if too few others can hold a second voter. Joining needs the metadata shard, which may need one too.
+func admitEmptyNodes(view *clusterView, reports []*wire.NodeReport) {
+	if countMatches(view.nodes, (*nodeView).acceptsForcedVoter) >= 2 {
+		return
+	}
 	for _, report := range reports {
-		if r.isLost(report.Node.Id) {
-			return newRequestError(wire.CodeInvalidArgument, "node %q is live; only a node that is down can be declared lost", report.Node.Name)
-		}
-		isReplaced := func(node *wire.Node) bool { return r.isLost(node.Id) && node.Address == report.Node.Address }
-		if report.ClusterId == 0 && slices.ContainsFunc(state.Nodes, isReplaced) && topology.ValidateNode(report.Node) == nil {
-			r.emptyNodes = append(r.emptyNodes, report.Node)
+		hasAddress := func(node *wire.Node) bool { return node.IsRetired() && node.Address == report.Node.Address }
+		if report.ClusterId == 0 && slices.ContainsFunc(view.state.Nodes, hasAddress) && topology.ValidateNode(report.Node) == nil {
+			admitNode(view.state, report.Node)
+			report.ClusterId = view.state.ClusterId
 		}
 	}
-	return nil
 }
 
-// admitEmptyNodes gives a cluster's only live node a second one. Joining needs the metadata shard,
-// and that shard needs a second voter. Its next update stores the state that is pushed here.
-func (r *survivorRecovery) admitEmptyNodes(ctx context.Context) error {
-	liveNodes := slices.DeleteFunc(slices.Clone(r.view.nodes), func(node *nodeView) bool { return !node.isLive() })
-	if len(liveNodes) != 1 || len(r.emptyNodes) == 0 || r.hasSurvivingQuorum(r.view.shards[0]) || r.checkOtherNodesLive() != nil {
-		return nil
-	}
-	state := r.view.state.CloneVT()
-	state.Version += forcedStateVersionMargin
-	state.TopologyVersion = state.Version
-	for _, node := range r.emptyNodes {
-		admitNode(state, node)
-	}
-	for _, node := range slices.Concat([]*wire.Node{liveNodes[0].Node}, r.emptyNodes) {
-		if _, err := retryAdmin(ctx, r.pool, []string{node.Address}, wire.Method_METHOD_PUSH_CLUSTER_STATE, state); err != nil {
-			return fmt.Errorf("push the cluster state to node %q: %w", node.Name, err)
-		}
-	}
-	return r.collectView(ctx, state)
-}
-
-// checkOtherNodesLive is a precondition of a forced reconfiguration: a node that does not report may
-// hold a newer descriptor, under which the shard has a quorum or has been reconfigured already.
-func (r *survivorRecovery) checkOtherNodesLive() error {
+// publishState makes the live nodes and the gateways ignore the lost nodes, and any state that those have.
+func (r *survivorRecovery) publishState(ctx context.Context) error {
+	var group errgroup.Group
 	for _, node := range r.view.nodes {
-		if !node.isLive() && !node.IsRetired() && !r.isLost(node.Id) {
-			return newRequestError(wire.CodeConditionFailed, "node %q is down too; start it, or name it as lost", node.Name)
+		if !node.isLive() {
+			continue
 		}
+		group.Go(func() error {
+			_, err := retryAdmin(ctx, r.pool, []string{node.Address}, wire.Method_METHOD_PUSH_CLUSTER_STATE, r.view.state)
+			// A node whose disk fails must not hold up the others. Its replicas accept no request without the state.
+			if err != nil && !node.report.DiskFull && !node.report.DiskStalled {
+				return fmt.Errorf("push the cluster state to node %q: %w", node.Name, err)
+			}
+			return nil
+		})
 	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	r.publishedAt = time.Now()
+	ctx, cancel := context.WithTimeout(ctx, gatewayFenceTimeout)
+	defer cancel()
+	r.result.SilentGateways = WaitForRevision(ctx, r.pool, r.listRunningGateways(), r.view.state.Config.Revision)
 	return nil
 }
 
-// recoverShard returns the number of replicas that accepted a request.
-func (r *survivorRecovery) recoverShard(ctx context.Context, shard *shardView) (int, error) {
-	recipients := slices.DeleteFunc(slices.Concat(shard.voters, shard.learners, shard.strays), func(replica *replicaView) bool {
-		return !slices.ContainsFunc(replica.report.GetAwaitedNodeIds(), r.isLost)
-	})
+// recoverShards makes further passes for the replicas that a pass creates: the children that a survivor splits
+// off, and the voters that an older disk lacks.
+func (r *survivorRecovery) recoverShards(ctx context.Context, planned []shardRecovery) error {
+	var failures []error
+	var attempted []shardRecovery
+	for len(planned) > 0 {
+		for _, recovery := range planned {
+			if err := r.recoverShard(ctx, recovery); err != nil {
+				failures = append(failures, fmt.Errorf("shard_id=%d: %w", recovery.shard.descriptor.ShardId, err))
+			}
+		}
+		attempted = append(attempted, planned...)
+		sleepContext(ctx, recoveryPassInterval)
+		r.view = newClusterView(r.view.state, collectReports(ctx, r.pool, r.listStorageAddresses(), clientCallTimeout))
+		var err error
+		if planned, err = planRecovery(r.view, r.abandonedShardIDs, attempted); err != nil {
+			failures = append(failures, err)
+		}
+	}
+	return errors.Join(append(failures, ctx.Err())...)
+}
+
+func (r *survivorRecovery) recoverShard(ctx context.Context, recovery shardRecovery) error {
+	var lostNodeIDs []uint64
+	for _, node := range r.view.nodes {
+		if node.IsRetired() {
+			lostNodeIDs = append(lostNodeIDs, node.Id)
+		}
+	}
+	shard := recovery.shard
 	request := &wire.ShardAdminRequest{
 		ShardId: shard.descriptor.ShardId,
-		Action:  &wire.ShardAdminRequest_TrustSurvivors{TrustSurvivors: &wire.TrustSurvivors{LostNodeIds: r.lostNodeIDs}},
+		Action:  &wire.ShardAdminRequest_TrustSurvivors{TrustSurvivors: &wire.TrustSurvivors{LostNodeIds: lostNodeIDs, Generation: r.result.Generation}},
 	}
-	if !r.hasSurvivingQuorum(shard) {
-		survivor, forced, err := r.planForcedReconfiguration(shard)
-		if err != nil {
-			return 0, err
-		}
-		recipients = []*replicaView{survivor}
-		request.Action = &wire.ShardAdminRequest_ForceReconfiguration{ForceReconfiguration: forced}
+	if recovery.target != nil {
+		request.Action = &wire.ShardAdminRequest_ForceReconfiguration{ForceReconfiguration: &wire.ForceReconfiguration{
+			LostNodeIds: lostNodeIDs, Generation: r.result.Generation, Replaced: shard.descriptor, TargetNodeId: recovery.target.Id, OverridesQuorum: shard.hasSurvivingQuorum(),
+		}}
 	}
-	for index, recipient := range recipients {
+	for _, recipient := range slices.Concat(recovery.recipients, recovery.otherVoters) {
 		request.NodeId = recipient.node.Id
-		if _, err := retryAdmin(ctx, r.pool, []string{recipient.node.Address}, wire.Method_METHOD_SHARD_ADMIN, request); err != nil {
-			return index, fmt.Errorf("node %q: %w", recipient.node.Name, err)
+		if err := r.sendRequest(ctx, recipient.node, request); err != nil {
+			return fmt.Errorf("node %q: %w", recipient.node.Name, err)
 		}
+		r.result.ReplicaCount += toInt(slices.Contains(recovery.recipients, recipient))
 	}
-	return len(recipients), nil
-}
-
-// planForcedReconfiguration selects the surviving voter with the most up-to-date log. Only a joint
-// configuration can have several. The choice is deterministic, so a repeated run cannot start a second group.
-func (r *survivorRecovery) planForcedReconfiguration(shard *shardView) (*replicaView, *wire.ForceReconfiguration, error) {
-	if err := r.checkOtherNodesLive(); err != nil {
-		return nil, nil, err
-	}
-	survivors := slices.DeleteFunc(slices.Clone(shard.voters), func(voter *replicaView) bool { return voter.report.GetShard() == nil })
-	if len(survivors) == 0 {
-		return nil, nil, newRequestError(wire.CodeConditionFailed, "no voter with data survives")
-	}
-	survivor := slices.MaxFunc(survivors, func(a, b *replicaView) int {
-		return cmp.Or(cmp.Compare(a.report.LastLogTerm, b.report.LastLogTerm), cmp.Compare(a.report.LastLogIndex, b.report.LastLogIndex))
-	})
-	target := r.chooseTarget(survivor.node)
-	if target == nil {
-		return nil, nil, newRequestError(wire.CodeConditionFailed,
-			"no healthy node can hold a second voter; start a node with an empty disk at the address of a lost node")
-	}
-	r.addedReplicaCounts[target.Id]++
-	return survivor, &wire.ForceReconfiguration{LostNodeIds: r.lostNodeIDs, Replaced: shard.descriptor, TargetNodeId: target.Id}, nil
-}
-
-// chooseTarget returns the node for a new voter, or nil. It prefers another zone, then a node that
-// is not draining, then the fewest replicas.
-func (r *survivorRecovery) chooseTarget(survivor *nodeView) *nodeView {
-	candidates := slices.DeleteFunc(slices.Clone(r.view.nodes), func(node *nodeView) bool {
-		return node == survivor || !node.isLive() || node.report.DiskFull || node.report.DiskStalled
-	})
-	if len(candidates) == 0 {
+	if slices.ContainsFunc(r.result.Shards, func(recovered RecoveredShard) bool { return recovered.ShardID == request.ShardId }) {
 		return nil
 	}
-	getCost := func(node *nodeView) []int {
-		return []int{toInt(node.Zone == survivor.Zone), toInt(node.isDraining()), len(node.report.Replicas) + r.addedReplicaCounts[node.Id]}
+	recovered := RecoveredShard{ShardID: request.ShardId, IsForced: recovery.target != nil}
+	if survivor := shard.findBestSurvivor(); survivor != nil {
+		recovered.SurvivorName, recovered.LastLogIndex = survivor.node.Name, survivor.report.LastLogIndex
 	}
-	return slices.MinFunc(candidates, func(a, b *nodeView) int { return slices.Compare(getCost(a), getCost(b)) })
+	r.result.Shards = append(r.result.Shards, recovered)
+	return nil
+}
+
+// sendRequest outlasts the refusals of a survivor that still leads.
+func (r *survivorRecovery) sendRequest(ctx context.Context, node *nodeView, request *wire.ShardAdminRequest) error {
+	for {
+		_, err := retryAdmin(ctx, r.pool, []string{node.Address}, wire.Method_METHOD_SHARD_ADMIN, request)
+		if _, isRejected := errors.AsType[*RequestError](err); err == nil || isRejected || ctx.Err() != nil || time.Since(r.publishedAt) > stepDownTimeout {
+			return err
+		}
+	}
 }

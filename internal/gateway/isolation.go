@@ -22,13 +22,15 @@ func (n *storageNode) isFailing() bool {
 }
 
 // reachesCluster reports whether over half of the data shards have a leader that answers this gateway.
-// A gateway that reaches only one of three or more zones reaches no quorum, so its leaders do not count.
+// A gateway that reaches only one of three or more zones with voters reaches no quorum, so its leaders do not count.
 func (v *view) reachesCluster() bool {
 	isFailing := make([]bool, len(v.nodes))
 	zones, reachedZones := map[string]bool{}, map[string]bool{}
 	for index, node := range v.nodes {
-		if zones[node.zone], isFailing[index] = true, node.isFailing(); !isFailing[index] {
-			reachedZones[node.zone] = true
+		if isFailing[index] = node.isFailing(); v.isVoter[index] {
+			if zones[node.zone] = true; !isFailing[index] {
+				reachedZones[node.zone] = true
+			}
 		}
 	}
 	if len(zones) >= topology.ReplicationFactor && len(reachedZones) == 1 {

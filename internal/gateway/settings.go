@@ -8,6 +8,7 @@ import (
 // settings is the parsed form of one wire.ClusterConfig. It is immutable. A request reads one
 // revision through the view, and never waits for the next one to be parsed.
 type settings struct {
+	config       *wire.ClusterConfig
 	revision     uint64
 	namespaceIDs map[string]uint32
 	// tenantWeights has every configured tenant.
@@ -37,6 +38,7 @@ func (g *Gateway) applyConfig(state *wire.ClusterState) {
 // and config to Config.OnConfig.
 func (g *Gateway) parseSettings(config *wire.ClusterConfig) settings {
 	parsed := settings{
+		config:       config,
 		revision:     config.GetRevision(),
 		namespaceIDs: make(map[string]uint32, len(config.GetNamespaces())),
 		connections:  config.GetConnections(),

@@ -46,6 +46,10 @@ type membership struct {
 	nodeIndexes map[uint64]int32
 	// replicaNodes has the node indexes of each shard's replicas, by shard ID.
 	replicaNodes map[uint64][]int32
+	// isVoter reports, by node index, which nodes are a voter of any shard.
+	isVoter []bool
+	// describedNodes has the retired nodes too.
+	describedNodes []*wire.Node
 }
 
 // view is everything that a request needs for routing, behind one pointer. It is immutable.
@@ -155,11 +159,13 @@ func (g *Gateway) parseMembership(state *wire.ClusterState, previous *membership
 		replicaNodes: make(map[uint64][]int32, len(state.Shards)),
 	}
 	for _, node := range state.Nodes {
+		members.describedNodes = append(members.describedNodes, node.CloneVT())
 		if !node.IsRetired() {
 			members.nodeIndexes[node.Id] = int32(len(members.nodes))
 			members.nodes = append(members.nodes, g.reuseOrOpenNode(node, previous, state.ClusterId))
 		}
 	}
+	members.isVoter = make([]bool, len(members.nodes))
 	// Small slices would survive among the decoded state's garbage, and keep its pages resident.
 	indexes := make([]int32, 0, 3*len(state.Shards))
 	for _, shard := range state.Shards {
@@ -167,6 +173,7 @@ func (g *Gateway) parseMembership(state *wire.ClusterState, previous *membership
 		for _, replica := range shard.Replicas {
 			if index := members.findNode(replica.NodeId); index != noNode {
 				indexes = append(indexes, index)
+				members.isVoter[index] = members.isVoter[index] || replica.IsVoter()
 			}
 		}
 		members.replicaNodes[shard.ShardId] = indexes[start:]

@@ -164,9 +164,13 @@ func (g *Gateway) Close() error {
 	return err
 }
 
-// handleCall adds the cluster status to the gateway's methods, so that one address is enough for
+// handleCall adds the cluster status and state to the gateway's methods, so that one address is enough for
 // every command of the CLI.
 func (g *Gateway) handleCall(call *transport.Call) {
+	if call.Method == wire.Method_METHOD_WATCH_CLUSTER_STATE {
+		g.gateway.HandleStateRequest(call)
+		return
+	}
 	if call.Method != wire.Method_METHOD_CLUSTER_STATUS {
 		g.gateway.Handle(call)
 		return

@@ -12,7 +12,8 @@ import (
 )
 
 func (s *scenario) trustSurvivors(lostNames ...string) (int, error) {
-	return controller.TrustSurvivors(s.t.Context(), s.Pool, s.StorageAddresses(), lostNames)
+	result, err := controller.TrustSurvivors(s.t.Context(), s.Pool, s.StorageAddresses(), lostNames)
+	return result.ReplicaCount, err
 }
 
 func (s *scenario) requireTrust(expectedReplicaCount int, lostNames ...string) {

@@ -298,12 +298,9 @@ func TestTrustSurvivorsAcrossSplit(t *testing.T) {
 					}
 				}
 				for _, name := range lostNames {
-					if report := s.GetReplicas(childShardID)[name]; report != nil && !report.Recovering {
-						t.Errorf("node=%s has an active replica=%v", name, report)
+					if replicas := s.requireReport(name).Replicas; len(replicas) > 0 {
+						t.Errorf("node=%s has replicas=%v, expected none", name, replicas)
 					}
-				}
-				if expectedCount == 1 {
-					s.destroyDiscardedChild(shards[0].Descriptor, lostNames)
 				}
 			}, disableController)
 		})
@@ -317,18 +314,6 @@ func (s *scenario) pushSplitState(name, leaderName string) {
 	state.Version++
 	state.Shards = []*wire.ShardDescriptor{state.Shards[0], parent, parent.Splits[0].Child}
 	s.requireNoError(s.Call(name, wire.Method_METHOD_PUSH_CLUSTER_STATE, state, &wire.AdminResponse{}))
-}
-
-// destroyDiscardedChild sends the step that a controller would.
-func (s *scenario) destroyDiscardedChild(proof *wire.ShardDescriptor, names []string) {
-	s.t.Helper()
-	for _, name := range names {
-		action := &wire.ShardAdminRequest_DestroyRemovedReplica{DestroyRemovedReplica: proof}
-		s.requireNoError(s.AdministerShard(name, &wire.ShardAdminRequest{ShardId: childShardID, Action: action}))
-	}
-	if replicas := s.GetReplicas(childShardID); len(replicas) > 0 {
-		s.t.Errorf("the discarded child has replicas=%v, expected none", replicas)
-	}
 }
 
 // s2 takes part in the child before it learns that the split is committed.

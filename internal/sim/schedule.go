@@ -73,6 +73,7 @@ func drawSchedule(seed uint64) *schedule {
 	s.drawSlowNodes(rand.New(rand.NewPCG(seed, 60)))
 	s.drawReads(rand.New(rand.NewPCG(seed, 50)))
 	s.drawDiskFill(rand.New(rand.NewPCG(seed, 70)))
+	s.drawUnmountedVolumes(rand.New(rand.NewPCG(seed, 80)))
 	return s
 }
 

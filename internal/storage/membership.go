@@ -151,6 +151,7 @@ func (n *Node) publishClusterState(state *wire.ClusterState) {
 	if n.config.OnConfig != nil {
 		n.config.OnConfig(state.GetConfig())
 	}
+	n.peers.ObserveClusterState(state)
 	n.clusterState.store(state)
 }
 

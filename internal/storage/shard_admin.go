@@ -13,6 +13,9 @@ func (n *Node) handleShardAdmin(call *transport.Call, request *wire.ShardAdminRe
 	if request.NodeId != n.id || member == nil {
 		return wire.NewAdminFailure(wire.CodeNotFound, "node_id=%016x has no replica of shard_id=%d here", request.NodeId, request.ShardId)
 	}
+	if generation := n.ClusterState().GetGeneration(); request.StateVersion != 0 && request.StateVersion/wire.StateVersionMargin < generation {
+		return wire.NewAdminFailure(wire.CodeConditionFailed, "state_version=%d precedes generation=%d", request.StateVersion, generation)
+	}
 	return member.Administer(call.Context(), request)
 }
 

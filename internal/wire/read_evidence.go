@@ -12,6 +12,9 @@ func ProvesCurrent(data, first, second *ReadEvidence) bool {
 		return false
 	case first.ConfigIndex != data.ConfigIndex || second.ConfigIndex != data.ConfigIndex:
 		return false
+	case first.Term/ForcedTermMargin != data.Term/ForcedTermMargin || second.Term/ForcedTermMargin != data.Term/ForcedTermMargin:
+		// Another generation may have other entries at the same indexes.
+		return false
 	case data.ExpiresAtMs != 0 && data.ExpiresAtMs <= max(first.TimeMs, second.TimeMs):
 		return false
 	case data == first && data.LeaderTerm != 0 && second.Term <= data.LeaderTerm:

@@ -14,13 +14,6 @@ const (
 	BucketCount = 1 << (64 - bucketShift)
 )
 
-// A forced reconfiguration adds these margins to a shard's log index and term, which its children
-// inherit. Dividing either by its margin therefore counts the forced reconfigurations.
-const (
-	ForcedIndexMargin = 1 << 40
-	ForcedTermMargin  = 1 << 24
-)
-
 // Defaults of ShardLimits. Shards of 8 to 16 GiB hold 40 TB in about 4,096 shards.
 const (
 	DefaultMaxShardSizeMiB        = 16 << 10

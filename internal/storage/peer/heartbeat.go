@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/health"
@@ -65,6 +66,9 @@ func (p *Peer) exchangeHeartbeat(links *linkPair) {
 		p.updateState(func(state *State) { state.IsRefused = false })
 	case errors.Is(err, transport.ErrRefused), err == nil && response.Envelope.GetFromNodeId() != p.ID:
 		p.updateState(func(state *State) { state.IsLive, state.IsRefused = false, true })
+	case err == nil && p.set.isRetired(p.ID):
+		p.updateState(func(state *State) { state.IsLive, state.IsRefused = false, true })
+		p.pushClusterState(links.control.Address())
 	case err == nil && response.Envelope.ClusterId == request.Envelope.ClusterId:
 		links.raft.Connect()
 		// A power loss sends no reset, so a snapshot chunk would wait out its timeout for the old process.
@@ -134,6 +138,9 @@ func (s *Set) HandleHeartbeat(call *transport.Call, heartbeat *wire.Heartbeat) {
 	s.learnAddresses(heartbeat)
 	if s.IsAddressedHere(heartbeat.Envelope) {
 		s.verifySender(heartbeat.Envelope)
+	} else if senderID := heartbeat.Envelope.GetFromNodeId(); s.isRetired(senderID) && heartbeat.Address != "" {
+		// The state makes the sender quarantine its data.
+		s.Get(senderID).pushClusterState(strings.Clone(heartbeat.Address))
 	}
 }
 

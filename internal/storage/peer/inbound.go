@@ -50,11 +50,12 @@ func (s *Set) ReceiveBatch(call *transport.Call, batch *wire.PeerBatch, deliver 
 	}
 }
 
-// IsAddressedHere reports whether a message comes from a member of this cluster and is meant for
+// IsAddressedHere reports whether a message comes from a member of this cluster that is not retired, and is meant for
 // this identity, rather than for an earlier one at the same address.
 func (s *Set) IsAddressedHere(envelope *wire.Envelope) bool {
 	state := s.host.ClusterState()
-	return state != nil && envelope.GetClusterId() == state.ClusterId && envelope.ToNodeId == s.config.NodeID && !s.config.Scope.IsStopped()
+	return state != nil && envelope.GetClusterId() == state.ClusterId && envelope.ToNodeId == s.config.NodeID &&
+		!s.isRetired(envelope.FromNodeId) && !s.config.Scope.IsStopped()
 }
 
 // verifySender returns the sending peer if the envelope is from its current incarnation. Otherwise

@@ -57,6 +57,8 @@ type Set struct {
 	// mutex serializes the replacements of peers, which is published by copy on write.
 	mutex sync.Mutex
 	peers atomic.Pointer[map[uint64]*Peer]
+	// retiredIDs is nil until the first call of ObserveClusterState.
+	retiredIDs atomic.Pointer[map[uint64]bool]
 }
 
 // NewSet returns an empty set. Its goroutines end with config.Scope.
@@ -70,6 +72,23 @@ func (s *Set) List() map[uint64]*Peer {
 		return *peers
 	}
 	return nil
+}
+
+// ObserveClusterState makes the set ignore the nodes that state has retired. Such a node may have been declared
+// lost while it ran, and then has entries that its shards have discarded.
+func (s *Set) ObserveClusterState(state *wire.ClusterState) {
+	retiredIDs := map[uint64]bool{}
+	for _, node := range state.GetNodes() {
+		if node.IsRetired() {
+			retiredIDs[node.Id] = true
+		}
+	}
+	s.retiredIDs.Store(&retiredIDs)
+}
+
+func (s *Set) isRetired(nodeID uint64) bool {
+	retiredIDs := s.retiredIDs.Load()
+	return retiredIDs != nil && (*retiredIDs)[nodeID]
 }
 
 // ListStates returns the latest state of each peer.

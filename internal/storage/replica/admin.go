@@ -43,7 +43,7 @@ func (r *Replica) startAdminRequest(request *wire.ShardAdminRequest) (*wire.Admi
 			r.config.Scope.Fail(err)
 		}
 	case request.GetTrustSurvivors() != nil:
-		r.trustSurvivors(request.GetTrustSurvivors().LostNodeIds)
+		return r.trustSurvivors(request.GetTrustSurvivors()), nil
 	case request.GetForceReconfiguration() != nil:
 		return r.forceReconfiguration(request.GetForceReconfiguration()), nil
 	case !r.canPropose():

@@ -14,6 +14,7 @@
 //   - Every start is treated as a start from an older copy of the disk: a replica takes no part in
 //     Raft until it knows its floor (floor.go, recovery.go). Without a reboot it can prove that its
 //     own log is that floor (witness.go).
+//   - A shard that continues without lost nodes reuses none of their terms, key versions or replica IDs (generation.go).
 //   - The hash ranges of a node's replicas with data never overlap. Every replica whose log has a
 //     committed split applies it, so a majority holds the child's data (split.go).
 //   - The failure detector of package peer starts elections (election.go), and package health decides

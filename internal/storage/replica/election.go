@@ -53,6 +53,8 @@ type electionState struct {
 	floorRefreshAt time.Duration
 
 	raftTickAt time.Duration
+	// versionRaiseTerm is the term in which enterGeneration has proposed the jump of the key versions.
+	versionRaiseTerm uint64
 	// followerEpochs has the peer epoch in which the leader last probed each follower.
 	followerEpochs map[uint64]uint64
 	// needsHeartbeat is set when a follower shows that it does not know the leader.

@@ -11,13 +11,6 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// A forced reconfiguration adds these margins and those in package wire, so that its state supersedes
-// whatever the lost replicas committed without the survivor.
-const (
-	forcedVersionMargin   = 1 << 40
-	forcedReplicaIDMargin = 1 << 20
-)
-
 // staleChildIndex precedes every log entry.
 const staleChildIndex = 1
 
@@ -26,7 +19,10 @@ const staleChildIndex = 1
 func (r *Replica) forceReconfiguration(request *wire.ForceReconfiguration) *wire.AdminResponse {
 	current := r.GetDescriptor()
 	isLost := func(member *wire.Replica) bool { return slices.Contains(request.LostNodeIds, member.NodeId) }
-	if current.GetConfigIndex() >= request.Replaced.GetConfigIndex()+wire.ForcedIndexMargin && !slices.ContainsFunc(current.Replicas, isLost) {
+	if failure := r.checkGeneration(request.Generation); failure != nil {
+		return failure
+	}
+	if current.GetConfigIndex()/wire.ForcedIndexMargin >= request.Generation {
 		return &wire.AdminResponse{}
 	}
 	if failure := r.checkForcedReconfiguration(request, isLost); failure != nil {
@@ -58,17 +54,12 @@ func (r *Replica) checkForcedReconfiguration(request *wire.ForceReconfiguration,
 		return wire.NewAdminFailure(wire.CodeInvalidArgument, "replica_id=%d is not a voter of replaced=%v", r.ID, replaced)
 	case current.ConfigIndex > replaced.ConfigIndex:
 		return wire.NewAdminFailure(wire.CodeConditionFailed, "config_index=%d, but the shard has %d", replaced.ConfigIndex, current.ConfigIndex)
-	case replaced.HasQuorum(func(member *wire.Replica) bool { return !isLost(member) }):
+	case !request.OverridesQuorum && replaced.HasQuorum(func(member *wire.Replica) bool { return !isLost(member) }):
 		return wire.NewAdminFailure(wire.CodeConditionFailed, "shard_id=%d has a quorum without the lost nodes", r.ShardID)
 	case target == nil || target.IsRetired() || target.Id == r.config.NodeID || slices.Contains(request.LostNodeIds, target.Id):
 		return wire.NewAdminFailure(wire.CodeInvalidArgument, "target_node_id=%016x is not another surviving node", request.TargetNodeId)
 	case r.status.Lead != raft.None:
 		return wire.NewAdminFailure(wire.CodeUnavailable, "shard_id=%d still has leader_replica_id=%d", r.ShardID, r.status.Lead)
-	}
-	for _, member := range replaced.Replicas {
-		if isLost(member) && r.isReplicaLive(member) {
-			return wire.NewAdminFailure(wire.CodeConditionFailed, "lost node_id=%016x is live", member.NodeId)
-		}
 	}
 	return nil
 }
@@ -83,15 +74,16 @@ func (r *Replica) writeForcedState(request *wire.ForceReconfiguration) error {
 	}
 	batch.applySplits(request.Replaced.Splits, math.MaxUint64)
 	next := batch.Descriptor()
-	newReplicaID := request.Replaced.NextReplicaId + forcedReplicaIDMargin
+	newReplicaID := wire.AdvanceToGeneration(request.Replaced.NextReplicaId, wire.ReplicaIDMargin, request.Generation)
 	next.Replicas = []*wire.Replica{{Id: r.ID, NodeId: r.config.NodeID}, {Id: newReplicaID, NodeId: request.TargetNodeId}}
 	next.NextReplicaId = newReplicaID + 1
-	next.ConfigIndex = max(r.getLastIndex(), request.Replaced.ConfigIndex) + wire.ForcedIndexMargin
-	if _, err := batch.Apply(next.ConfigIndex, r.log.HardState().Term+wire.ForcedTermMargin, nil, false); err != nil {
+	next.ConfigIndex = wire.AdvanceToGeneration(max(r.getLastIndex(), request.Replaced.ConfigIndex), wire.ForcedIndexMargin, request.Generation)
+	term := wire.AdvanceToGeneration(r.log.HardState().Term, wire.ForcedTermMargin, request.Generation)
+	if _, err := batch.Apply(next.ConfigIndex, term, nil, false); err != nil {
 		return err
 	}
 	batch.SetDescriptor(next)
-	batch.SkipVersions(forcedVersionMargin)
+	batch.SkipVersions(r.computeMinLastVersion(uint64(max(r.config.Peers.ReadClock().WallMs, 0))) - r.GetState().LastVersion)
 	if err := batch.Commit(); err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ func (r *Replica) advanceRaft(mode applyMode) error {
 		// The status is published first. A read must not see entries of a later leader under the
 		// old leadership, and a vote must not leave before its term is visible to confirmations.
 		r.publishStatus()
+		r.enterGeneration()
 		r.proposeQueued()
 		hasReady := r.rawNode.HasReady()
 		if hasReady {
@@ -59,6 +60,9 @@ func (r *Replica) publishStatus() {
 	r.status = r.rawNode.BasicStatus()
 	term := r.status.GetTerm()
 	state := r.GetState()
+	if term/wire.ForcedTermMargin != previous.GetTerm()/wire.ForcedTermMargin {
+		r.forgetLeaderIndexes()
+	}
 	// The same input can make a leader commit and step down.
 	if commitIndex := r.status.GetCommit(); commitIndex > previous.GetCommit() && previous.RaftState == raft.StateLeader {
 		r.witnessCommit(term, min(commitIndex, r.getLastIndex()))

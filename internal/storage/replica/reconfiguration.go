@@ -102,10 +102,6 @@ func buildConfChange(current, next, child *wire.ShardDescriptor) *raftpb.ConfCha
 	add := func(changeType raftpb.ConfChangeType, replicaID uint64) {
 		change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: &changeType, NodeId: &replicaID})
 	}
-	if child != nil {
-		// Raft ignores an update, whereas it takes an empty change for the end of a joint configuration.
-		add(raftpb.ConfChangeUpdateNode, next.Replicas[0].Id)
-	}
 	for _, member := range next.Replicas {
 		switch previous := current.FindReplica(member.Id); {
 		case previous != nil && previous.Role == member.Role:
@@ -119,6 +115,10 @@ func buildConfChange(current, next, child *wire.ShardDescriptor) *raftpb.ConfCha
 		if next.FindReplica(member.Id) == nil {
 			add(raftpb.ConfChangeRemoveNode, member.Id)
 		}
+	}
+	if len(change.Changes) == 0 {
+		// Raft ignores an update, whereas it takes an empty change for the end of a joint configuration.
+		add(raftpb.ConfChangeUpdateNode, next.Replicas[0].Id)
 	}
 	return change
 }
@@ -274,7 +274,7 @@ func (r *Replica) applyConfigurationChange(entry *raftpb.Entry) error {
 // supersedes its shard.
 func (r *Replica) destroyIfRemoved(proof *wire.ShardDescriptor) error {
 	isRemoved := proof.GetShardId() == r.ShardID && proof.ProvesRemoval(r.ID)
-	if r.isDestroyed() || !isRemoved && !proof.Supersedes(r.GetDescriptor()) {
+	if r.isDestroyed() || !isRemoved && !proof.Supersedes(r.GetDescriptor()) || r.isFromEarlierGeneration(proof) {
 		return nil
 	}
 	if isRemoved {

@@ -26,10 +26,10 @@ type recovery struct {
 	nonce     uint64
 	answers   map[uint64]*wire.FloorAnswer
 	queriedAt time.Duration
-	// lostNodeIDs are the nodes that an operator has told the replica not to wait for.
-	lostNodeIDs []uint64
 	// ignoresInheritedFloors makes only the responders' own logs count, apart from committed positions.
 	ignoresInheritedFloors bool
+	// ignoresLostCommits drops the committed positions that no responder's log has reached.
+	ignoresLostCommits bool
 	// witnessed is the last record of an earlier process on this machine. A repeated recovery has none.
 	witnessed witness.Record
 	// awaitedNodeIDs is for status reports.
@@ -126,7 +126,7 @@ func (r *Replica) receiveFloorAnswer(message peer.Message) error {
 	if r.recovery.ignoresInheritedFloors {
 		answer.Floor = answer.LogFloor
 	}
-	if len(r.recovery.lostNodeIDs) > 0 && isLogBefore(answer.LogFloor, answer.CommittedFloor) {
+	if r.recovery.ignoresLostCommits && isLogBefore(answer.LogFloor, answer.CommittedFloor) {
 		// The responder's committed position may have come from a lost node too.
 		answer.CommittedFloor = nil
 	}
@@ -178,7 +178,7 @@ func (r *Replica) finishRecoveryIfCovered() error {
 	r.learnPendingVoters(own.Pending)
 	r.recovery.answers[r.ID] = own
 	evidence := floorEvidence{selfID: r.ID, answers: r.recovery.answers, isLost: func(member *wire.Replica) bool {
-		return slices.Contains(r.recovery.lostNodeIDs, member.NodeId)
+		return slices.Contains(r.lostNodeIDs, member.NodeId)
 	}}
 	floor := r.computeWitnessedFloor(evidence)
 	if floor == nil {
@@ -230,7 +230,7 @@ func (r *Replica) isBelowFloor() bool {
 func (r *Replica) listUnreachableNodeIDs() []uint64 {
 	var nodeIDs []uint64
 	for replicaID := range r.nodeIDs {
-		if remote := r.getPeer(replicaID); remote != nil && !remote.IsLive() {
+		if remote := r.getPeer(replicaID); remote != nil && !remote.IsLive() && !slices.Contains(r.lostNodeIDs, remote.ID) {
 			nodeIDs = append(nodeIDs, remote.ID)
 		}
 	}
@@ -240,13 +240,22 @@ func (r *Replica) listUnreachableNodeIDs() []uint64 {
 
 // trustSurvivors is the operator's way out when the floor depends on a replica that will never
 // return: recovery starts again without the lost nodes and without the floor that they gave.
-func (r *Replica) trustSurvivors(lostNodeIDs []uint64) {
-	r.logger.Warn("operator trusts the surviving disks", "lost_node_count", len(lostNodeIDs))
-	if r.recovery == nil && !r.isBelowFloor() {
-		return
+func (r *Replica) trustSurvivors(request *wire.TrustSurvivors) *wire.AdminResponse {
+	if failure := r.checkGeneration(request.Generation); failure != nil {
+		return failure
 	}
-	r.restartRecovery()
-	r.recovery.lostNodeIDs, r.committedFloor = lostNodeIDs, nil
+	r.logger.Warn("operator trusts the surviving disks", "lost_node_count", len(request.LostNodeIds), "generation", request.Generation)
+	if r.recovery != nil || r.isBelowFloor() {
+		r.restartRecovery()
+		r.recovery.ignoresLostCommits, r.committedFloor = true, nil
+	}
+	r.lostNodeIDs = slices.Clone(request.LostNodeIds)
+	r.raiseTerm(request.Generation)
+	// The tick ends the backoff of the campaigns that the wait made fail.
+	r.election.hadLiveQuorum = false
+	r.scheduleTick(0)
+	r.publishReport()
+	return &wire.AdminResponse{}
 }
 
 // refreshUnreachedFloor restarts recovery if the floor seems to prevent every election, and reports

@@ -62,6 +62,8 @@ type Replica struct {
 	floor *wire.Floor
 	// committedFloor is the part of floor that is known to be committed.
 	committedFloor *wire.Floor
+	// lostNodeIDs are the nodes that an operator has told this process not to wait for.
+	lostNodeIDs []uint64
 	// status is rawNode's status as of the last publishStatus.
 	status raft.BasicStatus
 	// nodeIDs maps replica IDs to nodes, from descriptors and from received messages.

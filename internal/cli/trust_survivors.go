@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/transport"
+)
+
+// recoveryOutput is the JSON form of a controller.RecoveryResult.
+type recoveryOutput struct {
+	Generation     uint64                      `json:"generation"`
+	ReplicaCount   int                         `json:"replica_count"`
+	RetiredNodes   []string                    `json:"retired_nodes"`
+	Shards         []controller.RecoveredShard `json:"shards"`
+	SilentGateways []string                    `json:"silent_gateways"`
+}
+
+func newTrustSurvivorsCommand() *cobra.Command {
+	var flags clientFlags
+	var acceptsDataLoss bool
+	var abandonedShards []uint
+	command := &cobra.Command{
+		Use:   "trust-survivors LOST_NAME... --accept-data-loss",
+		Short: "Stop waiting for nodes that will never return",
+		Long: "Let shards serve without nodes that are lost for good, and retire those nodes. A shard that has no\n" +
+			"quorum without them continues from its surviving voter's log. Acknowledged writes are lost if a\n" +
+			"surviving disk is an older copy, or if two of a shard's three voters are lost. Stop the lost nodes'\n" +
+			"processes first, and wipe or move their data directories before they start again. Use it only when\n" +
+			"'kvgate status' shows shards that wait for those nodes.",
+		Example: "  kvgate node trust-survivors storage-2 --accept-data-loss",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, lostNames []string) error {
+			if !acceptsDataLoss {
+				return newUsageError("--accept-data-loss is required: acknowledged writes are lost if no surviving voter has them")
+			}
+			var abandonedShardIDs []uint64
+			for _, shardID := range abandonedShards {
+				abandonedShardIDs = append(abandonedShardIDs, uint64(shardID))
+			}
+			var result controller.RecoveryResult
+			err := flags.runAdminRequest(command, func(_ context.Context, pool *transport.Pool, addresses []string) (err error) {
+				// Each request has its own timeout. One for all could end the command between two shards.
+				if result, err = controller.TrustSurvivors(command.Context(), pool, addresses, lostNames, abandonedShardIDs...); err != nil && result.Generation == 0 {
+					return classifyRefusedRecovery(err)
+				}
+				return err
+			})
+			if err != nil && result.Generation == 0 {
+				return err
+			}
+			output := newRecoveryOutput(result)
+			printErr := flags.printResult(command.OutOrStdout(), output, output.formatText())
+			if err != nil {
+				// The cause is not wrapped, because its own exit code would claim that nothing was changed.
+				return exitError{errors.New(err.Error()), exitOutcomeUnknown,
+					"The lost nodes are retired on some or all live nodes, and the listed shards have changed. Do not start the lost nodes; repeat the command."}
+			}
+			return printErr
+		},
+	}
+	flags.register(command)
+	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "confirm the risk")
+	command.Flags().UintSliceVar(&abandonedShards, "abandon-shards", nil, "recover the other shards although the shards with these `IDs` have no survivor, and stay unavailable for good")
+	return command
+}
+
+// classifyRefusedRecovery takes an error that precedes every change.
+func classifyRefusedRecovery(err error) error {
+	if orphaned, ok := errors.AsType[*controller.NoSurvivorError](err); ok {
+		var shardIDs []string
+		for _, shardID := range orphaned.ShardIDs {
+			shardIDs = append(shardIDs, strconv.FormatUint(shardID, 10))
+		}
+		return exitError{err, exitConflict, "Nothing was changed. Bring back a voter of each of these shards, or restore a backup. " +
+			"To give up their keys and recover the other shards, add: --abandon-shards " + strings.Join(shardIDs, ",")}
+	}
+	if errors.As(err, new(*controller.RequestError)) {
+		return err
+	}
+	return newUnreachableError(err)
+}
+
+func newRecoveryOutput(result controller.RecoveryResult) recoveryOutput {
+	output := recoveryOutput{
+		Generation: result.Generation, ReplicaCount: result.ReplicaCount, RetiredNodes: []string{},
+		Shards: append([]controller.RecoveredShard{}, result.Shards...), SilentGateways: append([]string{}, result.SilentGateways...),
+	}
+	for _, node := range result.RetiredNodes {
+		output.RetiredNodes = append(output.RetiredNodes, node.Name)
+	}
+	return output
+}
+
+func (o recoveryOutput) formatText() string {
+	if o.Generation == 0 {
+		return "0 replicas stopped waiting. No shard needs the command, so nothing was changed."
+	}
+	lines := []string{fmt.Sprintf("%d replicas stopped waiting.", o.ReplicaCount)}
+	for _, shard := range o.Shards {
+		if shard.IsForced {
+			lines = append(lines, fmt.Sprintf("Shard %d continues from %s alone, at log index %d.", shard.ShardID, shard.SurvivorName, shard.LastLogIndex))
+		} else {
+			lines = append(lines, fmt.Sprintf("Shard %d continues from its surviving voters, of which %s is at log index %d.", shard.ShardID, shard.SurvivorName, shard.LastLogIndex))
+		}
+	}
+	if len(o.RetiredNodes) > 0 {
+		lines = append(lines, "Retired: "+strings.Join(o.RetiredNodes, ", ")+". Wipe or move their data directories before they start again.")
+	}
+	if len(o.SilentGateways) > 0 {
+		lines = append(lines, "These gateways have not confirmed the change, and may still use the lost nodes; stop them: "+strings.Join(o.SilentGateways, ", "))
+	}
+	return strings.Join(lines, "\n")
+}

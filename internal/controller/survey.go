@@ -1,0 +1,180 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// survey is what every reachable process knows of a cluster whose metadata shard may be down. Any one of
+// them can be outdated, and list neither the current nodes nor the current replicas.
+type survey struct {
+	pool      *transport.Pool
+	clusterID uint64
+	answers   []*surveyAnswer
+	// gatewayAddresses has every gateway that an answer names.
+	gatewayAddresses []string
+}
+
+// surveyAnswer has a report if it is a storage node's. A gateway's state has no shards.
+type surveyAnswer struct {
+	address string
+	report  *wire.NodeReport
+	state   *wire.ClusterState
+	status  *wire.ClusterStatus
+	err     error
+}
+
+// surveyCluster asks addresses, and then each node and gateway that an answer names, until no new one appears.
+func surveyCluster(ctx context.Context, pool *transport.Pool, addresses []string) (*survey, error) {
+	s := &survey{pool: pool}
+	isAsked := map[string]bool{}
+	for pending := addresses; len(pending) > 0; {
+		answers := s.askAddresses(ctx, pending, isAsked)
+		if s.clusterID == 0 {
+			if err := s.selectCluster(answers); err != nil {
+				return nil, err
+			}
+		}
+		pending = nil
+		for _, answer := range answers {
+			if clusterID := answer.getClusterID(); clusterID == 0 || clusterID == s.clusterID {
+				s.answers = append(s.answers, answer)
+				pending = slices.Concat(pending, listAddresses(answer.state), ListLiveAddresses(answer.status), answer.listGatewayAddresses())
+				s.gatewayAddresses = append(s.gatewayAddresses, answer.listGatewayAddresses()...)
+			}
+		}
+	}
+	return s, ctx.Err()
+}
+
+// askAddresses skips the addresses in isAsked. The first call also asks for the status, which has the nodes that have moved.
+func (s *survey) askAddresses(ctx context.Context, addresses []string, isAsked map[string]bool) (answers []*surveyAnswer) {
+	ctx, cancel := context.WithTimeout(ctx, clientCallTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for _, address := range addresses {
+		if !isAsked[address] {
+			answer := &surveyAnswer{address: address}
+			isAsked[address], answers = true, append(answers, answer)
+			group.Go(func() { s.fillAnswer(ctx, answer) })
+		}
+	}
+	group.Wait()
+	return answers
+}
+
+func (s *survey) fillAnswer(ctx context.Context, answer *surveyAnswer) {
+	// The first call can fail on a connection to an earlier process.
+	for range 2 {
+		response := &wire.WatchClusterStateResponse{}
+		if answer.err = s.pool.Get(answer.address).Call(ctx, wire.Method_METHOD_WATCH_CLUSTER_STATE, &wire.WatchClusterStateRequest{}, response); answer.err == nil {
+			answer.state = response.State
+			break
+		}
+	}
+	// A gateway sends no report, and a node outside any cluster no status.
+	answer.report, _ = fetchReport(ctx, s.pool, answer.address, clientCallTimeout, nil)
+	if s.clusterID == 0 {
+		answer.status, _ = fetchStatusFrom(ctx, s.pool, answer.address)
+	}
+}
+
+func (a *surveyAnswer) getClusterID() uint64 {
+	return cmp.Or(a.state.GetClusterId(), a.status.GetClusterId())
+}
+
+func (a *surveyAnswer) listGatewayAddresses() []string {
+	addresses := slices.Clone(a.report.GetGatewayAddresses())
+	for _, gateway := range a.state.GetGateways() {
+		addresses = append(addresses, gateway.Address)
+	}
+	if a.state != nil && len(a.state.Shards) == 0 {
+		addresses = append(addresses, a.address)
+	}
+	return addresses
+}
+
+// selectCluster takes the answers of the operator's addresses.
+func (s *survey) selectCluster(answers []*surveyAnswer) error {
+	var first *surveyAnswer
+	lastErr := errNoAddresses
+	for _, answer := range answers {
+		switch {
+		case answer.getClusterID() == 0:
+			lastErr = fmt.Errorf("address=%s: %w", answer.address, cmp.Or(answer.err, errNotMember))
+		case first == nil:
+			first, s.clusterID = answer, answer.getClusterID()
+		case answer.getClusterID() != s.clusterID:
+			return newClusterConflictError(first.address, s.clusterID, answer.address, answer.getClusterID())
+		}
+	}
+	if first == nil {
+		return fmt.Errorf("fetch the cluster state: %w", lastErr)
+	}
+	return nil
+}
+
+func newClusterConflictError(firstAddress string, firstID uint64, secondAddress string, secondID uint64) error {
+	return newRequestError(wire.CodeConditionFailed, "the addresses belong to different clusters: address=%s has cluster_id=%016x, and address=%s has cluster_id=%016x",
+		firstAddress, firstID, secondAddress, secondID)
+}
+
+// listStorageAddresses returns the addresses that sent a report.
+func (s *survey) listStorageAddresses() (addresses []string) {
+	for _, answer := range s.answers {
+		if answer.report.GetNode() != nil {
+			addresses = append(addresses, answer.address)
+		}
+	}
+	return addresses
+}
+
+// listRunningGateways omits the gateways whose ports refuse connections, and includes those that are silent.
+func (s *survey) listRunningGateways() (addresses []string) {
+	for _, answer := range s.answers {
+		if slices.Contains(s.gatewayAddresses, answer.address) && answer.report.GetNode() == nil && !errors.Is(answer.err, transport.ErrRefused) {
+			addresses = append(addresses, answer.address)
+		}
+	}
+	slices.Sort(addresses)
+	return addresses
+}
+
+// buildNewestState returns a copy of the newest state of a storage node, with the addresses at which the nodes
+// answer. A gateway with a later version adds its configuration and nodes. It cannot retire a live node,
+// whose disk may be all that is left once every node that knew of the retirement is lost.
+func (s *survey) buildNewestState() (*wire.ClusterState, error) {
+	var newest, newestStored *wire.ClusterState
+	liveNodes := map[uint64]*wire.Node{}
+	for _, answer := range s.answers {
+		if answer.state.GetVersion() > newest.GetVersion() {
+			newest = answer.state
+		}
+		if len(answer.state.GetShards()) > 0 && answer.state.Version > newestStored.GetVersion() {
+			newestStored = answer.state
+		}
+		if node := answer.report.GetNode(); node != nil {
+			liveNodes[node.Id] = node
+		}
+	}
+	if newestStored == nil {
+		return nil, errors.New("no live storage node has a cluster state")
+	}
+	state := newestStored.CloneVT()
+	state.Version, state.Config = newest.Version, newest.Config.CloneVT()
+	for _, node := range newest.Nodes {
+		if known := state.FindNode(node.Id); known == nil {
+			state.Nodes = append(state.Nodes, node.CloneVT())
+		} else if liveNodes[node.Id] == nil {
+			known.State, known.Address = node.State, node.Address
+		}
+	}
+	return relocateNodes(state, func(node *wire.Node) string { return cmp.Or(liveNodes[node.Id].GetAddress(), node.Address) }), nil
+}

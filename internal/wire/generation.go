@@ -1,0 +1,29 @@
+package wire
+
+// A generation is a history of the cluster. Each run of trust-survivors that changes anything starts the next
+// one, and the lost nodes may have advanced any counter of the previous one. Every such counter therefore has
+// its generation in its high bits: it is the generation times the counter's margin, plus the number of increments.
+// See journal/bug-reused-history.md.
+const (
+	// ForcedTermMargin applies to the shards that have stopped waiting for a node, and to their children.
+	ForcedTermMargin = 1 << 24
+	// ReplicaIDMargin applies to the same shards.
+	ReplicaIDMargin = 1 << 20
+	// ForcedIndexMargin applies to the log of a shard that was reconfigured by force, and of its children.
+	ForcedIndexMargin = 1 << 40
+
+	StateVersionMargin = 1 << 40
+	RevisionMargin     = 1 << 32
+	// NamespaceIDMargin exceeds the number of namespaces that a cluster can have.
+	NamespaceIDMargin = 1 << 13
+)
+
+// AdvanceToGeneration returns counter in generation, or unchanged if it has reached that generation.
+func AdvanceToGeneration(counter, margin, generation uint64) uint64 {
+	return max(counter, generation*margin+counter%margin)
+}
+
+// GetGeneration returns 0 for a nil state.
+func (x *ClusterState) GetGeneration() uint64 {
+	return x.GetVersion() / StateVersionMargin
+}

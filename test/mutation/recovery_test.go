@@ -1,0 +1,91 @@
+package mutation
+
+import (
+	"bytes"
+	"os/exec"
+	"testing"
+)
+
+const (
+	generationPath   = "internal/storage/replica/generation.go"
+	planRecoveryPath = "internal/controller/plan_recovery.go"
+	retirementPath   = "internal/controller/retirement.go"
+	surveyPath       = "internal/controller/survey.go"
+)
+
+// recoveryMutation turns off one rule for retiring nodes or for trust-survivors. The test in internal/sim must
+// then fail with expectedText.
+type recoveryMutation struct {
+	name, testName, expectedText string
+	substitutions                []substitution
+}
+
+var recoveryMutations = []recoveryMutation{
+	{"retire_at_join", "TestStartOnEmptyDirectoriesDiscardsNoDisk", "under-replicated", []substitution{{
+		"internal/controller/membership.go", "\tstate.Nodes = append(state.Nodes, &wire.Node{",
+		"for _, node := range state.Nodes { if node.Address == joiner.Address { node.State = wire.NodeState_NODE_STATE_RETIRED } }; state.Nodes = append(state.Nodes, &wire.Node{",
+	}}},
+	{"retire_replaced_voter", "TestStartOnEmptyDirectoriesDiscardsNoDisk", "under-replicated", []substitution{{
+		retirementPath, "v.hasCurrentDescriptors() && !slices.ContainsFunc(v.shards, isRequiredBy)", "isRequiredBy != nil",
+	}}},
+	{"retire_removed_voter", "TestDiskIsKeptUntilItsDemotionCommits", "after timeout", []substitution{{
+		"internal/controller/membership.go", "if mayBeVoter {", "if false && mayBeVoter {",
+	}}},
+	{"give_replicas_to_displacing_node", "TestStartOnEmptyDirectoriesDiscardsNoDisk", "while a shard needs its previous disk", []substitution{{
+		retirementPath, "displacesRequiredVoter = true", "displacesRequiredVoter = false",
+	}}},
+	{"keep_term", "TestSurvivingQuorumReusesNoTermOrVersion", "reused term", []substitution{{
+		"internal/storage/replica/recovery.go", "r.raiseTerm(request.Generation)", "",
+	}}},
+	{"keep_key_version", "TestSeededDisasters", "reused version", []substitution{{
+		generationPath, "max(r.GetState().LastVersion+keyVersionMargin, timeMs*uint64(time.Millisecond))", "r.GetState().LastVersion + 0*uint64(time.Millisecond)",
+	}}},
+	{"write_before_generation", "TestSurvivingQuorumReusesNoTermOrVersion", "reused version", []substitution{{
+		"internal/storage/replica/ready.go", "r.enterGeneration()", "",
+	}}},
+	{"take_key_version_without_clock", "TestSecondRecoveryFromOlderDiskReusesNoVersion", "reused version", []substitution{{
+		generationPath, "timeMs*uint64(time.Millisecond)", "uint64(time.Millisecond)",
+	}}},
+	{"listen_to_retired_node", "TestSurvivorsIgnoreRetiredNodeThatKeepsRunning", "the retired node takes part", []substitution{{
+		"internal/storage/peer/set.go", "retiredIDs[node.Id] = true", "",
+	}}},
+	{"prove_copy_of_other_generation", "TestGatewayCopyOfHotPartitionEndsWithItsGeneration", "stale read", []substitution{{
+		evidencePath, "first.Term/ForcedTermMargin != data.Term/ForcedTermMargin || second.Term/ForcedTermMargin != data.Term/ForcedTermMargin", "false",
+	}}},
+	{"trust_quorum_behind_learner", "TestQuorumBehindLiveLearnerIsReconfiguredByForce", "after timeout", []substitution{{
+		planRecoveryPath, "if s.isAvailable() || len(", "if true || len(",
+	}}},
+	{"keep_namespace_ids", "TestLostStateIsSuperseded", "reused ID", []substitution{{
+		"internal/topology/generation.go", "wire.NamespaceIDMargin, generation", "wire.NamespaceIDMargin, 0",
+	}}},
+	{"drop_uncached_configuration", "TestCommittedConfigurationOutlastsGeneration", "lost change", []substitution{{
+		"internal/topology/generation.go", "case cached.Version%wire.StateVersionMargin >= stored.Version%wire.StateVersionMargin:", "case true:",
+	}}},
+	{"ignore_nodes_of_gateway", "TestTrustSurvivorsFindsCurrentVoterThroughGateway", "wrong survivor", []substitution{{
+		surveyPath, "ListLiveAddresses(answer.status), answer.listGatewayAddresses())", "ListLiveAddresses(answer.status))",
+	}}},
+	{"keep_lost_nodes_in_gateways", "TestGatewayThatReachedSurvivorUsesNoSecondGroup", "second group", []substitution{{
+		"internal/gateway/view.go", "if !node.IsRetired() {", "if true {",
+	}}},
+	{"recover_some_shards", "TestTrustSurvivorsChangesNothingUnlessEveryShardHasPlan", "partial change", []substitution{{
+		planRecoveryPath, "if len(orphanedShardIDs) > 0 {", "if len(p.planned) == 0 && len(orphanedShardIDs) > 0 {",
+	}}},
+	{"choose_outdated_target", "TestTrustSurvivorsChoosesNoOutdatedNode", "wrong target", []substitution{{
+		planRecoveryPath, " && !n.needsUpgrade", "",
+	}}},
+}
+
+func TestRecoveryTestsDetectMutations(t *testing.T) {
+	for _, planted := range recoveryMutations {
+		t.Run(planted.name, func(t *testing.T) {
+			if applySubstitutions(t, planted.substitutions); !*runFlag {
+				return
+			}
+			t.Parallel()
+			command := exec.CommandContext(t.Context(), buildTests(t, "./internal/sim", planted.substitutions), "-test.run=^"+planted.testName+"$")
+			if output, err := command.CombinedOutput(); err == nil || !bytes.Contains(output, []byte(planted.expectedText)) {
+				t.Errorf("test=%s did not report text=%q: error=%v, output=%.400s", planted.testName, planted.expectedText, err, output)
+			}
+		})
+	}
+}
