@@ -34,9 +34,9 @@ type ReadSet struct {
 	rowWriter
 	partitionKey []byte
 	execute      func(*wire.Operation) *wire.Result
-	// timeMs is the storage node's clock at the first fetch, or 0 before it.
-	timeMs     uint64
-	fetchCount int
+	// timeMs is the clock of a Draft: the storage node's at the first fetch, or 0 before it. fetchTimeMs is the latest of any fetch.
+	timeMs, fetchTimeMs uint64
+	fetchCount          int
 	// reads is keyed by encoded command. A value without a Reply is in missing.
 	reads   map[string]*fetchedRead
 	missing []*fetchedRead
@@ -55,6 +55,12 @@ func (s *ReadSet) IsAtomic() bool {
 	return s.fetchCount <= 1
 }
 
+// GetFetchTimeMs returns a time at which all cached rows had been written.
+func (s *ReadSet) GetFetchTimeMs() uint64 { return s.fetchTimeMs }
+
+// SetTimeMs sets the clock of the next Draft.
+func (s *ReadSet) SetTimeMs(timeMs uint64) { s.timeMs = timeMs }
+
 // cutBulk splits off the bulk string at the start of replies. reply is nil if there is none.
 func cutBulk(replies []byte) (reply, content, rest []byte) {
 	line, body, _ := bytes.Cut(replies, []byte("\r\n"))
@@ -70,9 +76,9 @@ func cutBulk(replies []byte) (reply, content, rest []byte) {
 func (s *ReadSet) storeReplies(reads []Condition, replies []byte) bool {
 	s.fetchCount, s.fetchedBytes = s.fetchCount+1, s.fetchedBytes+len(replies)
 	_, content, replies := cutBulk(replies)
-	if s.timeMs == 0 {
-		timeMs, _ := binary.Uvarint(content)
-		s.timeMs = max(timeMs, 1)
+	timeMs, _ := binary.Uvarint(content)
+	if s.fetchTimeMs = max(s.fetchTimeMs, timeMs, 1); s.timeMs == 0 {
+		s.timeMs = s.fetchTimeMs
 	}
 	for _, read := range reads {
 		read.Reply, content, replies = cutBulk(replies)

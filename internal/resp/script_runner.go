@@ -24,8 +24,27 @@ type resultError struct{ result *wire.Result }
 
 func (e resultError) Error() string { return e.result.GetDetail().GetMessage() }
 
-// draftCommit runs the first jobCount jobs on the cached rows. A later job that fails, is slow or is large is left for the next batch.
+// draftCommit returns a commit of the first jobCount jobs whose clock is neither before a row that they have read nor in the future.
+//
+// A row from a later fetch than the first can be newer than the clock, so the jobs run again with the time of the last fetch. If the
+// time selects their rows, they fetch again. Further runs therefore lead by twice what the previous one took, and wait for that time.
 func (b *scriptBatch) draftCommit() (commit *rediscmd.Commit, jobCount int, failure *wire.Result) {
+	commit, jobCount, failure = b.runJobs(len(b.jobs))
+	for leadMs := uint64(0); failure == nil && commit.TimeMs != 0; {
+		startMs := b.reads.GetFetchTimeMs()
+		if commit.TimeMs >= startMs {
+			time.Sleep(min(time.Duration(commit.TimeMs-startMs)*time.Millisecond, time.Until(b.jobs[0].deadline)))
+			break
+		}
+		b.reads.SetTimeMs(startMs + leadMs)
+		commit, jobCount, failure = b.runJobs(jobCount)
+		leadMs = 2 * (b.reads.GetFetchTimeMs() - startMs)
+	}
+	return commit, jobCount, failure
+}
+
+// runJobs runs the first jobCount jobs on the cached rows. A later job that fails, is slow or is large is left for the next batch.
+func (b *scriptBatch) runJobs(maxJobCount int) (commit *rediscmd.Commit, jobCount int, failure *wire.Result) {
 	if b.charge.Release(); !b.charge.TryAdd(batchOverheadBytes) {
 		return nil, 0, replyMemoryRefusal
 	}
@@ -36,7 +55,7 @@ func (b *scriptBatch) draftCommit() (commit *rediscmd.Commit, jobCount int, fail
 	if commit, jobCount = runner.draft.BuildCommit(), 1; err != nil {
 		return commit, jobCount, convertInterruption(commit, err)
 	}
-	for runner.deadline = time.Now().Add(maxBatchDuration); jobCount < len(b.jobs) && runner.checkDeadline() == nil; jobCount++ {
+	for runner.deadline = time.Now().Add(maxBatchDuration); jobCount < maxJobCount && runner.checkDeadline() == nil; jobCount++ {
 		runner.timeLimit = time.Until(runner.deadline)
 		reply, err := runner.runJob(b.jobs[jobCount])
 		extended := runner.draft.BuildCommit()
@@ -65,7 +84,7 @@ func convertInterruption(commit *rediscmd.Commit, err error) *wire.Result {
 	case isResult && failed.result.Code != wire.CodeTooLarge:
 		return failed.result
 	}
-	commit.Commands, commit.Flags, commit.Replies = nil, 0, encodeError("%s the script was not applied: %v", prefix, err)
+	commit.Commands, commit.Flags, commit.TimeMs, commit.Replies = nil, 0, 0, encodeError("%s the script was not applied: %v", prefix, err)
 	return nil
 }
 
