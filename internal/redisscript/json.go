@@ -18,7 +18,13 @@ const (
 	safeSparseLength, sparseRatio = 10, 2
 )
 
-var jsonNull = &lua.LUserData{Metatable: lua.LNil}
+// A nullPointer is lua-cjson's null.
+type nullPointer struct{}
+
+func (nullPointer) String() string       { return "userdata: (nil)" }
+func (nullPointer) Type() lua.LValueType { return lua.LTUserData }
+
+var jsonNull lua.LValue = nullPointer{}
 
 var jsonLibrary = newLibrary(map[string]builtin{"encode": runJSONEncode, "decode": runJSONDecode}).addConstant("null", jsonNull)
 
