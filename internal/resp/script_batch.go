@@ -2,7 +2,6 @@ package resp
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"fmt"
 	"slices"
 	"time"
@@ -120,18 +119,10 @@ func (b *scriptBatch) commitJobs() *wire.Result {
 		fmt.Sprintf("the keys that the script reads changed during each of %d attempts", maxScriptAttempts)))
 }
 
-// computeRequestDigest identifies the commands of a transaction or a script.
-func computeRequestDigest(isTransaction bool, commands []byte) []byte {
-	digest := sha256.New()
-	_, _ = fmt.Fprint(digest, isTransaction)
-	digest.Write(commands)
-	return digest.Sum(nil)
-}
-
 // buildOperation completes commit. Unless isWrite is set, the operation only validates its conditions.
 func (b *scriptBatch) buildOperation(commit *rediscmd.Commit, isWrite bool, jobCount int) *wire.Operation {
 	first, operation := b.jobs[0], &wire.Operation{Type: wire.OpRedisRead, PartitionKey: b.partitionKey}
-	commit.RequestDigest, commit.Conditions = computeRequestDigest(first.isTransaction, first.commands), slices.Concat(first.watches, commit.Conditions)
+	commit.RequestDigest, commit.Conditions = rediscmd.ComputeRequestDigest(first.isTransaction, first.commands), slices.Concat(first.watches, commit.Conditions)
 	if isWrite {
 		commit.Flags |= wire.RedisWrites
 		operation.Type, operation.RequestId, b.sentCount = wire.OpRedisWrite, b.requestID, max(b.sentCount, jobCount)

@@ -99,7 +99,7 @@ func (s *session) executeTransaction(requestID []byte) {
 	case watches != nil:
 		// Only the log can validate a watch, so even a transaction of reads is a write.
 		commit := rediscmd.Commit{
-			RequestDigest: computeRequestDigest(true, ended.commands), Conditions: watches, Commands: ended.commands, Flags: ended.flags | wire.RedisWrites,
+			RequestDigest: rediscmd.ComputeRequestDigest(true, ended.commands), Conditions: watches, Commands: ended.commands, Flags: ended.flags | wire.RedisWrites,
 		}
 		s.pending = append(s.pending, call{partitionKey: ended.partitionKey, commands: commit.AppendCommands(nil), flags: commit.GetFlags(), requestID: requestID})
 	case ended.partitionKey == nil:
