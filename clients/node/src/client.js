@@ -12,15 +12,36 @@ const REPLY_MARGIN_MS = 250;
 /** Replies are in order, so a stage shares a connection only when this many are in use. */
 const MAX_CONNECTION_COUNT = 64;
 
-/** @typedef {Pick<import("ioredis").RedisOptions, "password" | "tls" | "connectTimeout">} ClientOptions */
+/** @typedef {Omit<import("ioredis").RedisOptions, "keyPrefix">} ClientOptions */
+
+/** The package depends on these, whatever the URL and the caller's options say. Without stringNumbers, ioredis rounds large integers. */
+const FIXED_OPTIONS = /** @type {const} */ ({
+  protocol: 2,
+  retryStrategy: null,
+  enableReadyCheck: false,
+  disableClientInfo: true,
+  lazyConnect: false,
+  stringNumbers: true,
+});
+
+/**
+ * Converts the integers of a reply, which are its only strings, to a number or else to a bigint.
+ * @param {unknown} reply
+ * @returns {unknown}
+ */
+function convertIntegers(reply) {
+  if (Array.isArray(reply)) return reply.map(convertIntegers);
+  if (typeof reply !== "string") return reply;
+  return Number.isSafeInteger(Number(reply)) ? Number(reply) : BigInt(reply);
+}
 
 /** One socket. ioredis must not reconnect it, because it would send commands again without their action. */
 class Connection {
   stageCount = 0;
 
-  /** @param {string} url @param {ClientOptions} options */
-  constructor(url, options) {
-    this.redis = new Redis(url, { ...options, protocol: 2, retryStrategy: null, enableReadyCheck: false, disableClientInfo: true });
+  /** @param {ClientOptions} options */
+  constructor(options) {
+    this.redis = new Redis({ ...options, ...FIXED_OPTIONS });
     /** @type {Promise<Error | undefined>} */
     this.connectError = new Promise((resolve) => {
       this.redis.once("ready", () => resolve(undefined));
@@ -41,6 +62,8 @@ class Connection {
       const prepared = commands.map(([name, ...commandArguments], index) => {
         const command = new Command(name, commandArguments);
         command.resolve = command.reject = (reply) => {
+          // With commandTimeout, ioredis also rejects a command that has its reply, and resolves one that has timed out.
+          if (index in replies) return;
           replies[index] = reply;
           if (--missingCount === 0) resolve(replies);
         };
@@ -55,15 +78,15 @@ class Connection {
 
 /** A client for the kvgate sidecar. Routing, batching and retries happen in the sidecar. */
 export class Client {
-  #url;
   #options;
   /** @type {Set<Connection>} */
   #connections = new Set();
 
   /** @param {string} [url] @param {ClientOptions} [options] */
   constructor(url = "redis://127.0.0.1:6379", options = {}) {
-    this.#url = url;
-    this.#options = options;
+    const parsed = new Redis(url, { ...options, lazyConnect: true }).options;
+    if (parsed.keyPrefix) throw new TypeError(`keyPrefix=${parsed.keyPrefix} is not supported; use a namespace, or put the prefix in the keys`);
+    this.#options = parsed;
   }
 
   /**
@@ -110,7 +133,7 @@ export class Client {
       }
       const commands = [action.buildCommand(), ...requests.flatMap((request) => request.commands)];
       const outcome = await Promise.race([connection.fetchReplies(commands), timeoutError]);
-      const replies = outcome instanceof Error ? commands.map(() => outcome) : outcome;
+      const replies = outcome instanceof Error ? commands.map(() => outcome) : this.#options.stringNumbers ? outcome : outcome.map(convertIntegers);
       // If KVGATE.ACTION has failed, so has every command after it.
       let start = 1;
       for (const request of requests) {
@@ -131,7 +154,7 @@ export class Client {
       else if (!selected || connection.stageCount < selected.stageCount) selected = connection;
     }
     if (!selected || this.#connections.size < MAX_CONNECTION_COUNT) {
-      selected = new Connection(this.#url, this.#options);
+      selected = new Connection(this.#options);
       this.#connections.add(selected);
     }
     return selected;

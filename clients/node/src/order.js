@@ -26,9 +26,9 @@ function listKeys(command) {
     case "MGET":
     case "EXISTS":
     case "TOUCH":
-      return command.slice(1).flat();
+      return command.slice(1);
     default:
-      return command.slice(1, 2).flat();
+      return command.slice(1, 2);
   }
 }
 

@@ -1,3 +1,4 @@
+import { Buffer, isUtf8 } from "node:buffer";
 import { inspect } from "node:util";
 
 import { v7 as createUuidV7 } from "uuid";
@@ -102,24 +103,34 @@ export class Request {
   }
 }
 
+/** @param {Buffer} reply */
+function decodeString(reply) {
+  if (!isUtf8(reply)) throw new TypeError(`value=${inspect(reply)} is not UTF-8; read() returns it as a Buffer`);
+  return reply.toString();
+}
+
 /** @param {Buffer | null} reply */
-const decodeText = (reply) => reply?.toString() ?? null;
+const decodeText = (reply) => reply && decodeString(reply);
+
+/** @param {unknown} reply */
+const decodeBoolean = (reply) => reply !== null && String(reply) !== "0";
 
 /**
  * Throws the error of a write that has run and failed.
  * @param {any[]} reply
  */
 function decodeOutcome(reply) {
-  const replies = reply[reply.findIndex((element) => String(element) === "replies") + 1];
+  const getField = (/** @type {string} */ name) => reply[reply.findIndex((element) => String(element) === name) + 1];
+  const replies = getField("replies");
   if (replies.length === 1 && replies[0] instanceof Error) throw convertError(replies[0]);
-  return decodeMap(reply).get("outcome") === "applied";
+  return String(getField("outcome")) === "applied";
 }
 
 /** @param {Buffer[]} reply */
 function decodeMap(reply) {
   /** @type {Map<string, string>} */
   const fields = new Map();
-  for (let index = 0; index < reply.length; index += 2) fields.set(String(reply[index]), String(reply[index + 1]));
+  for (let index = 0; index < reply.length; index += 2) fields.set(decodeString(reply[index]), decodeString(reply[index + 1]));
   return fields;
 }
 
@@ -140,13 +151,29 @@ function checkOptions(methodName, options, optionNames) {
   return options;
 }
 
+/**
+ * Rejects what ioredis would send as an empty string, as "[object Object]" or as several arguments.
+ * @param {Command} command
+ */
+function checkArguments(command) {
+  for (const argument of command) {
+    if (argument === undefined || (typeof argument === "object" && !Buffer.isBuffer(argument))) {
+      throw new TypeError(`${command[0]}: argument=${inspect(argument)}, expected a string, a Buffer or a number`);
+    }
+  }
+  return command;
+}
+
+/** @param {Command} command */
+const flattenCommand = (command) => /** @type {Command} */ (command.flat());
+
 /** Redis commands with typed results. Values are decoded as UTF-8, except by read and write, and times are in seconds. */
 export class Commands {
   #addCall;
 
   /** @param {<T>(command: Command, convert: (reply: any) => T, isWrite: boolean) => Call<T>} addCall */
   constructor(addCall) {
-    this.#addCall = addCall;
+    this.#addCall = /** @type {typeof addCall} */ ((command, convert, isWrite) => addCall(checkArguments(command), convert, isWrite));
   }
 
   /**
@@ -155,7 +182,7 @@ export class Commands {
    * @returns {Call<unknown>}
    */
   read(...command) {
-    return this.#addCall(command, (reply) => reply, false);
+    return this.#addCall(flattenCommand(command), (reply) => reply, false);
   }
 
   /**
@@ -164,7 +191,7 @@ export class Commands {
    * @returns {Call<unknown>}
    */
   write(...command) {
-    return this.#addCall(command, (reply) => reply, true);
+    return this.#addCall(flattenCommand(command), (reply) => reply, true);
   }
 
   /** @param {Key} key */
@@ -175,12 +202,12 @@ export class Commands {
   /** @param {Key} key @param {Argument} value @param {{ex?: number, nx?: boolean}} [options] */
   set(key, value, options = {}) {
     const { ex, nx } = checkOptions("set", options, ["ex", "nx"]);
-    return this.#addCall(["SET", key, value, ...(ex === undefined ? [] : ["EX", ex]), ...(nx ? ["NX"] : [])], Boolean, true);
+    return this.#addCall(["SET", key, value, ...(ex === undefined ? [] : ["EX", ex]), ...(nx ? ["NX"] : [])], decodeBoolean, true);
   }
 
   /** @param {Key} key */
   del(key) {
-    return this.#addCall(["DEL", key], Boolean, true);
+    return this.#addCall(["DEL", key], decodeBoolean, true);
   }
 
   /** @param {Key} key */
@@ -191,7 +218,7 @@ export class Commands {
   /** @param {Key} key @param {number} seconds @param {{nx?: boolean}} [options] */
   expire(key, seconds, options = {}) {
     const { nx } = checkOptions("expire", options, ["nx"]);
-    return this.#addCall(["EXPIRE", key, seconds, ...(nx ? ["NX"] : [])], Boolean, true);
+    return this.#addCall(["EXPIRE", key, seconds, ...(nx ? ["NX"] : [])], decodeBoolean, true);
   }
 
   /** @param {Key} key @param {Key} field */
@@ -212,7 +239,7 @@ export class Commands {
 
   /** @param {Key} key @param {Key[]} fields */
   hdel(key, ...fields) {
-    return this.#addCall(["HDEL", key, ...fields], decodeInteger, true);
+    return this.#addCall(["HDEL", key, ...fields.flat()], decodeInteger, true);
   }
 
   /** @param {Key} key @param {Key} field */
@@ -222,24 +249,24 @@ export class Commands {
 
   /** @param {Key} key @param {Argument[]} values */
   rpush(key, ...values) {
-    return this.#addCall(["RPUSH", key, ...values], decodeInteger, true);
+    return this.#addCall(["RPUSH", key, ...values.flat()], decodeInteger, true);
   }
 
   /** @param {Key} key @param {number} start @param {number} stop */
   lrange(key, start, stop) {
-    return this.#addCall(["LRANGE", key, start, stop], (/** @type {Buffer[]} */ reply) => reply.map(String), false);
+    return this.#addCall(["LRANGE", key, start, stop], (/** @type {Buffer[]} */ reply) => reply.map(decodeString), false);
   }
 
   /** @param {Key} key @param {number} start @param {number} stop */
   ltrim(key, start, stop) {
-    return this.#addCall(["LTRIM", key, start, stop], Boolean, true);
+    return this.#addCall(["LTRIM", key, start, stop], decodeBoolean, true);
   }
 }
 
-/** @param {number} reply */
+/** @param {number | bigint | string} reply */
 function decodeInteger(reply) {
-  if (!Number.isSafeInteger(reply)) throw new RangeError(`the command was applied, but result=${reply} is not a safe integer`);
-  return reply;
+  if (!Number.isSafeInteger(Number(reply))) throw new RangeError(`the command was applied, but result=${reply} is not a safe integer`);
+  return Number(reply);
 }
 
 /** @type {(stage: Stage) => Request[]} */

@@ -228,3 +228,50 @@ test("an unsent write is refused", async (context) => {
   await once(stopped.server.close(), "close");
   await assert.rejects(stopped.client.run(stage), kvgate.UnavailableError);
 });
+
+test("commandTimeout acknowledges no write that lacks a reply", async (context) => {
+  // The mock answers KVGATE.ACTION alone.
+  const server = createServer((socket) => socket.once("data", () => socket.write("+OK\r\n")));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const timedClient = new kvgate.Client(`redis://127.0.0.1:${server.address().port}`, { commandTimeout: 200 });
+  context.after(() => {
+    timedClient.close();
+    server.close();
+  });
+  const stage = new kvgate.Stage();
+  stage.set("key", "value");
+  await assert.rejects(timedClient.run(stage), kvgate.OutcomeUnknownError);
+});
+
+test("keyPrefix is rejected", () => {
+  assert.throws(() => new kvgate.Client(env.KVGATE_URL, { keyPrefix: "a:" }), /^TypeError: keyPrefix=a:/);
+  assert.throws(() => new kvgate.Client(`${env.KVGATE_URL}?keyPrefix=a:`), /^TypeError: keyPrefix=a:/);
+});
+
+test("integers are exact, with and without stringNumbers", async (context) => {
+  for (const stringNumbers of [false, true]) {
+    const [configured, stage] = [new kvgate.Client(env.KVGATE_URL, { stringNumbers }), new kvgate.Stage()];
+    context.after(() => configured.close());
+    const calls = [stage.del(randomUUID()), stage.incrby(randomUUID(), 2), stage.write("INCRBY", randomUUID(), "1234567890123456789")];
+    await configured.run(stage);
+    assert.deepEqual(calls.map((call) => call.getResult()), [false, 2, stringNumbers ? "1234567890123456789" : 1234567890123456789n]);
+  }
+});
+
+test("an argument that is no string, Buffer or number is rejected", () => {
+  const stage = new kvgate.Stage();
+  for (const value of [undefined, null, {}, [1, 2, 3], Uint8Array.of(1)]) {
+    assert.throws(() => stage.set("key", value), /^TypeError: SET: argument=/);
+    assert.throws(() => stage.addTransaction().hset("key", { field: value }), /^TypeError: HSET: argument=/);
+  }
+});
+
+test("a value that is not UTF-8 is not altered", async () => {
+  const [stage, text, fields, items, value] = [new kvgate.Stage(), randomUUID(), randomUUID(), randomUUID(), Buffer.of(255)];
+  stage.set(text, value);
+  stage.hset(fields, { field: value });
+  stage.rpush(items, value);
+  const calls = [stage.get(text), stage.hget(fields, "field"), stage.hgetall(fields), stage.lrange(items, 0, -1)];
+  await client.run(stage);
+  for (const call of calls) assert.throws(() => call.getResult(), /is not UTF-8/);
+});

@@ -11,4 +11,4 @@ export class Client {
     close(): void;
     #private;
 }
-export type ClientOptions = Pick<import("ioredis").RedisOptions, "password" | "tls" | "connectTimeout">;
+export type ClientOptions = Omit<import("ioredis").RedisOptions, "keyPrefix">;

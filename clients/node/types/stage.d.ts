@@ -114,3 +114,4 @@ export type Key = string | Buffer;
 export type Argument = string | Buffer | number;
 export type Command = [string, ...Argument[]];
 import { KvgateError } from "./errors.js";
+import { Buffer } from "node:buffer";

@@ -1,7 +1,8 @@
 """Clients that run each stage on a pooled connection of its own."""
 
 import asyncio
-from typing import Any, Self
+from collections.abc import Iterable
+from typing import Any, Self, cast
 
 import hiredis
 import redis
@@ -16,22 +17,58 @@ from ._stage import Command, Request, Stage
 DEFAULT_URL = "redis://127.0.0.1:6379"
 # The sidecar answers at the deadline. Its reply may take this many more seconds to arrive.
 _REPLY_MARGIN = 0.25
-_CONNECTION_ERRORS = (redis.ConnectionError, redis.TimeoutError, redis.InvalidResponse, OSError)
+# A ResponseError is raised only by the handshake, such as for SELECT.
+_CONNECTION_ERRORS = (redis.ConnectionError, redis.TimeoutError, redis.InvalidResponse, redis.ResponseError, OSError)
 # By default each connection parses redis-py's metadata and sends CLIENT SETINFO, and a burst opens hundreds.
 _DEFAULT_OPTIONS: dict[str, Any] = {"driver_info": DriverInfo(name="", lib_version="")}
 
 
-def _encode_commands(commands: list[Command]) -> list[bytes]:
-    # The encoder of redis.asyncio is written in Python, and takes a third of a stage's CPU time.
-    # The type stub of pack_command declares a tuple of one element, but the function accepts any length.
-    return [b"".join(map(hiredis.pack_command, commands))]  # type: ignore[arg-type]
+class _Codec:
+    """Applies the pool's encoding options to each call, so that a value which cannot be decoded fails only its own."""
+
+    def __init__(self, pool: Any) -> None:
+        self._encoder = pool.get_encoder()
+        self._is_utf8 = (self._encoder.encoding, self._encoder.encoding_errors) == ("utf-8", "strict")
+        self.decode_reply = self._decode_strings if self._encoder.decode_responses else None
+        pool.connection_kwargs["decode_responses"] = False
+
+    def encode_commands(self, commands: Iterable[Command]) -> list[bytes]:
+        if not self._is_utf8:
+            commands = (tuple(map(self._encoder.encode, command)) for command in commands)
+        # The encoder of redis.asyncio is written in Python, and takes a third of a stage's CPU time.
+        # The type stub of pack_command declares a tuple of one element, but the function accepts any length.
+        return [b"".join(map(hiredis.pack_command, commands))]  # type: ignore[arg-type]
+
+    def _decode_strings(self, reply: object) -> object:
+        if isinstance(reply, list):
+            return list(map(self._decode_strings, reply))
+        if isinstance(reply, dict):
+            return {self._decode_strings(key): self._decode_strings(value) for key, value in reply.items()}
+        return self._encoder.decode(reply)
+
+
+class _ActionTimeouts:
+    """Makes a blocking connection's timeouts end with the current action."""
+
+    @property
+    def socket_timeout(self) -> float:
+        return _limit_timeout(cast("Any", super()).socket_timeout)
+
+    @property
+    def socket_connect_timeout(self) -> float:
+        return _limit_timeout(cast("Any", super()).socket_connect_timeout)
+
+
+def _limit_timeout(timeout: float | None) -> float:
+    limit = get_action().get_remaining_seconds() + _REPLY_MARGIN
+    return limit if timeout is None else min(timeout, limit)
 
 
 class _Attempt:
     """One round trip to the sidecar."""
 
-    def __init__(self, action: Action, requests: list[Request]) -> None:
-        self._action, self._requests = action, requests
+    def __init__(self, action: Action, requests: list[Request], codec: _Codec) -> None:
+        self._action, self._requests, self._codec = action, requests, codec
 
     def get_timeout(self) -> float:
         return self._action.get_remaining_seconds() + _REPLY_MARGIN
@@ -49,7 +86,7 @@ class _Attempt:
         start = 1
         for request in self._requests:
             end = start + len(request.commands)
-            request.record_replies(replies[start:end])
+            request.record_replies(replies[start:end], self._codec.decode_reply)
             start = end
 
     def record_interruption(self, cause: BaseException) -> None:
@@ -69,15 +106,16 @@ class Client:
     """A thread-safe client. `options` are those of redis.ConnectionPool, such as password and ssl_ca_certs."""
 
     def __init__(self, url: str = DEFAULT_URL, **options: Any) -> None:
-        # The action's deadline bounds only the wait for a reply. socket_timeout bounds connecting and sending.
         options = {**_DEFAULT_OPTIONS, "socket_timeout": DEFAULT_TIMEOUT, **options}
         self._pool: Any = redis.ConnectionPool.from_url(url, **options)
+        self._pool.connection_class = type("Connection", (_ActionTimeouts, self._pool.connection_class), {})
+        self._codec = _Codec(self._pool)
 
     def run(self, stage: Stage) -> None:
         """Run `stage` in the current action. If a call fails, raise its KvgateError; the others may have applied."""
         action = get_action()
         for requests in iterate_rounds(stage._requests):
-            attempt = _Attempt(action, requests)
+            attempt = _Attempt(action, requests, self._codec)
             try:
                 attempt.check_deadline()
                 attempt.record_replies(self._fetch_replies(attempt))
@@ -90,7 +128,8 @@ class Client:
         replies: list[object] = []
         try:
             commands = attempt.build_commands()
-            connection.send_packed_command(_encode_commands(commands))
+            connection.update_current_socket_timeout(connection.socket_timeout)
+            connection.send_packed_command(self._codec.encode_commands(commands))
             for _ in commands:
                 if not connection.can_read(attempt.get_timeout()):
                     raise TimeoutError
@@ -121,12 +160,13 @@ class AsyncClient:
 
     def __init__(self, url: str = DEFAULT_URL, **options: Any) -> None:
         self._pool: Any = redis.asyncio.ConnectionPool.from_url(url, **{**_DEFAULT_OPTIONS, **options})
+        self._codec = _Codec(self._pool)
 
     async def run(self, stage: Stage) -> None:
         """Run `stage` in the current action. If a call fails, raise its KvgateError; the others may have applied."""
         action = get_action()
         for requests in iterate_rounds(stage._requests):
-            attempt = _Attempt(action, requests)
+            attempt = _Attempt(action, requests, self._codec)
             try:
                 attempt.check_deadline()
                 async with asyncio.timeout(attempt.get_timeout()):
@@ -140,7 +180,7 @@ class AsyncClient:
         replies: list[object] = []
         try:
             commands = attempt.build_commands()
-            await connection.send_packed_command(_encode_commands(commands))
+            await connection.send_packed_command(self._codec.encode_commands(commands))
             for _ in commands:
                 try:
                     replies.append(await connection.read_response())

@@ -14,6 +14,7 @@ T = TypeVar("T")
 Key = str | bytes
 Argument = str | bytes | int | float
 Command = tuple[Argument, ...]
+Decode = Callable[[object], object]
 
 # Only these codes are final for a request ID. Any other may come from an attempt that did not reach its record.
 _FINAL_CODES = frozenset({"FENCED", "IDCONFLICT", "IDEXPIRED", "RESULTEXPIRED", "WRONGTYPE"})
@@ -30,10 +31,11 @@ def create_request_id() -> str:
 class Call(Generic[T]):
     """One command of a stage."""
 
-    __slots__ = ("_convert", "_reply")
+    __slots__ = ("_convert", "_decode", "_reply")
 
     def __init__(self, convert: Callable[[Any], T]) -> None:
         self._convert = convert
+        self._decode: Decode | None = None
         self._reply: object = _NO_REPLY
 
     def result(self) -> T:
@@ -42,7 +44,7 @@ class Call(Generic[T]):
             raise RuntimeError("the call's stage has not run")
         if isinstance(self._reply, KvgateError):
             raise self._reply
-        return self._convert(self._reply)
+        return self._convert(self._decode(self._reply) if self._decode else self._reply)
 
 
 class Request:
@@ -64,13 +66,16 @@ class Request:
         self.request_id, self.is_write = request_id, True
         self.commands[-1] = (b"KVGATE.ONCE", request_id, b"EXEC")
 
-    def record_replies(self, replies: Sequence[Any]) -> None:
-        """Take one reply for each of `commands`."""
+    def record_replies(self, replies: Sequence[Any], decode: Decode | None) -> None:
+        """Take one reply for each of `commands`. `decode` is for the results that have user data."""
         for reply in replies:
             if isinstance(reply, Exception):
                 self.record_failure(convert_error(reply))
                 return
         self.has_run, self.is_applied, self.failure = True, self.request_id is not None, None
+        if decode and self.commands[0][0] != b"KVGATE.RESOLVE":
+            for call in self.calls:
+                call._decode = decode
         if len(self.commands) == 1:
             self.calls[0]._reply = replies[0]
             return

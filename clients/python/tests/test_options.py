@@ -1,0 +1,53 @@
+"""Tests of the options that go to redis-py, against the sidecar at KVGATE_URL."""
+
+import os
+import socket
+import time
+import unittest
+import uuid
+
+import kvgate
+
+URL = os.environ["KVGATE_URL"]
+
+
+class OptionsTest(unittest.TestCase):
+    def test_decode_responses_affects_only_the_values_of_each_call(self):
+        for protocol in (2, 3):
+            text, binary, fields, request_id = (str(uuid.uuid4()) for _ in range(4))
+            stage = kvgate.Stage()
+            stage.set(text, "é")
+            stage.hset(fields, {"name": "é"})
+            stage.add_transaction(request_id).write("GETSET", binary, b"\xff")
+            undecodable = stage.get(binary)
+            calls = [stage.get(text), stage.hgetall(fields)]
+            calls += [stage.resolve(request_id, binary), stage.resolve(text, binary)]
+            with kvgate.Client(URL, decode_responses=True, protocol=protocol) as client:
+                client.run(stage)
+            self.assertEqual([call.result() for call in calls], ["é", {"name": "é"}, True, False])
+            self.assertRaises(UnicodeDecodeError, undecodable.result)
+
+    def test_encoding_applies_to_arguments(self):
+        stage, key = kvgate.Stage(), str(uuid.uuid4())
+        stage.set(key, "é")
+        value = stage.get(key)
+        with kvgate.Client(URL, decode_responses=True, encoding="latin-1") as client:
+            client.run(stage)
+        self.assertEqual(value.result(), "é")
+
+    def test_rejected_handshake_is_a_kvgate_error(self):
+        stage = kvgate.Stage()
+        stage.get("key")
+        with kvgate.Client(URL, db=1) as client:
+            self.assertRaises(kvgate.CommandError, client.run, stage)
+
+    def test_action_timeout_bounds_the_handshake_and_the_send(self):
+        for options, value in (({"password": "secret"}, b""), ({}, bytes(32 << 20))):
+            stage = kvgate.Stage()
+            stage.set("key", value)
+            # The kernel accepts the connection, and nothing reads it.
+            with socket.create_server(("127.0.0.1", 0)) as server, kvgate.start_action(timeout=0.1):
+                started_at, url = time.monotonic(), f"redis://127.0.0.1:{server.getsockname()[1]}"
+                with kvgate.Client(url, socket_timeout=30, **options) as client:
+                    self.assertRaises(kvgate.KvgateError, client.run, stage)
+                self.assertLess(time.monotonic() - started_at, 15)
