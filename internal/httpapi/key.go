@@ -2,18 +2,28 @@ package httpapi
 
 import (
 	"net/http"
+	"regexp"
 	"strings"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
+
+// entityTagListPattern is the value of If-None-Match in RFC 9110.
+var entityTagListPattern = regexp.MustCompile(`^(\*|([ \t,]*(W/)?"[^"]*")+[ \t,]*)$`)
 
 func (e *exchange) serveGet() *problem {
 	requiredVersion, problem := e.headers.parseIfMatch()
 	if problem != nil {
 		return problem
 	}
+	if cached := e.headers.ifNoneMatch; cached != "" && !entityTagListPattern.MatchString(cached) {
+		return newInvalidArgument(`header If-None-Match: %.100s, expected * or versions in quotes, such as "42"`, cached)
+	}
 	e.operation.Type = wire.OpGet
 	result, problem := e.executeOperation()
+	if problem != nil && problem.Code == wire.CodeNotFound.Name() && e.headers.ifMatch != "" {
+		return newProblem(http.StatusPreconditionFailed, wire.CodeConditionFailed.Name(), "If-Match: %s, but the key does not exist", e.headers.ifMatch)
+	}
 	if problem != nil {
 		return problem
 	}
