@@ -159,7 +159,7 @@ func (b *httpBackend) sendRequest(ctx context.Context, method, path string, fiel
 	switch body, err = io.ReadAll(response.Body); {
 	case err != nil:
 		return err
-	case response.StatusCode == http.StatusServiceUnavailable:
+	case response.StatusCode == http.StatusServiceUnavailable && bytes.Contains(bytes.ToLower(body), []byte("overloaded")):
 		return store.ErrNotAdmitted
 	case response.StatusCode != http.StatusOK:
 		return fmt.Errorf("status=%d: %s", response.StatusCode, body)

@@ -8,6 +8,7 @@ import (
 	"flag"
 	"log"
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -16,7 +17,11 @@ import (
 	"github.com/kiwave/kvgate/examples/chat/go/store"
 )
 
-const maxBodyBytes = 1 << 20
+// maxBodyBytes keeps the newest messages of a history within the 8 MiB of one Redis reply.
+const maxBodyBytes = 256 << 10
+
+// userPattern leaves out braces, which are a hash tag in a Redis key.
+var userPattern = regexp.MustCompile(`^[\w-]+$`)
 
 var (
 	seeds   = flag.String("kvgate", "127.0.0.1:7406", "gateway addresses, separated by commas")
@@ -44,8 +49,16 @@ func main() {
 func handleAction(pattern string, run func(ctx context.Context, user string, body map[string]string) (any, error)) {
 	http.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		var body map[string]string
-		if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxBodyBytes)).Decode(&body); err != nil || len(body) == 0 {
-			http.Error(writer, "expected a JSON object of strings", http.StatusBadRequest)
+		err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxBodyBytes)).Decode(&body)
+		switch _, hasEmptyName := body[""]; {
+		case !userPattern.MatchString(request.PathValue("user")):
+			http.NotFound(writer, request)
+			return
+		case errors.As(err, new(*http.MaxBytesError)):
+			http.Error(writer, "expected a body of at most "+strconv.Itoa(maxBodyBytes)+" bytes", http.StatusRequestEntityTooLarge)
+			return
+		case err != nil || len(body) == 0 || hasEmptyName:
+			http.Error(writer, "expected a JSON object of strings, with no empty name", http.StatusBadRequest)
 			return
 		}
 		ctx, cancel := context.WithTimeout(client.WithAction(request.Context()), time.Duration(*timeout*float64(time.Second)))

@@ -4,7 +4,7 @@ import { createServer } from "node:http";
 import { json } from "node:stream/consumers";
 import { parseArgs } from "node:util";
 
-import { Client, OverloadedError, runAction, Stage } from "kvgate";
+import { Client, RefusedError, runAction, Stage } from "kvgate";
 
 const PLUGIN_COUNT = 10;
 const SETTINGS_PER_PLUGIN = 27;
@@ -12,7 +12,8 @@ const FLAGS_PER_PLUGIN = 3;
 const HISTORY_LENGTH = 20;
 const MAX_MESSAGES_PER_MINUTE = 600;
 const SESSION_SECONDS = 30 * 60;
-const MAX_BODY_BYTES = 1 << 20;
+/** Keeps the newest messages of a history within the 8 MiB of one reply. */
+const MAX_BODY_BYTES = 256 << 10;
 
 const { values: options } = parseArgs({
   options: {
@@ -25,11 +26,22 @@ const db = new Client(options.kvgate);
 
 /** @typedef {(user: string, body: Record<string, string>) => Promise<[status: number, body: unknown]>} Endpoint */
 
+class NotAdmittedError extends Error {}
+
+/** @param {Stage} stage */
+async function runFirstStage(stage) {
+  try {
+    await db.run(stage);
+  } catch (error) {
+    throw error instanceof RefusedError ? new NotAdmittedError(error.message) : error;
+  }
+}
+
 /** @type {Endpoint} */
 async function saveSettings(user, body) {
   const stage = new Stage();
   stage.hset(`settings:${user}`, body);
-  await db.run(stage);
+  await runFirstStage(stage);
   return [200, {}];
 }
 
@@ -45,12 +57,7 @@ async function sendMessage(user, { text = "", device = "" }) {
   limiter.expire(`rate:${user}`, 60, { nx: true });
   const previousDevice = firstStage.get(`session:${user}`);
   const history = firstStage.lrange(`${chat}:history`, -HISTORY_LENGTH, -1);
-  try {
-    await db.run(firstStage);
-  } catch (error) {
-    if (error instanceof OverloadedError) return [503, error.message];
-    throw error;
-  }
+  await runFirstStage(firstStage);
   if (messageCount.getResult() > MAX_MESSAGES_PER_MINUTE) return [429, "too many messages in this minute"];
 
   const answer = await computeAnswer(user, text);
@@ -100,8 +107,11 @@ async function handleRequest(request) {
   if (!(Number(request.headers["content-length"]) <= MAX_BODY_BYTES)) return [413, `expected a Content-Length of at most ${MAX_BODY_BYTES}`];
   const body = /** @type {Record<string, string>} */ (await json(request).catch(() => null));
   const values = body?.constructor === Object ? Object.values(body) : [];
-  if (values.length === 0 || values.some((value) => typeof value !== "string")) return [400, "expected a JSON object of strings"];
-  return runAction({ timeoutMs: 1000 * Number(options.timeout) }, () => endpoint(user, body)).catch((error) => [502, String(error)]);
+  if (values.length === 0 || values.some((value) => typeof value !== "string") || "" in body) {
+    return [400, "expected a JSON object of strings, with no empty name"];
+  }
+  const response = runAction({ timeoutMs: 1000 * Number(options.timeout) }, () => endpoint(user, body));
+  return response.catch((error) => [error instanceof NotAdmittedError ? 503 : 502, String(error)]);
 }
 
 createServer(async (request, response) => {

@@ -14,14 +14,25 @@ FLAGS_PER_PLUGIN = 3
 HISTORY_LENGTH = 20
 MAX_MESSAGES_PER_MINUTE = 600
 SESSION_SECONDS = 30 * 60
+# Keeps the newest messages of a history within the 8 MiB of one reply.
+MAX_BODY_BYTES = 256 << 10
+# Braces would be a hash tag.
+USER_PATH = "/users/{user:[A-Za-z0-9_-]+}"
 
 Endpoint = Callable[[kvgate.AsyncClient, str, dict[str, str]], Awaitable[object]]
+
+
+async def run_first_stage(db: kvgate.AsyncClient, stage: kvgate.Stage) -> None:
+    try:
+        await db.run(stage)
+    except kvgate.RefusedError as error:
+        raise web.HTTPServiceUnavailable(headers={"Retry-After": "1"}, text=str(error)) from error
 
 
 async def save_settings(db: kvgate.AsyncClient, user: str, body: dict[str, str]) -> object:
     stage = kvgate.Stage()
     stage.hset(f"settings:{user}", body)
-    await db.run(stage)
+    await run_first_stage(db, stage)
     return {}
 
 
@@ -34,10 +45,7 @@ async def send_message(db: kvgate.AsyncClient, user: str, body: dict[str, str]) 
     limiter.expire(f"rate:{user}", 60, nx=True)
     previous_device = stage.get(f"session:{user}")
     history = stage.lrange(f"{chat}:history", -HISTORY_LENGTH, -1)
-    try:
-        await db.run(stage)
-    except kvgate.OverloadedError as error:
-        raise web.HTTPServiceUnavailable(headers={"Retry-After": "1"}, text=str(error)) from error
+    await run_first_stage(db, stage)
     if message_count.result() > MAX_MESSAGES_PER_MINUTE:
         raise web.HTTPTooManyRequests(text="too many messages in this minute")
 
@@ -77,8 +85,8 @@ def create_handler(db: kvgate.AsyncClient, timeout: float, endpoint: Endpoint) -
             body = await request.json()
         except ValueError:
             body = None
-        if not body or not isinstance(body, dict) or not all(isinstance(value, str) for value in body.values()):
-            raise web.HTTPBadRequest(text="expected a JSON object of strings")
+        if not body or not isinstance(body, dict) or not all(name and isinstance(body[name], str) for name in body):
+            raise web.HTTPBadRequest(text="expected a JSON object of strings, with no empty name")
         try:
             with kvgate.start_action(timeout=timeout):
                 return web.json_response(await endpoint(db, request.match_info["user"], body))
@@ -95,9 +103,9 @@ def main() -> None:
     parser.add_argument("--timeout", type=float, default=2, help="deadline of a request, in seconds")
     options = parser.parse_args()
     db = kvgate.AsyncClient(options.kvgate)
-    application = web.Application()
-    application.router.add_put("/users/{user}/settings", create_handler(db, options.timeout, save_settings))
-    application.router.add_post("/users/{user}/messages", create_handler(db, options.timeout, send_message))
+    application = web.Application(client_max_size=MAX_BODY_BYTES)
+    application.router.add_put(f"{USER_PATH}/settings", create_handler(db, options.timeout, save_settings))
+    application.router.add_post(f"{USER_PATH}/messages", create_handler(db, options.timeout, send_message))
     application.on_cleanup.append(lambda _: db.aclose())
     web.run_app(application, host="127.0.0.1", port=options.port, access_log=None)
 

@@ -47,6 +47,14 @@ func SaveSettings(ctx context.Context, db *client.Client, user string, settings 
 		writes.Put(name, []byte(value))
 	}
 	_, err := db.Atomic(ctx, "settings:"+user, &writes)
+	return markRefusal(err)
+}
+
+// markRefusal converts the error of an action's first stage.
+func markRefusal(err error) error {
+	if errors.Is(err, client.ErrRefused) {
+		return fmt.Errorf("%w: %w", ErrNotAdmitted, err)
+	}
 	return err
 }
 
@@ -56,18 +64,27 @@ func SendMessage(ctx context.Context, db *client.Client, user, device, text stri
 	var batch client.Batch
 	rate := batch.Increment(client.Key{Partition: "rate:" + user}, 1, client.WithInitialTTL(time.Minute))
 	previousDevice := batch.Get(session)
-	history := batch.ScanPage("chat:"+user, client.ScanOptions{Prefix: "message/", Reverse: true, Limit: historyLength})
+	newest := client.ScanOptions{Prefix: "message/", Reverse: true, Limit: historyLength}
+	history := batch.ScanPage("chat:"+user, newest)
 	results, err := runBatch(ctx, db, &batch)
-	if errors.Is(err, client.ErrOverloaded) {
-		return turn, fmt.Errorf("%w: %w", ErrNotAdmitted, err)
-	} else if err != nil {
-		return turn, err
+	if err != nil {
+		return turn, markRefusal(err)
 	}
 	if messageCount, err := results[rate].ParseInt(); err != nil || messageCount > maxMessagesPerMinute {
 		return turn, cmp.Or(err, ErrRateLimited)
 	}
 	turn = Turn{PreviousDevice: string(results[previousDevice].Value), History: []string{}}
-	for _, item := range slices.Backward(results[history].Items) {
+	// A page of large values can be short.
+	items := results[history].Items
+	for newest.Cursor = results[history].NextCursor; len(items) < historyLength && newest.Cursor != ""; {
+		newest.Limit = historyLength - len(items)
+		page, err := db.ScanPage(ctx, "chat:"+user, newest)
+		if err != nil {
+			return turn, err
+		}
+		items, newest.Cursor = append(items, page.Items...), page.NextCursor
+	}
+	for _, item := range slices.Backward(items) {
 		turn.History = append(turn.History, string(item.Value))
 	}
 
