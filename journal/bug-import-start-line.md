@@ -6,7 +6,7 @@
 
 **Cause.** An export has another order each time, and nothing checked that the skipped lines were the imported ones.
 
-**Fix.** A failed import of anything but a regular file saves a checksum of the lines before N in `--state-dir`. An import from line N with other
+**Fix.** A failed import of anything but a regular file saves a checksum of the lines before N in `TMPDIR`. An import from line N with other
 lines before it exits with 2, and so does a line past the end of the input. The advice names the limit. Refusing `--start-line` on every pipe would
 have broken `gunzip | import`, and an export in a fixed order would still differ after a write. Files are not checked, because correcting earlier
 lines between two runs is normal.

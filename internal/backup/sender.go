@@ -31,7 +31,7 @@ type Sender struct {
 // of the operations that may not have succeeded are nil, and their writes stay pending.
 func (s Sender) SendOperations(ctx context.Context, namespace string, operations []*wire.Operation) ([]*wire.Result, error) {
 	results := make([]*wire.Result, len(operations))
-	var pendingNames []string
+	var pendingSortKeys []string
 	var saveErr error
 	err := retryPolicy{timeout: s.RetryTimeout}.runAttempts(ctx, func() (failure *wire.Result, _ error) {
 		request := &wire.Request{Namespace: namespace, Priority: importPriority}
@@ -41,13 +41,11 @@ func (s Sender) SendOperations(ctx context.Context, namespace string, operations
 				indexes, request.Operations = append(indexes, index), append(request.Operations, operation)
 			}
 		}
-		if s.Pending != nil {
-			var name string
-			if name, saveErr = s.Pending.saveWrites(request); saveErr != nil {
-				return nil, nil
-			} else if name != "" {
-				pendingNames = append(pendingNames, name)
-			}
+		var sortKey string
+		if sortKey, saveErr = s.saveWrites(ctx, namespace, request.Operations); saveErr != nil {
+			return nil, nil // It has had its own retries.
+		} else if sortKey != "" {
+			pendingSortKeys = append(pendingSortKeys, sortKey)
 		}
 		request.SetTimeout(s.CallTimeout)
 		response := s.Executor.Execute(ctx, request)
@@ -66,10 +64,8 @@ func (s Sender) SendOperations(ctx context.Context, namespace string, operations
 		}
 		return failure, nil
 	})
-	if err = cmp.Or(saveErr, err); err == nil {
-		for _, name := range pendingNames {
-			_ = s.Pending.state.removeFile(name) // A file that stays costs the next import one request.
-		}
+	if err = cmp.Or(saveErr, err); err == nil && len(pendingSortKeys) > 0 {
+		s.Pending.finishRows(namespace, pendingSortKeys)
 	}
 	return results, err
 }

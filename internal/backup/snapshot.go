@@ -192,8 +192,8 @@ func (s *snapshot) decodeEntries(response *wire.ReadRangeResponse) (*wire.Backup
 	return entries, nil
 }
 
-// readLiveRows is readEntries for the rows that a read would return. An idle shard's replicated time
-// lags, so its snapshot can also have expired rows.
+// readLiveRows is readEntries for the rows that a read would return, except those of PendingWrites. An idle shard's
+// replicated time lags, so its snapshot can also have expired rows.
 func (s *snapshot) readLiveRows(ctx context.Context, maxBytes uint32) ([]*wire.BackupRow, error) {
 	response, err := s.readEntries(ctx, maxBytes)
 	if err != nil {
@@ -213,7 +213,7 @@ func (s *snapshot) readLiveRows(ctx context.Context, maxBytes uint32) ([]*wire.B
 			}
 			isExpired = s.hasExpiredList
 		}
-		if !isExpired {
+		if !isExpired && string(row.PartitionKey) != pendingPartitionKey {
 			liveRows = append(liveRows, row)
 		}
 	}

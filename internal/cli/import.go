@@ -14,7 +14,7 @@ import (
 
 // importRun is one run of 'import'.
 type importRun struct {
-	flags        importFlags
+	flags        transferFlags
 	options      jsonl.ImportOptions
 	skipsInvalid bool
 }
@@ -71,7 +71,7 @@ func isRegularFile(input io.Reader) bool {
 func (r *importRun) importLines(ctx context.Context, command *cobra.Command, target importTarget, name string, input io.Reader) error {
 	options, streamAdvice := r.options, ""
 	if options.Pending = target.sender.Pending; !isRegularFile(input) {
-		options.StreamState = target.state
+		options.Stops = &jsonl.StopRecords{Directory: os.TempDir(), ClusterID: target.clusterID}
 		streamAdvice = " If the earlier lines can differ, as those of another 'kvgate export' do, repeat it from the first line instead."
 	}
 	options.DefaultNamespace, options.Parallelism = r.flags.namespace, r.flags.parallelism

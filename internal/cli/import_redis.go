@@ -18,7 +18,7 @@ import (
 
 // redisImportRun is one run of 'import-redis'.
 type redisImportRun struct {
-	flags        importFlags
+	flags        transferFlags
 	options      redisimport.Options
 	sourceCAPath string
 }

@@ -23,19 +23,20 @@ func formatElement(key string, index int, fields string) string {
 	return fmt.Sprintf(`{"list_key": %q, "list_index": %d, "value_text": "element"%s}`+"\n", key, index, fields)
 }
 
-// importThrough imports input in this process, and passes each request with writes to executeWrites.
-func (c *transferCluster) importThrough(stateDirectory, input string, executeWrites executorFunc) error {
-	state, err := backup.OpenImportState(stateDirectory, c.kv.ClusterID())
-	requireNoError(c.t, err)
+// importThrough imports input in this process, and passes each request with list elements to executeWrites.
+// If that fails, it leaves its writes pending, as a killed import does.
+func (c *transferCluster) importThrough(input string, executeWrites executorFunc) error {
 	executor := executorFunc(func(ctx context.Context, request *wire.Request) *wire.Response {
-		if request.Operations[0].IsWrite() {
+		if request.Operations[0].Type == wire.OpRedisWrite {
 			return executeWrites(ctx, request)
 		}
 		return c.kv.Execute(ctx, request)
 	})
-	options := jsonl.ImportOptions{DefaultNamespace: "default", Parallelism: 1, Pending: backup.NewPendingWrites(state, c.kv.NewRequestID)}
-	_, err = jsonl.Import(c.ctx, executor, strings.NewReader(input), options, &backup.Progress{})
-	return err
+	options := jsonl.ImportOptions{DefaultNamespace: "default", Parallelism: 1, Pending: backup.NewPendingWrites(c.kv.NewRequestID)}
+	if _, err := jsonl.Import(c.ctx, executor, strings.NewReader(input), options, &backup.Progress{}); err != nil {
+		return err
+	}
+	return backup.Sender{Executor: c.kv, CallTimeout: wire.DefaultTimeout, RetryTimeout: backup.DefaultRetryTimeout, Pending: options.Pending}.FenceOwnWrites(c.ctx)
 }
 
 func TestImportIsExact(t *testing.T) {
@@ -58,27 +59,35 @@ func TestImportIsExact(t *testing.T) {
 }
 
 func testDelayedImportWrite(t *testing.T, c *transferCluster) {
-	directory := t.TempDir()
 	var delayed *wire.Request
-	err := c.importThrough(directory, formatElement("delayed", 0, ""), func(_ context.Context, request *wire.Request) *wire.Response {
+	err := c.importThrough(formatElement("delayed", 0, ""), func(_ context.Context, request *wire.Request) *wire.Response {
 		delayed = request.CloneVT()
 		return &wire.Response{Failure: wire.NewFailure(wire.CodeInvalidArgument, "killed")}
 	})
 	if err == nil {
 		t.Fatal("the first import has succeeded")
 	}
-	c.runCommand(formatElement("delayed", 0, "")+formatElement("delayed", 1, ""), "import", "--state-dir", directory)
+	if exported := c.runCommand("", "export"); strings.Contains(exported, "partition_key_base64") || c.countPendingRows() != 1 {
+		t.Fatalf("the export is %q, expected a pending row that it leaves out", exported)
+	}
+	c.runCommand(formatElement("delayed", 0, "")+formatElement("delayed", 1, ""), "import")
 	c.kv.Execute(c.ctx, delayed)
 	c.requireRedisReply("llen delayed", ":2\r\n")
-	if paths := listFiles(t, directory, "*"); len(paths) > 0 {
-		t.Fatalf("paths=%q remain after a complete import", paths)
+	if count := c.countPendingRows(); count > 0 {
+		t.Fatalf("%d pending rows remain after a complete import", count)
 	}
 }
 
+func (c *transferCluster) countPendingRows() int {
+	page, err := c.kv.ScanPage(c.ctx, "\xffkvgate{import}", client.ScanOptions{})
+	requireNoError(c.t, err)
+	return len(page.Items)
+}
+
 func testConcurrentImport(t *testing.T, c *transferCluster) {
-	directory, attemptCount := t.TempDir(), 0
-	requireNoError(t, c.importThrough(directory, formatElement("concurrent", 0, ""), func(ctx context.Context, request *wire.Request) *wire.Response {
-		if attemptCount++; attemptCount == 1 && c.startCommand("", "import", "--state-dir", directory).Wait() != nil {
+	attemptCount := 0
+	requireNoError(t, c.importThrough(formatElement("concurrent", 0, ""), func(ctx context.Context, request *wire.Request) *wire.Response {
+		if attemptCount++; attemptCount == 1 && c.startCommand(formatElement("other", 0, ""), "import").Wait() != nil {
 			t.Error("the other import has failed")
 		}
 		return c.kv.Execute(ctx, request)
@@ -90,12 +99,12 @@ func testConcurrentImport(t *testing.T, c *transferCluster) {
 
 func testStartLineOfStream(t *testing.T, c *transferCluster) {
 	first, second := formatElement("first", 0, ""), formatElement("second", 0, "")
-	arguments := []string{"import", "--state-dir", t.TempDir()}
-	c.startCommand(first+"invalid\n", arguments...).requireExit(2, "--start-line 2")
-	c.startCommand(second+first, append(arguments, "--start-line", "2")...).requireExit(2, "the lines before it differ")
-	c.startCommand(first+second, append(arguments, "--start-line", "4")...).requireExit(2, "it has only 2 lines")
+	c.environment = []string{"TMPDIR=" + t.TempDir()}
+	c.startCommand(first+"invalid\n", "import").requireExit(2, "--start-line 2")
+	c.startCommand(second+first, "import", "--start-line", "2").requireExit(2, "the lines before it differ")
+	c.startCommand(first+second, "import", "--start-line", "4").requireExit(2, "it has only 2 lines")
 	c.requireRedisReply("llen second", ":0\r\n")
-	c.runCommand(first+second, append(arguments, "--start-line", "2")...)
+	c.runCommand(first+second, "import", "--start-line", "2")
 	c.requireRedisReply("llen second", ":1\r\n")
 }
 

@@ -1,13 +1,18 @@
 package redis
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/url"
 	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/kiwave/kvgate/client"
@@ -31,11 +36,44 @@ func TestImportRedisIsExact(t *testing.T) {
 	}
 	t.Run("exits with 6 once it has sent a write", func(t *testing.T) {
 		f := newImportFixture(t, cluster)
-		f.writeSource(t, []string{"set", "key", "value"})
-		requireNoError(t, cluster.Kill("storage-1"))
-		requireNoError(t, cluster.Kill("storage-2"))
-		f.requireImport(t, 6, "Repeat the command", f.sourceAddress, "--retry-timeout", "1ms", "--state-dir", f.directory)
+		for index := range 2000 {
+			f.writeSource(t, []string{"set", "outage:" + strconv.Itoa(index), "value"})
+		}
+		address := startScanProxy(t, f.sourceAddress, func() {
+			if err := errors.Join(cluster.Kill("storage-1"), cluster.Kill("storage-2")); err != nil {
+				t.Error(err)
+			}
+		})
+		f.requireImport(t, 6, "Repeat the command", address, "--parallelism", "1", "--retry-timeout", "3s")
 	})
+}
+
+// startScanProxy forwards one connection to address, and calls beforeSecondScan when the first page of keys is copied.
+func startScanProxy(t *testing.T, address string, beforeSecondScan func()) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	server, err := net.Dial("tcp", address)
+	requireNoError(t, err)
+	var group sync.WaitGroup
+	t.Cleanup(func() { _, _ = listener.Close(), server.Close(); group.Wait() })
+	group.Go(func() {
+		connection, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		defer connection.Close()
+		group.Go(func() { _, _ = io.Copy(connection, server) })
+		for reader, scanCount := bufio.NewReader(connection), 0; err == nil; {
+			var line []byte
+			if line, err = reader.ReadBytes('\n'); string(line) == "SCAN\r\n" {
+				if scanCount++; scanCount == 2 {
+					beforeSecondScan()
+				}
+			}
+			_, _ = server.Write(line) // The import reports a failure.
+		}
+	})
+	return listener.Addr().String()
 }
 
 func (f importFixture) readSourceStatistic(t *testing.T, name string) int {

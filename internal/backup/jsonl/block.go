@@ -8,8 +8,6 @@ import (
 	"io"
 
 	"github.com/cespare/xxhash/v2"
-
-	"github.com/kiwave/kvgate/internal/backup"
 )
 
 const (
@@ -38,8 +36,7 @@ type block struct {
 type blockReader struct {
 	input     *bufio.Reader
 	startLine int64
-	// state is ImportOptions.StreamState.
-	state *backup.ImportState
+	stops     *StopRecords
 	// next is the start of the line that has not been read, and digest has the lines before it.
 	next   position
 	digest *xxhash.Digest
@@ -47,7 +44,7 @@ type blockReader struct {
 }
 
 func newBlockReader(input io.Reader, options ImportOptions) *blockReader {
-	return &blockReader{input: bufio.NewReaderSize(input, 1<<20), startLine: options.StartLine, state: options.StreamState, next: position{number: 1}, digest: xxhash.New()}
+	return &blockReader{input: bufio.NewReaderSize(input, 1<<20), startLine: options.StartLine, stops: options.Stops, next: position{number: 1}, digest: xxhash.New()}
 }
 
 // readBlock sets isDone with the last block.
@@ -66,7 +63,7 @@ func (r *blockReader) readBlock() *block {
 func (r *blockReader) readLine(b *block) error {
 	start, current := len(b.text), r.next
 	if current.number == r.startLine {
-		if err := checkStart(r.state, current); err != nil {
+		if err := r.stops.checkStart(current); err != nil {
 			return err
 		}
 	}
@@ -86,7 +83,7 @@ func (r *blockReader) readLine(b *block) error {
 	case r.isDone && r.next.number < r.startLine:
 		return fmt.Errorf("%w=%d: it has only %d lines", ErrWrongStartLine, r.startLine, r.next.number-1)
 	case r.isDone && current.number < r.startLine:
-		return checkStart(r.state, r.next)
+		return r.stops.checkStart(r.next)
 	case current.number < r.startLine || !isTooLong && len(bytes.Trim(b.text[start:], " \t\r\n")) == 0:
 		b.text = b.text[:start]
 	case isTooLong:

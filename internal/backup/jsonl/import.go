@@ -36,9 +36,9 @@ type ImportOptions struct {
 	ReportInvalid func(*LineError)
 	// Pending is backup.Sender.Pending.
 	Pending *backup.PendingWrites
-	// StreamState is set for an input that can differ each time, such as the output of an export. A failed import
+	// Stops is set for an input that can differ each time, such as the output of an export. A failed import
 	// saves a checksum of the lines before its NextLine there, and an import from that line must have the same.
-	StreamState *backup.ImportState
+	Stops *StopRecords
 }
 
 // LineError is an invalid line.
@@ -112,7 +112,7 @@ func Import(ctx context.Context, executor backup.Executor, input io.Reader, opti
 	}
 	err := cmp.Or(group.Wait(), inputErr)
 	if err != nil && !errors.Is(err, ErrWrongStartLine) {
-		err = errors.Join(err, saveStop(options.StreamState, i.stop))
+		err = errors.Join(err, options.Stops.saveStop(i.stop))
 	}
 	return i.result, err
 }

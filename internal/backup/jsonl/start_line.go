@@ -3,7 +3,10 @@ package jsonl
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/kiwave/kvgate/internal/backup"
 )
@@ -18,26 +21,45 @@ type position struct {
 	checksum uint64
 }
 
-func (p position) getFilePrefix() string { return fmt.Sprintf("line-%d-", p.number) }
+// StopRecords has the positions at which imports into one cluster have stopped, as the names of empty files. They are
+// local, because an import that stops often cannot reach its cluster. A nil value has none and keeps none.
+type StopRecords struct {
+	Directory string
+	ClusterID uint64
+}
 
-func (p position) getFileName() string { return p.getFilePrefix() + backup.Hex(p.checksum).String() }
+func (r *StopRecords) getNamePrefix(p position) string {
+	return fmt.Sprintf("kvgate-import-%s-line-%d-", backup.Hex(r.ClusterID), p.number)
+}
+
+func (r *StopRecords) getName(p position) string {
+	return r.getNamePrefix(p) + backup.Hex(p.checksum).String()
+}
 
 // checkStart returns an error if imports have stopped at the line of start, and each had other lines before it.
-func checkStart(state *backup.ImportState, start position) error {
-	if state == nil || start.number <= 1 {
+func (r *StopRecords) checkStart(start position) error {
+	if r == nil || start.number <= 1 {
 		return nil
 	}
-	names, err := state.ListFiles(start.getFilePrefix())
-	if err == nil && len(names) > 0 && !slices.Contains(names, start.getFileName()) {
+	entries, _ := os.ReadDir(r.Directory) // An import needs no such directory, and saveStop has reported its absence.
+	entries = slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return !strings.HasPrefix(entry.Name(), r.getNamePrefix(start)) })
+	if len(entries) > 0 && !slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == r.getName(start) }) {
 		return fmt.Errorf("%w=%d: the lines before it differ from those of the import that stopped there", ErrWrongStartLine, start.number)
 	}
-	return err
+	return nil
 }
 
 // saveStop records that an import has written every line before stop.
-func saveStop(state *backup.ImportState, stop position) error {
-	if state == nil || stop.number <= 1 {
+func (r *StopRecords) saveStop(stop position) error {
+	if r == nil || stop.number <= 1 {
 		return nil
 	}
-	return state.WriteFile(stop.getFileName(), nil)
+	file, err := os.OpenFile(filepath.Join(r.Directory, r.getName(stop)), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err == nil {
+		err = file.Close()
+	}
+	if err != nil && !errors.Is(err, os.ErrExist) {
+		return fmt.Errorf("save the checksum for --start-line: %w", err)
+	}
+	return nil
 }
