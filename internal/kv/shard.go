@@ -20,8 +20,12 @@ type Shard struct {
 	// deletionWatermarkMs is raised before request records are deleted, whereas state is published
 	// afterwards. Without it, a lookup in between would report an applied write as not applied.
 	deletionWatermarkMs atomic.Uint64
+	// commitTimeMs is the replicated time of the newest commit, stored before its rows are visible.
+	commitTimeMs atomic.Uint64
 	// restoreStepCount counts the restore steps that this process has applied, before they are visible.
 	restoreStepCount atomic.Uint64
+	// cursor is nil unless the shard has committed part of an entry. It belongs to the apply goroutine.
+	cursor *entryCursor
 	// recentIDs is nil until the first write with a request ID.
 	recentIDs *recentIDs
 	cache     *cache.Shard
@@ -63,7 +67,7 @@ func (s *Store) CreateShards(states []*wire.ShardState) ([]*Shard, error) {
 			if err := writeMessage(batch, encodeStateKey(state.Shard.ShardId), state); err != nil {
 				return err
 			}
-			if err := writeFormatVersion(batch, state); err != nil {
+			if err := s.raiseFormatVersion(state); err != nil {
 				return err
 			}
 			existing = append(existing, state)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kiwave/kvgate/internal/batchorder"
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/storage/replica"
@@ -43,9 +44,9 @@ type shardRead struct {
 	// state is from before the read.
 	state *wire.ShardState
 	// leadership is nil for a follower's quorum read.
-	leadership *replica.Leadership
-	nowMs      uint64
-	confirmed  replica.VoterMask
+	leadership        *replica.Leadership
+	nowMs, ttlStartMs uint64
+	confirmed         replica.VoterMask
 	// superseded means that the leadership ended before the read did.
 	superseded bool
 	hasFailed  bool
@@ -82,15 +83,16 @@ func (s *readSet) add(table *replica.Table, position int, hash uint64, operation
 			return
 		}
 		shard := member.GetShard()
+		timeMs, ttlStartMs := voters.GetTimesMs(s.clock)
 		s.shards = append(s.shards, shardRead{
-			replica: member, shard: shard, state: shard.State(), leadership: current, nowMs: member.GetReadTimeMs(voters.GetTimeMs(s.clock)),
+			replica: member, shard: shard, state: shard.State(), leadership: current, nowMs: member.GetReadTimeMs(timeMs), ttlStartMs: ttlStartMs,
 		})
 		s.shardSlots[position] = int32(len(s.shards))
 	}
 	shardIndex := s.shardSlots[position] - 1
 	read := &s.shards[shardIndex]
 	s.calls = append(s.calls, kv.ReadCall{
-		Shard: read.shard, Hash: hash, Operation: e.request.Operations[operationIndex], NowMs: read.nowMs, Reserver: &e.memory,
+		Shard: read.shard, Hash: hash, Operation: e.request.Operations[operationIndex], NowMs: read.nowMs, TTLStartMs: read.ttlStartMs, Reserver: &e.memory,
 	})
 	s.targets = append(s.targets, readTarget{int32(operationIndex), shardIndex})
 }
@@ -217,15 +219,17 @@ func (s *readSet) finish() {
 		return
 	}
 	var throughLog writeRouter
+	order := batchorder.ReadOrder{Operations: e.request.Operations}
 	for index, target := range s.targets {
 		switch read := &s.shards[target.shardIndex]; {
 		case read.superseded || !read.leadership.IsQuorum(read.confirmed):
 			e.results[target.operationIndex] = read.replica.BuildNotLeader()
 		case max(s.calls[index].Hash, s.calls[index].LastHash, s.calls[index].Operation.GetOptions().GetHashRange().GetLast()) > read.lastHash:
 			e.results[target.operationIndex] = read.replica.BuildNotLeader()
-		case s.calls[index].NeedsLog:
+		case s.calls[index].NeedsLog || order.FindCause(int(target.operationIndex)) != nil:
 			// The entry commits the time by which the row has expired, so it can never reappear.
 			throughLog.add(e, read.replica, int(target.operationIndex))
+			order.Postpone(int(target.operationIndex), s.calls[index].Result)
 		default:
 			e.results[target.operationIndex] = s.calls[index].Result
 		}

@@ -3,10 +3,11 @@ import assert from "node:assert/strict";
 import { Buffer } from "node:buffer";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { createServer } from "node:net";
+import { connect, createServer } from "node:net";
 import { env } from "node:process";
 import { after, test } from "node:test";
 import { setImmediate, setTimeout } from "node:timers/promises";
+import { URL } from "node:url";
 
 import * as kvgate from "kvgate";
 
@@ -163,6 +164,54 @@ test("an unanswered resolve names its request ID", async (context) => {
   }
 });
 
+test("a refused resolve has an unknown outcome", async (context) => {
+  const [late, refused] = [new kvgate.Stage(), new kvgate.Stage()];
+  for (const stage of [late, refused]) stage.resolve("earlier-id", "key");
+  await assert.rejects(kvgate.runAction({ timeoutMs: 0 }, () => client.run(late)), kvgate.OutcomeUnknownError);
+  await assert.rejects((await startMock(context, "-UNAVAILABLE retry_after_ms=1 not applied\r\n")).client.run(refused), kvgate.OutcomeUnknownError);
+});
+
+/** Returns a client behind a proxy that disconnects instead of forwarding lostReply. */
+async function startLossyProxy(context, lostReply) {
+  const { server, client: proxiedClient } = await startMock(context, null);
+  const sidecar = new URL(env.KVGATE_URL);
+  server.removeAllListeners("connection");
+  server.on("connection", (socket) => {
+    const upstream = connect(Number(sidecar.port), sidecar.hostname);
+    socket.pipe(upstream);
+    upstream.on("data", (data) => (data.includes(lostReply) ? socket.end() : socket.writable && socket.write(data)));
+  });
+  return proxiedClient;
+}
+
+test("a second run does not read its own later write", async (context) => {
+  for (const [lostReply, expectedType] of [["1000", kvgate.UnavailableError], [":1001", kvgate.OutcomeUnknownError]]) {
+    const [setup, stage, key] = [new kvgate.Stage(), new kvgate.Stage(), randomUUID()];
+    setup.set(key, 1000);
+    await client.run(setup);
+    const calls = [stage.get(key), stage.addTransaction().get(key), stage.incrby(key)];
+    await assert.rejects((await startLossyProxy(context, lostReply)).run(stage), expectedType);
+    for (let runIndex = 0; runIndex < 2; runIndex++) {
+      await client.run(stage);
+      assert.deepEqual(calls.map((call) => call.getResult()), ["1000", "1000", 1001]);
+    }
+  }
+});
+
+test("a write is not sent after a failure on its partition", async (context) => {
+  for (const [writeReply, expectedType] of [
+    ["-UNAVAILABLE retry_after_ms=1 not applied\r\n", kvgate.UnavailableError],
+    ["-OUTCOMEUNKNOWN request_id=x index=0 no quorum\r\n", kvgate.OutcomeUnknownError],
+    ["-FENCED the ID was resolved as not applied\r\n", kvgate.CommandError],
+  ]) {
+    const stage = new kvgate.Stage();
+    stage.set("{é}data", 1);
+    const ready = stage.set(Buffer.from("ready{é}"), 1);
+    await assert.rejects((await startMock(context, writeReply)).client.run(stage), expectedType);
+    assert.throws(() => ready.getResult(), { name: "UnavailableError", message: /not applied/ });
+  }
+});
+
 test("resolve throws the error of a failed write", async () => {
   const [failing, stage, key, requestId] = [new kvgate.Stage(), new kvgate.Stage(), randomUUID(), kvgate.createRequestId()];
   failing.set(key, "text");
@@ -178,4 +227,51 @@ test("an unsent write is refused", async (context) => {
   stage.incrby("key");
   await once(stopped.server.close(), "close");
   await assert.rejects(stopped.client.run(stage), kvgate.UnavailableError);
+});
+
+test("commandTimeout acknowledges no write that lacks a reply", async (context) => {
+  // The mock answers KVGATE.ACTION alone.
+  const server = createServer((socket) => socket.once("data", () => socket.write("+OK\r\n")));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const timedClient = new kvgate.Client(`redis://127.0.0.1:${server.address().port}`, { commandTimeout: 200 });
+  context.after(() => {
+    timedClient.close();
+    server.close();
+  });
+  const stage = new kvgate.Stage();
+  stage.set("key", "value");
+  await assert.rejects(timedClient.run(stage), kvgate.OutcomeUnknownError);
+});
+
+test("keyPrefix is rejected", () => {
+  assert.throws(() => new kvgate.Client(env.KVGATE_URL, { keyPrefix: "a:" }), /^TypeError: keyPrefix=a:/);
+  assert.throws(() => new kvgate.Client(`${env.KVGATE_URL}?keyPrefix=a:`), /^TypeError: keyPrefix=a:/);
+});
+
+test("integers are exact, with and without stringNumbers", async (context) => {
+  for (const stringNumbers of [false, true]) {
+    const [configured, stage] = [new kvgate.Client(env.KVGATE_URL, { stringNumbers }), new kvgate.Stage()];
+    context.after(() => configured.close());
+    const calls = [stage.del(randomUUID()), stage.incrby(randomUUID(), 2), stage.write("INCRBY", randomUUID(), "1234567890123456789")];
+    await configured.run(stage);
+    assert.deepEqual(calls.map((call) => call.getResult()), [false, 2, stringNumbers ? "1234567890123456789" : 1234567890123456789n]);
+  }
+});
+
+test("an argument that is no string, Buffer or number is rejected", () => {
+  const stage = new kvgate.Stage();
+  for (const value of [undefined, null, {}, [1, 2, 3], Uint8Array.of(1)]) {
+    assert.throws(() => stage.set("key", value), /^TypeError: SET: argument=/);
+    assert.throws(() => stage.addTransaction().hset("key", { field: value }), /^TypeError: HSET: argument=/);
+  }
+});
+
+test("a value that is not UTF-8 is not altered", async () => {
+  const [stage, text, fields, items, value] = [new kvgate.Stage(), randomUUID(), randomUUID(), randomUUID(), Buffer.of(255)];
+  stage.set(text, value);
+  stage.hset(fields, { field: value });
+  stage.rpush(items, value);
+  const calls = [stage.get(text), stage.hget(fields, "field"), stage.hgetall(fields), stage.lrange(items, 0, -1)];
+  await client.run(stage);
+  for (const call of calls) assert.throws(() => call.getResult(), /is not UTF-8/);
 });
