@@ -9,9 +9,9 @@ pipeline again. The sidecar also closed within a pipeline at the other limits of
 removal of a password, and at the limit of connections during a connection's first input.
 
 **Fix.** The reader skips a command that it cannot store, and only that command fails. Without memory the error is `OVERLOADED`, and covers the rest of the pipeline. Too many unresolved
-writes are resolved, or else refuse further commands. A connection that has to close first refuses the rest of its pipeline, for up to 1 s. A connection is exempt from eviction before its first command runs.
+writes are resolved, or else refuse further commands. A connection that has to close first refuses the rest of its pipeline, for up to 1 s. A shutdown refuses what it has not started after 2 s, since one input can hold a minute of ordered writes. A connection is exempt from eviction before its first command runs.
 
-**Tests.** `TestCommandPastLimitFailsAlone`, `TestCommandWithoutMemoryRefusesRestOfPipeline`, `TestShutdownAnswersWholePipeline` and `TestManyUnknownOutcomesDoNotCloseConnection` in `resp`.
+**Tests.** `TestCommandPastLimitFailsAlone`, `TestCommandWithoutMemoryRefusesRestOfPipeline`, `TestShutdownAnswersWholePipeline`, `TestShutdownRefusesRestOfLongPipeline` and `TestManyUnknownOutcomesDoNotCloseConnection` in `resp`.
 The first took over three cases of `TestInvalidInputClosesTheConnectionAfterEarlierReplies`.
 
 **Cost.** An authenticated client can make the sidecar read and discard a command of any length.

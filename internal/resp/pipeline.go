@@ -120,7 +120,9 @@ func (p *pipeline) execute(calls []call, isOrdered bool, emit func(*call) error)
 		if stepCount%stepsPerSend == 0 {
 			p.sendReplies()
 		}
-		if cause := p.resolveAllWrites(&calls[0]); cause != nil {
+		if p.server.isDrainOver.Load() {
+			p.refuseCalls(calls, closingRefusal)
+		} else if cause := p.resolveAllWrites(&calls[0]); cause != nil {
 			p.refuseCalls(calls, cause)
 		} else if isOrdered {
 			p.runOrderedStep(calls)

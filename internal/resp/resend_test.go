@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/ledger"
@@ -138,4 +139,20 @@ func TestPipelineOfClosedConnectionStops(t *testing.T) {
 	if f.executor.setIntercept(nil); executedCount == 700 {
 		t.Errorf("executed_count=%d, expected the pipeline to stop", executedCount)
 	}
+}
+
+func TestShutdownRefusesRestOfLongPipeline(t *testing.T) {
+	runWithActions(t, func(t *testing.T, _ *priorityExecutor, server *Server) {
+		const commandCount = 2 * int(drainTimeout/roundTripTime)
+		c := connectThroughPipe(t, server)
+		c.send("kvgate.action id\r\n" + strings.Repeat("set a 1\r\nset b 1\r\n", commandCount/2))
+		synctest.Wait()
+		stopped := make(chan error)
+		go func() { stopped <- server.Shutdown(t.Context()) }()
+		lines := c.expectLines(make([]string, 1+commandCount)...)
+		if !strings.HasPrefix(lines[commandCount/2], "+OK") || !strings.HasPrefix(lines[commandCount/2+2], "-UNAVAILABLE") {
+			t.Errorf("replies=%q, expected refusals after %s", lines[commandCount/2:][:3], drainTimeout)
+		}
+		requireNoError(t, <-stopped)
+	})
 }

@@ -38,6 +38,10 @@ const DefaultMaxConnections = 10_000
 // acceptBackoff is the pause after a failed accept, such as when file descriptors run out.
 const acceptBackoff = 50 * time.Millisecond
 
+// drainTimeout is how long a shutdown starts further commands. It refuses the rest, so that every command
+// has a reply before the caller's deadline.
+const drainTimeout = 2 * time.Second
+
 // Options tunes a Server. A zero field selects its default.
 type Options struct {
 	// Timeout (default DefaultTimeout) bounds each operation, retries included.
@@ -89,11 +93,13 @@ type Server struct {
 	// latestRoundCount is the number of rounds of the latest input of any connection.
 	latestRoundCount atomic.Int64
 
-	isStopping atomic.Bool
-	mutex      sync.Mutex
-	listeners  []net.Listener
-	sessions   map[*session]struct{}
-	running    sync.WaitGroup
+	// isDrainOver is set drainTimeout after isStopping.
+	isStopping, isDrainOver atomic.Bool
+
+	mutex     sync.Mutex
+	listeners []net.Listener
+	sessions  map[*session]struct{}
+	running   sync.WaitGroup
 }
 
 // NewServer returns a server that passes operations to executor.
@@ -164,6 +170,7 @@ func (s *Server) startSession(connection net.Conn) {
 // connection. If ctx ends first, it returns its error and the caller must call Close.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.stop(func(connection net.Conn) { _ = connection.SetReadDeadline(time.Now()) })
+	defer time.AfterFunc(drainTimeout, func() { s.isDrainOver.Store(true) }).Stop()
 	finished := make(chan struct{})
 	go func() {
 		s.running.Wait()
