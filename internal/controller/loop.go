@@ -89,7 +89,9 @@ func (l *controlLoop) runRound() {
 		l.failedRoundCount = 0
 	}
 
-	isActive := planned.inProgress || len(planned.steps) > 0
+	// A step of this round may have made a voter of a node that view shows as retirable.
+	hasRetired := !slices.ContainsFunc(planned.steps, promotesRemovingNode) && l.retireNodes(view)
+	isActive := planned.inProgress || len(planned.steps) > 0 || hasRetired
 	if !isActive || now.Sub(l.shardsSyncedAt) >= l.config.ShardSyncInterval {
 		l.syncShards(view)
 	}
@@ -172,7 +174,7 @@ func (l *controlLoop) executeSteps(steps []step) int {
 
 func (l *controlLoop) executeStep(ctx context.Context, planned step) error {
 	err := ctx.Err()
-	if err == nil {
+	if planned.request.StateVersion = l.stateVersion; err == nil {
 		_, err = callAdmin(ctx, l.pool, planned.address, wire.Method_METHOD_SHARD_ADMIN, planned.request)
 	}
 	if err != nil {
