@@ -11,4 +11,4 @@ nothing for 0.5 s, the session parses and only counts the remaining commands, an
 
 **Test.** `resp.TestClientThatSendsBeforeItReadsGetsEveryReply`.
 
-**Cost.** Such a connection can hold half of the free memory for commands.
+**Cost.** Such a connection can hold half of the free memory for commands, but only once it has authenticated (`TestUnauthenticatedClientGetsNoReadAhead`).

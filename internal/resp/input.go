@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -27,6 +28,8 @@ type input struct {
 	// deadline, which may be zero, and ignoresShutdown apply to Read. Only the session uses them.
 	deadline        time.Time
 	ignoresShutdown bool
+	// allowsReadAhead keeps a client without a credential out of the shared pool.
+	allowsReadAhead atomic.Bool
 
 	// mutex is held during each read of connection.
 	mutex       sync.Mutex
@@ -68,7 +71,7 @@ func (i *input) setDeadlineLocked(deadline time.Time) error {
 
 // readAhead keeps what the socket has for later calls of Read. It returns false if there is no memory for that.
 func (i *input) readAhead() bool {
-	if !i.mutex.TryLock() {
+	if !i.allowsReadAhead.Load() || !i.mutex.TryLock() {
 		return true
 	}
 	defer i.mutex.Unlock()

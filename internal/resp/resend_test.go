@@ -156,3 +156,15 @@ func TestShutdownRefusesRestOfLongPipeline(t *testing.T) {
 		requireNoError(t, <-stopped)
 	})
 }
+
+func TestUnauthenticatedClientGetsNoReadAhead(t *testing.T) {
+	requests := ledger.NewPool(64 << 20)
+	f := newFixture(t, Options{RequestPool: requests, ResponsePool: ledger.NewPool(1 << 20), CheckPassword: func([]byte) bool { return false }})
+	c := f.dial()
+	requireNoError(t, c.SetWriteDeadline(time.Now().Add(deadlockDelay)))
+	// The write times out once the sidecar stops reading.
+	_, _ = c.Write([]byte(strings.Repeat("a\n", 16<<20)))
+	if usedBytes := requests.Used(); usedBytes != 0 {
+		t.Errorf("request_bytes=%d, expected 0", usedBytes)
+	}
+}

@@ -113,6 +113,7 @@ func (s *session) resetSettings() {
 
 func (s *session) setAuthenticated(isAuthenticated bool) {
 	s.isAuthenticated, s.reader.limits = isAuthenticated, unauthenticatedLimits
+	s.input.allowsReadAhead.Store(isAuthenticated)
 	if isAuthenticated {
 		s.reader.limits = authenticatedLimits
 	}
