@@ -81,7 +81,7 @@ func (p *recoveryPlanner) needsForce(s *shardView) bool {
 	if !s.hasSurvivingQuorum() {
 		return true
 	}
-	isVoterDown := func(voter *replicaView) bool { return !voter.node.isLive() && !voter.node.IsRetired() }
+	isVoterDown := func(voter *replicaView) bool { return voter.node.isMissing() }
 	if s.isAvailable() || len(p.listWaitingReplicas(s)) == 0 || slices.ContainsFunc(s.voters, isVoterDown) {
 		// A voter that is not lost may have those entries, and the others still wait for it.
 		return false
@@ -128,6 +128,10 @@ func (p *recoveryPlanner) planTrust(shard *shardView, earlier []shardRecovery) e
 			return err
 		}
 	}
+	if !p.view.shards[0].isAvailable() && countMatches(p.view.nodes, (*nodeView).isMissing) > 1 {
+		// The state may be outdated, and those nodes a quorum of a descriptor that older disks lack.
+		return checkLive(p.view.nodes)
+	}
 	otherVoters := slices.DeleteFunc(slices.Clone(shard.voters), func(voter *replicaView) bool {
 		return voter.report == nil || voter.report.Recovering || slices.Contains(recipients, voter)
 	})
@@ -160,14 +164,17 @@ func (p *recoveryPlanner) isSplitOffByForce(child *shardView) bool {
 	})
 }
 
-// checkLive returns an error if one of nodes is down and not lost.
+// isMissing reports whether the node is down and not lost.
+func (n *nodeView) isMissing() bool { return !n.isLive() && !n.IsRetired() }
+
+// checkLive returns an error if one of nodes is missing.
 func checkLive(nodes []*nodeView) error {
 	for _, node := range nodes {
 		if node.isReplaced() {
 			return newRequestError(wire.CodeConditionFailed, "node %q is down too, with node_id=%016x, and runs on another data directory; restart it on that of this ID, or name it as lost",
 				node.Name, node.Id)
 		}
-		if !node.isLive() && !node.IsRetired() {
+		if node.isMissing() {
 			return newRequestError(wire.CodeConditionFailed, "node %q is down too; start it, or name it as lost", node.Name)
 		}
 	}

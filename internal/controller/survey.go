@@ -20,6 +20,9 @@ type survey struct {
 	answers   []*surveyAnswer
 	// gatewayAddresses has every gateway that an answer names.
 	gatewayAddresses []string
+	// fetchedVersions has the cluster ID and version of each state that a storage node has been asked for. A large
+	// cluster has too many nodes to fetch it from each.
+	fetchedVersions sync.Map
 }
 
 // surveyAnswer has a report if it is a storage node's. A gateway's state has no shards.
@@ -54,10 +57,8 @@ func surveyCluster(ctx context.Context, pool *transport.Pool, addresses []string
 	return s, ctx.Err()
 }
 
-// askAddresses skips the addresses in isAsked. The first call also asks for the status, which has the nodes that have moved.
+// askAddresses skips the addresses in isAsked.
 func (s *survey) askAddresses(ctx context.Context, addresses []string, isAsked map[string]bool) (answers []*surveyAnswer) {
-	ctx, cancel := context.WithTimeout(ctx, clientCallTimeout)
-	defer cancel()
 	var group sync.WaitGroup
 	for _, address := range addresses {
 		if !isAsked[address] {
@@ -71,23 +72,39 @@ func (s *survey) askAddresses(ctx context.Context, addresses []string, isAsked m
 }
 
 func (s *survey) fillAnswer(ctx context.Context, answer *surveyAnswer) {
-	// The first call can fail on a connection to an earlier process.
-	for range 2 {
-		response := &wire.WatchClusterStateResponse{}
-		if answer.err = s.pool.Get(answer.address).Call(ctx, wire.Method_METHOD_WATCH_CLUSTER_STATE, &wire.WatchClusterStateRequest{}, response); answer.err == nil {
-			answer.state = response.State
-			break
-		}
+	report, response := &wire.NodeReport{}, &wire.WatchClusterStateResponse{}
+	// A gateway sends no report.
+	if answer.err = s.callTwice(ctx, answer.address, wire.Method_METHOD_NODE_REPORT, &wire.NodeReportRequest{}, report); answer.err == nil {
+		answer.report = report
+	} else if errors.Is(answer.err, context.DeadlineExceeded) {
+		return
 	}
-	// A gateway sends no report, and a node outside any cluster no status.
-	answer.report, _ = fetchReport(ctx, s.pool, answer.address, clientCallTimeout, nil)
+	if _, isFetched := s.fetchedVersions.LoadOrStore([2]uint64{report.ClusterId, report.ClusterStateVersion}, true); !isFetched || answer.report == nil {
+		answer.err = s.callTwice(ctx, answer.address, wire.Method_METHOD_WATCH_CLUSTER_STATE, &wire.WatchClusterStateRequest{}, response)
+		answer.state = response.State
+	}
 	if s.clusterID == 0 {
+		// It has the nodes that have moved. A node outside any cluster has none.
 		answer.status, _ = fetchStatusFrom(ctx, s.pool, answer.address)
 	}
 }
 
+// callTwice repeats a call that fails, as one does on a connection to an earlier process.
+func (s *survey) callTwice(ctx context.Context, address string, method wire.Method, request transport.Marshaler, response transport.Unmarshaler) error {
+	ctx, cancel := context.WithTimeout(ctx, clientCallTimeout)
+	defer cancel()
+	err := s.pool.Get(address).Call(ctx, method, request, response)
+	if err != nil && ctx.Err() == nil {
+		err = s.pool.Get(address).Call(ctx, method, request, response)
+	}
+	if err != nil {
+		return errors.Join(err, ctx.Err())
+	}
+	return nil
+}
+
 func (a *surveyAnswer) getClusterID() uint64 {
-	return cmp.Or(a.state.GetClusterId(), a.status.GetClusterId())
+	return cmp.Or(a.report.GetClusterId(), a.state.GetClusterId(), a.status.GetClusterId())
 }
 
 func (a *surveyAnswer) listGatewayAddresses() []string {
@@ -154,6 +171,9 @@ func (s *survey) buildNewestState() (*wire.ClusterState, error) {
 	var newest, newestStored *wire.ClusterState
 	liveNodes := map[uint64]*wire.Node{}
 	for _, answer := range s.answers {
+		if answer.report != nil && answer.err != nil {
+			return nil, fmt.Errorf("fetch the cluster state from node %q: %w", answer.report.GetNode().GetName(), answer.err)
+		}
 		if answer.state.GetVersion() > newest.GetVersion() {
 			newest = answer.state
 		}

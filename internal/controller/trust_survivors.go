@@ -104,7 +104,7 @@ func (r *survivorRecovery) prepareView(ctx context.Context, lostNodeNames []stri
 	var descriptors []*wire.ShardDescriptor
 	for _, shard := range view.shards {
 		// An earlier release raised a shard's generation without the state's.
-		descriptors, generation = append(descriptors, shard.descriptor), max(generation, shard.descriptor.ConfigIndex/wire.ForcedIndexMargin)
+		descriptors, generation = append(descriptors, shard.descriptor), max(generation, shard.descriptor.GetGeneration())
 		for _, replica := range slices.Concat(shard.voters, shard.learners, shard.strays) {
 			generation = max(generation, replica.report.GetTerm()/wire.ForcedTermMargin)
 		}

@@ -185,6 +185,54 @@ func TestQuorumBehindLiveLearnerIsReconfiguredByForce(t *testing.T) {
 	}
 }
 
+// A lost node's controller can keep running, and its requests can be delayed.
+func TestSurvivorsRefuseStepsOfDiscardedHistory(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		lostState := s.Storage("s2").Node().ClusterState()
+		s.commitOnlyOnS2(func() {}, func() { s.CutPower("s2") })
+		s.requireRecovery("s2")
+		s.putVersioned(versionedKey)
+		proof := lostState.Shards[1].CloneVT()
+		proof.ConfigIndex, proof.Replicas = 1000, nil
+		s.requireNoError(s.AdministerShard("s0", &wire.ShardAdminRequest{ShardId: 1, Action: &wire.ShardAdminRequest_DestroyRemovedReplica{DestroyRemovedReplica: proof}}))
+		if s.GetReplicas(1)["s0"] == nil {
+			t.Fatal("discarded history: its descriptor has removed a survivor")
+		}
+		if s.AdministerShard(s.FindLeader(1), &wire.ShardAdminRequest{
+			ShardId: 1, StateVersion: lostState.Version, Action: &wire.ShardAdminRequest_ComputeChecksum{ComputeChecksum: true},
+		}) == nil {
+			t.Error("discarded history: a step that was planned in it has applied")
+		}
+	}, disableController)
+}
+
+// s3 became a learner in the discarded history, and is down during the command. Its descriptor has the highest index.
+func TestNodeOfDiscardedHistoryReturnsWithoutBeingNamed(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		learnerName := s.AddStorage()
+		s.WaitHealthy(recoveryTimeout)
+		s.commitOnlyOnS2(func() {
+			s.putValues(30, 100, 0)
+			s.addLearner(1, learnerName)
+			time.Sleep(time.Second)
+		}, func() { s.CutPower("s2", learnerName) })
+		s.requireRecovery("s2")
+		s.putVersioned(versionedKey)
+		s.Partition([]string{learnerName}, []string{"s1"})
+		s.setFilter(func(sent frame) frameAction {
+			if sent.to == learnerName && len(sent.listPeerMessages()) > 0 {
+				return dropFrame
+			}
+			return deliverFrame
+		})
+		s.Restart(learnerName)
+		time.Sleep(3 * time.Second)
+		if shard := s.listShards()[0]; shard.Descriptor.GetGeneration() != 1 {
+			t.Errorf("discarded history: the shard list has descriptor=%v", shard.Descriptor)
+		}
+	}, disableController)
+}
+
 // Zone 0 misses a namespace and its own removal. The other zones are then lost, and one of their nodes returns.
 func TestLostStateIsSuperseded(t *testing.T) {
 	for name, keepsGateway := range map[string]bool{"gateway has the lost state": true, "gateway restarts": false} {
@@ -348,8 +396,11 @@ func (s *scenario) startSecondGroup() (value int64) {
 	s.addReadyStorage()
 	s.incrementOn("g0")
 	time.Sleep(time.Second)
+	s.TransferLeadership(1, "s1")
+	demotedID := s.GetReplicas(1)["s0"].ReplicaId
 	s.Crash("s0", "s3")
-	time.Sleep(15 * time.Second)
+	s.requireNoError(s.changeReplicas(1, &wire.ChangeReplicas{DemoteReplicaId: demotedID}))
+	time.Sleep(time.Second)
 	s.Crash("s1", "s2", "g1")
 	s.Restart("s0", "s3")
 	time.Sleep(3 * time.Second)
@@ -362,6 +413,7 @@ func (s *scenario) startSecondGroup() (value int64) {
 	return s.incrementOn("g0")
 }
 
+// Without a controller, the gateways' descriptors still list the lost nodes.
 func TestGatewayThatReachedSurvivorUsesNoSecondGroup(t *testing.T) {
 	runScenario(t, sim.Options{GatewayCount: 2}, func(t *testing.T, s *scenario) {
 		value := s.startSecondGroup()
@@ -383,9 +435,10 @@ func TestGatewayThatReachedSurvivorUsesNoSecondGroup(t *testing.T) {
 			}
 			return nil
 		})
-		s.WaitHealthy(recoveryTimeout)
-		s.checkRead("g1", value)
-	})
+		if next := s.incrementOn("g1"); next <= value {
+			t.Errorf("an increment returned value=%d after value=%d", next, value)
+		}
+	}, disableController)
 }
 
 // This is a known issue, and the test fails once it is gone. g1 and the lost nodes receive exactly the messages that they
@@ -398,7 +451,7 @@ func TestExpectedFailureGatewayThatReachesOnlyLostNodesServesThem(t *testing.T) 
 		if next := s.incrementOn("g1"); next > value {
 			t.Errorf("an increment returned value=%d after value=%d, so the known issue is gone", next, value)
 		}
-	})
+	}, disableController)
 }
 
 func TestTrustSurvivorsNamesSilentGateway(t *testing.T) {

@@ -25,6 +25,8 @@ type disaster struct {
 	*scenario
 	draws                    *rand.Rand
 	lostNames, survivorNames []string
+	// absentName is a survivor that stays down until the command asks for it or has succeeded, or "".
+	absentName string
 	// lastVersions has the highest version that each key has had.
 	lastVersions map[client.Key]uint64
 }
@@ -123,13 +125,17 @@ func (d *disaster) loseNodes() {
 	if isRestored {
 		d.RestartWithDisk(restoredName, oldDisk)
 	}
+	if len(d.survivorNames) > 2 && d.draws.IntN(2) == 0 {
+		d.absentName = d.survivorNames[1]
+		d.Crash(d.absentName)
+	}
 	for _, name := range d.survivorNames {
-		if d.Storage(name) == nil {
+		if d.Storage(name) == nil && name != d.absentName {
 			d.Restart(name)
 		}
 	}
 	time.Sleep(3 * time.Second)
-	d.t.Logf("lost_names=%v, lagging_name=%s, restored_name=%s, is_restored=%t", d.lostNames, laggingName, restoredName, isRestored)
+	d.t.Logf("lost_names=%v, lagging_name=%s, restored_name=%s, is_restored=%t, absent_name=%s", d.lostNames, laggingName, restoredName, isRestored, d.absentName)
 }
 
 // recoverShards does what the command asks for, and reports whether every shard has a survivor.
@@ -146,10 +152,15 @@ func (d *disaster) recoverShards() bool {
 		d.t.Logf("result=%+v, error=%v", result, err)
 		_, isOrphaned := errors.AsType[*controller.NoSurvivorError](err)
 		switch {
-		case err != nil && result.Generation != 0 || attempt > 1:
+		case err != nil && result.Generation != 0 || attempt > 2:
 			d.t.Fatalf("attempt=%d left result=%+v, error=%v", attempt, result, err)
 		case isOrphaned:
 			return false
+		case d.absentName != "" && (err == nil || strings.Contains(err.Error(), "is down too")):
+			// Its replicas may then wait for the lost nodes too.
+			d.sleepUpTo(3 * time.Second)
+			d.Restart(d.absentName)
+			d.absentName = ""
 		case err != nil && strings.Contains(err.Error(), "start a node with an empty disk"):
 			name := d.lostNames[0]
 			d.RestartWithEmptyDisk(name)

@@ -25,7 +25,7 @@ func (m ShardMap) Add(descriptor *wire.ShardDescriptor) {
 	if descriptor == nil {
 		return
 	}
-	if known := m[descriptor.ShardId]; known != nil && known.ConfigIndex >= descriptor.ConfigIndex {
+	if known := m[descriptor.ShardId]; known != nil && !descriptor.IsNewerThan(known) {
 		return
 	}
 	m[descriptor.ShardId] = descriptor

@@ -27,3 +27,16 @@ func AdvanceToGeneration(counter, margin, generation uint64) uint64 {
 func (x *ClusterState) GetGeneration() uint64 {
 	return x.GetVersion() / StateVersionMargin
 }
+
+// GetGeneration returns the last generation that the shard has entered.
+func (x *ShardDescriptor) GetGeneration() uint64 {
+	return x.GetNextReplicaId() / ReplicaIDMargin
+}
+
+// IsNewerThan orders the committed descriptors of a shard and its ancestors. A discarded history can have higher indexes.
+func (x *ShardDescriptor) IsNewerThan(other *ShardDescriptor) bool {
+	if x.GetGeneration() != other.GetGeneration() {
+		return x.GetGeneration() > other.GetGeneration()
+	}
+	return x.GetConfigIndex() > other.GetConfigIndex()
+}

@@ -48,11 +48,11 @@ func (x *HashRange) FindMiddleSplitPoint() uint64 {
 	return (firstBucket + lastBucket + 1) / 2 << bucketShift
 }
 
-// Supersedes reports whether x proves that other comes from a split that a forced reconfiguration has
+// Supersedes reports whether x proves that other comes from a split that trust-survivors has
 // discarded. A child continues its parent's log indexes, so otherwise every descriptor that contains
-// the first hash of another shard has a lower config_index than that shard.
+// the first hash of another shard is older than that shard's.
 func (x *ShardDescriptor) Supersedes(other *ShardDescriptor) bool {
-	return other != nil && x.GetHashRange().IsSplitPoint(other.HashRange.GetFirst()) && x.ConfigIndex > other.ConfigIndex
+	return other != nil && x.GetHashRange().IsSplitPoint(other.HashRange.GetFirst()) && x.IsNewerThan(other)
 }
 
 // MaxSizeBytes returns the size above which a shard is split. x may be nil.

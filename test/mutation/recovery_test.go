@@ -55,6 +55,15 @@ var recoveryMutations = []recoveryMutation{
 	{"trust_quorum_behind_learner", "TestQuorumBehindLiveLearnerIsReconfiguredByForce", "after timeout", []substitution{{
 		planRecoveryPath, "if s.isAvailable() || len(", "if true || len(",
 	}}},
+	{"accept_proof_of_earlier_generation", "TestSurvivorsRefuseStepsOfDiscardedHistory", "discarded history", []substitution{{
+		"internal/storage/replica/reconfiguration.go", "proof.GetGeneration() < r.GetDescriptor().GetGeneration()", "false",
+	}}},
+	{"accept_step_of_earlier_generation", "TestSurvivorsRefuseStepsOfDiscardedHistory", "discarded history", []substitution{{
+		"internal/storage/shard_admin.go", "request.StateVersion != 0 &&", "false &&",
+	}}},
+	{"order_descriptors_by_index", "TestNodeOfDiscardedHistoryReturnsWithoutBeingNamed", "discarded history", []substitution{{
+		"internal/wire/generation.go", "if x.GetGeneration() != other.GetGeneration() {", "if false {",
+	}}},
 	{"keep_namespace_ids", "TestLostStateIsSuperseded", "reused ID", []substitution{{
 		"internal/topology/generation.go", "wire.NamespaceIDMargin, generation", "wire.NamespaceIDMargin, 0",
 	}}},

@@ -33,7 +33,7 @@ type floorEvidence struct {
 func (e floorEvidence) getCommitted() *wire.ShardDescriptor {
 	var newest *wire.ShardDescriptor
 	for _, answer := range e.answers {
-		if answer.Committed != nil && (newest == nil || answer.Committed.ConfigIndex > newest.ConfigIndex) {
+		if answer.Committed != nil && (newest == nil || answer.Committed.IsNewerThan(newest)) {
 			newest = answer.Committed
 		}
 	}
@@ -47,7 +47,7 @@ func (e floorEvidence) listDescriptors() []*wire.ShardDescriptor {
 	descriptors := []*wire.ShardDescriptor{committed}
 	for _, answer := range e.answers {
 		for _, pending := range answer.Pending {
-			if pending.ConfigIndex > committed.GetConfigIndex() {
+			if pending.IsNewerThan(committed) {
 				descriptors = append(descriptors, pending)
 			}
 		}

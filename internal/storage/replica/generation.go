@@ -44,11 +44,6 @@ func (r *Replica) raiseTerm(generation uint64) {
 	}
 }
 
-// isFromEarlierGeneration reports whether descriptor may be part of a history that the shard has discarded.
-func (r *Replica) isFromEarlierGeneration(descriptor *wire.ShardDescriptor) bool {
-	return descriptor.GetNextReplicaId()/wire.ReplicaIDMargin < r.GetDescriptor().GetNextReplicaId()/wire.ReplicaIDMargin
-}
-
 // forgetLeaderIndexes follows a change of generation. The indexes that an earlier leader reported may be used again.
 func (r *Replica) forgetLeaderIndexes() {
 	r.election.leaderCommitIndex = 0
@@ -58,7 +53,7 @@ func (r *Replica) forgetLeaderIndexes() {
 // enterGeneration must precede every proposal of a write. Writes wait while its configuration change is in flight.
 func (r *Replica) enterGeneration() {
 	current := r.leadership.Load()
-	if !r.canPropose() || current.Term/wire.ForcedTermMargin <= current.Descriptor.NextReplicaId/wire.ReplicaIDMargin {
+	if !r.canPropose() || current.Term/wire.ForcedTermMargin <= current.Descriptor.GetGeneration() {
 		return
 	}
 	if r.election.versionRaiseTerm != current.Term {

@@ -274,7 +274,11 @@ func (r *Replica) applyConfigurationChange(entry *raftpb.Entry) error {
 // supersedes its shard.
 func (r *Replica) destroyIfRemoved(proof *wire.ShardDescriptor) error {
 	isRemoved := proof.GetShardId() == r.ShardID && proof.ProvesRemoval(r.ID)
-	if r.isDestroyed() || !isRemoved && !proof.Supersedes(r.GetDescriptor()) || r.isFromEarlierGeneration(proof) {
+	if r.isDestroyed() || !isRemoved && !proof.Supersedes(r.GetDescriptor()) {
+		return nil
+	}
+	if proof.GetGeneration() < r.GetDescriptor().GetGeneration() {
+		// The shard has discarded the history that removed this replica.
 		return nil
 	}
 	if isRemoved {
