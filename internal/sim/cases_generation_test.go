@@ -458,7 +458,7 @@ func TestTrustSurvivorsNamesSilentGateway(t *testing.T) {
 	runScenario(t, sim.Options{GatewayCount: 2}, func(t *testing.T, s *scenario) {
 		s.addReadyStorage()
 		time.Sleep(2 * time.Second)
-		s.Partition([]string{"s1", "s2", "g1"}, []string{"s0", "s3", sim.OperatorHost})
+		s.Partition([]string{"s1", "s2", "g1"}, []string{"s0", "s3", "g0", sim.OperatorHost})
 		time.Sleep(5 * time.Second)
 		if result := s.requireRecovery("s1", "s2"); strings.Join(result.SilentGateways, ",") != sim.GetAddress("g1") {
 			t.Errorf("silent_gateways=%v, expected only g1", result.SilentGateways)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/sim"
 )
 
@@ -51,6 +52,11 @@ func TestSeededDisasters(t *testing.T) {
 				d.loseNodes()
 				if d.recoverShards() {
 					d.checkRecovery()
+				}
+			}, func(_ string, config *node.StorageConfig) {
+				// The first three nodes may all be lost, and must still rejoin.
+				for index := 3; index < options.StorageCount; index++ {
+					config.Seeds = append(config.Seeds, sim.GetAddress(fmt.Sprint("s", index)))
 				}
 			})
 		})
@@ -142,9 +148,9 @@ func (d *disaster) loseNodes() {
 func (d *disaster) recoverShards() bool {
 	var lostIDs []string
 	state := d.Storage(d.survivorNames[0]).Node().ClusterState()
-	for _, node := range state.GetNodes() {
-		if slices.Contains(d.lostNames, node.Name) {
-			lostIDs = append(lostIDs, fmt.Sprintf("%016x", node.Id))
+	for _, member := range state.GetNodes() {
+		if slices.Contains(d.lostNames, member.Name) {
+			lostIDs = append(lostIDs, fmt.Sprintf("%016x", member.Id))
 		}
 	}
 	for attempt := 0; ; attempt++ {
