@@ -51,7 +51,15 @@ func planRecovery(view *clusterView, abandonedShardIDs []uint64, attempted []sha
 	if len(orphanedShardIDs) > 0 {
 		return nil, &NoSurvivorError{orphanedShardIDs}
 	}
+	if len(p.planned)+len(attempted) == 0 && slices.ContainsFunc(view.shards, (*shardView).lacksLostAndMissingVoters) {
+		// Success would hide that such a shard stays unavailable.
+		return nil, checkLive(view.nodes)
+	}
 	return p.planned, nil
+}
+
+func (s *shardView) lacksLostAndMissingVoters() bool {
+	return !s.isAvailable() && len(s.listVoterNodes((*nodeView).IsRetired)) > 0 && len(s.listVoterNodes((*nodeView).isMissing)) > 0
 }
 
 // NoSurvivorError names the shards whose voters with data are all lost.

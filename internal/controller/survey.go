@@ -169,10 +169,14 @@ func (s *survey) listRunningGateways() (addresses []string) {
 // whose disk may be all that is left once every node that knew of the retirement is lost.
 func (s *survey) buildNewestState() (*wire.ClusterState, error) {
 	var newest, newestStored *wire.ClusterState
+	var denial error
 	liveNodes := map[uint64]*wire.Node{}
 	for _, answer := range s.answers {
 		if answer.report != nil && answer.err != nil {
 			return nil, fmt.Errorf("fetch the cluster state from node %q: %w", answer.report.GetNode().GetName(), answer.err)
+		}
+		if transport.FindDenial(answer.err) != nil {
+			denial = answer.err
 		}
 		if answer.state.GetVersion() > newest.GetVersion() {
 			newest = answer.state
@@ -185,7 +189,7 @@ func (s *survey) buildNewestState() (*wire.ClusterState, error) {
 		}
 	}
 	if newestStored == nil {
-		return nil, errors.New("no live storage node has a cluster state")
+		return nil, cmp.Or(denial, errors.New("no live storage node has a cluster state"))
 	}
 	state := newestStored.CloneVT()
 	state.Version, state.Config = newest.Version, newest.Config.CloneVT()

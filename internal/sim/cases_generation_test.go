@@ -475,3 +475,11 @@ func TestTrustSurvivorsRefusesNodeThatSurvivorsReach(t *testing.T) {
 		s.requireTrustError(`node "s2" is live for node "s0"`, "s1", "s2")
 	})
 }
+
+func TestTrustSurvivorsAsksForSecondDownVoter(t *testing.T) {
+	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
+		s.Crash("s1", "s2")
+		time.Sleep(3 * time.Second)
+		s.requireTrustError(`node "s2" is down too`, "s1")
+	})
+}

@@ -80,7 +80,7 @@ var (
 			"stored, err := b.findRecord(id, key, digest); if operation.IsRedis() { stored = nil }",
 		}}},
 		{"apply_part_of_atomic_batch", []history.Promise{history.PromiseLinearizability}, []substitution{{
-			"internal/kv/mutation.go", "b.state.LastVersion = lastVersion", "_, _ = lastVersion, changes.mergeIntoParent()",
+			"internal/kv/mutation.go", "b.undoChanges(saved)\n\t\t\tfailure :=", "_ = b.keepChanges()\n\t\t\tfailure :=",
 		}}},
 	}
 )
