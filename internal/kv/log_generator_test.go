@@ -2,6 +2,8 @@ package kv
 
 import (
 	"bytes"
+	"encoding/base64"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -213,6 +215,12 @@ func (g *logGenerator) drawRead() *wire.Operation {
 	return g.drawProgram(false)
 }
 
+// drawNativeID is wire.NewRequestID with the generator's random bytes.
+func (g *logGenerator) drawNativeID(partitionKey []byte) string {
+	raw := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, g.timeMs)[2:], wire.PartitionHash(partitionKey))
+	return "kv1_" + base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(append(raw, 0, 0), g.Uint64()))
+}
+
 func (g *logGenerator) drawOperation() (operation *wire.Operation) {
 	switch kind, partitionKey := g.IntN(20), g.drawPartitionKey(); {
 	case g.heavyPeriod > 0 && g.IntN(g.heavyPeriod) == 0:
@@ -236,8 +244,7 @@ func (g *logGenerator) drawOperation() (operation *wire.Operation) {
 	default:
 		operation = g.drawProgram(true)
 	}
-	// A native ID has random bytes, which the seed does not determine. They change no result.
-	if id := chooseFrom(g, "", newNativeID(g.timeMs, string(operation.PartitionKey)), newTimedID(g.timeMs, g.IntN(1000)), fmt.Sprint("id-", g.IntN(1000))); id != "" {
+	if id := chooseFrom(g, "", g.drawNativeID(operation.PartitionKey), newTimedID(g.timeMs, g.IntN(1000)), fmt.Sprint("id-", g.IntN(1000))); id != "" {
 		g.identified = append(g.identified, withRequestID(operation, id))
 	}
 	return operation
@@ -266,7 +273,9 @@ func (g *logGenerator) drawCommand(f *fixture) *wire.Command {
 		}
 		command.Requests = append(command.Requests, &wire.Request{
 			NamespaceId: testNamespaceID, MaxResponseBytes: chooseFrom[uint32](g, 0, 0, 130, 2000),
-			Operations: slices.DeleteFunc(operations, func(operation *wire.Operation) bool { return ValidateOperation(testNamespaceID, operation) != nil }),
+			Operations: slices.DeleteFunc(operations, func(operation *wire.Operation) bool {
+				return ValidateOperation(testNamespaceID, operation) != nil || GetRequiredEntryVersion(operation) > g.entryVersion
+			}),
 		})
 	}
 	return command
