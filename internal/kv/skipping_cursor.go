@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/kiwave/kvgate/internal/kv/cache"
@@ -46,6 +47,8 @@ type skippingCursor struct {
 	hasRunEnd        bool
 	runTimeMs        uint64
 	runStartSteps    uint64
+	// runSkippedSteps is the cost of the known ranges in the run.
+	runSkippedSteps uint64
 	// end is the bound of the traversal at which the last run ends.
 	end []byte
 }
@@ -116,7 +119,7 @@ func (c *skippingCursor) skipRange(dead cache.DeadRange) {
 		c.remaining.Lower = dead.Upper
 	}
 	c.seekCount++
-	c.runTimeMs = max(c.runTimeMs, dead.TimeMs)
+	c.runTimeMs, c.runSkippedSteps = max(c.runTimeMs, dead.TimeMs), c.runSkippedSteps+dead.StepCount
 }
 
 func (c *skippingCursor) observePosition(position cursorPosition) {
@@ -153,8 +156,8 @@ func (c *skippingCursor) finishRun() {
 		run.Lower, run.Upper = run.Upper, run.Lower
 	}
 	if steps-c.runStartSteps >= minDeadRangeSteps && !run.IsEmpty() {
-		run.Lower, run.Upper = slices.Clone(run.Lower), slices.Clone(run.Upper)
+		run.Lower, run.Upper, run.StepCount = slices.Clone(run.Lower), slices.Clone(run.Upper), min(steps-c.runStartSteps+c.runSkippedSteps, math.MaxUint32)
 		c.index.AddRange(run)
 	}
-	c.hasRunEnd, c.runTimeMs, c.runStartSteps = false, 0, steps
+	c.hasRunEnd, c.runTimeMs, c.runStartSteps, c.runSkippedSteps = false, 0, steps, 0
 }

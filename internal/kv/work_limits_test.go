@@ -245,3 +245,32 @@ func TestUndoneTransactionDoesNotWalkPendingRows(t *testing.T) {
 		t.Errorf("allocation_count=%v, expected one that does not depend on the pending rows", allocationCount)
 	}
 }
+
+func TestShortDeadRangesDoNotEvictLongOne(t *testing.T) {
+	f := newVersionedFixture(t, wire.MaxEntryVersion)
+	// Each range has two keys of over 1 KiB, so 500 of them fill the shard's memory for ranges.
+	addDeadRange := func(key string, fieldCount int) {
+		f.apply(generateOperations(fieldCount, func(index int) *wire.Operation {
+			return withOptions(newPut(key, formatSortKey(index), ""), &wire.OperationOptions{TtlMs: 1})
+		})...)
+		f.timeMs++
+		f.apply(newProgram(0, "del "+key))
+	}
+	addDeadRange("long", 5000)
+	for index := range 600 {
+		addDeadRange(fmt.Sprint(index, longKey[:1020]), minDeadRangeSteps)
+	}
+	if steps := f.countStepsOfEntry(newProgram(0, "del long")); steps > minDeadRangeSteps {
+		t.Errorf("the command passed %d keys, expected a seek", steps)
+	}
+}
+
+func TestDiscardedValuesCountTowardEntryWork(t *testing.T) {
+	f := newVersionedFixture(t, wire.MaxEntryVersion)
+	commit := &rediscmd.Commit{Commands: encodeCommands([]string{"setrange", "k", "4000000", "x"}, []string{"del", "k"}), Flags: allWriteFlags}
+	command := f.newCommand(newCommitProgram("k", commit), newCommitProgram("k", commit))
+	command.Requests = slices.Repeat(command.Requests, 10)
+	results, err := f.commitCommand(command)
+	requireNoError(t, err)
+	requireCode(t, results[9][1], wire.CodeOverloaded)
+}

@@ -2,6 +2,8 @@ package cache
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 
 	"github.com/RaduBerinde/btreemap"
 
@@ -25,6 +27,8 @@ type DeadRange struct {
 	Lower, Upper []byte
 	// The range is dead from this epoch of its cache stripe and this replicated time on.
 	Epoch, TimeMs uint64
+	// StepCount estimates the cost of scanning the range, or is 0 if that is unknown.
+	StepCount uint64
 }
 
 // IsEmpty reports whether the range has no key.
@@ -81,11 +85,28 @@ func (s *DeadRangeSet) findRangeOf(key []byte) (DeadRange, bool) {
 
 // AddRange replaces the overlapping parts of other ranges.
 func (s *DeadRangeSet) AddRange(added DeadRange) {
-	if s.byUpper == nil || s.sizeBytes > maxDeadRangeBytes {
-		*s = DeadRangeSet{byUpper: btreemap.New[[]byte, DeadRange](deadRangeTreeDegree, bytes.Compare)}
+	if s.byUpper == nil {
+		s.byUpper = btreemap.New[[]byte, DeadRange](deadRangeTreeDegree, bytes.Compare)
 	}
 	s.removeRange(added.Lower, added.Upper)
 	s.insertRange(added)
+	s.evictIfFull()
+}
+
+// evictIfFull keeps the costliest ranges in half of the memory. So many cheap ranges cannot make a scan pay for a long one again.
+func (s *DeadRangeSet) evictIfFull() {
+	if s.sizeBytes <= maxDeadRangeBytes {
+		return
+	}
+	ranges := make([]DeadRange, 0, s.byUpper.Len())
+	for _, current := range s.byUpper.Ascend(btreemap.Min[[]byte](), btreemap.Max[[]byte]()) {
+		ranges = append(ranges, current)
+	}
+	slices.SortFunc(ranges, func(left, right DeadRange) int { return cmp.Compare(left.StepCount, right.StepCount) })
+	for ; s.sizeBytes > maxDeadRangeBytes/2; ranges = ranges[1:] {
+		s.byUpper.Delete(ranges[0].Upper)
+		s.sizeBytes -= ranges[0].getSizeBytes()
+	}
 }
 
 func (s *DeadRangeSet) insertRange(inserted DeadRange) {
@@ -112,13 +133,10 @@ func (s *DeadRangeSet) removeRange(lower, upper []byte) {
 
 // RemoveKey must be called when key gets a row. It does not retain key.
 func (s *DeadRangeSet) RemoveKey(key []byte) {
-	switch containing, found := s.findRangeOf(key); {
-	case !found || bytes.Compare(containing.Lower, key) > 0:
-	case s.sizeBytes > maxDeadRangeBytes:
-		*s = DeadRangeSet{}
-	default:
+	if containing, found := s.findRangeOf(key); found && bytes.Compare(containing.Lower, key) <= 0 {
 		successor := layout.GetSuccessor(key)
 		s.removeRange(successor[:len(key)], successor)
+		s.evictIfFull()
 	}
 }
 
