@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -156,4 +157,27 @@ func TestSetRemovesRowsThatItsStringHid(t *testing.T) {
 			requireReplies(t, f.read(newProgram(0, "type k")), "+none")
 		}
 	}
+}
+
+func TestRedisWriteThatDidNothingKeepsItsOutcome(t *testing.T) {
+	const suffix = " the command failed, and its message is no longer kept"
+	replies := map[string]string{"rpush text x": "-WRONGTYPE" + suffix, "incr text": "-ERR" + suffix, "set text x nx": "_", "setnx text x": ":0", "rpop absent 2": "*-1"}
+	f := newVersionedFixture(t, wire.EntryVersion4)
+	applyOnce := func(command string) *wire.Result { return f.apply(withRequestID(newProgram(0, command), command))[0] }
+	f.apply(newProgram(0, "set text abc"), withRequestID(newProgram(0, "incr count"), "incr count"))
+	for command := range replies {
+		applyOnce(command)
+	}
+	requireReplies(t, applyOnce("incr text"), "-"+rediscmd.MessageNotInteger)
+	f.advanceTime(26 * time.Hour)
+	for command, expected := range replies {
+		requireReplies(t, applyOnce(command), expected)
+	}
+	requireCode(t, applyOnce("incr count"), wire.CodeResultExpired)
+}
+
+func TestLowestCountAndRankAreOutOfRange(t *testing.T) {
+	f := newVersionedFixture(t, wire.EntryVersion4)
+	const message = "-ERR value is out of range, value must between -9223372036854775807 and 9223372036854775807"
+	requireReplies(t, f.apply(newProgram(0, "rpush k a", "lrem k -9223372036854775808 a", "lpos k a rank -9223372036854775808", "llen k"))[0], ":1 "+message+" "+message+" :1")
 }

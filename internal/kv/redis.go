@@ -48,8 +48,6 @@ func (b *Batch) applyRedisProgram(target partition, operation *wire.Operation) (
 	case b.hasReducedWorkLimit():
 		return b.newWorkLimitResult(), nil
 	}
-	// A conditional program can build values that it never writes.
-	b.meter.SpentBytes = max(b.meter.SpentBytes, outcome.WorkBytes)
 	if b.redisWorkBytes = outcome.WorkBytes; outcome.Failure != nil {
 		return outcome.Failure, err
 	}

@@ -6,17 +6,19 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kiwave/kvgate/internal/kv/layout"
+	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // The record of an opaque ID is permanent, but the user data in its result must not be. Such a result is
 // detached: it is stored under the hour of the write, and so expires as the records of other IDs do.
 
-// okReply is the only Redis reply that certainly has no user data. An integer can be a counter's value.
+// okReply certainly has no user data. An integer can be a counter's value.
 var okReply = []byte("+OK\r\n")
 
 // hasUserData reports whether result can have a value, or a failure's message, which can quote a key or a value.
@@ -46,7 +48,9 @@ func (b *Batch) recordResult(key []byte, added *record, timeMs uint64) error {
 		operationType: added.operationType, digest: added.digest, result: &wire.Result{Code: added.result.Code},
 		isDetached: true, resultHour: uint32(timeMs / hourMs),
 	}
-	if added.isApplied() {
+	if reply := b.redactReply(added); reply != nil {
+		redacted.result.Value = reply
+	} else if added.isApplied() {
 		redacted.result.Code = wire.CodeResultExpired
 	}
 	// A backup's record can be redacted already, although this cluster's watermark is still below its hour.
@@ -58,6 +62,27 @@ func (b *Batch) recordResult(key []byte, added *record, timeMs uint64) error {
 	return b.addRecord(key, redacted)
 }
 
+// redactReply returns the permanent form of a Redis reply that can mean that its command did nothing, or nil. As
+// wire.CodeResultExpired, such a command would count as applied.
+func (b *Batch) redactReply(added *record) []byte {
+	reply := added.result.GetValue()
+	if b.state.EntryVersion < wire.EntryVersion4 || added.operationType != wire.OpRedisWrite || len(reply) == 0 || bytes.IndexByte(reply, '\n') != len(reply)-1 {
+		return nil
+	}
+	switch text := string(reply); {
+	case text == "_\r\n" || text == rediscmd.NullArray || text == ":0\r\n":
+		return reply
+	case reply[0] != rediscmd.TypeError:
+		return nil
+	}
+	// A script chooses the whole text of its error, so only a known first word is free of user data.
+	code, _, _ := strings.Cut(string(reply[1:]), " ")
+	if code != "WRONGTYPE" && code != "CROSSSLOT" && code != "NOSCRIPT" {
+		code = "ERR"
+	}
+	return rediscmd.AppendError(nil, code+" the command failed, and its message is no longer kept")
+}
+
 // attachResult returns the detached record at key with its whole result, or with a message that it has expired.
 func (v *view) attachResult(id requestID, key []byte, stored *record, watermarkMs uint64) (*record, error) {
 	// The batch that advances the watermark still sees the results that it will delete.
@@ -65,6 +90,9 @@ func (v *view) attachResult(id requestID, key []byte, stored *record, watermarkM
 		if whole, err := v.getRecord(stored.encodeResultKey(key)); whole != nil || err != nil {
 			return whole, err
 		}
+	}
+	if stored.result.Code == wire.CodeOK {
+		return stored, nil
 	}
 	format := "request_id=%q failed before %s; the message is kept for only %s"
 	if stored.isApplied() {

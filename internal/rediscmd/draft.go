@@ -60,6 +60,7 @@ func (d *Draft) RunCommand(command *Command, arguments [][]byte) ([]byte, *wire.
 	operation := &wire.Operation{Type: wire.OpRedisWrite, PartitionKey: d.reads.partitionKey, Value: AppendCommand(AppendProgramHeader(nil, flags|wire.RedisTransaction), arguments)}
 	for fetchCount := firstFetchCount; ; fetchCount = min(2*fetchCount, maxFetchCount) {
 		attempt := newOverlay(d.rows)
+		d.machine.isDraft = true
 		outcome := d.machine.Run(operation, attempt, d.reads.timeMs)
 		if d.usesClock = d.usesClock || d.machine.usesClock; !d.addConditions() {
 			return nil, newDraftLimitFailure()

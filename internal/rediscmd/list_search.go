@@ -2,8 +2,11 @@ package rediscmd
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"slices"
+
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // splitDirection interprets a count or a rank, which is negative for a search from the tail.
@@ -12,6 +15,16 @@ func splitDirection(signed int64) (end listEnd, magnitude int64) {
 		return listTail, -max(signed, -math.MaxInt64)
 	}
 	return listHead, signed
+}
+
+// parseDirected parses a count or a rank. It replies with an error and returns false unless text is an integer that can be negated.
+func (m *Machine) parseDirected(text []byte) (int64, bool) {
+	signed, ok := m.parseIntegerArgument(text)
+	if ok && signed == math.MinInt64 && (m.isDraft || m.rows.GetEntryVersion() >= wire.EntryVersion4) {
+		m.replyError(fmt.Sprintf("ERR value is out of range, value must between %d and %d", -math.MaxInt64, math.MaxInt64))
+		return 0, false
+	}
+	return signed, ok
 }
 
 // replaceElements replaces the count elements at end with values, which are in order from end. Positions
@@ -25,7 +38,7 @@ func (l *list) replaceElements(end listEnd, count int64, values [][]byte) {
 }
 
 func runLRem(m *Machine, arguments [][]byte) {
-	count, ok := m.parseIntegerArgument(arguments[2])
+	count, ok := m.parseDirected(arguments[2])
 	if !ok {
 		return
 	}
@@ -108,7 +121,7 @@ func (m *Machine) parsePositionOptions(arguments [][]byte) (options positionOpti
 		case keyword == "maxlen":
 			options.maxLength, ok = m.parseCount(arguments[1], "ERR MAXLEN can't be negative")
 		default:
-			if options.rank, ok = m.parseIntegerArgument(arguments[1]); ok && options.rank == 0 {
+			if options.rank, ok = m.parseDirected(arguments[1]); ok && options.rank == 0 {
 				m.replyError("ERR RANK can't be zero: use 1 to start from the first match, 2 from the second ... " +
 					"or use negative to start from the end of the list")
 				return options, false

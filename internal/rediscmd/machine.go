@@ -102,6 +102,8 @@ type Machine struct {
 	expiredMs int64
 	// isReadOnly is set for a program without writes.
 	isReadOnly bool
+	// isDraft is set by a Draft, which may reject what an earlier entry version allows: it commits no command that fails.
+	isDraft bool
 
 	invocations []invocation
 	arguments   [][]byte
@@ -234,8 +236,11 @@ func (m *Machine) runCommand(next invocation) {
 			m.edited = editedString{}
 		}
 	}
+	startWorkBytes, startSpentBytes := m.workBytes, m.meter.SpentBytes
 	next.command.run(m, next.arguments)
-	if !m.meter.ChargeBytes(len(m.replies) - m.replyStart) {
+	// A command can format or build a value that reaches neither its reply nor the rows.
+	unchargedBytes := m.workBytes - startWorkBytes - (m.meter.SpentBytes - startSpentBytes)
+	if !m.meter.ChargeBytes(max(len(m.replies)-m.replyStart, unchargedBytes)) {
 		m.replyLimitError("ERR the rows to load and write exceed the work limit of %d bytes; use fewer arguments or commands", wire.MaxOperationWorkBytes)
 	}
 }
