@@ -1791,6 +1791,10 @@ type ReplicaReport struct {
 	// The position of the last log entry.
 	LastLogTerm  uint64 `protobuf:"varint,16,opt,name=last_log_term,json=lastLogTerm,proto3" json:"last_log_term,omitempty"`
 	LastLogIndex uint64 `protobuf:"varint,17,opt,name=last_log_index,json=lastLogIndex,proto3" json:"last_log_index,omitempty"`
+	// The counter of key versions after some recent entries, in log order. Empty below entry version 4.
+	VersionSamples []*VersionSample `protobuf:"bytes,18,rep,name=version_samples,json=versionSamples,proto3" json:"version_samples,omitempty"`
+	// This incarnation has received ShardAdminRequest.mark_corrupt.
+	Corrupt bool `protobuf:"varint,19,opt,name=corrupt,proto3" json:"corrupt,omitempty"`
 	// Absent until the replica has measured its current hash range.
 	Usage *ShardUsage `protobuf:"bytes,25,opt,name=usage,proto3" json:"usage,omitempty"`
 	// Leader: why it refuses calls, apart from overload.
@@ -1948,6 +1952,20 @@ func (x *ReplicaReport) GetLastLogIndex() uint64 {
 	return 0
 }
 
+func (x *ReplicaReport) GetVersionSamples() []*VersionSample {
+	if x != nil {
+		return x.VersionSamples
+	}
+	return nil
+}
+
+func (x *ReplicaReport) GetCorrupt() bool {
+	if x != nil {
+		return x.Corrupt
+	}
+	return false
+}
+
 func (x *ReplicaReport) GetUsage() *ShardUsage {
 	if x != nil {
 		return x.Usage
@@ -1960,6 +1978,67 @@ func (x *ReplicaReport) GetRefusalReasons() []RefusalReason {
 		return x.RefusalReasons
 	}
 	return nil
+}
+
+// VersionSample is ShardState.last_version after one log entry. Replicas that differ in it have diverged.
+type VersionSample struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	LastVersion   uint64                 `protobuf:"varint,3,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionSample) Reset() {
+	*x = VersionSample{}
+	mi := &file_internal_wire_cluster_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionSample) ProtoMessage() {}
+
+func (x *VersionSample) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_cluster_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionSample.ProtoReflect.Descriptor instead.
+func (*VersionSample) Descriptor() ([]byte, []int) {
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *VersionSample) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *VersionSample) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *VersionSample) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
 }
 
 // ShardUsage is one replica's estimate of its size and of its load in about the last second.
@@ -1980,7 +2059,7 @@ type ShardUsage struct {
 
 func (x *ShardUsage) Reset() {
 	*x = ShardUsage{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[23]
+	mi := &file_internal_wire_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2071,7 @@ func (x *ShardUsage) String() string {
 func (*ShardUsage) ProtoMessage() {}
 
 func (x *ShardUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[23]
+	mi := &file_internal_wire_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2084,7 @@ func (x *ShardUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUsage.ProtoReflect.Descriptor instead.
 func (*ShardUsage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardUsage) GetSizeBytes() uint64 {
@@ -2055,7 +2134,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[24]
+	mi := &file_internal_wire_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2146,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[24]
+	mi := &file_internal_wire_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2159,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BootstrapRequest) GetState() *ClusterState {
@@ -2110,6 +2189,8 @@ type ShardAdminRequest struct {
 	//	*ShardAdminRequest_TrustSurvivors
 	//	*ShardAdminRequest_ForceReconfiguration
 	//	*ShardAdminRequest_SplitShard
+	//	*ShardAdminRequest_MarkCorrupt
+	//	*ShardAdminRequest_MinLastVersion
 	Action isShardAdminRequest_Action `protobuf_oneof:"action"`
 	// The version of the cluster state from which a controller planned the request, or 0. A node refuses one of an
 	// earlier generation, because a lost node's controller can keep running.
@@ -2120,7 +2201,7 @@ type ShardAdminRequest struct {
 
 func (x *ShardAdminRequest) Reset() {
 	*x = ShardAdminRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[25]
+	mi := &file_internal_wire_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2213,7 @@ func (x *ShardAdminRequest) String() string {
 func (*ShardAdminRequest) ProtoMessage() {}
 
 func (x *ShardAdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[25]
+	mi := &file_internal_wire_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2226,7 @@ func (x *ShardAdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAdminRequest.ProtoReflect.Descriptor instead.
 func (*ShardAdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardAdminRequest) GetNodeId() uint64 {
@@ -2232,6 +2313,24 @@ func (x *ShardAdminRequest) GetSplitShard() *SplitShard {
 	return nil
 }
 
+func (x *ShardAdminRequest) GetMarkCorrupt() uint64 {
+	if x != nil {
+		if x, ok := x.Action.(*ShardAdminRequest_MarkCorrupt); ok {
+			return x.MarkCorrupt
+		}
+	}
+	return 0
+}
+
+func (x *ShardAdminRequest) GetMinLastVersion() uint64 {
+	if x != nil {
+		if x, ok := x.Action.(*ShardAdminRequest_MinLastVersion); ok {
+			return x.MinLastVersion
+		}
+	}
+	return 0
+}
+
 func (x *ShardAdminRequest) GetStateVersion() uint64 {
 	if x != nil {
 		return x.StateVersion
@@ -2279,6 +2378,16 @@ type ShardAdminRequest_SplitShard struct {
 	SplitShard *SplitShard `protobuf:"bytes,12,opt,name=split_shard,json=splitShard,proto3,oneof"`
 }
 
+type ShardAdminRequest_MarkCorrupt struct {
+	// To a replica that is to be rebuilt: its replica ID. It stops serving quorum reads.
+	MarkCorrupt uint64 `protobuf:"varint,14,opt,name=mark_corrupt,json=markCorrupt,proto3,oneof"`
+}
+
+type ShardAdminRequest_MinLastVersion struct {
+	// To the leader: proposes Command.min_last_version.
+	MinLastVersion uint64 `protobuf:"varint,15,opt,name=min_last_version,json=minLastVersion,proto3,oneof"`
+}
+
 func (*ShardAdminRequest_ChangeReplicas) isShardAdminRequest_Action() {}
 
 func (*ShardAdminRequest_TransferLeadershipTo) isShardAdminRequest_Action() {}
@@ -2293,6 +2402,10 @@ func (*ShardAdminRequest_ForceReconfiguration) isShardAdminRequest_Action() {}
 
 func (*ShardAdminRequest_SplitShard) isShardAdminRequest_Action() {}
 
+func (*ShardAdminRequest_MarkCorrupt) isShardAdminRequest_Action() {}
+
+func (*ShardAdminRequest_MinLastVersion) isShardAdminRequest_Action() {}
+
 // SplitShard gives the hashes from split_hash on to a new shard with the same replicas. It fails unless
 // config_index is the shard's current one and every voter is replicating.
 type SplitShard struct {
@@ -2306,7 +2419,7 @@ type SplitShard struct {
 
 func (x *SplitShard) Reset() {
 	*x = SplitShard{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[26]
+	mi := &file_internal_wire_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2431,7 @@ func (x *SplitShard) String() string {
 func (*SplitShard) ProtoMessage() {}
 
 func (x *SplitShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[26]
+	mi := &file_internal_wire_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2444,7 @@ func (x *SplitShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitShard.ProtoReflect.Descriptor instead.
 func (*SplitShard) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SplitShard) GetConfigIndex() uint64 {
@@ -2369,7 +2482,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[27]
+	mi := &file_internal_wire_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2494,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[27]
+	mi := &file_internal_wire_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2507,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChangeReplicas) GetConfigIndex() uint64 {
@@ -2450,7 +2563,7 @@ type TrustSurvivors struct {
 
 func (x *TrustSurvivors) Reset() {
 	*x = TrustSurvivors{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[28]
+	mi := &file_internal_wire_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2575,7 @@ func (x *TrustSurvivors) String() string {
 func (*TrustSurvivors) ProtoMessage() {}
 
 func (x *TrustSurvivors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[28]
+	mi := &file_internal_wire_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2588,7 @@ func (x *TrustSurvivors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustSurvivors.ProtoReflect.Descriptor instead.
 func (*TrustSurvivors) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TrustSurvivors) GetLostNodeIds() []uint64 {
@@ -2510,7 +2623,7 @@ type ForceReconfiguration struct {
 
 func (x *ForceReconfiguration) Reset() {
 	*x = ForceReconfiguration{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[29]
+	mi := &file_internal_wire_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2635,7 @@ func (x *ForceReconfiguration) String() string {
 func (*ForceReconfiguration) ProtoMessage() {}
 
 func (x *ForceReconfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[29]
+	mi := &file_internal_wire_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2648,7 @@ func (x *ForceReconfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceReconfiguration.ProtoReflect.Descriptor instead.
 func (*ForceReconfiguration) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ForceReconfiguration) GetLostNodeIds() []uint64 {
@@ -2585,7 +2698,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[30]
+	mi := &file_internal_wire_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2710,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[30]
+	mi := &file_internal_wire_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2723,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AdminResponse) GetCode() Code {
@@ -2646,7 +2759,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[31]
+	mi := &file_internal_wire_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2658,7 +2771,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[31]
+	mi := &file_internal_wire_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2671,7 +2784,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *JoinRequest) GetNode() *Node {
@@ -2710,7 +2823,7 @@ type ClusterAdminRequest struct {
 
 func (x *ClusterAdminRequest) Reset() {
 	*x = ClusterAdminRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[32]
+	mi := &file_internal_wire_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2835,7 @@ func (x *ClusterAdminRequest) String() string {
 func (*ClusterAdminRequest) ProtoMessage() {}
 
 func (x *ClusterAdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[32]
+	mi := &file_internal_wire_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2848,7 @@ func (x *ClusterAdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterAdminRequest.ProtoReflect.Descriptor instead.
 func (*ClusterAdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ClusterAdminRequest) GetAction() isClusterAdminRequest_Action {
@@ -2881,7 +2994,7 @@ type DismissGateways struct {
 
 func (x *DismissGateways) Reset() {
 	*x = DismissGateways{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[33]
+	mi := &file_internal_wire_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +3006,7 @@ func (x *DismissGateways) String() string {
 func (*DismissGateways) ProtoMessage() {}
 
 func (x *DismissGateways) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[33]
+	mi := &file_internal_wire_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +3019,7 @@ func (x *DismissGateways) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissGateways.ProtoReflect.Descriptor instead.
 func (*DismissGateways) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DismissGateways) GetAddresses() []string {
@@ -2924,7 +3037,7 @@ type ClusterStatusRequest struct {
 
 func (x *ClusterStatusRequest) Reset() {
 	*x = ClusterStatusRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[34]
+	mi := &file_internal_wire_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3049,7 @@ func (x *ClusterStatusRequest) String() string {
 func (*ClusterStatusRequest) ProtoMessage() {}
 
 func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[34]
+	mi := &file_internal_wire_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3062,7 @@ func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*ClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 type ClusterStatus struct {
@@ -2978,7 +3091,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[35]
+	mi := &file_internal_wire_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3103,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[35]
+	mi := &file_internal_wire_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3116,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ClusterStatus) GetError() string {
@@ -3106,7 +3219,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[36]
+	mi := &file_internal_wire_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3231,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[36]
+	mi := &file_internal_wire_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3244,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ShardSummary) GetShardId() uint64 {
@@ -3184,7 +3297,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[37]
+	mi := &file_internal_wire_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3309,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[37]
+	mi := &file_internal_wire_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3322,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -3265,7 +3378,7 @@ type ShardProblem struct {
 
 func (x *ShardProblem) Reset() {
 	*x = ShardProblem{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[38]
+	mi := &file_internal_wire_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3277,7 +3390,7 @@ func (x *ShardProblem) String() string {
 func (*ShardProblem) ProtoMessage() {}
 
 func (x *ShardProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[38]
+	mi := &file_internal_wire_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3290,7 +3403,7 @@ func (x *ShardProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProblem.ProtoReflect.Descriptor instead.
 func (*ShardProblem) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ShardProblem) GetShardId() uint64 {
@@ -3452,7 +3565,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x0eunreachable_ms\x18\x02 \x01(\x04R\runreachableMs\x12\x18\n" +
 	"\arefused\x18\x03 \x01(\bR\arefused\x12%\n" +
 	"\x0enever_answered\x18\x04 \x01(\bR\rneverAnswered\x126\n" +
-	"\tjudgement\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tjudgement\"\xe3\x05\n" +
+	"\tjudgement\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tjudgement\"\xc0\x06\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -3474,9 +3587,15 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\bchecksum\x18\x0e \x01(\x06R\bchecksum\x12.\n" +
 	"\x13lagging_replica_ids\x18\x0f \x03(\x04R\x11laggingReplicaIds\x12\"\n" +
 	"\rlast_log_term\x18\x10 \x01(\x04R\vlastLogTerm\x12$\n" +
-	"\x0elast_log_index\x18\x11 \x01(\x04R\flastLogIndex\x12+\n" +
+	"\x0elast_log_index\x18\x11 \x01(\x04R\flastLogIndex\x12A\n" +
+	"\x0fversion_samples\x18\x12 \x03(\v2\x18.kvgate.v1.VersionSampleR\x0eversionSamples\x12\x18\n" +
+	"\acorrupt\x18\x13 \x01(\bR\acorrupt\x12+\n" +
 	"\x05usage\x18\x19 \x01(\v2\x15.kvgate.v1.ShardUsageR\x05usage\x12A\n" +
-	"\x0frefusal_reasons\x182 \x03(\x0e2\x18.kvgate.v1.RefusalReasonR\x0erefusalReasons\"\xd1\x01\n" +
+	"\x0frefusal_reasons\x182 \x03(\x0e2\x18.kvgate.v1.RefusalReasonR\x0erefusalReasons\"\\\n" +
+	"\rVersionSample\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
+	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\"\xd1\x01\n" +
 	"\n" +
 	"ShardUsage\x12\x1d\n" +
 	"\n" +
@@ -3487,7 +3606,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x0fload_split_hash\x18\x05 \x01(\x06R\rloadSplitHash\"c\n" +
 	"\x10BootstrapRequest\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.kvgate.v1.ClusterStateR\x05state\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xcf\x04\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xa0\x05\n" +
 	"\x11ShardAdminRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12D\n" +
@@ -3499,6 +3618,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x15force_reconfiguration\x18\b \x01(\v2\x1f.kvgate.v1.ForceReconfigurationH\x00R\x14forceReconfiguration\x128\n" +
 	"\vsplit_shard\x18\f \x01(\v2\x15.kvgate.v1.SplitShardH\x00R\n" +
 	"splitShard\x12#\n" +
+	"\fmark_corrupt\x18\x0e \x01(\x04H\x00R\vmarkCorrupt\x12*\n" +
+	"\x10min_last_version\x18\x0f \x01(\x04H\x00R\x0eminLastVersion\x12#\n" +
 	"\rstate_version\x18\r \x01(\x04R\fstateVersionB\b\n" +
 	"\x06action\"N\n" +
 	"\n" +
@@ -3611,7 +3732,7 @@ func file_internal_wire_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_wire_cluster_proto_goTypes = []any{
 	(NodeState)(0),                    // 0: kvgate.v1.NodeState
 	(ReplicaRole)(0),                  // 1: kvgate.v1.ReplicaRole
@@ -3638,28 +3759,29 @@ var file_internal_wire_cluster_proto_goTypes = []any{
 	(*NodeReport)(nil),                // 22: kvgate.v1.NodeReport
 	(*PeerReport)(nil),                // 23: kvgate.v1.PeerReport
 	(*ReplicaReport)(nil),             // 24: kvgate.v1.ReplicaReport
-	(*ShardUsage)(nil),                // 25: kvgate.v1.ShardUsage
-	(*BootstrapRequest)(nil),          // 26: kvgate.v1.BootstrapRequest
-	(*ShardAdminRequest)(nil),         // 27: kvgate.v1.ShardAdminRequest
-	(*SplitShard)(nil),                // 28: kvgate.v1.SplitShard
-	(*ChangeReplicas)(nil),            // 29: kvgate.v1.ChangeReplicas
-	(*TrustSurvivors)(nil),            // 30: kvgate.v1.TrustSurvivors
-	(*ForceReconfiguration)(nil),      // 31: kvgate.v1.ForceReconfiguration
-	(*AdminResponse)(nil),             // 32: kvgate.v1.AdminResponse
-	(*JoinRequest)(nil),               // 33: kvgate.v1.JoinRequest
-	(*ClusterAdminRequest)(nil),       // 34: kvgate.v1.ClusterAdminRequest
-	(*DismissGateways)(nil),           // 35: kvgate.v1.DismissGateways
-	(*ClusterStatusRequest)(nil),      // 36: kvgate.v1.ClusterStatusRequest
-	(*ClusterStatus)(nil),             // 37: kvgate.v1.ClusterStatus
-	(*ShardSummary)(nil),              // 38: kvgate.v1.ShardSummary
-	(*NodeStatus)(nil),                // 39: kvgate.v1.NodeStatus
-	(*ShardProblem)(nil),              // 40: kvgate.v1.ShardProblem
-	(*HashRange)(nil),                 // 41: kvgate.v1.HashRange
-	(*ShardLeader)(nil),               // 42: kvgate.v1.ShardLeader
-	(NodeCondition)(0),                // 43: kvgate.v1.NodeCondition
-	(RefusalReason)(0),                // 44: kvgate.v1.RefusalReason
-	(Code)(0),                         // 45: kvgate.v1.Code
-	(*Refusal)(nil),                   // 46: kvgate.v1.Refusal
+	(*VersionSample)(nil),             // 25: kvgate.v1.VersionSample
+	(*ShardUsage)(nil),                // 26: kvgate.v1.ShardUsage
+	(*BootstrapRequest)(nil),          // 27: kvgate.v1.BootstrapRequest
+	(*ShardAdminRequest)(nil),         // 28: kvgate.v1.ShardAdminRequest
+	(*SplitShard)(nil),                // 29: kvgate.v1.SplitShard
+	(*ChangeReplicas)(nil),            // 30: kvgate.v1.ChangeReplicas
+	(*TrustSurvivors)(nil),            // 31: kvgate.v1.TrustSurvivors
+	(*ForceReconfiguration)(nil),      // 32: kvgate.v1.ForceReconfiguration
+	(*AdminResponse)(nil),             // 33: kvgate.v1.AdminResponse
+	(*JoinRequest)(nil),               // 34: kvgate.v1.JoinRequest
+	(*ClusterAdminRequest)(nil),       // 35: kvgate.v1.ClusterAdminRequest
+	(*DismissGateways)(nil),           // 36: kvgate.v1.DismissGateways
+	(*ClusterStatusRequest)(nil),      // 37: kvgate.v1.ClusterStatusRequest
+	(*ClusterStatus)(nil),             // 38: kvgate.v1.ClusterStatus
+	(*ShardSummary)(nil),              // 39: kvgate.v1.ShardSummary
+	(*NodeStatus)(nil),                // 40: kvgate.v1.NodeStatus
+	(*ShardProblem)(nil),              // 41: kvgate.v1.ShardProblem
+	(*HashRange)(nil),                 // 42: kvgate.v1.HashRange
+	(*ShardLeader)(nil),               // 43: kvgate.v1.ShardLeader
+	(NodeCondition)(0),                // 44: kvgate.v1.NodeCondition
+	(RefusalReason)(0),                // 45: kvgate.v1.RefusalReason
+	(Code)(0),                         // 46: kvgate.v1.Code
+	(*Refusal)(nil),                   // 47: kvgate.v1.Refusal
 }
 var file_internal_wire_cluster_proto_depIdxs = []int32{
 	5,  // 0: kvgate.v1.ClusterState.nodes:type_name -> kvgate.v1.Node
@@ -3676,45 +3798,46 @@ var file_internal_wire_cluster_proto_depIdxs = []int32{
 	10, // 11: kvgate.v1.AccessPolicy.tokens:type_name -> kvgate.v1.Token
 	11, // 12: kvgate.v1.AccessPolicy.revoked_certificates:type_name -> kvgate.v1.RevokedCertificate
 	1,  // 13: kvgate.v1.Replica.role:type_name -> kvgate.v1.ReplicaRole
-	41, // 14: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
+	42, // 14: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
 	14, // 15: kvgate.v1.ShardDescriptor.replicas:type_name -> kvgate.v1.Replica
 	16, // 16: kvgate.v1.ShardDescriptor.splits:type_name -> kvgate.v1.Split
 	15, // 17: kvgate.v1.Split.child:type_name -> kvgate.v1.ShardDescriptor
 	2,  // 18: kvgate.v1.WatchClusterStateResponse.state:type_name -> kvgate.v1.ClusterState
-	42, // 19: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
+	43, // 19: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
 	5,  // 20: kvgate.v1.NodeReport.node:type_name -> kvgate.v1.Node
 	24, // 21: kvgate.v1.NodeReport.replicas:type_name -> kvgate.v1.ReplicaReport
 	23, // 22: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
-	43, // 23: kvgate.v1.NodeReport.condition:type_name -> kvgate.v1.NodeCondition
-	43, // 24: kvgate.v1.PeerReport.judgement:type_name -> kvgate.v1.NodeCondition
+	44, // 23: kvgate.v1.NodeReport.condition:type_name -> kvgate.v1.NodeCondition
+	44, // 24: kvgate.v1.PeerReport.judgement:type_name -> kvgate.v1.NodeCondition
 	15, // 25: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
-	25, // 26: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
-	44, // 27: kvgate.v1.ReplicaReport.refusal_reasons:type_name -> kvgate.v1.RefusalReason
-	2,  // 28: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
-	29, // 29: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
-	15, // 30: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
-	30, // 31: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
-	31, // 32: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
-	28, // 33: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
-	15, // 34: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
-	45, // 35: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
-	2,  // 36: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
-	5,  // 37: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
-	6,  // 38: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
-	9,  // 39: kvgate.v1.ClusterAdminRequest.change_access:type_name -> kvgate.v1.AccessPolicy
-	35, // 40: kvgate.v1.ClusterAdminRequest.dismiss_gateways:type_name -> kvgate.v1.DismissGateways
-	39, // 41: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
-	40, // 42: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
-	38, // 43: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
-	46, // 44: kvgate.v1.ClusterStatus.refusals:type_name -> kvgate.v1.Refusal
-	3,  // 45: kvgate.v1.ClusterStatus.lost_gateways:type_name -> kvgate.v1.KnownGateway
-	5,  // 46: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
-	43, // 47: kvgate.v1.NodeStatus.condition:type_name -> kvgate.v1.NodeCondition
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	25, // 26: kvgate.v1.ReplicaReport.version_samples:type_name -> kvgate.v1.VersionSample
+	26, // 27: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
+	45, // 28: kvgate.v1.ReplicaReport.refusal_reasons:type_name -> kvgate.v1.RefusalReason
+	2,  // 29: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
+	30, // 30: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
+	15, // 31: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
+	31, // 32: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
+	32, // 33: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
+	29, // 34: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
+	15, // 35: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
+	46, // 36: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
+	2,  // 37: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
+	5,  // 38: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
+	6,  // 39: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
+	9,  // 40: kvgate.v1.ClusterAdminRequest.change_access:type_name -> kvgate.v1.AccessPolicy
+	36, // 41: kvgate.v1.ClusterAdminRequest.dismiss_gateways:type_name -> kvgate.v1.DismissGateways
+	40, // 42: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
+	41, // 43: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
+	39, // 44: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
+	47, // 45: kvgate.v1.ClusterStatus.refusals:type_name -> kvgate.v1.Refusal
+	3,  // 46: kvgate.v1.ClusterStatus.lost_gateways:type_name -> kvgate.v1.KnownGateway
+	5,  // 47: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
+	44, // 48: kvgate.v1.NodeStatus.condition:type_name -> kvgate.v1.NodeCondition
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_cluster_proto_init() }
@@ -3725,7 +3848,7 @@ func file_internal_wire_cluster_proto_init() {
 	file_internal_wire_data_proto_init()
 	file_internal_wire_health_proto_init()
 	file_internal_wire_refusal_proto_init()
-	file_internal_wire_cluster_proto_msgTypes[25].OneofWrappers = []any{
+	file_internal_wire_cluster_proto_msgTypes[26].OneofWrappers = []any{
 		(*ShardAdminRequest_ChangeReplicas)(nil),
 		(*ShardAdminRequest_TransferLeadershipTo)(nil),
 		(*ShardAdminRequest_ComputeChecksum)(nil),
@@ -3733,8 +3856,10 @@ func file_internal_wire_cluster_proto_init() {
 		(*ShardAdminRequest_TrustSurvivors)(nil),
 		(*ShardAdminRequest_ForceReconfiguration)(nil),
 		(*ShardAdminRequest_SplitShard)(nil),
+		(*ShardAdminRequest_MarkCorrupt)(nil),
+		(*ShardAdminRequest_MinLastVersion)(nil),
 	}
-	file_internal_wire_cluster_proto_msgTypes[32].OneofWrappers = []any{
+	file_internal_wire_cluster_proto_msgTypes[33].OneofWrappers = []any{
 		(*ClusterAdminRequest_DrainNode)(nil),
 		(*ClusterAdminRequest_UndrainNode)(nil),
 		(*ClusterAdminRequest_RemoveNode)(nil),
@@ -3749,7 +3874,7 @@ func file_internal_wire_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_cluster_proto_rawDesc), len(file_internal_wire_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,8 +30,8 @@ func CheckEntryVersion(entryVersion, maxEntryVersion uint32) error {
 // release does not know. A command of EntryVersion1 always passes: its leader did not validate it, and an
 // invalid write in it fails alike on every release.
 func (x *Command) CheckDecodable() error {
-	if x.MinLastVersion != 0 && x.EntryVersion < EntryVersion4 {
-		return fmt.Errorf("command of entry_version=%d has min_last_version=%d", x.EntryVersion, x.MinLastVersion)
+	if (x.MinLastVersion != 0 || x.LaterClockMs != 0) && x.EntryVersion < EntryVersion4 {
+		return fmt.Errorf("command of entry_version=%d has min_last_version=%d and later_clock_ms=%d", x.EntryVersion, x.MinLastVersion, x.LaterClockMs)
 	}
 	if err := CheckEntryVersion(x.EntryVersion, MaxEntryVersion); err != nil || x.EntryVersion < EntryVersion2 {
 		return err

@@ -531,8 +531,11 @@ type Command struct {
 	MigrateRecords bool `protobuf:"varint,7,opt,name=migrate_records,json=migrateRecords,proto3" json:"migrate_records,omitempty"`
 	// Raises ShardState.last_version to this value before the requests apply. It needs entry version 4.
 	MinLastVersion uint64 `protobuf:"varint,8,opt,name=min_last_version,json=minLastVersion,proto3" json:"min_last_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set if only two clocks are known and they disagree: the later one, which then bounds the times of request IDs.
+	// It needs entry version 4.
+	LaterClockMs  uint64 `protobuf:"varint,9,opt,name=later_clock_ms,json=laterClockMs,proto3" json:"later_clock_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -610,6 +613,13 @@ func (x *Command) GetMigrateRecords() bool {
 func (x *Command) GetMinLastVersion() uint64 {
 	if x != nil {
 		return x.MinLastVersion
+	}
+	return 0
+}
+
+func (x *Command) GetLaterClockMs() uint64 {
+	if x != nil {
+		return x.LaterClockMs
 	}
 	return 0
 }
@@ -1787,7 +1797,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x120\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12&\n" +
-	"\x05floor\x18\x04 \x01(\v2\x10.kvgate.v1.FloorR\x05floor\"\x97\x02\n" +
+	"\x05floor\x18\x04 \x01(\v2\x10.kvgate.v1.FloorR\x05floor\"\xbd\x02\n" +
 	"\aCommand\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12.\n" +
 	"\brequests\x18\x03 \x03(\v2\x12.kvgate.v1.RequestR\brequests\x12)\n" +
@@ -1796,7 +1806,8 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"ttlStartMs\x12#\n" +
 	"\rentry_version\x18\x06 \x01(\rR\fentryVersion\x12'\n" +
 	"\x0fmigrate_records\x18\a \x01(\bR\x0emigrateRecords\x12(\n" +
-	"\x10min_last_version\x18\b \x01(\x04R\x0eminLastVersion\"\xad\x01\n" +
+	"\x10min_last_version\x18\b \x01(\x04R\x0eminLastVersion\x12$\n" +
+	"\x0elater_clock_ms\x18\t \x01(\x04R\flaterClockMs\"\xad\x01\n" +
 	"\x13ConfigurationChange\x122\n" +
 	"\x15expected_config_index\x18\x02 \x01(\x04R\x13expectedConfigIndex\x120\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x120\n" +

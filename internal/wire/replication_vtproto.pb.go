@@ -181,6 +181,7 @@ func (m *Command) CloneVT() *Command {
 	r.EntryVersion = m.EntryVersion
 	r.MigrateRecords = m.MigrateRecords
 	r.MinLastVersion = m.MinLastVersion
+	r.LaterClockMs = m.LaterClockMs
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -806,6 +807,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.MinLastVersion != that.MinLastVersion {
+		return false
+	}
+	if this.LaterClockMs != that.LaterClockMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1787,6 +1791,11 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LaterClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LaterClockMs))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.MinLastVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinLastVersion))
@@ -3119,6 +3128,9 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.MinLastVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinLastVersion))
+	}
+	if m.LaterClockMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LaterClockMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4736,6 +4748,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinLastVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaterClockMs", wireType)
+			}
+			m.LaterClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LaterClockMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8640,6 +8671,25 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinLastVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaterClockMs", wireType)
+			}
+			m.LaterClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LaterClockMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
