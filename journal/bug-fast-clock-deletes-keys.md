@@ -6,9 +6,9 @@
 
 **Cause.** The commands compared the time with the start of a TTL, which is the highest clock.
 
-**Fix.** Under entry version 4 they compare it with replicated time. A script keeps its one clock: with two, a key that it expires at its own `TIME`
-would still exist.
+**Fix.** Under entry version 4 they compare it with replicated time. A script gets the difference of the two times with its first fetch, and its
+commit carries it. Once a script has called `TIME`, that is its only clock: otherwise a key that it expires at that time would still exist.
 
-**Test.** `TestAbsoluteExpiryIsComparedWithReplicatedTime`.
+**Test.** `TestAbsoluteExpiryIsComparedWithReplicatedTime`, `TestDraftComparesAbsoluteExpiryWithReplicatedTime`.
 
 **Cost.** None.

@@ -43,9 +43,12 @@ func (p *planner) planChecksums() {
 }
 
 type checksumMismatch struct {
+	// checksumIndex is that of the checksums, or of the counters of key versions.
 	shardID, checksumIndex uint64
-	// corruptNodeName is empty if no two replicas outvote a third.
+	// corruptNodeName is empty if there is no verdict.
 	corruptNodeName string
+	// hasDiverged means that the replica differs from the leader, and is not merely outvoted.
+	hasDiverged bool
 }
 
 // observeChecksums updates the verdicts and returns the mismatches that it has not returned before.
@@ -55,30 +58,65 @@ func (h *history) observeChecksums(view *clusterView) []checksumMismatch {
 	corrupt := map[replicaKey]bool{}
 	for _, shard := range view.shards {
 		shardID := shard.descriptor.ShardId
-		replicas = append(append(replicas[:0], shard.voters...), shard.learners...)
-		for _, replica := range replicas {
+		// A replica with a verdict has no vote, since two that have diverged alike would outvote the leader.
+		replicas = slices.DeleteFunc(append(append(replicas[:0], shard.voters...), shard.learners...), func(replica *replicaView) bool {
 			key := replicaKey{shardID, replica.id}
-			if h.corrupt[key] {
+			if h.corrupt[key] || replica.report.GetCorrupt() {
 				corrupt[key] = true
-				continue
 			}
-			equalCount, differing := compareChecksums(replica, replicas)
-			if len(differing) == 0 {
-				continue
+			return corrupt[key]
+		})
+		// Clients have acted on the results of the leader, so it wins unless it is the only one with damage.
+		var leader *replicaView
+		if slices.Contains(replicas, shard.leader) {
+			leader = shard.leader
+		}
+		replicas = slices.DeleteFunc(replicas, func(replica *replicaView) bool {
+			if leader == nil {
+				return false
 			}
-			mismatch := checksumMismatch{shardID: shardID, checksumIndex: replica.report.ChecksumIndex}
-			if equalCount == 1 && len(differing) >= 2 && slices.Min(differing) == slices.Max(differing) {
-				corrupt[key] = true
-				mismatch.corruptNodeName = replica.node.Name
-			} else if equalCount > 1 || h.mismatchIndexes[shardID] == mismatch.checksumIndex {
-				continue
+			index := findDivergentIndex(leader.report, replica.report)
+			if index != 0 {
+				corrupt[replicaKey{shardID, replica.id}] = true
+				mismatches = append(mismatches, checksumMismatch{shardID, index, replica.node.Name, true})
 			}
-			h.mismatchIndexes[shardID] = mismatch.checksumIndex
-			mismatches = append(mismatches, mismatch)
+			return index != 0
+		})
+		for _, replica := range replicas {
+			if mismatch, isNew := h.judgeChecksum(shardID, replica, leader, replicas); isNew {
+				mismatches = append(mismatches, mismatch)
+				if mismatch.corruptNodeName != "" {
+					corrupt[replicaKey{shardID, replica.id}] = true
+				}
+			}
 		}
 	}
 	h.corrupt = corrupt
 	return mismatches
+}
+
+// judgeChecksum compares subject with replicas, which include it. leader is one of them, or nil.
+func (h *history) judgeChecksum(shardID uint64, subject, leader *replicaView, replicas []*replicaView) (mismatch checksumMismatch, isNew bool) {
+	equalCount, differing := compareChecksums(subject, replicas)
+	if len(differing) == 0 || equalCount > 1 {
+		return mismatch, false
+	}
+	mismatch = checksumMismatch{shardID: shardID, checksumIndex: subject.report.ChecksumIndex}
+	slices.Sort(differing)
+	otherCount := len(differing)
+	switch distinctCount := len(slices.Compact(differing)); {
+	case otherCount >= 2 && distinctCount == 1:
+		mismatch.corruptNodeName = subject.node.Name
+	case otherCount >= 2 && distinctCount == otherCount && leader != nil && leader.report.ChecksumIndex == mismatch.checksumIndex:
+		if subject == leader {
+			return mismatch, false
+		}
+		mismatch.corruptNodeName, mismatch.hasDiverged = subject.node.Name, true
+	case h.mismatchIndexes[shardID] == mismatch.checksumIndex:
+		return mismatch, false
+	}
+	h.mismatchIndexes[shardID] = mismatch.checksumIndex
+	return mismatch, true
 }
 
 // compareChecksums considers the replicas with a checksum at the same index as subject, which is one

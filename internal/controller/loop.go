@@ -131,9 +131,12 @@ func (l *controlLoop) logMismatches(mismatches []checksumMismatch) {
 	for _, mismatch := range mismatches {
 		l.metrics.checksumMismatches.Inc()
 		logger := l.config.Logger.With("shard_id", mismatch.shardID, "checksum_index", mismatch.checksumIndex)
-		if mismatch.corruptNodeName == "" {
+		switch {
+		case mismatch.corruptNodeName == "":
 			logger.Error("replica checksums differ and no two replicas outvote a third")
-		} else {
+		case mismatch.hasDiverged:
+			logger.Error("replica checksum or key version differs from the leader's; rebuilding the replica", "node", mismatch.corruptNodeName)
+		default:
 			logger.Error("replica checksum differs from the other replicas; rebuilding the replica", "node", mismatch.corruptNodeName)
 		}
 	}

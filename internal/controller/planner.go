@@ -73,7 +73,7 @@ type shardPlan struct {
 func planSteps(view *clusterView, past *history, now time.Time) plan {
 	p := newPlanner(view, past, now)
 	phases := []func(*shardPlan){
-		p.demoteFailedVoter,
+		p.isolateCorruptReplicas, p.demoteFailedVoter,
 		// Moves in progress enter the projection before any new move is chosen.
 		p.advanceRepair, p.advanceMove, p.removeSurplusLearner,
 		p.startRepair, p.startDrain, p.startZoneMove,

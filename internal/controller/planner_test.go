@@ -287,7 +287,7 @@ func TestCorruptReplicaIsRebuilt(t *testing.T) {
 }
 
 func TestChecksumsWithoutAMajorityRebuildNothing(t *testing.T) {
-	for name, indexes := range map[string][3]uint64{"three values": {5, 5, 5}, "two indexes": {5, 5, 4}} {
+	for name, indexes := range map[string][3]uint64{"two indexes": {5, 5, 4}, "leader at another index": {4, 5, 5}} {
 		m := newModelCluster(t, 1, 3, 3, 1, Config{})
 		reports := m.buildReports()
 		for index, report := range reports {

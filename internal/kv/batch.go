@@ -55,7 +55,9 @@ type applyState struct {
 	previousIndex, previousTerm uint64
 	// ttlStartMs is the time at which the TTLs of the current command start.
 	ttlStartMs uint64
-	progress   entryProgress
+	// laterClockMs is that of the current command.
+	laterClockMs uint64
+	progress     entryProgress
 	// takenFragmentCount is the number of staged fragments that the end of the current entry deletes.
 	takenFragmentCount uint32
 	// resultBytes is the cost of the results that the caller holds. It is local to the leader.
@@ -89,6 +91,11 @@ func (b *Batch) SetDescriptor(descriptor *wire.ShardDescriptor) {
 	b.state.Shard = descriptor.CloneVT()
 }
 
+// GetState returns the state that the batch would commit. The result must not be modified, and changes with the batch.
+func (b *Batch) GetState() *wire.ShardState {
+	return b.state
+}
+
 // SkipVersions leaves the next count key versions unused.
 func (b *Batch) SkipVersions(count uint64) {
 	b.state.LastVersion += count
@@ -114,7 +121,7 @@ func (b *Batch) Apply(index, term uint64, command *wire.Command, needResults boo
 	}
 	defer b.shard.store.engine.Release()
 	b.advanceTime(command.TimeMs)
-	b.ttlStartMs = max(b.state.TimeMs, command.TtlStartMs)
+	b.ttlStartMs, b.laterClockMs = max(b.state.TimeMs, command.TtlStartMs), command.LaterClockMs
 	results, err := b.applyCommand(command, needResults)
 	if err = b.view.closeIterator(err); err != nil {
 		return nil, fmt.Errorf("apply index=%d to shard_id=%d: %w", index, b.state.Shard.ShardId, err)

@@ -100,7 +100,7 @@ func TestClockOfRedisReadIsStartOfTTL(t *testing.T) {
 	results, err := f.commitCommand(command)
 	requireNoError(t, err)
 	for _, result := range []*wire.Result{calls[0].Result, results[0][0]} {
-		if expected := rediscmd.AppendBulk(nil, binary.AppendUvarint(nil, f.timeMs+80)); !bytes.Equal(result.Value, expected) {
+		if expected := rediscmd.AppendBulk(nil, append(binary.AppendUvarint(nil, f.timeMs+80), 80)); !bytes.Equal(result.Value, expected) {
 			t.Errorf("reply=%q, expected %q", result.Value, expected)
 		}
 	}
@@ -180,4 +180,43 @@ func TestLowestCountAndRankAreOutOfRange(t *testing.T) {
 	f := newVersionedFixture(t, wire.EntryVersion4)
 	const message = "-ERR value is out of range, value must between -9223372036854775807 and 9223372036854775807"
 	requireReplies(t, f.apply(newProgram(0, "rpush k a", "lrem k -9223372036854775808 a", "lpos k a rank -9223372036854775808", "llen k"))[0], ":1 "+message+" "+message+" :1")
+}
+
+func TestDraftComparesAbsoluteExpiryWithReplicatedTime(t *testing.T) {
+	const lagMs = 450
+	for readsTime, expected := range map[bool]string{false: ":1", true: ":0"} {
+		f := newVersionedFixture(t, wire.EntryVersion4)
+		draft := rediscmd.NewReadSet([]byte("k"), func(operation *wire.Operation) *wire.Result {
+			calls := f.newCalls(operation)
+			calls[0].TTLStartMs = f.timeMs + lagMs
+			requireNoError(t, f.store.Read(nil, testNamespaceID, calls, wire.MaxResponseBytes))
+			_, replies, _ := bytes.Cut(calls[0].Result.Value, []byte("\r\n"))
+			return &wire.Result{Value: replies}
+		}).StartDraft()
+		if readsTime {
+			if timeMs, _ := draft.GetTimeMs(); timeMs != f.timeMs+lagMs {
+				t.Fatalf("time_ms=%d, expected %d", timeMs, f.timeMs+lagMs)
+			}
+		}
+		var reply []byte
+		for _, text := range []string{fmt.Sprint("set k v pxat ", f.timeMs+400), "exists k"} {
+			arguments := bytes.Fields([]byte(text))
+			reply, _ = draft.RunCommand(rediscmd.FindCommand(arguments[0]), arguments)
+		}
+		requireReplies(t, &wire.Result{Value: reply}, expected)
+		requireCode(t, f.apply(newCommitProgram("k", draft.BuildCommit()))[0], wire.CodeOK)
+		requireReplies(t, f.read(newProgram(0, "exists k")), expected)
+	}
+}
+
+func TestLeavingEntryVersion3SkipsVersions(t *testing.T) {
+	f := newVersionedFixture(t, wire.EntryVersion3)
+	f.apply(newPut("p", "k", ""))
+	command := f.newCommand(newPut("p", "k", ""))
+	command.EntryVersion = wire.EntryVersion4
+	for _, expected := range []uint64{version4SkippedVersions + 2, version4SkippedVersions + 3} {
+		if results, err := f.commitCommand(command); err != nil || results[0][0].Version != expected {
+			t.Fatalf("results=%v, error=%v, expected version=%d", results, err, expected)
+		}
+	}
 }

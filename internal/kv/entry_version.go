@@ -22,6 +22,10 @@ func ValidateOperation(namespaceID uint32, operation *wire.Operation) *wire.Resu
 	return nil
 }
 
+// version4SkippedVersions is added to the counter of a shard that leaves wire.EntryVersion3. The replay of such entries can
+// end at a lower counter than their first apply did, so no replica may know the highest version that was issued.
+const version4SkippedVersions = 1 << 32
+
 // adoptEntryVersion raises the shard's entry version to that of command. The version never decreases: a
 // command in fragments can take effect after a later one, and then follows the later rules.
 func (b *Batch) adoptEntryVersion(command *wire.Command) error {
@@ -32,6 +36,9 @@ func (b *Batch) adoptEntryVersion(command *wire.Command) error {
 		return nil
 	}
 	previousVersion := b.state.EntryVersion
+	if previousVersion == wire.EntryVersion3 && b.state.LastVersion > 0 {
+		b.state.LastVersion += version4SkippedVersions
+	}
 	if b.state.EntryVersion = command.EntryVersion; previousVersion >= wire.EntryVersion2 {
 		return nil
 	}

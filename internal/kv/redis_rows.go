@@ -46,8 +46,9 @@ func (r *redisRows) GetWorkMeter() *wire.WorkMeter {
 	return r.meter
 }
 
+// GetReplicatedTimeMs returns, for a read outside the log, the time that its node would propose.
 func (r *redisRows) GetReplicatedTimeMs() uint64 {
-	return r.step.state.TimeMs
+	return max(r.step.state.TimeMs, r.nowMs)
 }
 
 // observeRow accounts for stored and reports whether it is live.

@@ -78,7 +78,7 @@ func (b *Batch) trackRequestID(id requestID) (isNew bool, err error) {
 // the retention by much.
 func (b *Batch) checkRequestTime(id requestID) *wire.Result {
 	const maxSkewMs = uint64(wire.MaxRequestIDClockSkew / time.Millisecond)
-	if id.Kind != wire.RequestIDOpaque && id.TimeMs > b.state.TimeMs+maxSkewMs {
+	if id.Kind != wire.RequestIDOpaque && id.TimeMs > max(b.state.TimeMs, b.laterClockMs)+maxSkewMs {
 		return wire.NewFailure(wire.CodeInvalidArgument, "request_id=%q was created at %s, more than %s after the current time %s; check the clock of its creator",
 			id.raw, formatTime(id.TimeMs), wire.MaxRequestIDClockSkew, formatTime(b.state.TimeMs))
 	}

@@ -15,8 +15,8 @@ import (
 //	KVGATE.COMMIT request_digest condition_count condition_digest time_ms [reply_part ...]
 //
 // followed by condition_count reads and then the commands. The commands run only if the SHA-256 of the reads' replies is
-// condition_digest. Their clock is time_ms, unless that is 0. The result is the reply parts, or without any, the array of
-// the commands' replies.
+// condition_digest. Their clock is time_ms, unless that is 0. From wire.EntryVersion4 on, a comma and the clock's lag
+// may follow it. The result is the reply parts, or without any, the array of the commands' replies.
 const commitHeaderArguments = 5
 
 const (
@@ -38,7 +38,9 @@ type Commit struct {
 	RequestDigest []byte
 	Conditions    []Condition
 	// TimeMs is the time at which Commands have run in the sidecar, or 0.
-	TimeMs   uint64
+	TimeMs uint64
+	// LagMs is the lag of that clock, if Commands depend on it.
+	LagMs    uint64
 	Commands []byte
 	Flags    wire.RedisFlags
 	// Replies, unless empty, replaces the replies of Commands.
@@ -56,8 +58,12 @@ func (c *Commit) AppendCommands(buffer []byte) []byte {
 	for _, condition := range c.Conditions {
 		digest.Write(condition.Reply)
 	}
+	timeText := strconv.AppendUint(nil, c.TimeMs, 10)
+	if c.LagMs != 0 {
+		timeText = strconv.AppendUint(append(timeText, ','), c.LagMs, 10)
+	}
 	header := [][]byte{
-		[]byte(commitCommand), c.RequestDigest, strconv.AppendInt(nil, int64(len(c.Conditions)), 10), digest.Sum(nil), strconv.AppendUint(nil, c.TimeMs, 10),
+		[]byte(commitCommand), c.RequestDigest, strconv.AppendInt(nil, int64(len(c.Conditions)), 10), digest.Sum(nil), timeText,
 	}
 	buffer = AppendCommand(buffer, slices.AppendSeq(header, slices.Chunk(c.Replies, wire.MaxValueBytes)))
 	for _, condition := range c.Conditions {
@@ -124,11 +130,20 @@ func IsConflict(operation *wire.Operation, result *wire.Result) bool {
 	return result.Code == wire.CodeConditionFailed && operation.HasRedisFlag(wire.RedisConditional)
 }
 
+func (m *Machine) parseCommitTime(text []byte) (timeMs, lagMs int64, ok bool) {
+	timeText, lagText, hasLag := bytes.Cut(text, []byte{','})
+	if timeMs, ok = ParseInteger(timeText); ok && hasLag {
+		lagMs, ok = ParseInteger(lagText)
+		ok = ok && m.rows.GetEntryVersion() >= wire.EntryVersion4
+	}
+	return timeMs, lagMs, ok && 0 <= lagMs && lagMs <= timeMs
+}
+
 func (m *Machine) runConditional() Outcome {
 	header, body := m.invocations[0].arguments, m.invocations[1:]
 	conditionCount, isCountValid := ParseInteger(header[2])
-	timeMs, isTimeValid := ParseInteger(header[4])
-	if !isCountValid || !isTimeValid || timeMs < 0 || uint64(conditionCount) > uint64(len(body)) ||
+	timeMs, lagMs, isTimeValid := m.parseCommitTime(header[4])
+	if !isCountValid || !isTimeValid || uint64(conditionCount) > uint64(len(body)) ||
 		slices.ContainsFunc(body[:conditionCount], func(read invocation) bool { return read.command.IsWrite() }) {
 		return Outcome{Failure: wire.NewFailure(wire.CodeInvalidArgument, "invalid Redis program: %s has invalid arguments or conditions", commitCommand)}
 	}
@@ -147,7 +162,7 @@ func (m *Machine) runConditional() Outcome {
 		return Outcome{WorkBytes: m.workBytes, Failure: conflict}
 	}
 	if timeMs != 0 {
-		m.nowMs, m.expiredMs = timeMs, timeMs
+		m.nowMs, m.lagMs = timeMs, lagMs
 	}
 	// As in a Draft, the overlay keeps a row whose TTL has passed since timeMs visible to the later commands.
 	buffered := newOverlay(m.rows)

@@ -23,7 +23,7 @@ type Draft struct {
 	commit  Commit
 	// argumentCount is that of the conditions and commands. readBytes and writeBytes are their work.
 	argumentCount, readBytes, writeBytes int
-	usesClock                            bool
+	usesClock, hasReturnedTime           bool
 }
 
 // StartDraft returns an empty draft, which replaces any earlier one of s.
@@ -42,15 +42,10 @@ func newDraftLimitFailure() *wire.Result {
 
 // GetTimeMs returns the time of every command of the draft, or a failure.
 func (d *Draft) GetTimeMs() (timeMs uint64, failure *wire.Result) {
-	if d.usesClock = true; d.reads.timeMs == 0 {
+	if d.usesClock, d.hasReturnedTime = true, true; d.reads.timeMs == 0 {
 		failure = d.reads.fetchMissing(0)
 	}
 	return d.reads.timeMs, failure
-}
-
-// UsesClock reports whether a command of the draft has depended on its time.
-func (d *Draft) UsesClock() bool {
-	return d.usesClock
 }
 
 // RunCommand returns the reply of a valid command on the partition, or a failure after which only the draft's conditions are valid.
@@ -60,9 +55,8 @@ func (d *Draft) RunCommand(command *Command, arguments [][]byte) ([]byte, *wire.
 	operation := &wire.Operation{Type: wire.OpRedisWrite, PartitionKey: d.reads.partitionKey, Value: AppendCommand(AppendProgramHeader(nil, flags|wire.RedisTransaction), arguments)}
 	for fetchCount := firstFetchCount; ; fetchCount = min(2*fetchCount, maxFetchCount) {
 		attempt := newOverlay(d.rows)
-		d.machine.isDraft = true
-		outcome := d.machine.Run(operation, attempt, d.reads.timeMs)
-		if d.usesClock = d.usesClock || d.machine.usesClock; !d.addConditions() {
+		outcome := d.runAttempt(operation, attempt)
+		if !d.addConditions() {
 			return nil, newDraftLimitFailure()
 		}
 		if len(d.reads.missing) > 0 || d.reads.timeMs == 0 && command.KeyStep != NoKeys {
@@ -85,6 +79,20 @@ func (d *Draft) RunCommand(command *Command, arguments [][]byte) ([]byte, *wire.
 		}
 		return bytes.Clone(reply), nil
 	}
+}
+
+// runAttempt ignores the clock's lag once the script knows the time, so that a key which it expires at that time is absent. The
+// commit has one lag for all commands, so that holds only if none has depended on it.
+func (d *Draft) runAttempt(operation *wire.Operation, attempt *overlay) Outcome {
+	d.machine.isDraft, d.machine.draftLagMs = true, int64(d.reads.lagMs)
+	if d.hasReturnedTime {
+		d.machine.draftLagMs = int64(d.commit.LagMs)
+	}
+	outcome := d.machine.Run(operation, attempt, d.reads.timeMs)
+	if d.usesClock = d.usesClock || d.machine.usesClock; d.machine.usesLag {
+		d.commit.LagMs = d.reads.lagMs
+	}
+	return outcome
 }
 
 // addConditions adds the reads that the last command has used, as far as they fit in a program. It reports whether all did.

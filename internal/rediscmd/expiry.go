@@ -57,7 +57,7 @@ func (m *Machine) loadKeyExpiry() (state keyState, ok bool) {
 
 // expireKey makes an existing key expire at timeMs, or deletes it if that time has come.
 func (m *Machine) expireKey(state keyState, timeMs int64, format timeFormat) bool {
-	if m.hasPassed(timeMs) || format.isRelative && timeMs <= m.readClockMs() {
+	if format.isRelative && timeMs <= m.readClockMs() || m.hasPassed(timeMs) {
 		m.deleteKey()
 		return true
 	}

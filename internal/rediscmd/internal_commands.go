@@ -71,8 +71,13 @@ func newStamp(startsWatch bool) func(*Machine, [][]byte) {
 	}
 }
 
+// replyTime replies with the clock, and then with its lag unless that is 0, as it is below wire.EntryVersion4.
 func (m *Machine) replyTime() {
-	m.replyBulk(binary.AppendUvarint(nil, uint64(m.readClockMs())))
+	content := binary.AppendUvarint(nil, uint64(m.readClockMs()))
+	if m.lagMs > 0 {
+		content = binary.AppendUvarint(content, uint64(m.lagMs))
+	}
+	m.replyBulk(content)
 }
 
 // A page is the content of the reply of a command that reads rows: the rows, and then pageContinues if there are more.

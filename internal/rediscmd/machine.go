@@ -95,15 +95,12 @@ type Outcome struct {
 type Machine struct {
 	rows  Rows
 	meter *wire.WorkMeter
-	// Commands get nowMs from readClockMs, which sets usesClock.
-	nowMs     int64
-	usesClock bool
-	// expiredMs is the latest absolute expiry time that has passed. nowMs is from the fastest clock, and can be later.
-	expiredMs int64
+	clock
 	// isReadOnly is set for a program without writes.
 	isReadOnly bool
 	// isDraft is set by a Draft, which may reject what an earlier entry version allows: it commits no command that fails.
-	isDraft bool
+	isDraft    bool
+	draftLagMs int64
 
 	invocations []invocation
 	arguments   [][]byte
@@ -199,22 +196,11 @@ func (m *Machine) runAtomically(invocations []invocation) *wire.Result {
 }
 
 func (m *Machine) reset(rows Rows, nowMs uint64) {
-	m.rows, m.nowMs, m.replies, m.workBytes, m.limitError = rows, int64(nowMs), m.replies[:0], 0, ""
-	m.meter, m.usesClock, m.expiredMs = findWorkMeter(rows), false, m.nowMs
+	m.rows, m.meter, m.replies, m.workBytes, m.limitError = rows, findWorkMeter(rows), m.replies[:0], 0, ""
+	m.clock = clock{nowMs: int64(nowMs), lagMs: m.draftLagMs}
 	if replicated, isReplicated := rows.(replicatedRows); isReplicated && rows.GetEntryVersion() >= wire.EntryVersion4 {
-		m.expiredMs = int64(replicated.GetReplicatedTimeMs())
+		m.lagMs = m.nowMs - int64(replicated.GetReplicatedTimeMs())
 	}
-}
-
-// hasPassed reports whether a row that expired at timeMs would be absent.
-func (m *Machine) hasPassed(timeMs int64) bool {
-	m.usesClock = true
-	return timeMs <= m.expiredMs
-}
-
-func (m *Machine) readClockMs() int64 {
-	m.usesClock = true
-	return m.nowMs
 }
 
 func (m *Machine) releaseReferences() {
@@ -222,7 +208,7 @@ func (m *Machine) releaseReferences() {
 	clear(m.invocations)
 	m.rows, m.meter, m.edited, m.key, m.checkedHashKey = nil, nil, editedString{}, nil, nil
 	if cap(m.replies) > maxRetainedBytes || cap(m.arguments) > maxRetainedArguments {
-		*m = Machine{usesClock: m.usesClock}
+		*m = Machine{clock: m.clock}
 	}
 }
 

@@ -36,7 +36,9 @@ type ReadSet struct {
 	execute      func(*wire.Operation) *wire.Result
 	// timeMs is the clock of a Draft: the storage node's at the first fetch, or 0 before it. fetchTimeMs is the latest of any fetch.
 	timeMs, fetchTimeMs uint64
-	fetchCount          int
+	// lagMs is the lag of the clock at the first fetch.
+	lagMs      uint64
+	fetchCount int
 	// reads is keyed by encoded command. A value without a Reply is in missing.
 	reads   map[string]*fetchedRead
 	missing []*fetchedRead
@@ -76,9 +78,10 @@ func cutBulk(replies []byte) (reply, content, rest []byte) {
 func (s *ReadSet) storeReplies(reads []Condition, replies []byte) bool {
 	s.fetchCount, s.fetchedBytes = s.fetchCount+1, s.fetchedBytes+len(replies)
 	_, content, replies := cutBulk(replies)
-	timeMs, _ := binary.Uvarint(content)
+	timeMs, timeBytes := binary.Uvarint(content)
 	if s.fetchTimeMs = max(s.fetchTimeMs, timeMs, 1); s.timeMs == 0 {
 		s.timeMs = s.fetchTimeMs
+		s.lagMs, _ = binary.Uvarint(content[max(timeBytes, 0):])
 	}
 	for _, read := range reads {
 		read.Reply, content, replies = cutBulk(replies)

@@ -57,6 +57,7 @@ type Set struct {
 	// mutex serializes the replacements of peers, which is published by copy on write.
 	mutex sync.Mutex
 	peers atomic.Pointer[map[uint64]*Peer]
+	jumps jumpDetector
 	// retiredIDs is nil until the first call of ObserveClusterState.
 	retiredIDs atomic.Pointer[map[uint64]bool]
 }

@@ -46,6 +46,8 @@ func (r *Replica) startAdminRequest(request *wire.ShardAdminRequest) (*wire.Admi
 		return r.trustSurvivors(request.GetTrustSurvivors()), nil
 	case request.GetForceReconfiguration() != nil:
 		return r.forceReconfiguration(request.GetForceReconfiguration()), nil
+	case request.GetMarkCorrupt() != 0:
+		return r.markCorrupt(request.GetMarkCorrupt()), nil
 	case !r.canPropose():
 		return wire.NewAdminFailure(wire.CodeNotLeader, "shard_id=%d is not led by this node, or is changing", r.ShardID), nil
 	case request.GetChangeReplicas() != nil:
@@ -54,6 +56,8 @@ func (r *Replica) startAdminRequest(request *wire.ShardAdminRequest) (*wire.Admi
 		return r.splitShard(request.GetSplitShard())
 	case request.GetComputeChecksum():
 		r.propose(r.leadership.Load(), &proposal{command: &wire.Command{ComputeChecksum: true}})
+	case request.GetMinLastVersion() != 0 && r.GetState().EntryVersion >= wire.EntryVersion4:
+		r.propose(r.leadership.Load(), &proposal{command: &wire.Command{MinLastVersion: request.GetMinLastVersion()}})
 	case !r.transferLeadership(request.GetTransferLeadershipTo()):
 		return wire.NewAdminFailure(wire.CodeConditionFailed, "replica_id=%d is not a replicating voter", request.GetTransferLeadershipTo()), nil
 	}

@@ -83,7 +83,7 @@ func (r *Replica) applyCommands(entries []*raftpb.Entry) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		if own != nil {
+		if r.versions.addSample(batch.GetState()); own != nil {
 			answers = append(answers, answer{own, results})
 		}
 		computeChecksum = command.GetComputeChecksum()
@@ -101,7 +101,8 @@ func (r *Replica) applyCommands(entries []*raftpb.Entry) (int, error) {
 	if r.GetState().AppliedTerm != previousTerm {
 		r.election.reportOutdated = true
 	}
-	if computeChecksum {
+	// While a restore locks the shard, its content includes dead list elements, in which replicas differ.
+	if computeChecksum && !r.GetState().Restore.GetLocked() {
 		r.startChecksum()
 	}
 	return count, nil

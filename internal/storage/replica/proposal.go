@@ -139,7 +139,7 @@ func (r *Replica) canPropose() bool {
 func (r *Replica) dequeueProposal(current *Leadership, queue *[]*Write) *proposal {
 	next := &proposal{command: &wire.Command{}}
 	now := time.Now()
-	hasAmbiguousTime := current.HasAmbiguousTime(r.config.Peers.ReadClock())
+	timeRefusal := findTimeRefusal(current, r.config.Peers.ReadClock())
 	count := 0
 	for size := 0; count < len(*queue); count++ {
 		write := (*queue)[count]
@@ -150,9 +150,8 @@ func (r *Replica) dequeueProposal(current *Leadership, queue *[]*Write) *proposa
 			write.Fail(wire.NewRefusal(wire.CodeOverloaded, refusalRetryAfter, "the deadline passed before the write was proposed"))
 			continue
 		}
-		if hasAmbiguousTime && setsTTL(write.Request.Operations) {
-			write.Fail(wire.NewRefusal(wire.CodeUnavailable, refusalRetryAfter,
-				"a TTL cannot start: the shard has two live replicas and their clocks differ by more than "+peer.MaxClockDifference.String()))
+		if timeRefusal != nil && setsTTL(write.Request.Operations) {
+			write.Fail(timeRefusal)
 			continue
 		}
 		size += write.sizeBytes
@@ -162,6 +161,18 @@ func (r *Replica) dequeueProposal(current *Leadership, queue *[]*Write) *proposa
 	clear((*queue)[:count])
 	*queue = (*queue)[count:]
 	return next
+}
+
+// findTimeRefusal returns nil if a TTL can start.
+func findTimeRefusal(current *Leadership, now peer.ClockReading) *wire.Result {
+	switch {
+	case current.HasAmbiguousTime(now):
+		return wire.NewRefusal(wire.CodeUnavailable, refusalRetryAfter,
+			"a TTL cannot start: the shard has two live replicas and their clocks differ by more than "+peer.MaxClockDifference.String())
+	case current.mayHavePaused(now):
+		return wire.NewRefusal(wire.CodeUnavailable, refusalRetryAfter, "a TTL cannot start: the leader's clock has jumped since its last heartbeats")
+	}
+	return nil
 }
 
 func setsTTL(operations []*wire.Operation) bool {
@@ -186,7 +197,12 @@ func (r *Replica) propose(current *Leadership, next *proposal) {
 // current time, because a TTL would start in the past.
 func (r *Replica) completeCommand(current *Leadership, next *proposal) bool {
 	next.command.EntryVersion = r.selectEntryVersion()
-	next.command.TimeMs, next.command.TtlStartMs = current.GetTimesMs(r.config.Peers.ReadClock())
+	now := r.config.Peers.ReadClock()
+	next.command.TimeMs, next.command.TtlStartMs = current.GetTimesMs(now)
+	// Beside a slow clock replicated time stands still, and correct request IDs would soon look too new.
+	if len(next.writes) > 0 && next.command.EntryVersion >= wire.EntryVersion4 && current.HasAmbiguousTime(now) {
+		next.command.LaterClockMs = current.getLaterClockMs(now)
+	}
 	if next.command.TimeMs == 0 {
 		next.fail(r.BuildNotLeader())
 	}

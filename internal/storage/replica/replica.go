@@ -72,6 +72,7 @@ type Replica struct {
 	election  electionState
 	proposals proposalState
 	catchUp   catchUpState
+	versions  versionSamples
 	// deferred belongs to the current rawNode.
 	deferred deferredApply
 	// input alternates with inbox.

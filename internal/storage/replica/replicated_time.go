@@ -21,6 +21,27 @@ func (l *Leadership) HasAmbiguousTime(now peer.ClockReading) bool {
 	return liveCount == 1 && max(differenceMs, -differenceMs) > peer.MaxClockDifference.Milliseconds()
 }
 
+// mayHavePaused reports whether the leader's own clock is outvoted only by estimates from before it jumped. A TTL that
+// started at those would end early by the length of a pause.
+func (l *Leadership) mayHavePaused(now peer.ClockReading) bool {
+	_, ttlStartMs := l.GetTimesMs(now)
+	return int64(ttlStartMs) < now.WallMs && !slices.ContainsFunc(l.Voters, func(voter RemoteVoter) bool {
+		state := voter.Peer.GetState()
+		return state.IsLive && state.Clock.RequestUptimeMs > now.JumpUptimeMs
+	})
+}
+
+// getLaterClockMs returns the highest clock among the live voters.
+func (l *Leadership) getLaterClockMs(now peer.ClockReading) uint64 {
+	laterMs := now.WallMs
+	for _, voter := range l.Voters {
+		if state := voter.Peer.GetState(); state.IsLive {
+			laterMs = max(laterMs, now.UptimeMs+state.Clock.OffsetMs)
+		}
+	}
+	return uint64(max(laterMs, 0))
+}
+
 // GetTimeMs returns the second-highest clock among the live voters, so that one clock that jumps
 // forward expires nothing. It returns 0 if only the leader's own clock is known.
 func (l *Leadership) GetTimeMs(now peer.ClockReading) uint64 {

@@ -116,6 +116,7 @@ func (r *Replica) installSnapshot(state *wire.ShardState, receiver *kv.SnapshotR
 
 func (r *Replica) replaceShard(shard *kv.Shard) {
 	r.shard.Store(shard)
+	r.versions = versionSamples{}
 	r.learnReplicas(r.GetDescriptor())
 	r.reconcileLog()
 	r.set.update(func(*Table) {})

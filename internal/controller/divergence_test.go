@@ -1,0 +1,41 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+func TestLeaderWinsUnlessOnlyItsChecksumDiffers(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The first element is the leader's.
+		checksums, lastVersions [3]uint64
+		expected                [3]bool
+	}{
+		"equal":                 {},
+		"damaged leader":        {checksums: [3]uint64{1, 2, 2}, expected: [3]bool{true, false, false}},
+		"three checksums":       {checksums: [3]uint64{1, 2, 3}, expected: [3]bool{false, true, true}},
+		"followers diverged":    {checksums: [3]uint64{1, 2, 2}, lastVersions: [3]uint64{7, 8, 8}, expected: [3]bool{false, true, true}},
+		"one follower diverged": {lastVersions: [3]uint64{7, 7, 6}, expected: [3]bool{false, false, true}},
+	} {
+		m := newModelCluster(t, 1, 3, 3, 1, Config{})
+		view := newClusterView(m.state, m.buildReports())
+		shard := view.shards[1]
+		replicas := append([]*replicaView{shard.leader}, slices.DeleteFunc(slices.Clone(shard.voters), func(voter *replicaView) bool { return voter == shard.leader })...)
+		for index, replica := range replicas {
+			replica.report.ChecksumIndex, replica.report.Checksum = 5, test.checksums[index]
+			// Samples of different entries are not compared.
+			replica.report.VersionSamples = []*wire.VersionSample{
+				{Index: 5, Term: 1, LastVersion: test.lastVersions[index]}, {Index: 6 + uint64(index), Term: 1, LastVersion: 9 + uint64(index)},
+			}
+		}
+		for round := range 2 {
+			m.history.observeView(view, m.now)
+			for index, replica := range replicas {
+				requireEqual(t, fmt.Sprintf("%s: round=%d: verdict on replica %d", name, round, index), m.history.corrupt[replicaKey{1, replica.id}], test.expected[index])
+			}
+		}
+	}
+}

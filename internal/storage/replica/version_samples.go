@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// versionSampleInterval selects the entries that the replicas of a busy shard all report, although their reports are of different moments.
+const versionSampleInterval = 1024
+
+// versionSamples are a replica's counter of key versions after some entries. They are never taken from a state, whose counter
+// can include part of the next entry.
+type versionSamples struct {
+	// periodic has the last two multiples of versionSampleInterval.
+	periodic [2]versionSample
+	latest   versionSample
+}
+
+// A versionSample with index 0 is absent.
+type versionSample struct {
+	index, term, lastVersion uint64
+}
+
+// addSample takes the state of a batch after an entry. An earlier entry version could make a rebuilt replica diverge again.
+func (s *versionSamples) addSample(state *wire.ShardState) {
+	if state.EntryVersion < wire.EntryVersion4 {
+		return
+	}
+	s.latest = versionSample{state.AppliedIndex, state.AppliedTerm, state.LastVersion}
+	if state.AppliedIndex%versionSampleInterval == 0 {
+		s.periodic = [2]versionSample{s.periodic[1], s.latest}
+	}
+}
+
+func (s *versionSamples) listSamples() (samples []*wire.VersionSample) {
+	for _, sample := range slices.Compact([]versionSample{s.periodic[0], s.periodic[1], s.latest}) {
+		if sample.index != 0 {
+			samples = append(samples, &wire.VersionSample{Index: sample.index, Term: sample.term, LastVersion: sample.lastVersion})
+		}
+	}
+	return samples
+}
+
+// markCorrupt ends the replica's quorum reads. It keeps voting, because the shard may need it until it is rebuilt.
+func (r *Replica) markCorrupt(replicaID uint64) *wire.AdminResponse {
+	if replicaID != r.ID {
+		return wire.NewAdminFailure(wire.CodeNotFound, "shard_id=%d has replica_id=%d here, expected %d", r.ShardID, r.ID, replicaID)
+	}
+	r.quorumReads.isCorrupt.Store(true)
+	r.publishReport()
+	return &wire.AdminResponse{}
+}
