@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 )
 
 // byteSize is a flag value such as 512MiB.
@@ -87,8 +88,8 @@ func splitAddress(flagName, address string) (host string, port uint64, err error
 	if err == nil {
 		port, err = strconv.ParseUint(portText, 10, 16)
 	}
-	if err != nil {
-		return "", 0, newUsageError("--%s=%q: expected host:port with a port up to 65535", flagName, address)
+	if err != nil || strings.ContainsFunc(host, unicode.IsSpace) {
+		return "", 0, newUsageError("--%s=%q: expected host:port with a port up to 65535, and no white space", flagName, address)
 	}
 	return host, port, nil
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -18,6 +19,9 @@ import (
 )
 
 const environmentPrefix = "KVGATE_"
+
+// optionalFlagNames are the flags for which "" means none. The empty variable of any other counts as unset.
+var optionalFlagNames = []string{"admin-listen", "http-listen", witnessFlagName}
 
 // Run executes the command line in arguments and returns the process's exit code.
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
@@ -83,6 +87,7 @@ func newRootCommand(stdout io.Writer) *cobra.Command {
 		}
 		return err
 	})
+	normalizeFlags(root)
 	AddVersion(root)
 	registerCompletions(root)
 	AddCompletion(root)
@@ -107,7 +112,8 @@ func applyEnvironment(command *cobra.Command, _ []string) error {
 func applyEnvironmentTo(flags *pflag.FlagSet, flagNames ...string) error {
 	for _, flagName := range flagNames {
 		variable := environmentPrefix + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
-		if value := os.Getenv(variable); value != "" && flags.Lookup(flagName) != nil && !flags.Changed(flagName) {
+		value, isSet := os.LookupEnv(variable)
+		if isSet && (value != "" || slices.Contains(optionalFlagNames, flagName)) && flags.Lookup(flagName) != nil && !flags.Changed(flagName) {
 			if err := flags.Set(flagName, value); err != nil {
 				return newUsageError("%s=%q: %w", variable, value, err)
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -73,13 +74,16 @@ func findKey(node *yaml.Node, key string) int {
 	return -1
 }
 
-var leadingZeroPattern = regexp.MustCompile(`^[-+]?0[0-9]`)
+var leadingZeroPattern = regexp.MustCompile(`^[-+]?0[0-9_]`)
 
 // checkLossless rejects what the YAML library accepts silently: a fraction, which it truncates for
 // an integer field; a leading zero, which it reads as octal; and a null, which it ignores.
 func checkLossless(source, decoded *yaml.Node) error {
 	isNull := func(node *yaml.Node) bool { return node.ShortTag() == "!!null" }
 	switch {
+	case source.Kind == yaml.AliasNode && decoded.Kind != 0 && decoded.Kind != yaml.AliasNode:
+		// The library has expanded the alias, so it does not contain itself.
+		return checkLossless(source.Alias, decoded)
 	case source.Kind == yaml.MappingNode:
 		for pair := range slices.Chunk(source.Content, 2) {
 			if isNull(pair[0]) {
@@ -87,6 +91,12 @@ func checkLossless(source, decoded *yaml.Node) error {
 			}
 			if isNull(pair[1]) {
 				return fmt.Errorf("line %d: key %q has no value", pair[0].Line, pair[0].Value)
+			}
+			if pair[0].ShortTag() == "!!merge" {
+				if err := checkMerged(pair[1], decoded); err != nil {
+					return err
+				}
+				continue
 			}
 			decodedValue := &yaml.Node{}
 			if index := findKey(decoded, pair[0].Value); index >= 0 {
@@ -101,12 +111,25 @@ func checkLossless(source, decoded *yaml.Node) error {
 			return fmt.Errorf("line %d: a list entry has no value", source.Content[index].Line)
 		}
 	case decoded.ShortTag() == "!!int":
-		var written, stored float64
-		if source.Decode(&written) == nil && decoded.Decode(&stored) == nil && written != stored {
+		var written float64
+		if source.Decode(&written) == nil && written != math.Trunc(written) {
 			return fmt.Errorf("line %d: %s is not an integer", source.Line, source.Value)
 		}
 		if leadingZeroPattern.MatchString(source.Value) {
 			return fmt.Errorf("line %d: %s has a leading zero, which YAML reads as octal", source.Line, source.Value)
+		}
+	}
+	return nil
+}
+
+// checkMerged checks the mapping, or list of mappings, of a "<<" key against the mapping that includes it.
+func checkMerged(source, decoded *yaml.Node) error {
+	if source.Kind != yaml.SequenceNode {
+		return checkLossless(source, decoded)
+	}
+	for _, mapping := range source.Content {
+		if err := checkLossless(mapping, decoded); err != nil {
+			return err
 		}
 	}
 	return nil
