@@ -58,6 +58,7 @@ linters:
             - github.com/kiwave/kvgate/internal/batchorder
             - github.com/kiwave/kvgate/internal/monotonic
             - github.com/kiwave/kvgate/internal/schedulerdelay
+            - github.com/kiwave/kvgate/internal/seeds
             - github.com/kiwave/kvgate/internal/transport
             - github.com/kiwave/kvgate/internal/wire
         gateway-and-controller:
@@ -70,6 +71,7 @@ linters:
             - github.com/kiwave/kvgate/internal/ledger
             - github.com/kiwave/kvgate/internal/health
             - github.com/kiwave/kvgate/internal/schedulerdelay
+            - github.com/kiwave/kvgate/internal/seeds
             - github.com/kiwave/kvgate/internal/telemetry
             - github.com/kiwave/kvgate/internal/topology
             - github.com/kiwave/kvgate/internal/tracing
@@ -101,6 +103,7 @@ linters:
             - github.com/kiwave/kvgate/internal/kv
             - github.com/kiwave/kvgate/internal/ledger
             - github.com/kiwave/kvgate/internal/raftlog
+            - github.com/kiwave/kvgate/internal/seeds
             - github.com/kiwave/kvgate/internal/storage/
             - github.com/kiwave/kvgate/internal/topology
             - github.com/kiwave/kvgate/internal/tracing

@@ -17,8 +17,9 @@ type Client struct {
 	namespace string
 }
 
-// Dial returns a client once one of config.Seeds has answered. It tries until ctx ends, or for 5 s
-// if ctx has no deadline. ctx does not affect the returned client, which the caller must Close.
+// Dial returns a client of the cluster of most of config.Seeds. After the first answer it waits up to 1 s for
+// the others. It tries until ctx ends, or for 5 s if ctx has no deadline.
+// ctx does not affect the returned client, which the caller must Close.
 func Dial(ctx context.Context, config Config) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, err

@@ -8,8 +8,8 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// clusterIdentity is the ID of the first cluster that a gateway has named. Every later request carries
-// it, so a gateway of another cluster that takes over an address executes nothing.
+// clusterIdentity is the ID of the cluster that Dial has selected, or else of the first that a gateway has named.
+// Every later request carries it, so a gateway of another cluster that takes over an address executes nothing.
 type clusterIdentity struct {
 	id atomic.Uint64
 }

@@ -19,6 +19,9 @@ type Network interface {
 type Config struct {
 	// Seeds are host:port addresses of gateways. One is enough, and the host may be a DNS name.
 	Seeds []string
+	// ClusterID, unless 0, is the only cluster that the client accepts, as Client.ClusterID returns it. The default
+	// is the cluster of the majority of the seeds that answer.
+	ClusterID uint64
 	// Namespace is the namespace of every key. The default is "default".
 	Namespace string
 	// Tenant names the calling service, for fair sharing under overload. A secure cluster ignores it

@@ -3,10 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/batchorder"
+	"github.com/kiwave/kvgate/internal/seeds"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -39,10 +41,14 @@ func startCore(ctx context.Context, config Config) (*core, error) {
 		defer cancel()
 	}
 	c.discovery = &discovery{fleet: c.fleet, seeds: config.Seeds, usesSeedsOnly: config.DisableDiscovery}
+	c.fleet.cluster.id.Store(config.ClusterID)
 	if err := c.discovery.fetchFirstList(ctx); err != nil {
 		c.close()
 		if denial := transport.FindDenial(err); denial != nil {
 			return nil, newError(wire.NewFailure(denial.Code, "%s", denial.Message), nil, nil)
+		}
+		if errors.Is(err, seeds.ErrConflict) {
+			return nil, newError(wire.NewFailure(wire.CodeUnavailable, "Seeds=%q: %v", config.Seeds, err), nil, errors.Join(seeds.ErrConflict, ctx.Err()))
 		}
 		return nil, newError(wire.NewFailure(wire.CodeUnavailable, "no gateway in Seeds=%q answered: %v", config.Seeds, err), nil, ctx.Err())
 	}

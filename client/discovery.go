@@ -2,12 +2,15 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/seeds"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -16,8 +19,16 @@ const (
 	// watchWait is the least duration of a long poll. It also bounds how long a paused gateway
 	// can withhold a change of the list.
 	watchWait = 10 * time.Second
-	// listTimeout is the time that a gateway has to answer, beyond the requested wait.
+	// listTimeout is the time that a connected gateway has to answer, beyond the requested wait.
 	listTimeout = time.Second
+	// minOpenTimeout covers a dial and the first answer. It doubles in each round of Dial that reaches it,
+	// up to maxOpenTimeout.
+	minOpenTimeout = transport.DefaultDialTimeout + listTimeout
+	maxOpenTimeout = 4 * minOpenTimeout
+	// candidateDelay is how long a candidate may be silent before the next one is asked as well.
+	candidateDelay = 250 * time.Millisecond
+	// seedSampleSize bounds the connections of one Dial.
+	seedSampleSize = 5
 	// minWatchInterval coalesces changes, and paces the polls of a gateway that does not wait.
 	minWatchInterval    = 50 * time.Millisecond
 	maxDiscoveryBackoff = time.Second
@@ -28,6 +39,8 @@ const (
 	listedCandidateCount = 3
 )
 
+var errConnectionsSilent = errors.New("every connection has left a ping unanswered")
+
 // discovery keeps the fleet's gateway list current, through a long poll on one gateway at a time. A
 // gateway that may be isolated marks its list as partial. Such a list only adds gateways, and the client
 // looks for a better source.
@@ -36,6 +49,8 @@ type discovery struct {
 	seeds         []string
 	usesSeedsOnly bool
 	listed        []string
+	// openTimeout is longer than minOpenTimeout if Dial has found a slow link.
+	openTimeout time.Duration
 	// zoneByAddress is empty unless the client has a zone.
 	zoneByAddress map[string]string
 	// failure says why no gateway that was last asked can serve the client, or is nil.
@@ -46,6 +61,10 @@ type discovery struct {
 type listSource struct {
 	channel *transport.Channel
 	list    *wire.GatewayList
+	// openDuration is the time that the dial and the first answer took.
+	openDuration time.Duration
+	// receivedAt is the time of the latest response.
+	receivedAt time.Time
 }
 
 // computeRank is 0 for a complete list, and higher for a worse source.
@@ -68,19 +87,33 @@ func (s *listSource) close() {
 	}
 }
 
-// fetchFirstList asks the seeds until one answers, a round ends in a denial or ctx ends, and then returns the last error.
+// fetchFirstList asks the seeds until they select a cluster, a round ends in a denial or ctx ends, and then returns the last error.
 func (d *discovery) fetchFirstList(ctx context.Context) error {
+	selector := seeds.Selector[*listSource]{ClusterID: d.fleet.cluster.id.Load(), SampleSize: seedSampleSize}
+	querySeed := func(ctx context.Context, address string) (uint64, *listSource, error) {
+		source, err := d.openSource(ctx, address)
+		if source.close(); err != nil {
+			return 0, nil, err
+		}
+		return source.list.ClusterId, source, nil
+	}
 	var lastErr error
+	d.openTimeout = minOpenTimeout
 	for backoff := minWatchInterval; ; backoff = min(2*backoff, maxDiscoveryBackoff) {
-		for _, seed := range shuffleAddresses(d.seeds) {
-			source, err := d.openSource(ctx, seed)
-			if source.close(); err == nil {
-				d.recordSource(source, nil)
-				return nil
-			}
-			if (ctx.Err() == nil || lastErr == nil) && transport.FindDenial(lastErr) == nil {
-				lastErr = err
-			}
+		startedAt := time.Now()
+		answers, err := selector.Select(ctx, d.fleet.channelOptions.Network, d.seeds, querySeed)
+		if err == nil {
+			best := slices.MinFunc(answers, func(a, b seeds.Answer[*listSource]) int { return a.Value.computeRank() - b.Value.computeRank() }).Value
+			d.openTimeout = max(minOpenTimeout, 2*best.openDuration)
+			d.fleet.setDialTimeout(d.openTimeout - listTimeout)
+			d.recordSource(best, nil)
+			return d.acceptList(best, best.list, true)
+		}
+		if ctx.Err() == nil || lastErr == nil {
+			lastErr = err
+		}
+		if time.Since(startedAt) >= d.openTimeout-listTimeout {
+			d.openTimeout = min(2*d.openTimeout, maxOpenTimeout)
 		}
 		if transport.FindDenial(lastErr) != nil || !sleepWithJitter(ctx, backoff) {
 			return lastErr
@@ -93,7 +126,7 @@ func (d *discovery) watch(ctx context.Context) {
 	for backoff := minWatchInterval; ; backoff = min(2*backoff, maxDiscoveryBackoff) {
 		source, err := d.selectSource(ctx)
 		if d.recordSource(source, err); source != nil {
-			d.followSource(ctx, source)
+			d.followUntilSilence(ctx, source)
 			source.close()
 			backoff = minWatchInterval
 		}
@@ -103,10 +136,9 @@ func (d *discovery) watch(ctx context.Context) {
 	}
 }
 
-// selectSource returns the first candidate with a complete list, or else the best one that has answered.
-// It starts at a random gateway, so that the polls of many clients do not collect on the seeds. Those come
-// last, in case the whole list is obsolete.
-func (d *discovery) selectSource(ctx context.Context) (best *listSource, lastErr error) {
+// listCandidates starts at a random gateway, so that the polls of many clients do not collect on the seeds. Those
+// come last, in case the whole list is obsolete.
+func (d *discovery) listCandidates() []string {
 	candidates := shuffleAddresses(d.listed)
 	candidates = candidates[:min(len(candidates), listedCandidateCount)]
 	for _, seed := range shuffleAddresses(d.seeds) {
@@ -114,18 +146,75 @@ func (d *discovery) selectSource(ctx context.Context) (best *listSource, lastErr
 			candidates = append(candidates, seed)
 		}
 	}
-	for _, address := range candidates {
-		source, err := d.openSource(ctx, address)
-		if err != nil {
-			lastErr = err
-		} else if source.computeRank() < best.computeRank() {
-			best, source = source, best
+	return candidates
+}
+
+// selectSource returns the first candidate with a complete list, or else the best one that has answered.
+// It asks the next candidate after each outcome, and after candidateDelay without one.
+func (d *discovery) selectSource(ctx context.Context) (best *listSource, lastErr error) {
+	type outcome struct {
+		source *listSource
+		err    error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes := make(chan outcome)
+	for candidates, pendingCount := d.listCandidates(), 0; len(candidates)+pendingCount > 0; {
+		var nextDue <-chan time.Time
+		if len(candidates) > 0 {
+			address := candidates[0]
+			candidates, pendingCount, nextDue = candidates[1:], pendingCount+1, time.After(candidateDelay)
+			go func() {
+				source, err := d.openSource(ctx, address)
+				outcomes <- outcome{source, err}
+			}()
 		}
-		if source.close(); best.computeRank() == 0 {
-			break
+		var result outcome
+		select {
+		case <-nextDue:
+			continue
+		case result = <-outcomes:
+			pendingCount--
+		}
+		if result.err == nil && ctx.Err() == nil {
+			result.err = d.acceptList(result.source, result.source.list, true)
+		}
+		if result.err != nil {
+			lastErr = result.err
+		} else if result.source.computeRank() < best.computeRank() {
+			if best, result.source = result.source, best; !best.list.IsUnavailable {
+				d.recordSource(best, nil)
+			}
+		}
+		if result.source.close(); best.computeRank() == 0 {
+			candidates = nil
+			cancel()
 		}
 	}
 	return best, lastErr
+}
+
+// followUntilSilence is followSource, but records a failure as soon as every connection for data is silent. The
+// poll itself would show that only after its wait.
+func (d *discovery) followUntilSilence(ctx context.Context, source *listSource) {
+	select {
+	case <-d.fleet.silenceDetected: // The source has answered since.
+	default:
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	var monitor sync.WaitGroup
+	monitor.Go(func() {
+		select {
+		case <-d.fleet.silenceDetected:
+			cancel(errConnectionsSilent)
+		case <-ctx.Done():
+		}
+	})
+	d.followSource(ctx, source)
+	cancel(nil)
+	if monitor.Wait(); errors.Is(context.Cause(ctx), errConnectionsSilent) {
+		d.recordSource(nil, errConnectionsSilent)
+	}
 }
 
 // followSource polls source until it fails or gets worse. It keeps a source of partial lists for about
@@ -133,8 +222,9 @@ func (d *discovery) selectSource(ctx context.Context) (best *listSource, lastErr
 func (d *discovery) followSource(ctx context.Context, source *listSource) {
 	startedAt, secureDuration := time.Now(), addJitter(maxSecureWatchDuration)
 	for sleepWithJitter(ctx, minWatchInterval) {
-		rank := source.computeRank()
-		if d.fetchList(ctx, source, addJitter(watchWait)) != nil || source.computeRank() > rank {
+		rank, wait := source.computeRank(), addJitter(watchWait)
+		list, err := source.fetchList(ctx, wait, wait+listTimeout)
+		if err != nil || d.acceptList(source, list, list.Digest != source.list.Digest) != nil || source.computeRank() > rank {
 			return
 		}
 		d.recordSource(source, nil)
@@ -158,35 +248,38 @@ func (d *discovery) recordSource(best *listSource, err error) {
 	d.failure.Store(&err)
 }
 
-// openSource fetches the list at address. Its channel is apart from those that carry data, so that the
-// subset can rotate without ending a poll.
+// openSource fetches the list at address, and does not apply it. Its channel is apart from those that carry data,
+// so that the subset can rotate without ending a poll.
 func (d *discovery) openSource(ctx context.Context, address string) (*listSource, error) {
-	channel := transport.NewChannel(address, transport.ChannelOptions{Network: d.fleet.channelOptions.Network})
-	source := &listSource{channel: channel, list: &wire.GatewayList{}}
-	if err := d.fetchList(ctx, source, time.Millisecond); err != nil {
+	options := transport.ChannelOptions{Network: d.fleet.channelOptions.Network, DialTimeout: d.openTimeout - listTimeout}
+	source, startedAt := &listSource{channel: transport.NewChannel(address, options)}, time.Now()
+	list, err := source.fetchList(ctx, time.Millisecond, d.openTimeout)
+	if err != nil {
 		source.close()
 		return nil, err
 	}
+	source.list, source.openDuration = list, time.Since(startedAt)
 	return source, nil
 }
 
-// fetchList makes one poll, and applies the list if it has changed.
-func (d *discovery) fetchList(ctx context.Context, source *listSource, wait time.Duration) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, wait+listTimeout)
+// fetchList makes one poll.
+func (s *listSource) fetchList(ctx context.Context, wait, timeout time.Duration) (*wire.GatewayList, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	request := &wire.WatchGatewaysRequest{KnownDigest: source.list.Digest, MaxWaitMs: uint32(wait.Milliseconds())}
+	request := &wire.WatchGatewaysRequest{KnownDigest: s.list.GetDigest(), MaxWaitMs: uint32(wait.Milliseconds())}
 	list := &wire.GatewayList{}
-	if err := source.channel.Call(ctx, wire.Method_METHOD_WATCH_GATEWAYS, request, list); err != nil {
-		return err
-	}
+	err := s.channel.Call(ctx, wire.Method_METHOD_WATCH_GATEWAYS, request, list)
+	s.receivedAt = time.Now()
+	return list, err
+}
+
+// acceptList takes the latest response of source, unless it is another cluster's. It has addresses only if isChanged.
+func (d *discovery) acceptList(source *listSource, list *wire.GatewayList, isChanged bool) error {
 	if err := d.fleet.cluster.check(list.ClusterId); err != nil {
 		return fmt.Errorf("gateway=%s: %w", source.channel.Address(), err)
 	}
-	d.fleet.clock.ObserveTime(time.Now(), list.TimeMs)
-	if list.Digest != request.KnownDigest || d.listed == nil {
+	d.fleet.clock.ObserveTime(source.receivedAt, list.TimeMs)
+	if isChanged {
 		source.list = list
 		d.applyList(list)
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -35,6 +36,8 @@ type fleet struct {
 	clock   wire.ClusterClock
 	// revocations is nil without TLS.
 	revocations *revocationList
+	// silenceDetected has a value after every connection for data has left a ping unanswered.
+	silenceDetected chan struct{}
 
 	mutex        sync.Mutex
 	balancer     *balancer.Balancer
@@ -88,6 +91,10 @@ type dialOnlyNetwork struct{ Network }
 
 func (dialOnlyNetwork) Listen(string) (net.Listener, error) { return nil, errors.ErrUnsupported }
 
+func (n dialOnlyNetwork) ResolveAddress(ctx context.Context, address string) []string {
+	return transport.ResolveAddress(ctx, n.Network, address)
+}
+
 func newFleet(config Config) *fleet {
 	f := &fleet{
 		channelOptions: transport.ChannelOptions{
@@ -100,7 +107,7 @@ func newFleet(config Config) *fleet {
 		retryBudget: balancer.NewRetryBudget(),
 		hedgeBudget: balancer.NewHedgeBudget(),
 	}
-	f.channelOptions.OnSilence = f.checkConnections
+	f.channelOptions.OnSilence, f.silenceDetected = f.checkConnections, make(chan struct{}, 1)
 	if config.Network != nil {
 		f.channelOptions.Network = dialOnlyNetwork{config.Network}
 	}
@@ -126,11 +133,27 @@ func newFleet(config Config) *fleet {
 func (f *fleet) checkConnections() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	hasSilent, hasResponsive := false, false
 	for _, entry := range f.gateways {
 		if entry.channel != nil {
 			entry.channel.CheckLiveness()
+			isSilent := entry.channel.IsSilent()
+			hasSilent, hasResponsive = hasSilent || isSilent, hasResponsive || !isSilent && entry.channel.Ready()
 		}
 	}
+	if hasSilent && !hasResponsive {
+		select {
+		case f.silenceDetected <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// setDialTimeout applies to the channels that are opened afterwards.
+func (f *fleet) setDialTimeout(timeout time.Duration) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.channelOptions.DialTimeout = timeout
 }
 
 func (f *fleet) isReadyLocked(backend *balancer.Backend) bool {

@@ -10,9 +10,10 @@ import (
 
 // Status is the JSON form of the cluster status. Zero counts and empty lists are always present.
 type Status struct {
-	ShardCount                uint32 `json:"shard_count"`
-	UnavailableShardCount     uint32 `json:"unavailable_shard_count"`
-	UnderReplicatedShardCount uint32 `json:"under_replicated_shard_count"`
+	ClusterID                 wire.ClusterID `json:"cluster_id,omitempty"`
+	ShardCount                uint32         `json:"shard_count"`
+	UnavailableShardCount     uint32         `json:"unavailable_shard_count"`
+	UnderReplicatedShardCount uint32         `json:"under_replicated_shard_count"`
 	// SharedZoneShardCount is the length of SharedZoneShards.
 	SharedZoneShardCount int               `json:"shared_zone_shard_count"`
 	ConfigRevision       uint64            `json:"config_revision"`
@@ -70,6 +71,7 @@ type SharedZoneShard struct {
 // NewStatus converts status to its JSON form.
 func NewStatus(status *wire.ClusterStatus) Status {
 	converted := Status{
+		ClusterID:                 wire.ClusterID(status.ClusterId),
 		ShardCount:                status.ShardCount,
 		UnavailableShardCount:     status.UnavailableShardCount,
 		UnderReplicatedShardCount: status.UnderReplicatedShardCount,

@@ -14,8 +14,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/localcluster"
 	"github.com/kiwave/kvgate/internal/security"
+	"github.com/kiwave/kvgate/internal/seeds"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -33,6 +35,8 @@ type clientFlags struct {
 	namespace    string
 	timeout      time.Duration
 	files        security.Files
+	// selector keeps every request of the command with one cluster.
+	selector seeds.Selector[*wire.ClusterStatus]
 }
 
 func (f *clientFlags) register(command *cobra.Command) {
@@ -84,7 +88,7 @@ func (f *clientFlags) validate(command *cobra.Command) error {
 }
 
 // findAddresses returns --address, or else the manifest's nodes with role. A manifest also supplies
-// its credentials, unless the caller has given some.
+// its cluster's ID, and its credentials, unless the caller has given some.
 func (f *clientFlags) findAddresses(role string) ([]string, error) {
 	if len(f.addresses) > 0 {
 		return f.addresses, nil
@@ -96,6 +100,7 @@ func (f *clientFlags) findAddresses(role string) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	f.selector.ClusterID = cmp.Or(f.selector.ClusterID, uint64(manifest.ClusterID))
 	if f.files.Credentials == "" && f.files.TokenFile == "" {
 		f.files.Credentials = manifest.Security.Credentials
 	}
@@ -104,7 +109,7 @@ func (f *clientFlags) findAddresses(role string) ([]string, error) {
 }
 
 // openAdminPool returns a pool that presents the admin credential, and the addresses of findAddresses.
-// The caller must close the pool. Commands get their connections only here and from buildClientConfig.
+// Those may belong to several clusters; see connectAdmin. The caller must close the pool.
 func (f *clientFlags) openAdminPool(role string) (*transport.Pool, []string, error) {
 	addresses, err := f.findAddresses(role)
 	if err != nil {
@@ -117,11 +122,37 @@ func (f *clientFlags) openAdminPool(role string) (*transport.Pool, []string, err
 	return transport.NewPool(transport.ChannelOptions{Network: credentials.SecureNetwork(transport.TCP)}), addresses, nil
 }
 
+// adminConnection reaches the command's cluster.
+type adminConnection struct {
+	pool *transport.Pool
+	// addresses are those given that have answered for the cluster, and status is the first one's answer.
+	addresses []string
+	status    *wire.ClusterStatus
+}
+
+// connectAdmin selects the command's cluster, within the timeout. The caller must close the pool.
+// Commands get their connections only here and from buildClientConfig.
+func (f *clientFlags) connectAdmin(ctx context.Context) (adminConnection, error) {
+	pool, addresses, err := f.openAdminPool(localcluster.RoleStorage)
+	if err != nil {
+		return adminConnection{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+	defer cancel()
+	addresses, status, err := controller.SelectCluster(ctx, pool, addresses, &f.selector)
+	if err != nil {
+		pool.Close()
+		return adminConnection{}, newUnreachableError(err)
+	}
+	return adminConnection{pool, addresses, status}, nil
+}
+
 // buildClientConfig returns the SDK configuration for the gateways, with the token or the admin credential.
 func (f *clientFlags) buildClientConfig() (config client.Config, err error) {
 	if config.Seeds, err = f.findAddresses(localcluster.RoleGateway); err != nil {
 		return config, err
 	}
+	config.ClusterID = f.selector.ClusterID
 	if config.Namespace = f.namespace; f.files.TokenFile == "" {
 		config.Token = os.Getenv(tokenVariable)
 	}
@@ -132,6 +163,9 @@ func (f *clientFlags) buildClientConfig() (config client.Config, err error) {
 }
 
 func newUnreachableError(cause error) error {
+	if errors.Is(cause, seeds.ErrConflict) {
+		return exitError{cause, exitUnavailable, "Nothing was changed. Set --address or KVGATE_ADDRESS to the addresses of one cluster."}
+	}
 	return exitError{cause, exitUnavailable, "Start a local cluster with 'kvgate dev', or set --address or KVGATE_ADDRESS to a running gateway (not its HTTP port)."}
 }
 
@@ -146,7 +180,7 @@ func (f *clientFlags) dialCluster(ctx context.Context) (*client.Client, error) {
 	if errors.Is(err, client.ErrUnauthenticated) && f.files.Credentials != "" {
 		// An operator's --address may name storage nodes, whose certificates the SDK does not accept.
 		if status, _ := f.fetchStatus(ctx); len(status.Gateways) > 0 {
-			config.Seeds = status.Gateways
+			config.Seeds, config.ClusterID = status.Gateways, f.selector.ClusterID
 			store, err = client.Dial(ctx, config)
 		}
 	}

@@ -52,18 +52,14 @@ func (f *clientFlags) serveDashboard(command *cobra.Command, listen string) erro
 	if _, err := security.Load(f.files.Credentials, security.RoleAdmin); err != nil {
 		return usageError{err}
 	}
-	// The dashboard stays with the first cluster that answers.
-	var clusterID uint64
-	fetchStatus := func(ctx context.Context) (*wire.ClusterStatus, error) {
-		return controller.FetchClusterStatus(ctx, pool, addresses, clusterID)
-	}
 	checkContext, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
-	status, err := fetchStatus(checkContext)
-	if err != nil {
+	if _, _, err := controller.SelectCluster(checkContext, pool, addresses, &f.selector); err != nil {
 		return newUnreachableError(err)
 	}
-	clusterID = status.ClusterId
+	fetchStatus := func(ctx context.Context) (*wire.ClusterStatus, error) {
+		return controller.FetchClusterStatus(ctx, pool, addresses, f.selector.ClusterID)
+	}
 	listener, err := listenOnLoopback(listen)
 	if err != nil {
 		return err

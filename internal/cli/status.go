@@ -14,8 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kiwave/kvgate/internal/admin"
-	"github.com/kiwave/kvgate/internal/controller"
-	"github.com/kiwave/kvgate/internal/localcluster"
 	"github.com/kiwave/kvgate/internal/transport"
 )
 
@@ -24,32 +22,25 @@ const (
 	statusPollInterval     = 500 * time.Millisecond
 )
 
-// runAdminRequest calls request, under the timeout, with addresses that can tell the cluster status.
+// runAdminRequest calls request, under the timeout, with addresses that can tell the status of the command's cluster.
 func (f *clientFlags) runAdminRequest(command *cobra.Command, request func(context.Context, *transport.Pool, []string) error) error {
-	return f.runAdminRequestContext(command.Context(), request)
-}
-
-func (f *clientFlags) runAdminRequestContext(ctx context.Context, request func(context.Context, *transport.Pool, []string) error) error {
-	pool, addresses, err := f.openAdminPool(localcluster.RoleStorage)
+	connection, err := f.connectAdmin(command.Context())
 	if err != nil {
 		return err
 	}
-	defer pool.Close()
-	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+	defer connection.pool.Close()
+	ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
 	defer cancel()
-	return request(ctx, pool, addresses)
+	return request(ctx, connection.pool, connection.addresses)
 }
 
-func (f *clientFlags) fetchStatus(ctx context.Context) (status admin.Status, err error) {
-	err = f.runAdminRequestContext(ctx, func(ctx context.Context, pool *transport.Pool, addresses []string) error {
-		fetched, err := controller.FetchStatus(ctx, pool, addresses)
-		if err != nil {
-			return newUnreachableError(err)
-		}
-		status = admin.NewStatus(fetched)
-		return nil
-	})
-	return status, err
+func (f *clientFlags) fetchStatus(ctx context.Context) (admin.Status, error) {
+	connection, err := f.connectAdmin(ctx)
+	if err != nil {
+		return admin.Status{}, err
+	}
+	connection.pool.Close()
+	return admin.NewStatus(connection.status), nil
 }
 
 // waitForStatus polls until isReached holds or timeout has passed, and returns the last outcome. It

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/localcluster"
 	"github.com/kiwave/kvgate/internal/transport"
 )
 
@@ -45,7 +46,12 @@ func newTrustSurvivorsCommand() *cobra.Command {
 				abandonedShardIDs = append(abandonedShardIDs, uint64(shardID))
 			}
 			var result controller.RecoveryResult
-			err := flags.runAdminRequest(command, func(_ context.Context, pool *transport.Pool, addresses []string) (err error) {
+			err := flags.runAdminRequest(command, func(_ context.Context, pool *transport.Pool, _ []string) error {
+				// An address that answers late may know nodes that the others do not. The survey refuses any other cluster among them.
+				addresses, err := flags.findAddresses(localcluster.RoleStorage)
+				if err != nil {
+					return err
+				}
 				// Each request has its own timeout. One for all could end the command between two shards.
 				if result, err = controller.TrustSurvivors(command.Context(), pool, addresses, lostNames, abandonedShardIDs...); err != nil && result.Generation == 0 {
 					return classifyRefusedRecovery(err)

@@ -26,7 +26,9 @@ func ChangeAccess(ctx context.Context, pool *transport.Pool, addresses []string,
 	if err != nil {
 		return nil, err
 	}
-	state, err := Administer(ctx, pool, ListLiveAddresses(status), &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_ChangeAccess{ChangeAccess: change}})
+	state, err := Administer(ctx, pool, ListLiveAddresses(status), &wire.ClusterAdminRequest{
+		Action: &wire.ClusterAdminRequest_ChangeAccess{ChangeAccess: change}, ClusterId: status.ClusterId,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/seeds"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -15,15 +16,35 @@ const (
 	// statusHedgeDelay exceeds the default ReportTimeout, so a responsive node answers before it.
 	statusHedgeDelay       = 700 * time.Millisecond
 	statusHedgesPerTimeout = 8
-	clientCallTimeout      = 3 * time.Second
-	adminAttemptTimeout    = updateTimeout + 2*time.Second
-	adminPassCount         = 3
+	// statusGracePeriod covers a gateway that hedges, and then waits for a node that waits for a silent peer.
+	statusGracePeriod   = 2 * time.Second
+	clientCallTimeout   = 3 * time.Second
+	adminAttemptTimeout = updateTimeout + 2*time.Second
+	adminPassCount      = 3
 )
 
 var errNoAddresses = errors.New("no storage address is known")
 
-// FetchStatus returns the status from the first of storageAddresses that can tell. It asks the next
-// address when one fails or is slow. The Error field of the returned status is empty.
+// SelectCluster returns those of addresses that answer for the cluster of selector, and the first one's status.
+func SelectCluster(ctx context.Context, pool *transport.Pool, addresses []string, selector *seeds.Selector[*wire.ClusterStatus]) ([]string, *wire.ClusterStatus, error) {
+	selector.GracePeriod = statusGracePeriod
+	answers, err := selector.Select(ctx, pool.Network(), addresses, func(ctx context.Context, address string) (uint64, *wire.ClusterStatus, error) {
+		status, err := fetchStatusFrom(ctx, pool, address)
+		return status.GetClusterId(), status, err
+	})
+	if err != nil {
+		return nil, nil, fmt.Errorf("fetch the cluster status: %w", err)
+	}
+	var memberAddresses []string
+	for _, answer := range answers {
+		memberAddresses = append(memberAddresses, answer.Address)
+	}
+	return memberAddresses, answers[0].Value, nil
+}
+
+// FetchStatus returns the status from the first of storageAddresses that can tell, so they must be of one
+// cluster; see SelectCluster. It asks the next address when one fails or is slow.
+// The Error field of the returned status is empty.
 func FetchStatus(ctx context.Context, pool *transport.Pool, storageAddresses []string) (*wire.ClusterStatus, error) {
 	return FetchClusterStatus(ctx, pool, storageAddresses, 0)
 }
@@ -87,6 +108,16 @@ func fetchStatusFrom(ctx context.Context, pool *transport.Pool, address string) 
 // after the change. A rejection is a *RequestError. Every action is idempotent.
 func Administer(ctx context.Context, pool *transport.Pool, addresses []string, request *wire.ClusterAdminRequest) (*wire.ClusterState, error) {
 	return retryAdmin(ctx, pool, addresses, wire.Method_METHOD_CLUSTER_ADMIN, request)
+}
+
+// ListDrainingNodeIDs returns the draining nodes in state that an administrative request names by nameOrID.
+func ListDrainingNodeIDs(state *wire.ClusterState, nameOrID string) (nodeIDs []uint64) {
+	for _, node := range state.GetNodes() {
+		if node.State == wire.NodeState_NODE_STATE_DRAINING && matchesNode(node, nameOrID) {
+			nodeIDs = append(nodeIDs, node.Id)
+		}
+	}
+	return nodeIDs
 }
 
 // retryAdmin tries addresses in order, in adminPassCount passes, until one accepts or rejects request.

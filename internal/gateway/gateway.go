@@ -101,6 +101,9 @@ type Gateway struct {
 	closeOnce        sync.Once
 	goroutines       sync.WaitGroup
 
+	// stateMutex serializes the changes of the membership. It is acquired before viewMutex.
+	stateMutex sync.Mutex
+
 	// mutex guards executions, and orders additions to it and to goroutines before the end of ctx.
 	mutex      sync.Mutex
 	executions map[*execution]struct{}
@@ -189,12 +192,9 @@ func (g *Gateway) Handle(call *transport.Call) {
 // Ledger returns the ledger that the servers in front of the gateway must share.
 func (g *Gateway) Ledger() *ledger.Ledger { return g.ledger }
 
-// StorageAddresses returns the addresses of the storage nodes, or the seeds until they are known.
+// StorageAddresses returns the addresses of the storage nodes. It has none until the seeds have selected a cluster.
 func (g *Gateway) StorageAddresses() []string {
 	nodes := g.view.Load().nodes
-	if len(nodes) == 0 {
-		return slices.Clone(g.config.Seeds)
-	}
 	addresses := make([]string, len(nodes))
 	for index, node := range nodes {
 		addresses[index] = node.address
@@ -208,7 +208,7 @@ func (g *Gateway) Ready() bool {
 	return g.ctx.Err() == nil && current.knowsAllLeaders() && current.reachesCluster()
 }
 
-// ClusterID returns the ID of the first cluster that the gateway has reached, or 0.
+// ClusterID returns the ID of the cluster that the seeds have selected, or 0.
 func (g *Gateway) ClusterID() uint64 {
 	return g.view.Load().clusterID
 }

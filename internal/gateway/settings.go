@@ -22,7 +22,7 @@ func (g *Gateway) ConnectionCaps() *wire.ConnectionCaps {
 	return g.view.Load().settings.connections
 }
 
-// applyConfig replaces the settings and keeps the routes. Only watchClusterState calls it.
+// applyConfig replaces the settings and keeps the routes. The caller holds stateMutex.
 func (g *Gateway) applyConfig(state *wire.ClusterState) {
 	members := *g.view.Load().membership
 	members.version, members.settings = state.Version, g.parseSettings(state.Config)

@@ -1,13 +1,16 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/seeds"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -15,6 +18,9 @@ import (
 // sourceCheckInterval is how long a poll waits for a source that is not connected while another one is.
 // After a move most addresses can be silent, and each would hide the new ones for a dial's timeout.
 const sourceCheckInterval = 20 * time.Millisecond
+
+// confirmedGracePeriod is how long a start waits for further seeds once two agree, for the same reason.
+const confirmedGracePeriod = 50 * time.Millisecond
 
 // stateSource is a node or seed that can be polled for the cluster state.
 type stateSource struct {
@@ -35,6 +41,8 @@ func (s stateSource) isConnected() bool {
 // watchClusterState asks another source each time, so one that is cut off from the metadata shard
 // cannot keep the gateway on an old version. A connected source takes over a failed poll without a backoff.
 func (g *Gateway) watchClusterState() {
+	g.selectCluster()
+	g.startGoroutine(g.watchFailingNodes)
 	sourceIndex := rand.IntN(1 << 30)
 	g.repeatPoll(g.ctx, "cluster_state", func() error {
 		sourceIndex++
@@ -49,31 +57,94 @@ func (g *Gateway) watchClusterState() {
 	})
 }
 
-func (g *Gateway) pollClusterState(source stateSource) error {
-	known := g.view.Load().membership
-	wait := addJitter(singleSourceWait)
-	if known.version == 0 {
-		wait = addJitter(startupWait)
+// selectCluster returns once the gateway has the newest state of the cluster of most seeds, or is closed.
+func (g *Gateway) selectCluster() {
+	selector := seeds.Selector[*wire.ClusterState]{ConfirmedGracePeriod: confirmedGracePeriod}
+	querySeed := func(ctx context.Context, address string) (uint64, *wire.ClusterState, error) {
+		response, err := g.fetchStateOnce(ctx, address, addJitter(startupWait))
+		if err == nil && response.State == nil {
+			err = fmt.Errorf("storage node %s belongs to no cluster", address)
+		}
+		return response.State.GetClusterId(), response.State, err
 	}
-	request := &wire.WatchClusterStateRequest{KnownVersion: known.version, MaxWaitMs: uint32(wait.Milliseconds())}
+	ctx, cancel := context.WithCancel(g.ctx)
+	defer cancel()
+	var loggedConflict string
+	g.repeatPoll(ctx, "cluster_state", func() error {
+		answers, err := selector.Select(ctx, g.config.Network, g.config.Seeds, querySeed)
+		if errors.Is(err, seeds.ErrConflict) && err.Error() != loggedConflict {
+			loggedConflict = err.Error()
+			g.config.Logger.Warn("the gateway joins no cluster; correct --seeds or the nodes at those addresses", "error", err)
+		}
+		if err != nil {
+			return err
+		}
+		defer cancel()
+		newest := slices.MaxFunc(answers, func(a, b seeds.Answer[*wire.ClusterState]) int { return cmp.Compare(a.Value.Version, b.Value.Version) })
+		return g.acceptState(newest.Address, &wire.WatchClusterStateResponse{State: newest.Value})
+	})
+}
+
+// watchFailingNodes asks the addresses of the failing nodes for a newer state. Such a node may have left its address
+// to another, while every node that does not fail has an old state, which lacks that change.
+func (g *Gateway) watchFailingNodes() {
+	for g.ctx.Err() == nil {
+		sleepContext(g.ctx, addJitter(singleSourceWait))
+		var polls sync.WaitGroup
+		for _, node := range g.view.Load().nodes {
+			if node.isFailing() {
+				polls.Go(func() {
+					// watchLeadership logs the node's failure.
+					if response, err := g.fetchStateOnce(g.ctx, node.address, time.Millisecond); err == nil {
+						_ = g.acceptState(node.address, response)
+					}
+				})
+			}
+		}
+		polls.Wait()
+	}
+}
+
+// fetchStateOnce polls on a connection of its own, because a node closes one on which a leadership poll names another node.
+func (g *Gateway) fetchStateOnce(ctx context.Context, address string, wait time.Duration) (*wire.WatchClusterStateResponse, error) {
+	channel := transport.NewChannel(address, transport.ChannelOptions{Network: g.config.Network})
+	defer channel.Close()
+	return g.fetchState(ctx, channel, wait)
+}
+
+func (g *Gateway) fetchState(ctx context.Context, channel *transport.Channel, wait time.Duration) (*wire.WatchClusterStateResponse, error) {
+	request := &wire.WatchClusterStateRequest{KnownVersion: g.view.Load().version, MaxWaitMs: uint32(wait.Milliseconds())}
 	response := &wire.WatchClusterStateResponse{}
+	return response, callWithTimeout(ctx, wait+pollGrace, channel, wire.Method_METHOD_WATCH_CLUSTER_STATE, request, response)
+}
+
+func (g *Gateway) pollClusterState(source stateSource) error {
 	ctx, cancel := context.WithCancel(g.ctx)
 	g.startGoroutine(func() {
 		g.waitUntilReplaceable(ctx, source)
 		cancel()
 	})
-	err := callWithTimeout(ctx, wait+pollGrace, source.Channel, wire.Method_METHOD_WATCH_CLUSTER_STATE, request, response)
+	response, err := g.fetchState(ctx, source.Channel, addJitter(singleSourceWait))
 	cancel()
 	// watchLeadership resets the nodes' channels.
 	if source.node == nil && errors.Is(err, context.DeadlineExceeded) {
 		source.Reset()
 	}
-	state := response.State
-	switch {
-	case err != nil || state.GetVersion() <= known.version:
+	if err != nil {
 		return err
+	}
+	return g.acceptState(source.Address(), response)
+}
+
+// acceptState applies the response of address if it is a newer state of the gateway's cluster.
+func (g *Gateway) acceptState(address string, response *wire.WatchClusterStateResponse) error {
+	g.stateMutex.Lock()
+	defer g.stateMutex.Unlock()
+	known, state := g.view.Load().membership, response.State
+	switch {
+	case state.GetVersion() <= known.version:
 	case known.version != 0 && state.ClusterId != known.clusterID:
-		return fmt.Errorf("storage node %s has cluster_id=%x, expected %x", source.Address(), state.ClusterId, known.clusterID)
+		return fmt.Errorf("storage node %s has cluster_id=%x, expected %x", address, state.ClusterId, known.clusterID)
 	case response.TopologyUnchanged:
 		g.applyConfig(state)
 	default:

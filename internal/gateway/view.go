@@ -129,7 +129,7 @@ func (g *Gateway) publishViewLocked(v *view) {
 	}
 }
 
-// applyClusterState replaces the membership. Only watchClusterState calls it.
+// applyClusterState replaces the membership. The caller holds stateMutex.
 func (g *Gateway) applyClusterState(state *wire.ClusterState) {
 	previous := g.view.Load().membership
 	members := g.parseMembership(state, previous)

@@ -13,10 +13,12 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/security"
+	"github.com/kiwave/kvgate/internal/wire"
 	"github.com/kiwave/kvgate/internal/witness"
 )
 
@@ -38,6 +40,9 @@ type Cluster struct {
 	wipedNames          []string
 	survivorsAreCurrent bool
 	startedHealthy      bool
+
+	// clusterID is that of the first status.
+	clusterID atomic.Uint64
 
 	mutex    sync.Mutex
 	stopping bool
@@ -63,7 +68,7 @@ func (c *Cluster) Manifest() *Manifest {
 }
 
 func (c *Cluster) buildManifestLocked() *Manifest {
-	manifest := &Manifest{Security: c.files}
+	manifest := &Manifest{ClusterID: wire.ClusterID(c.clusterID.Load()), Security: c.files}
 	for _, process := range c.processes {
 		node := process.info
 		node.Command = slices.Clone(node.Command)

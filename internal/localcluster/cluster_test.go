@@ -94,6 +94,9 @@ func TestReopeningKeepsTheLayoutAndTheData(t *testing.T) {
 	options.StorageCount, options.GatewayCount = 5, 2
 	cluster = startTestCluster(t, options)
 	after := cluster.Manifest()
+	if before.ClusterID == 0 || after.ClusterID != before.ClusterID {
+		t.Errorf("cluster_id=%x after the reopening and %x before, expected one ID", after.ClusterID, before.ClusterID)
+	}
 	if !slices.EqualFunc(before.Nodes, after.Nodes, func(a, b NodeInfo) bool { return slices.Equal(a.Command, b.Command) }) {
 		t.Fatalf("nodes changed from %v to %v", before.Nodes, after.Nodes)
 	}

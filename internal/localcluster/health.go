@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
@@ -90,6 +92,7 @@ func (c *Cluster) checkShards(ctx context.Context, requireReplicated bool) error
 			continue
 		}
 		var status struct {
+			ClusterID            wire.ClusterID           `json:"cluster_id"`
 			UnavailableCount     int                      `json:"unavailable_shard_count"`
 			UnderReplicatedCount int                      `json:"under_replicated_shard_count"`
 			Problems             []struct{ Cause string } `json:"problems"`
@@ -97,6 +100,7 @@ func (c *Cluster) checkShards(ctx context.Context, requireReplicated bool) error
 		if err := json.Unmarshal(body, &status); err != nil {
 			return fmt.Errorf("parse the status from %s: %w", node.Name, err)
 		}
+		c.clusterID.CompareAndSwap(0, uint64(status.ClusterID))
 		if status.UnavailableCount > 0 || requireReplicated && status.UnderReplicatedCount > 0 {
 			return fmt.Errorf("unavailable_shard_count=%d, under_replicated_shard_count=%d, first problem: %v",
 				status.UnavailableCount, status.UnderReplicatedCount, status.Problems[:min(len(status.Problems), 1)])

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/kiwave/kvgate/internal/security"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // ManifestFileName is the name of the manifest inside a cluster's data directory.
@@ -25,7 +26,9 @@ const (
 
 // Manifest describes a running cluster. Its JSON form is a public interface.
 type Manifest struct {
-	Nodes []NodeInfo `json:"nodes"`
+	// ClusterID tells this cluster from one that takes over its ports. It is 0 in the file of an earlier release.
+	ClusterID wire.ClusterID `json:"cluster_id,omitempty"`
+	Nodes     []NodeInfo     `json:"nodes"`
 	// Security has the paths of a secure cluster's admin credential and token, never their content.
 	Security security.Files `json:"security,omitzero"`
 }

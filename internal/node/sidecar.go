@@ -172,6 +172,10 @@ func (s *Sidecar) fetchStatus(ctx context.Context) (*wire.ClusterStatus, error) 
 	if s.isClusterSecure {
 		return nil, errors.New("a sidecar's token may not read the status of a secure cluster; ask a gateway or a storage node")
 	}
+	// The seeds may belong to several clusters.
+	if err := s.upstream.CheckConnected(); err != nil {
+		return nil, err
+	}
 	addresses := slices.AppendSeq(slices.Clone(s.seeds), maps.Keys(s.upstream.GetStats().Gateways))
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
 	return controller.FetchClusterStatus(ctx, s.statusPool, addresses, s.upstream.GetClusterID())

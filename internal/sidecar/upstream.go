@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/seeds"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -46,8 +48,10 @@ func StartUpstream(config client.Config, logger *slog.Logger, fail func(error)) 
 	u := &Upstream{connected: make(chan struct{}), tenant: config.Tenant}
 	u.lifetime, u.endLifetime = context.WithCancel(context.Background())
 	u.dialer.Go(func() {
-		for u.lifetime.Err() == nil {
-			dialed, err := client.Dial(u.lifetime, config)
+		for timeout := wire.DefaultTimeout; u.lifetime.Err() == nil; {
+			ctx, cancel := context.WithTimeout(u.lifetime, timeout)
+			dialed, err := client.Dial(ctx, config)
+			cancel()
 			if err == nil {
 				u.client = dialed
 				close(u.connected)
@@ -56,6 +60,12 @@ func StartUpstream(config client.Config, logger *slog.Logger, fail func(error)) 
 			if u.dialError.Store(&err); errors.Is(err, client.ErrInvalidArgument) {
 				fail(err)
 				return
+			}
+			// Within one Dial a seed that stops keeps its vote, so the other cluster does not win by that.
+			if errors.Is(err, seeds.ErrConflict) {
+				timeout = math.MaxInt64
+				logger.Warn("the sidecar joins no cluster; correct --seeds or the gateways at those addresses", "error", err)
+				continue
 			}
 			select {
 			case <-u.lifetime.Done():

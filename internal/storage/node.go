@@ -168,6 +168,8 @@ func (n *Node) start() {
 	n.scope.Spawn(n.runRecordPurge)
 	n.scope.Spawn(n.runJoin)
 	n.scope.Spawn(n.runAnnouncer)
+	n.scope.Spawn(n.checkSeeds)
+	n.scope.Spawn(n.runStatePoller)
 }
 
 // Handle serves one call. It does not block.

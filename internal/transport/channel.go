@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	defaultDialTimeout        = 2 * time.Second
+	// DefaultDialTimeout is the default of ChannelOptions.DialTimeout.
+	DefaultDialTimeout        = 2 * time.Second
 	defaultClientBacklogBytes = 256 << 20
 	maxWaitingCount           = 1 << 14
 )
@@ -97,7 +98,7 @@ func NewChannel(address string, options ChannelOptions) *Channel {
 	if options.Network == nil {
 		options.Network = TCP
 	}
-	options.DialTimeout = cmp.Or(options.DialTimeout, defaultDialTimeout)
+	options.DialTimeout = cmp.Or(options.DialTimeout, DefaultDialTimeout)
 	options.MaxBacklogBytes = cmp.Or(options.MaxBacklogBytes, defaultClientBacklogBytes)
 	c := &Channel{
 		address:     address,

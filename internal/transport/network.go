@@ -42,7 +42,7 @@ func (tcpNetwork) Listen(address string) (net.Listener, error) {
 	return config.Listen(context.Background(), "tcp", address)
 }
 
-func (tcpNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+func (n tcpNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAliveConfig: newKeepAliveConfig()}
-	return dialer.DialContext(ctx, "tcp", address)
+	return dialRandomAddress(ctx, &dialer, address, n.ResolveAddress(ctx, address))
 }

@@ -14,11 +14,13 @@ import (
 
 	"github.com/kiwave/kvgate/internal/localcluster"
 	"github.com/kiwave/kvgate/internal/security"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // attachedProcesses controls a cluster that another program started.
 type attachedProcesses struct {
 	manifestPath string
+	clusterID    wire.ClusterID
 	files        security.Files
 	mutex        sync.Mutex
 	nodes        []localcluster.NodeInfo
@@ -41,13 +43,13 @@ func Attach(manifestPath string) (Processes, error) {
 			return nil, fmt.Errorf("manifest %s: pid=%d does not run the command of %s on this machine", manifestPath, node.PID, node.Name)
 		}
 	}
-	return &attachedProcesses{manifestPath: manifestPath, files: manifest.Security, nodes: manifest.Nodes}, nil
+	return &attachedProcesses{manifestPath: manifestPath, clusterID: manifest.ClusterID, files: manifest.Security, nodes: manifest.Nodes}, nil
 }
 
 func (p *attachedProcesses) Manifest() *localcluster.Manifest {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return &localcluster.Manifest{Nodes: slices.Clone(p.nodes), Security: p.files}
+	return &localcluster.Manifest{ClusterID: p.clusterID, Nodes: slices.Clone(p.nodes), Security: p.files}
 }
 
 func (p *attachedProcesses) Signal(name string, signal syscall.Signal) error {
