@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -34,9 +35,10 @@ func (n *Node) checkClusterID(clusterID uint64) error {
 // runJoin registers this node's identity and address. It also tells a restarted node that its
 // identity was retired in the meantime.
 func (n *Node) runJoin() {
+	clusterID := n.waitForClusterID()
 	for interval := minJoinInterval; n.scope.Sleep(interval); interval = min(2*interval, maxJoinInterval) {
 		for _, address := range n.listJoinAddresses() {
-			err := n.joinThrough(address)
+			err := n.joinThrough(address, clusterID)
 			if err == nil {
 				return
 			}
@@ -55,10 +57,11 @@ func (n *Node) listJoinAddresses() []string {
 	return addresses
 }
 
-func (n *Node) joinThrough(address string) error {
+// joinThrough joins no other cluster than the node's own or, if it has none, clusterID.
+func (n *Node) joinThrough(address string, clusterID uint64) error {
 	ctx, cancel := context.WithTimeout(n.scope.Context(), joinTimeout)
 	defer cancel()
-	request := &wire.JoinRequest{Node: n.describeSelf(), ClusterId: n.ClusterState().GetClusterId()}
+	request := &wire.JoinRequest{Node: n.describeSelf(), ClusterId: cmp.Or(n.ClusterState().GetClusterId(), clusterID)}
 	response := &wire.AdminResponse{}
 	if err := n.pool.Get(address).Call(ctx, wire.Method_METHOD_JOIN, request, response); err != nil {
 		return err
@@ -170,7 +173,7 @@ func (n *Node) runAnnouncer() {
 			calls.Go(func() { n.peers.AnnounceAddress(address) })
 		}
 		// This process's controller reaches the metadata shard through FindAddress.
-		if err := n.joinThrough(n.config.Address); err != nil {
+		if err := n.joinThrough(n.config.Address, 0); err != nil {
 			n.logger.Debug("the new address is not recorded yet", "error", err)
 		}
 		calls.Wait()
