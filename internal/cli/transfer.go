@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kiwave/kvgate/internal/backup"
-	"github.com/kiwave/kvgate/internal/localcluster"
+	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/transport"
 )
 
@@ -70,14 +70,13 @@ func (f *transferFlags) runTransfer(command *cobra.Command, transfer func(contex
 // runStorageTransfer is runTransfer with a connection to the storage nodes.
 func (f *transferFlags) runStorageTransfer(command *cobra.Command, transfer func(context.Context, *backup.Cluster, *transport.Pool) error) error {
 	return f.runTransfer(command, func(ctx context.Context) error {
-		pool, addresses, err := f.openAdminPool(localcluster.RoleStorage)
+		connection, err := f.connectAdmin(ctx)
 		if err != nil {
 			return err
 		}
+		pool := connection.pool
 		defer pool.Close()
-		findCtx, cancel := context.WithTimeout(ctx, f.timeout)
-		defer cancel()
-		cluster, err := backup.Connect(ctx, pool, findStorageAddresses(findCtx, pool, addresses), backup.Options{
+		cluster, err := backup.Connect(ctx, pool, controller.ListLiveAddresses(connection.status), backup.Options{
 			Parallelism: f.parallelism, CallTimeout: f.timeout, RetryTimeout: f.retryTimeout, MaxBytesPerSecond: int64(f.maxRate),
 		})
 		if err != nil {
