@@ -50,7 +50,7 @@ func newDismissCommand() *cobra.Command {
 				addresses = lostAddresses
 			}
 			action := &wire.ClusterAdminRequest_DismissGateways{DismissGateways: &wire.DismissGateways{Addresses: addresses}}
-			if err := flags.sendAdminAction(command, &wire.ClusterAdminRequest{Action: action}); err != nil {
+			if _, err := flags.sendAdminAction(command, &wire.ClusterAdminRequest{Action: action}); err != nil {
 				return err
 			}
 			return flags.printResult(command.OutOrStdout(), map[string][]string{"dismissed": addresses}, fmt.Sprintf("Dismissed gateways: %d", len(addresses)))

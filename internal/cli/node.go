@@ -48,7 +48,7 @@ func newNodeActionCommand(action, summary, confirmation string, newRequest func(
 		Args:    expectArguments(1, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			name := arguments[0]
-			if err := flags.sendAdminAction(command, newRequest(name)); err != nil {
+			if _, err := flags.sendAdminAction(command, newRequest(name)); err != nil {
 				return err
 			}
 			return flags.printNodeAction(command, name, confirmation)
@@ -58,13 +58,16 @@ func newNodeActionCommand(action, summary, confirmation string, newRequest func(
 	return command
 }
 
-func (f *clientFlags) sendAdminAction(command *cobra.Command, request *wire.ClusterAdminRequest) error {
-	return f.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) error {
-		if _, err := controller.Administer(ctx, pool, findStorageAddresses(ctx, pool, addresses), request); err != nil {
+// sendAdminAction returns the cluster state after request.
+func (f *clientFlags) sendAdminAction(command *cobra.Command, request *wire.ClusterAdminRequest) (state *wire.ClusterState, err error) {
+	err = f.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) (err error) {
+		request.ClusterId = f.selector.ClusterID
+		if state, err = controller.Administer(ctx, pool, findStorageAddresses(ctx, pool, addresses), request); err != nil {
 			return classifyAdminError(err)
 		}
 		return nil
 	})
+	return state, err
 }
 
 func (f *clientFlags) printNodeAction(command *cobra.Command, name, confirmation string) error {
@@ -81,16 +84,15 @@ func newDrainCommand() *cobra.Command {
 		Args:    expectArguments(1, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			name := arguments[0]
-			if err := flags.sendAdminAction(command, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_DrainNode{DrainNode: name}}); err != nil {
+			state, err := flags.sendAdminAction(command, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_DrainNode{DrainNode: name}})
+			if err != nil {
 				return err
 			}
 			if waitTimeout == 0 {
 				return flags.printNodeAction(command, name, "is draining. It can be removed once 'kvgate status' shows 0 replicas on it.")
 			}
 			isDrained := func(status admin.Status) bool {
-				return isFullyReplicated(status) && !slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool {
-					return (node.Name == name || node.ID == name) && node.ReplicaCount > 0
-				})
+				return isFullyReplicated(status) && areNodesEmpty(status, controller.ListDrainingNodeIDs(state, name))
 			}
 			if status, err := flags.waitForStatus(command, time.Duration(waitTimeout), isDrained); err != nil || !isDrained(status) {
 				return exitError{
@@ -104,6 +106,17 @@ func newDrainCommand() *cobra.Command {
 	flags.register(command)
 	command.Flags().Var(&waitTimeout, "wait", "wait up to this long until the node has no replicas, or exit with code 7")
 	return command
+}
+
+// areNodesEmpty reports whether status has each of nodeIDs without replicas, and not in a state in which it gets new ones.
+func areNodesEmpty(status admin.Status, nodeIDs []uint64) bool {
+	for _, nodeID := range nodeIDs {
+		index := slices.IndexFunc(status.Nodes, func(node admin.NodeStatus) bool { return node.ID == fmt.Sprintf("%016x", nodeID) })
+		if index < 0 || status.Nodes[index].ReplicaCount > 0 || status.Nodes[index].State == "active" {
+			return false
+		}
+	}
+	return len(nodeIDs) > 0
 }
 
 // findStorageAddresses returns the live storage nodes, because addresses may name gateways, which
