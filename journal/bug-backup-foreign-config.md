@@ -12,4 +12,4 @@ answer, and sends changes only to nodes that have just reported the right one. A
 
 **Test.** `backup.TestOtherClusterAtANodesAddressIsNeitherReadNorChanged` and `sim.TestAdministrationOfAnotherClusterIsRefused`.
 
-**Cost.** One new request field. A restore asks every node for a report up to three more times, which takes 2 s each beside a paused node.
+**Cost.** One new request field. A restore asks every node for a report before each change of the configuration, which takes 2 s each beside a paused node.

@@ -14,5 +14,6 @@ connection, so the command also compares `evicted_keys`, and exits with 2 if it 
 
 **Test.** `redis.TestImportRedisIsExact`, the cases of free memory and of evictions.
 
-**Cost.** One more command per hash or list, which visits every element. A key that is read in pieces and keeps changing is skipped and named. Speed
-was not measured.
+**Cost.** One more command per hash or list, which visits every element. A key that is read in pieces and keeps changing is skipped and named. With
+all changes to `import-redis`, 50,000 strings and 50,000 small hashes took 7.1 to 7.8 s, against 4.5 to 6.4 s for bddeed1, in three alternating runs on 4
+shared cores. From a source with 4 MB free that refused `MEMORY USAGE` they took 38 s, in one run. A completely full source evicted 1,600 of those keys.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/kiwave/kvgate/internal/controller"
@@ -17,6 +18,10 @@ func (c *Cluster) FetchConfig(ctx context.Context) (*wire.ClusterConfig, error) 
 
 // sendAdminRequest returns the configuration after request.
 func (c *Cluster) sendAdminRequest(ctx context.Context, request *wire.ClusterAdminRequest) (config *wire.ClusterConfig, err error) {
+	if !request.GetReadState() {
+		// A node of an earlier release would apply the change to its own cluster, so it must not be asked.
+		c.refreshRoutes(ctx)
+	}
 	err = c.retryCall(ctx, func() (*wire.Result, error) {
 		state, err := c.administer(ctx, c.ListAddresses(), c.ID(), request)
 		if rejection, ok := errors.AsType[*controller.RequestError](err); ok {
@@ -31,8 +36,6 @@ func (c *Cluster) sendAdminRequest(ctx context.Context, request *wire.ClusterAdm
 // mergeConfig adds the backup's namespaces to the cluster's, which cannot be dropped. With replacesSettings, it
 // also applies the backup's tenants and limits.
 func (r *restoration) mergeConfig(ctx context.Context, replacesSettings bool) (*wire.ClusterConfig, error) {
-	// A node of an earlier release would apply the change to its own cluster, so it must not be asked.
-	r.cluster.refreshRoutes(ctx)
 	current, err := r.cluster.FetchConfig(ctx)
 	if err != nil {
 		return nil, err
@@ -41,7 +44,11 @@ func (r *restoration) mergeConfig(ctx context.Context, replacesSettings bool) (*
 	if replacesSettings {
 		requested, other = r.source.config.CloneVT(), current
 	}
-	for _, namespace := range other.Namespaces {
+	added := slices.Clone(other.Namespaces)
+	for _, name := range r.source.ListLostNamespaces() {
+		added = append(added, &wire.Namespace{Name: name})
+	}
+	for _, namespace := range added {
 		if !slices.ContainsFunc(requested.Namespaces, func(listed *wire.Namespace) bool { return listed.Name == namespace.Name }) {
 			requested.Namespaces = append(requested.Namespaces, namespace)
 		}
@@ -58,26 +65,40 @@ func (r *restoration) changeAccess(ctx context.Context, change *wire.AccessPolic
 // prepareConfig creates the namespaces that the entries need, and revokes certificates. The rest of the
 // configuration follows the entries, because discarding an unfinished restore cannot revert it.
 func (r *restoration) prepareConfig(ctx context.Context) (*wire.ClusterConfig, error) {
-	merged, err := r.mergeConfig(ctx, false)
-	if err != nil {
+	if _, err := r.mapNamespaces(ctx); err != nil {
 		return nil, err
-	}
-	idsByName := map[string]uint32{}
-	for _, namespace := range merged.Namespaces {
-		idsByName[namespace.Name] = namespace.Id
-	}
-	r.namespaceIDs = map[uint32]uint32{}
-	for id, name := range r.source.namespaceNames {
-		if r.namespaceIDs[id] = idsByName[name]; r.namespaceIDs[id] == 0 {
-			return nil, fmt.Errorf("namespace=%q is missing from revision=%d", name, merged.Revision)
-		}
 	}
 	return r.changeAccess(ctx, &wire.AccessPolicy{RevokedCertificates: r.source.config.Access.GetRevokedCertificates()})
 }
 
+// mapNamespaces returns the cluster's ID for each namespace ID in the files that have been read, and creates the
+// missing namespaces. The result must not be modified.
+func (r *restoration) mapNamespaces(ctx context.Context) (map[uint32]uint32, error) {
+	r.namespaceMutex.Lock()
+	defer r.namespaceMutex.Unlock()
+	names := r.source.ListLostNamespaces()
+	if maps.Copy(names, r.source.namespaceNames); r.namespaceIDs != nil && len(r.namespaceIDs) == len(names) {
+		return r.namespaceIDs, nil
+	}
+	merged, err := r.mergeConfig(ctx, false)
+	if err != nil {
+		return nil, err
+	}
+	idsByName, ids := map[string]uint32{}, map[uint32]uint32{}
+	for _, namespace := range merged.Namespaces {
+		idsByName[namespace.Name] = namespace.Id
+	}
+	for id, name := range names {
+		if ids[id] = idsByName[name]; ids[id] == 0 {
+			return nil, fmt.Errorf("namespace=%q is missing from revision=%d", name, merged.Revision)
+		}
+	}
+	r.namespaceIDs = ids
+	return ids, nil
+}
+
 // restoreTokens must follow the last unlock, so that no token outlives a discarded restore.
 func (r *restoration) restoreTokens(ctx context.Context) (revision uint64, err error) {
-	r.cluster.refreshRoutes(ctx) // See mergeConfig.
 	config, err := r.changeAccess(ctx, &wire.AccessPolicy{Tokens: r.source.config.Access.GetTokens()})
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrTokensMissing, err)

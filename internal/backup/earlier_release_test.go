@@ -68,9 +68,9 @@ func (n *fakeNode) handleCall(member *wire.Node, call *transport.Call) {
 func TestOtherClusterAtANodesAddressIsNeitherReadNorChanged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, nodes := connectFakeNodes(t)
-		r := &restoration{cluster: cluster, source: &Reader{config: &wire.ClusterConfig{}}}
 		// Each call takes the addresses in a random order.
 		for range 30 {
+			r := &restoration{cluster: cluster, source: &Reader{config: &wire.ClusterConfig{}}}
 			for _, call := range []func(context.Context) (*wire.ClusterConfig, error){cluster.FetchConfig, r.prepareConfig} {
 				nodes[1].clusterID.Store(1)
 				cluster.refreshRoutes(t.Context())

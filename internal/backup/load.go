@@ -27,7 +27,11 @@ func (r *restoration) loadPart(ctx context.Context, listed *part) error {
 	var mutex sync.Mutex
 	mark := &wire.RestoreStep{Action: &wire.RestoreStep_MarkLoaded{MarkLoaded: true}}
 	err := r.source.readPart(ctx, listed, r.progress, func(entries *wire.BackupEntries) error {
-		groups := groupEntries(r.prepareEntries(entries))
+		namespaceIDs, err := r.mapNamespaces(ctx)
+		if err != nil {
+			return err
+		}
+		groups := groupEntries(r.prepareEntries(entries, namespaceIDs))
 		return runConcurrently(ctx, len(groups), stepsPerPart, func(ctx context.Context, index int) error {
 			positions, err := r.loadEntries(ctx, groups[index])
 			mutex.Lock()
@@ -46,14 +50,14 @@ func (r *restoration) loadPart(ctx context.Context, listed *part) error {
 }
 
 // prepareEntries gives entries the cluster's namespace IDs, and returns them in hash order.
-func (r *restoration) prepareEntries(entries *wire.BackupEntries) []hashedEntry {
+func (r *restoration) prepareEntries(entries *wire.BackupEntries, namespaceIDs map[uint32]uint32) []hashedEntry {
 	prepared := make([]hashedEntry, 0, len(entries.Rows)+len(entries.Records))
 	for _, row := range entries.Rows {
-		row.NamespaceId = r.namespaceIDs[row.NamespaceId&^wire.ListNamespaceBit] | row.NamespaceId&wire.ListNamespaceBit
+		row.NamespaceId = namespaceIDs[getNamespaceID(row)] | row.NamespaceId&wire.ListNamespaceBit
 		prepared = append(prepared, hashedEntry{wire.PartitionHash(row.PartitionKey), row})
 	}
 	for _, record := range entries.Records {
-		record.NamespaceId = r.namespaceIDs[record.NamespaceId]
+		record.NamespaceId = namespaceIDs[record.NamespaceId]
 		if record.ResultEndMs == 0 && wire.ParseRequestID(record.RequestId).Kind == wire.RequestIDOpaque {
 			// Entry version 1 did not record when a result was written, but that was before the backup ended.
 			record.ResultEndMs = uint64(r.source.manifest.FinishedAt.UnixMilli())

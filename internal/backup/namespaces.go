@@ -9,8 +9,8 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// A namespaceSet keeps entries that the configuration does not name out of a backup, whose reader would reject
-// them. No client can reach such entries: they have passed no gateway, or trust-survivors has lost their namespace.
+// A namespaceSet keeps entries that the configuration does not name out of a backup, which earlier releases would reject.
+// No client can reach such entries: they have passed no gateway, or trust-survivors has lost their namespace.
 // It is safe for concurrent use.
 type namespaceSet struct {
 	fetchConfig func(context.Context) (*wire.ClusterConfig, error)

@@ -23,6 +23,8 @@ type Reader struct {
 	config   *wire.ClusterConfig
 	// namespaceNames has the name of each namespace ID in the entries.
 	namespaceNames map[uint32]string
+	// lostNamespaces is the map of ListLostNamespaces.
+	lostNamespaces sync.Map
 	decoder        *zstd.Decoder
 	// buffers holds *fileBuffers.
 	buffers sync.Pool
@@ -143,6 +145,8 @@ func (r *Reader) readPart(ctx context.Context, listed *part, progress *Progress,
 			return newDamageError(r.store, listed.getFileName(fileIndex), "%v", err)
 		}
 		progress.addOmitted(deleteEntries(entries, hasNoNamespace))
+		noteLostNamespaces(r, entries.Rows)
+		noteLostNamespaces(r, entries.Records)
 		if err := visit(entries); err != nil {
 			return err
 		}
@@ -169,10 +173,10 @@ func (r *Reader) decodeDataFile(content []byte, file dataFile, listed *part, buf
 	if int64(len(entries.Rows)) != file.RowCount || int64(len(entries.Records)) != file.RecordCount {
 		return nil, fmt.Errorf("the file has %d rows and %d records, expected %d and %d", len(entries.Rows), len(entries.Records), file.RowCount, file.RecordCount)
 	}
-	if err := checkPartitions(entries.Rows, listed, r.namespaceNames); err != nil {
+	if err := checkPartitions(entries.Rows, listed); err != nil {
 		return nil, err
 	}
-	return entries, checkPartitions(entries.Records, listed, r.namespaceNames)
+	return entries, checkPartitions(entries.Records, listed)
 }
 
 // entry is a *wire.BackupRow or a *wire.BackupRecord.
@@ -188,6 +192,26 @@ func getNamespaceID(stored entry) uint32 { return stored.GetNamespaceId() &^ wir
 // passing a gateway. No gateway can read or delete such an entry.
 func hasNoNamespace(stored entry) bool { return getNamespaceID(stored) == wire.MetadataNamespaceID }
 
+// noteLostNamespaces records the IDs that the configuration lacks. An earlier release backed up such entries after
+// trust-survivors had lost their namespace, or with the configuration of another cluster, so they can be live data.
+func noteLostNamespaces[Entry entry](r *Reader, entries []Entry) {
+	for _, stored := range entries {
+		if id := getNamespaceID(stored); r.namespaceNames[id] == "" {
+			r.lostNamespaces.LoadOrStore(id, fmt.Sprintf("recovered-%s-%d", r.manifest.BackupID, id))
+		}
+	}
+}
+
+// ListLostNamespaces returns the names that a restore gives to the namespaces which the configuration lacks, by
+// their IDs in the files that have been read.
+func (r *Reader) ListLostNamespaces() map[uint32]string {
+	names := map[uint32]string{}
+	for id, name := range r.lostNamespaces.Range {
+		names[id.(uint32)] = name.(string)
+	}
+	return names
+}
+
 // deleteEntries returns the number of entries that it has deleted.
 func deleteEntries(entries *wire.BackupEntries, isDeleted func(entry) bool) int {
 	count := len(entries.Rows) + len(entries.Records)
@@ -196,10 +220,10 @@ func deleteEntries(entries *wire.BackupEntries, isDeleted func(entry) bool) int 
 	return count - len(entries.Rows) - len(entries.Records)
 }
 
-func checkPartitions[Entry entry](entries []Entry, listed *part, namespaceNames map[uint32]string) error {
+func checkPartitions[Entry entry](entries []Entry, listed *part) error {
 	hashRange := listed.getHashRange()
 	for _, checked := range entries {
-		if namespaceNames[getNamespaceID(checked)] == "" && !hasNoNamespace(checked) || !hashRange.Contains(wire.PartitionHash(checked.GetPartitionKey())) {
+		if !hashRange.Contains(wire.PartitionHash(checked.GetPartitionKey())) {
 			return fmt.Errorf("namespace_id=%d, partition_key=%.100q does not belong to the part", checked.GetNamespaceId(), checked.GetPartitionKey())
 		}
 	}

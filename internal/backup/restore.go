@@ -49,9 +49,10 @@ type restoration struct {
 	shards []*wire.OpenRangeResponse
 	// unlockedRanges belong to the shards that an earlier run has completed. They may have new writes.
 	unlockedRanges []*wire.HashRange
-	// namespaceIDs maps the backup's namespace IDs to the cluster's.
-	namespaceIDs map[uint32]uint32
-	mayHoldLocks bool
+	// namespaceIDs is the last result of mapNamespaces.
+	namespaceIDs   map[uint32]uint32
+	namespaceMutex sync.Mutex
+	mayHoldLocks   bool
 	// clockOffset is how far the local clock is behind the cluster's, or 0.
 	clockOffset time.Duration
 }

@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -89,6 +91,7 @@ func newVerifyCommand() *cobra.Command {
 				if err := source.Verify(ctx, flags.parallelism, &flags.progress); err != nil {
 					return err
 				}
+				reportLostNamespaces(command, source)
 				return flags.printSummary(command, store, source.Summary(), "is intact")
 			})
 		},
@@ -97,6 +100,12 @@ func newVerifyCommand() *cobra.Command {
 	flags.registerProgress(command, backup.DefaultParallelism)
 	location.register(command)
 	return command
+}
+
+func reportLostNamespaces(command *cobra.Command, source *backup.Reader) {
+	for _, name := range slices.Sorted(maps.Values(source.ListLostNamespaces())) {
+		fmt.Fprintf(command.ErrOrStderr(), "The backup has entries of a namespace that its configuration lacks. A restore names it %s.\n", name)
+	}
 }
 
 func (f *transferFlags) printSummary(command *cobra.Command, store objectstore.Store, summary *backup.Summary, outcome string) error {

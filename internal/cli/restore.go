@@ -43,6 +43,7 @@ func newRestoreCommand() *cobra.Command {
 				if err != nil {
 					return classifyTransferError(err, "Nothing was changed.")
 				}
+				reportLostNamespaces(command, source)
 				flags.waitForGateways(ctx, pool, cluster, revision)
 				return flags.printSummary(command, store, source.Summary(), "is restored")
 			})

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// groupBytes is the estimated size of the keys that a worker reads before it writes them.
+	// groupBytes is the size of the keys that a worker reads before it writes them.
 	groupBytes = 4 << 20
 	// replyOverheadBytes is what a reply takes for each key or row, apart from the content.
 	replyOverheadBytes = 64
@@ -65,10 +65,11 @@ func (r *keyReader) readKeys(ctx context.Context, keys []string, consume func([]
 			return err
 		}
 		for keys = nil; len(entries) > 0; {
-			group := takeLeading(&entries, groupBytes, (*entry).getEstimatedBytes)
-			if err := r.readGroup(ctx, selectReadable(group)); err != nil {
+			group, err := r.readGroup(ctx, entries)
+			if err != nil {
 				return err
 			}
+			entries = entries[len(group):]
 			var finished []*entry
 			for _, current := range group {
 				if (errors.Is(current.err, errKeyChanged) || current.hasRemovedField) && attempt < maxReadAttempts {
@@ -86,35 +87,45 @@ func (r *keyReader) readKeys(ctx context.Context, keys []string, consume func([]
 	return nil
 }
 
-// readGroup reads the content of entries in as few pipelines as the budget allows.
-func (r *keyReader) readGroup(ctx context.Context, entries []*entry) error {
+// readGroup reads and returns the first entries, up to about groupBytes of content.
+func (r *keyReader) readGroup(ctx context.Context, entries []*entry) ([]*entry, error) {
 	pipelineBytes := min(r.budget.replyBytes/cap(r.connections), groupBytes)
-	for len(entries) > 0 {
-		pipeline, replyBytes := takeLeading(&entries, pipelineBytes, (*entry).getEstimatedBytes), 0
-		var whole, large []*entry
-		for _, current := range pipeline {
-			if replyBytes += current.estimatedBytes; current.estimatedBytes > r.budget.maxWholeKeyBytes {
-				large = append(large, current)
-			} else {
-				whole = append(whole, current)
-			}
+	rest := entries
+	for readBytes := int64(0); readBytes < groupBytes && len(rest) > 0; {
+		pipeline := selectReadable(takeLeading(&rest, pipelineBytes, (*entry).getEstimatedBytes))
+		if err := r.readEntries(ctx, pipeline, pipelineBytes); err != nil {
+			return nil, err
 		}
-		err := r.useConnection(ctx, replyBytes, func(c sourceConnection) error {
-			if err := r.readWhole(c, whole); err != nil {
-				return err
-			}
-			for _, current := range large {
-				if err := c.readPieces(current, r.budget.replyBytes); err != nil {
-					return err
-				}
-			}
-			return r.readFieldExpiries(c, pipeline, pipelineBytes)
-		})
-		if err != nil {
-			return err
+		for _, current := range pipeline {
+			counts := current.countData()
+			readBytes += counts.StoredBytes + counts.RowCount*replyOverheadBytes
 		}
 	}
-	return nil
+	return entries[:len(entries)-len(rest)], nil
+}
+
+// readEntries reads the entries that fit the budget in one pipeline, and the others in pieces.
+func (r *keyReader) readEntries(ctx context.Context, entries []*entry, pipelineBytes int) error {
+	var whole, large []*entry
+	replyBytes := 0
+	for _, current := range entries {
+		if replyBytes += current.estimatedBytes; current.estimatedBytes > r.budget.maxWholeKeyBytes {
+			large = append(large, current)
+		} else {
+			whole = append(whole, current)
+		}
+	}
+	return r.useConnection(ctx, replyBytes, func(c sourceConnection) error {
+		if err := r.readWhole(c, whole); err != nil {
+			return err
+		}
+		for _, current := range large {
+			if err := c.readPieces(current, r.budget.replyBytes); err != nil {
+				return err
+			}
+		}
+		return r.readFieldExpiries(c, entries, pipelineBytes)
+	})
 }
 
 // takeLeading removes and returns the first elements, up to the one with which their sizes reach limit.
