@@ -43,21 +43,22 @@ function getPartition(key) {
 /** @typedef {{request: Request, partitions: string[]}} PlannedRequest */
 
 /**
- * Returns the requests to send. One that has an answer keeps it if it could otherwise follow a later write.
+ * Returns the requests to send. One that has an answer keeps it if it could otherwise follow a later call.
  * @param {Request[]} requests
  */
 function listDueRequests(requests) {
   /** @type {PlannedRequest[]} */
   const due = [];
-  // The partitions of the later writes, and of those that may have applied.
+  // The partitions of the later writes, and of those that may have applied. A kept answer extends both to its own.
   const [written, changed] = [new Set(), new Set()];
   for (const request of [...requests].reverse()) {
     const partitions = request.commands.flatMap(listKeys).map(getPartition);
     const isKept = request.hasAnswer() && partitions.some((partition) => (request.failure ? changed : written).has(partition));
     if (!request.isApplied && !isKept) due.push({ request, partitions });
-    for (const partition of request.isWrite ? partitions : []) {
+    const isFinal = request.isApplied || request.isUncertain || (isKept && partitions.some((partition) => changed.has(partition)));
+    for (const partition of request.isWrite || isKept ? partitions : []) {
       written.add(partition);
-      if (request.isApplied || request.isUncertain) changed.add(partition);
+      if (isFinal) changed.add(partition);
     }
   }
   return due.reverse();

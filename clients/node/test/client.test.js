@@ -198,6 +198,17 @@ test("a second run does not read its own later write", async (context) => {
   }
 });
 
+test("a second run keeps the reads before a kept read of several partitions", async (context) => {
+  const [stage, update, key, otherKey] = [new kvgate.Stage(), new kvgate.Stage(), randomUUID(), randomUUID()];
+  const reads = [stage.get(key), stage.read("MGET", key, otherKey)];
+  stage.incrby(otherKey, 1001);
+  await assert.rejects((await startLossyProxy(context, ":1001")).run(stage), kvgate.OutcomeUnknownError);
+  update.set(key, 1);
+  await client.run(update);
+  await client.run(stage);
+  assert.deepEqual(reads.map((call) => call.getResult()), [null, [null, null]]);
+});
+
 test("a write is not sent after a failure on its partition", async (context) => {
   for (const [writeReply, expectedType] of [
     ["-UNAVAILABLE retry_after_ms=1 not applied\r\n", kvgate.UnavailableError],

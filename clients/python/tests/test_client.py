@@ -180,6 +180,17 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
                 await self.run_stage(stage)
                 self.assertEqual([call.result() for call in (*reads, count)], [b"1000", b"1000", 1001])
 
+    async def test_second_run_keeps_reads_before_a_kept_read_of_several_partitions(self):
+        stage, update = kvgate.Stage(), kvgate.Stage()
+        first, second = stage.get(self.key + "a"), stage.read("MGET", self.key + "a", "b" + self.key[1:])
+        stage.incrby("b" + self.key[1:], 1001)
+        with self.assertRaises(kvgate.OutcomeUnknownError):
+            await self.run_stage(stage, await self.start_lossy_proxy(b":1001"))
+        update.set(self.key + "a", 1)
+        await self.run_stage(update)
+        await self.run_stage(stage)
+        self.assertEqual([first.result(), second.result()], [None, [None, None]])
+
     async def test_write_is_not_sent_after_a_failure_on_its_partition(self):
         for write_reply, expected_type in (
             (b"-UNAVAILABLE retry_after_ms=1 not applied\r\n", kvgate.UnavailableError),

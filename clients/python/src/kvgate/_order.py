@@ -35,18 +35,18 @@ def _find_partitions(request: Request) -> set[bytes]:
 
 
 def _list_due_requests(partitions: dict[Request, set[bytes]]) -> list[Request]:
-    """Return the requests to send. One that has an answer keeps it if it could otherwise follow a later write."""
+    """Return the requests to send. One that has an answer keeps it if it could otherwise follow a later call."""
     due: list[Request] = []
-    # The partitions of the later writes, and of those that may have applied.
+    # The partitions of the later writes, and of those that may have applied. A kept answer extends both to its own.
     written: set[bytes] = set()
     changed: set[bytes] = set()
     for request, own in reversed(partitions.items()):
         is_kept = request.has_answer() and not own.isdisjoint(changed if request.failure else written)
         if not request.is_applied and not is_kept:
             due.append(request)
-        if request.is_write:
+        if request.is_write or is_kept:
             written |= own
-            if request.is_applied or request.is_uncertain:
+            if request.is_applied or request.is_uncertain or (is_kept and not own.isdisjoint(changed)):
                 changed |= own
     return due[::-1]
 
