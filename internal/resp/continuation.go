@@ -9,12 +9,14 @@ import (
 )
 
 const (
-	// minSplitBytes is below the write buffers of common clients, so shorter input is no part of a longer write.
+	// minSplitBytes is below the write buffers of common clients, so they divide a pipeline only before or after a part of this size.
 	minSplitBytes = 4 << 10
 	// maxInputGap bounds one pause between the parts of a pipeline. maxTotalInputGap bounds their sum, so that a
 	// refusal ends on a connection that is never quiet.
 	maxInputGap      = 10 * time.Millisecond
 	maxTotalInputGap = 100 * time.Millisecond
+	// maxClosingGap replaces both on a connection that is closing, where waiting delays no command that could run.
+	maxClosingGap = 250 * time.Millisecond
 )
 
 var (
@@ -28,15 +30,26 @@ type continuation struct {
 	latestInputNumber atomic.Uint64
 	// isExpected is set if the next input belongs to the pipeline of the latest, and isRead if the reader has it already.
 	isExpected, isRead bool
-	// gapStartedAt is when the session finished an input of a named action, or zero.
+	// gapStartedAt is when the session finished an input without waiting for a continuation that a refusal may cover, or zero.
 	gapStartedAt time.Time
 	totalGap     time.Duration
+	// longInputEndedAt is when the session last finished an input of at least minSplitBytes.
+	longInputEndedAt time.Time
+	isClosing        bool
+}
+
+// mayContinue reports whether the client may be in the middle of a pipeline.
+func (c *continuation) mayContinue() bool {
+	return c.isExpected || time.Since(c.longInputEndedAt) < maxClosingGap
 }
 
 // getGapTimeout returns how long after the latest input another part of its pipeline may arrive.
 func (s *session) getGapTimeout() time.Duration {
 	if s.reader.recentBytes < minSplitBytes {
 		return 0
+	}
+	if s.continuation.isClosing {
+		return maxClosingGap
 	}
 	return max(min(maxInputGap, maxTotalInputGap-s.continuation.totalGap), 0)
 }
@@ -47,7 +60,7 @@ func (s *session) startInput(gapTimeout time.Duration) {
 	inputNumber := c.latestInputNumber.Add(1)
 	if !c.isExpected && !c.gapStartedAt.IsZero() {
 		gap := time.Since(c.gapStartedAt)
-		c.isExpected, c.totalGap = gap < gapTimeout, c.totalGap+gap
+		c.isExpected, c.totalGap = gap < max(gapTimeout, s.getGapTimeout()), c.totalGap+gap
 	}
 	if !c.isExpected {
 		s.pipeline.refusals.firstInputNumber, c.totalGap = inputNumber, 0
@@ -60,10 +73,17 @@ func (s *session) finishInput() bool {
 	c, hasAction := &s.continuation, s.pipeline.shedder.scope.action != nil
 	isPartial := s.reader.hasPartialCommand()
 	c.isExpected, c.isRead, c.gapStartedAt = isPartial || s.reader.wasFilled, false, time.Time{}
+	isLong := s.reader.recentBytes >= minSplitBytes
+	if c.isClosing = s.server.isStopping.Load(); isLong {
+		c.longInputEndedAt = time.Now()
+	}
 	switch {
 	case isPartial || s.err != nil:
-	case s.server.isStopping.Load() || !hasAction && s.pipeline.refusals.isActive():
-		c.isRead = s.readContinuation()
+	case c.isClosing || !hasAction && s.pipeline.refusals.isActive():
+		// The refusal of a short input is sent at once, but a long part may still follow.
+		if c.isRead = s.readContinuation(); !c.isRead && !isLong {
+			c.gapStartedAt = time.Now()
+		}
 		c.isExpected = c.isRead
 	case hasAction:
 		// The action's segments send their replies themselves.
@@ -97,12 +117,13 @@ func (s *session) readWithin(timeout time.Duration) error {
 // reply sends its whole pipeline again, with the writes that have applied.
 func (s *session) refuseRestOfPipeline() {
 	reply := encodeFailure(closingRefusal)
-	for deadline := time.Now().Add(lingerTimeout); s.err == nil; {
+	s.continuation.isClosing = true
+	for deadline := time.Now().Add(s.server.options.StallTimeout); s.err == nil; {
 		switch arguments, err := s.reader.parseCommand(); {
 		case arguments != nil:
 			s.server.stats.countFailure(closingRefusal.Code, 1)
 			s.reply(reply)
-		case err != nil || time.Now().After(deadline) || !s.writer.hasCapacity() || !s.readContinuation():
+		case err != nil || time.Now().After(deadline) || s.waitForClient() != nil || !s.readContinuation():
 			return
 		}
 	}

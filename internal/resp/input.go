@@ -25,6 +25,7 @@ const (
 type input struct {
 	server     *Server
 	connection net.Conn
+	writer     *writer
 	// deadline, which may be zero, and ignoresShutdown apply to Read. Only the session uses them.
 	deadline        time.Time
 	ignoresShutdown bool
@@ -50,7 +51,7 @@ func (i *input) Read(buffer []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	if len(i.chunks) == 0 {
-		return i.connection.Read(buffer)
+		return i.receiveLocked(buffer)
 	}
 	size := copy(buffer, i.chunks[0])
 	i.charge.Add(-size)
@@ -59,6 +60,14 @@ func (i *input) Read(buffer []byte) (int, error) {
 		i.charge.Add(-chunkOverheadBytes)
 	}
 	return size, nil
+}
+
+func (i *input) receiveLocked(buffer []byte) (int, error) {
+	size, err := i.connection.Read(buffer)
+	if size > 0 {
+		i.writer.recordActivity()
+	}
+	return size, err
 }
 
 func (i *input) setDeadlineLocked(deadline time.Time) error {
@@ -84,7 +93,7 @@ func (i *input) readAhead() bool {
 		}
 		// After an error, Read meets the end of the connection.
 		_ = i.setDeadlineLocked(time.Now().Add(memoryPollInterval))
-		size, _ := i.connection.Read(buffer)
+		size, _ := i.receiveLocked(buffer)
 		if i.charge.Add(size - readAheadChunkBytes); size == 0 {
 			i.charge.Add(-chunkOverheadBytes)
 			break

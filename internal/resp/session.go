@@ -82,7 +82,7 @@ type settings struct {
 func newSession(server *Server, connection net.Conn) *session {
 	options := &server.options
 	s := &session{server: server, connection: connection, id: server.stats.connectionCount.Add(1), connectedAt: time.Now()}
-	s.input.server, s.input.connection, s.input.charge = server, connection, s.newRequestCharge()
+	s.input.server, s.input.connection, s.input.writer, s.input.charge = server, connection, &s.writer, s.newRequestCharge()
 	s.reader.source, s.reader.charge, s.writer.input = &s.input, s.newRequestCharge(), &s.input
 	s.writer.connection, s.writer.stallTimeout, s.writer.charge = connection, options.StallTimeout, s.newResponseCharge()
 	s.writer.drained.L = &s.writer.mutex
@@ -187,12 +187,20 @@ func (s *session) handleInput() error {
 			s.flushPending()
 		}
 		s.pipeline.heldCharge.Release()
-		if err := s.writer.waitForCapacity(); !errors.Is(err, errClientNotReading) {
-			s.fail(err)
-		} else if err := s.refuseInputUntilClientReads(); err != nil {
+		if err := s.waitForClient(); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// waitForClient blocks while the client has too many unread replies.
+func (s *session) waitForClient() (parseErr error) {
+	err := s.writer.waitForCapacity()
+	if errors.Is(err, errClientNotReading) {
+		return s.refuseInputUntilClientReads()
+	}
+	s.fail(err)
 	return nil
 }
 
@@ -249,7 +257,7 @@ func (s *session) finish(cause error) {
 		s.output = rediscmd.AppendError(s.output, string(violation))
 	case errors.Is(cause, errInputBudget):
 		s.output = append(s.output, encodeFailure(inputBudgetRefusal)...)
-	case s.continuation.isExpected && (s.server.isStopping.Load() || errors.Is(cause, errPasswordRemoved)):
+	case s.continuation.mayContinue() && (s.server.isStopping.Load() || errors.Is(cause, errPasswordRemoved)):
 		s.refuseRestOfPipeline()
 	}
 	s.endTransaction()

@@ -43,6 +43,11 @@ type writer struct {
 	drained sync.Cond
 	// progressedAt is when the backlog started or last fell.
 	progressedAt time.Time
+	// activeAt is when the connection last received input or produced replies during a backlog.
+	activeAt time.Time
+	// evictsAt is set with isEvicting, once other connections need the backlog's memory. Progress cancels the eviction.
+	evictsAt     time.Time
+	isEvicting   atomic.Bool
 	backlog      [][]byte
 	backlogBytes atomic.Int64
 	charge       ledger.Charge
@@ -61,18 +66,35 @@ func (w *writer) write(data []byte) error {
 		return w.err
 	}
 	w.appendBacklogLocked(data)
-	if !w.isDraining {
+	if w.recordActivityLocked(); !w.isDraining {
 		w.isDraining, w.progressedAt = true, time.Now()
 		go w.drain()
 	}
 	return nil
 }
 
+// recordActivity restarts the stall timeout. A client that is still sending its pipeline reads nothing, and would
+// send all of it again if the connection closed.
+func (w *writer) recordActivity() {
+	if w.backlogBytes.Load() > 0 {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.recordActivityLocked()
+	}
+}
+
+func (w *writer) recordActivityLocked() {
+	if w.isDraining && !w.isEvicting.Load() {
+		w.activeAt = time.Now()
+		_ = w.connection.SetWriteDeadline(w.activeAt.Add(w.stallTimeout)) // An error means that the connection is already closed.
+	}
+}
+
 // hasCapacity reports whether the connection may execute further commands. It may not while it has unread
-// replies and holds more of the pool than is free.
+// replies and holds more of the pool than is free, or is being evicted.
 func (w *writer) hasCapacity() bool {
 	backlogBytes := w.backlogBytes.Load()
-	return backlogBytes == 0 || backlogBytes <= maxBacklogBytes && !w.charge.Pool.IsHeavy(nil, w.charge.Peer)
+	return backlogBytes == 0 || backlogBytes <= maxBacklogBytes && !w.isEvicting.Load() && !w.charge.Pool.IsHeavy(nil, w.charge.Peer)
 }
 
 // waitForCapacity blocks until hasCapacity is true, which a failed connection also makes it. If the client
@@ -105,10 +127,19 @@ func (w *writer) getError() error {
 
 // evictIfSlow makes the pending write time out if the client is not reading. Its share of the pool does not
 // matter, because many clients below their shares can together leave no room for a large reply.
+// A client that may be blocked in sending first gets deadlockDelay without capacity, in which the session takes its input.
 func (w *writer) evictIfSlow(now time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.isDraining && now.Sub(w.progressedAt) >= ledger.EvictionInterval && w.backlogBytes.Load() > unchargedResultBytes {
+	if !w.isDraining || now.Sub(w.progressedAt) < ledger.EvictionInterval || w.backlogBytes.Load() <= unchargedResultBytes {
+		return
+	}
+	if !w.isEvicting.Swap(true) {
+		if w.evictsAt = now; now.Sub(w.activeAt) < deadlockDelay {
+			w.evictsAt = now.Add(deadlockDelay)
+		}
+	}
+	if !now.Before(w.evictsAt) {
 		_ = w.connection.SetWriteDeadline(now) // An error means that the connection is already closed.
 	}
 }
@@ -137,10 +168,12 @@ func (w *writer) drain() {
 		err := w.writeChunk(chunk)
 		w.mutex.Lock()
 		w.progressedAt, w.err = time.Now(), err
+		w.isEvicting.Store(false)
 		w.backlogBytes.Add(-int64(len(chunk)))
 		w.charge.Add(-len(chunk))
 	}
 	w.backlog, w.isDraining = nil, false
+	_ = w.connection.SetWriteDeadline(time.Time{}) // An error means that the connection is already closed.
 	w.backlogBytes.Store(0)
 	w.charge.Release()
 	w.drained.Broadcast()
@@ -152,10 +185,9 @@ func (w *writer) writeChunk(chunk []byte) error {
 	if err == nil {
 		_, err = w.connection.Write(chunk)
 	}
-	if err == nil {
-		return w.connection.SetWriteDeadline(time.Time{})
+	if err != nil {
+		_ = w.connection.Close()
 	}
-	_ = w.connection.Close()
 	return err
 }
 
