@@ -167,7 +167,7 @@ func (c *compiler) closeScope(localCount int) { c.locals = c.locals[:localCount]
 
 // findLocal returns nil unless node is a local variable of the current function.
 func (c *compiler) findLocal(node ast.Expr) *variable {
-	if identifier, isIdentifier := node.(*ast.IdentExpr); isIdentifier {
+	if identifier, isIdentifier := skipConstantConditions(node).(*ast.IdentExpr); isIdentifier {
 		for _, local := range slices.Backward(c.locals) {
 			if local.name == identifier.Value {
 				local.isUsed = true

@@ -86,6 +86,7 @@ func TestReservationsCoverMemory(t *testing.T) {
 		"local t = {} for i = 1, 1e5 do t[i + 0.5] = nil end for i = 1, 2^16 + 1 do t[tostring(i)] = tostring(i) end redis.call('x')",
 		"local t = {} for i = 1, 2e4 do t[i] = {} t[i][tostring(i)] = nil end redis.call('x')",
 		"local t = {} for i = 1, 2e4 do t[i] = {a = nil, b = nil, c = nil, d = nil, e = nil} end redis.call('x')",
+		"local t, p = {}, ('()'):rep(32) for i = 1, 1e4 do t[i] = ('a'):gmatch(p) t[i]() end redis.call('x')",
 		"local t = {} for i = 1, 2e4 do local a, b, c = i, i, i t[i] = function() return a, b, c end end redis.call('x')",
 	} {
 		script, err := Compile([]byte(source))

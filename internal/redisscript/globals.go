@@ -1,12 +1,16 @@
 package redisscript
 
 import (
+	"maps"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
 )
+
+const messageReadOnly = "Attempt to modify a readonly table"
 
 // A library is the immutable content of a global table.
 type library map[string]lua.LValue
@@ -23,6 +27,8 @@ func (l library) addConstant(name string, value lua.LValue) library {
 	l[name] = value
 	return l
 }
+
+func (l library) addAlias(alias, name string) library { return l.addConstant(alias, l[name]) }
 
 var baseLibrary = newLibrary(map[string]builtin{
 	"assert": runAssert, "error": runError, "pcall": runPCall, "xpcall": runXPCall, "getmetatable": runGetMetatable, "setmetatable": runSetMetatable,
@@ -48,13 +54,16 @@ func newProtectedMetatable(index builtin) *table {
 	metatable.setValue(lua.LString("__metatable"), lua.LFalse)
 	metatable.setValue(lua.LString("__index"), newFunction(index))
 	metatable.setValue(lua.LString("__newindex"), newFunction(func(e *execution) int {
-		e.raiseError("Attempt to modify a readonly table")
+		e.raiseError(messageReadOnly)
 		return 0
 	}))
 	return metatable
 }
 
 func findStringMethod(e *execution) int {
+	if e.stringTable != nil {
+		return e.pushResults(e.loadValue(e.stringTable, e.getArgument(2)))
+	}
 	name, _ := e.getArgument(2).(lua.LString)
 	if method, found := stringLibrary[string(name)]; found {
 		return e.pushResults(method)
@@ -68,14 +77,20 @@ func loadGlobal(e *execution) int {
 	switch members := libraries[name]; {
 	case value != nil:
 	case name == "_G":
+		// Raw access and traversals do not load globals.
 		value = e.globals
+		for _, other := range slices.Concat(slices.Sorted(maps.Keys(baseLibrary)), slices.Sorted(maps.Keys(libraries)), []string{"KEYS", "ARGV"}) {
+			e.loadValue(e.globals, lua.LString(other))
+		}
 	case members != nil:
 		e.chargeAllocation(tableBytes + len(members)*entryBytes)
 		created := newTable(0, len(members))
 		for memberName, member := range members {
 			created.setValue(lua.LString(memberName), member)
 		}
-		value = created
+		if value = created; name == "string" {
+			e.stringTable = created
+		}
 	case name == "KEYS":
 		value = e.newSequence(len(e.Keys), func(index int) lua.LValue { return e.newString(e.Keys[index]) })
 	case name == "ARGV":
@@ -127,16 +142,27 @@ func runRawSet(e *execution) int {
 }
 
 func runGetMetatable(e *execution) int {
-	visible := e.findHandler(e.checkAny(1), "__metatable")
+	if e.checkAny(1).Type() == lua.LTString {
+		return e.pushResults(e.getVisibleStringMetatable())
+	}
+	visible := e.findHandler(e.getArgument(1), "__metatable")
 	if subject, isTable := e.getArgument(1).(*table); isTable && subject.metatable != nil && visible == lua.LNil {
 		visible = subject.metatable
 	}
 	return e.pushResults(visible)
 }
 
+func (e *execution) getVisibleStringMetatable() *table {
+	if e.visibleStringMetatable == nil {
+		e.visibleStringMetatable = &table{isReadOnly: true}
+		e.visibleStringMetatable.setValue(lua.LString("__index"), e.loadValue(e.globals, lua.LString("string")))
+	}
+	return e.visibleStringMetatable
+}
+
 func runSetMetatable(e *execution) int {
 	subject, metatable := e.checkTable(), e.checkType(2, lua.LTTable, lua.LTNil)
-	if e.findHandler(subject, "__metatable") != lua.LNil {
+	if e.checkWritable(subject); e.findHandler(subject, "__metatable") != lua.LNil {
 		e.raiseError("cannot change a protected metatable")
 	}
 	subject.metatable, _ = metatable.(*table)
@@ -170,7 +196,8 @@ func parseUnsigned(text string, base int) (float64, bool) {
 	if isNegative && err == nil {
 		value = -value
 	}
-	return float64(value), err == nil || value == math.MaxUint64
+	// ParseUint does not examine the digits after an overflow.
+	return float64(value), err == nil || value == math.MaxUint64 && strings.Trim(digits, "0123456789abcdefghijklmnopqrstuvwxyz"[:base]) == ""
 }
 
 func runToString(e *execution) int {

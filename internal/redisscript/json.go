@@ -68,12 +68,12 @@ func (e *execution) encodeJSON(result *strings.Builder, value lua.LValue, depth 
 	}
 }
 
-// measureJSONArray returns the highest key of table if all are positive integers, or else 0.
+// measureJSONArray returns the highest key of table if all are positive integers of C's int, or else 0.
 func (e *execution) measureJSONArray(source *table) int {
 	var length, elementCount float64
 	for key, _ := source.getNext(lua.LNil); key != lua.LNil; key, _ = source.getNext(key) {
 		index, _ := key.(lua.LNumber)
-		if index < 1 || math.Floor(float64(index)) != float64(index) {
+		if e.checkCancellation(); index < 1 || index > math.MaxInt32 || math.Floor(float64(index)) != float64(index) {
 			return 0
 		}
 		length, elementCount = max(length, float64(index)), elementCount+1

@@ -25,7 +25,7 @@ var mathLibrary = newLibrary(map[string]builtin{
 		return e.pushResults(lua.LNumber(math.Ldexp(e.checkNumber(1), e.checkInteger(2))))
 	},
 	"frexp": runFrexp, "modf": runModf, "random": runRandom,
-}).addConstant("pi", lua.LNumber(math.Pi)).addConstant("huge", lua.LNumber(math.Inf(1)))
+}).addConstant("pi", lua.LNumber(math.Pi)).addConstant("huge", lua.LNumber(math.Inf(1))).addAlias("mod", "fmod")
 
 // replaceNaN returns result, unless that is NaN. Then it returns the NaN that C would, whose sign shows in its text:
 // that of an operand, or else the processor's result of an invalid operation.

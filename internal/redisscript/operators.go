@@ -199,12 +199,20 @@ func (e *execution) storeValue(object, key, value lua.LValue) {
 	e.raiseError("loop in settable")
 }
 
+func (e *execution) checkWritable(target *table) {
+	if target.isReadOnly {
+		e.raiseError(messageReadOnly)
+	}
+}
+
 // ensureSlot needs no charge: a table's size follows its keys with values, and tableBytes covers one more key.
 func (e *execution) ensureSlot(target *table, key lua.LValue) *lua.LValue {
 	if number, isNumber := key.(lua.LNumber); key == lua.LNil || isNumber && math.IsNaN(float64(number)) {
 		e.raiseError("table index is %s", key)
 	}
+	e.checkWritable(target)
 	e.checkCancellation()
+	target.owner = e
 	return target.ensureSlot(key)
 }
 

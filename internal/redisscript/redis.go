@@ -12,7 +12,17 @@ import (
 	"github.com/kiwave/kvgate/internal/rediscmd"
 )
 
-const maxReplyDepth = 100
+const (
+	maxReplyDepth = 100
+	// replicateAll is redis.REPL_ALL.
+	replicateAll = 3
+)
+
+// resp3Fields make a table a RESP3 reply, if their values have these types.
+var resp3Fields = []struct {
+	name      lua.LString
+	valueType lua.LValueType
+}{{"double", lua.LTNumber}, {"big_number", lua.LTString}, {"verbatim_string", lua.LTTable}, {"map", lua.LTTable}, {"set", lua.LTTable}}
 
 var errReplyLimit = fmt.Errorf("its reply exceeds the limit of %d bytes or %d levels", rediscmd.MaxWorkBytes, maxReplyDepth)
 
@@ -23,12 +33,14 @@ var redisLibrary = newLibrary(map[string]builtin{
 	"status_reply": newReplyBuilder("ok", func(status string) string { return status }),
 	"sha1hex":      runSHA1Hex,
 	"setresp":      runSetResp,
+	"set_repl":     runSetRepl,
 	// Only the effects of a script are ever replicated.
 	"replicate_commands": func(e *execution) int { return e.pushResults(lua.LTrue) },
 	// A client cannot write to the sidecar's log.
 	"log": func(*execution) int { return 0 },
 }).addConstant("LOG_DEBUG", lua.LNumber(0)).addConstant("LOG_VERBOSE", lua.LNumber(1)).
-	addConstant("LOG_NOTICE", lua.LNumber(2)).addConstant("LOG_WARNING", lua.LNumber(3))
+	addConstant("LOG_NOTICE", lua.LNumber(2)).addConstant("LOG_WARNING", lua.LNumber(3)).addConstant("REPL_ALL", lua.LNumber(replicateAll)).
+	addConstant("REDIS_VERSION", lua.LString("7.2.0")).addConstant("REDIS_VERSION_NUM", lua.LNumber(0x07_02_00))
 
 func getStringField(value lua.LValue, name string) (string, bool) {
 	source, isTable := value.(*table)
@@ -77,6 +89,13 @@ func runSetResp(e *execution) int {
 	return 0
 }
 
+func runSetRepl(e *execution) int {
+	if e.getArgument(1) != lua.LNumber(replicateAll) {
+		e.raiseError("kvgate supports only redis.set_repl(redis.REPL_ALL)")
+	}
+	return 0
+}
+
 func runRedisCall(e *execution) int {
 	reply := e.callCommand()
 	if _, isError := getStringField(reply, "err"); isError {
@@ -85,17 +104,22 @@ func runRedisCall(e *execution) int {
 	return e.pushResults(reply)
 }
 
-// formatArgumentNumber loses no precision, unlike formatNumber.
+// formatArgumentNumber loses no precision, unlike formatNumber. It selects the notation as Valkey does.
 func formatArgumentNumber(value float64) string {
-	switch magnitude := math.Abs(value); {
-	case !isFinite(value):
+	if !isFinite(value) {
 		return formatNumber(value)
-	case float64(truncateNumber(value)) == value:
+	}
+	if math.Abs(value) <= 1<<62 && math.Trunc(value) == value {
 		return strconv.FormatInt(int64(value), 10)
-	case magnitude >= 1e-6 && magnitude < 1<<63:
+	}
+	mantissa, exponentText, _ := strings.Cut(strconv.FormatFloat(value, 'e', -1, 64), "e")
+	exponent, _ := strconv.Atoi(exponentText)
+	_, fraction, _ := strings.Cut(mantissa, ".")
+	// A negative decimalCount is a number of trailing zeros.
+	if decimalCount := len(fraction) - exponent; -8 < decimalCount && decimalCount < 7 || decimalCount > 0 && -4 < exponent && exponent < 4 {
 		return strconv.FormatFloat(value, 'f', -1, 64)
 	}
-	return strings.Replace(strconv.FormatFloat(value, 'e', -1, 64), "e-0", "e-", 1)
+	return fmt.Sprintf("%se%+d", mantissa, exponent)
 }
 
 func (e *execution) callCommand() lua.LValue {
@@ -183,9 +207,9 @@ func (e *execution) appendTableReply(reply []byte, source *table, depth int) []b
 		extended[len(reply)] = rediscmd.TypeStatus
 		return extended
 	}
-	for _, name := range []string{"double", "map", "set", "big_number", "verbatim_string"} {
-		if source.getValue(lua.LString(name)) != lua.LNil && source.getElement(1) == lua.LNil {
-			e.abort(fmt.Errorf("kvgate does not support a reply table with the field %q", name))
+	for _, field := range resp3Fields {
+		if source.getValue(field.name).Type() == field.valueType {
+			e.abort(fmt.Errorf("kvgate does not support a reply table with the field %q", string(field.name)))
 		}
 	}
 	length := source.countLeadingElements()

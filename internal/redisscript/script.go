@@ -61,7 +61,11 @@ func Compile(source []byte) (*Script, error) {
 	if bytes.HasPrefix(source, []byte("#!")) {
 		return nil, errors.New("kvgate does not support a shebang line")
 	}
-	chunk, err := parse.Parse(bytes.NewReader(source), chunkName)
+	adapted, err := adaptSource(source)
+	if err != nil {
+		return nil, err
+	}
+	chunk, err := parse.Parse(bytes.NewReader(adapted), chunkName)
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +107,9 @@ type execution struct {
 	allocatedBytes, reservedBytes, maxStackBytes int
 
 	globals, stringMetatable *table
-	random                   *rand.Rand
+	// stringTable and visibleStringMetatable are nil until the script uses `string` and getmetatable('').
+	stringTable, visibleStringMetatable *table
+	random                              *rand.Rand
 	// stack has the arguments of calls and the values of unfinished expressions. arguments are those of the current builtin.
 	stack, arguments []lua.LValue
 	calls            []callRecord

@@ -1,14 +1,22 @@
 package redisscript
 
 import (
+	"math/rand/v2"
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
 )
 
-// newMatcher takes the subject and the pattern from the first two arguments.
+const (
+	// maxShortPatternBytes is the length up to which the quadratic worst case of strings.Index is harmless.
+	maxShortPatternBytes = 64
+	// matcherBytes and captureBytes cover a matcher that outlives its call.
+	matcherBytes, captureBytes = 128, 32
+)
+
+// newMatcher takes the subject and the pattern from the first two arguments. In Lua 5.1, a pattern ends at a zero byte.
 func (e *execution) newMatcher() (_ *matcher, pattern string) {
-	return &matcher{execution: e, subject: e.checkString(1)}, e.checkString(2)
+	return &matcher{execution: e, subject: e.checkString(1)}, cutAtZeroByte(e.checkString(2))
 }
 
 // findMatch returns the first match from index on. end is noMatch if there is none.
@@ -38,11 +46,36 @@ func (m *matcher) getStartIndex() int {
 	return min(max(resolvePosition(m.getOptionalOffset(3, 1), m.subject)-1, 0), len(m.subject))
 }
 
+// findSubstring is strings.Index, which cannot be interrupted and whose fixed rolling hash a script can make collide at every offset.
+func (e *execution) findSubstring(subject, pattern string) int {
+	if len(pattern) <= maxShortPatternBytes || len(pattern) > len(subject) {
+		return strings.Index(subject, pattern)
+	}
+	multiplier, firstWeight := rand.Uint64()|1, uint64(1)
+	var patternHash, windowHash uint64
+	for index := range len(pattern) {
+		patternHash, windowHash = patternHash*multiplier+uint64(pattern[index]), windowHash*multiplier+uint64(subject[index])
+		firstWeight *= multiplier
+	}
+	for start, end := 0, len(pattern); ; start, end = start+1, end+1 {
+		if windowHash == patternHash {
+			if e.checkCancellation(); subject[start:end] == pattern {
+				return start
+			}
+		}
+		if end == len(subject) {
+			return -1
+		}
+		windowHash = windowHash*multiplier + uint64(subject[end]) - firstWeight*uint64(subject[start])
+	}
+}
+
 func runFind(e *execution) int {
 	m, pattern := e.newMatcher()
 	index := m.getStartIndex()
 	if lua.LVAsBool(e.getArgument(4)) || !strings.ContainsAny(pattern, "^$*+?.([%-") {
-		if offset := strings.Index(m.subject[index:], pattern); offset >= 0 {
+		pattern = e.checkString(2)
+		if offset := e.findSubstring(m.subject[index:], pattern); offset >= 0 {
 			return e.pushResults(lua.LNumber(index+offset+1), lua.LNumber(index+offset+len(pattern)))
 		}
 	} else if start, end := m.findMatch(index, pattern); end != noMatch {
@@ -65,7 +98,7 @@ func runGMatch(e *execution) int {
 	if strings.HasPrefix(pattern, "^") {
 		pattern = "%" + pattern
 	}
-	e.chargeAllocation(closureBytes + len(pattern))
+	e.chargeAllocation(closureBytes + matcherBytes + len(pattern) + min(strings.Count(pattern, "("), maxCaptureCount)*captureBytes)
 	index := 0
 	return e.pushResults(newFunction(func(e *execution) int {
 		start, end := m.findMatch(index, pattern)
@@ -125,7 +158,11 @@ func (m *matcher) expandTemplate(result *strings.Builder, template, match string
 			return
 		}
 		switch {
-		case rest == "" || matchesClass(rest[0], 'd') && int(rest[0]-'0') > len(captures):
+		case rest == "":
+			// Lua copies the zero byte that ends its string.
+			m.writeString(result, "\x00")
+			return
+		case matchesClass(rest[0], 'd') && int(rest[0]-'0') > len(captures):
 			m.raiseError("invalid capture index")
 		case rest[0] == '0':
 			m.writeString(result, match)

@@ -14,7 +14,7 @@ var stringLibrary = newLibrary(map[string]builtin{
 	"lower":   newTransformation(func(content []byte) { changeCase(content, 'A', 'a') }),
 	"upper":   newTransformation(func(content []byte) { changeCase(content, 'a', 'A') }),
 	"reverse": newTransformation(slices.Reverse[[]byte]),
-})
+}).addAlias("gfind", "gmatch")
 
 func newTransformation(transform func([]byte)) builtin {
 	return func(e *execution) int {

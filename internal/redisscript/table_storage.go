@@ -14,7 +14,7 @@ import (
 // A table divides its keys between an array and a chained scatter table, and resizes them at the same stores as Lua 5.1 does.
 // The length of a table with holes depends on those sizes, and so do the results of table.insert and unpack.
 //
-// A traversal visits the array, and then the other keys in the order of their insertion.
+// A traversal visits the array and the indexes that continue it, and then the other keys in the order of their insertion.
 type table struct {
 	metatable *table
 	array     []lua.LValue
@@ -23,6 +23,18 @@ type table struct {
 	freeLimit int
 	// oldest and newest are the ends of the list of entries.
 	oldest, newest *entry
+	// sequenceLimit is the lowest index without a slot, or 0 if that has not been computed since the last insertion.
+	sequenceLimit int
+	// owner is the run that has stored into the table, or nil.
+	owner      *execution
+	isReadOnly bool
+}
+
+// checkCancellation accompanies each step along a collision chain, because a script can put all keys into one.
+func (t *table) checkCancellation() {
+	if t.owner != nil {
+		t.owner.checkCancellation()
+	}
 }
 
 // A hashNode is free if it has no entry. next is the following node of its collision chain.
@@ -94,6 +106,7 @@ func (t *table) findEntry(key lua.LValue) *entry {
 		if node.hash == hash && node.key == key {
 			return node.entry
 		}
+		t.checkCancellation()
 	}
 	return nil
 }
@@ -143,7 +156,7 @@ func (t *table) ensureSlot(key lua.LValue) *lua.LValue {
 
 // assignNode reports false if added needs a free node and there is none.
 func (t *table) assignNode(added *entry) bool {
-	if len(t.nodes) == 0 {
+	if t.sequenceLimit = 0; len(t.nodes) == 0 {
 		return false
 	}
 	main := t.getMainNode(added.key, added.hash)
@@ -167,6 +180,7 @@ func (t *table) assignNode(added *entry) bool {
 	}
 	// The entry in main belongs to another chain, so it moves.
 	for previous.next != main {
+		t.checkCancellation()
 		previous = previous.next
 	}
 	*free, *main, previous.next = *main, hashNode{entry: added}, free
@@ -234,7 +248,7 @@ func (t *table) resize(arraySize, entryCount int) {
 	if t.nodes = nil; entryCount > 0 {
 		t.nodes = make([]hashNode, 1<<bits.Len(uint(entryCount-1)))
 	}
-	t.freeLimit = len(t.nodes)
+	t.freeLimit, t.sequenceLimit = len(t.nodes), 0
 	for offset := arraySize; offset < len(oldArray); offset++ {
 		if oldArray[offset] != lua.LNil {
 			t.setValue(lua.LNumber(offset+1), oldArray[offset])
@@ -283,13 +297,31 @@ func (t *table) countLeadingElements() (count int) {
 	return count
 }
 
+// isInSequence reports whether index and all lower ones have a slot. Assigning nil during a traversal does not change that.
+func (t *table) isInSequence(index int) bool {
+	if index <= len(t.array) {
+		return index > 0
+	}
+	if t.sequenceLimit == 0 {
+		for t.sequenceLimit = len(t.array) + 1; t.findEntry(lua.LNumber(t.sequenceLimit)) != nil; {
+			t.sequenceLimit++
+		}
+	}
+	return index < t.sequenceLimit
+}
+
 // getNext returns the pair after key, or the first for lua.LNil. nextKey is lua.LNil at the end, and nil if t does not have key.
 func (t *table) getNext(key lua.LValue) (nextKey, value lua.LValue) {
 	current := t.oldest
-	if index := getArrayIndex(key); key == lua.LNil || index > 0 && index <= len(t.array) {
+	if index := getArrayIndex(key); key == lua.LNil || t.isInSequence(index) {
 		for ; index < len(t.array); index++ {
 			if t.array[index] != lua.LNil {
 				return lua.LNumber(index + 1), t.array[index]
+			}
+		}
+		for found := t.findEntry(lua.LNumber(index + 1)); found != nil; found = t.findEntry(found.key.(lua.LNumber) + 1) {
+			if found.value != lua.LNil {
+				return found.key, found.value
 			}
 		}
 	} else if found := t.findEntry(key); found != nil {
@@ -298,7 +330,7 @@ func (t *table) getNext(key lua.LValue) (nextKey, value lua.LValue) {
 		return nil, nil
 	}
 	for ; current != nil; current = current.newer {
-		if current.value != lua.LNil {
+		if current.value != lua.LNil && !t.isInSequence(getArrayIndex(current.key)) {
 			return current.key, current.value
 		}
 	}
