@@ -34,6 +34,10 @@ type scriptBatch struct {
 	charge    ledger.Charge
 	// sentCount is the most jobs that one attempt has sent to the log.
 	sentCount int
+	// observedTimeMs is no earlier than any write that the latest run has observed.
+	observedTimeMs uint64
+	// isCacheOnly makes a fetch fail with cacheMiss.
+	isCacheOnly bool
 }
 
 // runScriptBatch finishes at least the first of jobs, and returns how many.
@@ -74,7 +78,12 @@ func (b *scriptBatch) executeOperation(operation *wire.Operation, timeout time.D
 
 var scriptDeadlineRefusal = wire.NewRefusal(wire.CodeUnavailable, admission.RetryAfter, "the script could not commit before its deadline")
 
+var cacheMiss = wire.NewFailure(wire.CodeUnavailable, "the script needs rows that are not cached")
+
 func (b *scriptBatch) fetchRows(operation *wire.Operation) *wire.Result {
+	if b.isCacheOnly {
+		return cacheMiss
+	}
 	result := b.executeOperation(operation, time.Until(b.jobs[0].deadline))
 	if result.Code != wire.CodeOK {
 		return result

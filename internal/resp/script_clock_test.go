@@ -24,13 +24,16 @@ func (f *fixture) delayFetches(observe func(fetchCount int)) {
 		time.Sleep(5 * time.Millisecond)
 		fetchCount++
 		observe(fetchCount)
-		nowMs := uint64(time.Now().UnixMilli())
-		reads := []kv.ReadCall{{Shard: f.executor.shard, Hash: operation.RoutingHash(), Operation: operation, NowMs: nowMs, TTLStartMs: nowMs, Result: &wire.Result{}}}
-		if err := f.executor.store.Read(nil, 1, reads, wire.MaxResponseBytes); err != nil {
-			f.t.Error(err)
-		}
-		return reads[0].Result
+		return f.fetchAt(operation, uint64(time.Now().UnixMilli()))
 	})
+}
+
+func (f *fixture) fetchAt(operation *wire.Operation, nowMs uint64) *wire.Result {
+	reads := []kv.ReadCall{{Shard: f.executor.shard, Hash: operation.RoutingHash(), Operation: operation, NowMs: nowMs, TTLStartMs: nowMs, Result: &wire.Result{}}}
+	if err := f.executor.store.Read(nil, 1, reads, wire.MaxResponseBytes); err != nil {
+		f.t.Error(err)
+	}
+	return reads[0].Result
 }
 
 func parseIntegerReply(t *testing.T, line string) int64 {
@@ -69,4 +72,24 @@ func TestScriptWhoseClockSelectsItsRowsCommits(t *testing.T) {
 		t.Errorf("clock_ms=%d, expected from last_fetch_ms=%d to reply_ms=%d", clockMs, lastFetchMs, replyMs)
 	}
 	f.dial().exchange(fmt.Sprintf("get {t}%d", clockMs), "$1", "1")
+}
+
+func TestScriptWhoseClockSelectsItsRowsFetchesThemAtMostTwice(t *testing.T) {
+	const keyCount = 20
+	for call, maxRunCount := range map[string]int{"'set', key, 1, 'EX', 60": 1, "'incr', key": 2} {
+		f := newFixture(t, Options{Timeout: time.Minute})
+		// The storage node's clock advances by 5 ms at each fetch, however busy the machine is.
+		startMs, fetchCount := uint64(time.Now().UnixMilli()), 0
+		f.executor.setIntercept(func(operation *wire.Operation) *wire.Result {
+			if isCommit(operation) {
+				return &wire.Result{Value: okReply}
+			}
+			fetchCount++
+			return f.fetchAt(operation, startMs+5*uint64(fetchCount))
+		})
+		f.dial().exchange(fmt.Sprintf(`eval "%sfor i = 1, %d do local key = KEYS[1] .. now .. i redis.call(%s) end" 1 {t}`, readClockSource, keyCount, call), "+OK")
+		if f.executor.setIntercept(nil); fetchCount > 1+maxRunCount*keyCount {
+			t.Errorf("%s: fetch_count=%d, expected at most %d", call, fetchCount, 1+maxRunCount*keyCount)
+		}
+	}
 }

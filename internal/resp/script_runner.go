@@ -26,19 +26,26 @@ func (e resultError) Error() string { return e.result.GetDetail().GetMessage() }
 
 // draftCommit returns a commit of the first jobCount jobs whose clock is neither before a row that they have read nor in the future.
 //
-// A row from a later fetch than the first can be newer than the clock, so the jobs run again with the time of the last fetch. If the
-// time selects their rows, they fetch again. Further runs therefore lead by twice what the previous one took, and wait for that time.
+// A row from a later fetch than the first can be newer than the clock, so the jobs run again on the cached rows with the time of the last
+// fetch. If the time selects their rows, they must fetch again. Such a run leads by more than the previous one took, and waits for that time.
 func (b *scriptBatch) draftCommit() (commit *rediscmd.Commit, jobCount int, failure *wire.Result) {
 	commit, jobCount, failure = b.runJobs(len(b.jobs))
-	for leadMs := uint64(0); failure == nil && commit.TimeMs != 0; {
-		startMs := b.reads.GetFetchTimeMs()
-		if commit.TimeMs >= startMs {
-			time.Sleep(min(time.Duration(commit.TimeMs-startMs)*time.Millisecond, time.Until(b.jobs[0].deadline)))
-			break
-		}
-		b.reads.SetTimeMs(startMs + leadMs)
-		commit, jobCount, failure = b.runJobs(jobCount)
-		leadMs = 2 * (b.reads.GetFetchTimeMs() - startMs)
+	if failure != nil || commit.TimeMs == 0 || commit.TimeMs >= b.observedTimeMs {
+		return commit, jobCount, failure
+	}
+	maxJobCount, startMs := jobCount, commit.TimeMs
+	b.reads.SetTimeMs(b.reads.GetFetchTimeMs())
+	b.isCacheOnly = true
+	commit, jobCount, failure = b.runJobs(maxJobCount)
+	b.isCacheOnly = false
+	for leadPercent := uint64(150); failure == cacheMiss || failure == nil && commit.TimeMs != 0 && commit.TimeMs < b.observedTimeMs; leadPercent = 200 {
+		endMs := b.reads.GetFetchTimeMs()
+		b.reads.SetTimeMs(endMs + (endMs-startMs)*leadPercent/100)
+		commit, jobCount, failure = b.runJobs(maxJobCount)
+		startMs = endMs
+	}
+	if fetchTimeMs := b.reads.GetFetchTimeMs(); failure == nil && commit.TimeMs > fetchTimeMs {
+		time.Sleep(min(time.Duration(commit.TimeMs-fetchTimeMs)*time.Millisecond, time.Until(b.jobs[0].deadline)))
 	}
 	return commit, jobCount, failure
 }
@@ -48,6 +55,7 @@ func (b *scriptBatch) runJobs(maxJobCount int) (commit *rediscmd.Commit, jobCoun
 	if b.charge.Release(); !b.charge.TryAdd(batchOverheadBytes) {
 		return nil, 0, replyMemoryRefusal
 	}
+	b.observedTimeMs = 0
 	runner := &scriptRunner{scriptBatch: b, draft: b.reads.StartDraft(), deadline: b.jobs[0].deadline, timeLimit: min(b.jobs[0].shedder.server.options.Timeout/2, time.Second)}
 	runner.draftCharge = ledger.Charge{Pool: b.charge.Pool, Peer: b.charge.Peer}
 	defer runner.draftCharge.Release()
@@ -133,9 +141,12 @@ func (r *scriptRunner) checkDeadline() error {
 }
 
 func (r *scriptRunner) runCommand(command *rediscmd.Command, arguments [][]byte) ([]byte, error) {
-	reply, failure := r.draft.RunCommand(command, arguments)
+	reply, hasObserved, failure := r.draft.RunObservedCommand(command, arguments)
 	if failure != nil {
 		return nil, resultError{failure}
+	}
+	if hasObserved {
+		r.observedTimeMs = r.reads.GetFetchTimeMs()
 	}
 	if growthBytes := r.draft.GetWorkBytes() - r.draftCharge.Size(); growthBytes > draftChargeStepBytes && !r.draftCharge.TryAdd(growthBytes) {
 		return nil, resultError{replyMemoryRefusal}
