@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/sim"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 var (
@@ -33,7 +33,7 @@ type disaster struct {
 }
 
 // TestSeededDisasters loses nodes that stop or keep running, while one survivor lags and another may return on an older
-// disk. After trust-survivors the writes that every replica had must remain, no version may be reused, and the history
+// disk, once or twice. After trust-survivors the writes that every replica had must remain, no version may be reused, and the history
 // must be linearizable while the lost nodes return.
 func TestSeededDisasters(t *testing.T) {
 	seedCount := *disasterSeedCountFlag
@@ -49,9 +49,11 @@ func TestSeededDisasters(t *testing.T) {
 			runScenario(t, options, func(_ *testing.T, s *scenario) {
 				d := &disaster{scenario: s, draws: draws, lastVersions: map[client.Key]uint64{}}
 				defer d.logReplicasAfterFailure()
-				d.loseNodes()
-				if d.recoverShards() {
-					d.checkRecovery()
+				for remainingCount := draws.IntN(2); remainingCount >= 0; remainingCount-- {
+					if d.loseNodes(); !d.recoverShards() {
+						return
+					}
+					d.checkRecovery(remainingCount == 0)
 				}
 			}, func(_ string, config *node.StorageConfig) {
 				// The first three nodes may all be lost, and must still rejoin.
@@ -107,7 +109,8 @@ func (d *disaster) loseNodes() {
 		_ = d.SplitShard(1) // It fails beside a move.
 	}
 	if d.draws.IntN(3) == 0 && len(names) > 3 {
-		d.drainNode(names[d.draws.IntN(len(names))])
+		// An earlier drain can leave too few nodes for this one.
+		_ = d.Administer(&wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_DrainNode{DrainNode: names[d.draws.IntN(len(names))]}})
 	}
 	d.sleepUpTo(500 * time.Millisecond)
 	d.Crash(laggingName)
@@ -116,6 +119,12 @@ func (d *disaster) loseNodes() {
 	d.sleepUpTo([]time.Duration{time.Second, 15 * time.Second, 45 * time.Second}[d.draws.IntN(3)])
 	d.overwriteKeys()
 	isRestored := d.draws.IntN(2) == 0
+	if !isRestored && lostCount == 1 {
+		// Every shard keeps a current voter, so even the last writes must remain.
+		for range 10 {
+			_ = d.putValue(d.getUnusedKey(), 100) // Only the acknowledged ones count.
+		}
+	}
 	if isRestored || d.draws.IntN(2) == 0 {
 		d.CutPower(restoredName)
 	}
@@ -146,15 +155,8 @@ func (d *disaster) loseNodes() {
 
 // recoverShards does what the command asks for, and reports whether every shard has a survivor.
 func (d *disaster) recoverShards() bool {
-	var lostIDs []string
-	state := d.Storage(d.survivorNames[0]).Node().ClusterState()
-	for _, member := range state.GetNodes() {
-		if slices.Contains(d.lostNames, member.Name) {
-			lostIDs = append(lostIDs, fmt.Sprintf("%016x", member.Id))
-		}
-	}
 	for attempt := 0; ; attempt++ {
-		result, err := controller.TrustSurvivors(d.t.Context(), d.Pool, d.StorageAddresses(), lostIDs)
+		result, err := controller.TrustSurvivors(d.t.Context(), d.Pool, d.StorageAddresses(), d.lostNames)
 		d.t.Logf("result=%+v, error=%v", result, err)
 		_, isOrphaned := errors.AsType[*controller.NoSurvivorError](err)
 		switch {
@@ -184,11 +186,15 @@ func (d *disaster) recoverShards() bool {
 	}
 }
 
-func (d *disaster) checkRecovery() {
+// checkRecovery records a history only once, because the workload always uses the same keys.
+func (d *disaster) checkRecovery(recordsHistory bool) {
 	for index := range disasterKeyCount {
 		d.requireVersionAbove(getDisasterKey(index), d.lastVersions[getDisasterKey(index)])
 	}
-	verify := d.startWorkload(100 * time.Millisecond)
+	verify := func() { d.WaitHealthy(recoveryTimeout) }
+	if recordsHistory {
+		verify = d.startWorkload(100 * time.Millisecond)
+	}
 	d.putValues(10, 100, 0)
 	d.sleepUpTo(3 * time.Second)
 	for _, name := range d.lostNames {
