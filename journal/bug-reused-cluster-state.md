@@ -14,4 +14,4 @@ That state bypasses the metadata shard, whose log can hold an acknowledged chang
 
 **Tests.** `TestLostStateIsSuperseded` and `TestCommittedConfigurationOutlastsGeneration` in `internal/sim`.
 
-**Cost.** The configuration revision jumps by 2^32.
+**Cost.** The configuration revision jumps to about 2^51, and new namespace IDs to about 2^29.

@@ -23,6 +23,11 @@ Keeping the generation in a repeated run: a new one whenever there is work needs
 **What the seeded disasters found in the first version,** in 2 of 150 seeds. A lost node's controller, still running behind a partition, destroyed a survivor's replicas
 with a descriptor from the discarded history. And a voter without data forgot the lost nodes when it refreshed its floor, before the other survivor's backoff had ended.
 
+**What the model-run test of this fix found.** The generation was a count, so a second run from a disk older than the first chose it again, and a returning node brought
+back its configuration. It is the time in seconds instead. A log index has no room for that, so a forced index still grows by 2^40, and descriptors are ordered by generation first.
+A node that had joined only in the discarded history was admitted, and its replicas deleted; it quarantines them. A shard switched to entry version 4 while a spare
+had the earlier release, which stalled the repair; the command asks for that upgrade, and raises the cluster's version. It also reported a shard as continuing that still lacked a voter.
+
 **Tests.** `TestSurvivingQuorumReusesNoTermOrVersion`, `TestSurvivorsIgnoreRetiredNodeThatKeepsRunning`, `TestQuorumBehindLiveLearnerIsReconfiguredByForce`,
 `TestSecondRecoveryFromOlderDiskReusesNoVersion` and `TestSeededDisasters` in `internal/sim`. `test/mutation/recovery_test.go` plants a bug in each rule.
 

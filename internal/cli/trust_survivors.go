@@ -68,6 +68,10 @@ func newTrustSurvivorsCommand() *cobra.Command {
 				return exitError{errors.New(err.Error()), exitOutcomeUnknown,
 					"The lost nodes are retired on some or all live nodes, and the listed shards have changed. Do not start the lost nodes; repeat the command."}
 			}
+			if len(result.MissingNodeNames) > 0 {
+				return exitError{fmt.Errorf("some shards stay unavailable, because these voters are down too: %s", strings.Join(result.MissingNodeNames, ", ")),
+					exitDegraded, "Start them or name them as lost, and repeat the command if 'kvgate status' asks for it."}
+			}
 			return printErr
 		},
 	}

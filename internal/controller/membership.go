@@ -41,11 +41,12 @@ func (s *Service) joinNode(ctx context.Context, request *wire.JoinRequest) (*wir
 		}
 		// The check follows the read and the put is conditional, so a join that was delayed cannot
 		// admit an identity that has left the address in the meantime.
-		if err := s.verifyJoiner(ctx, joiner); err != nil {
-			return err
+		report, err := s.verifyJoiner(ctx, joiner)
+		// The state makes a discarded node quarantine its data.
+		if err == nil && !topology.IsDiscardedNode(state, joiner.Id, report.ClusterStateVersion) {
+			admitNode(state, joiner)
 		}
-		admitNode(state, joiner)
-		return nil
+		return err
 	}
 	if needsAdmission(cached, joiner) {
 		return s.commitChange(ctx, mutate)
@@ -69,19 +70,19 @@ func haveSameAttributes(a, b *wire.Node) bool {
 	return a.GetAddress() == b.GetAddress() && a.GetName() == b.GetName() && a.GetZone() == b.GetZone()
 }
 
-func (s *Service) verifyJoiner(ctx context.Context, joiner *wire.Node) error {
+func (s *Service) verifyJoiner(ctx context.Context, joiner *wire.Node) (*wire.NodeReport, error) {
 	// The channel to a node that has just started may still be in its dial backoff.
 	ctx, cancel := context.WithTimeout(ctx, s.config.ReportTimeout)
 	defer cancel()
 	report, err := waitForReport(ctx, s.pool, joiner.Address)
 	if err != nil {
-		return fmt.Errorf("node %q is not reachable: %w", joiner.Name, err)
+		return nil, fmt.Errorf("node %q is not reachable: %w", joiner.Name, err)
 	}
 	if present := report.GetNode(); present.GetId() != joiner.Id || !haveSameAttributes(present, joiner) {
-		return newRequestError(wire.CodeConditionFailed, "address=%s belongs to node %q with node_id=%016x, not to node %q with node_id=%016x",
+		return nil, newRequestError(wire.CodeConditionFailed, "address=%s belongs to node %q with node_id=%016x, not to node %q with node_id=%016x",
 			joiner.Address, present.GetName(), present.GetId(), joiner.Name, joiner.Id)
 	}
-	return nil
+	return report, nil
 }
 
 // admitNode adds joiner or updates its attributes. It retires no earlier identity with the same name and

@@ -51,15 +51,20 @@ func planRecovery(view *clusterView, abandonedShardIDs []uint64, attempted []sha
 	if len(orphanedShardIDs) > 0 {
 		return nil, &NoSurvivorError{orphanedShardIDs}
 	}
-	if len(p.planned)+len(attempted) == 0 && slices.ContainsFunc(view.shards, (*shardView).lacksLostAndMissingVoters) {
-		// Success would hide that such a shard stays unavailable.
+	isBlocked := func(shard *shardView) bool { return len(shard.listMissingVoters()) > 0 }
+	makesProgress := slices.ContainsFunc(p.planned, func(recovery shardRecovery) bool { return !isBlocked(recovery.shard) })
+	if len(attempted) == 0 && !makesProgress && slices.ContainsFunc(view.shards, isBlocked) {
 		return nil, checkLive(view.nodes)
 	}
 	return p.planned, nil
 }
 
-func (s *shardView) lacksLostAndMissingVoters() bool {
-	return !s.isAvailable() && len(s.listVoterNodes((*nodeView).IsRetired)) > 0 && len(s.listVoterNodes((*nodeView).isMissing)) > 0
+// listMissingVoters returns the nodes for which a shard with a lost voter stays unavailable, whatever the plan.
+func (s *shardView) listMissingVoters() []*nodeView {
+	if s.isAvailable() || len(s.listVoterNodes((*nodeView).IsRetired)) == 0 {
+		return nil
+	}
+	return s.listVoterNodes((*nodeView).isMissing)
 }
 
 // NoSurvivorError names the shards whose voters with data are all lost.
@@ -125,8 +130,9 @@ func (p *recoveryPlanner) planTrust(shard *shardView, earlier []shardRecovery) e
 	if len(recipients) == 0 {
 		return nil
 	}
-	for _, replica := range slices.Concat(shard.voters, shard.learners) {
-		if err := checkRelease(replica.node); err != nil {
+	// The shard needs entry version 4, which is the cluster's from then on.
+	for _, node := range p.view.nodes {
+		if err := checkRelease(node); err != nil && (!node.needsUpgrade || shard.descriptor.FindReplicaOnNode(node.Id) != nil) {
 			return err
 		}
 	}
@@ -192,7 +198,7 @@ func checkLive(nodes []*nodeView) error {
 // checkRelease refuses a live node that would ignore the generation.
 func checkRelease(node *nodeView) error {
 	if node.isLive() && node.report.MaxEntryVersion < wire.EntryVersion4 {
-		return newRequestError(wire.CodeConditionFailed, "node %q runs an earlier release, which would reuse the lost nodes' terms and versions; upgrade it first", node.Name)
+		return newRequestError(wire.CodeConditionFailed, "node %q runs an earlier release, with which the lost nodes' terms and versions would be reused; upgrade it first", node.Name)
 	}
 	return nil
 }

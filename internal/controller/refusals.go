@@ -16,11 +16,11 @@ var refusalTexts = map[wire.RefusalReason]struct{ description, advice string }{
 	},
 	wire.RefusalReason_REFUSAL_REASON_NO_QUORUM: {
 		"All calls are refused, because a majority of the replicas is unreachable.",
-		"Start or reconnect these nodes: NODES. " + trustSurvivorsAdvice,
+		startAdvice + "NODES. " + trustSurvivorsAdvice,
 	},
 	wire.RefusalReason_REFUSAL_REASON_AWAITED_NODES: {
 		"All calls are refused, because a restarted replica must first confirm that its disk is not an older copy.",
-		"Start or reconnect these nodes: NODES. " + trustSurvivorsAdvice,
+		startAdvice + "NODES. " + trustSurvivorsAdvice,
 	},
 	wire.RefusalReason_REFUSAL_REASON_NO_LEADER: {
 		"All calls are refused, because no leader serves although a majority of the replicas is running.",
@@ -52,6 +52,8 @@ var refusalTexts = map[wire.RefusalReason]struct{ description, advice string }{
 	},
 }
 
+const startAdvice = "Start or reconnect these nodes: "
+
 const trustSurvivorsAdvice = "If they will never return, stop them and run 'kvgate node trust-survivors NODES --accept-data-loss'."
 
 // A refusalSet collects one Refusal for each reason.
@@ -79,9 +81,21 @@ func listRefusals(view *clusterView) []*wire.Refusal {
 	}
 	refusals := set.listRefusals()
 	for _, refusal := range refusals {
-		refusal.Advice = describeReplacedVoters(view, refusal) + refusal.Advice
+		refusal.Advice = describeReplacedVoters(view, refusal) + omitRetiredNodes(view, refusal)
 	}
 	return refusals
+}
+
+// omitRetiredNodes returns the refusal's advice without the request to start a node that can never return.
+func omitRetiredNodes(view *clusterView, refusal *wire.Refusal) string {
+	names := slices.DeleteFunc(slices.Clone(refusal.NodeNames), func(name string) bool {
+		return !slices.ContainsFunc(view.nodes, func(node *nodeView) bool { return node.Name == name && node.isMissing() })
+	})
+	replacement := startAdvice + strings.Join(names, " ") + ". "
+	if len(names) == 0 {
+		replacement = "These nodes are retired: " + strings.Join(refusal.NodeNames, " ") + ". "
+	}
+	return strings.Replace(refusal.Advice, startAdvice+strings.Join(refusal.NodeNames, " ")+". ", replacement, 1)
 }
 
 // describeReplacedVoters returns the advice for the named nodes that run, but without the disk that a shard needs.

@@ -33,6 +33,8 @@ type RecoveryResult struct {
 	ReplicaCount int
 	// SilentGateways have not confirmed the retirements, so they may still use the lost nodes.
 	SilentGateways []string
+	// MissingNodeNames are down but not lost, and voters of a shard that stays unavailable until they return.
+	MissingNodeNames []string
 }
 
 // RecoveredShard is a shard that has been sent its requests.
@@ -77,10 +79,19 @@ func TrustSurvivors(ctx context.Context, pool *transport.Pool, addresses []strin
 		return RecoveryResult{}, err
 	}
 	r.result.Generation, r.result.RetiredNodes = r.view.state.GetGeneration(), lostNodes
+	if slices.ContainsFunc(planned, func(recovery shardRecovery) bool { return recovery.target == nil }) {
+		// Those shards switch to this version, so no node of an earlier release may get their replicas.
+		r.view.state.EntryVersion = max(r.view.state.EntryVersion, wire.EntryVersion4)
+	}
 	if err := r.publishState(ctx); err != nil {
 		return r.result, err
 	}
 	err = r.recoverShards(ctx, planned)
+	for _, node := range r.view.nodes {
+		if slices.ContainsFunc(r.view.shards, func(shard *shardView) bool { return slices.Contains(shard.listMissingVoters(), node) }) {
+			r.result.MissingNodeNames = append(r.result.MissingNodeNames, node.Name)
+		}
+	}
 	return r.result, err
 }
 
@@ -110,7 +121,7 @@ func (r *survivorRecovery) prepareView(ctx context.Context, lostNodeNames []stri
 		}
 	}
 	state.Shards = topology.MergeShards(state.Shards, descriptors)
-	topology.AdvanceGeneration(state, generation+1)
+	topology.AdvanceGeneration(state, wire.ChooseGeneration(generation, time.Now()))
 	r.view = newClusterView(state, reports)
 	return lostNodes, ctx.Err()
 }
@@ -186,8 +197,17 @@ func (r *survivorRecovery) publishState(ctx context.Context) error {
 	r.publishedAt = time.Now()
 	ctx, cancel := context.WithTimeout(ctx, gatewayFenceTimeout)
 	defer cancel()
-	r.result.SilentGateways = WaitForRevision(ctx, r.pool, r.listRunningGateways(), r.view.state.Config.Revision)
-	return nil
+	gatewayAddresses := r.listRunningGateways()
+	for _, address := range gatewayAddresses {
+		// A gateway may be polling a lost node. One of an earlier release refuses the call, and learns the state by its polls.
+		group.Go(func() error {
+			_, _ = callAdmin(ctx, r.pool, address, wire.Method_METHOD_PUSH_CLUSTER_STATE, r.view.state)
+			return nil
+		})
+	}
+	r.result.SilentGateways = WaitForRevision(ctx, r.pool, gatewayAddresses, r.view.state.Config.Revision)
+	cancel()
+	return group.Wait()
 }
 
 // recoverShards makes further passes for the replicas that a pass creates: the children that a survivor splits

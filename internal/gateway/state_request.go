@@ -21,3 +21,20 @@ func (g *Gateway) HandleStateRequest(call *transport.Call) {
 	}
 	call.Reply(response)
 }
+
+// HandleStatePush answers METHOD_PUSH_CLUSTER_STATE, by which trust-survivors ends the use of the lost nodes. The
+// polls could take a turn on each of those before they reach a survivor.
+func (g *Gateway) HandleStatePush(call *transport.Call) {
+	state := &wire.ClusterState{}
+	if err := state.UnmarshalVT(call.Payload); err != nil || state.ClusterId == 0 || state.ClusterId != g.ClusterID() {
+		call.Fail(errors.New("the state is not one of the gateway's cluster"))
+		return
+	}
+	started := g.startGoroutine(func() {
+		_ = g.acceptState("", &wire.WatchClusterStateResponse{State: state}) // Only the state of another cluster fails.
+		call.Reply(&wire.AdminResponse{})
+	})
+	if !started {
+		call.Fail(errors.New("the gateway is shutting down"))
+	}
+}

@@ -171,6 +171,10 @@ func (g *Gateway) handleCall(call *transport.Call) {
 		g.gateway.HandleStateRequest(call)
 		return
 	}
+	if call.Method == wire.Method_METHOD_PUSH_CLUSTER_STATE {
+		g.gateway.HandleStatePush(call)
+		return
+	}
 	if call.Method != wire.Method_METHOD_CLUSTER_STATUS {
 		g.gateway.Handle(call)
 		return

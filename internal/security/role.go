@@ -73,7 +73,8 @@ var allowedMethods = map[Role]map[Role][]wire.Method{
 		RoleMonitor: {wire.Method_METHOD_CLUSTER_STATUS, wire.Method_METHOD_TELEMETRY},
 	},
 	RoleGateway: {
-		RoleAdmin:   append(slices.Clone(tokenMethods), wire.Method_METHOD_WATCH_CLUSTER_STATE, wire.Method_METHOD_CLUSTER_STATUS, wire.Method_METHOD_TELEMETRY),
+		RoleAdmin: append(slices.Clone(tokenMethods), wire.Method_METHOD_WATCH_CLUSTER_STATE, wire.Method_METHOD_PUSH_CLUSTER_STATE,
+			wire.Method_METHOD_CLUSTER_STATUS, wire.Method_METHOD_TELEMETRY),
 		RoleMonitor: {wire.Method_METHOD_PROBE, wire.Method_METHOD_CLUSTER_STATUS, wire.Method_METHOD_TELEMETRY},
 	},
 }

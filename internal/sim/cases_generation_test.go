@@ -227,7 +227,7 @@ func TestNodeOfDiscardedHistoryReturnsWithoutBeingNamed(t *testing.T) {
 		})
 		s.Restart(learnerName)
 		time.Sleep(3 * time.Second)
-		if shard := s.listShards()[0]; shard.Descriptor.GetGeneration() != 1 {
+		if shard := s.listShards()[0]; shard.Descriptor.GetGeneration() == 0 {
 			t.Errorf("discarded history: the shard list has descriptor=%v", shard.Descriptor)
 		}
 	}, disableController)
@@ -373,11 +373,12 @@ func TestTrustSurvivorsChoosesNoOutdatedNode(t *testing.T) {
 
 // The second run starts from a disk that lacks the first one, and no gateway remembers it.
 func TestSecondRecoveryFromOlderDiskReusesNoVersion(t *testing.T) {
-	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
 		time.Sleep(time.Second)
 		oldDisk := s.CopyDisk("s0")
 		var lostVersion uint64
-		for range 2 {
+		var lostConfig *wire.ClusterConfig
+		for _, namespace := range []string{"chat", "billing"} {
 			s.CutPower(s.NodeNames()...)
 			s.RestartWithDisk("s0", oldDisk)
 			s.RestartWithEmptyDisk("s1")
@@ -386,6 +387,48 @@ func TestSecondRecoveryFromOlderDiskReusesNoVersion(t *testing.T) {
 			s.requireRecovery("s1", "s2")
 			s.requireVersionAbove(versionedKey, lostVersion)
 			lostVersion = s.putVersioned(versionedKey)
+			config := s.addNamespace(namespace)
+			if config.Revision <= lostConfig.GetRevision() || config.Namespaces[1].Id < lostConfig.GetNextNamespaceId() {
+				t.Errorf("reused ID: config=%v follows config=%v", config, lostConfig)
+			}
+			lostConfig = config
+		}
+	})
+}
+
+// s3 joins and gets replicas while s0 is down, so the command cannot name it.
+func TestLostNodeThatSurvivorsDoNotKnowQuarantinesItsData(t *testing.T) {
+	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
+		s.Crash("s0")
+		s.AddStorage()
+		time.Sleep(40 * time.Second)
+		lostNodeID := s.requireReport("s3").Node.Id
+		s.Crash(s.NodeNames()...)
+		s.RestartWithEmptyDisk("s1")
+		s.Restart("s0", "g0")
+		time.Sleep(3 * time.Second)
+		s.requireRecovery("s1", "s2")
+		s.Restart("s3")
+		s.waitForRejoin("s3", lostNodeID)
+	})
+}
+
+// The shards switch to entry version 4, so the spare s3 could take none of their replicas.
+func TestTrustSurvivorsAsksForUpgradeOfSpareNode(t *testing.T) {
+	isUpgraded := false
+	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
+		s.addReadyStorage()
+		isUpgraded = true
+		s.CutPower("s0", "s1", "s2")
+		s.Restart("s0", "s1")
+		time.Sleep(3 * time.Second)
+		s.requireTrustError(`node "s3" runs an earlier release`, "s2")
+		s.Restart("s3")
+		s.requireRecovery("s2")
+		s.putVersioned(versionedKey)
+	}, disableController, func(_ string, config *node.StorageConfig) {
+		if !isUpgraded {
+			config.MaxEntryVersion = wire.EntryVersion3
 		}
 	})
 }
@@ -458,7 +501,7 @@ func TestTrustSurvivorsNamesSilentGateway(t *testing.T) {
 	runScenario(t, sim.Options{GatewayCount: 2}, func(t *testing.T, s *scenario) {
 		s.addReadyStorage()
 		time.Sleep(2 * time.Second)
-		s.Partition([]string{"s1", "s2", "g1"}, []string{"s0", "s3", "g0", sim.OperatorHost})
+		s.Partition([]string{"s1", "s2", "g1"}, []string{"s0", "s3", sim.OperatorHost})
 		time.Sleep(5 * time.Second)
 		if result := s.requireRecovery("s1", "s2"); strings.Join(result.SilentGateways, ",") != sim.GetAddress("g1") {
 			t.Errorf("silent_gateways=%v, expected only g1", result.SilentGateways)
@@ -479,6 +522,11 @@ func TestTrustSurvivorsRefusesNodeThatSurvivorsReach(t *testing.T) {
 func TestTrustSurvivorsAsksForSecondDownVoter(t *testing.T) {
 	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
 		s.Crash("s1", "s2")
+		time.Sleep(3 * time.Second)
+		s.requireTrustError(`node "s2" is down too`, "s1")
+		// s0 then waits for both.
+		s.CutPower("s0")
+		s.Restart("s0")
 		time.Sleep(3 * time.Second)
 		s.requireTrustError(`node "s2" is down too`, "s1")
 	})

@@ -26,7 +26,7 @@ func NewDelta(previous, next *wire.ClusterState) *wire.ClusterStateDelta {
 
 // ApplyDelta returns the state that delta describes, or nil if known lacks one of its shards.
 func ApplyDelta(known *wire.ClusterState, delta *wire.ClusterStateDelta) *wire.ClusterState {
-	if len(known.GetShards()) == 0 || known.ClusterId != delta.State.GetClusterId() {
+	if len(known.GetShards()) == 0 || known.ClusterId != delta.State.GetClusterId() || known.GetGeneration() != delta.State.GetGeneration() {
 		return nil
 	}
 	shards := known.Shards
@@ -47,7 +47,7 @@ func replaceShards(state *wire.ClusterState, shards []*wire.ShardDescriptor) *wi
 	}
 }
 
-// computeShardsDigest relies on a shard's config_index to identify its descriptor.
+// computeShardsDigest relies on a shard's config_index to identify its descriptor, which holds within a generation.
 func computeShardsDigest(shards []*wire.ShardDescriptor) uint64 {
 	encoded := make([]byte, 0, 16*len(shards))
 	for _, shard := range shards {

@@ -6,12 +6,15 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
+// namespaceIDPeriod keeps the namespace IDs that follow a generation well below wire.ListNamespaceBit.
+const namespaceIDPeriod = 1 << 30
+
 // AdvanceGeneration moves the counters of state into generation, above all that an earlier generation has used.
 func AdvanceGeneration(state *wire.ClusterState, generation uint64) {
 	state.Version = wire.AdvanceToGeneration(state.Version, wire.StateVersionMargin, generation)
 	state.TopologyVersion = state.Version
 	state.Config.Revision = wire.AdvanceToGeneration(state.Config.Revision, wire.RevisionMargin, generation)
-	state.Config.NextNamespaceId = uint32(wire.AdvanceToGeneration(uint64(state.Config.NextNamespaceId), wire.NamespaceIDMargin, generation))
+	state.Config.NextNamespaceId = max(state.Config.NextNamespaceId+MaxNamespaceCount, uint32(generation%namespaceIDPeriod))
 }
 
 // SelectNewerState returns the current state, given a node's cached one and the one in the metadata shard. A
@@ -39,5 +42,13 @@ func SelectNewerState(cached, stored *wire.ClusterState) *wire.ClusterState {
 		}
 	}
 	AdvanceGeneration(merged, cached.GetGeneration())
+	merged.Config.NextNamespaceId = cached.Config.NextNamespaceId
 	return merged
+}
+
+// IsDiscardedNode reports whether the node joined only in a history that state has discarded, and so is as good as
+// retired. knownVersion is that of the node's own state, or 0 if it has none.
+func IsDiscardedNode(state *wire.ClusterState, nodeID, knownVersion uint64) bool {
+	return knownVersion != 0 && knownVersion/wire.StateVersionMargin < state.GetGeneration() && state.FindNode(nodeID) == nil &&
+		!slices.ContainsFunc(state.Shards, func(shard *wire.ShardDescriptor) bool { return shard.FindReplicaOnNode(nodeID) != nil })
 }

@@ -101,7 +101,7 @@ func (t *RoutingTable) WithShards(shards []*wire.ShardDescriptor) *RoutingTable 
 	updated := t
 	for _, shard := range shards {
 		// Every leader of the descriptor has a higher term.
-		term := shard.GetConfigIndex() / wire.ForcedIndexMargin * wire.ForcedTermMargin
+		term := max(shard.GetGeneration(), shard.GetConfigIndex()/wire.ForcedIndexMargin) * wire.ForcedTermMargin
 		updated = updated.mergeRoute(t, shard.GetHashRange(), Route{ShardID: shard.GetShardId(), Term: term})
 	}
 	return updated.finishUpdate(t)

@@ -1,22 +1,34 @@
 package wire
 
-// A generation is a history of the cluster. Each run of trust-survivors that changes anything starts the next
-// one, and the lost nodes may have advanced any counter of the previous one. Every such counter therefore has
-// its generation in its high bits: it is the generation times the counter's margin, plus the number of increments.
-// See journal/bug-reused-history.md.
+import (
+	"math"
+	"time"
+)
+
+// A generation is a history of the cluster. Each run of trust-survivors that changes anything starts a later one, and the
+// lost nodes may have advanced any counter of the earlier ones. Such a counter therefore has its generation in its high
+// bits: it is the generation times the counter's margin, plus the number of increments. See journal/bug-reused-history.md.
 const (
 	// ForcedTermMargin applies to the shards that have stopped waiting for a node, and to their children.
 	ForcedTermMargin = 1 << 24
 	// ReplicaIDMargin applies to the same shards.
-	ReplicaIDMargin = 1 << 20
-	// ForcedIndexMargin applies to the log of a shard that was reconfigured by force, and of its children.
-	ForcedIndexMargin = 1 << 40
-
-	StateVersionMargin = 1 << 40
-	RevisionMargin     = 1 << 32
-	// NamespaceIDMargin exceeds the number of namespaces that a cluster can have.
-	NamespaceIDMargin = 1 << 13
+	ReplicaIDMargin    = 1 << 20
+	StateVersionMargin = 1 << 31
+	// RevisionMargin keeps a revision exact as a JSON number.
+	RevisionMargin = 1 << 20
 )
+
+// ForcedIndexMargin is what a forced reconfiguration adds to a shard's log index, which its children inherit.
+const ForcedIndexMargin = 1 << 40
+
+// ChooseGeneration returns a generation after known. It is the time in Unix seconds, unless the clock is wrong,
+// because the survivors' disks may be older than the last generation.
+func ChooseGeneration(known uint64, now time.Time) uint64 {
+	if seconds := now.Unix(); seconds > 0 && seconds <= math.MaxUint32 {
+		return max(known+1, uint64(seconds))
+	}
+	return known + 1
+}
 
 // AdvanceToGeneration returns counter in generation, or unchanged if it has reached that generation.
 func AdvanceToGeneration(counter, margin, generation uint64) uint64 {

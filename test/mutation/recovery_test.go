@@ -65,7 +65,13 @@ var recoveryMutations = []recoveryMutation{
 		"internal/wire/generation.go", "if x.GetGeneration() != other.GetGeneration() {", "if false {",
 	}}},
 	{"keep_namespace_ids", "TestLostStateIsSuperseded", "reused ID", []substitution{{
-		"internal/topology/generation.go", "wire.NamespaceIDMargin, generation", "wire.NamespaceIDMargin, 0",
+		"internal/topology/generation.go", "max(state.Config.NextNamespaceId+MaxNamespaceCount, uint32(generation%namespaceIDPeriod))", "max(state.Config.NextNamespaceId, 0)",
+	}}},
+	{"count_generations_without_clock", "TestSecondRecoveryFromOlderDiskReusesNoVersion", "reused ID", []substitution{{
+		"internal/wire/generation.go", "max(known+1, uint64(seconds))", "known + 1",
+	}}},
+	{"admit_node_of_discarded_history", "TestLostNodeThatSurvivorsDoNotKnowQuarantinesItsData", "after timeout", []substitution{{
+		"internal/topology/generation.go", "return knownVersion != 0 &&", "return false &&",
 	}}},
 	{"drop_uncached_configuration", "TestCommittedConfigurationOutlastsGeneration", "lost change", []substitution{{
 		"internal/topology/generation.go", "case cached.Version%wire.StateVersionMargin >= stored.Version%wire.StateVersionMargin:", "case true:",

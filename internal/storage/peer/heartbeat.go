@@ -8,6 +8,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/storage/lifecycle"
+	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -136,11 +137,13 @@ func (s *Set) HandleHeartbeat(call *transport.Call, heartbeat *wire.Heartbeat) {
 	}
 	call.Reply(s.buildHeartbeat(heartbeat.Envelope.GetFromNodeId()))
 	s.learnAddresses(heartbeat)
-	if s.IsAddressedHere(heartbeat.Envelope) {
-		s.verifySender(heartbeat.Envelope)
-	} else if senderID := heartbeat.Envelope.GetFromNodeId(); s.isRetired(senderID) && heartbeat.Address != "" {
+	state, senderID := s.host.ClusterState(), heartbeat.Envelope.GetFromNodeId()
+	if heartbeat.Envelope.GetClusterId() == state.GetClusterId() && heartbeat.Address != "" &&
+		(s.isRetired(senderID) || topology.IsDiscardedNode(state, senderID, heartbeat.ClusterStateVersion)) {
 		// The state makes the sender quarantine its data.
 		s.Get(senderID).pushClusterState(strings.Clone(heartbeat.Address))
+	} else if s.IsAddressedHere(heartbeat.Envelope) {
+		s.verifySender(heartbeat.Envelope)
 	}
 }
 

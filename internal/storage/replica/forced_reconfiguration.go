@@ -22,7 +22,7 @@ func (r *Replica) forceReconfiguration(request *wire.ForceReconfiguration) *wire
 	if failure := r.checkGeneration(request.Generation); failure != nil {
 		return failure
 	}
-	if current.GetConfigIndex()/wire.ForcedIndexMargin >= request.Generation {
+	if current.GetGeneration() >= request.Generation {
 		return &wire.AdminResponse{}
 	}
 	if failure := r.checkForcedReconfiguration(request, isLost); failure != nil {
@@ -77,7 +77,7 @@ func (r *Replica) writeForcedState(request *wire.ForceReconfiguration) error {
 	newReplicaID := wire.AdvanceToGeneration(request.Replaced.NextReplicaId, wire.ReplicaIDMargin, request.Generation)
 	next.Replicas = []*wire.Replica{{Id: r.ID, NodeId: r.config.NodeID}, {Id: newReplicaID, NodeId: request.TargetNodeId}}
 	next.NextReplicaId = newReplicaID + 1
-	next.ConfigIndex = wire.AdvanceToGeneration(max(r.getLastIndex(), request.Replaced.ConfigIndex), wire.ForcedIndexMargin, request.Generation)
+	next.ConfigIndex = max(r.getLastIndex(), request.Replaced.ConfigIndex) + wire.ForcedIndexMargin
 	term := wire.AdvanceToGeneration(r.log.HardState().Term, wire.ForcedTermMargin, request.Generation)
 	if _, err := batch.Apply(next.ConfigIndex, term, nil, false); err != nil {
 		return err
