@@ -9,6 +9,8 @@
 **Fix.** `controller/survey.go` asks every given address, and each node and gateway that an answer names, until no new one appears. Gateways answer with their nodes and configuration.
 Their descriptors and their retirements of live nodes do not count: once every node that knew of a demotion is lost, the demoted disk is all that is left.
 
+A gateway of an earlier release has no method that returns its configuration, so the command can only compare its revision and name it.
+
 **Test.** `TestTrustSurvivorsFindsCurrentVoterThroughGateway` in `internal/sim`.
 
 **Cost.** Each round of the survey waits 3 s for silent addresses. An admin credential may read a gateway's copy of the state.

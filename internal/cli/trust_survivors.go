@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -12,15 +13,17 @@ import (
 	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/localcluster"
 	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // recoveryOutput is the JSON form of a controller.RecoveryResult.
 type recoveryOutput struct {
-	Generation     uint64                      `json:"generation"`
-	ReplicaCount   int                         `json:"replica_count"`
-	RetiredNodes   []string                    `json:"retired_nodes"`
-	Shards         []controller.RecoveredShard `json:"shards"`
-	SilentGateways []string                    `json:"silent_gateways"`
+	Generation             uint64                      `json:"generation"`
+	ReplicaCount           int                         `json:"replica_count"`
+	RetiredNodes           []string                    `json:"retired_nodes"`
+	Shards                 []controller.RecoveredShard `json:"shards"`
+	SilentGateways         []string                    `json:"silent_gateways"`
+	GatewaysWithLostConfig []string                    `json:"gateways_with_lost_config"`
 }
 
 func newTrustSurvivorsCommand() *cobra.Command {
@@ -88,8 +91,11 @@ func classifyRefusedRecovery(err error) error {
 		for _, shardID := range orphaned.ShardIDs {
 			shardIDs = append(shardIDs, strconv.FormatUint(shardID, 10))
 		}
-		return exitError{err, exitConflict, "Nothing was changed. Bring back a voter of each of these shards, or restore a backup. " +
-			"To give up their keys and recover the other shards, add: --abandon-shards " + strings.Join(shardIDs, ",")}
+		advice := "Nothing was changed. Bring back a voter of each of these shards, or restore a backup. "
+		if slices.Contains(orphaned.ShardIDs, wire.MetadataShardID) {
+			advice += "Without shard 0 the cluster serves keys, but can never again repair a shard, admit a node or change its configuration. "
+		}
+		return exitError{err, exitConflict, advice + "To give up their keys and recover the other shards, add: --abandon-shards " + strings.Join(shardIDs, ",")}
 	}
 	if errors.As(err, new(*controller.RequestError)) {
 		return err
@@ -101,6 +107,7 @@ func newRecoveryOutput(result controller.RecoveryResult) recoveryOutput {
 	output := recoveryOutput{
 		Generation: result.Generation, ReplicaCount: result.ReplicaCount, RetiredNodes: []string{},
 		Shards: append([]controller.RecoveredShard{}, result.Shards...), SilentGateways: append([]string{}, result.SilentGateways...),
+		GatewaysWithLostConfig: append([]string{}, result.GatewaysWithLostConfig...),
 	}
 	for _, node := range result.RetiredNodes {
 		output.RetiredNodes = append(output.RetiredNodes, node.Name)
@@ -125,6 +132,10 @@ func (o recoveryOutput) formatText() string {
 	}
 	if len(o.SilentGateways) > 0 {
 		lines = append(lines, "These gateways have not confirmed the change, and may still use the lost nodes; stop them: "+strings.Join(o.SilentGateways, ", "))
+	}
+	if len(o.GatewaysWithLostConfig) > 0 {
+		lines = append(lines, "Check 'kvgate config get', and repeat any lost change or revocation. These gateways of an earlier release had a later configuration, "+
+			"which cannot be read: "+strings.Join(o.GatewaysWithLostConfig, ", "))
 	}
 	return strings.Join(lines, "\n")
 }

@@ -31,7 +31,9 @@ type surveyAnswer struct {
 	report  *wire.NodeReport
 	state   *wire.ClusterState
 	status  *wire.ClusterStatus
-	err     error
+	// revision is that of a gateway of an earlier release, which sends no state.
+	revision uint64
+	err      error
 }
 
 // surveyCluster asks addresses, and then each node and gateway that an answer names, until no new one appears.
@@ -82,6 +84,9 @@ func (s *survey) fillAnswer(ctx context.Context, answer *surveyAnswer) {
 	if _, isFetched := s.fetchedVersions.LoadOrStore([2]uint64{report.ClusterId, report.ClusterStateVersion}, true); !isFetched || answer.report == nil {
 		answer.err = s.callTwice(ctx, answer.address, wire.Method_METHOD_WATCH_CLUSTER_STATE, &wire.WatchClusterStateRequest{}, response)
 		answer.state = response.State
+	}
+	if load := (&wire.Load{}); answer.report == nil && answer.err != nil && s.callTwice(ctx, answer.address, wire.Method_METHOD_PROBE, &wire.ProbeRequest{}, load) == nil {
+		answer.revision = load.ConfigRevision
 	}
 	if s.clusterID == 0 {
 		// It has the nodes that have moved. A node outside any cluster has none.
@@ -161,6 +166,16 @@ func (s *survey) listRunningGateways() (addresses []string) {
 		}
 	}
 	slices.Sort(addresses)
+	return addresses
+}
+
+// listGatewaysAboveRevision returns the gateways whose later configuration cannot be read.
+func (s *survey) listGatewaysAboveRevision(revision uint64) (addresses []string) {
+	for _, answer := range s.answers {
+		if answer.revision > revision {
+			addresses = append(addresses, answer.address)
+		}
+	}
 	return addresses
 }
 

@@ -33,6 +33,8 @@ type RecoveryResult struct {
 	ReplicaCount int
 	// SilentGateways have not confirmed the retirements, so they may still use the lost nodes.
 	SilentGateways []string
+	// GatewaysWithLostConfig run an earlier release, and had a later configuration than any survivor has cached.
+	GatewaysWithLostConfig []string
 	// MissingNodeNames are down but not lost, and voters of a shard that stays unavailable until they return.
 	MissingNodeNames []string
 }
@@ -110,6 +112,7 @@ func (r *survivorRecovery) prepareView(ctx context.Context, lostNodeNames []stri
 	for _, node := range lostNodes {
 		node.State = wire.NodeState_NODE_STATE_RETIRED
 	}
+	r.result.GatewaysWithLostConfig = r.listGatewaysAboveRevision(state.Config.Revision)
 	admitEmptyNodes(view, reports)
 	generation := state.GetGeneration()
 	var descriptors []*wire.ShardDescriptor
