@@ -43,7 +43,7 @@ func (s *Service) joinNode(ctx context.Context, request *wire.JoinRequest) (*wir
 		// admit an identity that has left the address in the meantime.
 		report, err := s.verifyJoiner(ctx, joiner)
 		// The state makes a discarded node quarantine its data.
-		if err == nil && !topology.IsDiscardedNode(state, joiner.Id, report.ClusterStateVersion) {
+		if err == nil && !state.IsDiscardedNode(joiner.Id, report.ClusterStateVersion) {
 			admitNode(state, joiner)
 		}
 		return err

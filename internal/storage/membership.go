@@ -120,7 +120,7 @@ func (n *Node) adoptClusterState(state *wire.ClusterState, initialize func(*wire
 			known.ClusterId, state.GetClusterId())
 	case known != nil && known.Version >= state.Version:
 		return &wire.AdminResponse{}
-	case topology.IsDiscardedNode(state, n.id, known.GetVersion()):
+	case state.IsDiscardedNode(n.id, known.GetVersion()):
 		n.scope.Fail(fmt.Errorf("%w: node_id=%016x joined before generation=%d, which lacks it", ErrRejoin, n.id, state.GetGeneration()))
 		return &wire.AdminResponse{}
 	case state.FindNode(n.id) == nil:

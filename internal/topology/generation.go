@@ -45,10 +45,3 @@ func SelectNewerState(cached, stored *wire.ClusterState) *wire.ClusterState {
 	merged.Config.NextNamespaceId = cached.Config.NextNamespaceId
 	return merged
 }
-
-// IsDiscardedNode reports whether the node joined only in a history that state has discarded, and so is as good as
-// retired. knownVersion is that of the node's own state, or 0 if it has none.
-func IsDiscardedNode(state *wire.ClusterState, nodeID, knownVersion uint64) bool {
-	return knownVersion != 0 && knownVersion/wire.StateVersionMargin < state.GetGeneration() && state.FindNode(nodeID) == nil &&
-		!slices.ContainsFunc(state.Shards, func(shard *wire.ShardDescriptor) bool { return shard.FindReplicaOnNode(nodeID) != nil })
-}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -51,4 +52,11 @@ func (x *ShardDescriptor) IsNewerThan(other *ShardDescriptor) bool {
 		return x.GetGeneration() > other.GetGeneration()
 	}
 	return x.GetConfigIndex() > other.GetConfigIndex()
+}
+
+// IsDiscardedNode reports whether the node joined only in a history that x has discarded, and so is as good as
+// retired. knownVersion is that of the node's own state, or 0 if it has none.
+func (x *ClusterState) IsDiscardedNode(nodeID, knownVersion uint64) bool {
+	return knownVersion != 0 && knownVersion/StateVersionMargin < x.GetGeneration() && x.FindNode(nodeID) == nil &&
+		!slices.ContainsFunc(x.Shards, func(shard *ShardDescriptor) bool { return shard.FindReplicaOnNode(nodeID) != nil })
 }

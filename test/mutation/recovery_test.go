@@ -53,7 +53,7 @@ var recoveryMutations = []recoveryMutation{
 		evidencePath, "first.Term/ForcedTermMargin != data.Term/ForcedTermMargin || second.Term/ForcedTermMargin != data.Term/ForcedTermMargin", "false",
 	}}},
 	{"trust_quorum_behind_learner", "TestQuorumBehindLiveLearnerIsReconfiguredByForce", "after timeout", []substitution{{
-		planRecoveryPath, "if s.isAvailable() || len(", "if true || len(",
+		planRecoveryPath, "if s.isAvailable() || len(p.", "if true || len(p.",
 	}}},
 	{"accept_proof_of_earlier_generation", "TestSurvivorsRefuseStepsOfDiscardedHistory", "discarded history", []substitution{{
 		"internal/storage/replica/reconfiguration.go", "proof.GetGeneration() < r.GetDescriptor().GetGeneration()", "false",
@@ -71,7 +71,7 @@ var recoveryMutations = []recoveryMutation{
 		"internal/wire/generation.go", "max(known+1, uint64(seconds))", "known + 1",
 	}}},
 	{"admit_node_of_discarded_history", "TestLostNodeThatSurvivorsDoNotKnowQuarantinesItsData", "after timeout", []substitution{{
-		"internal/topology/generation.go", "return knownVersion != 0 &&", "return false &&",
+		"internal/wire/generation.go", "return knownVersion != 0 &&", "return false &&",
 	}}},
 	{"drop_uncached_configuration", "TestCommittedConfigurationOutlastsGeneration", "lost change", []substitution{{
 		"internal/topology/generation.go", "case cached.Version%wire.StateVersionMargin >= stored.Version%wire.StateVersionMargin:", "case true:",

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/storage/lifecycle"
-	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -139,7 +138,7 @@ func (s *Set) HandleHeartbeat(call *transport.Call, heartbeat *wire.Heartbeat) {
 	s.learnAddresses(heartbeat)
 	state, senderID := s.host.ClusterState(), heartbeat.Envelope.GetFromNodeId()
 	if heartbeat.Envelope.GetClusterId() == state.GetClusterId() && heartbeat.Address != "" &&
-		(s.isRetired(senderID) || topology.IsDiscardedNode(state, senderID, heartbeat.ClusterStateVersion)) {
+		(s.isRetired(senderID) || state.IsDiscardedNode(senderID, heartbeat.ClusterStateVersion)) {
 		// The state makes the sender quarantine its data.
 		s.Get(senderID).pushClusterState(strings.Clone(heartbeat.Address))
 	} else if s.IsAddressedHere(heartbeat.Envelope) {
