@@ -460,6 +460,16 @@ func (s *scenario) startSecondGroup() (value int64) {
 func TestGatewayThatReachedSurvivorUsesNoSecondGroup(t *testing.T) {
 	runScenario(t, sim.Options{GatewayCount: 2}, func(t *testing.T, s *scenario) {
 		value := s.startSecondGroup()
+		// g1 gets the state from s0, and hears of no leader but the lost one.
+		s.WaitUntil(serviceTimeout, func() error {
+			replicas := s.GetReplicas(1)
+			if replicas["s3"].GetServing() {
+				return nil
+			}
+			action := &wire.ShardAdminRequest_TransferLeadershipTo{TransferLeadershipTo: replicas["s3"].GetReplicaId()}
+			return errors.Join(errors.New("s3 does not lead"), s.AdministerShard("s0", &wire.ShardAdminRequest{ShardId: 1, Action: action}))
+		})
+		s.Partition([]string{"g1"}, []string{"s3"})
 		s.Restart("g1")
 		time.Sleep(15 * time.Second)
 		s.Partition([]string{"g0", "g1"}, []string{"s0", "s3"})
