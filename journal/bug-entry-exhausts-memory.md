@@ -16,6 +16,9 @@ version 4.
 **On a cluster.** Nodes of bddeed1 committed a request with 3.7 GB of row keys, and were killed above 1.2 GiB. This code then applied it within 40 s and
 420 MiB, although all nodes were killed three more times. The list's length and the version counter were right on every replica.
 
+The model-run test of this fix found that a node could not go back to bddeed1 after such an entry: the parts were on disk, and the last one was not. Below
+entry version 4 the store therefore flushes after the last part.
+
 **Rejected.** Charging each put its whole value would fail a transaction of 20 `APPEND` on a 4 MiB string, which edits it in place. Charging loads in
 full would fail a `DEL` of 64 values of 1 MiB. Rejecting long programs in validation would fail a whole merged pipeline that the meter merely pauses.
 

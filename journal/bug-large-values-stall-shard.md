@@ -13,5 +13,5 @@ and a step of the search for expired rows ends at 16 MiB.
 
 **Test.** `TestEntryCostIsBounded`, `TestReadPastWorkLimitFails`, `TestExpiredLargeRowIsLoadedOnce`. The longest gap in the original case is 0.2 s.
 
-**Cost.** A request's writes to one shard get `overloaded` after loading about 512 MiB. A seek that lands in the block of a large neighbor is still
+**Cost.** A request's writes to one shard continue in another entry after loading about 512 MiB. A seek that lands in the block of a large neighbor is still
 not counted, since replicas differ in their blocks.

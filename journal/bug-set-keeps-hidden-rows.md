@@ -13,3 +13,5 @@ list when the string expired.
 
 **Cost.** Replacing a string takes the seek that creating one always took. Applying it took 15.6 and 19.1 µs, against 2.3 and 3.9. Avoiding that would
 need a read in every put of the other interfaces.
+
+On a cluster, 100,000 pipelined overwrites took 10.1 s of storage CPU, against 3.7 s in bddeed1.

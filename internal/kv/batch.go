@@ -224,7 +224,7 @@ func (b *Batch) Commit() error {
 	b.view.pendingRows.release()
 	*b = Batch{}
 	if err == nil && changesCursor && sh.cursor == nil {
-		err = sh.store.setPartialEntry(state.Shard.ShardId, false)
+		err = sh.store.finishPartialEntry(state)
 	}
 	if err != nil {
 		return fmt.Errorf("commit index=%d of shard_id=%d: %w", state.AppliedIndex, state.Shard.ShardId, err)

@@ -123,6 +123,15 @@ func (s *Store) setPartialEntry(shardID uint64, isPartial bool) error {
 	})
 }
 
+// finishPartialEntry follows the commit of an entry's last part. While an earlier release could still replace this one, it
+// flushes: the earlier parts are large, so they are on disk long before the last.
+func (s *Store) finishPartialEntry(state *wire.ShardState) error {
+	if err := s.setPartialEntry(state.Shard.ShardId, false); err != nil || getFormatVersion(state) >= formatVersion3 {
+		return err
+	}
+	return s.engine.Flush()
+}
+
 // persistFormatVersion is raiseFormatVersion for an ingestion, which can be durable before earlier batches are.
 func (s *Store) persistFormatVersion(state *wire.ShardState) error {
 	version := uint32(getFormatVersion(state))

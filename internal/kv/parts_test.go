@@ -48,6 +48,7 @@ func TestOversizedEntryIsCommittedInPartsAcrossCrashes(t *testing.T) {
 			t.Fatalf("error=%v and state=%v, expected no snapshot and the previous index", err, f.shard.State())
 		}
 	}
+	f = f.crash()
 	f.requireStoreFormat(formatVersion2)
 	requireReplies(t, f.read(newProgram(0, "get count")), "$2 40")
 	if keyCount, lastVersion := f.countStoredKeys(), f.shard.State().LastVersion; keyCount != requestCount+1 || lastVersion != 2*requestCount {

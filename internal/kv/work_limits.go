@@ -120,6 +120,12 @@ func (b *Batch) newWorkLimitResult() *wire.Result {
 	return wire.NewFailure(wire.CodeTooLarge, "the rows to load and write exceed the work limit of %d bytes; use fewer operations", wire.MaxOperationWorkBytes)
 }
 
+// IsWorkLimitRefusal reports whether result is that of a write for which its entry had no work left. So are the results
+// of all later writes of its request, and another entry can apply them.
+func IsWorkLimitRefusal(result *wire.Result) bool {
+	return result.Code == wire.CodeOverloaded && result.Detail.GetMessage() == entryWorkLimitMessage
+}
+
 var entryWorkLimitMessage = fmt.Sprintf("earlier writes to the shard have used up the work limit of %d bytes per log entry", sharedEntryWorkBytes)
 
 // measureWork returns the cost of loading the record, which may be nil. Replicas can differ in the message of a failure.

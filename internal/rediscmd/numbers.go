@@ -16,6 +16,8 @@ const (
 	minFloatExponent  = -16444
 	maxFloatBytes     = 5 << 10
 	floatDecimalCount = 17
+	// minPrintedExponent is below the exponent of half the last decimal.
+	minPrintedExponent = -64
 )
 
 // ParseInteger accepts only what strconv.FormatInt produces: no "+1", "01" or "-0".
@@ -64,6 +66,8 @@ func (m *Machine) addInteger(stored []byte, exists bool, delta int64, notInteger
 func (m *Machine) addFloat(stored []byte, exists bool, delta *big.Float, notFloatMessage string) []byte {
 	sum := new(big.Float).SetPrec(floatMantissaBits)
 	if exists {
+		// Parsing is slower than loading, and can fail without any other cost.
+		m.meter.ChargeBytes(min(len(stored), maxFloatBytes))
 		if sum = parseFloat(stored); sum == nil {
 			m.replyError(notFloatMessage)
 			return nil
@@ -74,8 +78,13 @@ func (m *Machine) addFloat(stored []byte, exists bool, delta *big.Float, notFloa
 		return nil
 	}
 	// The time to format a float grows with its exponent, however few digits result.
-	if exponent := sum.MantExp(nil); !m.chargeRow(max(exponent, -exponent)) {
+	exponent := sum.MantExp(nil)
+	if !m.chargeRow(max(exponent, -exponent)) {
 		return nil
+	}
+	// That time is quadratic for a negative exponent, so a sum that rounds to 0 is not formatted.
+	if exponent < minPrintedExponent {
+		sum.SetInt64(0)
 	}
 	text := bytes.TrimSuffix(bytes.TrimRight(sum.Append(nil, 'f', floatDecimalCount), "0"), []byte("."))
 	if string(text) == "-0" {

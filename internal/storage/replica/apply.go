@@ -2,9 +2,11 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -94,7 +96,7 @@ func (r *Replica) applyCommands(entries []*raftpb.Entry) (int, error) {
 	// Results are released only after the commit, so that a later read sees the write.
 	for _, answered := range answers {
 		for index, write := range answered.proposal.writes {
-			write.Finish(answered.results[index])
+			r.finishOrContinue(write, answered.results[index])
 		}
 	}
 	r.config.Metrics.AppliedEntries.Add(float64(count))
@@ -106,6 +108,31 @@ func (r *Replica) applyCommands(entries []*raftpb.Entry) (int, error) {
 		r.startChecksum()
 	}
 	return count, nil
+}
+
+// finishOrContinue queues the operations that the entry's work limit has left, behind the writes that wait already. It does
+// so only if the entry has applied one of the request's writes: an overloaded shard must refuse quickly.
+func (r *Replica) finishOrContinue(write *Write, results []*wire.Result) {
+	operations, doneCount := write.Request.Operations, slices.IndexFunc(results, kv.IsWorkLimitRefusal)
+	// The rest must not overtake an operation that the sender has to repeat.
+	isRetryable := func(result *wire.Result) bool { return result.Code.IsRetryable() }
+	if doneCount < 0 || !slices.ContainsFunc(operations[:doneCount], (*wire.Operation).IsWrite) || slices.ContainsFunc(results[:doneCount], isRetryable) {
+		write.Finish(results)
+		return
+	}
+	budgetBytes := write.Request.ResponseBudget()
+	for _, result := range results[:doneCount] {
+		budgetBytes -= result.SizeVT()
+	}
+	clear(results[doneCount:])
+	rest := &Write{
+		Request:  &wire.Request{NamespaceId: write.Request.NamespaceId, MaxResponseBytes: uint32(max(budgetBytes, 1)), Operations: operations[doneCount:]},
+		Deadline: write.Deadline,
+		Finish:   func(remaining []*wire.Result) { write.Finish(append(results[:doneCount], remaining...)) },
+	}
+	rest.sizeBytes = rest.Request.SizeVT()
+	// EnqueueWrite could run the pass of another replica inside this one.
+	r.enqueueTask(func() { r.proposals.enqueue([]*Write{rest}, r.config.MaxEntryBytes) })
 }
 
 type computedChecksum struct {
