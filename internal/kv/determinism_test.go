@@ -97,14 +97,14 @@ func (p *replicaPair) catchUp() {
 }
 
 func TestApplyDependsOnlyOnLog(t *testing.T) {
-	seedCount := *determinismSeedCount
+	seedCount, fullRoundCount := *determinismSeedCount, 40
 	if testing.Short() {
-		seedCount /= 6
+		seedCount, fullRoundCount = 1, 6
 	}
 	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			generator, roundCount := &logGenerator{Rand: rand.New(rand.NewPCG(uint64(seed), 1)), entryVersion: wire.MaxEntryVersion, timeMs: startTimeMs}, 40
+			generator, roundCount := &logGenerator{Rand: rand.New(rand.NewPCG(uint64(seed), 1)), entryVersion: wire.MaxEntryVersion, timeMs: startTimeMs}, fullRoundCount
 			if seed%4 == 3 {
 				generator.heavyPeriod, roundCount = 4, 6
 			}

@@ -16,6 +16,7 @@ func (f *fixture) requireStoreFormat(expected uint64) {
 }
 
 func TestOversizedEntryIsCommittedInPartsAcrossCrashes(t *testing.T) {
+	skipIfShort(t)
 	const requestCount = 40
 	f := newVersionedFixture(t, wire.EntryVersion3)
 	staging := f.shard.NewBatch()

@@ -34,6 +34,7 @@ func computeLogDigest(t *testing.T, entryVersion uint32, seed uint64) uint64 {
 // The digests are from release bddeed1, run with this file and log_generator_test.go. After a change to the generator,
 // compute them there again. Any other difference means that an old entry has changed its meaning.
 func TestEarlierEntryVersionsKeepTheirResults(t *testing.T) {
+	skipIfShort(t)
 	for entryVersion, expected := range map[uint32][]uint64{
 		wire.EntryVersion1: {0xcbc3f23868b33955},
 		wire.EntryVersion2: {0xa8f097b4d412b4c8},

@@ -20,6 +20,13 @@ var (
 	longKey    = strings.Repeat("k", wire.MaxKeyBytes)
 )
 
+// skipIfShort skips a test that moves many bytes on one goroutine, which takes minutes with the race detector.
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow for the race detector")
+	}
+}
+
 // newLargeRowFixture returns a shard with a large string, hash, list and request record. Its block cache holds them all.
 func newLargeRowFixture(t *testing.T, entryVersion uint32) *fixture {
 	fs := vfs.NewMem()
@@ -91,6 +98,7 @@ func listAmplifyingWrites() map[string]*wire.Operation {
 }
 
 func TestEntryCostIsBounded(t *testing.T) {
+	skipIfShort(t)
 	const requestCount, operationCount = 64, 40
 	f := newLargeRowFixture(t, wire.MaxEntryVersion)
 	for name, operation := range listAmplifyingWrites() {
@@ -136,6 +144,7 @@ func TestProgramPastWorkLimitIsUndone(t *testing.T) {
 }
 
 func TestReadPastWorkLimitFails(t *testing.T) {
+	skipIfShort(t)
 	f := newLargeRowFixture(t, wire.MaxEntryVersion)
 	exists := "exists" + strings.Repeat(" string", 1000)
 	requireCode(t, f.read(newProgram(wire.RedisTransaction, exists)), wire.CodeTooLarge)
@@ -179,6 +188,7 @@ func TestLargestBatchOfPutsIsWithinWorkLimits(t *testing.T) {
 }
 
 func TestLeaderHoldsBoundedResultsAtEveryEntryVersion(t *testing.T) {
+	skipIfShort(t)
 	for _, entryVersion := range []uint32{wire.EntryVersion3, wire.EntryVersion4} {
 		f := newLargeRowFixture(t, entryVersion)
 		resolve := withRequestID(newOperation(wire.OpResolve, "string", ""), "large")
@@ -247,6 +257,7 @@ func TestUndoneTransactionDoesNotWalkPendingRows(t *testing.T) {
 }
 
 func TestShortDeadRangesDoNotEvictLongOne(t *testing.T) {
+	skipIfShort(t)
 	f := newVersionedFixture(t, wire.MaxEntryVersion)
 	// Each range has two keys of over 1 KiB, so 500 of them fill the shard's memory for ranges.
 	addDeadRange := func(key string, fieldCount int) {
