@@ -11,6 +11,9 @@ two pages moved to the part that had been passed.
 **Fix** (`kv/key_range.go`). A position is the start of a key, and holds for both ranges, which advance together. If a page ends among dead fields and the rest of that
 key is dead too, the later page reads the key's first part again, in its own snapshot.
 
+A first version set the iterator's bounds for each seek. Pebble then loads its blocks again, and beside values of 1 MiB that the block cache could not hold, one page took
+seconds. The seeks now keep the shard's bounds.
+
 **Tests.** `TestKeyListingReturnsKeysThatChangeBetweenPages`, `TestKeyListingRechecksHashAfterPausingAmongItsDeadFields`.
 
 **Cost.** Two more seeks per partition of the namespace. The second pass over a wholly dead hash is not bounded by the page's budget; it costs what `EXISTS` does on that key

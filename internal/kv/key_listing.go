@@ -14,8 +14,13 @@ import (
 )
 
 const (
-	// maxListingSteps is the largest budget of rows and tombstones for one page.
+	// One page has two random budgets of rows and tombstones in this range, for its own namespace and for the others.
+	minListingSteps = 2048
 	maxListingSteps = 4096
+	// listingCellBits is the number of high bits of a foreign hash that can affect a page.
+	listingCellBits = 20
+	// maxCellBudgets bounds the work in one cell. Only keys that were chosen for their hashes reach it.
+	maxCellBudgets = 8
 	// listingSegmentKeys is how many of them the cursor passes between two checks of the budget.
 	listingSegmentKeys = 256
 	// maxListingPageBytes bounds the keys of one page.
@@ -24,19 +29,51 @@ const (
 
 // A keyListing builds one page of wire.OpListKeys. The rows of all namespaces are interleaved by hash, and the
 // caller chooses the start, so any exact effect of a foreign row on the result would let it find that row's key
-// by bisection. Foreign rows therefore only spend a random budget. See journal/bug-listing-reveals-foreign-keys.md.
+// by bisection. Foreign rows therefore only spend a random budget of their own, one whole cell of hashes at a time.
+// See journal/bug-listing-reveals-foreign-keys.md.
 type keyListing struct {
-	view        *view
 	step        readStep
 	namespaceID uint32
 	cursor      segmentCursor
 
 	page             *wire.ResultDetail
 	limit, sizeBytes int
-	// stepCount includes foreign rows. ownStepCount does not, and ownRowCount also leaves out tombstones.
-	stepCount, stepBudget, ownStepCount, ownRowCount int
-	// lastOwnHash is the last hash with rows of the namespace, and middleHash the one that spent half of stepBudget.
-	lastOwnHash, middleHash uint64
+	// stepCount is for the namespace. rowStepCount leaves out the runs of tombstones between partitions, which can have foreign ones.
+	stepCount, stepBudget, rowStepCount int
+	lastOwnHash                         uint64
+	foreign                             foreignBudget
+}
+
+// A foreignBudget counts the steps in other namespaces.
+type foreignBudget struct {
+	stepCount, stepBudget int
+	// cellStepCount is for the cell of lastHash. It is dropped if the page has started inside that cell.
+	cellStepCount int
+	isCellPartial bool
+	// middleHash is the one that spent half of stepBudget.
+	lastHash, middleHash uint64
+}
+
+// advanceTo must precede the steps at hash.
+func (b *foreignBudget) advanceTo(hash uint64) {
+	isCellEnd, isCrowded := (hash^b.lastHash)>>(64-listingCellBits) != 0, b.cellStepCount >= maxCellBudgets*b.stepBudget
+	if isCellEnd && !b.isCellPartial || isCrowded {
+		if b.stepCount += b.cellStepCount; b.middleHash == 0 && b.stepCount >= b.stepBudget/2 {
+			b.middleHash = b.lastHash
+		}
+	}
+	if b.lastHash = hash; isCellEnd || isCrowded {
+		b.cellStepCount, b.isCellPartial = 0, false
+	}
+}
+
+func (b *foreignBudget) isSpent() bool {
+	return b.stepCount >= b.stepBudget
+}
+
+func drawListingBudget() int {
+	const spread = (maxListingSteps - minListingSteps) / 2
+	return maxListingSteps - rand.IntN(spread) - rand.IntN(spread)
 }
 
 func (v *view) executeKeyListing(namespaceID uint32, step readStep, budget *responseBudget) error {
@@ -53,18 +90,21 @@ func (v *view) executeKeyListing(namespaceID uint32, step readStep, budget *resp
 		return err
 	}
 	defer v.cursor.stop()
+	segments := &shardSegments{storedSegments: storedSegments{&v.cursor}}
+	segments.shardLower, segments.shardUpper = rowSegment.getBounds(step.state.Shard.HashRange)
 	listing := keyListing{
-		view: v, step: step, namespaceID: namespaceID, cursor: &storedSegments{&v.cursor}, page: &wire.ResultDetail{},
+		step: step, namespaceID: namespaceID, cursor: segments, page: &wire.ResultDetail{},
 		limit:      int(min(cmp.Or(call.Operation.GetOptions().GetLimit(), wire.DefaultScanLimit), wire.MaxScanLimit)),
-		stepBudget: maxListingSteps - rand.IntN(maxListingSteps/4) - rand.IntN(maxListingSteps/4),
+		stepBudget: drawListingBudget(),
+		foreign:    foreignBudget{stepBudget: drawListingBudget(), lastHash: call.Hash, isCellPartial: true},
 	}
 	if v.pendingRows != nil {
 		listing.cursor = &mergedCursor{stored: listing.cursor, pending: v.pendingRows}
 	}
 	err := listing.fillPage(call.Hash, suffix[min(len(suffix), layout.NamespaceBytes):])
-	call.Result.Detail, call.Result.Version, call.LastHash = listing.page, uint64(listing.ownRowCount), step.state.Shard.HashRange.Last
-	if listing.isBudgetSpent() {
-		call.Result.Version = uint64(max(maxListingSteps, listing.ownStepCount))
+	call.Result.Detail, call.Result.Version, call.LastHash = listing.page, uint64(listing.rowStepCount), step.state.Shard.HashRange.Last
+	if listing.isBudgetSpent() || listing.foreign.isSpent() {
+		call.Result.Version = max(call.Result.Version, minListingSteps)
 	}
 	budget.remainingBytes -= maxListingSteps * skippedKeyBytes
 	return err
@@ -78,10 +118,16 @@ func (l *keyListing) isPageFull() bool {
 	return len(l.page.Items) >= l.limit || l.sizeBytes >= maxListingPageBytes
 }
 
-// seekCursor starts a segment of at most listingSegmentKeys keys.
-func (l *keyListing) seekCursor(lower, upper []byte) {
-	l.view.cursor.remainingKeyCount = listingSegmentKeys + 1
-	l.cursor.startSegment(lower, upper, false)
+// shardSegments seeks within fixed bounds, because new ones make Pebble load its blocks again, and a block can have a
+// value of 4 MiB. A segment has at most listingSegmentKeys keys, and can pass its upper bound.
+type shardSegments struct {
+	storedSegments
+	shardLower, shardUpper []byte
+}
+
+func (s *shardSegments) startSegment(lower, _ []byte, _ bool) {
+	s.start(s.shardLower, s.shardUpper, false, listingSegmentKeys)
+	s.lower = lower
 }
 
 // fillPage starts at firstHash, at the part of a row key that follows the namespace ID.
@@ -96,39 +142,36 @@ func (l *keyListing) fillPage(firstHash uint64, start []byte) error {
 		lower = layout.GetPrefixEnd(lower)
 	}
 	for l.page.ResumeAfter == nil && !l.step.call.NeedsLog {
-		l.seekCursor(lower, upper)
+		l.cursor.startSegment(lower, upper, false)
 		position, err := l.cursor.readNext()
 		if err != nil {
 			return err
 		}
 		if position.state == cursorExhausted {
-			if isPaused := l.isPageFull() && l.pauseAfterOwnHash(hashRange.Last); !isPaused && hashRange.Last != math.MaxUint64 {
+			if isPaused := (l.isPageFull() || l.isBudgetSpent()) && l.pauseAfterOwnHash(hashRange.Last); !isPaused && hashRange.Last != math.MaxUint64 {
 				l.pauseAtHash(hashRange.Last + 1)
 			}
 			return nil
 		}
 		hash, isOwn := layout.GetPartitionHash(position.key), layout.GetNamespaceID(position.key)&^wire.ListNamespaceBit == l.namespaceID
-		if l.pauseBefore(hash, isOwn) {
+		if l.foreign.advanceTo(hash); l.pauseBefore(hash, isOwn) {
 			return nil
 		}
-		// One foreign partition is a small part of the budget, whatever its size.
-		l.addSteps(hash, min(countListingSteps(position), listingSegmentKeys))
 		if isOwn {
+			if position.state == cursorPaused {
+				l.stepCount += listingSegmentKeys
+			}
 			lower = layout.GetPrefixEnd(position.key[:1+layout.PositionBytes])
 			if err := l.listHash(hash, nil); err != nil {
 				return err
 			}
 		} else {
+			// One foreign partition is a small part of the budget, whatever its size.
+			l.foreign.cellStepCount += min(countListingSteps(position), listingSegmentKeys)
 			lower = layout.GetPrefixEnd(position.key[:1+layout.PositionBytes+layout.NamespaceBytes])
 		}
 	}
 	return nil
-}
-
-func (l *keyListing) addSteps(hash uint64, stepCount int) {
-	if l.stepCount += stepCount; l.middleHash == 0 && l.stepCount >= l.stepBudget/2 {
-		l.middleHash = hash
-	}
 }
 
 func countListingSteps(position cursorPosition) int {
@@ -139,16 +182,16 @@ func countListingSteps(position cursorPosition) int {
 }
 
 // pauseBefore reports whether it has ended the page at or below hash. The next position derives from a key of the
-// namespace, or else has the fewest significant bits among the hashes that spent the second half of the budget.
+// namespace, or else has the fewest significant bits among the hashes that spent the second half of the foreign budget.
 func (l *keyListing) pauseBefore(hash uint64, isOwn bool) bool {
+	middleHash := l.foreign.middleHash
 	switch {
-	case !l.isPageFull() && !l.isBudgetSpent():
-	case l.isPageFull() || l.lastOwnHash >= l.middleHash:
+	case l.isPageFull() || l.isBudgetSpent() || l.foreign.isSpent() && l.lastOwnHash >= middleHash:
 		if !l.pauseAfterOwnHash(hash) && isOwn {
 			l.pauseAtHash(hash)
 		}
-	case hash > l.middleHash:
-		lowBitCount := bits.Len64(hash^l.middleHash) - 1
+	case l.foreign.isSpent() && hash > middleHash:
+		lowBitCount := bits.Len64(hash^middleHash) - 1
 		l.pauseAtHash(hash >> lowBitCount << lowBitCount)
 	}
 	return l.page.ResumeAfter != nil
@@ -179,8 +222,8 @@ func (l *keyListing) listHash(hash uint64, start []byte) error {
 	if err := lists.collectKeys(rows.findKeyStart(start), rows.findKeyStart(rows.next)); err != nil {
 		return err
 	}
-	l.addSteps(hash, rows.stepCount+lists.stepCount)
-	l.ownStepCount += rows.stepCount + lists.stepCount
+	l.stepCount += rows.stepCount + lists.stepCount
+	l.rowStepCount += rows.stepCount + lists.stepCount
 	next, keys := rows.next, slices.Concat(rows.keys, lists.keys)
 	if lists.next != nil {
 		next = lists.next

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -141,8 +142,8 @@ func TestKeyListingAmongManyForeignRowsRevealsNoHash(t *testing.T) {
 	for position := encodeListingHash(0); position != nil; pageCount++ {
 		result := f.read(wire.NewKeyListing(position, 1))
 		// Half a budget spans about 2^-5 of the hashes.
-		if position = result.Detail.ResumeAfter; position != nil && (binary.BigEndian.Uint64(position)<<7 != 0 || result.Version != maxListingSteps) {
-			t.Fatalf("position=%x and row_count=%d, expected at most 7 significant bits and %d", position, result.Version, maxListingSteps)
+		if position = result.Detail.ResumeAfter; position != nil && (binary.BigEndian.Uint64(position)<<7 != 0 || result.Version != minListingSteps) {
+			t.Fatalf("position=%x and row_count=%d, expected at most 7 significant bits and %d", position, result.Version, minListingSteps)
 		}
 	}
 	if pageCount < partitionCount/maxListingSteps {
@@ -188,6 +189,66 @@ func TestKeyListingRechecksHashAfterPausingAmongItsDeadFields(t *testing.T) {
 		}
 		if len(page.Items) != 1 {
 			t.Errorf("items=%v after %q, expected the key", page.Items, write)
+		}
+	}
+}
+
+// Even a tenant that spends its own budget must see the same pages, on average, beside large foreign values.
+func TestKeyListingPagesDoNotShrinkBesideLargeForeignValues(t *testing.T) {
+	const keyCount, pageCount = 5000, 40
+	f, listedCount := newListFixture(t), 0
+	f.putForeignPartitions(7, strings.Repeat("v", 1<<20))
+	f.apply(generateOperations(keyCount, func(index int) *wire.Operation { return newPut(fmt.Sprint(index), "", "v") })...)
+	for range pageCount {
+		result := f.read(wire.NewKeyListing(encodeListingHash(0), wire.MaxScanLimit))
+		itemCount := len(result.Detail.Items)
+		if listedCount += itemCount; result.Version != uint64(itemCount) {
+			t.Fatalf("row_count=%d for %d keys, expected one row per key", result.Version, itemCount)
+		}
+	}
+	// The mean budget is 3,073, and the mean of pageCount has a standard deviation of 66.
+	if mean := listedCount / pageCount; mean < 2650 {
+		t.Errorf("a page has %d keys on average, expected about 3,073", mean)
+	}
+}
+
+func TestForeignBudgetIgnoresPositionsInsideCell(t *testing.T) {
+	const cell = 1 << (64 - listingCellBits)
+	budget := foreignBudget{stepBudget: minListingSteps, lastHash: cell + 1, isCellPartial: true}
+	for _, step := range []struct {
+		hash                    uint64
+		expectedCount, addition int
+	}{{cell + 2, 0, 256}, {2 * cell, 0, 256}, {2*cell + 1, 0, 1}, {3 * cell, 257, maxCellBudgets * minListingSteps}, {3*cell + 1, 257 + maxCellBudgets*minListingSteps, 0}} {
+		if budget.advanceTo(step.hash); budget.stepCount != step.expectedCount {
+			t.Errorf("step_count=%d at hash=%x, expected %d", budget.stepCount, step.hash, step.expectedCount)
+		}
+		budget.cellStepCount += step.addition
+	}
+}
+
+// Runs of own and foreign keys are written and deleted, in tables and in memory, so that seeks start among tombstones.
+func TestKeyListingMatchesModelAmongTombstones(t *testing.T) {
+	f, random, expected := newListFixture(t), rand.New(rand.NewPCG(1, 0)), map[string]string{}
+	for range 40 {
+		format, first, kind, isForeign := []string{"%d", "{tag}%d"}[random.IntN(2)], random.IntN(500), random.IntN(6), random.IntN(3) == 0
+		command := f.newCommand(generateOperations(1+random.IntN(900), func(index int) *wire.Operation {
+			key := fmt.Sprintf(format, first+index)
+			if !isForeign {
+				if delete(expected, key); kind < 3 {
+					expected[key] = []string{"string", "hash", "list"}[kind]
+				}
+			}
+			return newProgram(0, "del "+key, fmt.Sprintf([]string{"set %s v", "hset %s a 1 b 2", "rpush %s a b", "del %s"}[min(kind, 3)], key))
+		})...)
+		if isForeign {
+			command.Requests[0].NamespaceId++
+		}
+		_, err := f.commitCommand(command)
+		if requireNoError(t, err); random.IntN(4) == 0 {
+			requireNoError(t, f.store.Flush())
+		}
+		if actual, _ := f.listKeys(uint32(20+random.IntN(300)), nil); !maps.Equal(actual, expected) {
+			t.Fatalf("listed %d keys, expected %d", len(actual), len(expected))
 		}
 	}
 }

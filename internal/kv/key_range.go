@@ -74,14 +74,11 @@ func (r *keyRange) readRows(lower, upper []byte, stepBudget int) error {
 	l := r.listing
 	for needsSeek := true; bytes.Compare(lower, upper) < 0 && !l.step.call.NeedsLog; {
 		if needsSeek {
-			l.seekCursor(lower, upper)
+			l.cursor.startSegment(lower, upper, false)
 		}
 		position, err := l.cursor.readNext()
-		if err != nil || position.state == cursorExhausted {
+		if err != nil || position.state == cursorExhausted || bytes.Compare(position.key, upper) >= 0 {
 			return err
-		}
-		if position.state == cursorAtRow {
-			l.ownRowCount++
 		}
 		if r.stepCount >= stepBudget || len(l.page.Items)+len(r.keys) >= l.limit || l.sizeBytes+r.sizeBytes >= maxListingPageBytes {
 			r.next = r.selectNextPosition(lower, position)
