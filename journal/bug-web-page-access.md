@@ -13,6 +13,9 @@ following a link. Without TLS it checks `Host` too. The Redis port already rejec
 **A first attempt** allowed only `localhost` and IP addresses. That rejected hand-written clients and a proxy's upstream name, such as `Host: kvgate`. No site can
 register a name without a dot, but a hostile local network can answer for one, so those are allowed only without `Accept-Language`.
 
+**A second attempt** allowed every IP address. A model-run test of the fix then told present from absent keys through `[::ffff:127.0.0.1]`, for which Chromium sends no
+`Sec-Fetch-Site`. A browser is now allowed only the hosts for which it does.
+
 **Test.** `TestPortsWithoutCredentialsRejectWebPages`.
 
 **Cost.** A program that reaches a port without TLS through a DNS name with a dot must use `localhost` or the address.

@@ -29,18 +29,20 @@ func checkOrigin(request *http.Request) *wire.Result {
 // presents by itself. c is nil for a port without TLS.
 func (c *Credentials) CheckBrowserAccess(request *http.Request) *wire.Result {
 	// A page gets the port's origin by pointing its own DNS name at loopback. With TLS, the certificate prevents that.
-	if c == nil && canBeRebound(request) {
-		return wire.NewFailure(wire.CodePermissionDenied, "Host=%.100q is not allowed without TLS, expected localhost or an IP address", request.Host)
+	if c == nil && !isAllowedHost(request) {
+		return wire.NewFailure(wire.CodePermissionDenied, "Host=%.100q is not allowed without TLS, expected localhost or a loopback address", request.Host)
 	}
 	return checkOrigin(request)
 }
 
-// canBeRebound reports whether the Host header can be a name that a web page controls.
-func canBeRebound(request *http.Request) bool {
+// isAllowedHost reports whether the Host header shows that no web page can have sent request unmarked.
+func isAllowedHost(request *http.Request) bool {
 	name := (&url.URL{Host: request.Host}).Hostname()
-	if _, err := netip.ParseAddr(name); err == nil || strings.EqualFold(name, "localhost") {
-		return false
+	address, err := netip.ParseAddr(name)
+	if strings.EqualFold(name, "localhost") || address.IsLoopback() && !address.Is4In6() {
+		return true
 	}
-	// Proxies send names without a dot, which only the local network can resolve. Browsers always send Accept-Language.
-	return strings.Contains(name, ".") || request.Header["Accept-Language"] != nil
+	// For any other host, such as 0.0.0.0, a browser omits Sec-Fetch-Site, but it always sends Accept-Language. Proxies send
+	// names without a dot, which no site can register.
+	return (err == nil || !strings.Contains(name, ".")) && request.Header["Accept-Language"] == nil
 }
