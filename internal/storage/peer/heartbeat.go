@@ -136,11 +136,13 @@ func (s *Set) HandleHeartbeat(call *transport.Call, heartbeat *wire.Heartbeat) {
 	}
 	call.Reply(s.buildHeartbeat(heartbeat.Envelope.GetFromNodeId()))
 	s.learnAddresses(heartbeat)
-	if s.IsAddressedHere(heartbeat.Envelope) {
-		s.verifySender(heartbeat.Envelope)
-	} else if senderID := heartbeat.Envelope.GetFromNodeId(); s.isRetired(senderID) && heartbeat.Address != "" {
+	state, senderID := s.host.ClusterState(), heartbeat.Envelope.GetFromNodeId()
+	if heartbeat.Envelope.GetClusterId() == state.GetClusterId() && heartbeat.Address != "" &&
+		(s.isRetired(senderID) || state.IsDiscardedNode(senderID, heartbeat.ClusterStateVersion)) {
 		// The state makes the sender quarantine its data.
 		s.Get(senderID).pushClusterState(strings.Clone(heartbeat.Address))
+	} else if s.IsAddressedHere(heartbeat.Envelope) {
+		s.verifySender(heartbeat.Envelope)
 	}
 }
 
