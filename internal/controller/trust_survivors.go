@@ -227,6 +227,8 @@ func (r *survivorRecovery) recoverShards(ctx context.Context, planned []shardRec
 		attempted = append(attempted, planned...)
 		sleepContext(ctx, recoveryPassInterval)
 		r.view = newClusterView(r.view.state, collectReports(ctx, r.pool, r.listStorageAddresses(), clientCallTimeout))
+		// Only a descriptor lists the other nodes. They have joined since the first pass, or were irrelevant to it.
+		r.view.nodes = r.view.nodes[:len(r.view.state.Nodes)]
 		var err error
 		if planned, err = planRecovery(r.view, r.abandonedShardIDs, attempted); err != nil {
 			failures = append(failures, err)

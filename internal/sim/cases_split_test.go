@@ -283,6 +283,12 @@ func TestTrustSurvivorsAcrossSplit(t *testing.T) {
 				if !variant.hasEntry && !variant.isStored {
 					// The gateway has a route to a shard that no longer exists.
 					expectedCount = 1
+					// Without contact to a survivor, the lost nodes keep their data until a descriptor supersedes it.
+					s.Partition(lostNames, []string{"s0", "s3"})
+					s.Restart(lostNames...)
+					time.Sleep(time.Second)
+					s.destroyDiscardedChild(s.GetReplicas(1)["s0"].Shard, lostNames)
+					s.Network.Heal()
 				}
 
 				s.Restart(lostNames...)
@@ -314,6 +320,18 @@ func (s *scenario) pushSplitState(name, leaderName string) {
 	state.Version++
 	state.Shards = []*wire.ShardDescriptor{state.Shards[0], parent, parent.Splits[0].Child}
 	s.requireNoError(s.Call(name, wire.Method_METHOD_PUSH_CLUSTER_STATE, state, &wire.AdminResponse{}))
+}
+
+// destroyDiscardedChild sends the step that a controller would.
+func (s *scenario) destroyDiscardedChild(proof *wire.ShardDescriptor, names []string) {
+	s.t.Helper()
+	for _, name := range names {
+		action := &wire.ShardAdminRequest_DestroyRemovedReplica{DestroyRemovedReplica: proof}
+		s.requireNoError(s.AdministerShard(name, &wire.ShardAdminRequest{ShardId: childShardID, Action: action}))
+	}
+	if replicas := s.GetReplicas(childShardID); len(replicas) > 0 {
+		s.t.Errorf("the discarded child has replicas=%v, expected none", replicas)
+	}
 }
 
 // s2 takes part in the child before it learns that the split is committed.

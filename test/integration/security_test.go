@@ -176,7 +176,7 @@ func checkBinaryPorts(t *testing.T, c *secureCluster, callers map[string]credent
 	const data, observe = "EXECUTE PROBE WATCH_GATEWAYS ", "CLUSTER_STATUS TELEMETRY "
 	const control = "WATCH_CLUSTER_STATE NODE_REPORT PUSH_CLUSTER_STATE SHARD_ADMIN "
 	for address, allowed := range map[string]map[string]string{
-		c.gateway.Address: {"token": data, "other token": data, "admin": data + observe, "monitor": observe + "PROBE"},
+		c.gateway.Address: {"token": data, "other token": data, "admin": data + observe + "WATCH_CLUSTER_STATE PUSH_CLUSTER_STATE", "monitor": observe + "PROBE"},
 		c.storage.Address: {
 			"storage": control + "EXECUTE CLUSTER_STATUS JOIN HEARTBEAT PEER_BATCH CONFIRM_TERMS SNAPSHOT PUSH_CLUSTER_DELTA",
 			"gateway": "EXECUTE CLUSTER_STATUS WATCH_GATEWAYS WATCH_CLUSTER_STATE WATCH_LEADERSHIP PROBE_STORAGE",

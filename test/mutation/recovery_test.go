@@ -64,6 +64,9 @@ var recoveryMutations = []recoveryMutation{
 	{"order_descriptors_by_index", "TestNodeOfDiscardedHistoryReturnsWithoutBeingNamed", "discarded history", []substitution{{
 		"internal/wire/generation.go", "if x.GetGeneration() != other.GetGeneration() {", "if false {",
 	}}},
+	{"keep_child_of_discarded_split", "TestTrustSurvivorsAcrossSplit", "the discarded child has replicas", []substitution{{
+		"internal/storage/replica/reconfiguration.go", " && !proof.Supersedes(r.GetDescriptor())", "",
+	}}},
 	{"keep_namespace_ids", "TestLostStateIsSuperseded", "reused ID", []substitution{{
 		"internal/topology/generation.go", "max(state.Config.NextNamespaceId+MaxNamespaceCount, uint32(generation%namespaceIDPeriod))", "max(state.Config.NextNamespaceId, 0)",
 	}}},
