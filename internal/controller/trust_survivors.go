@@ -33,6 +33,10 @@ type RecoveryResult struct {
 	ReplicaCount int
 	// SilentGateways have not confirmed the retirements, so they may still use the lost nodes.
 	SilentGateways []string
+	// GatewaysWithLostConfig run an earlier release, and had a later configuration than any survivor has cached.
+	GatewaysWithLostConfig []string
+	// MissingNodeNames are down but not lost, and voters of a shard that stays unavailable until they return.
+	MissingNodeNames []string
 }
 
 // RecoveredShard is a shard that has been sent its requests.
@@ -77,10 +81,19 @@ func TrustSurvivors(ctx context.Context, pool *transport.Pool, addresses []strin
 		return RecoveryResult{}, err
 	}
 	r.result.Generation, r.result.RetiredNodes = r.view.state.GetGeneration(), lostNodes
+	if slices.ContainsFunc(planned, func(recovery shardRecovery) bool { return recovery.target == nil }) {
+		// Those shards switch to this version, so no node of an earlier release may get their replicas.
+		r.view.state.EntryVersion = max(r.view.state.EntryVersion, wire.EntryVersion4)
+	}
 	if err := r.publishState(ctx); err != nil {
 		return r.result, err
 	}
 	err = r.recoverShards(ctx, planned)
+	for _, node := range r.view.nodes {
+		if slices.ContainsFunc(r.view.shards, func(shard *shardView) bool { return slices.Contains(shard.listMissingVoters(), node) }) {
+			r.result.MissingNodeNames = append(r.result.MissingNodeNames, node.Name)
+		}
+	}
 	return r.result, err
 }
 
@@ -99,6 +112,7 @@ func (r *survivorRecovery) prepareView(ctx context.Context, lostNodeNames []stri
 	for _, node := range lostNodes {
 		node.State = wire.NodeState_NODE_STATE_RETIRED
 	}
+	r.result.GatewaysWithLostConfig = r.listGatewaysAboveRevision(state.Config.Revision)
 	admitEmptyNodes(view, reports)
 	generation := state.GetGeneration()
 	var descriptors []*wire.ShardDescriptor
@@ -110,7 +124,7 @@ func (r *survivorRecovery) prepareView(ctx context.Context, lostNodeNames []stri
 		}
 	}
 	state.Shards = topology.MergeShards(state.Shards, descriptors)
-	topology.AdvanceGeneration(state, generation+1)
+	topology.AdvanceGeneration(state, wire.ChooseGeneration(generation, time.Now()))
 	r.view = newClusterView(state, reports)
 	return lostNodes, ctx.Err()
 }
@@ -186,8 +200,17 @@ func (r *survivorRecovery) publishState(ctx context.Context) error {
 	r.publishedAt = time.Now()
 	ctx, cancel := context.WithTimeout(ctx, gatewayFenceTimeout)
 	defer cancel()
-	r.result.SilentGateways = WaitForRevision(ctx, r.pool, r.listRunningGateways(), r.view.state.Config.Revision)
-	return nil
+	gatewayAddresses := r.listRunningGateways()
+	for _, address := range gatewayAddresses {
+		// A gateway may be polling a lost node. One of an earlier release refuses the call, and learns the state by its polls.
+		group.Go(func() error {
+			_, _ = callAdmin(ctx, r.pool, address, wire.Method_METHOD_PUSH_CLUSTER_STATE, r.view.state)
+			return nil
+		})
+	}
+	r.result.SilentGateways = WaitForRevision(ctx, r.pool, gatewayAddresses, r.view.state.Config.Revision)
+	cancel()
+	return group.Wait()
 }
 
 // recoverShards makes further passes for the replicas that a pass creates: the children that a survivor splits
@@ -204,6 +227,8 @@ func (r *survivorRecovery) recoverShards(ctx context.Context, planned []shardRec
 		attempted = append(attempted, planned...)
 		sleepContext(ctx, recoveryPassInterval)
 		r.view = newClusterView(r.view.state, collectReports(ctx, r.pool, r.listStorageAddresses(), clientCallTimeout))
+		// Only a descriptor lists the other nodes. They have joined since the first pass, or were irrelevant to it.
+		r.view.nodes = r.view.nodes[:len(r.view.state.Nodes)]
 		var err error
 		if planned, err = planRecovery(r.view, r.abandonedShardIDs, attempted); err != nil {
 			failures = append(failures, err)
