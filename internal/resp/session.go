@@ -87,6 +87,7 @@ func newSession(server *Server, connection net.Conn) *session {
 	s.writer.connection, s.writer.stallTimeout, s.writer.charge = connection, options.StallTimeout, s.newResponseCharge()
 	s.writer.drained.L = &s.writer.mutex
 	s.writer.immediate, _ = connection.(immediateWriter)
+	s.writer.socket, _ = unwrapTLS(connection).(activityRecorder)
 	s.pipeline = pipeline{server: server, shedder: newShedder(server, connection), sendReplies: s.sendOutput, writer: &s.writer, heldCharge: s.newResponseCharge()}
 	s.pipeline.refusals = refusalView{set: &refusalSet{}, latestInputNumber: &s.continuation.latestInputNumber}
 	s.pipeline.unresolved = map[string][]byte{}

@@ -29,12 +29,18 @@ type immediateWriter interface {
 	TryWrite(data []byte) (writtenBytes int)
 }
 
+// An activityRecorder is a socket whose kernel also has a timeout for a client that does not read.
+type activityRecorder interface {
+	RecordActivity()
+}
+
 // A writer sends a connection's output. What the socket takes at once is written by the caller. The
 // rest goes to a goroutine, so that the connection keeps reading from a client that is still writing.
 type writer struct {
 	connection net.Conn
 	input      *input
-	// immediate is nil unless the connection implements it.
+	// immediate and socket are nil unless the connection implements them.
+	socket       activityRecorder
 	immediate    immediateWriter
 	stallTimeout time.Duration
 
@@ -57,6 +63,7 @@ type writer struct {
 
 // write does not retain data. It never blocks; see waitForCapacity.
 func (w *writer) write(data []byte) error {
+	w.recordActivity()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if !w.isDraining && w.err == nil && w.immediate != nil {
@@ -66,24 +73,21 @@ func (w *writer) write(data []byte) error {
 		return w.err
 	}
 	w.appendBacklogLocked(data)
-	if w.recordActivityLocked(); !w.isDraining {
+	if !w.isDraining {
 		w.isDraining, w.progressedAt = true, time.Now()
 		go w.drain()
 	}
 	return nil
 }
 
-// recordActivity restarts the stall timeout. A client that is still sending its pipeline reads nothing, and would
+// recordActivity restarts the stall timeouts. A client that is still sending its pipeline reads nothing, and would
 // send all of it again if the connection closed.
 func (w *writer) recordActivity() {
-	if w.backlogBytes.Load() > 0 {
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
-		w.recordActivityLocked()
+	if w.socket != nil {
+		w.socket.RecordActivity()
 	}
-}
-
-func (w *writer) recordActivityLocked() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	if w.isDraining && !w.isEvicting.Load() {
 		w.activeAt = time.Now()
 		_ = w.connection.SetWriteDeadline(w.activeAt.Add(w.stallTimeout)) // An error means that the connection is already closed.

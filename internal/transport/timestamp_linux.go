@@ -12,7 +12,7 @@ import (
 
 // AddTimestamps gives the TCP connections of listener a method ReceivedAt() time.Time, which returns
 // when the kernel received the data of the last Read. It lets another protocol measure the wait in
-// the socket buffer, as Call.ReceivedAt does. They also get TryWrite, and neither that nor Read enters the scheduler.
+// the socket buffer, as Call.ReceivedAt does. They also get RecordActivity and TryWrite. Neither TryWrite nor Read enters the scheduler.
 func AddTimestamps(listener net.Listener) net.Listener { return timestampListener{listener} }
 
 type timestampListener struct{ net.Listener }
@@ -21,7 +21,7 @@ func (l timestampListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if raw := newRawSocket(conn, true); raw != nil {
 		wrapped := &timestampConn{TCPConn: conn.(*net.TCPConn), raw: raw, openedAt: time.Now()}
-		wrapped.readCallback = wrapped.readDescriptor
+		wrapped.readCallback, wrapped.socket = wrapped.readDescriptor, raw.controller
 		return wrapped, nil
 	}
 	return conn, err
@@ -30,6 +30,7 @@ func (l timestampListener) Accept() (net.Conn, error) {
 // timestampConn allows one Read at a time. Its state is in fields, so that Read allocates nothing.
 type timestampConn struct {
 	*net.TCPConn
+	activityTracker
 	raw      *rawSocket
 	openedAt time.Time
 	// receivedAfter is the arrival time as an offset from openedAt.
@@ -68,6 +69,11 @@ func (c *timestampConn) readDescriptor(descriptor uintptr) bool {
 		c.raw.clock.markDrained()
 	}
 	return c.errno != unix.EAGAIN
+}
+
+func (c *timestampConn) Close() error {
+	defer c.stopTimer()
+	return c.TCPConn.Close()
 }
 
 // TryWrite returns how many bytes of data the socket has taken without blocking. It reports no error.
