@@ -13,7 +13,7 @@ const (
 	minSplitBytes = 4 << 10
 	// maxInputGap bounds one pause between the parts of a pipeline. maxTotalInputGap bounds their sum, so that a
 	// refusal ends on a connection that is never quiet.
-	maxInputGap      = 10 * time.Millisecond
+	maxInputGap      = 25 * time.Millisecond
 	maxTotalInputGap = 100 * time.Millisecond
 	// maxClosingGap replaces both on a connection that is closing, where waiting delays no command that could run.
 	maxClosingGap = 250 * time.Millisecond
