@@ -151,6 +151,10 @@ func (s *ReadSet) fetchMissing(maxCount int) *wire.Result {
 func (s *ReadSet) findRead(command []byte) *fetchedRead {
 	read := s.reads[string(command)]
 	if read == nil {
+		// The next fetch is no larger than this, so further reads would only take memory that nothing charges for.
+		if cachedCount := len(s.reads) - len(s.missing); len(s.missing) >= firstFetchCount+cachedCount {
+			return nil
+		}
 		read = &fetchedRead{Condition: Condition{Command: command}}
 		s.reads[string(command)], s.missing = read, append(s.missing, read)
 	}
