@@ -8,4 +8,4 @@
 
 **Fix.** Only zones with a voter count, and the command retires the lost nodes.
 
-**Test.** `TestLostStateIsSuperseded` in `internal/sim`. **Cost.** None known.
+**Tests.** `TestLostStateIsSuperseded` and `TestZonesWithoutVotersDoNotAffectReadiness` in `internal/sim`. **Cost.** None known.

@@ -9,6 +9,6 @@
 **Fix.** It plans every shard first, and refuses unless all have a plan or are named in `--abandon-shards`. After the first change it prints what has changed, and any error exits with 6.
 `init`, and a state update whose earlier attempt has an unknown outcome, had the same mistake.
 
-**Test.** `TestTrustSurvivorsChangesNothingUnlessEveryShardHasPlan` in `internal/sim`.
+**Tests.** `TestTrustSurvivorsChangesNothingUnlessEveryShardHasPlan` in `internal/sim`, and `controller.TestRejectionAfterUnknownOutcomeIsUnknownOutcome`.
 
 **Cost.** Recovering some shards while others have no survivor needs the flag, and gives those up for good.

@@ -541,3 +541,20 @@ func TestTrustSurvivorsAsksForSecondDownVoter(t *testing.T) {
 		s.requireTrustError(`node "s2" is down too`, "s1")
 	})
 }
+
+// Every voter is in one zone, and the other two zones have only a spare node that is down.
+func TestZonesWithoutVotersDoNotAffectReadiness(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		s.addReadyStorage()
+		s.addReadyStorage()
+		time.Sleep(5 * time.Second)
+		s.Crash("s3", "s4")
+		if time.Sleep(10 * time.Second); !s.Gateway("g0").Ready() {
+			t.Error("the gateway is not ready although it reaches every voter")
+		}
+	}, disableController, func(name string, config *node.StorageConfig) {
+		if name < "s3" {
+			config.Zone = "zone2"
+		}
+	})
+}
