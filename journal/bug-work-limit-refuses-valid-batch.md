@@ -10,6 +10,8 @@
 deadline and what is left of the response budget. A request of which nothing fitted is still refused, so a flood of costly writes is not retried
 inside the leader.
 
-**Test.** `TestCostlyBatchContinuesInFurtherEntries`.
+A transaction of 300 `GETRANGE` on one 4 MiB string failed too, so consecutive reads of one large row now load it and count it once.
+
+**Test.** `TestReadPastWorkLimitFails`, `TestCostlyBatchContinuesInFurtherEntries`.
 
 **Cost.** The rest of such a request is replicated again.

@@ -58,6 +58,11 @@ func (sh *Shard) DeleteExpired(keys [][]byte) error {
 	})
 }
 
+// CountReclaimedBytes returns the size of the values that DeleteExpired has deleted. Any goroutine may call it.
+func (sh *Shard) CountReclaimedBytes() int64 {
+	return sh.reclaimedBytes.Load()
+}
+
 func (sh *Shard) writeExpiredDeletions(batch *pebble.Batch, rows *view, keys [][]byte) error {
 	state := sh.State()
 	lower, upper := rowSegment.getBounds(state.Shard.HashRange)
@@ -73,6 +78,7 @@ func (sh *Shard) writeExpiredDeletions(batch *pebble.Batch, rows *view, keys [][
 		}
 		if isDead {
 			sh.cache.RecordRemoval(key)
+			sh.reclaimedBytes.Add(int64(len(stored.Value)))
 			err = batch.Delete(key, nil)
 		}
 		if err != nil {

@@ -186,6 +186,10 @@ func (g *logGenerator) drawProgram(isWrite bool) *wire.Operation {
 // drawHeavyProgram loads a value of 2 MiB up to 600 times, which costs up to 75 MiB.
 func (g *logGenerator) drawHeavyProgram() *wire.Operation {
 	commands := [][]string{{"incr", "{h}count"}, append([]string{"exists"}, slices.Repeat([]string{"{h}large"}, chooseFrom(g, 3, 300, 600))...)}
+	// Consecutive loads of one row count once. The logs of the earlier versions stay as their digests need them.
+	for index := len(commands[1]); index > 1 && g.entryVersion >= wire.EntryVersion4; index-- {
+		commands[1] = slices.Insert(commands[1], index, "{h}count")
+	}
 	if g.Shuffle(2, func(left, right int) { commands[left], commands[right] = commands[right], commands[left] }); g.IntN(3) == 0 {
 		commands = [][]string{{"setrange", "{h}large", "2097151", "x"}, {"pexpire", "{h}large", "5000"}}
 	}

@@ -63,3 +63,17 @@ func TestStoreWithEntryVersion4HasFormat3(t *testing.T) {
 	requireNoError(t, target.installChunks(source.shard.State(), source.readChunks(1<<10)))
 	target.crash().requireStoreFormat(formatVersion3)
 }
+
+func TestSnapshotEndsPartialEntry(t *testing.T) {
+	source, target := newVersionedFixture(t, wire.EntryVersion3), newVersionedFixture(t, wire.EntryVersion3)
+	puts := []*wire.Operation{newPut("p", "a", ""), newPut("p", "b", "")}
+	source.apply(puts...)
+	target.store.partBytes, target.store.afterPart = 1, func() error { return errInterrupted }
+	batch := target.shard.NewBatch()
+	batch.AllowParts()
+	if _, err := batch.Apply(2, 1, target.newCommand(puts...), false); !errors.Is(err, errInterrupted) {
+		t.Fatalf("error=%v, expected an interruption", err)
+	}
+	requireNoError(t, target.installChunks(source.shard.State(), source.readChunks(1<<10)))
+	target.requireStoreFormat(formatVersion2)
+}

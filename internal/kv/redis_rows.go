@@ -23,6 +23,9 @@ type redisRows struct {
 	meter *wire.WorkMeter
 	// startVersion is below the version of exactly the rows that the program has put.
 	startVersion uint64
+	// lastLarge is the row that the latest access has got, if that is large. Its value is valid until the next access, so
+	// consecutive reads of one row load it and cost its length only once.
+	lastLarge largeRow
 
 	// Each of these voids the program's outcome.
 	err                    error
@@ -35,6 +38,15 @@ type redisRows struct {
 	// rowFingerprint covers the version and liveness of every row that was seen.
 	rowFingerprint uint64
 	hasAbsentRow   bool
+}
+
+// minLargeRowBytes is a rule of wire.EntryVersion4.
+const minLargeRowBytes = 256 << 10
+
+type largeRow struct {
+	namespaceID uint32
+	sortKey     string
+	row         layout.Row
 }
 
 func (r *redisRows) isVoid() bool {
@@ -80,6 +92,10 @@ func (r *redisRows) getRow(target partition, sortKey []byte) (rediscmd.Row, bool
 	if r.isVoid() {
 		return rediscmd.Row{}, false
 	}
+	if last := &r.lastLarge; last.row.Version != 0 && last.namespaceID == target.namespaceID && last.sortKey == string(sortKey) {
+		return r.convertRow(last.row), r.observeRow(last.row) && r.chargeRead(sortKey, layout.Row{})
+	}
+	r.lastLarge = largeRow{}
 	stored, isKnown := r.findKnownRow(target.namespaceID, sortKey)
 	if !isKnown {
 		stored = r.fetchRow(target, sortKey)
@@ -89,6 +105,9 @@ func (r *redisRows) getRow(target partition, sortKey []byte) (rediscmd.Row, bool
 	}
 	if !r.chargeRead(sortKey, stored) || stored.Version == 0 {
 		return rediscmd.Row{}, false
+	}
+	if len(stored.Value) >= minLargeRowBytes {
+		r.lastLarge = largeRow{target.namespaceID, string(sortKey), stored}
 	}
 	return r.convertRow(stored), true
 }
@@ -129,7 +148,7 @@ func (r *redisRows) convertRow(stored layout.Row) rediscmd.Row {
 // Scan cannot stop after some number of deleted or expired keys, as a scan page does: replicas hold
 // different ones, and a write must have the same result on all of them. It relies on dead ranges instead.
 func (r *redisRows) Scan(prefix, start []byte, visit func(sortKey []byte, row rediscmd.Row) bool) {
-	if r.isVoid() || !r.meter.ChargeRead(len(r.target.key)+len(start)) {
+	if r.lastLarge = (largeRow{}); r.isVoid() || !r.meter.ChargeRead(len(r.target.key)+len(start)) {
 		return
 	}
 	lower := r.target.encodeRowKey(prefix)
@@ -226,7 +245,7 @@ func (r *redisRows) deletePrefix(target partition, prefix []byte) {
 
 // chargeRowKey counts a write, and returns its row key, or nil past the limit.
 func (r *redisRows) chargeRowKey(target partition, sortKey []byte) []byte {
-	if !r.meter.ChargeWrite(len(target.key) + len(sortKey)) {
+	if r.lastLarge = (largeRow{}); !r.meter.ChargeWrite(len(target.key) + len(sortKey)) {
 		return nil
 	}
 	return target.encodeRowKey(sortKey)

@@ -24,6 +24,8 @@ type Shard struct {
 	commitTimeMs atomic.Uint64
 	// restoreStepCount counts the restore steps that this process has applied, before they are visible.
 	restoreStepCount atomic.Uint64
+	// reclaimedBytes counts the values that DeleteExpired has deleted.
+	reclaimedBytes atomic.Int64
 	// cursor is nil unless the shard has committed part of an entry. It belongs to the apply goroutine.
 	cursor *entryCursor
 	// recentIDs is nil until the first write with a request ID.
@@ -92,6 +94,9 @@ func (s *Store) DestroyShard(shard *Shard, tombstone *wire.Tombstone) error {
 		}
 		return s.deleteShard(batch, shard)
 	})
+	if err == nil && shard != nil {
+		err = s.setPartialEntry(tombstone.ShardId, false)
+	}
 	if err != nil {
 		return fmt.Errorf("destroy replica_id=%d of shard_id=%d: %w", tombstone.ReplicaId, tombstone.ShardId, err)
 	}

@@ -1,11 +1,13 @@
 package kv
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -146,9 +148,11 @@ func TestProgramPastWorkLimitIsUndone(t *testing.T) {
 func TestReadPastWorkLimitFails(t *testing.T) {
 	skipIfShort(t)
 	f := newLargeRowFixture(t, wire.MaxEntryVersion)
-	exists := "exists" + strings.Repeat(" string", 1000)
+	f.apply(newProgram(0, "set {t}string "+largeValue))
+	requireReplies(t, f.read(newProgram(wire.RedisTransaction, "exists"+strings.Repeat(" {t}string", 1000))), "*1 :1000")
+	exists := "exists" + strings.Repeat(" {t}string {t}absent", 1000)
 	requireCode(t, f.read(newProgram(wire.RedisTransaction, exists)), wire.CodeTooLarge)
-	requireReplies(t, f.read(newProgram(0, "type string", exists)), "+string")
+	requireReplies(t, f.read(newProgram(0, "type {t}string", exists)), "+string")
 }
 
 func TestRepeatedAppendCostsTheStringOnce(t *testing.T) {
@@ -284,4 +288,17 @@ func TestDiscardedValuesCountTowardEntryWork(t *testing.T) {
 	results, err := f.commitCommand(command)
 	requireNoError(t, err)
 	requireCode(t, results[9][1], wire.CodeOverloaded)
+}
+
+func TestExpiryStepEndsAmongLargeRows(t *testing.T) {
+	f := newVersionedFixture(t, wire.MaxEntryVersion)
+	for index := range 6 {
+		f.apply(withOptions(newPut("p", formatSortKey(index), largeValue), &wire.OperationOptions{TtlMs: 1}))
+	}
+	f.advanceTime(time.Millisecond)
+	keys, next, err := f.shard.FindExpired(nil, 2000)
+	requireNoError(t, errors.Join(err, f.shard.DeleteExpired(keys)))
+	if reclaimedBytes := f.shard.CountReclaimedBytes(); len(keys) != 5 || next == nil || reclaimedBytes != 5*largeValueBytes {
+		t.Fatalf("key_count=%d, next=%x and reclaimed_bytes=%d, expected a step of 5 rows", len(keys), next, reclaimedBytes)
+	}
 }

@@ -9,7 +9,9 @@ import (
 const (
 	// Each step examines expiryStepRows rows. The pause is short while steps find many expired rows,
 	// or the disk is low.
-	expiryStepRows     = 2000
+	expiryStepRows = 2000
+	// A step ends early among large rows, so each expiryRowBytes of an expired value count as another row.
+	expiryRowBytes     = 8 << 10
 	idleExpiryInterval = time.Second
 	busyExpiryInterval = 20 * time.Millisecond
 )
@@ -50,6 +52,7 @@ func (r *Replica) deleteExpired(cursor []byte) (expiredCount int, next []byte, e
 		return 0, next, err
 	}
 	var deleteErr error
+	startBytes := shard.CountReclaimedBytes()
 	if err := r.runTask(func() {
 		if !r.isDestroyed() && r.shard.Load() == shard {
 			deleteErr = shard.DeleteExpired(keys)
@@ -57,5 +60,5 @@ func (r *Replica) deleteExpired(cursor []byte) (expiredCount int, next []byte, e
 	}); err != nil {
 		return 0, nil, err
 	}
-	return len(keys), next, deleteErr
+	return len(keys) + int((shard.CountReclaimedBytes()-startBytes)/expiryRowBytes), next, deleteErr
 }
