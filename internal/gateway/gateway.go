@@ -64,6 +64,7 @@ type Gateway struct {
 	config      Config
 	id          uint64
 	admission   *admission.Controller
+	levels      admission.LevelHistory
 	unavailable balancer.UnavailabilityMeter
 	metrics     *metrics
 	telemetry   telemetry.Recorder

@@ -130,6 +130,7 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 	}
 	e.namespaceID, e.ticket = namespaceID, view.newTicket(request)
 	shedding, timeout := g.judgeTicket(now, view, &e.ticket, request.Operations), e.deadline.Sub(now)
+	g.levels.RecordShedding(now, e.ticket.Flow, shedding.applied)
 	if cause, refusal := g.findRefusal(now, &e.ticket, shedding, timeout); refusal != nil {
 		e.countRefusals(cause, callCount)
 		load := e.addShedding(g.getLoad(now), view, shedding)
@@ -141,7 +142,7 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 		return g.newFailureResponse(now, refusal)
 	}
 	// Only a client that repeats the origin also repeats the level. For another, today's level is the best estimate.
-	if e.level = request.ShedLevel; request.ActionOrigin == 0 {
+	if e.level = g.levels.LimitClaim(now, e.ticket.Flow, request.ShedLevel); request.ActionOrigin == 0 {
 		e.level = max(e.level, shedding.applied.Level)
 	}
 	g.admission.RecordWork(now, &e.ticket, admission.Work{Calls: callCount, Bytes: sizeBytes, Timeout: timeout, Level: e.level})

@@ -10,8 +10,8 @@ import (
 )
 
 // originTable translates between tenants and the references by which an action names the tenant that started
-// it. Without tokens a reference is the hash of the name. With tokens it is part of a token's hash, which
-// another tenant cannot guess, so that no tenant can have its load charged to another.
+// it. Without tokens a reference is the hash of the name. With tokens it is the end of a token's hash, which
+// another tenant cannot guess, so that no tenant can have its load charged to another. The hash's start is the token's public ID.
 type originTable struct {
 	// referenceByTenant and tenantByReference are empty without tokens. A tenant is an admission.HashTenant.
 	referenceByTenant, tenantByReference map[uint64]uint64
@@ -21,7 +21,7 @@ func newOriginTable(tokens []*wire.Token) originTable {
 	table := originTable{map[uint64]uint64{}, map[uint64]uint64{}}
 	for _, token := range tokens {
 		if len(token.Hash) >= 8 {
-			tenant, reference := admission.HashTenant(token.Tenant), binary.LittleEndian.Uint64(token.Hash)
+			tenant, reference := admission.HashTenant(token.Tenant), binary.LittleEndian.Uint64(token.Hash[len(token.Hash)-8:])
 			table.referenceByTenant[tenant], table.tenantByReference[reference] = reference, tenant
 		}
 	}
@@ -155,7 +155,9 @@ func (e *execution) describeAction(request *wire.Request) {
 func (e *execution) buildLoad(now time.Time) *wire.Load {
 	g := e.gateway
 	view := g.view.Load()
-	return e.addShedding(g.getLoad(now), view, g.judgeTicket(now, view, &e.ticket, e.request.Operations))
+	shedding := g.judgeTicket(now, view, &e.ticket, e.request.Operations)
+	g.levels.RecordShedding(now, e.ticket.Flow, shedding.applied)
+	return e.addShedding(g.getLoad(now), view, shedding)
 }
 
 func (e *execution) addShedding(load *wire.Load, view *view, shedding verdict) *wire.Load {

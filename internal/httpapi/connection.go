@@ -25,6 +25,9 @@ type connection struct {
 	stream                  *rejectingConn
 	openedAt, lastRequestAt time.Time
 	requestCount            int
+	// writtenAt is the end of the latest write. A request that arrived before then has waited for its own
+	// client or for the connection's earlier requests, which is no queue of the server.
+	writtenAt time.Time
 	// capFraction is this connection's share of the caps, from 0.5 to 1.
 	capFraction float64
 	// isProtected is set once a request has authenticated, which exempts the connection from eviction.
@@ -32,11 +35,14 @@ type connection struct {
 	pauseState
 }
 
-// getReceivedAt returns when the data read last arrived, if the connection can tell. A process that
-// waits for a CPU sees its queue only through that time.
+// getReceivedAt returns when the data read last arrived, if the connection can tell, or writtenAt if that is
+// later. A process that waits for a CPU sees its queue only through that time.
 func (c *connection) getReceivedAt() time.Time {
 	if conn, ok := c.Conn.(interface{ ReceivedAt() time.Time }); ok {
-		return conn.ReceivedAt()
+		if receivedAt := conn.ReceivedAt(); receivedAt.After(c.writtenAt) {
+			return receivedAt
+		}
+		return c.writtenAt
 	}
 	return time.Now()
 }

@@ -25,7 +25,9 @@ func (c *rejectingConn) Write(data []byte) (int, error) {
 	var problem *problem
 	switch {
 	case c.hasHandler:
-		return c.Conn.Write(data)
+		writtenBytes, err := c.Conn.Write(data)
+		c.connection.writtenAt = time.Now()
+		return writtenBytes, err
 	case bytes.HasPrefix(data, []byte("HTTP/1.1 431 ")):
 		problem = newTooLarge("the request line and headers exceed the limit of %d bytes; a key part has at most 1 KiB", maxHeaderBytes)
 	case bytes.HasPrefix(data, []byte("HTTP/1.1 400 ")):

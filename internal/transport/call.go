@@ -22,7 +22,8 @@ type Call struct {
 	Arena *wire.Arena
 	// ReceivedAt is when the end of the message arrived. With TCP on Linux it is the kernel's
 	// timestamp, so the time since then includes the wait in the socket buffer. On an event loop
-	// that lags, it estimates the mean of the messages that were read together.
+	// that lags, it estimates the mean of the messages that were read together. The time for which the
+	// server waited for the client to read its responses is left out.
 	ReceivedAt time.Time
 	// IsDiscarded means that Payload is missing, because ServerOptions.RequestPool did not cover it.
 	IsDiscarded bool

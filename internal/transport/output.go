@@ -338,11 +338,11 @@ func (o *output) checkStall() {
 
 // waitForBacklog blocks a server connection's reader while a backlog that no handler has reserved makes
 // the connection heavy.
-func (o *output) waitForBacklog() error {
+func (o *output) waitForBacklog() (hasWaited bool, err error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if !o.isHeavyLocked() {
-		return o.closeCause
+		return false, o.closeCause
 	}
 	// Leaving the loop flushes this output too.
 	o.mutex.Unlock()
@@ -351,7 +351,7 @@ func (o *output) waitForBacklog() error {
 	for o.isHeavyLocked() {
 		o.backlogChanged.Wait()
 	}
-	return o.closeCause
+	return true, o.closeCause
 }
 
 func (o *output) isHeavyLocked() bool {

@@ -32,7 +32,8 @@ type serverConnection struct {
 	pollCtx      context.Context
 	releasePolls context.CancelFunc
 
-	// Only the reader uses these fields.
+	// Only the reader uses these fields. resumedAt is the end of its latest wait for the client to read.
+	resumedAt    time.Time
 	receivedAt   time.Time
 	grant        *wire.Grant
 	requestCount int
@@ -154,8 +155,12 @@ func (c *serverConnection) acceptCall(h header, call *Call) (bool, error) {
 		return false, newMalformedError("kind=%d is not valid from a client", h.kind)
 	}
 	if c.output.backlogBytes.Load() > ledger.MaxSmallBytes {
-		if err := c.output.waitForBacklog(); err != nil {
+		hasWaited, err := c.output.waitForBacklog()
+		if err != nil {
 			return false, err
+		}
+		if hasWaited {
+			c.resumedAt = time.Now()
 		}
 	}
 	if h.kind == kindRequest && h.method == pingMethod {
@@ -165,6 +170,9 @@ func (c *serverConnection) acceptCall(h header, call *Call) (bool, error) {
 		c.startDrain(kindGoAway)
 	}
 	call.Method, call.ReceivedAt, call.Grant = h.method, c.receivedAt, c.grant
+	if c.resumedAt.After(c.receivedAt) {
+		call.ReceivedAt = c.resumedAt
+	}
 	call.connection, call.callID, call.oneWay = c, h.callID, h.kind == kindOneWay
 	if !c.grant.AllowsMethod(h.method) {
 		return false, call.deny()
