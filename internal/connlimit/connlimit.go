@@ -1,6 +1,7 @@
 // Package connlimit caps the connections of a port, such that strangers cannot lock out its users. A
 // connection is evictable until its server protects it, which it does once the peer has authenticated
-// and sent a request. At the cap, a new connection replaces the oldest evictable one.
+// and sent a request. At the cap, a new connection replaces the oldest evictable one. A tenant's connections
+// beyond its share stay evictable, so it can use a port that nobody else needs, and cannot lock out the others.
 package connlimit
 
 import (
@@ -14,6 +15,9 @@ import (
 // real clients does not evict its own members. A port of any size then evicts up to 4,000 a second.
 const gracePerConnection = 250 * time.Microsecond
 
+// shareFactor is how many times the free or evictable slots one tenant may have protected, as in package ledger.
+const shareFactor = 3
+
 // Limiter is safe for concurrent use.
 type Limiter struct {
 	maxCount int
@@ -25,6 +29,9 @@ type Limiter struct {
 	connections map[net.Conn]*list.Element
 	// evictable has values of type candidate, oldest first.
 	evictable list.List
+	// tenants has the connections that ProtectWithinShare has protected, and countByTenant their numbers.
+	tenants       map[net.Conn]any
+	countByTenant map[any]int
 }
 
 type candidate struct {
@@ -34,7 +41,10 @@ type candidate struct {
 
 // New returns a limiter for maxCount connections.
 func New(maxCount int) *Limiter {
-	return &Limiter{maxCount: maxCount, changed: make(chan struct{}, 1), connections: map[net.Conn]*list.Element{}}
+	return &Limiter{
+		maxCount: maxCount, changed: make(chan struct{}, 1), connections: map[net.Conn]*list.Element{},
+		tenants: map[net.Conn]any{}, countByTenant: map[any]int{},
+	}
 }
 
 // Admit counts conn, or returns false if the port is full of protected connections. It is called by the
@@ -89,11 +99,35 @@ func (l *Limiter) Protect(conn net.Conn, reservedCount int) bool {
 	return true
 }
 
+// ProtectWithinShare exempts conn from eviction if tenant then has at most its share of the slots, and makes it
+// evictable otherwise. It replaces the connection's previous tenant, and reports whether conn is protected.
+// tenant is any comparable value but nil.
+func (l *Limiter) ProtectWithinShare(conn net.Conn, tenant any) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if _, isAdmitted := l.connections[conn]; !isAdmitted {
+		return false
+	}
+	l.unprotectLocked(conn)
+	if freeCount := l.maxCount - len(l.connections) + l.evictable.Len(); l.countByTenant[tenant]+1 > shareFactor*(freeCount-1) {
+		return false
+	}
+	l.removeLocked(conn)
+	l.connections[conn], l.tenants[conn] = nil, tenant
+	l.countByTenant[tenant]++
+	return true
+}
+
 // Unprotect makes conn evictable again.
 func (l *Limiter) Unprotect(conn net.Conn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.unprotectLocked(conn)
+}
+
+func (l *Limiter) unprotectLocked(conn net.Conn) {
 	if element, isAdmitted := l.connections[conn]; isAdmitted && element == nil {
+		l.removeLocked(conn)
 		l.addEvictableLocked(conn)
 	}
 }
@@ -114,6 +148,12 @@ func (l *Limiter) removeLocked(conn net.Conn) {
 		l.evictable.Remove(element)
 	}
 	delete(l.connections, conn)
+	if tenant := l.tenants[conn]; tenant != nil {
+		delete(l.tenants, conn)
+		if l.countByTenant[tenant]--; l.countByTenant[tenant] == 0 {
+			delete(l.countByTenant, tenant)
+		}
+	}
 	select {
 	case l.changed <- struct{}{}:
 	default:

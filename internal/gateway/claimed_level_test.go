@@ -22,17 +22,17 @@ func TestClaimedLevelIsLimitedToWhatTheFlowWasGiven(t *testing.T) {
 				t.Errorf("tenant=%s claimed level=%v and storage received %v, expected %v to %v", tenant, claimedLevel, level, minLevel, maxLevel)
 			}
 		}
-		requireForwardedLevel("heavy", 8, 0, 0)
-		c.update(func() { c.loads = map[uint64]*wire.Load{1: newRefusingLoad(t, "heavy")} })
-		requireForwardedLevel("heavy", 0, 0, 0)
-		requireForwardedLevel("heavy", 8, 6, 7)
+		requireForwardedLevel("bulk", 8, 0, 0)
+		c.update(func() { c.loads = map[uint64]*wire.Load{1: newRefusingLoad(t, "bulk")} })
+		requireForwardedLevel("bulk", 0, 0, 0)
+		requireForwardedLevel("bulk", 8, 6, 7)
 		requireForwardedLevel("other", 8, 0, 0)
 
 		c.update(func() { c.loads = nil })
 		advanceTime(1500 * time.Millisecond)
-		requireForwardedLevel("heavy", 5, 5, 5) // The action started during the overload.
+		requireForwardedLevel("bulk", 5, 5, 5) // The action started during the overload.
 		advanceTime(5 * time.Second)
-		requireForwardedLevel("heavy", 5, 0, 0)
+		requireForwardedLevel("bulk", 5, 0, 0)
 	})
 }
 

@@ -6,11 +6,11 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -22,7 +22,7 @@ const (
 // directory is the gateway list that clients watch.
 type directory struct {
 	ownAddress, ownZone string
-	watcherCount        atomic.Int64
+	watchers            *ledger.Pool
 	sources             listSources
 
 	mutex          sync.Mutex
@@ -42,7 +42,7 @@ type listState struct {
 }
 
 func newDirectory(ownAddress, ownZone string) *directory {
-	d := &directory{ownAddress: ownAddress, ownZone: ownZone, changed: make(chan struct{})}
+	d := &directory{ownAddress: ownAddress, ownZone: ownZone, watchers: ledger.NewPool(maxDirectoryWatchers), changed: make(chan struct{})}
 	d.setAnnounced(nil, listState{isPartial: true, isUnavailable: true})
 	return d
 }
@@ -112,13 +112,13 @@ func (g *Gateway) handleWatchGateways(call *transport.Call) {
 		g.replyWithList(call, list)
 		return
 	}
-	if g.directory.watcherCount.Add(1) > maxDirectoryWatchers {
-		g.directory.watcherCount.Add(-1)
-		call.Fail(fmt.Errorf("the gateway list has reached its limit of %d watchers", maxDirectoryWatchers))
+	charge := ledger.Charge{Pool: g.directory.watchers, Tenant: &call.GetTenant().Watchers}
+	if !charge.TryAdd(1) {
+		call.Fail(fmt.Errorf("the tenant has its share of the gateway list's limit of %d watchers", maxDirectoryWatchers))
 		return
 	}
 	isStarted := g.startGoroutine(func() {
-		defer g.directory.watcherCount.Add(-1)
+		defer charge.Release()
 		g.waitForListChange(call, changed, time.Duration(request.MaxWaitMs)*time.Millisecond)
 		if list, _ = g.directory.getList(); list.Digest == request.KnownDigest {
 			list = &wire.GatewayList{Digest: list.Digest, ClusterId: list.ClusterId}
@@ -126,7 +126,7 @@ func (g *Gateway) handleWatchGateways(call *transport.Call) {
 		g.replyWithList(call, list)
 	})
 	if !isStarted {
-		g.directory.watcherCount.Add(-1)
+		charge.Release()
 		call.Fail(errors.New("the gateway shut down"))
 	}
 }

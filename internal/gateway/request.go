@@ -29,7 +29,8 @@ func checkAddressee(request *wire.Request) *wire.Result {
 }
 
 func (g *Gateway) handleExecute(call *transport.Call) {
-	decoding := ledger.Charge{Pool: g.ledger.Requests}
+	// Reserve applies the stricter share of a new action, once that is known.
+	decoding := ledger.Charge{Pool: g.ledger.Requests, Tenant: &call.GetTenant().Requests, IsInProgress: true}
 	if refusal := g.reserveDecoding(call, &decoding); refusal != nil {
 		call.Reply(g.newFailureResponse(time.Now(), refusal))
 		return
@@ -43,6 +44,7 @@ func (g *Gateway) handleExecute(call *transport.Call) {
 			return
 		}
 		tenant := g.ledger.GetTenant(request.Tenant)
+		call.SetTenant(tenant)
 		results := &ledger.Charge{Pool: g.ledger.Responses, Tenant: &tenant.Responses, Peer: call.AssignTenant(&tenant.Responses), IsInProgress: request.ActionInProgress}
 		arena := call.Arena
 		if arena == nil {
@@ -51,6 +53,7 @@ func (g *Gateway) handleExecute(call *transport.Call) {
 		held := resources{tenant: tenant, resultCharge: results, arena: arena}
 		g.startRequest(request, call.ReceivedAt, call.ReceivedAt.Add(request.Timeout()), len(call.Payload), held, func(response *wire.Response) {
 			response.Load.ClusterId = g.ClusterID()
+			call.SetReservedBytes(results.Size())
 			call.Reply(response)
 			results.Release()
 			arena.Release()

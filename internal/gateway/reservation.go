@@ -58,12 +58,13 @@ func (g *Gateway) refuseForMemory(tenant, transferKind string, callCount int) *w
 	return wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, "the gateway's memory for "+transferKind+" is in use")
 }
 
-// reserveDecoding charges the worst case of decoding a long payload, which every connection could
-// otherwise do at once. It refuses a call that it cannot charge or that was not kept in memory. The call
-// count is unknown then, and is taken as 1.
+// reserveDecoding charges the decoding of a long payload, which every connection could otherwise do at once. It refuses
+// a call that it cannot charge or that was not kept in memory, and counts that as one call of the token's tenant.
 func (g *Gateway) reserveDecoding(call *transport.Call, charge *ledger.Charge) *wire.Result {
-	if call.IsDiscarded || len(call.Payload) > maxUnreservedPayloadBytes && !charge.TryAdd(len(call.Payload)+wire.MaxBatchOperations*callOverheadBytes) {
-		return g.refuseForMemory("", "requests", 1)
+	if call.IsDiscarded || len(call.Payload) > maxUnreservedPayloadBytes && !charge.TryAdd(len(call.Payload)+wire.CountEncodedOperations(call.Payload)*callOverheadBytes) {
+		var header wire.Request
+		call.Grant.AssignTenant(&header)
+		return g.refuseForMemory(header.Tenant, "requests", 1)
 	}
 	return nil
 }

@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/ledger"
 )
 
 const (
@@ -30,8 +32,9 @@ type connection struct {
 	writtenAt time.Time
 	// capFraction is this connection's share of the caps, from 0.5 to 1.
 	capFraction float64
-	// isProtected is set once a request has authenticated, which exempts the connection from eviction.
-	isProtected bool
+	// protectedTenant is the tenant within whose share the connection is exempt from eviction, or nil.
+	protectedTenant *ledger.Tenant
+	isProtected     bool
 	pauseState
 }
 
@@ -63,6 +66,15 @@ func attachConnection(ctx context.Context, conn net.Conn) context.Context {
 
 // getSoftConnectionLimit returns how many connections may be idle or paused.
 func (s *Server) getSoftConnectionLimit() int64 { return int64(s.options.MaxConnections * 3 / 4) }
+
+// protectWithinShare exempts the connection from eviction, unless the request's tenant has its share of the slots.
+func (e *exchange) protectWithinShare() {
+	if c := e.connection; c.protectedTenant != e.tenant {
+		if c.protectedTenant = nil; e.server.limiter.ProtectWithinShare(c.stream.Conn, e.tenant) {
+			c.protectedTenant = e.tenant
+		}
+	}
+}
 
 func (s *Server) trackConnection(conn net.Conn, state http.ConnState) {
 	switch state {

@@ -76,7 +76,12 @@ func TestRefusalPrecedesTheBody(t *testing.T) {
 
 func TestConnectionLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := startFixture(t, Options{MaxConnections: 4}, nil)
+		f := startFixture(t, Options{MaxConnections: 4}, func(request *wire.Request) *wire.Response {
+			if request.Namespace == "slow" {
+				time.Sleep(time.Second)
+			}
+			return respondWith(&wire.Result{Version: 1})(request)
+		})
 		for index := range 6 {
 			if isRetired := f.dialServer().sendRequest(putLine, "").isLastReply; isRetired != (index >= 3) {
 				t.Errorf("connection %d: isRetired=%t", index, isRetired)
@@ -84,21 +89,22 @@ func TestConnectionLimit(t *testing.T) {
 			synctest.Wait()
 		}
 		f.takeRequests()
-		// Connections without a request give way to a new one, but one with an upload in progress does not.
+		// Connections without a request give way to a new one, but one whose request is executing does not.
 		for range 10 {
 			f.dialServer()
 		}
 		requireBody(t, f.sendRequest(putLine, ""), "")
 		synctest.Wait()
 		f.takeRequests()
-		silent := f.dialServer()
-		silent.writeText(formatHead(putLine, 1))
+		executing := f.dialServer()
+		executing.writeText(formatHead("PUT /v1/kv/slow/p/s", 0))
 		synctest.Wait()
+		f.takeRequests()
 		refused := f.sendRequest(putLine, "value")
 		if f.requireRejection(refused, 429, "overloaded", "4 HTTP connections"); refused.header.Get("Retry-After-Ms") == "" {
 			t.Error("the refusal has no Retry-After-Ms")
 		}
-		silent.Close()
+		requireBody(t, executing.readReply("PUT"), "")
 		synctest.Wait()
 		requireBody(t, f.sendRequest(putLine, ""), "")
 	})

@@ -95,6 +95,7 @@ func (e *exchange) dispatch() *problem {
 		return problem
 	}
 	e.openTransfers()
+	e.protectWithinShare()
 	if problem := e.waitForHint(); problem != nil {
 		return problem
 	}

@@ -54,8 +54,8 @@ type Options struct {
 	// up to MaxConnectionAge to leave a hot gateway. See journal/http-clients.md.
 	DisableRebalancing bool
 	// MaxConnections (default 2,048, or less with few file descriptors) is the count at which a new connection
-	// replaces the oldest without an authenticated request, or else gets 429. Above three quarters of it,
-	// every response closes its connection.
+	// replaces the oldest without an authenticated request or beyond its tenant's share, or else gets 429. Above
+	// three quarters of it, every response closes its connection.
 	MaxConnections int
 	// HeaderTimeout (default 10 s) bounds the receipt of a request's headers.
 	HeaderTimeout time.Duration
@@ -216,6 +216,13 @@ func (e *exchange) executeOperation() (*wire.Result, *problem) {
 func (e *exchange) executeCall() (*wire.Response, *problem) {
 	if failure := cmp.Or(wire.ValidateRequest(&e.call), e.grant.AuthorizeRequest(&e.call)); failure != nil {
 		return nil, newResultProblem(failure, nil)
+	}
+	if c, limiter := e.connection, e.server.limiter; c.protectedTenant == nil {
+		// Beyond its tenant's share, a connection may be evicted only while it waits for the client.
+		if !limiter.Protect(c.stream.Conn, 0) {
+			return nil, newResultProblem(wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, "the connection was evicted"), nil)
+		}
+		defer limiter.Unprotect(c.stream.Conn)
 	}
 	// net/http cancels the context when the client half-closes, although it still reads. The timeout bounds the call.
 	ctx := context.WithoutCancel(e.request.Context())

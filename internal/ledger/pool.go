@@ -61,12 +61,15 @@ func (a *Account) selectCounter(size int64) *atomic.Int64 {
 	return &a.small
 }
 
-// A Pool is a server's limit on one resource, in bytes or in calls. It holds at most the larger of its
-// limit and one charge, plus the reserve, plus what Charge.Add adds. A nil Pool has no limit. It is safe
-// for concurrent use.
+// A Pool is a server's limit on one resource, in bytes or in calls. It holds at most its limit, plus the part of
+// one charge that exceeds a tenant's share, plus the reserve, plus what Charge.Add adds. A nil Pool has no limit.
+// It is safe for concurrent use.
 type Pool struct {
 	limit int64
 	total Account
+	// excess sums computeExcess of the charges. It does not reduce what is free, or a charge that
+	// passes as the only one of its size class could leave nothing to the other tenants.
+	excess atomic.Int64
 
 	mutex     sync.Mutex
 	evictors  []func()
@@ -89,6 +92,14 @@ func (p *Pool) Used() int64 {
 // Limit returns the pool's size without its reserve.
 func (p *Pool) Limit() int64 { return p.limit }
 
+// computeExcess returns the part of a charge of size that is beyond a tenant's share.
+func (p *Pool) computeExcess(size int64) int64 {
+	return max(size-max(p.limit/(shareFactor+1)*shareFactor, MaxSmallBytes), 0)
+}
+
+// getFree returns the unused part of the limit, which may be negative.
+func (p *Pool) getFree() int64 { return p.limit - p.Used() + p.excess.Load() }
+
 // IsExceeded reports whether the charges exceed the limit.
 func (p *Pool) IsExceeded() bool {
 	return p != nil && p.Used() > p.limit
@@ -97,7 +108,7 @@ func (p *Pool) IsExceeded() bool {
 // IsHeavy reports whether tenant and peer together hold more than is free. Every holder that has
 // reached its share is heavy, and stays so until it has released a good part of it.
 func (p *Pool) IsHeavy(tenant, peer *Account) bool {
-	return p != nil && tenant.Used()+peer.Used() > p.limit-p.Used()
+	return p != nil && tenant.Used()+peer.Used() > p.getFree()
 }
 
 // isWithinShare is the rule of the package comment, for a charge of size that the pool and tenant already
@@ -109,7 +120,7 @@ func (p *Pool) isWithinShare(size int64, tenant *Account, peerSize int64, isInPr
 	}
 	small, large := p.total.small.Load(), p.total.large.Load()
 	switch {
-	case tenant.Used()+peerSize <= factor*(p.limit-small-large):
+	case tenant.Used()+peerSize <= factor*p.getFree():
 		return true
 	case size > MaxSmallBytes:
 		return large == size
@@ -129,9 +140,9 @@ func (p *Pool) AddEvictor(evict func()) {
 	p.evictors = append(p.evictors, evict)
 }
 
-// GetEvictionSize returns the amount after which an evictor of slow readers stops. Waiting clients claim
-// freed memory at once, and reading a whole share again would delay every tenant.
-func (p *Pool) GetEvictionSize() int64 { return p.limit / evictionDivisor }
+// GetEvictionSize returns the amount after which an evictor of slow readers stops: all that exceeds the limit, and
+// a little more. Waiting clients claim freed memory at once, and reading a whole share again would delay every tenant.
+func (p *Pool) GetEvictionSize() int64 { return max(-p.getFree(), 0) + p.limit/evictionDivisor }
 
 // RecordRefusal runs the evictors unless they ran within EvictionInterval.
 func (p *Pool) RecordRefusal() {
@@ -166,6 +177,9 @@ func (c *Charge) Add(delta int) {
 	previousSize := c.size
 	c.size += int64(delta)
 	c.Pool.total.resize(previousSize, c.size)
+	if excess := c.Pool.computeExcess(c.size) - c.Pool.computeExcess(previousSize); excess != 0 {
+		c.Pool.excess.Add(excess)
+	}
 	c.Tenant.resize(previousSize, c.size)
 	c.Peer.resize(previousSize, c.size)
 }

@@ -28,6 +28,8 @@ type namedQuota struct {
 // A Tenant is one tenant's accounts. It is safe for concurrent use.
 type Tenant struct {
 	Calls, Requests, Responses Account
+	// Watchers counts the tenant's long polls for the gateway list.
+	Watchers Account
 	// Refusals has the tenant's HTTP refusals.
 	Refusals RefusalMeter
 

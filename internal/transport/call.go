@@ -34,6 +34,8 @@ type Call struct {
 	callID     uint64
 	oneWay     bool
 	tenant     *ledger.Account
+	// reservedBytes is the argument of SetReservedBytes.
+	reservedBytes int
 }
 
 // Reply sends response, which it marshals before returning. It does nothing for a one-way message.
@@ -48,7 +50,7 @@ func (c *Call) Reply(response Marshaler) {
 	}
 	m, err := newMessage(header{kind: kindResponse, callID: c.callID}, response)
 	if err == nil {
-		m.tenant = c.tenant
+		m.tenant, m.reservedBytes = c.tenant, c.reservedBytes
 		err = output.send(&m)
 	}
 	if err != nil {
@@ -96,6 +98,21 @@ func (c *Call) CloseMisroutedConnection(expectedNodeID uint64) {
 func (c *Call) AssignTenant(tenant *ledger.Account) (peer *ledger.Account) {
 	c.tenant = tenant
 	return &c.connection.responses
+}
+
+// SetReservedBytes declares how much of the response the handler has reserved in the response pool. It must
+// not overlap Reply.
+func (c *Call) SetReservedBytes(sizeBytes int) { c.reservedBytes = sizeBytes }
+
+// GetTenant returns the tenant of the call's connection: that of its token, or else the latest argument of
+// SetTenant. The connections that have neither share one.
+func (c *Call) GetTenant() *ledger.Tenant { return c.connection.tenant.Load() }
+
+// SetTenant makes the call's connection count for the tenant that its payload names.
+func (c *Call) SetTenant(tenant *ledger.Tenant) {
+	if c.GetTenant() != tenant {
+		c.connection.tenant.Store(tenant)
+	}
 }
 
 // Context returns the connection's context, which is done once the connection closes.

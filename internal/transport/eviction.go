@@ -12,7 +12,7 @@ import (
 func (s *Server) evictSlowSenders() {
 	s.evictConnections(func(c *serverConnection) bool {
 		messageID := c.decoder.heldMessageID.Load()
-		return c.markedMessageID.Swap(messageID) == messageID && messageID != 0 && s.options.RequestPool.IsHeavy(&s.incomplete, nil)
+		return c.markedMessageID.Swap(messageID) == messageID && messageID != 0 && s.options.RequestPool.IsHeavy(&c.tenant.Load().Requests, nil)
 	})
 }
 
@@ -27,11 +27,14 @@ func (s *Server) evictSlowReaders() {
 	})
 }
 
-func (s *Server) evictConnections(isSlow func(*serverConnection) bool) {
+func (s *Server) listConnections() []*serverConnection {
 	s.mutex.Lock()
-	connections := slices.Collect(maps.Keys(s.connections))
-	s.mutex.Unlock()
-	for _, connection := range connections {
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.connections))
+}
+
+func (s *Server) evictConnections(isSlow func(*serverConnection) bool) {
+	for _, connection := range s.listConnections() {
 		if isSlow(connection) {
 			_ = connection.output.close(errEvicted)
 		}

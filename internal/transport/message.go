@@ -17,6 +17,8 @@ type message struct {
 	arena *wire.Arena
 	// tenant is set on a response whose size the handler has reserved.
 	tenant *ledger.Account
+	// reservedBytes is that of Call.SetReservedBytes.
+	reservedBytes int
 }
 
 // newMessage encodes a message that needs several frames at once, so that no lock is held meanwhile.

@@ -39,6 +39,10 @@ type output struct {
 	flushTask    eventloop.Task
 	// backlogBytes counts queue, bulk and the round being written. It changes under mutex.
 	backlogBytes atomic.Int64
+	// unreserved is that of the server, or nil. blockedBytes is this output's part of it: unreservedBytes while
+	// isBlocked, and otherwise 0. It changes under mutex.
+	unreserved   *unreservedBacklog
+	blockedBytes atomic.Int64
 
 	mutex          sync.Mutex
 	backlogChanged sync.Cond
@@ -55,6 +59,9 @@ type output struct {
 	// fragment, less the messages that have a charge of their own.
 	charge                    ledger.Charge
 	writtenBytes, markedBytes int64
+	unreservedBytes           int64
+	// isBlocked means that the writer waits for the peer.
+	isBlocked bool
 	// closeCause is non-nil once the connection is closed.
 	closeCause error
 
@@ -124,11 +131,13 @@ func (o *output) enqueue(m *message) error {
 	chargedBytes := headerBytes + m.size
 	if m.tenant != nil && m.size > maxFramePayloadBytes {
 		chargedBytes = headerBytes
-	} else if m.tenant != nil && o.charge.Size() > largeBufferBytes {
+	} else if m.tenant != nil && (o.unreserved != nil || o.charge.Size() > largeBufferBytes) {
 		// Small responses share buffers, so a backlog of them counts for the tenant that last added to it.
+		// A port for clients has so many connections that short backlogs count too.
 		o.charge.SetTenant(m.tenant)
 	}
 	o.charge.Add(chargedBytes)
+	o.addUnreservedLocked(int64(min(max(headerBytes+m.size-m.reservedBytes, 0), maxUnreservedMessageBytes)))
 	backlogBytes := o.backlogBytes.Add(int64(headerBytes + m.size))
 	if o.detectStalls && backlogBytes > stallBacklogBytes && o.stallTimer == nil {
 		o.progressed = false
@@ -204,7 +213,7 @@ func (o *output) startWriting(isBatchEnd bool) {
 		o.mutex.Unlock()
 		if written, isComplete := o.socket.tryWrite(buffer.bytes[:buffer.size]); !isComplete {
 			go func() {
-				o.finishWrite(buffer, o.socket.write(buffer.bytes[written:buffer.size]))
+				o.finishWrite(buffer, o.writeBlocking(buffer.bytes[written:buffer.size]))
 				o.runWriter()
 			}()
 			return
@@ -226,11 +235,33 @@ func (o *output) runWriter() {
 	runtime.Gosched()
 	for o.beginRound() {
 		for index, buffer := range o.round {
-			o.finishWrite(buffer, o.socket.writeAll(buffer.bytes[:buffer.size]))
+			o.finishWrite(buffer, o.writeAll(buffer.bytes[:buffer.size]))
 			o.round[index] = nil
 		}
 		o.copiedMessages.Release()
 	}
+}
+
+// writeAll is writeBlocking, but tries the raw system call first. An ordinary one wakes the runtime's monitor
+// thread, which then polls every 20 µs.
+func (o *output) writeAll(data []byte) error {
+	if !o.socket.supportsTryWrite() {
+		return o.writeBlocking(data)
+	}
+	consumedBytes, isComplete := o.socket.tryWrite(data)
+	if isComplete {
+		return nil
+	}
+	return o.writeBlocking(data[consumedBytes:])
+}
+
+// writeBlocking writes what the socket has not taken at once. finishWrite must follow.
+func (o *output) writeBlocking(data []byte) error {
+	o.mutex.Lock()
+	o.isBlocked = true
+	o.addUnreservedLocked(0)
+	o.mutex.Unlock()
+	return o.socket.write(data)
 }
 
 // beginRound moves everything that is waiting to round, or ends the writer's turn.
@@ -312,6 +343,8 @@ func (o *output) finishWrite(buffer *frameBuffer, err error) {
 
 func (o *output) completeBufferLocked(buffer *frameBuffer) {
 	o.addBacklogLocked(-buffer.size)
+	o.isBlocked = false
+	o.addUnreservedLocked(-int64(buffer.size))
 	o.writtenBytes += int64(buffer.size)
 	o.progressed = true
 	o.backlogChanged.Signal()
@@ -376,6 +409,7 @@ func (o *output) close(cause error) error {
 		return o.closeCause
 	}
 	o.closeCause = cause
+	o.addUnreservedLocked(-o.unreservedBytes)
 	if o.stallTimer != nil {
 		o.stallTimer.Stop()
 	}

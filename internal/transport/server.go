@@ -53,6 +53,10 @@ type ServerOptions struct {
 	// While a pool refuses transfers, the heavy peers that hold it for more than ledger.EvictionInterval are
 	// disconnected, unless KeepsSlowPeers is set because many tenants share each connection.
 	KeepsSlowPeers bool
+	// Ledger, if set, has the tenants of a port for clients. Each connection then counts for one (see Call.GetTenant),
+	// which has a share of MaxConnections and is charged for the connection's incomplete requests and small responses.
+	// The unwritten responses that no handler has reserved (see Call.SetReservedBytes) get an eighth of ResponsePool.
+	Ledger *ledger.Ledger
 	// Loops, if set, reads the connections. It should also read the channels on which the handler sends, and
 	// whose callbacks reply.
 	Loops *eventloop.Group
@@ -68,8 +72,10 @@ type Server struct {
 	// stopping is closed when the server stops accepting, and stopped once it also has no connection.
 	stopping chan struct{}
 	stopped  chan struct{}
-	// incomplete stands for the tenants of all incomplete requests, which are not known yet.
-	incomplete ledger.Account
+	// unknownTenant stands for the tenants that are not known.
+	unknownTenant ledger.Tenant
+	// unreserved is nil without options.Ledger.
+	unreserved *unreservedBacklog
 
 	mutex       sync.Mutex
 	isStopping  bool
@@ -89,6 +95,9 @@ func NewServer(handler Handler, options ServerOptions) *Server {
 		stopping:    make(chan struct{}),
 		stopped:     make(chan struct{}),
 		connections: map[*serverConnection]struct{}{},
+	}
+	if options.Ledger != nil && !options.Ledger.IsDisabled() {
+		s.unreserved = &unreservedBacklog{limitBytes: options.ResponsePool.Limit() / unreservedDivisor, evict: s.evictUnreserved}
 	}
 	if !options.KeepsSlowPeers {
 		options.RequestPool.AddEvictor(s.evictSlowSenders)

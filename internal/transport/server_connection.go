@@ -26,8 +26,10 @@ type serverConnection struct {
 	output *output
 	// responses is the peer of the connection's charges to the response pool.
 	responses ledger.Account
-	ctx       context.Context
-	cancel    context.CancelFunc
+	// tenant is the result of Call.GetTenant.
+	tenant atomic.Pointer[ledger.Tenant]
+	ctx    context.Context
+	cancel context.CancelFunc
 	// pollCtx ends when long polls should reply; see Call.Draining.
 	pollCtx      context.Context
 	releasePolls context.CancelFunc
@@ -39,8 +41,10 @@ type serverConnection struct {
 	requestCount int
 	finished     bool
 	isProtected  bool
-	decoder      decoder
-	joins        joiner
+	// protectedTenant is the tenant within whose share the connection is protected, or nil.
+	protectedTenant *ledger.Tenant
+	decoder         decoder
+	joins           joiner
 	// payloadArena holds the payload that the decoder is about to deliver, or is nil.
 	payloadArena *wire.Arena
 	// markedMessageID is the decoder's heldMessageID at the evictor's previous run.
@@ -57,7 +61,9 @@ func newServerConnection(server *Server, conn net.Conn) *serverConnection {
 	c.output = newOutput(newSocket(conn, true), true, ledger.Charge{Pool: server.options.ResponsePool, Peer: &c.responses})
 	c.output.loops, c.joins.socket, c.decoder.beforeJoin = server.options.Loops, c.output.socket, c.output.socket.prepareToJoin
 	c.decoder.maxMessageBytes = server.options.MaxMessageBytes
-	c.decoder.frameCharge = ledger.Charge{Pool: server.options.RequestPool, Tenant: &server.incomplete}
+	c.decoder.frameCharge = ledger.Charge{Pool: server.options.RequestPool}
+	c.tenant.Store(&server.unknownTenant)
+	c.output.unreserved = server.unreserved
 	c.decoder.fragments.charge = c.decoder.frameCharge
 	c.decoder.retainPayload = c.copyPayload
 	c.decoder.deliver = func(h header, payload []byte) error {
@@ -112,6 +118,9 @@ func (c *serverConnection) readRequests() error {
 	if err := c.greetClient(); err != nil {
 		return err
 	}
+	if tenants := c.server.options.Ledger; tenants != nil && c.grant != nil && c.grant.Tenant != "" {
+		c.tenant.Store(tenants.GetTenant(c.grant.Tenant))
+	}
 	socket := c.output.socket
 	if err := socket.attachToLoop(); err != nil {
 		return err
@@ -120,6 +129,9 @@ func (c *serverConnection) readRequests() error {
 	defer c.decoder.release()
 	return socket.readLoop(func(data []byte, receivedAt time.Time) error {
 		c.receivedAt = receivedAt
+		account := &c.tenant.Load().Requests
+		c.decoder.frameCharge.SetTenant(account)
+		c.decoder.fragments.charge.SetTenant(account)
 		return c.decoder.decode(data)
 	})
 }
@@ -177,15 +189,24 @@ func (c *serverConnection) acceptCall(h header, call *Call) (bool, error) {
 	if !c.grant.AllowsMethod(h.method) {
 		return false, call.deny()
 	}
-	if !c.isProtected {
-		err := c.preventEviction(h.method)
-		return err == nil, err
-	}
-	return true, nil
+	err := c.preventEviction(h.method)
+	return err == nil, err
 }
 
-// preventEviction exempts the connection from eviction, at its first call.
+// preventEviction exempts the connection from eviction at its first call, or once its tenant's share has room.
+// A peer with a certificate has no tenant.
 func (c *serverConnection) preventEviction(method wire.Method) error {
+	if c.server.options.Ledger != nil && (c.grant == nil || c.grant.Tenant != "") {
+		if tenant := c.tenant.Load(); tenant != c.protectedTenant {
+			if c.protectedTenant = nil; c.server.limiter.ProtectWithinShare(c.output.socket.conn, tenant) {
+				c.protectedTenant = tenant
+			}
+		}
+		return nil
+	}
+	if c.isProtected {
+		return nil
+	}
 	reservedCount := 0
 	if method < wire.Method_METHOD_HEARTBEAT {
 		reservedCount = c.server.options.ReservedConnections

@@ -75,19 +75,6 @@ func (s *socket) write(data []byte) error {
 	return err
 }
 
-// writeAll is write, but tries the raw system call first. An ordinary one wakes the runtime's monitor
-// thread, which then polls every 20 µs.
-func (s *socket) writeAll(data []byte) error {
-	if !s.supportsTryWrite() {
-		return s.write(data)
-	}
-	consumedBytes, isComplete := s.tryWrite(data)
-	if isComplete {
-		return nil
-	}
-	return s.write(data[consumedBytes:])
-}
-
 // readLoop passes received bytes to consume, which must not retain them, until either side fails. consume
 // runs on an event loop after attachToLoop, and otherwise on the calling goroutine.
 func (s *socket) readLoop(consume func(data []byte, receivedAt time.Time) error) error {
