@@ -15,7 +15,6 @@ func (e *exchange) authenticate() *problem {
 				return newResultProblem(failure, nil)
 			}
 		}
-		e.protectConnection()
 		return nil
 	}
 	var token string
@@ -26,19 +25,12 @@ func (e *exchange) authenticate() *problem {
 	}
 	grant, failure := authenticateToken(token, e.startedAt)
 	if e.grant = grant; failure == nil {
-		e.protectConnection()
 		return nil
 	}
 	// A caller without a credential must not keep one of the limited connections.
 	e.writer.Header()["Connection"] = connectionClose
 	e.writer.Header().Set("WWW-Authenticate", bearerScheme)
 	return newResultProblem(failure, nil)
-}
-
-func (e *exchange) protectConnection() {
-	if c := e.connection; !c.isProtected {
-		c.isProtected = e.server.limiter.Protect(c.stream.Conn, 0)
-	}
 }
 
 // authorize assigns the token's tenant, and checks the namespace once that is known.

@@ -34,7 +34,6 @@ type connection struct {
 	capFraction float64
 	// protectedTenant is the tenant within whose share the connection is exempt from eviction, or nil.
 	protectedTenant *ledger.Tenant
-	isProtected     bool
 	pauseState
 }
 

@@ -95,6 +95,7 @@ func (g *Gateway) start(config GatewayConfig) error {
 		MaxConnections:  fdlimit.GatewayPort.GetCount(),
 		RequestPool:     g.gateway.Ledger().Requests,
 		ResponsePool:    g.gateway.Ledger().Responses,
+		Ledger:          g.gateway.Ledger(),
 		Loops:           config.Loops,
 		Logger:          g.logger,
 	})
