@@ -9,8 +9,10 @@ const (
 	MaxRequestIDBytes  = 128
 	MaxNameBytes       = 128
 	MaxBatchOperations = 10_000
-	// MaxBatchBytes bounds the keys, values and request IDs of one request.
+	// MaxBatchBytes bounds the keys, values and request IDs of one request, except for native IDs.
 	MaxBatchBytes = 16 << 20
+	// maxBatchWithCursorsBytes keeps a request of scans within the size of a message that a gateway receives.
+	maxBatchWithCursorsBytes = MaxBatchBytes + 1<<20
 )
 
 // Response limits.

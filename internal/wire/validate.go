@@ -19,15 +19,29 @@ func ValidateRequest(request *Request) *Result {
 	if failure := checkSize("tenant", len(request.Tenant), MaxNameBytes); failure != nil {
 		return failure
 	}
-	operationCount, payloadBytes := 0, 0
+	operationCount, payloadBytes, cursorBytes := 0, 0, 0
 	for _, operation := range request.Operations {
 		operationCount += operation.CallCount()
 		payloadBytes += operation.PayloadBytes()
+		cursorBytes += len(operation.GetOptions().GetResumeAfter())
 	}
 	if operationCount > MaxBatchOperations {
 		return NewFailure(CodeTooLarge, "batch has %d operations, the limit is %d", operationCount, MaxBatchOperations)
 	}
-	return checkSize("batch", payloadBytes, MaxBatchBytes)
+	if payloadBytes > MaxBatchBytes {
+		payloadBytes -= countNativeIDBytes(request.Operations)
+	}
+	return cmp.Or(checkSize("batch", payloadBytes, MaxBatchBytes), checkSize("batch with its cursors", payloadBytes+cursorBytes, maxBatchWithCursorsBytes))
+}
+
+// countNativeIDBytes measures the request IDs that the SDK or a gateway may have added to a valid batch.
+func countNativeIDBytes(operations []*Operation) (sizeBytes int) {
+	for _, operation := range operations {
+		if ParseRequestID(operation.RequestId).Kind == RequestIDNative {
+			sizeBytes += len(operation.RequestId)
+		}
+	}
+	return sizeBytes
 }
 
 // CallCount returns the number of operations that count toward MaxBatchOperations.
