@@ -19,6 +19,8 @@ const (
 type action struct {
 	id       uint64
 	priority int32
+	// isImplicit is set if the action only joins the stages of a batch outside any action.
+	isImplicit bool
 	// admission is nil until a gateway has admitted a request.
 	admission atomic.Pointer[actionAdmission]
 	// renewalCount counts the admissions that have ended. Each one gives the action another rank.

@@ -73,6 +73,8 @@ type group struct {
 	execution
 	firstDeadline time.Time
 	payloadBytes  int
+	// addsData keeps unrelated deletes out of a frame that full disks refuse. It is false within an action, whose writes are refused together.
+	addsData bool
 	// callCount counts a scan as its limit.
 	callCount atomic.Int32
 	// openerDone is the Done channel of the opener's context.
@@ -103,11 +105,11 @@ func countMergedCalls(operation *wire.Operation) int {
 
 // lockGroup returns an open group of the lane of key, with the stripe's mutex held. If the group is new,
 // the caller is its opener and must call startWhenComplete.
-func (c *core) lockGroup(now time.Time, key laneKey, deadline time.Time) (_ *group, isOpener bool) {
+func (c *core) lockGroup(now time.Time, key laneKey, deadline time.Time, addsData bool) (_ *group, isOpener bool) {
 	target := c.batcher.lockLane(key)
 	tolerance := deadline.Sub(now) / deadlineToleranceDivisor
 	for _, open := range target.openGroups {
-		if deadline.Sub(open.firstDeadline).Abs() <= tolerance {
+		if open.addsData == addsData && deadline.Sub(open.firstDeadline).Abs() <= tolerance {
 			// The execution takes the latest deadline; a caller with an earlier one aborts only its own operation.
 			if deadline.After(open.deadline) {
 				open.deadline = deadline
@@ -115,7 +117,7 @@ func (c *core) lockGroup(now time.Time, key laneKey, deadline time.Time) (_ *gro
 			return open, false
 		}
 	}
-	opened := &group{firstDeadline: deadline}
+	opened := &group{firstDeadline: deadline, addsData: addsData}
 	c.initializeExecution(&opened.execution, key.namespace, key.action, key.traceParent, deadline)
 	opened.lane, target.openGroups = target, append(target.openGroups, opened)
 	if opened.expectsCallsLocked() {

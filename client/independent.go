@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -64,7 +65,7 @@ func (c *Client) executeIndependent(named *action, operations []*wire.Operation,
 		run.states, run.decision = sendable, decision
 		run.start()
 	} else if len(sendable) > 0 {
-		joined, isOpener := c.core.lockGroup(now, key, now.Add(timeout))
+		joined, isOpener := c.core.lockGroup(now, key, now.Add(timeout), key.isWrite && slices.ContainsFunc(operations, (*wire.Operation).AddsData))
 		joined.states, joined.decision = append(joined.states, sendable...), joined.decision.Merge(decision)
 		joined.adapterCallerCount++
 		if joined.finishJoiningAndUnlock(isOpener, len(sendable), payloadBytes) {

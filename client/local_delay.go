@@ -11,10 +11,14 @@ import (
 // processRefusal is the result of an operation whose action the process itself has no CPU for.
 var processRefusal = wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, "this process is short of CPU and is shedding new actions, so the request was not sent")
 
+func (e *execution) isOutsideAction() bool {
+	return e.action == nil || e.action.isImplicit || e.ticket.IsStandalone
+}
+
 // findLocalSheddingLocked returns the process's own shedding of the execution. Calls outside an action are
 // exempt: refusing some of each job's calls would save little, and a batch job has no other queue to wait in.
 func (e *execution) findLocalSheddingLocked(now time.Time) admission.Shedding {
-	if e.action == nil || e.ticket.IsStandalone {
+	if e.isOutsideAction() {
 		return admission.Shedding{}
 	}
 	return e.core.local.controller.GetReport().Lookup(now, &e.ticket.Flow)
@@ -25,7 +29,7 @@ func (e *execution) findLocalSheddingLocked(now time.Time) admission.Shedding {
 func (e *execution) recordLocalLoadLocked(now time.Time, callCount int) {
 	local := &e.core.local
 	local.scheduler.RecordCalls(callCount)
-	if e.action == nil || e.ticket.IsStandalone {
+	if e.isOutsideAction() {
 		return
 	}
 	// A delay of 0 is reported too, or the controller would learn the usual delay from its peaks alone.

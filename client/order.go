@@ -17,7 +17,7 @@ func (e *execution) runInStages(ctx context.Context, schedule *batchorder.Schedu
 	}
 	if e.action == nil {
 		// Overload would otherwise shed each stage by itself.
-		e.action = findAction(WithAction(ctx))
+		e.action = findAction(WithAction(ctx, func(created *action) { created.isImplicit = true }))
 	}
 	schedule.Run(results, e.maxResultBytes, func(indexes []int, remainingBytes int) {
 		stage := e.core.newExecution(e.namespace, e.action, e.traceParent, e.deadline)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/batchorder"
@@ -91,6 +92,9 @@ func (e *execution) handleResponseLocked(now time.Time, answered *attempt, respo
 			state.isUncertain = state.isUncertain || !result.Code.IsRefusal()
 		}
 	}
+	if !isServed {
+		refuseSkippedReads(answered.states, response.Results)
+	}
 	if hasRetryableWrite && e.isOrdered && response.Failure == nil {
 		e.finishOvertakenWritesLocked(answered.states)
 	}
@@ -103,18 +107,45 @@ func (e *execution) handleResponseLocked(now time.Time, answered *attempt, respo
 	case !needsDecision || e.unfinishedCount == 0:
 	case response.Load.GetIsShed():
 		e.handleSheddingLocked(now, answered.isInProgress)
+	case e.action != nil && !answered.isInProgress && response.Failure.GetCode() == wire.CodeOverloaded && !e.isOutOfTime(now):
+		e.handleRefusedStartLocked(now, response.Failure.RetryAfter())
 	default:
 		e.retryLocked(now, isServed)
 	}
+}
+
+// refuseSkippedReads gives the unfinished reads that a response has skipped the refusal that has kept it from serving any.
+func refuseSkippedReads(states []*operationState, results []*wire.Result) {
+	index := slices.IndexFunc(results, func(result *wire.Result) bool {
+		return result.Code == wire.CodeOverloaded || result.Code == wire.CodeUnavailable
+	})
+	for _, state := range states {
+		if index >= 0 && !state.isDone && state.result.Code == wire.CodeResponseFull && !state.operation.IsWrite() {
+			state.result = results[index]
+		}
+	}
+}
+
+// isOutOfTime reports whether an attempt has used nearly all the time. It has then timed out, and so would the next.
+func (e *execution) isOutOfTime(now time.Time) bool {
+	return e.deadline.Sub(now) < e.deadline.Sub(e.startedAt)/10
+}
+
+// tryScheduleRetryLocked reports whether the attempt limit and the retry budget allow callCount operations to be sent again after hint.
+func (e *execution) tryScheduleRetryLocked(now time.Time, callCount int, hint time.Duration) bool {
+	if e.retryCount+1 >= e.core.config.MaxAttempts || !e.core.fleet.allowRetry(now, callCount) {
+		return false
+	}
+	e.retryCount++
+	e.scheduleLocked(now.Add(min(addJitter(hint), (hint+e.deadline.Sub(now))/2)), reasonRetry)
+	return true
 }
 
 // retryLocked re-sends the unfinished operations that may be retried, and finishes the others.
 // hasProgress is true if the last response served at least one operation.
 func (e *execution) retryLocked(now time.Time, hasProgress bool) {
 	e.failReadsPastLimitLocked()
-	remaining := e.deadline.Sub(now)
-	// An attempt that used nearly all the time has timed out, and so would the next.
-	isOutOfTime := remaining < e.deadline.Sub(e.startedAt)/10
+	remaining, isOutOfTime := e.deadline.Sub(now), e.isOutOfTime(now)
 	isRemainder := func(state *operationState) bool { return hasProgress && state.result.Code == wire.CodeResponseFull }
 	retryableCount, remainderCount, hint := 0, 0, time.Duration(0)
 	for _, state := range e.states {
@@ -131,9 +162,7 @@ func (e *execution) retryLocked(now time.Time, hasProgress bool) {
 			hint = max(hint, state.result.RetryAfter())
 		}
 	}
-	if retryableCount > 0 && e.retryCount+1 < e.core.config.MaxAttempts && e.core.fleet.allowRetry(now, retryableCount) {
-		e.retryCount++
-		e.scheduleLocked(now.Add(min(addJitter(hint), (hint+remaining)/2)), reasonRetry)
+	if retryableCount > 0 && e.tryScheduleRetryLocked(now, retryableCount, hint) {
 		return
 	}
 	for _, state := range e.states {

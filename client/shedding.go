@@ -128,6 +128,15 @@ func (e *execution) handleSheddingLocked(now time.Time, wasInProgress bool) {
 	e.sendLocked(now, reasonRetry)
 }
 
+// handleRefusedStartLocked continues after a gateway has refused an action's first frame for a quota or another limit. Once
+// no retry is left, that counts as shedding, so that the action's concurrent first calls end alike.
+func (e *execution) handleRefusedStartLocked(now time.Time, hint time.Duration) {
+	if hint >= e.deadline.Sub(now) || !e.tryScheduleRetryLocked(now, e.unfinishedCount, hint) {
+		e.isShed = true
+		e.sendLocked(now, reasonRetry)
+	}
+}
+
 // recordSheddingLocked keeps a gateway's level and its decision on the action.
 func (e *execution) recordSheddingLocked(now time.Time, answered *attempt, response *wire.Response) {
 	load := response.Load

@@ -98,7 +98,7 @@ func (c *core) submitCall(ctx context.Context, namespace string, call *singleCal
 // watches that for all of them, and the others need neither a channel nor a select.
 func (c *core) submitToGroup(ctx context.Context, now time.Time, key laneKey, deadline time.Time, call *singleCall, callCount int) (mustWait bool) {
 	state, contextDone, payloadBytes := &call.state, ctx.Done(), call.operation.PayloadBytes()
-	joined, isOpener := c.lockGroup(now, key, deadline)
+	joined, isOpener := c.lockGroup(now, key, deadline, key.action == nil && key.isWrite && call.operation.AddsData())
 	if isOpener {
 		joined.openerDone = contextDone
 	}
