@@ -25,3 +25,7 @@ apart. The packages therefore do not rely on this: see `bug-stage-rerun-reorders
 A model-run test measured that: with 200 `SET` per second on one ioredis connection, of which 1 in 50 waited 240 ms for a shard without a quorum, 1,364 and 1,377 of the other 1,960
 were refused, against 1 and 7 before. The cost stays, because `set(data); set(ready)` of one caller without a wait is the same input as those of two callers, and
 serving the second breaks the order. Ending a pipeline after 100 ms of arrivals would break it too, and by calculation still refuse 40%.
+
+The refusals on a shared connection end by themselves, once the session has waited for input for 100 ms in all (`TestRefusalsEndOnBusySharedConnection`). With callers that retry at once, over loopback, that took
+at most 20 ms with 10-byte values in 8 runs. With values of 5 KB and 100 KB it took 0.15 to 2.4 s in 16 runs, and over 1 s only at 0.35 to 1.3 GB/s. A limit on the elapsed time
+was not added, because the rest of one long pipeline on a slow link would then overtake its refusal.

@@ -95,3 +95,20 @@ func TestLargeCommandAfterShortRefusedInputIsRefused(t *testing.T) {
 		c.expectLines("+OK")
 	})
 }
+
+func TestRefusalsEndOnBusySharedConnection(t *testing.T) {
+	for _, command := range []string{"set a 1\r\n", largeWrite, strings.Repeat(largeWrite, 3)} {
+		runWithSlowSender(t, true, func(t *testing.T, _ *Server, c *testClient) {
+			const interval = time.Millisecond
+			for range 2 * maxTotalInputGap / interval {
+				c.send(command)
+				time.Sleep(interval)
+			}
+			replyCount := int(2*maxTotalInputGap/interval) * strings.Count(command, "set")
+			lines := c.expectLines(make([]string, replyCount)...)
+			if refusedCount := slices.Index(lines, "+OK"); refusedCount < 1 || refusedCount > replyCount*6/10 {
+				t.Errorf("refused_count=%d of %d, expected refusals for at most %s", refusedCount, replyCount, maxTotalInputGap)
+			}
+		})
+	}
+}
