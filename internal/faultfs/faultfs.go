@@ -24,6 +24,7 @@ type FS struct {
 	resumed     chan struct{}
 	syncLatency time.Duration
 	syncErr     error
+	createErr   error
 	isDelayed   func(path string) bool
 	isFailed    func(path string) bool
 	// freeBytes is negative if the space is not limited.
@@ -86,6 +87,13 @@ func (fs *FS) FailSyncs(err error) {
 	fs.syncErr = err
 }
 
+// FailCreates makes every Create return err, such as syscall.ENOSPC for a lack of inodes. Nil ends the fault.
+func (fs *FS) FailCreates(err error) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	fs.createErr = err
+}
+
 // SetFreeBytes sets the free space that GetDiskUsage reports. Writes that extend a file consume it
 // and fail with ENOSPC once it is exhausted; removing a file's last link returns its size. A negative
 // freeBytes removes the limit.
@@ -95,7 +103,7 @@ func (fs *FS) SetFreeBytes(freeBytes int64) {
 	fs.freeBytes = freeBytes
 }
 
-// InjectedErrorCount returns the number of calls that FailSyncs and SetFreeBytes have failed.
+// InjectedErrorCount returns the number of calls that FailSyncs, FailCreates and SetFreeBytes have failed.
 func (fs *FS) InjectedErrorCount() int64 {
 	return fs.injectedErrorCount.Load()
 }
@@ -115,6 +123,13 @@ func (fs *FS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 
 // Create implements vfs.FS.
 func (fs *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	fs.mutex.Lock()
+	createErr := fs.createErr
+	fs.mutex.Unlock()
+	if createErr != nil {
+		fs.injectedErrorCount.Add(1)
+		return nil, &os.PathError{Op: "open", Path: name, Err: createErr}
+	}
 	inner, err := fs.FS.Create(name, category)
 	return fs.wrapFile(name, inner, err)
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admin"
@@ -184,7 +183,7 @@ func (s *Storage) superviseInstance() {
 		switch cause := node.Err(); {
 		case errors.Is(cause, storage.ErrRejoin):
 			s.logger.Warn("quarantining the data and rejoining with a new identity", "cause", cause)
-		case isOutOfSpace(cause):
+		case storage.IsOutOfSpace(cause):
 			s.logger.Warn("the disk is full; the node reopens once it has free space", "cause", cause)
 		default:
 			// The failure is published first, because closing can block on a failed disk.
@@ -213,15 +212,11 @@ func (s *Storage) reopenInstance() bool {
 		if err == nil {
 			return true
 		}
-		if !isOutOfSpace(err) {
+		if !storage.IsOutOfSpace(err) {
 			s.fail(err)
 			return false
 		}
 	}
-}
-
-func isOutOfSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 func (i *storageInstance) handleCall(call *transport.Call) {

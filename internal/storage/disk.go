@@ -61,7 +61,8 @@ type diskHealth struct {
 	// minReserveBytes and maxReserveBytes bound the reserve on this disk. They are set before the stores open.
 	minReserveBytes, maxReserveBytes int64
 	reserveBytes                     atomic.Int64
-	freeBytes                        atomic.Uint64
+	// freeBytes is 0 if the file system does not report it.
+	freeBytes atomic.Uint64
 	// freeBytesAtLogStart is the latest sample of freeBytes, plus the space of all entries written before it.
 	freeBytesAtLogStart atomic.Int64
 	// level is the health.SpaceLevel as of the latest sample.
@@ -76,6 +77,12 @@ type diskHealth struct {
 	reclaimUntil atomic.Int64
 	// snapshotsRefusedUntil is the uptime until which a full disk accepts no snapshot.
 	snapshotsRefusedUntil atomic.Int64
+	// rejectsFiles means that a new file fails for lack of space, whatever the file system reports.
+	rejectsFiles atomic.Bool
+	// storeIDs is the result of identifyStores when the stores opened.
+	storeIDs [2]fileID
+	// unsavedStateVersion is the cluster state whose failed save was last logged. membershipLock guards it.
+	unsavedStateVersion uint64
 }
 
 func (d *diskHealth) getBudget() diskBudget { return diskBudget{d.reserveBytes.Load()} }
@@ -106,18 +113,27 @@ func (n *Node) runDiskMonitor() {
 	}
 }
 
+// readFreeBytes returns unknownFreeBytes if the file system reports no size. runDirectoryMonitor still finds such a disk
+// full, or failed.
+func (n *Node) readFreeBytes() int64 {
+	if n.disk.rejectsFiles.Load() {
+		return 0
+	}
+	usage, err := n.config.FS.GetDiskUsage(n.config.DataDir)
+	if err != nil || usage.TotalBytes == 0 {
+		return unknownFreeBytes
+	}
+	return int64(min(usage.AvailBytes, unknownFreeBytes-1))
+}
+
 func (n *Node) checkDiskSpace() {
 	disk, writtenBytes := &n.disk, n.log.DurableBytes()
-	usage, err := n.config.FS.GetDiskUsage(n.config.DataDir)
-	if err != nil {
-		return
-	}
-	freeBytes, storeBytes := int64(min(usage.AvailBytes, unknownFreeBytes)), int64(n.store.Statistics().DiskBytes)
+	freeBytes, storeBytes := n.readFreeBytes(), int64(n.store.Statistics().DiskBytes)
 	budget := diskBudget{min(max(storeBytes/storeBytesPerReserveByte, disk.minReserveBytes), disk.maxReserveBytes)}
 	disk.reserveBytes.Store(budget.reserveBytes)
 	level := disk.extendFullLevel(n.scope.GetUptime(), budget.classifySpace(freeBytes), budget.classifySpace(n.estimateFreeBytes()))
 	previous := health.SpaceLevel(disk.level.Swap(uint32(level)))
-	disk.freeBytes.Store(usage.AvailBytes)
+	disk.freeBytes.Store(uint64(freeBytes % unknownFreeBytes))
 	disk.freeBytesAtLogStart.Store(freeBytes + diskBytesPerLogByte*writtenBytes)
 	n.log.LimitRetainBytes(max(n.log.SizeBytes()+freeBytes-budget.getLogShrinkBytes(), budget.getMinLogBytes()))
 
@@ -169,5 +185,9 @@ func (n *Node) getWritePressure() string {
 
 // canAppend reports whether the node may add entries to its log.
 func (n *Node) canAppend() bool {
-	return n.estimateFreeBytes() >= n.disk.getBudget().getReplicationFloorBytes() && n.log.PendingBytes() < maxPendingLogBytes
+	return n.hasReplicationSpace() && n.log.PendingBytes() < maxPendingLogBytes
+}
+
+func (n *Node) hasReplicationSpace() bool {
+	return n.estimateFreeBytes() >= n.disk.getBudget().getReplicationFloorBytes()
 }

@@ -148,6 +148,9 @@ func (n *Node) load() error {
 	if err := n.replicas.Load(n.log); err != nil {
 		return err
 	}
+	if n.disk.storeIDs, err = n.directory.identifyStores(); err != nil {
+		return err
+	}
 	return n.directory.syncDirectory(n.directory.getPath())
 }
 
@@ -164,6 +167,7 @@ func (n *Node) start() {
 	n.scope.Spawn(n.runTicker)
 	n.scope.Spawn(n.runLeadershipPublisher)
 	n.scope.Spawn(n.runDiskMonitor)
+	n.scope.Spawn(n.runDirectoryMonitor)
 	n.scope.Spawn(n.runSpaceReclamation)
 	n.scope.Spawn(n.runRecordPurge)
 	n.scope.Spawn(n.runJoin)

@@ -26,7 +26,7 @@ func (n *Node) isReclaimingSpace() bool {
 // runSpaceReclamation turns deleted and overwritten rows into free space.
 func (n *Node) runSpaceReclamation() {
 	// The previous process may have stopped while it reclaimed.
-	if n.store.Statistics().DiskBytes > n.disk.freeBytes.Load()/diskBytesPerReserveByte {
+	if int64(n.store.Statistics().DiskBytes) > n.readFreeBytes()/diskBytesPerReserveByte {
 		n.disk.reclaimUntil.CompareAndSwap(0, int64(n.scope.GetUptime()+3*reclamationFlushInterval))
 	}
 	var flushedAt time.Duration
@@ -75,12 +75,11 @@ func (n *Node) checkSnapshotSpace(chunkBytes int, isNewReplica bool) error {
 	case isNewReplica || now < time.Duration(disk.snapshotsRefusedUntil.Load()):
 		return errors.New("the disk is full")
 	}
-	usage, err := n.config.FS.GetDiskUsage(n.config.DataDir)
-	if err == nil && usage.AvailBytes < uint64(disk.getBudget().getReplicationFloorBytes())+uint64(chunkBytes) {
+	if n.readFreeBytes() < disk.getBudget().getReplicationFloorBytes()+int64(chunkBytes) {
 		disk.snapshotsRefusedUntil.Store(int64(now + replica.ReplacementSnapshotInterval/2))
 		return errors.New("the snapshot does not fit in the disk's reserve")
 	}
-	return err
+	return nil
 }
 
 // runRecordPurge removes the bytes of expired request records from the disk.

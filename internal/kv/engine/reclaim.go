@@ -100,7 +100,7 @@ type compactionSpaceFS struct {
 
 func (fs *compactionSpaceFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == compactionWriteCategory && fs.hasOutput.Swap(true) {
-		if usage, err := fs.GetDiskUsage(fs.PathDir(name)); err == nil && usage.AvailBytes < fs.minFreeBytes {
+		if usage, err := fs.GetDiskUsage(fs.PathDir(name)); err == nil && usage.TotalBytes > 0 && usage.AvailBytes < fs.minFreeBytes {
 			return nil, syscall.ENOSPC
 		}
 	}

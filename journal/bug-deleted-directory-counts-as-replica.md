@@ -1,0 +1,15 @@
+# A node whose data directory was deleted kept voting
+
+**Found by** the model-run test of other systems' public bug reports.
+
+**Symptom.** After `rm -r` of a running node's directory it stayed `healthy`, led shards and acknowledged writes into unlinked files. `status --check` permitted the restart of another node, after which every shard stopped.
+
+**Cause.** Writes and fsyncs succeed on an unlinked file. The only calls that used a path, `statfs` and the save of the cluster state, ignored their errors.
+
+**Fix.** Every 500 ms the node checks that its identity file exists, and that the directories of the log and the store are not empty and have the device and inode that they had at the start. Otherwise it exits,
+without a quarantine, because the path may hold another volume. A check before each acknowledgement would gain nothing: a write that is acknowledged within those 500 ms is in the same state as if the deletion had come just after it.
+The deletion of a single table or segment is still found only by a read or the next start, like any other damage to one file.
+
+**Tests.** `TestNodeStopsWhenItsFilesAreDeleted`, `storage.TestDirectoryCheckDetectsReplacementByCopy`.
+
+**Cost.** Three `stat` calls and two directory listings every 500 ms; not measured.
