@@ -131,7 +131,7 @@ func (n *Node) adoptClusterState(state *wire.ClusterState, initialize func(*wire
 	}
 	// The cluster ID is durable before any replica exists, so a node never holds the replicas of
 	// one cluster while it is free to join another.
-	err := n.directory.saveIdentity(&wire.NodeIdentity{FormatVersion: identityFormatVersion, NodeId: n.id, ClusterState: state})
+	err := n.saveClusterState(state)
 	if err == nil && known == nil && initialize != nil {
 		if err = initialize(state); err != nil {
 			n.scope.Fail(err)
