@@ -1,5 +1,5 @@
-// Package faultfs injects disk faults into any vfs.FS: fsync latency, stalls, a full disk and I/O
-// errors. It is for tests and fault benchmarks.
+// Package faultfs injects disk faults into any vfs.FS: fsync and read latency, stalls, a full disk and
+// I/O errors. It is for tests and fault benchmarks.
 //
 // All methods are safe for concurrent use. No lock is held while a call is delayed, so an FS works
 // inside a testing/synctest bubble. A failed call has no effect on the inner file system.
@@ -33,6 +33,7 @@ type FS struct {
 	linkCounts map[string]*int
 
 	injectedErrorCount atomic.Int64
+	readLatency        atomic.Int64
 }
 
 // New wraps inner.
@@ -66,7 +67,12 @@ func (fs *FS) SetSyncLatency(latency time.Duration) {
 	fs.syncLatency = latency
 }
 
-// SetDelayFilter limits stalls and latency to the paths for which isDelayed returns true. Nil selects all.
+// SetReadLatency delays every ReadAt of a file from Open by latency. A change also applies to the reads in progress.
+func (fs *FS) SetReadLatency(latency time.Duration) {
+	fs.readLatency.Store(int64(latency))
+}
+
+// SetDelayFilter limits stalls and the latency of syncs to the paths for which isDelayed returns true. Nil selects all.
 func (fs *FS) SetDelayFilter(isDelayed func(path string) bool) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
@@ -132,6 +138,15 @@ func (fs *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, err
 	}
 	inner, err := fs.FS.Create(name, category)
 	return fs.wrapFile(name, inner, err)
+}
+
+// Open implements vfs.FS.
+func (fs *FS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	inner, err := fs.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return readOnlyFile{inner, fs}, nil
 }
 
 // OpenReadWrite implements vfs.FS.

@@ -1,6 +1,29 @@
 package faultfs
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// readPollInterval is how soon a delayed read notices a change of the latency.
+const readPollInterval = 10 * time.Millisecond
+
+// readOnlyFile is a file from FS.Open.
+type readOnlyFile struct {
+	vfs.File
+	fs *FS
+}
+
+func (f readOnlyFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	for elapsed := time.Duration(0); ; elapsed += readPollInterval {
+		remaining := time.Duration(f.fs.readLatency.Load()) - elapsed
+		if remaining <= 0 {
+			return f.File.ReadAt(buffer, offset)
+		}
+		time.Sleep(min(remaining, readPollInterval))
+	}
+}
 
 // file is a writable file or a directory of an FS.
 type file struct {

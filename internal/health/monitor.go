@@ -11,6 +11,9 @@ const (
 	// saturatedUtilization is the fraction of its CPUs from which a node that sheds load is late because
 	// of its load. Its leaderships would take that load with them.
 	saturatedUtilization = 0.75
+	// minSlowReadFraction is the part of recent time for which a read must have been running too long. It is below
+	// the half that applies to fsyncs, because Sample.ReadAge misses the start of each read.
+	minSlowReadFraction = 1.0 / 3
 )
 
 // Config has the settings of a Monitor.
@@ -24,8 +27,9 @@ type Config struct {
 
 // Sample has a storage node's own signals at one tick.
 type Sample struct {
-	// SyncAge is the age of the log's running fsync, and BlockedAge that of the oldest blocked operation.
-	SyncAge, BlockedAge time.Duration
+	// SyncAge is the age of the log's running fsync, ReadAge that of the oldest read of a table, and BlockedAge that of
+	// the oldest blocked operation of any kind.
+	SyncAge, ReadAge, BlockedAge time.Duration
 	// QueueDelay is the recent wait of a request, and SheddingAge the time since one was last refused.
 	QueueDelay, SheddingAge time.Duration
 	// CPUTime is the CPU time that the process has used, divided by its CPU count.
@@ -79,9 +83,9 @@ type Monitor struct {
 
 	tickAt, cpuTime, blockedTime time.Duration
 	// pressureFreeAt is the latest tick without write pressure.
-	pressureFreeAt                         time.Duration
-	slowSyncFraction, utilization          float64
-	starved, saturated, congested, backlog latch
+	pressureFreeAt                                  time.Duration
+	slowSyncFraction, slowReadFraction, utilization float64
+	starved, saturated, congested, backlog          latch
 	// referenceRoundTrip is the live peers' typical PeakRoundTrip.
 	referenceRoundTrip time.Duration
 	delays             []time.Duration
@@ -96,7 +100,7 @@ func NewMonitor(config Config) *Monitor {
 func (m *Monitor) UpdateStatus(now time.Duration, sample Sample, peers []Peer) Status {
 	isStarved := m.observeLoad(now, sample)
 	m.observeStall(sample.BlockedAge, isStarved, peers)
-	m.observeDisk(now, sample, peers)
+	m.observeDisk(now, sample, m.observeReads(sample, isStarved, peers), peers)
 	m.status.Condition = m.disk.condition
 	for _, peer := range peers {
 		// The peers of a lossy node are often not live for a moment.
@@ -146,9 +150,22 @@ func (m *Monitor) observeStall(blockedAge time.Duration, isStarved bool, peers [
 	m.status.IsStalled = m.blockedTime > timeout
 }
 
+// observeReads reports whether reads are slow here and not on most peers. It compares durations, because the number
+// of reads differs between healthy nodes. A node that lacks CPU time sees its reads return late on any disk.
+func (m *Monitor) observeReads(sample Sample, isStarved bool, peers []Peer) (hasSlowReads bool) {
+	slowReadSample := 0.0
+	delaysRequests := sample.ReadAge > shortDelay && sample.QueueDelay > shortDelay
+	if (sample.ReadAge > longDelay || delaysRequests) && !isStarved && m.utilization < saturatedUtilization {
+		slowReadSample = 1
+	}
+	m.slowReadFraction = updateMean(m.slowReadFraction, slowReadSample, m.config.TickInterval, signalWindow)
+	return m.slowReadFraction >= minSlowReadFraction &&
+		holdsForMost(peers, func(peer Status) bool { return isOutlier(m.status.PeakBlockedTime, peer.PeakBlockedTime) })
+}
+
 // observeDisk evicts a node with write pressure, because it has to refuse writes, and one with slow
 // fsyncs, because a leader applies an entry only after its own. Neither counts if most peers have it too.
-func (m *Monitor) observeDisk(now time.Duration, sample Sample, peers []Peer) {
+func (m *Monitor) observeDisk(now time.Duration, sample Sample, hasSlowReads bool, peers []Peer) {
 	slowSyncSample := 0.0
 	if sample.SyncAge > shortDelay {
 		slowSyncSample = 1
@@ -169,7 +186,7 @@ func (m *Monitor) observeDisk(now time.Duration, sample Sample, peers []Peer) {
 	})
 
 	observed := observation{isWell: true}
-	if hasSlowSyncs || hasLocalPressure {
+	if hasSlowSyncs || hasSlowReads || hasLocalPressure {
 		observed = observation{fault: SlowDisk}
 	}
 	m.disk.updateCondition(now, m.config.TickInterval, m.config.StallTimeout/2, observed)

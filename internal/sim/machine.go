@@ -201,6 +201,7 @@ func (c *Cluster) stopProcesses(names []string) {
 		if faults := c.DiskFaults(name); faults != nil {
 			faults.FailSyncs(errKilled)
 			faults.Resume()
+			faults.SetReadLatency(0)
 		}
 	}
 	for _, name := range names {

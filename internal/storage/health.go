@@ -21,6 +21,7 @@ type nodeHealth struct {
 
 	status     atomic.Pointer[health.Status]
 	isDiskSlow atomic.Bool
+	reads      readMonitor
 	// peers is the ticker's buffer.
 	peers []health.Peer
 }
@@ -71,11 +72,12 @@ func (n *Node) advanceHealth() {
 }
 
 func (n *Node) sampleHealth(now time.Duration) health.Sample {
-	syncAge, wallTime := n.log.SyncAge(), time.Now()
+	syncAge, readAge, wallTime := n.log.SyncAge(), n.health.reads.sampleAge(now), time.Now()
 	sample := health.Sample{
 		SyncAge: syncAge,
+		ReadAge: readAge,
 		// Workers wait for flushes, which never finish on a full disk although the log may still work.
-		BlockedAge:           max(syncAge, n.replicas.CountBlockedTime(), n.store.StallAge()),
+		BlockedAge:           max(syncAge, readAge, n.replicas.CountBlockedTime(), n.store.StallAge()),
 		QueueDelay:           n.admission.GetDelay(wallTime, admission.Queue),
 		SheddingAge:          wallTime.Sub(n.admission.LastSheddingAt()),
 		Space:                n.getSpaceLevel(),
