@@ -89,9 +89,7 @@ func Open(directory string, options Options) (*Engine, error) {
 		return nil, err
 	}
 	if e.db, err = pebble.Open(directory, e.pebbleOptions); err != nil {
-		// Pebble takes a damaged manifest record for a torn tail, and then misses the tables that later
-		// records deleted. It does not mark that, or a lost file, as corruption.
-		if errors.Is(err, fs.ErrNotExist) {
+		if isUnmarkedDamage(err) {
 			err = MarkCorruption(err)
 		}
 		return nil, err
@@ -102,6 +100,18 @@ func Open(directory string, options Options) (*Engine, error) {
 		return nil, errors.Join(err, e.Close())
 	}
 	return e, nil
+}
+
+// isUnmarkedDamage selects the errors of pebble.Open that prove damage, although Pebble does not mark them as
+// corruption. Any other error, such as a newer format or a stray file, may come from an intact store.
+func isUnmarkedDamage(err error) bool {
+	// A file is lost, or Pebble has taken a damaged manifest record for a torn tail, and misses the tables that later
+	// records deleted.
+	return errors.Is(err, fs.ErrNotExist) ||
+		// There are tables, but no format marker.
+		errors.Is(err, pebble.ErrDBNotPristine) ||
+		// A table has another size than the manifest says. The error has no type.
+		strings.Contains(err.Error(), "object size mismatch")
 }
 
 // DB returns the database, for reads and manual compactions. Writes go through Commit or Ingest.
