@@ -9,6 +9,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/kv/engine"
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/raftlog"
 	"github.com/kiwave/kvgate/internal/storage/lifecycle"
@@ -124,7 +125,7 @@ func (n *Node) load() error {
 	n.fitToDisk()
 	n.store, err = kv.Open(n.directory.getPath("state"), kv.Options{
 		FS: readMonitorFS{n.config.FS, &n.health.reads}, CacheBytes: n.config.CacheBytes, CPUCount: n.config.CPUCount, CountGCPauses: n.config.CountGCPauses, Logger: n.logger, OnFailure: n.scope.Fail,
-		DiskReserveBytes: n.disk.maxReserveBytes, MinFreeBytes: diskBudget{n.disk.minReserveBytes}.getCompactionFloorBytes(),
+		Stopping: n.scope.Done(), DiskReserveBytes: n.disk.maxReserveBytes, MinFreeBytes: diskBudget{n.disk.minReserveBytes}.getCompactionFloorBytes(),
 	})
 	if err != nil {
 		return err
@@ -137,7 +138,7 @@ func (n *Node) load() error {
 		RetainBytes:     n.config.LogRetainBytes,
 		Logger:          n.logger,
 		GetFlushedIndex: n.replicas.ReadFlushedIndex,
-		FlushState:      n.store.Flush,
+		FlushState:      n.flushState,
 		OnFailure:       n.scope.Fail,
 		AfterCallbacks:  n.replicas.AfterLogSync,
 		ObserveSync:     n.metrics.observeSync,
@@ -152,6 +153,15 @@ func (n *Node) load() error {
 		return err
 	}
 	return n.directory.syncDirectory(n.directory.getPath())
+}
+
+// flushState keeps a flush that the node's stop interrupts from counting as a failure of the Raft log.
+func (n *Node) flushState() error {
+	err := n.store.Flush()
+	if errors.Is(err, engine.ErrClosed) {
+		return raftlog.ErrClosed
+	}
+	return err
 }
 
 func (n *Node) start() {

@@ -58,6 +58,7 @@ type Engine struct {
 	isClosed    atomic.Bool
 	idle        chan struct{}
 	closed      chan struct{}
+	stopping    <-chan struct{}
 	background  sync.WaitGroup
 }
 
@@ -74,6 +75,7 @@ func Open(directory string, options Options) (*Engine, error) {
 		pressure:  newPressureMonitor(options.getMemTableBytes()),
 		idle:      make(chan struct{}, 1),
 		closed:    make(chan struct{}),
+		stopping:  options.Stopping,
 		snapshots: snapshotSet{minAllowanceBytes: uint64(options.DiskReserveBytes / 16), open: make(map[*Snapshot]bool)},
 	}
 	if err := rewriteManifests(e.fs, directory); err != nil {
@@ -191,7 +193,7 @@ func (e *Engine) Release() {
 	}
 }
 
-// waitFor blocks until done is closed, ctx ends, or the store fails or closes.
+// waitFor blocks until done is closed, ctx ends, or the store fails, closes or is about to close.
 func (e *Engine) waitFor(ctx context.Context, done <-chan struct{}) error {
 	select {
 	case <-ctx.Done():
@@ -199,6 +201,8 @@ func (e *Engine) waitFor(ctx context.Context, done <-chan struct{}) error {
 	case <-done:
 	case <-e.health.failed:
 	case <-e.closed:
+		return ErrClosed
+	case <-e.stopping:
 		return ErrClosed
 	}
 	return e.health.getFailure()
@@ -250,7 +254,7 @@ func (e *Engine) CommitDurably(build func(*pebble.Batch) error) error {
 }
 
 // Flush makes everything that was committed before the call durable. On a full disk it waits for
-// free space or for Close.
+// free space, for Options.Stopping or for Close.
 func (e *Engine) Flush() error {
 	return e.FlushContext(context.Background())
 }

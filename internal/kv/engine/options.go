@@ -43,6 +43,9 @@ type Options struct {
 	CPUCount int
 	// CountGCPauses, if set, lets flushes and compactions yield the CPUs to the garbage collector.
 	CountGCPauses func() uint64
+	// Stopping, once closed, ends the waits for flushes and write stalls with ErrClosed. On a full disk they would
+	// otherwise keep their callers, and with them the owner's call of Close, waiting.
+	Stopping <-chan struct{}
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 	// OnFailure is called at most once, with corruption or an I/O error that stops the store. It may
