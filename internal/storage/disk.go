@@ -48,8 +48,8 @@ func (b diskBudget) classifySpace(freeBytes int64) health.SpaceLevel {
 	}
 }
 
-// getReplicationFloorBytes is the free space below which the node accepts no entry and no snapshot. Above
-// it, a shard can still elect a leader and advance its time, which expires rows and request records.
+// getReplicationFloorBytes is the free space below which the node accepts no snapshot, and only the entries
+// that start a term. Above it, a shard can still advance its time, which expires rows and request records.
 func (b diskBudget) getReplicationFloorBytes() int64 { return b.reserveBytes / 8 }
 
 // getCompactionFloorBytes is the free space below which compactions fail, so that the log and the flushes do not.
@@ -186,6 +186,11 @@ func (n *Node) getWritePressure() string {
 // canAppend reports whether the node may add entries to its log.
 func (n *Node) canAppend() bool {
 	return n.hasReplicationSpace() && n.log.PendingBytes() < maxPendingLogBytes
+}
+
+// canFit is canAppend for the few entries that may use the last of the reserve.
+func (n *Node) canFit(sizeBytes int) bool {
+	return n.estimateFreeBytes() >= diskBytesPerLogByte*int64(sizeBytes) && n.log.PendingBytes() < maxPendingLogBytes
 }
 
 func (n *Node) hasReplicationSpace() bool {

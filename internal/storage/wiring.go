@@ -99,6 +99,8 @@ func (n replicaHost) GetHealth() *health.Status { return n.getHealth() }
 
 func (n replicaHost) CanAppend() bool { return n.canAppend() }
 
+func (n replicaHost) CanFit(sizeBytes int) bool { return n.canFit(sizeBytes) }
+
 func (n replicaHost) ObserveLeadershipChange() { n.leadershipChanged.Notify() }
 
 func (n replicaHost) IsReclaimingSpace() bool { return n.isReclaimingSpace() }

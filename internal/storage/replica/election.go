@@ -322,7 +322,9 @@ func (r *Replica) receiveRaftMessage(inbound peer.Message) error {
 
 func (r *Replica) admitLeaderMessage(inbound peer.Message, message *raftpb.Message) bool {
 	if len(message.Entries) > 0 && !r.host.CanAppend() {
-		return false
+		if message.Entries = r.selectTermStartEntries(message); len(message.Entries) == 0 {
+			return false
+		}
 	}
 	if message.GetTerm() >= r.status.GetTerm() {
 		r.election.leaderIncarnation, r.election.leaderContactAt = inbound.Incarnation, r.now
@@ -342,6 +344,20 @@ func (r *Replica) admitLeaderMessage(inbound peer.Message, message *raftpb.Messa
 		}
 	}
 	return true
+}
+
+// selectTermStartEntries returns the leading entries of an append that a replica takes even without space or with a
+// backlog. A leader serves no read until its first, empty entry has committed, and with it those of earlier terms.
+func (r *Replica) selectTermStartEntries(message *raftpb.Message) []*raftpb.Entry {
+	dataBytes := 0
+	for index, entry := range message.Entries {
+		dataBytes += len(entry.Data)
+		isInherited := entry.GetTerm() < message.GetTerm() && entry.GetIndex() > message.GetCommit()
+		if len(entry.Data) > 0 && (!isInherited || !r.host.CanFit(dataBytes)) {
+			return message.Entries[:index]
+		}
+	}
+	return message.Entries
 }
 
 func (r *Replica) admitVoteRequest(inbound peer.Message, message *raftpb.Message) (bool, error) {

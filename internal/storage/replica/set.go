@@ -54,6 +54,8 @@ type Host interface {
 	IsReclaimingSpace() bool
 	// CanAppend reports whether the node may add entries to its log.
 	CanAppend() bool
+	// CanFit reports whether entries of sizeBytes fit in what is left of the disk's reserve.
+	CanFit(sizeBytes int) bool
 	// ObserveLeadershipChange follows each change in the result of Set.ListLeaderships.
 	ObserveLeadershipChange()
 }

@@ -6,8 +6,10 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/raftlog"
+	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -30,6 +32,9 @@ func (r *Replica) splitShard(request *wire.SplitShard) (*wire.AdminResponse, <-c
 			request.SplitHash, current.HashRange.First, current.HashRange.Last), nil
 	case slices.ContainsFunc(current.Replicas, isLagging):
 		return wire.NewAdminFailure(wire.CodeConditionFailed, "shard_id=%d has a voter that is down or behind", r.ShardID), nil
+	case r.leadership.Load().LacksQuorum(func(state *peer.State) bool { return state.Health.Space == health.SpaceExhausted }):
+		// The child's hashes are unreadable from the proposal until its commit.
+		return wire.NewAdminFailure(wire.CodeConditionFailed, "shard_id=%d has no quorum with disk space", r.ShardID), nil
 	}
 
 	next, child := current.CloneVT(), current.CloneVT()
