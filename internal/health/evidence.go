@@ -15,6 +15,8 @@ type Assessment struct {
 	IsAvoided bool
 	// HasMoreSpace means that this node's disk is full, and that the peer's has clearly more free space.
 	HasMoreSpace bool
+	// CrashLoopStartedAt is 0 unless the peer's processes keep exiting soon after they start.
+	CrashLoopStartedAt time.Duration
 }
 
 // peerRecord has the evidence on one peer.
@@ -25,6 +27,7 @@ type peerRecord struct {
 	incarnation uint64
 	// restarted hides the verdicts on the peer's previous process.
 	restarted latch
+	crashLoop crashLoop
 	// similarSpace delays Assessment.HasMoreSpace.
 	similarSpace latch
 	listedAt     time.Duration
@@ -68,6 +71,7 @@ func (m *Monitor) judgePeers(now time.Duration, gatewayCounts map[string]int, pe
 
 func (m *Monitor) judgePeer(now time.Duration, gatewayCounts map[string]int, peer Peer, record *peerRecord) {
 	hasRestarted := record.restarted.update(now, record.incarnation != 0 && record.incarnation != peer.Incarnation, signalWindow)
+	crashLoopStartedAt := record.crashLoop.update(now, peer.IsLive, record.incarnation != peer.Incarnation)
 	record.incarnation = peer.Incarnation
 	counts := record.countVerdicts(now)
 	// A node that gateways cannot use hears from only some of them, so it judges no other.
@@ -89,6 +93,8 @@ func (m *Monitor) judgePeer(now time.Duration, gatewayCounts map[string]int, pee
 		IsSuspected:  peer.IsLive && (record.condition != Healthy || isEvidenceValid && len(counts.complaintsByZone) > 0),
 		IsAvoided:    max(record.condition, peer.Status.Condition) == Slow || isOutlier(peer.PeakRoundTrip, m.referenceRoundTrip),
 		HasMoreSpace: record.compareSpace(now, peer.Status.Space, m.status.Space),
+
+		CrashLoopStartedAt: crashLoopStartedAt,
 	}
 }
 

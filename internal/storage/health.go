@@ -104,6 +104,9 @@ func (n *Node) publishAssessment(remote *peer.Peer) {
 	if assessment.IsSuspected != previous.IsSuspected {
 		n.leadershipChanged.Notify()
 	}
+	if isLooping := assessment.CrashLoopStartedAt != 0; isLooping != (previous.CrashLoopStartedAt != 0) {
+		n.logger.Warn("crash loop of a peer changed", "peer", n.ClusterState().FindNode(remote.ID).GetName(), "looping", isLooping)
+	}
 	if assessment.Judgement != previous.Judgement {
 		n.logger.Warn("gateways' judgement of a peer changed", "peer", n.ClusterState().FindNode(remote.ID).GetName(), "condition", assessment.Judgement.Name())
 	}

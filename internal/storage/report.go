@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"cmp"
+
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -56,7 +58,9 @@ func (n *Node) buildReport() *wire.NodeReport {
 		}
 		peerReport := &wire.PeerReport{NodeId: remote.ID, Judgement: remote.GetState().Assessment.Judgement}
 		if peerState := remote.GetState(); !peerState.IsLive {
-			peerReport.UnreachableMs = uint64(max((now - peerState.LiveAt).Milliseconds(), 1))
+			// The short runs of a crash loop postpone neither the peer's demotion nor its replacement.
+			failedAt := cmp.Or(peerState.Assessment.CrashLoopStartedAt, peerState.LiveAt)
+			peerReport.UnreachableMs = uint64(max((now - failedAt).Milliseconds(), 1))
 			peerReport.Refused, peerReport.NeverAnswered = peerState.IsRefused, peerState.Incarnation == 0
 		}
 		report.Peers = append(report.Peers, peerReport)

@@ -1,0 +1,49 @@
+package health
+
+import "time"
+
+const (
+	// A peer is in a crash loop once minShortRunCount processes in a row have each run for less than maxShortRunTime.
+	minShortRunCount = 3
+	maxShortRunTime  = 20 * time.Second
+	// minStableRunTime is the shortest run that ends a crash loop.
+	minStableRunTime = 5 * time.Second
+)
+
+// crashLoop follows the processes of one peer. Each of them may answer heartbeats, so liveness does not show that
+// the peer makes no progress.
+type crashLoop struct {
+	// startedAt and liveAt are when the current process was first seen, and last seen live.
+	startedAt, liveAt time.Duration
+	shortRunCount     int
+	longestRunTime    time.Duration
+	// firstExitAt is the end of the first short run.
+	firstExitAt time.Duration
+}
+
+// update takes one tick, and returns Assessment.CrashLoopStartedAt.
+func (c *crashLoop) update(now time.Duration, isLive, isNewProcess bool) time.Duration {
+	if isNewProcess {
+		if runTime := c.liveAt - c.startedAt; c.startedAt != 0 && runTime < maxShortRunTime {
+			if c.shortRunCount++; c.shortRunCount == 1 {
+				c.firstExitAt, c.longestRunTime = c.liveAt, 0
+			}
+			c.longestRunTime = max(c.longestRunTime, runTime)
+		}
+		c.startedAt, c.liveAt = now, now
+	}
+	if isLive {
+		c.liveAt = now
+	}
+	stableRunTime := maxShortRunTime
+	if c.shortRunCount >= minShortRunCount {
+		stableRunTime = min(max(2*c.longestRunTime, minStableRunTime), maxShortRunTime)
+	}
+	if c.liveAt-c.startedAt >= stableRunTime {
+		c.shortRunCount = 0
+	}
+	if c.shortRunCount < minShortRunCount {
+		return 0
+	}
+	return c.firstExitAt
+}
