@@ -35,7 +35,9 @@ func (r *Replica) listLaggingReplicaIDs() (replicaIDs []uint64) {
 		needsSnapshot := progress.State == tracker.StateSnapshot || progress.Next < firstIndex
 		// Operators stop a node once the status shows full replication, which this demotion is about to end.
 		isBeingDemoted := r.proposals.change != nil && r.proposals.change.lostVoterID == replicaID
-		if replicaID != r.ID && (needsSnapshot || isBeingDemoted || progress.Match < samples.olderIndex) {
+		remote := r.getPeer(replicaID)
+		isInCrashLoop := remote != nil && remote.GetState().Assessment.CrashLoopStartedAt != 0
+		if replicaID != r.ID && (needsSnapshot || isBeingDemoted || isInCrashLoop || progress.Match < samples.olderIndex) {
 			replicaIDs = append(replicaIDs, replicaID)
 		}
 	})
