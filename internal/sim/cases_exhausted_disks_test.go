@@ -49,7 +49,6 @@ func TestExhaustedDisksTakeUncommittedEntriesOfEarlierTerm(t *testing.T) {
 	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
 		s.TransferLeadership(1, "s0")
 		s.putValues(10, 100, 0)
-		s.Network.Block("s0", "s1")
 		s.Crash("s2")
 		s.DiskFaults("s1").SetFreeBytes(sim.DiskReserveBytes / 10)
 		go func() {
@@ -59,7 +58,7 @@ func TestExhaustedDisksTakeUncommittedEntriesOfEarlierTerm(t *testing.T) {
 		if replicas := s.GetReplicas(1); replicas["s0"].LastLogIndex <= replicas["s1"].LastLogIndex {
 			t.Fatalf("the scenario needs an entry that only s0 has: %v", replicas)
 		}
-		s.Network.Unblock("s0", "s1")
+		s.Restart("s0")
 		time.Sleep(10 * time.Second)
 		s.verifyValues()
 	}, disableController)

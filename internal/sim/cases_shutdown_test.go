@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
@@ -11,8 +12,8 @@ import (
 func TestDrainedNodeWithFullDiskCloses(t *testing.T) {
 	runScenario(t, sim.Options{StorageCount: 4}, func(t *testing.T, s *scenario) {
 		name := s.FindLeader(1)
-		s.putValues(4, 8<<10, 0)
-		s.DiskFaults(name).SetFreeBytes(8 << 10)
+		s.putValues(4, 100, 0)
+		s.DiskFaults(name).FailCreates(syscall.ENOSPC)
 		s.drainNode(name)
 		time.Sleep(10 * time.Second)
 		if s.DiskFaults(name).InjectedErrorCount() == 0 || s.Storage(name).Node() == nil {
@@ -27,7 +28,7 @@ func TestDrainedNodeWithFullDiskCloses(t *testing.T) {
 			}
 		case <-time.After(time.Second):
 			t.Error("Close has not returned after 1s")
-			s.DiskFaults(name).SetFreeBytes(-1)
+			s.DiskFaults(name).FailCreates(nil)
 		}
 		s.Restart(name)
 		s.waitUntilEmpty(name)
