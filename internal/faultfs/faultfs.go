@@ -1,5 +1,5 @@
-// Package faultfs injects disk faults into any vfs.FS: fsync latency, stalls, a full disk and I/O
-// errors. It is for tests and fault benchmarks.
+// Package faultfs injects disk faults into any vfs.FS: fsync and read latency, stalls, a full disk and
+// I/O errors. It is for tests and fault benchmarks.
 //
 // All methods are safe for concurrent use. No lock is held while a call is delayed, so an FS works
 // inside a testing/synctest bubble. A failed call has no effect on the inner file system.
@@ -24,6 +24,7 @@ type FS struct {
 	resumed     chan struct{}
 	syncLatency time.Duration
 	syncErr     error
+	createErr   error
 	isDelayed   func(path string) bool
 	isFailed    func(path string) bool
 	// freeBytes is negative if the space is not limited.
@@ -32,6 +33,7 @@ type FS struct {
 	linkCounts map[string]*int
 
 	injectedErrorCount atomic.Int64
+	readLatency        atomic.Int64
 }
 
 // New wraps inner.
@@ -65,7 +67,12 @@ func (fs *FS) SetSyncLatency(latency time.Duration) {
 	fs.syncLatency = latency
 }
 
-// SetDelayFilter limits stalls and latency to the paths for which isDelayed returns true. Nil selects all.
+// SetReadLatency delays every ReadAt of a file from Open by latency. A change also applies to the reads in progress.
+func (fs *FS) SetReadLatency(latency time.Duration) {
+	fs.readLatency.Store(int64(latency))
+}
+
+// SetDelayFilter limits stalls and the latency of syncs to the paths for which isDelayed returns true. Nil selects all.
 func (fs *FS) SetDelayFilter(isDelayed func(path string) bool) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
@@ -86,6 +93,13 @@ func (fs *FS) FailSyncs(err error) {
 	fs.syncErr = err
 }
 
+// FailCreates makes every Create return err, such as syscall.ENOSPC for a lack of inodes. Nil ends the fault.
+func (fs *FS) FailCreates(err error) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	fs.createErr = err
+}
+
 // SetFreeBytes sets the free space that GetDiskUsage reports. Writes that extend a file consume it
 // and fail with ENOSPC once it is exhausted; removing a file's last link returns its size. A negative
 // freeBytes removes the limit.
@@ -95,7 +109,7 @@ func (fs *FS) SetFreeBytes(freeBytes int64) {
 	fs.freeBytes = freeBytes
 }
 
-// InjectedErrorCount returns the number of calls that FailSyncs and SetFreeBytes have failed.
+// InjectedErrorCount returns the number of calls that FailSyncs, FailCreates and SetFreeBytes have failed.
 func (fs *FS) InjectedErrorCount() int64 {
 	return fs.injectedErrorCount.Load()
 }
@@ -115,8 +129,24 @@ func (fs *FS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 
 // Create implements vfs.FS.
 func (fs *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	fs.mutex.Lock()
+	createErr := fs.createErr
+	fs.mutex.Unlock()
+	if createErr != nil {
+		fs.injectedErrorCount.Add(1)
+		return nil, &os.PathError{Op: "open", Path: name, Err: createErr}
+	}
 	inner, err := fs.FS.Create(name, category)
 	return fs.wrapFile(name, inner, err)
+}
+
+// Open implements vfs.FS.
+func (fs *FS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	inner, err := fs.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return readOnlyFile{inner, fs}, nil
 }
 
 // OpenReadWrite implements vfs.FS.

@@ -21,6 +21,7 @@ type nodeHealth struct {
 
 	status     atomic.Pointer[health.Status]
 	isDiskSlow atomic.Bool
+	reads      readMonitor
 	// peers is the ticker's buffer.
 	peers []health.Peer
 }
@@ -71,12 +72,14 @@ func (n *Node) advanceHealth() {
 }
 
 func (n *Node) sampleHealth(now time.Duration) health.Sample {
-	syncAge, wallTime := n.log.SyncAge(), time.Now()
+	syncAge, readAge, wallTime := n.log.SyncAge(), n.health.reads.sampleAge(now), time.Now()
 	sample := health.Sample{
 		SyncAge: syncAge,
+		ReadAge: readAge,
 		// Workers wait for flushes, which never finish on a full disk although the log may still work.
-		BlockedAge:           max(syncAge, n.replicas.CountBlockedTime(), n.store.StallAge()),
+		BlockedAge:           max(syncAge, readAge, n.replicas.CountBlockedTime(), n.store.StallAge()),
 		QueueDelay:           n.admission.GetDelay(wallTime, admission.Queue),
+		HasQueuedRequests:    len(n.requests) > 0,
 		SheddingAge:          wallTime.Sub(n.admission.LastSheddingAt()),
 		Space:                n.getSpaceLevel(),
 		HasWritePressure:     n.getWritePressure() != "",
@@ -101,6 +104,9 @@ func (n *Node) publishAssessment(remote *peer.Peer) {
 	remote.SetAssessment(assessment)
 	if assessment.IsSuspected != previous.IsSuspected {
 		n.leadershipChanged.Notify()
+	}
+	if isLooping := assessment.CrashLoopStartedAt != 0; isLooping != (previous.CrashLoopStartedAt != 0) {
+		n.logger.Warn("crash loop of a peer changed", "peer", n.ClusterState().FindNode(remote.ID).GetName(), "looping", isLooping)
 	}
 	if assessment.Judgement != previous.Judgement {
 		n.logger.Warn("gateways' judgement of a peer changed", "peer", n.ClusterState().FindNode(remote.ID).GetName(), "condition", assessment.Judgement.Name())

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/kv/engine"
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/raftlog"
 	"github.com/kiwave/kvgate/internal/storage/lifecycle"
@@ -123,8 +124,8 @@ func (n *Node) load() error {
 	n.publishClusterState(identity.ClusterState)
 	n.fitToDisk()
 	n.store, err = kv.Open(n.directory.getPath("state"), kv.Options{
-		FS: n.config.FS, CacheBytes: n.config.CacheBytes, CPUCount: n.config.CPUCount, CountGCPauses: n.config.CountGCPauses, Logger: n.logger, OnFailure: n.scope.Fail,
-		DiskReserveBytes: n.disk.maxReserveBytes, MinFreeBytes: diskBudget{n.disk.minReserveBytes}.getCompactionFloorBytes(),
+		FS: readMonitorFS{n.config.FS, &n.health.reads}, CacheBytes: n.config.CacheBytes, CPUCount: n.config.CPUCount, CountGCPauses: n.config.CountGCPauses, Logger: n.logger, OnFailure: n.scope.Fail,
+		Stopping: n.scope.Done(), DiskReserveBytes: n.disk.maxReserveBytes, MinFreeBytes: diskBudget{n.disk.minReserveBytes}.getCompactionFloorBytes(),
 	})
 	if err != nil {
 		return err
@@ -137,7 +138,7 @@ func (n *Node) load() error {
 		RetainBytes:     n.config.LogRetainBytes,
 		Logger:          n.logger,
 		GetFlushedIndex: n.replicas.ReadFlushedIndex,
-		FlushState:      n.store.Flush,
+		FlushState:      n.flushState,
 		OnFailure:       n.scope.Fail,
 		AfterCallbacks:  n.replicas.AfterLogSync,
 		ObserveSync:     n.metrics.observeSync,
@@ -148,7 +149,19 @@ func (n *Node) load() error {
 	if err := n.replicas.Load(n.log); err != nil {
 		return err
 	}
+	if n.disk.storeIDs, err = n.directory.identifyStores(); err != nil {
+		return err
+	}
 	return n.directory.syncDirectory(n.directory.getPath())
+}
+
+// flushState keeps a flush that the node's stop interrupts from counting as a failure of the Raft log.
+func (n *Node) flushState() error {
+	err := n.store.Flush()
+	if errors.Is(err, engine.ErrClosed) {
+		return raftlog.ErrClosed
+	}
+	return err
 }
 
 func (n *Node) start() {
@@ -164,6 +177,7 @@ func (n *Node) start() {
 	n.scope.Spawn(n.runTicker)
 	n.scope.Spawn(n.runLeadershipPublisher)
 	n.scope.Spawn(n.runDiskMonitor)
+	n.scope.Spawn(n.runDirectoryMonitor)
 	n.scope.Spawn(n.runSpaceReclamation)
 	n.scope.Spawn(n.runRecordPurge)
 	n.scope.Spawn(n.runJoin)
