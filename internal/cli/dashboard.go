@@ -11,10 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kiwave/kvgate/internal/connlimit"
+	"github.com/kiwave/kvgate/internal/admin"
 	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/dashboard"
-	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/localcluster"
 	"github.com/kiwave/kvgate/internal/security"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -77,7 +76,7 @@ func (f *clientFlags) serveDashboard(command *cobra.Command, listen string) erro
 	mux := http.NewServeMux()
 	mux.Handle("GET "+secretPath+"/", http.StripPrefix(secretPath, handler))
 	server := &http.Server{Handler: mux, ReadTimeout: dashboardReadTimeout}
-	connlimit.LimitHTTP(server, fdlimit.AdminPort.GetCount())
+	listener = admin.LimitServer(server, listener)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

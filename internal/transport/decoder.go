@@ -5,12 +5,15 @@ import (
 	"sync/atomic"
 
 	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // decoder turns a byte stream, split at arbitrary offsets, into messages. It does no I/O and keeps
 // no reference to its input. At most one fragmented message is incomplete at a time.
 type decoder struct {
 	maxMessageBytes int
+	// grant, if set, has the methods whose payloads are kept. The other messages go to discard.
+	grant *wire.Grant
 	// deliver owns payload. Its error stops decoding.
 	deliver func(h header, payload []byte) error
 	// retainPayload, if set, replaces the copy of a payload that arrived in one read. deliver follows at
@@ -95,8 +98,15 @@ func (d *decoder) beginFrame() error {
 		d.fragmented = frame
 		messageBytes += d.fragments.sizeBytes
 	}
-	if messageBytes > d.maxMessageBytes {
-		return newMalformedError("message has at least %d bytes, the limit is %d", messageBytes, d.maxMessageBytes)
+	if limitBytes := getMessageLimit(frame, d.maxMessageBytes); messageBytes > limitBytes {
+		return newMalformedError("message has at least %d bytes, the limit is %d", messageBytes, limitBytes)
+	}
+	if payloadBytes > 0 && !d.grant.AllowsMethod(frame.method) {
+		if flags == 0 {
+			d.isFrameDiscarded = true
+		} else {
+			d.fragments.isDiscarded = true
+		}
 	}
 	d.frame, d.flags, d.remainingBytes = frame, flags, int(payloadBytes)
 	return nil

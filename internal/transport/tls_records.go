@@ -27,6 +27,8 @@ type recordLayer struct {
 	net.Conn
 	session       *tls.Conn
 	isEstablished bool
+	// guard is nil on a dialed connection.
+	guard *handshakeGuard
 	// received is ciphertext that the session has not read yet. Only the reader uses it.
 	received []byte
 
@@ -41,12 +43,16 @@ type recordLayer struct {
 // Read reports the end of the received data as a timeout, after which a tls.Conn stays usable.
 func (r *recordLayer) Read(buffer []byte) (int, error) {
 	if !r.isEstablished {
-		return r.Conn.Read(buffer)
+		return r.guard.readCiphertext(r.Conn, buffer)
 	}
 	if len(r.received) == 0 {
 		return 0, os.ErrDeadlineExceeded
 	}
+	if err := r.guard.checkBuffered(); err != nil {
+		return 0, err
+	}
 	size := copy(buffer, r.received)
+	r.guard.recordCiphertext(size)
 	r.received = r.received[size:]
 	return size, nil
 }
@@ -77,7 +83,9 @@ func (r *recordLayer) wrapConsumer(consume func([]byte, time.Time) error) func([
 			for buffer.size = 0; readErr == nil && buffer.size < len(buffer.bytes); {
 				var size int
 				size, readErr = r.session.Read(buffer.bytes[buffer.size:])
-				buffer.size += size
+				if buffer.size += size; size > 0 {
+					r.guard.recordPlaintext()
+				}
 			}
 			err = consume(buffer.bytes[:buffer.size], receivedAt)
 			if err == nil && readErr != os.ErrDeadlineExceeded { //nolint:errorlint // Read returns this very value.

@@ -26,7 +26,7 @@ func DecodeAction(encoded string) *Request {
 	if err != nil {
 		return nil
 	}
-	if header, err := DecodeRequest(data); err == nil && header.ActionId != 0 {
+	if header, err := (*Arena)(nil).DecodeClientRequest(data); err == nil && header.ActionId != 0 {
 		return header
 	}
 	return nil

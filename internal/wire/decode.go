@@ -3,6 +3,7 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -10,6 +11,7 @@ import (
 // Errors of DecodeRequest and DecodeResponse for well-formed input past a limit.
 var (
 	ErrTooManyOperations = fmt.Errorf("batch has more than %d operations", MaxBatchOperations)
+	ErrFieldTooLarge     = errors.New("a field exceeds its limit")
 	ErrNestingTooDeep    = errors.New("operations are nested deeper than an atomic batch")
 )
 
@@ -22,6 +24,8 @@ const (
 	bytesType  = uint64(protowire.BytesType)
 
 	tagRequestOperations     = 9<<3 | bytesType
+	tagRequestConcurrency    = 15<<3 | bytesType
+	tagRequestReadQuery      = 50<<3 | bytesType
 	tagOperationType         = 1<<3 | varintType
 	tagOperationPartitionKey = 2<<3 | bytesType
 	tagOperationSortKey      = 3<<3 | bytesType
@@ -45,6 +49,14 @@ const (
 // maxResultDepth allows a lookup's result to hold an atomic batch's result, which holds results.
 const maxResultDepth = 2
 
+const (
+	// maxReadQueryBytes is over twice the query of a largest batch with one shard for each get. Decoding expands a byte to 8.
+	maxReadQueryBytes = 64 * MaxBatchOperations
+	// maxUnknownBytes limits the unknown fields of each message from a client. Those of an operation reach the storage
+	// nodes, which may be of a later release, and MaxBatchBytes does not count them.
+	maxUnknownBytes = 128
+)
+
 // DecodeRequest is Arena.DecodeRequest on the heap.
 func DecodeRequest(payload []byte) (*Request, error) { return (*Arena)(nil).DecodeRequest(payload) }
 
@@ -53,8 +65,21 @@ func DecodeResponse(payload []byte) (*Response, error) { return (*Arena)(nil).De
 
 // DecodeRequest decodes payload. The request's operations are in the arena, and their keys, values and
 // request IDs alias payload; every other field is a copy. Unlike the generated decoder it is safe for
-// untrusted input: it returns ErrTooManyOperations or ErrNestingTooDeep before allocating past a limit.
+// untrusted input: it returns ErrTooManyOperations, ErrNestingTooDeep or ErrFieldTooLarge before allocating past a limit.
 func (a *Arena) DecodeRequest(payload []byte) (*Request, error) {
+	return a.decodeRequest(payload, false)
+}
+
+// DecodeClientRequest is DecodeRequest for a gateway. It skips the messages that only gateways set, and limits unknown fields.
+func (a *Arena) DecodeClientRequest(payload []byte) (*Request, error) {
+	return a.decodeRequest(payload, true)
+}
+
+func (a *Arena) decodeRequest(payload []byte, isFromClient bool) (*Request, error) {
+	unknownLimitBytes, queryBytes := math.MaxInt, 0
+	if isFromClient {
+		unknownLimitBytes = maxUnknownBytes
+	}
 	request := &Request{}
 	operations, err := allocateRepeated(a, &OperationPool, payload, tagRequestOperations, MaxBatchOperations)
 	if err != nil {
@@ -64,14 +89,22 @@ func (a *Arena) DecodeRequest(payload []byte) (*Request, error) {
 	spareCalls := MaxBatchOperations - len(operations)
 	reader := fieldReader{data: payload}
 	for reader.next() {
-		if reader.tag != tagRequestOperations {
+		switch {
+		case reader.tag == tagRequestOperations:
+			// The first nested operation takes the count of its atomic batch; see CallCount.
+			reader.err = decodeOperation(operations[0], reader.getBytes(), spareCalls+1, unknownLimitBytes)
+			spareCalls -= operations[0].CallCount() - 1
+			operations = operations[1:]
+		case isFromClient && (reader.tag == tagRequestReadQuery || reader.tag == tagRequestConcurrency):
+		case reader.tag == tagRequestReadQuery:
+			queryBytes += len(reader.getBytes())
+			if reader.checkSize("read_query", queryBytes, maxReadQueryBytes); reader.err == nil {
+				reader.unmarshalField(request)
+			}
+		default:
 			reader.unmarshalField(request)
-			continue
+			reader.checkSize("a request's unknown fields", len(request.unknownFields), unknownLimitBytes)
 		}
-		// The first nested operation takes the count of its atomic batch; see CallCount.
-		reader.err = decodeOperation(operations[0], reader.getBytes(), spareCalls+1)
-		spareCalls -= operations[0].CallCount() - 1
-		operations = operations[1:]
 	}
 	if reader.err != nil {
 		return nil, reader.err
@@ -80,7 +113,7 @@ func (a *Arena) DecodeRequest(payload []byte) (*Request, error) {
 }
 
 // decodeOperation accepts up to maxNested nested operations; 0 means that operation is nested.
-func decodeOperation(operation *Operation, data []byte, maxNested int) error {
+func decodeOperation(operation *Operation, data []byte, maxNested, unknownLimitBytes int) error {
 	reader := fieldReader{data: data}
 	for reader.next() {
 		switch reader.tag {
@@ -95,15 +128,16 @@ func decodeOperation(operation *Operation, data []byte, maxNested int) error {
 		case tagOperationRequestID:
 			operation.RequestId = reader.getBytes()
 		case tagOperationOptions:
-			reader.err = decodeOptions(allocateIfNil(&operation.Options), reader.getBytes(), maxNested)
+			reader.err = decodeOptions(allocateIfNil(&operation.Options), reader.getBytes(), maxNested, unknownLimitBytes)
 		default:
 			reader.unmarshalField(operation)
+			reader.checkSize("an operation's unknown fields", len(operation.unknownFields), unknownLimitBytes)
 		}
 	}
 	return reader.err
 }
 
-func decodeOptions(options *OperationOptions, data []byte, maxNested int) error {
+func decodeOptions(options *OperationOptions, data []byte, maxNested, unknownLimitBytes int) error {
 	nested, err := allocateRepeated(nil, &OperationPool, data, tagOptionsOperations, maxNested-len(options.Operations))
 	if maxNested == 0 && errors.Is(err, ErrTooManyOperations) {
 		return ErrNestingTooDeep
@@ -113,9 +147,14 @@ func decodeOptions(options *OperationOptions, data []byte, maxNested int) error 
 	for reader.next() {
 		if reader.tag != tagOptionsOperations {
 			reader.unmarshalField(options)
+			unknownBytes := len(options.unknownFields)
+			if options.HashRange != nil {
+				unknownBytes += len(options.HashRange.unknownFields)
+			}
+			reader.checkSize("the unknown fields of an operation's options", unknownBytes, unknownLimitBytes)
 			continue
 		}
-		reader.err = decodeOperation(nested[0], reader.getBytes(), 0)
+		reader.err = decodeOperation(nested[0], reader.getBytes(), 0, unknownLimitBytes)
 		nested = nested[1:]
 	}
 	return reader.err
@@ -310,6 +349,13 @@ func (r *fieldReader) readVarint() uint64 {
 	}
 	r.end += size
 	return value
+}
+
+// checkSize ends the iteration with ErrFieldTooLarge if sizeBytes exceeds limitBytes.
+func (r *fieldReader) checkSize(name string, sizeBytes, limitBytes int) {
+	if sizeBytes > limitBytes {
+		r.err = fmt.Errorf("%w: %d bytes of %s, the limit is %d", ErrFieldTooLarge, sizeBytes, name, limitBytes)
+	}
 }
 
 // unmarshalField merges the current field into message with the generated decoder. That copies it, so a

@@ -1,0 +1,66 @@
+package transport
+
+import (
+	"crypto/tls"
+	"net"
+)
+
+// NewTLSListener is tls.NewListener for the protocols other than the binary one, with the limits of a
+// handshakeLimiter. Its connections are of type *TLSStream.
+func NewTLSListener(listener net.Listener, config *tls.Config) net.Listener {
+	return &streamListener{Listener: listener, config: config}
+}
+
+type streamListener struct {
+	net.Listener
+	config  *tls.Config
+	limiter handshakeLimiter
+}
+
+func (l *streamListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	stream := &TLSStream{socket: guardedSocket{Conn: conn, guard: handshakeGuard{limiter: &l.limiter}}}
+	stream.Conn = tls.Server(&stream.socket, l.config)
+	return stream, nil
+}
+
+// TLSStream is an accepted TLS connection. Until MarkAuthenticated, it may be closed for a newer one.
+type TLSStream struct {
+	*tls.Conn
+	socket guardedSocket
+}
+
+func (s *TLSStream) Read(buffer []byte) (int, error) {
+	size, err := s.Conn.Read(buffer)
+	if size > 0 {
+		s.socket.guard.recordPlaintext()
+	}
+	return size, err
+}
+
+// NetConn returns the connection that the listener has wrapped.
+func (s *TLSStream) NetConn() net.Conn { return s.socket.Conn }
+
+// MarkAuthenticated frees the handshake slot of conn, if that is a *TLSStream.
+func MarkAuthenticated(conn net.Conn) {
+	if stream, ok := conn.(*TLSStream); ok {
+		stream.socket.guard.releaseSlot()
+	}
+}
+
+type guardedSocket struct {
+	net.Conn
+	guard handshakeGuard
+}
+
+func (s *guardedSocket) Read(buffer []byte) (int, error) {
+	return s.guard.readCiphertext(s.Conn, buffer)
+}
+
+func (s *guardedSocket) Close() error {
+	s.guard.releaseSlot()
+	return s.Conn.Close()
+}
