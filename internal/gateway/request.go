@@ -34,7 +34,7 @@ func (g *Gateway) handleExecute(call *transport.Call) {
 		call.Reply(g.newFailureResponse(time.Now(), refusal))
 		return
 	}
-	request, err := call.Arena.DecodeRequest(call.Payload)
+	request, err := call.Arena.DecodeClientRequest(call.Payload)
 	decoding.Release()
 	switch {
 	case err == nil:
@@ -55,7 +55,7 @@ func (g *Gateway) handleExecute(call *transport.Call) {
 			results.Release()
 			arena.Release()
 		})
-	case errors.Is(err, wire.ErrTooManyOperations):
+	case errors.Is(err, wire.ErrTooManyOperations), errors.Is(err, wire.ErrFieldTooLarge):
 		call.Reply(g.newFailureResponse(time.Now(), wire.NewFailure(wire.CodeTooLarge, "%v", err)))
 	case errors.Is(err, wire.ErrNestingTooDeep):
 		call.Reply(g.newFailureResponse(time.Now(), wire.NewFailure(wire.CodeInvalidArgument, "%v", err)))

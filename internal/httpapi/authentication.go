@@ -1,6 +1,10 @@
 package httpapi
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/kiwave/kvgate/internal/transport"
+)
 
 const bearerScheme = "Bearer"
 
@@ -37,6 +41,7 @@ func (e *exchange) authenticate() *problem {
 
 func (e *exchange) protectConnection() {
 	if c := e.connection; !c.isProtected {
+		transport.MarkAuthenticated(c.stream.Conn)
 		c.isProtected = e.server.limiter.Protect(c.stream.Conn, 0)
 	}
 }

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -47,7 +46,7 @@ func attachConnection(ctx context.Context, conn net.Conn) context.Context {
 	stream := conn.(*rejectingConn)
 	conn = stream.Conn
 	// Timestamps belong to the socket, and closing the socket never waits for the peer.
-	if secured, ok := conn.(*tls.Conn); ok {
+	if secured, ok := conn.(interface{ NetConn() net.Conn }); ok {
 		conn = secured.NetConn()
 	}
 	now := time.Now()
@@ -64,6 +63,7 @@ func (s *Server) trackConnection(conn net.Conn, state http.ConnState) {
 		s.connectionCount.Add(1)
 	case http.StateIdle:
 		conn.(*rejectingConn).hasHandler = false
+		conn.(*rejectingConn).headers.Reset()
 	case http.StateClosed:
 		s.connectionCount.Add(-1)
 		s.limiter.Release(conn.(*rejectingConn).Conn)

@@ -9,6 +9,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/connlimit"
 )
 
 // rejectingConn turns the plain-text errors with which net/http answers a request that it cannot parse
@@ -18,6 +20,7 @@ type rejectingConn struct {
 	// hasHandler is set from the start of a handler until the connection is idle, so that a stored value
 	// that looks like such an error is never replaced. Only the connection's goroutine uses it.
 	hasHandler bool
+	headers    connlimit.HeaderCounter
 	connection *connection
 }
 
@@ -28,6 +31,8 @@ func (c *rejectingConn) Write(data []byte) (int, error) {
 		return c.Conn.Write(data)
 	case bytes.HasPrefix(data, []byte("HTTP/1.1 431 ")):
 		problem = newTooLarge("the request line and headers exceed the limit of %d bytes; a key part has at most 1 KiB", maxHeaderBytes)
+	case bytes.HasPrefix(data, []byte("HTTP/1.1 400 ")) && c.headers.IsExceeded():
+		problem = newTooLarge("%v", connlimit.ErrTooManyHeaders)
 	case bytes.HasPrefix(data, []byte("HTTP/1.1 400 ")):
 		_, reason, _ := bytes.Cut(data, []byte("\r\n\r\n400 "))
 		problem = newInvalidArgument("the request is not valid HTTP (%.200s); check the percent escapes of the path, and the headers", reason)
@@ -46,7 +51,7 @@ func (c *rejectingConn) Write(data []byte) (int, error) {
 
 // Read answers a client that omits TLS, which net/http does only for a bare *tls.Conn.
 func (c *rejectingConn) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
+	count, err := c.headers.ReadInput(c.Conn, buffer)
 	if err == nil {
 		return count, nil
 	}

@@ -66,6 +66,10 @@ func (r *resource) findEndpoint(method string) *endpoint {
 
 // dispatch serves the request, or returns the problem to answer with.
 func (e *exchange) dispatch() *problem {
+	if err := e.connection.stream.headers.StartHandler(e.request); err != nil {
+		e.writer.Header()["Connection"] = connectionClose
+		return newTooLarge("%v", err)
+	}
 	if problem := e.authenticate(); problem != nil {
 		return problem
 	}

@@ -73,7 +73,7 @@ type Options struct {
 }
 
 // maxHeaderBytes is over twice the longest valid request line, and bounds a connection's memory.
-const maxHeaderBytes = 16 << 10
+const maxHeaderBytes = connlimit.MaxHeaderBytes
 
 // Server serves the HTTP API.
 type Server struct {

@@ -19,7 +19,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kiwave/kvgate/internal/admin"
-	"github.com/kiwave/kvgate/internal/connlimit"
 	"github.com/kiwave/kvgate/internal/dashboard"
 	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/security"
@@ -127,7 +126,7 @@ func addTLS(listener net.Listener, config *tls.Config) net.Listener {
 	if config == nil {
 		return listener
 	}
-	return tls.NewListener(listener, config)
+	return transport.NewTLSListener(listener, config)
 }
 
 // startServing runs serve in the background, and fails the node if it ends with an error.
@@ -159,8 +158,7 @@ func (l *lifecycle) startAdmin(address string, config admin.Config) error {
 	}
 	l.adminServer, l.adminAddress = admin.NewServer(config, listener.Addr()), address
 	l.adminServer.Handler = l.credentials.ProtectAdminHandler(l.adminServer.Handler)
-	connlimit.LimitHTTP(l.adminServer, fdlimit.AdminPort.GetCount())
-	l.startServing(l.adminServer.Serve, addTLS(listener, l.credentials.NewAdminServerTLS()))
+	l.startServing(l.adminServer.Serve, admin.LimitServer(l.adminServer, addTLS(listener, l.credentials.NewAdminServerTLS())))
 	return nil
 }
 

@@ -2,7 +2,6 @@ package resp
 
 import (
 	"bytes"
-	"crypto/tls"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -120,7 +119,7 @@ func (i *input) release() {
 }
 
 func unwrapTLS(connection net.Conn) net.Conn {
-	if secured, isTLS := connection.(*tls.Conn); isTLS {
+	if secured, isTLS := connection.(interface{ NetConn() net.Conn }); isTLS {
 		return secured.NetConn()
 	}
 	return connection

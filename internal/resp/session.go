@@ -8,6 +8,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/transport"
 )
 
 const (
@@ -116,6 +117,7 @@ func (s *session) setAuthenticated(isAuthenticated bool) {
 	s.input.allowsReadAhead.Store(isAuthenticated)
 	if isAuthenticated {
 		s.reader.limits = authenticatedLimits
+		transport.MarkAuthenticated(s.connection)
 	}
 }
 

@@ -111,6 +111,7 @@ func (c *serverConnection) readRequests() error {
 	if err := c.greetClient(); err != nil {
 		return err
 	}
+	c.decoder.grant = c.grant
 	socket := c.output.socket
 	if err := socket.attachToLoop(); err != nil {
 		return err
