@@ -16,6 +16,7 @@ func (f *fixture) requireStoreFormat(expected uint64) {
 }
 
 func TestOversizedEntryIsCommittedInPartsAcrossCrashes(t *testing.T) {
+	skipIfShort(t)
 	const requestCount = 40
 	f := newVersionedFixture(t, wire.EntryVersion3)
 	staging := f.shard.NewBatch()
@@ -48,6 +49,7 @@ func TestOversizedEntryIsCommittedInPartsAcrossCrashes(t *testing.T) {
 			t.Fatalf("error=%v and state=%v, expected no snapshot and the previous index", err, f.shard.State())
 		}
 	}
+	f = f.crash()
 	f.requireStoreFormat(formatVersion2)
 	requireReplies(t, f.read(newProgram(0, "get count")), "$2 40")
 	if keyCount, lastVersion := f.countStoredKeys(), f.shard.State().LastVersion; keyCount != requestCount+1 || lastVersion != 2*requestCount {
