@@ -40,6 +40,7 @@ type lifecycle struct {
 	// network carries the binary protocol, and plainNetwork is what lies under its TLS.
 	network, plainNetwork transport.Network
 	credentials           *security.Credentials
+	reloading             context.Context
 	stopReloading         context.CancelFunc
 	logger                *slog.Logger
 	// statusPool carries the admin server's status requests.
@@ -71,9 +72,8 @@ func (l *lifecycle) initialize(network *transport.Network, logger **slog.Logger,
 		l.logger.Warn("the limit on open files may lower the connection limits", "limit", limit, "recommended", fdlimit.FullLimit)
 	}
 	l.statusPool = transport.NewPool(transport.ChannelOptions{Network: l.network})
-	ctx, cancel := context.WithCancel(context.Background())
-	l.stopReloading = cancel
-	l.goroutines.Go(func() { l.credentials.Watch(ctx, l.logger) })
+	l.reloading, l.stopReloading = context.WithCancel(context.Background())
+	l.goroutines.Go(func() { l.credentials.Watch(l.reloading, l.logger) })
 }
 
 // Done is closed when the node has failed by itself. The caller must then call Close.

@@ -73,6 +73,9 @@ func StartSidecar(config SidecarConfig) (*Sidecar, error) {
 }
 
 func (s *Sidecar) start(config SidecarConfig) error {
+	if config.Passwords != nil {
+		s.goroutines.Go(func() { config.Passwords.Watch(s.reloading, s.logger) })
+	}
 	gatherer := s.prepareMetrics(config.AdminAddress, &config.Registerer)
 	if err := s.startRedis(config); err != nil {
 		return err

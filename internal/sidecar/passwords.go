@@ -2,10 +2,14 @@ package sidecar
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 	"fmt"
+	"log/slog"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,51 +23,98 @@ const (
 	reloadInterval   = time.Second
 )
 
-// Passwords is a file with one valid password per line, so that a rotation can overlap. It is read
-// again at most once a second, and invalid content never replaces valid passwords.
+// Passwords is a file with one valid password per line, so that a rotation can overlap. A check uses content that is
+// at most reloadInterval old. An invalid file may be in the middle of a rewrite, so it replaces the passwords only
+// at the second reload in a row, and then with its valid lines.
 type Passwords struct {
-	path       string
-	digests    atomic.Pointer[[][sha256.Size]byte]
-	loadedAtNs atomic.Int64
+	path    string
+	current atomic.Pointer[passwordSet]
+	// mutex serializes the reloads.
+	mutex sync.Mutex
 }
 
-// LoadPasswords reads the file at path.
+// passwordSet is the immutable result of one reload.
+type passwordSet struct {
+	digests  [][sha256.Size]byte
+	loadedAt time.Time
+	// err is the file's first defect, and failureCount the number of reloads in a row that have found one.
+	err          error
+	failureCount int
+}
+
+// LoadPasswords reads the file at path, which must be valid.
 func LoadPasswords(path string) (*Passwords, error) {
+	digests, err := readPasswords(path)
+	if err != nil {
+		return nil, err
+	}
 	passwords := &Passwords{path: path}
-	return passwords, passwords.reload()
+	passwords.current.Store(&passwordSet{digests: digests})
+	return passwords, nil
 }
 
-func (p *Passwords) reload() error {
-	content, err := os.ReadFile(p.path)
+// readPasswords returns the digests of the valid lines, also with an error.
+func readPasswords(path string) (digests [][sha256.Size]byte, err error) {
+	content, err := os.ReadFile(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var digests [][sha256.Size]byte
 	for index, line := range bytes.Split(bytes.TrimPrefix(content, []byte("\ufeff")), []byte("\n")) {
-		password := bytes.TrimSpace(line)
-		if len(password) == 0 {
-			continue
+		switch password := bytes.TrimSpace(line); {
+		case len(password) == 0 || string(bytes.Fields(password)[0]) == "#":
+			// A generated password may start with "#", so a comment needs a space after it.
+		case len(password) < minPasswordBytes || len(password) > maxPasswordBytes:
+			err = cmp.Or(err, fmt.Errorf("%s: the password on line %d has %d bytes, expected %d to %d", path, index+1, len(password), minPasswordBytes, maxPasswordBytes))
+		default:
+			digests = append(digests, sha256.Sum256(password))
 		}
-		if len(password) < minPasswordBytes || len(password) > maxPasswordBytes {
-			return fmt.Errorf("%s: the password on line %d has %d bytes, expected %d to %d", p.path, index+1, len(password), minPasswordBytes, maxPasswordBytes)
+	}
+	if err == nil && len(digests) == 0 {
+		err = fmt.Errorf("%s has no password", path)
+	}
+	return digests, err
+}
+
+// getCurrent reloads the file if that is due, or waits for the reload in progress.
+func (p *Passwords) getCurrent(now time.Time) *passwordSet {
+	if current := p.current.Load(); now.Sub(current.loadedAt) < reloadInterval {
+		return current
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	previous := p.current.Load()
+	if now.Sub(previous.loadedAt) < reloadInterval {
+		return previous
+	}
+	loaded := &passwordSet{loadedAt: now}
+	if loaded.digests, loaded.err = readPasswords(p.path); loaded.err != nil {
+		if loaded.failureCount = previous.failureCount + 1; loaded.failureCount == 1 {
+			loaded.digests = previous.digests
 		}
-		digests = append(digests, sha256.Sum256(password))
 	}
-	if len(digests) == 0 {
-		return fmt.Errorf("%s has no password", p.path)
+	p.current.Store(loaded)
+	return loaded
+}
+
+// Watch reloads the file until ctx ends, also while no client is checked, and logs a lasting defect.
+func (p *Passwords) Watch(ctx context.Context, logger *slog.Logger) {
+	for {
+		current := p.getCurrent(time.Now())
+		if current.failureCount%60 == 2 {
+			logger.Warn("the password file is invalid; only its valid lines are accepted", "password_count", len(current.digests), "error", current.err)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Until(current.loadedAt.Add(reloadInterval))):
+		}
 	}
-	p.digests.Store(&digests)
-	return nil
 }
 
 // Check reports whether password is valid, in time that does not depend on the valid ones.
 func (p *Passwords) Check(password []byte, now time.Time) bool {
-	loadedAtNs := p.loadedAtNs.Load()
-	if time.Duration(now.UnixNano()-loadedAtNs).Abs() >= reloadInterval && p.loadedAtNs.CompareAndSwap(loadedAtNs, now.UnixNano()) {
-		_ = p.reload() // The file may be in the middle of a rewrite.
-	}
 	digest, matches := sha256.Sum256(password), 0
-	for _, valid := range *p.digests.Load() {
+	for _, valid := range p.getCurrent(now).digests {
 		matches |= subtle.ConstantTimeCompare(digest[:], valid[:])
 	}
 	return matches == 1
