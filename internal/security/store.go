@@ -40,8 +40,8 @@ func (s Store) getAuthorityPath(name string) string {
 	return filepath.Join(string(s), authorityDirectoryName, name)
 }
 
-// Create makes an authority and one certificate per role. The store appears whole or not at all. If
-// its directory exists and is not empty, the error matches fs.ErrExist.
+// Create makes an authority and one certificate per role, of which the sidecar's lacks hosts. The store appears
+// whole or not at all. If its directory exists and is not empty, the error matches fs.ErrExist.
 func (s Store) Create(hosts []string, expiresAt time.Time) error {
 	target := filepath.Clean(string(s))
 	if entries, _ := os.ReadDir(target); len(entries) > 0 {
@@ -60,7 +60,12 @@ func (s Store) Create(hosts []string, expiresAt time.Time) error {
 		return err
 	}
 	for _, role := range Roles {
-		if err := staged.Issue(CertificateRequest{Identity{role, string(role)}, hosts, expiresAt}); err != nil {
+		request := CertificateRequest{Identity{role, string(role)}, hosts, expiresAt}
+		if role == RoleSidecar {
+			// A tenant holds this key, and could pose as the gateways to the HTTPS clients of the others.
+			request.Hosts = nil
+		}
+		if err := staged.Issue(request); err != nil {
 			return err
 		}
 	}
