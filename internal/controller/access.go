@@ -2,6 +2,9 @@ package controller
 
 import (
 	"context"
+	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/topology"
@@ -19,8 +22,8 @@ func reviseAccess(state *wire.ClusterState, change *wire.AccessPolicy) error {
 }
 
 // ChangeAccess commits change to the access policy, through a storage node that one of addresses
-// lists, and waits until the gateways use it or ctx ends. It returns those that have not confirmed.
-// A rejection is a *RequestError.
+// lists, and waits until the gateways use it or ctx ends. It returns those that have not confirmed,
+// which for a revocation include the lost ones that may still run. A rejection is a *RequestError.
 func ChangeAccess(ctx context.Context, pool *transport.Pool, addresses []string, change *wire.AccessPolicy) (unconfirmedGateways []string, err error) {
 	status, err := FetchStatus(ctx, pool, addresses)
 	if err != nil {
@@ -32,7 +35,35 @@ func ChangeAccess(ctx context.Context, pool *transport.Pool, addresses []string,
 	if err != nil {
 		return nil, err
 	}
-	return WaitForRevision(ctx, pool, status.GatewayAddresses, state.Config.Revision), nil
+	// The state has the gateways that have started since the status, and those that are lost.
+	listed, lost := slices.Clone(status.GatewayAddresses), []string(nil)
+	for _, gateway := range state.Gateways {
+		if !slices.Contains(status.GatewayAddresses, gateway.Address) && isRevocation(change) {
+			lost = append(lost, gateway.Address)
+		}
+	}
+	var group sync.WaitGroup
+	group.Go(func() { listed = WaitForRevision(ctx, pool, listed, state.Config.Revision) })
+	for index, address := range lost {
+		group.Go(func() {
+			if hasExitedOrConfirmed(ctx, pool, address, state.Config.Revision) {
+				lost[index] = ""
+			}
+		})
+	}
+	group.Wait()
+	return append(listed, slices.DeleteFunc(lost, func(address string) bool { return address == "" })...), nil
+}
+
+func isRevocation(change *wire.AccessPolicy) bool {
+	return len(change.RevokedCertificates) > 0 || slices.ContainsFunc(change.Tokens, (*wire.Token).GetRevoked)
+}
+
+// hasExitedOrConfirmed is for a gateway that no storage node lists. If it is only paused or cut off, it resumes
+// with its connections and its earlier policy.
+func hasExitedOrConfirmed(ctx context.Context, pool *transport.Pool, address string, revision uint64) bool {
+	return len(WaitForRevision(ctx, pool, []string{address}, revision)) == 0 ||
+		errors.Is(pool.Get(address).Call(ctx, wire.Method_METHOD_PROBE, &wire.ProbeRequest{}, &wire.Load{}), transport.ErrRefused)
 }
 
 // ListLiveAddresses returns the addresses of the live storage nodes in status, which may be nil.

@@ -13,6 +13,9 @@ import (
 // stateCheckTimeout bounds the wait for the metadata shard's nodes.
 const stateCheckTimeout = 500 * time.Millisecond
 
+// configCheckInterval spaces the checks that callers without a credential can cause.
+const configCheckInterval = 20 * time.Millisecond
+
 // unknownNamespaceResponse is a sentinel that is never sent.
 var unknownNamespaceResponse = &wire.Response{}
 
@@ -22,6 +25,8 @@ type stateCheck struct {
 	hasMajority bool
 	// namespaces has the names in the gateway's cluster state and in the later ones of the nodes.
 	namespaces []string
+	// revision is that of the latest configuration in those states.
+	revision uint64
 }
 
 // answerUnknownNamespace ends e, whose namespace is not in the gateway's cluster state. That state may be
@@ -48,6 +53,18 @@ func (g *Gateway) answerUnknownNamespace(now time.Time, e *execution, sizeBytes 
 	if !g.startGoroutine(answer) {
 		answer()
 	}
+}
+
+// ConfirmConfig reports whether most nodes of the metadata shard have no later configuration than the one that
+// Config.OnConfig has received. It returns within about stateCheckTimeout.
+func (g *Gateway) ConfirmConfig() bool {
+	now := time.Now()
+	if g.view.Load().version == 0 {
+		return false
+	}
+	sleepContext(g.ctx, configCheckInterval-now.Sub(g.startedAt)%configCheckInterval)
+	check := g.waitForStateCheck(now, now.Add(stateCheckTimeout))
+	return check.hasMajority && check.revision <= g.view.Load().settings.revision
 }
 
 // waitForStateCheck returns a check that did not start before since, or the zero value at deadline.
@@ -83,6 +100,7 @@ func (g *Gateway) checkClusterState() stateCheck {
 		}()
 	}
 	namespaces, responseCount := slices.Collect(maps.Keys(current.settings.namespaceIDs)), 0
+	revision := current.settings.revision
 	for range nodeIndexes {
 		response := <-responses
 		if response == nil {
@@ -91,8 +109,9 @@ func (g *Gateway) checkClusterState() stateCheck {
 		for _, namespace := range response.State.GetConfig().GetNamespaces() {
 			namespaces = append(namespaces, namespace.Name)
 		}
+		revision = max(revision, response.State.GetConfig().GetRevision())
 		if responseCount++; responseCount > len(nodeIndexes)/2 {
-			return stateCheck{startedAt: startedAt, hasMajority: true, namespaces: namespaces}
+			return stateCheck{startedAt: startedAt, hasMajority: true, namespaces: namespaces, revision: revision}
 		}
 	}
 	return stateCheck{startedAt: startedAt}

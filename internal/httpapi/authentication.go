@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"strings"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/transport"
 )
@@ -11,8 +12,7 @@ const bearerScheme = "Bearer"
 // authenticate sets e.grant. It runs before anything else of the request is parsed. Each request is
 // authenticated by itself, because a proxy may send the requests of many tenants on one connection.
 func (e *exchange) authenticate() *problem {
-	authenticateToken := e.server.options.AuthenticateToken
-	if authenticateToken == nil {
+	if e.server.options.AuthenticateToken == nil {
 		if checkAnonymous := e.server.options.CheckAnonymous; checkAnonymous != nil {
 			if failure := checkAnonymous(e.request); failure != nil {
 				e.writer.Header()["Connection"] = connectionClose
@@ -22,15 +22,27 @@ func (e *exchange) authenticate() *problem {
 		e.protectConnection()
 		return nil
 	}
+	problem := e.checkToken()
+	if problem == nil {
+		e.protectConnection()
+	}
+	return problem
+}
+
+// checkToken also precedes each execution, because the token may have been revoked while the body arrived.
+func (e *exchange) checkToken() *problem {
+	authenticateToken := e.server.options.AuthenticateToken
+	if authenticateToken == nil {
+		return nil
+	}
 	var token string
 	if values := e.request.Header["Authorization"]; len(values) == 1 {
 		if scheme, rest, _ := strings.Cut(values[0], " "); strings.EqualFold(scheme, bearerScheme) {
 			token = strings.TrimLeft(rest, " ")
 		}
 	}
-	grant, failure := authenticateToken(token, e.startedAt)
+	grant, failure := authenticateToken(token, time.Now())
 	if e.grant = grant; failure == nil {
-		e.protectConnection()
 		return nil
 	}
 	// A caller without a credential must not keep one of the limited connections.

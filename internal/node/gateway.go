@@ -87,6 +87,9 @@ func (g *Gateway) start(config GatewayConfig) error {
 		_ = listener.Close()
 		return err
 	}
+	if g.credentials != nil {
+		g.credentials.SetPolicyCheck(g.gateway.ConfirmConfig)
+	}
 	g.server = transport.NewServer(g.handleCall, transport.ServerOptions{
 		MaxAge:          max(cmp.Or(config.MaxConnectionAge, defaultMaxConnectionAge), 0),
 		MaxRequests:     max(cmp.Or(config.MaxConnectionRequests, defaultMaxConnectionRequests), 0),

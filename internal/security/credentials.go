@@ -37,8 +37,10 @@ type Credentials struct {
 	role      Role
 	material  atomic.Pointer[material]
 	// policy is nil until SetPolicy.
-	policy   atomic.Pointer[policy]
-	counters counters
+	policy atomic.Pointer[policy]
+	// isPolicyCurrent is nil until SetPolicyCheck.
+	isPolicyCurrent atomic.Pointer[func() bool]
+	counters        counters
 
 	// mutex guards connections. A connection is checked and added under it, so a change that is stored
 	// before enforce runs cannot miss the connection.

@@ -68,7 +68,10 @@ func (c *Credentials) admitClient(conn *transport.TLSConn, state tls.ConnectionS
 	var failure *wire.Result
 	switch {
 	case token != "" && c.role == RoleGateway:
-		grant, failure = c.addConnection(conn, &peer{token: hashToken(token)})
+		hash := hashToken(token)
+		if failure = c.checkUnknownToken(hash); failure == nil {
+			grant, failure = c.addConnection(conn, &peer{token: hash})
+		}
 	case len(state.VerifiedChains) > 0:
 		grant, failure = c.admitCertificate(conn, &state)
 	case c.role == RoleGateway:

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -15,6 +16,8 @@ const (
 	// tokenPrefix lets secret scanners recognize a token.
 	tokenPrefix  = "kvg_"
 	tokenIDBytes = 8
+	// policyRetryAfter is the hint of a gateway that lacks the current policy.
+	policyRetryAfter = 100 * time.Millisecond
 )
 
 // tokenHash needs no salt and no key stretching, because a token has 130 random bits.
@@ -43,18 +46,40 @@ type policy struct {
 	revokedSerials map[string]bool
 	// grants has an entry for each token that is not revoked.
 	grants map[*wire.Token]*wire.Grant
+	// validities has the same tokens. An entry passes to the next policy unless that revokes it.
+	validities map[tokenHash]tokenValidity
 }
 
-// SetPolicy applies the access policy in config, and closes the connections that it revokes. Until
+type tokenValidity struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// getValidity returns a new value if p is nil or does not allow the token.
+func (p *policy) getValidity(hash tokenHash) (validity tokenValidity) {
+	if p != nil {
+		validity = p.validities[hash]
+	}
+	if validity.ctx == nil {
+		validity.ctx, validity.cancel = context.WithCancel(context.Background())
+	}
+	return validity
+}
+
+// SetPolicy applies the access policy in config, and ends the connections and requests that it revokes. Until
 // the first call, no token is accepted. A nil config is ignored. Calls must not be concurrent.
 func (c *Credentials) SetPolicy(config *wire.ClusterConfig) {
 	if c == nil || config == nil {
 		return
 	}
-	if current := c.policy.Load(); current != nil && current.source.EqualVT(config.Access) {
+	previous := c.policy.Load()
+	if previous != nil && previous.source.EqualVT(config.Access) {
 		return
 	}
-	parsed := &policy{source: config.Access, tokens: map[tokenHash]*wire.Token{}, revokedSerials: map[string]bool{}, grants: map[*wire.Token]*wire.Grant{}}
+	parsed := &policy{
+		source: config.Access, tokens: map[tokenHash]*wire.Token{}, revokedSerials: map[string]bool{},
+		grants: map[*wire.Token]*wire.Grant{}, validities: map[tokenHash]tokenValidity{},
+	}
 	for _, revoked := range config.GetAccess().GetRevokedCertificates() {
 		parsed.revokedSerials[revoked.Serial] = true
 	}
@@ -63,15 +88,24 @@ func (c *Credentials) SetPolicy(config *wire.ClusterConfig) {
 		if c.role != RoleGateway || len(token.Hash) != sha256.Size || token.Tenant == "" {
 			continue
 		}
-		parsed.tokens[tokenHash(token.Hash)] = token
+		hash := tokenHash(token.Hash)
+		parsed.tokens[hash] = token
 		if !token.Revoked {
+			parsed.validities[hash] = previous.getValidity(hash)
 			parsed.grants[token] = &wire.Grant{
 				Principal: fmt.Sprintf("token %s of tenant=%q", FormatTokenID(token), token.Tenant),
-				Methods:   tokenMethods, Tenant: token.Tenant, Namespaces: sortUnique(token.Namespaces),
+				Methods:   tokenMethods, Tenant: token.Tenant, Namespaces: sortUnique(token.Namespaces), Validity: parsed.validities[hash].ctx,
 			}
 		}
 	}
 	c.policy.Store(parsed)
+	if previous != nil {
+		for hash, validity := range previous.validities {
+			if _, isValid := parsed.validities[hash]; !isValid {
+				validity.cancel()
+			}
+		}
+	}
 	c.revalidateConnections()
 }
 
@@ -84,12 +118,27 @@ func (c *Credentials) SetRevocations(serials []string) {
 	c.SetPolicy(&wire.ClusterConfig{Access: access})
 }
 
-// AuthenticateToken returns the grant of a tenant token, or else a failure.
+// SetPolicyCheck sets the function that reports whether the policy is the cluster's latest. It may block.
+func (c *Credentials) SetPolicyCheck(isPolicyCurrent func() bool) {
+	c.isPolicyCurrent.Store(&isPolicyCurrent)
+}
+
+// checkUnknownToken returns a refusal if the token is unknown and may be in a later policy, because clients take
+// CODE_UNAUTHENTICATED as final. It blocks only for an unknown token.
+func (c *Credentials) checkUnknownToken(hash tokenHash) *wire.Result {
+	current, isPolicyCurrent := c.policy.Load(), c.isPolicyCurrent.Load()
+	if current == nil || isPolicyCurrent == nil || current.tokens[hash] != nil || (*isPolicyCurrent)() || c.policy.Load().tokens[hash] != nil {
+		return nil
+	}
+	return wire.NewRefusal(wire.CodeUnavailable, policyRetryAfter, "the gateway does not know the token, and cannot confirm that its tokens are current")
+}
+
+// AuthenticateToken returns the grant of a tenant token, or else a failure. It may block; see checkUnknownToken.
 func (c *Credentials) AuthenticateToken(secret string, now time.Time) (grant *wire.Grant, failure *wire.Result) {
-	if secret == "" {
+	if hash := hashToken(secret); secret == "" {
 		failure = newUnauthenticated("the request has no token")
-	} else {
-		grant, failure = c.findGrant(hashToken(secret), now)
+	} else if failure = c.checkUnknownToken(hash); failure == nil {
+		grant, failure = c.findGrant(hash, now)
 	}
 	if failure != nil {
 		c.counters.rejections.Add(1)
@@ -100,7 +149,7 @@ func (c *Credentials) AuthenticateToken(secret string, now time.Time) (grant *wi
 func (c *Credentials) findGrant(hash tokenHash, now time.Time) (*wire.Grant, *wire.Result) {
 	current := c.policy.Load()
 	if current == nil {
-		return nil, wire.NewRefusal(wire.CodeUnavailable, 100*time.Millisecond, "the gateway has not reached the cluster yet")
+		return nil, wire.NewRefusal(wire.CodeUnavailable, policyRetryAfter, "the gateway has not reached the cluster yet")
 	}
 	switch token := current.tokens[hash]; {
 	case token == nil:

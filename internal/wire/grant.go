@@ -1,6 +1,9 @@
 package wire
 
-import "slices"
+import (
+	"context"
+	"slices"
+)
 
 // The DNS names in certificates. A client verifies one of these instead of the server's address,
 // which discovery supplies and which changes.
@@ -24,6 +27,16 @@ type Grant struct {
 	Namespaces []string
 	// MayAccessMetadata allows operations on the metadata shard.
 	MayAccessMetadata bool
+	// Validity, if set, is cancelled when the caller's token is revoked.
+	Validity context.Context
+}
+
+// GetContext returns the context for the caller's requests, which only a revocation cancels.
+func (g *Grant) GetContext() context.Context {
+	if g == nil || g.Validity == nil {
+		return context.Background()
+	}
+	return g.Validity
 }
 
 // AllowsMethod reports whether the caller may call method.
