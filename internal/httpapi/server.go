@@ -214,11 +214,14 @@ func (e *exchange) executeOperation() (*wire.Result, *problem) {
 }
 
 func (e *exchange) executeCall() (*wire.Response, *problem) {
+	if problem := e.checkToken(); problem != nil {
+		return nil, problem
+	}
 	if failure := cmp.Or(wire.ValidateRequest(&e.call), e.grant.AuthorizeRequest(&e.call)); failure != nil {
 		return nil, newResultProblem(failure, nil)
 	}
-	// net/http cancels the context when the client half-closes, although it still reads. The timeout bounds the call.
-	ctx := context.WithoutCancel(e.request.Context())
+	// net/http cancels its own context when the client half-closes, although it still reads. The timeout bounds the call.
+	ctx := e.grant.GetContext()
 	if !e.hasExecuted {
 		e.hasExecuted, ctx = true, wire.WithReceivedAt(ctx, e.getReceivedAt())
 	}
