@@ -4,7 +4,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/connlimit"
 )
 
 const bearerScheme = "Bearer"
@@ -53,7 +53,7 @@ func (e *exchange) checkToken() *problem {
 
 func (e *exchange) protectConnection() {
 	if c := e.connection; !c.isProtected {
-		transport.MarkAuthenticated(c.stream.Conn)
+		connlimit.MarkAuthenticated(c.stream.Conn)
 		c.isProtected = e.server.limiter.Protect(c.stream.Conn, 0)
 	}
 }

@@ -41,6 +41,7 @@ func TestHTTPPortsLimitTheHeadersOfEachRequest(t *testing.T) {
 					t.Fatalf("address=%s, request of %d bytes: %v", address, len(request), err)
 				}
 				_, _ = io.Copy(io.Discard, response.Body)
+				_ = response.Body.Close()
 				status = response.StatusCode
 			}
 			return status

@@ -6,9 +6,9 @@ import (
 	"net"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/connlimit"
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/rediscmd"
-	"github.com/kiwave/kvgate/internal/transport"
 )
 
 const (
@@ -117,7 +117,7 @@ func (s *session) setAuthenticated(isAuthenticated bool) {
 	s.input.allowsReadAhead.Store(isAuthenticated)
 	if isAuthenticated {
 		s.reader.limits = authenticatedLimits
-		transport.MarkAuthenticated(s.connection)
+		connlimit.MarkAuthenticated(s.connection)
 	}
 }
 

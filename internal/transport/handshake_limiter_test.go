@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/connlimit"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -52,7 +53,7 @@ func serveTLSEcho(listener net.Listener) {
 		go func(conn net.Conn) {
 			defer conn.Close()
 			if _, err := io.CopyN(conn, conn, 1); err == nil {
-				MarkAuthenticated(conn)
+				connlimit.MarkAuthenticated(conn)
 				_, _ = io.Copy(conn, conn)
 			}
 		}(conn)

@@ -44,12 +44,8 @@ func (s *TLSStream) Read(buffer []byte) (int, error) {
 // NetConn returns the connection that the listener has wrapped.
 func (s *TLSStream) NetConn() net.Conn { return s.socket.Conn }
 
-// MarkAuthenticated frees the handshake slot of conn, if that is a *TLSStream.
-func MarkAuthenticated(conn net.Conn) {
-	if stream, ok := conn.(*TLSStream); ok {
-		stream.socket.guard.releaseSlot()
-	}
-}
+// MarkAuthenticated frees the connection's handshake slot.
+func (s *TLSStream) MarkAuthenticated() { s.socket.guard.releaseSlot() }
 
 type guardedSocket struct {
 	net.Conn
