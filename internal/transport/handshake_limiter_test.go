@@ -7,7 +7,9 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/connlimit"
@@ -89,28 +91,51 @@ func TestLongHandshakeMessageClosesTheConnection(t *testing.T) {
 }
 
 func TestUnfinishedHandshakesAreBoundedAndLockNobodyOut(t *testing.T) {
-	runOnBothTLSListeners(t, func(t *testing.T, f *fixture, callServer func()) {
-		var stalled []net.Conn
-		startHandshakes := func() {
-			for range 3 * maxHandshakeCount {
-				stalled = append(stalled, f.sendUnauthenticated([]byte{22}))
+	record := append([]byte{22, 3, 1, 0x40, 0}, make([]byte, largeHandshakeBytes)...)
+	for sizeBytes, expectedCount := range map[int]int{1: maxHandshakeCount, len(record): maxLargeHandshakeCount} {
+		runOnBothTLSListeners(t, func(t *testing.T, f *fixture, callServer func()) {
+			var stalled []net.Conn
+			startHandshakes := func() {
+				for range 3 * maxHandshakeCount {
+					stalled = append(stalled, f.sendUnauthenticated(record[:sizeBytes]))
+				}
 			}
-		}
-		startHandshakes()
-		startedAt := time.Now()
-		if callServer(); time.Since(startedAt) > handshakeGracePeriod*3/2 {
-			t.Errorf("the call took %s, expected about %s at most", time.Since(startedAt), handshakeGracePeriod)
-		}
-		startHandshakes()
-		time.Sleep(8 * handshakeGracePeriod)
-		openCount := 0
-		for _, conn := range stalled {
-			if !isClosedByServer(conn) {
-				openCount++
+			startHandshakes()
+			time.Sleep(2 * maxHandshakeGracePeriod)
+			startHandshakes()
+			time.Sleep(10 * time.Millisecond)
+			startedAt := time.Now()
+			if callServer(); time.Since(startedAt) > 3*minHandshakeGracePeriod {
+				t.Errorf("the call took %s, expected at most %s", time.Since(startedAt), 3*minHandshakeGracePeriod)
 			}
+			time.Sleep(2 * maxHandshakeGracePeriod)
+			openCount := 0
+			for _, conn := range stalled {
+				if !isClosedByServer(conn) {
+					openCount++
+				}
+			}
+			requireEqual(t, "open_count", openCount, expectedCount)
+			callServer()
+		})
+	}
+}
+
+func TestBurstOfSlowClientsEvictsNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := slotPool{maxCount: maxHandshakeCount}
+		var clients sync.WaitGroup
+		for range 8 * maxHandshakeCount {
+			clients.Go(func() {
+				var own slot
+				if !pool.acquire(&own, func() { t.Error("a client was evicted") }) {
+					t.Error("a client got no slot")
+				}
+				time.Sleep(time.Second)
+				pool.release(&own, true)
+			})
 		}
-		requireEqual(t, "open_count", openCount, maxHandshakeCount)
-		callServer()
+		clients.Wait()
 	})
 }
 

@@ -50,7 +50,7 @@ func (n *tlsNetwork) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &tlsListener{Listener: listener, options: &n.options}, nil
+	return tlsListener{listener, &n.options, newHandshakeLimiter()}, nil
 }
 
 func (n *tlsNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
@@ -95,16 +95,16 @@ func (c addressSessionCache) Put(_ string, state *tls.ClientSessionState) {
 type tlsListener struct {
 	net.Listener
 	options *TLSOptions
-	limiter handshakeLimiter
+	limiter *handshakeLimiter
 }
 
-func (l *tlsListener) Accept() (net.Conn, error) {
+func (l tlsListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
 	secured := &TLSConn{Conn: conn, options: l.options, config: l.options.GetServerConfig(), records: recordLayer{Conn: conn}}
-	secured.records.guard = &handshakeGuard{limiter: &l.limiter}
+	secured.records.guard = &handshakeGuard{limiter: l.limiter}
 	secured.records.session, secured.verifyServer = tls.Server(&secured.records, secured.config), func() error { return errDirectIO }
 	return secured, nil
 }
@@ -146,7 +146,7 @@ func (c *TLSConn) Config() *tls.Config { return c.config }
 // Close never blocks. It sends no close_notify: frames have lengths, so a truncation is detected.
 func (c *TLSConn) Close() error {
 	err := c.Conn.Close()
-	c.records.guard.releaseSlot()
+	c.records.guard.releaseSlots(false)
 	if c.options.OnClose != nil {
 		c.options.OnClose(c)
 	}
@@ -225,7 +225,7 @@ func (c *TLSConn) greetClient() (*wire.Grant, error) {
 		return nil, rejection
 	}
 	_ = c.SetWriteDeadline(time.Time{})
-	c.records.guard.releaseSlot()
+	c.records.guard.releaseSlots(true)
 	c.records.guard.recordPlaintext()
 	c.records.isEstablished = true
 	return grant, nil

@@ -8,13 +8,13 @@ import (
 // NewTLSListener is tls.NewListener for the protocols other than the binary one, with the limits of a
 // handshakeLimiter. Its connections are of type *TLSStream.
 func NewTLSListener(listener net.Listener, config *tls.Config) net.Listener {
-	return &streamListener{Listener: listener, config: config}
+	return &streamListener{Listener: listener, config: config, limiter: newHandshakeLimiter()}
 }
 
 type streamListener struct {
 	net.Listener
 	config  *tls.Config
-	limiter handshakeLimiter
+	limiter *handshakeLimiter
 }
 
 func (l *streamListener) Accept() (net.Conn, error) {
@@ -22,7 +22,7 @@ func (l *streamListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	stream := &TLSStream{socket: guardedSocket{Conn: conn, guard: handshakeGuard{limiter: &l.limiter}}}
+	stream := &TLSStream{socket: guardedSocket{Conn: conn, guard: handshakeGuard{limiter: l.limiter}}}
 	stream.Conn = tls.Server(&stream.socket, l.config)
 	return stream, nil
 }
@@ -44,8 +44,8 @@ func (s *TLSStream) Read(buffer []byte) (int, error) {
 // NetConn returns the connection that the listener has wrapped.
 func (s *TLSStream) NetConn() net.Conn { return s.socket.Conn }
 
-// MarkAuthenticated frees the connection's handshake slot.
-func (s *TLSStream) MarkAuthenticated() { s.socket.guard.releaseSlot() }
+// MarkAuthenticated frees the connection's handshake slots.
+func (s *TLSStream) MarkAuthenticated() { s.socket.guard.releaseSlots(true) }
 
 type guardedSocket struct {
 	net.Conn
@@ -57,6 +57,6 @@ func (s *guardedSocket) Read(buffer []byte) (int, error) {
 }
 
 func (s *guardedSocket) Close() error {
-	s.guard.releaseSlot()
+	s.guard.releaseSlots(false)
 	return s.Conn.Close()
 }
