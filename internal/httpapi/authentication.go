@@ -19,14 +19,11 @@ func (e *exchange) authenticate() *problem {
 				return newResultProblem(failure, nil)
 			}
 		}
-		e.protectConnection()
-		return nil
+	} else if problem := e.checkToken(); problem != nil {
+		return problem
 	}
-	problem := e.checkToken()
-	if problem == nil {
-		e.protectConnection()
-	}
-	return problem
+	connlimit.MarkAuthenticated(e.connection.stream.Conn)
+	return nil
 }
 
 // checkToken also precedes each execution, because the token may have been revoked while the body arrived.
@@ -49,13 +46,6 @@ func (e *exchange) checkToken() *problem {
 	e.writer.Header()["Connection"] = connectionClose
 	e.writer.Header().Set("WWW-Authenticate", bearerScheme)
 	return newResultProblem(failure, nil)
-}
-
-func (e *exchange) protectConnection() {
-	if c := e.connection; !c.isProtected {
-		connlimit.MarkAuthenticated(c.stream.Conn)
-		c.isProtected = e.server.limiter.Protect(c.stream.Conn, 0)
-	}
 }
 
 // authorize assigns the token's tenant, and checks the namespace once that is known.
