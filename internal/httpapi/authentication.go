@@ -1,20 +1,35 @@
 package httpapi
 
-import "strings"
+import (
+	"strings"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/connlimit"
+)
 
 const bearerScheme = "Bearer"
 
 // authenticate sets e.grant. It runs before anything else of the request is parsed. Each request is
 // authenticated by itself, because a proxy may send the requests of many tenants on one connection.
 func (e *exchange) authenticate() *problem {
-	authenticateToken := e.server.options.AuthenticateToken
-	if authenticateToken == nil {
+	if e.server.options.AuthenticateToken == nil {
 		if checkAnonymous := e.server.options.CheckAnonymous; checkAnonymous != nil {
 			if failure := checkAnonymous(e.request); failure != nil {
 				e.writer.Header()["Connection"] = connectionClose
 				return newResultProblem(failure, nil)
 			}
 		}
+	} else if problem := e.checkToken(); problem != nil {
+		return problem
+	}
+	connlimit.MarkAuthenticated(e.connection.stream.Conn)
+	return nil
+}
+
+// checkToken also precedes each execution, because the token may have been revoked while the body arrived.
+func (e *exchange) checkToken() *problem {
+	authenticateToken := e.server.options.AuthenticateToken
+	if authenticateToken == nil {
 		return nil
 	}
 	var token string
@@ -23,7 +38,7 @@ func (e *exchange) authenticate() *problem {
 			token = strings.TrimLeft(rest, " ")
 		}
 	}
-	grant, failure := authenticateToken(token, e.startedAt)
+	grant, failure := authenticateToken(token, time.Now())
 	if e.grant = grant; failure == nil {
 		return nil
 	}
