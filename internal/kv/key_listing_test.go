@@ -195,6 +195,9 @@ func TestKeyListingRechecksHashAfterPausingAmongItsDeadFields(t *testing.T) {
 
 // Even a tenant that spends its own budget must see the same pages, on average, beside large foreign values.
 func TestKeyListingPagesDoNotShrinkBesideLargeForeignValues(t *testing.T) {
+	if testing.Short() {
+		t.Skip("uses one goroutine, and with the race detector Pebble copies a large value at each seek")
+	}
 	const keyCount, pageCount = 5000, 40
 	f, listedCount := newListFixture(t), 0
 	f.putForeignPartitions(7, strings.Repeat("v", 1<<20))
