@@ -19,7 +19,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kiwave/kvgate/internal/admin"
-	"github.com/kiwave/kvgate/internal/connlimit"
 	"github.com/kiwave/kvgate/internal/dashboard"
 	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/security"
@@ -41,6 +40,7 @@ type lifecycle struct {
 	// network carries the binary protocol, and plainNetwork is what lies under its TLS.
 	network, plainNetwork transport.Network
 	credentials           *security.Credentials
+	reloading             context.Context
 	stopReloading         context.CancelFunc
 	logger                *slog.Logger
 	// statusPool carries the admin server's status requests.
@@ -72,9 +72,8 @@ func (l *lifecycle) initialize(network *transport.Network, logger **slog.Logger,
 		l.logger.Warn("the limit on open files may lower the connection limits", "limit", limit, "recommended", fdlimit.FullLimit)
 	}
 	l.statusPool = transport.NewPool(transport.ChannelOptions{Network: l.network})
-	ctx, cancel := context.WithCancel(context.Background())
-	l.stopReloading = cancel
-	l.goroutines.Go(func() { l.credentials.Watch(ctx, l.logger) })
+	l.reloading, l.stopReloading = context.WithCancel(context.Background())
+	l.goroutines.Go(func() { l.credentials.Watch(l.reloading, l.logger) })
 }
 
 // Done is closed when the node has failed by itself. The caller must then call Close.
@@ -127,7 +126,7 @@ func addTLS(listener net.Listener, config *tls.Config) net.Listener {
 	if config == nil {
 		return listener
 	}
-	return tls.NewListener(listener, config)
+	return transport.NewTLSListener(listener, config)
 }
 
 // startServing runs serve in the background, and fails the node if it ends with an error.
@@ -159,8 +158,7 @@ func (l *lifecycle) startAdmin(address string, config admin.Config) error {
 	}
 	l.adminServer, l.adminAddress = admin.NewServer(config, listener.Addr()), address
 	l.adminServer.Handler = l.credentials.ProtectAdminHandler(l.adminServer.Handler)
-	connlimit.LimitHTTP(l.adminServer, fdlimit.AdminPort.GetCount())
-	l.startServing(l.adminServer.Serve, addTLS(listener, l.credentials.NewAdminServerTLS()))
+	l.startServing(l.adminServer.Serve, admin.LimitServer(l.adminServer, addTLS(listener, l.credentials.NewAdminServerTLS())))
 	return nil
 }
 

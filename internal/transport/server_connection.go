@@ -118,6 +118,7 @@ func (c *serverConnection) readRequests() error {
 	if err := c.greetClient(); err != nil {
 		return err
 	}
+	c.decoder.grant = c.grant
 	if tenants := c.server.options.Ledger; tenants != nil && c.grant != nil && c.grant.Tenant != "" {
 		c.tenant.Store(tenants.GetTenant(c.grant.Tenant))
 	}
