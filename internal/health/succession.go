@@ -1,8 +1,16 @@
 package health
 
+import "time"
+
 // TakeoverDelay is how long the followers of a leader that gateways cannot use wait for it to transfer
 // the leadership. Its messages may be late or lost, so they then elect one of themselves.
 const TakeoverDelay = minFaultDuration / 2
+
+// ComputeVoteTimeout returns how long a voter may need to make its vote durable. That takes up to two fsyncs, and
+// the peak decays between them.
+func ComputeVoteTimeout(voter Status) time.Duration {
+	return outlierFactor * voter.PeakBlockedTime
+}
 
 // IsEvicted reports whether a voter must give up a shard in which the worst condition of the other live
 // voters is worstOther. Only the single worst voter does, so that one node never gets the load of three.

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -42,6 +43,8 @@ type electionState struct {
 
 	campaignAt       time.Duration
 	campaignInterval time.Duration
+	// termStartedAt is 0 unless the current term has had no leader since that time.
+	termStartedAt time.Duration
 	// firstCampaignAt delays the voters of a new shard that are not its planned leader.
 	firstCampaignAt time.Duration
 	hadLiveQuorum   bool
@@ -80,7 +83,7 @@ func (r *Replica) observeRoleChange() {
 	case r.ID:
 		r.election = electionState{followerEpochs: make(map[uint64]uint64), raftTickAt: r.now, reportOutdated: true}
 	default:
-		r.election.campaignInterval, r.election.lostLeaderID = 0, raft.None
+		r.election.campaignInterval, r.election.lostLeaderID, r.election.termStartedAt = 0, raft.None, 0
 		// Only a leader updates the hint, and one left from this replica's term would pin the log of every shard.
 		r.log.Retain(0)
 		if descriptor := r.GetDescriptor(); descriptor != nil {
@@ -148,11 +151,27 @@ func (r *Replica) tickFollower() error {
 	if r.refreshUnreachedFloor() || !hasLiveQuorum {
 		return nil
 	}
-	if r.now >= r.election.campaignAt {
+	switch {
+	case r.now < r.election.campaignAt:
+	case r.mayAwaitVotes():
+		r.postponeCampaign()
+	default:
 		r.campaign()
 	}
 	r.scheduleTick(r.election.campaignAt - r.now)
 	return nil
+}
+
+// mayAwaitVotes reports whether the votes of the current term may still be on their way to the disks of every
+// quorum. A campaign would discard them.
+func (r *Replica) mayAwaitVotes() bool {
+	return r.election.termStartedAt != 0 && !r.GetDescriptor().HasQuorum(func(member *wire.Replica) bool {
+		status := r.host.GetHealth()
+		if member.NodeId != r.config.NodeID {
+			status = &r.config.Peers.Get(member.NodeId).GetState().Health
+		}
+		return r.isReplicaLive(member) && r.now-r.election.termStartedAt >= health.ComputeVoteTimeout(*status)
+	})
 }
 
 // sumVoterEpochs increases whenever another voter's node restarts or becomes live.

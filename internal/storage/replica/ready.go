@@ -90,6 +90,9 @@ func (r *Replica) publishStatus() {
 	}
 	r.publishReadVoters(state)
 	r.term.Store(term)
+	if previous.GetTerm() != term {
+		r.election.termStartedAt = r.now
+	}
 	if previous.SoftState != r.status.SoftState || previous.GetTerm() != term {
 		r.observeRoleChange()
 	}
@@ -117,9 +120,13 @@ func (r *Replica) appendToLog(hardState *raftpb.HardState, message *raftpb.Messa
 	var local []durableResponse
 	var deliveries []delivery
 	for _, response := range message.Responses {
-		if response.GetType() == raftpb.MsgStorageAppendResp {
-			// It tells Raft only that the entries can be read from the log, which holds before the fsync. A leader can
-			// then apply what its followers have committed, and a follower needs no pass after the fsync.
+		// A granted pre-vote promises nothing. After a slow fsync, two candidates would get theirs at once and split the vote.
+		isPreVoteGrant := response.GetType() == raftpb.MsgPreVoteResp && !response.GetReject()
+		if isPreVoteGrant && response.GetTo() != r.ID {
+			r.sendRaftMessage(response)
+		} else if isPreVoteGrant || response.GetType() == raftpb.MsgStorageAppendResp {
+			// The latter tells Raft only that the entries can be read from the log, which holds before the fsync. A leader
+			// can then apply what its followers have committed, and a follower needs no pass after the fsync.
 			defer r.step(response)
 		} else if response.GetTo() == r.ID {
 			local = append(local, durableResponse{r.rawNode, response})
