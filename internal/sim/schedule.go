@@ -74,6 +74,7 @@ func drawSchedule(seed uint64) *schedule {
 	s.drawReads(rand.New(rand.NewPCG(seed, 50)))
 	s.drawDiskFill(rand.New(rand.NewPCG(seed, 70)))
 	s.drawUnmountedVolumes(rand.New(rand.NewPCG(seed, 80)))
+	s.drawFailingNodes(rand.New(rand.NewPCG(seed, 91)))
 	return s
 }
 
