@@ -32,6 +32,8 @@ type Sample struct {
 	SyncAge, ReadAge, BlockedAge time.Duration
 	// QueueDelay is the recent wait of a request, and SheddingAge the time since one was last refused.
 	QueueDelay, SheddingAge time.Duration
+	// HasQueuedRequests means that a request waits for a worker now. QueueDelay shows that only afterwards.
+	HasQueuedRequests bool
 	// CPUTime is the CPU time that the process has used, divided by its CPU count.
 	CPUTime                      time.Duration
 	Space                        SpaceLevel
@@ -154,7 +156,7 @@ func (m *Monitor) observeStall(blockedAge time.Duration, isStarved bool, peers [
 // of reads differs between healthy nodes. A node that lacks CPU time sees its reads return late on any disk.
 func (m *Monitor) observeReads(sample Sample, isStarved bool, peers []Peer) (hasSlowReads bool) {
 	slowReadSample := 0.0
-	delaysRequests := sample.ReadAge > shortDelay && sample.QueueDelay > shortDelay
+	delaysRequests := sample.ReadAge > shortDelay && sample.HasQueuedRequests
 	if (sample.ReadAge > longDelay || delaysRequests) && !isStarved && m.utilization < saturatedUtilization {
 		slowReadSample = 1
 	}

@@ -79,6 +79,7 @@ func (n *Node) sampleHealth(now time.Duration) health.Sample {
 		// Workers wait for flushes, which never finish on a full disk although the log may still work.
 		BlockedAge:           max(syncAge, readAge, n.replicas.CountBlockedTime(), n.store.StallAge()),
 		QueueDelay:           n.admission.GetDelay(wallTime, admission.Queue),
+		HasQueuedRequests:    len(n.requests) > 0,
 		SheddingAge:          wallTime.Sub(n.admission.LastSheddingAt()),
 		Space:                n.getSpaceLevel(),
 		HasWritePressure:     n.getWritePressure() != "",
