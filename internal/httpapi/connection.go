@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/ledger"
 )
 
 const (
@@ -25,18 +27,24 @@ type connection struct {
 	stream                  *rejectingConn
 	openedAt, lastRequestAt time.Time
 	requestCount            int
+	// writtenAt is the end of the latest write. A request that arrived before then has waited for its own
+	// client or for the connection's earlier requests, which is no queue of the server.
+	writtenAt time.Time
 	// capFraction is this connection's share of the caps, from 0.5 to 1.
 	capFraction float64
-	// isProtected is set once a request has authenticated, which exempts the connection from eviction.
-	isProtected bool
+	// protectedTenant is the tenant within whose share the connection is exempt from eviction, or nil.
+	protectedTenant *ledger.Tenant
 	pauseState
 }
 
-// getReceivedAt returns when the data read last arrived, if the connection can tell. A process that
-// waits for a CPU sees its queue only through that time.
+// getReceivedAt returns when the data read last arrived, if the connection can tell, or writtenAt if that is
+// later. A process that waits for a CPU sees its queue only through that time.
 func (c *connection) getReceivedAt() time.Time {
 	if conn, ok := c.Conn.(interface{ ReceivedAt() time.Time }); ok {
-		return conn.ReceivedAt()
+		if receivedAt := conn.ReceivedAt(); receivedAt.After(c.writtenAt) {
+			return receivedAt
+		}
+		return c.writtenAt
 	}
 	return time.Now()
 }
@@ -57,6 +65,15 @@ func attachConnection(ctx context.Context, conn net.Conn) context.Context {
 
 // getSoftConnectionLimit returns how many connections may be idle or paused.
 func (s *Server) getSoftConnectionLimit() int64 { return int64(s.options.MaxConnections * 3 / 4) }
+
+// protectWithinShare exempts the connection from eviction, unless the request's tenant has its share of the slots.
+func (e *exchange) protectWithinShare() {
+	if c := e.connection; c.protectedTenant != e.tenant {
+		if c.protectedTenant = nil; e.server.limiter.ProtectWithinShare(c.stream.Conn, e.tenant) {
+			c.protectedTenant = e.tenant
+		}
+	}
+}
 
 func (s *Server) trackConnection(conn net.Conn, state http.ConnState) {
 	switch state {

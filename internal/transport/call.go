@@ -22,7 +22,8 @@ type Call struct {
 	Arena *wire.Arena
 	// ReceivedAt is when the end of the message arrived. With TCP on Linux it is the kernel's
 	// timestamp, so the time since then includes the wait in the socket buffer. On an event loop
-	// that lags, it estimates the mean of the messages that were read together.
+	// that lags, it estimates the mean of the messages that were read together. The time for which the
+	// server waited for the client to read its responses is left out.
 	ReceivedAt time.Time
 	// IsDiscarded means that Payload is missing, because ServerOptions.RequestPool did not cover it.
 	IsDiscarded bool
@@ -33,6 +34,8 @@ type Call struct {
 	callID     uint64
 	oneWay     bool
 	tenant     *ledger.Account
+	// reservedBytes is the argument of SetReservedBytes.
+	reservedBytes int
 }
 
 // Reply sends response, which it marshals before returning. It does nothing for a one-way message.
@@ -47,7 +50,7 @@ func (c *Call) Reply(response Marshaler) {
 	}
 	m, err := newMessage(header{kind: kindResponse, callID: c.callID}, response)
 	if err == nil {
-		m.tenant = c.tenant
+		m.tenant, m.reservedBytes = c.tenant, c.reservedBytes
 		err = output.send(&m)
 	}
 	if err != nil {
@@ -95,6 +98,21 @@ func (c *Call) CloseMisroutedConnection(expectedNodeID uint64) {
 func (c *Call) AssignTenant(tenant *ledger.Account) (peer *ledger.Account) {
 	c.tenant = tenant
 	return &c.connection.responses
+}
+
+// SetReservedBytes declares how much of the response the handler has reserved in the response pool. It must
+// not overlap Reply.
+func (c *Call) SetReservedBytes(sizeBytes int) { c.reservedBytes = sizeBytes }
+
+// GetTenant returns the tenant of the call's connection: that of its token, or else the latest argument of
+// SetTenant. The connections that have neither share one.
+func (c *Call) GetTenant() *ledger.Tenant { return c.connection.tenant.Load() }
+
+// SetTenant makes the call's connection count for the tenant that its payload names.
+func (c *Call) SetTenant(tenant *ledger.Tenant) {
+	if c.GetTenant() != tenant {
+		c.connection.tenant.Store(tenant)
+	}
 }
 
 // Context returns the connection's context, which is done once the connection closes.
