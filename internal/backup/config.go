@@ -42,6 +42,11 @@ func (r *restoration) mergeConfig(ctx context.Context, replacesSettings bool) (*
 	}
 	requested, other := current, r.source.config
 	if replacesSettings {
+		// An overlapping run may have finished, and an operator may have changed the settings since. The check
+		// follows the fetch, so that a later change fails the condition on the revision.
+		if err := r.verifyLockState(ctx, true, "is not locked for the backup"); err != nil {
+			return nil, err
+		}
 		requested, other = r.source.config.CloneVT(), current
 	}
 	added := slices.Clone(other.Namespaces)

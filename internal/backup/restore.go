@@ -38,6 +38,14 @@ type RestoreOptions struct {
 	DiscardUnfinished bool
 }
 
+// RestoreResult is the outcome of a successful Restore.
+type RestoreResult struct {
+	// Revision is that of the resulting configuration.
+	Revision uint64
+	// IsTokensOnly means that another run had restored the backup, so this one has only added the tokens.
+	IsTokensOnly bool
+}
+
 // restoration is one run of Restore.
 type restoration struct {
 	RestoreOptions
@@ -53,18 +61,22 @@ type restoration struct {
 	namespaceIDs   map[uint32]uint32
 	namespaceMutex sync.Mutex
 	mayHoldLocks   bool
+	isTokensOnly   bool
+	// hasRows is set if an unlocked shard had a row at the start of the run.
+	hasRows bool
 	// clockOffset is how far the local clock is behind the cluster's, or 0.
 	clockOffset time.Duration
 }
 
 // Restore loads source into cluster, which must have no rows, or continues an unfinished restore of
-// source. It returns the revision of the resulting configuration.
-func Restore(ctx context.Context, cluster *Cluster, source *Reader, options RestoreOptions, progress *Progress) (revision uint64, err error) {
+// source.
+func Restore(ctx context.Context, cluster *Cluster, source *Reader, options RestoreOptions, progress *Progress) (RestoreResult, error) {
 	r := &restoration{RestoreOptions: options, cluster: cluster, source: source, progress: progress, backupID: uint64(source.manifest.BackupID)}
-	if revision, err = r.runPhases(ctx); err != nil && r.mayHoldLocks {
+	revision, err := r.runPhases(ctx)
+	if err != nil && r.mayHoldLocks {
 		err = fmt.Errorf("%w: %w", ErrUnfinished, err)
 	}
-	return revision, err
+	return RestoreResult{revision, r.isTokensOnly}, err
 }
 
 func (r *restoration) runPhases(ctx context.Context) (revision uint64, err error) {
@@ -80,6 +92,10 @@ func (r *restoration) runPhases(ctx context.Context) (revision uint64, err error
 		return 0, err
 	}
 	if len(r.unlockedRanges) == len(r.shards) {
+		if !r.hasRows && r.source.Summary().RowCount > 0 {
+			return 0, fmt.Errorf("%w: backup_id=%016x has already been restored into this cluster, and its rows have been deleted or have expired; restore into a new cluster",
+				ErrConflict, r.backupID)
+		}
 		return r.finishRestoredCluster(ctx)
 	}
 	// An unlocked shard proves that an earlier run has applied the configuration, which may have changed since.
@@ -111,7 +127,7 @@ func (r *restoration) finishRestoredCluster(ctx context.Context) (revision uint6
 	if r.mayHoldLocks = false; r.RestoreTokens {
 		if isMissing, err := r.hasMissingToken(ctx); err != nil {
 			return 0, err
-		} else if isMissing {
+		} else if r.isTokensOnly = isMissing; isMissing {
 			return r.restoreTokens(ctx)
 		}
 	}
@@ -123,9 +139,14 @@ func (r *restoration) getTime() time.Time { return time.Now().Add(r.clockOffset)
 
 // verifyUnlocked finds a shard whose unlock trust-survivors discarded while the restore waited for another.
 func (r *restoration) verifyUnlocked(ctx context.Context) error {
+	return r.verifyLockState(ctx, false, "has lost entries that the restore had loaded")
+}
+
+// verifyLockState returns a conflict with description unless every shard has this backup and the lock state isLocked.
+func (r *restoration) verifyLockState(ctx context.Context, isLocked bool, description string) error {
 	visit := func(_ context.Context, shard *snapshot) error {
-		if restore := shard.State.Restore; restore.GetBackupId() != r.backupID || restore.Locked {
-			return fmt.Errorf("%w: shard_id=%d has lost entries that the restore had loaded", ErrConflict, shard.State.Shard.GetShardId())
+		if restore := shard.State.Restore; restore.GetBackupId() != r.backupID || restore.Locked != isLocked {
+			return fmt.Errorf("%w: shard_id=%d %s", ErrConflict, shard.State.Shard.GetShardId(), description)
 		}
 		return nil
 	}
@@ -147,7 +168,7 @@ func (r *restoration) surveyShards(ctx context.Context) (foundRow *wire.BackupRo
 		mutex.Lock()
 		defer mutex.Unlock()
 		r.shards, firstRows[shard.OpenRangeResponse] = append(r.shards, shard.OpenRangeResponse), firstRow
-		r.clockOffset = max(r.clockOffset, clockOffset)
+		r.clockOffset, r.hasRows = max(r.clockOffset, clockOffset), r.hasRows || firstRow != nil
 		return nil
 	}
 	if err := r.cluster.traverseRanges(ctx, []*wire.HashRange{newFullRange()}, traversal{rowsOnly: true, acceptsLocked: true, visit: visit}); err != nil {

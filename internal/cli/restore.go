@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -33,7 +34,7 @@ func newRestoreCommand() *cobra.Command {
 					return classifyTransferError(err, "Nothing was changed.")
 				}
 				defer source.Close()
-				revision, err := backup.Restore(ctx, cluster, source, options, &flags.progress)
+				result, err := backup.Restore(ctx, cluster, source, options, &flags.progress)
 				if errors.Is(err, backup.ErrUnfinished) {
 					return classifyTransferError(err, "The cluster refuses clients until the restore has finished. Repeat the command to continue it.")
 				}
@@ -43,8 +44,12 @@ func newRestoreCommand() *cobra.Command {
 				if err != nil {
 					return classifyTransferError(err, "Nothing was changed.")
 				}
+				if flags.waitForGateways(ctx, pool, cluster, result.Revision); result.IsTokensOnly {
+					backupID := source.Summary().BackupID
+					return flags.printResult(command.OutOrStdout(), map[string]any{"backup_id": backupID, "tokens_only": true},
+						fmt.Sprintf("Added the tokens of backup %s and loaded no row, because another run has restored it. Changes since then remain.", backupID))
+				}
 				reportLostNamespaces(command, source)
-				flags.waitForGateways(ctx, pool, cluster, revision)
 				return flags.printSummary(command, store, source.Summary(), "is restored")
 			})
 		},
