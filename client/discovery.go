@@ -95,7 +95,7 @@ func (d *discovery) fetchFirstList(ctx context.Context) error {
 		if source.close(); err != nil {
 			return 0, nil, err
 		}
-		return source.list.ClusterId, source, nil
+		return seeds.GetListVote(source.list), source, nil
 	}
 	var lastErr error
 	d.openTimeout = minOpenTimeout

@@ -8,6 +8,6 @@
 - **Rejected:** refusing any disagreement, because one reused address would then stop every start in the fleet. Counting a silent address for a cluster that lists it,
   because a process that has outlived its cluster lists the addresses of the new one.
 - **Limit:** if only the wrong address answers, it decides. A starting process cannot tell that from the dead seeds that it must tolerate. The release 8f21311 names no
-  cluster to commands and clients, so its servers have no vote there.
+  cluster to commands and clients, so its servers vote as described in [bug-gateways-without-vote.md](bug-gateways-without-vote.md).
 - **Test:** `internal/seeds`, `cases_seeds_test.go` in `internal/sim`, `connection_test.go` in `internal/cli`.
 - **Cost:** a start asks up to 5 or 16 addresses, not one. If silent addresses leave no majority, it waits 1 s, and a command 2 s. Commands that change something fetch the status once more. Not measured.

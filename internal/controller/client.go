@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/seeds"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -24,23 +23,6 @@ const (
 )
 
 var errNoAddresses = errors.New("no storage address is known")
-
-// SelectCluster returns those of addresses that answer for the cluster of selector, and the first one's status.
-func SelectCluster(ctx context.Context, pool *transport.Pool, addresses []string, selector *seeds.Selector[*wire.ClusterStatus]) ([]string, *wire.ClusterStatus, error) {
-	selector.GracePeriod = statusGracePeriod
-	answers, err := selector.Select(ctx, pool.Network(), addresses, func(ctx context.Context, address string) (uint64, *wire.ClusterStatus, error) {
-		status, err := fetchStatusFrom(ctx, pool, address)
-		return status.GetClusterId(), status, err
-	})
-	if err != nil {
-		return nil, nil, fmt.Errorf("fetch the cluster status: %w", err)
-	}
-	var memberAddresses []string
-	for _, answer := range answers {
-		memberAddresses = append(memberAddresses, answer.Address)
-	}
-	return memberAddresses, answers[0].Value, nil
-}
 
 // FetchStatus returns the status from the first of storageAddresses that can tell, so they must be of one
 // cluster; see SelectCluster. It asks the next address when one fails or is slow.
@@ -91,6 +73,11 @@ func FetchClusterStatus(ctx context.Context, pool *transport.Pool, storageAddres
 	return nil, fmt.Errorf("fetch the cluster status: %w", lastErr)
 }
 
+// A statusError is the reply of a live server that cannot tell the status.
+type statusError string
+
+func (e statusError) Error() string { return string(e) }
+
 func fetchStatusFrom(ctx context.Context, pool *transport.Pool, address string) (*wire.ClusterStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, clientCallTimeout)
 	defer cancel()
@@ -99,7 +86,7 @@ func fetchStatusFrom(ctx context.Context, pool *transport.Pool, address string) 
 		return nil, fmt.Errorf("address=%s: %w", address, err)
 	}
 	if status.Error != "" {
-		return nil, fmt.Errorf("address=%s: %s", address, status.Error)
+		return nil, fmt.Errorf("address=%s: %w", address, statusError(status.Error))
 	}
 	return status, nil
 }

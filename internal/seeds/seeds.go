@@ -3,8 +3,10 @@
 //
 // Invariants:
 //   - The selected cluster is named by more than half of the addresses that name any.
+//   - No cluster is selected against more addresses of a release that names none.
 //   - An address that fails keeps its last vote, so a fault resolves no conflict.
-//   - A silent address delays the selection by at most the grace period after the first answer.
+//   - A silent address delays the selection by at most the grace period after the first answer. Until that
+//     answer, the addresses that have failed are asked again.
 package seeds
 
 import (
@@ -13,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -20,12 +23,20 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
 	defaultSampleSize  = 16
 	defaultGracePeriod = time.Second
+	// The delay between the retries of the failed addresses in one Select doubles within these bounds.
+	minRetryDelay = 100 * time.Millisecond
+	maxRetryDelay = time.Second
 )
+
+// UnnamedClusterID is the result of a Query for a server that has reached a cluster, but whose release names none.
+// Such servers may belong to any cluster, as in a rolling upgrade, so they conflict with none.
+const UnnamedClusterID = math.MaxUint64
 
 // ErrConflict means that the addresses name several clusters, none of which has a majority.
 var ErrConflict = errors.New("the addresses belong to different clusters, and none has a majority")
@@ -53,6 +64,8 @@ type Selector[T any] struct {
 	ConfirmedGracePeriod time.Duration
 
 	votes map[string]uint64
+	// unnamedVotes has the addresses whose last answer was UnnamedClusterID.
+	unnamedVotes map[string]bool
 }
 
 // outcome is an answer, an error, or the IP addresses of a host name.
@@ -63,7 +76,7 @@ type outcome[T any] struct {
 }
 
 // Select asks addresses concurrently, and each IP address of a name that has several in network. It returns the
-// answers of the selected cluster in order of arrival or, if there are none, those that name no cluster.
+// answers of the selected cluster in order of arrival or, if there are none or they are outvoted, those that name no cluster.
 // Without an error there is at least one. Every query has ended when it returns.
 func (s *Selector[T]) Select(ctx context.Context, network transport.Network, addresses []string, query Query[T]) ([]Answer[T], error) {
 	var queries sync.WaitGroup
@@ -73,8 +86,14 @@ func (s *Selector[T]) Select(ctx context.Context, network transport.Network, add
 	outcomes, returned := make(chan outcome[T]), make(chan struct{})
 	defer close(returned)
 
-	r := round[T]{Selector: s, isQueued: map[string]bool{}, err: errors.New("no address is known")}
+	if s.votes == nil {
+		s.votes, s.unnamedVotes = map[string]uint64{}, map[string]bool{}
+	}
+	r := round[T]{Selector: s, isQueued: map[string]bool{}, hasOutcome: map[string]bool{}, err: errors.New("no address is known")}
 	r.enqueue(addresses)
+	retryDelay := minRetryDelay
+	retryTimer := time.NewTimer(retryDelay)
+	defer retryTimer.Stop()
 	for {
 		for len(r.queue) > 0 && r.pendingCount < r.countOpenVotes() {
 			address := r.queue[0]
@@ -101,6 +120,12 @@ func (s *Selector[T]) Select(ctx context.Context, network transport.Network, add
 		case result := <-outcomes:
 			r.record(ctx, result)
 		case <-graceExpired:
+		case <-retryTimer.C:
+			if len(r.answers) == 0 && ctx.Err() == nil {
+				r.queue, r.failedAddresses = append(r.queue, r.failedAddresses...), nil
+				retryDelay = min(2*retryDelay, maxRetryDelay)
+				retryTimer.Reset(retryDelay)
+			}
 		}
 	}
 }
@@ -108,10 +133,13 @@ func (s *Selector[T]) Select(ctx context.Context, network transport.Network, add
 // round is the state of one Select.
 type round[T any] struct {
 	*Selector[T]
-	queue        []string
-	isQueued     map[string]bool
-	pendingCount int
-	answers      []Answer[T]
+	queue      []string
+	isQueued   map[string]bool
+	hasOutcome map[string]bool
+	// failedAddresses wait for a retry.
+	failedAddresses []string
+	pendingCount    int
+	answers         []Answer[T]
 	// graceDeadline is zero until an address has answered.
 	graceDeadline time.Time
 	err           error
@@ -134,16 +162,23 @@ func (r *round[T]) countOpenVotes() int {
 
 func (r *round[T]) record(ctx context.Context, result outcome[T]) {
 	r.pendingCount--
+	r.hasOutcome[result.Address] = true
+	isUnnamed := result.ClusterID == UnnamedClusterID
+	if isUnnamed {
+		result.ClusterID = 0
+	}
 	switch {
 	case len(result.resolved) > 1:
 		r.enqueue(result.resolved)
 	case result.err != nil:
-		r.recordFailure(ctx, result.err)
+		if r.recordFailure(ctx, result.err); transport.FindDenial(result.err) == nil {
+			r.failedAddresses = append(r.failedAddresses, result.Address)
+		}
 	case r.ClusterID != 0 && result.ClusterID != 0 && result.ClusterID != r.ClusterID:
 		r.recordFailure(ctx, fmt.Errorf("address=%s belongs to cluster_id=%016x, expected %016x", result.Address, result.ClusterID, r.ClusterID))
 	default:
-		if r.votes == nil {
-			r.votes = map[string]uint64{}
+		if r.unnamedVotes[result.Address] = true; !isUnnamed {
+			delete(r.unnamedVotes, result.Address)
 		}
 		if r.votes[result.Address] = result.ClusterID; result.ClusterID == 0 {
 			delete(r.votes, result.Address)
@@ -184,6 +219,17 @@ func (r *round[T]) findLeader() (leaderID uint64, margin int) {
 	return leaderID, 2*voteCounts[leaderID] - len(r.votes)
 }
 
+// computeUnnamedLead returns the unnamed votes minus those of leaderID.
+func (r *round[T]) computeUnnamedLead(leaderID uint64) int {
+	lead := len(r.unnamedVotes)
+	for _, clusterID := range r.votes {
+		if clusterID == leaderID {
+			lead--
+		}
+	}
+	return lead
+}
+
 func (r *round[T]) listAnswers(clusterID uint64) []Answer[T] {
 	return slices.DeleteFunc(slices.Clone(r.answers), func(answer Answer[T]) bool { return answer.ClusterID != clusterID })
 }
@@ -192,20 +238,22 @@ func (r *round[T]) listAnswers(clusterID uint64) []Answer[T] {
 func (r *round[T]) isComplete() bool {
 	isOverdue := !r.graceDeadline.IsZero() && !time.Now().Before(r.graceDeadline)
 	leaderID, margin := r.findLeader()
+	unnamedLead, openCount := r.computeUnnamedLead(leaderID), r.countOpenVotes()
 	switch {
-	case r.pendingCount == 0:
+	case r.pendingCount == 0, len(r.answers) == 0 && len(r.hasOutcome) == len(r.isQueued):
+		// Retries alone do not prolong a round.
 		return true
 	case r.ClusterID != 0:
 		return isOverdue || len(r.listAnswers(r.ClusterID)) > 0
-	case len(r.votes) == 0:
-		return isOverdue
+	case len(r.votes) == 0, unnamedLead > 0:
+		return isOverdue || len(r.listAnswers(0)) > 0 && unnamedLead > openCount
 	default:
-		return len(r.listAnswers(leaderID)) > 0 && (margin > r.countOpenVotes() || margin > 0 && isOverdue)
+		return len(r.listAnswers(leaderID)) > 0 && (margin > openCount && unnamedLead+openCount <= 0 || margin > 0 && isOverdue)
 	}
 }
 
 func (r *round[T]) finish() ([]Answer[T], error) {
-	if leaderID, margin := r.findLeader(); r.ClusterID == 0 && len(r.votes) > 0 {
+	if leaderID, margin := r.findLeader(); r.ClusterID == 0 && len(r.votes) > 0 && r.computeUnnamedLead(leaderID) <= 0 {
 		if margin <= 0 {
 			return nil, r.newConflictError()
 		}
@@ -217,6 +265,14 @@ func (r *round[T]) finish() ([]Answer[T], error) {
 		}
 	}
 	return nil, r.err
+}
+
+// GetListVote returns the result of a Query for a gateway that has sent its whole list.
+func GetListVote(list *wire.GatewayList) uint64 {
+	if list.ClusterId == 0 && len(list.Addresses) > 0 {
+		return UnnamedClusterID
+	}
+	return list.ClusterId
 }
 
 func (r *round[T]) newConflictError() error {

@@ -32,6 +32,8 @@ func querySpec(ctx context.Context, address string) (clusterID uint64, _ struct{
 	switch fields[0] {
 	case "refused":
 		err = errRefused
+	case "unnamed":
+		clusterID = UnnamedClusterID
 	case "denied":
 		err = errDenied
 	default:
@@ -58,24 +60,28 @@ func TestSelect(t *testing.T) {
 		expectedErr      error
 		expectedDuration time.Duration
 	}{
-		"fast minority":            {addresses: "2/1ms 1/300ms 1/400ms", expectedID: 1, expectedDuration: 400 * time.Millisecond},
-		"majority and silent":      {addresses: "1/1ms 1/2ms 1/1h", expectedID: 1, expectedDuration: 2 * time.Millisecond},
-		"one live of refused":      {addresses: "refused/1ms refused/2ms 1/3ms", expectedID: 1, expectedDuration: 3 * time.Millisecond},
-		"one live of silent":       {addresses: "1/0s 2/1h 2/2h", expectedID: 1, expectedDuration: time.Second},
-		"short deadline":           {addresses: "1/0s 2/1h", timeout: 100 * time.Millisecond, expectedID: 1, expectedDuration: 50 * time.Millisecond},
-		"tie":                      {addresses: "1/1ms 2/2ms refused/3ms", expectedErr: ErrConflict, expectedDuration: 3 * time.Millisecond},
-		"tie waits":                {addresses: "2/1ms 1/2ms 1/2s", expectedID: 1, expectedDuration: 2 * time.Second},
-		"plurality":                {addresses: "1/1ms 1/2ms 2/3ms 3/4ms", expectedErr: ErrConflict, expectedDuration: 4 * time.Millisecond},
-		"repeated address":         {addresses: "2/1ms 2/1ms 1/2ms", expectedErr: ErrConflict, expectedDuration: 2 * time.Millisecond},
-		"addresses of a name":      {addresses: "2/1ms 1/1h+1/2ms+1/3ms+1/4ms", expectedID: 1, expectedDuration: 4 * time.Millisecond},
-		"no cluster is no vote":    {addresses: "0/1ms 0/2ms 1/3ms", expectedID: 1, expectedDuration: 3 * time.Millisecond},
-		"no cluster named":         {addresses: "0/0s 1/1h", expectedID: 0, expectedDuration: time.Second},
-		"denial is reported":       {addresses: "refused/1ms denied/2ms refused/3ms", expectedErr: errDenied, expectedDuration: 3 * time.Millisecond},
-		"cause precedes deadline":  {addresses: "refused/1ms 1/1h", timeout: time.Second, expectedErr: errRefused, expectedDuration: time.Second},
-		"expected beats majority":  {selector: Selector[struct{}]{ClusterID: 1}, addresses: "2/1ms 2/2ms 1/2s", expectedID: 1, expectedDuration: 2 * time.Second},
-		"expected is absent":       {selector: Selector[struct{}]{ClusterID: 1}, addresses: "2/1ms refused/2ms", expectedErr: errRefused, expectedDuration: 2 * time.Millisecond},
-		"confirmed grace period":   {selector: Selector[struct{}]{ConfirmedGracePeriod: time.Millisecond}, addresses: "1/0s 1/5ms 2/1h 2/2h", expectedID: 1, expectedDuration: 6 * time.Millisecond},
-		"failure frees the sample": {selector: Selector[struct{}]{SampleSize: 1}, addresses: "refused/0s/a refused/0s/b refused/0s/c 1/1ms", expectedID: 1, expectedDuration: time.Millisecond},
+		"fast minority":              {addresses: "2/1ms 1/300ms 1/400ms", expectedID: 1, expectedDuration: 400 * time.Millisecond},
+		"majority and silent":        {addresses: "1/1ms 1/2ms 1/1h", expectedID: 1, expectedDuration: 2 * time.Millisecond},
+		"one live of refused":        {addresses: "refused/1ms refused/2ms 1/3ms", expectedID: 1, expectedDuration: 3 * time.Millisecond},
+		"one live of silent":         {addresses: "1/0s 2/1h 2/2h", expectedID: 1, expectedDuration: time.Second},
+		"short deadline":             {addresses: "1/0s 2/1h", timeout: 100 * time.Millisecond, expectedID: 1, expectedDuration: 50 * time.Millisecond},
+		"tie":                        {addresses: "1/1ms 2/2ms refused/3ms", expectedErr: ErrConflict, expectedDuration: 3 * time.Millisecond},
+		"tie waits":                  {addresses: "2/1ms 1/2ms 1/2s", expectedID: 1, expectedDuration: 2 * time.Second},
+		"plurality":                  {addresses: "1/1ms 1/2ms 2/3ms 3/4ms", expectedErr: ErrConflict, expectedDuration: 4 * time.Millisecond},
+		"repeated address":           {addresses: "2/1ms 2/1ms 1/2ms", expectedErr: ErrConflict, expectedDuration: 2 * time.Millisecond},
+		"addresses of a name":        {addresses: "2/1ms 1/1h+1/2ms+1/3ms+1/4ms", expectedID: 1, expectedDuration: 4 * time.Millisecond},
+		"no cluster is no vote":      {addresses: "0/1ms 0/2ms 1/3ms", expectedID: 1, expectedDuration: 3 * time.Millisecond},
+		"no cluster named":           {addresses: "0/0s 1/1h", expectedID: 0, expectedDuration: time.Second},
+		"unnamed majority":           {addresses: "2/1ms unnamed/2ms unnamed/3ms unnamed/1h", expectedID: 0, expectedDuration: time.Second + time.Millisecond},
+		"fast named minority":        {addresses: "2/1ms 2/2ms unnamed/3ms unnamed/4ms unnamed/5ms", expectedID: 0, expectedDuration: 5 * time.Millisecond},
+		"half upgraded":              {addresses: "unnamed/1ms unnamed/2ms 1/3ms 1/4ms", expectedID: 1, expectedDuration: 4 * time.Millisecond},
+		"retries end with the round": {addresses: "refused/150ms/a refused/170ms/b 1/1h", expectedErr: context.DeadlineExceeded, expectedDuration: queryTimeout},
+		"denial is reported":         {addresses: "refused/1ms denied/2ms refused/3ms", expectedErr: errDenied, expectedDuration: 3 * time.Millisecond},
+		"cause precedes deadline":    {addresses: "refused/1ms 1/1h", timeout: time.Second, expectedErr: errRefused, expectedDuration: time.Second},
+		"expected beats majority":    {selector: Selector[struct{}]{ClusterID: 1}, addresses: "2/1ms 2/2ms 1/2s", expectedID: 1, expectedDuration: 2 * time.Second},
+		"expected is absent":         {selector: Selector[struct{}]{ClusterID: 1}, addresses: "2/1ms refused/2ms", expectedErr: errRefused, expectedDuration: 2 * time.Millisecond},
+		"confirmed grace period":     {selector: Selector[struct{}]{ConfirmedGracePeriod: time.Millisecond}, addresses: "1/0s 1/5ms 2/1h 2/2h", expectedID: 1, expectedDuration: 6 * time.Millisecond},
+		"failure frees the sample":   {selector: Selector[struct{}]{SampleSize: 1}, addresses: "refused/0s/a refused/0s/b refused/0s/c 1/1ms", expectedID: 1, expectedDuration: time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -119,6 +125,26 @@ func TestFailureResolvesNoConflict(t *testing.T) {
 			t.Fatalf("step=%d error=%v, expected %v", index, err, step.expectedErr)
 		}
 	}
+}
+
+func TestFailedAddressIsRetriedBesideASilentOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var selector Selector[struct{}]
+		startsAt := time.Now().Add(8 * time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := selector.Select(ctx, listNetwork{}, []string{"paused", "restarted"}, func(ctx context.Context, address string) (uint64, struct{}, error) {
+			if address == "paused" {
+				<-ctx.Done()
+			} else if time.Now().After(startsAt) {
+				return 1, struct{}{}, nil
+			}
+			return 0, struct{}{}, errRefused
+		})
+		if delay := time.Since(startsAt); err != nil || delay > 2*time.Second {
+			t.Errorf("error=%v after delay=%s, expected a cluster within 2 s", err, delay)
+		}
+	})
 }
 
 func TestSampleSizeLimitsQueries(t *testing.T) {
