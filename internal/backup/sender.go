@@ -7,6 +7,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -70,10 +71,22 @@ func (s Sender) SendOperations(ctx context.Context, namespace string, operations
 	return results, err
 }
 
-// isSuccess also accepts the absence of a key that is read, and the resolve of an ID that is too old to apply.
+// isSuccess also accepts the absence of a key that is read, the conflict of a conditional Redis program, and the resolve
+// of an ID that is too old to apply.
 func isSuccess(operation *wire.Operation, result *wire.Result) bool {
-	return result.Code == wire.CodeOK || result.Code == wire.CodeNotFound && !operation.IsWrite() ||
+	return result.Code == wire.CodeOK || result.Code == wire.CodeNotFound && !operation.IsWrite() || rediscmd.IsConflict(operation, result) ||
 		result.Code == wire.CodeRequestIDExpired && operation.Type == wire.OpResolve
+}
+
+// ProbeHashExpiry reports whether the cluster accepts a put with IsHashExpiry. It writes a reserved row that has expired.
+func (s Sender) ProbeHashExpiry(ctx context.Context, namespace string) (isAccepted bool, err error) {
+	put := newPendingOperation(wire.OpPut, "probe")
+	put.Options = &wire.OperationOptions{TtlMs: 1, ExpiresAtMs: 1, IsHashExpiry: true}
+	err = s.sendUnsaved(ctx, namespace, []*wire.Operation{put})
+	if rejection, ok := errors.AsType[RejectionError](err); ok && rejection.Result.Code == wire.CodeInvalidArgument {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // FindErrorReply returns the first error among the replies of a Redis transaction, or nil. Such a result has CodeOK,

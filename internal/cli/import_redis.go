@@ -95,6 +95,8 @@ func (r *redisImportRun) copyKeys(ctx context.Context, command *cobra.Command, t
 		return exitError{err, exitUsage, "Run the command for each primary, with --cluster-node."}
 	case errors.Is(err, redisimport.ErrForeignCheckpoint):
 		return exitError{err, exitUsage, "Remove the file, or name another with --checkpoint."}
+	case errors.Is(err, redisimport.ErrCheckpointInUse):
+		return exitError{err, exitConflict, "Nothing was changed. End that process, or name another --checkpoint for a different import."}
 	case errors.Is(err, backup.ErrUnavailable) && target.sender.Pending.HasSentWrite():
 		return exitError{err, exitOutcomeUnknown, advice}
 	case err != nil:
@@ -109,6 +111,11 @@ func (r *redisImportRun) copyKeys(ctx context.Context, command *cobra.Command, t
 	}
 	if result.EvictedCount > 0 {
 		omissions = append(omissions, fmt.Errorf("the source has evicted %d keys during the import, which the copy may lack; raise its maxmemory", result.EvictedCount))
+	} else if result.MayHaveEvicted {
+		omissions = append(omissions, errors.New("the source is full and may have evicted keys for the first connection, which the copy would lack; raise its maxmemory"))
+	}
+	if result.InexactCount > 0 {
+		omissions = append(omissions, fmt.Errorf("%d hashes have a field that expires later than on the source", result.InexactCount))
 	}
 	if len(omissions) > 0 {
 		return exitError{errors.Join(omissions...), exitUsage, ""}

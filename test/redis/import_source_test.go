@@ -27,10 +27,14 @@ func TestImportRedisIsExact(t *testing.T) {
 	unprotected := []string{"--unsafe-disable-overload-protection"}
 	cluster := startCluster(t, localcluster.Options{StorageArgs: unprotected, GatewayArgs: unprotected})
 	for name, test := range map[string]func(*testing.T, importFixture){
-		"fits the free memory of its source":    testNearlyFullSource,
-		"reports the evictions of its source":   testEvictingSource,
-		"keeps the expiry times of hash fields": testFieldExpiries,
-		"replaces the rows that a string hides": testHiddenRows,
+		"fits the free memory of its source":          testNearlyFullSource,
+		"reports the evictions of its source":         testEvictingSource,
+		"keeps the expiry times of hash fields":       testFieldExpiries,
+		"replaces the rows that a string hides":       testHiddenRows,
+		"copies a hash whose fields change":           testChangingHash,
+		"keeps the expiry time of a hash":             testHashExpiryBehindField,
+		"extends no list of another run":              testOverlappingImports,
+		"reports a source that was full at the start": testInitiallyFullSource,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newImportFixture(t, cluster)) })
 	}
@@ -50,6 +54,16 @@ func TestImportRedisIsExact(t *testing.T) {
 
 // startScanProxy forwards one connection to address, and calls beforeSecondScan when the first page of keys is copied.
 func startScanProxy(t *testing.T, address string, beforeSecondScan func()) string {
+	scanCount := 0
+	return startCommandProxy(t, address, "SCAN", func() {
+		if scanCount++; scanCount == 2 {
+			beforeSecondScan()
+		}
+	})
+}
+
+// startCommandProxy forwards one connection to address, and calls beforeCommand before each command with commandName.
+func startCommandProxy(t *testing.T, address, commandName string, beforeCommand func()) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	server, err := net.Dial("tcp", address)
@@ -63,12 +77,10 @@ func startScanProxy(t *testing.T, address string, beforeSecondScan func()) strin
 		}
 		defer connection.Close()
 		group.Go(func() { _, _ = io.Copy(connection, server) })
-		for reader, scanCount := bufio.NewReader(connection), 0; err == nil; {
+		for reader := bufio.NewReader(connection); err == nil; {
 			var line []byte
-			if line, err = reader.ReadBytes('\n'); string(line) == "SCAN\r\n" {
-				if scanCount++; scanCount == 2 {
-					beforeSecondScan()
-				}
+			if line, err = reader.ReadBytes('\n'); string(line) == commandName+"\r\n" {
+				beforeCommand()
 			}
 			_, _ = server.Write(line) // The import reports a failure.
 		}

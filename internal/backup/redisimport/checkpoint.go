@@ -54,7 +54,10 @@ func (i *importer) loadCheckpoint(runID string) error {
 	case err != nil:
 		return fmt.Errorf("%s: %w: %w", i.CheckpointPath, ErrForeignCheckpoint, err)
 	case saved.Cursor == firstCursor && len(saved.UnfinishedKeys) == 0:
-		// That run failed on its first page, so there is no progress to protect.
+		// That run failed on its first page, so there is no progress to protect. What it has evicted still counts.
+		if saved.Job == i.checkpoint.Job && runID != "" && saved.RunID == runID {
+			i.checkpoint = saved
+		}
 	case saved.Job != i.checkpoint.Job:
 		return fmt.Errorf("%s: %w: it has %+v, expected %+v", i.CheckpointPath, ErrForeignCheckpoint, saved.Job, i.checkpoint.Job)
 	case runID == "" || saved.RunID != runID:

@@ -43,6 +43,8 @@ type entry struct {
 	fieldExpiries map[string]int64
 	// hasRemovedField is set if a field was removed before its expiry time could be read.
 	hasRemovedField bool
+	// inexactField, unless nil, is copied without its own expiry time; see keepHashExpiry.
+	inexactField []byte
 	// err is why the key is not copied.
 	err error
 }
@@ -52,6 +54,10 @@ func (e *entry) getEntry() *entry { return e }
 func (e *entry) getEstimatedBytes() int { return e.estimatedBytes }
 
 func (e *entry) hasFailed() bool { return e.err != nil }
+
+func (e *entry) resetContent() {
+	*e = entry{keyType: e.keyType, key: e.key, length: e.length, estimatedBytes: e.estimatedBytes}
+}
 
 func (e *entry) describeSkip() string {
 	return fmt.Sprintf("skipped key=%.200q: %v", e.key, e.err)

@@ -1,6 +1,7 @@
 package redisimport
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -13,7 +14,8 @@ import (
 const (
 	fieldsPerQuery = 256
 	// absentField is the reply of HPEXPIRETIME for a field that does not exist.
-	absentField = -2
+	absentField      = -2
+	expiryRoundingMs = 1
 )
 
 // A fieldQuery asks for the expiry times of some fields of a hash.
@@ -51,29 +53,50 @@ func (q fieldQuery) listCommands() []sourceCommand {
 }
 
 func (r *keyReader) parseFieldExpiries(query fieldQuery, replies []any) error {
-	timesMs, err := redis.Int64s(replies[0], nil)
-	switch {
-	case hasErrorPrefix(err, "ERR unknown command"):
+	if hasErrorPrefix(findError(replies), "ERR unknown command") {
 		r.lacksFieldExpiry.Store(true)
 		return nil
-	case err != nil:
+	}
+	return query.parseExpiries(replies[0])
+}
+
+// parseExpiries takes the reply of HPEXPIRETIME.
+func (q fieldQuery) parseExpiries(reply any) error {
+	timesMs, err := redis.Int64s(reply, nil)
+	if err != nil {
 		return err
-	case len(timesMs) != len(query.pairs)/2:
-		return fmt.Errorf("HPEXPIRETIME returned %d times, expected %d", len(timesMs), len(query.pairs)/2)
+	} else if len(timesMs) != len(q.pairs)/2 {
+		return fmt.Errorf("HPEXPIRETIME returned %d times, expected %d", len(timesMs), len(q.pairs)/2)
 	}
 	for index, timeMs := range timesMs {
-		if timeMs == absentField {
-			// Whether the field had an expiry time is unknown, so it is copied as one that has expired.
-			query.hasRemovedField, timeMs = true, 1
-		}
-		if timeMs > 0 && (query.expiresAtMs == 0 || timeMs < query.expiresAtMs) {
-			if query.fieldExpiries == nil {
-				query.fieldExpiries = map[string]int64{}
+		q.hasRemovedField = q.hasRemovedField || timeMs == absentField
+		if timeMs > 0 && (q.expiresAtMs == 0 || timeMs < q.expiresAtMs) {
+			if q.fieldExpiries == nil {
+				q.fieldExpiries = map[string]int64{}
 			}
-			query.fieldExpiries[string(query.pairs[2*index])] = timeMs
+			q.fieldExpiries[string(q.pairs[2*index])] = timeMs
 		}
 	}
 	return nil
+}
+
+// keepHashExpiry drops the own expiry time of the first field in byte order if the hash has one. A row has one time,
+// and kvgate reads a hash's from that row, so later fields would otherwise never expire.
+func (e *entry) keepHashExpiry() {
+	if e.expiresAtMs == 0 || len(e.fieldExpiries) == 0 {
+		return
+	}
+	firstField := e.content[0]
+	for pair := range slices.Chunk(e.content, 2) {
+		if bytes.Compare(pair[0], firstField) < 0 {
+			firstField = pair[0]
+		}
+	}
+	timeMs := e.fieldExpiries[string(firstField)]
+	// TIME and PTTL give the hash's time only to within their rounding.
+	if delete(e.fieldExpiries, string(firstField)); timeMs != 0 && timeMs < e.expiresAtMs-expiryRoundingMs {
+		e.inexactField = firstField
+	}
 }
 
 // encodeExpiringFields returns atomic batches of puts for rows of e, because no Redis command of kvgate sets the

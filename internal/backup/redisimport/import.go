@@ -7,11 +7,11 @@
 //   - Copying a key replaces it, so any part of the work can be repeated.
 //   - A checkpoint is saved only after every key before its cursor is acknowledged or reported as skipped.
 //   - A key of several transactions is in the checkpoint before its first one, so a finished import leaves no partial key unreported.
+//   - One process uses a checkpoint at a time, and no part of a list extends the copy of another run.
 //   - No error or checkpoint contains a password.
 package redisimport
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,7 +39,7 @@ type Options struct {
 	ClusterID      uint64
 	CheckpointPath string
 	Parallelism    int
-	// ReportNotice gets one message for each skipped key, and for a checkpoint that was found. Calls do not overlap.
+	// ReportNotice gets one message for each skipped or inexact key, and for a checkpoint that was found. Calls do not overlap.
 	ReportNotice func(message string)
 }
 
@@ -49,6 +49,10 @@ type Result struct {
 	SkippedCount int64 `json:"skipped_count"`
 	// EvictedCount is the number of keys, of any name or database, that the source has evicted since the scan began.
 	EvictedCount int64 `json:"evicted_count,omitempty"`
+	// MayHaveEvicted means that the source may have evicted keys for the first connection, before any count was read.
+	MayHaveEvicted bool `json:"may_have_evicted,omitempty"`
+	// InexactCount is the number of copied hashes of which a field has lost an expiry time of its own.
+	InexactCount int64 `json:"inexact_count,omitempty"`
 }
 
 type importer struct {
@@ -68,10 +72,15 @@ type importer struct {
 // if there is one, and removes it once the scan is complete.
 func Import(ctx context.Context, sender backup.Sender, options Options, progress *backup.Progress) (Result, error) {
 	i := &importer{Options: options, sender: sender, progress: progress}
+	unlock, err := lockCheckpoint(options.CheckpointPath)
+	if err != nil {
+		return Result{}, err
+	}
+	defer unlock()
 	// Its end closes the connections.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	err := i.copyDatabase(ctx)
+	err = i.copyDatabase(ctx)
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
@@ -109,7 +118,9 @@ func (i *importer) copyDatabase(ctx context.Context) error {
 	if err := i.loadCheckpoint(server.runID); err != nil {
 		return err
 	}
-	i.checkpoint.InitialEvictedCount = cmp.Or(i.checkpoint.InitialEvictedCount, new(server.evictedCount))
+	if i.checkpoint.InitialEvictedCount == nil {
+		i.checkpoint.InitialEvictedCount, i.checkpoint.MayHaveEvicted = new(server.evictedCount), server.mayHaveJustEvicted()
+	}
 	i.progress.StartPhase("copying")
 	i.result = i.checkpoint.Result
 	if err := i.replaceUnfinishedKeys(ctx); err != nil {
@@ -155,7 +166,7 @@ func (i *importer) replaceUnfinishedKeys(ctx context.Context) error {
 	}
 	err := i.copyPage(ctx, keys)
 	// The scan counts these keys when it returns them again.
-	i.result.CopiedCount = i.checkpoint.CopiedCount
+	i.result.CopiedCount, i.result.InexactCount = i.checkpoint.CopiedCount, i.checkpoint.InexactCount
 	return err
 }
 
@@ -180,7 +191,10 @@ func (i *importer) recordEntry(finished *entry) {
 	switch {
 	case finished.err == nil:
 		i.result.CopiedCount++
-		i.progress.AddCounts(finished.countData())
+		if i.progress.AddCounts(finished.countData()); finished.inexactField != nil {
+			i.result.InexactCount++
+			i.ReportNotice(fmt.Sprintf("copied key=%.200q, but its first field=%.100q expires with the hash instead of earlier", finished.key, finished.inexactField))
+		}
 	case !errors.Is(finished.err, errKeyRemoved):
 		i.result.SkippedCount++
 		i.ReportNotice(finished.describeSkip())

@@ -36,6 +36,13 @@ func newMemoryBudget(server serverDescription) *memoryBudget {
 	return budget
 }
 
+// mayHaveJustEvicted reports whether the server may have evicted keys to make room for the connection that describes
+// it. It must have been that close to its present limit, and have regained at most a quarter, as from one large key.
+func (s serverDescription) mayHaveJustEvicted() bool {
+	return s.evictedCount > 0 && s.maxMemoryBytes > 0 && !s.refusesEviction &&
+		s.maxMemoryBytes <= s.peakMemoryBytes+connectionBytes && s.maxMemoryBytes-s.usedMemoryBytes <= s.maxMemoryBytes/4
+}
+
 // limitConnections returns how many of requestedCount connections the source has memory for.
 func (b *memoryBudget) limitConnections(requestedCount int) int {
 	return min(max(b.replyBytes/connectionBytes, 1), requestedCount)

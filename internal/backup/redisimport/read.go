@@ -72,7 +72,7 @@ func (r *keyReader) readKeys(ctx context.Context, keys []string, consume func([]
 			entries = entries[len(group):]
 			var finished []*entry
 			for _, current := range group {
-				if (errors.Is(current.err, errKeyChanged) || current.hasRemovedField) && attempt < maxReadAttempts {
+				if errors.Is(current.err, errKeyChanged) && attempt < maxReadAttempts {
 					keys = append(keys, current.key)
 				} else {
 					finished = append(finished, current)
@@ -124,7 +124,21 @@ func (r *keyReader) readEntries(ctx context.Context, entries []*entry, pipelineB
 				return err
 			}
 		}
-		return r.readFieldExpiries(c, entries, pipelineBytes)
+		if err := r.readFieldExpiries(c, entries, pipelineBytes); err != nil {
+			return err
+		}
+		for _, current := range selectReadable(entries) {
+			// The second read holds the hash twice.
+			if current.hasRemovedField && 2*current.estimatedBytes <= r.budget.maxWholeKeyBytes {
+				if err := c.readChangingHash(current); err != nil {
+					return err
+				}
+			}
+			if current.hasRemovedField {
+				current.err = errKeyChanged
+			}
+		}
+		return nil
 	})
 }
 

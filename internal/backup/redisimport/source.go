@@ -52,7 +52,8 @@ type serverDescription struct {
 	keyCount      int64
 	// maxMemoryBytes is 0 without a limit.
 	maxMemoryBytes, usedMemoryBytes int64
-	evictedCount                    int64
+	peakMemoryBytes, evictedCount   int64
+	refusesEviction                 bool
 }
 
 func (c sourceConnection) describeServer() (server serverDescription, err error) {
@@ -60,11 +61,15 @@ func (c sourceConnection) describeServer() (server serverDescription, err error)
 	if err != nil {
 		return server, fmt.Errorf("source: INFO: %w", err)
 	}
-	integers := map[string]*int64{"maxmemory": &server.maxMemoryBytes, "used_memory": &server.usedMemoryBytes, "evicted_keys": &server.evictedCount}
+	integers := map[string]*int64{
+		"maxmemory": &server.maxMemoryBytes, "used_memory": &server.usedMemoryBytes, "used_memory_peak": &server.peakMemoryBytes, "evicted_keys": &server.evictedCount,
+	}
 	for line := range strings.Lines(info) {
 		switch name, value, _ := strings.Cut(strings.TrimSpace(line), ":"); name {
 		case "run_id":
 			server.runID = value
+		case "maxmemory_policy":
+			server.refusesEviction = value == "noeviction"
 		case "cluster_enabled":
 			server.isClusterNode = value == "1"
 		default:

@@ -2,9 +2,11 @@ package redisimport
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/backup"
 	"github.com/kiwave/kvgate/internal/rediscmd"
@@ -38,6 +40,7 @@ func (i *importer) writeEntries(ctx context.Context, entries []*entry) error {
 		if current.err = current.validateContent(); current.hasFailed() {
 			continue
 		}
+		current.keepHashExpiry()
 		for index, operation := range encodeEntry(current) {
 			if index == len(rounds) {
 				rounds = append(rounds, nil)
@@ -74,8 +77,15 @@ func (i *importer) sendTransactions(ctx context.Context, transactions []transact
 		return fmt.Errorf("write to namespace=%q: %w", i.Namespace, err)
 	}
 	for index, result := range results {
-		if err := backup.FindErrorReply(result); err != nil {
-			transactions[index].entry.err = fmt.Errorf("its copy is incomplete: %w", err)
+		switch current, isConflict := transactions[index].entry, rediscmd.IsConflict(operations[index], result); {
+		case isConflict && current.expiresAtMs != 0 && current.expiresAtMs <= time.Now().UnixMilli():
+			current.err = errKeyRemoved
+		case isConflict:
+			current.err = errors.New("another writer has changed its copy between two parts")
+		default:
+			if err := backup.FindErrorReply(result); err != nil {
+				current.err = fmt.Errorf("its copy is incomplete: %w", err)
+			}
 		}
 	}
 	return nil
@@ -99,6 +109,7 @@ func encodeEntry(e *entry) (operations []*wire.Operation) {
 		operations = append(operations, rediscmd.NewWriteTransaction(key, commands...))
 	}
 	for ; len(rows) > 0; commands = nil {
+		writtenCount := len(e.content) - len(rows)
 		write := [][]byte{[]byte(e.writeCommand), key}
 		for _, row := range takeLeading(&rows, transactionBytes, getRowBytes) {
 			write = append(write, row...)
@@ -107,9 +118,25 @@ func encodeEntry(e *entry) (operations []*wire.Operation) {
 		if e.expiresAtMs != 0 {
 			commands = append(commands, [][]byte{[]byte("pexpireat"), key, strconv.AppendInt(nil, e.expiresAtMs, 10), []byte("NX")})
 		}
-		operations = append(operations, rediscmd.NewWriteTransaction(key, commands...))
+		operation := rediscmd.NewWriteTransaction(key, commands...)
+		if e.keyType == listType && writtenCount > 0 {
+			operation = rediscmd.AddConditions(operation, listTailConditions(key, e.content[:writtenCount])...)
+		}
+		operations = append(operations, operation)
 	}
 	return append(operations, encodeExpiringFields(e, expiringFields)...)
+}
+
+// listTailConditions hold while the list at key ends as the written elements do, so no part extends another run's copy.
+func listTailConditions(key []byte, written [][]byte) []rediscmd.Condition {
+	conditions := []rediscmd.Condition{rediscmd.NewIntegerCondition(int64(len(written)), []byte("llen"), key)}
+	// A larger element could take the transaction past its limit of work.
+	if last := written[len(written)-1]; len(last) <= transactionBytes {
+		conditions = append(conditions, rediscmd.Condition{
+			Command: rediscmd.AppendCommand(nil, [][]byte{[]byte("lindex"), key, []byte("-1")}), Reply: rediscmd.AppendBulk(nil, last),
+		})
+	}
+	return conditions
 }
 
 func getRowBytes(row [][]byte) int {
