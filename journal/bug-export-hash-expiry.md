@@ -11,4 +11,5 @@ rows of the key that have none, or their own.
 
 **Test.** `integration.TestImportIsExact`, the case of a hash.
 
-**Cost.** A new field and a new option. An earlier release's `import` rejects such a line, and so does a cluster below entry version 4.
+**Cost.** A new field and a new option. An earlier release's `import` rejects such a line. For its clusters, see
+[bug-import-hash-expiry-earlier-release.md](bug-import-hash-expiry-earlier-release.md).

@@ -79,6 +79,7 @@ func (r *importRun) importLines(ctx context.Context, command *cobra.Command, tar
 	if r.skipsInvalid {
 		options.ReportInvalid = func(invalid *jsonl.LineError) { fmt.Fprintf(command.ErrOrStderr(), "%s: %v\n", name, invalid) }
 	}
+	options.ReportInexact = func(message string) { fmt.Fprintf(command.ErrOrStderr(), "%s: %s\n", name, message) }
 	result, err := jsonl.Import(ctx, target.sender.Executor, input, options, &r.flags.progress)
 	if errors.Is(err, jsonl.ErrWrongStartLine) {
 		return exitError{fmt.Errorf("%s: %w", name, err), exitUsage, "Nothing was changed. Repeat the command from the first line."}
@@ -97,6 +98,9 @@ func (r *importRun) importLines(ctx context.Context, command *cobra.Command, tar
 	}
 	if result.InvalidCount > 0 {
 		return exitError{fmt.Errorf("%s: skipped %d invalid lines", name, result.InvalidCount), exitUsage, ""}
+	}
+	if result.InexactCount > 0 {
+		return exitError{fmt.Errorf("%s: the cluster's release cannot store the expiry of %d hashes", name, result.InexactCount), exitUsage, ""}
 	}
 	return nil
 }

@@ -49,6 +49,7 @@ func TestImportIsExact(t *testing.T) {
 		"refuses a start line of another stream":         testStartLineOfStream,
 		"keeps the expiry time of a list":                testListExpiry,
 		"keeps the expiry time of a hash":                testHashExpiry,
+		"sets a hash's expiry in an earlier release":     testHashExpiryOfEarlierRelease,
 	} {
 		t.Run(name, func(t *testing.T) {
 			own := *cluster

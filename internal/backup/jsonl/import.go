@@ -34,6 +34,8 @@ type ImportOptions struct {
 	CallTimeout, RetryTimeout time.Duration
 	// ReportInvalid, if set, is given each invalid line in order, and the import continues.
 	ReportInvalid func(*LineError)
+	// ReportInexact, if set, is given a message for each hash that ImportResult.InexactCount counts.
+	ReportInexact func(message string)
 	// Pending is backup.Sender.Pending.
 	Pending *backup.PendingWrites
 	// Stops is set for an input that can differ each time, such as the output of an export. A failed import
@@ -54,6 +56,8 @@ type ImportResult struct {
 	// ImportedCount counts the lines before NextLine that were written.
 	ImportedCount int64 `json:"imported_count"`
 	InvalidCount  int64 `json:"invalid_count"`
+	// InexactCount counts the hashes whose rows have their expiry times, but whose own could not be set.
+	InexactCount int64 `json:"inexact_count,omitempty"`
 	// NextLine is the StartLine that continues the import. Every valid line before it has been written.
 	NextLine int64 `json:"-"`
 }
@@ -67,6 +71,9 @@ type importer struct {
 	lanes    []chan laneTask
 	// namespaceErrors has the result of checking each namespace. Only the dispatcher uses it.
 	namespaceErrors map[string]error
+	deferred        deferredExpiries
+	// dispatchedCount is the number of valid lines that the dispatcher has seen.
+	dispatchedCount int64
 	result          ImportResult
 	// stop is the position of result.NextLine, once the input has been read up to there.
 	stop position
@@ -95,22 +102,22 @@ func Import(ctx context.Context, executor backup.Executor, input io.Reader, opti
 	i.sender = backup.Sender{Executor: executor, CallTimeout: options.CallTimeout, RetryTimeout: options.RetryTimeout, Pending: options.Pending}
 	i.result.NextLine = max(options.StartLine, 1)
 	progress.StartPhase("import")
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupCtx := errgroup.WithContext(ctx)
 	for range options.Parallelism {
 		lane := make(chan laneTask, maxQueuedBlocks)
 		i.lanes = append(i.lanes, lane)
-		group.Go(func() error { return i.runLane(ctx, lane) })
+		group.Go(func() error { return i.runLane(groupCtx, lane) })
 	}
 	blocks, dispatched := make(chan *block, maxQueuedBlocks), make(chan *dispatchedBlock, maxQueuedBlocks)
-	go readBlocks(ctx, newBlockReader(input, options), blocks)
-	group.Go(func() error { return i.collectBlocks(ctx, dispatched) })
+	go readBlocks(groupCtx, newBlockReader(input, options), blocks)
+	group.Go(func() error { return i.collectBlocks(groupCtx, dispatched) })
 	// An error of the input does not cancel the group, so the lines before it are still written.
-	inputErr := i.dispatchBlocks(ctx, blocks, dispatched)
+	inputErr := i.dispatchBlocks(groupCtx, blocks, dispatched)
 	close(dispatched)
 	for _, lane := range i.lanes {
 		close(lane)
 	}
-	err := cmp.Or(group.Wait(), inputErr)
+	err := cmp.Or(i.finishDeferredExpiries(ctx, group.Wait()), inputErr)
 	if err != nil && !errors.Is(err, ErrWrongStartLine) {
 		err = errors.Join(err, options.Stops.saveStop(i.stop))
 	}
@@ -165,6 +172,10 @@ func (i *importer) dispatchBlock(ctx context.Context, source *block, dispatched 
 			return err
 		}
 		if current.err == nil {
+			if err := i.deferHashExpiry(ctx, current, i.dispatchedCount); err != nil {
+				return err
+			}
+			i.dispatchedCount++
 			// A lane has a contiguous range of hashes, so its batches go to few shards.
 			laneIndex, _ := bits.Mul64(wire.PartitionHash(current.put.PartitionKey), uint64(len(i.lanes)))
 			linesByLane[laneIndex] = append(linesByLane[laneIndex], current)
