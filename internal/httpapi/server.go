@@ -73,7 +73,7 @@ type Options struct {
 }
 
 // maxHeaderBytes is over twice the longest valid request line, and bounds a connection's memory.
-const maxHeaderBytes = 16 << 10
+const maxHeaderBytes = connlimit.MaxHeaderBytes
 
 // Server serves the HTTP API.
 type Server struct {
@@ -214,6 +214,9 @@ func (e *exchange) executeOperation() (*wire.Result, *problem) {
 }
 
 func (e *exchange) executeCall() (*wire.Response, *problem) {
+	if problem := e.checkToken(); problem != nil {
+		return nil, problem
+	}
 	if failure := cmp.Or(wire.ValidateRequest(&e.call), e.grant.AuthorizeRequest(&e.call)); failure != nil {
 		return nil, newResultProblem(failure, nil)
 	}
@@ -224,8 +227,8 @@ func (e *exchange) executeCall() (*wire.Response, *problem) {
 		}
 		defer limiter.Unprotect(c.stream.Conn)
 	}
-	// net/http cancels the context when the client half-closes, although it still reads. The timeout bounds the call.
-	ctx := context.WithoutCancel(e.request.Context())
+	// net/http cancels its own context when the client half-closes, although it still reads. The timeout bounds the call.
+	ctx := e.grant.GetContext()
 	if !e.hasExecuted {
 		e.hasExecuted, ctx = true, wire.WithReceivedAt(ctx, e.getReceivedAt())
 	}

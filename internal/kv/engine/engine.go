@@ -58,6 +58,7 @@ type Engine struct {
 	isClosed    atomic.Bool
 	idle        chan struct{}
 	closed      chan struct{}
+	stopping    <-chan struct{}
 	background  sync.WaitGroup
 }
 
@@ -74,6 +75,7 @@ func Open(directory string, options Options) (*Engine, error) {
 		pressure:  newPressureMonitor(options.getMemTableBytes()),
 		idle:      make(chan struct{}, 1),
 		closed:    make(chan struct{}),
+		stopping:  options.Stopping,
 		snapshots: snapshotSet{minAllowanceBytes: uint64(options.DiskReserveBytes / 16), open: make(map[*Snapshot]bool)},
 	}
 	if err := rewriteManifests(e.fs, directory); err != nil {
@@ -89,9 +91,7 @@ func Open(directory string, options Options) (*Engine, error) {
 		return nil, err
 	}
 	if e.db, err = pebble.Open(directory, e.pebbleOptions); err != nil {
-		// Pebble takes a damaged manifest record for a torn tail, and then misses the tables that later
-		// records deleted. It does not mark that, or a lost file, as corruption.
-		if errors.Is(err, fs.ErrNotExist) {
+		if isUnmarkedDamage(err) {
 			err = MarkCorruption(err)
 		}
 		return nil, err
@@ -102,6 +102,18 @@ func Open(directory string, options Options) (*Engine, error) {
 		return nil, errors.Join(err, e.Close())
 	}
 	return e, nil
+}
+
+// isUnmarkedDamage selects the errors of pebble.Open that prove damage, although Pebble does not mark them as
+// corruption. Any other error, such as a newer format or a stray file, may come from an intact store.
+func isUnmarkedDamage(err error) bool {
+	// A file is lost, or Pebble has taken a damaged manifest record for a torn tail, and misses the tables that later
+	// records deleted.
+	return errors.Is(err, fs.ErrNotExist) ||
+		// There are tables, but no format marker.
+		errors.Is(err, pebble.ErrDBNotPristine) ||
+		// A table has another size than the manifest says. The error has no type.
+		strings.Contains(err.Error(), "object size mismatch")
 }
 
 // DB returns the database, for reads and manual compactions. Writes go through Commit or Ingest.
@@ -181,7 +193,7 @@ func (e *Engine) Release() {
 	}
 }
 
-// waitFor blocks until done is closed, ctx ends, or the store fails or closes.
+// waitFor blocks until done is closed, ctx ends, or the store fails, closes or is about to close.
 func (e *Engine) waitFor(ctx context.Context, done <-chan struct{}) error {
 	select {
 	case <-ctx.Done():
@@ -189,6 +201,8 @@ func (e *Engine) waitFor(ctx context.Context, done <-chan struct{}) error {
 	case <-done:
 	case <-e.health.failed:
 	case <-e.closed:
+		return ErrClosed
+	case <-e.stopping:
 		return ErrClosed
 	}
 	return e.health.getFailure()
@@ -240,7 +254,7 @@ func (e *Engine) CommitDurably(build func(*pebble.Batch) error) error {
 }
 
 // Flush makes everything that was committed before the call durable. On a full disk it waits for
-// free space or for Close.
+// free space, for Options.Stopping or for Close.
 func (e *Engine) Flush() error {
 	return e.FlushContext(context.Background())
 }
