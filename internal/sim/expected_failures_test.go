@@ -1,0 +1,97 @@
+package sim_test
+
+// Each test in this file shows a known issue of the README, and fails once that issue is gone.
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/sim"
+	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// A pause that stops both clocks of the leader leaves its wall clock and its estimates of the others behind by the same
+// time. To the nodes, that is a step of the followers' clocks. See journal/bug-ttl-starts-before-pause.md.
+func TestExpectedFailureTTLIsShortAfterPauseOfLeadersClocks(t *testing.T) {
+	const pause, ttl = 120 * time.Millisecond, 2 * time.Second
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		s.TransferLeadership(1, "s0")
+		time.Sleep(time.Second)
+		s.SetClockOffset("s1", pause)
+		s.SetClockOffset("s2", pause)
+		minExpiryMs := uint64(time.Now().Add(pause + ttl).UnixMilli())
+		result, err := s.Execute("s0", &wire.Operation{Type: wire.OpPut, PartitionKey: []byte("p"), Options: &wire.OperationOptions{TtlMs: uint64(ttl.Milliseconds())}})
+		if err != nil || result.Code != wire.CodeOK || result.ExpiresAtMs >= minExpiryMs {
+			t.Errorf("result=%v, error=%v, expected the known issue: expires_at_ms below %d", result, err, minExpiryMs)
+		}
+	}, disableController)
+}
+
+func TestExpectedFailureScriptReplyStaysInRaftLog(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		s.TransferLeadership(1, "s0")
+		commit := &rediscmd.Commit{
+			Commands: rediscmd.AppendCommand(nil, [][]byte{[]byte("incr"), []byte("p")}), Flags: wire.RedisWrites | wire.RedisSetsTTL,
+			Replies: rediscmd.AppendBulk(nil, []byte("the script's reply")),
+		}
+		script := &wire.Operation{
+			Type: wire.OpRedisWrite, PartitionKey: []byte("p"), RequestId: []byte("order-1"),
+			Value: commit.AppendCommands(rediscmd.AppendProgramHeader(nil, commit.GetFlags())),
+		}
+		if result, err := s.Execute("s0", script); err != nil || !bytes.Equal(result.Value, commit.Replies) {
+			t.Fatalf("result=%v, error=%v, expected replies=%q", result, err, commit.Replies)
+		}
+		for _, name := range s.StorageNames() {
+			s.SetClockOffset(name, 26*time.Hour)
+		}
+		time.Sleep(2 * time.Minute)
+		if result, err := s.Execute("s0", script); err != nil || result.Code != wire.CodeResultExpired {
+			t.Fatalf("the retry has result=%v, error=%v, expected code=%v", result, err, wire.CodeResultExpired)
+		}
+		s.Crash("s0")
+		disk := s.Disk("s0")
+		if !slices.ContainsFunc(disk.ListFiles(sim.DataDirectory+"/node/log"), func(path string) bool {
+			content, err := disk.UnsafeGetFileDataBuffer(path)
+			return err == nil && bytes.Contains(content, commit.Replies)
+		}) {
+			t.Error("no Raft log file has the expired reply, so the known issue is gone")
+		}
+	}, disableController)
+}
+
+// A gateway of an earlier release has no method that returns its cluster state.
+func TestExpectedFailureTrustSurvivorsLosesConfigOfOldGateway(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		time.Sleep(3 * time.Second)
+		s.Crash("s0")
+		namespaceCount := len(s.addNamespace("chat").Namespaces)
+		time.Sleep(5 * time.Second)
+		s.Crash("s1", "s2")
+		s.Restart("s0")
+		time.Sleep(3 * time.Second)
+
+		var filter frameFilter
+		filter.setFilter(func(sent frame) frameAction {
+			if sent.to == "g0" && sent.getMethod() == wire.Method_METHOD_WATCH_CLUSTER_STATE {
+				binary.BigEndian.PutUint16(sent.encoded[6:], math.MaxUint16)
+			}
+			return deliverFrame
+		})
+		pool := transport.NewPool(transport.ChannelOptions{Network: filteredNetwork{s.Network.Host(sim.OperatorHost), &filter}})
+		defer pool.Close()
+		result, err := controller.TrustSurvivors(t.Context(), pool, s.StorageAddresses(), []string{"s1", "s2"})
+		if err != nil || !slices.Equal(result.GatewaysWithLostConfig, []string{sim.GetAddress("g0")}) {
+			t.Errorf("result=%+v, error=%v, expected g0 among the gateways with a lost configuration", result, err)
+		}
+		if len(s.fetchConfig().Namespaces) == namespaceCount {
+			t.Error("the namespace is kept, so the known issue is gone")
+		}
+	})
+}
