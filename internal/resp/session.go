@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/connlimit"
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/rediscmd"
 )
@@ -117,6 +118,7 @@ func (s *session) setAuthenticated(isAuthenticated bool) {
 	s.input.allowsReadAhead.Store(isAuthenticated)
 	if isAuthenticated {
 		s.reader.limits = authenticatedLimits
+		connlimit.MarkAuthenticated(s.connection)
 	}
 }
 

@@ -1,0 +1,93 @@
+package transport
+
+import (
+	"fmt"
+	"net"
+	"sync/atomic"
+)
+
+const (
+	// maxHandshakeCount bounds the connections of one listener that have sent data and have not authenticated.
+	maxHandshakeCount = 256
+	// maxLargeHandshakeCount bounds those among them that have sent over largeHandshakeBytes. A parsed ClientHello can
+	// take 10 times its size.
+	maxLargeHandshakeCount = 32
+	largeHandshakeBytes    = 4 << 10
+	// maxBufferedCiphertextBytes is how much a peer may send that yields no plaintext. It holds a real handshake
+	// and the largest record. Package tls alone buffers a message of up to 256 KiB, also after the handshake.
+	maxBufferedCiphertextBytes = 24 << 10
+)
+
+var errHandshakeTooLarge = fmt.Errorf("the TLS handshake exceeds the limit of %d bytes", maxBufferedCiphertextBytes)
+
+// handshakeLimiter bounds the memory of one listener's unauthenticated connections.
+type handshakeLimiter struct{ started, large slotPool }
+
+func newHandshakeLimiter() *handshakeLimiter {
+	return &handshakeLimiter{started: slotPool{maxCount: maxHandshakeCount}, large: slotPool{maxCount: maxLargeHandshakeCount}}
+}
+
+// handshakeGuard is one accepted connection's use of a handshakeLimiter. A nil guard limits nothing.
+type handshakeGuard struct {
+	limiter        *handshakeLimiter
+	started, large slot
+	// isReleased is set once the connection has authenticated or is closed.
+	isReleased atomic.Bool
+	// receivedBytes counts the ciphertext until isReleased, and bufferedBytes that since the last plaintext. Only the reader uses them.
+	receivedBytes, bufferedBytes int
+}
+
+// readCiphertext is socket.Read within the limits. It passes on no bytes before it has the slots for them.
+func (g *handshakeGuard) readCiphertext(socket net.Conn, buffer []byte) (int, error) {
+	if err := g.checkBuffered(); err != nil {
+		return 0, err
+	}
+	size, err := socket.Read(buffer)
+	if g.recordCiphertext(size); g != nil && size > 0 && !g.isReleased.Load() && !g.acquireSlots(socket, size) {
+		return 0, net.ErrClosed
+	}
+	return size, err
+}
+
+func (g *handshakeGuard) acquireSlots(socket net.Conn, sizeBytes int) bool {
+	previousBytes := g.receivedBytes
+	g.receivedBytes += sizeBytes
+	closeSocket := func() { _ = socket.Close() }
+	if previousBytes == 0 && !g.limiter.started.acquire(&g.started, func() {
+		closeSocket()
+		// The reader may be in the other queue, where it would not notice.
+		g.limiter.large.release(&g.large, false)
+	}) {
+		return false
+	}
+	return previousBytes > largeHandshakeBytes || g.receivedBytes <= largeHandshakeBytes || g.limiter.large.acquire(&g.large, closeSocket)
+}
+
+// releaseSlots follows the connection's authentication or its end. It may be repeated.
+func (g *handshakeGuard) releaseSlots(isAuthenticated bool) {
+	if g != nil && !g.isReleased.Swap(true) {
+		g.limiter.large.release(&g.large, isAuthenticated)
+		g.limiter.started.release(&g.started, isAuthenticated)
+	}
+}
+
+// checkBuffered precedes each read of ciphertext, and recordCiphertext follows it.
+func (g *handshakeGuard) checkBuffered() error {
+	if g != nil && g.bufferedBytes >= maxBufferedCiphertextBytes {
+		return errHandshakeTooLarge
+	}
+	return nil
+}
+
+func (g *handshakeGuard) recordCiphertext(sizeBytes int) {
+	if g != nil {
+		g.bufferedBytes += sizeBytes
+	}
+}
+
+// recordPlaintext follows each read that has returned plaintext.
+func (g *handshakeGuard) recordPlaintext() {
+	if g != nil {
+		g.bufferedBytes = 0
+	}
+}
