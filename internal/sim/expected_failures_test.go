@@ -5,11 +5,13 @@ package sim_test
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/sim"
@@ -24,6 +26,13 @@ func TestExpectedFailureTTLIsShortAfterPauseOfLeadersClocks(t *testing.T) {
 	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
 		s.TransferLeadership(1, "s0")
 		time.Sleep(time.Second)
+		// The put precedes the next response to a heartbeat.
+		s.setFilter(func(sent frame) frameAction {
+			if sent.to == "s0" && sent.getKind() == kindResponse {
+				return dropFrame
+			}
+			return deliverFrame
+		})
 		s.SetClockOffset("s1", pause)
 		s.SetClockOffset("s2", pause)
 		minExpiryMs := uint64(time.Now().Add(pause + ttl).UnixMilli())
@@ -38,7 +47,7 @@ func TestExpectedFailureScriptReplyStaysInRaftLog(t *testing.T) {
 	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
 		s.TransferLeadership(1, "s0")
 		commit := &rediscmd.Commit{
-			Commands: rediscmd.AppendCommand(nil, [][]byte{[]byte("incr"), []byte("p")}), Flags: wire.RedisWrites | wire.RedisSetsTTL,
+			Commands: rediscmd.AppendCommand(nil, [][]byte{[]byte("incr"), []byte("p")}), Flags: wire.RedisWrites | wire.RedisAddsData,
 			Replies: rediscmd.AppendBulk(nil, []byte("the script's reply")),
 		}
 		script := &wire.Operation{
@@ -75,6 +84,7 @@ func TestExpectedFailureTrustSurvivorsLosesConfigOfOldGateway(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		s.Crash("s1", "s2")
 		s.Restart("s0")
+		s.RestartWithEmptyDisk("s1")
 		time.Sleep(3 * time.Second)
 
 		var filter frameFilter
@@ -93,5 +103,61 @@ func TestExpectedFailureTrustSurvivorsLosesConfigOfOldGateway(t *testing.T) {
 		if len(s.fetchConfig().Namespaces) == namespaceCount {
 			t.Error("the namespace is kept, so the known issue is gone")
 		}
+	})
+}
+
+// alterLeadersValue writes a value, zeroes it on a node in a way that passes its files' checksums, and makes that node the leader.
+func (s *scenario) alterLeadersValue(name string) client.Key {
+	key := client.Key{Partition: "altered"}
+	s.requireNoError(s.putValue(key, 100))
+	s.putValues(20, 16<<10, 10*time.Millisecond)
+	s.Crash(name)
+	alterStoredValue(s.t, s.Disk(name), s.acknowledged[key])
+	s.Restart(name)
+	s.TransferLeadership(1, name)
+	return key
+}
+
+func (s *scenario) requireAlteredValue(key client.Key) {
+	s.t.Helper()
+	var result *wire.Result
+	s.WaitUntil(recoveryTimeout, func() (err error) {
+		if result, err = s.Execute(s.FindLeader(1), &wire.Operation{Type: wire.OpGet, PartitionKey: []byte(key.Partition)}); err != nil {
+			return err
+		}
+		return (&wire.AdminResponse{Code: result.Code}).Err()
+	})
+	if bytes.Equal(result.Value, s.acknowledged[key]) {
+		s.t.Errorf("key=%v has its acknowledged value, so the known issue is gone", key)
+	}
+}
+
+func TestExpectedFailureDamageIsServedUntilPeriodicChecksum(t *testing.T) {
+	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
+		s.requireAlteredValue(s.alterLeadersValue("s0"))
+	}, disableController)
+}
+
+// Under an earlier release s0 missed a write that its peers have, and later became the leader. See
+// journal/bug-diverged-replicas-not-repaired.md.
+func TestExpectedFailureRepairOfDivergenceKeepsOnlyLeadersRows(t *testing.T) {
+	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
+		key := s.alterLeadersValue("s0")
+		before := s.GetReplicas(1)
+		s.Crash("s1", "s2")
+		for _, name := range []string{"s1", "s2"} {
+			skipStoredVersions(s.t, s.Disk(name), 1000)
+		}
+		s.Restart("s1", "s2")
+		s.WaitUntil(recoveryTimeout, func() error { return s.putValue(client.Key{Partition: "later"}, 1) })
+		s.WaitUntil(recoveryTimeout, func() error {
+			for _, name := range []string{"s1", "s2"} {
+				if replica := s.GetReplicas(1)[name]; replica.GetReplicaId() <= before[name].ReplicaId {
+					return fmt.Errorf("the replica on node=%s was not rebuilt: %v", name, replica)
+				}
+			}
+			return s.CheckHealthy()
+		})
+		s.requireAlteredValue(key)
 	})
 }

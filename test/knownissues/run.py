@@ -19,6 +19,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent
 PROJECT_ROOT = ROOT.parent.parent
+PYTHON_PATH = f"{ROOT}:{PROJECT_ROOT}/clients/python/src"
 CORES_PER_JOB = 4
 MEMORY_BYTES_PER_JOB = 6 << 30
 PORTS_PER_JOB = 500
@@ -88,7 +89,7 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as directory:
         packages = ["./cmd/...", "./test/knownissues/..."]
         subprocess.run(["go", "build", "-o", f"{directory}/", *packages], cwd=PROJECT_ROOT, check=True)
-        environment = {**os.environ, "PATH": f"{directory}:{os.environ['PATH']}", "PYTHONPATH": str(ROOT)}
+        environment = {**os.environ, "PATH": f"{directory}:{os.environ['PATH']}", "PYTHONPATH": PYTHON_PATH}
 
         def run_in_free_job(script: Path) -> str:
             first_port, cores = job = free_jobs.get()

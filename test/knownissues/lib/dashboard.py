@@ -1,7 +1,7 @@
 """The dashboard's text, as Chromium renders it, and the traffic and faults behind it."""
 
 import contextlib
-import re
+import shutil
 import signal
 import subprocess
 import threading
@@ -9,20 +9,26 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 
-from lib.cluster import Cluster, Node, require
+from lib.cluster import Cluster, Node
 
-RENDER_TIMEOUT_MS = 8000
+PRINT_PAGE_TEXT = """
+import { chromium } from "playwright-core";
+const [executablePath, url] = process.argv.slice(1);
+const browser = await chromium.launch({ executablePath });
+const page = await browser.newPage();
+await page.goto(url);
+await page.getByText("refused in 10 s").waitFor();
+await page.waitForTimeout(8000);
+console.log(await page.innerText("body"));
+await browser.close();
+"""
 
 
 def read_page_text(cluster: Cluster) -> str:
+    """Return the text once the page has been open for 8 s, with single spaces between its words."""
     url = f"http://{cluster.gateways[0]['admin_address']}/dashboard/"
-    command = ["chromium", "--headless", "--no-sandbox", "--no-proxy-server", "--disable-background-networking"]
-    command += ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", f"--timeout={RENDER_TIMEOUT_MS}"]
-    command += [f"--user-data-dir={cluster.directory / 'chromium'}", "--dump-dom", url]
-    page = subprocess.run(command, capture_output=True, text=True, check=True, timeout=90).stdout
-    text = " ".join(re.sub(r"<[^>]*>", " ", page).split())
-    require("refused in 10 s" in text, f"the page has no totals: {text[:200]!r}")
-    return text
+    command = ["node", "--input-type=module", "--eval", PRINT_PAGE_TEXT, shutil.which("chromium") or "chromium", url]
+    return " ".join(subprocess.check_output(command, cwd="internal/dashboard", text=True).split())
 
 
 @contextlib.contextmanager

@@ -8,8 +8,8 @@ from typing import Any
 
 from lib.cluster import IS_CONTROL, require
 
-# The added traffic of --control stays within the capacity.
-CONTROL_BURST = {"load": 0.7, "slowdown": {"gateway_fraction": 0}}
+# With --control the load stays far below the capacity.
+CONTROL_BURST = {"baseline_load": 0.2, "load": 0.3, "slowdown": {"gateway_fraction": 0}}
 
 
 def check_targets(

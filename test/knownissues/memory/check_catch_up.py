@@ -17,12 +17,11 @@ LIMIT_MIB = CACHE_MIB + 640
 def check() -> tuple[bool, str]:
     with Cluster(3, 1, ("--sidecars", "0", "--shards", str(SHARD_COUNT))) as cluster:
         node = cluster.storage_nodes[2]
-        node["command"][node["command"].index("--cache-size") + 1] = f"{CACHE_MIB}MiB"
         cluster.kill_node(node)
         value = os.urandom(1000) * 900
         with ThreadPoolExecutor(4) as executor:
             list(executor.map(lambda index: cluster.put_all([build_key_path(f"p{index}")], value), range(1080)))
-        cluster.start_node(node)
+        cluster.restart_with_cache(node, CACHE_MIB)
         time.sleep(1)
         cluster.wait_until_replicated(180)
         peak_mib = read_peak_memory_mib(node)
