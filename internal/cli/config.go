@@ -37,7 +37,7 @@ func newConfigGetCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) error {
-				config, err := controller.FetchConfig(ctx, pool, findStorageAddresses(ctx, pool, addresses))
+				config, err := controller.FetchClusterConfig(ctx, pool, findStorageAddresses(ctx, pool, addresses), flags.selector.ClusterID)
 				if err != nil {
 					return newUnreachableError(err)
 				}
@@ -132,12 +132,13 @@ func (a *configApplication) newFileError(err error) error {
 }
 
 func (a *configApplication) applyFile(ctx context.Context, pool *transport.Pool, addresses []string) (*applyResultJSON, error) {
-	status, err := controller.FetchStatus(ctx, pool, addresses)
+	clusterID := a.flags.selector.ClusterID
+	status, err := controller.FetchClusterStatus(ctx, pool, addresses, clusterID)
 	if err != nil {
 		return nil, newUnreachableError(err)
 	}
 	addresses = controller.ListLiveAddresses(status)
-	current, err := controller.FetchConfig(ctx, pool, addresses)
+	current, err := controller.FetchClusterConfig(ctx, pool, addresses, clusterID)
 	if err != nil {
 		return nil, newUnreachableError(err)
 	}
@@ -152,7 +153,7 @@ func (a *configApplication) applyFile(ctx context.Context, pool *transport.Pool,
 		return result, nil
 	}
 	// The condition makes the listed changes the ones that apply.
-	if result.Revision, err = controller.ApplyConfig(ctx, pool, addresses, a.file.Config, current.Revision); err != nil {
+	if result.Revision, err = controller.ApplyConfig(ctx, pool, addresses, clusterID, a.file.Config, current.Revision); err != nil {
 		return nil, classifyAdminError(err)
 	}
 	result.UnconfirmedGateways = controller.WaitForRevision(ctx, pool, status.GatewayAddresses, result.Revision)

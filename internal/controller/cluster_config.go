@@ -30,15 +30,20 @@ func reviseConfig(state *wire.ClusterState, requested *wire.ClusterConfig, expec
 
 // FetchConfig returns the committed configuration, from one of the storage nodes at addresses.
 func FetchConfig(ctx context.Context, pool *transport.Pool, addresses []string) (*wire.ClusterConfig, error) {
-	state, err := Administer(ctx, pool, addresses, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_ReadState{ReadState: true}})
+	return FetchClusterConfig(ctx, pool, addresses, 0)
+}
+
+// FetchClusterConfig is FetchConfig, but unless clusterID is 0 the nodes of other clusters refuse it.
+func FetchClusterConfig(ctx context.Context, pool *transport.Pool, addresses []string, clusterID uint64) (*wire.ClusterConfig, error) {
+	state, err := Administer(ctx, pool, addresses, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_ReadState{ReadState: true}, ClusterId: clusterID})
 	return state.GetConfig(), err
 }
 
 // ApplyConfig commits config if the current revision is expectedRevision, or that is 0, and returns
-// the resulting revision. A rejection is a *RequestError.
-func ApplyConfig(ctx context.Context, pool *transport.Pool, addresses []string, config *wire.ClusterConfig, expectedRevision uint64) (uint64, error) {
+// the resulting revision. A rejection is a *RequestError. Unless clusterID is 0, the nodes of other clusters refuse it.
+func ApplyConfig(ctx context.Context, pool *transport.Pool, addresses []string, clusterID uint64, config *wire.ClusterConfig, expectedRevision uint64) (uint64, error) {
 	state, err := Administer(ctx, pool, addresses, &wire.ClusterAdminRequest{
-		Action: &wire.ClusterAdminRequest_ApplyConfig{ApplyConfig: config}, ExpectedRevision: expectedRevision,
+		Action: &wire.ClusterAdminRequest_ApplyConfig{ApplyConfig: config}, ExpectedRevision: expectedRevision, ClusterId: clusterID,
 	})
 	return state.GetConfig().GetRevision(), err
 }

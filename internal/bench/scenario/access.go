@@ -25,7 +25,7 @@ func dialTenant(ctx context.Context, spec *Spec, manifest *localcluster.Manifest
 	if err != nil {
 		return nil, err
 	}
-	return client.Dial(ctx, access.Apply(client.Config{Seeds: manifest.Addresses(localcluster.RoleGateway), Tenant: tenant}))
+	return client.Dial(ctx, access.Apply(client.Config{Seeds: manifest.Addresses(localcluster.RoleGateway), ClusterID: uint64(manifest.ClusterID), Tenant: tenant}))
 }
 
 func (s clientSetup) issueTokens(ctx context.Context) (security.TenantAccess, error) {
@@ -43,7 +43,7 @@ func (s clientSetup) dialSDK(ctx context.Context) (*sdktarget.Target, error) {
 	}
 	return sdktarget.Dial(ctx, sdktarget.Config{
 		Client: client.Config{
-			Seeds: s.manifest.Addresses(localcluster.RoleGateway), Tenant: s.tenantPrefix,
+			Seeds: s.manifest.Addresses(localcluster.RoleGateway), ClusterID: uint64(s.manifest.ClusterID), Tenant: s.tenantPrefix,
 			MaxAttempts: s.spec.MaxAttempts, MaxConnectionAge: s.spec.MaxConnectionAge,
 		},
 		Access: access, ClientCount: s.clientCount, TenantCount: s.tenantCount, Submission: s.spec.Submission,

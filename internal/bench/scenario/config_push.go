@@ -62,7 +62,7 @@ func newConfigPusher(ctx context.Context, manifest *localcluster.Manifest) (*con
 	if err != nil {
 		return nil, err
 	}
-	original, err := controller.FetchConfig(ctx, pool, manifest.Addresses(localcluster.RoleStorage))
+	original, err := controller.FetchClusterConfig(ctx, pool, manifest.Addresses(localcluster.RoleStorage), uint64(manifest.ClusterID))
 	if err != nil {
 		pool.Close()
 		return nil, err
@@ -144,7 +144,7 @@ func (p *configPusher) buildRevision(spec *Spec, sequence int) *wire.ClusterConf
 func (p *configPusher) applyConfig(ctx context.Context, config *wire.ClusterConfig) error {
 	ctx, cancel := context.WithTimeout(ctx, revisionTimeout)
 	defer cancel()
-	revision, err := controller.ApplyConfig(ctx, p.pool, p.manifest.Addresses(localcluster.RoleStorage), config, 0)
+	revision, err := controller.ApplyConfig(ctx, p.pool, p.manifest.Addresses(localcluster.RoleStorage), uint64(p.manifest.ClusterID), config, 0)
 	if err != nil {
 		return fmt.Errorf("apply a configuration: %w", err)
 	}

@@ -81,6 +81,11 @@ func Run(ctx context.Context, spec *Spec, options Options) (report.Report, error
 	if err != nil {
 		return nil, err
 	}
+	if options.ManifestPath != "" {
+		if err := checkManifest(ctx, options.ManifestPath); err != nil {
+			return nil, err
+		}
+	}
 	ballast := make([]byte, cpuCount*ballastBytesPerCPU) // Never touched, so never resident.
 	defer runtime.KeepAlive(ballast)
 

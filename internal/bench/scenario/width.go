@@ -40,7 +40,7 @@ func runWidth(ctx context.Context, env *environment) (result report.Report, err 
 	if err != nil {
 		return nil, err
 	}
-	kv, err := client.Dial(ctx, access.Apply(client.Config{Seeds: manifest.Addresses(localcluster.RoleGateway), Tenant: width.Tenant}))
+	kv, err := client.Dial(ctx, access.Apply(client.Config{Seeds: manifest.Addresses(localcluster.RoleGateway), ClusterID: uint64(manifest.ClusterID), Tenant: width.Tenant}))
 	if err != nil {
 		return nil, err
 	}
