@@ -20,13 +20,19 @@ func (b *Batch) applyWrite(namespaceID uint32, operation *wire.Operation) (*wire
 		return b.applyMutation(target, operation)
 	}
 	id := parseRequestID(operation.RequestId, b.state)
-	if failure := b.checkRequestTime(id); failure != nil {
-		failure.Detail.ShardTimeMs = b.state.TimeMs
-		return failure, nil
-	}
 	key := id.appendRecordKey(b.view.keyBuffer[:0], target, b.state.Shard.HashRange)
 	b.view.keyBuffer = key
 	digest := computeDigest(operation, b.state.EntryVersion)
+	if failure := b.checkRequestTime(id); failure != nil {
+		failure.Detail.ShardTimeMs = b.state.TimeMs
+		if failure.Code != wire.CodeInvalidArgument || b.state.EntryVersion < wire.EntryVersion4 {
+			return failure, nil
+		}
+		// The limit falls again once a wrong clock is outvoted, but an ID that it has admitted keeps its record.
+		if stored, err := b.view.findRecord(id, key, digest, b.state.RequestWatermarkMs); err != nil || stored == nil {
+			return failure, err
+		}
+	}
 	stored, err := b.findRecord(id, key, digest)
 	if err != nil {
 		return nil, err

@@ -128,3 +128,17 @@ func TestRetryAppliesOnceAtAnyAge(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestIDKeepsItsResultAfterTheLaterClockIsOutvoted(t *testing.T) {
+	f, laterTime := newFixture(t), 3*time.Hour
+	increment := newOperation(wire.OpIncrement, "p", "k")
+	increment.Options, increment.RequestId = &wire.OperationOptions{Delta: 1}, wire.NewRequestID(time.UnixMilli(int64(f.timeMs)).Add(laterTime), increment.RoutingHash())
+	for _, laterClockMs := range []uint64{f.timeMs + uint64(laterTime.Milliseconds()), 0} {
+		command := f.newCommand(increment)
+		command.EntryVersion, command.LaterClockMs = wire.EntryVersion4, laterClockMs
+		results, err := f.commitCommand(command)
+		if requireNoError(t, err); string(results[0][0].Value) != "1" {
+			t.Errorf("later_clock_ms=%d: result=%v, expected the value 1", laterClockMs, results[0][0])
+		}
+	}
+}
