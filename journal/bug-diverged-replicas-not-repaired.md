@@ -8,7 +8,7 @@ that agreed would have rebuilt the leader, which alone had the acknowledged writ
 **Cause.** The only comparison was the daily checksum, and its vote assumed damage to one replica.
 
 **Fix.** From entry version 4 on, each replica reports its counter of key versions after its last entry and after every 1,024th. A follower that
-differs from the leader at one index and term has diverged, and so have both if all three checksums differ. The controller marks such replicas, which
+differs from the leader at one index and term has diverged (bug-diverged-leader-overwrites-majority.md has the exception), and so have both if all three checksums differ. The controller marks such replicas, which
 ends their quorum reads and keeps the verdict for its successor. It then raises the leader's counter to theirs, and rebuilds them one at a time. A
 replica with a verdict has no vote among the checksums. A shard that a restore has locked computes none, since it counts dead elements then.
 

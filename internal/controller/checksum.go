@@ -47,7 +47,7 @@ type checksumMismatch struct {
 	shardID, checksumIndex uint64
 	// corruptNodeName is empty if there is no verdict.
 	corruptNodeName string
-	// hasDiverged means that the replica differs from the leader, and is not merely outvoted.
+	// hasDiverged means that the replica has applied other writes, and is not merely damaged.
 	hasDiverged bool
 }
 
@@ -66,22 +66,23 @@ func (h *history) observeChecksums(view *clusterView) []checksumMismatch {
 			}
 			return corrupt[key]
 		})
-		// Clients have acted on the results of the leader, so it wins unless it is the only one with damage.
 		var leader *replicaView
 		if slices.Contains(replicas, shard.leader) {
 			leader = shard.leader
 		}
-		replicas = slices.DeleteFunc(replicas, func(replica *replicaView) bool {
+		for _, replica := range replicas {
 			if leader == nil {
-				return false
+				break
 			}
-			index := findDivergentIndex(leader.report, replica.report)
-			if index != 0 {
-				corrupt[replicaKey{shardID, replica.id}] = true
-				mismatches = append(mismatches, checksumMismatch{shardID, index, replica.node.Name, true})
+			if loser, index := judgeCounters(leader, replica, replicas); loser != nil {
+				corrupt[replicaKey{shardID, loser.id}] = true
+				mismatches = append(mismatches, checksumMismatch{shardID, index, loser.node.Name, true})
+				if loser == leader {
+					leader = nil
+				}
 			}
-			return index != 0
-		})
+		}
+		replicas = slices.DeleteFunc(replicas, func(replica *replicaView) bool { return corrupt[replicaKey{shardID, replica.id}] })
 		for _, replica := range replicas {
 			if mismatch, isNew := h.judgeChecksum(shardID, replica, leader, replicas); isNew {
 				mismatches = append(mismatches, mismatch)

@@ -6,17 +6,41 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// findDivergentIndex returns the index of an entry after which the counters of key versions of two replicas differ, or 0.
-// A write has then succeeded on only one of them.
-func findDivergentIndex(left, right *wire.ReplicaReport) uint64 {
-	for _, sample := range left.GetVersionSamples() {
-		if slices.ContainsFunc(right.GetVersionSamples(), func(other *wire.VersionSample) bool {
-			return other.Index == sample.Index && other.Term == sample.Term && other.LastVersion != sample.LastVersion
-		}) {
-			return sample.Index
+// findCounter returns the counter of key versions of replica after the entry of sample.
+func findCounter(replica *replicaView, sample *wire.VersionSample) (lastVersion uint64, found bool) {
+	for _, own := range replica.report.GetVersionSamples() {
+		if own.Index == sample.Index && own.Term == sample.Term {
+			return own.LastVersion, true
 		}
 	}
-	return 0
+	return 0, false
+}
+
+// judgeCounters returns the one to rebuild if the counters of leader and follower differ after an entry, so that a write has
+// succeeded on only one of them. Clients have acted on the leader's results, but it may have begun to lead after the divergence.
+// It therefore loses to two replicas that agree and have applied more writes. Without a third counter, that has to wait.
+func judgeCounters(leader, follower *replicaView, replicas []*replicaView) (loser *replicaView, index uint64) {
+	for _, sample := range slices.Backward(leader.report.GetVersionSamples()) {
+		counter, found := findCounter(follower, sample)
+		if !found || counter == sample.LastVersion {
+			continue
+		}
+		if counter < sample.LastVersion {
+			return follower, sample.Index
+		}
+		for _, third := range replicas {
+			if thirdCounter, found := findCounter(third, sample); !found || third == leader || third == follower {
+				continue
+			} else if thirdCounter == counter {
+				return leader, sample.Index
+			}
+			loser, index = follower, sample.Index
+		}
+		if loser != nil {
+			break
+		}
+	}
+	return loser, index
 }
 
 // findMinLastVersion returns the highest counter that replica has sampled, if that is above the leader's at a later index, or else 0.

@@ -17,7 +17,10 @@ func TestLeaderWinsUnlessOnlyItsChecksumDiffers(t *testing.T) {
 		"equal":                 {},
 		"damaged leader":        {checksums: [3]uint64{1, 2, 2}, expected: [3]bool{true, false, false}},
 		"three checksums":       {checksums: [3]uint64{1, 2, 3}, expected: [3]bool{false, true, true}},
-		"followers diverged":    {checksums: [3]uint64{1, 2, 2}, lastVersions: [3]uint64{7, 8, 8}, expected: [3]bool{false, true, true}},
+		"followers diverged":    {checksums: [3]uint64{1, 2, 2}, lastVersions: [3]uint64{8, 7, 7}, expected: [3]bool{false, true, true}},
+		"leader diverged":       {checksums: [3]uint64{1, 2, 2}, lastVersions: [3]uint64{7, 8, 8}, expected: [3]bool{true, false, false}},
+		"three counters":        {lastVersions: [3]uint64{7, 8, 6}, expected: [3]bool{false, true, true}},
+		"one follower is ahead": {lastVersions: [3]uint64{7, 7, 8}, expected: [3]bool{false, false, true}},
 		"one follower diverged": {lastVersions: [3]uint64{7, 7, 6}, expected: [3]bool{false, false, true}},
 	} {
 		m := newModelCluster(t, 1, 3, 3, 1, Config{})
@@ -37,5 +40,15 @@ func TestLeaderWinsUnlessOnlyItsChecksumDiffers(t *testing.T) {
 				requireEqual(t, fmt.Sprintf("%s: round=%d: verdict on replica %d", name, round, index), m.history.corrupt[replicaKey{1, replica.id}], test.expected[index])
 			}
 		}
+	}
+}
+
+func TestFollowerWithMoreWritesIsNotJudgedWithoutThirdCounter(t *testing.T) {
+	newReplica := func(index, lastVersion uint64) *replicaView {
+		return &replicaView{report: &wire.ReplicaReport{VersionSamples: []*wire.VersionSample{{Index: index, Term: 1, LastVersion: lastVersion}}}}
+	}
+	replicas := []*replicaView{newReplica(5, 7), newReplica(5, 8), newReplica(4, 8)}
+	if loser, _ := judgeCounters(replicas[0], replicas[1], replicas); loser != nil {
+		t.Errorf("loser=%v, expected no verdict", loser.report)
 	}
 }

@@ -43,7 +43,7 @@ func TestFollowersThatDivergedAreRebuiltFromLeader(t *testing.T) {
 		before := s.GetReplicas(1)
 		s.Crash("s1", "s2")
 		skipStoredVersions(t, s.Disk("s1"), skippedCount)
-		skipStoredVersions(t, s.Disk("s2"), skippedCount)
+		skipStoredVersions(t, s.Disk("s2"), skippedCount/2)
 		s.Restart("s1", "s2")
 		key := client.Key{Partition: "later"}
 		s.WaitUntil(recoveryTimeout, func() error { return s.putValue(key, 1) })
@@ -86,4 +86,31 @@ func TestCorruptReplicaServesNoQuorumRead(t *testing.T) {
 		s.requireNoError(s.AdministerShard("s1", &wire.ShardAdminRequest{ShardId: 1, Action: mark}))
 		requireCode(wire.CodeNotLeader)
 	}, disableController)
+}
+
+func TestLeaderThatLacksWritesOfBothFollowersIsRebuilt(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		s.TransferLeadership(1, "s0")
+		s.putValues(20, 16<<10, 10*time.Millisecond)
+		before := s.GetReplicas(1)
+		s.Crash("s1", "s2")
+		skipStoredVersions(t, s.Disk("s1"), 20)
+		skipStoredVersions(t, s.Disk("s2"), 20)
+		s.Restart("s1")
+		time.Sleep(5 * time.Second)
+		s.Restart("s2")
+		s.WaitUntil(recoveryTimeout, func() error {
+			if replica := s.GetReplicas(1)["s0"]; replica.GetReplicaId() <= before["s0"].ReplicaId {
+				return fmt.Errorf("the replica on node=s0 was not rebuilt: %v", replica)
+			}
+			return s.CheckHealthy()
+		})
+		for _, name := range []string{"s1", "s2"} {
+			if replica := s.GetReplicas(1)[name]; replica.GetReplicaId() != before[name].ReplicaId {
+				t.Errorf("the replica on node=%s was replaced: %v", name, replica)
+			}
+		}
+		s.forEachLeader(s.verifyValues)
+		s.CompareChecksums()
+	})
 }

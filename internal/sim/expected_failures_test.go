@@ -145,9 +145,8 @@ func TestExpectedFailureRepairOfDivergenceKeepsOnlyLeadersRows(t *testing.T) {
 		key := s.alterLeadersValue("s0")
 		before := s.GetReplicas(1)
 		s.Crash("s1", "s2")
-		for _, name := range []string{"s1", "s2"} {
-			skipStoredVersions(s.t, s.Disk(name), 1000)
-		}
+		skipStoredVersions(s.t, s.Disk("s1"), 1000)
+		skipStoredVersions(s.t, s.Disk("s2"), 500)
 		s.Restart("s1", "s2")
 		s.WaitUntil(recoveryTimeout, func() error { return s.putValue(client.Key{Partition: "later"}, 1) })
 		s.WaitUntil(recoveryTimeout, func() error {
