@@ -91,6 +91,7 @@ func (h *history) observeChecksums(view *clusterView) []checksumMismatch {
 				}
 			}
 		}
+		judgeLearners(shard, corrupt)
 	}
 	h.corrupt = corrupt
 	return mismatches

@@ -58,6 +58,23 @@ func findMinLastVersion(replica, leader *replicaView) (minLastVersion uint64) {
 	return minLastVersion
 }
 
+// hasCorrectVoter reports whether a voter without a verdict is live or can return.
+func hasCorrectVoter(shard *shardView, corrupt map[replicaKey]bool) bool {
+	return slices.ContainsFunc(shard.voters, func(voter *replicaView) bool {
+		return !corrupt[replicaKey{shard.descriptor.ShardId, voter.id}] && !voter.node.hasDeparted()
+	})
+}
+
+// judgeLearners gives a verdict to the learners of a corrupt leader, which may have sent them its snapshot.
+func judgeLearners(shard *shardView, corrupt map[replicaKey]bool) {
+	shardID := shard.descriptor.ShardId
+	if shard.leader != nil && corrupt[replicaKey{shardID, shard.leader.id}] && hasCorrectVoter(shard, corrupt) {
+		for _, learner := range shard.learners {
+			corrupt[replicaKey{shardID, learner.id}] = true
+		}
+	}
+}
+
 // isolateCorruptReplicas precedes their rebuilding. It marks them, so that they serve no quorum reads and another
 // controller knows the verdict. Then it raises the leader's counter to theirs: one that has led may have issued those versions.
 // That makes the counters equal, and so must follow the marks.
@@ -80,8 +97,11 @@ func (p *planner) isolateCorruptReplicas(shard *shardPlan) {
 	switch {
 	case !shard.acceptsStep():
 	case p.isCorrupt(shard, shard.leader):
-		// A replacement must not get its snapshot from this replica.
-		p.vacateLeadership(shard)
+		// It serves no client, so any successor is better. Any other step could discard the only correct copy.
+		if successor := p.chooseLeader(shard); successor != nil && p.acceptsTransfer(shard) {
+			p.transferLeadership(shard, successor, "transfer leadership from a corrupt replica")
+		}
+		shard.hasStep = shard.hasStep || hasCorrectVoter(shard.shardView, p.history.corrupt)
 	case minLastVersion != 0:
 		request := &wire.ShardAdminRequest{Action: &wire.ShardAdminRequest_MinLastVersion{MinLastVersion: minLastVersion}}
 		p.addStep(shard, shard.leader.node, shard.leader.node, request, "skip the key versions of a corrupt replica")

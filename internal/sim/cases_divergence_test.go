@@ -91,7 +91,8 @@ func TestCorruptReplicaServesNoQuorumRead(t *testing.T) {
 func TestLeaderThatLacksWritesOfBothFollowersIsRebuilt(t *testing.T) {
 	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
 		s.TransferLeadership(1, "s0")
-		s.putValues(20, 16<<10, 10*time.Millisecond)
+		// Small values cause no flush, so both followers replay the same entries after the change of their counters.
+		s.putValues(20, 16, 10*time.Millisecond)
 		before := s.GetReplicas(1)
 		s.Crash("s1", "s2")
 		skipStoredVersions(t, s.Disk("s1"), 20)
@@ -113,4 +114,86 @@ func TestLeaderThatLacksWritesOfBothFollowersIsRebuilt(t *testing.T) {
 		s.forEachLeader(s.verifyValues)
 		s.CompareChecksums()
 	})
+}
+
+// stopOnlyCorrectReplica makes both followers of s0 diverge, and crashes s0 as soon as their repair has reached isDue.
+func (s *scenario) stopOnlyCorrectReplica(isDue func(replicas map[string]*wire.ReplicaReport) bool) (correctReplicaID uint64) {
+	s.TransferLeadership(1, "s0")
+	s.putValues(20, 16<<10, 10*time.Millisecond)
+	correctReplicaID = s.GetReplicas(1)["s0"].ReplicaId
+	s.Crash("s1", "s2")
+	skipStoredVersions(s.t, s.Disk("s1"), 1000)
+	skipStoredVersions(s.t, s.Disk("s2"), 500)
+	s.Restart("s1", "s2")
+	for deadline := time.Now().Add(recoveryTimeout); !isDue(s.GetReplicas(1)); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			s.t.Fatal("the repair has not reached the expected step")
+		}
+	}
+	s.Crash("s0")
+	return correctReplicaID
+}
+
+func areFollowersMarked(replicas map[string]*wire.ReplicaReport) bool {
+	return replicas["s1"].GetCorrupt() && replicas["s2"].GetCorrupt()
+}
+
+func (s *scenario) requireRepairFrom(correctReplicaID uint64) {
+	s.WaitUntil(2*recoveryTimeout, s.checkRepaired)
+	time.Sleep(10 * time.Second)
+	if replica := s.GetReplicas(1)["s0"]; replica.GetReplicaId() != correctReplicaID || replica.Corrupt {
+		s.t.Errorf("the correct replica was given up: %v", replica)
+	}
+	s.CompareChecksums()
+}
+
+func TestSnapshotOfCorruptLeaderReplacesNoCorrectReplica(t *testing.T) {
+	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
+		firstNewID := s.GetReplicas(1)["s0"].Shard.NextReplicaId
+		correctReplicaID := s.stopOnlyCorrectReplica(func(replicas map[string]*wire.ReplicaReport) bool { return replicas["s0"].Shard.NextReplicaId > firstNewID })
+		voter, learner := "s1", "s2"
+		if !s.GetReplicas(1)[voter].GetCorrupt() {
+			voter, learner = learner, voter
+		}
+		s.Partition([]string{"s0"}, []string{learner})
+		s.Restart("s0")
+		time.Sleep(time.Second)
+		s.TransferLeadership(1, voter)
+		time.Sleep(2 * time.Second)
+		s.Network.Heal()
+		s.requireRepairFrom(correctReplicaID)
+	})
+}
+
+func TestRepairKeepsOnlyCorrectReplicaWhileItIsDown(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		correctReplicaID := s.stopOnlyCorrectReplica(areFollowersMarked)
+		for range 20 {
+			time.Sleep(3 * time.Second)
+			if _, err := s.kv.Get(t.Context(), client.Key{Partition: "absent"}); !errors.Is(err, client.ErrUnavailable) {
+				t.Fatalf("error=%v without a correct replica, expected ErrUnavailable", err)
+			}
+		}
+		s.Restart("s0")
+		s.requireRepairFrom(correctReplicaID)
+	})
+}
+
+func TestRemovalOfOnlyCorrectReplicaEndsTheWait(t *testing.T) {
+	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
+		s.stopOnlyCorrectReplica(areFollowersMarked)
+		s.AddStorage()
+		time.Sleep(5 * time.Second)
+		s.WaitUntil(recoveryTimeout, func() error { return s.removeNode("s0") })
+		s.WaitUntil(4*recoveryTimeout, func() error { return s.putValue(client.Key{Partition: "later"}, 1) })
+	})
+}
+
+func (s *scenario) checkRepaired() error {
+	for name, replica := range s.GetReplicas(1) {
+		if replica.Corrupt {
+			return fmt.Errorf("the replica on node=%s is still corrupt", name)
+		}
+	}
+	return s.CheckHealthy()
 }

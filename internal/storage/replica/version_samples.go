@@ -42,7 +42,12 @@ func (s *versionSamples) listSamples() (samples []*wire.VersionSample) {
 	return samples
 }
 
-// markCorrupt ends the replica's quorum reads. It keeps voting, because the shard may need it until it is rebuilt.
+// IsCorruptLeader reports whether the replica leads although its data is known to be wrong.
+func (r *Replica) IsCorruptLeader() bool {
+	return r.quorumReads.isCorrupt.Load() && r.GetLeadership() != nil
+}
+
+// markCorrupt ends the replica's service to clients. It keeps voting and can lead, because the shard may need its log until it is rebuilt.
 func (r *Replica) markCorrupt(replicaID uint64) *wire.AdminResponse {
 	if replicaID != r.ID {
 		return wire.NewAdminFailure(wire.CodeNotFound, "shard_id=%d has replica_id=%d here, expected %d", r.ShardID, r.ID, replicaID)
