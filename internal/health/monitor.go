@@ -28,7 +28,7 @@ type Config struct {
 // Sample has a storage node's own signals at one tick.
 type Sample struct {
 	// SyncAge is the age of the log's running fsync, ReadAge that of the oldest read of a table, and BlockedAge that of
-	// the oldest blocked operation of any kind.
+	// the oldest blocked operation other than a read.
 	SyncAge, ReadAge, BlockedAge time.Duration
 	// QueueDelay is the recent wait of a request, and SheddingAge the time since one was last refused.
 	QueueDelay, SheddingAge time.Duration
@@ -83,11 +83,11 @@ type Monitor struct {
 	disk   eviction
 	peers  map[uint64]*peerRecord
 
-	tickAt, cpuTime, blockedTime time.Duration
+	tickAt, cpuTime, blockedTime, readTime time.Duration
 	// pressureFreeAt is the latest tick without write pressure.
-	pressureFreeAt                                  time.Duration
-	slowSyncFraction, slowReadFraction, utilization float64
-	starved, saturated, congested, backlog          latch
+	pressureFreeAt                                   time.Duration
+	slowSyncFraction, slowReadFraction, utilization  float64
+	starved, saturated, congested, backlog, slowRead latch
 	// referenceRoundTrip is the live peers' typical PeakRoundTrip.
 	referenceRoundTrip time.Duration
 	delays             []time.Duration
@@ -101,7 +101,7 @@ func NewMonitor(config Config) *Monitor {
 // UpdateStatus takes one tick, and returns the node's status. It does not retain its arguments.
 func (m *Monitor) UpdateStatus(now time.Duration, sample Sample, peers []Peer) Status {
 	isStarved := m.observeLoad(now, sample)
-	m.observeStall(sample.BlockedAge, isStarved, peers)
+	m.observeStall(now, sample, isStarved, peers)
 	m.observeDisk(now, sample, m.observeReads(sample, isStarved, peers), peers)
 	m.status.Condition = m.disk.condition
 	for _, peer := range peers {
@@ -139,17 +139,21 @@ func (m *Monitor) observeLoad(now time.Duration, sample Sample) (isStarved bool)
 }
 
 // observeStall extends the timeout if other leaders would not help: a starved process sees its fsyncs
-// return late, and a write load that saturates one disk saturates its peers' too.
-func (m *Monitor) observeStall(blockedAge time.Duration, isStarved bool, peers []Peer) {
-	m.blockedTime = min(blockedAge, m.blockedTime+m.config.TickInterval)
-	m.status.PeakBlockedTime = UpdatePeak(m.status.PeakBlockedTime, m.blockedTime, m.config.TickInterval)
+// return late, and a write load that saturates one disk saturates its peers' too. A read always gets the longest
+// timeout: peers read at other moments, so equally slow disks would stall in turn and leave no quorum.
+func (m *Monitor) observeStall(now time.Duration, sample Sample, isStarved bool, peers []Peer) {
+	m.blockedTime = min(sample.BlockedAge, m.blockedTime+m.config.TickInterval)
+	m.readTime = min(sample.ReadAge, m.readTime+m.config.TickInterval)
+	m.status.PeakBlockedTime = UpdatePeak(m.status.PeakBlockedTime, max(m.blockedTime, m.readTime), m.config.TickInterval)
+	// The Raft workers read too, so they may only be waiting for such a read.
+	mayAwaitRead := m.slowRead.update(now, sample.ReadAge > longDelay, signalWindow) && sample.SyncAge < longDelay
 	timeout := m.config.StallTimeout
 	// A stall ends only with its cause, whatever happens to the timeout.
 	if !m.status.IsStalled {
 		typicalTime := m.computeTypicalDelay(peers, func(peer Peer) time.Duration { return peer.Status.PeakBlockedTime })
-		timeout = ScaleTimeout(timeout, typicalTime, isStarved)
+		timeout = ScaleTimeout(timeout, typicalTime, isStarved || mayAwaitRead)
 	}
-	m.status.IsStalled = m.blockedTime > timeout
+	m.status.IsStalled = m.blockedTime > timeout || m.readTime > outlierFactor*m.config.StallTimeout
 }
 
 // observeReads reports whether reads are slow here and not on most peers. It compares durations, because the number

@@ -47,7 +47,7 @@ func TestLeaderWithSlowReadsHandsOverItsShards(t *testing.T) {
 
 func TestEquallySlowReadsMoveNoLeader(t *testing.T) {
 	t.Parallel()
-	for _, latency := range []time.Duration{15 * time.Millisecond, 80 * time.Millisecond, 300 * time.Millisecond} {
+	for _, latency := range []time.Duration{15 * time.Millisecond, 80 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second} {
 		t.Run(latency.String(), func(t *testing.T) {
 			runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
 				s.startUncachedReads(4)

@@ -77,7 +77,7 @@ func (n *Node) sampleHealth(now time.Duration) health.Sample {
 		SyncAge: syncAge,
 		ReadAge: readAge,
 		// Workers wait for flushes, which never finish on a full disk although the log may still work.
-		BlockedAge:           max(syncAge, readAge, n.replicas.CountBlockedTime(), n.store.StallAge()),
+		BlockedAge:           max(syncAge, n.replicas.CountBlockedTime(), n.store.StallAge()),
 		QueueDelay:           n.admission.GetDelay(wallTime, admission.Queue),
 		HasQueuedRequests:    len(n.requests) > 0,
 		SheddingAge:          wallTime.Sub(n.admission.LastSheddingAt()),
