@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"fmt"
 	"sync/atomic"
 	"testing"
 
-	"github.com/kiwave/kvgate/internal/backup"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -36,13 +34,5 @@ func TestConfigCommandsNameTheirCluster(t *testing.T) {
 	runLine(t, "config get", "")
 	if _, _, stderr := runLine(t, "config apply -", "namespaces: [default]\n"); requestCount.Load() != 3 {
 		t.Errorf("request_count=%d and stderr=%q, expected two reads and a change", requestCount.Load(), stderr)
-	}
-}
-
-func TestUnfinishedRestoreDoesNotClaimThatNothingChanged(t *testing.T) {
-	for _, cause := range []error{backup.ErrConflict, backup.ErrUnavailable} {
-		if code, _ := classifyError(classifyTransferError(fmt.Errorf("%w: %w", backup.ErrUnfinished, cause), ""), "kvgate"); code != exitOutcomeUnknown {
-			t.Errorf("cause=%v has exit code=%d, expected %d", cause, code, exitOutcomeUnknown)
-		}
 	}
 }

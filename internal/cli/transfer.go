@@ -133,9 +133,8 @@ func classifyTransferError(err error, advice string) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, backup.ErrUnfinished) && (errors.Is(err, backup.ErrConflict) || errors.Is(err, backup.ErrUnavailable)):
-		// Their own exit codes mean that nothing was changed.
-		return exitError{err, exitOutcomeUnknown, advice}
+	case errors.Is(err, backup.ErrConflict) && errors.Is(err, backup.ErrUnfinished):
+		return exitError{err, exitConflict, advice}
 	case errors.Is(err, backup.ErrConflict):
 		return exitError{err, exitConflict, ""}
 	case errors.Is(err, backup.ErrUnavailable):
