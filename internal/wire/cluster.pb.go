@@ -151,6 +151,9 @@ type ClusterState struct {
 	TopologyVersion uint64 `protobuf:"varint,6,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	// The entry version that shards may use. It never decreases. 0 means 1.
 	EntryVersion uint32 `protobuf:"varint,40,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
+	// The entry_version of version 1, which every first replica starts with. Absent if an earlier release created
+	// the cluster or forwarded the state.
+	InitialEntryVersion *uint32 `protobuf:"varint,80,opt,name=initial_entry_version,json=initialEntryVersion,proto3,oneof" json:"initial_entry_version,omitempty"`
 	// The gateways that were listed and have neither drained nor been dismissed, sorted by address.
 	// Only the status uses them: discovery needs no consensus.
 	Gateways []*KnownGateway `protobuf:"bytes,70,rep,name=gateways,proto3" json:"gateways,omitempty"`
@@ -236,6 +239,13 @@ func (x *ClusterState) GetTopologyVersion() uint64 {
 func (x *ClusterState) GetEntryVersion() uint32 {
 	if x != nil {
 		return x.EntryVersion
+	}
+	return 0
+}
+
+func (x *ClusterState) GetInitialEntryVersion() uint32 {
+	if x != nil && x.InitialEntryVersion != nil {
+		return *x.InitialEntryVersion
 	}
 	return 0
 }
@@ -1540,8 +1550,10 @@ type NodeReport struct {
 	Condition       NodeCondition `protobuf:"varint,60,opt,name=condition,proto3,enum=kvgate.v1.NodeCondition" json:"condition,omitempty"`
 	// The addresses whose last announcement to this node was a recent withdrawal.
 	DrainedGatewayAddresses []string `protobuf:"bytes,70,rep,name=drained_gateway_addresses,json=drainedGatewayAddresses,proto3" json:"drained_gateway_addresses,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The file system error of a recent incoming snapshot, unless a later one was installed.
+	SnapshotError string `protobuf:"bytes,80,opt,name=snapshot_error,json=snapshotError,proto3" json:"snapshot_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -1679,6 +1691,13 @@ func (x *NodeReport) GetDrainedGatewayAddresses() []string {
 	return nil
 }
 
+func (x *NodeReport) GetSnapshotError() string {
+	if x != nil {
+		return x.SnapshotError
+	}
+	return ""
+}
+
 // PeerReport is one node's view of another with which it shares a shard.
 type PeerReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1799,8 +1818,10 @@ type ReplicaReport struct {
 	Usage *ShardUsage `protobuf:"bytes,25,opt,name=usage,proto3" json:"usage,omitempty"`
 	// Leader: why it refuses calls, apart from overload.
 	RefusalReasons []RefusalReason `protobuf:"varint,50,rep,packed,name=refusal_reasons,json=refusalReasons,proto3,enum=kvgate.v1.RefusalReason" json:"refusal_reasons,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Leader: the followers that need a snapshot.
+	Snapshots     []*SnapshotProgress `protobuf:"bytes,80,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -1980,6 +2001,76 @@ func (x *ReplicaReport) GetRefusalReasons() []RefusalReason {
 	return nil
 }
 
+func (x *ReplicaReport) GetSnapshots() []*SnapshotProgress {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+// SnapshotProgress covers a leader's attempts to send a snapshot to one follower.
+type SnapshotProgress struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// The most bytes that the follower has accepted in one attempt.
+	MaxSentBytes uint64 `protobuf:"varint,2,opt,name=max_sent_bytes,json=maxSentBytes,proto3" json:"max_sent_bytes,omitempty"`
+	// The transfer waits for a slot on either node.
+	Queued        bool `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotProgress) Reset() {
+	*x = SnapshotProgress{}
+	mi := &file_internal_wire_cluster_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotProgress) ProtoMessage() {}
+
+func (x *SnapshotProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_cluster_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotProgress.ProtoReflect.Descriptor instead.
+func (*SnapshotProgress) Descriptor() ([]byte, []int) {
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *SnapshotProgress) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *SnapshotProgress) GetMaxSentBytes() uint64 {
+	if x != nil {
+		return x.MaxSentBytes
+	}
+	return 0
+}
+
+func (x *SnapshotProgress) GetQueued() bool {
+	if x != nil {
+		return x.Queued
+	}
+	return false
+}
+
 // VersionSample is ShardState.last_version after one log entry. Replicas that differ in it have diverged.
 type VersionSample struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1992,7 +2083,7 @@ type VersionSample struct {
 
 func (x *VersionSample) Reset() {
 	*x = VersionSample{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[23]
+	mi := &file_internal_wire_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2095,7 @@ func (x *VersionSample) String() string {
 func (*VersionSample) ProtoMessage() {}
 
 func (x *VersionSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[23]
+	mi := &file_internal_wire_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2108,7 @@ func (x *VersionSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionSample.ProtoReflect.Descriptor instead.
 func (*VersionSample) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VersionSample) GetIndex() uint64 {
@@ -2059,7 +2150,7 @@ type ShardUsage struct {
 
 func (x *ShardUsage) Reset() {
 	*x = ShardUsage{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[24]
+	mi := &file_internal_wire_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2162,7 @@ func (x *ShardUsage) String() string {
 func (*ShardUsage) ProtoMessage() {}
 
 func (x *ShardUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[24]
+	mi := &file_internal_wire_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2175,7 @@ func (x *ShardUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUsage.ProtoReflect.Descriptor instead.
 func (*ShardUsage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardUsage) GetSizeBytes() uint64 {
@@ -2134,7 +2225,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[25]
+	mi := &file_internal_wire_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2237,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[25]
+	mi := &file_internal_wire_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2250,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BootstrapRequest) GetState() *ClusterState {
@@ -2201,7 +2292,7 @@ type ShardAdminRequest struct {
 
 func (x *ShardAdminRequest) Reset() {
 	*x = ShardAdminRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[26]
+	mi := &file_internal_wire_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2304,7 @@ func (x *ShardAdminRequest) String() string {
 func (*ShardAdminRequest) ProtoMessage() {}
 
 func (x *ShardAdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[26]
+	mi := &file_internal_wire_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2317,7 @@ func (x *ShardAdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAdminRequest.ProtoReflect.Descriptor instead.
 func (*ShardAdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardAdminRequest) GetNodeId() uint64 {
@@ -2419,7 +2510,7 @@ type SplitShard struct {
 
 func (x *SplitShard) Reset() {
 	*x = SplitShard{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[27]
+	mi := &file_internal_wire_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2522,7 @@ func (x *SplitShard) String() string {
 func (*SplitShard) ProtoMessage() {}
 
 func (x *SplitShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[27]
+	mi := &file_internal_wire_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2535,7 @@ func (x *SplitShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitShard.ProtoReflect.Descriptor instead.
 func (*SplitShard) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SplitShard) GetConfigIndex() uint64 {
@@ -2482,7 +2573,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[28]
+	mi := &file_internal_wire_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2494,7 +2585,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[28]
+	mi := &file_internal_wire_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2507,7 +2598,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeReplicas) GetConfigIndex() uint64 {
@@ -2563,7 +2654,7 @@ type TrustSurvivors struct {
 
 func (x *TrustSurvivors) Reset() {
 	*x = TrustSurvivors{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[29]
+	mi := &file_internal_wire_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2666,7 @@ func (x *TrustSurvivors) String() string {
 func (*TrustSurvivors) ProtoMessage() {}
 
 func (x *TrustSurvivors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[29]
+	mi := &file_internal_wire_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2679,7 @@ func (x *TrustSurvivors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustSurvivors.ProtoReflect.Descriptor instead.
 func (*TrustSurvivors) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TrustSurvivors) GetLostNodeIds() []uint64 {
@@ -2623,7 +2714,7 @@ type ForceReconfiguration struct {
 
 func (x *ForceReconfiguration) Reset() {
 	*x = ForceReconfiguration{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[30]
+	mi := &file_internal_wire_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2726,7 @@ func (x *ForceReconfiguration) String() string {
 func (*ForceReconfiguration) ProtoMessage() {}
 
 func (x *ForceReconfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[30]
+	mi := &file_internal_wire_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2739,7 @@ func (x *ForceReconfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceReconfiguration.ProtoReflect.Descriptor instead.
 func (*ForceReconfiguration) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ForceReconfiguration) GetLostNodeIds() []uint64 {
@@ -2698,7 +2789,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[31]
+	mi := &file_internal_wire_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2801,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[31]
+	mi := &file_internal_wire_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2814,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AdminResponse) GetCode() Code {
@@ -2759,7 +2850,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[32]
+	mi := &file_internal_wire_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +2862,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[32]
+	mi := &file_internal_wire_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +2875,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *JoinRequest) GetNode() *Node {
@@ -2823,7 +2914,7 @@ type ClusterAdminRequest struct {
 
 func (x *ClusterAdminRequest) Reset() {
 	*x = ClusterAdminRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[33]
+	mi := &file_internal_wire_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +2926,7 @@ func (x *ClusterAdminRequest) String() string {
 func (*ClusterAdminRequest) ProtoMessage() {}
 
 func (x *ClusterAdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[33]
+	mi := &file_internal_wire_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +2939,7 @@ func (x *ClusterAdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterAdminRequest.ProtoReflect.Descriptor instead.
 func (*ClusterAdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ClusterAdminRequest) GetAction() isClusterAdminRequest_Action {
@@ -2994,7 +3085,7 @@ type DismissGateways struct {
 
 func (x *DismissGateways) Reset() {
 	*x = DismissGateways{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[34]
+	mi := &file_internal_wire_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3006,7 +3097,7 @@ func (x *DismissGateways) String() string {
 func (*DismissGateways) ProtoMessage() {}
 
 func (x *DismissGateways) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[34]
+	mi := &file_internal_wire_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3019,7 +3110,7 @@ func (x *DismissGateways) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissGateways.ProtoReflect.Descriptor instead.
 func (*DismissGateways) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DismissGateways) GetAddresses() []string {
@@ -3037,7 +3128,7 @@ type ClusterStatusRequest struct {
 
 func (x *ClusterStatusRequest) Reset() {
 	*x = ClusterStatusRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[35]
+	mi := &file_internal_wire_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3049,7 +3140,7 @@ func (x *ClusterStatusRequest) String() string {
 func (*ClusterStatusRequest) ProtoMessage() {}
 
 func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[35]
+	mi := &file_internal_wire_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3062,7 +3153,7 @@ func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*ClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 type ClusterStatus struct {
@@ -3091,7 +3182,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[36]
+	mi := &file_internal_wire_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3194,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[36]
+	mi := &file_internal_wire_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3207,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ClusterStatus) GetError() string {
@@ -3219,7 +3310,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[37]
+	mi := &file_internal_wire_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3231,7 +3322,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[37]
+	mi := &file_internal_wire_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3335,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ShardSummary) GetShardId() uint64 {
@@ -3297,7 +3388,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[38]
+	mi := &file_internal_wire_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3309,7 +3400,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[38]
+	mi := &file_internal_wire_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3322,7 +3413,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -3378,7 +3469,7 @@ type ShardProblem struct {
 
 func (x *ShardProblem) Reset() {
 	*x = ShardProblem{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[39]
+	mi := &file_internal_wire_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3390,7 +3481,7 @@ func (x *ShardProblem) String() string {
 func (*ShardProblem) ProtoMessage() {}
 
 func (x *ShardProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[39]
+	mi := &file_internal_wire_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3403,7 +3494,7 @@ func (x *ShardProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProblem.ProtoReflect.Descriptor instead.
 func (*ShardProblem) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{39}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ShardProblem) GetShardId() uint64 {
@@ -3431,7 +3522,7 @@ var File_internal_wire_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/cluster.proto\x12\tkvgate.v1\x1a\x18internal/wire/data.proto\x1a\x1ainternal/wire/health.proto\x1a\x1binternal/wire/refusal.proto\"\xcb\x03\n" +
+	"\x1binternal/wire/cluster.proto\x12\tkvgate.v1\x1a\x18internal/wire/data.proto\x1a\x1ainternal/wire/health.proto\x1a\x1binternal/wire/refusal.proto\"\x9e\x04\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -3440,10 +3531,12 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\v2\x1a.kvgate.v1.ShardDescriptorR\x06shards\x120\n" +
 	"\x06config\x18\x05 \x01(\v2\x18.kvgate.v1.ClusterConfigR\x06config\x12)\n" +
 	"\x10topology_version\x18\x06 \x01(\x04R\x0ftopologyVersion\x12#\n" +
-	"\rentry_version\x18( \x01(\rR\fentryVersion\x123\n" +
+	"\rentry_version\x18( \x01(\rR\fentryVersion\x127\n" +
+	"\x15initial_entry_version\x18P \x01(\rH\x00R\x13initialEntryVersion\x88\x01\x01\x123\n" +
 	"\bgateways\x18F \x03(\v2\x17.kvgate.v1.KnownGatewayR\bgateways\x128\n" +
 	"\x18first_equivalent_version\x18G \x01(\x04R\x16firstEquivalentVersion\x126\n" +
-	"\x17last_equivalent_version\x18H \x01(\x04R\x15lastEquivalentVersion\"J\n" +
+	"\x17last_equivalent_version\x18H \x01(\x04R\x15lastEquivalentVersionB\x18\n" +
+	"\x16_initial_entry_version\"J\n" +
 	"\fKnownGateway\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12 \n" +
 	"\flost_unix_ms\x18\x02 \x01(\x03R\n" +
@@ -3539,7 +3632,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\atime_ms\x18( \x01(\x04R\x06timeMs\x12,\n" +
 	"\x12suspected_node_ids\x18< \x03(\x06R\x10suspectedNodeIds\"G\n" +
 	"\x11NodeReportRequest\x122\n" +
-	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\x84\x05\n" +
+	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\xab\x05\n" +
 	"\n" +
 	"NodeReport\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12 \n" +
@@ -3558,14 +3651,15 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x0freplicas_digest\x18\x14 \x01(\x06R\x0ereplicasDigest\x12*\n" +
 	"\x11max_entry_version\x18( \x01(\rR\x0fmaxEntryVersion\x126\n" +
 	"\tcondition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tcondition\x12:\n" +
-	"\x19drained_gateway_addresses\x18F \x03(\tR\x17drainedGatewayAddresses\"\xc5\x01\n" +
+	"\x19drained_gateway_addresses\x18F \x03(\tR\x17drainedGatewayAddresses\x12%\n" +
+	"\x0esnapshot_error\x18P \x01(\tR\rsnapshotError\"\xc5\x01\n" +
 	"\n" +
 	"PeerReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12%\n" +
 	"\x0eunreachable_ms\x18\x02 \x01(\x04R\runreachableMs\x12\x18\n" +
 	"\arefused\x18\x03 \x01(\bR\arefused\x12%\n" +
 	"\x0enever_answered\x18\x04 \x01(\bR\rneverAnswered\x126\n" +
-	"\tjudgement\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tjudgement\"\xc0\x06\n" +
+	"\tjudgement\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tjudgement\"\xfb\x06\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -3591,7 +3685,13 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x0fversion_samples\x18\x12 \x03(\v2\x18.kvgate.v1.VersionSampleR\x0eversionSamples\x12\x18\n" +
 	"\acorrupt\x18\x13 \x01(\bR\acorrupt\x12+\n" +
 	"\x05usage\x18\x19 \x01(\v2\x15.kvgate.v1.ShardUsageR\x05usage\x12A\n" +
-	"\x0frefusal_reasons\x182 \x03(\x0e2\x18.kvgate.v1.RefusalReasonR\x0erefusalReasons\"\\\n" +
+	"\x0frefusal_reasons\x182 \x03(\x0e2\x18.kvgate.v1.RefusalReasonR\x0erefusalReasons\x129\n" +
+	"\tsnapshots\x18P \x03(\v2\x1b.kvgate.v1.SnapshotProgressR\tsnapshots\"o\n" +
+	"\x10SnapshotProgress\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12$\n" +
+	"\x0emax_sent_bytes\x18\x02 \x01(\x04R\fmaxSentBytes\x12\x16\n" +
+	"\x06queued\x18\x03 \x01(\bR\x06queued\"\\\n" +
 	"\rVersionSample\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -3732,7 +3832,7 @@ func file_internal_wire_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_internal_wire_cluster_proto_goTypes = []any{
 	(NodeState)(0),                    // 0: kvgate.v1.NodeState
 	(ReplicaRole)(0),                  // 1: kvgate.v1.ReplicaRole
@@ -3759,29 +3859,30 @@ var file_internal_wire_cluster_proto_goTypes = []any{
 	(*NodeReport)(nil),                // 22: kvgate.v1.NodeReport
 	(*PeerReport)(nil),                // 23: kvgate.v1.PeerReport
 	(*ReplicaReport)(nil),             // 24: kvgate.v1.ReplicaReport
-	(*VersionSample)(nil),             // 25: kvgate.v1.VersionSample
-	(*ShardUsage)(nil),                // 26: kvgate.v1.ShardUsage
-	(*BootstrapRequest)(nil),          // 27: kvgate.v1.BootstrapRequest
-	(*ShardAdminRequest)(nil),         // 28: kvgate.v1.ShardAdminRequest
-	(*SplitShard)(nil),                // 29: kvgate.v1.SplitShard
-	(*ChangeReplicas)(nil),            // 30: kvgate.v1.ChangeReplicas
-	(*TrustSurvivors)(nil),            // 31: kvgate.v1.TrustSurvivors
-	(*ForceReconfiguration)(nil),      // 32: kvgate.v1.ForceReconfiguration
-	(*AdminResponse)(nil),             // 33: kvgate.v1.AdminResponse
-	(*JoinRequest)(nil),               // 34: kvgate.v1.JoinRequest
-	(*ClusterAdminRequest)(nil),       // 35: kvgate.v1.ClusterAdminRequest
-	(*DismissGateways)(nil),           // 36: kvgate.v1.DismissGateways
-	(*ClusterStatusRequest)(nil),      // 37: kvgate.v1.ClusterStatusRequest
-	(*ClusterStatus)(nil),             // 38: kvgate.v1.ClusterStatus
-	(*ShardSummary)(nil),              // 39: kvgate.v1.ShardSummary
-	(*NodeStatus)(nil),                // 40: kvgate.v1.NodeStatus
-	(*ShardProblem)(nil),              // 41: kvgate.v1.ShardProblem
-	(*HashRange)(nil),                 // 42: kvgate.v1.HashRange
-	(*ShardLeader)(nil),               // 43: kvgate.v1.ShardLeader
-	(NodeCondition)(0),                // 44: kvgate.v1.NodeCondition
-	(RefusalReason)(0),                // 45: kvgate.v1.RefusalReason
-	(Code)(0),                         // 46: kvgate.v1.Code
-	(*Refusal)(nil),                   // 47: kvgate.v1.Refusal
+	(*SnapshotProgress)(nil),          // 25: kvgate.v1.SnapshotProgress
+	(*VersionSample)(nil),             // 26: kvgate.v1.VersionSample
+	(*ShardUsage)(nil),                // 27: kvgate.v1.ShardUsage
+	(*BootstrapRequest)(nil),          // 28: kvgate.v1.BootstrapRequest
+	(*ShardAdminRequest)(nil),         // 29: kvgate.v1.ShardAdminRequest
+	(*SplitShard)(nil),                // 30: kvgate.v1.SplitShard
+	(*ChangeReplicas)(nil),            // 31: kvgate.v1.ChangeReplicas
+	(*TrustSurvivors)(nil),            // 32: kvgate.v1.TrustSurvivors
+	(*ForceReconfiguration)(nil),      // 33: kvgate.v1.ForceReconfiguration
+	(*AdminResponse)(nil),             // 34: kvgate.v1.AdminResponse
+	(*JoinRequest)(nil),               // 35: kvgate.v1.JoinRequest
+	(*ClusterAdminRequest)(nil),       // 36: kvgate.v1.ClusterAdminRequest
+	(*DismissGateways)(nil),           // 37: kvgate.v1.DismissGateways
+	(*ClusterStatusRequest)(nil),      // 38: kvgate.v1.ClusterStatusRequest
+	(*ClusterStatus)(nil),             // 39: kvgate.v1.ClusterStatus
+	(*ShardSummary)(nil),              // 40: kvgate.v1.ShardSummary
+	(*NodeStatus)(nil),                // 41: kvgate.v1.NodeStatus
+	(*ShardProblem)(nil),              // 42: kvgate.v1.ShardProblem
+	(*HashRange)(nil),                 // 43: kvgate.v1.HashRange
+	(*ShardLeader)(nil),               // 44: kvgate.v1.ShardLeader
+	(NodeCondition)(0),                // 45: kvgate.v1.NodeCondition
+	(RefusalReason)(0),                // 46: kvgate.v1.RefusalReason
+	(Code)(0),                         // 47: kvgate.v1.Code
+	(*Refusal)(nil),                   // 48: kvgate.v1.Refusal
 }
 var file_internal_wire_cluster_proto_depIdxs = []int32{
 	5,  // 0: kvgate.v1.ClusterState.nodes:type_name -> kvgate.v1.Node
@@ -3798,46 +3899,47 @@ var file_internal_wire_cluster_proto_depIdxs = []int32{
 	10, // 11: kvgate.v1.AccessPolicy.tokens:type_name -> kvgate.v1.Token
 	11, // 12: kvgate.v1.AccessPolicy.revoked_certificates:type_name -> kvgate.v1.RevokedCertificate
 	1,  // 13: kvgate.v1.Replica.role:type_name -> kvgate.v1.ReplicaRole
-	42, // 14: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
+	43, // 14: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
 	14, // 15: kvgate.v1.ShardDescriptor.replicas:type_name -> kvgate.v1.Replica
 	16, // 16: kvgate.v1.ShardDescriptor.splits:type_name -> kvgate.v1.Split
 	15, // 17: kvgate.v1.Split.child:type_name -> kvgate.v1.ShardDescriptor
 	2,  // 18: kvgate.v1.WatchClusterStateResponse.state:type_name -> kvgate.v1.ClusterState
-	43, // 19: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
+	44, // 19: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
 	5,  // 20: kvgate.v1.NodeReport.node:type_name -> kvgate.v1.Node
 	24, // 21: kvgate.v1.NodeReport.replicas:type_name -> kvgate.v1.ReplicaReport
 	23, // 22: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
-	44, // 23: kvgate.v1.NodeReport.condition:type_name -> kvgate.v1.NodeCondition
-	44, // 24: kvgate.v1.PeerReport.judgement:type_name -> kvgate.v1.NodeCondition
+	45, // 23: kvgate.v1.NodeReport.condition:type_name -> kvgate.v1.NodeCondition
+	45, // 24: kvgate.v1.PeerReport.judgement:type_name -> kvgate.v1.NodeCondition
 	15, // 25: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
-	25, // 26: kvgate.v1.ReplicaReport.version_samples:type_name -> kvgate.v1.VersionSample
-	26, // 27: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
-	45, // 28: kvgate.v1.ReplicaReport.refusal_reasons:type_name -> kvgate.v1.RefusalReason
-	2,  // 29: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
-	30, // 30: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
-	15, // 31: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
-	31, // 32: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
-	32, // 33: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
-	29, // 34: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
-	15, // 35: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
-	46, // 36: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
-	2,  // 37: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
-	5,  // 38: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
-	6,  // 39: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
-	9,  // 40: kvgate.v1.ClusterAdminRequest.change_access:type_name -> kvgate.v1.AccessPolicy
-	36, // 41: kvgate.v1.ClusterAdminRequest.dismiss_gateways:type_name -> kvgate.v1.DismissGateways
-	40, // 42: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
-	41, // 43: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
-	39, // 44: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
-	47, // 45: kvgate.v1.ClusterStatus.refusals:type_name -> kvgate.v1.Refusal
-	3,  // 46: kvgate.v1.ClusterStatus.lost_gateways:type_name -> kvgate.v1.KnownGateway
-	5,  // 47: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
-	44, // 48: kvgate.v1.NodeStatus.condition:type_name -> kvgate.v1.NodeCondition
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	26, // 26: kvgate.v1.ReplicaReport.version_samples:type_name -> kvgate.v1.VersionSample
+	27, // 27: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
+	46, // 28: kvgate.v1.ReplicaReport.refusal_reasons:type_name -> kvgate.v1.RefusalReason
+	25, // 29: kvgate.v1.ReplicaReport.snapshots:type_name -> kvgate.v1.SnapshotProgress
+	2,  // 30: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
+	31, // 31: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
+	15, // 32: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
+	32, // 33: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
+	33, // 34: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
+	30, // 35: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
+	15, // 36: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
+	47, // 37: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
+	2,  // 38: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
+	5,  // 39: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
+	6,  // 40: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
+	9,  // 41: kvgate.v1.ClusterAdminRequest.change_access:type_name -> kvgate.v1.AccessPolicy
+	37, // 42: kvgate.v1.ClusterAdminRequest.dismiss_gateways:type_name -> kvgate.v1.DismissGateways
+	41, // 43: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
+	42, // 44: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
+	40, // 45: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
+	48, // 46: kvgate.v1.ClusterStatus.refusals:type_name -> kvgate.v1.Refusal
+	3,  // 47: kvgate.v1.ClusterStatus.lost_gateways:type_name -> kvgate.v1.KnownGateway
+	5,  // 48: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
+	45, // 49: kvgate.v1.NodeStatus.condition:type_name -> kvgate.v1.NodeCondition
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_cluster_proto_init() }
@@ -3848,7 +3950,8 @@ func file_internal_wire_cluster_proto_init() {
 	file_internal_wire_data_proto_init()
 	file_internal_wire_health_proto_init()
 	file_internal_wire_refusal_proto_init()
-	file_internal_wire_cluster_proto_msgTypes[26].OneofWrappers = []any{
+	file_internal_wire_cluster_proto_msgTypes[0].OneofWrappers = []any{}
+	file_internal_wire_cluster_proto_msgTypes[27].OneofWrappers = []any{
 		(*ShardAdminRequest_ChangeReplicas)(nil),
 		(*ShardAdminRequest_TransferLeadershipTo)(nil),
 		(*ShardAdminRequest_ComputeChecksum)(nil),
@@ -3859,7 +3962,7 @@ func file_internal_wire_cluster_proto_init() {
 		(*ShardAdminRequest_MarkCorrupt)(nil),
 		(*ShardAdminRequest_MinLastVersion)(nil),
 	}
-	file_internal_wire_cluster_proto_msgTypes[33].OneofWrappers = []any{
+	file_internal_wire_cluster_proto_msgTypes[34].OneofWrappers = []any{
 		(*ClusterAdminRequest_DrainNode)(nil),
 		(*ClusterAdminRequest_UndrainNode)(nil),
 		(*ClusterAdminRequest_RemoveNode)(nil),
@@ -3874,7 +3977,7 @@ func file_internal_wire_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_cluster_proto_rawDesc), len(file_internal_wire_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
