@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -39,12 +40,30 @@ func ApplyDelta(known *wire.ClusterState, delta *wire.ClusterStateDelta) *wire.C
 	return replaceShards(delta.State, shards)
 }
 
+// replaceShards returns a shallow copy of state. It keeps the unknown fields, which are those of a later release.
 func replaceShards(state *wire.ClusterState, shards []*wire.ShardDescriptor) *wire.ClusterState {
-	return &wire.ClusterState{
-		ClusterId: state.ClusterId, Version: state.Version, TopologyVersion: state.TopologyVersion,
-		Nodes: state.Nodes, Config: state.Config, Shards: shards, EntryVersion: state.EntryVersion, Gateways: state.Gateways,
-		FirstEquivalentVersion: state.FirstEquivalentVersion, LastEquivalentVersion: state.LastEquivalentVersion,
+	replaced := &wire.ClusterState{}
+	source, target := state.ProtoReflect(), replaced.ProtoReflect()
+	source.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		target.Set(field, value)
+		return true
+	})
+	target.SetUnknown(source.GetUnknown())
+	replaced.Shards = shards
+	return replaced
+}
+
+// RestoreDroppedFields returns next with the fields of known, which may be nil, that release 8f21311 drops from a state that it forwards.
+func RestoreDroppedFields(known, next *wire.ClusterState) *wire.ClusterState {
+	if next.EntryVersion >= known.GetEntryVersion() {
+		return next
 	}
+	restored := replaceShards(next, next.Shards)
+	restored.EntryVersion = known.EntryVersion
+	if len(restored.Gateways) == 0 {
+		restored.Gateways = known.Gateways
+	}
+	return restored
 }
 
 // computeShardsDigest relies on a shard's config_index to identify its descriptor, which holds within a generation.

@@ -57,7 +57,7 @@ func TestDeltaCoversEveryFieldOfState(t *testing.T) {
 	state := buildDeltaTestState()
 	state.FirstEquivalentVersion, state.LastEquivalentVersion = 1, 2
 	state.Gateways = []*wire.KnownGateway{{Address: "gateway:1"}}
-	state.EntryVersion = wire.MaxEntryVersion
+	state.EntryVersion, state.InitialEntryVersion = wire.MaxEntryVersion, new(uint32(wire.EntryVersion1))
 	copied := NewDelta(nil, state).State.ProtoReflect()
 	for index := range copied.Descriptor().Fields().Len() {
 		if field := copied.Descriptor().Fields().Get(index); !copied.Has(field) {
