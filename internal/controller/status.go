@@ -11,7 +11,11 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-const maxQueuedStatusCalls = 1024
+const (
+	maxQueuedStatusCalls = 1024
+	// maxLinkSilence is how long two voters may miss each other's heartbeats, as under overload, before their link counts as broken.
+	maxLinkSilence = time.Second
+)
 
 // serveStatusCalls answers all waiting calls from one collection of reports. The collection starts
 // after they arrived, so no answer describes a time before its request.
@@ -125,8 +129,8 @@ func findSharedZone(shard *shardView) string {
 	return ""
 }
 
-// isFullyReplicated reports whether each half of the configuration has three caught-up voters and no
-// replica is recovering. Learners and strays count for the latter, because operators gate restarts
+// isFullyReplicated reports whether each half of the configuration has three caught-up voters, the shard can be reached
+// without any one of them, and no replica is recovering. Learners and strays count for the latter, because operators gate restarts
 // on the status and a node is not ready while any of its replicas recovers.
 func isFullyReplicated(shard *shardView) bool {
 	oldHalfCount, newHalfCount := 0, 0
@@ -143,8 +147,33 @@ func isFullyReplicated(shard *shardView) bool {
 		}
 	}
 	isRecovering := func(replica *replicaView) bool { return replica.report.GetRecovering() }
-	return min(oldHalfCount, newHalfCount) >= topology.ReplicationFactor &&
+	return min(oldHalfCount, newHalfCount) >= topology.ReplicationFactor && len(listNetworkFaults(shard)) == 0 &&
 		!slices.ContainsFunc(shard.learners, isRecovering) && !slices.ContainsFunc(shard.strays, isRecovering)
+}
+
+// listNetworkFaults describes the faults that the leader's links do not show, and that stop the shard once one voter stops.
+func listNetworkFaults(shard *shardView) (causes []string) {
+	var gatewayCauses []string
+	for index, voter := range shard.voters {
+		if voter.node.condition == wire.NodeCondition_NODE_CONDITION_UNREACHABLE {
+			gatewayCauses = append(gatewayCauses, "most gateways cannot reach the voter on "+voter.node.Name)
+		}
+		for _, other := range shard.voters[:index] {
+			if voter.node.isLive() && other.node.isLive() && (hasBrokenLink(voter.node, other.node) || hasBrokenLink(other.node, voter.node)) {
+				causes = append(causes, fmt.Sprintf("the voters on %s and %s cannot reach each other", other.node.Name, voter.node.Name))
+			}
+		}
+	}
+	// The gateways need one reachable voter besides the one that stops.
+	if len(shard.voters)-len(gatewayCauses) < 2 {
+		causes = append(causes, gatewayCauses...)
+	}
+	return causes
+}
+
+// hasBrokenLink counts a link that has not worked since observer started, so that a restart hides no fault.
+func hasBrokenLink(observer, node *nodeView) bool {
+	return isUnreachable(observer, node, 0, maxLinkSilence) || findPeerReport(observer, node).GetNeverAnswered()
 }
 
 func describeShard(view *clusterView, shard *shardView) string {
@@ -167,7 +196,7 @@ func describeShard(view *clusterView, shard *shardView) string {
 	describeReplicas("voter", shard.voters)
 	describeReplicas("learner", shard.learners)
 	describeReplicas("removed replica", shard.strays)
-	return strings.Join(causes, "; ")
+	return strings.Join(append(causes, listNetworkFaults(shard)...), "; ")
 }
 
 // describeReplica returns what is wrong with the replica, or an empty string.
