@@ -2,13 +2,8 @@ package controller
 
 import (
 	"maps"
-	"slices"
 	"time"
 )
-
-// largeClusterNodeCount is the size from which losing a third of the nodes is an outage. In a smaller
-// cluster it can be two independent failures.
-const largeClusterNodeCount = 9
 
 type replicaKey struct{ shardID, replicaID uint64 }
 
@@ -88,30 +83,6 @@ func (h *history) observeNodes(view *clusterView, now time.Time) {
 	}
 }
 
-func (h *history) observeOutages(view *clusterView, now time.Time) {
-	nodeCounts, downCounts := map[string]int{}, map[string]int{}
-	nodeCount, downCount := 0, 0
-	for _, node := range view.nodes {
-		if node.hasDeparted() {
-			continue
-		}
-		nodeCounts[node.Zone]++
-		nodeCount++
-		if !node.isLive() {
-			downCounts[node.Zone]++
-			downCount++
-		}
-	}
-	for zone, zoneDownCount := range downCounts {
-		if zoneDownCount > 1 && zoneDownCount == nodeCounts[zone] {
-			h.zoneOutageAt[zone] = now
-		}
-	}
-	if nodeCount >= largeClusterNodeCount && 3*downCount > nodeCount {
-		h.clusterOutageAt = now
-	}
-}
-
 func (h *history) observeLearners(view *clusterView, now time.Time) {
 	catchingUpSince := map[replicaKey]time.Time{}
 	for _, shard := range view.shards {
@@ -137,15 +108,6 @@ func (h *history) recordSteps(steps []step, now time.Time) {
 			h.swapMoves[planned.request.ShardId] = swapMove{planned.swapSourceNodeID, planned.subject.Id, now}
 		}
 	}
-}
-
-// isInOutage reports whether node may be down as part of an outage. An outage counts for
-// ReplaceSilentDelay after its end; otherwise the first node to return would receive the replicas of
-// all those that are still starting.
-func (h *history) isInOutage(node *nodeView, now time.Time) bool {
-	return slices.ContainsFunc([]time.Time{h.zoneOutageAt[node.Zone], h.clusterOutageAt}, func(observedAt time.Time) bool {
-		return !observedAt.IsZero() && now.Sub(observedAt) < h.config.ReplaceSilentDelay
-	})
 }
 
 // hasLasted reports whether a condition that has held since the given time has held for duration.

@@ -105,9 +105,11 @@ func (p *planner) isLost(shard *shardPlan, learner *replicaView) bool {
 	if node.hasDeparted() {
 		return true
 	}
-	return !p.history.isInOutage(node, p.now) &&
-		(isUnreachable(shard.leader.node, node, p.config.ReplaceRefusedDelay, p.config.ReplaceSilentDelay) ||
-			hasLasted(p.history.nodes[node.Id].downSince, p.config.ReplaceSilentDelay, p.now))
+	refusedDelay, silentDelay := p.config.ReplaceRefusedDelay, p.config.ReplaceSilentDelay
+	if p.history.isInOutage(node, p.now) {
+		refusedDelay, silentDelay = max(refusedDelay, maxOutageDelay), max(silentDelay, maxOutageDelay)
+	}
+	return isUnreachable(shard.leader.node, node, refusedDelay, silentDelay) || hasLasted(p.history.nodes[node.Id].downSince, silentDelay, p.now)
 }
 
 // setCandidate selects learner for promotion and counts its transfer if it is still catching up.

@@ -207,7 +207,7 @@ func describeReplica(view *clusterView, shard *shardView, replica *replicaView) 
 	case replica.node.isReplaced():
 		return "is in another data directory than that node runs on"
 	case !replica.node.isLive():
-		return "is unreachable"
+		return "is unreachable" + describeOutageDelay(view, shard, replica.node)
 	case replica.node.needsUpgrade:
 		return fmt.Sprintf("cannot apply the cluster's entry_version=%d; upgrade that node", view.state.EntryVersion)
 	case replica.report == nil:

@@ -17,6 +17,7 @@ type clusterView struct {
 	// shards is in hash order, and includes the children of splits that the state does not have yet.
 	shards     []*shardView
 	superseded []supersededReplica
+	outages    outages
 }
 
 // supersededReplica belongs to the child of a split that a forced reconfiguration has discarded.
@@ -89,6 +90,7 @@ func newClusterView(state *wire.ClusterState, reports []*wire.NodeReport) *clust
 		view.resolveReplicas(shard)
 	}
 	view.resolveSuccessors()
+	view.outages = view.findOutages()
 	return view
 }
 

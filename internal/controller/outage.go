@@ -1,0 +1,90 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/topology"
+)
+
+const (
+	// largeClusterNodeCount is the size from which losing a third of the nodes is an outage. In a smaller
+	// cluster it can be two independent failures.
+	largeClusterNodeCount = 9
+	// maxOutageDelay is the longest time for which an outage postpones the replacement of a node's replicas.
+	maxOutageDelay = 10 * time.Minute
+)
+
+// outages describes the nodes that are down together. They probably return sooner than their data can be copied.
+type outages struct {
+	zones         []string
+	isClusterWide bool
+}
+
+// findOutages ignores the nodes that are down and have no replicas, since no shard waits for those.
+func (v *clusterView) findOutages() (found outages) {
+	hasReplicas := make([]bool, len(v.nodes))
+	for _, shard := range v.shards {
+		for _, replicas := range [][]*replicaView{shard.voters, shard.learners} {
+			for _, replica := range replicas {
+				hasReplicas[replica.node.index] = true
+			}
+		}
+	}
+	nodeCounts, downCounts := map[string]int{}, map[string]int{}
+	nodeCount, downCount := 0, 0
+	for _, node := range v.nodes {
+		if node.hasDeparted() || !node.isLive() && !hasReplicas[node.index] {
+			continue
+		}
+		nodeCounts[node.Zone]++
+		nodeCount++
+		if !node.isLive() {
+			downCounts[node.Zone]++
+			downCount++
+		}
+	}
+	for zone, zoneDownCount := range downCounts {
+		if zoneDownCount > 1 && zoneDownCount == nodeCounts[zone] {
+			found.zones = append(found.zones, zone)
+		}
+	}
+	found.isClusterWide = nodeCount >= largeClusterNodeCount && 3*downCount > nodeCount
+	return found
+}
+
+func (h *history) observeOutages(view *clusterView, now time.Time) {
+	for _, zone := range view.outages.zones {
+		h.zoneOutageAt[zone] = now
+	}
+	if view.outages.isClusterWide {
+		h.clusterOutageAt = now
+	}
+}
+
+// isInOutage reports whether node may be down as part of an outage. An outage counts for
+// ReplaceSilentDelay after its end; otherwise the first node to return would receive the replicas of
+// all those that are still starting.
+func (h *history) isInOutage(node *nodeView, now time.Time) bool {
+	return slices.ContainsFunc([]time.Time{h.zoneOutageAt[node.Zone], h.clusterOutageAt}, func(observedAt time.Time) bool {
+		return !observedAt.IsZero() && now.Sub(observedAt) < h.config.ReplaceSilentDelay
+	})
+}
+
+// describeOutageDelay returns why the replica of a node that is down is not being replaced, as a clause, or an empty string.
+func describeOutageDelay(view *clusterView, shard *shardView, node *nodeView) string {
+	var cause string
+	switch {
+	case shard.leader == nil || len(shard.voters) >= topology.ReplicationFactor || node.hasDeparted() ||
+		isUnreachable(shard.leader.node, node, maxOutageDelay, maxOutageDelay):
+		return ""
+	case slices.Contains(view.outages.zones, node.Zone):
+		cause = fmt.Sprintf("all of zone %q is down", node.Zone)
+	case view.outages.isClusterWide:
+		cause = "over a third of the nodes are down"
+	default:
+		return ""
+	}
+	return fmt.Sprintf(", and is replaced only after %.0f minutes or 'kvgate node remove', because %s", maxOutageDelay.Minutes(), cause)
+}
