@@ -7,7 +7,8 @@ status gave no reason. One more death stopped every shard.
 
 **Cause.** An outage postpones replacements. It counted nodes that had been replaced or drained long before, and had no end.
 
-**Fix.** A node that is down counts only while it has replicas. An outage postpones a node's replacement until it has been down for 10 minutes, by the
+**Fix.** A node that is down counts only while a shard lacks a replacement for it. (Counting every replica was tried first: a replaced learner that was about to be removed
+then delayed the next repair by 2 minutes.) An outage postpones a node's replacement until it has been down for 10 minutes, by the
 leader's timer or the controller's, so a new controller does not start again. The status names the outage and `node remove`, which ends the wait.
 
 **Tests.** `controller.TestSuccessiveDeathsAreNoOutage`, `TestDrainedAndStoppedNodesAreNoOutage`, `TestOutageDelayIsNamedAndBounded` and `sim.TestRepairFollowsTheLastDeathInAZone`.

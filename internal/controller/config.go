@@ -50,7 +50,7 @@ type Config struct {
 	// ReplaceSilentDelay is the same for a replica that does not answer. It is also how long
 	// replacements stay suspended after a zone or cluster outage. Default: 2 min.
 	ReplaceSilentDelay time.Duration
-	// LearnerTimeout is how long a reachable learner may take to catch up. Default: 30 min.
+	// LearnerTimeout is how long a reachable learner may make no progress. Default: 30 min.
 	LearnerTimeout time.Duration
 	// StableDelay is how long a node must be healthy before rebalancing gives it leaders or replicas,
 	// and the least time between two leadership transfers of a shard. Default: 3 s.

@@ -22,8 +22,8 @@ type leadershipTransfer struct {
 type history struct {
 	config Config
 	nodes  map[uint64]nodeHistory
-	// catchingUpSince has the learners that are reachable but not ready.
-	catchingUpSince map[replicaKey]time.Time
+	// learners has those that are reachable but not ready.
+	learners map[replicaKey]learnerProgress
 	// corrupt keeps a verdict until the replica is removed, because a restart erases the checksums.
 	corrupt map[replicaKey]bool
 	// mismatchIndexes has, by shard ID, the checksum_index of the last reported mismatch.
@@ -81,19 +81,6 @@ func (h *history) observeNodes(view *clusterView, now time.Time) {
 		}
 		h.nodes[node.Id] = current
 	}
-}
-
-func (h *history) observeLearners(view *clusterView, now time.Time) {
-	catchingUpSince := map[replicaKey]time.Time{}
-	for _, shard := range view.shards {
-		for _, learner := range shard.learners {
-			if shard.leader != nil && learner.node.isLive() && !shard.isReady(learner) {
-				key := replicaKey{shard.descriptor.ShardId, learner.id}
-				catchingUpSince[key] = orNow(h.catchingUpSince[key], now)
-			}
-		}
-	}
-	h.catchingUpSince = catchingUpSince
 }
 
 // recordSteps notes the steps that the executor is about to send.

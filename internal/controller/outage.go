@@ -22,20 +22,20 @@ type outages struct {
 	isClusterWide bool
 }
 
-// findOutages ignores the nodes that are down and have no replicas, since no shard waits for those.
+// findOutages ignores the nodes that are down and that no shard waits for, because they were drained or have been replaced.
 func (v *clusterView) findOutages() (found outages) {
-	hasReplicas := make([]bool, len(v.nodes))
+	isAwaited := make([]bool, len(v.nodes))
 	for _, shard := range v.shards {
-		for _, replicas := range [][]*replicaView{shard.voters, shard.learners} {
-			for _, replica := range replicas {
-				hasReplicas[replica.node.index] = true
+		for _, member := range shard.descriptor.Replicas {
+			if member.IsVoter() || len(shard.voters) < topology.ReplicationFactor {
+				isAwaited[v.nodeByID[member.NodeId].index] = true
 			}
 		}
 	}
 	nodeCounts, downCounts := map[string]int{}, map[string]int{}
 	nodeCount, downCount := 0, 0
 	for _, node := range v.nodes {
-		if node.hasDeparted() || !node.isLive() && !hasReplicas[node.index] {
+		if node.hasDeparted() || !node.isLive() && !isAwaited[node.index] {
 			continue
 		}
 		nodeCounts[node.Zone]++

@@ -50,3 +50,15 @@ func TestOutageDelayIsNamedAndBounded(t *testing.T) {
 	m.runFor(90 * time.Second)
 	m.requireRepaired()
 }
+
+// The second death precedes the removal of the first node's last learners.
+func TestReplacedLearnersAreNoOutage(t *testing.T) {
+	m := newModelCluster(t, 1, 5, 3, 6, Config{})
+	m.stopNode(m.state.Nodes[0], false)
+	for summarizeStatus(m.buildView()).UnderReplicatedShardCount > 0 {
+		m.runRound()
+	}
+	m.stopNode(m.state.Nodes[3], false)
+	m.runFor(50 * time.Second)
+	m.requireRepaired()
+}

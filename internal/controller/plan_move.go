@@ -22,12 +22,12 @@ func (p *planner) advanceMove(shard *shardPlan) {
 		}
 		source := p.chooseMoveSource(shard, learner)
 		// The learner may be the voter that an earlier move has just demoted, in any zone.
-		if source == nil || source.isDraining() && p.expectsBetterZone(excludeNode(shard.members, source), p.getNode(learner)) {
+		if source == nil || shard.mustMoveFrom(source) && p.expectsBetterZone(excludeNode(shard.members, source), p.getNode(learner)) {
 			continue
 		}
 		p.setCandidate(shard, learner)
 		p.replaceMember(shard, source, p.getNode(learner))
-		p.hasUrgentMoves = p.hasUrgentMoves || source.isDraining() && shard.leader != nil
+		p.hasUrgentMoves = p.hasUrgentMoves || shard.mustMoveFrom(source) && shard.leader != nil
 		outgoing := shard.findVoter(source)
 		switch {
 		case !shard.acceptsStep() || !shard.isReady(learner) || !shard.areOtherVotersCaughtUp(outgoing):
@@ -43,6 +43,23 @@ func (p *planner) advanceMove(shard *shardPlan) {
 
 func (s *shardPlan) findVoter(node *nodePlan) *replicaView {
 	return s.voters[slices.IndexFunc(s.voters, func(voter *replicaView) bool { return voter.node == node.nodeView })]
+}
+
+// findLeftBehindMember returns a member that lags on a full disk, or nil. It may catch up only once its node has
+// fewer replicas, and until then no other voter of the shard can move.
+func (s *shardPlan) findLeftBehindMember() *nodePlan {
+	for _, member := range s.members {
+		if s.leader != nil && member.report.GetDiskFull() &&
+			slices.ContainsFunc(s.voters, func(voter *replicaView) bool { return voter.node == member.nodeView && !s.isInSync(voter) }) {
+			return member
+		}
+	}
+	return nil
+}
+
+// mustMoveFrom reports whether any healthy node is a better member than source.
+func (s *shardPlan) mustMoveFrom(source *nodePlan) bool {
+	return source.isDraining() || source == s.findLeftBehindMember()
 }
 
 // chooseSource returns the member that target should replace, or nil if no exchange is an improvement.
@@ -71,18 +88,20 @@ func (s *shardPlan) isMovable() bool {
 }
 
 func (p *planner) startDrain(shard *shardPlan) {
-	index := slices.IndexFunc(shard.members, (*nodePlan).isDraining)
-	if index < 0 || !shard.isMovable() {
+	source, description := shard.findLeftBehindMember(), "add a learner to replace a voter on a full disk"
+	if index := slices.IndexFunc(shard.members, (*nodePlan).isDraining); source == nil && index >= 0 {
+		source, description = shard.members[index], "add a learner to drain a node"
+	}
+	if source == nil || !shard.isMovable() {
 		return
 	}
-	source := shard.members[index]
 	others := excludeNode(shard.members, source)
 	target := p.chooseTarget(shard, others, nil, (*nodePlan).isHealthy)
 	if target == nil || p.expectsBetterZone(others, target) {
 		return
 	}
 	p.hasUrgentMoves = true
-	if p.addLearner(shard, target, "add a learner to drain a node") {
+	if p.addLearner(shard, target, description) {
 		p.replaceMember(shard, source, target)
 	}
 }

@@ -85,10 +85,10 @@ func (s *shardPlan) isReachable(replica *replicaView) bool {
 	return replica.node.isLive() && (s.leader == nil || !isUnreachable(s.leader.node, replica.node, 0, 0))
 }
 
-// isDefective reports whether the learner is corrupt or has exceeded LearnerTimeout.
+// isDefective reports whether the learner is corrupt or has made no progress for LearnerTimeout.
 func (p *planner) isDefective(shard *shardPlan, learner *replicaView) bool {
-	catchingUpSince := p.history.catchingUpSince[replicaKey{shard.descriptor.ShardId, learner.id}]
-	return p.isCorrupt(shard, learner) || hasLasted(catchingUpSince, p.config.LearnerTimeout, p.now)
+	progress := p.history.learners[replicaKey{shard.descriptor.ShardId, learner.id}]
+	return p.isCorrupt(shard, learner) || progress.stalledDuration >= p.config.LearnerTimeout
 }
 
 // isViable reports whether the learner can become a voter. A repair also accepts a ready learner on a

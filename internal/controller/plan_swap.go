@@ -187,6 +187,9 @@ func chooseSwap(rules swapRules, source, target *nodeCost) (heavy, light *shardP
 
 // chooseMoveSource returns the member that learner is to replace, or nil if it is surplus.
 func (p *planner) chooseMoveSource(shard *shardPlan, learner *replicaView) *nodePlan {
+	if source := shard.findLeftBehindMember(); source != nil {
+		return source
+	}
 	switch move, found := p.history.swapMoves[shard.descriptor.ShardId]; {
 	case found && learner.node.Id == move.sourceNodeID:
 		// The counts are uneven until the swap's other half is complete, and must not reverse this one.

@@ -210,6 +210,8 @@ func describeReplica(view *clusterView, shard *shardView, replica *replicaView) 
 		return "is unreachable" + describeOutageDelay(view, shard, replica.node)
 	case replica.node.needsUpgrade:
 		return fmt.Sprintf("cannot apply the cluster's entry_version=%d; upgrade that node", view.state.EntryVersion)
+	case replica.node.report.SnapshotError != "" && !shard.isCaughtUp(replica):
+		return "cannot store a snapshot: " + replica.node.report.SnapshotError
 	case replica.report == nil:
 		return "does not exist yet"
 	case replica.report.Recovering:
@@ -218,6 +220,8 @@ func describeReplica(view *clusterView, shard *shardView, replica *replicaView) 
 		return "lacks log entries" + describeAwaitedNodes(view, replica.report)
 	case replica.node.report.DiskStalled:
 		return "has a stalled disk"
+	case shard.leader != nil && !shard.isInSync(replica) && replica.node.report.DiskFull:
+		return "is catching up on a full disk"
 	case shard.leader != nil && !shard.isInSync(replica):
 		return "is catching up"
 	}

@@ -173,7 +173,7 @@ func (n *nodeView) isEvicted() bool {
 
 // isHealthy reports whether the node may receive replicas and leaders.
 func (n *nodeView) isHealthy() bool {
-	return n.mayKeepLeaders() && !n.report.DiskFull && !n.displacesRequiredVoter
+	return n.mayKeepLeaders() && !n.report.DiskFull && n.report.SnapshotError == "" && !n.displacesRequiredVoter
 }
 
 // mayKeepLeaders is true for a full disk. Such a node transfers its leaderships by itself, if another voter has clearly more space.

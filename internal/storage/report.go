@@ -40,10 +40,12 @@ func (n *Node) buildReport() *wire.NodeReport {
 		Condition:           n.getHealth().Condition,
 		GatewayAddresses:    n.gateways.list.load().GetAddresses(),
 	}
+	report.SnapshotError = n.snapshots.GetStoreError()
 	report.DrainedGatewayAddresses = n.gateways.listDrainedAddresses()
 	for _, member := range n.replicas.GetTable().ByShard {
 		replicaReport := member.BuildReport()
 		replicaReport.RefusalReasons = n.listRefusalReasons(member)
+		replicaReport.Snapshots = member.ListSnapshotProgress()
 		if report.DiskStalled || n.scope.IsStopped() {
 			replicaReport.Serving, replicaReport.CaughtUp = false, false
 		}

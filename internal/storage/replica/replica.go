@@ -44,6 +44,7 @@ type Replica struct {
 	proposedSplitHash atomic.Uint64
 	usage             usageTracker
 	quorumReads       quorumReadState
+	snapshotProgress  snapshotProgressTable
 	// nextTickAt is the uptime at which the ticker wakes the replica.
 	nextTickAt atomic.Int64
 

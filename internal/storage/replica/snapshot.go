@@ -10,6 +10,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/storage/peer"
+	"github.com/kiwave/kvgate/internal/storage/snapshot"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -63,9 +64,11 @@ func (r *Replica) sendReplacementSnapshot(remote *peer.Peer, followerID uint64) 
 }
 
 func (r *Replica) sendSnapshot(remote *peer.Peer, followerID, term uint64) error {
-	return r.config.Snapshots.Send(remote, followerID, func() (source *kv.Snapshot, err error) {
+	isMember := func() bool { return r.GetDescriptor().FindReplica(followerID) != nil }
+	follower := snapshot.Follower{Peer: remote, ReplicaID: followerID, Progress: r.snapshotProgress.getProgress(followerID, term), IsMember: isMember}
+	err := r.config.Snapshots.Send(follower, func() (source *kv.Snapshot, err error) {
 		err = r.runTask(func() {
-			if r.isLeaderInTerm(term) && r.GetDescriptor().FindReplica(followerID) != nil {
+			if r.isLeaderInTerm(term) && isMember() {
 				source = r.shard.Load().NewSnapshot()
 			}
 		})
@@ -74,6 +77,10 @@ func (r *Replica) sendSnapshot(remote *peer.Peer, followerID, term uint64) error
 		}
 		return source, err
 	})
+	if err == nil {
+		r.snapshotProgress.removeFollower(followerID)
+	}
+	return err
 }
 
 // InstallSnapshot gives a completely received snapshot to the replica that its first chunk names.

@@ -21,6 +21,10 @@ const (
 	minChunkBytes, maxChunkBytes       = 128 << 10, 1 << 20
 	latencyWindow, latencyBaselineTime = 500 * time.Millisecond, 10 * time.Second
 	minLatencySampleCount              = 16
+	// On a slow link a chunk is smaller, so that its round trip takes about targetRoundTrip. A longer silence
+	// would look like a dropped connection. The first chunk is small, because the link's rate is unknown.
+	targetRoundTrip                    = time.Second
+	firstChunkBytes, minLinkChunkBytes = 16 << 10, 4 << 10
 	// transferMemory bridges the gaps between the snapshots of one repair.
 	transferMemory = 3 * time.Second
 	// maxLatencyRatio leaves a margin to the target of 1.5, because the tail grows faster than the mean.
@@ -80,6 +84,11 @@ func (p *ratePacer) selectLimiter(isCongested bool) *rate.Limiter {
 
 func computeChunkBytes(limiter *rate.Limiter) int {
 	return min(max(int(float64(limiter.Limit())*chunkDuration.Seconds()), minChunkBytes), maxChunkBytes)
+}
+
+// computeLinkChunkBytes bounds the chunk after one of chunkBytes that took roundTrip.
+func computeLinkChunkBytes(chunkBytes int, roundTrip time.Duration) int {
+	return max(int(float64(chunkBytes)*float64(targetRoundTrip)/float64(max(roundTrip, targetRoundTrip/2))), minLinkChunkBytes)
 }
 
 // latencyMonitor compares the mean duration of requests with its value while snapshots cost little. That

@@ -15,6 +15,11 @@ import (
 // spaceCheckInterval is how often a waiting transfer checks that the disk can keep its files.
 const spaceCheckInterval = 250 * time.Millisecond
 
+// storeErrorDuration is how long a file system error is reported. The retries of the senders renew it.
+const storeErrorDuration = 30 * time.Second
+
+var errNoFreeSlot = fmt.Errorf("the receiver has %d transfers in progress", maxIncomingCount)
+
 type incomingChunk struct {
 	*wire.SnapshotChunk
 	// result has capacity 1.
@@ -38,7 +43,11 @@ func (t *Transfers) HandleChunk(call *transport.Call, chunk *wire.SnapshotChunk)
 		}
 	}
 	if err != nil {
-		return wire.NewAdminFailure(wire.CodeUnavailable, "snapshot transfer_id=%016x: %v", chunk.TransferId, err)
+		code := wire.CodeUnavailable
+		if errors.Is(err, errNoFreeSlot) {
+			code = wire.CodeOverloaded
+		}
+		return wire.NewAdminFailure(code, "snapshot transfer_id=%016x: %v", chunk.TransferId, err)
 	}
 	return &wire.AdminResponse{}
 }
@@ -55,7 +64,7 @@ func (t *Transfers) routeChunk(chunk incomingChunk) error {
 			return errors.New("the transfer has ended")
 		}
 		if len(t.incoming) >= maxIncomingCount {
-			return fmt.Errorf("%d transfers are in progress", maxIncomingCount)
+			return errNoFreeSlot
 		}
 		chunks = make(chan incomingChunk, 1)
 		t.incoming[chunk.TransferId] = chunks
@@ -81,9 +90,10 @@ func (t *Transfers) runIncomingTransfer(first *wire.SnapshotChunk, chunks <-chan
 	}()
 	receiver, err := t.config.Store.NewSnapshotReceiver(first.State)
 	if err != nil {
-		if !errors.Is(err, kv.ErrRangeConflict) {
+		if !errors.Is(err, kv.ErrRangeConflict) && t.GetStoreError() == "" {
 			t.config.Logger.Warn("cannot receive a snapshot", "error", err)
 		}
+		t.observeReceiveError(err)
 		(<-chunks).result <- err
 		return
 	}
@@ -111,11 +121,35 @@ func (t *Transfers) runIncomingTransfer(first *wire.SnapshotChunk, chunks <-chan
 		if errors.Is(err, syscall.EIO) {
 			t.config.Scope.Fail(err)
 		}
+		if err != nil || chunk.Last {
+			t.observeReceiveError(err)
+		}
 		chunk.result <- err
 		if err != nil || chunk.Last {
 			return
 		}
 	}
+}
+
+// observeReceiveError takes the result of an incoming transfer, which is nil for an installed snapshot.
+func (t *Transfers) observeReceiveError(err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err == nil {
+		t.storeError = ""
+	} else if errno, found := errors.AsType[syscall.Errno](err); found {
+		t.storeError, t.storeErrorAt = errno.Error(), time.Now()
+	}
+}
+
+// GetStoreError returns the file system error of a recent incoming snapshot, or "" if there is none or a later one was installed.
+func (t *Transfers) GetStoreError() string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if time.Since(t.storeErrorAt) >= storeErrorDuration {
+		return ""
+	}
+	return t.storeError
 }
 
 // waitForChunk returns the next chunk, unless the transfer must give up its slot and its files first.

@@ -7,20 +7,31 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/storage/lifecycle"
 	"github.com/kiwave/kvgate/internal/storage/peer"
+	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // versionRetryDelay paces the attempts to send to a node of an earlier release.
 const versionRetryDelay = 2 * time.Second
 
-// Send waits for a free slot, calls takeSnapshot, and sends the result to the replica followerID on remote. It
+// Follower is the recipient of a snapshot.
+type Follower struct {
+	Peer      *peer.Peer
+	ReplicaID uint64
+	Progress  *Progress
+	// IsMember ends the transfer by returning false.
+	IsMember func() bool
+}
+
+// Send waits for a free slot, calls takeSnapshot, and sends the result to follower. It
 // returns nil once that replica has it or no longer needs it.
-func (t *Transfers) Send(remote *peer.Peer, followerID uint64, takeSnapshot func() (*kv.Snapshot, error)) error {
+func (t *Transfers) Send(follower Follower, takeSnapshot func() (*kv.Snapshot, error)) (err error) {
+	remote := follower.Peer
+	follower.Progress.isQueued.Store(true)
+	defer func() { follower.Progress.isQueued.Store(errors.Is(err, errNoFreeSlot)) }()
 	select {
 	case t.outgoingSlots <- struct{}{}:
 		defer func() { <-t.outgoingSlots }()
@@ -36,11 +47,20 @@ func (t *Transfers) Send(remote *peer.Peer, followerID uint64, takeSnapshot func
 		t.config.Scope.Sleep(versionRetryDelay)
 		return err
 	}
+	// Late heartbeats do not end a transfer, which can itself delay them on a slow link.
+	channel := remote.GetBulkChannel()
+	if channel == nil {
+		return errors.New("the follower is unreachable")
+	}
 
+	sentBytes, linkChunkBytes := uint64(0), firstChunkBytes
 	chunk := &wire.SnapshotChunk{
-		Envelope: t.config.Peers.BuildEnvelope(remote.ID), TransferId: rand.Uint64(), State: snapshot.State(), ToReplicaId: followerID,
+		Envelope: t.config.Peers.BuildEnvelope(remote.ID), TransferId: rand.Uint64(), State: snapshot.State(), ToReplicaId: follower.ReplicaID,
 	}
 	for wasCongested := true; !chunk.Last; chunk.Sequence++ {
+		if !follower.IsMember() {
+			return errors.New("the follower was removed from the shard")
+		}
 		isCongested := t.host.IsCongested() || remote.GetState().Health.IsCongested
 		// Only the onset counts, so that one congested follower does not slow the transfers to the others.
 		if isCongested && !wasCongested {
@@ -48,15 +68,23 @@ func (t *Transfers) Send(remote *peer.Peer, followerID uint64, takeSnapshot func
 		}
 		wasCongested = isCongested
 		limiter := t.pacer.selectLimiter(isCongested)
-		data, err := snapshot.NextChunk(computeChunkBytes(limiter))
+		chunkBytes := min(computeChunkBytes(limiter), linkChunkBytes)
+		data, err := snapshot.NextChunk(chunkBytes)
 		if err != nil && !errors.Is(err, io.EOF) {
 			t.HandleReadError(err)
 			return err
 		}
 		chunk.Data, chunk.Last = data, err != nil
-		if err := t.sendChunk(remote, chunk, limiter); err != nil {
+		if err := WaitForBytes(t.config.Scope.Context(), limiter, len(data)); err != nil {
 			return err
 		}
+		sentAt := time.Now()
+		if err := t.sendChunk(channel, chunk); err != nil {
+			return err
+		}
+		linkChunkBytes = computeLinkChunkBytes(chunkBytes, time.Since(sentAt))
+		sentBytes += uint64(len(data))
+		follower.Progress.observeSentBytes(sentBytes)
 		t.config.SentBytes.Add(float64(len(data)))
 		chunk.State, chunk.ToReplicaId = nil, 0
 	}
@@ -64,19 +92,15 @@ func (t *Transfers) Send(remote *peer.Peer, followerID uint64, takeSnapshot func
 	return nil
 }
 
-func (t *Transfers) sendChunk(remote *peer.Peer, chunk *wire.SnapshotChunk, limiter *rate.Limiter) error {
-	channel := remote.GetBulkChannel()
-	if channel == nil {
-		return errors.New("the follower is unreachable")
-	}
-	if err := WaitForBytes(t.config.Scope.Context(), limiter, len(chunk.Data)); err != nil {
-		return err
-	}
+func (t *Transfers) sendChunk(channel *transport.Channel, chunk *wire.SnapshotChunk) error {
 	ctx, cancel := context.WithTimeout(t.config.Scope.Context(), chunkTimeout)
 	defer cancel()
 	response := &wire.AdminResponse{}
 	if err := channel.Call(ctx, wire.Method_METHOD_SNAPSHOT, chunk, response); err != nil {
 		return err
+	}
+	if response.Code == wire.CodeOverloaded {
+		return errNoFreeSlot
 	}
 	return response.Err()
 }

@@ -63,6 +63,9 @@ type Transfers struct {
 
 	mutex    sync.Mutex
 	incoming map[uint64]chan incomingChunk
+	// storeError is the last file system error of an incoming transfer.
+	storeError   string
+	storeErrorAt time.Time
 }
 
 // NewTransfers returns an idle instance. Its goroutines end with config.Scope.

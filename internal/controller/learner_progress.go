@@ -1,0 +1,58 @@
+package controller
+
+import (
+	"math"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// learnerProgress has the best that a learner has reached. Attempts that only repeat it are no progress.
+type learnerProgress struct {
+	observedAt time.Time
+	// stalledDuration is the time since the last progress, without the waits for a transfer slot.
+	stalledDuration time.Duration
+	// maxSentBytes belongs to the leader of term.
+	term, maxSentBytes uint64
+	// minLag is the least number of committed entries that the learner had yet to apply.
+	minLag uint64
+}
+
+func (h *history) observeLearners(view *clusterView, now time.Time) {
+	learners := map[replicaKey]learnerProgress{}
+	for _, shard := range view.shards {
+		for _, learner := range shard.learners {
+			if shard.leader == nil || !learner.node.isLive() || shard.isReady(learner) {
+				continue
+			}
+			key := replicaKey{shard.descriptor.ShardId, learner.id}
+			progress, found := h.learners[key]
+			if !found {
+				progress = learnerProgress{observedAt: now, minLag: math.MaxUint64}
+			}
+			progress.observeReports(shard.leader.report, learner, now)
+			learners[key] = progress
+		}
+	}
+	h.learners = learners
+}
+
+func (p *learnerProgress) observeReports(leader *wire.ReplicaReport, learner *replicaView, now time.Time) {
+	if p.term != leader.Term {
+		p.term, p.maxSentBytes = leader.Term, 0
+	}
+	var snapshot *wire.SnapshotProgress
+	for _, reported := range leader.Snapshots {
+		if reported.ReplicaId == learner.id {
+			snapshot = reported
+		}
+	}
+	lag := leader.CommitIndex - min(leader.CommitIndex, learner.report.GetAppliedIndex())
+	switch {
+	case snapshot.GetMaxSentBytes() > p.maxSentBytes || lag < p.minLag:
+		p.stalledDuration = 0
+	case !snapshot.GetQueued():
+		p.stalledDuration += now.Sub(p.observedAt)
+	}
+	p.observedAt, p.maxSentBytes, p.minLag = now, max(p.maxSentBytes, snapshot.GetMaxSentBytes()), min(p.minLag, lag)
+}
