@@ -29,12 +29,13 @@ func checkAddressee(request *wire.Request) *wire.Result {
 }
 
 func (g *Gateway) handleExecute(call *transport.Call) {
-	decoding := ledger.Charge{Pool: g.ledger.Requests}
+	// Reserve applies the stricter share of a new action, once that is known.
+	decoding := ledger.Charge{Pool: g.ledger.Requests, Tenant: &call.GetTenant().Requests, IsInProgress: true}
 	if refusal := g.reserveDecoding(call, &decoding); refusal != nil {
 		call.Reply(g.newFailureResponse(time.Now(), refusal))
 		return
 	}
-	request, err := call.Arena.DecodeRequest(call.Payload)
+	request, err := call.Arena.DecodeClientRequest(call.Payload)
 	decoding.Release()
 	switch {
 	case err == nil:
@@ -43,6 +44,7 @@ func (g *Gateway) handleExecute(call *transport.Call) {
 			return
 		}
 		tenant := g.ledger.GetTenant(request.Tenant)
+		call.SetTenant(tenant)
 		results := &ledger.Charge{Pool: g.ledger.Responses, Tenant: &tenant.Responses, Peer: call.AssignTenant(&tenant.Responses), IsInProgress: request.ActionInProgress}
 		arena := call.Arena
 		if arena == nil {
@@ -51,11 +53,12 @@ func (g *Gateway) handleExecute(call *transport.Call) {
 		held := resources{tenant: tenant, resultCharge: results, arena: arena}
 		g.startRequest(request, call.ReceivedAt, call.ReceivedAt.Add(request.Timeout()), len(call.Payload), held, func(response *wire.Response) {
 			response.Load.ClusterId = g.ClusterID()
+			call.SetReservedBytes(results.Size())
 			call.Reply(response)
 			results.Release()
 			arena.Release()
 		})
-	case errors.Is(err, wire.ErrTooManyOperations):
+	case errors.Is(err, wire.ErrTooManyOperations), errors.Is(err, wire.ErrFieldTooLarge):
 		call.Reply(g.newFailureResponse(time.Now(), wire.NewFailure(wire.CodeTooLarge, "%v", err)))
 	case errors.Is(err, wire.ErrNestingTooDeep):
 		call.Reply(g.newFailureResponse(time.Now(), wire.NewFailure(wire.CodeInvalidArgument, "%v", err)))
@@ -130,6 +133,7 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 	}
 	e.namespaceID, e.ticket = namespaceID, view.newTicket(request)
 	shedding, timeout := g.judgeTicket(now, view, &e.ticket, request.Operations), e.deadline.Sub(now)
+	g.levels.RecordShedding(now, e.ticket.Flow, shedding.applied)
 	if cause, refusal := g.findRefusal(now, &e.ticket, shedding, timeout); refusal != nil {
 		e.countRefusals(cause, callCount)
 		load := e.addShedding(g.getLoad(now), view, shedding)
@@ -141,7 +145,7 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 		return g.newFailureResponse(now, refusal)
 	}
 	// Only a client that repeats the origin also repeats the level. For another, today's level is the best estimate.
-	if e.level = request.ShedLevel; request.ActionOrigin == 0 {
+	if e.level = g.levels.LimitClaim(now, e.ticket.Flow, request.ShedLevel); request.ActionOrigin == 0 {
 		e.level = max(e.level, shedding.applied.Level)
 	}
 	g.admission.RecordWork(now, &e.ticket, admission.Work{Calls: callCount, Bytes: sizeBytes, Timeout: timeout, Level: e.level})

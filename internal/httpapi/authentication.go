@@ -1,21 +1,35 @@
 package httpapi
 
-import "strings"
+import (
+	"strings"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/connlimit"
+)
 
 const bearerScheme = "Bearer"
 
 // authenticate sets e.grant. It runs before anything else of the request is parsed. Each request is
 // authenticated by itself, because a proxy may send the requests of many tenants on one connection.
 func (e *exchange) authenticate() *problem {
-	authenticateToken := e.server.options.AuthenticateToken
-	if authenticateToken == nil {
+	if e.server.options.AuthenticateToken == nil {
 		if checkAnonymous := e.server.options.CheckAnonymous; checkAnonymous != nil {
 			if failure := checkAnonymous(e.request); failure != nil {
 				e.writer.Header()["Connection"] = connectionClose
 				return newResultProblem(failure, nil)
 			}
 		}
-		e.protectConnection()
+	} else if problem := e.checkToken(); problem != nil {
+		return problem
+	}
+	connlimit.MarkAuthenticated(e.connection.stream.Conn)
+	return nil
+}
+
+// checkToken also precedes each execution, because the token may have been revoked while the body arrived.
+func (e *exchange) checkToken() *problem {
+	authenticateToken := e.server.options.AuthenticateToken
+	if authenticateToken == nil {
 		return nil
 	}
 	var token string
@@ -24,21 +38,14 @@ func (e *exchange) authenticate() *problem {
 			token = strings.TrimLeft(rest, " ")
 		}
 	}
-	grant, failure := authenticateToken(token, e.startedAt)
+	grant, failure := authenticateToken(token, time.Now())
 	if e.grant = grant; failure == nil {
-		e.protectConnection()
 		return nil
 	}
 	// A caller without a credential must not keep one of the limited connections.
 	e.writer.Header()["Connection"] = connectionClose
 	e.writer.Header().Set("WWW-Authenticate", bearerScheme)
 	return newResultProblem(failure, nil)
-}
-
-func (e *exchange) protectConnection() {
-	if c := e.connection; !c.isProtected {
-		c.isProtected = e.server.limiter.Protect(c.stream.Conn, 0)
-	}
 }
 
 // authorize assigns the token's tenant, and checks the namespace once that is known.
