@@ -22,32 +22,42 @@ var ErrAlreadyInitialized = errors.New("the cluster is already initialized")
 
 // Bootstrap creates a cluster with shardCount data shards on the storage nodes at addresses. It
 // waits, until ctx is done, for all of them to listen. It never creates a second cluster: if a node
-// already belongs to one, the error is ErrAlreadyInitialized.
+// already belongs to one, the error is ErrAlreadyInitialized, unless Bootstrap can complete an interrupted call with the same arguments.
 func Bootstrap(ctx context.Context, network transport.Network, addresses []string, shardCount int) error {
 	if err := topology.ValidateClusterSize(len(addresses), shardCount); err != nil {
 		return err
 	}
 	pool := transport.NewPool(transport.ChannelOptions{Network: network})
 	defer pool.Close()
+	if _, err := waitForReports(ctx, pool, addresses); err != nil {
+		return err
+	}
+	// A node may have restarted, or lost its disk, during the wait for the others.
 	reports, err := waitForReports(ctx, pool, addresses)
 	if err != nil {
 		return err
 	}
-	if err := checkUninitialized(reports); err != nil {
-		return err
-	}
+	initializedErr := checkUninitialized(reports)
 	addressByNodeID := make(map[uint64]string, len(reports))
 	for index, report := range reports {
 		addressByNodeID[report.GetNode().GetId()] = addresses[index]
 	}
 	state, err := newInitialState(reports, shardCount)
+	if initializedErr != nil {
+		return completeBootstrap(ctx, pool, reports, addressByNodeID, state.GetClusterId(), initializedErr)
+	}
 	if err != nil {
 		return err
 	}
 	bootstrapNode := func(report *wire.NodeReport) error {
 		address := addressByNodeID[report.Node.Id]
 		request := &wire.BootstrapRequest{State: state, Incarnation: report.Incarnation}
-		if _, err := retryAdmin(ctx, pool, []string{address}, wire.Method_METHOD_BOOTSTRAP, request); err != nil {
+		_, err := retryAdmin(ctx, pool, []string{address}, wire.Method_METHOD_BOOTSTRAP, request)
+		if _, isRejected := errors.AsType[*RequestError](err); isRejected {
+			// A later process of the node accepts the state in this way, and its replicas recover before they vote.
+			_, err = retryAdmin(ctx, pool, []string{address}, wire.Method_METHOD_PUSH_CLUSTER_STATE, state)
+		}
+		if err != nil {
 			return fmt.Errorf("bootstrap the node at address=%s: %w", address, err)
 		}
 		return nil
@@ -63,6 +73,38 @@ func Bootstrap(ctx context.Context, network transport.Network, addresses []strin
 	if err := group.Wait(); err != nil {
 		// A rejection would claim that nothing has changed.
 		return fmt.Errorf("node %q is initialized, but another is not: %s", reports[0].Node.Name, err.Error())
+	}
+	return nil
+}
+
+// completeBootstrap sends the state of clusterID to the nodes that have none. It returns initializedErr if there is no
+// such node, or if another cluster has one of the nodes.
+func completeBootstrap(ctx context.Context, pool *transport.Pool, reports []*wire.NodeReport, addressByNodeID map[uint64]string, clusterID uint64, initializedErr error) error {
+	var memberAddress string
+	var pendingAddresses []string
+	for _, report := range reports {
+		switch address := addressByNodeID[report.GetNode().GetId()]; report.ClusterId {
+		case 0:
+			pendingAddresses = append(pendingAddresses, address)
+		case clusterID:
+			memberAddress = address
+		default:
+			return initializedErr
+		}
+	}
+	if len(pendingAddresses) == 0 {
+		return initializedErr
+	}
+	// The nodes' zones may have changed since the first call, so the placement is not computed again.
+	response := &wire.WatchClusterStateResponse{}
+	if err := pool.Get(memberAddress).Call(ctx, wire.Method_METHOD_WATCH_CLUSTER_STATE, &wire.WatchClusterStateRequest{}, response); err != nil {
+		return fmt.Errorf("fetch the cluster state from address=%s: %w", memberAddress, err)
+	}
+	for _, address := range pendingAddresses {
+		if _, err := retryAdmin(ctx, pool, []string{address}, wire.Method_METHOD_PUSH_CLUSTER_STATE, response.State); err != nil {
+			// A rejection would claim that nothing has changed.
+			return fmt.Errorf("initialize the node at address=%s: %s", address, err.Error())
+		}
 	}
 	return nil
 }
@@ -87,6 +129,7 @@ func newInitialState(reports []*wire.NodeReport, shardCount int) (*wire.ClusterS
 	if oldest.MaxEntryVersion > wire.EntryVersion1 {
 		state.EntryVersion = oldest.MaxEntryVersion
 	}
+	state.InitialEntryVersion = new(state.EntryVersion)
 	return state, nil
 }
 

@@ -18,6 +18,7 @@ import (
 const (
 	identityFormatVersion = 1
 	identityChecksumBytes = 8
+	previousIdentityName  = "previous-identity"
 )
 
 var errCorruptIdentity = errors.New("identity file is corrupt or missing")
@@ -47,10 +48,30 @@ func (d *directory) getPath(names ...string) string {
 
 // loadIdentity returns the stored identity. An empty directory gets a new one.
 func (d *directory) loadIdentity() (*wire.NodeIdentity, error) {
-	file, err := d.fs.Open(d.getPath("identity"))
+	identity, err := d.readIdentityFile("identity")
 	if errors.Is(err, fs.ErrNotExist) {
 		return d.createIdentity()
 	}
+	return identity, err
+}
+
+// loadPreviousState returns nil if savePreviousState has stored no readable state.
+func (d *directory) loadPreviousState() *wire.ClusterState {
+	previous, _ := d.readIdentityFile(previousIdentityName) // The seeds remain.
+	return previous.GetClusterState()
+}
+
+// savePreviousState follows quarantineData, and tells the next identity where its cluster is.
+func (d *directory) savePreviousState(state *wire.ClusterState) error {
+	if err := d.fs.MkdirAll(d.getPath(), 0o700); err != nil {
+		return err
+	}
+	members := &wire.ClusterState{ClusterId: state.ClusterId, Nodes: state.Nodes}
+	return d.writeIdentityFile(previousIdentityName, &wire.NodeIdentity{FormatVersion: identityFormatVersion, ClusterState: members})
+}
+
+func (d *directory) readIdentityFile(name string) (*wire.NodeIdentity, error) {
+	file, err := d.fs.Open(d.getPath(name))
 	if err != nil {
 		return nil, err
 	}
@@ -88,6 +109,10 @@ func (d *directory) createIdentity() (*wire.NodeIdentity, error) {
 }
 
 func (d *directory) saveIdentity(identity *wire.NodeIdentity) error {
+	return d.writeIdentityFile("identity", identity)
+}
+
+func (d *directory) writeIdentityFile(name string, identity *wire.NodeIdentity) error {
 	payload, err := identity.MarshalVT()
 	if err != nil {
 		return err
@@ -101,7 +126,7 @@ func (d *directory) saveIdentity(identity *wire.NodeIdentity) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := d.fs.Rename(temporaryPath, d.getPath("identity")); err != nil {
+	if err := d.fs.Rename(temporaryPath, d.getPath(name)); err != nil {
 		return err
 	}
 	return d.syncDirectory(d.getPath())

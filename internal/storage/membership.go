@@ -49,7 +49,7 @@ func (n *Node) runJoin() {
 
 func (n *Node) listJoinAddresses() []string {
 	addresses := slices.Clone(n.config.Seeds)
-	for _, member := range n.ClusterState().GetNodes() {
+	for _, member := range cmp.Or(n.ClusterState(), n.previousState).GetNodes() {
 		if address := n.FindAddress(member); !member.IsRetired() && !slices.Contains(addresses, address) {
 			addresses = append(addresses, address)
 		}
@@ -108,7 +108,7 @@ func (n *Node) handleBootstrap(_ *transport.Call, request *wire.BootstrapRequest
 }
 
 // adoptClusterState persists and publishes state if it is newer than the known one. If it is the
-// node's first state, initialize runs before any peer message is accepted.
+// node's first state, initialize (by default RecoverFirstReplicas) runs before any peer message is accepted.
 func (n *Node) adoptClusterState(state *wire.ClusterState, initialize func(*wire.ClusterState) error) *wire.AdminResponse {
 	n.membershipLock <- struct{}{}
 	defer func() { <-n.membershipLock }()
@@ -133,7 +133,10 @@ func (n *Node) adoptClusterState(state *wire.ClusterState, initialize func(*wire
 	// The cluster ID is durable before any replica exists, so a node never holds the replicas of
 	// one cluster while it is free to join another.
 	err := n.saveClusterState(state)
-	if err == nil && known == nil && initialize != nil {
+	if err == nil && known == nil {
+		if initialize == nil {
+			initialize = n.replicas.RecoverFirstReplicas
+		}
 		if err = initialize(state); err != nil {
 			n.scope.Fail(err)
 		}

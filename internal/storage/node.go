@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -45,6 +46,8 @@ type Node struct {
 	membershipLock chan struct{}
 	clusterState   watchable[*wire.ClusterState]
 	leadership     watchable[*wire.Leadership]
+	// previousState is the last state of the identity that was quarantined before this one, or nil. It is immutable.
+	previousState *wire.ClusterState
 	// clusterDelta is the most recent change of clusterState, or nil.
 	clusterDelta atomic.Pointer[wire.ClusterStateDelta]
 	// leadershipChanged asks for leadership to be rebuilt.
@@ -118,7 +121,9 @@ func (n *Node) load() error {
 	if err != nil {
 		return err
 	}
-	n.id = identity.NodeId
+	if n.id = identity.NodeId; identity.ClusterState == nil {
+		n.previousState = n.directory.loadPreviousState()
+	}
 	n.peers = n.newPeerSet()
 	n.openWitness()
 	n.publishClusterState(identity.ClusterState)
@@ -148,6 +153,12 @@ func (n *Node) load() error {
 	}
 	if err := n.replicas.Load(n.log); err != nil {
 		return err
+	}
+	// The process may have ended between its first state and its first replicas.
+	if identity.ClusterState.GetVersion() == 1 {
+		if err := n.replicas.RecoverFirstReplicas(identity.ClusterState); err != nil {
+			return err
+		}
 	}
 	if n.disk.storeIDs, err = n.directory.identifyStores(); err != nil {
 		return err
@@ -308,6 +319,11 @@ func (n *Node) Close() error {
 	if errors.Is(n.Err(), ErrRejoin) {
 		path, err := n.directory.quarantineData()
 		n.logger.Warn("data quarantined", "path", path, "cause", n.Err(), "error", err)
+		if state := cmp.Or(n.ClusterState(), n.previousState); err == nil && state != nil {
+			if err := n.directory.savePreviousState(state); err != nil {
+				n.logger.Warn("the node can rejoin only through its seeds", "error", err)
+			}
+		}
 		// Errors from closing corrupt stores do not keep the node from rejoining.
 		closeErrors = []error{err}
 	}

@@ -14,9 +14,9 @@ import (
 // statePollInterval separates the polls of a node that has no live peer.
 const statePollInterval = time.Second
 
-// selectSeedCluster sets selector.ClusterID to the cluster of most seeds.
-func (n *Node) selectSeedCluster(selector *seeds.Selector[struct{}]) error {
-	_, err := selector.Select(n.scope.Context(), n.pool.Network(), n.config.Seeds, func(ctx context.Context, address string) (uint64, struct{}, error) {
+// selectCluster sets selector.ClusterID to the cluster of most addresses.
+func (n *Node) selectCluster(selector *seeds.Selector[struct{}], addresses []string) error {
+	_, err := selector.Select(n.scope.Context(), n.pool.Network(), addresses, func(ctx context.Context, address string) (uint64, struct{}, error) {
 		ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 		defer cancel()
 		report := &wire.NodeReport{}
@@ -29,14 +29,18 @@ func (n *Node) selectSeedCluster(selector *seeds.Selector[struct{}]) error {
 	return err
 }
 
-// waitForClusterID returns the node's own cluster or, on an empty disk, that of most seeds. It returns 0 if the node closes first.
+// waitForClusterID returns the node's own cluster or, on an empty disk, that of most seeds. If they select none after
+// a quarantine, it returns the previous cluster once one of its nodes answers. It returns 0 if the node closes first.
 func (n *Node) waitForClusterID() uint64 {
 	var selector seeds.Selector[struct{}]
 	var loggedConflict string
 	for interval := minJoinInterval; n.ClusterState() == nil; interval = min(2*interval, maxJoinInterval) {
-		err := n.selectSeedCluster(&selector)
+		err := n.selectCluster(&selector, n.config.Seeds)
 		if err == nil {
 			return selector.ClusterID
+		}
+		if previousID := n.previousState.GetClusterId(); previousID != 0 && n.selectCluster(&seeds.Selector[struct{}]{ClusterID: previousID}, n.listJoinAddresses()) == nil {
+			return previousID
 		}
 		if errors.Is(err, seeds.ErrConflict) && err.Error() != loggedConflict {
 			loggedConflict = err.Error()
@@ -56,7 +60,7 @@ func (n *Node) checkSeeds() {
 		return
 	}
 	var selector seeds.Selector[struct{}]
-	if err := n.selectSeedCluster(&selector); errors.Is(err, seeds.ErrConflict) {
+	if err := n.selectCluster(&selector, n.config.Seeds); errors.Is(err, seeds.ErrConflict) {
 		n.logger.Warn("correct --seeds or the nodes at those addresses", "error", err)
 	} else if err == nil && selector.ClusterID != ownID {
 		n.logger.Warn("the node stays in the cluster of its data directory, which is not that of most seeds; correct --seeds, or drain and remove the node there",
