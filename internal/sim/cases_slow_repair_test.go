@@ -1,10 +1,9 @@
 package sim_test
 
 import (
-	"fmt"
 	"net"
-	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -43,20 +42,26 @@ func TestRepairOutlastsTheLearnerTimeout(t *testing.T) {
 }
 
 func TestSnapshotEndsWhenItsFollowerIsRemoved(t *testing.T) {
-	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		var chunkCount atomic.Int64
+		s.setFilter(func(sent frame) frameAction {
+			if sent.decodeRequest(wire.Method_METHOD_SNAPSHOT, &wire.SnapshotChunk{}) {
+				chunkCount.Add(1)
+			}
+			return deliverFrame
+		})
 		s.putValues(64, 16<<10, 0)
 		s.addReadyStorage()
 		targetID := s.requireReport("s3").Node.Id
 		s.WaitUntil(recoveryTimeout, func() error { return s.changeReplicas(1, &wire.ChangeReplicas{AddLearnerNodeId: targetID}) })
-		time.Sleep(2 * time.Second)
+		time.Sleep(10 * time.Second)
 		replicaID := s.GetReplicas(1)["s3"].ReplicaId
 		s.WaitUntil(recoveryTimeout, func() error { return s.changeReplicas(1, &wire.ChangeReplicas{RemoveReplicaId: replicaID}) })
-		s.WaitUntil(10*time.Second, func() error {
-			if paths := s.Disk("s3").ListFiles(sim.DataDirectory); slices.ContainsFunc(paths, isIncomingFile) {
-				return fmt.Errorf("the transfer continues, with paths=%v", paths)
-			}
-			return nil
-		})
+		removalCount := chunkCount.Load()
+		time.Sleep(20 * time.Second)
+		if finalCount := chunkCount.Load(); removalCount == 0 || finalCount > removalCount+1 {
+			t.Errorf("chunk_count=%d at the removal and %d later, expected a started transfer and at most one more chunk", removalCount, finalCount)
+		}
 	}, disableController, func(_ string, config *node.StorageConfig) { config.SnapshotBytesPerSecond = 32 << 10 })
 }
 
@@ -95,7 +100,7 @@ func (c throttledConnection) Read(buffer []byte) (int, error) {
 func TestRepairFinishesBehindASlowLink(t *testing.T) {
 	const bytesPerSecond, dataBytes, valueBytes = 100 << 10, 8 << 20, 16 << 10
 	limiter := rate.NewLimiter(rate.Inf, 1500)
-	runScenario(t, sim.Options{ShardCount: 8}, func(t *testing.T, s *scenario) {
+	runScenario(t, sim.Options{ShardCount: 8}, func(_ *testing.T, s *scenario) {
 		s.putValues(dataBytes/valueBytes, valueBytes, 0)
 		limiter.SetLimit(bytesPerSecond)
 		s.RestartWithEmptyDisk("s2")
@@ -127,7 +132,7 @@ func TestRepairAvoidsASpareThatCannotStoreSnapshots(t *testing.T) {
 // s2 is too far behind to count as caught up, and its disk never gets space again.
 func TestAddedNodeReplacesAVoterThatWasLeftBehind(t *testing.T) {
 	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
-		s.DiskFaults("s2").SetFreeBytes(sim.DiskReserveBytes / 5)
+		s.startLoop(100*time.Millisecond, func() { s.DiskFaults("s2").SetFreeBytes(sim.DiskReserveBytes / 10) })
 		time.Sleep(5 * time.Second)
 		s.putValues(1500, 10, 0)
 		s.waitForCause(5*time.Second, "voter on s2 is catching up")

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -20,7 +21,7 @@ func (s *scenario) waitForCause(timeout time.Duration, expectedText string) {
 				return nil
 			}
 		}
-		return fmt.Errorf("problems=%v and error=%v, expected cause=%q", status.GetProblems(), err, expectedText)
+		return errors.Join(err, fmt.Errorf("problems=%v, expected cause=%q", status.GetProblems(), expectedText))
 	})
 }
 
