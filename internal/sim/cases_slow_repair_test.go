@@ -50,11 +50,11 @@ func TestSnapshotEndsWhenItsFollowerIsRemoved(t *testing.T) {
 			}
 			return deliverFrame
 		})
-		s.putValues(64, 16<<10, 0)
+		s.putValues(192, 16<<10, 0)
 		s.addReadyStorage()
 		targetID := s.requireReport("s3").Node.Id
 		s.WaitUntil(recoveryTimeout, func() error { return s.changeReplicas(1, &wire.ChangeReplicas{AddLearnerNodeId: targetID}) })
-		time.Sleep(10 * time.Second)
+		time.Sleep(3 * time.Second)
 		replicaID := s.GetReplicas(1)["s3"].ReplicaId
 		s.WaitUntil(recoveryTimeout, func() error { return s.changeReplicas(1, &wire.ChangeReplicas{RemoveReplicaId: replicaID}) })
 		removalCount := chunkCount.Load()
@@ -62,7 +62,7 @@ func TestSnapshotEndsWhenItsFollowerIsRemoved(t *testing.T) {
 		if finalCount := chunkCount.Load(); removalCount == 0 || finalCount > removalCount+1 {
 			t.Errorf("chunk_count=%d at the removal and %d later, expected a started transfer and at most one more chunk", removalCount, finalCount)
 		}
-	}, disableController, func(_ string, config *node.StorageConfig) { config.SnapshotBytesPerSecond = 32 << 10 })
+	}, disableController, func(_ string, config *node.StorageConfig) { config.SnapshotBytesPerSecond = 256 << 10 })
 }
 
 // throttledNetwork limits the bytes that all accepted connections receive together, as a slow link does.
