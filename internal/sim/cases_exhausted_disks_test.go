@@ -51,6 +51,10 @@ func TestExhaustedDisksTakeUncommittedEntriesOfEarlierTerm(t *testing.T) {
 		s.putValues(10, 100, 0)
 		s.Crash("s2")
 		s.DiskFaults("s1").SetFreeBytes(sim.DiskReserveBytes / 10)
+		// The write must follow the disk check of s1, and precede the heartbeat that tells s0.
+		for deadline := time.Now().Add(time.Second); s.CountLogs(`msg="disk space changed" host=s1`) == 0 && time.Now().Before(deadline); {
+			time.Sleep(100 * time.Microsecond)
+		}
 		go func() {
 			_, _ = s.Execute("s0", &wire.Operation{Type: wire.OpPut, PartitionKey: []byte("tail"), Value: make([]byte, 1<<10)}) // Any outcome is valid.
 		}()
