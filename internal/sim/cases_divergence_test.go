@@ -150,7 +150,9 @@ func (s *scenario) requireRepairFrom(correctReplicaID uint64) {
 func TestSnapshotOfCorruptLeaderReplacesNoCorrectReplica(t *testing.T) {
 	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
 		firstNewID := s.GetReplicas(1)["s0"].Shard.NextReplicaId
-		correctReplicaID := s.stopOnlyCorrectReplica(func(replicas map[string]*wire.ReplicaReport) bool { return replicas["s0"].Shard.NextReplicaId > firstNewID })
+		correctReplicaID := s.stopOnlyCorrectReplica(func(replicas map[string]*wire.ReplicaReport) bool {
+			return replicas["s0"].Shard.NextReplicaId > firstNewID
+		})
 		voter, learner := "s1", "s2"
 		if !s.GetReplicas(1)[voter].GetCorrupt() {
 			voter, learner = learner, voter
