@@ -69,9 +69,12 @@ func (w *writer) write(data []byte) error {
 }
 
 // hasCapacity reports whether the connection may execute further commands. It may not while it has unread
-// replies and holds more of the pool than is free.
+// replies and holds more of the pool than is free. Without a credential it gets one chunk, outside the pool.
 func (w *writer) hasCapacity() bool {
 	backlogBytes := w.backlogBytes.Load()
+	if !w.input.allowsReadAhead.Load() {
+		return backlogBytes <= writeChunkBytes
+	}
 	return backlogBytes == 0 || backlogBytes <= maxBacklogBytes && !w.charge.Pool.IsHeavy(nil, w.charge.Peer)
 }
 
@@ -116,7 +119,9 @@ func (w *writer) evictIfSlow(now time.Time) {
 // appendBacklogLocked joins small writes, so that they cost neither a chunk nor a system call each.
 func (w *writer) appendBacklogLocked(data []byte) {
 	w.backlogBytes.Add(int64(len(data)))
-	w.charge.Add(len(data))
+	if w.input.allowsReadAhead.Load() {
+		w.charge.Add(len(data))
+	}
 	for len(data) > 0 {
 		if len(w.backlog) == 0 || len(w.backlog[len(w.backlog)-1]) == writeChunkBytes {
 			w.backlog = append(w.backlog, nil)
@@ -138,7 +143,7 @@ func (w *writer) drain() {
 		w.mutex.Lock()
 		w.progressedAt, w.err = time.Now(), err
 		w.backlogBytes.Add(-int64(len(chunk)))
-		w.charge.Add(-len(chunk))
+		w.charge.Add(-min(len(chunk), w.charge.Size()))
 	}
 	w.backlog, w.isDraining = nil, false
 	w.backlogBytes.Store(0)
