@@ -44,6 +44,8 @@ func (c *HeaderCounter) IsExceeded() bool { return c.lineCount > 1+MaxHeaderCoun
 // StartHandler returns ErrTooManyHeaders or nil. The connection's further input is not counted until Reset.
 func (c *HeaderCounter) StartHandler(request *http.Request) error {
 	*c = HeaderCounter{hasHandler: true}
+	// net/http makes a map entry of each name in a Trailer header, and no handler reads trailers.
+	request.Trailer = nil
 	headerCount := 1 // net/http has removed Host.
 	for _, values := range request.Header {
 		headerCount += len(values)
