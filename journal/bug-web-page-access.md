@@ -16,6 +16,9 @@ register a name without a dot, but a hostile local network can answer for one, s
 **A second attempt** allowed every IP address. A model-run test of the fix then told present from absent keys through `[::ffff:127.0.0.1]`, for which Chromium sends no
 `Sec-Fetch-Site`. A browser is now allowed only the hosts for which it does.
 
+That also rejected Node's `fetch`, which sends `Accept-Language: *`, as the model-run test of the security fixes found. It sends `Sec-Fetch-Mode` too, which a browser omits for
+those hosts and a page cannot set, so that header exempts a request. `*` alone does not, because a page can set it.
+
 **Test.** `TestPortsWithoutCredentialsRejectWebPages`.
 
 **Cost.** A program that reaches a port without TLS through a DNS name with a dot must use `localhost` or the address.

@@ -42,7 +42,8 @@ func isAllowedHost(request *http.Request) bool {
 	if strings.EqualFold(name, "localhost") || address.IsLoopback() && !address.Is4In6() {
 		return true
 	}
-	// For any other host, such as 0.0.0.0, a browser omits Sec-Fetch-Site, but it always sends Accept-Language. Proxies send
-	// names without a dot, which no site can register.
-	return (err == nil || !strings.Contains(name, ".")) && request.Header["Accept-Language"] == nil
+	// For any other host, such as 0.0.0.0, a browser omits all Sec-Fetch headers, which a page cannot set, but it always sends
+	// Accept-Language. Node's fetch sends both. Proxies send names without a dot, which no site can register.
+	isUnmarkedBrowser := request.Header["Accept-Language"] != nil && request.Header["Sec-Fetch-Mode"] == nil
+	return (err == nil || !strings.Contains(name, ".")) && !isUnmarkedBrowser
 }
