@@ -49,6 +49,8 @@ type SidecarConfig struct {
 // Sidecar is a running sidecar process.
 type Sidecar struct {
 	lifecycle
+	// passwords may be nil.
+	passwords       *sidecar.Passwords
 	upstream        *sidecar.Upstream
 	seeds           []string
 	isClusterSecure bool
@@ -73,7 +75,7 @@ func StartSidecar(config SidecarConfig) (*Sidecar, error) {
 }
 
 func (s *Sidecar) start(config SidecarConfig) error {
-	if config.Passwords != nil {
+	if s.passwords = config.Passwords; s.passwords != nil {
 		s.goroutines.Go(func() { config.Passwords.Watch(s.reloading, s.logger) })
 	}
 	gatherer := s.prepareMetrics(config.AdminAddress, &config.Registerer)
@@ -166,6 +168,11 @@ func (s *Sidecar) Close() error {
 func (s *Sidecar) checkReady() error {
 	if s.stopping.Load() {
 		return errShuttingDown
+	}
+	if s.passwords != nil {
+		if err := s.passwords.CheckReady(); err != nil {
+			return err
+		}
 	}
 	return s.upstream.CheckReady()
 }

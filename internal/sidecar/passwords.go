@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -27,8 +28,10 @@ const (
 // at most reloadInterval old. An invalid file may be in the middle of a rewrite, so it replaces the passwords only
 // at the second reload in a row, and then with its valid lines.
 type Passwords struct {
-	path    string
-	current atomic.Pointer[passwordSet]
+	path string
+	// isReloadable is false for a file that is not regular, such as a pipe, whose content can be read only once.
+	isReloadable bool
+	current      atomic.Pointer[passwordSet]
 	// mutex serializes the reloads.
 	mutex sync.Mutex
 }
@@ -44,11 +47,15 @@ type passwordSet struct {
 
 // LoadPasswords reads the file at path, which must be valid.
 func LoadPasswords(path string) (*Passwords, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
 	digests, err := readPasswords(path)
 	if err != nil {
 		return nil, err
 	}
-	passwords := &Passwords{path: path}
+	passwords := &Passwords{path: path, isReloadable: info.Mode().IsRegular()}
 	passwords.current.Store(&passwordSet{digests: digests})
 	return passwords, nil
 }
@@ -77,7 +84,7 @@ func readPasswords(path string) (digests [][sha256.Size]byte, err error) {
 
 // getCurrent reloads the file if that is due, or waits for the reload in progress.
 func (p *Passwords) getCurrent(now time.Time) *passwordSet {
-	if current := p.current.Load(); now.Sub(current.loadedAt) < reloadInterval {
+	if current := p.current.Load(); !p.isReloadable || now.Sub(current.loadedAt) < reloadInterval {
 		return current
 	}
 	p.mutex.Lock()
@@ -98,7 +105,7 @@ func (p *Passwords) getCurrent(now time.Time) *passwordSet {
 
 // Watch reloads the file until ctx ends, also while no client is checked, and logs a lasting defect.
 func (p *Passwords) Watch(ctx context.Context, logger *slog.Logger) {
-	for {
+	for p.isReloadable {
 		current := p.getCurrent(time.Now())
 		if current.failureCount%60 == 2 {
 			logger.Warn("the password file is invalid; only its valid lines are accepted", "password_count", len(current.digests), "error", current.err)
@@ -109,6 +116,14 @@ func (p *Passwords) Watch(ctx context.Context, logger *slog.Logger) {
 		case <-time.After(time.Until(current.loadedAt.Add(reloadInterval))):
 		}
 	}
+}
+
+// CheckReady returns an error while no password is valid.
+func (p *Passwords) CheckReady() error {
+	if len(p.current.Load().digests) == 0 {
+		return errors.New("the password file has no valid password")
+	}
+	return nil
 }
 
 // Check reports whether password is valid, in time that does not depend on the valid ones.
