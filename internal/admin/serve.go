@@ -38,6 +38,8 @@ func LimitServer(server *http.Server, listener net.Listener) net.Listener {
 		// net/http does this only for a bare *tls.Conn.
 		if stream, ok := conn.Conn.(*transport.TLSStream); ok {
 			request.TLS = new(stream.ConnectionState())
+			// A health probe has no credential, so any request counts. The port's low cap bounds the memory.
+			stream.MarkAuthenticated()
 		}
 		handler.ServeHTTP(writer, request)
 	})

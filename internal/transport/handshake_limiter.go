@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// maxHandshakeCount bounds the connections of one listener that have sent data and have not authenticated.
+	// maxHandshakeCount bounds the connections of one listener that are in their handshake. On the binary port, that includes the token.
 	maxHandshakeCount = 256
-	// maxLargeHandshakeCount bounds those among them that have sent over largeHandshakeBytes. A parsed ClientHello can
-	// take 10 times its size.
+	// maxLargeHandshakeCount bounds those that have sent over largeHandshakeBytes and have not authenticated. A parsed
+	// ClientHello can take 10 times its size.
 	maxLargeHandshakeCount = 32
 	largeHandshakeBytes    = 4 << 10
 	// maxBufferedCiphertextBytes is how much a peer may send that yields no plaintext. It holds a real handshake
@@ -62,6 +62,10 @@ func (g *handshakeGuard) acquireSlots(socket net.Conn, sizeBytes int) bool {
 	}
 	return previousBytes > largeHandshakeBytes || g.receivedBytes <= largeHandshakeBytes || g.limiter.large.acquire(&g.large, closeSocket)
 }
+
+// finishHandshake frees the started slot, since a pool may open a connection long before its first request. The large
+// slot stays in use, because package tls keeps its buffers.
+func (g *handshakeGuard) finishHandshake() { g.limiter.started.free(&g.started) }
 
 // releaseSlots follows the connection's authentication or its end. It may be repeated.
 func (g *handshakeGuard) releaseSlots(isAuthenticated bool) {

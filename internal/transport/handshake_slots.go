@@ -35,7 +35,9 @@ type slot struct {
 	element     *list.Element
 	isReleased  bool
 	activatedAt time.Time
-	evict       func()
+	// isOutcomePending is set from the activation until failureRatio includes the slot.
+	isOutcomePending bool
+	evict            func()
 	// dequeued is closed when the slot leaves the queue.
 	dequeued chan struct{}
 }
@@ -67,11 +69,23 @@ func (p *slotPool) acquire(s *slot, evict func()) bool {
 func (p *slotPool) release(s *slot, isAuthenticated bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if s.owner == &p.active || s.owner == &p.evicted {
+	if s.isOutcomePending {
+		s.isOutcomePending = false
 		if p.failureRatio -= p.failureRatio / float64(p.maxCount); !isAuthenticated {
 			p.failureRatio += 1 / float64(p.maxCount)
 		}
 	}
+	p.freeLocked(s)
+}
+
+// free is release for a connection whose outcome is still unknown. A later release records the outcome.
+func (p *slotPool) free(s *slot) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.freeLocked(s)
+}
+
+func (p *slotPool) freeLocked(s *slot) {
 	s.isReleased, s.evict = true, nil
 	p.moveLocked(s, nil)
 	p.assignLocked()
@@ -94,7 +108,7 @@ func (p *slotPool) moveLocked(s *slot, target *list.List) {
 func (p *slotPool) assignLocked() {
 	for p.queued.Len() > 0 && p.active.Len()+p.evicted.Len() < p.maxCount {
 		newest := p.queued.Back().Value.(*slot)
-		newest.activatedAt = time.Now()
+		newest.activatedAt, newest.isOutcomePending = time.Now(), true
 		p.moveLocked(newest, &p.active)
 	}
 	stopTimer(p.timer)

@@ -31,9 +31,18 @@ func (l *streamListener) Accept() (net.Conn, error) {
 type TLSStream struct {
 	*tls.Conn
 	socket guardedSocket
+	// isEstablished is set after the handshake. Only the reader uses it.
+	isEstablished bool
 }
 
 func (s *TLSStream) Read(buffer []byte) (int, error) {
+	if !s.isEstablished {
+		if err := s.Handshake(); err != nil {
+			return 0, err
+		}
+		s.isEstablished = true
+		s.socket.guard.finishHandshake()
+	}
 	size, err := s.Conn.Read(buffer)
 	if size > 0 {
 		s.socket.guard.recordPlaintext()
