@@ -17,6 +17,7 @@ type clusterView struct {
 	// shards is in hash order, and includes the children of splits that the state does not have yet.
 	shards     []*shardView
 	superseded []supersededReplica
+	outages    outages
 }
 
 // supersededReplica belongs to the child of a split that a forced reconfiguration has discarded.
@@ -89,6 +90,7 @@ func newClusterView(state *wire.ClusterState, reports []*wire.NodeReport) *clust
 		view.resolveReplicas(shard)
 	}
 	view.resolveSuccessors()
+	view.outages = view.findOutages()
 	return view
 }
 
@@ -171,7 +173,7 @@ func (n *nodeView) isEvicted() bool {
 
 // isHealthy reports whether the node may receive replicas and leaders.
 func (n *nodeView) isHealthy() bool {
-	return n.mayKeepLeaders() && !n.report.DiskFull && !n.displacesRequiredVoter
+	return n.mayKeepLeaders() && !n.report.DiskFull && n.report.SnapshotError == "" && !n.displacesRequiredVoter
 }
 
 // mayKeepLeaders is true for a full disk. Such a node transfers its leaderships by itself, if another voter has clearly more space.
