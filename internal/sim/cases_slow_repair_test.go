@@ -18,6 +18,9 @@ import (
 
 // s0 leads every shard when the repair starts, so some transfers also wait for a slot for longer than the timeout.
 func TestRepairOutlastsTheLearnerTimeout(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the transfers take over a minute with the race detector")
+	}
 	const learnerTimeout, shardCount = 6 * time.Second, 16
 	runScenario(t, sim.Options{ShardCount: shardCount}, func(t *testing.T, s *scenario) {
 		s.putValues(512, 8<<10, 0)
@@ -98,6 +101,9 @@ func (c throttledConnection) Read(buffer []byte) (int, error) {
 }
 
 func TestRepairFinishesBehindASlowLink(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the transfers take over a minute with the race detector")
+	}
 	const bytesPerSecond, dataBytes, valueBytes = 100 << 10, 8 << 20, 16 << 10
 	limiter := rate.NewLimiter(rate.Inf, 1500)
 	runScenario(t, sim.Options{ShardCount: 8}, func(_ *testing.T, s *scenario) {
