@@ -118,9 +118,15 @@ func (s *session) readWithin(timeout time.Duration) error {
 func (s *session) refuseRestOfPipeline() {
 	reply := encodeFailure(closingRefusal)
 	s.continuation.isClosing = true
+	flushedAt := time.Now()
 	for deadline := time.Now().Add(s.server.options.StallTimeout); s.err == nil; {
 		switch arguments, err := s.reader.parseCommand(); {
 		case arguments != nil:
+			// A shared connection may never pause. The latest refusal stays unsent, so a client that waits for it does pause.
+			if time.Since(flushedAt) >= maxClosingGap {
+				s.sendOutput()
+				flushedAt = time.Now()
+			}
 			s.server.stats.countFailure(closingRefusal.Code, 1)
 			s.reply(reply)
 		case err != nil || time.Now().After(deadline) || s.waitForClient() != nil || !s.readContinuation():
