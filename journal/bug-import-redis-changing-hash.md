@@ -8,7 +8,7 @@
 
 **Fix.** Such a hash is read again in a transaction with `DUMP`, whose first byte shows that no field expires. If one does, `EVAL_RO` reads the fields and their times at once. If
 that is refused, the key is named and the exit code is 2. The script is not the first choice, because the documented permissions lack it and it holds up the source for longer.
-Keeping the field without a time would make an expiring one permanent. A field that is overwritten between the first read and the query still gets its new time.
+Keeping the field without a time would make an expiring one permanent. For overwritten fields, see [bug-import-redis-later-expiry.md](bug-import-redis-later-expiry.md).
 
 **Test.** `redis.TestImportRedisIsExact`, the case of a hash whose fields change.
 

@@ -32,6 +32,7 @@ func TestImportRedisIsExact(t *testing.T) {
 		"keeps the expiry times of hash fields":       testFieldExpiries,
 		"replaces the rows that a string hides":       testHiddenRows,
 		"copies a hash whose fields change":           testChangingHash,
+		"copies a hash whose fields are overwritten":  testOverwrittenFields,
 		"keeps the expiry time of a hash":             testHashExpiryBehindField,
 		"extends no list of another run":              testOverlappingImports,
 		"reports a source that was full at the start": testInitiallyFullSource,

@@ -56,6 +56,6 @@ func (c sourceConnection) readChangingHash(e *entry) error {
 		if err := parseContent(e, results[:3]); err != nil {
 			return err
 		}
-		return fieldQuery{e, e.content}.parseExpiries(results[3])
+		return fieldQuery{entry: e, pairs: e.content}.parseExpiries(results[3])
 	})
 }

@@ -41,8 +41,8 @@ type entry struct {
 	expiresAtMs int64
 	// fieldExpiries has the expiry time of each field that expires before its hash.
 	fieldExpiries map[string]int64
-	// hasRemovedField is set if a field was removed before its expiry time could be read.
-	hasRemovedField bool
+	// hasChanged is set if a hash changed so that its content and expiry times may not be of one moment.
+	hasChanged bool
 	// inexactField, unless nil, is copied without its own expiry time; see keepHashExpiry.
 	inexactField []byte
 	// err is why the key is not copied.

@@ -129,12 +129,12 @@ func (r *keyReader) readEntries(ctx context.Context, entries []*entry, pipelineB
 		}
 		for _, current := range selectReadable(entries) {
 			// The second read holds the hash twice.
-			if current.hasRemovedField && 2*current.estimatedBytes <= r.budget.maxWholeKeyBytes {
+			if current.hasChanged && 2*current.estimatedBytes <= r.budget.maxWholeKeyBytes {
 				if err := c.readChangingHash(current); err != nil {
 					return err
 				}
 			}
-			if current.hasRemovedField {
+			if current.hasChanged {
 				current.err = errKeyChanged
 			}
 		}
