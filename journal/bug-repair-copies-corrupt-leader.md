@@ -13,5 +13,5 @@ whenever only they have the newest entries.
 
 **Test.** `TestSnapshotOfCorruptLeaderReplacesNoCorrectReplica`, `TestRepairKeepsOnlyCorrectReplicaWhileItIsDown`, `TestRemovalOfOnlyCorrectReplicaEndsTheWait`.
 
-**Cost.** Such a shard is unavailable while its only correct replica is down, and `status` does not say why; the refusals and the alert do. Verdicts are kept
+**Cost.** Such a shard is unavailable while its only correct replica is down. Verdicts are kept
 in memory by the controller and by the marked replica, so a restart of both loses one.

@@ -46,6 +46,10 @@ var refusalTexts = map[wire.RefusalReason]struct{ description, advice string }{
 		"Writes that set a TTL are refused, because only two replicas are live and their clocks disagree.",
 		"Synchronize the clocks of these nodes, or start the third replica's node: NODES.",
 	},
+	wire.RefusalReason_REFUSAL_REASON_CORRUPT_LEADER: {
+		"All calls are refused, because the leader's data differs from that of a correct replica, which cannot lead yet.",
+		"Start the storage nodes that are down. If one is lost, 'kvgate node remove' gives up the writes that only it has.",
+	},
 	wire.RefusalReason_REFUSAL_REASON_UPGRADE_REQUIRED: {
 		"All calls are refused, because too many replicas run a release that cannot apply the cluster's log entries.",
 		"Upgrade these nodes: NODES.",

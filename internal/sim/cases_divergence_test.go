@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/backup"
+	"github.com/kiwave/kvgate/internal/backup/objectstore"
 	"github.com/kiwave/kvgate/internal/sim"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -175,6 +177,14 @@ func TestRepairKeepsOnlyCorrectReplicaWhileItIsDown(t *testing.T) {
 			if _, err := s.kv.Get(t.Context(), client.Key{Partition: "absent"}); !errors.Is(err, client.ErrUnavailable) {
 				t.Fatalf("error=%v without a correct replica, expected ErrUnavailable", err)
 			}
+		}
+		s.waitForRefusals(recoveryTimeout, wire.RefusalReason_REFUSAL_REASON_CORRUPT_LEADER)
+		store, err := objectstore.Open(t.TempDir(), "")
+		s.requireNoError(err)
+		cluster, err := backup.Connect(t.Context(), s.Pool, s.StorageAddresses(), backup.Options{RetryTimeout: 5 * time.Second})
+		s.requireNoError(err)
+		if _, err := backup.Create(t.Context(), cluster, store, false, &backup.Progress{}); err == nil {
+			t.Error("a backup has copied a corrupt leader")
 		}
 		s.Restart("s0")
 		s.requireRepairFrom(correctReplicaID)

@@ -143,7 +143,7 @@ func (e *execution) run() {
 		switch {
 		case position < 0:
 			e.results[index] = &wire.Result{Code: wire.CodeNotLeader}
-		case table.ByHash[position].IsCorruptLeader() && hash != wire.MetadataHash:
+		case table.ByHash[position].IsCorruptLeader():
 			e.results[index] = wire.NewRefusal(wire.CodeUnavailable, ledger.RetryAfter, "the shard's leader has corrupt data, and waits for a correct replica to take over")
 		case operation.IsWrite() || footprint.MayOverlap(operation):
 			if e.results[index] = versionGate.checkOperation(table.ByHash[position], operation, hash); e.results[index] == nil {

@@ -18,6 +18,9 @@ func (n *Node) listRefusalReasons(member *replica.Replica) (reasons []wire.Refus
 	if reason := n.findDiskRefusalReason(current); reason != wire.RefusalReason_REFUSAL_REASON_UNSPECIFIED {
 		reasons = append(reasons, reason)
 	}
+	if member.IsCorruptLeader() {
+		reasons = append(reasons, wire.RefusalReason_REFUSAL_REASON_CORRUPT_LEADER)
+	}
 	if member.GetState().GetRestore().GetLocked() {
 		reasons = append(reasons, wire.RefusalReason_REFUSAL_REASON_RESTORE_UNFINISHED)
 	}

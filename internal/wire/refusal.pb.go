@@ -39,6 +39,7 @@ const (
 	RefusalReason_REFUSAL_REASON_RESTORE_UNFINISHED RefusalReason = 8
 	RefusalReason_REFUSAL_REASON_CLOCKS_DISAGREE    RefusalReason = 9
 	RefusalReason_REFUSAL_REASON_UPGRADE_REQUIRED   RefusalReason = 10
+	RefusalReason_REFUSAL_REASON_CORRUPT_LEADER     RefusalReason = 11
 )
 
 // Enum value maps for RefusalReason.
@@ -55,6 +56,7 @@ var (
 		8:  "REFUSAL_REASON_RESTORE_UNFINISHED",
 		9:  "REFUSAL_REASON_CLOCKS_DISAGREE",
 		10: "REFUSAL_REASON_UPGRADE_REQUIRED",
+		11: "REFUSAL_REASON_CORRUPT_LEADER",
 	}
 	RefusalReason_value = map[string]int32{
 		"REFUSAL_REASON_UNSPECIFIED":        0,
@@ -68,6 +70,7 @@ var (
 		"REFUSAL_REASON_RESTORE_UNFINISHED": 8,
 		"REFUSAL_REASON_CLOCKS_DISAGREE":    9,
 		"REFUSAL_REASON_UPGRADE_REQUIRED":   10,
+		"REFUSAL_REASON_CORRUPT_LEADER":     11,
 	}
 )
 
@@ -190,7 +193,7 @@ const file_internal_wire_refusal_proto_rawDesc = "" +
 	"\x06advice\x18\x03 \x01(\tR\x06advice\x12\x1b\n" +
 	"\tshard_ids\x18\x04 \x03(\x04R\bshardIds\x12\x1d\n" +
 	"\n" +
-	"node_names\x18\x05 \x03(\tR\tnodeNames*\xfe\x02\n" +
+	"node_names\x18\x05 \x03(\tR\tnodeNames*\xa1\x03\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19REFUSAL_REASON_NO_GATEWAY\x10\x01\x12\x1c\n" +
@@ -203,7 +206,8 @@ const file_internal_wire_refusal_proto_rawDesc = "" +
 	"!REFUSAL_REASON_RESTORE_UNFINISHED\x10\b\x12\"\n" +
 	"\x1eREFUSAL_REASON_CLOCKS_DISAGREE\x10\t\x12#\n" +
 	"\x1fREFUSAL_REASON_UPGRADE_REQUIRED\x10\n" +
-	"B(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
+	"\x12!\n" +
+	"\x1dREFUSAL_REASON_CORRUPT_LEADER\x10\vB(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_refusal_proto_rawDescOnce sync.Once

@@ -133,7 +133,7 @@ func (r *Replica) replaceShard(shard *kv.Shard) {
 	}
 }
 
-// TakeLeaderSnapshot returns nil unless this node leads the shard of hash and has no split of it in flight.
+// TakeLeaderSnapshot returns nil unless this node leads the shard of hash with correct data, and has no split of it in flight.
 func (s *Set) TakeLeaderSnapshot(hash uint64) (source *kv.Snapshot, current *Leadership) {
 	table := s.GetTable()
 	position := table.FindByHash(hash)
@@ -143,7 +143,7 @@ func (s *Set) TakeLeaderSnapshot(hash uint64) (source *kv.Snapshot, current *Lea
 	member := table.ByHash[position]
 	// If the node stops, the task does not run.
 	_ = member.runTask(func() {
-		if current = member.leadership.Load(); current != nil && member.proposedSplitHash.Load() == 0 &&
+		if current = member.leadership.Load(); current != nil && !member.IsCorruptLeader() && member.proposedSplitHash.Load() == 0 &&
 			member.GetDescriptor().HashRange.Contains(hash) {
 			source = member.shard.Load().NewSnapshot()
 		}

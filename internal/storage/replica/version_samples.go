@@ -42,9 +42,10 @@ func (s *versionSamples) listSamples() (samples []*wire.VersionSample) {
 	return samples
 }
 
-// IsCorruptLeader reports whether the replica leads although its data is known to be wrong.
+// IsCorruptLeader reports whether the replica leads although its data is known to be wrong. The metadata shard is exempt,
+// because the controller that moves the leadership needs it.
 func (r *Replica) IsCorruptLeader() bool {
-	return r.quorumReads.isCorrupt.Load() && r.GetLeadership() != nil
+	return r.quorumReads.isCorrupt.Load() && r.GetLeadership() != nil && r.ShardID != wire.MetadataShardID
 }
 
 // markCorrupt ends the replica's service to clients. It keeps voting and can lead, because the shard may need its log until it is rebuilt.
