@@ -4,6 +4,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/storage/replica"
 )
@@ -16,6 +18,8 @@ const (
 	urgentFlushInterval, reclamationFlushInterval = time.Second, 20 * time.Second
 	// recordPurgeInterval lets the shards of a node, whose records expire at the same hour, share a compaction.
 	recordPurgeInterval = time.Minute
+	// reclamationMarkerName is an empty file that makes the next process continue a reclamation.
+	reclamationMarkerName = "reclaiming"
 )
 
 // isReclaimingSpace reports whether the disk is low, or was within reclamationDuration.
@@ -25,15 +29,21 @@ func (n *Node) isReclaimingSpace() bool {
 
 // runSpaceReclamation turns deleted and overwritten rows into free space.
 func (n *Node) runSpaceReclamation() {
-	// The previous process may have stopped while it reclaimed.
-	if int64(n.store.Statistics().DiskBytes) > n.readFreeBytes()/diskBytesPerReserveByte {
+	// The previous process may have stopped while it reclaimed, and had no space for the marker.
+	_, err := n.config.FS.Stat(n.directory.getPath(reclamationMarkerName))
+	isMarked := err == nil
+	if isMarked || int64(n.store.Statistics().DiskBytes) > n.readFreeBytes()/diskBytesPerReserveByte {
 		n.disk.reclaimUntil.CompareAndSwap(0, int64(n.scope.GetUptime()+3*reclamationFlushInterval))
 	}
 	var flushedAt time.Duration
 	// failureCount moves on from a table whose compaction does not fit.
 	var failureCount int
 	for interval := time.Duration(0); n.scope.Sleep(interval); {
-		if interval = diskCheckInterval; !n.isReclaimingSpace() {
+		isReclaiming := n.isReclaimingSpace()
+		if isReclaiming != isMarked && n.directory.setReclamationMarker(isReclaiming) == nil {
+			isMarked = isReclaiming
+		}
+		if interval = diskCheckInterval; !isReclaiming {
 			continue
 		}
 		// Urgent reclamation compacts every table into the last level. It would never end while puts are accepted.
@@ -63,6 +73,19 @@ func (n *Node) runSpaceReclamation() {
 			failureCount, interval = 0, time.Millisecond
 		}
 	}
+}
+
+// setReclamationMarker does not sync: a lost marker only leaves dead rows until the disk is low again.
+func (d *directory) setReclamationMarker(isPresent bool) error {
+	path := d.getPath(reclamationMarkerName)
+	if !isPresent {
+		return d.fs.RemoveAll(path)
+	}
+	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 // checkSnapshotSpace returns nil if the disk has room for the next chunk of a snapshot. A full disk takes
