@@ -43,6 +43,8 @@ type writer struct {
 	socket       activityRecorder
 	immediate    immediateWriter
 	stallTimeout time.Duration
+	// hasAuthenticated stays set after RESET. Until it is set, the backlog is outside the pool and limited to writeChunkBytes.
+	hasAuthenticated atomic.Bool
 
 	mutex sync.Mutex
 	// drained is signalled when isDraining ends.
@@ -98,6 +100,9 @@ func (w *writer) recordActivity() {
 // replies and holds more of the pool than is free, or is being evicted.
 func (w *writer) hasCapacity() bool {
 	backlogBytes := w.backlogBytes.Load()
+	if !w.hasAuthenticated.Load() {
+		return backlogBytes <= writeChunkBytes
+	}
 	return backlogBytes == 0 || backlogBytes <= maxBacklogBytes && !w.isEvicting.Load() && !w.charge.Pool.IsHeavy(nil, w.charge.Peer)
 }
 
@@ -151,7 +156,9 @@ func (w *writer) evictIfSlow(now time.Time) {
 // appendBacklogLocked joins small writes, so that they cost neither a chunk nor a system call each.
 func (w *writer) appendBacklogLocked(data []byte) {
 	w.backlogBytes.Add(int64(len(data)))
-	w.charge.Add(len(data))
+	if w.hasAuthenticated.Load() {
+		w.charge.Add(len(data))
+	}
 	for len(data) > 0 {
 		if len(w.backlog) == 0 || len(w.backlog[len(w.backlog)-1]) == writeChunkBytes {
 			w.backlog = append(w.backlog, nil)
@@ -174,7 +181,7 @@ func (w *writer) drain() {
 		w.progressedAt, w.err = time.Now(), err
 		w.isEvicting.Store(false)
 		w.backlogBytes.Add(-int64(len(chunk)))
-		w.charge.Add(-len(chunk))
+		w.charge.Add(-min(len(chunk), w.charge.Size()))
 	}
 	w.backlog, w.isDraining = nil, false
 	_ = w.connection.SetWriteDeadline(time.Time{}) // An error means that the connection is already closed.
