@@ -43,7 +43,12 @@ func (f *activeFault) deleteDirectory() {
 		if deleted != nil && deleted.Err() == nil {
 			f.t.Errorf("node=%s still runs %v after its directory was deleted", name, f.duration)
 		}
-		f.RestartWithEmptyDisk(name)
+		// A node that has reopened has a new identity, which may be a voter. An empty disk would be a second loss.
+		if current := f.Storage(name).Node(); current != nil && current != deleted {
+			f.Restart(name)
+		} else {
+			f.RestartWithEmptyDisk(name)
+		}
 	})
 }
 
