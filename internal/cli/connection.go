@@ -174,14 +174,18 @@ func (f *clientFlags) dialCluster(ctx context.Context) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, f.timeout)
-	defer cancel()
-	store, err := client.Dial(ctx, config)
+	// Each step has its own timeout, because a silent address can use up that of the first.
+	dialSeeds := func() (*client.Client, error) {
+		ctx, cancel := context.WithTimeout(ctx, f.timeout)
+		defer cancel()
+		return client.Dial(ctx, config)
+	}
+	store, err := dialSeeds()
 	if errors.Is(err, client.ErrUnauthenticated) && f.files.Credentials != "" {
 		// An operator's --address may name storage nodes, whose certificates the SDK does not accept.
 		if status, _ := f.fetchStatus(ctx); len(status.Gateways) > 0 {
 			config.Seeds, config.ClusterID = status.Gateways, f.selector.ClusterID
-			store, err = client.Dial(ctx, config)
+			store, err = dialSeeds()
 		}
 	}
 	if err != nil && !errors.Is(err, client.ErrInvalidArgument) && !errors.Is(err, client.ErrTooLarge) {
