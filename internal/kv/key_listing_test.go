@@ -176,7 +176,10 @@ func TestKeyListingReturnsKeysThatChangeBetweenPages(t *testing.T) {
 
 func TestKeyListingRechecksHashAfterPausingAmongItsDeadFields(t *testing.T) {
 	for _, write := range []string{"hset k a v", "rpush k v"} {
-		f := newListFixture(t)
+		// A flush could drop the tombstones.
+		f := newUnflushedFixture(t)
+		_, err := f.commitCommand(&wire.Command{EntryVersion: wire.EntryVersion3, TimeMs: f.timeMs})
+		requireNoError(t, err)
 		f.apply(newProgram(0, "hset k"+formatFields("v")+" z v"))
 		f.apply(newProgram(0, "hdel k"+formatFields("")))
 		page := f.read(wire.NewKeyListing(encodeListingHash(0), 0)).Detail
