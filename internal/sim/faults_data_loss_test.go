@@ -2,11 +2,13 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/bench/history"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 func TestSurvivorsRestartOnceDemotionIsSynced(t *testing.T) {
@@ -65,4 +67,45 @@ func TestDeletedDirectoryFaultDestroysOneIdentity(t *testing.T) {
 			t.Fatalf("identity_count=%d, expected %d", len(seenNodeIDs), expected)
 		}
 	})
+}
+
+// The reports show a demotion once it is applied, which precedes the sync of its commit index. About 1 trial in 20 misses that window.
+func TestExpectedFailurePowerLossRightAfterDemotionStopsShard(t *testing.T) {
+	for range 8 {
+		if cutPowerAfterDemotion(t) {
+			return
+		}
+	}
+	t.Error("the survivors have recovered, so the known issue is gone")
+}
+
+func cutPowerAfterDemotion(t *testing.T) (isWaiting bool) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := Start(t, Options{ShardCount: 1})
+		report, err := cluster.GetReport("s2")
+		if err != nil {
+			t.Fatal(err)
+		}
+		cluster.Crash("s2")
+		cluster.DiskFaults("s0").SetSyncLatency(300 * time.Millisecond)
+		cluster.DiskFaults("s1").SetSyncLatency(300 * time.Millisecond)
+		isDemoted := func(name string) bool {
+			survivor, err := cluster.GetReport(name)
+			return err == nil && !slices.ContainsFunc(survivor.Replicas, func(replica *wire.ReplicaReport) bool {
+				return replica.Shard.FindReplicaOnNode(report.Node.Id).IsVoter()
+			})
+		}
+		for deadline := time.Now().Add(time.Minute); !isDemoted("s0") || !isDemoted("s1"); time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatal("node=s2 was not demoted")
+			}
+		}
+		images := []*DiskImage{cluster.CopyDisk("s0"), cluster.CopyDisk("s1")}
+		cluster.CutPower("s0", "s1")
+		cluster.RestartWithDisk("s0", images[0])
+		cluster.RestartWithDisk("s1", images[1])
+		time.Sleep(20 * time.Second)
+		isWaiting = cluster.GetReplicas(0)["s0"].GetRecovering() || cluster.GetReplicas(1)["s0"].GetRecovering()
+	})
+	return isWaiting
 }
