@@ -104,8 +104,8 @@ lint-packages: packages ## Lint and type-check the Python and JavaScript of clie
 	clients/node/node_modules/.bin/eslint --max-warnings 0 --config clients/node/eslint.config.js examples/chat/node
 	clients/node/node_modules/.bin/tsc --project examples/chat/node
 
-known-issues: $(TOOLS)/python/bin/mypy internal/dashboard/node_modules known-issue-tools ## Run the expected failures of the README: ARGUMENTS='memory --control'; needs micromamba, npm and root
-	$(TOOLS)/python/bin/python -B test/knownissues/run.py $(ARGUMENTS)
+known-issues: $(TOOLS)/python/bin/mypy $(TOOLS)/peers/valkey-server internal/dashboard/node_modules known-issue-tools ## Run the expected failures of the README: ARGUMENTS='memory --control'; needs micromamba, npm and root
+	PATH="$(TOOLS)/peers:$$PATH" $(TOOLS)/python/bin/python -B test/knownissues/run.py $(ARGUMENTS)
 
 known-issue-tools:
 	which chromium ip nft strace >/dev/null || \
