@@ -118,6 +118,7 @@ func (s *session) setAuthenticated(isAuthenticated bool) {
 	s.input.allowsReadAhead.Store(isAuthenticated)
 	if isAuthenticated {
 		s.reader.limits = authenticatedLimits
+		s.writer.hasAuthenticated.Store(true)
 		connlimit.MarkAuthenticated(s.connection)
 	}
 }
