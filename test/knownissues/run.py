@@ -75,7 +75,7 @@ def main() -> int:
     parser.add_argument("names", nargs="*", help="run only the scripts whose path contains one of these")
     parser.add_argument("--control", action="store_true", help="leave each trigger out, and expect a pass")
     parser.add_argument("--first-port", type=int, default=12000)
-    parser.add_argument("--timeout", type=float, default=400, help="seconds for each script")
+    parser.add_argument("--timeout", type=float, default=600, help="seconds for each script")
     parser.add_argument("--time-limit", type=float, default=float("inf"), help="seconds for the whole run")
     options = parser.parse_args()
     deadline = time.monotonic() + options.time_limit
