@@ -43,6 +43,8 @@ type Store struct {
 	// syncStart is one more than the nanoseconds from openedAt to the running write, or 0 if idle.
 	syncStart atomic.Int64
 	failure   atomic.Pointer[error]
+	// createdSequence is that of the newest segment whose file has its final name.
+	createdSequence atomic.Uint32
 
 	wakeWriter, wakeTruncator chan struct{}
 	closing                   chan struct{}
@@ -137,6 +139,25 @@ func (s *Store) DurableBytes() int64 { return s.durableBytes.Load() }
 func (s *Store) SizeBytes() int64 {
 	_, totalBytes := s.findOldestSealedSegment()
 	return totalBytes
+}
+
+// CheckSegments fails if the file of a segment in use was deleted, which no write or fsync reports.
+func (s *Store) CheckSegments() error {
+	// The bounds are read in this order because a segment is named before it counts as created, and
+	// leaves s.segments before its file is removed.
+	lastSequence := s.createdSequence.Load()
+	sequences, err := s.directory.listSequences(segmentSuffix)
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, segment := range s.segments {
+		if _, isListed := slices.BinarySearch(sequences, segment.sequence); !isListed && segment.sequence <= lastSequence {
+			return fmt.Errorf("the Raft log segment path=%s was deleted", s.directory.makePath(segment.sequence, segmentSuffix))
+		}
+	}
+	return nil
 }
 
 // LimitRetainBytes replaces Options.RetainBytes with limitBytes if that is less. The store then drops

@@ -132,5 +132,9 @@ func (w *writer) createSegment(target *segment, data []byte) error {
 	if err := target.file.Sync(); err != nil {
 		return err
 	}
-	return s.directory.renameFile(temporaryPath, s.directory.makePath(target.sequence, segmentSuffix))
+	if err := s.directory.renameFile(temporaryPath, s.directory.makePath(target.sequence, segmentSuffix)); err != nil {
+		return err
+	}
+	s.createdSequence.Store(target.sequence)
+	return nil
 }

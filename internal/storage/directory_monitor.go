@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -46,6 +48,9 @@ func (n *Node) checkDirectory() error {
 	if storeIDs != n.disk.storeIDs {
 		return errors.New("it was replaced while the node ran")
 	}
+	if err := n.log.CheckSegments(); err != nil {
+		return err
+	}
 	if !n.disk.rejectsFiles.Load() && !n.hasReplicationSpace() {
 		return nil
 	}
@@ -60,23 +65,24 @@ func (n *Node) checkDirectory() error {
 }
 
 // identifyStores returns the directories of the Raft log and of the state machine. It fails if the identity file is
-// missing, or if one of them is missing or empty.
+// missing, if one of them is missing, or if the state machine has no manifest.
 func (d *directory) identifyStores() (ids [2]fileID, err error) {
 	if _, err := d.fs.Stat(d.getPath("identity")); err != nil {
 		return ids, err
 	}
-	for index, path := range []string{d.getPath("log"), d.getPath("state", "pebble")} {
+	statePath := d.getPath("state", "pebble")
+	for index, path := range []string{d.getPath("log"), statePath} {
 		info, statErr := d.fs.Stat(path)
-		names, listErr := d.fs.List(path)
-		if statErr != nil || listErr != nil {
-			return ids, errors.Join(statErr, listErr)
-		}
-		if len(names) == 0 {
-			return ids, fmt.Errorf("the files in path=%s were deleted", path)
+		if statErr != nil {
+			return ids, statErr
 		}
 		ids[index] = getFileID(info)
 	}
-	return ids, nil
+	names, err := d.fs.List(statePath)
+	if err == nil && !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "MANIFEST-") }) {
+		err = fmt.Errorf("the manifest in path=%s was deleted", statePath)
+	}
+	return ids, err
 }
 
 func getFileID(info fs.FileInfo) fileID {
