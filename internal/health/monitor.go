@@ -52,6 +52,8 @@ type Status struct {
 	IsStalled        bool
 	Space            SpaceLevel
 	HasWritePressure bool
+	// MayAwaitRead means that a read was recently slow and that fsyncs are not. Heartbeats omit it.
+	MayAwaitRead bool
 	// HasBacklog means that compactions were recently well behind.
 	HasBacklog bool
 	// IsCongested makes the snapshots from and to the node yield.
@@ -139,21 +141,21 @@ func (m *Monitor) observeLoad(now time.Duration, sample Sample) (isStarved bool)
 }
 
 // observeStall extends the timeout if other leaders would not help: a starved process sees its fsyncs
-// return late, and a write load that saturates one disk saturates its peers' too. A read always gets the longest
-// timeout: peers read at other moments, so equally slow disks would stall in turn and leave no quorum.
+// return late, and a write load that saturates one disk saturates its peers' too. A blocked read alone is no
+// stall: the node can still vote and acknowledge, and a quorum may need it.
 func (m *Monitor) observeStall(now time.Duration, sample Sample, isStarved bool, peers []Peer) {
 	m.blockedTime = min(sample.BlockedAge, m.blockedTime+m.config.TickInterval)
 	m.readTime = min(sample.ReadAge, m.readTime+m.config.TickInterval)
 	m.status.PeakBlockedTime = UpdatePeak(m.status.PeakBlockedTime, max(m.blockedTime, m.readTime), m.config.TickInterval)
 	// The Raft workers read too, so they may only be waiting for such a read.
-	mayAwaitRead := m.slowRead.update(now, sample.ReadAge > longDelay, signalWindow) && sample.SyncAge < longDelay
+	m.status.MayAwaitRead = m.slowRead.update(now, sample.ReadAge > longDelay, signalWindow) && sample.SyncAge < longDelay
 	timeout := m.config.StallTimeout
 	// A stall ends only with its cause, whatever happens to the timeout.
 	if !m.status.IsStalled {
 		typicalTime := m.computeTypicalDelay(peers, func(peer Peer) time.Duration { return peer.Status.PeakBlockedTime })
-		timeout = ScaleTimeout(timeout, typicalTime, isStarved || mayAwaitRead)
+		timeout = ScaleTimeout(timeout, typicalTime, isStarved || m.status.MayAwaitRead)
 	}
-	m.status.IsStalled = m.blockedTime > timeout || m.readTime > outlierFactor*m.config.StallTimeout
+	m.status.IsStalled = m.blockedTime > timeout
 }
 
 // observeReads reports whether reads are slow here and not on most peers. It compares durations, because the number

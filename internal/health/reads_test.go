@@ -28,3 +28,11 @@ func TestBlockedReadDoesNotPostponeStallOfSync(t *testing.T) {
 		t.Fatalf("after 1s status=%+v, expected a stall", f.status)
 	}
 }
+
+func TestBlockedReadAloneIsNoStall(t *testing.T) {
+	f := newMonitorFixture(t)
+	f.sample.ReadAge = time.Hour
+	if f.advanceBy(time.Minute); f.status.IsStalled || f.status.Condition != SlowDisk {
+		t.Fatalf("after 1m status=%+v, expected a slow disk that is not stalled", f.status)
+	}
+}

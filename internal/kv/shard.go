@@ -28,6 +28,9 @@ type Shard struct {
 	reclaimedBytes atomic.Int64
 	// cursor is nil unless the shard has committed part of an entry. It belongs to the apply goroutine.
 	cursor *entryCursor
+	// hasNoFragments is set while the fragment at index 0 is known to be absent. It saves each new term a
+	// read from the disk, and belongs to the apply goroutine.
+	hasNoFragments bool
 	// recentIDs is nil until the first write with a request ID.
 	recentIDs *recentIDs
 	cache     *cache.Shard

@@ -17,6 +17,14 @@ func encodeStagingKey(state *wire.ShardState, sortKey []byte) []byte {
 	return partition{hash: state.Shard.HashRange.First, namespaceID: stagingNamespaceID}.encodeRowKey(sortKey)
 }
 
+// loadFragmentPresence initializes hasNoFragments of a stored shard.
+func (sh *Shard) loadFragmentPresence() error {
+	rows := view{db: sh.store.db}
+	first, err := rows.getRow(encodeStagingKey(sh.State(), binary.BigEndian.AppendUint32(nil, 0)))
+	sh.hasNoFragments = err == nil && first.Version == 0
+	return rows.closeIterator(err)
+}
+
 func (b *Batch) encodeFragmentKey(index uint32) []byte {
 	return encodeStagingKey(b.state, binary.BigEndian.AppendUint32(nil, index))
 }
@@ -28,6 +36,7 @@ func (b *Batch) setFragmentRow(index uint32, fragment layout.Row) {
 func (b *Batch) deleteTakenFragments() {
 	for index := range b.takenFragmentCount {
 		b.setFragmentRow(index, layout.Row{})
+		b.shard.hasNoFragments = true
 	}
 	b.takenFragmentCount = 0
 }
@@ -35,6 +44,7 @@ func (b *Batch) deleteTakenFragments() {
 // StageFragment stores payload, which must stay unchanged until Commit returns, for TakeFragments.
 func (b *Batch) StageFragment(index uint32, payload []byte) {
 	b.deleteTakenFragments()
+	b.shard.hasNoFragments = false
 	b.setFragmentRow(index, layout.Row{Version: 1, Value: payload})
 }
 
@@ -47,6 +57,9 @@ func (b *Batch) TakeFragments(visit func(payload []byte)) (count uint32, err err
 	}
 	defer b.shard.store.engine.Release()
 	b.deleteTakenFragments()
+	if b.shard.hasNoFragments {
+		return 0, nil
+	}
 	for ; ; count++ {
 		var fragment layout.Row
 		if fragment, err = b.view.getRow(b.encodeFragmentKey(count)); err != nil || fragment.Version == 0 {
@@ -58,5 +71,6 @@ func (b *Batch) TakeFragments(visit func(payload []byte)) (count uint32, err err
 	if err = b.view.closeIterator(err); err != nil {
 		return 0, fmt.Errorf("read fragment %d of shard_id=%d: %w", count, b.state.Shard.ShardId, err)
 	}
+	b.shard.hasNoFragments = count == 0
 	return count, nil
 }

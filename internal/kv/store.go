@@ -106,6 +106,9 @@ func (s *Store) load() error {
 		if err := shard.loadCursor(); err != nil {
 			return err
 		}
+		if err := shard.loadFragmentPresence(); err != nil {
+			return err
+		}
 		s.shards = append(s.shards, shard)
 	}
 	if err := s.initializeFormat(); err != nil {

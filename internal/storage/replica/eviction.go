@@ -17,6 +17,11 @@ func (r *Replica) transferIfUnfit(current *Leadership) {
 	if own.Condition == health.Healthy && own.Space < health.SpaceFull {
 		return
 	}
+	// A new term may make this replica read from its disk, during which a quorum that needs it commits nothing.
+	if own.MayAwaitRead && !health.IsUnusable(own.Condition) && !own.HasWritePressure && own.Space < health.SpaceFull &&
+		!r.hasLiveQuorumWithout(r.ID) {
+		return
+	}
 	worstOther := r.findWorstCondition(r.ID)
 	if health.IsEvicted(own.Condition, worstOther) || own.Space >= health.SpaceCritical {
 		r.scheduleTick(activeTickInterval)
