@@ -9,7 +9,6 @@ import (
 
 // s0 and s1 are the only live voters, so an election or a stall of s0 would stop the shard.
 func TestSlowReadsKeepRequiredVoterInQuorum(t *testing.T) {
-	t.Parallel()
 	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
 		s.startUncachedReads(1)
 		s.Crash("s2")
