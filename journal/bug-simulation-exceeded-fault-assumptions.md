@@ -1,10 +1,10 @@
-# Two simulated faults made a shard wait by design
+# Two simulated faults made a shard wait
 
 **Found by** a run of the simulation on new seeds: 910063 and 910476, each in 2 of 8 repetitions.
 
 **Symptom.** The cluster did not recover. Two voters of a shard were recovering and awaited a third, whose identity had been destroyed.
 
-**Cause.** Both are in the fault injector. A shard waits if its other voters restart before a lost voter's demotion
+**Cause.** In both, the fault injector missed its own intent. A shard waits if its other voters restart before a lost voter's demotion
 (docs/guarantees.md, "When a shard waits"), so the injector stops no other node until that demotion is durable.
 
 - 910063: it took the demotion as durable 8 normal sync latencies, 12 ms, after a quorum had applied it. Under `slow_syncs_everywhere` a sync took
@@ -17,5 +17,5 @@ own disk.
 
 **Tests.** `TestSurvivorsRestartOnceDemotionIsSynced` and `TestDeletedDirectoryFaultDestroysOneIdentity` in `internal/sim`.
 
-**Cost.** None in the product. There, a demotion shows in the reports before its commit index is synced; a power loss of both survivors within
-that sync counts as one before the demotion.
+**Cost.** None in the product. An independent check accepted the change, but found that the first seed also shows a gap of the product:
+bug-power-loss-after-demotion.md.
