@@ -93,6 +93,9 @@ var recoveryMutations = []recoveryMutation{
 	}}},
 }
 
+// maxDetectionRuns allows for the order of goroutines, which the simulation does not fix, and which decides whether and how some planted bugs show.
+const maxDetectionRuns = 10
+
 func TestRecoveryTestsDetectMutations(t *testing.T) {
 	for _, planted := range recoveryMutations {
 		t.Run(planted.name, func(t *testing.T) {
@@ -100,10 +103,15 @@ func TestRecoveryTestsDetectMutations(t *testing.T) {
 				return
 			}
 			t.Parallel()
-			command := exec.CommandContext(t.Context(), buildTests(t, "./internal/sim", planted.substitutions), "-test.run=^"+planted.testName+"$")
-			if output, err := command.CombinedOutput(); err == nil || !bytes.Contains(output, []byte(planted.expectedText)) {
-				t.Errorf("test=%s did not report text=%q: error=%v, output=%.400s", planted.testName, planted.expectedText, err, output)
+			binary := buildTests(t, "./internal/sim", planted.substitutions)
+			for runIndex := range maxDetectionRuns {
+				output, err := exec.CommandContext(t.Context(), binary, "-test.run=^"+planted.testName+"$").CombinedOutput()
+				if err != nil && bytes.Contains(output, []byte(planted.expectedText)) {
+					return
+				}
+				t.Logf("run=%d: error=%v, output=%.400s", runIndex, err, output)
 			}
+			t.Errorf("test=%s did not report text=%q in %d runs", planted.testName, planted.expectedText, maxDetectionRuns)
 		})
 	}
 }
