@@ -140,7 +140,13 @@ func TestSurvivorsIgnoreRetiredNodeThatKeepsRunning(t *testing.T) {
 		})
 		s.Network.Heal()
 		s.putVersioned(versionedKey)
-		s.putValues(40, 100, 100*time.Millisecond)
+		// If the retired node is heard, it can also depose the leader.
+		for index := range 40 {
+			if err := s.putValue(s.getUnusedKey(), 100); err != nil {
+				t.Fatalf("the retired node takes part: write %d has error=%v", index, err)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
 		if leader := s.GetReplicas(1)[s.FindLeader(1)]; len(leader.ReplicatingReplicaIds) != 2 || s.CountLogs("follower lost acknowledged entries") > 0 {
 			t.Errorf("the retired node takes part: the leader has report=%v", leader)
 		}
@@ -177,7 +183,10 @@ func TestQuorumBehindLiveLearnerIsReconfiguredByForce(t *testing.T) {
 					lostVersion = s.putVersioned(versionedKey)
 					time.Sleep(time.Second)
 				}, func() { s.CutPower("s2") })
-				s.requireRecovery("s2")
+				isForced := func(shard controller.RecoveredShard) bool { return shard.ShardID == 1 && shard.IsForced }
+				if result := s.requireRecovery("s2"); !slices.ContainsFunc(result.Shards, isForced) {
+					s.t.Fatalf("shard_id=1 was not forced: result=%+v", result)
+				}
 				s.requireVersionAbove(versionedKey, lostVersion)
 				s.verifyValues()
 			}, disableController)

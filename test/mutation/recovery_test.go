@@ -52,7 +52,7 @@ var recoveryMutations = []recoveryMutation{
 	{"prove_copy_of_other_generation", "TestGatewayCopyOfHotPartitionEndsWithItsGeneration", "stale read", []substitution{{
 		evidencePath, "first.Term/ForcedTermMargin != data.Term/ForcedTermMargin || second.Term/ForcedTermMargin != data.Term/ForcedTermMargin", "false",
 	}}},
-	{"trust_quorum_behind_learner", "TestQuorumBehindLiveLearnerIsReconfiguredByForce", "after timeout", []substitution{{
+	{"trust_quorum_behind_learner", "TestQuorumBehindLiveLearnerIsReconfiguredByForce", "was not forced", []substitution{{
 		planRecoveryPath, "if s.isAvailable() || len(p.", "if true || len(p.",
 	}}},
 	{"accept_proof_of_earlier_generation", "TestSurvivorsRefuseStepsOfDiscardedHistory", "discarded history", []substitution{{
@@ -93,9 +93,6 @@ var recoveryMutations = []recoveryMutation{
 	}}},
 }
 
-// maxDetectionRuns allows for the order of goroutines, which the simulation does not fix, and which decides whether and how some planted bugs show.
-const maxDetectionRuns = 10
-
 func TestRecoveryTestsDetectMutations(t *testing.T) {
 	for _, planted := range recoveryMutations {
 		t.Run(planted.name, func(t *testing.T) {
@@ -103,15 +100,10 @@ func TestRecoveryTestsDetectMutations(t *testing.T) {
 				return
 			}
 			t.Parallel()
-			binary := buildTests(t, "./internal/sim", planted.substitutions)
-			for runIndex := range maxDetectionRuns {
-				output, err := exec.CommandContext(t.Context(), binary, "-test.run=^"+planted.testName+"$").CombinedOutput()
-				if err != nil && bytes.Contains(output, []byte(planted.expectedText)) {
-					return
-				}
-				t.Logf("run=%d: error=%v, output=%.400s", runIndex, err, output)
+			command := exec.CommandContext(t.Context(), buildTests(t, "./internal/sim", planted.substitutions), "-test.run=^"+planted.testName+"$")
+			if output, err := command.CombinedOutput(); err == nil || !bytes.Contains(output, []byte(planted.expectedText)) {
+				t.Errorf("test=%s did not report text=%q: error=%v, output=%.400s", planted.testName, planted.expectedText, err, output)
 			}
-			t.Errorf("test=%s did not report text=%q in %d runs", planted.testName, planted.expectedText, maxDetectionRuns)
 		})
 	}
 }
