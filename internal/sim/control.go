@@ -134,12 +134,10 @@ func (c *Cluster) FindLeader(shardID uint64) string {
 // FindShard returns the ID of the shard that owns a partition key.
 func (c *Cluster) FindShard(partition string) uint64 {
 	c.t.Helper()
-	for _, name := range c.StorageNames() {
-		if process := c.Storage(name); process != nil && process.Node() != nil {
-			for _, shard := range process.Node().ClusterState().GetShards() {
-				if shard.HashRange.Contains(wire.PartitionHash([]byte(partition))) {
-					return shard.ShardId
-				}
+	for _, state := range c.listCachedStates() {
+		for _, shard := range state.GetShards() {
+			if shard.HashRange.Contains(wire.PartitionHash([]byte(partition))) {
+				return shard.ShardId
 			}
 		}
 	}
@@ -150,15 +148,28 @@ func (c *Cluster) FindShard(partition string) uint64 {
 // ListShardIDs returns, in order, the first shards and those in the cached state of any running node.
 func (c *Cluster) ListShardIDs() []uint64 {
 	shardIDs := c.listInitialShardIDs()
-	for _, name := range c.StorageNames() {
-		if process := c.Storage(name); process != nil && process.Node() != nil {
-			for _, shard := range process.Node().ClusterState().GetShards() {
-				shardIDs = append(shardIDs, shard.ShardId)
-			}
+	for _, state := range c.listCachedStates() {
+		for _, shard := range state.GetShards() {
+			shardIDs = append(shardIDs, shard.ShardId)
 		}
 	}
 	slices.Sort(shardIDs)
 	return slices.Compact(shardIDs)
+}
+
+// listCachedStates returns the cluster state of each open storage node.
+func (c *Cluster) listCachedStates() (states []*wire.ClusterState) {
+	for _, name := range c.StorageNames() {
+		process := c.Storage(name)
+		if process == nil {
+			continue
+		}
+		// Node is read once, because it becomes nil whenever the process reopens its directory.
+		if node := process.Node(); node != nil {
+			states = append(states, node.ClusterState())
+		}
+	}
+	return states
 }
 
 func (c *Cluster) listInitialShardIDs() (shardIDs []uint64) {
