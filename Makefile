@@ -104,13 +104,13 @@ lint-packages: packages ## Lint and type-check the Python and JavaScript of clie
 	clients/node/node_modules/.bin/eslint --max-warnings 0 --config clients/node/eslint.config.js examples/chat/node
 	clients/node/node_modules/.bin/tsc --project examples/chat/node
 
-known-issues: $(TOOLS)/python/bin/mypy $(TOOLS)/peers/valkey-server internal/dashboard/node_modules known-issue-tools ## Run the expected failures of the README: ARGUMENTS='memory --control'; needs micromamba, npm and root
+known-issues: $(TOOLS)/python/bin/mypy $(TOOLS)/peers/valkey-server known-issue-tools ## Run the expected failures of the README: ARGUMENTS='memory --control'; needs micromamba, npm and root
 	PATH="$(TOOLS)/peers:$$PATH" $(TOOLS)/python/bin/python -B test/knownissues/run.py $(ARGUMENTS)
 
 known-issue-tools:
-	which chromium ip nft strace >/dev/null || \
-		{ apt-get update -qq && apt-get install -y -qq --no-install-recommends chromium iproute2 nftables strace; } || \
-		echo "warning: the scripts that need chromium, ip, nft or strace cannot run" >&2
+	which ip nft strace >/dev/null || \
+		{ apt-get update -qq && apt-get install -y -qq --no-install-recommends iproute2 nftables strace; } || \
+		echo "warning: the scripts that need ip, nft or strace cannot run" >&2
 
 lint-known-issues: $(TOOLS)/python/bin/mypy ## Lint the scripts of test/knownissues
 	$(TOOLS)/python/bin/ruff check --no-cache test/knownissues

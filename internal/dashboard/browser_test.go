@@ -23,11 +23,18 @@ func TestPageInChromium(t *testing.T) {
 	if _, moduleErr := os.Stat("node_modules/playwright-core"); err != nil || moduleErr != nil {
 		t.Skip("needs chromium on PATH, and `make lint-dashboard` for playwright-core")
 	}
-	var events [][]byte
+	var events, eventsWithoutStatus [][]byte
 	synctest.Test(t, func(t *testing.T) {
 		v := startFleetFixture(t, 600).connectViewer(t, true)
 		advanceSeconds(180)
 		events = v.listEvents()
+	})
+	synctest.Test(t, func(t *testing.T) {
+		f := startFleetFixture(t, 2)
+		f.isStatusFailing.Store(true)
+		v := f.connectViewer(t, true)
+		advanceSeconds(1)
+		eventsWithoutStatus = v.listEvents()
 	})
 	var replay sync.Once
 	var isSilent atomic.Bool
@@ -44,6 +51,11 @@ func TestPageInChromium(t *testing.T) {
 				_, _ = writer.Write(events[len(events)-1])
 			}
 		}
+	})
+	mux.Handle("/down/", http.StripPrefix("/down", New(Config{})))
+	mux.HandleFunc("/down/events", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "text/event-stream")
+		_, _ = writer.Write(slices.Concat(eventsWithoutStatus...))
 	})
 	server := httptest.NewServer(mux)
 	defer server.Close()

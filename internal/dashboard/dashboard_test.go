@@ -102,6 +102,7 @@ func TestSnapshotOfTheTargetFleet(t *testing.T) {
 		}
 		requireNear(t, "calls_per_second", s.CallsPerSecond, 599*3000)
 		requireNear(t, "refused_per_second", s.RefusedPerSecond, 599*65)
+		requireNear(t, "timed_out_per_second", s.TimedOutPerSecond, 599*90)
 		requireNear(t, "p50_ms", s.P50Ms, 2.05)
 
 		listedPerSecond := 0.0
@@ -147,4 +148,28 @@ func TestGatewaysStayVisibleWhileTheStatusIsUnknown(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestTruncatedTextKeyStaysText(t *testing.T) {
+	for _, testCase := range []struct {
+		prefix      string
+		isTruncated bool
+		expected    string
+	}{
+		{"user:語", true, "user:語"},
+		{"user:語\xe8", true, "user:語"},
+		{"user:語\xe8\xaa", true, "user:語"},
+		{"user:\xf0\x9f\x98", true, "user:"},
+		{"user:\xe8", false, `"user:\xe8"`},
+		{"\xff:\xe8", true, `"\xff:\xe8"`},
+	} {
+		var recent recentTraffic
+		sample := &wire.PartitionSample{KeyPrefix: []byte(testCase.prefix), IsTruncated: testCase.isTruncated}
+		recent.addRound([]*wire.Telemetry{{
+			DurationUs: 1e6, SampledCallCount: 100, PartitionSamples: slices.Repeat([]*wire.PartitionSample{sample}, minHotPartitionCount),
+		}})
+		if key := recent.listHotPartitions(nil)[0].Key; key != testCase.expected {
+			t.Errorf("prefix=%q is shown as %q, expected %q", testCase.prefix, key, testCase.expected)
+		}
+	}
 }

@@ -89,7 +89,7 @@ func buildReport(index, second, sampleCount int) *wire.Telemetry {
 		}
 	}
 	report := &wire.Telemetry{
-		DurationUs: 1e6, CallCount: 3000, SampledCallCount: 3000, CallTimeUs: uint64(load * 20e6), QueueDelayUs: uint32(delay),
+		DurationUs: 1e6, CallCount: 3000, SampledCallCount: 3000, TimedOutCallCount: 90, CallTimeUs: uint64(load * 20e6), QueueDelayUs: uint32(delay),
 		LatencyCounts: append(make([]uint32, latencyBucket), 600, 200, 100, 50, 30, 15, 0, 0, 3, 2),
 		Actions: []*wire.ActionCount{
 			{Tenant: []byte(markupTenant), StartedCount: 100, RefusedCount: 55},
@@ -126,6 +126,7 @@ func (f *fleetFixture) fetchStatus(context.Context) (*wire.ClusterStatus, error)
 			Live: index != 6 || failedSeconds < 0, ReplicaCount: 103, LeaderCount: 34, DiskFreeBytes: (700 + index) << 30,
 		})
 	}
+	status.Nodes[9].Condition = wire.NodeCondition_NODE_CONDITION_SLOW_DISK
 	for index := range uint64(fixtureShardCount) {
 		shard := &wire.ShardSummary{ShardId: index + 1, LastHash: (index+1)<<52 - 1, LeaderNodeId: index%fixtureNodeCount + 1}
 		status.Shards = append(status.Shards, shard)

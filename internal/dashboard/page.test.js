@@ -55,6 +55,33 @@ await test("the totals and the repair progress describe the incident", async () 
   assert.match(await page.innerText("#shard-legend"), /two voters in one zone 1\b/);
 });
 
+await test("timeouts are shown", async () => {
+  assert.match(await page.innerText("#totals"), /refused, 3% timed out/);
+  assert.match(await page.innerText("#traffic-legend"), /timed out/);
+});
+
+await test("a degraded node is counted, and listed with its condition", async () => {
+  assert.match(await page.innerText("#totals"), /1 unreachable, 1 degraded/);
+  assert.match(await page.innerText("#nodes tbody tr:nth-child(2)"), /^storage-9\s+active, .*slow_disk/);
+});
+
+await test("an escaped key is marked", async () => {
+  // One evaluation, because each snapshot replaces the rows.
+  const marks = await page.evaluate(() =>
+    [...document.querySelectorAll("#partitions .escaped")].map((key) => getComputedStyle(key, "::before").content),
+  );
+  assert.deepEqual(marks, ['"escaped: "']);
+});
+
+await test("a page that has never had a status reports no figure", async () => {
+  const downPage = await browser.newPage();
+  await downPage.goto(new URL("/down/", DASHBOARD_URL).href);
+  await downPage.locator("#totals dt").first().waitFor();
+  assert.doesNotMatch((await downPage.locator("#totals dd").allInnerTexts()).join(" "), /\d/);
+  assert.match(await downPage.innerText("#refusals"), /^Unknown/);
+  await downPage.close();
+});
+
 await test("tenant names and partition keys stay text", async () => {
   assert.equal(await page.innerText("#refusals td"), `<img src=x onerror="document.title='run'">`);
   assert.equal(

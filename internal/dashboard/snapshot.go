@@ -14,10 +14,11 @@ const noAnswer = -1
 
 // snapshot is one event of the stream. assets/snapshot.js describes it for the page.
 type snapshot struct {
-	TimeMs           int64          `json:"time_ms"`
-	Gateways         gatewayColumns `json:"gateways"`
-	CallsPerSecond   float64        `json:"calls_per_second"`
-	RefusedPerSecond float64        `json:"refused_per_second"`
+	TimeMs            int64          `json:"time_ms"`
+	Gateways          gatewayColumns `json:"gateways"`
+	CallsPerSecond    float64        `json:"calls_per_second"`
+	RefusedPerSecond  float64        `json:"refused_per_second"`
+	TimedOutPerSecond float64        `json:"timed_out_per_second"`
 	// The latencies are 0 if no request ended.
 	P50Ms       float64          `json:"p50_ms"`
 	P99Ms       float64          `json:"p99_ms"`
@@ -57,6 +58,7 @@ func newSnapshot(now time.Time, cluster *clusterState, reports []*wire.Telemetry
 		s.Gateways.Concurrency[index] = roundToHundredths(computeRate(report, report.CallTimeUs) / 1e6)
 		s.Gateways.QueueDelayMs[index] = roundToHundredths(float64(report.QueueDelayUs) / 1000)
 		s.CallsPerSecond += computeRate(report, report.CallCount)
+		s.TimedOutPerSecond += computeRate(report, report.TimedOutCallCount)
 		for _, refusal := range report.Refusals {
 			s.RefusedPerSecond += computeRate(report, refusal.CallCount)
 		}

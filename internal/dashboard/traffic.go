@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -141,11 +142,22 @@ func (t *recentTraffic) listHotPartitions(status *wire.ClusterStatus) []hotParti
 	listed := []hotPartition{}
 	for _, sum := range sorted[:min(len(sorted), maxListedPartitions)] {
 		partition := hotPartition{
-			Namespace: escapeText(sum.sample.Namespace), Key: escapeText(string(sum.sample.KeyPrefix)), IsTruncated: sum.sample.IsTruncated,
+			Namespace: escapeText(sum.sample.Namespace), Key: formatKey(sum.sample), IsTruncated: sum.sample.IsTruncated,
 			CallsPerSecond: sum.callsPerSecond / float64(len(t.rounds)), Share: sum.callsPerSecond / totalPerSecond,
 		}
 		partition.ShardID, partition.Leader = locateHash(status, sum.sample.Hash)
 		listed = append(listed, partition)
 	}
 	return listed
+}
+
+// formatKey omits a character that the truncation has split, which would make a text key look binary.
+func formatKey(sample *wire.PartitionSample) string {
+	key := sample.KeyPrefix
+	for index := max(len(key)-utf8.UTFMax+1, 1); sample.IsTruncated && index < len(key); index++ {
+		if !utf8.FullRune(key[index:]) && utf8.Valid(key[:index]) {
+			key = key[:index]
+		}
+	}
+	return escapeText(string(key))
 }

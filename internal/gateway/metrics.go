@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -144,6 +145,7 @@ func (g *Gateway) countCompletion(callCount int, latency time.Duration, results 
 	if readCount+writeCount > 0 {
 		g.metrics.unansweredReads.Add(readCount)
 		g.metrics.unansweredWrites.Add(writeCount)
+		g.telemetry.RecordTimeouts(int(readCount + writeCount))
 	}
 }
 
@@ -179,7 +181,8 @@ func (g *Gateway) handleTelemetry(call *transport.Call) {
 // countFirstRequest counts the action of an HTTP client, which reports none itself.
 func (g *Gateway) countFirstRequest(tenant string, response *wire.Response) {
 	var refusedCount uint32
-	if response.GetFailure().GetCode().IsRefusal() {
+	isRefusal := func(result *wire.Result) bool { return result.GetCode().IsRefusal() }
+	if isRefusal(response.Failure) || slices.ContainsFunc(response.Results, isRefusal) {
 		refusedCount = 1
 	}
 	g.telemetry.RecordActions(tenant, 1, refusedCount)

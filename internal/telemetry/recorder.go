@@ -47,6 +47,7 @@ type window struct {
 	// initialCallCount is the number of calls that were outstanding at startedAt.
 	initialCallCount        int
 	requestCount, callCount int
+	timedOutCallCount       int
 	queueDelay, callTime    time.Duration
 	latencies               Histogram
 	refusals                map[refusalKey]*wire.RefusalCount
@@ -88,6 +89,18 @@ func (r *Recorder) RecordCompletion(callCount int, latency time.Duration) {
 	}
 }
 
+// RecordTimeouts counts admitted calls that storage did not answer in time.
+func (r *Recorder) RecordTimeouts(callCount int) {
+	if !r.isRecording.Load() {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.current != nil {
+		r.current.timedOutCallCount += callCount
+	}
+}
+
 // RecordRefusal counts refused calls. cause must be one of a fixed set.
 func (r *Recorder) RecordRefusal(tenant, cause string, callCount int) {
 	if !r.isRecording.Load() {
@@ -123,7 +136,7 @@ func (r *Recorder) Report(now time.Time, outstandingCalls, maxSampleCount int) *
 		DurationUs: previous.DurationUs, CallCount: previous.CallCount, CallTimeUs: previous.CallTimeUs,
 		QueueDelayUs: previous.QueueDelayUs, LatencyCounts: previous.LatencyCounts, Refusals: previous.Refusals,
 		PartitionSamples: previous.PartitionSamples[:min(len(previous.PartitionSamples), maxSampleCount)],
-		SampledCallCount: previous.SampledCallCount, Actions: previous.Actions,
+		SampledCallCount: previous.SampledCallCount, Actions: previous.Actions, TimedOutCallCount: previous.TimedOutCallCount,
 	}
 }
 
@@ -144,15 +157,16 @@ func (w *window) summarize(now time.Time) *wire.Telemetry {
 		w.callTime = time.Duration(w.initialCallCount) * now.Sub(w.startedAt)
 	}
 	return &wire.Telemetry{
-		DurationUs:       uint64(now.Sub(w.startedAt).Microseconds()),
-		CallCount:        uint64(w.callCount),
-		CallTimeUs:       uint64(w.callTime.Microseconds()),
-		QueueDelayUs:     uint32(min(w.queueDelay/time.Duration(max(w.requestCount, 1)), wire.MaxTimeout).Microseconds()),
-		LatencyCounts:    w.latencies.listCounts(),
-		Refusals:         listLargestRefusals(w.refusals),
-		PartitionSamples: w.partitions.shuffleSamples(),
-		Actions:          w.actions.listLargestCounts(),
-		SampledCallCount: uint64(w.partitions.callCount),
+		DurationUs:        uint64(now.Sub(w.startedAt).Microseconds()),
+		CallCount:         uint64(w.callCount),
+		CallTimeUs:        uint64(w.callTime.Microseconds()),
+		QueueDelayUs:      uint32(min(w.queueDelay/time.Duration(max(w.requestCount, 1)), wire.MaxTimeout).Microseconds()),
+		LatencyCounts:     w.latencies.listCounts(),
+		Refusals:          listLargestRefusals(w.refusals),
+		PartitionSamples:  w.partitions.shuffleSamples(),
+		Actions:           w.actions.listLargestCounts(),
+		SampledCallCount:  uint64(w.partitions.callCount),
+		TimedOutCallCount: uint64(w.timedOutCallCount),
 	}
 }
 

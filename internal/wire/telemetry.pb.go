@@ -89,9 +89,11 @@ type Telemetry struct {
 	PartitionSamples []*PartitionSample `protobuf:"bytes,7,rep,name=partition_samples,json=partitionSamples,proto3" json:"partition_samples,omitempty"`
 	SampledCallCount uint64             `protobuf:"varint,8,opt,name=sampled_call_count,json=sampledCallCount,proto3" json:"sampled_call_count,omitempty"`
 	// The tenants with the most refused actions, and then the sum of the others.
-	Actions       []*ActionCount `protobuf:"bytes,9,rep,name=actions,proto3" json:"actions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Actions []*ActionCount `protobuf:"bytes,9,rep,name=actions,proto3" json:"actions,omitempty"`
+	// Admitted calls that storage did not answer in time.
+	TimedOutCallCount uint64 `protobuf:"varint,10,opt,name=timed_out_call_count,json=timedOutCallCount,proto3" json:"timed_out_call_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Telemetry) Reset() {
@@ -185,6 +187,13 @@ func (x *Telemetry) GetActions() []*ActionCount {
 		return x.Actions
 	}
 	return nil
+}
+
+func (x *Telemetry) GetTimedOutCallCount() uint64 {
+	if x != nil {
+		return x.TimedOutCallCount
+	}
+	return 0
 }
 
 // ActionCount includes the actions that clients refused without sending them.
@@ -402,7 +411,7 @@ const file_internal_wire_telemetry_proto_rawDesc = "" +
 	"\n" +
 	"\x1dinternal/wire/telemetry.proto\x12\tkvgate.v1\"<\n" +
 	"\x10TelemetryRequest\x12(\n" +
-	"\x10max_sample_count\x18\x01 \x01(\rR\x0emaxSampleCount\"\x98\x03\n" +
+	"\x10max_sample_count\x18\x01 \x01(\rR\x0emaxSampleCount\"\xc9\x03\n" +
 	"\tTelemetry\x12\x1f\n" +
 	"\vduration_us\x18\x01 \x01(\x04R\n" +
 	"durationUs\x12\x1d\n" +
@@ -415,7 +424,9 @@ const file_internal_wire_telemetry_proto_rawDesc = "" +
 	"\brefusals\x18\x06 \x03(\v2\x17.kvgate.v1.RefusalCountR\brefusals\x12G\n" +
 	"\x11partition_samples\x18\a \x03(\v2\x1a.kvgate.v1.PartitionSampleR\x10partitionSamples\x12,\n" +
 	"\x12sampled_call_count\x18\b \x01(\x04R\x10sampledCallCount\x120\n" +
-	"\aactions\x18\t \x03(\v2\x16.kvgate.v1.ActionCountR\aactions\"\x92\x01\n" +
+	"\aactions\x18\t \x03(\v2\x16.kvgate.v1.ActionCountR\aactions\x12/\n" +
+	"\x14timed_out_call_count\x18\n" +
+	" \x01(\x04R\x11timedOutCallCount\"\x92\x01\n" +
 	"\vActionCount\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12#\n" +
 	"\rstarted_count\x18\x02 \x01(\x04R\fstartedCount\x12#\n" +

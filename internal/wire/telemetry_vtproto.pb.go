@@ -48,6 +48,7 @@ func (m *Telemetry) CloneVT() *Telemetry {
 	r.CallTimeUs = m.CallTimeUs
 	r.QueueDelayUs = m.QueueDelayUs
 	r.SampledCallCount = m.SampledCallCount
+	r.TimedOutCallCount = m.TimedOutCallCount
 	if rhs := m.LatencyCounts; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -257,6 +258,9 @@ func (this *Telemetry) EqualVT(that *Telemetry) bool {
 			}
 		}
 	}
+	if this.TimedOutCallCount != that.TimedOutCallCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -418,6 +422,11 @@ func (m *Telemetry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimedOutCallCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimedOutCallCount))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Actions) > 0 {
 		for iNdEx := len(m.Actions) - 1; iNdEx >= 0; iNdEx-- {
@@ -746,6 +755,9 @@ func (m *Telemetry) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.TimedOutCallCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimedOutCallCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1194,6 +1206,25 @@ func (m *Telemetry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimedOutCallCount", wireType)
+			}
+			m.TimedOutCallCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimedOutCallCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2034,6 +2065,25 @@ func (m *Telemetry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimedOutCallCount", wireType)
+			}
+			m.TimedOutCallCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimedOutCallCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,6 +6,7 @@
  * @property {{addresses: string[], concurrency: number[], queue_delay_ms: number[]}} gateways
  * @property {number} calls_per_second
  * @property {number} refused_per_second
+ * @property {number} timed_out_per_second
  * @property {number} p50_ms
  * @property {number} p99_ms
  * @property {number} p999_ms
@@ -21,8 +22,8 @@
  *   refused_per_second: number}} TenantActions
  * @typedef {{namespace: string, key: string, is_truncated: boolean, calls_per_second: number, share: number,
  *   shard_id: number, leader: string}} HotPartition
- * @typedef {{name: string, zone: string, address: string, state: string, live: boolean, replica_count: number,
- *   leader_count: number, learner_count: number, disk_free_bytes: number}} StorageNode
+ * @typedef {{name: string, zone: string, address: string, state: string, live: boolean, condition: string,
+ *   replica_count: number, leader_count: number, learner_count: number, disk_free_bytes: number}} StorageNode
  *
  * @typedef {object} Cluster
  * @property {number} shard_count
@@ -41,9 +42,11 @@
  * @typedef {object} Sample
  * @property {number} timeMs
  * @property {Snapshot["gateways"]} gateways
+ * @property {boolean} hasReports Whether any gateway answered.
  * @property {number} meanConcurrency
  * @property {number} callsPerSecond
  * @property {number} refusedPerSecond
+ * @property {number} timedOutPerSecond
  * @property {number} p50Ms
  * @property {number} p99Ms
  * @property {number} p999Ms
@@ -68,9 +71,11 @@ export function appendSample(history, snapshot) {
   const sample = {
     timeMs: snapshot.time_ms,
     gateways: snapshot.gateways,
+    hasReports: answers.length > 0,
     meanConcurrency: sumValues(answers) / Math.max(answers.length, 1),
     callsPerSecond: answers.length > 0 ? snapshot.calls_per_second : Number.NaN,
     refusedPerSecond: answers.length > 0 ? snapshot.refused_per_second : Number.NaN,
+    timedOutPerSecond: answers.length > 0 ? snapshot.timed_out_per_second : Number.NaN,
     p50Ms: snapshot.p50_ms || Number.NaN,
     p99Ms: snapshot.p99_ms || Number.NaN,
     p999Ms: snapshot.p999_ms || Number.NaN,
@@ -107,6 +112,14 @@ export function getConcurrencyRatio(sample, concurrency) {
  */
 export function getRefusedFraction(refusedPerSecond, totalPerSecond) {
   return refusedPerSecond && Math.min(refusedPerSecond / totalPerSecond, 1);
+}
+
+/**
+ * Reports whether a node that answers gives up its leaderships.
+ * @param {StorageNode} node
+ */
+export function isDegraded(node) {
+  return node.live && node.condition !== "healthy";
 }
 
 /** @param {number[]} values */

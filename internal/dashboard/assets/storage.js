@@ -4,7 +4,7 @@ import { attachTooltip, getColor, prepareSurface } from "./canvas.js";
 import { createElement, getElement, renderLegend, renderTable } from "./dom.js";
 import { formatCount, formatDuration, formatGibibytes } from "./format.js";
 import { drawLineChart } from "./line_chart.js";
-import { sumValues } from "./snapshot.js";
+import { isDegraded, sumValues } from "./snapshot.js";
 
 /** @import { Cluster, Sample, StorageNode } from "./snapshot.js" */
 
@@ -55,12 +55,15 @@ export function renderStorage(cluster, history) {
 
 /** @param {StorageNode} node */
 function getUrgency(node) {
-  return (node.live ? 0 : 4) + (node.state === "active" ? 0 : 2) + Math.min(node.learner_count, 1);
+  const faultUrgency = (node.live ? 0 : 8) + (isDegraded(node) ? 4 : 0);
+  return faultUrgency + (node.state === "active" ? 0 : 2) + Math.min(node.learner_count, 1);
 }
 
 /** @param {StorageNode} node */
-function renderNodeState({ live, state }) {
+function renderNodeState(node) {
+  const { live, state, condition } = node;
   const isOutOfUse = state === "retired" || state === "replaced";
+  if (isDegraded(node)) return createElement("span", "warning", `${state}, gives up its leaderships: ${condition}`);
   if (live || isOutOfUse) return createElement("span", state === "active" ? "" : "warning", state);
   return createElement("span", "critical", state === "active" ? "unreachable" : `${state}, unreachable`);
 }

@@ -2,13 +2,14 @@
 
 import { createElement, getElement } from "./dom.js";
 import { formatCount, formatDuration, formatNumber, formatPercent } from "./format.js";
-import { getConcurrencyRatio, getRefusedFraction, NO_ANSWER, sumValues } from "./snapshot.js";
+import { getConcurrencyRatio, getRefusedFraction, isDegraded, NO_ANSWER, sumValues } from "./snapshot.js";
 
 /** @import { Cluster, Sample, Snapshot } from "./snapshot.js" */
 /** @typedef {{title: string, value: string, detail: string, severity?: "warning" | "critical"}} Total */
 
 /** The fleet is balanced while no gateway exceeds this multiple of the mean concurrency. */
 const MAX_BALANCED_RATIO = 2;
+const TRAFFIC_TITLES = ["Actions per second", "Calls per second", "p99 latency", "Busiest gateway"];
 
 /**
  * @param {Snapshot} snapshot
@@ -16,8 +17,8 @@ const MAX_BALANCED_RATIO = 2;
  */
 export function renderTotals(snapshot, sample) {
   const totals = [
-    getActionTotal(snapshot),
-    ...listGatewayTotals(sample, snapshot.cluster?.lost_gateways.length ?? 0),
+    ...(sample.hasReports ? [getActionTotal(snapshot), ...listCallTotals(sample)] : listUnknownTotals(TRAFFIC_TITLES)),
+    ...(snapshot.cluster ? [getGatewayTotal(sample, snapshot.cluster)] : listUnknownTotals(["Gateways"])),
     ...listStorageTotals(snapshot.status_error ? null : snapshot.cluster),
   ];
   const renderTotal = (/** @type {Total} */ { title, value, detail, severity }) =>
@@ -29,6 +30,14 @@ export function renderTotals(snapshot, sample) {
       createElement("dd", "muted", detail),
     );
   getElement("totals").replaceChildren(...totals.map(renderTotal));
+}
+
+/**
+ * @param {string[]} titles
+ * @returns {Total[]}
+ */
+function listUnknownTotals(titles) {
+  return titles.map((title) => ({ title, value: "–", detail: "unknown", severity: "critical" }));
 }
 
 /**
@@ -48,21 +57,19 @@ function getActionTotal({ actions }) {
 
 /**
  * @param {Sample} sample
- * @param {number} lostCount
  * @returns {Total[]}
  */
-function listGatewayTotals(sample, lostCount) {
-  const { concurrency } = sample.gateways;
-  const silentCount = concurrency.filter((value) => value === NO_ANSWER).length;
-  const maxConcurrency = Math.max(0, ...concurrency);
+function listCallTotals(sample) {
+  const maxConcurrency = Math.max(0, ...sample.gateways.concurrency);
   const maxRatio = getConcurrencyRatio(sample, maxConcurrency);
   const refusedFraction = getRefusedFraction(sample.refusedPerSecond, sample.callsPerSecond);
+  const timedOutFraction = getRefusedFraction(sample.timedOutPerSecond, sample.callsPerSecond);
   return [
     {
       title: "Calls per second",
       value: formatNumber(sample.callsPerSecond),
-      detail: `${formatPercent(refusedFraction)} refused`,
-      severity: refusedFraction >= 0.01 ? "warning" : undefined,
+      detail: `${formatPercent(refusedFraction)} refused, ${formatPercent(timedOutFraction)} timed out`,
+      severity: refusedFraction + timedOutFraction >= 0.01 ? "warning" : undefined,
     },
     { title: "p99 latency", value: formatDuration(sample.p99Ms), detail: `p50 ${formatDuration(sample.p50Ms)}` },
     {
@@ -71,13 +78,23 @@ function listGatewayTotals(sample, lostCount) {
       detail: `${formatNumber(maxConcurrency)} calls, mean ${formatNumber(sample.meanConcurrency)}`,
       severity: maxRatio > MAX_BALANCED_RATIO ? "warning" : undefined,
     },
-    {
-      title: "Gateways",
-      value: formatCount(concurrency.length + lostCount),
-      detail: `${formatCount(silentCount + lostCount)} not answering`,
-      severity: concurrency.length === silentCount ? "critical" : silentCount + lostCount > 0 ? "warning" : undefined,
-    },
   ];
+}
+
+/**
+ * @param {Sample} sample
+ * @param {Cluster} cluster
+ * @returns {Total}
+ */
+function getGatewayTotal({ gateways: { concurrency }, hasReports }, cluster) {
+  const lostCount = cluster.lost_gateways.length;
+  const silentCount = concurrency.filter((value) => value === NO_ANSWER).length + lostCount;
+  return {
+    title: "Gateways",
+    value: formatCount(concurrency.length + lostCount),
+    detail: `${formatCount(silentCount)} not answering`,
+    severity: !hasReports ? "critical" : silentCount > 0 ? "warning" : undefined,
+  };
 }
 
 /**
@@ -85,18 +102,17 @@ function listGatewayTotals(sample, lostCount) {
  * @returns {Total[]}
  */
 function listStorageTotals(cluster) {
-  if (!cluster) {
-    return ["Storage nodes", "Shards"].map((title) => ({ title, value: "–", detail: "unknown", severity: "critical" }));
-  }
+  if (!cluster) return listUnknownTotals(["Storage nodes", "Shards"]);
   const nodes = cluster.nodes.filter((node) => node.state !== "retired" && node.state !== "replaced");
   const unreachableCount = nodes.filter((node) => !node.live).length;
+  const degradedCount = nodes.filter(isDegraded).length;
   const isAtRisk = cluster.under_replicated_count + cluster.shared_zone_count > 0;
   return [
     {
       title: "Storage nodes",
       value: formatCount(nodes.length),
-      detail: `${formatCount(unreachableCount)} unreachable`,
-      severity: unreachableCount > 0 ? "warning" : undefined,
+      detail: `${formatCount(unreachableCount)} unreachable, ${formatCount(degradedCount)} degraded`,
+      severity: unreachableCount + degradedCount > 0 ? "warning" : undefined,
     },
     {
       title: "Shards",

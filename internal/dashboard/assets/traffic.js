@@ -22,15 +22,18 @@ export function renderTraffic(snapshot, history) {
   drawLineChart("traffic", history, formatNumber, [
     { label: "received", color: "blue", getValue: (sample) => sample.callsPerSecond },
     { label: "refused", color: "red", getValue: (sample) => sample.refusedPerSecond },
+    { label: "timed out", color: "orange", getValue: (sample) => sample.timedOutPerSecond },
   ]);
-  renderGateways(history[history.length - 1]);
+  const latest = history[history.length - 1];
+  const describeEmpty = (/** @type {string} */ text) => (latest.hasReports ? text : "Unknown: no gateway answers.");
+  renderGateways(latest);
   const lostGateways = snapshot.cluster?.lost_gateways ?? [];
   getElement("lost-section").hidden = lostGateways.length === 0;
   renderTable("lost-gateways", lostGateways, "", [
     { title: "Address", render: (row) => createElement("span", "critical", row.address) },
     { title: "Lost since", render: (row) => row.lost_at },
   ]);
-  renderTable("actions", snapshot.actions, "No action was reported.", [
+  renderTable("actions", snapshot.actions, describeEmpty("No action was reported."), [
     { title: "Tenant", kind: "text", render: renderTenant },
     { title: "Started", kind: "number", render: (row) => formatNumber(row.started_per_second) },
     { title: "Refused", kind: "number", render: (row) => formatNumber(row.refused_per_second) },
@@ -40,16 +43,16 @@ export function renderTraffic(snapshot, history) {
       render: (row) => formatPercent(getRefusedFraction(row.refused_per_second, row.started_per_second)),
     },
   ]);
-  renderTable("refusals", snapshot.refusals, "No call was refused.", [
+  renderTable("refusals", snapshot.refusals, describeEmpty("No call was refused."), [
     { title: "Tenant", kind: "text", render: renderTenant },
     { title: "Refused", kind: "number", render: (row) => formatNumber(row.per_second) },
     { title: "Causes", kind: "text", render: describeCauses },
   ]);
-  renderTable("partitions", snapshot.partitions, "No partition stands out.", [
+  renderTable("partitions", snapshot.partitions, describeEmpty("No partition stands out."), [
     { title: "Partition key", kind: "text", render: renderKey },
     { title: "Calls/s", kind: "number", render: (row) => formatNumber(row.calls_per_second) },
     { title: "Share", kind: "number", render: (row) => formatPercent(row.share) },
-    { title: "Namespace", render: (row) => row.namespace },
+    { title: "Namespace", render: (row) => renderName(row.namespace) },
     { title: "Shard", kind: "number", render: (row) => `${row.shard_id}` },
     { title: "Leader", render: (row) => row.leader || "–" },
   ]);
@@ -85,7 +88,15 @@ function renderGateways(sample) {
 /** @param {{tenant: string, is_remainder: boolean}} row */
 function renderTenant({ tenant, is_remainder: isRemainder }) {
   if (isRemainder) return createElement("em", "muted", "other tenants");
-  return tenant || createElement("em", "muted", "no tenant");
+  return tenant ? renderName(tenant) : createElement("em", "muted", "no tenant");
+}
+
+/**
+ * Marks a name or key that the server has escaped. No other starts with a quote.
+ * @param {string} name
+ */
+function renderName(name) {
+  return name.startsWith('"') ? createElement("span", "escaped", name) : name;
 }
 
 /** @param {TenantRefusals} row */
@@ -98,5 +109,5 @@ function describeCauses({ causes }) {
 
 /** @param {HotPartition} row */
 function renderKey({ key, is_truncated: isTruncated }) {
-  return isTruncated ? createElement("span", "", key, createElement("em", "muted", "…")) : key;
+  return isTruncated ? createElement("span", "", renderName(key), createElement("em", "muted", "…")) : renderName(key);
 }

@@ -17,7 +17,7 @@ const [executablePath, url] = process.argv.slice(1);
 const browser = await chromium.launch({ executablePath });
 const page = await browser.newPage();
 await page.goto(url);
-await page.getByText("refused in 10 s").waitFor();
+await page.getByText("Gateways", { exact: true }).waitFor();
 await page.waitForTimeout(8000);
 console.log(await page.innerText("body"));
 await browser.close();
