@@ -818,9 +818,16 @@ type Heartbeat struct {
 	// The worst of the sender's judgement of its disk and its peers' judgements of it.
 	Condition NodeCondition `protobuf:"varint,61,opt,name=condition,proto3,enum=kvgate.v1.NodeCondition" json:"condition,omitempty"`
 	// The recipient's condition according to the gateways that reach the sender.
-	Judgement     NodeCondition `protobuf:"varint,62,opt,name=judgement,proto3,enum=kvgate.v1.NodeCondition" json:"judgement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Judgement NodeCondition `protobuf:"varint,62,opt,name=judgement,proto3,enum=kvgate.v1.NodeCondition" json:"judgement,omitempty"`
+	// The connections that the sender opens to the recipient do not work, so the recipient gets none of its Raft messages.
+	CannotReachRecipient bool `protobuf:"varint,110,opt,name=cannot_reach_recipient,json=cannotReachRecipient,proto3" json:"cannot_reach_recipient,omitempty"`
+	// The mean stall of the sender's recent heartbeats to the recipient.
+	LinkStallUs uint32 `protobuf:"varint,111,opt,name=link_stall_us,json=linkStallUs,proto3" json:"link_stall_us,omitempty"`
+	// The round trip and the jitter of a typical link of the sender. The former is 0 unless it has two links.
+	TypicalRoundTripUs uint32 `protobuf:"varint,112,opt,name=typical_round_trip_us,json=typicalRoundTripUs,proto3" json:"typical_round_trip_us,omitempty"`
+	TypicalJitterUs    uint32 `protobuf:"varint,113,opt,name=typical_jitter_us,json=typicalJitterUs,proto3" json:"typical_jitter_us,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -1012,6 +1019,34 @@ func (x *Heartbeat) GetJudgement() NodeCondition {
 		return x.Judgement
 	}
 	return NodeCondition_NODE_CONDITION_HEALTHY
+}
+
+func (x *Heartbeat) GetCannotReachRecipient() bool {
+	if x != nil {
+		return x.CannotReachRecipient
+	}
+	return false
+}
+
+func (x *Heartbeat) GetLinkStallUs() uint32 {
+	if x != nil {
+		return x.LinkStallUs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetTypicalRoundTripUs() uint32 {
+	if x != nil {
+		return x.TypicalRoundTripUs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetTypicalJitterUs() uint32 {
+	if x != nil {
+		return x.TypicalJitterUs
+	}
+	return 0
 }
 
 type PeerBatch struct {
@@ -1850,7 +1885,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"fromNodeId\x12)\n" +
 	"\x10from_incarnation\x18\x03 \x01(\x06R\x0ffromIncarnation\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\x89\a\n" +
+	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\xc2\b\n" +
 	"\tHeartbeat\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x122\n" +
@@ -1878,7 +1913,11 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x11max_entry_version\x18( \x01(\rR\x0fmaxEntryVersion\x12\x1c\n" +
 	"\tsaturated\x18< \x01(\bR\tsaturated\x126\n" +
 	"\tcondition\x18= \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tcondition\x126\n" +
-	"\tjudgement\x18> \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tjudgement\"\x8c\x01\n" +
+	"\tjudgement\x18> \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tjudgement\x124\n" +
+	"\x16cannot_reach_recipient\x18n \x01(\bR\x14cannotReachRecipient\x12\"\n" +
+	"\rlink_stall_us\x18o \x01(\rR\vlinkStallUs\x121\n" +
+	"\x15typical_round_trip_us\x18p \x01(\rR\x12typicalRoundTripUs\x12*\n" +
+	"\x11typical_jitter_us\x18q \x01(\rR\x0ftypicalJitterUs\"\x8c\x01\n" +
 	"\tPeerBatch\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x122\n" +

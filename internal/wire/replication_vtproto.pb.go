@@ -268,6 +268,10 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.Saturated = m.Saturated
 	r.Condition = m.Condition
 	r.Judgement = m.Judgement
+	r.CannotReachRecipient = m.CannotReachRecipient
+	r.LinkStallUs = m.LinkStallUs
+	r.TypicalRoundTripUs = m.TypicalRoundTripUs
+	r.TypicalJitterUs = m.TypicalJitterUs
 	if rhs := m.MovedNodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -971,6 +975,18 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.DiskLow != that.DiskLow {
+		return false
+	}
+	if this.CannotReachRecipient != that.CannotReachRecipient {
+		return false
+	}
+	if this.LinkStallUs != that.LinkStallUs {
+		return false
+	}
+	if this.TypicalRoundTripUs != that.TypicalRoundTripUs {
+		return false
+	}
+	if this.TypicalJitterUs != that.TypicalJitterUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2032,6 +2048,39 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TypicalJitterUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TypicalJitterUs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.TypicalRoundTripUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TypicalRoundTripUs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.LinkStallUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkStallUs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.CannotReachRecipient {
+		i--
+		if m.CannotReachRecipient {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.DiskLow {
 		i--
@@ -3312,6 +3361,18 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.DiskLow {
 		n += 3
+	}
+	if m.CannotReachRecipient {
+		n += 3
+	}
+	if m.LinkStallUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinkStallUs))
+	}
+	if m.TypicalRoundTripUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TypicalRoundTripUs))
+	}
+	if m.TypicalJitterUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TypicalJitterUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5663,6 +5724,83 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DiskLow = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CannotReachRecipient", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CannotReachRecipient = bool(v != 0)
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkStallUs", wireType)
+			}
+			m.LinkStallUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkStallUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 112:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TypicalRoundTripUs", wireType)
+			}
+			m.TypicalRoundTripUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TypicalRoundTripUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 113:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TypicalJitterUs", wireType)
+			}
+			m.TypicalJitterUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TypicalJitterUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9670,6 +9808,83 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DiskLow = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CannotReachRecipient", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CannotReachRecipient = bool(v != 0)
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkStallUs", wireType)
+			}
+			m.LinkStallUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkStallUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 112:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TypicalRoundTripUs", wireType)
+			}
+			m.TypicalRoundTripUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TypicalRoundTripUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 113:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TypicalJitterUs", wireType)
+			}
+			m.TypicalJitterUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TypicalJitterUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
