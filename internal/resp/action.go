@@ -34,11 +34,23 @@ type ActionExecutor = func(operations []*wire.Operation, timeout time.Duration, 
 
 // A namedAction is what the commands of one action share, on all connections.
 type namedAction struct {
-	id         uint64
-	execute    ActionExecutor
+	id       uint64
+	priority int32
+	execute  ActionExecutor
+	// judgment sets level, which is that of the sidecar's own admission control at the action's first command.
+	judgment   sync.Once
+	level      float32
 	isAdmitted atomic.Bool
 	// refusedUntil is from monotonic.ConvertToNanos, and counts only without isAdmitted.
 	refusedUntil atomic.Int64
+}
+
+func (a *namedAction) refuse(now time.Time) {
+	a.refusedUntil.Store(monotonic.ConvertToNanos(now.Add(refusalLifetime)))
+}
+
+func (a *namedAction) isRefused(now time.Time) bool {
+	return !a.isAdmitted.Load() && monotonic.ConvertToNanos(now) < a.refusedUntil.Load()
 }
 
 // actionTable has the most recently used actions. It is safe for concurrent use.
@@ -63,7 +75,7 @@ func (t *actionTable) findOrStartAction(executor Executor, id uint64, priority i
 		action, found = t.unadmitted.Get(id)
 	}
 	if !found {
-		action = &namedAction{id: id, execute: executor.StartAction(id, priority)}
+		action = &namedAction{id: id, priority: priority, execute: executor.StartAction(id, priority)}
 		t.unadmitted.Add(id, action)
 	}
 	return action
@@ -90,7 +102,7 @@ func (s actionScope) executeOperations(table *actionTable, operations []*wire.Op
 	if !s.deadline.IsZero() {
 		timeout = min(timeout, s.deadline.Sub(now))
 	}
-	if !action.isAdmitted.Load() && monotonic.ConvertToNanos(now) < action.refusedUntil.Load() {
+	if action.isRefused(now) {
 		return append(results, slices.Repeat([]*wire.Result{actionRefusal}, len(operations))...)
 	}
 	if timeout <= 0 {
@@ -102,7 +114,7 @@ func (s actionScope) executeOperations(table *actionTable, operations []*wire.Op
 	case slices.ContainsFunc(results[start:], func(result *wire.Result) bool { return result.Code != wire.CodeOverloaded }):
 		table.recordAdmission(action)
 	default:
-		action.refusedUntil.Store(monotonic.ConvertToNanos(now.Add(refusalLifetime)))
+		action.refuse(now)
 	}
 	return results
 }

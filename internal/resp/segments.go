@@ -134,7 +134,7 @@ func (s *session) tryStartSegment() bool {
 	}
 	owned, stream, started := s.workspace, s.getReplyStream(), &segment{done: make(chan struct{})}
 	executor := &pipeline{
-		server: s.server, writer: &s.writer, shedder: shedder{server: s.server, scope: s.pipeline.shedder.scope},
+		server: s.server, writer: &s.writer, shedder: newShedder(s.server, nil),
 		ordersByPartition: s.pipeline.ordersByPartition, unresolved: s.pipeline.unresolved, refusals: s.pipeline.refusals,
 		heldCharge: s.newResponseCharge(), roundBuffers: &owned.roundBuffers,
 		sendReplies: func() {
@@ -143,6 +143,7 @@ func (s *session) tryStartSegment() bool {
 			}
 		},
 	}
+	executor.shedder.scope = s.pipeline.shedder.scope
 	predecessor := s.sequences.current.latestSegment
 	s.latestSegment, s.sequences.current.latestSegment = started, started
 	s.acquireWorkspace()
@@ -164,6 +165,7 @@ func (p *pipeline) runSegment(predecessor *segment, calls []call, stream replySt
 	err := predecessor.waitUntilDone()
 	if err == nil {
 		err = p.execute(calls, !p.ordersByPartition, func(finished *call) error { return stream.appendReply(finished.reply) })
+		p.shedder.finishInput(false)
 	}
 	return errors.Join(err, stream.flush())
 }

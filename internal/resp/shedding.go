@@ -12,7 +12,7 @@ const (
 	// replyWaitTolerance multiplies the controller's limit, which is meant for one request, because a wait for
 	// replies spans several. With the default timeout, the limit is 125 ms. journal/sidecar-overload.md has the tuning.
 	replyWaitTolerance = 4
-	// minWaitingCount connections may always wait for the cluster. A closed loop with no more than these
+	// minWaitingCount pipelines may always wait for the cluster. A closed loop with no more than these
 	// limits itself, however slow the cluster is.
 	minWaitingCount = 128
 	// maxProjectedRounds bounds the rounds of a projected wait. A longer pipeline is a bulk job, which gets its replies in parts.
@@ -50,7 +50,7 @@ type shedder struct {
 	// commandCount counts the commands under the current decision.
 	commandCount         int
 	rankedAt, answeredAt time.Time
-	// roundCount counts the rounds of the current input, and previousRoundCount those of the one before.
+	// roundCount counts the served rounds of the current input, and previousRoundCount those of the one before.
 	roundCount, previousRoundCount int
 }
 
@@ -63,7 +63,7 @@ func newShedder(server *Server, connection net.Conn) shedder {
 // admit reports whether commandCount commands may run. partitionKey is that of the first.
 func (s *shedder) admit(partitionKey []byte, commandCount int) bool {
 	if s.scope.action != nil {
-		return true
+		return !s.shedAction(commandCount)
 	}
 	if s.isDecided && s.commandCount < wire.MaxBatchOperations {
 		s.commandCount += commandCount
@@ -89,6 +89,25 @@ func (s *shedder) admit(partitionKey []byte, commandCount int) bool {
 	return !s.isRefused
 }
 
+// shedAction reports whether the sidecar's own level refuses the named action, which it judges once. Otherwise it charges commandCount
+// commands to the action. The gateways' levels are not enough: behind a pool of connections, the servers see a closed loop with a short delay.
+func (s *shedder) shedAction(commandCount int) (isShed bool) {
+	now, server, action := time.Now(), s.server, s.scope.action
+	ticket := admission.Ticket{Flow: admission.Flow{Priority: action.priority}, ActionID: action.id, InProgress: true}
+	action.judgment.Do(func() {
+		shedding := server.admission.GetReport().Lookup(now, &ticket.Flow)
+		ticket.InProgress, action.level = false, shedding.Level
+		if isShed = shedding.Refuses(now, &ticket); isShed {
+			action.refuse(now)
+			server.executor.CountRefusedAction()
+		}
+	})
+	if !action.isRefused(now) {
+		server.admission.RecordWork(now, &ticket, admission.Work{Calls: commandCount, Timeout: replyWaitTolerance * server.options.Timeout, Level: action.level})
+	}
+	return isShed
+}
+
 // executeRound runs operations of admitted commands and appends their results to results.
 func (s *shedder) executeRound(operations []*wire.Operation, results []*wire.Result) []*wire.Result {
 	return s.measureRound(func() []*wire.Result { return s.executeWithin(s.server.options.Timeout, operations, results) })
@@ -96,14 +115,11 @@ func (s *shedder) executeRound(operations []*wire.Operation, results []*wire.Res
 
 // measureRound returns the results of waitForResults, and reports its duration to the sidecar's admission control.
 func (s *shedder) measureRound(waitForResults func() []*wire.Result) []*wire.Result {
-	if s.scope.action != nil {
-		return waitForResults()
-	}
 	server, startedAt := s.server, time.Now()
 	server.waitingCount.Add(1)
 	results := waitForResults()
 	waitingCount := server.waitingCount.Add(-1)
-	s.answeredAt, s.decision.InProgress, s.roundCount = time.Now(), true, s.roundCount+1
+	s.answeredAt, s.decision.InProgress = time.Now(), true
 	for _, result := range results {
 		// The wait for a shard that does not answer says nothing about the load.
 		if isUnserved(result.Code) {
@@ -111,6 +127,7 @@ func (s *shedder) measureRound(waitForResults func() []*wire.Result) []*wire.Res
 			return results
 		}
 	}
+	s.roundCount++
 	// The wait is projected from each round. Measured at its end, it would be known too late.
 	replyWait := s.answeredAt.Sub(startedAt) * time.Duration(min(max(s.roundCount, s.previousRoundCount), maxProjectedRounds))
 	excessWait := replyWait * time.Duration(max(waitingCount-minWaitingCount, 0)) / time.Duration(max(waitingCount, 1))
@@ -131,7 +148,9 @@ func (s *shedder) finishInput(isPartial bool) {
 	if s.isDecided = s.isDecided && isPartial; !isPartial && s.roundCount > 0 {
 		s.server.latestRoundCount.Store(int64(s.roundCount))
 		s.roundCount, s.previousRoundCount = 0, s.roundCount
-		s.server.replies.recordReply(s.answeredAt)
+		if s.scope.action == nil {
+			s.server.replies.recordReply(s.answeredAt)
+		}
 	}
 }
 
