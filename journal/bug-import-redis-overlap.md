@@ -7,7 +7,7 @@
 **Cause.** Later parts of a list were plain `RPUSH`es, and nothing locked the checkpoint.
 
 **Fix.** A run locks its checkpoint. For runs on different machines, each later part is conditional on the list's length and last element. Writing by index was rejected,
-because the resumed run would truncate the list that the other has completed. A large hash can still mix the reads of two runs with different checkpoints.
+because the resumed run would truncate the list that the other has completed. Hashes needed [another fix](bug-import-redis-overlapping-hash.md).
 
 **Test.** `redis.TestImportRedisIsExact`, the case of another run's list.
 

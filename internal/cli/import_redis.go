@@ -112,7 +112,8 @@ func (r *redisImportRun) copyKeys(ctx context.Context, command *cobra.Command, t
 	if result.EvictedCount > 0 {
 		omissions = append(omissions, fmt.Errorf("the source has evicted %d keys during the import, which the copy may lack; raise its maxmemory", result.EvictedCount))
 	} else if result.MayHaveEvicted {
-		omissions = append(omissions, errors.New("the source is full and may have evicted keys for the first connection, which the copy would lack; raise its maxmemory"))
+		omissions = append(omissions, errors.New("the source has been full and may have evicted keys for the first connection, which the copy would lack; "+
+			"raise its maxmemory above its used_memory_peak"))
 	}
 	if result.InexactCount > 0 {
 		omissions = append(omissions, fmt.Errorf("%d hashes have a field that expires later than on the source", result.InexactCount))

@@ -36,6 +36,8 @@ func TestImportRedisIsExact(t *testing.T) {
 		"keeps the expiry time of a hash":             testHashExpiryBehindField,
 		"extends no list of another run":              testOverlappingImports,
 		"reports a source that was full at the start": testInitiallyFullSource,
+		"reports the eviction of one large key":       testLargeKeyEviction,
+		"mixes its parts with no other writer's":      testChangedCopies,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newImportFixture(t, cluster)) })
 	}

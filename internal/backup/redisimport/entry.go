@@ -45,6 +45,8 @@ type entry struct {
 	hasChanged bool
 	// inexactField, unless nil, is copied without its own expiry time; see keepHashExpiry.
 	inexactField []byte
+	// isMultipart is set if the key is written in several transactions.
+	isMultipart bool
 	// err is why the key is not copied.
 	err error
 }

@@ -8,6 +8,7 @@
 //   - A checkpoint is saved only after every key before its cursor is acknowledged or reported as skipped.
 //   - A key of several transactions is in the checkpoint before its first one, so a finished import leaves no partial key unreported.
 //   - One process uses a checkpoint at a time, and no part of a list extends the copy of another run.
+//   - A key of several transactions counts as copied only if it is read back unchanged after the last.
 //   - No error or checkpoint contains a password.
 package redisimport
 
@@ -66,6 +67,8 @@ type importer struct {
 	checkpoint checkpoint
 	// result includes the current page.
 	result Result
+	// changedKeys are those of the current page that must be copied again.
+	changedKeys []string
 }
 
 // Import copies every key that exists on the source from start to end. It continues from the checkpoint
@@ -158,11 +161,10 @@ func (i *importer) copyDatabase(ctx context.Context) error {
 func (i *importer) replaceUnfinishedKeys(ctx context.Context) error {
 	var keys []string
 	for _, key := range i.checkpoint.UnfinishedKeys {
-		deletion := rediscmd.NewWriteTransaction(key, [][]byte{[]byte("del"), key})
-		if _, err := i.sender.SendOperations(ctx, i.Namespace, []*wire.Operation{deletion}); err != nil {
-			return fmt.Errorf("delete the partial copy of key=%.200q: %w", key, err)
-		}
 		keys = append(keys, string(key))
+	}
+	if err := i.deleteCopies(ctx, keys); err != nil {
+		return err
 	}
 	err := i.copyPage(ctx, keys)
 	// The scan counts these keys when it returns them again.
@@ -170,15 +172,39 @@ func (i *importer) replaceUnfinishedKeys(ctx context.Context) error {
 	return err
 }
 
-// copyPage gives each key to one worker, because the parts of two copies of a long list must not interleave.
+func (i *importer) deleteCopies(ctx context.Context, keys []string) error {
+	for _, key := range keys {
+		deletion := rediscmd.NewWriteTransaction([]byte(key), [][]byte{[]byte("del"), []byte(key)})
+		if _, err := i.sender.SendOperations(ctx, i.Namespace, []*wire.Operation{deletion}); err != nil {
+			return fmt.Errorf("delete the partial copy of key=%.200q: %w", key, err)
+		}
+	}
+	return nil
+}
+
+// copyPage copies keys, and then replaces those whose copies another writer has changed with a new read of the source.
 func (i *importer) copyPage(ctx context.Context, keys []string) error {
+	for attempt := 1; len(keys) > 0; attempt++ {
+		if err := i.copyKeys(ctx, keys, attempt < maxCopyAttempts); err != nil {
+			return err
+		}
+		keys, i.changedKeys = i.changedKeys, nil
+		if err := i.deleteCopies(ctx, keys); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyKeys gives each key to one worker, because the parts of two copies of a long list must not interleave.
+func (i *importer) copyKeys(ctx context.Context, keys []string, mayRepeat bool) error {
 	slices.Sort(keys)
 	keys = slices.Compact(keys)
 	workers, ctx := errgroup.WithContext(ctx)
 	for index := range i.Parallelism {
 		share := keys[index*len(keys)/i.Parallelism : (index+1)*len(keys)/i.Parallelism]
 		workers.Go(func() error {
-			return i.reader.readKeys(ctx, share, func(entries []*entry) error { return i.writeEntries(ctx, entries) })
+			return i.reader.readKeys(ctx, share, func(entries []*entry) error { return i.writeEntries(ctx, entries, mayRepeat) })
 		})
 	}
 	return workers.Wait()

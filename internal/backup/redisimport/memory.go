@@ -37,10 +37,9 @@ func newMemoryBudget(server serverDescription) *memoryBudget {
 }
 
 // mayHaveJustEvicted reports whether the server may have evicted keys to make room for the connection that describes
-// it. It must have been that close to its present limit, and have regained at most a quarter, as from one large key.
+// it. It must have been that close to its present limit. Its free memory proves nothing, because one key can have any size.
 func (s serverDescription) mayHaveJustEvicted() bool {
-	return s.evictedCount > 0 && s.maxMemoryBytes > 0 && !s.refusesEviction &&
-		s.maxMemoryBytes <= s.peakMemoryBytes+connectionBytes && s.maxMemoryBytes-s.usedMemoryBytes <= s.maxMemoryBytes/4
+	return s.evictedCount > 0 && s.maxMemoryBytes > 0 && !s.refusesEviction && s.maxMemoryBytes <= s.peakMemoryBytes+connectionBytes
 }
 
 // limitConnections returns how many of requestedCount connections the source has memory for.

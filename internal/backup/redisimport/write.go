@@ -2,7 +2,6 @@ package redisimport
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -33,9 +32,10 @@ func (t transaction) getSizeBytes() int {
 }
 
 // writeEntries sends one transaction of each unfinished key per round, so the parts of a key apply in order.
-func (i *importer) writeEntries(ctx context.Context, entries []*entry) error {
+// If mayRepeat is set, a key whose copy another writer has changed stays unfinished, and is added to i.changedKeys.
+func (i *importer) writeEntries(ctx context.Context, entries []*entry, mayRepeat bool) error {
 	var rounds [][]transaction
-	var multipartKeys [][]byte
+	var multipartKeys, finishedKeys [][]byte
 	for _, current := range selectReadable(entries) {
 		if current.err = current.validateContent(); current.hasFailed() {
 			continue
@@ -47,7 +47,7 @@ func (i *importer) writeEntries(ctx context.Context, entries []*entry) error {
 			}
 			rounds[index] = append(rounds[index], transaction{current, operation})
 			if index == 1 {
-				multipartKeys = append(multipartKeys, []byte(current.key))
+				current.isMultipart, multipartKeys = true, append(multipartKeys, []byte(current.key))
 			}
 		}
 	}
@@ -62,9 +62,26 @@ func (i *importer) writeEntries(ctx context.Context, entries []*entry) error {
 		}
 	}
 	for _, current := range entries {
-		i.recordEntry(current)
+		if current.isMultipart && !current.hasFailed() {
+			if err := i.verifyCopy(ctx, current); err != nil {
+				return err
+			}
+			if current.hasFailed() && mayRepeat {
+				i.addChangedKey(current.key)
+				continue
+			}
+		}
+		if i.recordEntry(current); current.isMultipart {
+			finishedKeys = append(finishedKeys, []byte(current.key))
+		}
 	}
-	return i.markKeys(multipartKeys, false)
+	return i.markKeys(finishedKeys, false)
+}
+
+func (i *importer) addChangedKey(key string) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.changedKeys = append(i.changedKeys, key)
 }
 
 func (i *importer) sendTransactions(ctx context.Context, transactions []transaction) error {
@@ -81,7 +98,7 @@ func (i *importer) sendTransactions(ctx context.Context, transactions []transact
 		case isConflict && current.expiresAtMs != 0 && current.expiresAtMs <= time.Now().UnixMilli():
 			current.err = errKeyRemoved
 		case isConflict:
-			current.err = errors.New("another writer has changed its copy between two parts")
+			current.err = errCopyChanged
 		default:
 			if err := backup.FindErrorReply(result); err != nil {
 				current.err = fmt.Errorf("its copy is incomplete: %w", err)
