@@ -771,7 +771,9 @@ type ResultDetail struct {
 	// If a request ID was rejected for the time that it embeds: the shard's time, in Unix milliseconds.
 	ShardTimeMs uint64 `protobuf:"varint,20,opt,name=shard_time_ms,json=shardTimeMs,proto3" json:"shard_time_ms,omitempty"`
 	// Failed atomic batch, from entry version 3: the index of the operation that failed.
-	FailedIndex   *uint32 `protobuf:"varint,21,opt,name=failed_index,json=failedIndex,proto3,oneof" json:"failed_index,omitempty"`
+	FailedIndex *uint32 `protobuf:"varint,21,opt,name=failed_index,json=failedIndex,proto3,oneof" json:"failed_index,omitempty"`
+	// From a gateway, with CODE_UNAVAILABLE: how long the shard has served nothing since an operation failed.
+	OutageMs      uint64 `protobuf:"varint,40,opt,name=outage_ms,json=outageMs,proto3" json:"outage_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -872,6 +874,13 @@ func (x *ResultDetail) GetShardTimeMs() uint64 {
 func (x *ResultDetail) GetFailedIndex() uint32 {
 	if x != nil && x.FailedIndex != nil {
 		return *x.FailedIndex
+	}
+	return 0
+}
+
+func (x *ResultDetail) GetOutageMs() uint64 {
+	if x != nil {
+		return x.OutageMs
 	}
 	return 0
 }
@@ -2121,7 +2130,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12/\n" +
 	"\x06detail\x18\x04 \x01(\v2\x17.kvgate.v1.ResultDetailR\x06detail\x12\"\n" +
-	"\rexpires_at_ms\x18\x05 \x01(\x04R\vexpiresAtMs\"\xc4\x03\n" +
+	"\rexpires_at_ms\x18\x05 \x01(\x04R\vexpiresAtMs\"\xe1\x03\n" +
 	"\fResultDetail\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12.\n" +
@@ -2132,7 +2141,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\aoutcome\x18\a \x01(\v2\x19.kvgate.v1.RequestOutcomeR\aoutcome\x12%\n" +
 	"\x0erequired_bytes\x18\x1e \x01(\rR\rrequiredBytes\x12\"\n" +
 	"\rshard_time_ms\x18\x14 \x01(\x04R\vshardTimeMs\x12&\n" +
-	"\ffailed_index\x18\x15 \x01(\rH\x01R\vfailedIndex\x88\x01\x01B\x0f\n" +
+	"\ffailed_index\x18\x15 \x01(\rH\x01R\vfailedIndex\x88\x01\x01\x12\x1b\n" +
+	"\toutage_ms\x18( \x01(\x04R\boutageMsB\x0f\n" +
 	"\r_resume_afterB\x0f\n" +
 	"\r_failed_index\"u\n" +
 	"\x04Item\x12\x19\n" +

@@ -163,6 +163,7 @@ func (m *ResultDetail) CloneVT() *ResultDetail {
 	r.Outcome = m.Outcome.CloneVT()
 	r.RequiredBytes = m.RequiredBytes
 	r.ShardTimeMs = m.ShardTimeMs
+	r.OutageMs = m.OutageMs
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([]*Item, len(rhs))
 		for k, v := range rhs {
@@ -777,6 +778,9 @@ func (this *ResultDetail) EqualVT(that *ResultDetail) bool {
 		return false
 	}
 	if this.RequiredBytes != that.RequiredBytes {
+		return false
+	}
+	if this.OutageMs != that.OutageMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1712,6 +1716,13 @@ func (m *ResultDetail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutageMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.RequiredBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredBytes))
@@ -3060,6 +3071,9 @@ func (m *ResultDetail) SizeVT() (n int) {
 	}
 	if m.RequiredBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredBytes))
+	}
+	if m.OutageMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutageMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4705,6 +4719,25 @@ func (m *ResultDetail) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequiredBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageMs", wireType)
+			}
+			m.OutageMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8577,6 +8610,25 @@ func (m *ResultDetail) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequiredBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageMs", wireType)
+			}
+			m.OutageMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
