@@ -131,6 +131,13 @@ func (e *execution) isOutOfTime(now time.Time) bool {
 	return e.deadline.Sub(now) < e.deadline.Sub(e.startedAt)/10
 }
 
+// isWaitFutile reports whether the shard of an adapter's operation had been down for half the timeout when the execution
+// started. The retries then only try other gateways, because a connection's later commands wait, and fail with this one.
+func (e *execution) isWaitFutile(now time.Time, state *operationState) bool {
+	outage := time.Duration(state.result.GetDetail().GetOutageMs()) * time.Millisecond
+	return state.isIndependent && outage-now.Sub(e.startedAt) >= e.deadline.Sub(e.startedAt)/2
+}
+
 // tryScheduleRetryLocked reports whether the attempt limit and the retry budget allow callCount operations to be sent again after hint.
 func (e *execution) tryScheduleRetryLocked(now time.Time, callCount int, hint time.Duration) bool {
 	if e.retryCount+1 >= e.core.config.MaxAttempts || !e.core.fleet.allowRetry(now, callCount) {
@@ -159,7 +166,9 @@ func (e *execution) retryLocked(now time.Time, hasProgress bool) {
 			e.stopRetryingLocked(state, nil)
 		default:
 			retryableCount++
-			hint = max(hint, state.result.RetryAfter())
+			if !e.isWaitFutile(now, state) {
+				hint = max(hint, state.result.RetryAfter())
+			}
 		}
 	}
 	if retryableCount > 0 && e.tryScheduleRetryLocked(now, retryableCount, hint) {

@@ -23,7 +23,7 @@ apart. The packages therefore do not rely on this: see `bug-stage-rerun-reorders
 
 **Cost.** Not measured. The refusal of a pipeline of 4 KiB or more, outside an action, comes 10 ms later. More commands of a multiplexed connection are refused with a failed one.
 A model-run test measured that: with 200 `SET` per second on one ioredis connection, of which 1 in 50 waited 240 ms for a shard without a quorum, 1,364 and 1,377 of the other 1,960
-were refused, against 1 and 7 before. The cost stays, because `set(data); set(ready)` of one caller without a wait is the same input as those of two callers, and
+were refused, against 1 and 7 before. [A shorter wait](bug-shared-connection-refusals.md) removed most of that. The rule stays, because `set(data); set(ready)` of one caller without a wait is the same input as those of two callers, and
 serving the second breaks the order. Ending a pipeline after 100 ms of arrivals would break it too, and by calculation still refuse 40%.
 
 The refusals on a shared connection end by themselves, once the session has waited for input for 100 ms in all (`TestRefusalsEndOnBusySharedConnection`). With callers that retry at once, over loopback, that took

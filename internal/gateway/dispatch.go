@@ -110,7 +110,7 @@ func (e *execution) isParkTimeOverLocked(now time.Time, task *task) bool {
 // parkUnsentLocked schedules the next attempt of the tasks that are not in flight to a leader, and
 // refuses those that may not wait any longer.
 func (e *execution) parkUnsentLocked(now time.Time, view *view) {
-	var refusal *wire.Result
+	var refusals map[uint64]*wire.Result
 	needsRetry, refusedCount, lacksQuota := false, 0, false
 	// A second request for the quota could succeed, and keep a write whose predecessor was refused.
 	mayPark := func() bool {
@@ -127,11 +127,15 @@ func (e *execution) parkUnsentLocked(now time.Time, view *view) {
 		case !verdicts.isLongOutage(e.gateway, now, view, task.route) && !e.isParkTimeOverLocked(now, task) && mayPark():
 			needsRetry = true
 		default:
-			if refusal == nil {
-				message := e.appendLastFailureLocked("the shard has no reachable leader")
-				refusal = wire.NewRefusal(wire.CodeUnavailable, unavailableRetryAfter, message)
+			if refusals == nil {
+				refusals = map[uint64]*wire.Result{}
 			}
-			e.settleLocked(index, refusal)
+			shardID := task.route.ShardID
+			if refusals[shardID] == nil {
+				refusals[shardID] = wire.NewRefusal(wire.CodeUnavailable, unavailableRetryAfter, e.appendLastFailureLocked("the shard has no reachable leader"))
+				refusals[shardID].Detail.OutageMs = uint64(e.gateway.outages.getAge(now, shardID).Milliseconds())
+			}
+			e.settleLocked(index, refusals[shardID])
 			refusedCount++
 		}
 	}

@@ -40,6 +40,14 @@ func (t *outageTable) recordFailure(now time.Time, route *topology.Route) time.D
 	return 0
 }
 
+// getAge returns 0 if the shard has no outage.
+func (t *outageTable) getAge(now time.Time, shardID uint64) time.Duration {
+	if known, found := t.load()[shardID]; found {
+		return max(now.Sub(known.startedAt), 0)
+	}
+	return 0
+}
+
 func (t *outageTable) recordSuccess(shardID uint64) {
 	if _, found := t.load()[shardID]; found {
 		t.update(func(outages map[uint64]outage) { delete(outages, shardID) })
