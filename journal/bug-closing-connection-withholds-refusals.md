@@ -4,6 +4,5 @@
 - **Cause:** [the refusal of the rest of a pipeline](bug-shutdown-closes-mid-pipeline.md) was sent only at 64 KiB or at its end, and the drain timeout came first.
 - **Fix:** the refusals are sent every 250 ms, except for the latest. Sending that one too would let a client that waits for each reply keep the connection open.
 - **Tests:** `TestClosingConnectionAnswersClientThatKeepsSending`, `TestClientThatWaitsForRepliesDoesNotExtendShutdown`.
-- **Not fixed:** such a connection still lasts until `--drain-timeout`, or 30 s after its password is removed, and its last commands have no reply. It sends the same bytes at the same times as
-  a slow sender of one pipeline, and socket buffers hide whether it reads. Closing earlier would make that sender apply its writes twice.
+- **Left to [another fix](bug-busy-connection-delays-shutdown.md):** such a connection still lasted until `--drain-timeout`.
 - **Cost:** not measured.

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"errors"
 	"io"
 	"testing"
 	"testing/synctest"
@@ -9,27 +10,35 @@ import (
 
 func TestClosingConnectionAnswersClientThatKeepsSending(t *testing.T) {
 	runWithSlowSender(t, false, func(t *testing.T, server *Server, c *testClient) {
-		const commandCount, interval = 100, 50 * time.Millisecond
+		const interval = 50 * time.Millisecond
+		const refusedCount = int(drainTimeout/interval) - 1
 		c.send(largeWrite)
 		c.expectLines("+OK")
 		synctest.Wait()
 		stopped, startedAt := make(chan error, 1), time.Now()
 		go func() { stopped <- server.Shutdown(t.Context()) }()
+		sent := make(chan error, 1)
 		go func() {
-			for range commandCount {
+			var err error
+			for range 2 * refusedCount {
 				time.Sleep(interval)
-				_, _ = io.WriteString(c.Conn, largeWrite) // A failure shows as a missing reply.
+				_, writeErr := io.WriteString(c.Conn, largeWrite)
+				err = errors.Join(err, writeErr)
 			}
+			sent <- err
 		}()
 		var maxLatency time.Duration
-		for index := range commandCount {
+		for index := range refusedCount {
 			c.expectLines("-UNAVAILABLE")
 			maxLatency = max(maxLatency, time.Since(startedAt)-time.Duration(index+1)*interval)
 		}
 		if maxLatency > 2*maxClosingGap {
 			t.Errorf("max_latency=%s, expected at most %s", maxLatency, 2*maxClosingGap)
 		}
-		c.expectClosed()
+		c.expectLines(abortLine)
+		// A client that is still sending its pipeline would send all of it again after an error.
+		requireNoError(t, <-sent)
+		requireNoError(t, c.Close())
 		requireNoError(t, <-stopped)
 	})
 }

@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +19,9 @@ const (
 	maxTotalInputGap = 100 * time.Millisecond
 	// maxClosingGap replaces both on a connection that is closing, where waiting delays no command that could run.
 	maxClosingGap = 250 * time.Millisecond
+	// abortLine is not valid RESP. Clients reconnect after it as after the end of the stream, but do not send their
+	// pipeline again, of which the first writes may have applied.
+	abortLine = "UNAVAILABLE the sidecar has closed the connection, and has run no command that lacks a reply\r\n"
 )
 
 var (
@@ -118,7 +123,7 @@ func (s *session) readWithin(timeout time.Duration) error {
 func (s *session) refuseRestOfPipeline() {
 	reply := encodeFailure(closingRefusal)
 	s.continuation.isClosing = true
-	flushedAt := time.Now()
+	startedAt, flushedAt := time.Now(), time.Now()
 	for deadline := time.Now().Add(s.server.options.StallTimeout); s.err == nil; {
 		switch arguments, err := s.reader.parseCommand(); {
 		case arguments != nil:
@@ -129,9 +134,34 @@ func (s *session) refuseRestOfPipeline() {
 			}
 			s.server.stats.countFailure(closingRefusal.Code, 1)
 			s.reply(reply)
-		case err != nil || time.Now().After(deadline) || s.waitForClient() != nil || !s.readContinuation():
+		case err != nil || time.Now().After(deadline) || s.waitForClient() != nil:
 			return
+		default:
+			// Unread input or replies that the socket has not taken are signs of one long pipeline, which gets all its replies.
+			isCaughtUp := !s.reader.hasPartialCommand() && !s.input.hasSocketData() && s.writer.backlogBytes.Load() == 0
+			if !s.readContinuation() {
+				return
+			}
+			if isCaughtUp && time.Since(startedAt) >= drainTimeout {
+				s.abortReplies()
+				return
+			}
 		}
+	}
+}
+
+// abortReplies ends a connection that does not pause, and waits for its client to close. It discards the input
+// meanwhile, because a client also sends its whole pipeline again after a failed send.
+func (s *session) abortReplies() {
+	s.output = append(s.output, abortLine...)
+	s.sendOutput()
+	// These calls fail only if the connection has ended.
+	_ = s.connection.SetReadDeadline(time.Now().Add(s.server.options.StallTimeout))
+	var discarding sync.WaitGroup
+	defer discarding.Wait()
+	discarding.Go(func() { _, _ = io.Copy(io.Discard, s.connection) })
+	if half, ok := s.connection.(interface{ CloseWrite() error }); ok && s.writer.waitUntilDrained() == nil {
+		_ = half.CloseWrite()
 	}
 }
 
