@@ -6,9 +6,11 @@
 
 **Cause.** Only the wait for a reply used the action's deadline. Connecting, AUTH and sending used `socket_timeout`.
 
-**Fix.** The connection's timeouts are the lower of those options and the action's remaining time. Both cases take 0.45 to 0.49 s. A sidecar that stalls in the
-middle of one reply can still take the time that remained at the send.
+**Fix.** The connection's timeouts are the lower of those options and the action's remaining time. Both cases take 0.45 to 0.49 s.
 
-**Test.** `test_action_timeout_bounds_the_handshake_and_the_send`.
+That left a sidecar that stalled in the middle of a reply the time that had remained at the send, and one that kept sending any time. So each call of the
+socket gets the time that remains until the attempt's deadline.
 
-**Cost.** One more system call per round trip.
+**Test.** `test_action_timeout_bounds_the_handshake_and_the_send` and `test_action_timeout_bounds_a_reply_that_arrives_in_parts`.
+
+**Cost.** One more system call per call of the socket.

@@ -1,7 +1,9 @@
 """Tests of the options that go to redis-py, against the sidecar at KVGATE_URL."""
 
+import contextlib
 import os
 import socket
+import threading
 import time
 import unittest
 import uuid
@@ -9,6 +11,16 @@ import uuid
 import kvgate
 
 URL = os.environ["KVGATE_URL"]
+
+
+def send_reply_slowly(server, duration):
+    with server.accept()[0] as connection, contextlib.suppress(OSError):
+        while b"slow-key" not in (request := connection.recv(1 << 16)):
+            connection.sendall(b"+OK\r\n" * (request.count(b"\r\n*") + 1))
+        connection.sendall(b"+OK\r\n$1000000\r\n")
+        for _ in range(duration * 20):
+            time.sleep(0.05)
+            connection.sendall(b"x")
 
 
 class OptionsTest(unittest.TestCase):
@@ -40,6 +52,16 @@ class OptionsTest(unittest.TestCase):
         stage.get("key")
         with kvgate.Client(URL, db=1) as client:
             self.assertRaises(kvgate.CommandError, client.run, stage)
+
+    def test_action_timeout_bounds_a_reply_that_arrives_in_parts(self):
+        stage = kvgate.Stage()
+        stage.get("slow-key")
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            threading.Thread(target=send_reply_slowly, args=(server, 30), daemon=True).start()
+            started_at, url = time.monotonic(), f"redis://127.0.0.1:{server.getsockname()[1]}"
+            with kvgate.Client(url, protocol=2) as client, kvgate.start_action(timeout=0.5):
+                self.assertRaises(kvgate.KvgateError, client.run, stage)
+            self.assertLess(time.monotonic() - started_at, 15)
 
     def test_action_timeout_bounds_the_handshake_and_the_send(self):
         for options, value in (({"password": "secret"}, b""), ({}, bytes(32 << 20))):

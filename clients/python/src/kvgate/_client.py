@@ -1,7 +1,10 @@
 """Clients that run each stage on a pooled connection of its own."""
 
 import asyncio
+import socket
+import time
 from collections.abc import Iterable
+from contextvars import ContextVar
 from typing import Any, Self, cast
 
 import hiredis
@@ -17,6 +20,10 @@ from ._stage import Command, Request, Stage
 DEFAULT_URL = "redis://127.0.0.1:6379"
 # The sidecar answers at the deadline. Its reply may take this many more seconds to arrive.
 _REPLY_MARGIN = 0.25
+# A timeout of 0 would make a socket raise BlockingIOError instead of TimeoutError.
+_MIN_SOCKET_TIMEOUT = 1e-6
+# The monotonic time at which the blocking client's current attempt stops waiting for its socket.
+_socket_deadline: ContextVar[float] = ContextVar("kvgate_socket_deadline")
 # A ResponseError is raised only by the handshake, such as for SELECT.
 _CONNECTION_ERRORS = (redis.ConnectionError, redis.TimeoutError, redis.InvalidResponse, redis.ResponseError, OSError)
 # By default each connection parses redis-py's metadata and sends CLIENT SETINFO, and a burst opens hundreds.
@@ -47,8 +54,37 @@ class _Codec:
         return self._encoder.decode(reply)
 
 
+class _DeadlineSocket:
+    """Limits each call of a socket to the time that remains, because one reply can take any number of them."""
+
+    def __init__(self, wrapped: socket.socket) -> None:
+        self._wrapped, self._timeout = wrapped, wrapped.gettimeout()
+
+    def __getattr__(self, name: str) -> object:
+        return getattr(self._wrapped, name)
+
+    def settimeout(self, timeout: float | None) -> None:
+        self._timeout = timeout
+
+    def recv(self, size: int) -> bytes:
+        return self._apply_timeout().recv(size)
+
+    def recv_into(self, buffer: bytearray) -> int:
+        return self._apply_timeout().recv_into(buffer)
+
+    def sendall(self, data: bytes) -> None:
+        self._apply_timeout().sendall(data)
+
+    def _apply_timeout(self) -> socket.socket:
+        self._wrapped.settimeout(_limit_timeout(self._timeout))
+        return self._wrapped
+
+
 class _ActionTimeouts:
-    """Makes a blocking connection's timeouts end with the current action."""
+    """Makes a blocking connection's timeouts end with the current attempt."""
+
+    def _connect(self) -> _DeadlineSocket:
+        return _DeadlineSocket(cast("Any", super())._connect())
 
     @property
     def socket_timeout(self) -> float:
@@ -60,7 +96,8 @@ class _ActionTimeouts:
 
 
 def _limit_timeout(timeout: float | None) -> float:
-    limit = get_action().get_remaining_seconds() + _REPLY_MARGIN
+    now = time.monotonic()
+    limit = max(_socket_deadline.get(now + DEFAULT_TIMEOUT) - now, _MIN_SOCKET_TIMEOUT)
     return limit if timeout is None else min(timeout, limit)
 
 
@@ -116,6 +153,7 @@ class Client:
         action = get_action()
         for requests in iterate_rounds(stage._requests):
             attempt = _Attempt(action, requests, self._codec)
+            _socket_deadline.set(time.monotonic() + attempt.get_timeout())
             try:
                 attempt.check_deadline()
                 attempt.record_replies(self._fetch_replies(attempt))
