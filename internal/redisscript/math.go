@@ -12,9 +12,9 @@ const radiansPerDegree = math.Pi / 180
 var mathLibrary = newLibrary(map[string]builtin{
 	"abs": newUnaryMath(math.Abs), "ceil": newUnaryMath(math.Ceil), "floor": newUnaryMath(math.Floor), "sqrt": newUnaryMath(math.Sqrt),
 	"exp": newUnaryMath(computeExponential), "log": newUnaryMath(computeLogarithm), "log10": newUnaryMath(computeDecimalLogarithm),
-	"acos": newUnaryMath(math.Acos), "asin": newUnaryMath(math.Asin), "atan": newUnaryMath(math.Atan), "atan2": newBinaryMath(math.Atan2),
-	"cos": newPeriodicMath(math.Cos), "sin": newPeriodicMath(math.Sin), "tan": newPeriodicMath(math.Tan),
-	"cosh": newUnaryMath(math.Cosh), "sinh": newUnaryMath(math.Sinh), "tanh": newUnaryMath(math.Tanh),
+	"acos": newUnaryMath(computeArccosine), "asin": newUnaryMath(computeArcsine), "atan": newUnaryMath(computeArctangent), "atan2": newBinaryMath(computeArctangent2),
+	"cos": newUnaryMath(computeCosine), "sin": newUnaryMath(computeSine), "tan": newUnaryMath(computeTangent),
+	"cosh": newUnaryMath(computeHyperbolicCosine), "sinh": newUnaryMath(computeHyperbolicSine), "tanh": newUnaryMath(computeHyperbolicTangent),
 	"deg":  newUnaryMath(func(radians float64) float64 { return radians / radiansPerDegree }),
 	"rad":  newUnaryMath(func(degrees float64) float64 { return degrees * radiansPerDegree }),
 	"fmod": newBinaryMath(func(a, b float64) float64 { return replaceNaN(math.Mod(a, b), a, b) }),
@@ -43,10 +43,6 @@ func replaceNaN(result float64, operands ...float64) float64 {
 
 func newUnaryMath(compute func(float64) float64) builtin {
 	return func(e *execution) int { return e.pushResults(lua.LNumber(compute(e.checkNumber(1)))) }
-}
-
-func newPeriodicMath(compute func(float64) float64) builtin {
-	return newUnaryMath(func(angle float64) float64 { return replaceNaN(compute(angle), angle) })
 }
 
 func newBinaryMath(compute func(a, b float64) float64) builtin {
