@@ -3,9 +3,10 @@ package resp
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
-	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/ledger"
@@ -18,15 +19,23 @@ const (
 		"give them one hash tag, as in {user:1}:name"
 	// maxSnapshotReads bounds how often a read across partitions is repeated to find one consistent moment.
 	maxSnapshotReads = 16
+	// minSnapshotReads tolerate one changing partition. Options.Timeout bounds the further ones.
+	minSnapshotReads = 3
 	// maxCollectedBytes bounds the reply of a command across partitions.
 	maxCollectedBytes = 16 << 20
+	// maxSplitBytes bounds the splitCommands of all connections, at splitArgumentBytes for each argument. That covers a
+	// part, its copy during a read, and three results. Commands of up to unchargedArgumentCount fit a connection's buffers.
+	maxSplitBytes          = 64 << 20
+	splitArgumentBytes     = 512
+	unchargedArgumentCount = 256
 )
 
 var (
 	errStopCollecting = errors.New("the command has its reply")
 	// snapshotRefusal is not Redis Cluster's TRYAGAIN, after which go-redis sends the whole pipeline again.
-	snapshotRefusal = wire.NewRefusal(wire.CodeUnavailable, admission.RetryAfter, fmt.Sprintf(
-		"keys in several partitions kept changing during %d reads, so there is no atomic reply; give them one hash tag, or read them with separate commands", maxSnapshotReads))
+	snapshotRefusal = wire.NewRefusal(wire.CodeUnavailable, admission.RetryAfter,
+		"keys in several partitions kept changing during repeated reads, so there is no atomic reply; give them one hash tag, or read them with separate commands")
+	splitMemoryRefusal = wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, "the sidecar's memory for commands across partitions is in use")
 )
 
 // A splitCommand is a command with keys in several partitions, as one command per partition.
@@ -64,16 +73,27 @@ func (s *session) runAcrossPartitions(command *rediscmd.Command, arguments [][]b
 	case command.Name == "msetnx":
 		s.replyError(messageCrossPartition)
 	case isSplit:
-		s.runSplit(splitByPartition(command, arguments, 0), s.runParts)
+		s.runSplit(command, arguments, 0, s.runParts)
 	case command.IsWrite():
 		s.replyError("%s, or accept a non-atomic write with kvgate sidecar --cross-partition=split", messageCrossPartition)
 	default:
-		s.runSplit(splitByPartition(command, arguments, wire.RedisFingerprint), s.readSnapshot)
+		s.runSplit(command, arguments, wire.RedisFingerprint, s.readSnapshot)
 	}
 }
 
-func (s *session) runSplit(split *splitCommand, run func(*splitCommand) []byte) {
+func (s *session) runSplit(command *rediscmd.Command, arguments [][]byte, flags wire.RedisFlags, run func(*splitCommand) []byte) {
 	s.flushPending()
+	if len(arguments) > unchargedArgumentCount {
+		ctx, cancel := context.WithTimeout(context.Background(), s.server.options.Timeout)
+		defer cancel()
+		sizeBytes := int64(len(arguments) * splitArgumentBytes)
+		if s.server.splitMemory.Acquire(ctx, sizeBytes) != nil {
+			s.refuseCommand(splitMemoryRefusal)
+			return
+		}
+		defer s.server.splitMemory.Release(sizeBytes)
+	}
+	split := splitByPartition(command, arguments, flags)
 	if !s.pipeline.admit(split.parts[0].partitionKey, 0) {
 		s.server.stats.countFailure(wire.CodeOverloaded, 1)
 		s.reply(shedReply)
@@ -172,7 +192,9 @@ func (s *session) runParts(split *splitCommand) []byte {
 // changed between two reads, or if at most one did from the read before to the read after.
 func (s *session) readSnapshot(split *splitCommand) []byte {
 	var beforePrevious, previous []partResult
-	for range maxSnapshotReads {
+	deadline := time.Now().Add(s.server.options.Timeout)
+	// A client whose own timeout passes sends its whole pipeline again.
+	for readCount := 0; readCount < minSnapshotReads || readCount < maxSnapshotReads && time.Now().Before(deadline); readCount++ {
 		current, failure := s.collectParts(split)
 		switch {
 		case failure != nil:

@@ -86,6 +86,8 @@ type Server struct {
 	// segmentMemory has maxSegmentBytes.
 	segmentMemory  *semaphore.Weighted
 	segmentWorkers *workerPool
+	// splitMemory has maxSplitBytes.
+	splitMemory *semaphore.Weighted
 	// admission watches how long clients wait for their replies.
 	admission *admission.Controller
 	// waitingCount is the number of connections that wait for the executor.
@@ -111,6 +113,7 @@ func NewServer(executor Executor, options Options) *Server {
 	s := &Server{executor: executor, limiter: connlimit.New(options.MaxConnections), options: options, startedAt: time.Now(), sessions: map[*session]struct{}{}}
 	s.admission, s.fingerprints = admission.New(admission.Config{}), newFingerprintTable()
 	s.actions, s.segmentMemory = newActionTable(), semaphore.NewWeighted(maxSegmentBytes)
+	s.splitMemory = semaphore.NewWeighted(maxSplitBytes)
 	s.scripts, s.segmentWorkers = newScriptCache(), newWorkerPool()
 	options.ResponsePool.AddEvictor(s.evictSlowReaders)
 	return s
