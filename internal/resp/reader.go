@@ -30,7 +30,7 @@ type inputLimits struct {
 
 var (
 	// The encoding of a command in a program is shorter than in RESP, so every command fits one.
-	authenticatedLimits = inputLimits{2*wire.MaxBatchOperations + 2, wire.MaxValueBytes, wire.MaxRedisProgramBytes}
+	authenticatedLimits = inputLimits{wire.MaxRedisArguments, wire.MaxValueBytes, wire.MaxRedisProgramBytes}
 	// These suffice for HELLO and AUTH, and fit the smallest buffer.
 	unauthenticatedLimits = inputLimits{16, baseBufferBytes / 2, baseBufferBytes - 1}
 

@@ -19,10 +19,10 @@ func TestCommandPastLimitFailsAlone(t *testing.T) {
 	c := newFixture(t, Options{}).dial()
 	largest := strings.Repeat("x", wire.MaxValueBytes)
 	for command, expected := range map[string]string{
-		encodeCommand("set", "a", largest+"x", "ex", "60"):                            "-ERR invalid bulk length 4194305",
-		encodeCommand(largest + "x"):                                                  "-ERR invalid bulk length 4194305",
-		encodeCommand("rpush", "a", largest, largest, largest):                        "-ERR the command exceeds the limit",
-		encodeCommand(slices.Repeat([]string{"del"}, 2*wire.MaxBatchOperations+3)...): "-ERR invalid multibulk length 20003",
+		encodeCommand("set", "a", largest+"x", "ex", "60"):                         "-ERR invalid bulk length 4194305",
+		encodeCommand(largest + "x"):                                               "-ERR invalid bulk length 4194305",
+		encodeCommand("rpush", "a", largest, largest, largest):                     "-ERR the command exceeds the limit",
+		encodeCommand(slices.Repeat([]string{"del"}, wire.MaxRedisArguments+1)...): "-ERR invalid multibulk length 65537",
 	} {
 		c.send("incr count\r\n" + command + "multi\r\nset a 1\r\n" + command)
 		c.exchange("exec;exists a", ":", expected, "+OK", "+QUEUED", expected, "-EXECABORT", ":0")

@@ -1,6 +1,6 @@
-"""One MGET of all sessions, as connect-redis's all() sends it, must succeed beside touches and with 25,000 keys.
+"""One MGET of all sessions, as connect-redis's all() sends it, must succeed beside touches.
 
---control sends no touches, and reads only 2,000 keys.
+--control sends no touches.
 """
 
 import random
@@ -10,7 +10,6 @@ from lib.cluster import IS_CONTROL, Cluster, require, run_check
 from lib.redis_connection import RedisConnection, RedisError, get_sidecar
 
 SESSION_KEYS = [f"sess:{index}" for index in range(2000)]
-LARGE_KEY_COUNT = 2000 if IS_CONTROL else 25_000
 
 
 def touch_sessions(connection: RedisConnection, stopped: threading.Event) -> None:
@@ -28,9 +27,8 @@ def check() -> tuple[bool, str]:
             threading.Thread(target=touch_sessions, args=(RedisConnection(address), stopped), daemon=True).start()
         replies = [connection.execute_command("MGET", *SESSION_KEYS) for _ in range(10)]
         stopped.set()
-        large_reply = connection.execute_command("MGET", *(f"sess:{index}" for index in range(LARGE_KEY_COUNT)))
-    errors = [reply for reply in [*replies, large_reply] if isinstance(reply, RedisError)]
-    return bool(errors), f"{len(errors)} of 11 MGETs failed: {sorted({error[:70] for error in errors})}"
+    errors = [reply for reply in replies if isinstance(reply, RedisError)]
+    return bool(errors), f"{len(errors)} of 10 MGETs failed: {sorted({error[:70] for error in errors})}"
 
 
 run_check(check)
