@@ -12,4 +12,7 @@ request ID, cannot be derived.
 
 - Sending reads and writes together brings back the lost values of `batch-order.md`: after a lost response the writes have applied, and what the reads saw is gone.
 - Recording those reads in the state machine would be safe. It needs a new kind of request record that stores every value read, up to 5,000 pages here, for 24 hours. It was not built.
+- Deriving the scans from one earlier scan needs proof that no other client changed the range before the writes. Conditions on versions miss an inserted row. A second scan finds it only after the
+  writes have applied, when the scans between them have no right answer left. A condition on a whole range would be a new operation, and would help neither ranges above one page nor writes with their caller's request ID.
+- Letting a read share the stage of the write before it halves the round trips, but leaves 5,000 commits in sequence.
 - A longer default deadline for such batches would break the documented 5 s, and refusing them at once would reject batches that succeed with a longer one.
