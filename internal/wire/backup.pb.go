@@ -183,7 +183,9 @@ type BackupRecord struct {
 	Digest        uint64        `protobuf:"fixed64,6,opt,name=digest,proto3" json:"digest,omitempty"`
 	Result        *Result       `protobuf:"bytes,7,opt,name=result,proto3" json:"result,omitempty"`
 	// For an opaque ID whose result has user data: the Unix millisecond that the watermark must reach to expire it.
-	ResultEndMs   uint64 `protobuf:"varint,8,opt,name=result_end_ms,json=resultEndMs,proto3" json:"result_end_ms,omitempty"`
+	ResultEndMs uint64 `protobuf:"varint,8,opt,name=result_end_ms,json=resultEndMs,proto3" json:"result_end_ms,omitempty"`
+	// The first 16 bytes of the SHA-256 of the input of digest. Empty for a record from before entry version 4.
+	StrongDigest  []byte `protobuf:"bytes,9,opt,name=strong_digest,json=strongDigest,proto3" json:"strong_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +274,13 @@ func (x *BackupRecord) GetResultEndMs() uint64 {
 		return x.ResultEndMs
 	}
 	return 0
+}
+
+func (x *BackupRecord) GetStrongDigest() []byte {
+	if x != nil {
+		return x.StrongDigest
+	}
+	return nil
 }
 
 // OpenRangeRequest asks a shard's leader for a snapshot of a prefix of hash_range.
@@ -816,7 +825,7 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\"\n" +
 	"\rexpires_at_ms\x18\x06 \x01(\x04R\vexpiresAtMs\x12$\n" +
-	"\x0eis_hash_expiry\x18\a \x01(\bR\fisHashExpiry\"\xb3\x02\n" +
+	"\x0eis_hash_expiry\x18\a \x01(\bR\fisHashExpiry\"\xd8\x02\n" +
 	"\fBackupRecord\x12!\n" +
 	"\fnamespace_id\x18\x01 \x01(\rR\vnamespaceId\x12#\n" +
 	"\rpartition_key\x18\x02 \x01(\fR\fpartitionKey\x12\x1d\n" +
@@ -826,7 +835,8 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x0eoperation_type\x18\x05 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\x12\x16\n" +
 	"\x06digest\x18\x06 \x01(\x06R\x06digest\x12)\n" +
 	"\x06result\x18\a \x01(\v2\x11.kvgate.v1.ResultR\x06result\x12\"\n" +
-	"\rresult_end_ms\x18\b \x01(\x04R\vresultEndMs\"\xa6\x01\n" +
+	"\rresult_end_ms\x18\b \x01(\x04R\vresultEndMs\x12#\n" +
+	"\rstrong_digest\x18\t \x01(\fR\fstrongDigest\"\xa6\x01\n" +
 	"\x10OpenRangeRequest\x123\n" +
 	"\n" +
 	"hash_range\x18\x01 \x01(\v2\x14.kvgate.v1.HashRangeR\thashRange\x12!\n" +

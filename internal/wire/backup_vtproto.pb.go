@@ -106,6 +106,11 @@ func (m *BackupRecord) CloneVT() *BackupRecord {
 		copy(tmpBytes, rhs)
 		r.RequestId = tmpBytes
 	}
+	if rhs := m.StrongDigest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.StrongDigest = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -418,6 +423,9 @@ func (this *BackupRecord) EqualVT(that *BackupRecord) bool {
 		return false
 	}
 	if this.ResultEndMs != that.ResultEndMs {
+		return false
+	}
+	if string(this.StrongDigest) != string(that.StrongDigest) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -890,6 +898,13 @@ func (m *BackupRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.StrongDigest) > 0 {
+		i -= len(m.StrongDigest)
+		copy(dAtA[i:], m.StrongDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StrongDigest)))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.ResultEndMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResultEndMs))
@@ -1506,6 +1521,10 @@ func (m *BackupRecord) SizeVT() (n int) {
 	}
 	if m.ResultEndMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResultEndMs))
+	}
+	l = len(m.StrongDigest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2277,6 +2296,40 @@ func (m *BackupRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StrongDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StrongDigest = append(m.StrongDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.StrongDigest == nil {
+				m.StrongDigest = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3862,6 +3915,37 @@ func (m *BackupRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StrongDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StrongDigest = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

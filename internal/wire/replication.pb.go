@@ -111,9 +111,14 @@ type ShardState struct {
 	// Absent unless a backup has been or is being restored. Both halves of a split inherit it.
 	Restore *RestoreState `protobuf:"bytes,15,opt,name=restore,proto3" json:"restore,omitempty"`
 	// In the order of expires_at_ms.
-	Watches       []*Watch `protobuf:"bytes,14,rep,name=watches,proto3" json:"watches,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Watches []*Watch `protobuf:"bytes,14,rep,name=watches,proto3" json:"watches,omitempty"`
+	// The controller has found that this replica's data differs. It is not replicated: the child of a split inherits
+	// it, and a replica that installs a snapshot keeps its own value.
+	IsCorrupt bool `protobuf:"varint,50,opt,name=is_corrupt,json=isCorrupt,proto3" json:"is_corrupt,omitempty"`
+	// Present while a forced reconfiguration has applied part of the log. The node finishes it before it starts.
+	PendingReconfiguration *ForceReconfiguration `protobuf:"bytes,51,opt,name=pending_reconfiguration,json=pendingReconfiguration,proto3" json:"pending_reconfiguration,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -226,6 +231,20 @@ func (x *ShardState) GetRestore() *RestoreState {
 func (x *ShardState) GetWatches() []*Watch {
 	if x != nil {
 		return x.Watches
+	}
+	return nil
+}
+
+func (x *ShardState) GetIsCorrupt() bool {
+	if x != nil {
+		return x.IsCorrupt
+	}
+	return false
+}
+
+func (x *ShardState) GetPendingReconfiguration() *ForceReconfiguration {
+	if x != nil {
+		return x.PendingReconfiguration
 	}
 	return nil
 }
@@ -1759,7 +1778,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12<\n" +
-	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\x8e\x04\n" +
+	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\x87\x05\n" +
 	"\n" +
 	"ShardState\x120\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -1773,7 +1792,10 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x17record_migration_cursor\x18\t \x01(\fR\x15recordMigrationCursor\x121\n" +
 	"\x15canonical_id_start_ms\x18( \x01(\x04R\x12canonicalIdStartMs\x121\n" +
 	"\arestore\x18\x0f \x01(\v2\x17.kvgate.v1.RestoreStateR\arestore\x12*\n" +
-	"\awatches\x18\x0e \x03(\v2\x10.kvgate.v1.WatchR\awatches\"\x85\x01\n" +
+	"\awatches\x18\x0e \x03(\v2\x10.kvgate.v1.WatchR\awatches\x12\x1d\n" +
+	"\n" +
+	"is_corrupt\x182 \x01(\bR\tisCorrupt\x12X\n" +
+	"\x17pending_reconfiguration\x183 \x01(\v2\x1f.kvgate.v1.ForceReconfigurationR\x16pendingReconfiguration\"\x85\x01\n" +
 	"\x05Watch\x12\x1f\n" +
 	"\vprefix_hash\x18\x01 \x01(\x06R\n" +
 	"prefixHash\x12!\n" +
@@ -1947,48 +1969,50 @@ var file_internal_wire_replication_proto_goTypes = []any{
 	(*SnapshotChunk)(nil),        // 19: kvgate.v1.SnapshotChunk
 	(*ClusterState)(nil),         // 20: kvgate.v1.ClusterState
 	(*ShardDescriptor)(nil),      // 21: kvgate.v1.ShardDescriptor
-	(*HashRange)(nil),            // 22: kvgate.v1.HashRange
-	(*Request)(nil),              // 23: kvgate.v1.Request
-	(*Node)(nil),                 // 24: kvgate.v1.Node
-	(NodeCondition)(0),           // 25: kvgate.v1.NodeCondition
+	(*ForceReconfiguration)(nil), // 22: kvgate.v1.ForceReconfiguration
+	(*HashRange)(nil),            // 23: kvgate.v1.HashRange
+	(*Request)(nil),              // 24: kvgate.v1.Request
+	(*Node)(nil),                 // 25: kvgate.v1.Node
+	(NodeCondition)(0),           // 26: kvgate.v1.NodeCondition
 }
 var file_internal_wire_replication_proto_depIdxs = []int32{
 	20, // 0: kvgate.v1.NodeIdentity.cluster_state:type_name -> kvgate.v1.ClusterState
 	21, // 1: kvgate.v1.ShardState.shard:type_name -> kvgate.v1.ShardDescriptor
 	3,  // 2: kvgate.v1.ShardState.restore:type_name -> kvgate.v1.RestoreState
 	2,  // 3: kvgate.v1.ShardState.watches:type_name -> kvgate.v1.Watch
-	22, // 4: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
-	4,  // 5: kvgate.v1.RestoreState.last_loads:type_name -> kvgate.v1.LoadPosition
-	22, // 6: kvgate.v1.LoadPosition.hash_range:type_name -> kvgate.v1.HashRange
-	21, // 7: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
-	14, // 8: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.Floor
-	23, // 9: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
-	21, // 10: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
-	21, // 11: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
-	8,  // 12: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
-	24, // 13: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
-	25, // 14: kvgate.v1.Heartbeat.condition:type_name -> kvgate.v1.NodeCondition
-	25, // 15: kvgate.v1.Heartbeat.judgement:type_name -> kvgate.v1.NodeCondition
-	8,  // 16: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
-	11, // 17: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
-	12, // 18: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
-	15, // 19: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
-	16, // 20: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
-	21, // 21: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
-	13, // 22: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
-	14, // 23: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.Floor
-	21, // 24: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
-	21, // 25: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
-	14, // 26: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.Floor
-	14, // 27: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.Floor
-	8,  // 28: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
-	8,  // 29: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
-	1,  // 30: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	22, // 4: kvgate.v1.ShardState.pending_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
+	23, // 5: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
+	4,  // 6: kvgate.v1.RestoreState.last_loads:type_name -> kvgate.v1.LoadPosition
+	23, // 7: kvgate.v1.LoadPosition.hash_range:type_name -> kvgate.v1.HashRange
+	21, // 8: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
+	14, // 9: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.Floor
+	24, // 10: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
+	21, // 11: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
+	21, // 12: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
+	8,  // 13: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
+	25, // 14: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
+	26, // 15: kvgate.v1.Heartbeat.condition:type_name -> kvgate.v1.NodeCondition
+	26, // 16: kvgate.v1.Heartbeat.judgement:type_name -> kvgate.v1.NodeCondition
+	8,  // 17: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
+	11, // 18: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
+	12, // 19: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
+	15, // 20: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
+	16, // 21: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
+	21, // 22: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
+	13, // 23: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
+	14, // 24: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.Floor
+	21, // 25: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
+	21, // 26: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
+	14, // 27: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.Floor
+	14, // 28: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.Floor
+	8,  // 29: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
+	8,  // 30: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
+	1,  // 31: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replication_proto_init() }
