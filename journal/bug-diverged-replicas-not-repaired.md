@@ -17,7 +17,7 @@ verdict, and two seconds later they were rebuilt. But the next version was 966, 
 old entries to lower counters. So a shard also skips 2^32 versions when it leaves entry version 3 (`TestLeavingEntryVersion3SkipsVersions`).
 
 **What remains.** If the leader has changed since the divergence, each side has acknowledged writes that the other lacks, and no merge is possible.
-The losers' rows are not kept. A marked replica still votes and can be elected, because the shard may have no other quorum; it then serves no call
+The losers' rows are saved (bug-repair-discards-diverged-rows.md). A marked replica still votes and can be elected, because the shard may have no other quorum; it then serves no call
 (bug-repair-copies-corrupt-leader.md). A divergence that leaves the counters equal waits for the daily checksum.
 
 **Test.** `TestFollowersThatDivergedAreRebuiltFromLeader`, `TestCorruptReplicaServesNoQuorumRead`, `TestLeaderWinsUnlessOnlyItsChecksumDiffers`.

@@ -13,5 +13,5 @@ whenever only they have the newest entries.
 
 **Test.** `TestSnapshotOfCorruptLeaderReplacesNoCorrectReplica`, `TestRepairKeepsOnlyCorrectReplicaWhileItIsDown`, `TestRemovalOfOnlyCorrectReplicaEndsTheWait`.
 
-**Cost.** Such a shard is unavailable while its only correct replica is down. Verdicts are kept
-in memory by the controller and by the marked replica, so a restart of both loses one.
+**Cost.** Such a shard is unavailable while its only correct replica is down. Verdicts were kept
+in memory by the controller and by the marked replica, so a restart of both lost one until bug-verdicts-only-in-memory.md.

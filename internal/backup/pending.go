@@ -172,3 +172,8 @@ func (s Sender) FenceOwnWrites(ctx context.Context) error {
 	}
 	return nil
 }
+
+// IsPendingWritesRow reports whether row belongs to PendingWrites, and so to no export.
+func IsPendingWritesRow(row *wire.BackupRow) bool {
+	return string(row.PartitionKey) == pendingPartitionKey
+}

@@ -213,7 +213,7 @@ func (s *snapshot) readLiveRows(ctx context.Context, maxBytes uint32) ([]*wire.B
 			}
 			isExpired = s.hasExpiredList
 		}
-		if !isExpired && string(row.PartitionKey) != pendingPartitionKey {
+		if !isExpired && !IsPendingWritesRow(row) {
 			liveRows = append(liveRows, row)
 		}
 	}

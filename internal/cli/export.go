@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,16 +9,20 @@ import (
 	"io/fs"
 	"os"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/kiwave/kvgate/internal/backup"
 	"github.com/kiwave/kvgate/internal/backup/jsonl"
 	"github.com/kiwave/kvgate/internal/backup/objectstore"
+	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 func newExportCommand() *cobra.Command {
 	var flags transferFlags
+	var savedReplicaDirectory string
 	command := &cobra.Command{
 		Use:   "export [FILE]",
 		Short: "Write all rows as JSON Lines, to a new file or stdout",
@@ -26,28 +31,56 @@ func newExportCommand() *cobra.Command {
 		Example: "  kvgate export rows.jsonl\n  kvgate export --namespace chat | gzip > chat.jsonl.gz",
 		Args:    expectArguments(0, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if command.Flags().Changed("saved-replica") {
+				return flags.runTransfer(command, func(ctx context.Context) error {
+					return flags.writeExport(command, arguments, func(output io.Writer) error {
+						return flags.exportSavedReplica(ctx, savedReplicaDirectory, output)
+					})
+				})
+			}
 			return flags.runStorageTransfer(command, func(ctx context.Context, cluster *backup.Cluster, _ *transport.Pool) error {
-				export := func(output io.Writer) error {
-					err := jsonl.Export(ctx, cluster, flags.namespace, output, &flags.progress)
-					if errors.Is(err, jsonl.ErrNamespaceNotFound) {
-						return usageError{err}
-					}
-					return classifyTransferError(err, "The export is incomplete.")
-				}
-				if len(arguments) == 0 || arguments[0] == "-" {
-					return export(command.OutOrStdout())
-				}
-				if err := exportToFile(arguments[0], export); err != nil {
-					return err
-				}
-				counts := flags.progress.GetStatus().Counts
-				return flags.printResult(command.OutOrStdout(), counts, fmt.Sprintf("Exported %s.", formatCounts(counts)))
+				return flags.writeExport(command, arguments, func(output io.Writer) error {
+					return jsonl.Export(ctx, cluster, flags.namespace, output, &flags.progress)
+				})
 			})
 		},
 	}
 	flags.registerStorageTransfer(command)
 	command.Flags().StringVarP(&flags.namespace, "namespace", "n", "", "export only this namespace (or KVGATE_NAMESPACE; default all)")
+	command.Flags().StringVar(&savedReplicaDirectory, "saved-replica", "", "export this saved-shard-* directory of a storage node instead of the cluster")
 	return command
+}
+
+// writeExport runs writeRows on the file that arguments name, or on stdout.
+func (f *transferFlags) writeExport(command *cobra.Command, arguments []string, writeRows func(io.Writer) error) error {
+	export := func(output io.Writer) error {
+		err := writeRows(output)
+		if errors.Is(err, jsonl.ErrNamespaceNotFound) || errors.Is(err, errNoSavedReplica) {
+			return usageError{err}
+		}
+		return classifyTransferError(err, "The export is incomplete.")
+	}
+	if len(arguments) == 0 || arguments[0] == "-" {
+		return export(command.OutOrStdout())
+	}
+	if err := exportToFile(arguments[0], export); err != nil {
+		return err
+	}
+	counts := f.progress.GetStatus().Counts
+	return f.printResult(command.OutOrStdout(), counts, fmt.Sprintf("Exported %s.", formatCounts(counts)))
+}
+
+var errNoSavedReplica = errors.New("expected a saved-shard-* directory from a storage node's data directory")
+
+func (f *transferFlags) exportSavedReplica(ctx context.Context, directory string, output io.Writer) error {
+	saved, err := kv.OpenSavedReplica(vfs.Default, directory)
+	if err != nil {
+		return fmt.Errorf("--saved-replica=%q: %w: %w", directory, errNoSavedReplica, err)
+	}
+	visitRows := func(visit func(*wire.BackupRow) error) error {
+		return saved.VisitRows(func(row *wire.BackupRow) error { return cmp.Or(context.Cause(ctx), visit(row)) })
+	}
+	return errors.Join(jsonl.ExportSavedReplica(saved.Namespaces, visitRows, f.namespace, output, &f.progress), saved.Close())
 }
 
 // exportToFile creates the file only once it is complete. A pipe or a device is written directly.

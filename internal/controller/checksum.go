@@ -88,6 +88,8 @@ func (h *history) observeChecksums(view *clusterView) []checksumMismatch {
 				mismatches = append(mismatches, mismatch)
 				if mismatch.corruptNodeName != "" {
 					corrupt[replicaKey{shardID, replica.id}] = true
+					// A child compares its own counters, but has no checksum until the next cycle.
+					judgeChildren(view, shard, replica.id, mismatch.checksumIndex, corrupt)
 				}
 			}
 		}

@@ -75,14 +75,25 @@ func judgeLearners(shard *shardView, corrupt map[replicaKey]bool) {
 	}
 }
 
-// isolateCorruptReplicas precedes their rebuilding. It marks them, so that they serve no quorum reads and another
-// controller knows the verdict. Then it raises the leader's counter to theirs: one that has led may have issued those versions.
+// judgeChildren extends a verdict to the shards that were split from shard after checksumIndex. A child has its parent's replica IDs.
+func judgeChildren(view *clusterView, shard *shardView, replicaID, checksumIndex uint64, corrupt map[replicaKey]bool) {
+	for _, split := range shard.descriptor.Splits {
+		index := slices.IndexFunc(view.shards, func(child *shardView) bool { return child.descriptor.ShardId == split.Child.ShardId })
+		if index >= 0 && split.Child.ConfigIndex > checksumIndex && split.Child.FindReplica(replicaID) != nil {
+			corrupt[replicaKey{split.Child.ShardId, replicaID}] = true
+			judgeChildren(view, view.shards[index], replicaID, 0, corrupt)
+		}
+	}
+}
+
+// isolateCorruptReplicas precedes their rebuilding. It marks them, so that they serve no quorum reads, their rows are saved,
+// and another controller knows the verdict. Then it raises the leader's counter to theirs: one that has led may have issued those versions.
 // That makes the counters equal, and so must follow the marks.
 func (p *planner) isolateCorruptReplicas(shard *shardPlan) {
 	var minLastVersion uint64
 	for _, replica := range slices.Concat(shard.voters, shard.learners) {
-		// A node of an earlier release reports no samples, and knows no mark.
-		if !p.isCorrupt(shard, replica) || len(replica.report.GetVersionSamples()) == 0 {
+		// A node of an earlier release knows no mark.
+		if !p.isCorrupt(shard, replica) || replica.report.GetShard() == nil || replica.node.report.MaxEntryVersion < wire.EntryVersion4 {
 			continue
 		}
 		if shard.leader != nil {

@@ -52,3 +52,28 @@ func TestFollowerWithMoreWritesIsNotJudgedWithoutThirdCounter(t *testing.T) {
 		t.Errorf("loser=%v, expected no verdict", loser.report)
 	}
 }
+
+func TestVerdictOfChecksumCoversLaterSplits(t *testing.T) {
+	m := newModelCluster(t, 1, 3, 3, 4, Config{})
+	view := newClusterView(m.state, m.buildReports())
+	parent, laterChild, grandchild, earlierChild := view.shards[1], view.shards[2], view.shards[3], view.shards[4]
+	addSplit := func(from, child *shardView, index uint64) {
+		created := &wire.ShardDescriptor{ShardId: child.descriptor.ShardId, ConfigIndex: index, Replicas: parent.descriptor.Replicas}
+		from.descriptor.Splits = append(from.descriptor.Splits, &wire.Split{Child: created})
+	}
+	addSplit(parent, earlierChild, 4)
+	addSplit(parent, laterChild, 6)
+	addSplit(laterChild, grandchild, 7)
+	for index, voter := range parent.voters {
+		voter.report.ChecksumIndex, voter.report.Checksum = 5, uint64(min(index, 1))
+	}
+	for round := range 2 {
+		m.history.observeView(view, m.now)
+		for _, shard := range view.shards[1:] {
+			for _, voter := range shard.voters {
+				key := replicaKey{shard.descriptor.ShardId, voter.id}
+				requireEqual(t, fmt.Sprintf("round=%d: verdict on %v", round, key), m.history.corrupt[key], shard != earlierChild && voter.id == parent.voters[0].id)
+			}
+		}
+	}
+}

@@ -80,6 +80,7 @@ func (sh *Shard) NewBatch() *Batch {
 		EntryVersion:          current.EntryVersion,
 		RecordMigrationCursor: current.RecordMigrationCursor,
 		CanonicalIdStartMs:    current.CanonicalIdStartMs,
+		IsCorrupt:             current.IsCorrupt,
 	}}
 }
 

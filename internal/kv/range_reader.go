@@ -124,9 +124,7 @@ func (r *RangeReader) appendEntry(response *wire.ReadRangeResponse, scratch *wir
 		if err != nil {
 			return engine.MarkCorruption(err)
 		}
-		scratch.NamespaceId, scratch.PartitionKey, scratch.SortKey = decoded.namespaceID, decoded.name, decoded.suffix
-		scratch.Value, scratch.Version, scratch.ExpiresAtMs = stored.Value, stored.Version, stored.ExpiresAtMs
-		scratch.IsHashExpiry = stored.IsHashExpiry
+		fillBackupRow(scratch, decoded, stored)
 		response.RowCount++
 		return appendEntryField(response, rowsFieldNumber, scratch)
 	case decoded.segment != rowSegment && r.hashRange.Contains(wire.PartitionHash(decoded.suffix)):
@@ -139,6 +137,11 @@ func (r *RangeReader) appendEntry(response *wire.ReadRangeResponse, scratch *wir
 		return appendEntryField(response, recordsFieldNumber, entry)
 	}
 	return nil
+}
+
+func fillBackupRow(row *wire.BackupRow, key dataKey, stored layout.Row) {
+	row.NamespaceId, row.PartitionKey, row.SortKey = key.namespaceID, key.name, key.suffix
+	row.Value, row.Version, row.ExpiresAtMs, row.IsHashExpiry = stored.Value, stored.Version, stored.ExpiresAtMs, stored.IsHashExpiry
 }
 
 // readRecord returns the fields of a backup's record that are not in its key.

@@ -211,6 +211,9 @@ func (r *SnapshotReceiver) ingestTables() error {
 	if err := r.writeSplitDeletionTables(replaced); err != nil {
 		return err
 	}
+	// The sender's verdict reaches the receiver through the controller, which gives none if no correct replica is left.
+	savesRows := replaced != nil && (replaced.IsCorrupt || r.state.IsCorrupt)
+	r.state.IsCorrupt = replaced.GetIsCorrupt()
 	if err := r.writeStateTable(); err != nil {
 		return err
 	}
@@ -228,6 +231,11 @@ func (r *SnapshotReceiver) ingestTables() error {
 	defer func() { <-r.store.ingestionSlot }()
 	if err := r.checkRangeUnchanged(replaced); err != nil {
 		return err
+	}
+	if savesRows {
+		if err := r.store.saveReplica(replaced); err != nil {
+			return err
+		}
 	}
 	return r.store.engine.Ingest(r.paths)
 }

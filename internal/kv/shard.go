@@ -87,8 +87,13 @@ func (s *Store) CreateShards(states []*wire.ShardState) ([]*Shard, error) {
 }
 
 // DestroyShard deletes shard and stores tombstone, atomically and durably. shard is nil for a replica
-// that never had state. It must be called on the apply goroutine.
+// that never had state. The rows of a corrupt shard are saved first. It must be called on the apply goroutine.
 func (s *Store) DestroyShard(shard *Shard, tombstone *wire.Tombstone) error {
+	if shard != nil && shard.State().IsCorrupt {
+		if err := s.saveReplica(shard.State()); err != nil {
+			return err
+		}
+	}
 	s.destructionCount.Add(1)
 	defer s.destructionCount.Add(-1)
 	err := s.engine.CommitDurably(func(batch *pebble.Batch) error {

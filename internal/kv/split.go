@@ -10,7 +10,7 @@ import (
 )
 
 // Split gives the upper part of the hash range to a new shard, which inherits the version counter,
-// the time and the watermark. It moves no key. The result is the new shard's state at appliedIndex,
+// the time, the watermark and IsCorrupt. It moves no key. The result is the new shard's state at appliedIndex,
 // and it is usable once Commit has stored both states.
 func (b *Batch) Split(split *wire.Split, appliedIndex uint64) *Shard {
 	if !b.CanSplit(split) {
@@ -55,6 +55,11 @@ func (s *Store) DiscardChild(child *Shard) error {
 		existing, err := loadMessages[wire.ShardState](s.db, makeTableBounds(tableShardState))
 		if err != nil || !slices.ContainsFunc(existing, child.State().EqualVT) {
 			return err
+		}
+		if child.State().IsCorrupt {
+			if err := s.saveReplica(child.State()); err != nil {
+				return err
+			}
 		}
 		return s.deleteShard(batch, child)
 	})

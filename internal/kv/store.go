@@ -38,6 +38,9 @@ func IsCorruption(err error) bool { return engine.IsCorruption(err) }
 // closed before the store is.
 type Store struct {
 	engine.Controls
+	// SavedReplicas may be replaced until the first call of a method.
+	SavedReplicas SavedReplicaOptions
+
 	engine *engine.Engine
 	// db may be used only while the engine is acquired.
 	db                *pebble.DB
@@ -74,6 +77,7 @@ func Open(directory string, options Options) (*Store, error) {
 	s := &Store{
 		Controls: opened, engine: opened, db: opened.DB(), fs: options.FS, logger: options.Logger,
 		incomingDirectory: options.FS.PathJoin(directory, incomingDirectoryName),
+		SavedReplicas:     SavedReplicaOptions{ParentDirectory: directory, ListNamespaces: func() []*wire.Namespace { return nil }},
 		rowCache:          cache.New(options.GetRowCacheBytes()),
 		ingestionSlot:     make(chan struct{}, 1),
 		format:            storeFormat{slot: make(chan struct{}, 1), partialShardIDs: map[uint64]struct{}{}},

@@ -1,9 +1,12 @@
 package sim_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"path"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +15,7 @@ import (
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/backup"
 	"github.com/kiwave/kvgate/internal/backup/objectstore"
+	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/sim"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -183,8 +187,8 @@ func TestRepairKeepsOnlyCorrectReplicaWhileItIsDown(t *testing.T) {
 		s.requireNoError(err)
 		cluster, err := backup.Connect(t.Context(), s.Pool, s.StorageAddresses(), backup.Options{RetryTimeout: 5 * time.Second})
 		s.requireNoError(err)
-		if _, err := backup.Create(t.Context(), cluster, store, false, &backup.Progress{}); err == nil {
-			t.Error("a backup has copied a corrupt leader")
+		if _, err := backup.Create(t.Context(), cluster, store, false, &backup.Progress{}); err == nil || !strings.Contains(err.Error(), "corrupt data") {
+			t.Errorf("a backup returned error=%v, expected one that names the corrupt leader", err)
 		}
 		s.Restart("s0")
 		s.requireRepairFrom(correctReplicaID)
@@ -208,4 +212,87 @@ func (s *scenario) checkRepaired() error {
 		}
 	}
 	return s.CheckHealthy()
+}
+
+// findSavedValue returns the value of key in a replica that the stopped node has saved, or nil.
+func (s *scenario) findSavedValue(name string, key client.Key) (value []byte) {
+	disk := s.Disk(name)
+	names, err := disk.List(sim.DataDirectory)
+	s.requireNoError(err)
+	for _, directoryName := range names {
+		if !strings.HasPrefix(directoryName, "saved-shard-1-") {
+			continue
+		}
+		saved, err := kv.OpenSavedReplica(disk, path.Join(sim.DataDirectory, directoryName))
+		s.requireNoError(err)
+		s.requireNoError(errors.Join(saved.VisitRows(func(row *wire.BackupRow) error {
+			if string(row.PartitionKey) == key.Partition && row.NamespaceId == saved.Namespaces[0].Id {
+				value = bytes.Clone(row.Value)
+			}
+			return nil
+		}), saved.Close()))
+	}
+	return value
+}
+
+// Under an earlier release s0 missed a write that its peers have, and later became the leader.
+func TestRepairOfDivergenceSavesRowsOfLosers(t *testing.T) {
+	for name, interruptRepair := range map[string]func(*scenario){
+		"no fault": func(*scenario) {},
+		"power loss after the verdicts": func(s *scenario) {
+			for deadline := time.Now().Add(recoveryTimeout); !areFollowersMarked(s.GetReplicas(1)) && time.Now().Before(deadline); {
+				time.Sleep(time.Millisecond)
+			}
+			s.CutPower("s0", "s1", "s2")
+			s.Restart("s0", "s1", "s2")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+				key := s.alterLeadersValue("s0")
+				before := s.GetReplicas(1)
+				s.Crash("s1", "s2")
+				skipStoredVersions(t, s.Disk("s1"), 1000)
+				skipStoredVersions(t, s.Disk("s2"), 500)
+				s.Restart("s1", "s2")
+				interruptRepair(s)
+				s.WaitUntil(recoveryTimeout, func() error { return s.putValue(client.Key{Partition: "later"}, 1) })
+				s.WaitUntil(recoveryTimeout, func() error {
+					for _, name := range []string{"s1", "s2"} {
+						if replica := s.GetReplicas(1)[name]; replica.GetReplicaId() <= before[name].ReplicaId {
+							return fmt.Errorf("the replica on node=%s was not rebuilt: %v", name, replica)
+						}
+					}
+					return s.CheckHealthy()
+				})
+				s.CutPower("s0", "s1", "s2")
+				for name, expected := range map[string][]byte{"s0": nil, "s1": s.acknowledged[key], "s2": s.acknowledged[key]} {
+					if value := s.findSavedValue(name, key); !bytes.Equal(value, expected) {
+						t.Errorf("node=%s has saved value=%x, expected %x", name, value, expected)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestMarkSurvivesSplitAndPowerLoss(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		s.TransferLeadership(1, "s0")
+		mark := &wire.ShardAdminRequest_MarkCorrupt{MarkCorrupt: s.GetReplicas(1)["s1"].ReplicaId}
+		s.requireNoError(s.AdministerShard("s1", &wire.ShardAdminRequest{ShardId: 1, Action: mark}))
+		s.requireSplit(1)
+		time.Sleep(2 * time.Second)
+		s.CutPower("s1")
+		s.Restart("s1")
+		time.Sleep(2 * time.Second)
+		shards := s.listShards()
+		for _, shard := range shards[:2] {
+			for name, replica := range s.GetReplicas(shard.Descriptor.ShardId) {
+				if replica.Corrupt != (name == "s1") {
+					t.Errorf("node=%s has replica=%v, expected a mark only on s1", name, replica)
+				}
+			}
+		}
+	}, disableController)
 }

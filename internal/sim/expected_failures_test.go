@@ -5,7 +5,6 @@ package sim_test
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -136,27 +135,4 @@ func TestExpectedFailureDamageIsServedUntilPeriodicChecksum(t *testing.T) {
 	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
 		s.requireAlteredValue(s.alterLeadersValue("s0"))
 	}, disableController)
-}
-
-// Under an earlier release s0 missed a write that its peers have, and later became the leader. See
-// journal/bug-diverged-replicas-not-repaired.md.
-func TestExpectedFailureRepairOfDivergenceKeepsOnlyLeadersRows(t *testing.T) {
-	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
-		key := s.alterLeadersValue("s0")
-		before := s.GetReplicas(1)
-		s.Crash("s1", "s2")
-		skipStoredVersions(s.t, s.Disk("s1"), 1000)
-		skipStoredVersions(s.t, s.Disk("s2"), 500)
-		s.Restart("s1", "s2")
-		s.WaitUntil(recoveryTimeout, func() error { return s.putValue(client.Key{Partition: "later"}, 1) })
-		s.WaitUntil(recoveryTimeout, func() error {
-			for _, name := range []string{"s1", "s2"} {
-				if replica := s.GetReplicas(1)[name]; replica.GetReplicaId() <= before[name].ReplicaId {
-					return fmt.Errorf("the replica on node=%s was not rebuilt: %v", name, replica)
-				}
-			}
-			return s.CheckHealthy()
-		})
-		s.requireAlteredValue(key)
-	})
 }

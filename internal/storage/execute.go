@@ -144,7 +144,7 @@ func (e *execution) run() {
 		case position < 0:
 			e.results[index] = &wire.Result{Code: wire.CodeNotLeader}
 		case table.ByHash[position].IsCorruptLeader():
-			e.results[index] = wire.NewRefusal(wire.CodeUnavailable, ledger.RetryAfter, "the shard's leader has corrupt data, and waits for a correct replica to take over")
+			e.results[index] = newCorruptLeaderRefusal()
 		case operation.IsWrite() || footprint.MayOverlap(operation):
 			if e.results[index] = versionGate.checkOperation(table.ByHash[position], operation, hash); e.results[index] == nil {
 				writes.add(e, table.ByHash[position], index)

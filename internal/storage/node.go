@@ -135,6 +135,9 @@ func (n *Node) load() error {
 	if err != nil {
 		return err
 	}
+	n.store.SavedReplicas = kv.SavedReplicaOptions{
+		ParentDirectory: n.config.DataDir, ListNamespaces: func() []*wire.Namespace { return n.ClusterState().GetConfig().GetNamespaces() },
+	}
 	n.snapshots = n.newSnapshotTransfers()
 	n.replicas = n.newReplicaSet()
 	n.log, err = raftlog.Open(n.directory.getPath("log"), raftlog.Options{

@@ -81,6 +81,10 @@ func (n *Node) runRangeSession(request *wire.OpenRangeRequest, opened chan<- *wi
 	notLeader := &wire.OpenRangeResponse{Failure: &wire.Result{Code: wire.CodeNotLeader}}
 	source, current := n.replicas.TakeLeaderSnapshot(request.HashRange.First)
 	if source == nil {
+		table := n.replicas.GetTable()
+		if position := table.FindByHash(request.HashRange.First); position >= 0 && table.ByHash[position].IsCorruptLeader() {
+			notLeader.Failure = newCorruptLeaderRefusal()
+		}
 		opened <- notLeader
 		return
 	}

@@ -21,20 +21,29 @@ func Export(ctx context.Context, cluster *backup.Cluster, namespace string, outp
 	if err != nil {
 		return err
 	}
-	names := map[uint32]string{}
-	for _, listed := range config.Namespaces {
-		if namespace == "" || listed.Name == namespace {
-			names[listed.Id] = listed.Name
-		}
-	}
-	if len(names) == 0 {
-		return fmt.Errorf("namespace=%.128q: %w", namespace, ErrNamespaceNotFound)
+	names, err := selectNamespaces(config.Namespaces, namespace)
+	if err != nil {
+		return err
 	}
 	progress.StartPhase("export")
 	var outputMutex sync.Mutex
 	return cluster.VisitRows(ctx, progress, func() backup.RowSink {
 		return &lineSink{namespaceNames: names, output: output, outputMutex: &outputMutex, progress: progress}
 	})
+}
+
+// selectNamespaces returns the names by ID: only name, or all if that is empty.
+func selectNamespaces(namespaces []*wire.Namespace, name string) (map[uint32]string, error) {
+	names := map[uint32]string{}
+	for _, listed := range namespaces {
+		if name == "" || listed.Name == name {
+			names[listed.Id] = listed.Name
+		}
+	}
+	if len(names) == 0 && name != "" {
+		return nil, fmt.Errorf("namespace=%.128q: %w", name, ErrNamespaceNotFound)
+	}
+	return names, nil
 }
 
 // A lineSink is a backup.RowSink that writes lines.

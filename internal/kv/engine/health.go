@@ -89,7 +89,7 @@ func (h *health) guardFS(fs vfs.FS) vfs.FS {
 		// Pebble syncs its directory once for a new manifest and the marker that names it. A power loss
 		// could keep the marker alone, and the store would not open again.
 		if operation.Kind == errorfs.OpCreate && h.getFailure() == nil && strings.HasPrefix(fs.PathBase(operation.Path), "marker.manifest.") {
-			return syncDirectory(fs, fs.PathDir(operation.Path))
+			return SyncDirectory(fs, fs.PathDir(operation.Path))
 		}
 		// A sync changes no content, and Pebble panics if that of its directory fails.
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileSync {
@@ -99,7 +99,8 @@ func (h *health) guardFS(fs vfs.FS) vfs.FS {
 	}))
 }
 
-func syncDirectory(fs vfs.FS, path string) error {
+// SyncDirectory makes the entries of the directory at path durable.
+func SyncDirectory(fs vfs.FS, path string) error {
 	directory, err := fs.OpenDir(path)
 	if err != nil {
 		return err

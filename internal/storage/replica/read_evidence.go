@@ -17,8 +17,6 @@ type quorumReadState struct {
 	// voters is nil unless the replica may give evidence. Only its descriptor and its clocks are used.
 	voters  atomic.Pointer[Leadership]
 	touches touchTable
-	// isCorrupt is set once the controller has found that the replica's data differs.
-	isCorrupt atomic.Bool
 	// leaderAppliedIndex is the highest index that a leader is known to have applied. A follower can apply an
 	// entry before its leader does. If it served that entry, a later read from the leader would go backwards.
 	leaderAppliedIndex atomic.Uint64
@@ -77,7 +75,7 @@ func (r *Replica) SampleEvidence(evidence *wire.ReadEvidence, touchHashes []uint
 
 // GetReadVoters returns the voters whose clocks give the time of a quorum read, or nil unless the replica may serve one.
 func (r *Replica) GetReadVoters() *Leadership {
-	if r.quorumReads.isCorrupt.Load() {
+	if r.GetState().GetIsCorrupt() {
 		return nil
 	}
 	return r.quorumReads.voters.Load()

@@ -55,7 +55,7 @@ func (r *Replica) publishReport() {
 	report := &wire.ReplicaReport{
 		ShardId: r.ShardID, ReplicaId: r.ID, Shard: state.GetShard(), AppliedIndex: state.GetAppliedIndex(),
 		Term: r.log.HardState().Term, CommitIndex: r.log.HardState().Commit, Recovering: r.recovery != nil,
-		LastLogTerm: last.LogTerm, LastLogIndex: last.LogIndex, VersionSamples: r.versions.listSamples(), Corrupt: r.quorumReads.isCorrupt.Load(),
+		LastLogTerm: last.LogTerm, LastLogIndex: last.LogIndex, VersionSamples: r.versions.listSamples(), Corrupt: state.GetIsCorrupt(),
 	}
 	defer r.report.Store(report)
 	if r.recovery != nil {

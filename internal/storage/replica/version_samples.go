@@ -45,15 +45,22 @@ func (s *versionSamples) listSamples() (samples []*wire.VersionSample) {
 // IsCorruptLeader reports whether the replica leads although its data is known to be wrong. The metadata shard is exempt,
 // because the controller that moves the leadership needs it.
 func (r *Replica) IsCorruptLeader() bool {
-	return r.quorumReads.isCorrupt.Load() && r.GetLeadership() != nil && r.ShardID != wire.MetadataShardID
+	return r.GetState().GetIsCorrupt() && r.GetLeadership() != nil && r.ShardID != wire.MetadataShardID
 }
 
-// markCorrupt ends the replica's service to clients. It keeps voting and can lead, because the shard may need its log until it is rebuilt.
+// markCorrupt ends the replica's service to clients, and makes the store save its rows before it deletes them. It
+// keeps voting and can lead, because the shard may need its log until it is rebuilt.
 func (r *Replica) markCorrupt(replicaID uint64) *wire.AdminResponse {
 	if replicaID != r.ID {
 		return wire.NewAdminFailure(wire.CodeNotFound, "shard_id=%d has replica_id=%d here, expected %d", r.ShardID, r.ID, replicaID)
 	}
-	r.quorumReads.isCorrupt.Store(true)
+	if r.GetShard() == nil {
+		return wire.NewAdminFailure(wire.CodeConditionFailed, "replica_id=%d has no data", r.ID)
+	}
+	if err := r.GetShard().MarkCorrupt(); err != nil {
+		r.config.Scope.Fail(err)
+		return wire.NewAdminFailure(wire.CodeOutcomeUnknown, "mark replica_id=%d of shard_id=%d: %v", r.ID, r.ShardID, err)
+	}
 	r.publishReport()
 	return &wire.AdminResponse{}
 }
