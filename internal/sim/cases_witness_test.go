@@ -4,11 +4,15 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/sim"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // restartServiceTimeout is the time from a restart beside a dead node until every shard serves.
@@ -226,31 +230,71 @@ func TestReplicaBelowItsFloorGetsNoWitness(t *testing.T) {
 	}, disableController)
 }
 
-// The followers commit writes that wait behind the leader's stalled sync, and its process then loses them. If
-// it trusted its disk, it could form a quorum with a follower that has been rolled back.
+// crashLeaderBeforeItWritesCommits lets the followers commit increments that wait behind the stalled sync of s0, whose
+// process then loses them. It crashes s1 too, and returns the counter's last acknowledged value.
+func (s *scenario) crashLeaderBeforeItWritesCommits() int64 {
+	s.TransferLeadership(1, "s0")
+	value := s.incrementOn("s0")
+	s.DiskFaults("s0").Stall()
+	var writes sync.WaitGroup
+	defer writes.Wait()
+	for range 2 {
+		writes.Go(func() { _, _ = s.tryIncrement("s0") }) // The check of the counter covers any outcome.
+		time.Sleep(20 * time.Millisecond)
+	}
+	s.Crash("s0", "s1")
+	return value
+}
+
+func TestLeaderThatLostCommittedEntriesRestartsBesideDeadNode(t *testing.T) {
+	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
+		s.putValues(20, 100, 0)
+		value := s.crashLeaderBeforeItWritesCommits()
+		s.Restart("s0")
+		s.requireService(restartServiceTimeout)
+		s.requireNextIncrement(value + 2)
+	}, disableController)
+}
+
+// If s0 trusted its disk, it could form a quorum with a follower that has been rolled back. So at every restart it must
+// neither campaign nor describe a floor without the committed entries.
 func TestLeaderThatLostCommittedEntriesDoesNotTrustItsDisk(t *testing.T) {
 	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
-		s.TransferLeadership(1, "s0")
-		value := s.incrementOn("s0")
-		s.DiskFaults("s0").Stall()
-		var writes sync.WaitGroup
-		defer writes.Wait()
-		for range 2 {
-			writes.Go(func() { _, _ = s.tryIncrement("s0") }) // The leader cannot apply it, so it gets no answer.
-			time.Sleep(20 * time.Millisecond)
+		value := s.crashLeaderBeforeItWritesCommits()
+		var answer atomic.Pointer[wire.FloorAnswer]
+		var hasCampaigned atomic.Bool
+		s.setFilter(func(sent frame) frameAction {
+			action := deliverFrame
+			for _, message := range sent.listPeerMessages() {
+				switch {
+				case message.ShardId != 1:
+				case message.Raft != nil:
+					hasCampaigned.CompareAndSwap(false, sent.from == "s0" && message.Raft.Type == int32(raftpb.MsgPreVote))
+					action = dropFrame
+				case sent.from == "s0" && message.FloorAnswer != nil:
+					answer.Store(message.FloorAnswer)
+				}
+			}
+			return action
+		})
+		for range 3 {
+			s.Restart("s0")
+			time.Sleep(2 * time.Second)
 		}
-		s.Crash("s0", "s1")
-		s.withholdEntries("s0")
-		s.Restart("s0")
-		time.Sleep(2 * time.Second)
 		replicas := s.GetReplicas(1)
-		if restarted := replicas["s0"]; !restarted.Recovering || restarted.LastLogIndex >= replicas["s2"].LastLogIndex {
-			t.Errorf("replicas=%v, expected s0 to lack entries and to wait for s1", replicas)
+		committedIndex := replicas["s2"].LastLogIndex
+		if restarted := replicas["s0"]; restarted.Recovering || restarted.LastLogIndex >= committedIndex {
+			t.Errorf("replicas=%v, expected s0 to lack entries and to know its floor", replicas)
+		}
+		s.CutPower("s1") // Without its witness it must ask s0.
+		s.Restart("s1")
+		time.Sleep(3 * time.Second)
+		if last := answer.Load(); hasCampaigned.Load() || last.GetFloor().GetLogIndex() != committedIndex || last.GetCommittedFloor().GetLogIndex() != committedIndex {
+			t.Errorf("lost commit: s0 has_campaigned=%t, floor_answer=%v, expected no campaign and log_index=%d", hasCampaigned.Load(), last, committedIndex)
 		}
 		s.setFilter(nil)
-		s.Restart("s1")
 		s.WaitHealthy(recoveryTimeout)
-		if !s.checkRead("g0", value) {
+		if !s.checkRead("g0", value+2) {
 			t.Error("the shard serves no read")
 		}
 	}, disableController)

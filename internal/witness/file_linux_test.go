@@ -41,7 +41,7 @@ func TestFileKeepsRecordsOfSeveralPages(t *testing.T) {
 	directory, dataDirectory := makeMemoryDirectory(t), t.TempDir()
 	w := requireOpenFile(t, directory, 1, dataDirectory)
 	for shardID := range uint64(500) {
-		requireRecord(t, w, shardID, 1, Record{}).Store(Record{1, 2, 3, shardID})
+		requireRecord(t, w, shardID, 1, Record{}).Store(Record{1, 2, 3, shardID, 5, 6})
 	}
 	if _, err := OpenFile(directory, 1, t.TempDir()); err == nil || !strings.Contains(err.Error(), "in use") {
 		t.Errorf("a second process with a copy of the data directory got error=%v, expected a refusal", err)
@@ -49,7 +49,7 @@ func TestFileKeepsRecordsOfSeveralPages(t *testing.T) {
 	requireClose(t, w)
 	w = requireOpenFile(t, directory, 1, dataDirectory)
 	for shardID := range uint64(500) {
-		requireRecord(t, w, shardID, 1, Record{1, 2, 3, shardID})
+		requireRecord(t, w, shardID, 1, Record{1, 2, 3, shardID, 5, 6})
 	}
 	requireClose(t, w)
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // layoutMagic names the layout of header and Slot. Memory with any other value is initialized again.
-const layoutMagic = 0x6b76_7769_746e_0001
+const layoutMagic = 0x6b76_7769_746e_0002
 
 type header struct {
 	magic, id, generation atomic.Uint64
@@ -30,7 +30,7 @@ type Slot struct {
 	shardID, replicaID atomic.Uint64
 	// current is one more than the index of the valid record, or 0 if neither is valid.
 	current atomic.Uint64
-	records [2]struct{ generation, term, logTerm, logIndex atomic.Uint64 }
+	records [2]struct{ generation, term, logTerm, logIndex, commitTerm, commitIndex atomic.Uint64 }
 }
 
 const (
@@ -43,6 +43,8 @@ type Record struct {
 	// Generation is that of the process that wrote the record. It is 0 if there is no valid record.
 	Generation              uint64
 	Term, LogTerm, LogIndex uint64
+	// CommitTerm and CommitIndex name an entry that the replica committed as a leader before it had synced it, or are 0.
+	CommitTerm, CommitIndex uint64
 }
 
 // Memory is the storage of a Witness. It is zero when it is first used.
@@ -191,6 +193,8 @@ func (s *Slot) Store(record Record) {
 	next.term.Store(record.Term)
 	next.logTerm.Store(record.LogTerm)
 	next.logIndex.Store(record.LogIndex)
+	next.commitTerm.Store(record.CommitTerm)
+	next.commitIndex.Store(record.CommitIndex)
 	s.current.Store(index + 1)
 }
 
@@ -200,5 +204,5 @@ func (s *Slot) load() Record {
 		return Record{}
 	}
 	stored := &s.records[current-1]
-	return Record{stored.generation.Load(), stored.term.Load(), stored.logTerm.Load(), stored.logIndex.Load()}
+	return Record{stored.generation.Load(), stored.term.Load(), stored.logTerm.Load(), stored.logIndex.Load(), stored.commitTerm.Load(), stored.commitIndex.Load()}
 }

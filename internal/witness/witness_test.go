@@ -25,13 +25,13 @@ func TestNextProcessReadsLastCompleteRecord(t *testing.T) {
 	first := requireOpen(t, memory)
 	slot := requireRecord(t, first, 0, 1, Record{})
 	for index := range uint64(3) {
-		slot.Store(Record{1, 2, 2, index})
+		slot.Store(Record{1, 2, 2, index, 5, 6})
 	}
 	// The process is killed in the middle of the next Store.
 	slot.records[slot.current.Load()%2].logIndex.Store(99)
 
 	second := requireOpen(t, memory)
-	requireRecord(t, second, 0, 1, Record{1, 2, 2, 2})
+	requireRecord(t, second, 0, 1, Record{1, 2, 2, 2, 5, 6})
 	firstID, _ := first.GetIdentity()
 	if id, generation := second.GetIdentity(); id != firstID || generation != 2 {
 		t.Errorf("id=%x, generation=%d, expected %x and 2", id, generation, firstID)
@@ -42,8 +42,8 @@ func TestReusedSlotHasNoRecord(t *testing.T) {
 	memory := NewHeapMemory(2)
 	w := requireOpen(t, memory)
 	released, unclaimed := requireRecord(t, w, 1, 1, Record{}), requireRecord(t, w, 2, 1, Record{})
-	released.Store(Record{1, 1, 1, 1})
-	unclaimed.Store(Record{1, 1, 1, 1})
+	released.Store(Record{1, 1, 1, 1, 5, 6})
+	unclaimed.Store(Record{1, 1, 1, 1, 5, 6})
 	if slot, _ := w.ClaimSlot(3, 1); slot != nil {
 		t.Fatal("memory for two slots returned a third")
 	}
@@ -61,7 +61,7 @@ func TestReusedSlotHasNoRecord(t *testing.T) {
 func TestUnknownLayoutGetsNewIdentity(t *testing.T) {
 	memory := NewHeapMemory(1)
 	first := requireOpen(t, memory)
-	requireRecord(t, first, 1, 1, Record{}).Store(Record{1, 1, 1, 1})
+	requireRecord(t, first, 1, 1, Record{}).Store(Record{1, 1, 1, 1, 5, 6})
 	memory[0]++
 	second := requireOpen(t, memory)
 	requireRecord(t, second, 1, 1, Record{})

@@ -196,6 +196,7 @@ var counterexampleCases = []counterexampleCase{
 	{name: "keep-term-when-witnessed", mutations: keepTermWhenWitnessed, expected: singleLeader, hasWitnesses: true},
 	{name: "witness-below-floor", mutations: witnessBelowFloor, expected: durability, hasWitnesses: true},
 	{name: "skip-witness-of-commit", mutations: skipWitnessOfCommit, expected: durability, isHandwritten: true, hasWitnesses: true},
+	{name: "forget-witnessed-commit", mutations: forgetWitnessedCommit, expected: durability, isHandwritten: true, hasWitnesses: true},
 	{name: "touch-only-when-applied", mutations: touchOnlyWhenApplied, expected: freshRead},
 	{name: "forget-touches-at-restart", mutations: forgetTouchesAtRestart, expected: freshRead},
 	{name: "witness-read-below-floor", mutations: witnessReadBelowFloor, expected: freshRead},

@@ -48,13 +48,13 @@ func (s *system) mayRefreshFloor(id uint8) bool {
 func (s *system) refreshFloor(id uint8) {
 	r := &s.replicas[id]
 	r.setRole(roleRecovering)
-	r.floor, r.isRefreshing = 0, true
+	r.floor, r.witnessedFloor, r.isRefreshing = 0, 0, true
 	s.replaceNonce(id)
 }
 
 func (r *replica) clearReachedFloor() {
 	if r.getPosition(r.length) >= r.floor {
-		r.floor, r.committedFloor, r.hasLoss = 0, 0, false
+		r.floor, r.committedFloor, r.witnessedFloor, r.hasLoss = 0, 0, 0, false
 	}
 }
 
@@ -65,7 +65,7 @@ func (s *system) destroyIfRemoved(id uint8, proof descriptor) {
 	}
 	r.setRole(roleFollower)
 	r.truncateAfter(r.commit)
-	r.tombstone, r.floor, r.committedFloor, r.hasLoss = proof, 0, 0, false
+	r.tombstone, r.floor, r.committedFloor, r.witnessedFloor, r.hasLoss = proof, 0, 0, 0, false
 	r.disk = r.durableState
 }
 
@@ -175,9 +175,11 @@ func (s *system) finishRecoveryIfCovered(id uint8) {
 	if committed.index == 0 {
 		return
 	}
+	var witnessedFloor position
 	if s.isDiskWitnessed(id, committed) {
-		// The replica's own log is its floor. The terms still count, because the others' votes can have
+		// The floor is what the replica committed as a leader. The terms still count, because the others' votes can have
 		// elected it before its own vote was synced.
+		witnessedFloor = s.witnesses[id].committed
 		for other, answer := range r.answers {
 			r.answers[other] = floorAnswer{}
 			if uint8(other) == id || !s.hasMutation(keepTermWhenWitnessed) {
@@ -187,8 +189,7 @@ func (s *system) finishRecoveryIfCovered(id uint8) {
 	} else if !s.isCovered(id, committed) {
 		return
 	}
-	var floor, committedFloor position
-	var term uint8
+	floor, committedFloor, term := witnessedFloor, witnessedFloor, uint8(witnessedFloor>>8)
 	for other, answer := range r.answers {
 		if answer.pending.index > committed.index && !s.hasMutation(omitPendingDescriptor) && !s.isCovered(id, answer.pending) {
 			return
@@ -205,7 +206,7 @@ func (s *system) finishRecoveryIfCovered(id uint8) {
 		}
 	}
 	r.setRole(roleFollower)
-	r.floor = max(floor, committedFloor)
+	r.floor, r.witnessedFloor = max(floor, committedFloor), witnessedFloor
 	if !s.hasMutation(forgetCommittedFloor) {
 		r.committedFloor = committedFloor
 	}

@@ -123,8 +123,10 @@ type replica struct {
 	answers [maxNodeCount]floorAnswer
 	// committedFloor is the part of floor that is known to be committed. It outlasts a refresh.
 	floor, committedFloor position
-	match                 [maxNodeCount]uint8
-	role                  role
+	// witnessedFloor equals floor if that came from the witness, and is otherwise 0.
+	witnessedFloor position
+	match          [maxNodeCount]uint8
+	role           role
 	// responders have granted a candidate their vote, or answered a recovering replica.
 	responders nodeSet
 	// staleConfirmers confirmed this leader's term while it lacked a committed write.
@@ -260,6 +262,7 @@ const (
 	witnessBelowFloor
 	keepTermWhenWitnessed
 	skipWitnessOfCommit
+	forgetWitnessedCommit
 	touchOnlyWhenApplied
 	forgetTouchesAtRestart
 	witnessReadBelowFloor

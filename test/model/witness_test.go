@@ -18,8 +18,9 @@ var hostNames = [...]string{"", " same-boot", " elsewhere"}
 
 // witness is the memory of a node's host. It outlasts processes and rollbacks of the disk.
 type witness struct {
-	position position
-	term     uint8
+	// committed is an entry that the replica committed as a leader before it had synced it, or 0.
+	position, committed position
+	term                uint8
 	// writtenIn is the generation that wrote position and term, or 0 if they are invalid.
 	writtenIn uint8
 	// id differs for each boot. generation counts the processes that have opened the witness.
@@ -69,9 +70,12 @@ func (s *system) writeWitness(id uint8) {
 	if !s.scope.hasWitnesses || r.isElsewhere {
 		return
 	}
-	w.position, w.term, w.writtenIn = 0, 0, 0
-	if r.floor == 0 || s.hasMutation(witnessBelowFloor) {
+	w.position, w.committed, w.term, w.writtenIn = 0, 0, 0, 0
+	if r.floor <= r.witnessedFloor || s.hasMutation(witnessBelowFloor) {
 		w.position, w.term, w.writtenIn = r.getPosition(r.length), r.term, w.generation
+		if !s.hasMutation(forgetWitnessedCommit) {
+			w.committed = r.witnessedFloor
+		}
 	}
 }
 
@@ -79,7 +83,7 @@ func (s *system) writeWitness(id uint8) {
 func (s *system) witnessCommit(id, index uint8) {
 	r, w := &s.replicas[id], &s.witnesses[id]
 	if s.scope.hasWitnesses && !r.isElsewhere && r.getPosition(index) > w.position && !s.hasMutation(skipWitnessOfCommit) {
-		w.position, w.term, w.writtenIn = r.getPosition(index), r.term, w.generation
+		w.committed = r.getPosition(index)
 	}
 }
 
@@ -107,7 +111,8 @@ func (s *system) isDiskWitnessed(id uint8, committed descriptor) bool {
 	if !hasEntry && !s.hasMutation(ignoreWitnessedEntry) || r.term < w.term && !s.hasMutation(ignoreWitnessedTerm) {
 		return false
 	}
-	isWitnessed := committed.index <= uint16(index) && (committed == r.getCommitted() || committed == r.getPending())
+	isWitnessed := committed.index <= uint16(index) && (committed == r.getCommitted() || committed == r.getPending()) ||
+		committed.index <= uint16(uint8(w.committed))
 	if !isWitnessed && !s.hasMutation(ignoreWitnessedDescriptor) {
 		return false
 	}

@@ -40,7 +40,7 @@ var (
 			"internal/storage/replica/recovery.go", "r.recovery, r.floor = nil, floor", "r.recovery, r.floor = nil, nil",
 		}}},
 		{"ignore_witnessed_entry", lostWritePromises, []substitution{{
-			"internal/storage/replica/witness.go", "err != nil || term != witnessed.LogTerm ||", "err != nil && term != 0 ||",
+			"internal/storage/replica/witness.go", "err == nil && term == witnessed.LogTerm {", "err == nil || term == 0 {",
 		}}},
 		{"trust_witness_after_other_host", lostWritePromises, []substitution{{
 			"internal/storage/replica/witness.go", "firstGeneration != 0 && firstGeneration <= witnessed.Generation", "firstGeneration != 0",

@@ -11,9 +11,10 @@ const (
 	planRecoveryPath = "internal/controller/plan_recovery.go"
 	retirementPath   = "internal/controller/retirement.go"
 	surveyPath       = "internal/controller/survey.go"
+	witnessPath      = "internal/storage/replica/witness.go"
 )
 
-// recoveryMutation turns off one rule for retiring nodes or for trust-survivors. The test in internal/sim must
+// recoveryMutation turns off one rule for restarts, for retiring nodes or for trust-survivors. The test in internal/sim must
 // then fail with expectedText.
 type recoveryMutation struct {
 	name, testName, expectedText string
@@ -90,6 +91,12 @@ var recoveryMutations = []recoveryMutation{
 	}}},
 	{"choose_outdated_target", "TestTrustSurvivorsChoosesNoOutdatedNode", "wrong target", []substitution{{
 		planRecoveryPath, " && !n.needsUpgrade", "",
+	}}},
+	{"ignore_witnessed_commit", "TestLeaderThatLostCommittedEntriesDoesNotTrustItsDisk", "lost commit", []substitution{{
+		witnessPath, ", LogTerm: witnessed.CommitTerm, LogIndex: witnessed.CommitIndex}", "}",
+	}}},
+	{"forget_witnessed_commit", "TestLeaderThatLostCommittedEntriesDoesNotTrustItsDisk", "lost commit", []substitution{{
+		witnessPath, "record.CommitTerm, record.CommitIndex = r.floor.LogTerm, r.floor.LogIndex", "",
 	}}},
 }
 

@@ -65,7 +65,7 @@ func (r *Replica) publishStatus() {
 	}
 	// The same input can make a leader commit and step down.
 	if commitIndex := r.status.GetCommit(); commitIndex > previous.GetCommit() && previous.RaftState == raft.StateLeader {
-		r.witnessCommit(term, min(commitIndex, r.getLastIndex()))
+		r.witnessCommit(min(commitIndex, r.getLastIndex()))
 	}
 
 	current := r.leadership.Load()

@@ -180,7 +180,8 @@ func (r *Replica) finishRecoveryIfCovered() error {
 	evidence := floorEvidence{selfID: r.ID, answers: r.recovery.answers, isLost: func(member *wire.Replica) bool {
 		return slices.Contains(r.lostNodeIDs, member.NodeId)
 	}}
-	floor := r.computeWitnessedFloor(evidence)
+	witnessedFloor := r.computeWitnessedFloor(evidence)
+	floor := witnessedFloor
 	if floor == nil {
 		floor = evidence.computeFloor()
 	}
@@ -208,7 +209,8 @@ func (r *Replica) finishRecoveryIfCovered() error {
 	for _, answer := range r.recovery.answers {
 		r.committedFloor = mergeFloors(r.committedFloor, answer.CommittedFloor)
 	}
-	r.recovery, r.floor = nil, floor
+	r.recovery, r.floor, r.committedFloor = nil, floor, mergeFloors(r.committedFloor, witnessedFloor)
+	r.isFloorWitnessed = floor == witnessedFloor
 	r.updateWitness()
 	r.startRaft()
 	// The next tick ends the backoff of campaigns that an earlier floor prevented.

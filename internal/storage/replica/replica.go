@@ -63,6 +63,8 @@ type Replica struct {
 	floor *wire.Floor
 	// committedFloor is the part of floor that is known to be committed.
 	committedFloor *wire.Floor
+	// isFloorWitnessed means that the disk has every vote and acknowledgement, and that floor is the witnessed commit.
+	isFloorWitnessed bool
 	// lostNodeIDs are the nodes that an operator has told this process not to wait for.
 	lostNodeIDs []uint64
 	// status is rawNode's status as of the last publishStatus.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
@@ -16,7 +15,7 @@ import (
 // voter confirms that no process has run elsewhere since. See journal/old-disks.md.
 
 // buildWitnessRecord describes the log once it has term and entries. A replica below its floor gets the
-// invalid record, because its disk lacks promises that it has yet to keep.
+// invalid record, because its disk lacks promises that it has yet to keep, unless they are all in a witnessed commit.
 func (r *Replica) buildWitnessRecord(term uint64, entries []*raftpb.Entry) witness.Record {
 	record := witness.Record{Term: term}
 	if len(entries) > 0 {
@@ -25,8 +24,12 @@ func (r *Replica) buildWitnessRecord(term uint64, entries []*raftpb.Entry) witne
 		record.LogIndex = r.getLastIndex()
 		record.LogTerm, _ = r.log.Term(record.LogIndex) // The last entry always has a term.
 	}
-	if r.recovery != nil || r.floor != nil && isLogBefore(&wire.Floor{LogTerm: record.LogTerm, LogIndex: record.LogIndex}, r.floor) {
+	isBelowFloor := isLogBefore(getSyncedPosition(record), r.floor)
+	if r.recovery != nil || isBelowFloor && !r.isFloorWitnessed {
 		return witness.Record{}
+	}
+	if isBelowFloor {
+		record.CommitTerm, record.CommitIndex = r.floor.LogTerm, r.floor.LogIndex
 	}
 	_, record.Generation = r.config.Witness.GetIdentity()
 	return record
@@ -38,38 +41,43 @@ type witnessWriter struct {
 	slot *witness.Slot
 
 	mutex sync.Mutex
-	// synced is the last record from the log, and committed describes the last entry that the replica committed as a leader.
-	synced, committed witness.Record
+	// synced is the last record from the log.
+	synced witness.Record
+	// committed is the last entry that the replica committed as a leader in this process, or nil.
+	committed *wire.Floor
+}
+
+func getSyncedPosition(record witness.Record) *wire.Floor {
+	return &wire.Floor{LogTerm: record.LogTerm, LogIndex: record.LogIndex}
 }
 
 func (w *witnessWriter) storeSynced(record witness.Record) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.synced = record; record.Generation != 0 && w.lacksCommittedLocked() {
-		record.Term, record.LogTerm, record.LogIndex = max(record.Term, w.committed.Term), w.committed.LogTerm, w.committed.LogIndex
+	w.synced = record
+	w.storeLocked()
+}
+
+func (w *witnessWriter) storeCommitted(position *wire.Floor) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.committed = position
+	w.storeLocked()
+}
+
+func (w *witnessWriter) storeLocked() {
+	record := w.synced
+	if isLogBefore(getSyncedPosition(record), w.committed) {
+		record.CommitTerm, record.CommitIndex = w.committed.LogTerm, w.committed.LogIndex
 	}
 	w.slot.Store(record)
 }
 
-func (w *witnessWriter) storeCommitted(record witness.Record) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.committed = record; w.lacksCommittedLocked() {
-		w.slot.Store(record)
-	}
-}
-
-func (w *witnessWriter) lacksCommittedLocked() bool {
-	return cmp.Or(cmp.Compare(w.synced.LogTerm, w.committed.LogTerm), cmp.Compare(w.synced.LogIndex, w.committed.LogIndex)) < 0
-}
-
 // witnessCommit must precede every effect of a leader's commit. Two followers can commit an entry before the
 // leader has synced it, and one of them may since have been rolled back. That follower's floor relies on the
-// leader's log, so a restarted leader that lacks the entry must not trust its disk.
-func (r *Replica) witnessCommit(term, commitIndex uint64) {
-	record := witness.Record{Term: term, LogTerm: r.getLogPosition(commitIndex).LogTerm, LogIndex: commitIndex}
-	_, record.Generation = r.config.Witness.GetIdentity()
-	r.witness.storeCommitted(record)
+// leader's answer, so a restarted leader that lacks the entry must have it as its floor.
+func (r *Replica) witnessCommit(commitIndex uint64) {
+	r.witness.storeCommitted(r.getLogPosition(commitIndex))
 }
 
 // updateWitness records the log once it is durable.
@@ -79,20 +87,29 @@ func (r *Replica) updateWitness() {
 	r.log.Append(state, nil, func() { r.witness.storeSynced(record) })
 }
 
-// computeWitnessedFloor returns the floor if the disk provably has every promise of the earlier
-// incarnations, and otherwise nil.
+// computeWitnessedFloor returns the floor if the disk provably has every vote and acknowledgement of the earlier
+// incarnations, and otherwise nil. The floor's position is committed.
 func (r *Replica) computeWitnessedFloor(evidence floorEvidence) *wire.Floor {
 	witnessed := r.recovery.witnessed
-	term, err := r.log.Term(witnessed.LogIndex)
-	if witnessed.Generation == 0 || err != nil || term != witnessed.LogTerm || r.log.HardState().Term < witnessed.Term || !evidence.confirmsWitness(witnessed) {
+	if witnessed.Generation == 0 || !r.hasWitnessedLog(witnessed) || r.log.HardState().Term < witnessed.Term || !evidence.confirmsWitness(witnessed) {
 		return nil
 	}
+	floor := &wire.Floor{Term: witnessed.CommitTerm, LogTerm: witnessed.CommitTerm, LogIndex: witnessed.CommitIndex}
 	// The other voters can have elected an earlier incarnation before its own vote was synced, so their terms count.
-	floor := &wire.Floor{}
 	for _, answer := range evidence.answers {
 		floor.Term = max(floor.Term, answer.Floor.GetTerm())
 	}
 	return floor
+}
+
+// hasWitnessedLog reports whether the log has the synced entry, or a later one from the term of the witnessed commit.
+// A leader applies entries before it syncs them, so its log can start after the synced entry.
+func (r *Replica) hasWitnessedLog(witnessed witness.Record) bool {
+	if term, err := r.log.Term(witnessed.LogIndex); err == nil && term == witnessed.LogTerm {
+		return true
+	}
+	state := r.GetState()
+	return witnessed.CommitIndex != 0 && state.GetAppliedTerm() == witnessed.CommitTerm && state.GetAppliedIndex() >= witnessed.LogIndex
 }
 
 // confirmsWitness reports whether no process without the witness has taken part in the shard since witnessed
@@ -100,8 +117,9 @@ func (r *Replica) computeWitnessedFloor(evidence floorEvidence) *wire.Floor {
 func (e floorEvidence) confirmsWitness(witnessed witness.Record) bool {
 	committed, own := e.getCommitted(), e.answers[e.selfID]
 	// The voters of a later configuration may have joined after that process had asked.
-	if committed == nil || committed.ConfigIndex > witnessed.LogIndex ||
-		committed.ConfigIndex != own.Committed.GetConfigIndex() && !slices.ContainsFunc(own.Pending, committed.EqualVT) {
+	isInSyncedLog := committed.GetConfigIndex() <= witnessed.LogIndex &&
+		(committed.GetConfigIndex() == own.Committed.GetConfigIndex() || slices.ContainsFunc(own.Pending, committed.EqualVT))
+	if committed == nil || !isInSyncedLog && committed.ConfigIndex > witnessed.CommitIndex {
 		return false
 	}
 	isConfirmer := func(member *wire.Replica) bool {
