@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -69,17 +70,8 @@ func TestDeletedDirectoryFaultDestroysOneIdentity(t *testing.T) {
 	})
 }
 
-// The reports show a demotion once it is applied, which precedes the sync of its commit index. About 1 trial in 20 misses that window.
-func TestExpectedFailurePowerLossRightAfterDemotionStopsShard(t *testing.T) {
-	for range 8 {
-		if cutPowerAfterDemotion(t) {
-			return
-		}
-	}
-	t.Error("the survivors have recovered, so the known issue is gone")
-}
-
-func cutPowerAfterDemotion(t *testing.T) (isWaiting bool) {
+// A replica applies a demotion before the sync of its commit index. The first report of it must follow that sync.
+func TestSurvivorsRestartOnceDemotionIsReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := Start(t, Options{ShardCount: 1})
 		report, err := cluster.GetReport("s2")
@@ -89,13 +81,12 @@ func cutPowerAfterDemotion(t *testing.T) (isWaiting bool) {
 		cluster.Crash("s2")
 		cluster.DiskFaults("s0").SetSyncLatency(300 * time.Millisecond)
 		cluster.DiskFaults("s1").SetSyncLatency(300 * time.Millisecond)
-		isDemoted := func(name string) bool {
-			survivor, err := cluster.GetReport(name)
-			return err == nil && !slices.ContainsFunc(survivor.Replicas, func(replica *wire.ReplicaReport) bool {
-				return replica.Shard.FindReplicaOnNode(report.Node.Id).IsVoter()
+		isDemoted := func(shardID uint64) bool {
+			return slices.ContainsFunc(slices.Collect(maps.Values(cluster.GetReplicas(shardID))), func(replica *wire.ReplicaReport) bool {
+				return !replica.Shard.FindReplicaOnNode(report.Node.Id).IsVoter()
 			})
 		}
-		for deadline := time.Now().Add(time.Minute); !isDemoted("s0") || !isDemoted("s1"); time.Sleep(time.Millisecond) {
+		for deadline := time.Now().Add(time.Minute); !isDemoted(0) || !isDemoted(1); time.Sleep(time.Millisecond) {
 			if time.Now().After(deadline) {
 				t.Fatal("node=s2 was not demoted")
 			}
@@ -105,7 +96,10 @@ func cutPowerAfterDemotion(t *testing.T) (isWaiting bool) {
 		cluster.RestartWithDisk("s0", images[0])
 		cluster.RestartWithDisk("s1", images[1])
 		time.Sleep(20 * time.Second)
-		isWaiting = cluster.GetReplicas(0)["s0"].GetRecovering() || cluster.GetReplicas(1)["s0"].GetRecovering()
+		if cluster.GetReplicas(0)["s0"].GetRecovering() || cluster.GetReplicas(1)["s0"].GetRecovering() {
+			t.Fatal("a survivor waits for the demoted voter")
+		}
+		cluster.FindLeader(0)
+		cluster.FindLeader(1)
 	})
-	return isWaiting
 }

@@ -92,6 +92,9 @@ var recoveryMutations = []recoveryMutation{
 	{"choose_outdated_target", "TestTrustSurvivorsChoosesNoOutdatedNode", "wrong target", []substitution{{
 		planRecoveryPath, " && !n.needsUpgrade", "",
 	}}},
+	{"report_unsynced_demotion", "TestSurvivorsRestartOnceDemotionIsReported", "waits for the demoted voter", []substitution{{
+		"internal/storage/replica/reconfiguration.go", "r.deferDemotionReport(previous)", "",
+	}}},
 	{"ignore_witnessed_commit", "TestLeaderThatLostCommittedEntriesDoesNotTrustItsDisk", "lost commit", []substitution{{
 		witnessPath, ", LogTerm: witnessed.CommitTerm, LogIndex: witnessed.CommitIndex}", "}",
 	}}},

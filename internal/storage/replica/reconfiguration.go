@@ -236,14 +236,14 @@ func (r *Replica) applyConfigurationChange(entry *raftpb.Entry) error {
 	if _, err := batch.Apply(entry.GetIndex(), entry.GetTerm(), nil, false); err != nil {
 		return err
 	}
-	outcome := wire.NewAdminFailure(wire.CodeConditionFailed, "the configuration changed in the meantime")
+	outcome, previous := wire.NewAdminFailure(wire.CodeConditionFailed, "the configuration changed in the meantime"), r.GetDescriptor()
 	var child *kv.Shard
 	if split := findCreatingSplit(next); split != nil {
 		child = batch.Split(split, entry.GetIndex())
 	}
 	if next != nil {
 		// A leader that applies its own demotion steps down silently, on a node that stays live.
-		if r.GetDescriptor().FindReplica(r.status.Lead).IsVoter() && !next.FindReplica(r.status.Lead).IsVoter() {
+		if previous.FindReplica(r.status.Lead).IsVoter() && !next.FindReplica(r.status.Lead).IsVoter() {
 			r.election.leaderContactAt = r.now - leaderSilenceTimeout
 		}
 		batch.SetDescriptor(next)
@@ -262,6 +262,9 @@ func (r *Replica) applyConfigurationChange(entry *raftpb.Entry) error {
 		r.rawNode.ApplyConfChange(change)
 		// After a restart, an uncommitted demotion would make recovery wait for the demoted voter.
 		r.log.PersistCommit()
+		if previous.IsJoint() {
+			r.deferDemotionReport(previous)
+		}
 		r.logger.Debug("configuration applied", "config_index", next.ConfigIndex, "replicas", next.Replicas)
 	}
 	r.finishChange(outcome)

@@ -67,6 +67,8 @@ type Replica struct {
 	isFloorWitnessed bool
 	// lostNodeIDs are the nodes that an operator has told this process not to wait for.
 	lostNodeIDs []uint64
+	// unsyncedDemotion is nil unless the reports lag behind the applied descriptor.
+	unsyncedDemotion *unsyncedDemotion
 	// status is rawNode's status as of the last publishStatus.
 	status raft.BasicStatus
 	// nodeIDs maps replica IDs to nodes, from descriptors and from received messages.

@@ -44,6 +44,35 @@ func (r *Replica) listLaggingReplicaIDs() (replicaIDs []uint64) {
 	return replicaIDs
 }
 
+// unsyncedDemotion is an applied change from the joint descriptor previous, whose commit index is not synced yet.
+type unsyncedDemotion struct {
+	previous    *wire.ShardDescriptor
+	configIndex uint64
+}
+
+// deferDemotionReport keeps previous in the reports until the log is durable. A report of the demotion promises
+// that the remaining voters can lose power, and then restart without the demoted one.
+func (r *Replica) deferDemotionReport(previous *wire.ShardDescriptor) {
+	demotion := &unsyncedDemotion{previous, r.GetDescriptor().ConfigIndex}
+	r.unsyncedDemotion = demotion
+	r.log.Append(r.log.HardState(), nil, func() {
+		r.enqueueTask(func() {
+			if r.unsyncedDemotion == demotion {
+				r.unsyncedDemotion, r.election.reportOutdated = nil, true
+			}
+		})
+	})
+}
+
+// getReportedDescriptor does not defer a later change, because a quorum has synced the demotion's commit index with that entry.
+func (r *Replica) getReportedDescriptor() *wire.ShardDescriptor {
+	descriptor := r.GetDescriptor()
+	if demotion := r.unsyncedDemotion; demotion != nil && demotion.configIndex == descriptor.GetConfigIndex() {
+		return demotion.previous
+	}
+	return descriptor
+}
+
 // publishReport stores the replica's part of the node report, so that a report never waits for a
 // worker.
 func (r *Replica) publishReport() {
@@ -53,7 +82,7 @@ func (r *Replica) publishReport() {
 	}
 	state, last := r.GetState(), r.getLogPosition(r.getLastIndex())
 	report := &wire.ReplicaReport{
-		ShardId: r.ShardID, ReplicaId: r.ID, Shard: state.GetShard(), AppliedIndex: state.GetAppliedIndex(),
+		ShardId: r.ShardID, ReplicaId: r.ID, Shard: r.getReportedDescriptor(), AppliedIndex: state.GetAppliedIndex(),
 		Term: r.log.HardState().Term, CommitIndex: r.log.HardState().Commit, Recovering: r.recovery != nil,
 		LastLogTerm: last.LogTerm, LastLogIndex: last.LogIndex, VersionSamples: r.versions.listSamples(), Corrupt: r.quorumReads.isCorrupt.Load(),
 	}
