@@ -56,6 +56,8 @@ type readGroup struct {
 	leader       *storageNode
 	allAskedAt   time.Time
 	isLeaderLate bool
+	// isLeaderless means that the leader's path would refuse the reads.
+	isLeaderless bool
 	// snapshot is set for readKindCached.
 	snapshot *partitionSnapshot
 	answers  []readAnswer

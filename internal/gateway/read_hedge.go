@@ -80,6 +80,8 @@ func (e *execution) handleLateFrameLocked(now time.Time, frame *quorumFrame, hol
 		e.scheduleCheckLocked(now.Add(frame.hedgeDelay))
 	case holder.leader != nil && (holder.awaitedDataCount > 0 || now.Sub(holder.allAskedAt) < frame.hedgeDelay):
 		e.scheduleCheckLocked(now.Add(frame.hedgeDelay))
+	case holder.isLeaderless && now.Sub(frame.sentAt) < fallbackTimeout:
+		e.scheduleCheckLocked(frame.sentAt.Add(fallbackTimeout))
 	default:
 		e.releaseLocked(holder)
 	}

@@ -60,7 +60,7 @@ func (e *execution) startQuorumReadsLocked(now time.Time) {
 	if e.resources.tenant.IsContended(now) {
 		hotPartitions = nil
 	}
-	if len(hotPartitions) == 0 && !mayPair {
+	if len(hotPartitions) == 0 && !mayPair && g.outages.load() == nil {
 		return
 	}
 	plan := e.newReadPlan(now)
@@ -71,8 +71,11 @@ func (e *execution) startQuorumReadsLocked(now time.Time) {
 			e.holdLocked(group)
 		}
 	}
+	groups := slices.DeleteFunc(e.groupReadsLocked(plan.view, func(task *task) bool { return task.holder == nil }), func(group *readGroup) bool {
+		return plan.addLeaderlessAttempt(e, now, group)
+	})
 	if mayPair {
-		plan.addFirstAttempts(e, e.groupReadsLocked(plan.view, func(task *task) bool { return task.holder == nil }))
+		plan.addFirstAttempts(e, groups)
 	}
 	// A node describes the data of a shard in the first evidence of that shard, so these come last.
 	for _, group := range cached {
@@ -102,6 +105,21 @@ func (e *execution) groupReadsLocked(view *view, isSelected func(*task) bool) (g
 		group.taskIndexes = append(group.taskIndexes, int32(index))
 	}
 	return groups
+}
+
+// addLeaderlessAttempt holds a group of reads whose shard is in a long outage, and reports whether it did. The leader's path
+// would refuse them at once, but two voters can prove data current although they can commit nothing.
+func (p *readPlan) addLeaderlessAttempt(e *execution, now time.Time, group *readGroup) bool {
+	known, isInOutage := e.gateway.outages.load()[group.route.ShardID]
+	group.isLeaderless = isInOutage && known.term >= group.route.Term && now.Sub(known.startedAt) >= e.gateway.config.MaxParkTime ||
+		p.view.isUnreachable(p.age, p.view.findNode(group.route.LeaderNodeID))
+	isLeaderOnly := func(index int32) bool { return e.tasks[index].isLeaderOnly }
+	if !group.isLeaderless || slices.ContainsFunc(group.taskIndexes, isLeaderOnly) || !p.addEveryReplica(e, group, true) {
+		group.isLeaderless = false
+		return false
+	}
+	e.holdLocked(group)
+	return true
 }
 
 // addFirstAttempts holds the groups whose reads go to a pair of replicas. All leaders are added first, so that
@@ -158,7 +176,7 @@ func (p *readPlan) addEveryWitness(group *readGroup) {
 func (p *readPlan) addEveryReplica(e *execution, group *readGroup, includesLeaderData bool) bool {
 	var nodes []*storageNode
 	for _, nodeIndex := range p.view.replicaNodes[group.route.ShardID] {
-		if node := p.view.nodes[nodeIndex]; node.channel.Ready() {
+		if node := p.view.nodes[nodeIndex]; node.channel.Ready() && !p.view.isUnreachable(p.age, nodeIndex) {
 			nodes = append(nodes, node)
 		}
 	}

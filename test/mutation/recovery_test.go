@@ -95,6 +95,9 @@ var recoveryMutations = []recoveryMutation{
 	{"report_unsynced_demotion", "TestSurvivorsRestartOnceDemotionIsReported", "waits for the demoted voter", []substitution{{
 		"internal/storage/replica/reconfiguration.go", "r.deferDemotionReport(previous)", "",
 	}}},
+	{"demote_beside_exhausted_voter", "TestDemotionWaitsForRemainingVoterThatTakesNoEntries", "disks are full", []substitution{{
+		"internal/storage/replica/admin.go", "return len(r.proposals.inFlight) == 0", "return true",
+	}}},
 	{"ignore_witnessed_commit", "TestLeaderThatLostCommittedEntriesDoesNotTrustItsDisk", "lost commit", []substitution{{
 		witnessPath, ", LogTerm: witnessed.CommitTerm, LogIndex: witnessed.CommitIndex}", "}",
 	}}},

@@ -2,9 +2,11 @@ package replica
 
 import (
 	"context"
+	"slices"
 
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -78,11 +80,27 @@ func (r *Replica) changeReplicas(step *wire.ChangeReplicas) (*wire.AdminResponse
 	if demoted := r.GetDescriptor().FindReplica(step.DemoteReplicaId); step.OnlyIfUnreachable && demoted != nil && r.isReplicaLive(demoted) {
 		return wire.NewAdminFailure(wire.CodeConditionFailed, "shard_id=%d: replica_id=%d is reachable again", r.ShardID, demoted.Id), nil
 	}
+	if step.DemoteReplicaId != 0 && step.PromoteReplicaId == 0 && !r.probeExhaustedVoters(step.DemoteReplicaId) {
+		return wire.NewAdminFailure(wire.CodeConditionFailed, "shard_id=%d needs a voter whose disk may have no space for entries", r.ShardID), nil
+	}
 	done := r.proposeDescriptor(next)
 	if r.proposals.change != nil && step.PromoteReplicaId == 0 {
 		r.proposals.change.lostVoterID, r.election.reportOutdated = step.DemoteReplicaId, true
 	}
 	return nil, done
+}
+
+// probeExhaustedVoters reports whether the voters other than demotedID have space, or have recently committed an entry. One that
+// takes no entries still counts as replicating while none is proposed, as on a leader that has no space itself.
+func (r *Replica) probeExhaustedVoters(demotedID uint64) bool {
+	current := r.leadership.Load()
+	if !slices.ContainsFunc(current.Voters, func(voter RemoteVoter) bool {
+		return voter.replicaID != demotedID && voter.Peer.GetState().Health.Space == health.SpaceExhausted
+	}) {
+		return true
+	}
+	r.proposeMaintenance(current)
+	return len(r.proposals.inFlight) == 0
 }
 
 // isReplicating reports whether a replica is live and close to the leader's commit index.
