@@ -6,7 +6,7 @@
 
 **Why no fix is possible.** The only copy is in that process's memory, and no change to this release alters what it sends. At 8f21311 and bddeed1:
 
-- It serves four methods: execute, probe, the list of gateways and telemetry. They carry the revision's number, but no namespace ID, limit or token hash.
+- It serves four methods: execute, probe, the list of gateways and telemetry. They carry the revision's number and the names of some namespaces in use, but no namespace ID, limit or token hash.
 - Its polls of storage nodes carry only the version that it knows. Its admin port has the storage nodes' status, metrics and profiles.
 - It writes no file, so its upgrade, which is a restart, erases the copy.
 - Trying requests against it cannot find a revocation: the cluster keeps only the tokens' hashes, so the command has no token to try.

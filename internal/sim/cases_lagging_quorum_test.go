@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/sim"
+	"github.com/kiwave/kvgate/internal/storage/replica"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -108,4 +111,27 @@ func countVoters(descriptor *wire.ShardDescriptor) (voterCount int) {
 		}
 	}
 	return voterCount
+}
+
+// The disk of s2 could hold the remaining rows, but not beside its outdated copy.
+func TestExpectedFailureReplicaOnFullDiskStaysBehindAfterDeletes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("filling a disk takes most of a minute with the race detector")
+	}
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		const rowCount, remainingRowCount = 3 * smallDiskBytes / 2 / fillValueBytes, 2 * smallReserveBytes / fillValueBytes
+		for range rowCount {
+			s.WaitUntil(recoveryTimeout, func() error { return s.putValue(s.getUnusedKey(), fillValueBytes) })
+			time.Sleep(10 * time.Millisecond)
+		}
+		s.deleteKeys(slices.Collect(maps.Keys(s.acknowledged))[remainingRowCount:])
+		time.Sleep(3 * replica.ReplacementSnapshotInterval)
+		if s.CheckHealthy() == nil {
+			t.Error("s2 has caught up, so the known issue is gone")
+		}
+		s.putValues(1, 100, 0)
+		s.RestartWithEmptyDisk("s2")
+		s.WaitHealthy(recoveryTimeout)
+		s.verifyValues()
+	}, useSmallDisk, limitDisks("s2"))
 }

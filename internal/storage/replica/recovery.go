@@ -209,8 +209,8 @@ func (r *Replica) finishRecoveryIfCovered() error {
 	for _, answer := range r.recovery.answers {
 		r.committedFloor = mergeFloors(r.committedFloor, answer.CommittedFloor)
 	}
-	r.recovery, r.floor, r.committedFloor = nil, floor, mergeFloors(r.committedFloor, witnessedFloor)
-	r.isFloorWitnessed = floor == witnessedFloor
+	r.committedFloor, r.isFloorWitnessed = mergeFloors(r.committedFloor, witnessedFloor), floor == witnessedFloor
+	r.recovery, r.floor = nil, floor
 	r.updateWitness()
 	r.startRaft()
 	// The next tick ends the backoff of campaigns that an earlier floor prevented.
