@@ -32,7 +32,8 @@ type pauseState struct {
 }
 
 // waitForHint pauses the request of a client that ignores hints. The pause counts toward the request's
-// timeout, and the request is refused if that ends first.
+// timeout and takes at most half of it, so that the response arrives while the client still waits. The request
+// is refused if its hint lasts longer.
 func (e *exchange) waitForHint() *problem {
 	s := e.server
 	resumeAt := e.findResumeTime()
@@ -45,7 +46,8 @@ func (e *exchange) waitForHint() *problem {
 		return nil
 	}
 	deadline := e.getReceivedAt().Add(e.call.Timeout())
-	timer := time.NewTimer(min(time.Until(resumeAt), time.Until(deadline)))
+	pauseDeadline := deadline.Add(-e.call.Timeout() / 2)
+	timer := time.NewTimer(min(time.Until(resumeAt), time.Until(pauseDeadline)))
 	defer timer.Stop()
 	select {
 	case <-timer.C:
@@ -56,8 +58,8 @@ func (e *exchange) waitForHint() *problem {
 	e.startedAt = time.Now()
 	// A paused connection adds no concurrency, so the pause must not count toward its rebalancing.
 	e.resumedAt, e.connection.lastRequestAt = e.startedAt, e.startedAt
-	if !e.startedAt.Before(deadline) {
-		return newResultProblem(wire.NewRefusal(wire.CodeOverloaded, resumeAt.Sub(e.startedAt), "the timeout ended before the previous refusal's Retry-After"), nil)
+	if resumeAt.After(pauseDeadline) || !e.startedAt.Before(deadline) {
+		return newResultProblem(wire.NewRefusal(wire.CodeOverloaded, resumeAt.Sub(e.startedAt), "half of the timeout passed before the previous refusal's Retry-After"), nil)
 	}
 	e.call.SetTimeout(deadline.Sub(e.startedAt))
 	return nil

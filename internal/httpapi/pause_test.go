@@ -115,7 +115,7 @@ func TestConnectionThatIgnoresItsHintIsPaused(t *testing.T) {
 		if !isShortened {
 			t.Error("the pause did not count toward the timeout")
 		}
-		requireDuration(t, "an early return with a short timeout", 10*time.Millisecond, 10*time.Millisecond, func() {
+		requireDuration(t, "an early return with a short timeout", 5*time.Millisecond, 5*time.Millisecond, func() {
 			requireProblem(t, probe.sendRequest(testGetLine+"?timeout=10ms", "", heavyHeader), 429, "overloaded", "Retry-After")
 		})
 		time.Sleep(time.Second)
