@@ -1,23 +1,49 @@
 package resp
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// maxRefusedPartitions bounds a refusalSet. Past it, the set covers every partition.
+// maxRefusedPartitions bounds the refusalSets of a connection together. Past it, a set covers every partition.
 const maxRefusedPartitions = 4 * maxRoundOperations
 
 // A refusalSet has the failures of a sequence that the rest of their pipeline must not overtake. The sidecar executes
 // a pipeline in parts, at boundaries that its client can neither see nor control.
 type refusalSet struct {
 	// all, unless nil, covers every partition.
-	all         *wire.Result
-	byPartition map[string]*wire.Result
+	all *wire.Result
+	// partitionHashes is sorted, and partitionCause is the failure of the first of them. An idle connection keeps
+	// its sets, so they hold no keys. A collision only refuses one more command.
+	partitionHashes []uint32
+	partitionCause  *wire.Result
+	// connectionCount counts the partitionHashes of all the connection's sets.
+	connectionCount *atomic.Int64
 	// lastInputNumber is that of the connection's latest input at the latest failure. The client has sent a pipeline
 	// that starts no later without knowing of that failure.
 	lastInputNumber uint64
+}
+
+// newRefusalView returns the view of a new connection.
+func newRefusalView(latestInputNumber *atomic.Uint64) refusalView {
+	return refusalView{set: &refusalSet{connectionCount: &atomic.Int64{}}, latestInputNumber: latestInputNumber}
+}
+
+// reset forgets the partitions, and makes all, unless nil, cover every one.
+func (s *refusalSet) reset(all *wire.Result) {
+	if len(s.partitionHashes) > 0 {
+		s.connectionCount.Add(-int64(len(s.partitionHashes)))
+	}
+	s.all, s.partitionHashes, s.partitionCause = all, nil, nil
+}
+
+// findPartition returns the hash of partitionKey, and its index in partitionHashes or that at which it belongs.
+func (s *refusalSet) findPartition(partitionKey []byte) (hash uint32, index int, found bool) {
+	hash = uint32(wire.PartitionHash(partitionKey))
+	index, found = slices.BinarySearch(s.partitionHashes, hash)
+	return hash, index, found
 }
 
 // A refusalView is a refusalSet as the commands of one pipeline see it.
@@ -31,9 +57,9 @@ type refusalView struct {
 // isActive reports whether a failure applies to the pipeline. It forgets those that precede it.
 func (v refusalView) isActive() bool {
 	if v.set.lastInputNumber < v.firstInputNumber {
-		*v.set = refusalSet{}
+		v.set.reset(nil)
 	}
-	return v.set.all != nil || v.set.byPartition != nil
+	return v.set.all != nil || v.set.partitionCause != nil
 }
 
 // findCause returns the failure that a command on partitionKey would overtake, or nil.
@@ -41,13 +67,16 @@ func (v refusalView) findCause(partitionKey []byte) *wire.Result {
 	if !v.isActive() || v.set.all != nil {
 		return v.set.all
 	}
-	return v.set.byPartition[string(partitionKey)]
+	if _, _, found := v.set.findPartition(partitionKey); found {
+		return v.set.partitionCause
+	}
+	return nil
 }
 
 // refuseAll makes cause refuse the rest of the pipeline.
 func (v refusalView) refuseAll(cause *wire.Result) {
 	if !v.isActive() || v.set.all == nil {
-		*v.set = refusalSet{all: cause.CloneVT()}
+		v.set.reset(cause.CloneVT())
 	}
 	v.set.lastInputNumber = v.latestInputNumber.Load()
 }
@@ -56,12 +85,15 @@ func (v refusalView) refuseAll(cause *wire.Result) {
 func (v refusalView) refusePartition(partitionKey []byte, cause *wire.Result) {
 	switch {
 	case v.findCause(partitionKey) != nil:
-	case len(v.set.byPartition) == maxRefusedPartitions:
+	case v.set.connectionCount.Load() >= maxRefusedPartitions:
 		v.refuseAll(cause)
-	case v.set.byPartition == nil:
-		v.set.byPartition = map[string]*wire.Result{string(partitionKey): cause.CloneVT()}
 	default:
-		v.set.byPartition[string(partitionKey)] = cause.CloneVT()
+		if v.set.partitionCause == nil {
+			v.set.partitionCause = cause.CloneVT()
+		}
+		hash, index, _ := v.set.findPartition(partitionKey)
+		v.set.partitionHashes = slices.Insert(v.set.partitionHashes, index, hash)
+		v.set.connectionCount.Add(1)
 	}
 	v.set.lastInputNumber = v.latestInputNumber.Load()
 }

@@ -74,9 +74,9 @@ func (s *session) switchSequence(action *namedAction) {
 		actionID = action.id
 	}
 	if table.current = table.byActionID[actionID]; table.current == nil {
-		table.current = &sequence{unresolved: map[string][]byte{}, refusals: &refusalSet{}}
+		table.current = &sequence{unresolved: map[string][]byte{}, refusals: &refusalSet{connectionCount: s.pipeline.refusals.set.connectionCount}}
 		if table.byActionID[actionID] = table.current; failure != nil {
-			*table.current.refusals = refusalSet{all: failure, lastInputNumber: s.continuation.latestInputNumber.Load()}
+			table.current.refusals.all, table.current.refusals.lastInputNumber = failure, s.continuation.latestInputNumber.Load()
 		}
 	}
 	s.pipeline.unresolved, s.pipeline.refusals.set = table.current.unresolved, table.current.refusals
@@ -99,7 +99,11 @@ func (s *session) sweepSequences() (failure *wire.Result) {
 			unresolvedSets, unresolvedCount = append(unresolvedSets, candidate.unresolved), unresolvedCount+len(candidate.unresolved)
 			return false
 		}
-		return candidate.refusals.lastInputNumber < inputNumber
+		if candidate.refusals.lastInputNumber >= inputNumber {
+			return false
+		}
+		candidate.refusals.reset(nil)
+		return true
 	})
 	if table.sweepCount = 2 * len(table.byActionID); unresolvedCount <= maxUnresolvedWrites {
 		return nil

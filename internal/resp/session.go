@@ -90,7 +90,7 @@ func newSession(server *Server, connection net.Conn) *session {
 	s.writer.immediate, _ = connection.(immediateWriter)
 	s.writer.socket, _ = unwrapTLS(connection).(activityRecorder)
 	s.pipeline = pipeline{server: server, shedder: newShedder(server, connection), sendReplies: s.sendOutput, writer: &s.writer, heldCharge: s.newResponseCharge()}
-	s.pipeline.refusals = refusalView{set: &refusalSet{}, latestInputNumber: &s.continuation.latestInputNumber}
+	s.pipeline.refusals = newRefusalView(&s.continuation.latestInputNumber)
 	s.pipeline.unresolved = map[string][]byte{}
 	s.emitReply = func(finished *call) error { return s.appendOutput(finished.reply) }
 	s.resetSettings()
