@@ -68,19 +68,20 @@ type applyState struct {
 func (sh *Shard) NewBatch() *Batch {
 	current, memory := sh.State(), batchMemoryPool.Get().(*batchMemory)
 	return &Batch{shard: sh, memory: memory, view: view{db: sh.store.db, buffer: sh.buffer, pendingRecords: &memory.records}, state: &wire.ShardState{
-		Shard:                 current.Shard,
-		AppliedIndex:          current.AppliedIndex,
-		AppliedTerm:           current.AppliedTerm,
-		LastVersion:           current.LastVersion,
-		TimeMs:                current.TimeMs,
-		RequestWatermarkMs:    current.RequestWatermarkMs,
-		RequestIdEndMs:        current.RequestIdEndMs,
-		Watches:               current.Watches,
-		Restore:               current.Restore,
-		EntryVersion:          current.EntryVersion,
-		RecordMigrationCursor: current.RecordMigrationCursor,
-		CanonicalIdStartMs:    current.CanonicalIdStartMs,
-		IsCorrupt:             current.IsCorrupt,
+		Shard:                  current.Shard,
+		AppliedIndex:           current.AppliedIndex,
+		AppliedTerm:            current.AppliedTerm,
+		LastVersion:            current.LastVersion,
+		TimeMs:                 current.TimeMs,
+		RequestWatermarkMs:     current.RequestWatermarkMs,
+		RequestIdEndMs:         current.RequestIdEndMs,
+		Watches:                current.Watches,
+		Restore:                current.Restore,
+		EntryVersion:           current.EntryVersion,
+		RecordMigrationCursor:  current.RecordMigrationCursor,
+		CanonicalIdStartMs:     current.CanonicalIdStartMs,
+		IsCorrupt:              current.IsCorrupt,
+		PendingReconfiguration: current.PendingReconfiguration,
 	}}
 }
 
@@ -90,6 +91,11 @@ func (b *Batch) SetDescriptor(descriptor *wire.ShardDescriptor) {
 		panic(fmt.Sprintf("kv: descriptor=%v changes the ID or hash range of %v", descriptor, b.state.Shard))
 	}
 	b.state.Shard = descriptor.CloneVT()
+}
+
+// SetPendingReconfiguration sets that field of the state to a copy of request, which is nil once the reconfiguration is complete.
+func (b *Batch) SetPendingReconfiguration(request *wire.ForceReconfiguration) {
+	b.state.PendingReconfiguration = request.CloneVT()
 }
 
 // GetState returns the state that the batch would commit. The result must not be modified, and changes with the batch.
@@ -245,7 +251,7 @@ func (b *Batch) commitChanges() error {
 	if err := b.shard.buffer.Drain(); err != nil {
 		return err
 	}
-	if b.state.EntryVersion != b.shard.State().EntryVersion {
+	if getFormatVersion(b.state) != getFormatVersion(b.shard.State()) {
 		if err := b.shard.store.raiseFormatVersion(b.state); err != nil {
 			return err
 		}

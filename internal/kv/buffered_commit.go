@@ -23,7 +23,8 @@ func getBufferGroup(key []byte) uint64 {
 func (b *Batch) isBufferable() bool {
 	previous, rows := b.shard.State(), b.view.pendingRows
 	if b.state.Shard != previous.Shard || b.state.RequestWatermarkMs != previous.RequestWatermarkMs || b.state.EntryVersion != previous.EntryVersion ||
-		b.state.IsCorrupt != previous.IsCorrupt || b.discard != nil || b.hasMigratedRecords || b.changesCursor || rows != nil && rows.deletedPrefixes != nil {
+		b.state.IsCorrupt != previous.IsCorrupt || b.state.PendingReconfiguration != previous.PendingReconfiguration ||
+		b.discard != nil || b.hasMigratedRecords || b.changesCursor || rows != nil && rows.deletedPrefixes != nil {
 		return false
 	}
 	return b.shard.buffer.IsWorthBuffering(len(b.memory.encoded) + rows.getSizeBytes())

@@ -13,8 +13,7 @@ import (
 var allRowsPrefix = rowSegment.appendPrefix(nil)
 
 // A discard is the deletion of a shard's rows and records by a restore that replaces an unfinished one.
-// Any entry may precede or follow it in its Batch, because a forced reconfiguration applies the whole log
-// in one.
+// Any entry may precede or follow it in its Batch.
 type discard struct {
 	// hashRange is the shard's at the batch's first discard, so it covers the children of later splits.
 	hashRange *wire.HashRange

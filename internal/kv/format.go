@@ -18,7 +18,8 @@ const (
 	// formatVersion2 is for a shard of wire.EntryVersion2.
 	formatVersion2 = 2
 	// formatVersion3 is for a shard of wire.EntryVersion4, whose state an earlier release would take for damage. It is also
-	// for a shard with part of an entry, which such a release would apply again. No chunk has it.
+	// for a shard with part of an entry, which such a release would apply again, or with a pending reconfiguration, whose
+	// entries it would take for committed. No chunk has it.
 	formatVersion3   = 3
 	maxFormatVersion = formatVersion3
 )
@@ -38,7 +39,7 @@ type storeFormat struct {
 
 func getFormatVersion(state *wire.ShardState) byte {
 	switch {
-	case state.EntryVersion >= wire.EntryVersion4:
+	case state.EntryVersion >= wire.EntryVersion4 || state.PendingReconfiguration != nil:
 		return formatVersion3
 	case state.EntryVersion >= wire.EntryVersion2:
 		return formatVersion2

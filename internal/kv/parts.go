@@ -25,7 +25,8 @@ type entryCursor struct {
 	progress entryProgress
 }
 
-// AllowParts lets Apply commit the batch so far when an entry grows too large for memory. All its entries must be committed in the log.
+// AllowParts lets Apply commit the batch so far when an entry grows too large for memory. All its entries must be committed in the log,
+// or belong to a pending reconfiguration.
 func (b *Batch) AllowParts() {
 	b.allowsParts = true
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
@@ -28,9 +29,28 @@ func (r *Replica) forceReconfiguration(request *wire.ForceReconfiguration) *wire
 	if failure := r.checkForcedReconfiguration(request, isLost); failure != nil {
 		return failure
 	}
-	if err := r.writeForcedState(request); err != nil {
+	if err := r.applyForcedReconfiguration(request); err != nil {
 		r.config.Scope.Fail(err)
-		return wire.NewAdminFailure(wire.CodeOutcomeUnknown, "force the configuration of shard_id=%d: %v", r.ShardID, err)
+		return wire.NewAdminFailure(wire.CodeOutcomeUnknown, "%v", err)
+	}
+	return &wire.AdminResponse{}
+}
+
+// finishForcedReconfigurations runs before the node starts, for those that a crash has interrupted.
+func (s *Set) finishForcedReconfigurations() error {
+	for _, member := range s.GetTable().ByHash {
+		if request := member.GetState().PendingReconfiguration; request != nil {
+			if err := member.applyForcedReconfiguration(request); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Replica) applyForcedReconfiguration(request *wire.ForceReconfiguration) error {
+	if err := r.writeForcedState(request); err != nil {
+		return fmt.Errorf("force the configuration of shard_id=%d: %w", r.ShardID, err)
 	}
 	r.logger.Warn("operator forced a new configuration", "replaced_replicas", request.Replaced.Replicas, "replicas", r.GetDescriptor().Replicas)
 	r.reconcileLog()
@@ -40,7 +60,7 @@ func (r *Replica) forceReconfiguration(request *wire.ForceReconfiguration) *wire
 	// The floor query creates the new voter, which can vote before it has received a snapshot.
 	r.restartRecovery()
 	r.publishReport()
-	return &wire.AdminResponse{}
+	return nil
 }
 
 // checkForcedReconfiguration returns nil if request is valid and the shard still needs it.
@@ -64,11 +84,12 @@ func (r *Replica) checkForcedReconfiguration(request *wire.ForceReconfiguration,
 	return nil
 }
 
-// writeForcedState applies the rest of the log and the new descriptor in one batch, because a state
-// with uncommitted entries must never exist under the old descriptor. The state is durable before
-// the log is reset and before any other replica hears of it.
+// writeForcedState applies the rest of the log and then the new descriptor. The replica must never run with uncommitted
+// entries applied under the old descriptor, so every batch before the last stores request as pending. The state is durable
+// before the log is reset and before any other replica hears of it.
 func (r *Replica) writeForcedState(request *wire.ForceReconfiguration) error {
-	batch := &forcedBatch{Batch: r.shard.Load().NewBatch(), replaced: request.Replaced}
+	batch := &forcedBatch{shard: r.shard.Load(), request: request.CloneVT()}
+	batch.startBatch()
 	if err := r.applyLogSuffix(batch); err != nil {
 		return err
 	}
@@ -83,6 +104,7 @@ func (r *Replica) writeForcedState(request *wire.ForceReconfiguration) error {
 		return err
 	}
 	batch.SetDescriptor(next)
+	batch.SetPendingReconfiguration(nil)
 	batch.SkipVersions(r.computeMinLastVersion(uint64(max(r.config.Peers.ReadClock().WallMs, 0))) - r.GetState().LastVersion)
 	if err := batch.Commit(); err != nil {
 		return err
@@ -102,8 +124,16 @@ func (r *Replica) writeForcedState(request *wire.ForceReconfiguration) error {
 // forcedBatch also applies the splits that the survivor has not, because gateways may route to their children.
 type forcedBatch struct {
 	*kv.Batch
-	replaced *wire.ShardDescriptor
+	shard *kv.Shard
+	// request.Replaced follows the configuration entries of the log.
+	request  *wire.ForceReconfiguration
 	children []*kv.Shard
+}
+
+func (b *forcedBatch) startBatch() {
+	b.Batch = b.shard.NewBatch()
+	b.AllowParts()
+	b.SetPendingReconfiguration(b.request)
 }
 
 // applySplits applies those of splits that are at or before lastIndex and still fit the hash range. The
@@ -124,7 +154,13 @@ func (b *forcedBatch) applySplits(splits []*wire.Split, lastIndex uint64) {
 
 // applyEntry ignores the configuration changes other than splits.
 func (b *forcedBatch) applyEntry(entry *raftpb.Entry) error {
-	b.applySplits(b.replaced.Splits, entry.GetIndex())
+	if b.IsFull() {
+		if err := b.Commit(); err != nil {
+			return err
+		}
+		b.startBatch()
+	}
+	b.applySplits(b.request.Replaced.Splits, entry.GetIndex())
 	if entry.GetType() == raftpb.EntryNormal {
 		command, err := assembleCommand(b.Batch, entry, nil)
 		if err == nil {
@@ -132,12 +168,13 @@ func (b *forcedBatch) applyEntry(entry *raftpb.Entry) error {
 		}
 		return err
 	}
-	if entry.GetIndex() <= b.replaced.ConfigIndex {
+	if entry.GetIndex() <= b.request.Replaced.ConfigIndex {
 		return nil
 	}
-	_, next, err := decodeConfigurationChange(entry, b.replaced)
+	_, next, err := decodeConfigurationChange(entry, b.request.Replaced)
 	if next != nil {
-		b.replaced = next
+		b.request.Replaced = next
+		b.SetPendingReconfiguration(b.request)
 		b.applySplits(next.Splits, entry.GetIndex())
 	}
 	return err

@@ -24,6 +24,9 @@ func (s *Set) Load(logs *raftlog.Store) error {
 			s.addStoredReplica(table, shard)
 		}
 	})
+	if err := s.finishForcedReconfigurations(); err != nil {
+		return err
+	}
 	if err := s.replayUnflushedSplits(); err != nil {
 		return err
 	}
