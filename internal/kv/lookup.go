@@ -47,7 +47,7 @@ func (v *view) lookUpOutcome(target partition, step readStep) (*wire.Result, err
 			return wire.NewFailure(wire.CodeInvalidArgument, "request_id=%q matches several partitions; set partition_key", id.raw), nil
 		}
 	}
-	stored, err := v.findRecord(id, id.appendRecordKey(nil, target, shardRange), 0, watermarkMs)
+	stored, err := v.findRecord(id, id.appendRecordKey(nil, target, shardRange), requestDigest{}, watermarkMs)
 	return newOutcomeResult(stored), err
 }
 

@@ -153,7 +153,9 @@ func (r *RangeReader) readRecord(key, value []byte) (*wire.BackupRecord, error) 
 	if err := stored.loadSharedResult(key, r.getRecord); err != nil {
 		return nil, err
 	}
-	entry := &wire.BackupRecord{Fence: stored.isFence, OperationType: stored.operationType, Digest: stored.digest, Result: stored.result}
+	entry := &wire.BackupRecord{
+		Fence: stored.isFence, OperationType: stored.operationType, Digest: stored.digest.weak, StrongDigest: stored.digest.getStrong(), Result: stored.result,
+	}
 	if !stored.isDetached {
 		return entry, nil
 	}

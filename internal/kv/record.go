@@ -6,7 +6,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -15,9 +14,11 @@ const (
 	recordFlagFence byte = 1 << 0
 	// recordFlagDetached marks a record whose header is followed by record.resultHour.
 	recordFlagDetached byte = 1 << 1
-	// recordFlagShared is record.isShared. The other bits are reserved.
+	// recordFlagShared is record.isShared.
 	recordFlagShared byte = 1 << 2
-	// recordHeaderBytes covers the flags, the operation type and the digest.
+	// recordFlagStrongDigest marks a record whose header is directly followed by requestDigest.strong. The other bits are reserved.
+	recordFlagStrongDigest byte = 1 << 3
+	// recordHeaderBytes covers the flags, the operation type and requestDigest.weak.
 	recordHeaderBytes = 10
 )
 
@@ -25,7 +26,7 @@ const (
 type record struct {
 	isFence       bool
 	operationType wire.OperationType
-	digest        uint64
+	digest        requestDigest
 	result        *wire.Result
 	// isDetached means that result is redacted, and that resultHour of tableOpaqueResults has the whole one until it expires.
 	isDetached bool
@@ -43,11 +44,15 @@ func (r *record) appendEncoding(buffer []byte) ([]byte, error) {
 		return append(buffer, recordFlagFence), nil
 	}
 	flagsOffset := len(buffer)
-	buffer = binary.BigEndian.AppendUint64(append(buffer, 0, byte(r.operationType)), r.digest)
+	buffer = binary.BigEndian.AppendUint64(append(buffer, 0, byte(r.operationType)), r.digest.weak)
+	if strong := r.digest.getStrong(); strong != nil {
+		buffer = append(buffer, strong...)
+		buffer[flagsOffset] = recordFlagStrongDigest
+	}
 	if r.isShared {
-		buffer[flagsOffset] = recordFlagShared
+		buffer[flagsOffset] |= recordFlagShared
 	} else if r.isDetached {
-		buffer[flagsOffset] = recordFlagDetached
+		buffer[flagsOffset] |= recordFlagDetached
 		buffer = binary.BigEndian.AppendUint32(buffer, r.resultHour)
 	}
 	resultOffset := len(buffer)
@@ -61,18 +66,26 @@ func decodeRecord(encoded []byte) (*record, error) {
 	if len(encoded) == 1 && encoded[0] == recordFlagFence {
 		return &record{isFence: true}, nil
 	}
-	isDetached := len(encoded) >= recordHeaderBytes+hourBytes && encoded[0] == recordFlagDetached
-	if !isDetached && (len(encoded) < recordHeaderBytes || encoded[0]&^recordFlagShared != 0) {
+	var flags byte
+	if len(encoded) > 0 {
+		flags = encoded[0]
+	}
+	kind, digestEnd := flags&^recordFlagStrongDigest, recordHeaderBytes
+	if flags != kind {
+		digestEnd += strongDigestBytes
+	}
+	isDetached := len(encoded) >= digestEnd+hourBytes && kind == recordFlagDetached
+	if !isDetached && (len(encoded) < digestEnd || kind&^recordFlagShared != 0) {
 		return nil, fmt.Errorf("request record has invalid header=%x", encoded[:min(len(encoded), recordHeaderBytes)])
 	}
 	decoded := &record{
 		operationType: wire.OperationType(encoded[1]),
-		digest:        binary.BigEndian.Uint64(encoded[2:]),
+		digest:        newRequestDigest(binary.BigEndian.Uint64(encoded[2:]), encoded[recordHeaderBytes:digestEnd]),
 		result:        &wire.Result{},
 		isDetached:    isDetached,
-		isShared:      encoded[0] == recordFlagShared,
+		isShared:      kind == recordFlagShared,
 	}
-	if encoded = encoded[recordHeaderBytes:]; isDetached {
+	if encoded = encoded[digestEnd:]; isDetached {
 		decoded.resultHour, encoded = binary.BigEndian.Uint32(encoded), encoded[hourBytes:]
 	}
 	if err := decoded.result.UnmarshalVT(encoded); err != nil {
@@ -92,46 +105,16 @@ func newOutcomeResult(stored *record) *wire.Result {
 	return &wire.Result{Detail: &wire.ResultDetail{Outcome: outcome}}
 }
 
-// computeDigest identifies the effect of a write. It is part of the on-disk format: a new option
-// may contribute only when it is set and the entry version has it, after the fields below.
-func computeDigest(operation *wire.Operation, entryVersion uint32) uint64 {
-	var digest xxhash.Digest
-	digest.Reset()
-	addToDigest(&digest, operation, entryVersion)
-	for _, nested := range operation.GetOptions().GetOperations() {
-		addToDigest(&digest, nested, entryVersion)
-	}
-	return digest.Sum64()
-}
-
-func addToDigest(digest *xxhash.Digest, operation *wire.Operation, entryVersion uint32) {
-	options, value := operation.GetOptions(), rediscmd.GetRequestContent(operation, entryVersion)
-	var conditionFlags uint64
-	if options.GetIfAbsent() {
-		conditionFlags |= 1
-	}
-	if options.GetIfPresent() {
-		conditionFlags |= 2
-	}
-	addIntegers(digest, uint64(operation.Type), conditionFlags, options.GetIfVersion(), options.GetTtlMs(),
-		uint64(options.GetDelta()), uint64(len(operation.SortKey)), uint64(len(value)))
-	addBytes(digest, operation.SortKey)
-	addBytes(digest, value)
-	if expiresAtMs := options.GetExpiresAtMs(); expiresAtMs != 0 {
-		addIntegers(digest, expiresAtMs)
-	}
-	if initialTTLMs := options.GetInitialTtlMs(); initialTTLMs != 0 && entryVersion >= wire.EntryVersion3 {
-		addIntegers(digest, initialTTLMs)
-	}
-}
-
 func addIntegers(digest *xxhash.Digest, values ...uint64) {
 	var buffer [64]byte
-	encoded := buffer[:0]
+	addBytes(digest, appendIntegers(buffer[:0], values...))
+}
+
+func appendIntegers(buffer []byte, values ...uint64) []byte {
 	for _, value := range values {
-		encoded = binary.BigEndian.AppendUint64(encoded, value)
+		buffer = binary.BigEndian.AppendUint64(buffer, value)
 	}
-	addBytes(digest, encoded)
+	return buffer
 }
 
 func addBytes(digest *xxhash.Digest, data []byte) {

@@ -11,7 +11,7 @@ import (
 
 // findRecord returns the record of id, whose own spelling has key, or nil. It has its whole result unless that
 // has expired at watermarkMs. digest is that of the operation which is retried, if there is one.
-func (v *view) findRecord(id requestID, key []byte, digest, watermarkMs uint64) (*record, error) {
+func (v *view) findRecord(id requestID, key []byte, digest requestDigest, watermarkMs uint64) (*record, error) {
 	if id.ignoresCase {
 		return v.findRecordOfAnySpelling(id, key, digest)
 	}
@@ -24,7 +24,7 @@ func (v *view) findRecord(id requestID, key []byte, digest, watermarkMs uint64) 
 
 // findRecordOfAnySpelling chooses among several records only if wire.EntryVersion1 wrote them. It prefers
 // the retried operation, then a write that was applied, then a failure to a fence, then the ID's own spelling.
-func (v *view) findRecordOfAnySpelling(id requestID, key []byte, digest uint64) (best *record, err error) {
+func (v *view) findRecordOfAnySpelling(id requestID, key []byte, digest requestDigest) (best *record, err error) {
 	own, err := decodeDataKey(key)
 	if err != nil {
 		return nil, err
@@ -46,7 +46,7 @@ func (v *view) findRecordOfAnySpelling(id requestID, key []byte, digest uint64) 
 			return nil, err
 		}
 		rank := 0
-		for _, isPreferred := range []bool{!stored.isFence && stored.digest == digest, stored.isApplied(), !stored.isFence, bytes.Equal(found, key)} {
+		for _, isPreferred := range []bool{!stored.isFence && stored.digest.matches(digest), stored.isApplied(), !stored.isFence, bytes.Equal(found, key)} {
 			if rank <<= 1; isPreferred {
 				rank++
 			}

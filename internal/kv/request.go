@@ -58,7 +58,7 @@ func (b *Batch) applyWrite(namespaceID uint32, operation *wire.Operation) (*wire
 }
 
 // findRecord is view.findRecord. If it returns nil, the caller may add a record at key.
-func (b *Batch) findRecord(id requestID, key []byte, digest uint64) (*record, error) {
+func (b *Batch) findRecord(id requestID, key []byte, digest requestDigest) (*record, error) {
 	if isNew, err := b.trackRequestID(id); err != nil || isNew {
 		return nil, err
 	}
@@ -91,11 +91,11 @@ func (b *Batch) checkRequestTime(id requestID) *wire.Result {
 	return checkExpiry(id, b.state.RequestWatermarkMs)
 }
 
-func (b *Batch) getRetryResult(id requestID, stored *record, operation *wire.Operation, digest uint64) *wire.Result {
+func (b *Batch) getRetryResult(id requestID, stored *record, operation *wire.Operation, digest requestDigest) *wire.Result {
 	switch {
 	case stored.isFence:
 		return wire.NewFailure(wire.CodeRequestFenced, "request_id=%q is already resolved as not applied", id.raw)
-	case stored.digest != digest && !b.isOtherForm(stored, operation):
+	case !stored.digest.matches(digest) && !b.isOtherForm(stored, operation):
 		return wire.NewFailure(wire.CodeRequestIDConflict, "request_id=%q was already used for a different operation in this partition", id.raw)
 	default:
 		return stored.result
@@ -108,7 +108,7 @@ func (b *Batch) isOtherForm(stored *record, operation *wire.Operation) bool {
 		return false
 	}
 	other := rediscmd.BuildOtherForm(operation)
-	return other != nil && stored.digest == computeDigest(other, b.state.EntryVersion)
+	return other != nil && stored.digest.matches(computeDigest(other, b.state.EntryVersion))
 }
 
 func (b *Batch) addRecord(key []byte, added *record) error {

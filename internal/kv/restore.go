@@ -136,7 +136,10 @@ func (b *Batch) loadEntries(entries *wire.BackupEntries, hashRange *wire.HashRan
 			continue
 		}
 		b.view.keyBuffer = id.appendRecordKey(b.view.keyBuffer[:0], newPartition(entry.NamespaceId, entry.PartitionKey), b.state.Shard.HashRange)
-		loaded := &record{isFence: entry.Fence, operationType: entry.OperationType, digest: entry.Digest, result: entry.Result}
+		loaded := &record{isFence: entry.Fence, operationType: entry.OperationType, digest: requestDigest{weak: entry.Digest}, result: entry.Result}
+		if b.state.EntryVersion >= wire.EntryVersion4 {
+			loaded.digest = newRequestDigest(entry.Digest, entry.StrongDigest)
+		}
 		// The result expires when it would have in the cluster that recorded it.
 		if err := b.recordResult(b.view.keyBuffer, loaded, min(cmp.Or(entry.ResultEndMs, math.MaxUint64)-1, b.state.TimeMs)); err != nil {
 			return nil, err

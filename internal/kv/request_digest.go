@@ -1,0 +1,83 @@
+package kv
+
+import (
+	"crypto/sha256"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const strongDigestBytes = 16
+
+// A requestDigest identifies the effect of a write. It is part of the on-disk format: a new option may contribute only
+// when it is set and the entry version has it, after the present fields.
+type requestDigest struct {
+	// weak is an XXH64, for which collisions are easy to construct. It is all that earlier entry versions, and the releases
+	// that restore a backup of this one, can compare.
+	weak uint64
+	// strong is a prefix of a SHA-256. It is zero before wire.EntryVersion4.
+	strong [strongDigestBytes]byte
+}
+
+// newRequestDigest takes the result of getStrong.
+func newRequestDigest(weak uint64, strong []byte) requestDigest {
+	digest := requestDigest{weak: weak}
+	copy(digest.strong[:], strong)
+	return digest
+}
+
+// getStrong returns nil if the digest has only its weak part.
+func (d *requestDigest) getStrong() []byte {
+	if d.strong == [strongDigestBytes]byte{} {
+		return nil
+	}
+	return d.strong[:]
+}
+
+// matches reports whether a record with this digest is that of the operation with retried.
+func (d *requestDigest) matches(retried requestDigest) bool {
+	return d.weak == retried.weak && (d.getStrong() == nil || d.strong == retried.strong)
+}
+
+func computeDigest(operation *wire.Operation, entryVersion uint32) (digest requestDigest) {
+	var weak xxhash.Digest
+	weak.Reset()
+	strong, hasStrong := sha256.New(), entryVersion >= wire.EntryVersion4
+	var buffer [128]byte
+	nested := operation.GetOptions().GetOperations()
+	for index := range 1 + len(nested) {
+		if index > 0 {
+			operation = nested[index-1]
+		}
+		options, value := operation.GetOptions(), rediscmd.GetRequestContent(operation, entryVersion)
+		header := appendIntegers(buffer[:0], uint64(operation.Type), encodeFlag(options.GetIfAbsent(), 1)|encodeFlag(options.GetIfPresent(), 2),
+			options.GetIfVersion(), options.GetTtlMs(), uint64(options.GetDelta()), uint64(len(operation.SortKey)), uint64(len(value)))
+		for _, part := range [...][]byte{header, operation.SortKey, value} {
+			if addBytes(&weak, part); hasStrong {
+				strong.Write(part)
+			}
+		}
+		if expiresAtMs := options.GetExpiresAtMs(); expiresAtMs != 0 {
+			addIntegers(&weak, expiresAtMs)
+		}
+		if initialTTLMs := options.GetInitialTtlMs(); initialTTLMs != 0 && entryVersion >= wire.EntryVersion3 {
+			addIntegers(&weak, initialTTLMs)
+		}
+		if hasStrong {
+			strong.Write(appendIntegers(buffer[:0], options.GetExpiresAtMs(), options.GetInitialTtlMs(), encodeFlag(options.GetIsHashExpiry(), 1)))
+		}
+	}
+	if digest.weak = weak.Sum64(); hasStrong {
+		copy(digest.strong[:], strong.Sum(buffer[:0]))
+	}
+	return digest
+}
+
+func encodeFlag(isSet bool, bit uint64) uint64 {
+	if isSet {
+		return bit
+	}
+	return 0
+}
