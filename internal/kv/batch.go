@@ -298,7 +298,7 @@ func (b *Batch) writeOverlay(batch *pebble.Batch, changes *overlay) error {
 
 func (b *Batch) writeRow(batch *pebble.Batch, key []byte, pending layout.Row) error {
 	b.memory.cacheUpdate.ChangeRow(key, pending)
-	return writeRowTo(batch, key, pending)
+	return b.writeRowTo(batch, key, pending)
 }
 
 func (b *Batch) writePrefixDeletion(batch *pebble.Batch, prefix []byte) error {

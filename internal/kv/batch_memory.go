@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/kiwave/kvgate/internal/kv/cache"
+	"github.com/kiwave/kvgate/internal/kv/layout"
 )
 
 // maxPooledBatchBytes keeps one large batch from pinning its memory.
@@ -16,6 +17,7 @@ type batchMemory struct {
 	encoded     []byte
 	records     recordSet
 	cacheUpdate cache.Update
+	rowHeader   [layout.MaxStoredHeaderBytes]byte
 }
 
 var batchMemoryPool = sync.Pool{New: func() any { return &batchMemory{records: recordSet{sorted: newTree[[]byte]()}} }}

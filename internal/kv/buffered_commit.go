@@ -39,10 +39,9 @@ func (b *Batch) commitToBuffer() error {
 
 // addWritesTo is writeTo for a batch that isBufferable.
 func (b *Batch) addWritesTo(list *engine.WriteList) {
-	var header [layout.MaxRowHeaderBytes]byte
 	for key, pending := range b.view.pendingRows.listRows() {
 		b.memory.cacheUpdate.ChangeRow(key, pending)
-		list.AddWrite(getBufferGroup(key), key, pending.AppendHeader(header[:0]), pending.Value)
+		list.AddWrite(getBufferGroup(key), key, b.encodeRowHeader(key, pending), pending.Value)
 	}
 	b.memory.cacheUpdate.UpdateDeadRanges()
 	for key, encoded := range b.view.pendingRecords.listRecords() {
@@ -81,7 +80,7 @@ func (r *PendingRead) cacheBufferedRows() (hasFound bool) {
 			continue
 		}
 		// The read from Pebble reports a row that cannot be decoded.
-		if buffered, err := layout.DecodeRow(v.bufferedValue); err == nil {
+		if buffered, err := layout.DecodeStoredRow(v.keyBuffer, v.bufferedValue); err == nil {
 			call.Shard.cache.FillRow(v.keyBuffer, buffered, step.cacheEpoch, &v.cacheBuffers)
 			hasFound = true
 		}

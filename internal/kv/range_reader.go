@@ -120,7 +120,7 @@ func (r *RangeReader) appendEntry(response *wire.ReadRangeResponse, scratch *wir
 	case decoded.segment == rowSegment && r.RefusesLists && wire.IsListNamespace(decoded.namespaceID):
 		response.Failure = wire.NewFailure(wire.CodeInvalidArgument, "the cluster has Redis lists, which the calling release does not know; upgrade the kvgate executable")
 	case decoded.segment == rowSegment && r.hashRange.Contains(decoded.position):
-		stored, err := layout.DecodeRow(value)
+		stored, err := layout.DecodeRow(layout.TrimChecksum(value)) // visitEntries has verified it.
 		if err != nil {
 			return engine.MarkCorruption(err)
 		}

@@ -128,7 +128,7 @@ func (r *SnapshotReceiver) validateEntry(key, value []byte) (segment, error) {
 	case bytes.Compare(key, r.lastKey) <= 0:
 		err = fmt.Errorf("key=%x does not follow key=%x", key, r.lastKey)
 	case decoded.segment == rowSegment:
-		_, err = layout.DecodeRow(value)
+		_, err = layout.DecodeStoredRow(key, value)
 	default:
 		_, err = decodeRecord(value)
 	}

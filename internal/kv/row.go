@@ -7,15 +7,21 @@ import (
 
 	"github.com/kiwave/kvgate/internal/kv/engine"
 	"github.com/kiwave/kvgate/internal/kv/layout"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
+// encodeRowHeader returns memory that is valid until its next call. It adds a checksum once no earlier release can read the
+// shard. That depends on where a batch ends, so replicas can differ in which rows have one.
+func (b *Batch) encodeRowHeader(key []byte, r layout.Row) []byte {
+	return r.AppendStoredHeader(b.memory.rowHeader[:0], key, b.state.EntryVersion >= wire.EntryVersion4)
+}
+
 // writeRowTo adds r, or its deletion if it is absent, to batch.
-func writeRowTo(batch *pebble.Batch, key []byte, r layout.Row) error {
+func (b *Batch) writeRowTo(batch *pebble.Batch, key []byte, r layout.Row) error {
 	if r.Version == 0 {
 		return batch.Delete(key, nil)
 	}
-	var buffer [layout.MaxRowHeaderBytes]byte
-	header := r.AppendHeader(buffer[:0])
+	header := b.encodeRowHeader(key, r)
 	operation := batch.SetDeferred(len(key), len(header)+len(r.Value))
 	copy(operation.Key, key)
 	copy(operation.Value, header)
@@ -33,7 +39,7 @@ func readRow(iterator *pebble.Iterator) (layout.Row, error) {
 }
 
 func decodeStoredRow(key, encoded []byte) (layout.Row, error) {
-	decoded, err := layout.DecodeRow(encoded)
+	decoded, err := layout.DecodeStoredRow(key, encoded)
 	if err != nil {
 		return layout.Row{}, engine.MarkCorruption(fmt.Errorf("key=%x: %w", key, err))
 	}

@@ -98,7 +98,9 @@ func (s *Snapshot) Checksum(ctx context.Context) (uint64, error) {
 }
 
 func addEntryToChecksum(digest *xxhash.Digest, key, value []byte) error {
-	if key[0] != tableRows {
+	if key[0] == tableRows {
+		value = layout.TrimChecksum(value)
+	} else {
 		stored, err := decodeRecord(value)
 		if err != nil {
 			return engine.MarkCorruption(fmt.Errorf("key=%x: %w", key, err))

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/sim"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -24,8 +25,19 @@ type testLogger struct{ *testing.T }
 
 func (testLogger) Infof(string, ...any) {}
 
-// alterStoredValue edits a stopped node's database through Pebble, so that every file checksum holds.
+// alterStoredValue edits a stopped node's database through Pebble, so that every file checksum holds. It leaves the row
+// without a checksum of its own, as an earlier entry version does.
 func alterStoredValue(t *testing.T, disk *sim.DiskImage, value []byte) {
+	t.Helper()
+	replaceStoredRow(t, disk, value, func(stored []byte) []byte { return layout.TrimChecksum(zeroValue(stored, value)) })
+}
+
+func zeroValue(stored, value []byte) []byte {
+	return bytes.Replace(stored, value, make([]byte, len(value)), 1)
+}
+
+// replaceStoredRow applies alter to the first stored row that contains value.
+func replaceStoredRow(t *testing.T, disk *sim.DiskImage, value []byte, alter func(stored []byte) []byte) {
 	t.Helper()
 	db, err := pebble.Open(pebbleDirectory, &pebble.Options{FS: disk, DisableWAL: true, DisableAutomaticCompactions: true, Logger: testLogger{t}})
 	if err != nil {
@@ -38,8 +50,8 @@ func alterStoredValue(t *testing.T, disk *sim.DiskImage, value []byte) {
 	}
 	defer iterator.Close()
 	for iterator.First(); iterator.Valid(); iterator.Next() {
-		if altered := bytes.Replace(iterator.Value(), value, make([]byte, len(value)), 1); !bytes.Equal(altered, iterator.Value()) {
-			if err := errors.Join(db.Set(iterator.Key(), altered, pebble.NoSync), db.Flush()); err != nil {
+		if bytes.Contains(iterator.Value(), value) {
+			if err := errors.Join(db.Set(iterator.Key(), alter(iterator.Value()), pebble.NoSync), db.Flush()); err != nil {
 				t.Fatal(err)
 			}
 			return
@@ -78,6 +90,23 @@ func TestPeriodicChecksumRebuildsDivergentReplica(t *testing.T) {
 			}, func(_ string, config *node.StorageConfig) { config.Controller.ChecksumInterval = 10 * time.Second })
 		})
 	}
+}
+
+func TestDamagedRowIsNeverServed(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		key, nodeID := client.Key{Partition: "altered"}, s.requireReport("s0").Node.Id
+		s.requireNoError(s.putValue(key, 100))
+		s.putValues(20, 16<<10, 10*time.Millisecond)
+		s.Crash("s0")
+		replaceStoredRow(t, s.Disk("s0"), s.acknowledged[key], func(stored []byte) []byte { return zeroValue(stored, s.acknowledged[key]) })
+		s.Restart("s0")
+		s.TransferLeadership(1, "s0")
+		if result, err := s.Execute("s0", &wire.Operation{Type: wire.OpGet, PartitionKey: []byte(key.Partition)}); err == nil && result.Code == wire.CodeOK {
+			t.Fatalf("the damaged replica returned result=%v", result)
+		}
+		s.waitForRejoin("s0", nodeID)
+		s.forEachLeader(s.verifyValues)
+	})
 }
 
 // waitForRejoin requires a node to have a new identity, and its former data to be kept in quarantine.

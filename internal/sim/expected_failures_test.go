@@ -131,6 +131,7 @@ func (s *scenario) requireAlteredValue(key client.Key) {
 	}
 }
 
+// The row has no checksum of its own. See journal/bug-damaged-row-is-served.md.
 func TestExpectedFailureDamageIsServedUntilPeriodicChecksum(t *testing.T) {
 	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
 		s.requireAlteredValue(s.alterLeadersValue("s0"))

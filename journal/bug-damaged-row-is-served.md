@@ -1,0 +1,19 @@
+# A row that was damaged in memory was served for up to a day
+
+**Found by** the model-run review of the known limits.
+
+**How it showed.** A value that is altered below Pebble's file checksums was returned by its replica, leader or follower, until the daily comparison.
+
+**Cause.** Pebble computes a block's checksum when it writes a table. Damage in a write buffer, a memtable, the block cache or a compaction gets a valid one.
+
+**Fix.** From entry version 4 on, a row is stored with a CRC-32C of its key and content, computed at apply. Every read from the store verifies it, and a mismatch
+quarantines the node as a corrupt file does. A snapshot carries it, so a damaged row is not copied either.
+
+**What remains.** A checksum cannot show a row that is missing, or one that was wrong when it was computed. Rows of earlier entry versions, request records and
+the copies in the row cache have none. Only a second replica can show all of these, and it would have to compute every answer too: each read would cost twice as much, and
+each write would wait for a follower's apply. That was not built, and `TestExpectedFailureDamageIsServedUntilPeriodicChecksum` shows the rest with a row that has no checksum.
+
+**Test.** `TestDamagedRowIsNeverServed`, `kv.TestDamagedRowFailsEveryKindOfRead`, `kv.TestEveryFlippedBitOfStoredRowIsDetected`.
+
+**Cost.** 5 bytes per row. Together with the strong digest, in three alternating runs of `BenchmarkApply` and `BenchmarkRead` at entry version 4 on a shared machine:
+BENCH
