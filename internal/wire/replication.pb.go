@@ -1633,7 +1633,9 @@ func (x *ConfirmTermsRequest) GetTerms() []uint64 {
 type ConfirmTermsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Parallel to the request's lists.
-	Confirmed     []bool `protobuf:"varint,1,rep,packed,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Confirmed []bool `protobuf:"varint,1,rep,packed,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// The wall clock, in Unix milliseconds. An earlier release leaves it 0.
+	TimeMs        uint64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1673,6 +1675,13 @@ func (x *ConfirmTermsResponse) GetConfirmed() []bool {
 		return x.Confirmed
 	}
 	return nil
+}
+
+func (x *ConfirmTermsResponse) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
 }
 
 // SnapshotChunk is one part of a shard's state. The sender waits for each response.
@@ -1929,9 +1938,10 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\tshard_ids\x18\x02 \x03(\x04R\bshardIds\x12\x1f\n" +
 	"\vreplica_ids\x18\x03 \x03(\x04R\n" +
 	"replicaIds\x12\x14\n" +
-	"\x05terms\x18\x04 \x03(\x04R\x05terms\"4\n" +
+	"\x05terms\x18\x04 \x03(\x04R\x05terms\"M\n" +
 	"\x14ConfirmTermsResponse\x12\x1c\n" +
-	"\tconfirmed\x18\x01 \x03(\bR\tconfirmed\"\x94\x02\n" +
+	"\tconfirmed\x18\x01 \x03(\bR\tconfirmed\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\"\x94\x02\n" +
 	"\rSnapshotChunk\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +

@@ -496,6 +496,7 @@ func (m *ConfirmTermsResponse) CloneVT() *ConfirmTermsResponse {
 		return (*ConfirmTermsResponse)(nil)
 	}
 	r := new(ConfirmTermsResponse)
+	r.TimeMs = m.TimeMs
 	if rhs := m.Confirmed; rhs != nil {
 		tmpContainer := make([]bool, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1302,6 +1303,9 @@ func (this *ConfirmTermsResponse) EqualVT(that *ConfirmTermsResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.TimeMs != that.TimeMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2864,6 +2868,11 @@ func (m *ConfirmTermsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Confirmed) > 0 {
 		for iNdEx := len(m.Confirmed) - 1; iNdEx >= 0; iNdEx-- {
 			i--
@@ -3555,6 +3564,9 @@ func (m *ConfirmTermsResponse) SizeVT() (n int) {
 	_ = l
 	if len(m.Confirmed) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Confirmed))) + len(m.Confirmed)*1
+	}
+	if m.TimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7331,6 +7343,25 @@ func (m *ConfirmTermsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Confirmed", wireType)
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeMs", wireType)
+			}
+			m.TimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -11332,6 +11363,25 @@ func (m *ConfirmTermsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Confirmed", wireType)
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeMs", wireType)
+			}
+			m.TimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
