@@ -16,4 +16,4 @@ each write would wait for a follower's apply. That was not built, and `TestExpec
 **Test.** `TestDamagedRowIsNeverServed`, `kv.TestDamagedRowFailsEveryKindOfRead`, `kv.TestEveryFlippedBitOfStoredRowIsDetected`.
 
 **Cost.** 5 bytes per row. Together with the strong digest, in three alternating runs of `BenchmarkApply` and `BenchmarkRead` at entry version 4 on a shared machine:
-BENCH
+a put of 1 KB took 7.1–7.3 µs instead of 6.6–6.8, an uncached get 10.0–10.8 µs instead of 8.7–9.5, and an uncached scan 59–65 µs instead of 61–69.

@@ -12,4 +12,4 @@ that restores the backup can compare nothing else. Records from before that vers
 
 **Test.** `kv.TestReusedIDWithCollidingOperationConflicts`, `kv.TestRecordOfEarlierEntryVersionMatchesItsRetry`.
 
-**Cost.** 16 bytes per record, which do not compress, and a SHA-256 of each write on each replica.
+**Cost.** 16 bytes per record, which do not compress, and a SHA-256 of each write on each replica. bug-damaged-row-is-served.md has the times.

@@ -18,30 +18,6 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// A pause that stops both clocks of the leader leaves its wall clock and its estimates of the others behind by the same
-// time. To the nodes, that is a step of the followers' clocks. See journal/bug-ttl-starts-before-pause.md.
-func TestExpectedFailureTTLIsShortAfterPauseOfLeadersClocks(t *testing.T) {
-	const pause, ttl = 120 * time.Millisecond, 2 * time.Second
-	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
-		s.TransferLeadership(1, "s0")
-		time.Sleep(time.Second)
-		// The put precedes the next response to a heartbeat.
-		s.setFilter(func(sent frame) frameAction {
-			if sent.to == "s0" && sent.getKind() == kindResponse {
-				return dropFrame
-			}
-			return deliverFrame
-		})
-		s.SetClockOffset("s1", pause)
-		s.SetClockOffset("s2", pause)
-		minExpiryMs := uint64(time.Now().Add(pause + ttl).UnixMilli())
-		result, err := s.Execute("s0", &wire.Operation{Type: wire.OpPut, PartitionKey: []byte("p"), Options: &wire.OperationOptions{TtlMs: uint64(ttl.Milliseconds())}})
-		if err != nil || result.Code != wire.CodeOK || result.ExpiresAtMs >= minExpiryMs {
-			t.Errorf("result=%v, error=%v, expected the known issue: expires_at_ms below %d", result, err, minExpiryMs)
-		}
-	}, disableController)
-}
-
 func TestExpectedFailureScriptReplyStaysInRaftLog(t *testing.T) {
 	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
 		s.TransferLeadership(1, "s0")

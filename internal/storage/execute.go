@@ -238,7 +238,7 @@ func (w writeRouter) submit() {
 			e.node.metrics.countRefusedWrites(refusal.Code, len(writes.indexes))
 			writes.Fail(refusal)
 		} else {
-			member.EnqueueWrite(&writes.Write)
+			member.SubmitWrite(&writes.Write)
 		}
 	}
 }

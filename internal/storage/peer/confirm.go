@@ -30,6 +30,10 @@ type Confirmations struct {
 	// queries is sorted. confirmed is parallel to it, or nil if the round failed.
 	queries   []TermQuery
 	confirmed []bool
+	// IsAnswered is false if the round failed.
+	IsAnswered bool
+	// TimeMs is the peer's wall clock at its answer, or 0 if it runs an earlier release.
+	TimeMs uint64
 }
 
 // IsConfirmed reports whether the round had query and the peer confirmed it.
@@ -132,9 +136,9 @@ func (p *Peer) startConfirmRound() {
 		pending, err := links.control.Start(wire.Method_METHOD_CONFIRM_TERMS, request, func(payload []byte, err error) {
 			response := &wire.ConfirmTermsResponse{}
 			if err != nil || response.UnmarshalVTUnsafe(payload) != nil || len(response.Confirmed) != len(round.confirmations.queries) {
-				response.Confirmed = nil
+				response = nil
 			}
-			p.finishConfirmRound(round, response.Confirmed)
+			p.finishConfirmRound(round, response)
 		})
 		round.pending, round.started = pending, err == nil
 	}
@@ -144,14 +148,15 @@ func (p *Peer) startConfirmRound() {
 	}
 }
 
-// finishConfirmRound delivers the answers. confirmed is nil if the round failed.
-func (p *Peer) finishConfirmRound(round *confirmRound, confirmed []bool) {
+// finishConfirmRound delivers the answers. response is nil if the round failed.
+func (p *Peer) finishConfirmRound(round *confirmRound, response *wire.ConfirmTermsResponse) {
 	p.confirmer.mutex.Lock()
 	p.confirmer.inFlight = nil
 	p.confirmer.mutex.Unlock()
 	p.scheduleConfirmRound()
 	p.set.config.ConfirmRounds.Inc()
-	round.confirmations.confirmed = confirmed
+	round.confirmations.confirmed, round.confirmations.TimeMs = response.GetConfirmed(), response.GetTimeMs()
+	round.confirmations.IsAnswered = response != nil
 	for _, read := range round.reads {
 		read.RecordConfirmations(p, &round.confirmations)
 	}

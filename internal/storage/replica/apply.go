@@ -130,7 +130,7 @@ func (r *Replica) finishOrContinue(write *Write, results []*wire.Result) {
 		Deadline: write.Deadline,
 		Finish:   func(remaining []*wire.Result) { write.Finish(append(results[:doneCount], remaining...)) },
 	}
-	rest.sizeBytes = rest.Request.SizeVT()
+	rest.sizeBytes, rest.timeMs, rest.ttlStartMs = rest.Request.SizeVT(), write.timeMs, write.ttlStartMs
 	// EnqueueWrite could run the pass of another replica inside this one.
 	r.enqueueTask(func() { r.proposals.enqueue([]*Write{rest}, r.config.MaxEntryBytes) })
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -23,7 +24,7 @@ const refusalRetryAfter = 50 * time.Millisecond
 // proposalBufferPool holds encoded commands. Raft copies the data of an entry that it appends.
 var proposalBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// A Write is the part of a request that goes through one shard's log. The replica owns it from EnqueueWrite on.
+// A Write is the part of a request that goes through one shard's log. The replica owns it from SubmitWrite on.
 type Write struct {
 	Request *wire.Request
 	// Deadline is the time after which the write is refused instead of proposed.
@@ -33,6 +34,8 @@ type Write struct {
 
 	// sizeBytes is the encoded size of Request.
 	sizeBytes int
+	// timeMs and ttlStartMs are 0 unless a clockProbe has set them.
+	timeMs, ttlStartMs uint64
 }
 
 // Fail finishes every operation with failure.
@@ -134,12 +137,10 @@ func (r *Replica) canPropose() bool {
 	return r.leadership.Load() != nil && r.proposals.change == nil && r.status.LeadTransferee == raft.None
 }
 
-// dequeueProposal merges queued writes, and refuses those whose deadline has passed or whose TTL has no
-// reliable start.
+// dequeueProposal merges queued writes, and refuses those whose deadline has passed.
 func (r *Replica) dequeueProposal(current *Leadership, queue *[]*Write) *proposal {
 	next := &proposal{command: &wire.Command{}}
 	now := time.Now()
-	timeRefusal := findTimeRefusal(current, r.config.Peers.ReadClock())
 	count := 0
 	for size := 0; count < len(*queue); count++ {
 		write := (*queue)[count]
@@ -150,8 +151,9 @@ func (r *Replica) dequeueProposal(current *Leadership, queue *[]*Write) *proposa
 			write.Fail(wire.NewRefusal(wire.CodeOverloaded, refusalRetryAfter, "the deadline passed before the write was proposed"))
 			continue
 		}
-		if timeRefusal != nil && setsTTL(write.Request.Operations) {
-			write.Fail(timeRefusal)
+		// It arrived before the leadership had started.
+		if write.needsClockProbe() {
+			r.startClockProbe(current, write)
 			continue
 		}
 		size += write.sizeBytes
@@ -167,12 +169,16 @@ func (r *Replica) dequeueProposal(current *Leadership, queue *[]*Write) *proposa
 func findTimeRefusal(current *Leadership, now peer.ClockReading) *wire.Result {
 	switch {
 	case current.HasAmbiguousTime(now):
-		return wire.NewRefusal(wire.CodeUnavailable, refusalRetryAfter,
-			"a TTL cannot start: the shard has two live replicas and their clocks differ by more than "+peer.MaxClockDifference.String())
+		return newAmbiguousTimeRefusal()
 	case current.mayHavePaused(now):
 		return wire.NewRefusal(wire.CodeUnavailable, refusalRetryAfter, "a TTL cannot start: the leader's clock has jumped since its last heartbeats")
 	}
 	return nil
+}
+
+func newAmbiguousTimeRefusal() *wire.Result {
+	return wire.NewRefusal(wire.CodeUnavailable, refusalRetryAfter,
+		"a TTL cannot start: the shard has two live replicas and their clocks differ by more than "+peer.MaxClockDifference.String())
 }
 
 func setsTTL(operations []*wire.Operation) bool {
@@ -198,15 +204,22 @@ func (r *Replica) propose(current *Leadership, next *proposal) {
 func (r *Replica) completeCommand(current *Leadership, next *proposal) bool {
 	next.command.EntryVersion = r.selectEntryVersion()
 	now := r.config.Peers.ReadClock()
-	next.command.TimeMs, next.command.TtlStartMs = current.GetTimesMs(now)
+	timeMs, ttlStartMs := current.GetTimesMs(now)
+	if len(next.writes) == 0 {
+		next.command.TimeMs, next.command.TtlStartMs = timeMs, ttlStartMs
+	}
+	for _, write := range next.writes {
+		next.command.TimeMs = max(next.command.TimeMs, cmp.Or(write.timeMs, timeMs))
+		next.command.TtlStartMs = max(next.command.TtlStartMs, cmp.Or(write.ttlStartMs, ttlStartMs))
+	}
 	// Beside a slow clock replicated time stands still, and correct request IDs would soon look too new.
 	if len(next.writes) > 0 && next.command.EntryVersion >= wire.EntryVersion4 && current.HasAmbiguousTime(now) {
 		next.command.LaterClockMs = current.getLaterClockMs(now)
 	}
-	if next.command.TimeMs == 0 {
+	if timeMs == 0 {
 		next.fail(r.BuildNotLeader())
 	}
-	return next.command.TimeMs != 0
+	return timeMs != 0
 }
 
 // proposeEntry appends data, or refuses next and returns false. Raft returns an error only for an entry

@@ -98,7 +98,7 @@ func (r *Replica) FindFollowerDataIndex(appliedIndex, touchIndex uint64) uint64 
 // HandleConfirmTerms answers from published terms, without waking any replica. A replica publishes
 // a term before it sends a vote in it, and publishes none until it knows its floor.
 func (s *Set) HandleConfirmTerms(call *transport.Call, request *wire.ConfirmTermsRequest) {
-	response := &wire.ConfirmTermsResponse{Confirmed: make([]bool, len(request.ShardIds))}
+	response := &wire.ConfirmTermsResponse{Confirmed: make([]bool, len(request.ShardIds)), TimeMs: uint64(max(s.config.Peers.ReadClock().WallMs, 0))}
 	if s.config.Peers.IsAddressedHere(request.Envelope) && len(request.ReplicaIds) == len(request.ShardIds) && len(request.Terms) == len(request.ShardIds) {
 		table := s.GetTable()
 		for index, shardID := range request.ShardIds {
