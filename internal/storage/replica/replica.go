@@ -63,8 +63,12 @@ type Replica struct {
 	floor *wire.Floor
 	// committedFloor is the part of floor that is known to be committed.
 	committedFloor *wire.Floor
+	// isFloorWitnessed means that the disk has every vote and acknowledgement, and that floor is the witnessed commit.
+	isFloorWitnessed bool
 	// lostNodeIDs are the nodes that an operator has told this process not to wait for.
 	lostNodeIDs []uint64
+	// unsyncedDemotion is nil unless the reports lag behind the applied descriptor.
+	unsyncedDemotion *unsyncedDemotion
 	// status is rawNode's status as of the last publishStatus.
 	status raft.BasicStatus
 	// nodeIDs maps replica IDs to nodes, from descriptors and from received messages.
