@@ -13,7 +13,7 @@ refuses writes that set a TTL.
 
 **What remains.** If a leader's wall clock stops too, for less time than it takes to lose the leadership, it has no local evidence of the pause. A TTL
 that starts before the next heartbeat is then short by the pause: 116 ms in the test. Only a fresh reading of another clock for each write could tell,
-and that costs a further round trip.
+and that costs a further round trip. bug-ttl-short-after-both-clocks-pause.md adds it.
 
 **Test.** `TestTTLStartsAfterPauseOfMonotonicClocks`.
 
