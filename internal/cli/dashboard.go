@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/kiwave/kvgate/internal/dashboard"
 	"github.com/kiwave/kvgate/internal/localcluster"
 	"github.com/kiwave/kvgate/internal/security"
+	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -76,7 +78,7 @@ func (f *clientFlags) serveDashboard(command *cobra.Command, listen string) erro
 	mux := http.NewServeMux()
 	mux.Handle("GET "+secretPath+"/", http.StripPrefix(secretPath, handler))
 	server := &http.Server{Handler: mux, ReadTimeout: dashboardReadTimeout}
-	listener = admin.LimitServer(server, listener)
+	listener = admin.LimitServer(server, transport.RetryAccepts(listener, slog.Default()))
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -132,7 +132,7 @@ func addTLS(listener net.Listener, config *tls.Config) net.Listener {
 // startServing runs serve in the background, and fails the node if it ends with an error.
 func (l *lifecycle) startServing(serve func(net.Listener) error, listener net.Listener) {
 	l.goroutines.Go(func() {
-		if err := serve(listener); err != nil && !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, net.ErrClosed) {
+		if err := serve(transport.RetryAccepts(listener, l.logger)); err != nil && !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, net.ErrClosed) {
 			l.fail(fmt.Errorf("serve %s: %w", listener.Addr(), err))
 		}
 	})

@@ -35,9 +35,6 @@ const DefaultTimeout = 2 * time.Second
 // DefaultMaxConnections is the same as Redis's.
 const DefaultMaxConnections = 10_000
 
-// acceptBackoff is the pause after a failed accept, such as when file descriptors run out.
-const acceptBackoff = 50 * time.Millisecond
-
 // drainTimeout is how long a shutdown starts further commands. It refuses the rest, so that every command
 // has a reply before the caller's deadline.
 const drainTimeout = 2 * time.Second
@@ -119,7 +116,8 @@ func NewServer(executor Executor, options Options) *Server {
 	return s
 }
 
-// Serve accepts connections until Shutdown or Close, and then returns net.ErrClosed.
+// Serve accepts connections until Shutdown or Close, and then returns net.ErrClosed. Any other error of
+// listener ends it too.
 func (s *Server) Serve(listener net.Listener) error {
 	s.mutex.Lock()
 	s.listeners = append(s.listeners, listener)
@@ -127,13 +125,8 @@ func (s *Server) Serve(listener net.Listener) error {
 	defer listener.Close()
 	for !s.isStopping.Load() {
 		connection, err := listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return err
-		}
 		if err != nil {
-			s.options.Logger.Warn("cannot accept a Redis connection", "error", err)
-			time.Sleep(acceptBackoff)
-			continue
+			return err
 		}
 		s.startSession(connection)
 	}

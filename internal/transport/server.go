@@ -3,7 +3,6 @@ package transport
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -16,11 +15,6 @@ import (
 	"github.com/kiwave/kvgate/internal/connlimit"
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/transport/eventloop"
-)
-
-const (
-	minAcceptBackoff = 5 * time.Millisecond
-	maxAcceptBackoff = 250 * time.Millisecond
 )
 
 // Handler receives each call on its connection's event loop or reader goroutine, and must not block. It may reply
@@ -109,15 +103,13 @@ func NewServer(handler Handler, options ServerOptions) *Server {
 // Serve accepts connections until Shutdown or Close, which close listener, and then returns nil. It
 // retries every accept error, such as EMFILE, except that of a closed listener.
 func (s *Server) Serve(listener net.Listener) error {
-	if !s.addListener(listener) {
+	if listener = RetryAccepts(listener, s.options.Logger); !s.addListener(listener) {
 		_ = listener.Close()
 		return nil
 	}
-	var backoff time.Duration
 	for {
 		conn, err := listener.Accept()
 		if err == nil {
-			backoff = 0
 			s.addConnection(wrapForLoops(conn, s.options.Loops))
 			continue
 		}
@@ -125,18 +117,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		case <-s.stopping:
 			return nil
 		default:
-		}
-		if errors.Is(err, net.ErrClosed) {
 			return fmt.Errorf("accept on address=%s: %w", listener.Addr(), err)
-		}
-		if backoff == 0 {
-			s.options.Logger.Warn("accept failed, retrying", "address", listener.Addr().String(), "error", err)
-		}
-		backoff = min(max(2*backoff, minAcceptBackoff), maxAcceptBackoff)
-		select {
-		case <-s.stopping:
-			return nil
-		case <-time.After(backoff):
 		}
 	}
 }
