@@ -188,8 +188,8 @@ func (g *Gateway) reuseOrOpenNode(described *wire.Node, previous *membership, cl
 	ctx, cancel := context.WithCancel(g.ctx)
 	node := &storageNode{id: described.Id, address: described.Address, zone: described.Zone, stopWatch: cancel}
 	node.channel = transport.NewChannel(described.Address, transport.ChannelOptions{
-		OnSilence: g.handleSilence,
-		Network:   g.config.Network, LendsPayloads: true, Loops: g.config.Loops,
+		OnSilence: g.handleSilence, CountsIdleTime: true,
+		Network: g.config.Network, LendsPayloads: true, Loops: g.config.Loops,
 		RequestPool: g.ledger.Requests, RequestPeer: &node.waiting.Requests, ResponsePool: g.ledger.Responses,
 	})
 	g.startGoroutine(func() { g.watchLeadership(ctx, node, clusterID) })

@@ -50,6 +50,10 @@ type ChannelOptions struct {
 	// OnSilence runs on its own goroutine when the connection in use first leaves a ping unanswered. What drops
 	// one flow usually drops the others too, so it should call CheckLiveness on the related channels.
 	OnSilence func()
+	// CountsIdleTime counts the time without calls as silence once a ping goes unanswered. It is for a node that relays
+	// requests: it gets none while its callers' flows are dropped, so the delays of the two hops would add up.
+	// After a long idle time, OnSilence also runs when a call has waited for one check.
+	CountsIdleTime bool
 }
 
 // Channel is one logical multiplexed connection to an address. It dials on first use, and replaces

@@ -55,7 +55,7 @@ func (c *Channel) runConnection(ctx context.Context) {
 		c.recordDialFailure(connection.output.close(err)).runCallbacks()
 		return
 	}
-	connection.liveness.dialTime = time.Since(startedAt)
+	connection.liveness.dialTime, connection.liveness.checkedAt = time.Since(startedAt), time.Now()
 	c.installConnection(connection).runCallbacks()
 	connection.output.socket.tls.setRotation(connection.expire)
 	connection.readResponses()

@@ -18,6 +18,8 @@ const (
 	// checksUntilDial counts the silent checks, and checksUntilClose those since the replacement works.
 	checksUntilDial  = 5
 	checksUntilClose = 2
+	// unansweredPingCheckCount is the silent check that first finds the ping unanswered.
+	unansweredPingCheckCount = 2
 	// dialTimeFactor extends the wait on a congested link, where a dial is slow too.
 	dialTimeFactor = 4
 
@@ -41,9 +43,24 @@ type liveness struct {
 	sentAtReadCount, checkedAtReadCount  uint64
 	hasSentSinceCheck                    bool
 	silentCheckCount, replacedCheckCount int
+	// idleCheckCount is the number of checks that were skipped before the present silence, and checkedAt the time of the last
+	// check or of the dial.
+	idleCheckCount int
+	checkedAt      time.Time
 	// pingOffset is the position of the ping's end in the output, and writtenBytes that of the last check.
 	pingOffset, writtenBytes int64
 	dialTime                 time.Duration
+}
+
+func (l *liveness) isOverdue() bool { return l.silentCheckCount+l.idleCheckCount >= checksUntilDial }
+
+// wouldBeOverdue reports whether one unanswered ping will make a connection overdue because of its idle time.
+func (l *liveness) wouldBeOverdue() bool {
+	return l.idleCheckCount+unansweredPingCheckCount >= checksUntilDial
+}
+
+func (l *liveness) resetSilence(readCount uint64) {
+	l.checkedAtReadCount, l.silentCheckCount, l.replacedCheckCount, l.idleCheckCount = readCount, 0, 0, 0
 }
 
 // isLongPoll reports whether the server may withhold its answer for long.
@@ -52,15 +69,20 @@ func isLongPoll(method wire.Method) bool {
 		method == wire.Method_METHOD_WATCH_LEADERSHIP
 }
 
-// IsSilent reports whether the connection in use has left a ping unanswered.
-func (c *Channel) IsSilent() bool {
+// IsSilent reports whether the connection in use has left a ping unanswered for so long that it is due for replacement.
+func (c *Channel) IsSilent() bool { return c.hasSilentChecks(checksUntilDial) }
+
+// HasUnansweredPing reports whether the connection in use has left a ping unanswered for one check.
+func (c *Channel) HasUnansweredPing() bool { return c.hasSilentChecks(unansweredPingCheckCount) }
+
+func (c *Channel) hasSilentChecks(checkCount int) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.current == nil {
 		return false
 	}
 	l := &c.current.liveness
-	return l.silentCheckCount >= checksUntilDial && l.readCount.Load() == l.checkedAtReadCount
+	return l.silentCheckCount >= checkCount && l.readCount.Load() == l.checkedAtReadCount
 }
 
 // CheckLiveness makes an idle connection prove that it works, as a message would.
@@ -68,7 +90,10 @@ func (c *Channel) CheckLiveness() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.current != nil && !c.current.liveness.isArmed {
-		c.current.expectDataLocked()
+		// A related connection has already been silent for a check, so an overdue one need not wait for its own.
+		if c.current.expectDataLocked(); c.current.liveness.silentCheckCount == 0 && c.current.liveness.wouldBeOverdue() {
+			c.current.handleSilenceLocked()
+		}
 	}
 }
 
@@ -80,7 +105,10 @@ func (c *clientConnection) expectDataLocked() {
 		return
 	}
 	if l.isArmed = true; l.checkedAtReadCount != l.sentAtReadCount {
-		l.checkedAtReadCount, l.silentCheckCount, l.replacedCheckCount = l.sentAtReadCount, 0, 0
+		l.resetSilence(l.sentAtReadCount)
+	}
+	if c.channel.options.CountsIdleTime {
+		l.idleCheckCount = int(min(time.Since(l.checkedAt)/livenessInterval, checksUntilDial))
 	}
 	if l.timer == nil {
 		l.timer = time.AfterFunc(livenessInterval, c.checkLiveness)
@@ -99,14 +127,14 @@ func (c *clientConnection) checkLiveness() {
 	}
 	readCount, isCurrent := l.readCount.Load(), c.channel.current == c
 	if readCount != l.checkedAtReadCount {
-		l.checkedAtReadCount, l.silentCheckCount, l.replacedCheckCount = readCount, 0, 0
+		l.resetSilence(readCount)
 		l.isArmed = !isCurrent || l.promptCallCount > 0 || l.sentAtReadCount == readCount
 	} else {
 		c.handleSilenceLocked()
 		// Nobody needs further dials to a silent peer until the next message.
 		l.isArmed = !isCurrent || l.promptCallCount > 0 || l.hasSentSinceCheck || l.silentCheckCount < checksUntilDial
 	}
-	if l.hasSentSinceCheck = false; l.isArmed {
+	if l.hasSentSinceCheck, l.checkedAt = false, time.Now(); l.isArmed {
 		l.timer.Reset(livenessInterval)
 	}
 }
@@ -123,6 +151,9 @@ func (c *clientConnection) handleSilenceLocked() {
 			_ = c.output.enqueue(&message{header: header{kind: kindRequest, method: pingMethod, callID: pingCallID}})
 			go c.output.flush()
 		}
+		if onSilence := c.channel.options.OnSilence; onSilence != nil && l.promptCallCount > 0 && l.wouldBeOverdue() {
+			go onSilence()
+		}
 	case writtenBytes < l.pingOffset && writtenBytes > previousBytes:
 		// The peer is taking the backlog that precedes the ping.
 	case current == c:
@@ -130,10 +161,10 @@ func (c *clientConnection) handleSilenceLocked() {
 		if onSilence := c.channel.options.OnSilence; onSilence != nil && l.silentCheckCount <= checksUntilDial {
 			go onSilence()
 		}
-		if l.silentCheckCount >= checksUntilDial {
+		if l.isOverdue() {
 			_ = c.channel.startDialLocked() // During a backoff, the next check tries again.
 		}
-	case l.silentCheckCount < checksUntilDial:
+	case !l.isOverdue():
 		l.silentCheckCount++
 	case current != nil:
 		if l.replacedCheckCount++; l.replacedCheckCount >= checksUntilClose+int(dialTimeFactor*current.liveness.dialTime/livenessInterval) {
