@@ -3,6 +3,6 @@
 //
 // Each gateway runs a Prober, which times a suspected node against that node's peers and sends its
 // verdict to those peers. Each storage node runs a Monitor, which judges its own disk from local
-// signals and its peers from the gateways' verdicts. No decision needs the slow node, the
-// controller or the metadata shard. docs/health.md describes the whole.
+// signals, its own links from the heartbeats, and its peers from the gateways' verdicts. No decision
+// needs the controller or the metadata shard. docs/health.md describes the whole.
 package health

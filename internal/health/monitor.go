@@ -46,7 +46,7 @@ type Sample struct {
 
 // Status is what a node tells its peers about itself.
 type Status struct {
-	// Condition is the worst of the node's judgement of its disk and its peers' judgements of it.
+	// Condition is the worst of the node's judgements of its disk and its links, and its peers' judgements of it.
 	Condition Condition
 	// IsStalled makes peers treat the node as failed, although it still answers.
 	IsStalled        bool
@@ -65,6 +65,13 @@ type Status struct {
 	SlowSyncPercent uint32
 	// PeakBlockedTime is a decaying maximum of the time for which an operation has been blocked.
 	PeakBlockedTime time.Duration
+	// OmitsReads means that the node is of an earlier release, whose PeakBlockedTime does not cover reads.
+	OmitsReads bool
+	// roundTrips and jitters are the input of ComputeTypicalLink.
+	roundTrips, jitters medianPair
+	// NeedsFastHeartbeats means that a link has stalled. More round trips, on all links, show sooner whether that
+	// is a fault of one node. Heartbeats omit it.
+	NeedsFastHeartbeats bool
 }
 
 // Peer is what the heartbeats show about a node that shares a shard with this one.
@@ -76,20 +83,30 @@ type Peer struct {
 	Status                 Status
 	// Judgement is the peer's judgement of this node.
 	Judgement Condition
+	// Link covers this node's heartbeats to the peer, and ReverseStall is the Stall of the peer's to this node.
+	Link         LinkDelay
+	ReverseStall time.Duration
+	// TypicalLink is the peer's Status.ComputeTypicalLink for this node.
+	TypicalLink LinkDelay
 }
+
+// isRecent includes the peers of a lossy node, which are often not live for a moment.
+func (p Peer) isRecent() bool { return p.IsLive || p.Silence < signalWindow }
 
 // Monitor is the health state machine of one storage node. It is not safe for concurrent use.
 type Monitor struct {
-	config Config
-	status Status
-	disk   eviction
-	peers  map[uint64]*peerRecord
+	config      Config
+	status      Status
+	disk, links eviction
+	peers       map[uint64]*peerRecord
 
 	tickAt, cpuTime, blockedTime, readTime time.Duration
 	// pressureFreeAt is the latest tick without write pressure.
 	pressureFreeAt                                   time.Duration
 	slowSyncFraction, slowReadFraction, utilization  float64
 	starved, saturated, congested, backlog, slowRead latch
+	// fastHeartbeatTime is the level of a leaky bucket.
+	fastHeartbeatTime time.Duration
 	// referenceRoundTrip is the live peers' typical PeakRoundTrip.
 	referenceRoundTrip time.Duration
 	delays             []time.Duration
@@ -105,10 +122,10 @@ func (m *Monitor) UpdateStatus(now time.Duration, sample Sample, peers []Peer) S
 	isStarved := m.observeLoad(now, sample)
 	m.observeStall(now, sample, isStarved, peers)
 	m.observeDisk(now, sample, m.observeReads(sample, isStarved, peers), peers)
-	m.status.Condition = m.disk.condition
+	m.observeLinks(now, peers)
+	m.status.Condition = max(m.disk.condition, m.links.condition)
 	for _, peer := range peers {
-		// The peers of a lossy node are often not live for a moment.
-		if peer.IsLive || peer.Silence < signalWindow {
+		if peer.isRecent() {
 			m.status.Condition = max(m.status.Condition, peer.Judgement)
 		}
 	}
@@ -167,8 +184,11 @@ func (m *Monitor) observeReads(sample Sample, isStarved bool, peers []Peer) (has
 		slowReadSample = 1
 	}
 	m.slowReadFraction = updateMean(m.slowReadFraction, slowReadSample, m.config.TickInterval, signalWindow)
-	return m.slowReadFraction >= minSlowReadFraction &&
-		holdsForMost(peers, func(peer Status) bool { return isOutlier(m.status.PeakBlockedTime, peer.PeakBlockedTime) })
+	// A read that hangs needs no comparison with a peer that omits its own.
+	isHung := m.readTime > outlierFactor*m.config.StallTimeout
+	return m.slowReadFraction >= minSlowReadFraction && holdsForMost(peers, func(peer Status) bool {
+		return (isHung || !peer.OmitsReads) && isOutlier(m.status.PeakBlockedTime, peer.PeakBlockedTime)
+	})
 }
 
 // observeDisk evicts a node with write pressure, because it has to refuse writes, and one with slow

@@ -14,6 +14,8 @@ const (
 	ProbeInterval = 50 * time.Millisecond
 	// probeWindowCount is the number of recent probes from which a verdict follows.
 	probeWindowCount = 16
+	// roundHistoryCount covers signalWindow, for which a long delay counts. Moderate loss often spares probeWindowCount probes.
+	roundHistoryCount = 4 * probeWindowCount
 	// minFaultDuration is how long a node's probes must have been late in total before it is Late, and how
 	// long one must wait before it is Unanswered. It is also the period of the probes after a verdict.
 	minFaultDuration = 400 * time.Millisecond
@@ -59,12 +61,20 @@ type target struct {
 	isDue, isInFlight, isUnanswered bool
 	sentAt, roundTrip, sampledAt    time.Duration
 	inquiry                         *inquiry
+	// jitter is that of the recent probes, as computed by timer.
+	timer  LinkTimer
+	jitter time.Duration
+}
+
+// round is the result of one round of probes.
+type round struct {
+	// lateDelay is the suspect's delay if that was an outlier, and otherwise 0.
+	lateDelay, evaluatedAt time.Duration
 }
 
 // inquiry times a suspect in rounds. Each round probes it together with two of its peers, the references.
 type inquiry struct {
-	// lateDelays has, for each recent round, the suspect's delay if that was an outlier, and otherwise 0.
-	lateDelays  [probeWindowCount]time.Duration
+	rounds      [roundHistoryCount]round
 	roundCount  int
 	isRoundOpen bool
 	verdict     Verdict
@@ -73,6 +83,14 @@ type inquiry struct {
 	nextPeerIndex     int
 
 	suspectedAt, probedAt, reportedAt time.Duration
+	// doubtEndsAt follows a stalled request, or a storage node's request for the inquiry, by signalWindow.
+	doubtEndsAt time.Duration
+}
+
+// isInDoubt reports whether each round follows the last one at once. Prompt does not end that soon after a symptom,
+// because a lossy node often gets that verdict by chance, and slow rounds would take many seconds to correct it.
+func (i *inquiry) isInDoubt(now time.Duration) bool {
+	return i.verdict == Undecided || i.verdict == Prompt && now < i.doubtEndsAt
 }
 
 // ScheduleProbes takes one tick, and returns the nodes to probe now. Each probe must carry ListVerdicts and end
@@ -88,6 +106,9 @@ func (p *Prober) ScheduleProbes(now time.Duration, nodes []NodeSample, listPeers
 	for _, node := range nodes {
 		if due := p.targets[node.ID]; due.isDue && !due.isInFlight {
 			if !due.isUnanswered {
+				if now-due.sentAt > minProbation {
+					due.timer, due.jitter = LinkTimer{}, 0
+				}
 				due.sentAt = now
 			}
 			due.isDue, due.isInFlight, due.isUnanswered = false, true, true
@@ -103,6 +124,7 @@ func (p *Prober) RecordProbe(now time.Duration, nodeID uint64, isAnswered bool) 
 		probed.isInFlight = false
 		if isAnswered {
 			probed.isUnanswered, probed.roundTrip = false, now-probed.sentAt
+			probed.jitter = probed.timer.AddRoundTrip(probed.roundTrip, probed.inquiry != nil && probed.inquiry.verdict >= Late).Jitter
 		}
 	}
 }
@@ -144,15 +166,18 @@ func (p *Prober) startInquiries(now time.Duration, nodes []NodeSample) {
 	for _, node := range nodes {
 		suspect := p.targets[node.ID]
 		if node.IsSuspected {
-			suspect.markSuspected(now)
-		} else if suspect.inquiry != nil && suspect.inquiry.verdict == Undecided {
+			isNew := suspect.inquiry == nil
+			if suspect.markSuspected(now); isNew {
+				suspect.inquiry.doubtEndsAt = now + signalWindow
+			}
+		} else if suspect.inquiry != nil && suspect.inquiry.isInDoubt(now) {
 			undecidedCount++
 		}
 		if node.CallDelay > 0 {
 			p.delays = append(p.delays, node.CallDelay)
 		}
 		// No shorter delay could add up to a verdict.
-		if node.CallDelay > minFaultDuration/probeWindowCount {
+		if node.CallDelay > minLateDelay {
 			delayed = append(delayed, node)
 		}
 	}
@@ -164,12 +189,15 @@ func (p *Prober) startInquiries(now time.Duration, nodes []NodeSample) {
 	referenceDelay := computeLowerMedian(p.delays[:len(p.delays)-1])
 	slices.SortFunc(delayed, func(left, right NodeSample) int { return cmp.Compare(right.CallDelay, left.CallDelay) })
 	for _, node := range delayed {
-		switch suspect := p.targets[node.ID]; {
-		case !isOutlier(node.CallDelay, referenceDelay):
-		case suspect.inquiry != nil:
-			suspect.markSuspected(now)
-		case undecidedCount < maxUndecidedCount:
-			suspect.markSuspected(now)
+		suspect, hasCapacity := p.targets[node.ID], undecidedCount < maxUndecidedCount
+		if !isOutlier(node.CallDelay, referenceDelay) || suspect.inquiry == nil && !hasCapacity {
+			continue
+		}
+		wasInDoubt := suspect.inquiry != nil && suspect.inquiry.isInDoubt(now)
+		if suspect.markSuspected(now); node.CallDelay >= longDelay && (wasInDoubt || hasCapacity) {
+			suspect.inquiry.doubtEndsAt = now + signalWindow
+		}
+		if !wasInDoubt && suspect.inquiry.isInDoubt(now) {
 			undecidedCount++
 		}
 	}
@@ -203,7 +231,7 @@ func (p *Prober) advanceInquiry(now time.Duration, suspect *target, isRequested 
 			}
 		}
 	}
-	if now-current.probedAt >= minFaultDuration || !current.isRoundOpen && current.verdict == Undecided {
+	if now-current.probedAt >= minFaultDuration || !current.isRoundOpen && current.isInDoubt(now) {
 		current.isRoundOpen, current.probedAt = true, now
 		current.selectReferences(now)
 	}
@@ -233,28 +261,48 @@ func (i *inquiry) evaluateRound(now time.Duration, suspect *target) {
 	isLate := len(i.references) > 0 && !slices.ContainsFunc(i.references, func(reference *target) bool {
 		return reference.isUnanswered || !isOutlier(delay, reference.roundTrip)
 	})
-	lateDelay := &i.lateDelays[i.roundCount%probeWindowCount]
-	if *lateDelay = 0; isLate {
+	current := &i.rounds[i.roundCount%roundHistoryCount]
+	if *current = (round{evaluatedAt: now}); isLate {
 		// The bound keeps one stall from deciding.
-		*lateDelay = min(delay, minFaultDuration/2)
+		current.lateDelay = min(delay, MaxStall)
 	}
+	totalDelay := i.sumLateDelays(now)
 	if !suspect.isUnanswered {
 		i.isRoundOpen = false
 		i.roundCount++
 	}
-	var totalDelay time.Duration
-	for _, delay := range i.lateDelays {
-		totalDelay += delay
-	}
 	switch {
 	// A node that has been answering late stays Late through a retransmission timeout.
-	case isLate && suspect.isUnanswered && delay >= minFaultDuration && (totalDelay < minFaultDuration || delay >= signalWindow):
+	case isLate && suspect.isUnanswered && delay >= minFaultDuration && (totalDelay < minFaultDuration || delay >= signalWindow) && i.exceedsPeersJitter(delay):
 		i.verdict = Unanswered
-	case totalDelay >= minFaultDuration:
+	case totalDelay >= minFaultDuration && i.exceedsPeersJitter(totalDelay/outlierFactor):
 		i.verdict = Late
 	case totalDelay < longDelay && i.roundCount >= probeWindowCount && delay < minFaultDuration:
 		i.verdict = Prompt
 	default:
 		i.verdict = Undecided
 	}
+}
+
+// sumLateDelays includes the open round.
+func (i *inquiry) sumLateDelays(now time.Duration) (totalDelay time.Duration) {
+	for distance := range min(i.roundCount+1, roundHistoryCount) {
+		past := i.rounds[(i.roundCount-distance)%roundHistoryCount]
+		if distance < probeWindowCount || past.lateDelay >= longDelay && now-past.evaluatedAt < signalWindow {
+			totalDelay += past.lateDelay
+		}
+	}
+	return totalDelay
+}
+
+// exceedsPeersJitter reports whether delay exceeds the total jitter of the recent probes of most peers. With loss on
+// all links, each node is late in some rounds in which its references are not.
+func (i *inquiry) exceedsPeersJitter(delay time.Duration) bool {
+	exceededCount := 0
+	for _, peer := range i.peers {
+		if delay > linkWindowCount*peer.jitter {
+			exceededCount++
+		}
+	}
+	return 2*exceededCount > len(i.peers)
 }

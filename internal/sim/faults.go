@@ -91,15 +91,8 @@ func (f *activeFault) pauseHost(name string) {
 
 // blockLinks holds the bytes from each of senders to each of receivers until the result is called.
 func (f *activeFault) blockLinks(senders, receivers []string) (unblock func()) {
-	forEachLink := func(change func(from, to string)) {
-		for _, from := range senders {
-			for _, to := range excludeNames(receivers, from) {
-				change(from, to)
-			}
-		}
-	}
-	forEachLink(f.Network.Block)
-	return func() { forEachLink(f.Network.Unblock) }
+	forEachLink(senders, receivers, f.Network.Block)
+	return func() { forEachLink(senders, receivers, f.Network.Unblock) }
 }
 
 // partitionStorage may leave gateways on both sides, where they reach a deposed leader.

@@ -63,11 +63,13 @@ func (f *activeFault) partitionGatewaysWithStorage() {
 	time.Sleep(f.duration)
 }
 
-// checkResumption runs the faults of this file that drawn contains, each alone on a healthy cluster.
+// checkResumption runs the faults of this file and the linkFaultKinds that drawn contains, each alone on a healthy cluster.
 func (i *injector) checkResumption(drawn *schedule) {
 	for _, fault := range []scheduledFault{
 		{kind: &faultKind{name: droppedFlowsKind, inject: (*activeFault).dropFlows}},
 		{kind: &faultKind{name: groupedPartitionKind, inject: (*activeFault).partitionGatewaysWithStorage}, duration: groupedPartitionDuration},
+		{kind: &linkFaultKinds[0], duration: linkFaultDuration},
+		{kind: &linkFaultKinds[1], duration: linkFaultDuration},
 	} {
 		if !drawn.hasFault(fault.kind.name) {
 			continue
@@ -89,6 +91,7 @@ func (i *injector) checkResumption(drawn *schedule) {
 		time.Sleep(time.Until(injectedAt))
 		fault.kind.inject(&activeFault{i, fault, len(drawn.faults), rand.New(rand.NewPCG(drawn.options.Seed, 3))})
 		group.Wait()
+		i.WaitHealthy(recoveryTimeout)
 	}
 }
 

@@ -51,13 +51,7 @@ func (c *Cluster) delayNode(name string) func() {
 
 // makeNodeLossy loses a quarter of what the node sends to other nodes.
 func (c *Cluster) makeNodeLossy(name string) func() {
-	setLoss := func(lossRatio float64) {
-		for _, other := range excludeNames(c.NodeNames(), name) {
-			c.Network.SetLinkLoss(name, other, lossRatio)
-		}
-	}
-	setLoss(0.25)
-	return func() { setLoss(0) }
+	return c.SetPacketLoss([]string{name}, c.NodeNames(), 0.25)
 }
 
 func (c *Cluster) blockGateways(name string) func() {
@@ -94,4 +88,5 @@ func (s *schedule) drawSlowNodes(random *rand.Rand) {
 			seed:     random.Uint64(),
 		})
 	}
+	s.drawLinkFaults(random)
 }

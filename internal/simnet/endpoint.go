@@ -29,6 +29,8 @@ type endpoint struct {
 	address address
 	peer    *endpoint
 	random  *rand.Rand
+	// dialedLink leads from the host that opened the connection.
+	dialedLink link
 	// changed wakes this endpoint's readers and writers.
 	changed sync.Cond
 

@@ -119,7 +119,7 @@ func (h *Host) waitForHandshakeLocked(ctx context.Context, remoteName string) er
 			return syscall.ENETDOWN
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case n.isBlockedLocked(outbound) || n.isBlockedLocked(inbound) || n.paused[h.name] || n.poweredOff[remoteName]:
+		case n.blockedDials[outbound] || n.isBlockedLocked(outbound) || n.isBlockedLocked(inbound) || n.paused[h.name] || n.poweredOff[remoteName]:
 			completesAt = time.Time{}
 		case completesAt.IsZero():
 			completesAt = time.Now().Add(n.getLatencyLocked(outbound).delay + n.getLatencyLocked(inbound).delay)
@@ -140,7 +140,7 @@ func (h *Host) connectLocked(target *listener) *endpoint {
 	server := &endpoint{host: target.host, address: target.address}
 	client.peer, server.peer = server, client
 	for index, e := range []*endpoint{client, server} {
-		e.changed.L = &n.mutex
+		e.changed.L, e.dialedLink = &n.mutex, outbound
 		e.random = rand.New(rand.NewPCG(n.seed, stream+uint64(index)))
 		n.endpoints[e] = struct{}{}
 	}

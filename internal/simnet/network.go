@@ -31,6 +31,7 @@ type Network struct {
 	hosts          map[string]*Host
 	endpoints      map[*endpoint]struct{}
 	blocked        map[link]bool
+	blockedDials   map[link]bool
 	isolated       map[string]bool
 	paused         map[string]bool
 	poweredOff     map[string]bool
@@ -48,16 +49,17 @@ type latency struct{ delay, jitter time.Duration }
 // New returns a network with no latency and no faults.
 func New(seed uint64) *Network {
 	n := &Network{
-		seed:       seed,
-		hosts:      map[string]*Host{},
-		endpoints:  map[*endpoint]struct{}{},
-		blocked:    map[link]bool{},
-		isolated:   map[string]bool{},
-		paused:     map[string]bool{},
-		poweredOff: map[string]bool{},
-		latencies:  map[link]latency{},
-		lossRatios: map[link]float64{},
-		dialCounts: map[link]uint64{},
+		seed:         seed,
+		hosts:        map[string]*Host{},
+		endpoints:    map[*endpoint]struct{}{},
+		blocked:      map[link]bool{},
+		blockedDials: map[link]bool{},
+		isolated:     map[string]bool{},
+		paused:       map[string]bool{},
+		poweredOff:   map[string]bool{},
+		latencies:    map[link]latency{},
+		lossRatios:   map[link]float64{},
+		dialCounts:   map[link]uint64{},
 	}
 	n.faultsChanged.L = &n.mutex
 	return n
@@ -109,6 +111,17 @@ func (n *Network) Unblock(from, to string) {
 	n.applyChange(func() { delete(n.blocked, link{from, to}) })
 }
 
+// BlockDials makes the dials of one host to another hang until UnblockDials or Heal, as a stateful firewall does.
+// Established connections, and dials in the other direction, keep working.
+func (n *Network) BlockDials(from, to string) {
+	n.applyChange(func() { n.blockedDials[link{from, to}] = true })
+}
+
+// UnblockDials reverts BlockDials.
+func (n *Network) UnblockDials(from, to string) {
+	n.applyChange(func() { delete(n.blockedDials, link{from, to}) })
+}
+
 // Isolate blocks both directions between a host and every other host, until Reconnect or Heal.
 func (n *Network) Isolate(name string) { n.applyChange(func() { n.isolated[name] = true }) }
 
@@ -122,10 +135,11 @@ func (n *Network) Pause(name string) { n.applyChange(func() { n.paused[name] = t
 // Resume reverts Pause.
 func (n *Network) Resume(name string) { n.applyChange(func() { delete(n.paused, name) }) }
 
-// Heal reverts every Block, Isolate and Pause.
+// Heal reverts every Block, BlockDials, Isolate and Pause.
 func (n *Network) Heal() {
 	n.applyChange(func() {
 		clear(n.blocked)
+		clear(n.blockedDials)
 		clear(n.isolated)
 		clear(n.paused)
 	})
@@ -145,9 +159,15 @@ func (n *Network) ResetConnections(first, second string) {
 // DropFlows loses all further bytes of the connections that exist between two hosts, as when a NAT loses
 // its state. New connections work. Each end breaks after DeadPeerTimeout.
 func (n *Network) DropFlows(first, second string) {
+	n.DropDialedFlows(first, second)
+	n.DropDialedFlows(second, first)
+}
+
+// DropDialedFlows is DropFlows for only the connections that from has opened.
+func (n *Network) DropDialedFlows(from, to string) {
 	n.applyChange(func() {
 		for e := range n.endpoints {
-			if outbound := e.getOutboundLink(); !e.isDropped && (outbound == (link{first, second}) || outbound == (link{second, first})) {
+			if !e.isDropped && e.dialedLink == (link{from, to}) {
 				e.isDropped, e.timeoutAt = true, time.Now().Add(DeadPeerTimeout)
 			}
 		}

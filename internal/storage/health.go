@@ -46,6 +46,7 @@ func (n *Node) advanceHealth() {
 			h.peers = append(h.peers, health.Peer{
 				ID: remote.ID, Incarnation: state.Incarnation, IsLive: state.IsLive, Status: state.Health, Judgement: state.Judgement,
 				Silence: remote.GetSilence(), PeakRoundTrip: state.PeakRoundTrip,
+				Link: state.Link, ReverseStall: state.ReverseStall, TypicalLink: state.TypicalLink,
 			})
 		}
 	}
@@ -56,6 +57,7 @@ func (n *Node) advanceHealth() {
 
 	if status != *previous {
 		h.status.Store(new(status))
+		n.peers.ObserveHealth(status)
 	}
 	if status.IsStalled != previous.IsStalled {
 		n.replicas.TickAll()
@@ -149,6 +151,9 @@ func (n *Node) addHealth(heartbeat *wire.Heartbeat) {
 	heartbeat.Congested, heartbeat.Overloaded, heartbeat.Saturated = status.IsCongested, status.IsOverloaded, status.IsSaturated
 	heartbeat.SlowSyncPercent, heartbeat.PeakBlockedMs = status.SlowSyncPercent, uint32(status.PeakBlockedTime.Milliseconds())
 	if recipient := n.peers.List()[heartbeat.Envelope.ToNodeId]; recipient != nil {
-		heartbeat.Judgement = recipient.GetState().Assessment.Judgement
+		state := recipient.GetState()
+		heartbeat.Judgement, heartbeat.LinkStallUs = state.Assessment.Judgement, uint32(state.Link.Stall.Microseconds())
+		typical := status.ComputeTypicalLink(state.Link)
+		heartbeat.TypicalRoundTripUs, heartbeat.TypicalJitterUs = uint32(typical.RoundTrip.Microseconds()), uint32(typical.Jitter.Microseconds())
 	}
 }

@@ -27,7 +27,11 @@ func (p *Peer) runHeartbeats() {
 	for {
 		// Heartbeats are due at multiples of the interval on the wall clock, so that those which a node
 		// sends and those which it answers share a wake-up. Each node has few peers, so none gets a burst.
-		timer.Reset(p.set.config.HeartbeatInterval - time.Duration(time.Now().UnixNano())%p.set.config.HeartbeatInterval)
+		interval := p.set.config.HeartbeatInterval
+		if p.set.needsFastHeartbeats.Load() && p.IsLive() {
+			interval /= health.FastHeartbeatFactor
+		}
+		timer.Reset(interval - time.Duration(time.Now().UnixNano())%interval)
 		due := timer.C
 		if p.IsIdle() {
 			due = nil
@@ -75,27 +79,39 @@ func (p *Peer) exchangeHeartbeat(links *linkPair) {
 		if known := p.state.Load().Incarnation; known != 0 && known != response.Envelope.FromIncarnation {
 			p.set.config.Pool.Get(links.control.Address()).Reset()
 		}
-		p.recordHeartbeat(response, sentAt)
+		p.recordHeartbeat(links, response, sentAt)
 		if response.ClusterStateVersion < request.ClusterStateVersion {
 			p.pushClusterState(links.control.Address())
 		}
 	}
 }
 
-func (p *Peer) recordHeartbeat(heartbeat *wire.Heartbeat, sentAt time.Duration) {
+func (p *Peer) recordHeartbeat(links *linkPair, heartbeat *wire.Heartbeat, sentAt time.Duration) {
 	p.silentTicks.Store(0)
+	p.heardAtSilentTicks.Store(0)
 	now := p.set.config.Scope.GetUptime()
+	isRaftDisconnected, isRaftStalled := p.checkRaftChannel(links, now)
+	link := p.timeLink(heartbeat, now-sentAt, isRaftStalled)
 	p.updateState(func(state *State) {
-		if !state.IsLive || state.Incarnation != heartbeat.Envelope.FromIncarnation {
+		isNewProcess := state.Incarnation != heartbeat.Envelope.FromIncarnation
+		if !state.IsLive || isNewProcess {
 			state.Epoch++
+		}
+		// One retransmission can outlast the shortest silence timeout. It extends the timeout, which an outage does not.
+		if isNewProcess || !state.IsLive && now-state.LiveAt > 2*health.MaxStall {
 			state.PeakRoundTrip = 0
 		} else {
-			state.PeakRoundTrip = health.UpdatePeak(state.PeakRoundTrip, now-sentAt, max(now-state.LiveAt, p.set.config.HeartbeatInterval))
+			state.PeakRoundTrip = health.UpdatePeak(state.PeakRoundTrip, now-sentAt, now-state.LiveAt)
 		}
-		if state.Incarnation != heartbeat.Envelope.FromIncarnation {
+		if isNewProcess {
 			state.Incarnation, state.Witness = heartbeat.Envelope.FromIncarnation, state.Witness.addProcess(heartbeat)
 		}
-		state.IsLive, state.IsRefused = !heartbeat.DiskStalled, false
+		state.IsLive, state.IsRefused = !heartbeat.DiskStalled && !heartbeat.CannotReachRecipient && !isRaftDisconnected, false
+		state.isRaftDisconnected = isRaftDisconnected
+		state.Link, state.ReverseStall = link, time.Duration(heartbeat.LinkStallUs)*time.Microsecond
+		state.TypicalLink = health.LinkDelay{
+			RoundTrip: time.Duration(heartbeat.TypicalRoundTripUs) * time.Microsecond, Jitter: time.Duration(heartbeat.TypicalJitterUs) * time.Microsecond,
+		}
 		state.WritePressure = heartbeat.WritePressure
 		state.Health, state.Judgement = decodeHealth(heartbeat), heartbeat.Judgement
 		state.MaxEntryVersion = max(heartbeat.MaxEntryVersion, wire.EntryVersion1)
@@ -104,6 +120,19 @@ func (p *Peer) recordHeartbeat(heartbeat *wire.Heartbeat, sentAt time.Duration) 
 			state.LiveAt = now
 		}
 	})
+}
+
+// timeLink counts a heartbeat as late while the Raft channel is stalled, as by a path that drops only large packets.
+func (p *Peer) timeLink(heartbeat *wire.Heartbeat, roundTrip time.Duration, isRaftStalled bool) health.LinkDelay {
+	if p.state.Load().Incarnation != heartbeat.Envelope.FromIncarnation {
+		// This round trip includes the dial.
+		p.linkTimer = health.LinkTimer{}
+		return health.LinkDelay{}
+	}
+	if isRaftStalled {
+		roundTrip += health.MaxStall
+	}
+	return p.linkTimer.AddRoundTrip(roundTrip, p.set.isUnusable.Load() || health.IsUnusable(heartbeat.Condition))
 }
 
 // countSilence runs once per tick.
@@ -134,9 +163,14 @@ func (s *Set) HandleHeartbeat(call *transport.Call, heartbeat *wire.Heartbeat) {
 		call.Fail(lifecycle.ErrClosed)
 		return
 	}
-	call.Reply(s.buildHeartbeat(heartbeat.Envelope.GetFromNodeId()))
+	senderID := heartbeat.Envelope.GetFromNodeId()
+	response := s.buildHeartbeat(senderID)
+	if sender := s.List()[senderID]; sender != nil && s.IsAddressedHere(heartbeat.Envelope) {
+		response.CannotReachRecipient = sender.recordInboundHeartbeat()
+	}
+	call.Reply(response)
 	s.learnAddresses(heartbeat)
-	state, senderID := s.host.ClusterState(), heartbeat.Envelope.GetFromNodeId()
+	state := s.host.ClusterState()
 	if heartbeat.Envelope.GetClusterId() == state.GetClusterId() && heartbeat.Address != "" &&
 		(s.isRetired(senderID) || state.IsDiscardedNode(senderID, heartbeat.ClusterStateVersion)) {
 		// The state makes the sender quarantine its data.

@@ -24,8 +24,12 @@ type Peer struct {
 	// silentTicks counts this node's ticks since the peer last answered. Counting ticks rather than
 	// time keeps a node that was itself paused or starved from suspecting its peers.
 	silentTicks atomic.Int64
-	usedAt      atomic.Int64
-	probe       lifecycle.Signal
+	// heardAtSilentTicks is silentTicks at the first heartbeat from a peer that does not answer, or 0.
+	heardAtSilentTicks atomic.Int64
+	// linkTimer belongs to the heartbeat goroutine.
+	linkTimer health.LinkTimer
+	usedAt    atomic.Int64
+	probe     lifecycle.Signal
 	// doubted is the last unverified incarnation, so that each one causes one extra heartbeat.
 	doubted atomic.Uint64
 	pushing atomic.Bool
@@ -41,8 +45,8 @@ type Peer struct {
 // that log entries never delay them.
 type linkPair struct {
 	control, raft *transport.Channel
-	// redialAt belongs to the heartbeat goroutine.
-	redialAt time.Duration
+	// The times belong to the heartbeat goroutine. raftOutage is how long raft has not worked while control has.
+	redialAt, answeredAt, raftOutage time.Duration
 }
 
 func (l *linkPair) close() {
@@ -52,7 +56,7 @@ func (l *linkPair) close() {
 	}
 }
 
-// IsLive reports whether the peer answers and its disk works.
+// IsLive reports whether messages pass in both directions and the peer's disk works.
 func (p *Peer) IsLive() bool {
 	return p.state.Load().IsLive
 }

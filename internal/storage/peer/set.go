@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/storage/lifecycle"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/transport/eventloop"
@@ -60,6 +61,8 @@ type Set struct {
 	jumps jumpDetector
 	// retiredIDs is nil until the first call of ObserveClusterState.
 	retiredIDs atomic.Pointer[map[uint64]bool]
+	// needsFastHeartbeats and isUnusable follow the local node's health.Status.
+	needsFastHeartbeats, isUnusable atomic.Bool
 }
 
 // NewSet returns an empty set. Its goroutines end with config.Scope.
@@ -85,6 +88,12 @@ func (s *Set) ObserveClusterState(state *wire.ClusterState) {
 		}
 	}
 	s.retiredIDs.Store(&retiredIDs)
+}
+
+// ObserveHealth takes each change of the local node's status.
+func (s *Set) ObserveHealth(status health.Status) {
+	s.needsFastHeartbeats.Store(status.NeedsFastHeartbeats)
+	s.isUnusable.Store(health.IsUnusable(status.Condition))
 }
 
 func (s *Set) isRetired(nodeID uint64) bool {

@@ -12,9 +12,11 @@ type State struct {
 	// Incarnation is the peer's current process. Only a heartbeat response sets it, and heartbeats
 	// are sequential, so a delayed message from an earlier process can never set it back.
 	Incarnation uint64
-	// IsLive means that the peer answers and that its disk works.
+	// IsLive means that the peer answers, that each node can send to the other, and that the peer's disk works.
 	IsLive    bool
 	IsRefused bool
+	// isRaftDisconnected means that the peer answers heartbeats, but that the Raft channel gets no connection.
+	isRaftDisconnected bool
 	// Epoch counts the transitions to live. Messages may have been lost between two epochs.
 	Epoch         uint64
 	WritePressure string
@@ -23,9 +25,12 @@ type State struct {
 	Judgement health.Condition
 	// Assessment is what this node's monitor says of the peer.
 	Assessment health.Assessment
-	// PeakRoundTrip is a decaying maximum over the heartbeats that were answered while the peer was live.
+	// PeakRoundTrip is a decaying maximum over the heartbeats that were answered since the peer's last outage.
 	PeakRoundTrip time.Duration
-	Clock         Clock
+	// Link, TypicalLink and ReverseStall are as in health.Peer.
+	Link, TypicalLink health.LinkDelay
+	ReverseStall      time.Duration
+	Clock             Clock
 	// MaxEntryVersion is 0 until the peer has answered.
 	MaxEntryVersion uint32
 	Witness         WitnessSighting
@@ -50,6 +55,7 @@ func decodeHealth(heartbeat *wire.Heartbeat) health.Status {
 		HasWritePressure: heartbeat.WritePressure != "", HasBacklog: heartbeat.CompactionBacklog,
 		IsCongested: heartbeat.Congested, IsOverloaded: heartbeat.Overloaded, IsSaturated: heartbeat.Saturated,
 		SlowSyncPercent: heartbeat.SlowSyncPercent, PeakBlockedTime: time.Duration(heartbeat.PeakBlockedMs) * time.Millisecond,
+		OmitsReads: heartbeat.MaxEntryVersion < wire.EntryVersion4,
 	}
 	if heartbeat.DiskSlow {
 		// An earlier release sends no condition.
