@@ -147,7 +147,7 @@ func formatStatus(status admin.Status) string {
 var conditionTexts = map[string]string{
 	"probation":   "its fault has ended, and it leads again once it has worked well for long enough",
 	"slow_disk":   "its disk is much slower than its peers' disks",
-	"slow":        "it answers most gateways much later than its peers do; check its CPU limit and its network",
+	"slow":        "it answers most gateways or most peers much later than other nodes do; check its CPU limit and its network",
 	"unreachable": "its peers reach it, but most gateways do not; check the firewalls and routes between them",
 }
 

@@ -31,7 +31,7 @@ const (
 	// The fault has ended, and the node waits until it may lead again.
 	NodeCondition_NODE_CONDITION_PROBATION NodeCondition = 1
 	NodeCondition_NODE_CONDITION_SLOW_DISK NodeCondition = 2
-	// The node answers most gateways much later than its peers do.
+	// The node answers most gateways or most peers much later than other nodes do.
 	NodeCondition_NODE_CONDITION_SLOW NodeCondition = 3
 	// The node answers its peers, but not most gateways.
 	NodeCondition_NODE_CONDITION_UNREACHABLE NodeCondition = 4
