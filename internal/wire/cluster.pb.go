@@ -1552,6 +1552,8 @@ type NodeReport struct {
 	DrainedGatewayAddresses []string `protobuf:"bytes,70,rep,name=drained_gateway_addresses,json=drainedGatewayAddresses,proto3" json:"drained_gateway_addresses,omitempty"`
 	// The file system error of a recent incoming snapshot, unless a later one was installed.
 	SnapshotError string `protobuf:"bytes,80,opt,name=snapshot_error,json=snapshotError,proto3" json:"snapshot_error,omitempty"`
+	// The disk has no room for log entries, or takes no new file.
+	DiskExhausted bool `protobuf:"varint,81,opt,name=disk_exhausted,json=diskExhausted,proto3" json:"disk_exhausted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1696,6 +1698,13 @@ func (x *NodeReport) GetSnapshotError() string {
 		return x.SnapshotError
 	}
 	return ""
+}
+
+func (x *NodeReport) GetDiskExhausted() bool {
+	if x != nil {
+		return x.DiskExhausted
+	}
+	return false
 }
 
 // PeerReport is one node's view of another with which it shares a shard.
@@ -2015,9 +2024,11 @@ type SnapshotProgress struct {
 	// The most bytes that the follower has accepted in one attempt.
 	MaxSentBytes uint64 `protobuf:"varint,2,opt,name=max_sent_bytes,json=maxSentBytes,proto3" json:"max_sent_bytes,omitempty"`
 	// The transfer waits for a slot on either node.
-	Queued        bool `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Queued bool `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"`
+	// The snapshots that the follower has installed without catching up since.
+	InstalledCount uint32 `protobuf:"varint,4,opt,name=installed_count,json=installedCount,proto3" json:"installed_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SnapshotProgress) Reset() {
@@ -2069,6 +2080,13 @@ func (x *SnapshotProgress) GetQueued() bool {
 		return x.Queued
 	}
 	return false
+}
+
+func (x *SnapshotProgress) GetInstalledCount() uint32 {
+	if x != nil {
+		return x.InstalledCount
+	}
+	return 0
 }
 
 // VersionSample is ShardState.last_version after one log entry. Replicas that differ in it have diverged.
@@ -3175,7 +3193,11 @@ type ClusterStatus struct {
 	// Why users' calls are being refused, apart from overload. Ordered by reason.
 	Refusals []*Refusal `protobuf:"bytes,50,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// The known gateways that no live node lists, sorted by address.
-	LostGateways  []*KnownGateway `protobuf:"bytes,70,rep,name=lost_gateways,json=lostGateways,proto3" json:"lost_gateways,omitempty"`
+	LostGateways []*KnownGateway `protobuf:"bytes,70,rep,name=lost_gateways,json=lostGateways,proto3" json:"lost_gateways,omitempty"`
+	// The name of the storage node that collected the reports.
+	ReporterName string `protobuf:"bytes,80,opt,name=reporter_name,json=reporterName,proto3" json:"reporter_name,omitempty"`
+	// That node reached no leader of the metadata shard, or could not read a newer cluster state.
+	MayBeOutdated bool `protobuf:"varint,81,opt,name=may_be_outdated,json=mayBeOutdated,proto3" json:"may_be_outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3294,6 +3316,20 @@ func (x *ClusterStatus) GetLostGateways() []*KnownGateway {
 	return nil
 }
 
+func (x *ClusterStatus) GetReporterName() string {
+	if x != nil {
+		return x.ReporterName
+	}
+	return ""
+}
+
+func (x *ClusterStatus) GetMayBeOutdated() bool {
+	if x != nil {
+		return x.MayBeOutdated
+	}
+	return false
+}
+
 type ShardSummary struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	ShardId  uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
@@ -3382,6 +3418,7 @@ type NodeStatus struct {
 	DiskFreeBytes uint64                 `protobuf:"varint,5,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	// The worst of the node's own report and its peers' judgements.
 	Condition     NodeCondition `protobuf:"varint,60,opt,name=condition,proto3,enum=kvgate.v1.NodeCondition" json:"condition,omitempty"`
+	DiskExhausted bool          `protobuf:"varint,80,opt,name=disk_exhausted,json=diskExhausted,proto3" json:"disk_exhausted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3456,6 +3493,13 @@ func (x *NodeStatus) GetCondition() NodeCondition {
 		return x.Condition
 	}
 	return NodeCondition_NODE_CONDITION_HEALTHY
+}
+
+func (x *NodeStatus) GetDiskExhausted() bool {
+	if x != nil {
+		return x.DiskExhausted
+	}
+	return false
 }
 
 type ShardProblem struct {
@@ -3632,7 +3676,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\atime_ms\x18( \x01(\x04R\x06timeMs\x12,\n" +
 	"\x12suspected_node_ids\x18< \x03(\x06R\x10suspectedNodeIds\"G\n" +
 	"\x11NodeReportRequest\x122\n" +
-	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\xab\x05\n" +
+	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\xd2\x05\n" +
 	"\n" +
 	"NodeReport\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12 \n" +
@@ -3652,7 +3696,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x11max_entry_version\x18( \x01(\rR\x0fmaxEntryVersion\x126\n" +
 	"\tcondition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tcondition\x12:\n" +
 	"\x19drained_gateway_addresses\x18F \x03(\tR\x17drainedGatewayAddresses\x12%\n" +
-	"\x0esnapshot_error\x18P \x01(\tR\rsnapshotError\"\xc5\x01\n" +
+	"\x0esnapshot_error\x18P \x01(\tR\rsnapshotError\x12%\n" +
+	"\x0edisk_exhausted\x18Q \x01(\bR\rdiskExhausted\"\xc5\x01\n" +
 	"\n" +
 	"PeerReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12%\n" +
@@ -3686,12 +3731,13 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\acorrupt\x18\x13 \x01(\bR\acorrupt\x12+\n" +
 	"\x05usage\x18\x19 \x01(\v2\x15.kvgate.v1.ShardUsageR\x05usage\x12A\n" +
 	"\x0frefusal_reasons\x182 \x03(\x0e2\x18.kvgate.v1.RefusalReasonR\x0erefusalReasons\x129\n" +
-	"\tsnapshots\x18P \x03(\v2\x1b.kvgate.v1.SnapshotProgressR\tsnapshots\"o\n" +
+	"\tsnapshots\x18P \x03(\v2\x1b.kvgate.v1.SnapshotProgressR\tsnapshots\"\x98\x01\n" +
 	"\x10SnapshotProgress\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12$\n" +
 	"\x0emax_sent_bytes\x18\x02 \x01(\x04R\fmaxSentBytes\x12\x16\n" +
-	"\x06queued\x18\x03 \x01(\bR\x06queued\"\\\n" +
+	"\x06queued\x18\x03 \x01(\bR\x06queued\x12'\n" +
+	"\x0finstalled_count\x18\x04 \x01(\rR\x0einstalledCount\"\\\n" +
 	"\rVersionSample\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -3772,7 +3818,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x06action\"/\n" +
 	"\x0fDismissGateways\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x16\n" +
-	"\x14ClusterStatusRequest\"\xb5\x04\n" +
+	"\x14ClusterStatusRequest\"\x82\x05\n" +
 	"\rClusterStatus\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -3787,14 +3833,16 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"cluster_id\x18\x0f \x01(\x06R\tclusterId\x12/\n" +
 	"\x06shards\x18\x14 \x03(\v2\x17.kvgate.v1.ShardSummaryR\x06shards\x12.\n" +
 	"\brefusals\x182 \x03(\v2\x12.kvgate.v1.RefusalR\brefusals\x12<\n" +
-	"\rlost_gateways\x18F \x03(\v2\x17.kvgate.v1.KnownGatewayR\flostGateways\"\xb7\x01\n" +
+	"\rlost_gateways\x18F \x03(\v2\x17.kvgate.v1.KnownGatewayR\flostGateways\x12#\n" +
+	"\rreporter_name\x18P \x01(\tR\freporterName\x12&\n" +
+	"\x0fmay_be_outdated\x18Q \x01(\bR\rmayBeOutdated\"\xb7\x01\n" +
 	"\fShardSummary\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1b\n" +
 	"\tlast_hash\x18\x02 \x01(\x06R\blastHash\x12$\n" +
 	"\x0eleader_node_id\x18\x03 \x01(\x06R\fleaderNodeId\x12(\n" +
 	"\x10learner_node_ids\x18\x04 \x03(\x06R\x0elearnerNodeIds\x12\x1f\n" +
 	"\vshared_zone\x18\x05 \x01(\tR\n" +
-	"sharedZone\"\xed\x01\n" +
+	"sharedZone\"\x94\x02\n" +
 	"\n" +
 	"NodeStatus\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12\x12\n" +
@@ -3802,7 +3850,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x04 \x01(\rR\vleaderCount\x12&\n" +
 	"\x0fdisk_free_bytes\x18\x05 \x01(\x04R\rdiskFreeBytes\x126\n" +
-	"\tcondition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tcondition\"a\n" +
+	"\tcondition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tcondition\x12%\n" +
+	"\x0edisk_exhausted\x18P \x01(\bR\rdiskExhausted\"a\n" +
 	"\fShardProblem\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12 \n" +
 	"\vunavailable\x18\x02 \x01(\bR\vunavailable\x12\x14\n" +

@@ -1665,9 +1665,11 @@ type SnapshotChunk struct {
 	// First chunk only.
 	State *ShardState `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	// First chunk only.
-	ToReplicaId   uint64 `protobuf:"varint,5,opt,name=to_replica_id,json=toReplicaId,proto3" json:"to_replica_id,omitempty"`
-	Data          []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
-	Last          bool   `protobuf:"varint,7,opt,name=last,proto3" json:"last,omitempty"`
+	ToReplicaId uint64 `protobuf:"varint,5,opt,name=to_replica_id,json=toReplicaId,proto3" json:"to_replica_id,omitempty"`
+	Data        []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
+	Last        bool   `protobuf:"varint,7,opt,name=last,proto3" json:"last,omitempty"`
+	// The next message continues data. Only a node of entry version 4 or later is sent this.
+	Continued     bool `protobuf:"varint,8,opt,name=continued,proto3" json:"continued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1747,6 +1749,13 @@ func (x *SnapshotChunk) GetData() []byte {
 func (x *SnapshotChunk) GetLast() bool {
 	if x != nil {
 		return x.Last
+	}
+	return false
+}
+
+func (x *SnapshotChunk) GetContinued() bool {
+	if x != nil {
+		return x.Continued
 	}
 	return false
 }
@@ -1900,7 +1909,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"replicaIds\x12\x14\n" +
 	"\x05terms\x18\x04 \x03(\x04R\x05terms\"4\n" +
 	"\x14ConfirmTermsResponse\x12\x1c\n" +
-	"\tconfirmed\x18\x01 \x03(\bR\tconfirmed\"\xf6\x01\n" +
+	"\tconfirmed\x18\x01 \x03(\bR\tconfirmed\"\x94\x02\n" +
 	"\rSnapshotChunk\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -1909,7 +1918,8 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\v2\x15.kvgate.v1.ShardStateR\x05state\x12\"\n" +
 	"\rto_replica_id\x18\x05 \x01(\x04R\vtoReplicaId\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12\x12\n" +
-	"\x04last\x18\a \x01(\bR\x04lastB(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
+	"\x04last\x18\a \x01(\bR\x04last\x12\x1c\n" +
+	"\tcontinued\x18\b \x01(\bR\tcontinuedB(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_replication_proto_rawDescOnce sync.Once
