@@ -86,9 +86,14 @@ func computeChunkBytes(limiter *rate.Limiter) int {
 	return min(max(int(float64(limiter.Limit())*chunkDuration.Seconds()), minChunkBytes), maxChunkBytes)
 }
 
-// computeLinkChunkBytes bounds the chunk after one of chunkBytes that took roundTrip.
-func computeLinkChunkBytes(chunkBytes int, roundTrip time.Duration) int {
-	return max(int(float64(chunkBytes)*float64(targetRoundTrip)/float64(max(roundTrip, targetRoundTrip/2))), minLinkChunkBytes)
+// updateLinkChunkBytes returns the bound that follows linkChunkBytes after a message of chunkBytes that took roundTrip.
+// A short message that is on time, such as the last part of a chunk, does not lower it.
+func updateLinkChunkBytes(linkChunkBytes, chunkBytes int, roundTrip time.Duration) int {
+	estimatedBytes := int(float64(chunkBytes) * float64(targetRoundTrip) / float64(max(roundTrip, targetRoundTrip/2)))
+	if roundTrip <= targetRoundTrip {
+		return max(estimatedBytes, linkChunkBytes)
+	}
+	return max(estimatedBytes, minLinkChunkBytes)
 }
 
 // latencyMonitor compares the mean duration of requests with its value while snapshots cost little. That

@@ -18,6 +18,9 @@ const spaceCheckInterval = 250 * time.Millisecond
 // storeErrorDuration is how long a file system error is reported. The retries of the senders renew it.
 const storeErrorDuration = 30 * time.Second
 
+// maxAssembledBytes is the limit of a chunk that is sent in one message.
+const maxAssembledBytes = transport.MaxMessageBytes
+
 var errNoFreeSlot = fmt.Errorf("the receiver has %d transfers in progress", maxIncomingCount)
 
 type incomingChunk struct {
@@ -100,6 +103,8 @@ func (t *Transfers) runIncomingTransfer(first *wire.SnapshotChunk, chunks <-chan
 	defer receiver.Abort()
 	isNewReplica := !t.host.HasShardData(first.State.Shard.ShardId)
 	var chunk incomingChunk
+	// parts has the data of the continued messages since the last complete chunk.
+	var parts []byte
 	for sequence := uint64(0); ; sequence++ {
 		var isReceived bool
 		if chunk, isReceived = t.waitForChunk(chunks, chunk.disconnected, isNewReplica); !isReceived {
@@ -113,8 +118,14 @@ func (t *Transfers) runIncomingTransfer(first *wire.SnapshotChunk, chunks <-chan
 			if err = receiver.Finish(); err == nil {
 				err = t.host.InstallSnapshot(first, receiver)
 			}
-		default:
+		case len(parts) == 0 && !chunk.Continued:
 			err = receiver.Write(chunk.Data)
+		case len(parts)+len(chunk.Data) > maxAssembledBytes:
+			err = fmt.Errorf("the parts of a chunk exceed max_bytes=%d", maxAssembledBytes)
+		case chunk.Continued:
+			parts = append(parts, chunk.Data...)
+		default:
+			err, parts = receiver.Write(append(parts, chunk.Data...)), nil
 		}
 		// A bad chunk or a full disk ends only the transfer. A failing disk would fail every retry too,
 		// and a node without other replicas has no other write that would stop it.

@@ -53,10 +53,13 @@ func (t *Transfers) Send(follower Follower, takeSnapshot func() (*kv.Snapshot, e
 		return errors.New("the follower is unreachable")
 	}
 
+	// An earlier release needs each chunk in one message, although one row can exceed linkChunkBytes.
+	acceptsParts := remote.GetState().MaxEntryVersion >= wire.EntryVersion4
 	sentBytes, linkChunkBytes := uint64(0), firstChunkBytes
 	chunk := &wire.SnapshotChunk{
 		Envelope: t.config.Peers.BuildEnvelope(remote.ID), TransferId: rand.Uint64(), State: snapshot.State(), ToReplicaId: follower.ReplicaID,
 	}
+	var unsent []byte
 	for wasCongested := true; !chunk.Last; chunk.Sequence++ {
 		if !follower.IsMember() {
 			return errors.New("the follower was removed from the shard")
@@ -68,24 +71,35 @@ func (t *Transfers) Send(follower Follower, takeSnapshot func() (*kv.Snapshot, e
 		}
 		wasCongested = isCongested
 		limiter := t.pacer.selectLimiter(isCongested)
-		chunkBytes := min(computeChunkBytes(limiter), linkChunkBytes)
-		data, err := snapshot.NextChunk(chunkBytes)
-		if err != nil && !errors.Is(err, io.EOF) {
-			t.HandleReadError(err)
-			return err
+		chunkBytes := computeChunkBytes(limiter)
+		if !acceptsParts {
+			chunkBytes = min(chunkBytes, linkChunkBytes)
 		}
-		chunk.Data, chunk.Last = data, err != nil
-		if err := WaitForBytes(t.config.Scope.Context(), limiter, len(data)); err != nil {
+		if len(unsent) == 0 {
+			unsent, err = snapshot.NextChunk(chunkBytes)
+			if chunk.Last = errors.Is(err, io.EOF); err != nil && !chunk.Last {
+				t.HandleReadError(err)
+				return err
+			}
+		}
+		partBytes := len(unsent)
+		if acceptsParts {
+			partBytes = min(partBytes, linkChunkBytes)
+			chunkBytes = partBytes
+		}
+		chunk.Data, unsent = unsent[:partBytes], unsent[partBytes:]
+		chunk.Continued = len(unsent) > 0
+		if err := WaitForBytes(t.config.Scope.Context(), limiter, partBytes); err != nil {
 			return err
 		}
 		sentAt := time.Now()
 		if err := t.sendChunk(channel, chunk); err != nil {
 			return err
 		}
-		linkChunkBytes = computeLinkChunkBytes(chunkBytes, time.Since(sentAt))
-		sentBytes += uint64(len(data))
+		linkChunkBytes = updateLinkChunkBytes(linkChunkBytes, chunkBytes, time.Since(sentAt))
+		sentBytes += uint64(partBytes)
 		follower.Progress.observeSentBytes(sentBytes)
-		t.config.SentBytes.Add(float64(len(data)))
+		t.config.SentBytes.Add(float64(partBytes))
 		chunk.State, chunk.ToReplicaId = nil, 0
 	}
 	t.config.SentSnapshots.Inc()

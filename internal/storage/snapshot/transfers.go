@@ -2,7 +2,7 @@
 // foreground traffic.
 //
 // Invariants:
-//   - A transfer has one chunk in flight, and any failure ends it. Nothing is installed before its last chunk.
+//   - A transfer has one chunk, or one part of a chunk, in flight, and any failure ends it. Nothing is installed before its last chunk.
 //   - A node has at most maxOutgoingCount and maxIncomingCount transfers, and the outgoing ones share one rate.
 package snapshot
 
