@@ -30,6 +30,7 @@ type Log struct {
 	flushedIndex uint64
 	// relocatedIndex bounds the relocated entries. The positions of later entries are ascending.
 	relocatedIndex uint64
+	pins           []*Pin
 
 	// checkpoint is guarded by Store.mutex, so that it matches the records queued so far.
 	checkpoint checkpoint

@@ -46,6 +46,8 @@ type crashImage struct {
 
 // model drives a store and records, in history, the expected logs after each operation.
 type model struct {
+	pin *Pin
+
 	options Options
 	memFS   *vfs.MemFS
 	store   *Store
@@ -73,7 +75,7 @@ func TestModel(t *testing.T) {
 			defer func() { _ = m.store.Close() }()
 			t.Repeat(map[string]func(*rapid.T){
 				"append": m.appendEntries, "append burst": m.appendBurst, "change state": m.changeState,
-				"apply": m.applyEntries, "apply again": m.applyEntries, "retain": m.retainEntries,
+				"apply": m.applyEntries, "apply again": m.applyEntries, "retain": m.retainEntries, "pin": m.replacePin,
 				"replace": m.replaceLog, "restart": m.restartStore, "read": m.compareReads,
 				"flush": m.flushState,
 			})
@@ -246,6 +248,14 @@ func (m *model) getFlushedIndex(shardID, replicaID uint64) uint64 {
 func (m *model) retainEntries(t *rapid.T) {
 	l, expected := m.drawLog(t)
 	l.Retain(rapid.Uint64Range(0, expected.lastIndex()+1).Draw(t, "retain_index"))
+}
+
+func (m *model) replacePin(t *rapid.T) {
+	l, expected := m.drawLog(t)
+	if m.pin != nil {
+		m.pin.Release()
+	}
+	m.pin = l.Pin(rapid.Uint64Range(0, expected.lastIndex()).Draw(t, "pinned_index"))
 }
 
 func (m *model) replaceLog(t *rapid.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,6 +41,8 @@ type Store struct {
 	acceptedBytes, durableBytes atomic.Int64
 	// retainBytes is Options.RetainBytes, or less after LimitRetainBytes.
 	retainBytes atomic.Int64
+	// limitBytes is the argument of LimitRetainBytes, which bounds pins.
+	limitBytes atomic.Int64
 	// syncStart is one more than the nanoseconds from openedAt to the running write, or 0 if idle.
 	syncStart atomic.Int64
 	failure   atomic.Pointer[error]
@@ -76,6 +79,7 @@ func openStore(path string, options Options) (*Store, error) {
 		closing: make(chan struct{}), writerDone: make(chan struct{}), truncatorDone: make(chan struct{}),
 	}
 	s.retainBytes.Store(options.RetainBytes)
+	s.limitBytes.Store(math.MaxInt64)
 	s.closeOnce = sync.OnceValue(s.shutDown)
 	w := &writer{store: s, group: &group{}}
 	skipped, err := s.recoverLogs()
@@ -161,8 +165,9 @@ func (s *Store) CheckSegments() error {
 }
 
 // LimitRetainBytes replaces Options.RetainBytes with limitBytes if that is less. The store then drops
-// segments without waiting for further writes.
+// segments without waiting for further writes. Above limitBytes it also ignores pins.
 func (s *Store) LimitRetainBytes(limitBytes int64) {
+	s.limitBytes.Store(limitBytes)
 	s.retainBytes.Store(min(limitBytes, s.options.RetainBytes))
 	if limitBytes < s.options.RetainBytes {
 		notify(s.wakeTruncator)

@@ -62,8 +62,9 @@ func (t *truncator) dropOldestSegment() (dropped bool, err error) {
 		return false, nil
 	}
 	logs := s.Logs()
-	honorHints := totalBytes/retainHintFactor <= retainBytes
-	if honorHints && slices.ContainsFunc(logs, func(l *Log) bool { return l.isRetaining(oldest.sequence) }) {
+	honored := retention{honorsHint: totalBytes/retainHintFactor <= retainBytes, honorsPins: totalBytes <= s.limitBytes.Load()}
+	// Waiting rewrites nothing, so pinned entries are relocated only above the size that hints may reach.
+	if honored.honorsHint && slices.ContainsFunc(logs, func(l *Log) bool { return l.isRetaining(oldest.sequence, honored) }) {
 		return false, nil
 	}
 	if err := t.flushState(logs, oldest.sequence); err != nil {
@@ -71,7 +72,7 @@ func (t *truncator) dropOldestSegment() (dropped bool, err error) {
 	}
 	t.relocatedBytes = 0
 	for _, l := range logs {
-		if err := t.evacuateLog(l, oldest.sequence, honorHints); err != nil {
+		if err := t.evacuateLog(l, oldest.sequence, honored); err != nil {
 			return false, err
 		}
 	}
@@ -119,10 +120,10 @@ func (s *Store) releaseOldestSegment() error {
 	return nil
 }
 
-func (l *Log) isRetaining(sequence uint32) bool {
+func (l *Log) isRetaining(sequence uint32, honored retention) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	index := l.retainIndex.Load()
+	index := l.findRetainedIndexLocked(honored)
 	return l.index.contains(index) && l.index.getPosition(index).getSequence() == sequence
 }
 
@@ -191,14 +192,14 @@ func (l *Log) findRunLocked(sequence uint32, afterIndex uint64) (lo, hi uint64) 
 type relocation struct{ lo, hi, generation uint64 }
 
 // evacuateLog relocates the log's entries in the segment that are still needed, and truncates the rest.
-func (t *truncator) evacuateLog(l *Log, sequence uint32, honorHint bool) error {
-	for {
+func (t *truncator) evacuateLog(l *Log, sequence uint32, honored retention) error {
+	for copiedIndex := uint64(0); ; {
 		select {
 		case <-t.store.closing:
 			return ErrClosed
 		default:
 		}
-		next, isTruncated := l.truncateOrPlanRelocation(sequence, honorHint)
+		next, isTruncated := l.truncateOrPlanRelocation(sequence, honored, copiedIndex)
 		if isTruncated {
 			return nil
 		}
@@ -222,20 +223,23 @@ func (t *truncator) evacuateLog(l *Log, sequence uint32, honorHint bool) error {
 		}
 		next.hi = next.lo + uint64(len(entries))
 		l.finishRelocation(next, p)
+		copiedIndex = next.hi - 1
 	}
 }
 
 // truncateOrPlanRelocation returns the next run to relocate. If there is none, it truncates the log
-// through its last entry in the segment.
-func (l *Log) truncateOrPlanRelocation(sequence uint32, honorHint bool) (next relocation, isTruncated bool) {
+// through its last entry in the segment. The search starts above copiedIndex, because it is linear in the relocated entries.
+func (l *Log) truncateOrPlanRelocation(sequence uint32, honored retention, copiedIndex uint64) (next relocation, isTruncated bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	disposableIndex := min(l.flushedIndex, l.state.Commit)
-	if retainIndex := l.retainIndex.Load(); honorHint && l.index.contains(retainIndex) {
+	if retainIndex := l.findRetainedIndexLocked(honored); retainIndex != 0 {
 		disposableIndex = min(disposableIndex, retainIndex-1)
 	}
-	if lo, hi := l.findRunLocked(sequence, disposableIndex); lo < hi {
-		return relocation{lo, hi, l.generation}, false
+	for _, afterIndex := range [...]uint64{max(disposableIndex, copiedIndex), disposableIndex} {
+		if lo, hi := l.findRunLocked(sequence, afterIndex); lo < hi {
+			return relocation{lo, hi, l.generation}, false
+		}
 	}
 	oldBase := l.index.base
 	for lo, hi := l.findRunLocked(sequence, 0); lo < hi; lo, hi = l.findRunLocked(sequence, 0) {

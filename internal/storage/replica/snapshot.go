@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/raftlog"
 	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/storage/snapshot"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -16,6 +18,12 @@ import (
 
 // snapshotRetryDelay separates a failed transfer from the next one to the same follower.
 const snapshotRetryDelay = 250 * time.Millisecond
+
+const (
+	catchUpCheckInterval = time.Second
+	// catchUpStallTimeout is how long the log is kept for a follower that accepts no entry after its snapshot.
+	catchUpStallTimeout = time.Minute
+)
 
 // ReplacementSnapshotInterval separates the snapshots to a full disk, which may not fit.
 const ReplacementSnapshotInterval = 10 * time.Second
@@ -25,9 +33,15 @@ const ReplacementSnapshotInterval = 10 * time.Second
 func (r *Replica) startSnapshot(message *raftpb.Message) {
 	followerID, remote, term := message.GetTo(), r.getPeer(message.GetTo()), r.status.GetTerm()
 	r.log.Retain(message.Snapshot.GetMetadata().GetIndex())
+	// Raft continues from the index of its request, which a wait for a slot can leave before the log's start. It then asks
+	// again, although the log continues the installed snapshot. Finishing that request makes it probe the follower.
+	firstIndex, _ := r.log.FirstIndex() // It cannot fail.
+	isInstalled := r.snapshotProgress.takeInstalledIndex(followerID, term) >= max(firstIndex-1, 1)
 	r.config.Scope.Spawn(func() {
 		status := raft.SnapshotFinish
-		if err := r.sendSnapshot(remote, followerID, term); err != nil {
+		if isInstalled {
+			r.logger.Debug("snapshot skipped", "follower_replica_id", followerID)
+		} else if err := r.sendSnapshot(remote, followerID, term); err != nil {
 			r.logger.Info("snapshot failed", "follower_replica_id", followerID, "error", err)
 			status = raft.SnapshotFailure
 			r.config.Scope.Sleep(snapshotRetryDelay)
@@ -66,10 +80,14 @@ func (r *Replica) sendReplacementSnapshot(remote *peer.Peer, followerID uint64) 
 func (r *Replica) sendSnapshot(remote *peer.Peer, followerID, term uint64) error {
 	isMember := func() bool { return r.GetDescriptor().FindReplica(followerID) != nil }
 	follower := snapshot.Follower{Peer: remote, ReplicaID: followerID, Progress: r.snapshotProgress.getProgress(followerID, term), IsMember: isMember}
+	var pin *raftlog.Pin
+	var snapshotIndex uint64
 	err := r.config.Snapshots.Send(follower, func() (source *kv.Snapshot, err error) {
 		err = r.runTask(func() {
 			if r.isLeaderInTerm(term) && isMember() {
 				source = r.shard.Load().NewSnapshot()
+				snapshotIndex = source.State().AppliedIndex
+				pin = r.log.Pin(snapshotIndex)
 			}
 		})
 		if source == nil && err == nil {
@@ -77,10 +95,49 @@ func (r *Replica) sendSnapshot(remote *peer.Peer, followerID, term uint64) error
 		}
 		return source, err
 	})
-	if err == nil {
-		r.snapshotProgress.removeFollower(followerID)
+	if err != nil {
+		if pin != nil {
+			pin.Release()
+		}
+		return err
 	}
-	return err
+	r.snapshotProgress.recordInstallation(followerID, term, snapshotIndex)
+	r.config.Scope.Spawn(func() {
+		defer pin.Release()
+		if r.waitForCatchUp(pin, followerID, term, snapshotIndex) {
+			r.snapshotProgress.recordCatchUp(followerID)
+		}
+	})
+	return nil
+}
+
+// waitForCatchUp advances pin with a follower that has installed the snapshot at snapshotIndex, and reports whether it has
+// caught up. It gives up on one that has stalled or whose lag has doubled, which bounds the pinned entries.
+func (r *Replica) waitForCatchUp(pin *raftlog.Pin, followerID, term, snapshotIndex uint64) bool {
+	matchIndex, matchedAt := snapshotIndex, time.Now()
+	for previousCommitIndex, maxLag := uint64(0), uint64(0); r.config.Scope.Sleep(catchUpCheckInterval); {
+		var reportedIndex, commitIndex uint64
+		if err := r.runTask(func() {
+			if r.isLeaderInTerm(term) && r.GetDescriptor().FindReplica(followerID) != nil {
+				reportedIndex, commitIndex = r.getProgress(followerID).Match, r.status.GetCommit()
+			}
+		}); err != nil || commitIndex == 0 {
+			return false
+		}
+		if reportedIndex >= cmp.Or(previousCommitIndex, commitIndex) {
+			return true
+		}
+		if reportedIndex > matchIndex {
+			matchIndex, matchedAt = reportedIndex, time.Now()
+			pin.Advance(matchIndex)
+		}
+		lag := commitIndex - min(matchIndex, commitIndex)
+		previousCommitIndex, maxLag = commitIndex, cmp.Or(maxLag, 2*lag)
+		if lag > maxLag || time.Since(matchedAt) > catchUpStallTimeout {
+			return false
+		}
+	}
+	return false
 }
 
 // InstallSnapshot gives a completely received snapshot to the replica that its first chunk names.
