@@ -23,6 +23,10 @@ type Status struct {
 	Gateways             []string          `json:"gateways"`
 	LostGateways         []LostGateway     `json:"lost_gateways"`
 	Refusals             []Refusal         `json:"refusals"`
+	// Reporter is the storage node that collected the status. An earlier release leaves it empty.
+	Reporter string `json:"reporter,omitempty"`
+	// MayBeOutdated means that Reporter could not confirm that its cluster state is the current one.
+	MayBeOutdated bool `json:"may_be_outdated,omitempty"`
 }
 
 // LostGateway is a gateway that left without draining, and has neither returned nor been dismissed.
@@ -82,8 +86,14 @@ func NewStatus(status *wire.ClusterStatus) Status {
 		Refusals:                  []Refusal{},
 		LostGateways:              []LostGateway{},
 		Gateways:                  append([]string{}, status.GatewayAddresses...),
+		Reporter:                  status.ReporterName,
+		MayBeOutdated:             status.MayBeOutdated,
 	}
 	for _, entry := range status.Nodes {
+		condition := entry.Condition.Name()
+		if entry.DiskExhausted {
+			condition = "disk_exhausted"
+		}
 		converted.Nodes = append(converted.Nodes, NodeStatus{
 			ID:            fmt.Sprintf("%016x", entry.Node.GetId()),
 			Name:          entry.Node.GetName(),
@@ -94,7 +104,7 @@ func NewStatus(status *wire.ClusterStatus) Status {
 			ReplicaCount:  entry.ReplicaCount,
 			LeaderCount:   entry.LeaderCount,
 			DiskFreeBytes: entry.DiskFreeBytes,
-			Condition:     entry.Condition.Name(),
+			Condition:     condition,
 		})
 	}
 	for _, gateway := range status.LostGateways {

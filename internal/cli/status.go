@@ -61,7 +61,7 @@ func (f *clientFlags) waitForStatus(command *cobra.Command, timeout time.Duratio
 }
 
 func isFullyReplicated(status admin.Status) bool {
-	return status.UnavailableShardCount+status.UnderReplicatedShardCount == 0
+	return status.UnavailableShardCount+status.UnderReplicatedShardCount == 0 && !status.MayBeOutdated
 }
 
 func newStatusCommand() *cobra.Command {
@@ -111,6 +111,10 @@ func newStatusCommand() *cobra.Command {
 
 func formatStatus(status admin.Status) string {
 	var text strings.Builder
+	if status.MayBeOutdated {
+		fmt.Fprintf(&text, "This is the view of %s, and may be outdated: that node cannot confirm the cluster state. If it is cut off, ask another one.\n\n",
+			admin.QuoteIfNeeded(status.Reporter))
+	}
 	// The counts of problems include the metadata shard, so the total does too.
 	fmt.Fprintf(&text, "Shards:   %d (%d unavailable, %d under-replicated): %d for data and 1 for metadata\nGateways: %d (and %d lost)\n\n",
 		status.ShardCount+1, status.UnavailableShardCount, status.UnderReplicatedShardCount, status.ShardCount, len(status.Gateways), len(status.LostGateways))
@@ -145,10 +149,11 @@ func formatStatus(status admin.Status) string {
 
 // conditionTexts explains each admin.NodeStatus.Condition but "healthy".
 var conditionTexts = map[string]string{
-	"probation":   "its fault has ended, and it leads again once it has worked well for long enough",
-	"slow_disk":   "its disk is much slower than its peers' disks",
-	"slow":        "it answers most gateways much later than its peers do; check its CPU limit and its network",
-	"unreachable": "its peers reach it, but most gateways do not; check the firewalls and routes between them",
+	"probation":      "its fault has ended, and it leads again once it has worked well for long enough",
+	"disk_exhausted": "its disk takes no more data; check its free space, inodes and quotas",
+	"slow_disk":      "its disk is much slower than its peers' disks",
+	"slow":           "it answers most gateways much later than its peers do; check its CPU limit and its network",
+	"unreachable":    "its peers reach it, but most gateways do not; check the firewalls and routes between them",
 }
 
 func formatConditions(text *strings.Builder, nodes []admin.NodeStatus) {

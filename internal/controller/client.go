@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,7 @@ const (
 	// statusHedgeDelay exceeds the default ReportTimeout, so a responsive node answers before it.
 	statusHedgeDelay       = 700 * time.Millisecond
 	statusHedgesPerTimeout = 8
+	maxCurrentStatusCalls  = 8
 	// statusGracePeriod covers a gateway that hedges, and then waits for a node that waits for a silent peer.
 	statusGracePeriod   = 2 * time.Second
 	clientCallTimeout   = 3 * time.Second
@@ -63,7 +65,7 @@ func FetchClusterStatus(ctx context.Context, pool *transport.Pool, storageAddres
 		select {
 		case result := <-outcomes:
 			if result.err == nil {
-				return result.status, nil
+				return findCurrentStatus(ctx, pool, storageAddresses, result.status), nil
 			}
 			lastErr = result.err
 			failedCount++
@@ -71,6 +73,35 @@ func FetchClusterStatus(ctx context.Context, pool *transport.Pool, storageAddres
 		}
 	}
 	return nil, fmt.Errorf("fetch the cluster status: %w", lastErr)
+}
+
+// findCurrentStatus replaces a status that may be outdated, as that of a node that is cut off, with a current one from
+// the addresses that its reporter did not reach. It returns status if none arrives within statusHedgeDelay.
+func findCurrentStatus(ctx context.Context, pool *transport.Pool, addresses []string, status *wire.ClusterStatus) *wire.ClusterStatus {
+	if !status.MayBeOutdated || len(addresses) == 1 {
+		return status
+	}
+	candidates := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
+		return slices.ContainsFunc(status.Nodes, func(node *wire.NodeStatus) bool { return node.Live && node.Node.GetAddress() == address })
+	})
+	candidates = candidates[:min(len(candidates), maxCurrentStatusCalls)]
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithTimeout(ctx, statusHedgeDelay)
+	defer cancel()
+	answers := make(chan *wire.ClusterStatus, len(candidates))
+	for _, address := range candidates {
+		group.Go(func() {
+			answer, _ := fetchStatusFrom(ctx, pool, address) // After a failure, status stands.
+			answers <- answer
+		})
+	}
+	for range candidates {
+		if answer := <-answers; answer.GetClusterId() == status.ClusterId && !answer.GetMayBeOutdated() {
+			return answer
+		}
+	}
+	return status
 }
 
 // A statusError is the reply of a live server that cannot tell the status.

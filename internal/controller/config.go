@@ -22,9 +22,11 @@ type LocalNode interface {
 // Config configures a Service. Only Node is required; other fields that are not positive or are nil
 // take their defaults.
 type Config struct {
-	Node    LocalNode
-	Network transport.Network
-	Logger  *slog.Logger
+	Node LocalNode
+	// NodeName names Node in the status.
+	NodeName string
+	Network  transport.Network
+	Logger   *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 

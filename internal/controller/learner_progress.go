@@ -41,12 +41,7 @@ func (p *learnerProgress) observeReports(leader *wire.ReplicaReport, learner *re
 	if p.term != leader.Term {
 		p.term, p.maxSentBytes = leader.Term, 0
 	}
-	var snapshot *wire.SnapshotProgress
-	for _, reported := range leader.Snapshots {
-		if reported.ReplicaId == learner.id {
-			snapshot = reported
-		}
-	}
+	snapshot := findSnapshotProgress(leader, learner.id)
 	lag := leader.CommitIndex - min(leader.CommitIndex, learner.report.GetAppliedIndex())
 	switch {
 	case snapshot.GetMaxSentBytes() > p.maxSentBytes || lag < p.minLag:
@@ -55,4 +50,14 @@ func (p *learnerProgress) observeReports(leader *wire.ReplicaReport, learner *re
 		p.stalledDuration += now.Sub(p.observedAt)
 	}
 	p.observedAt, p.maxSentBytes, p.minLag = now, max(p.maxSentBytes, snapshot.GetMaxSentBytes()), min(p.minLag, lag)
+}
+
+// findSnapshotProgress returns nil unless the replica waits for a snapshot from leader.
+func findSnapshotProgress(leader *wire.ReplicaReport, replicaID uint64) *wire.SnapshotProgress {
+	for _, reported := range leader.Snapshots {
+		if reported.ReplicaId == replicaID {
+			return reported
+		}
+	}
+	return nil
 }

@@ -45,12 +45,13 @@ func (s *shardPlan) findVoter(node *nodePlan) *replicaView {
 	return s.voters[slices.IndexFunc(s.voters, func(voter *replicaView) bool { return voter.node == node.nodeView })]
 }
 
-// findLeftBehindMember returns a member that lags on a full disk, or nil. It may catch up only once its node has
+// findLeftBehindMember returns a member that lags on a full disk or has an exhausted one, or nil. It may catch up only once its node has
 // fewer replicas, and until then no other voter of the shard can move.
 func (s *shardPlan) findLeftBehindMember() *nodePlan {
 	for _, member := range s.members {
-		if s.leader != nil && member.report.GetDiskFull() &&
-			slices.ContainsFunc(s.voters, func(voter *replicaView) bool { return voter.node == member.nodeView && !s.isInSync(voter) }) {
+		if s.leader != nil && member.report.GetDiskFull() && slices.ContainsFunc(s.voters, func(voter *replicaView) bool {
+			return voter.node == member.nodeView && (!s.isInSync(voter) || member.report.DiskExhausted)
+		}) {
 			return member
 		}
 	}

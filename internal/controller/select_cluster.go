@@ -14,9 +14,17 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// SelectCluster returns those of addresses that answer for the cluster of selector, and the first status of one of them.
+// SelectCluster returns those of addresses that answer for the cluster of selector, and its status.
 // A gateway that cannot reach its storage nodes has a vote, so their outage selects no other cluster.
 func SelectCluster(ctx context.Context, pool *transport.Pool, addresses []string, selector *seeds.Selector[*wire.ClusterStatus]) ([]string, *wire.ClusterStatus, error) {
+	memberAddresses, status, err := selectFirstStatus(ctx, pool, addresses, selector)
+	if err != nil {
+		return nil, nil, err
+	}
+	return memberAddresses, findCurrentStatus(ctx, pool, addresses, status), nil
+}
+
+func selectFirstStatus(ctx context.Context, pool *transport.Pool, addresses []string, selector *seeds.Selector[*wire.ClusterStatus]) ([]string, *wire.ClusterStatus, error) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	statusCtx, cancel := context.WithCancel(ctx)

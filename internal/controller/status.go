@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -33,12 +34,54 @@ func (s *Service) serveStatusCalls() {
 		}
 		status := &wire.ClusterStatus{Error: errNotMember.Error()}
 		if state := s.config.Node.ClusterState(); state != nil {
-			status = summarizeStatus(s.collectView(s.ctx, relocateNodes(state, s.config.Node.FindAddress)))
+			status = s.collectStatus(state)
 		}
 		for _, call := range calls {
 			call.Reply(status)
 		}
 	}
+}
+
+// collectStatus uses the newest cluster state that a live node has. The local one can lack nodes that hold replicas.
+func (s *Service) collectStatus(state *wire.ClusterState) *wire.ClusterStatus {
+	view := s.collectView(s.ctx, relocateNodes(state, s.config.Node.FindAddress))
+	isStateCurrent := true
+	if source := view.findNewerStateSource(); source != nil {
+		newerState := s.fetchClusterState(source.Address)
+		if isStateCurrent = newerState.GetClusterId() == state.ClusterId && newerState.GetVersion() > state.Version; isStateCurrent {
+			view = s.collectView(s.ctx, relocateNodes(newerState, s.config.Node.FindAddress))
+		}
+	}
+	status := summarizeStatus(view)
+	if status.Error == "" {
+		status.ReporterName = s.config.NodeName
+		status.MayBeOutdated = !isStateCurrent || !slices.ContainsFunc(view.shards, func(shard *shardView) bool {
+			return shard.descriptor.ShardId == wire.MetadataShardID && shard.leader != nil
+		})
+	}
+	return status
+}
+
+// findNewerStateSource returns the node that reports the highest state version above the view's, or nil.
+func (v *clusterView) findNewerStateSource() (source *nodeView) {
+	version := v.state.Version
+	for _, node := range v.nodes {
+		if node.report.GetClusterStateVersion() > version {
+			source, version = node, node.report.ClusterStateVersion
+		}
+	}
+	return source
+}
+
+// fetchClusterState returns nil after a failure.
+func (s *Service) fetchClusterState(address string) *wire.ClusterState {
+	ctx, cancel := context.WithTimeout(s.ctx, s.config.ReportTimeout)
+	defer cancel()
+	response := &wire.WatchClusterStateResponse{}
+	if s.pool.Get(address).Call(ctx, wire.Method_METHOD_WATCH_CLUSTER_STATE, &wire.WatchClusterStateRequest{}, response) != nil {
+		return nil
+	}
+	return response.State
 }
 
 func summarizeStatus(view *clusterView) *wire.ClusterStatus {
@@ -60,6 +103,7 @@ func summarizeStatus(view *clusterView) *wire.ClusterStatus {
 		}
 		status.Nodes = append(status.Nodes, &wire.NodeStatus{
 			Node: described, Live: node.isLive(), DiskFreeBytes: node.report.GetDiskFreeBytes(), Condition: node.condition,
+			DiskExhausted: node.report.GetDiskExhausted(),
 		})
 		status.GatewayAddresses = append(status.GatewayAddresses, node.report.GetGatewayAddresses()...)
 	}
@@ -135,7 +179,8 @@ func findSharedZone(shard *shardView) string {
 func isFullyReplicated(shard *shardView) bool {
 	oldHalfCount, newHalfCount := 0, 0
 	for _, voter := range shard.voters {
-		if !shard.isInSync(voter) {
+		// An exhausted disk is in sync only until the next write.
+		if !shard.isInSync(voter) || voter.node.report.DiskExhausted {
 			continue
 		}
 		role := shard.descriptor.FindReplica(voter.id).Role
@@ -206,6 +251,8 @@ func describeReplica(view *clusterView, shard *shardView, replica *replicaView) 
 		return "belongs to a retired identity"
 	case replica.node.isReplaced():
 		return "is in another data directory than that node runs on"
+	case !replica.node.isLive() && view.unjoinedAddresses[replica.node.Address]:
+		return "is unreachable, and the node with an empty data directory at its address has not joined yet"
 	case !replica.node.isLive():
 		return "is unreachable" + describeOutageDelay(view, shard, replica.node)
 	case replica.node.needsUpgrade:
@@ -223,9 +270,23 @@ func describeReplica(view *clusterView, shard *shardView, replica *replicaView) 
 	case shard.leader != nil && !shard.isInSync(replica) && replica.node.report.DiskFull:
 		return "is catching up on a full disk"
 	case shard.leader != nil && !shard.isInSync(replica):
-		return "is catching up"
+		return "is catching up" + describeRepeatedSnapshot(shard, replica)
+	case replica.node.report.DiskExhausted:
+		return "has an exhausted disk"
+	case replica.node.report.ClusterStateVersion < view.state.Version:
+		return fmt.Sprintf("has cluster_state_version=%d, expected %d; if this lasts, see that node's log",
+			replica.node.report.ClusterStateVersion, view.state.Version)
 	}
 	return ""
+}
+
+func describeRepeatedSnapshot(shard *shardView, replica *replicaView) string {
+	installedCount := findSnapshotProgress(shard.leader.report, replica.id).GetInstalledCount()
+	if installedCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" and needs snapshot number %d, because its link or its disk is slower than the shard's writes, or %s lacks the space to keep them",
+		installedCount+1, shard.leader.node.Name)
 }
 
 func describeAwaitedNodes(view *clusterView, report *wire.ReplicaReport) string {

@@ -18,6 +18,8 @@ type clusterView struct {
 	shards     []*shardView
 	superseded []supersededReplica
 	outages    outages
+	// unjoinedAddresses answer for a node that belongs to no cluster.
+	unjoinedAddresses map[string]bool
 }
 
 // supersededReplica belongs to the child of a split that a forced reconfiguration has discarded.
@@ -68,13 +70,16 @@ func (s *Service) collectView(ctx context.Context, state *wire.ClusterState) *cl
 
 // newClusterView ignores reports from other clusters and from unknown or retired identities.
 func newClusterView(state *wire.ClusterState, reports []*wire.NodeReport) *clusterView {
-	view := &clusterView{state: state, nodeByID: make(map[uint64]*nodeView, len(state.Nodes))}
+	view := &clusterView{state: state, nodeByID: make(map[uint64]*nodeView, len(state.Nodes)), unjoinedAddresses: map[string]bool{}}
 	for _, node := range state.Nodes {
 		view.addNode(node)
 	}
 	descriptors := topology.NewShardMap(state.Shards)
 	for _, report := range reports {
 		node := view.nodeByID[report.GetNode().GetId()]
+		if node == nil && report.GetClusterId() == 0 {
+			view.unjoinedAddresses[report.GetNode().GetAddress()] = true
+		}
 		if node == nil || node.IsRetired() || node.isLive() || report.ClusterId != state.ClusterId {
 			continue
 		}

@@ -150,7 +150,7 @@ func (s *Storage) openInstance() error {
 	}
 	controllerConfig := s.config.Controller
 	controllerConfig.Node, controllerConfig.Network, controllerConfig.Logger = instance.node, s.network, s.logger
-	controllerConfig.Registerer = s.config.Registerer
+	controllerConfig.NodeName, controllerConfig.Registerer = s.config.Name, s.config.Registerer
 	instance.controller = controller.Start(controllerConfig)
 	maxConnections := fdlimit.StoragePort.GetCount()
 	instance.server = transport.NewServer(instance.handleCall, transport.ServerOptions{

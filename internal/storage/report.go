@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 
+	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -38,6 +39,7 @@ func (n *Node) buildReport() *wire.NodeReport {
 		DiskFreeBytes:       n.disk.freeBytes.Load(),
 		DiskStalled:         n.getHealth().IsStalled,
 		DiskFull:            n.isDiskFull(),
+		DiskExhausted:       n.getSpaceLevel() == health.SpaceExhausted,
 		DiskSlow:            n.health.isDiskSlow.Load(),
 		Condition:           n.getHealth().Condition,
 		GatewayAddresses:    n.gateways.list.load().GetAddresses(),
