@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -27,7 +28,7 @@ func (p *planner) planSplits() {
 			return
 		}
 		splitHash, description := p.diagnoseShard(shard, meanNodeCalls)
-		if splitHash == 0 || isSplitting[shard.leader.node] || !shard.isSettled() {
+		if splitHash == 0 || isSplitting[shard.leader.node] || !shard.isSplittable() {
 			continue
 		}
 		isSplitting[shard.leader.node] = true
@@ -70,6 +71,15 @@ func (p *planner) computeMeanNodeCalls() float64 {
 		totalCalls += max(sustained.calls, shard.sumRates().calls)
 	}
 	return totalCalls / float64(len(p.nodes))
+}
+
+// isSplittable is isSettled, except that a voter outside a caught-up quorum may be slow. It must follow the leader's log.
+func (s *shardPlan) isSplittable() bool {
+	isLeftBehind := func(voter *replicaView) bool {
+		return !s.isCaughtUp(voter) && (voter.report.GetTerm() != s.leader.report.Term || voter.report.GetRecovering() ||
+			voter.node.report.GetDiskStalled() || voter.node.report.GetDiskFull() || findSnapshotProgress(s.leader.report, voter.id) != nil)
+	}
+	return len(s.learners) == 0 && s.isMovable() && s.hasQuorum(s.isCaughtUp) && !slices.ContainsFunc(s.voters, isLeftBehind)
 }
 
 // isSettled reports whether the shard has three caught-up voters, no learner and no step in this round.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/kv"
@@ -22,7 +23,10 @@ const childCampaignDelay = 250 * time.Millisecond
 
 func (r *Replica) splitShard(request *wire.SplitShard) (*wire.AdminResponse, <-chan *wire.AdminResponse) {
 	current := r.GetDescriptor()
-	isLagging := func(member *wire.Replica) bool { return member.IsVoter() && !r.isReplicating(member.Id) }
+	isReplicating := func(member *wire.Replica) bool { return r.isReplicating(member.Id) }
+	isLeftBehind := func(member *wire.Replica) bool {
+		return member.IsVoter() && !isReplicating(member) && !r.followsLog(member.Id)
+	}
 	switch {
 	case request.ConfigIndex != current.ConfigIndex || current.IsJoint():
 		return wire.NewAdminFailure(wire.CodeConditionFailed, "config_index=%d, but shard_id=%d has %d (joint=%t)",
@@ -30,7 +34,7 @@ func (r *Replica) splitShard(request *wire.SplitShard) (*wire.AdminResponse, <-c
 	case !current.HashRange.IsSplitPoint(request.SplitHash):
 		return wire.NewAdminFailure(wire.CodeInvalidArgument, "split_hash=%#x is not a multiple of 2^50 above %#x and at most %#x",
 			request.SplitHash, current.HashRange.First, current.HashRange.Last), nil
-	case slices.ContainsFunc(current.Replicas, isLagging):
+	case slices.ContainsFunc(current.Replicas, isLeftBehind) || !current.HasQuorum(isReplicating):
 		return wire.NewAdminFailure(wire.CodeConditionFailed, "shard_id=%d has a voter that is down or behind", r.ShardID), nil
 	case r.leadership.Load().LacksQuorum(func(state *peer.State) bool { return state.Health.Space == health.SpaceExhausted }):
 		// The child's hashes are unreadable from the proposal until its commit.
@@ -48,6 +52,15 @@ func (r *Replica) splitShard(request *wire.SplitShard) (*wire.AdminResponse, <-c
 	}
 	r.proposedSplitHash.Store(request.SplitHash)
 	return nil, r.proposeChange(buildConfChange(current, next, child))
+}
+
+// followsLog reports whether a follower will reach a new entry through the log, however slowly. It then applies a split
+// by itself, while a snapshot from after the split would leave the child a replica to copy.
+func (r *Replica) followsLog(followerID uint64) bool {
+	progress, state := r.getProgress(followerID), r.getPeer(followerID).GetState()
+	firstIndex, _ := r.log.FirstIndex() // It cannot fail.
+	return state.IsLive && state.Health.Space < health.SpaceCritical && progress.State != tracker.StateSnapshot &&
+		progress.Match > 0 && progress.Match+1 >= firstIndex
 }
 
 // GetLastReadableHash must precede the check that the leadership still holds. Followers can apply a
