@@ -51,7 +51,7 @@ func newInitCommand() *cobra.Command {
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
 			err = controller.Bootstrap(ctx, credentials.SecureNetwork(transport.TCP), addresses, shardCount)
-			if err != nil && ctx.Err() != nil && !errors.Is(err, controller.ErrAlreadyInitialized) {
+			if errors.Is(err, controller.ErrPartlyInitialized) || err != nil && ctx.Err() != nil && !errors.Is(err, controller.ErrAlreadyInitialized) {
 				return exitError{err, exitOutcomeUnknown, "Check that 'kvgate storage' runs at each address of --nodes, and repeat the command."}
 			}
 			if err != nil {

@@ -20,6 +20,9 @@ import (
 // join that cluster through their seeds.
 var ErrAlreadyInitialized = errors.New("the cluster is already initialized")
 
+// ErrPartlyInitialized means that only some nodes have the first state. The same call of Bootstrap completes it.
+var ErrPartlyInitialized = errors.New("the cluster is partly initialized")
+
 // Bootstrap creates a cluster with shardCount data shards on the storage nodes at addresses. It
 // waits, until ctx is done, for all of them to listen. It never creates a second cluster: if a node
 // already belongs to one, the error is ErrAlreadyInitialized, unless Bootstrap can complete an interrupted call with the same arguments.
@@ -72,7 +75,7 @@ func Bootstrap(ctx context.Context, network transport.Network, addresses []strin
 	}
 	if err := group.Wait(); err != nil {
 		// A rejection would claim that nothing has changed.
-		return fmt.Errorf("node %q is initialized, but another is not: %s", reports[0].Node.Name, err.Error())
+		return fmt.Errorf("%w: node %q has its state, but another has not: %s", ErrPartlyInitialized, reports[0].Node.Name, err.Error())
 	}
 	return nil
 }
@@ -103,7 +106,7 @@ func completeBootstrap(ctx context.Context, pool *transport.Pool, reports []*wir
 	for _, address := range pendingAddresses {
 		if _, err := retryAdmin(ctx, pool, []string{address}, wire.Method_METHOD_PUSH_CLUSTER_STATE, response.State); err != nil {
 			// A rejection would claim that nothing has changed.
-			return fmt.Errorf("initialize the node at address=%s: %s", address, err.Error())
+			return fmt.Errorf("%w: initialize the node at address=%s: %s", ErrPartlyInitialized, address, err.Error())
 		}
 	}
 	return nil
