@@ -1,8 +1,6 @@
 package sim_test
 
 import (
-	"net"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -12,7 +10,6 @@ import (
 
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/sim"
-	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -68,38 +65,6 @@ func TestSnapshotEndsWhenItsFollowerIsRemoved(t *testing.T) {
 	}, disableController, func(_ string, config *node.StorageConfig) { config.SnapshotBytesPerSecond = 256 << 10 })
 }
 
-// throttledNetwork limits the bytes that all accepted connections receive together, as a slow link does.
-type throttledNetwork struct {
-	transport.Network
-	limiter *rate.Limiter
-}
-
-func (n throttledNetwork) Listen(address string) (net.Listener, error) {
-	listener, err := n.Network.Listen(address)
-	return throttledListener{listener, n.limiter}, err
-}
-
-type throttledListener struct {
-	net.Listener
-	limiter *rate.Limiter
-}
-
-func (l throttledListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	return throttledConnection{connection, l.limiter}, err
-}
-
-type throttledConnection struct {
-	net.Conn
-	limiter *rate.Limiter
-}
-
-func (c throttledConnection) Read(buffer []byte) (int, error) {
-	byteCount, err := c.Conn.Read(buffer[:min(len(buffer), c.limiter.Burst())])
-	time.Sleep(c.limiter.ReserveN(time.Now(), byteCount).Delay())
-	return byteCount, err
-}
-
 func TestRepairFinishesBehindASlowLink(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the transfers take over a minute with the race detector")
@@ -115,7 +80,7 @@ func TestRepairFinishesBehindASlowLink(t *testing.T) {
 		s.verifyValues()
 	}, func(name string, config *node.StorageConfig) {
 		if name == "s2" {
-			config.Network = throttledNetwork{config.Network, limiter}
+			config.Network = sim.NewThrottledNetwork(config.Network, limiter)
 		}
 	})
 }
@@ -125,7 +90,7 @@ func TestRepairAvoidsASpareThatCannotStoreSnapshots(t *testing.T) {
 	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
 		s.putValues(20, 100, 0)
 		s.addReadyStorage()
-		s.DiskFaults("s3").SetFailureFilter(isIncomingFile)
+		s.DiskFaults("s3").SetFailureFilter(sim.IsIncomingFile)
 		s.DiskFaults("s3").FailSyncs(syscall.EDQUOT)
 		s.Crash("s0")
 		s.waitForCause(time.Minute, "learner on s3 cannot store a snapshot: "+syscall.EDQUOT.Error())
@@ -149,5 +114,3 @@ func TestAddedNodeReplacesAVoterThatWasLeftBehind(t *testing.T) {
 		s.verifyValues()
 	})
 }
-
-func isIncomingFile(path string) bool { return strings.Contains(path, "/incoming/") }

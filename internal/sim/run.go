@@ -114,13 +114,8 @@ func runSchedule(t *testing.T, drawn *schedule, recorder *history.Recorder) Seed
 	}
 	result := SeedResult{Counts: faults.injectedCounts, RecoveryDuration: time.Since(healedAt)}
 	faults.checkServiceAfterRestarts(drawn)
-	expectedCount := recorder.AcknowledgedWriteCount() + minWriteCount
-	cluster.WaitUntil(servingTimeout, func() error {
-		if count := recorder.AcknowledgedWriteCount(); count < expectedCount {
-			return fmt.Errorf("the healthy cluster has acknowledged_write_count=%d, expected %d", count, expectedCount)
-		}
-		return nil
-	})
+	faults.requireService()
+	faults.injectLastingFault(drawn)
 	stopClients()
 
 	settleContext, cancelSettle := context.WithTimeout(t.Context(), settleTimeout)
@@ -148,6 +143,17 @@ func runSchedule(t *testing.T, drawn *schedule, recorder *history.Recorder) Seed
 		t.Errorf("the controller found %d checksum mismatches", count)
 	}
 	return result
+}
+
+// requireService waits until the clients have had minWriteCount more writes acknowledged.
+func (i *injector) requireService() {
+	expectedCount := i.recorder.AcknowledgedWriteCount() + minWriteCount
+	i.WaitUntil(servingTimeout, func() error {
+		if count := i.recorder.AcknowledgedWriteCount(); count < expectedCount {
+			return fmt.Errorf("the healthy cluster has acknowledged_write_count=%d, expected %d", count, expectedCount)
+		}
+		return nil
+	})
 }
 
 func (c *Cluster) logReplicas() {

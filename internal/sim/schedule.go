@@ -28,6 +28,8 @@ type schedule struct {
 	// reads has one element for each gateway.
 	reads       []gateway.ReadConfig
 	readCounter ReadCounter
+	// lastingFault follows the other faults. Its kind is nil in most seeds.
+	lastingFault scheduledFault
 }
 
 // scheduledFault draws its targets from its own seed when it starts, because they depend on the
@@ -75,6 +77,7 @@ func drawSchedule(seed uint64) *schedule {
 	s.drawDiskFill(rand.New(rand.NewPCG(seed, 70)))
 	s.drawUnmountedVolumes(rand.New(rand.NewPCG(seed, 80)))
 	s.drawFailingNodes(rand.New(rand.NewPCG(seed, 91)))
+	s.drawLastingFault(rand.New(rand.NewPCG(seed, 108)))
 	return s
 }
 
@@ -118,6 +121,9 @@ func (s *schedule) String() string {
 	fmt.Fprintf(&text, "controller=%+v\nreads=%+v\n", s.controller, s.reads)
 	for index, fault := range s.faults {
 		fmt.Fprintf(&text, "fault=%d kind=%s start_at=%v duration=%v\n", index, fault.kind.name, fault.startAt, fault.duration)
+	}
+	if s.lastingFault.kind != nil {
+		fmt.Fprintf(&text, "lasting_fault kind=%s duration=%v\n", s.lastingFault.kind.name, s.lastingFault.duration)
 	}
 	return text.String()
 }

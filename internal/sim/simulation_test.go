@@ -167,7 +167,7 @@ func (c *campaignTotals) checkCoverage(t *testing.T) {
 	if passedCount >= minSeedsForCoverage**repeatFlag {
 		// About one seed in 300 refreshes a floor.
 		expectedNames = excludeNames(slices.AppendSeq(expectedNames, maps.Keys(eventLogTexts)), "floor_refreshes")
-		for _, kind := range slices.Concat(faultKinds, slowNodeKinds, failingNodeKinds, []faultKind{diskFillKind, unmountedVolumesKind}, splitKinds) {
+		for _, kind := range slices.Concat(faultKinds, slowNodeKinds, failingNodeKinds, listLastingKinds(nil), []faultKind{diskFillKind, unmountedVolumesKind}, splitKinds) {
 			expectedNames = append(expectedNames, kind.name)
 		}
 	} else if passedCount >= 6**repeatFlag {
