@@ -110,7 +110,7 @@ func (t *Transfers) runIncomingTransfer(first *wire.SnapshotChunk, chunks <-chan
 		if chunk, isReceived = t.waitForChunk(chunks, chunk.disconnected, isNewReplica); !isReceived {
 			return
 		}
-		switch err = t.host.CheckSpace(len(chunk.Data), isNewReplica); {
+		switch err = t.host.CheckSpace(len(parts)+len(chunk.Data), isNewReplica); {
 		case err != nil:
 		case chunk.Sequence != sequence:
 			err = fmt.Errorf("sequence=%d, expected %d", chunk.Sequence, sequence)
