@@ -9,6 +9,7 @@ import (
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/sim"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 func TestRepairOfLargeRowsFinishesBehindASlowLink(t *testing.T) {
@@ -113,4 +114,29 @@ func TestShardSplitsBesideASlowFollower(t *testing.T) {
 		s.Crash("s0")
 		s.verifyValues()
 	}, disableController)
+}
+
+// s2 answers heartbeats long before it has synced the first append.
+func TestBacklogIsSentOnceToAFollowerThatAnswersLate(t *testing.T) {
+	const valueCount, valueBytes = 64, 8 << 10
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		s.TransferLeadership(1, "s0")
+		s.Partition([]string{"s2"}, []string{"s0", "s1"})
+		time.Sleep(time.Second)
+		s.putValues(valueCount, valueBytes, 0)
+		sentBytes := 0
+		s.setFilter(func(sent frame) frameAction {
+			if sent.to == "s2" && sent.getMethod() == wire.Method_METHOD_PEER_BATCH {
+				sentBytes += len(sent.encoded)
+			}
+			return deliverFrame
+		})
+		s.DiskFaults("s2").SetSyncLatency(700 * time.Millisecond)
+		s.Network.Heal()
+		time.Sleep(10 * time.Second)
+		s.WaitHealthy(recoveryTimeout)
+		if s.setFilter(nil); sentBytes < valueCount*valueBytes || sentBytes > valueCount*valueBytes*3/2 {
+			t.Errorf("sent_bytes=%d, expected about %d", sentBytes, valueCount*valueBytes)
+		}
+	}, disableController, func(_ string, config *node.StorageConfig) { config.LogSegmentBytes = 1 << 20 })
 }

@@ -13,6 +13,7 @@ import (
 
 const (
 	maxAppendMessageBytes = 1 << 20
+	maxProbeBytes         = 16 << 10
 	maxInflightMessages   = 128
 	maxInflightBytes      = 8 << 20
 	maxApplyBytes         = 8 << 20

@@ -3,6 +3,7 @@ package replica
 import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/storage/peer"
@@ -164,9 +165,22 @@ func (r *Replica) sendRaftMessage(message *raftpb.Message) {
 	}
 	remote, encoded := r.getPeer(message.GetTo()), encodeRaftMessage(r.ShardID, message)
 	encoded.Raft.LeaderAppliedIndex = appliedIndex
+	if r.isLargeProbe(message) {
+		encoded.Raft.Entries = nil
+	}
 	if remote == nil || !canApply(remote, message.Entries) || r.isPausedFollower(remote, message) || !remote.Enqueue(encoded) {
 		r.rawNode.ReportUnreachable(message.GetTo())
 	}
+}
+
+// isLargeProbe reports whether message should be sent without its entries. Raft repeats a probe at every heartbeat
+// response, and the copies would take a slow link for minutes. It sends the entries once the empty probe is accepted.
+func (r *Replica) isLargeProbe(message *raftpb.Message) bool {
+	dataBytes := 0
+	for _, entry := range message.Entries {
+		dataBytes += len(entry.Data)
+	}
+	return dataBytes > maxProbeBytes && r.getProgress(message.GetTo()).State == tracker.StateProbe
 }
 
 // isCommitNotice reports whether message only tells a follower that writes have committed. No
