@@ -10,7 +10,7 @@ GENERATORS := $(TOOLS)/buf $(TOOLS)/protoc-gen-go $(TOOLS)/protoc-gen-go-vtproto
 # Tests are compiled with the tags of a release.
 export GOFLAGS += -tags=$(shell cat scripts/build-tags)
 
-.PHONY: help build release image test-install deploy-tools lint-scripts test test-nocgo test-race test-mutations simulate lint lint-dashboard promtool generate check-generated dev bench peers seaweedfs redis-clients lint-redis-clients packages lint-packages known-issues known-issue-tools lint-known-issues clean
+.PHONY: help build release image test-install deploy-tools lint-scripts test test-nocgo test-race test-mutations simulate lint lint-dashboard promtool generate check-generated dev bench peers seaweedfs redis-clients lint-redis-clients packages lint-packages known-issues lint-known-issues clean
 
 help: ## List the commands
 	@grep -E '^[a-z-]+:.*## ' $(MAKEFILE_LIST) | sed -E 's/:.*## /\t/' | expand -t 18
@@ -104,13 +104,8 @@ lint-packages: packages ## Lint and type-check the Python and JavaScript of clie
 	clients/node/node_modules/.bin/eslint --max-warnings 0 --config clients/node/eslint.config.js examples/chat/node
 	clients/node/node_modules/.bin/tsc --project examples/chat/node
 
-known-issues: $(TOOLS)/python/bin/mypy $(TOOLS)/peers/valkey-server known-issue-tools ## Run the expected failures of the README: ARGUMENTS='memory --control'; needs micromamba, npm and root
+known-issues: $(TOOLS)/python/bin/mypy $(TOOLS)/peers/valkey-server ## Run the expected failures of the README: ARGUMENTS='memory --control'; needs micromamba
 	PATH="$(TOOLS)/peers:$$PATH" $(TOOLS)/python/bin/python -B test/knownissues/run.py $(ARGUMENTS)
-
-known-issue-tools:
-	which ip nft strace >/dev/null || \
-		{ apt-get update -qq && apt-get install -y -qq --no-install-recommends iproute2 nftables strace; } || \
-		echo "warning: the scripts that need ip, nft or strace cannot run" >&2
 
 lint-known-issues: $(TOOLS)/python/bin/mypy ## Lint the scripts of test/knownissues
 	$(TOOLS)/python/bin/ruff check --no-cache test/knownissues

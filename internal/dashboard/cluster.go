@@ -27,6 +27,7 @@ type clusterSummary struct {
 	UnavailableCount     uint32 `json:"unavailable_count"`
 	UnderReplicatedCount uint32 `json:"under_replicated_count"`
 	SharedZoneCount      int    `json:"shared_zone_count"`
+	MayBeOutdated        bool   `json:"may_be_outdated"`
 	// ShardIDs and ShardStates are parallel, in hash order.
 	ShardIDs    []uint64      `json:"shard_ids"`
 	ShardStates string        `json:"shard_states"`
@@ -46,7 +47,7 @@ func summarizeCluster(status *wire.ClusterStatus) *clusterSummary {
 	summary := &clusterSummary{
 		ShardCount: status.ShardCount + 1, UnavailableCount: status.UnavailableShardCount, UnderReplicatedCount: status.UnderReplicatedShardCount,
 		SharedZoneCount: converted.SharedZoneShardCount, ShardIDs: []uint64{}, Nodes: []nodeSummary{}, Problems: []admin.ShardProblem{},
-		LostGateways: converted.LostGateways,
+		LostGateways: converted.LostGateways, MayBeOutdated: status.MayBeOutdated,
 	}
 	problems := map[uint64]*wire.ShardProblem{}
 	for _, problem := range status.Problems {

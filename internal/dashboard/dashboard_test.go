@@ -173,3 +173,9 @@ func TestTruncatedTextKeyStaysText(t *testing.T) {
 		}
 	}
 }
+
+func TestSummaryKeepsTheWarningOfAnOutdatedStatus(t *testing.T) {
+	if !summarizeCluster(&wire.ClusterStatus{MayBeOutdated: true}).MayBeOutdated {
+		t.Error("may_be_outdated=false, expected true")
+	}
+}

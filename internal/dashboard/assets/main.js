@@ -73,6 +73,7 @@ function describeFreshness(snapshot) {
     const since = snapshot.status_time_ms ? `since ${formatTime(snapshot.status_time_ms)}` : "yet";
     return [`No cluster status ${since}`, "critical"];
   }
+  if (snapshot.cluster?.may_be_outdated) return ["No node can confirm that the cluster status is current", "warning"];
   const tableTime = document.querySelector("[data-outdated-since]")?.getAttribute("data-outdated-since");
   return tableTime ? [`The table with selected text is not updated since ${tableTime}`, "warning"] : ["Live", "good"];
 }

@@ -30,6 +30,7 @@
  * @property {number} unavailable_count
  * @property {number} under_replicated_count
  * @property {number} shared_zone_count
+ * @property {boolean} may_be_outdated
  * @property {number[]} shard_ids
  * @property {string} shard_states
  * @property {StorageNode[]} nodes
