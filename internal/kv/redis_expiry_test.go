@@ -45,3 +45,10 @@ func TestHashExpirySurvivesCachesSnapshotsAndBackups(t *testing.T) {
 		requireReplies(t, f.apply(newProgram(0, "hset k a 5 b 1", "hdel k a", "ttl k"))[0], ":1 :1 :30")
 	}
 }
+
+// This test shows a known issue of the README, and fails once that issue is gone.
+func TestExpectedFailureNewFieldOutlivesHashOfEntryVersion1(t *testing.T) {
+	f := newFixture(t)
+	f.apply(newProgram(0, "hset k a 1", "expire k 30"))
+	requireReplies(t, f.raiseEntryVersion().apply(newProgram(0, "ttl k", "hset k b 2", "ttl k"))[0], ":30 :1 :-1")
+}
