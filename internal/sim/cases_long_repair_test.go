@@ -18,12 +18,17 @@ func TestRepairOfLargeRowsFinishesBehindASlowLink(t *testing.T) {
 	}
 	const bytesPerSecond, rowCount, valueBytes = 32 << 10, 3, 1 << 20
 	limiter := rate.NewLimiter(rate.Inf, 1500)
-	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
 		s.putValues(rowCount, valueBytes, 0)
 		limiter.SetLimit(bytesPerSecond)
 		s.RestartWithEmptyDisk("s2")
-		time.Sleep(time.Second * rowCount * valueBytes / bytesPerSecond)
-		s.WaitHealthy(recoveryTimeout)
+		// Heartbeats and reports take about a quarter of this link.
+		const dataDuration = time.Second * rowCount * valueBytes / bytesPerSecond
+		time.Sleep(dataDuration)
+		s.WaitHealthy(dataDuration)
+		if count := s.CountLogs(`msg="snapshot failed"`); count > 0 {
+			t.Errorf("failed_snapshot_count=%d, expected 0", count)
+		}
 		limiter.SetLimit(rate.Inf)
 		s.CompareChecksums()
 	}, func(name string, config *node.StorageConfig) {
