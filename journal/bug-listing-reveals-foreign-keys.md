@@ -16,6 +16,8 @@ adjacent partitions, which a tenant could sharpen with a key of its own. So did 
   with the same top 20 bits, once the page has passed the whole cell. A page that has spent that budget ends at the shortest hash among the partitions of its second half.
   Below 2,050 foreign steps, the result does not depend on foreign rows at all.
 
+A [third fix](bug-listing-position-reveals-hash.md) replaced the count and the own budget, and applies the foreign budget only after a time limit.
+
 **The first attempt** had one random budget for all rows. A model-run test of it spent that budget with keys of its own, and recovered the hash of a partition with a value
 of 1 MiB from the mean length of the pages. It also found that each key then counted as about three rows, so `KEYS` failed at 420,000 keys.
 

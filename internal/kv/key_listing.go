@@ -8,20 +8,25 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
-	// One page has two random budgets of rows and tombstones in this range, for its own namespace and for the others.
+	// The time limit of a page is random in this range, so that where it expires says less than the page's duration does.
+	minListingTime = 25 * time.Millisecond
+	maxListingTime = 75 * time.Millisecond
+	// A page reads up to maxListingSteps rows of its namespace. After its time limit it has a random budget in this
+	// range for the other namespaces.
 	minListingSteps = 2048
 	maxListingSteps = 4096
 	// listingCellBits is the number of high bits of a foreign hash that can affect a page.
 	listingCellBits = 20
 	// maxCellBudgets bounds the work in one cell. Only keys that were chosen for their hashes reach it.
 	maxCellBudgets = 8
-	// listingSegmentKeys is how many of them the cursor passes between two checks of the budget.
+	// listingSegmentKeys is the mean number of tombstones that the cursor passes between two pauses.
 	listingSegmentKeys = 256
 	// maxListingPageBytes bounds the keys of one page.
 	maxListingPageBytes = 128 << 10
@@ -29,8 +34,9 @@ const (
 
 // A keyListing builds one page of wire.OpListKeys. The rows of all namespaces are interleaved by hash, and the
 // caller chooses the start, so any exact effect of a foreign row on the result would let it find that row's key
-// by bisection. Foreign rows therefore only spend a random budget of their own, one whole cell of hashes at a time.
-// See journal/bug-listing-reveals-foreign-keys.md.
+// by bisection. Until the deadline, foreign rows and all tombstones therefore count for nothing, and the
+// page is a function of the namespace's own rows. After it, the page ends at the next own key, or within foreignBudget.
+// See journal/bug-listing-position-reveals-hash.md.
 type keyListing struct {
 	step        readStep
 	namespaceID uint32
@@ -38,10 +44,14 @@ type keyListing struct {
 
 	page             *wire.ResultDetail
 	limit, sizeBytes int
-	// stepCount is for the namespace. rowStepCount leaves out the runs of tombstones between partitions, which can have foreign ones.
-	stepCount, stepBudget, rowStepCount int
-	lastOwnHash                         uint64
-	foreign                             foreignBudget
+	// stepCount is for the namespace's rows.
+	stepCount   int
+	lastOwnHash uint64
+	deadline    time.Time
+	// isLastOwnHashLate is set if lastOwnHash was finished after the deadline.
+	isLastOwnHashLate bool
+	// foreign is nil until the deadline.
+	foreign *foreignBudget
 }
 
 // A foreignBudget counts the steps in other namespaces.
@@ -68,7 +78,7 @@ func (b *foreignBudget) advanceTo(hash uint64) {
 }
 
 func (b *foreignBudget) isSpent() bool {
-	return b.stepCount >= b.stepBudget
+	return b != nil && b.stepCount >= b.stepBudget
 }
 
 func drawListingBudget() int {
@@ -86,6 +96,12 @@ func (v *view) executeKeyListing(namespaceID uint32, step readStep, budget *resp
 	if err := v.drainShard(); err != nil {
 		return err
 	}
+	if budget.listingDeadline.IsZero() {
+		budget.listingDeadline = time.Now().Add(cmp.Or(call.listingTimeLimit, minListingTime+rand.N(maxListingTime-minListingTime)))
+	} else if time.Now().After(budget.listingDeadline) {
+		call.Result.Detail = &wire.ResultDetail{ResumeAfter: slices.Concat(call.Operation.PartitionKey, suffix)}
+		return nil
+	}
 	if _, err := v.openIterator(); err != nil {
 		return err
 	}
@@ -94,24 +110,24 @@ func (v *view) executeKeyListing(namespaceID uint32, step readStep, budget *resp
 	segments.shardLower, segments.shardUpper = rowSegment.getBounds(step.state.Shard.HashRange)
 	listing := keyListing{
 		step: step, namespaceID: namespaceID, cursor: segments, page: &wire.ResultDetail{},
-		limit:      int(min(cmp.Or(call.Operation.GetOptions().GetLimit(), wire.DefaultScanLimit), wire.MaxScanLimit)),
-		stepBudget: drawListingBudget(),
-		foreign:    foreignBudget{stepBudget: drawListingBudget(), lastHash: call.Hash, isCellPartial: true},
+		limit:    int(min(cmp.Or(call.Operation.GetOptions().GetLimit(), wire.DefaultScanLimit), wire.MaxScanLimit)),
+		deadline: budget.listingDeadline,
 	}
 	if v.pendingRows != nil {
 		listing.cursor = &mergedCursor{stored: listing.cursor, pending: v.pendingRows}
 	}
 	err := listing.fillPage(call.Hash, suffix[min(len(suffix), layout.NamespaceBytes):])
-	call.Result.Detail, call.Result.Version, call.LastHash = listing.page, uint64(listing.rowStepCount), step.state.Shard.HashRange.Last
-	if listing.isBudgetSpent() || listing.foreign.isSpent() {
-		call.Result.Version = max(call.Result.Version, minListingSteps)
-	}
+	call.Result.Detail, call.Result.Version, call.LastHash = listing.page, uint64(listing.stepCount), step.state.Shard.HashRange.Last
 	budget.remainingBytes -= maxListingSteps * skippedKeyBytes
 	return err
 }
 
 func (l *keyListing) isBudgetSpent() bool {
-	return l.stepCount >= l.stepBudget
+	return l.stepCount >= maxListingSteps || l.isLastOwnHashLate
+}
+
+func (l *keyListing) isLate() bool {
+	return time.Now().After(l.deadline)
 }
 
 func (l *keyListing) isPageFull() bool {
@@ -119,14 +135,15 @@ func (l *keyListing) isPageFull() bool {
 }
 
 // shardSegments seeks within fixed bounds, because new ones make Pebble load its blocks again, and a block can have a
-// value of 4 MiB. A segment has at most listingSegmentKeys keys, and can pass its upper bound.
+// value of 4 MiB. A segment can pass its upper bound. Its length is geometrically distributed, so whether the cursor
+// pauses at a tombstone is independent of where the segment has started, which can be at a foreign row.
 type shardSegments struct {
 	storedSegments
 	shardLower, shardUpper []byte
 }
 
 func (s *shardSegments) startSegment(lower, _ []byte, _ bool) {
-	s.start(s.shardLower, s.shardUpper, false, listingSegmentKeys)
+	s.start(s.shardLower, s.shardUpper, false, 1+int(rand.ExpFloat64()*listingSegmentKeys))
 	s.lower = lower
 }
 
@@ -154,21 +171,24 @@ func (l *keyListing) fillPage(firstHash uint64, start []byte) error {
 			return nil
 		}
 		hash, isOwn := layout.GetPartitionHash(position.key), layout.GetNamespaceID(position.key)&^wire.ListNamespaceBit == l.namespaceID
-		if l.foreign.advanceTo(hash); l.pauseBefore(hash, isOwn) {
-			return nil
+		if l.foreign == nil && l.isLate() {
+			l.foreign = &foreignBudget{stepBudget: drawListingBudget(), lastHash: hash, isCellPartial: true}
 		}
-		if isOwn {
-			if position.state == cursorPaused {
-				l.stepCount += listingSegmentKeys
-			}
-			lower = layout.GetPrefixEnd(position.key[:1+layout.PositionBytes])
-			if err := l.listHash(hash, nil); err != nil {
-				return err
-			}
-		} else {
+		if l.foreign != nil && !isOwn {
+			l.foreign.advanceTo(hash)
 			// One foreign partition is a small part of the budget, whatever its size.
 			l.foreign.cellStepCount += min(countListingSteps(position), listingSegmentKeys)
+		}
+		if l.pauseBefore(hash, isOwn) {
+			return nil
+		}
+		if !isOwn {
 			lower = layout.GetPrefixEnd(position.key[:1+layout.PositionBytes+layout.NamespaceBytes])
+			continue
+		}
+		lower = layout.GetPrefixEnd(position.key[:1+layout.PositionBytes])
+		if err := l.listHash(hash, nil); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -184,14 +204,13 @@ func countListingSteps(position cursorPosition) int {
 // pauseBefore reports whether it has ended the page at or below hash. The next position derives from a key of the
 // namespace, or else has the fewest significant bits among the hashes that spent the second half of the foreign budget.
 func (l *keyListing) pauseBefore(hash uint64, isOwn bool) bool {
-	middleHash := l.foreign.middleHash
 	switch {
-	case l.isPageFull() || l.isBudgetSpent() || l.foreign.isSpent() && l.lastOwnHash >= middleHash:
+	case l.isPageFull() || l.isBudgetSpent():
 		if !l.pauseAfterOwnHash(hash) && isOwn {
 			l.pauseAtHash(hash)
 		}
-	case l.foreign.isSpent() && hash > middleHash:
-		lowBitCount := bits.Len64(hash^middleHash) - 1
+	case l.foreign.isSpent() && hash > l.foreign.middleHash:
+		lowBitCount := bits.Len64(hash^l.foreign.middleHash) - 1
 		l.pauseAtHash(hash >> lowBitCount << lowBitCount)
 	}
 	return l.page.ResumeAfter != nil
@@ -223,7 +242,7 @@ func (l *keyListing) listHash(hash uint64, start []byte) error {
 		return err
 	}
 	l.stepCount += rows.stepCount + lists.stepCount
-	l.rowStepCount += rows.stepCount + lists.stepCount
+	l.isLastOwnHashLate = l.isLate()
 	next, keys := rows.next, slices.Concat(rows.keys, lists.keys)
 	if lists.next != nil {
 		next = lists.next

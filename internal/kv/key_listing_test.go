@@ -8,19 +8,33 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
+// Time limits that a page never reaches, and that it has reached at its first key.
+const unreachedTimeLimit, expiredTimeLimit = time.Hour, -time.Hour
+
+func (f *fixture) readListing(operation *wire.Operation, timeLimit time.Duration) *wire.Result {
+	f.t.Helper()
+	calls := f.newCalls(operation)
+	calls[0].listingTimeLimit = timeLimit
+	if requireNoError(f.t, f.store.Read(nil, testNamespaceID, calls, wire.MaxResponseBytes)); calls[0].NeedsLog {
+		f.t.Fatalf("read of %v needs the log, expected a result", operation)
+	}
+	return calls[0].Result
+}
+
 // listKeys returns the type of each key, and the number of rows examined. selectShard, if set, runs before each page.
 func (f *fixture) listKeys(limit uint32, selectShard func(hash uint64) *fixture) (types map[string]string, rowCount uint64) {
 	types = map[string]string{}
-	for position := make([]byte, wire.ListingHashBytes); position != nil; {
-		operation, owner := wire.NewKeyListing(position, limit), f
+	for position, pageIndex := make([]byte, wire.ListingHashBytes), 0; position != nil; pageIndex++ {
+		operation, owner, timeLimit := wire.NewKeyListing(position, limit), f, []time.Duration{expiredTimeLimit, unreachedTimeLimit}[pageIndex%2]
 		if selectShard != nil {
-			owner = selectShard(operation.RoutingHash())
+			owner, timeLimit = selectShard(operation.RoutingHash()), expiredTimeLimit
 		}
-		result := owner.read(operation)
+		result := owner.readListing(operation, timeLimit)
 		requireCode(f.t, result, wire.CodeOK)
 		for _, item := range result.Detail.Items {
 			if types[string(item.SortKey)] != "" {
@@ -124,7 +138,7 @@ func TestKeyListingDoesNotDependOnFewForeignRows(t *testing.T) {
 		for _, start := range []uint64{0, hash, hash + 1} {
 			for limit := range uint32(4) {
 				operation := wire.NewKeyListing(encodeListingHash(start), limit)
-				if actual, expected := shared.read(operation), alone.read(operation); !actual.EqualVT(expected) {
+				if actual, expected := shared.readListing(operation, unreachedTimeLimit), alone.readListing(operation, unreachedTimeLimit); !actual.EqualVT(expected) {
 					t.Errorf("start=%x, limit=%d: result=%v beside foreign rows, expected %v", start, limit, actual, expected)
 				}
 			}
@@ -140,10 +154,10 @@ func TestKeyListingAmongManyForeignRowsRevealsNoHash(t *testing.T) {
 	f, pageCount := newListFixture(t), 0
 	f.putForeignPartitions(partitionCount, "v")
 	for position := encodeListingHash(0); position != nil; pageCount++ {
-		result := f.read(wire.NewKeyListing(position, 1))
+		result := f.readListing(wire.NewKeyListing(position, 1), expiredTimeLimit)
 		// Half a budget spans about 2^-5 of the hashes.
-		if position = result.Detail.ResumeAfter; position != nil && (binary.BigEndian.Uint64(position)<<7 != 0 || result.Version != minListingSteps) {
-			t.Fatalf("position=%x and row_count=%d, expected at most 7 significant bits and %d", position, result.Version, minListingSteps)
+		if position = result.Detail.ResumeAfter; position != nil && (binary.BigEndian.Uint64(position)<<7 != 0 || result.Version != 0) {
+			t.Fatalf("position=%x and row_count=%d, expected at most 7 significant bits and 0", position, result.Version)
 		}
 	}
 	if pageCount < partitionCount/maxListingSteps {
@@ -182,13 +196,13 @@ func TestKeyListingRechecksHashAfterPausingAmongItsDeadFields(t *testing.T) {
 		requireNoError(t, err)
 		f.apply(newProgram(0, "hset k"+formatFields("v")+" z v"))
 		f.apply(newProgram(0, "hdel k"+formatFields("")))
-		page := f.read(wire.NewKeyListing(encodeListingHash(0), 0)).Detail
+		page := f.readListing(wire.NewKeyListing(encodeListingHash(0), 0), expiredTimeLimit).Detail
 		if len(page.Items) > 0 || page.ResumeAfter == nil {
 			t.Fatalf("page=%v, expected it to end among the dead fields", page)
 		}
 		f.apply(newProgram(0, "hdel k z", write))
 		for len(page.Items) == 0 && page.ResumeAfter != nil {
-			page = f.read(wire.NewKeyListing(page.ResumeAfter, 0)).Detail
+			page = f.readListing(wire.NewKeyListing(page.ResumeAfter, 0), expiredTimeLimit).Detail
 		}
 		if len(page.Items) != 1 {
 			t.Errorf("items=%v after %q, expected the key", page.Items, write)
@@ -196,25 +210,18 @@ func TestKeyListingRechecksHashAfterPausingAmongItsDeadFields(t *testing.T) {
 	}
 }
 
-// Even a tenant that spends its own budget must see the same pages, on average, beside large foreign values.
+// Even a tenant that spends its own budget must see the same pages beside large foreign values.
 func TestKeyListingPagesDoNotShrinkBesideLargeForeignValues(t *testing.T) {
 	if testing.Short() {
 		t.Skip("uses one goroutine, and with the race detector Pebble copies a large value at each seek")
 	}
-	const keyCount, pageCount = 5000, 40
-	f, listedCount := newListFixture(t), 0
+	const keyCount = 5000
+	f := newListFixture(t)
 	f.putForeignPartitions(7, strings.Repeat("v", 1<<20))
 	f.apply(generateOperations(keyCount, func(index int) *wire.Operation { return newPut(fmt.Sprint(index), "", "v") })...)
-	for range pageCount {
-		result := f.read(wire.NewKeyListing(encodeListingHash(0), wire.MaxScanLimit))
-		itemCount := len(result.Detail.Items)
-		if listedCount += itemCount; result.Version != uint64(itemCount) {
-			t.Fatalf("row_count=%d for %d keys, expected one row per key", result.Version, itemCount)
-		}
-	}
-	// The mean budget is 3,073, and the mean of pageCount has a standard deviation of 66.
-	if mean := listedCount / pageCount; mean < 2650 {
-		t.Errorf("a page has %d keys on average, expected about 3,073", mean)
+	result := f.readListing(wire.NewKeyListing(encodeListingHash(0), wire.MaxScanLimit), unreachedTimeLimit)
+	if itemCount := len(result.Detail.Items); itemCount != maxListingSteps || result.Version != maxListingSteps {
+		t.Errorf("item_count=%d and row_count=%d, expected %d", itemCount, result.Version, maxListingSteps)
 	}
 }
 

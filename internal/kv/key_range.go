@@ -19,6 +19,8 @@ type keyRange struct {
 
 	keys                 []listedKey
 	sizeBytes, stepCount int
+	// lateStepCount is a page's whole budget once the cursor has paused after the deadline. Tombstones count in no other way.
+	lateStepCount int
 	// next is the position at which the range has more rows, or nil.
 	next []byte
 }
@@ -51,7 +53,7 @@ func (r *keyRange) collectKeys(start, end []byte) error {
 	if end != nil {
 		upper = slices.Concat(r.prefix, end)
 	}
-	stepBudget := max(r.listing.stepBudget-r.listing.stepCount, 2*listingSegmentKeys)
+	stepBudget := max(maxListingSteps-r.listing.stepCount, 2*listingSegmentKeys)
 	if keyStart := slices.Concat(r.prefix, r.findKeyStart(start)); len(keyStart) < len(lower) {
 		// The previous page ended among this key's dead rows. If the rest is dead too, the key can have a new row among those.
 		keyEnd := layout.GetPrefixEnd(keyStart)
@@ -69,7 +71,7 @@ func (r *keyRange) collectKeys(start, end []byte) error {
 }
 
 // readRows reads the first live row of each key, and seeks past the others. It sets next once it has more keys than
-// the page can take, or stepCount has reached stepBudget.
+// the page can take, or its steps have reached stepBudget.
 func (r *keyRange) readRows(lower, upper []byte, stepBudget int) error {
 	l := r.listing
 	for needsSeek := true; bytes.Compare(lower, upper) < 0 && !l.step.call.NeedsLog; {
@@ -80,11 +82,16 @@ func (r *keyRange) readRows(lower, upper []byte, stepBudget int) error {
 		if err != nil || position.state == cursorExhausted || bytes.Compare(position.key, upper) >= 0 {
 			return err
 		}
-		if r.stepCount >= stepBudget || len(l.page.Items)+len(r.keys) >= l.limit || l.sizeBytes+r.sizeBytes >= maxListingPageBytes {
+		isFull := len(l.page.Items)+len(r.keys) >= l.limit || l.sizeBytes+r.sizeBytes >= maxListingPageBytes
+		if (position.state == cursorAtRow || r.lateStepCount > 0) && (isFull || r.stepCount+r.lateStepCount >= stepBudget) {
 			r.next = r.selectNextPosition(lower, position)
 			return nil
 		}
-		r.stepCount += countListingSteps(position)
+		if position.state == cursorAtRow {
+			r.stepCount += countListingSteps(position)
+		} else if l.isLate() {
+			r.lateStepCount = maxListingSteps
+		}
 		finishedPrefix, err := r.visitRow(position.key, position.row)
 		if err != nil {
 			return err

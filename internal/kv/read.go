@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/kv/cache"
 	"github.com/kiwave/kvgate/internal/kv/layout"
@@ -35,6 +36,8 @@ type ReadCall struct {
 	LastHash uint64
 	// Reserver may be nil.
 	Reserver Reserver
+	// listingTimeLimit replaces the random time limit of a key listing, unless it is 0.
+	listingTimeLimit time.Duration
 }
 
 // A readStep is a ReadCall with the shard state that it executes against.
@@ -237,6 +240,8 @@ type responseBudget struct {
 	hasServedRead  bool
 	// isCacheExhausted is set once a cached scan or Redis read has not fitted.
 	isCacheExhausted bool
+	// listingDeadline is shared by the request's key listings. The first one sets it.
+	listingDeadline time.Time
 }
 
 // allowsCachedGet keeps hits from using up the budget, so the first call is served even if it is a miss.

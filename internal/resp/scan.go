@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -14,10 +15,13 @@ import (
 const (
 	// cursorHashBits is the size of a SCAN cursor that is the start of a hash, which any sidecar can continue.
 	cursorHashBits = wire.ListingCursorBits
-	// One SCAN returns once it has passed maxScanRows rows or read maxScanPages pages, whatever it has found.
+	// One SCAN returns once it has passed maxScanRows rows of its namespace, read maxScanPages pages or taken
+	// maxScanTime, whatever it has found.
 	maxScanRows  = 16 << 10
 	maxScanPages = 64
-	// KEYS fails past either limit.
+	maxScanTime  = time.Second
+	// KEYS fails past any of these limits. Only maxKeysTime bounds its way through other namespaces.
+	maxKeysTime       = 20 * time.Second
 	maxKeysRows       = 1_000_000
 	maxKeysReplyBytes = 8 << 20
 )
@@ -112,7 +116,8 @@ func (s *session) runScan(arguments [][]byte) {
 	if scan == nil {
 		return
 	}
-	for pageCount := 0; scan.position != nil && scan.keyCount < limit && scan.rowCount < maxScanRows && pageCount < maxScanPages; pageCount++ {
+	deadline := time.Now().Add(maxScanTime)
+	for pageCount := 0; scan.position != nil && scan.keyCount < limit && scan.rowCount < maxScanRows && pageCount < maxScanPages && time.Now().Before(deadline); pageCount++ {
 		if failure := scan.readPage(limit - scan.keyCount); failure != nil {
 			s.reply(failure)
 			return
@@ -134,12 +139,14 @@ func (s *session) runKeys(arguments [][]byte) {
 func (s *session) collectKeys(scan *keyScan) []byte {
 	charge := s.newResponseCharge()
 	defer charge.Release()
-	for scan.position != nil {
+	for deadline := time.Now().Add(maxKeysTime); scan.position != nil; {
 		switch failure := scan.readPage(wire.MaxScanLimit); {
 		case failure != nil:
 			return failure
 		case scan.rowCount > maxKeysRows || len(scan.encodedKeys) > maxKeysReplyBytes:
 			return encodeError("ERR KEYS exceeds the limit of %d rows to examine or %d bytes to return; use SCAN", maxKeysRows, maxKeysReplyBytes)
+		case scan.position != nil && time.Now().After(deadline):
+			return encodeError("ERR KEYS exceeds the time limit of %s; use SCAN", maxKeysTime)
 		case len(scan.encodedKeys) > max(charge.Size(), unchargedResultBytes) && !charge.TryAdd(len(scan.encodedKeys)-charge.Size()):
 			return encodeFailure(replyMemoryRefusal)
 		}
