@@ -75,6 +75,11 @@ type Options struct {
 // maxHeaderBytes is over twice the longest valid request line, and bounds a connection's memory.
 const maxHeaderBytes = connlimit.MaxHeaderBytes
 
+// reservedConnectionDivisor gives the part of MaxConnections in which only requests within their tenant's share execute.
+const reservedConnectionDivisor = 8
+
+var connectionShareRefusal = wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, "the tenant is beyond its share of the gateway's HTTP connections")
+
 // Server serves the HTTP API.
 type Server struct {
 	executor           Executor
@@ -221,9 +226,10 @@ func (e *exchange) executeCall() (*wire.Response, *problem) {
 		return nil, newResultProblem(failure, nil)
 	}
 	if c, limiter := e.connection, e.server.limiter; c.protectedTenant == nil {
-		// Beyond its tenant's share, a connection may be evicted only while it waits for the client.
-		if !limiter.Protect(c.stream.Conn, 0) {
-			return nil, newResultProblem(wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, "the connection was evicted"), nil)
+		// Beyond its tenant's share, a connection may be evicted only while it waits for the client. The reserve
+		// keeps such requests from taking the slots that other tenants need.
+		if !limiter.Protect(c.stream.Conn, e.server.options.MaxConnections/reservedConnectionDivisor) {
+			return nil, newResultProblem(connectionShareRefusal, nil)
 		}
 		defer limiter.Unprotect(c.stream.Conn)
 	}
