@@ -71,7 +71,7 @@ func (s *session) authenticate(user, password []byte) []byte {
 	}
 	s.setAuthenticated(true)
 	s.refusedStates &^= stateUser
-	s.password = append(s.password[:0], password...)
+	s.pipeline.shedder.password = bytes.Clone(password)
 	return nil
 }
 

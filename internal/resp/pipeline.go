@@ -120,7 +120,7 @@ func (p *pipeline) execute(calls []call, isOrdered bool, emit func(*call) error)
 		if stepCount%stepsPerSend == 0 {
 			p.sendReplies()
 		}
-		if p.server.isDrainOver.Load() {
+		if p.server.isDrainOver.Load() || p.shedder.isPasswordRemoved() {
 			p.refuseCalls(calls, closingRefusal)
 		} else if cause := p.resolveAllWrites(&calls[0]); cause != nil {
 			p.refuseCalls(calls, cause)

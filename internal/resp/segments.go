@@ -143,7 +143,7 @@ func (s *session) tryStartSegment() bool {
 			}
 		},
 	}
-	executor.shedder.scope = s.pipeline.shedder.scope
+	executor.shedder.scope, executor.shedder.password = s.pipeline.shedder.scope, s.pipeline.shedder.password
 	predecessor := s.sequences.current.latestSegment
 	s.latestSegment, s.sequences.current.latestSegment = started, started
 	s.acquireWorkspace()

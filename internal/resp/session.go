@@ -61,9 +61,7 @@ type session struct {
 	isAuthenticated bool
 	// isProtected exempts the connection from eviction at the limit of connections.
 	isProtected bool
-	// password is the one that authenticated the session.
-	password []byte
-	settings settings
+	settings    settings
 	// refusedStates are those that the client has tried to set without success.
 	refusedStates stateSet
 	// transaction is nil outside MULTI.
@@ -132,7 +130,7 @@ func (s *session) serve() error {
 		}
 		s.startInput(gapTimeout)
 		// Clients reconnect after a closed connection, but not after NOAUTH.
-		if check := s.server.options.CheckPassword; check != nil && s.isAuthenticated && !check(s.password) {
+		if s.isAuthenticated && s.pipeline.shedder.isPasswordRemoved() {
 			return errPasswordRemoved
 		}
 		if err := s.answerInput(); err != nil {

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"net"
+	"slices"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
@@ -42,6 +43,8 @@ type shedder struct {
 	server *Server
 	// scope takes over the decision and the execution while it has an action.
 	scope actionScope
+	// password is the one that authenticated the connection. Its bytes do not change.
+	password []byte
 	// socket is nil unless the connection implements it.
 	socket   timestampedConnection
 	decision admission.Decision
@@ -108,8 +111,17 @@ func (s *shedder) shedAction(commandCount int) (isShed bool) {
 	return isShed
 }
 
+// isPasswordRemoved precedes each round, because a client that does not read can delay its received commands for any time.
+func (s *shedder) isPasswordRemoved() bool {
+	check := s.server.options.CheckPassword
+	return check != nil && !check(s.password)
+}
+
 // executeRound runs operations of admitted commands and appends their results to results.
 func (s *shedder) executeRound(operations []*wire.Operation, results []*wire.Result) []*wire.Result {
+	if s.isPasswordRemoved() {
+		return append(results, slices.Repeat([]*wire.Result{closingRefusal}, len(operations))...)
+	}
 	return s.measureRound(func() []*wire.Result { return s.executeWithin(s.server.options.Timeout, operations, results) })
 }
 
