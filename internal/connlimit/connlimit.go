@@ -15,6 +15,11 @@ import (
 // real clients does not evict its own members. A port of any size then evicts up to 4,000 a second.
 const gracePerConnection = 250 * time.Microsecond
 
+// GetGracePeriod returns the age at which one of slotCount connections may be evicted.
+func GetGracePeriod(slotCount int) time.Duration {
+	return time.Duration(slotCount) * gracePerConnection
+}
+
 // shareFactor is how many times the free or evictable slots one tenant may have protected, as in package ledger.
 const shareFactor = 3
 
@@ -63,6 +68,10 @@ func (l *Limiter) Admit(conn net.Conn) bool {
 			case <-l.changed:
 			case <-time.After(delay):
 			}
+		} else if time.Since(findDelayEnd(oldest.conn)) < GetGracePeriod(l.maxCount) {
+			l.evictable.Remove(l.evictable.Front())
+			l.addEvictableLocked(oldest.conn)
+			continue
 		} else {
 			l.removeLocked(oldest.conn)
 			l.mutex.Unlock()
@@ -72,6 +81,18 @@ func (l *Limiter) Admit(conn net.Conn) bool {
 	}
 	l.addEvictableLocked(conn)
 	return true
+}
+
+// findDelayEnd returns when the server has last kept conn from authenticating, or zero. Its grace period starts again then.
+func findDelayEnd(conn net.Conn) time.Time {
+	switch wrapper := conn.(type) {
+	case interface{ GetDelayEnd() time.Time }:
+		return wrapper.GetDelayEnd()
+	case interface{ NetConn() net.Conn }:
+		return findDelayEnd(wrapper.NetConn())
+	default:
+		return time.Time{}
+	}
 }
 
 // closeSocket bypasses TLS, whose Close can wait for the peer.
@@ -140,7 +161,7 @@ func (l *Limiter) Release(conn net.Conn) {
 }
 
 func (l *Limiter) addEvictableLocked(conn net.Conn) {
-	l.connections[conn] = l.evictable.PushBack(candidate{conn, time.Now().Add(time.Duration(l.maxCount) * gracePerConnection)})
+	l.connections[conn] = l.evictable.PushBack(candidate{conn, time.Now().Add(GetGracePeriod(l.maxCount))})
 }
 
 func (l *Limiter) removeLocked(conn net.Conn) {

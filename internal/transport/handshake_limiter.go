@@ -4,14 +4,15 @@ import (
 	"fmt"
 	"net"
 	"sync/atomic"
+	"time"
 )
 
 const (
 	// maxHandshakeCount bounds the connections of one listener that are in their handshake. On the binary port, that includes the token.
-	maxHandshakeCount = 256
+	maxHandshakeCount = 512
 	// maxLargeHandshakeCount bounds those that have sent over largeHandshakeBytes and have not authenticated. A parsed
 	// ClientHello can take 10 times its size.
-	maxLargeHandshakeCount = 32
+	maxLargeHandshakeCount = 64
 	largeHandshakeBytes    = 4 << 10
 	// maxBufferedCiphertextBytes is how much a peer may send that yields no plaintext. It holds a real handshake
 	// and the largest record. Package tls alone buffers a message of up to 256 KiB, also after the handshake.
@@ -42,6 +43,10 @@ func (g *handshakeGuard) readCiphertext(socket net.Conn, buffer []byte) (int, er
 	if err := g.checkBuffered(); err != nil {
 		return 0, err
 	}
+	if g != nil && g.receivedBytes > 0 && !g.isReleased.Load() {
+		g.limiter.started.startGracePeriod(&g.started)
+		g.limiter.large.startGracePeriod(&g.large)
+	}
 	size, err := socket.Read(buffer)
 	if g.recordCiphertext(size); g != nil && size > 0 && !g.isReleased.Load() && !g.acquireSlots(socket, size) {
 		return 0, net.ErrClosed
@@ -61,6 +66,15 @@ func (g *handshakeGuard) acquireSlots(socket net.Conn, sizeBytes int) bool {
 		return false
 	}
 	return previousBytes > largeHandshakeBytes || g.receivedBytes <= largeHandshakeBytes || g.limiter.large.acquire(&g.large, closeSocket)
+}
+
+// getDelayEnd implements the GetDelayEnd that package connlimit asks for.
+func (g *handshakeGuard) getDelayEnd() time.Time {
+	started, large := g.limiter.started.getDelayEnd(&g.started), g.limiter.large.getDelayEnd(&g.large)
+	if large.After(started) {
+		return large
+	}
+	return started
 }
 
 // finishHandshake frees the started slot, since a pool may open a connection long before its first request. The large

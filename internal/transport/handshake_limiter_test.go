@@ -105,8 +105,9 @@ func TestUnfinishedHandshakesAreBoundedAndLockNobodyOut(t *testing.T) {
 			startHandshakes()
 			time.Sleep(10 * time.Millisecond)
 			startedAt := time.Now()
-			if callServer(); time.Since(startedAt) > 3*minHandshakeGracePeriod {
-				t.Errorf("the call took %s, expected at most %s", time.Since(startedAt), 3*minHandshakeGracePeriod)
+			const maxDuration = 750 * time.Millisecond
+			if callServer(); time.Since(startedAt) > maxDuration {
+				t.Errorf("the call took %s, expected at most %s", time.Since(startedAt), maxDuration)
 			}
 			time.Sleep(2 * maxHandshakeGracePeriod)
 			openCount := 0

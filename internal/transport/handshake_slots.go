@@ -4,25 +4,25 @@ import (
 	"container/list"
 	"sync"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/connlimit"
 )
 
-const (
-	// maxQueuedHandshakeCount bounds the connections that wait for a slot, with about 15 KiB each.
-	maxQueuedHandshakeCount = 4096
-	// A connection keeps its slot for the grace period while others wait. The period is long while most connections
-	// authenticate, so that a burst of real clients evicts none, and short while most do not, so that the slots turn over.
-	minHandshakeGracePeriod = 250 * time.Millisecond
-	maxHandshakeGracePeriod = DefaultDialTimeout
-)
+// A connection keeps its slot for a grace period while others wait. The period is long while most connections
+// authenticate, so that a burst of real clients evicts none. While most do not, it is so short that the slots
+// turn over as fast as a full port admits connections.
+const maxHandshakeGracePeriod = DefaultDialTimeout
 
 // slotPool admits up to maxCount unauthenticated connections. A free slot goes to the newest waiting connection,
-// so a real client does not wait behind a queue of hostile ones.
+// so a real client does not wait behind a queue of hostile ones. The port's cap bounds the queue. Nothing else may
+// remove from it: a peer would reconnect and overtake a real client, more often than slots become free.
 type slotPool struct {
 	maxCount int
 
 	mutex sync.Mutex
 	// The lists have values of type *slot, oldest first. An evicted slot is taken until its memory is released.
-	queued, active, evicted list.List
+	// A working slot has not yet waited for its peer, so it has the long grace period, and an active one has.
+	queued, working, active, evicted list.List
 	// failureRatio is the moving average, over about maxCount slots, of those that ended without authentication.
 	failureRatio float64
 	timer        *time.Timer
@@ -31,10 +31,11 @@ type slotPool struct {
 // slot is one connection's use of a slotPool, whose mutex guards it.
 type slot struct {
 	// element belongs to owner, or both are nil.
-	owner       *list.List
-	element     *list.Element
-	isReleased  bool
-	activatedAt time.Time
+	owner      *list.List
+	element    *list.Element
+	isReleased bool
+	// movedAt is when the slot entered working or active.
+	movedAt time.Time
 	// isOutcomePending is set from the activation until failureRatio includes the slot.
 	isOutcomePending bool
 	evict            func()
@@ -42,27 +43,42 @@ type slot struct {
 	dequeued chan struct{}
 }
 
-// acquire waits until s is active, or returns false. evict must cause a call of release.
+// acquire waits until s has a slot, or returns false. evict must cause a call of release.
 func (p *slotPool) acquire(s *slot, evict func()) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if s.isReleased {
 		return true
 	}
-	if p.queued.Len() >= maxQueuedHandshakeCount {
-		p.moveLocked(p.queued.Front().Value.(*slot), nil)
-	}
 	s.evict, s.dequeued = evict, make(chan struct{})
 	p.moveLocked(s, &p.queued)
 	if p.assignLocked(); s.owner == &p.queued {
 		p.mutex.Unlock()
-		select {
-		case <-s.dequeued:
-		case <-time.After(prefaceTimeout):
-		}
+		<-s.dequeued
 		p.mutex.Lock()
 	}
-	return s.owner == &p.active
+	return s.owner == &p.working
+}
+
+// startGracePeriod precedes each wait for the peer. Only the first has an effect.
+func (p *slotPool) startGracePeriod(s *slot) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if s.owner == &p.working {
+		s.movedAt = time.Now()
+		p.moveLocked(s, &p.active)
+		p.assignLocked()
+	}
+}
+
+// getDelayEnd returns when s has last waited for the server, or zero if it has not.
+func (p *slotPool) getDelayEnd(s *slot) time.Time {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if s.owner == &p.queued {
+		return time.Now()
+	}
+	return s.movedAt
 }
 
 // release may precede acquire, which then returns at once, and may be repeated.
@@ -106,22 +122,31 @@ func (p *slotPool) moveLocked(s *slot, target *list.List) {
 
 // assignLocked serves the queue with the free slots, and evicts for the rest of it.
 func (p *slotPool) assignLocked() {
-	for p.queued.Len() > 0 && p.active.Len()+p.evicted.Len() < p.maxCount {
+	for p.queued.Len() > 0 && p.working.Len()+p.active.Len()+p.evicted.Len() < p.maxCount {
 		newest := p.queued.Back().Value.(*slot)
-		newest.activatedAt, newest.isOutcomePending = time.Now(), true
-		p.moveLocked(newest, &p.active)
+		newest.movedAt, newest.isOutcomePending = time.Now(), true
+		p.moveLocked(newest, &p.working)
 	}
 	stopTimer(p.timer)
-	gracePeriod := maxHandshakeGracePeriod - time.Duration(min(2*p.failureRatio, 1)*float64(maxHandshakeGracePeriod-minHandshakeGracePeriod))
-	for p.queued.Len() > p.evicted.Len() && p.active.Len() > 0 {
-		oldest := p.active.Front().Value.(*slot)
-		if delay := gracePeriod - time.Since(oldest.activatedAt); delay > 0 {
-			p.timer = time.AfterFunc(delay, p.assign)
-			return
+	minGracePeriod := connlimit.GetGracePeriod(p.maxCount)
+	gracePeriod := maxHandshakeGracePeriod - time.Duration(min(2*p.failureRatio, 1)*float64(maxHandshakeGracePeriod-minGracePeriod))
+	delay := min(p.evictLocked(&p.active, gracePeriod), p.evictLocked(&p.working, maxHandshakeGracePeriod))
+	if p.queued.Len() > p.evicted.Len() {
+		p.timer = time.AfterFunc(delay, p.assign)
+	}
+}
+
+// evictLocked evicts from owner for the queue, and returns the time until it may evict again.
+func (p *slotPool) evictLocked(owner *list.List, gracePeriod time.Duration) time.Duration {
+	for p.queued.Len() > p.evicted.Len() && owner.Len() > 0 {
+		oldest := owner.Front().Value.(*slot)
+		if delay := gracePeriod - time.Since(oldest.movedAt); delay > 0 {
+			return delay
 		}
 		p.moveLocked(oldest, &p.evicted)
 		go oldest.evict()
 	}
+	return maxHandshakeGracePeriod
 }
 
 func (p *slotPool) assign() {

@@ -143,6 +143,9 @@ func (c *TLSConn) Write(data []byte) (int, error) {
 // Config returns the configuration that TLSOptions provided for the connection.
 func (c *TLSConn) Config() *tls.Config { return c.config }
 
+// GetDelayEnd returns when an accepted connection has last waited for a handshake slot, or zero.
+func (c *TLSConn) GetDelayEnd() time.Time { return c.records.guard.getDelayEnd() }
+
 // Close never blocks. It sends no close_notify: frames have lengths, so a truncation is detected.
 func (c *TLSConn) Close() error {
 	err := c.Conn.Close()

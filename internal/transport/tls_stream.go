@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/tls"
 	"net"
+	"time"
 )
 
 // NewTLSListener is tls.NewListener for the protocols other than the binary one, with the limits of a
@@ -52,6 +53,9 @@ func (s *TLSStream) Read(buffer []byte) (int, error) {
 
 // NetConn returns the connection that the listener has wrapped.
 func (s *TLSStream) NetConn() net.Conn { return s.socket.Conn }
+
+// GetDelayEnd returns when the connection has last waited for a handshake slot, or zero.
+func (s *TLSStream) GetDelayEnd() time.Time { return s.socket.guard.getDelayEnd() }
 
 // MarkAuthenticated frees the connection's handshake slots.
 func (s *TLSStream) MarkAuthenticated() { s.socket.guard.releaseSlots(true) }

@@ -1,0 +1,49 @@
+package transport
+
+import (
+	"context"
+	"io"
+	"sync"
+	"testing"
+	"time"
+)
+
+// Each stalled connection is opened again when the server closes it, and there are more than the port admits.
+func TestRenewedStalledHandshakesAtFullPortLockNobodyOut(t *testing.T) {
+	const maxConnections, clientCount = 3 * maxHandshakeCount, 20
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		secured := newTLSFixture(t)
+		listener, err := secured.wrapNetwork(f.network.Host("server")).Listen(serverAddress)
+		requireError(t, err, nil)
+		serveListener(t, listener, echoPayload, ServerOptions{MaxConnections: maxConnections})
+		f.client.Network = secured.wrapNetwork(f.client.Network)
+		ctx, cancel := context.WithCancel(t.Context())
+		var holders, clients sync.WaitGroup
+		defer holders.Wait()
+		defer cancel()
+		for range maxConnections + 100 {
+			holders.Go(func() {
+				for ctx.Err() == nil {
+					if conn, err := f.network.Host("stranger").Dial(ctx, serverAddress); err == nil {
+						stopClose := context.AfterFunc(ctx, func() { _ = conn.Close() })
+						_, _ = conn.Write([]byte{22})
+						_, _ = io.Copy(io.Discard, conn)
+						stopClose()
+						_ = conn.Close()
+					}
+				}
+			})
+			time.Sleep(100 * time.Microsecond)
+		}
+		time.Sleep(maxHandshakeGracePeriod + time.Second/2)
+		for range clientCount {
+			time.Sleep(13 * time.Millisecond)
+			clients.Go(func() {
+				if err := callEcho(t.Context(), f.newChannel(ChannelOptions{}), newPayload(1, 1)); err != nil {
+					t.Errorf("a call on a new connection failed: %v", err)
+				}
+			})
+		}
+		clients.Wait()
+	})
+}

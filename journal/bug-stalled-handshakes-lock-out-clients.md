@@ -1,0 +1,17 @@
+# Stalled handshakes locked clients out of a full TLS port
+
+**Found by** the model-run test of the clients, in the fix of [bug-handshake-memory.md](bug-handshake-memory.md).
+
+**How it showed.** 2,500 connections sent one byte each, and were opened again when the gateway closed them. 47 of 60 puts on new HTTPS connections failed, and 38 of 60 on the binary port.
+
+**Cause.** Handshake slots turned over 1,024 times a second, newest first, while the port's cap evicted queued connections 4,000 times a second. Each came back and overtook the real clients.
+The queue's timeout and its own cap renewed connections in the same way.
+
+**Fix** (`transport/handshake_slots.go`, `connlimit`). Nothing removes a connection from the queue but a slot, and the port's grace period starts again when the connection has got one. A full port therefore admits one connection per slot that
+ends. The short grace period of both pools follows the port's rule of 4,000 a second: 128 ms for 512 slots, and 16 ms for 64 large ones. It starts when the server first waits for the peer, so busy cores do not spend it.
+
+**Options that were dropped,** by reasoning. A slot only for a complete ClientHello stops just this input. Faster slots alone still leave about half of the arrivals unserved.
+
+**Test.** `TestRenewedStalledHandshakesAtFullPortLockNobodyOut`.
+
+**Cost.** Twice the slots. During a flood, a client that needs over 128 ms to answer the server's first flight can be evicted, where the limit was 250 ms.
