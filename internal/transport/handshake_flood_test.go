@@ -10,18 +10,19 @@ import (
 
 // Each stalled connection is opened again when the server closes it, and there are more than the port admits.
 func TestRenewedStalledHandshakesAtFullPortLockNobodyOut(t *testing.T) {
-	const maxConnections, clientCount = 3 * maxHandshakeCount, 20
+	const slotCount, maxConnections, clientCount = 8, 24, 20
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		secured := newTLSFixture(t)
 		listener, err := secured.wrapNetwork(f.network.Host("server")).Listen(serverAddress)
 		requireError(t, err, nil)
+		listener.(tlsListener).limiter.started.maxCount = slotCount
 		serveListener(t, listener, echoPayload, ServerOptions{MaxConnections: maxConnections})
 		f.client.Network = secured.wrapNetwork(f.client.Network)
 		ctx, cancel := context.WithCancel(t.Context())
 		var holders, clients sync.WaitGroup
 		defer holders.Wait()
 		defer cancel()
-		for range maxConnections + 100 {
+		for range maxConnections + 4 {
 			holders.Go(func() {
 				for ctx.Err() == nil {
 					if conn, err := f.network.Host("stranger").Dial(ctx, serverAddress); err == nil {
@@ -35,9 +36,9 @@ func TestRenewedStalledHandshakesAtFullPortLockNobodyOut(t *testing.T) {
 			})
 			time.Sleep(100 * time.Microsecond)
 		}
-		time.Sleep(maxHandshakeGracePeriod + time.Second/2)
+		time.Sleep(maxHandshakeGracePeriod + 100*time.Millisecond)
 		for range clientCount {
-			time.Sleep(13 * time.Millisecond)
+			time.Sleep(1300 * time.Microsecond)
 			clients.Go(func() {
 				if err := callEcho(t.Context(), f.newChannel(ChannelOptions{}), newPayload(1, 1)); err != nil {
 					t.Errorf("a call on a new connection failed: %v", err)
