@@ -23,7 +23,8 @@ func getBufferGroup(key []byte) uint64 {
 func (b *Batch) isBufferable() bool {
 	previous, rows := b.shard.State(), b.view.pendingRows
 	if b.state.Shard != previous.Shard || b.state.RequestWatermarkMs != previous.RequestWatermarkMs || b.state.EntryVersion != previous.EntryVersion ||
-		b.state.IsCorrupt != previous.IsCorrupt || b.discard != nil || b.hasMigratedRecords || b.changesCursor || rows != nil && rows.deletedPrefixes != nil {
+		b.state.IsCorrupt != previous.IsCorrupt || b.state.PendingReconfiguration != previous.PendingReconfiguration ||
+		b.discard != nil || b.hasMigratedRecords || b.changesCursor || rows != nil && rows.deletedPrefixes != nil {
 		return false
 	}
 	return b.shard.buffer.IsWorthBuffering(len(b.memory.encoded) + rows.getSizeBytes())
@@ -38,10 +39,9 @@ func (b *Batch) commitToBuffer() error {
 
 // addWritesTo is writeTo for a batch that isBufferable.
 func (b *Batch) addWritesTo(list *engine.WriteList) {
-	var header [layout.MaxRowHeaderBytes]byte
 	for key, pending := range b.view.pendingRows.listRows() {
 		b.memory.cacheUpdate.ChangeRow(key, pending)
-		list.AddWrite(getBufferGroup(key), key, pending.AppendHeader(header[:0]), pending.Value)
+		list.AddWrite(getBufferGroup(key), key, b.encodeRowHeader(key, pending), pending.Value)
 	}
 	b.memory.cacheUpdate.UpdateDeadRanges()
 	for key, encoded := range b.view.pendingRecords.listRecords() {
@@ -80,7 +80,7 @@ func (r *PendingRead) cacheBufferedRows() (hasFound bool) {
 			continue
 		}
 		// The read from Pebble reports a row that cannot be decoded.
-		if buffered, err := layout.DecodeRow(v.bufferedValue); err == nil {
+		if buffered, err := layout.DecodeStoredRow(v.keyBuffer, v.bufferedValue); err == nil {
 			call.Shard.cache.FillRow(v.keyBuffer, buffered, step.cacheEpoch, &v.cacheBuffers)
 			hasFound = true
 		}

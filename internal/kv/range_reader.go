@@ -120,7 +120,7 @@ func (r *RangeReader) appendEntry(response *wire.ReadRangeResponse, scratch *wir
 	case decoded.segment == rowSegment && r.RefusesLists && wire.IsListNamespace(decoded.namespaceID):
 		response.Failure = wire.NewFailure(wire.CodeInvalidArgument, "the cluster has Redis lists, which the calling release does not know; upgrade the kvgate executable")
 	case decoded.segment == rowSegment && r.hashRange.Contains(decoded.position):
-		stored, err := layout.DecodeRow(value)
+		stored, err := layout.DecodeRow(layout.TrimChecksum(value)) // visitEntries has verified it.
 		if err != nil {
 			return engine.MarkCorruption(err)
 		}
@@ -153,7 +153,9 @@ func (r *RangeReader) readRecord(key, value []byte) (*wire.BackupRecord, error) 
 	if err := stored.loadSharedResult(key, r.getRecord); err != nil {
 		return nil, err
 	}
-	entry := &wire.BackupRecord{Fence: stored.isFence, OperationType: stored.operationType, Digest: stored.digest, Result: stored.result}
+	entry := &wire.BackupRecord{
+		Fence: stored.isFence, OperationType: stored.operationType, Digest: stored.digest.weak, StrongDigest: stored.digest.getStrong(), Result: stored.result,
+	}
 	if !stored.isDetached {
 		return entry, nil
 	}
