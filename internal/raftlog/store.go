@@ -45,6 +45,7 @@ type Store struct {
 	failure   atomic.Pointer[error]
 	// createdSequence is that of the newest segment whose file has its final name.
 	createdSequence atomic.Uint32
+	expiry          expiryState
 
 	wakeWriter, wakeTruncator chan struct{}
 	closing                   chan struct{}

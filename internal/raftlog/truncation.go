@@ -57,6 +57,9 @@ func (t *truncator) dropOldestSegment() (dropped bool, err error) {
 	s := t.store
 	oldest, totalBytes := s.findOldestSealedSegment()
 	retainBytes := s.retainBytes.Load()
+	if oldest != nil && oldest.sequence <= s.expiry.expiredSequence.Load() {
+		retainBytes = 0
+	}
 	isOverdue := retainBytes < s.options.RetainBytes && time.Since(t.droppedAt) >= maxLimitedDropDelay
 	if oldest == nil || totalBytes <= retainBytes || s.acceptedBytes.Load() < t.resumeAtBytes && !isOverdue {
 		return false, nil
@@ -106,7 +109,7 @@ func (s *Store) releaseOldestSegment() error {
 
 	d := s.directory
 	// An earlier run may have had larger segments than the disk can spare.
-	if hasSpare || oldest.fileBytes.Load() > oversizedSegmentFactor*s.options.SegmentBytes {
+	if hasSpare || oldest.sequence <= s.expiry.agedSequence.Load() || oldest.fileBytes.Load() > oversizedSegmentFactor*s.options.SegmentBytes {
 		return errors.Join(oldest.file.Close(), d.removeFile(oldest.sequence, segmentSuffix))
 	}
 	err := d.renameFile(d.makePath(oldest.sequence, segmentSuffix), d.makePath(oldest.sequence, temporarySuffix))

@@ -12,43 +12,10 @@ import (
 
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/controller"
-	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/sim"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
-
-func TestExpectedFailureScriptReplyStaysInRaftLog(t *testing.T) {
-	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
-		s.TransferLeadership(1, "s0")
-		commit := &rediscmd.Commit{
-			Commands: rediscmd.AppendCommand(nil, [][]byte{[]byte("incr"), []byte("p")}), Flags: wire.RedisWrites | wire.RedisAddsData,
-			Replies: rediscmd.AppendBulk(nil, []byte("the script's reply")),
-		}
-		script := &wire.Operation{
-			Type: wire.OpRedisWrite, PartitionKey: []byte("p"), RequestId: []byte("order-1"),
-			Value: commit.AppendCommands(rediscmd.AppendProgramHeader(nil, commit.GetFlags())),
-		}
-		if result, err := s.Execute("s0", script); err != nil || !bytes.Equal(result.Value, commit.Replies) {
-			t.Fatalf("result=%v, error=%v, expected replies=%q", result, err, commit.Replies)
-		}
-		for _, name := range s.StorageNames() {
-			s.SetClockOffset(name, 26*time.Hour)
-		}
-		time.Sleep(2 * time.Minute)
-		if result, err := s.Execute("s0", script); err != nil || result.Code != wire.CodeResultExpired {
-			t.Fatalf("the retry has result=%v, error=%v, expected code=%v", result, err, wire.CodeResultExpired)
-		}
-		s.Crash("s0")
-		disk := s.Disk("s0")
-		if !slices.ContainsFunc(disk.ListFiles(sim.DataDirectory+"/node/log"), func(path string) bool {
-			content, err := disk.UnsafeGetFileDataBuffer(path)
-			return err == nil && bytes.Contains(content, commit.Replies)
-		}) {
-			t.Error("no Raft log file has the expired reply, so the known issue is gone")
-		}
-	}, disableController)
-}
 
 // A gateway of an earlier release has no method that returns its cluster state.
 func TestExpectedFailureTrustSurvivorsLosesConfigOfOldGateway(t *testing.T) {

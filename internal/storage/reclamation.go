@@ -105,9 +105,15 @@ func (n *Node) checkSnapshotSpace(chunkBytes int, isNewReplica bool) error {
 	return nil
 }
 
-// runRecordPurge removes the bytes of expired request records from the disk.
+// runRecordPurge removes the bytes of expired request records, and of old log entries, from the disk.
 func (n *Node) runRecordPurge() {
 	for n.scope.Sleep(recordPurgeInterval) {
+		// A new segment that did not fit would stop the node.
+		if !n.isDiskFull() {
+			if err := n.log.ExpireSegments(n.config.WallClock()); err != nil {
+				n.logger.Warn("expiring Raft log segments failed", "error", err)
+			}
+		}
 		// A failed store stops the node by itself, and the next pass repeats the work.
 		if err := n.store.PurgeRecords(n.scope.Context()); err != nil && !n.scope.IsStopped() {
 			n.logger.Warn("purging expired request records failed", "error", err)
