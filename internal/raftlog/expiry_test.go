@@ -39,21 +39,24 @@ func TestAppliedEntryLeavesDiskWithinOneDay(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(f *fixture) {
-				f.options.RetainBytes = 1 << 20
+				f.options.SegmentBytes, f.options.RetainBytes = 64<<10, 4<<20
 				f.reopenStore()
+				// Segments then expire one at a time, and each could become the spare.
+				f.expireSegmentsFor(3 * time.Hour)
 				applied, stuck := f.store.Create(1, 1), f.store.Create(2, 1)
 				f.appendEntries(stuck, 5, false)
-				secret := makeEntry(1, 1, 0)
-				secret.Data = []byte("a deleted value")
-				applied.Append(HardState{Term: 1, Commit: 1}, []*raftpb.Entry{secret}, nil)
+				// A later segment would overwrite only the start of a recycled file.
+				entry, secret := makeEntry(1, 1, 16<<10), []byte("a deleted value")
+				entry.Data = append(entry.Data, secret...)
+				applied.Append(HardState{Term: 1, Commit: 1}, []*raftpb.Entry{entry}, nil)
 				applied.SetApplied(1)
 				applied.Retain(1)
 				f.expireSegmentsFor(19 * time.Hour)
-				requireEqual(f, "the entry is kept after 19 hours", f.hasFileWith(secret.Data), true)
+				requireEqual(f, "the entry is kept after 19 hours", f.hasFileWith(secret), true)
 				interrupt(f)
 				f.store.Logs()[0].SetApplied(1)
 				f.expireSegmentsFor(5 * time.Hour)
-				requireEqual(f, "the entry is kept after 24 hours", f.hasFileWith(secret.Data), false)
+				requireEqual(f, "the entry is kept after 24 hours", f.hasFileWith(secret), false)
 				f.crashAndReopen()
 				f.requireFirstIndex(f.store.Logs()[0], 2)
 				f.requireFirstIndex(f.store.Logs()[1], 1)
