@@ -11,14 +11,20 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/raftlog"
 	"github.com/kiwave/kvgate/internal/storage/lifecycle"
 	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// maxInboxMessages bounds the peer messages that wait for one replica. Raft resends what is dropped.
-const maxInboxMessages = 4096
+// Raft resends the messages that are dropped at these limits.
+const (
+	// maxInboxMessages bounds the peer messages that wait for one replica.
+	maxInboxMessages = 4096
+	// maxInboxBytes bounds the entries that wait for all replicas of a node, since Raft's flow control is per shard.
+	maxInboxBytes = 64 << 20
+)
 
 // Replica is this node's member of one shard's Raft group. Any goroutine may call its exported methods.
 type Replica struct {
@@ -91,6 +97,8 @@ type inbox struct {
 	writes   []*Write
 	tasks    []func()
 	tick     bool
+	// charge covers the entries of messages.
+	charge ledger.Charge
 }
 
 // durableResponse tells rawNode that its log write is on disk.
@@ -107,6 +115,7 @@ func (i *inbox) reset() {
 	clear(i.messages)
 	clear(i.durable)
 	clear(i.writes)
+	i.charge.Release()
 	*i = inbox{messages: i.messages[:0], durable: i.durable[:0], writes: i.writes[:0]}
 }
 
@@ -196,8 +205,12 @@ func (r *Replica) unlockAndMarkScheduled() (wasIdle bool) {
 }
 
 func (r *Replica) enqueueMessage(message peer.Message) {
+	entryBytes := 0
+	for _, entry := range message.Raft.GetEntries() {
+		entryBytes += len(entry.Data)
+	}
 	r.inboxMutex.Lock()
-	if len(r.inbox.messages) < maxInboxMessages {
+	if r.inbox.charge.Pool = r.set.inboxPool; len(r.inbox.messages) < maxInboxMessages && r.inbox.charge.TryAdd(entryBytes) {
 		r.inbox.messages = append(r.inbox.messages, message)
 	}
 	r.unlockAndScheduleInline()
