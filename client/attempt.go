@@ -89,7 +89,7 @@ func (e *execution) handleCallback(answered *attempt, payload []byte, err error)
 	}
 	var response *wire.Response
 	if err == nil {
-		response, err = decodeResponse(arena, payload, len(answered.states))
+		response, err = e.decodeResponse(arena, payload, len(answered.states))
 	}
 	if err == nil {
 		err = e.core.fleet.cluster.checkResponse(response)
@@ -104,12 +104,16 @@ func (e *execution) handleCallback(answered *attempt, payload []byte, err error)
 	if err != nil {
 		e.handleFailureLocked(now, answered, err)
 	} else {
-		e.handleResponseLocked(now, answered, response)
+		e.handleResponseLocked(now, answered, response, len(payload))
 	}
 }
 
-func decodeResponse(arena *wire.Arena, payload []byte, callCount int) (*wire.Response, error) {
-	response, err := arena.DecodeResponse(payload)
+func (e *execution) decodeResponse(arena *wire.Arena, payload []byte, callCount int) (*wire.Response, error) {
+	decode := (*wire.Arena).DecodeResponse
+	if e.maxResultBytes > 0 {
+		decode = (*wire.Arena).DecodeRelayedResponse
+	}
+	response, err := decode(arena, payload)
 	if err != nil {
 		return nil, fmt.Errorf("malformed response: %w", err)
 	}

@@ -76,7 +76,8 @@ func (c *Client) Execute(ctx context.Context, request *wire.Request) *wire.Respo
 }
 
 // ExecuteBounded is Execute, but once it holds maxResultBytes of results it answers the remaining reads
-// CODE_TOO_LARGE. 0 means no limit.
+// CODE_TOO_LARGE. 0 means no limit. With a limit, results may alias the request's values and scan pages have
+// their items encoded. Reads are refused once the wire.ResultReserver of ctx, if any, does not cover a response.
 func (c *Client) ExecuteBounded(ctx context.Context, request *wire.Request, maxResultBytes int) *wire.Response {
 	if failure := wire.ValidateRequest(request); failure != nil {
 		return &wire.Response{Failure: failure}
@@ -113,13 +114,15 @@ func (c *core) executeBatch(ctx context.Context, arena *wire.Arena, request *wir
 	}
 	if schedule != nil {
 		// A late answer to any stage may still use the states.
-		arena = nil
+		arena, schedule.SharesValues = nil, options.maxResultBytes > 0
 	}
 	states := statePool.Structs.Allocate(arena, len(request.Operations))
 	traceParent := cmp.Or(request.TraceParent, findTraceParent(ctx))
 	run := c.newExecution(request.Namespace, findRequestAction(ctx, request), traceParent, computeDeadline(ctx, now, request.TimeoutUs))
 	run.tenant, run.isOrdered, run.done = request.Tenant, !options.isUnordered, make(chan struct{})
-	run.maxResultBytes, run.arena = options.maxResultBytes, arena
+	if run.maxResultBytes, run.arena = options.maxResultBytes, arena; run.maxResultBytes > 0 {
+		run.reserveResults = wire.GetResultReserver(ctx)
+	}
 	run.states = statePool.Pointers.Allocate(arena, len(states))[:0]
 	for index, operation := range request.Operations {
 		state := &states[index]

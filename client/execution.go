@@ -32,6 +32,8 @@ type execution struct {
 	isOrdered bool
 	// maxResultBytes, unless 0, is the size of results at which skipped reads are not sent again.
 	maxResultBytes int
+	// reserveResults, unless nil, is asked for the memory of each response.
+	reserveResults wire.ResultReserver
 	// earlierResultBytes is the part of maxResultBytes that the batch's earlier stages have used.
 	earlierResultBytes int
 	// done, if set, is closed when every operation is finished.

@@ -23,6 +23,7 @@ func (e *execution) runInStages(ctx context.Context, schedule *batchorder.Schedu
 		stage := e.core.newExecution(e.namespace, e.action, e.traceParent, e.deadline)
 		stage.tenant, stage.isOrdered, stage.done = e.tenant, true, make(chan struct{})
 		stage.maxResultBytes, stage.earlierResultBytes = e.maxResultBytes, e.maxResultBytes-remainingBytes
+		stage.reserveResults = e.reserveResults
 		for _, index := range indexes {
 			stage.states = append(stage.states, &states[index])
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/batchorder"
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -63,7 +64,7 @@ func (e *execution) handleFailureLocked(now time.Time, failed *attempt, err erro
 	}
 }
 
-func (e *execution) handleResponseLocked(now time.Time, answered *attempt, response *wire.Response) {
+func (e *execution) handleResponseLocked(now time.Time, answered *attempt, response *wire.Response, payloadBytes int) {
 	e.recordSheddingLocked(now, answered, response)
 	e.core.fleet.completeFrame(now, &answered.route, response, len(answered.states))
 	if e.lane != nil && !e.lane.key.isWrite && answered == &e.firstAttempt && !response.ResultAt(0).Code.IsRetryable() {
@@ -72,6 +73,9 @@ func (e *execution) handleResponseLocked(now time.Time, answered *attempt, respo
 	needsDecision := e.removeAttemptLocked(answered)
 	if e.isOrdered && e.unfinishedCount > 0 && response.Failure == nil {
 		postponeOvertakingReads(answered.states, response.Results)
+	}
+	if e.reserveResults != nil && e.unfinishedCount > 0 && response.Failure == nil && !e.reserveResults(payloadBytes+response.MeasureDecodedLists()) {
+		e.refuseReadsForMemoryLocked(answered.states, response.Results)
 	}
 	hasRetryableWrite, isServed := false, false
 	for index, state := range answered.states {
@@ -111,6 +115,20 @@ func (e *execution) handleResponseLocked(now time.Time, answered *attempt, respo
 		e.handleRefusedStartLocked(now, response.Failure.RetryAfter())
 	default:
 		e.retryLocked(now, isServed)
+	}
+}
+
+// refuseReadsForMemoryLocked finishes the reads of a response that cannot be kept, since a retry would add to the
+// overload. It copies the results of the writes, so that nothing refers to the payload.
+func (e *execution) refuseReadsForMemoryLocked(states []*operationState, results []*wire.Result) {
+	refusal := wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, "the sidecar's memory for responses is in use")
+	for index, state := range states {
+		if state.operation.IsWrite() {
+			results[index] = results[index].CloneVT()
+		} else if !state.isDone {
+			state.result = refusal
+			e.finishLocked(state, nil)
+		}
 	}
 }
 

@@ -44,7 +44,7 @@ func (s *Schedule) getSource(index int) (sourceIndex int, isDerived bool) {
 	return int(s.sources[index] - 1), s.sources[index] != 0
 }
 
-// deriveResult returns the result of the derived get at index. Its value aliases nothing.
+// deriveResult returns the result of the derived get at index.
 func (s *Schedule) deriveResult(results []*wire.Result, index int) *wire.Result {
 	source, _ := s.getSource(index)
 	switch write, result := s.operations[source], results[source]; {
@@ -54,6 +54,8 @@ func (s *Schedule) deriveResult(results []*wire.Result, index int) *wire.Result 
 		return &wire.Result{Code: wire.CodeNotFound}
 	case write.Type == wire.OpIncrement:
 		return &wire.Result{Value: bytes.Clone(result.Value), Version: result.Version, ExpiresAtMs: result.ExpiresAtMs}
+	case s.SharesValues:
+		return &wire.Result{Value: write.Value, Version: result.Version, ExpiresAtMs: result.ExpiresAtMs}
 	default:
 		return &wire.Result{Value: bytes.Clone(write.Value), Version: result.Version, ExpiresAtMs: result.ExpiresAtMs}
 	}

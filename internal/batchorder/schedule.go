@@ -8,6 +8,10 @@ import (
 
 // A Schedule is the stages of a batch in which a read and a write share a key.
 type Schedule struct {
+	// SharesValues makes a derived get alias the value of its put. A server sets it, since it modifies no
+	// result, and a copy for each get would be memory that no pool covers.
+	SharesValues bool
+
 	operations []*wire.Operation
 	keys       keyIndex
 	// stageNumbers has the stage of each operation, counted from 1.

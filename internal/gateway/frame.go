@@ -146,7 +146,7 @@ func (e *execution) decodeResponse(node *storageNode, arena *wire.Arena, payload
 	if e.resources.arena == nil {
 		arena = nil
 	}
-	return arena.DecodeResponse(node.channel.RetainPayload(arena, payload))
+	return arena.DecodeRelayedResponse(node.channel.RetainPayload(arena, payload))
 }
 
 func (e *execution) handleResponse(frame *frame, payload []byte, err error) {
@@ -167,7 +167,7 @@ func (e *execution) handleResponse(frame *frame, payload []byte, err error) {
 		e.dispatchLocked(now)
 	default:
 		e.gateway.recordResponse(now, frame.node, frame.sentAt, response, !e.quorum.hasLeaderOnly, e.isLargeTransfer(response, len(payload)))
-		isRetained, pendingCount := e.retainResponseLocked(now, frame, response, len(payload)), e.pendingCount
+		isRetained, pendingCount := e.retainResponseLocked(now, frame, response, len(payload)+response.MeasureDecodedLists()), e.pendingCount
 		hasParked := e.applyResponseLocked(now, frame, response)
 		if isRetained && e.pendingCount < pendingCount {
 			e.resources.arena.Adopt(arena)
@@ -287,6 +287,6 @@ func (e *execution) chargeResponseBudgetLocked(operation *wire.Operation, result
 	if e.responseBytes >= e.request.ResponseBudget() {
 		return &wire.Result{Code: wire.CodeResponseFull}
 	}
-	e.responseBytes += measureResult(result)
+	e.responseBytes += result.MeasureMemory()
 	return result
 }

@@ -181,8 +181,3 @@ func countUnavailable(results []*wire.Result) (count int) {
 	}
 	return count
 }
-
-// measureResult returns the bytes of result that count toward a response budget.
-func measureResult(result *wire.Result) int {
-	return len(result.Value) + result.Detail.SizeVT()
-}

@@ -16,7 +16,11 @@ func TestScanPageIsClippedToItsBounds(t *testing.T) {
 		scan := newGet(1)
 		scan.Type, scan.SortKey, scan.Options = wire.OpScan, nil, &wire.OperationOptions{StartKey: []byte("b"), EndKey: []byte("c")}
 		page := c.gateway.Execute(t.Context(), newRequest(scan)).ResultAt(0).GetDetail()
-		if len(page.GetItems()) != 1 || string(page.Items[0].SortKey) != "b" || page.ResumeAfter != nil {
+		var sortKeys []string
+		for item := range page.IterateItems() {
+			sortKeys = append(sortKeys, string(item.SortKey))
+		}
+		if len(sortKeys) != 1 || sortKeys[0] != "b" || page.ResumeAfter != nil {
 			t.Errorf("page=%v, expected only b, and no further page", page)
 		}
 	})

@@ -17,7 +17,7 @@ const maxExecuteResponseBytes = 32 << 20
 // of the request's timeout and the end of ctx.
 // Unlike METHOD_EXECUTE it never answers CODE_RESPONSE_FULL: it reads up to 32 MiB, and answers the
 // remaining reads CODE_TOO_LARGE. The caller accounts for the memory of the response, and of a request
-// above ledger.MaxSmallBytes.
+// above ledger.MaxSmallBytes. Results may alias the request's values, and scan pages have their items encoded.
 func (g *Gateway) Execute(ctx context.Context, request *wire.Request) *wire.Response {
 	response := g.executeStages(ctx, request)
 	if !request.ActionInProgress {
@@ -38,6 +38,7 @@ func (g *Gateway) executeStages(ctx context.Context, request *wire.Request) *wir
 	if schedule == nil || wire.ValidateRequest(request) != nil {
 		return g.executeStage(ctx, request, receivedAt, deadline, maxExecuteResponseBytes, charge)
 	}
+	schedule.SharesValues = true
 	response, isFirst := &wire.Response{Results: make([]*wire.Result, len(request.Operations))}, true
 	schedule.Run(response.Results, maxExecuteResponseBytes, func(indexes []int, maxResultBytes int) {
 		answer := response
@@ -83,7 +84,7 @@ func (g *Gateway) executeStage(ctx context.Context, request *wire.Request, recei
 
 func findSkippedReads(results []*wire.Result) (indexes []int, responseBytes int) {
 	for index, result := range results {
-		responseBytes += measureResult(result)
+		responseBytes += result.MeasureMemory()
 		if result.Code == wire.CodeResponseFull {
 			indexes = append(indexes, index)
 		}

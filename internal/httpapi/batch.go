@@ -35,7 +35,7 @@ func (e *exchange) serveBatch() *problem {
 			e.recordHint(response.Results[0].RetryAfter())
 		}
 	}
-	heldBytes := response.SizeVT() + dropValues(operations)
+	heldBytes := measureResults(response.Results) + dropValues(operations)
 	return e.writeJSON(heldBytes, !slices.ContainsFunc(operations, (*wire.Operation).IsWrite), func(w *jsonWriter) {
 		w.writeText(`{"results":`)
 		w.writeArray(len(operations), func(index int) { w.writeResult(operations[index], response.ResultAt(index)) })
@@ -66,6 +66,22 @@ func (e *exchange) readBatch() *problem {
 	e.finishBody()
 	e.call.Operations = operations
 	return e.setNamespace(namespace)
+}
+
+// measureResults returns the memory of results. The gets that read back one put share its value, which counts once.
+func measureResults(results []*wire.Result) (heldBytes int) {
+	countedValues := map[*byte]bool{}
+	for _, result := range results {
+		heldBytes += result.MeasureMemory()
+		if len(result.Value) <= operationOverheadBytes {
+			continue
+		}
+		if countedValues[&result.Value[0]] {
+			heldBytes -= len(result.Value)
+		}
+		countedValues[&result.Value[0]] = true
+	}
+	return heldBytes
 }
 
 // dropValues frees the values of executed operations, and returns the memory that they still hold.

@@ -28,20 +28,25 @@ func (e *exchange) serveScan() *problem {
 	if problem := applyCursor(&e.operation, e.query.values[parameterCursor]); problem != nil {
 		return problem
 	}
-	page, problem := e.fetchPage()
+	pages, problem := e.fetchPage()
 	if problem != nil {
 		return problem
 	}
-	return e.writeJSON(page.SizeVT()+len(page.Items)*operationOverheadBytes/2, true, func(w *jsonWriter) {
+	heldBytes := 0
+	for _, page := range pages {
+		heldBytes += page.SizeVT()
+	}
+	return e.writeJSON(heldBytes, true, func(w *jsonWriter) {
 		w.writeText("{")
-		w.writePageFields(&e.operation, page)
+		w.writePageFields(&e.operation, pages...)
 		w.writeText("}")
 	})
 }
 
-// fetchPage joins short storage pages, which arise where many keys have expired.
-func (e *exchange) fetchPage() (*wire.ResultDetail, *problem) {
-	page, pageBytes := &wire.ResultDetail{}, 0
+// fetchPage returns the storage pages of one HTTP page. They are short where many keys have expired.
+func (e *exchange) fetchPage() ([]*wire.ResultDetail, *problem) {
+	var pages []*wire.ResultDetail
+	pageBytes, itemCount := 0, 0
 	limit, deadline := int(e.operation.Options.Limit), e.startedAt.Add(e.call.Timeout())
 	for round := range maxScanRoundCount {
 		result, problem := e.executeOperation()
@@ -51,39 +56,52 @@ func (e *exchange) fetchPage() (*wire.ResultDetail, *problem) {
 			}
 			break // The items so far and their cursor are a valid page.
 		}
-		items := result.Detail.GetItems()
-		page.Items, page.ResumeAfter = append(page.Items, items...), result.Detail.GetResumeAfter()
-		for _, item := range items {
-			pageBytes += len(item.SortKey) + len(item.Value)
+		pages = append(pages, result.Detail)
+		for item := range result.Detail.IterateItems() {
+			pageBytes, itemCount = pageBytes+len(item.SortKey)+len(item.Value), itemCount+1
 		}
-		remaining := time.Until(deadline)
-		if page.ResumeAfter == nil || len(page.Items) >= limit || pageBytes >= wire.MaxScanPageBytes/2 || remaining <= 0 {
+		resumeAfter, remaining := result.Detail.GetResumeAfter(), time.Until(deadline)
+		if resumeAfter == nil || itemCount >= limit || pageBytes >= wire.MaxScanPageBytes/2 || remaining <= 0 {
 			break
 		}
 		e.call.SetTimeout(remaining)
 		e.operation.Options = e.operation.Options.CloneVT()
-		e.operation.Options.Limit, e.operation.Options.ResumeAfter = uint32(limit-len(page.Items)), page.ResumeAfter
+		e.operation.Options.Limit, e.operation.Options.ResumeAfter = uint32(limit-itemCount), resumeAfter
 	}
-	return page, nil
+	return pages, nil
 }
 
-func (w *jsonWriter) writePageFields(scan *wire.Operation, page *wire.ResultDetail) {
-	w.writeText(`"items":`)
-	w.writeArray(len(page.GetItems()), func(index int) {
-		item := page.Items[index]
-		if utf8.Valid(item.SortKey) {
-			w.buffer = appendString(w.buffer, `{"sort_key":`, item.SortKey)
-		} else {
-			w.writeBase64(`{"sort_key_base64":`, item.SortKey)
+// writePageFields writes consecutive storage pages as one.
+func (w *jsonWriter) writePageFields(scan *wire.Operation, pages ...*wire.ResultDetail) {
+	w.writeText(`"items":[`)
+	separator := ""
+	for _, page := range pages {
+		for item := range page.IterateItems() {
+			if w.isBroken {
+				return
+			}
+			w.writeText(separator)
+			separator = ","
+			w.writeItem(item)
+			w.flushIfFull()
 		}
-		w.writeBase64(`,"value":`, item.Value)
-		w.writeVersion(item.Version)
-		w.writeExpiry(item.ExpiresAtMs)
-		w.writeText("}")
-	})
-	if resumeAfter := page.GetResumeAfter(); resumeAfter != nil {
+	}
+	w.writeText("]")
+	if resumeAfter := pages[len(pages)-1].GetResumeAfter(); resumeAfter != nil {
 		w.buffer = appendString(w.buffer, `,"next_cursor":`, wire.EncodeCursor(scan, resumeAfter))
 	}
+}
+
+func (w *jsonWriter) writeItem(item *wire.Item) {
+	if utf8.Valid(item.SortKey) {
+		w.buffer = appendString(w.buffer, `{"sort_key":`, item.SortKey)
+	} else {
+		w.writeBase64(`{"sort_key_base64":`, item.SortKey)
+	}
+	w.writeBase64(`,"value":`, item.Value)
+	w.writeVersion(item.Version)
+	w.writeExpiry(item.ExpiresAtMs)
+	w.writeText("}")
 }
 
 // applyCursor sets the scan's start, unless text is empty. The scan's other fields must be set.

@@ -19,6 +19,7 @@ const (
 
 // transfer is the memory of one request body or response body.
 type transfer struct {
+	// set is nil if the transfer does not wait for the client.
 	set        *transferSet
 	connection *connection
 	charge     ledger.Charge
@@ -58,7 +59,7 @@ func (t *transfer) countChargedBytes(sizeBytes int) int {
 
 func (t *transfer) recordBytes(sizeBytes int) {
 	t.totalBytes += sizeBytes
-	if sizeBytes > 0 && t.charge.Size() > 0 {
+	if sizeBytes > 0 && t.charge.Size() > 0 && t.set != nil {
 		t.set.updateTransfer(t)
 	}
 }

@@ -23,11 +23,12 @@ func (v *view) executeCachedScan(namespaceID uint32, step *readStep, budget *res
 	}
 	page := newScanPage(partition{hash: call.Hash, namespaceID: namespaceID, key: call.Operation.PartitionKey}, call.Operation)
 	call.resetResult()
+	defer page.releaseBuffer()
 	err := page.fillFromCache(*step, &v.arena)
 	isHit := err == nil && call.Shard.cache.GetEpoch(call.Hash) == step.cacheEpoch
-	costBytes := (len(page.detail.Items) + page.skippedRowCount) * resultOverheadBytes
+	costBytes := (page.itemCount + page.skippedRowCount) * resultOverheadBytes
 	if isHit {
-		costBytes = resultOverheadBytes + page.detail.SizeVT() + page.skippedRowCount*skippedKeyBytes + page.skippedBytes
+		costBytes = resultOverheadBytes + page.measureMemory() + page.skippedRowCount*skippedKeyBytes + page.skippedBytes
 	}
 	// Hits never use up the budget, so the first call is served even if it is a miss.
 	if costBytes >= budget.remainingBytes {
@@ -36,7 +37,8 @@ func (v *view) executeCachedScan(namespaceID uint32, step *readStep, budget *res
 	}
 	budget.remainingBytes -= costBytes
 	if isHit {
-		call.Result.Detail, budget.hasServedRead = page.detail, true
+		page.setResult(call, &v.arena)
+		budget.hasServedRead = true
 		refuseIfRestoreStarted(*step)
 	}
 	return isHit

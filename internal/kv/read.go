@@ -36,6 +36,10 @@ type ReadCall struct {
 	LastHash uint64
 	// Reserver may be nil.
 	Reserver Reserver
+	// ReplyReserver may be nil. With one, a scan page has its items encoded; see wire.ResultDetail.IterateItems.
+	ReplyReserver ReplyReserver
+	// reservedReplyBytes is what ReplyReserver has granted. A repeated attempt of the read reuses it.
+	reservedReplyBytes int
 	// listingTimeLimit replaces the random time limit of a key listing, unless it is 0.
 	listingTimeLimit time.Duration
 }
@@ -251,7 +255,7 @@ func (b *responseBudget) allowsCachedGet(value []byte) bool {
 
 func (b *responseBudget) chargeResult(result *wire.Result) {
 	b.hasServedRead = true
-	b.remainingBytes -= resultOverheadBytes + len(result.Value) + result.Detail.SizeVT() + int(result.Detail.GetRequiredBytes())
+	b.remainingBytes -= resultOverheadBytes + result.MeasureMemory() + int(result.Detail.GetRequiredBytes())
 }
 
 func (c *ReadCall) resetResult() {

@@ -136,6 +136,10 @@ func (v *view) setRedisResult(rows *redisRows, outcome rediscmd.Outcome) {
 	case outcome.Failure != nil:
 		setResult(call.Result, outcome.Failure)
 	default:
+		if refusal := call.reserveReply(len(outcome.Replies)); refusal != nil {
+			setResult(call.Result, refusal)
+			return
+		}
 		call.Result.Value = v.arena.copyBytes(outcome.Replies)
 		if call.Operation.HasRedisFlag(wire.RedisFingerprint) {
 			call.Result.Version = rows.computeFingerprint()

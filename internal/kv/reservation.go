@@ -15,6 +15,25 @@ type Reserver interface {
 	Reserve(sizeBytes int) (refusal *wire.Result)
 }
 
+// A ReplyReserver grants the memory of scan pages and Redis replies, whose size shows while they are built.
+type ReplyReserver interface {
+	// ResizeReply returns nil if it raises a grant of previousBytes to sizeBytes. Otherwise it ends the
+	// grant, and returns the read's result, which has a Detail.
+	ResizeReply(previousBytes, sizeBytes int) (refusal *wire.Result)
+}
+
+// reserveReply returns nil if the call's reply may grow to sizeBytes, and otherwise a refusal. The caller of Read
+// accounts for a remainder below minReservedValueBytes.
+func (c *ReadCall) reserveReply(sizeBytes int) (refusal *wire.Result) {
+	if c.ReplyReserver == nil || sizeBytes-c.reservedReplyBytes < minReservedValueBytes {
+		return nil
+	}
+	if refusal, c.reservedReplyBytes = c.ReplyReserver.ResizeReply(c.reservedReplyBytes, sizeBytes), sizeBytes; refusal != nil {
+		c.reservedReplyBytes = 0
+	}
+	return refusal
+}
+
 // reserveValue reports whether the get may copy the value of stored. Otherwise it has set the result.
 func (step *readStep) reserveValue(stored layout.Row) bool {
 	call := step.call

@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"slices"
+	"sync"
 
 	"github.com/kiwave/kvgate/internal/kv/cache"
 	"github.com/kiwave/kvgate/internal/kv/layout"
@@ -23,14 +24,20 @@ const (
 // A scanPage accumulates the result of a scan.
 type scanPage struct {
 	cache.Scan
-	detail          *wire.ResultDetail
-	limit           int
-	sizeBytes       int
-	skippedRowCount int
-	skippedBytes    int
-	itemSlab        []wire.Item
+	detail           *wire.ResultDetail
+	limit, itemCount int
+	sizeBytes        int
+	skippedRowCount  int
+	skippedBytes     int
+	itemSlab         []wire.Item
 	// isFromCache means that keys and values stay valid, so the items need no copies.
 	isFromCache bool
+	// lastSortKey is that of the last item, once the page is full.
+	lastSortKey []byte
+	// encodedBytes is the size of the items for a call with a ReplyReserver. They are in buffer unless there is a refusal.
+	encodedBytes int
+	buffer       *[]byte
+	refusal      *wire.Result
 }
 
 func newScanPage(target partition, operation *wire.Operation) scanPage {
@@ -50,8 +57,8 @@ func newScanPage(target partition, operation *wire.Operation) scanPage {
 func (v *view) executeScan(target partition, step readStep, budget *responseBudget) error {
 	options := step.call.Operation.Options
 	page := newScanPage(target, step.call.Operation)
-	step.call.Result.Detail = page.detail
 	if bytes.Compare(page.Lower, page.Upper) >= 0 {
+		step.call.Result.Detail = page.detail
 		return nil
 	}
 	scanner, err := v.startScan(step.call.Shard, step,
@@ -60,16 +67,20 @@ func (v *view) executeScan(target partition, step readStep, budget *responseBudg
 		return err
 	}
 	defer scanner.stop()
-	v.arena.expectedValueCount += page.limit
+	if step.call.ReplyReserver == nil {
+		v.arena.expectedValueCount += page.limit
+	}
+	defer page.releaseBuffer()
 	var recorder scanRecorder
 	if step.cacheEpoch%2 == 0 && (options == nil || options.ResumeAfter == nil && len(options.StartKey)+len(options.EndKey) == 0) {
 		recorder.rows = v.scratch.Reset()
 	}
 	err = page.fill(func() (cursorPosition, error) { return recorder.advanceScanner(scanner, page.Prefix) }, step, &v.arena)
+	page.setResult(step.call, &v.arena)
 	if err == nil && recorder.rows != nil {
 		step.call.Shard.cache.FillPartition(recorder.buildRange(target, page.Scan, page.limit), step.cacheEpoch)
 	}
-	skippedKeyCount := max(scanner.countSteps()-len(page.detail.Items), 0)
+	skippedKeyCount := max(scanner.countSteps()-page.itemCount, 0)
 	budget.remainingBytes -= skippedKeyCount*skippedKeyBytes + page.skippedBytes
 	return err
 }
@@ -119,14 +130,70 @@ func (p *scanPage) fill(readNext func() (cursorPosition, error), step readStep, 
 		case position.row.IsExpired(step.call.NowMs):
 			step.call.NeedsLog = true
 			return nil
-		case len(p.detail.Items) == p.limit || p.sizeBytes >= wire.MaxScanPageBytes:
+		case p.isFull():
 			step.call.observeExpiry(position.row)
-			p.setResumeAfter(p.detail.Items[len(p.detail.Items)-1].SortKey)
+			p.detail.ResumeAfter = p.lastSortKey
 			return nil
 		default:
 			step.call.observeExpiry(position.row)
-			p.addItem(sortKey, position.row, values)
+			if step.call.ReplyReserver == nil {
+				p.addItem(sortKey, position.row, values)
+			} else {
+				p.addEncodedItem(sortKey, position.row, step.call)
+			}
+			p.itemCount++
+			if p.sizeBytes += resultOverheadBytes + len(sortKey) + len(position.row.Value); p.isFull() {
+				p.lastSortKey = append([]byte{}, sortKey...)
+			}
 		}
+	}
+}
+
+func (p *scanPage) isFull() bool {
+	return p.itemCount == p.limit || p.sizeBytes >= wire.MaxScanPageBytes
+}
+
+// addEncodedItem reserves the item before it copies it. After a refusal it only measures the page, so that the
+// gateway knows how much to reserve for a second attempt.
+func (p *scanPage) addEncodedItem(sortKey []byte, stored layout.Row, call *ReadCall) {
+	item := wire.Item{SortKey: sortKey, Value: stored.Value, Version: stored.Version, ExpiresAtMs: stored.ExpiresAtMs}
+	offset := p.encodedBytes
+	if p.encodedBytes += wire.MeasureEncodedItem(&item); p.refusal == nil {
+		p.refusal = call.reserveReply(p.encodedBytes)
+	}
+	if p.refusal != nil {
+		return
+	}
+	if p.buffer == nil {
+		p.buffer = pageBufferPool.Get().(*[]byte)
+	}
+	*p.buffer = wire.AppendEncodedItem((*p.buffer)[:offset], &item)
+}
+
+// pageBufferPool has about one buffer for each page that is built at the same time. A buffer in the view would
+// also be held by each read that waits for a worker.
+var pageBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+func (p *scanPage) releaseBuffer() {
+	if p.buffer != nil {
+		pageBufferPool.Put(p.buffer)
+	}
+}
+
+// measureMemory returns the size of the page's result, also if that is refused.
+func (p *scanPage) measureMemory() int {
+	return (&wire.Result{Detail: p.detail}).MeasureMemory() + p.encodedBytes
+}
+
+// setResult gives call the completed page, or its refusal.
+func (p *scanPage) setResult(call *ReadCall, values *arena) {
+	if p.refusal != nil {
+		p.refusal.Detail.RequiredBytes = uint32(p.measureMemory())
+		setResult(call.Result, p.refusal)
+		return
+	}
+	if call.Result.Detail = p.detail; p.encodedBytes > 0 {
+		p.detail.SetEncodedItems(values.copyBytes(*p.buffer))
 	}
 }
 
@@ -145,7 +212,6 @@ func (p *scanPage) addItem(sortKey []byte, stored layout.Row, values *arena) {
 		item.SortKey, item.Value = values.copyBytes(sortKey), values.copyBytes(stored.Value)
 	}
 	p.detail.Items = append(p.detail.Items, item)
-	p.sizeBytes += resultOverheadBytes + len(sortKey) + len(stored.Value)
 }
 
 // setResumeAfter stores a non-nil slice even for the empty sort key, because nil means the last page.

@@ -92,7 +92,8 @@ func (s *readSet) add(table *replica.Table, position int, hash uint64, operation
 	shardIndex := s.shardSlots[position] - 1
 	read := &s.shards[shardIndex]
 	s.calls = append(s.calls, kv.ReadCall{
-		Shard: read.shard, Hash: hash, Operation: e.request.Operations[operationIndex], NowMs: read.nowMs, TTLStartMs: read.ttlStartMs, Reserver: &e.memory,
+		Shard: read.shard, Hash: hash, Operation: e.request.Operations[operationIndex], NowMs: read.nowMs, TTLStartMs: read.ttlStartMs,
+		Reserver: &e.memory, ReplyReserver: &e.memory,
 	})
 	s.targets = append(s.targets, readTarget{int32(operationIndex), shardIndex})
 }

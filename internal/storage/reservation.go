@@ -50,6 +50,19 @@ func (m *resultMemory) Reserve(sizeBytes int) *wire.Result {
 	if m.fitsLimit(sizeBytes) && (sizeBytes <= ledger.MaxSmallBytes || m.pacer.TryStart(time.Now(), m.delays, sizeBytes)) && m.charge.TryAdd(sizeBytes) {
 		return nil
 	}
+	return newMemoryRefusal(sizeBytes)
+}
+
+// ResizeReply implements kv.ReplyReserver. It does not pace, because a reply has cost its CPU time once its size is known.
+func (m *resultMemory) ResizeReply(previousBytes, sizeBytes int) *wire.Result {
+	if m.tryAdd(sizeBytes - previousBytes) {
+		return nil
+	}
+	m.charge.Add(-previousBytes)
+	return newMemoryRefusal(sizeBytes)
+}
+
+func newMemoryRefusal(sizeBytes int) *wire.Result {
 	refusal := wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, "the tenant has its share of the memory for responses")
 	refusal.Detail.RequiredBytes = uint32(sizeBytes)
 	return refusal
@@ -64,7 +77,7 @@ func (m *resultMemory) tryAdd(sizeBytes int) bool {
 }
 
 // coverResults raises the charge to the size of count results, which the store has not reserved if they
-// are short or of a size that only the read could tell. It refuses the reads that do not fit, and reports
+// are short, lookups, key listings or from the log. It refuses the reads that do not fit, and reports
 // whether that was enough: the result of a write cannot be refused.
 func (m *resultMemory) coverResults(count int, getResult func(index int) (*wire.Operation, *wire.Result)) bool {
 	totalBytes := 0
@@ -97,5 +110,5 @@ func measureResult(result *wire.Result) int {
 	if result.Code != wire.CodeOK {
 		return 0
 	}
-	return len(result.Value) + result.Detail.SizeVT()
+	return result.MeasureMemory()
 }

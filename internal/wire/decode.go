@@ -163,16 +163,30 @@ func decodeOptions(options *OperationOptions, data []byte, maxNested, unknownLim
 // DecodeResponse decodes payload. The response's results and items are in the arena, and their values
 // and sort keys alias payload; every other field is a copy. It bounds nesting and the length of each list.
 func (a *Arena) DecodeResponse(payload []byte) (*Response, error) {
-	results, err := allocateRepeated(a, &ResultPool, payload, tagResponseResults, MaxBatchOperations)
+	return responseDecoder{arena: a}.decodeResponse(payload)
+}
+
+// DecodeRelayedResponse is DecodeResponse for a server, and leaves the items encoded. ResultDetail.IterateItems reads them.
+func (a *Arena) DecodeRelayedResponse(payload []byte) (*Response, error) {
+	return responseDecoder{arena: a, keepsItemsEncoded: true}.decodeResponse(payload)
+}
+
+type responseDecoder struct {
+	arena             *Arena
+	keepsItemsEncoded bool
+}
+
+func (d responseDecoder) decodeResponse(payload []byte) (*Response, error) {
+	results, err := allocateRepeated(d.arena, &ResultPool, payload, tagResponseResults, MaxBatchOperations)
 	response := &Response{Results: results}
 	reader := fieldReader{data: payload, err: err}
 	for reader.next() {
 		switch reader.tag {
 		case tagResponseResults:
-			reader.err = a.decodeResult(results[0], reader.getBytes(), 0)
+			reader.err = d.decodeResult(results[0], reader.getBytes(), 0)
 			results = results[1:]
 		case tagResponseFailure:
-			reader.err = a.decodeResult(allocateIfNil(&response.Failure), reader.getBytes(), 0)
+			reader.err = d.decodeResult(allocateIfNil(&response.Failure), reader.getBytes(), 0)
 		default:
 			reader.unmarshalField(response)
 		}
@@ -183,7 +197,7 @@ func (a *Arena) DecodeResponse(payload []byte) (*Response, error) {
 	return response, nil
 }
 
-func (a *Arena) decodeResult(result *Result, data []byte, depth int) error {
+func (d responseDecoder) decodeResult(result *Result, data []byte, depth int) error {
 	if depth > maxResultDepth {
 		return ErrNestingTooDeep
 	}
@@ -199,7 +213,7 @@ func (a *Arena) decodeResult(result *Result, data []byte, depth int) error {
 		case tagResultExpiresAt:
 			result.ExpiresAtMs = reader.varint
 		case tagResultDetail:
-			reader.err = a.decodeDetail(allocateIfNil(&result.Detail), reader.getBytes(), depth)
+			reader.err = d.decodeDetail(allocateIfNil(&result.Detail), reader.getBytes(), depth)
 		default:
 			reader.unmarshalField(result)
 		}
@@ -207,12 +221,15 @@ func (a *Arena) decodeResult(result *Result, data []byte, depth int) error {
 	return reader.err
 }
 
-func (a *Arena) decodeDetail(detail *ResultDetail, data []byte, depth int) error {
-	items, err := allocateRepeated(a, &ItemPool, data, tagDetailItems, MaxScanLimit)
-	if err != nil {
-		return err
+func (d responseDecoder) decodeDetail(detail *ResultDetail, data []byte, depth int) error {
+	var items []*Item
+	if !d.keepsItemsEncoded {
+		var err error
+		if items, err = allocateRepeated(d.arena, &ItemPool, data, tagDetailItems, MaxScanLimit); err != nil {
+			return err
+		}
 	}
-	results, err := allocateRepeated(a, &ResultPool, data, tagDetailResults, MaxBatchOperations)
+	results, err := allocateRepeated(d.arena, &ResultPool, data, tagDetailResults, MaxBatchOperations)
 	if len(detail.Items) == 0 {
 		detail.Items = items
 	} else {
@@ -223,13 +240,17 @@ func (a *Arena) decodeDetail(detail *ResultDetail, data []byte, depth int) error
 	for reader.next() {
 		switch reader.tag {
 		case tagDetailItems:
+			if d.keepsItemsEncoded {
+				reader.keepEncodedItem(detail)
+				continue
+			}
 			reader.err = items[0].UnmarshalVTUnsafe(reader.getBytes())
 			items = items[1:]
 		case tagDetailResults:
-			reader.err = a.decodeResult(results[0], reader.getBytes(), depth+1)
+			reader.err = d.decodeResult(results[0], reader.getBytes(), depth+1)
 			results = results[1:]
 		case tagDetailOutcome:
-			reader.err = a.decodeOutcome(allocateIfNil(&detail.Outcome), reader.getBytes(), depth)
+			reader.err = d.decodeOutcome(allocateIfNil(&detail.Outcome), reader.getBytes(), depth)
 		default:
 			reader.unmarshalField(detail)
 		}
@@ -237,11 +258,11 @@ func (a *Arena) decodeDetail(detail *ResultDetail, data []byte, depth int) error
 	return reader.err
 }
 
-func (a *Arena) decodeOutcome(outcome *RequestOutcome, data []byte, depth int) error {
+func (d responseDecoder) decodeOutcome(outcome *RequestOutcome, data []byte, depth int) error {
 	reader := fieldReader{data: data}
 	for reader.next() {
 		if reader.tag == tagOutcomeResult {
-			reader.err = a.decodeResult(allocateIfNil(&outcome.Result), reader.getBytes(), depth+1)
+			reader.err = d.decodeResult(allocateIfNil(&outcome.Result), reader.getBytes(), depth+1)
 		} else {
 			reader.unmarshalField(outcome)
 		}
