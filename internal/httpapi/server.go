@@ -238,6 +238,12 @@ func (e *exchange) executeCall() (*wire.Response, *problem) {
 	if !e.hasExecuted {
 		e.hasExecuted, ctx = true, wire.WithReceivedAt(ctx, e.getReceivedAt())
 	}
+	if len(e.call.Operations) > 1 {
+		// A batch collects its results from several responses, while it waits for the others.
+		results := transfer{charge: e.download.charge}
+		defer results.release()
+		ctx = wire.WithResultReserver(ctx, results.tryAdd)
+	}
 	response := e.server.executor.Execute(ctx, &e.call)
 	e.announceAction(response.Load)
 	return response, nil
