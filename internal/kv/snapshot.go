@@ -162,8 +162,9 @@ func (s *Snapshot) visitSegment(position *snapshotPosition, remainingBytes *int,
 		*remainingBytes -= resultOverheadBytes + len(iterator.Key()) + len(value)
 		isDead := false
 		if current == rowSegment {
+			// A second fetch of the value would invalidate the first.
 			var stored layout.Row
-			if stored, err = readRow(iterator); err == nil {
+			if stored, err = decodeStoredRow(iterator.Key(), value); err == nil {
 				isDead, err = filter.isDead(iterator.Key(), stored)
 			}
 		}
