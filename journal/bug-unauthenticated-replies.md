@@ -6,8 +6,11 @@
 
 **Cause.** Unread `NOAUTH` replies were charged to the pool of all connections, up to 64 MiB each, so large replies waited for the evictor.
 
-**Fix.** Such a connection executes nothing more while 64 KiB wait for it, and those are not charged. The longest `GET` then took 0.17 and 0.24 s, against 0.13 s without those connections.
+**Fix.** Such a connection executes nothing more while 2 KiB wait for it, and those are not charged. The longest `GET` then took 0.17 and 0.24 s, against 0.13 s without those connections.
 
-**Test.** `TestUnreadRepliesWithoutPasswordStayOutOfThePool`.
+**Test.** `TestUnreadRepliesWithoutPasswordStayOutOfThePool`, `TestClientWithoutPasswordHoldsFewReplies`.
 
-**Cost.** None for a client that authenticates. The sidecar's peak memory in that case stayed at 350 to 440 MiB.
+**Cost.** None for a client that authenticates.
+
+**The first fix** allowed 64 KiB, and as much again in the output buffer. The sidecar peaked at 350 to 440 MiB, but 200 such connections had only 27 MiB live: the rest was the collector's
+headroom, which is inside the sidecar's bound. Those 135 KiB each would have been 1.3 GiB at the limit of connections.

@@ -33,7 +33,7 @@ func (r replyStream) appendReply(reply []byte) error {
 	} else {
 		*r.output = append(*r.output, reply...)
 	}
-	if len(*r.output) < maxOutputBytes {
+	if size := len(*r.output); size < maxOutputBytes && (size < maxUnauthenticatedBytes || r.writer.hasAuthenticated.Load()) {
 		return nil
 	}
 	return r.flush()

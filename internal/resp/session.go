@@ -22,6 +22,8 @@ const (
 	maxRetainedBytes = 128 << 10
 	// lingerTimeout bounds the wait for a client to close after its last reply.
 	lingerTimeout = time.Second
+	// passwordCheckInterval is how long an idle connection outlasts its password.
+	passwordCheckInterval = 5 * time.Second
 )
 
 var (
@@ -170,8 +172,23 @@ func (s *session) readInput() error {
 		s.input.deadline = s.connectedAt.Add(s.server.options.StallTimeout)
 	} else if s.reader.hasPartialCommand() {
 		s.input.deadline = time.Now().Add(s.server.options.StallTimeout)
+	} else if s.server.options.CheckPassword != nil {
+		return s.readWhilePasswordIsValid()
 	}
 	return s.reader.fill()
+}
+
+// readWhilePasswordIsValid keeps an idle client of a removed password from holding its connection slot and memory.
+func (s *session) readWhilePasswordIsValid() error {
+	for {
+		s.input.deadline = time.Now().Add(passwordCheckInterval)
+		if err := s.reader.fill(); !isTimeout(err) || time.Now().Before(s.input.deadline) {
+			return err
+		}
+		if s.pipeline.shedder.isPasswordRemoved() {
+			return errPasswordRemoved
+		}
+	}
 }
 
 // handleInput handles every complete command in the reader.

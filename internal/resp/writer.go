@@ -14,6 +14,8 @@ const (
 	// maxBacklogBytes is the unsent output at which a connection executes no further command. It is
 	// large because many clients read nothing until they have sent a whole pipeline.
 	maxBacklogBytes = 64 << 20
+	// maxUnauthenticatedBytes replaces maxBacklogBytes and maxOutputBytes until the client has authenticated.
+	maxUnauthenticatedBytes = 2 << 10
 	// writeChunkBytes is the progress that a client must allow within each stall timeout.
 	writeChunkBytes = 64 << 10
 	// A client whose backlog has not fallen for readAheadDelay may be blocked in sending. After deadlockDelay, which
@@ -43,7 +45,7 @@ type writer struct {
 	socket       activityRecorder
 	immediate    immediateWriter
 	stallTimeout time.Duration
-	// hasAuthenticated stays set after RESET. Until it is set, the backlog is outside the pool and limited to writeChunkBytes.
+	// hasAuthenticated stays set after RESET. Until it is set, the backlog is outside the pool and limited to maxUnauthenticatedBytes.
 	hasAuthenticated atomic.Bool
 
 	mutex sync.Mutex
@@ -101,7 +103,7 @@ func (w *writer) recordActivity() {
 func (w *writer) hasCapacity() bool {
 	backlogBytes := w.backlogBytes.Load()
 	if !w.hasAuthenticated.Load() {
-		return backlogBytes <= writeChunkBytes
+		return backlogBytes <= maxUnauthenticatedBytes
 	}
 	return backlogBytes == 0 || backlogBytes <= maxBacklogBytes && !w.isEvicting.Load() && !w.charge.Pool.IsHeavy(nil, w.charge.Peer)
 }
