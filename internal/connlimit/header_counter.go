@@ -13,6 +13,8 @@ const (
 	MaxHeaderCount = 200
 )
 
+const headerOverheadBytes = 100
+
 // ErrTooManyHeaders is the error of a request past MaxHeaderCount.
 var ErrTooManyHeaders = fmt.Errorf("the request has more than %d headers", MaxHeaderCount)
 
@@ -21,6 +23,7 @@ var ErrTooManyHeaders = fmt.Errorf("the request has more than %d headers", MaxHe
 type HeaderCounter struct {
 	hasHandler bool
 	lineCount  int
+	sizeBytes  int
 }
 
 // ReadInput is source.Read, unless the headers that have been read so far are too many.
@@ -34,12 +37,18 @@ func (c *HeaderCounter) ReadInput(source io.Reader, buffer []byte) (int, error) 
 		return 0, ErrTooManyHeaders
 	}
 	size, err := source.Read(buffer)
+	c.sizeBytes += size
 	c.lineCount += bytes.Count(buffer[:size], []byte{'\n'})
 	return size, err
 }
 
 // IsExceeded reports whether a request that has not reached its handler has too many headers.
 func (c *HeaderCounter) IsExceeded() bool { return c.lineCount > 1+MaxHeaderCount }
+
+// EstimateMemoryBytes returns what net/http holds of a request that has not reached its handler.
+func (c *HeaderCounter) EstimateMemoryBytes() int {
+	return c.sizeBytes + c.lineCount*headerOverheadBytes
+}
 
 // StartHandler returns ErrTooManyHeaders or nil. The connection's further input is not counted until Reset.
 func (c *HeaderCounter) StartHandler(request *http.Request) error {

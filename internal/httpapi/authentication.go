@@ -12,6 +12,11 @@ const bearerScheme = "Bearer"
 // authenticate sets e.grant. It runs before anything else of the request is parsed. Each request is
 // authenticated by itself, because a proxy may send the requests of many tenants on one connection.
 func (e *exchange) authenticate() *problem {
+	if values := e.request.Header["Authorization"]; len(values) == 1 {
+		if scheme, rest, _ := strings.Cut(values[0], " "); strings.EqualFold(scheme, bearerScheme) {
+			e.token = strings.TrimLeft(rest, " ")
+		}
+	}
 	if e.server.options.AuthenticateToken == nil {
 		if checkAnonymous := e.server.options.CheckAnonymous; checkAnonymous != nil {
 			if failure := checkAnonymous(e.request); failure != nil {
@@ -32,13 +37,7 @@ func (e *exchange) checkToken() *problem {
 	if authenticateToken == nil {
 		return nil
 	}
-	var token string
-	if values := e.request.Header["Authorization"]; len(values) == 1 {
-		if scheme, rest, _ := strings.Cut(values[0], " "); strings.EqualFold(scheme, bearerScheme) {
-			token = strings.TrimLeft(rest, " ")
-		}
-	}
-	grant, failure := authenticateToken(token, time.Now())
+	grant, failure := authenticateToken(e.token, time.Now())
 	if e.grant = grant; failure == nil {
 		return nil
 	}

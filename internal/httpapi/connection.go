@@ -83,6 +83,7 @@ func (s *Server) trackConnection(conn net.Conn, state http.ConnState) {
 		conn.(*rejectingConn).headers.Reset()
 	case http.StateClosed:
 		s.connectionCount.Add(-1)
+		conn.(*rejectingConn).headerCharge.Release()
 		s.limiter.Release(conn.(*rejectingConn).Conn)
 		conn.(*rejectingConn).connection.recordClose(time.Now())
 	}

@@ -90,7 +90,7 @@ func (e *exchange) findResumeTime() (resumeAt time.Time) {
 			resumeAt = previous.retryAt
 		}
 	}
-	if !resumeAt.IsZero() && e.hasProxyHeader() {
+	if !resumeAt.IsZero() && e.isProxied {
 		return time.Time{}
 	}
 	return resumeAt

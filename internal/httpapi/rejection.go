@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/connlimit"
+	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // rejectingConn turns the plain-text errors with which net/http answers a request that it cannot parse
@@ -22,7 +24,16 @@ type rejectingConn struct {
 	hasHandler bool
 	headers    connlimit.HeaderCounter
 	connection *connection
+	// headerCharge covers the headers of a later request until they are complete. It has no pool during the first,
+	// whose sender may have no credential.
+	headerCharge    ledger.Charge
+	isHeaderRefused bool
 }
+
+// unchargedHeaderBytes of the memory of incomplete headers are free.
+const unchargedHeaderBytes = 8 << 10
+
+var errHeaderMemory = errors.New("too many large request headers are in transfer")
 
 func (c *rejectingConn) Write(data []byte) (int, error) {
 	var problem *problem
@@ -31,6 +42,8 @@ func (c *rejectingConn) Write(data []byte) (int, error) {
 		writtenBytes, err := c.Conn.Write(data)
 		c.connection.writtenAt = time.Now()
 		return writtenBytes, err
+	case c.isHeaderRefused:
+		problem = newResultProblem(wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, errHeaderMemory.Error()), nil)
 	case bytes.HasPrefix(data, []byte("HTTP/1.1 431 ")):
 		problem = newTooLarge("the request line and headers exceed the limit of %d bytes; a key part has at most 1 KiB", maxHeaderBytes)
 	case bytes.HasPrefix(data, []byte("HTTP/1.1 400 ")) && c.headers.IsExceeded():
@@ -53,6 +66,13 @@ func (c *rejectingConn) Write(data []byte) (int, error) {
 
 // Read answers a client that omits TLS, which net/http does only for a bare *tls.Conn.
 func (c *rejectingConn) Read(buffer []byte) (int, error) {
+	// A read of one byte is on another goroutine, and is no part of the headers.
+	if len(buffer) > 1 && c.headerCharge.Pool != nil {
+		if sizeBytes := c.headers.EstimateMemoryBytes() - unchargedHeaderBytes - c.headerCharge.Size(); sizeBytes > 0 && !c.headerCharge.TryAdd(sizeBytes) {
+			c.isHeaderRefused = true
+			return 0, errHeaderMemory
+		}
+	}
 	count, err := c.headers.ReadInput(c.Conn, buffer)
 	if err == nil {
 		return count, nil

@@ -98,12 +98,19 @@ func (e *exchange) dispatch() *problem {
 	if problem := e.authorize(); problem != nil {
 		return problem
 	}
+	e.dropHeaders()
 	e.openTransfers()
 	e.protectWithinShare()
 	if problem := e.waitForHint(); problem != nil {
 		return problem
 	}
 	return endpoint.serve(e)
+}
+
+// dropHeaders frees the parsed headers, which no pool covers, before the request waits for its body or its execution.
+func (e *exchange) dropHeaders() {
+	e.isProxied = e.isProxied || e.hasProxyHeader()
+	e.request.Header = nil
 }
 
 // getRawPath returns the path as the client sent it. EscapedPath alone would not: if the path has a

@@ -149,6 +149,7 @@ func (s *Server) Close() error {
 func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 	connection := request.Context().Value(connectionKey{}).(*connection)
 	connection.stream.hasHandler = true
+	connection.stream.headerCharge.Release()
 	e := &exchange{server: s, connection: connection, writer: writer, request: request, startedAt: time.Now()}
 	defer e.upload.release()
 	defer e.download.release()
@@ -156,7 +157,12 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 		writer.Header()["Connection"] = connectionClose
 	}
 	if problem := e.dispatch(); problem != nil {
+		e.dropHeaders()
 		e.writeProblem(problem)
+	}
+	connection.stream.headerCharge = ledger.Charge{Pool: s.options.Ledger.Requests}
+	if e.tenant != nil {
+		connection.stream.headerCharge.Tenant = &e.tenant.Requests
 	}
 	if e.tenant != nil && !e.isRefused {
 		e.tenant.Refusals.RecordServed()
@@ -173,6 +179,9 @@ type exchange struct {
 	// resumedAt is the end of the request's pause, or zero.
 	resumedAt time.Time
 	grant     *wire.Grant
+	// token and isProxied outlast the request's headers.
+	token     string
+	isProxied bool
 	// tenant is set once the headers are accepted.
 	tenant *ledger.Tenant
 

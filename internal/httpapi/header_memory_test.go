@@ -1,0 +1,60 @@
+package httpapi
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func formatLargeHeaders() (headers []string) {
+	for index := range 190 {
+		headers = append(headers, fmt.Sprintf("X-%d: %s", index, strings.Repeat("a", 70)))
+	}
+	return headers
+}
+
+func TestIncompleteHeadersAreChargedToTheirTenant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := newSmallLedger()
+		f := startFixture(t, Options{Ledger: limits}, nil)
+		var last *rawConnection
+		for range 60 {
+			last = f.dialServer()
+			requireBody(t, last.sendRequest(putLine, "", heavyHeader), "")
+			last.writeText(strings.TrimSuffix(formatHead(putLine, 0, formatLargeHeaders()...), "\r\n"))
+			synctest.Wait()
+		}
+		requireProblem(t, last.readReply("PUT"), 429, "overloaded", "request headers")
+		requireBody(t, f.sendRequest(putLine, strings.Repeat("v", 4*unchargedBytes), lightHeader), "")
+		if time.Sleep(time.Minute); limits.Requests.Used() != 0 {
+			t.Errorf("request_bytes=%d after the connections have timed out, expected 0", limits.Requests.Used())
+		}
+	})
+}
+
+func TestWaitingRequestHoldsNoHeaders(t *testing.T) {
+	const connectionCount, maxExtraBytes = 200, 10 << 10
+	measureConnection := func(headers ...string) (sizeBytes int64) {
+		synctest.Test(t, func(t *testing.T) {
+			f := startFixture(t, Options{}, nil)
+			var before, after runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&before)
+			for range connectionCount {
+				f.dialServer().writeText(formatHead(putLine, 1, headers...))
+			}
+			synctest.Wait()
+			runtime.GC()
+			runtime.ReadMemStats(&after)
+			sizeBytes = (int64(after.HeapAlloc) - int64(before.HeapAlloc)) / connectionCount
+			time.Sleep(time.Minute)
+		})
+		return sizeBytes
+	}
+	if extraBytes := measureConnection(formatLargeHeaders()...) - measureConnection(); extraBytes > maxExtraBytes {
+		t.Errorf("large headers add %d bytes to a connection, expected at most %d", extraBytes, maxExtraBytes)
+	}
+}
