@@ -173,7 +173,7 @@ func (c *Config) validate() error {
 func (g *Gateway) Handle(call *transport.Call) {
 	switch call.Method {
 	case wire.Method_METHOD_EXECUTE:
-		g.handleExecute(call)
+		g.handleAuthorizedExecute(call)
 	case wire.Method_METHOD_PROBE:
 		now := time.Now()
 		load := g.getLoad(now)

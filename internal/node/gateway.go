@@ -80,7 +80,7 @@ func (g *Gateway) start(config GatewayConfig) error {
 	config.Address = cmp.Or(config.Address, address)
 	g.address = config.Address
 	if g.credentials != nil {
-		config.OnConfig, config.HTTP.AuthenticateToken = g.credentials.SetPolicy, g.credentials.AuthenticateToken
+		config.OnConfig, config.HTTP.AuthenticateToken = g.credentials.SetPolicy, g.authenticateToken
 	}
 	config.Loops = eventloop.NewGroup()
 	if g.gateway, err = gateway.New(config.Config); err != nil {
@@ -113,6 +113,13 @@ func (g *Gateway) start(config GatewayConfig) error {
 		g.startServing(g.httpServer.Serve, addTLS(transport.AddTimestamps(listener), g.credentials.NewServerTLS()))
 	}
 	return g.startAdmin(config.AdminAddress, admin.Config{CheckReady: g.checkReady, FetchStatus: g.fetchStatus, Gatherer: gatherer})
+}
+
+func (g *Gateway) authenticateToken(token string, now time.Time) (*wire.Grant, *wire.Result) {
+	if refusal := g.gateway.CheckPolicy(); refusal != nil {
+		return nil, refusal
+	}
+	return g.credentials.AuthenticateToken(token, now)
 }
 
 // Address returns the advertised address.
