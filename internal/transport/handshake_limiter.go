@@ -10,6 +10,8 @@ import (
 const (
 	// maxHandshakeCount bounds the connections of one listener that are in their handshake. On the binary port, that includes the token.
 	maxHandshakeCount = 512
+	// maxWorkingHandshakeCount is slotPool.maxWorkingCount for them.
+	maxWorkingHandshakeCount = 8
 	// maxLargeHandshakeCount bounds those that have sent over largeHandshakeBytes and have not authenticated. A parsed
 	// ClientHello can take 10 times its size.
 	maxLargeHandshakeCount = 64
@@ -25,7 +27,7 @@ var errHandshakeTooLarge = fmt.Errorf("the TLS handshake exceeds the limit of %d
 type handshakeLimiter struct{ started, large slotPool }
 
 func newHandshakeLimiter() *handshakeLimiter {
-	return &handshakeLimiter{started: slotPool{maxCount: maxHandshakeCount}, large: slotPool{maxCount: maxLargeHandshakeCount}}
+	return &handshakeLimiter{started: slotPool{maxCount: maxHandshakeCount, maxWorkingCount: maxWorkingHandshakeCount}, large: slotPool{maxCount: maxLargeHandshakeCount}}
 }
 
 // handshakeGuard is one accepted connection's use of a handshakeLimiter. A nil guard limits nothing.
@@ -43,15 +45,20 @@ func (g *handshakeGuard) readCiphertext(socket net.Conn, buffer []byte) (int, er
 	if err := g.checkBuffered(); err != nil {
 		return 0, err
 	}
-	if g != nil && g.receivedBytes > 0 && !g.isReleased.Load() {
-		g.limiter.started.startGracePeriod(&g.started)
-		g.limiter.large.startGracePeriod(&g.large)
-	}
+	g.startGracePeriod()
 	size, err := socket.Read(buffer)
 	if g.recordCiphertext(size); g != nil && size > 0 && !g.isReleased.Load() && !g.acquireSlots(socket, size) {
 		return 0, net.ErrClosed
 	}
 	return size, err
+}
+
+// startGracePeriod precedes each wait for the peer.
+func (g *handshakeGuard) startGracePeriod() {
+	if g != nil && g.receivedBytes > 0 && !g.isReleased.Load() {
+		g.limiter.started.startGracePeriod(&g.started)
+		g.limiter.large.startGracePeriod(&g.large)
+	}
 }
 
 func (g *handshakeGuard) acquireSlots(socket net.Conn, sizeBytes int) bool {

@@ -18,6 +18,9 @@ const maxHandshakeGracePeriod = DefaultDialTimeout
 // remove from it: a peer would reconnect and overtake a real client, more often than slots become free.
 type slotPool struct {
 	maxCount int
+	// maxWorkingCount, unless 0, pauses the evictions before the long grace period while that many slots are changing
+	// hands or wait for a CPU. A longer run queue would delay real clients past their grace period.
+	maxWorkingCount int
 
 	mutex sync.Mutex
 	// The lists have values of type *slot, oldest first. An evicted slot is taken until its memory is released.
@@ -140,6 +143,9 @@ func (p *slotPool) assignLocked() {
 func (p *slotPool) evictLocked(owner *list.List, gracePeriod time.Duration) time.Duration {
 	for p.queued.Len() > p.evicted.Len() && owner.Len() > 0 {
 		oldest := owner.Front().Value.(*slot)
+		if p.maxWorkingCount > 0 && p.working.Len()+p.evicted.Len() >= p.maxWorkingCount {
+			gracePeriod = maxHandshakeGracePeriod
+		}
 		if delay := gracePeriod - time.Since(oldest.movedAt); delay > 0 {
 			return delay
 		}

@@ -240,6 +240,7 @@ const lingerTimeout = 250 * time.Millisecond
 // discardInput reads the rest of a failed handshake. Closing a socket with unread data resets it,
 // which can destroy the alert that tells the client the cause.
 func (c *TLSConn) discardInput() {
+	c.records.guard.startGracePeriod()
 	_ = c.SetReadDeadline(time.Now().Add(lingerTimeout))
 	buffer := acquireBuffer(smallBufferBytes)
 	defer releaseBuffer(buffer)
