@@ -6,11 +6,12 @@
 
 **Cause.** A draining gateway is in no list and accepts no connection, so the command cannot wait for it.
 
-**Fix** (`gateway/withdrawn_policy.go`). After its withdrawal, a gateway asks most nodes of the metadata shard for their revision before it uses a token, on both ports, and waits until it has that one.
-Concurrent requests share a query. Without an answer it refuses the request as `unavailable`.
+**Fix** (`gateway/policy_check.go`). After its withdrawal, a gateway asks most nodes of the metadata shard for their revision before it uses a token, on both ports, and waits until it has that one.
+Concurrent requests share a query. Without an answer it refuses the request as `unavailable`. A gateway that started from a cut-off seed accepted a revoked token too, so it also checks before its first
+request. There it serves if no majority answers, because gateways must be able to start without the metadata shard.
 
-**Test.** `TestDrainingGatewayAppliesNoWriteOfRevokedToken`.
+**Test.** `TestUnlistedGatewayAcceptsNoRevokedToken`.
 
 **Cost.** During the drain of a secure gateway, one more round trip per binary request and two per HTTP request. Not measured.
 
-**Not fixed,** by reading. A gateway that the operator has dismissed, or that starts during the command or from an outdated seed, applies the revocation at its next poll.
+**Not fixed,** by reading. A gateway that the operator has dismissed, or that reaches no majority of the metadata shard at its start, applies the revocation at its next poll.

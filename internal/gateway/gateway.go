@@ -99,8 +99,10 @@ type Gateway struct {
 	cancel           context.CancelFunc
 	announcement     context.Context
 	stopAnnouncement context.CancelFunc
-	closeOnce        sync.Once
-	goroutines       sync.WaitGroup
+	// isInitialPolicyChecked is set by the first CheckPolicy that allows a request.
+	isInitialPolicyChecked atomic.Bool
+	closeOnce              sync.Once
+	goroutines             sync.WaitGroup
 
 	// stateMutex serializes the changes of the membership. It is acquired before viewMutex.
 	stateMutex sync.Mutex

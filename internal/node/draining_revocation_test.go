@@ -19,8 +19,8 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// A draining gateway is in no list, so a revocation returns before its poll has.
-func TestDrainingGatewayAppliesNoWriteOfRevokedToken(t *testing.T) {
+// A revocation waits neither for a draining gateway, nor for one that starts later from an outdated seed.
+func TestUnlistedGatewayAcceptsNoRevokedToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		requireNoError := func(err error) {
 			t.Helper()
@@ -46,17 +46,18 @@ func TestDrainingGatewayAppliesNoWriteOfRevokedToken(t *testing.T) {
 		admin := loadCredentials(security.RoleAdmin)
 		adminNetwork := admin.SecureNetwork(network.Host("operator"))
 		requireNoError(controller.Bootstrap(t.Context(), adminNetwork, seeds, 1))
-		startGateway := func(name string) *Gateway {
+		startGateway := func(name string, seeds []string) *Gateway {
 			started, err := StartGateway(GatewayConfig{
 				Security: Security{Credentials: loadCredentials(security.RoleGateway)}, Config: gateway.Config{Address: name + ":1", Seeds: seeds, Network: network.Host(name)},
 			})
 			requireNoError(err)
-			waitUntil(t, "the gateway is ready", started.Ready)
+			waitUntil(t, "the gateway has a state", func() bool { return started.gateway.ClusterID() != 0 })
 			return started
 		}
-		draining, other := startGateway("draining"), startGateway("other")
+		draining, other := startGateway("draining", seeds), startGateway("other", seeds)
 		defer draining.Close()
 		defer other.Close()
+		waitUntil(t, "the gateways are ready", func() bool { return draining.Ready() && other.Ready() })
 		pool := transport.NewPool(transport.ChannelOptions{Network: adminNetwork})
 		defer pool.Close()
 		secret, token := security.NewToken("chat", []string{"default"}, time.Now().Add(time.Hour))
@@ -107,5 +108,27 @@ func TestDrainingGatewayAppliesNoWriteOfRevokedToken(t *testing.T) {
 			}
 		}()
 		putAndRequire("revoked", "draining")
+
+		requireNoError(draining.Close())
+		secret, token = security.NewToken("chat", []string{"default"}, time.Now().Add(time.Hour))
+		changeAccess()
+		time.Sleep(time.Second)
+		for _, name := range []string{"storage-1", "storage-2", "operator", "other"} {
+			network.Block(name, "storage-0")
+			network.Block("storage-0", name)
+			network.SetLinkLatency(name, "started", 50*time.Millisecond, 0)
+		}
+		time.Sleep(30 * time.Second)
+		token.Revoked = true
+		changeAccess()
+		started := startGateway("started", seeds[:1])
+		defer started.Close()
+		if _, failure := started.authenticateToken(secret, time.Now()); failure == nil {
+			t.Error("a gateway with an outdated seed accepts the revoked token")
+		}
+		waitUntil(t, "the gateway knows the revocation", func() bool {
+			_, failure := started.authenticateToken(secret, time.Now())
+			return failure.GetCode() == wire.CodeUnauthenticated
+		})
 	})
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"io"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -46,5 +48,29 @@ func TestRenewedStalledHandshakesAtFullPortLockNobodyOut(t *testing.T) {
 			})
 		}
 		clients.Wait()
+	})
+}
+
+func TestHandshakesAreNotEvictedFasterThanTheyAreServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, slots := &newHandshakeLimiter().started, make([]slot, 2*maxHandshakeCount)
+		pool.failureRatio = 1
+		var evictedCount atomic.Int32
+		for index := range slots {
+			own := &slots[index]
+			go func() {
+				// The second half gets no CPU, so it never waits for its peer.
+				if pool.acquire(own, func() { evictedCount.Add(1); pool.release(own, false) }) && index < maxHandshakeCount {
+					pool.startGracePeriod(own)
+				}
+			}()
+			synctest.Wait()
+		}
+		if time.Sleep(maxHandshakeGracePeriod / 2); evictedCount.Load() != maxWorkingHandshakeCount {
+			t.Errorf("evicted_count=%d, expected %d", evictedCount.Load(), maxWorkingHandshakeCount)
+		}
+		for index := range slots {
+			pool.release(&slots[index], false)
+		}
 	})
 }

@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	// policyPollInterval is how often a request checks whether a newer configuration has arrived.
+	policyPollInterval = 5 * time.Millisecond
+	// policyWaitBytes covers the goroutine of a request that waits in CheckPolicy.
+	policyWaitBytes = 8 << 10
+)
+
+// needsPolicyCheck is true while a revocation can have returned without this gateway, which it waits for only while
+// that is listed: the seed's state may be outdated at the start, and a poll may be late after the withdrawal.
+func (g *Gateway) needsPolicyCheck() bool {
+	return !g.isInitialPolicyChecked.Load() || g.announcement.Err() != nil
+}
+
+// CheckPolicy precedes each use of a token, and returns nil or a refusal. If needsPolicyCheck, it blocks until
+// Config.OnConfig has received the cluster's latest configuration. A gateway that starts without a majority of the
+// metadata shard serves with the one that it has.
+func (g *Gateway) CheckPolicy() *wire.Result {
+	if !g.needsPolicyCheck() {
+		return nil
+	}
+	if g.view.Load().version == 0 {
+		return wire.NewRefusal(wire.CodeUnavailable, unavailableRetryAfter, "the gateway has not reached the cluster yet")
+	}
+	now := time.Now()
+	deadline := now.Add(2 * stateCheckTimeout)
+	check := g.waitForStateCheck(now, deadline)
+	for check.revision > g.view.Load().settings.revision && time.Now().Before(deadline) {
+		time.Sleep(policyPollInterval)
+	}
+	if check.revision > g.view.Load().settings.revision || !check.hasMajority && g.announcement.Err() != nil {
+		return newOutdatedPolicyRefusal()
+	}
+	g.isInitialPolicyChecked.Store(true)
+	return nil
+}
+
+func newOutdatedPolicyRefusal() *wire.Result {
+	return wire.NewRefusal(wire.CodeUnavailable, unavailableRetryAfter, "the gateway is starting or shutting down, and cannot confirm that its tokens are current")
+}
+
+// handleAuthorizedExecute is handleExecute after CheckPolicy, for a call with a credential. It does not block.
+func (g *Gateway) handleAuthorizedExecute(call *transport.Call) {
+	if call.Grant == nil || !g.needsPolicyCheck() {
+		g.handleExecute(call)
+		return
+	}
+	charge := ledger.Charge{Pool: g.ledger.Requests, Tenant: &call.GetTenant().Requests, IsInProgress: true}
+	if !charge.TryAdd(policyWaitBytes+len(call.Payload)) || !g.startGoroutine(func() {
+		refusal := g.CheckPolicy()
+		if charge.Release(); refusal != nil || call.Grant.GetContext().Err() != nil {
+			call.Reply(g.newFailureResponse(time.Now(), newOutdatedPolicyRefusal()))
+		} else {
+			g.handleExecute(call)
+		}
+	}) {
+		charge.Release()
+		call.Reply(g.newFailureResponse(time.Now(), newOutdatedPolicyRefusal()))
+	}
+}
