@@ -168,11 +168,12 @@ func (s *session) readInput() error {
 		return nil
 	}
 	s.input.deadline, s.input.ignoresShutdown = time.Time{}, false
-	if !s.isAuthenticated {
+	switch {
+	case !s.isAuthenticated:
 		s.input.deadline = s.connectedAt.Add(s.server.options.StallTimeout)
-	} else if s.reader.hasPartialCommand() {
+	case s.reader.hasPartialCommand():
 		s.input.deadline = time.Now().Add(s.server.options.StallTimeout)
-	} else if s.server.options.CheckPassword != nil {
+	case s.server.options.CheckPassword != nil:
 		return s.readWhilePasswordIsValid()
 	}
 	return s.reader.fill()
