@@ -113,6 +113,9 @@ func (d *Draft) GetWorkBytes() int {
 	return d.readBytes + d.writeBytes
 }
 
+// GetWriteBytes measures what the draft has written.
+func (d *Draft) GetWriteBytes() int { return d.writeBytes }
+
 // BuildCommit returns the draft's conditions and commands.
 func (d *Draft) BuildCommit() *Commit {
 	commit := d.commit

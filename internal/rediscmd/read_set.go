@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strconv"
+	"unsafe"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -13,6 +14,8 @@ const (
 	// firstPageBytes is the limit of the first page of a scan. Each further page starts over with pageGrowthFactor times as much.
 	firstPageBytes   = 2 << 10
 	pageGrowthFactor = 16
+	// readOverheadBytes is a fetchedRead with its entries in ReadSet.reads, ReadSet.used and the conditions of a Draft.
+	readOverheadBytes = 256
 )
 
 // A fetchedRead is a read of rows and its reply.
@@ -20,6 +23,12 @@ type fetchedRead struct {
 	Condition
 	rows               []pageRow
 	isComplete, isUsed bool
+}
+
+// measureMemory leaves out the reply, which is part of a larger one.
+func (r *fetchedRead) measureMemory() int {
+	// The key in ReadSet.reads is a second copy of the command.
+	return readOverheadBytes + 2*len(r.Command) + cap(r.rows)*int(unsafe.Sizeof(pageRow{}))
 }
 
 // searchRow returns the index of the first row from sortKey on, and whether that has sortKey.
@@ -45,6 +54,7 @@ type ReadSet struct {
 	// used has the reads of the current Draft.
 	used         []*fetchedRead
 	fetchedBytes int
+	memoryBytes  int
 }
 
 // NewReadSet returns an empty set that fetches with execute. The results must stay unchanged.
@@ -56,6 +66,9 @@ func NewReadSet(partitionKey []byte, execute func(*wire.Operation) *wire.Result)
 func (s *ReadSet) IsAtomic() bool {
 	return s.fetchCount <= 1
 }
+
+// GetMemoryBytes returns the memory of the cached reads, whether or not a Draft uses them.
+func (s *ReadSet) GetMemoryBytes() int { return s.memoryBytes }
 
 // GetFetchTimeMs returns a time at which all cached rows had been written.
 func (s *ReadSet) GetFetchTimeMs() uint64 { return s.fetchTimeMs }
@@ -77,6 +90,7 @@ func cutBulk(replies []byte) (reply, content, rest []byte) {
 // storeReplies caches replies, which are the time and then one for each of reads. It reports whether it had them all.
 func (s *ReadSet) storeReplies(reads []Condition, replies []byte) bool {
 	s.fetchCount, s.fetchedBytes = s.fetchCount+1, s.fetchedBytes+len(replies)
+	s.memoryBytes += len(replies)
 	_, content, replies := cutBulk(replies)
 	timeMs, timeBytes := binary.Uvarint(content)
 	if s.fetchTimeMs = max(s.fetchTimeMs, timeMs, 1); s.timeMs == 0 {
@@ -89,7 +103,8 @@ func (s *ReadSet) storeReplies(reads []Condition, replies []byte) bool {
 			return false
 		}
 		if rows, isComplete, isPage := decodePage(content); isPage {
-			s.reads[string(read.Command)] = &fetchedRead{Condition: read, rows: rows, isComplete: isComplete}
+			fetched := &fetchedRead{Condition: read, rows: rows, isComplete: isComplete}
+			s.reads[string(read.Command)], s.memoryBytes = fetched, s.memoryBytes+fetched.measureMemory()
 		}
 		s.fetchedBytes += RowWorkBytes + len(read.Command)
 	}
@@ -109,6 +124,7 @@ func (s *ReadSet) Refresh(commit *Commit, conflict *wire.Result) {
 		if command := string(read.Command); s.reads[command] == nil {
 			s.reads[command], read.isUsed = read, false
 			s.fetchCount, s.fetchedBytes = s.fetchCount+1, s.fetchedBytes+RowWorkBytes+len(command)+len(read.Reply)
+			s.memoryBytes += read.measureMemory() + len(read.Reply)
 		}
 	}
 }

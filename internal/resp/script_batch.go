@@ -31,7 +31,8 @@ type scriptBatch struct {
 	jobs      []*scriptJob
 	requestID []byte
 	reads     *rediscmd.ReadSet
-	charge    ledger.Charge
+	// charge covers one run of the jobs, and readCharge the rows in reads, which later runs reuse.
+	charge, readCharge ledger.Charge
 	// sentCount is the most jobs that one attempt has sent to the log.
 	sentCount int
 	// observedTimeMs is no earlier than any write that the latest run has observed.
@@ -43,7 +44,9 @@ type scriptBatch struct {
 // runScriptBatch finishes at least the first of jobs, and returns how many.
 func runScriptBatch(partitionKey []byte, jobs []*scriptJob) (finishedCount int) {
 	b := &scriptBatch{partitionKey: partitionKey, jobs: jobs, requestID: jobs[0].requestID, charge: jobs[0].charge}
+	b.readCharge = ledger.Charge{Pool: b.charge.Pool, Peer: b.charge.Peer}
 	defer b.charge.Release()
+	defer b.readCharge.Release()
 	b.reads = rediscmd.NewReadSet(partitionKey, b.fetchRows)
 	result := b.commitJobs()
 	results := []*wire.Result{result}
@@ -80,15 +83,28 @@ var scriptDeadlineRefusal = wire.NewRefusal(wire.CodeUnavailable, admission.Retr
 
 var cacheMiss = wire.NewFailure(wire.CodeUnavailable, "the script needs rows that are not cached")
 
+// chargeReads sets readCharge to the size of the cached rows plus arrivedBytes, and reports whether the pool covers that.
+func (b *scriptBatch) chargeReads(arrivedBytes int) bool {
+	growthBytes := b.reads.GetMemoryBytes() + arrivedBytes - b.readCharge.Size()
+	if growthBytes < 0 {
+		b.readCharge.Add(growthBytes)
+		return true
+	}
+	return b.readCharge.TryAdd(growthBytes)
+}
+
 func (b *scriptBatch) fetchRows(operation *wire.Operation) *wire.Result {
 	if b.isCacheOnly {
 		return cacheMiss
+	}
+	if !b.chargeReads(0) {
+		return replyMemoryRefusal
 	}
 	result := b.executeOperation(operation, time.Until(b.jobs[0].deadline))
 	if result.Code != wire.CodeOK {
 		return result
 	}
-	if !b.charge.TryAdd(len(result.Value)) {
+	if !b.chargeReads(len(result.Value)) {
 		return replyMemoryRefusal
 	}
 	// The copy omits the header of the transaction's array, and does not refer to the frame.

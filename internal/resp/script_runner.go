@@ -52,7 +52,7 @@ func (b *scriptBatch) draftCommit() (commit *rediscmd.Commit, jobCount int, fail
 
 // runJobs runs the first jobCount jobs on the cached rows. A later job that fails, is slow or is large is left for the next batch.
 func (b *scriptBatch) runJobs(maxJobCount int) (commit *rediscmd.Commit, jobCount int, failure *wire.Result) {
-	if b.charge.Release(); !b.charge.TryAdd(batchOverheadBytes) {
+	if b.charge.Release(); !b.charge.TryAdd(batchOverheadBytes) || !b.chargeReads(0) {
 		return nil, 0, replyMemoryRefusal
 	}
 	b.observedTimeMs = 0
@@ -100,7 +100,7 @@ func convertInterruption(commit *rediscmd.Commit, err error) *wire.Result {
 type scriptRunner struct {
 	*scriptBatch
 	draft *rediscmd.Draft
-	// draftCharge covers the rows that draft has written, and its record of those that it has read.
+	// draftCharge covers the rows that draft has written.
 	draftCharge ledger.Charge
 	// timeLimit bounds the Lua code of one script, and deadline the current job with its commands.
 	timeLimit time.Duration
@@ -148,7 +148,7 @@ func (r *scriptRunner) runCommand(command *rediscmd.Command, arguments [][]byte)
 	if hasObserved {
 		r.observedTimeMs = r.reads.GetFetchTimeMs()
 	}
-	if growthBytes := r.draft.GetWorkBytes() - r.draftCharge.Size(); growthBytes > draftChargeStepBytes && !r.draftCharge.TryAdd(growthBytes) {
+	if growthBytes := r.draft.GetWriteBytes() - r.draftCharge.Size(); growthBytes > draftChargeStepBytes && !r.draftCharge.TryAdd(growthBytes) || !r.chargeReads(0) {
 		return nil, resultError{replyMemoryRefusal}
 	}
 	return reply, nil
