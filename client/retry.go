@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/batchorder"
-	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -22,6 +21,8 @@ const (
 	immediateFailovers = 3
 	failoverBackoff    = 5 * time.Millisecond
 	maxFailoverBackoff = 200 * time.Millisecond
+	// memoryRetryAfter is the hint of a read whose result the caller has no memory for.
+	memoryRetryAfter = 100 * time.Millisecond
 )
 
 // handleFailureLocked fails over after a transport error. That needs no budget, since the cluster
@@ -121,7 +122,7 @@ func (e *execution) handleResponseLocked(now time.Time, answered *attempt, respo
 // refuseReadsForMemoryLocked finishes the reads of a response that cannot be kept, since a retry would add to the
 // overload. It copies the results of the writes, so that nothing refers to the payload.
 func (e *execution) refuseReadsForMemoryLocked(states []*operationState, results []*wire.Result) {
-	refusal := wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, "the sidecar's memory for responses is in use")
+	refusal := wire.NewRefusal(wire.CodeOverloaded, memoryRetryAfter, "the sidecar's memory for responses is in use")
 	for index, state := range states {
 		if state.operation.IsWrite() {
 			results[index] = results[index].CloneVT()

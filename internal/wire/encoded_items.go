@@ -89,7 +89,7 @@ func (r *fieldReader) keepEncodedItem(detail *ResultDetail) {
 	if kept := detail.unknownFields; len(kept) == 0 || len(kept) <= r.start && &kept[0] == &r.data[r.start-len(kept)] {
 		detail.unknownFields = r.data[r.start-len(kept) : r.end : r.end]
 	} else {
-		detail.unknownFields = append(kept, r.data[r.start:r.end]...)
+		detail.unknownFields = append(detail.unknownFields, r.data[r.start:r.end]...)
 	}
 }
 

@@ -34,7 +34,7 @@ func TestInboxesOfAllReplicasShareOneLimit(t *testing.T) {
 		t.Error("a message without data, or a small append of another shard, was dropped")
 	}
 	for _, member := range members {
-		member.inbox.reset()
+		member.releaseInbox(&member.inbox)
 	}
 	if !tryEnqueue(members[0], len(data)) {
 		t.Error("the largest entry was dropped after the inboxes were processed")

@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kiwave/kvgate/internal/kv"
-	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/raftlog"
 	"github.com/kiwave/kvgate/internal/storage/lifecycle"
 	"github.com/kiwave/kvgate/internal/storage/peer"
@@ -23,7 +22,9 @@ const (
 	// maxInboxMessages bounds the peer messages that wait for one replica.
 	maxInboxMessages = 4096
 	// maxInboxBytes bounds the entries that wait for all replicas of a node, since Raft's flow control is per shard.
-	maxInboxBytes = 64 << 20
+	maxInboxBytes = 48 << 20
+	// Inboxes of up to maxSmallInboxBytes have a reserve, so replicas that catch up do not cost the others their entries.
+	inboxReserveBytes, maxSmallInboxBytes = 16 << 20, 256 << 10
 )
 
 // Replica is this node's member of one shard's Raft group. Any goroutine may call its exported methods.
@@ -97,8 +98,8 @@ type inbox struct {
 	writes   []*Write
 	tasks    []func()
 	tick     bool
-	// charge covers the entries of messages.
-	charge ledger.Charge
+	// entryBytes is the size of the entries in messages. It counts in Set.inboxBytes.
+	entryBytes int64
 }
 
 // durableResponse tells rawNode that its log write is on disk.
@@ -115,7 +116,6 @@ func (i *inbox) reset() {
 	clear(i.messages)
 	clear(i.durable)
 	clear(i.writes)
-	i.charge.Release()
 	*i = inbox{messages: i.messages[:0], durable: i.durable[:0], writes: i.writes[:0]}
 }
 
@@ -205,15 +205,35 @@ func (r *Replica) unlockAndMarkScheduled() (wasIdle bool) {
 }
 
 func (r *Replica) enqueueMessage(message peer.Message) {
-	entryBytes := 0
-	for _, entry := range message.Raft.GetEntries() {
-		entryBytes += len(entry.Data)
-	}
 	r.inboxMutex.Lock()
-	if r.inbox.charge.Pool = r.set.inboxPool; len(r.inbox.messages) < maxInboxMessages && r.inbox.charge.TryAdd(entryBytes) {
+	if len(r.inbox.messages) < maxInboxMessages && r.reserveEntriesLocked(message.Raft.GetEntries()) {
 		r.inbox.messages = append(r.inbox.messages, message)
 	}
 	r.unlockAndScheduleInline()
+}
+
+// reserveEntriesLocked counts entries toward the inbox if there is room. It compares the bytes before them
+// with the limit, so that smaller appends cannot starve a large one.
+func (r *Replica) reserveEntriesLocked(entries []*wire.LogEntry) bool {
+	sizeBytes, limitBytes := int64(0), int64(maxInboxBytes)
+	for _, entry := range entries {
+		sizeBytes += int64(len(entry.Data))
+	}
+	if r.inbox.entryBytes+sizeBytes <= maxSmallInboxBytes {
+		limitBytes += inboxReserveBytes
+	}
+	if sizeBytes > 0 && r.set.inboxBytes.Load() >= limitBytes {
+		return false
+	}
+	r.inbox.entryBytes += sizeBytes
+	r.set.inboxBytes.Add(sizeBytes)
+	return true
+}
+
+// releaseInbox empties an inbox that has been processed.
+func (r *Replica) releaseInbox(processed *inbox) {
+	r.set.inboxBytes.Add(-processed.entryBytes)
+	processed.reset()
 }
 
 // EnqueueWrite adds write to the next proposal, or refuses it if the replica does not lead.
@@ -276,7 +296,7 @@ func (r *Replica) processInbox(isInline bool) {
 		r.config.Scope.Fail(err)
 		return
 	}
-	r.input.reset()
+	r.releaseInbox(&r.input)
 	if !isInline {
 		r.config.Peers.Flush()
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/kv"
-	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/raftlog"
 	"github.com/kiwave/kvgate/internal/storage/lifecycle"
 	"github.com/kiwave/kvgate/internal/storage/peer"
@@ -68,8 +67,8 @@ type Set struct {
 	log        *raftlog.Store
 	scheduler  scheduler
 	inlineTask eventloop.Task
-	// inboxPool has a reserve for small inboxes, so replicas that catch up do not cost the others their entries.
-	inboxPool *ledger.Pool
+	// inboxBytes is the size of the received entries that the replicas have not processed.
+	inboxBytes atomic.Int64
 	// unpairedLogs has the logs without a replica, by shard ID. It is nil outside Load.
 	unpairedLogs map[uint64]*raftlog.Log
 
@@ -80,7 +79,7 @@ type Set struct {
 
 // NewSet returns an empty set. Load and Start must follow.
 func NewSet(config Config, host Host) *Set {
-	s := &Set{config: config, host: host, inboxPool: ledger.NewPool(maxInboxBytes)}
+	s := &Set{config: config, host: host}
 	s.scheduler.initialize()
 	s.inlineTask.Run = s.runInlinePasses
 	s.table.Store(&Table{})
