@@ -41,7 +41,7 @@ type Store struct {
 	acceptedBytes, durableBytes atomic.Int64
 	// retainBytes is Options.RetainBytes, or less after LimitRetainBytes.
 	retainBytes atomic.Int64
-	// limitBytes is the argument of LimitRetainBytes, which bounds pins.
+	// limitBytes is the argument of LimitRetainBytes, which bounds hints and pins.
 	limitBytes atomic.Int64
 	// syncStart is one more than the nanoseconds from openedAt to the running write, or 0 if idle.
 	syncStart atomic.Int64
@@ -166,7 +166,7 @@ func (s *Store) CheckSegments() error {
 }
 
 // LimitRetainBytes replaces Options.RetainBytes with limitBytes if that is less. The store then drops
-// segments without waiting for further writes. Above limitBytes it also ignores pins.
+// segments without waiting for further writes. Above limitBytes it also ignores hints and pins.
 func (s *Store) LimitRetainBytes(limitBytes int64) {
 	s.limitBytes.Store(limitBytes)
 	s.retainBytes.Store(min(limitBytes, s.options.RetainBytes))

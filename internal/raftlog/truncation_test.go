@@ -191,3 +191,15 @@ func TestOverwriteDuringRelocationWins(t *testing.T) {
 		f.requireFirstEntries(f.store.Logs()[0], replacement)
 	})
 }
+
+func TestRetainYieldsToTheDiskLimit(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		l, limitBytes := f.store.Create(1, 1), f.options.RetainBytes
+		f.store.LimitRetainBytes(limitBytes)
+		l.Retain(1)
+		for range 100 {
+			f.appendEntries(l, 10, true)
+			f.requireDiskUsageAtMost(limitBytes + 3*f.options.SegmentBytes)
+		}
+	})
+}
