@@ -109,6 +109,10 @@ func completeBootstrap(ctx context.Context, pool *transport.Pool, reports []*wir
 			return fmt.Errorf("%w: initialize the node at address=%s: %s", ErrPartlyInitialized, address, err.Error())
 		}
 	}
+	if response.State.InitialEntryVersion == nil {
+		return errors.New("an earlier release began this initialization; the remaining nodes have joined, but cannot create its first replicas. " +
+			"If 'kvgate status' lists unavailable shards and the cluster holds no data yet, empty every data directory and initialize it again")
+	}
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -143,5 +144,31 @@ func TestQuarantinedNodeRejoinsWithoutSeeds(t *testing.T) {
 			return s.CheckHealthy()
 		})
 		s.verifyValues()
+	}, removeSeeds)
+}
+
+// The first state of bddeed1 has no InitialEntryVersion, so a node that receives it later creates no first replica.
+func TestCompletingInitOfEarlierReleaseIsNoSuccess(t *testing.T) {
+	runScenario(t, sim.Options{StorageCount: 6, ShardCount: initShardCount}, func(t *testing.T, s *scenario) {
+		s.resetCluster()
+		s.Crash(s.StorageNames()...)
+		emptyDisks := map[string]*sim.DiskImage{}
+		for _, name := range s.StorageNames() {
+			emptyDisks[name] = s.CopyDisk(name)
+		}
+		s.Restart(s.StorageNames()...)
+		if err := s.runInit(); err != nil {
+			t.Fatal(err)
+		}
+		state := s.Storage("s0").Node().ClusterState().CloneVT()
+		state.InitialEntryVersion = nil
+		s.Crash(s.StorageNames()...)
+		for name, disk := range emptyDisks {
+			s.RestartWithDisk(name, disk)
+		}
+		s.WaitUntil(recoveryTimeout, func() error { return s.Call("s0", wire.Method_METHOD_PUSH_CLUSTER_STATE, state, &wire.AdminResponse{}) })
+		if err := s.runInit(); err == nil || !strings.Contains(err.Error(), "earlier release") {
+			t.Errorf("error=%v, expected one that names the earlier release", err)
+		}
 	}, removeSeeds)
 }
