@@ -78,9 +78,9 @@ type pipeline struct {
 	sendReplies func()
 	// ordersByPartition is set if commands on different partitions may take effect in any order.
 	ordersByPartition bool
-	// unresolved maps a partition key to the ID of a write whose outcome is unknown. That write could
+	// unresolved has the writes whose outcome is unknown. Such a write could
 	// apply after a later command, so it is resolved before any command that must follow it.
-	unresolved map[string][]byte
+	unresolved *unresolvedSet
 	refusals   refusalView
 	heldBytes  int
 	heldCharge ledger.Charge
@@ -261,8 +261,8 @@ func (p *pipeline) applyResult(calls []call, sent *group, operation *wire.Operat
 	if code == wire.CodeResponseFull {
 		return true
 	}
-	if len(p.unresolved) > 0 && isResolved(operation.RequestId, result) {
-		delete(p.unresolved, string(operation.PartitionKey))
+	if len(p.unresolved.requestIDs) > 0 && isResolved(operation.RequestId, result) {
+		p.unresolved.deleteWrite(operation.PartitionKey)
 	}
 	switch {
 	case sent.fenceID != nil:
@@ -274,7 +274,7 @@ func (p *pipeline) applyResult(calls []call, sent *group, operation *wire.Operat
 		calls[sent.first].reply = abortedReply
 		return true
 	case code == wire.CodeOutcomeUnknown:
-		p.unresolved[string(operation.PartitionKey)] = bytes.Clone(operation.RequestId)
+		p.unresolved.addWrite(operation.PartitionKey, operation.RequestId)
 	}
 	p.failCalls(calls, sent, operation, result)
 	// The client sends a fenced write again under a new ID, which its later commands must not overtake.

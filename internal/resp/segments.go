@@ -51,7 +51,7 @@ func (s *segment) isDone() bool {
 type sequence struct {
 	latestSegment *segment
 	// unresolved and refusals are those of pipeline. They belong to the sequence's running segment, if there is one.
-	unresolved map[string][]byte
+	unresolved *unresolvedSet
 	refusals   *refusalSet
 }
 
@@ -74,7 +74,9 @@ func (s *session) switchSequence(action *namedAction) {
 		actionID = action.id
 	}
 	if table.current = table.byActionID[actionID]; table.current == nil {
-		table.current = &sequence{unresolved: map[string][]byte{}, refusals: &refusalSet{connectionCount: s.pipeline.refusals.set.connectionCount}}
+		table.current = &sequence{
+			unresolved: &unresolvedSet{memory: s.pipeline.unresolved.memory}, refusals: &refusalSet{connectionCount: s.pipeline.refusals.set.connectionCount},
+		}
 		if table.byActionID[actionID] = table.current; failure != nil {
 			table.current.refusals.all, table.current.refusals.lastInputNumber = failure, s.continuation.latestInputNumber.Load()
 		}
@@ -86,17 +88,18 @@ func (s *session) switchSequence(action *namedAction) {
 // unresolved writes, of which none can be resolved.
 func (s *session) sweepSequences() (failure *wire.Result) {
 	table, inputNumber := &s.sequences, s.continuation.latestInputNumber.Load()
-	if len(table.byActionID) < max(table.sweepCount, minSweepCount) {
+	memory := s.pipeline.unresolved.memory
+	if len(table.byActionID) < max(table.sweepCount, minSweepCount) && !memory.isExceeded() {
 		return nil
 	}
-	var unresolvedSets []map[string][]byte
+	var unresolvedSets []*unresolvedSet
 	unresolvedCount := 0
 	maps.DeleteFunc(table.byActionID, func(_ uint64, candidate *sequence) bool {
 		if !candidate.latestSegment.isDone() || candidate.latestSegment.waitUntilDone() != nil {
 			return false
 		}
-		if len(candidate.unresolved) > 0 {
-			unresolvedSets, unresolvedCount = append(unresolvedSets, candidate.unresolved), unresolvedCount+len(candidate.unresolved)
+		if count := len(candidate.unresolved.requestIDs); count > 0 {
+			unresolvedSets, unresolvedCount = append(unresolvedSets, candidate.unresolved), unresolvedCount+count
 			return false
 		}
 		if candidate.refusals.lastInputNumber >= inputNumber {
@@ -105,7 +108,7 @@ func (s *session) sweepSequences() (failure *wire.Result) {
 		candidate.refusals.reset(nil)
 		return true
 	})
-	if table.sweepCount = 2 * len(table.byActionID); unresolvedCount <= maxUnresolvedWrites {
+	if table.sweepCount = 2 * len(table.byActionID); !memory.isOverLimit(unresolvedCount) {
 		return nil
 	}
 	// The action that the connection is leaving may be refused or past its deadline.
@@ -133,9 +136,11 @@ func (s *session) tryStartSegment() bool {
 	for index := range s.pending {
 		sizeBytes += int64(callOverheadBytes + len(s.pending[index].commands) + len(s.pending[index].reply))
 	}
-	if !s.server.segmentMemory.TryAcquire(sizeBytes) {
+	memory := s.pipeline.unresolved.memory
+	if !memory.allowsSegment(sizeBytes) || !s.server.segmentMemory.TryAcquire(sizeBytes) {
 		return false
 	}
+	memory.segmentBytes.Add(sizeBytes)
 	owned, stream, started := s.workspace, s.getReplyStream(), &segment{done: make(chan struct{})}
 	executor := &pipeline{
 		server: s.server, writer: &s.writer, shedder: newShedder(s.server, nil),
@@ -154,6 +159,7 @@ func (s *session) tryStartSegment() bool {
 	s.server.segmentWorkers.startTask(func() {
 		defer close(started.done)
 		defer s.server.segmentMemory.Release(sizeBytes)
+		defer memory.segmentBytes.Add(-sizeBytes)
 		if started.err = executor.runSegment(predecessor, owned.pending, stream); started.err != nil {
 			_ = s.connection.Close() // This ends the session's read. An error means that it is already closed.
 			return

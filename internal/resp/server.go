@@ -85,6 +85,8 @@ type Server struct {
 	segmentWorkers *workerPool
 	// splitMemory has maxSplitBytes.
 	splitMemory *semaphore.Weighted
+	// unresolvedBytes is the sum of the connections' unresolvedMemory.
+	unresolvedBytes atomic.Int64
 	// admission watches how long clients wait for their replies.
 	admission *admission.Controller
 	// waitingCount is the number of connections that wait for the executor.

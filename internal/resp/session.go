@@ -91,7 +91,7 @@ func newSession(server *Server, connection net.Conn) *session {
 	s.writer.socket, _ = unwrapTLS(connection).(activityRecorder)
 	s.pipeline = pipeline{server: server, shedder: newShedder(server, connection), sendReplies: s.sendOutput, writer: &s.writer, heldCharge: s.newResponseCharge()}
 	s.pipeline.refusals = newRefusalView(&s.continuation.latestInputNumber)
-	s.pipeline.unresolved = map[string][]byte{}
+	s.pipeline.unresolved = &unresolvedSet{memory: &unresolvedMemory{serverBytes: &server.unresolvedBytes}}
 	s.emitReply = func(finished *call) error { return s.appendOutput(finished.reply) }
 	s.resetSettings()
 	return s
@@ -281,6 +281,7 @@ func (s *session) finish(cause error) {
 		s.refuseRestOfPipeline()
 	}
 	s.endTransaction()
+	s.pipeline.unresolved.memory.releaseAll()
 	s.input.release()
 	s.reader.charge.Release()
 	s.reader.buffer = nil

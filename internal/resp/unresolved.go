@@ -18,7 +18,7 @@ func isResolved(requestID []byte, result *wire.Result) bool {
 // findFenceID returns the ID of the partition's unresolved write, or nil if there is none or if next
 // retries it, which settles the outcome by itself.
 func (p *pipeline) findFenceID(partitionKey []byte, next *call) []byte {
-	requestID := p.unresolved[string(partitionKey)]
+	requestID := p.unresolved.requestIDs[string(partitionKey)]
 	if bytes.Equal(requestID, next.requestID) && bytes.Equal(partitionKey, next.partitionKey) {
 		return nil
 	}
@@ -26,12 +26,12 @@ func (p *pipeline) findFenceID(partitionKey []byte, next *call) []byte {
 }
 
 // resolveAllWrites resolves the writes that could otherwise apply after next, if the connection orders
-// all its commands, and those past maxUnresolvedWrites. It returns nil, or the failure that next would overtake.
+// all its commands, and those past a limit. It returns nil, or the failure that next would overtake.
 func (p *pipeline) resolveAllWrites(next *call) *wire.Result {
 	if p.refusals.isActive() && p.refusals.set.all != nil {
 		return p.refusals.set.all
 	}
-	for len(p.unresolved) > maxUnresolvedWrites {
+	for p.unresolved.memory.isOverLimit(len(p.unresolved.requestIDs)) {
 		if failure := p.resolveManyWrites(p.unresolved); failure != nil {
 			return failure
 		}
@@ -39,7 +39,7 @@ func (p *pipeline) resolveAllWrites(next *call) *wire.Result {
 	if p.ordersByPartition {
 		return nil
 	}
-	for partitionKey := range p.unresolved {
+	for partitionKey := range p.unresolved.requestIDs {
 		if failure := p.resolveWrite([]byte(partitionKey), next); failure != nil {
 			return failure
 		}
@@ -71,17 +71,16 @@ func (p *pipeline) resolveWrite(partitionKey []byte, next *call) *wire.Result {
 	if result := p.executeOperation(&wire.Operation{Type: wire.OpResolve, PartitionKey: partitionKey, RequestId: requestID}); !isResolved(requestID, result) {
 		return result
 	}
-	delete(p.unresolved, string(partitionKey))
+	p.unresolved.deleteWrite(partitionKey)
 	return nil
 }
 
-// resolveManyWrites resolves one round of the writes in sets, each of which is like p.unresolved. It returns a
-// failure if none could be resolved.
-func (p *pipeline) resolveManyWrites(sets ...map[string][]byte) (failure *wire.Result) {
+// resolveManyWrites resolves one round of the writes in sets. It returns a failure if none could be resolved.
+func (p *pipeline) resolveManyWrites(sets ...*unresolvedSet) (failure *wire.Result) {
 	var operations []*wire.Operation
-	var owners []map[string][]byte
+	var owners []*unresolvedSet
 	for _, set := range sets {
-		for partitionKey, requestID := range set {
+		for partitionKey, requestID := range set.requestIDs {
 			if len(operations) < maxRoundOperations {
 				operations, owners = append(operations, &wire.Operation{Type: wire.OpResolve, PartitionKey: []byte(partitionKey), RequestId: requestID}), append(owners, set)
 			}
@@ -91,7 +90,7 @@ func (p *pipeline) resolveManyWrites(sets ...map[string][]byte) (failure *wire.R
 	failure = results[0]
 	for index, result := range results {
 		if isResolved(operations[index].RequestId, result) {
-			delete(owners[index], string(operations[index].PartitionKey))
+			owners[index].deleteWrite(operations[index].PartitionKey)
 			failure = nil
 		}
 	}
