@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/topology"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // outageTable has the shards that have served nothing since an operation failed. Operations wait for a
@@ -52,6 +53,22 @@ func (t *outageTable) recordSuccess(shardID uint64) {
 	if _, found := t.load()[shardID]; found {
 		t.update(func(outages map[uint64]outage) { delete(outages, shardID) })
 	}
+}
+
+// recordLeaders ends the outages of the shards that a node has just reported as served. An outage that needed no election
+// would otherwise last until the shard's next operation, and deny that one the wait for a later failover.
+func (t *outageTable) recordLeaders(leaders []*wire.ShardLeader) {
+	for _, leader := range leaders {
+		if t.isAffected(leader) {
+			t.recordSuccess(leader.ShardId)
+		}
+	}
+}
+
+// isAffected reports whether the shard of leader has an outage that began in its term or before.
+func (t *outageTable) isAffected(leader *wire.ShardLeader) bool {
+	known, found := t.load()[leader.ShardId]
+	return found && leader.Term >= known.term
 }
 
 func (t *outageTable) update(change func(map[uint64]outage)) {

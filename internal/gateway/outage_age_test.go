@@ -18,3 +18,19 @@ func TestRefusalHasAgeOfOutage(t *testing.T) {
 		}
 	})
 }
+
+func TestOutageEndsWhenItsLeaderAnnouncesTheShard(t *testing.T) {
+	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
+		refuseAll := func(uint64, *wire.Operation) *wire.Result { return &wire.Result{Code: wire.CodeNotLeader} }
+		c.setIntercept(refuseAll)
+		c.callGateway(newPut(1, "a")).requireCodes(t, wire.CodeUnavailable)
+		c.setIntercept(nil)
+		advanceTime(2 * leadershipWait)
+
+		c.setIntercept(refuseAll)
+		pending := c.startCall(newRequest(newPut(1, "b")))
+		advanceTime(300 * time.Millisecond)
+		c.setIntercept(nil)
+		(<-pending).requireCodes(t, wire.CodeOK)
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/transport"
@@ -68,6 +69,7 @@ func callWithTimeout(ctx context.Context, timeout time.Duration, channel *transp
 // watchLeadership follows the shards that node leads, and announces the gateway to it.
 func (g *Gateway) watchLeadership(ctx context.Context, node *storageNode, clusterID uint64) {
 	var digest uint64
+	var announced []*wire.ShardLeader
 	g.repeatPoll(ctx, "leadership", func() error {
 		wait := addJitter(leadershipWait)
 		request := &wire.WatchLeadershipRequest{KnownDigest: digest, MaxWaitMs: uint32(wait.Milliseconds()), GatewayId: g.id, ClusterId: clusterID, NodeId: node.id}
@@ -94,7 +96,14 @@ func (g *Gateway) watchLeadership(ctx context.Context, node *storageNode, cluste
 		if len(response.Shards) > 0 || node.isFailing() != wasFailing {
 			g.refreshDirectory()
 		}
-		digest = response.Digest
+		switch {
+		case response.Digest != digest:
+			digest, announced = response.Digest, response.Shards
+			g.outages.recordLeaders(announced)
+		case slices.ContainsFunc(announced, g.outages.isAffected):
+			// The loss of a leadership changes no digest, so only the whole list shows whether the outage is over.
+			digest = 0
+		}
 		return err
 	})
 }
