@@ -13,6 +13,8 @@ import (
 
 func measureLiveHeapBytes() int {
 	var stats runtime.MemStats
+	// A sync.Pool keeps the workspaces that no connection holds through one collection.
+	runtime.GC()
 	runtime.GC()
 	runtime.ReadMemStats(&stats)
 	return int(stats.HeapAlloc)
