@@ -1717,6 +1717,8 @@ type PeerReport struct {
 	Refused bool `protobuf:"varint,3,opt,name=refused,proto3" json:"refused,omitempty"`
 	// The peer has answered no heartbeat of this process, so it may have been unreachable for longer than unreachable_ms.
 	NeverAnswered bool `protobuf:"varint,4,opt,name=never_answered,json=neverAnswered,proto3" json:"never_answered,omitempty"`
+	// The time since the first exit of the peer's crash loop; 0 if it is in none.
+	CrashLoopMs uint64 `protobuf:"varint,5,opt,name=crash_loop_ms,json=crashLoopMs,proto3" json:"crash_loop_ms,omitempty"`
 	// The peer's condition according to the gateways.
 	Judgement     NodeCondition `protobuf:"varint,60,opt,name=judgement,proto3,enum=kvgate.v1.NodeCondition" json:"judgement,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1779,6 +1781,13 @@ func (x *PeerReport) GetNeverAnswered() bool {
 		return x.NeverAnswered
 	}
 	return false
+}
+
+func (x *PeerReport) GetCrashLoopMs() uint64 {
+	if x != nil {
+		return x.CrashLoopMs
+	}
+	return 0
 }
 
 func (x *PeerReport) GetJudgement() NodeCondition {
@@ -3697,13 +3706,14 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\tcondition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tcondition\x12:\n" +
 	"\x19drained_gateway_addresses\x18F \x03(\tR\x17drainedGatewayAddresses\x12%\n" +
 	"\x0esnapshot_error\x18P \x01(\tR\rsnapshotError\x12%\n" +
-	"\x0edisk_exhausted\x18Q \x01(\bR\rdiskExhausted\"\xc5\x01\n" +
+	"\x0edisk_exhausted\x18Q \x01(\bR\rdiskExhausted\"\xe9\x01\n" +
 	"\n" +
 	"PeerReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12%\n" +
 	"\x0eunreachable_ms\x18\x02 \x01(\x04R\runreachableMs\x12\x18\n" +
 	"\arefused\x18\x03 \x01(\bR\arefused\x12%\n" +
-	"\x0enever_answered\x18\x04 \x01(\bR\rneverAnswered\x126\n" +
+	"\x0enever_answered\x18\x04 \x01(\bR\rneverAnswered\x12\"\n" +
+	"\rcrash_loop_ms\x18\x05 \x01(\x04R\vcrashLoopMs\x126\n" +
 	"\tjudgement\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tjudgement\"\xfb\x06\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +

@@ -555,6 +555,7 @@ func (m *PeerReport) CloneVT() *PeerReport {
 	r.UnreachableMs = m.UnreachableMs
 	r.Refused = m.Refused
 	r.NeverAnswered = m.NeverAnswered
+	r.CrashLoopMs = m.CrashLoopMs
 	r.Judgement = m.Judgement
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2020,6 +2021,9 @@ func (this *PeerReport) EqualVT(that *PeerReport) bool {
 		return false
 	}
 	if this.NeverAnswered != that.NeverAnswered {
+		return false
+	}
+	if this.CrashLoopMs != that.CrashLoopMs {
 		return false
 	}
 	if this.Judgement != that.Judgement {
@@ -4567,6 +4571,11 @@ func (m *PeerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.CrashLoopMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CrashLoopMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.NeverAnswered {
 		i--
 		if m.NeverAnswered {
@@ -6805,6 +6814,9 @@ func (m *PeerReport) SizeVT() (n int) {
 	}
 	if m.NeverAnswered {
 		n += 2
+	}
+	if m.CrashLoopMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CrashLoopMs))
 	}
 	if m.Judgement != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Judgement))
@@ -10903,6 +10915,25 @@ func (m *PeerReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeverAnswered = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CrashLoopMs", wireType)
+			}
+			m.CrashLoopMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CrashLoopMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Judgement", wireType)
@@ -18116,6 +18147,25 @@ func (m *PeerReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeverAnswered = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CrashLoopMs", wireType)
+			}
+			m.CrashLoopMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CrashLoopMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Judgement", wireType)

@@ -826,8 +826,10 @@ type Heartbeat struct {
 	// The round trip and the jitter of a typical link of the sender. The former is 0 unless it has two links.
 	TypicalRoundTripUs uint32 `protobuf:"varint,112,opt,name=typical_round_trip_us,json=typicalRoundTripUs,proto3" json:"typical_round_trip_us,omitempty"`
 	TypicalJitterUs    uint32 `protobuf:"varint,113,opt,name=typical_jitter_us,json=typicalJitterUs,proto3" json:"typical_jitter_us,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// How long the sender now takes to make a vote durable. An earlier release sends none.
+	SyncTimeMs    uint32 `protobuf:"varint,120,opt,name=sync_time_ms,json=syncTimeMs,proto3" json:"sync_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -1045,6 +1047,13 @@ func (x *Heartbeat) GetTypicalRoundTripUs() uint32 {
 func (x *Heartbeat) GetTypicalJitterUs() uint32 {
 	if x != nil {
 		return x.TypicalJitterUs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetSyncTimeMs() uint32 {
+	if x != nil {
+		return x.SyncTimeMs
 	}
 	return 0
 }
@@ -1894,7 +1903,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"fromNodeId\x12)\n" +
 	"\x10from_incarnation\x18\x03 \x01(\x06R\x0ffromIncarnation\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\xc2\b\n" +
+	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\xe4\b\n" +
 	"\tHeartbeat\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x122\n" +
@@ -1926,7 +1935,9 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x16cannot_reach_recipient\x18n \x01(\bR\x14cannotReachRecipient\x12\"\n" +
 	"\rlink_stall_us\x18o \x01(\rR\vlinkStallUs\x121\n" +
 	"\x15typical_round_trip_us\x18p \x01(\rR\x12typicalRoundTripUs\x12*\n" +
-	"\x11typical_jitter_us\x18q \x01(\rR\x0ftypicalJitterUs\"\x8c\x01\n" +
+	"\x11typical_jitter_us\x18q \x01(\rR\x0ftypicalJitterUs\x12 \n" +
+	"\fsync_time_ms\x18x \x01(\rR\n" +
+	"syncTimeMs\"\x8c\x01\n" +
 	"\tPeerBatch\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x122\n" +

@@ -272,6 +272,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.LinkStallUs = m.LinkStallUs
 	r.TypicalRoundTripUs = m.TypicalRoundTripUs
 	r.TypicalJitterUs = m.TypicalJitterUs
+	r.SyncTimeMs = m.SyncTimeMs
 	if rhs := m.MovedNodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -988,6 +989,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.TypicalJitterUs != that.TypicalJitterUs {
+		return false
+	}
+	if this.SyncTimeMs != that.SyncTimeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2052,6 +2056,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SyncTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncTimeMs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.TypicalJitterUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TypicalJitterUs))
@@ -3382,6 +3393,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.TypicalJitterUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TypicalJitterUs))
+	}
+	if m.SyncTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SyncTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5809,6 +5823,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TypicalJitterUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncTimeMs", wireType)
+			}
+			m.SyncTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncTimeMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9912,6 +9945,25 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TypicalJitterUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncTimeMs", wireType)
+			}
+			m.SyncTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncTimeMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
