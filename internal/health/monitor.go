@@ -65,6 +65,8 @@ type Status struct {
 	SlowSyncPercent uint32
 	// PeakBlockedTime is a decaying maximum of the time for which an operation has been blocked.
 	PeakBlockedTime time.Duration
+	// SyncTime is how long an fsync takes at present; see syncTimer.
+	SyncTime time.Duration
 	// OmitsReads means that the node is of an earlier release, whose PeakBlockedTime does not cover reads.
 	OmitsReads bool
 	// roundTrips and jitters are the input of ComputeTypicalLink.
@@ -101,6 +103,7 @@ type Monitor struct {
 	peers       map[uint64]*peerRecord
 
 	tickAt, cpuTime, blockedTime, readTime time.Duration
+	syncTimer                              syncTimer
 	// pressureFreeAt is the latest tick without write pressure.
 	pressureFreeAt                                   time.Duration
 	slowSyncFraction, slowReadFraction, utilization  float64
@@ -162,6 +165,7 @@ func (m *Monitor) observeLoad(now time.Duration, sample Sample) (isStarved bool)
 // stall: the node can still vote and acknowledge, and a quorum may need it.
 func (m *Monitor) observeStall(now time.Duration, sample Sample, isStarved bool, peers []Peer) {
 	m.blockedTime = min(sample.BlockedAge, m.blockedTime+m.config.TickInterval)
+	m.status.SyncTime = m.syncTimer.update(now, m.blockedTime)
 	m.readTime = min(sample.ReadAge, m.readTime+m.config.TickInterval)
 	m.status.PeakBlockedTime = UpdatePeak(m.status.PeakBlockedTime, max(m.blockedTime, m.readTime), m.config.TickInterval)
 	// The Raft workers read too, so they may only be waiting for such a read.

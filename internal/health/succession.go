@@ -6,10 +6,10 @@ import "time"
 // the leadership. Its messages may be late or lost, so they then elect one of themselves.
 const TakeoverDelay = minFaultDuration / 2
 
-// ComputeVoteTimeout returns how long a voter may need to make its vote durable. That takes up to two fsyncs, and
-// the peak decays between them.
+// ComputeVoteTimeout returns how long a voter may need to make its vote durable. That takes up to two fsyncs, whose
+// durations vary.
 func ComputeVoteTimeout(voter Status) time.Duration {
-	return outlierFactor * voter.PeakBlockedTime
+	return outlierFactor * voter.SyncTime
 }
 
 // IsEvicted reports whether a voter must give up a shard in which the worst condition of the other live

@@ -150,6 +150,7 @@ func (n *Node) addHealth(heartbeat *wire.Heartbeat) {
 	heartbeat.DiskStalled, heartbeat.CompactionBacklog = status.IsStalled || n.scope.IsStopped(), status.HasBacklog
 	heartbeat.Congested, heartbeat.Overloaded, heartbeat.Saturated = status.IsCongested, status.IsOverloaded, status.IsSaturated
 	heartbeat.SlowSyncPercent, heartbeat.PeakBlockedMs = status.SlowSyncPercent, uint32(status.PeakBlockedTime.Milliseconds())
+	heartbeat.SyncTimeMs = uint32(status.SyncTime.Milliseconds())
 	if recipient := n.peers.List()[heartbeat.Envelope.ToNodeId]; recipient != nil {
 		state := recipient.GetState()
 		heartbeat.Judgement, heartbeat.LinkStallUs = state.Assessment.Judgement, uint32(state.Link.Stall.Microseconds())

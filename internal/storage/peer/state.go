@@ -55,7 +55,7 @@ func decodeHealth(heartbeat *wire.Heartbeat) health.Status {
 		HasWritePressure: heartbeat.WritePressure != "", HasBacklog: heartbeat.CompactionBacklog,
 		IsCongested: heartbeat.Congested, IsOverloaded: heartbeat.Overloaded, IsSaturated: heartbeat.Saturated,
 		SlowSyncPercent: heartbeat.SlowSyncPercent, PeakBlockedTime: time.Duration(heartbeat.PeakBlockedMs) * time.Millisecond,
-		OmitsReads: heartbeat.MaxEntryVersion < wire.EntryVersion4,
+		SyncTime: time.Duration(heartbeat.SyncTimeMs) * time.Millisecond, OmitsReads: heartbeat.MaxEntryVersion < wire.EntryVersion4,
 	}
 	if heartbeat.DiskSlow {
 		// An earlier release sends no condition.
