@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -92,7 +91,7 @@ func newDrainCommand() *cobra.Command {
 				return flags.printNodeAction(command, name, "is draining. It can be removed once 'kvgate status' shows 0 replicas on it.")
 			}
 			isDrained := func(status admin.Status) bool {
-				return isFullyReplicated(status) && areNodesEmpty(status, controller.ListDrainingNodeIDs(state, name))
+				return isFullyReplicated(status) && areNodesEmpty(status, controller.ListDrainingNodes(state, name))
 			}
 			if status, err := flags.waitForStatus(command, time.Duration(waitTimeout), isDrained); err != nil || !isDrained(status) {
 				return exitError{
@@ -108,15 +107,24 @@ func newDrainCommand() *cobra.Command {
 	return command
 }
 
-// areNodesEmpty reports whether status has each of nodeIDs without replicas, and not in a state in which it gets new ones.
-func areNodesEmpty(status admin.Status, nodeIDs []uint64) bool {
-	for _, nodeID := range nodeIDs {
-		index := slices.IndexFunc(status.Nodes, func(node admin.NodeStatus) bool { return node.ID == fmt.Sprintf("%016x", nodeID) })
-		if index < 0 || status.Nodes[index].ReplicaCount > 0 || status.Nodes[index].State == "active" {
+// areNodesEmpty reports whether status has each of nodes without replicas, and not in a state in which it gets new ones.
+// That includes the identity that a node takes after a quarantine, which has the same name and address.
+func areNodesEmpty(status admin.Status, nodes []*wire.Node) bool {
+	for _, node := range nodes {
+		isListed := false
+		for _, listed := range status.Nodes {
+			if listed.ID != fmt.Sprintf("%016x", node.Id) && (listed.Name != node.Name || listed.Address != node.Address) {
+				continue
+			}
+			if isListed = true; listed.ReplicaCount > 0 || listed.State == "active" {
+				return false
+			}
+		}
+		if !isListed {
 			return false
 		}
 	}
-	return len(nodeIDs) > 0
+	return len(nodes) > 0
 }
 
 // findStorageAddresses returns the live storage nodes, because addresses may name gateways, which

@@ -40,6 +40,8 @@ func TestDrainWaitsForTheNodeThatTheClusterDrains(t *testing.T) {
 		{"storage-3", &wire.NodeStatus{Node: newNode(0xab, "renamed", drained.State), ReplicaCount: 1}, exitDegraded},
 		{"storage-3", &wire.NodeStatus{Node: newNode(0xcd, "other", drained.State)}, exitDegraded},
 		{"storage-3", &wire.NodeStatus{Node: newNode(0xab, "storage-3", wire.NodeState_NODE_STATE_ACTIVE)}, exitDegraded},
+		{"storage-3", &wire.NodeStatus{Node: newNode(0xcd, "storage-3", drained.State), ReplicaCount: 1}, exitDegraded},
+		{"storage-3", &wire.NodeStatus{Node: newNode(0xcd, "storage-3", drained.State)}, exitOK},
 		{"AB", &wire.NodeStatus{Node: drained}, exitOK},
 	} {
 		reported.Store(test.status)

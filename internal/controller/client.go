@@ -128,14 +128,14 @@ func Administer(ctx context.Context, pool *transport.Pool, addresses []string, r
 	return retryAdmin(ctx, pool, addresses, wire.Method_METHOD_CLUSTER_ADMIN, request)
 }
 
-// ListDrainingNodeIDs returns the draining nodes in state that an administrative request names by nameOrID.
-func ListDrainingNodeIDs(state *wire.ClusterState, nameOrID string) (nodeIDs []uint64) {
+// ListDrainingNodes returns the draining nodes in state that an administrative request names by nameOrID.
+func ListDrainingNodes(state *wire.ClusterState, nameOrID string) (nodes []*wire.Node) {
 	for _, node := range state.GetNodes() {
 		if node.State == wire.NodeState_NODE_STATE_DRAINING && matchesNode(node, nameOrID) {
-			nodeIDs = append(nodeIDs, node.Id)
+			nodes = append(nodes, node)
 		}
 	}
-	return nodeIDs
+	return nodes
 }
 
 // retryAdmin tries addresses in order, in adminPassCount passes, until one accepts or rejects request.

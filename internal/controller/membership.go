@@ -86,13 +86,23 @@ func (s *Service) verifyJoiner(ctx context.Context, joiner *wire.Node) (*wire.No
 }
 
 // admitNode adds joiner or updates its attributes. It retires no earlier identity with the same name and
-// address, whose data directory may only be unmounted. See retirement.go.
+// address, whose data directory may only be unmounted. See retirement.go. The drain of that identity continues,
+// because a failing disk that is being drained can make its node quarantine the data.
 func admitNode(state *wire.ClusterState, joiner *wire.Node) {
 	if known := state.FindNode(joiner.Id); known != nil {
 		known.Name, known.Zone, known.Address = joiner.Name, joiner.Zone, joiner.Address
 		return
 	}
-	state.Nodes = append(state.Nodes, &wire.Node{Id: joiner.Id, Name: joiner.Name, Zone: joiner.Zone, Address: joiner.Address})
+	admitted := &wire.Node{Id: joiner.Id, Name: joiner.Name, Zone: joiner.Zone, Address: joiner.Address}
+	for _, earlier := range slices.Backward(state.Nodes) {
+		if earlier.Name == joiner.Name && earlier.Address == joiner.Address && !earlier.IsRetired() {
+			if earlier.State == wire.NodeState_NODE_STATE_DRAINING {
+				admitted.State = earlier.State
+			}
+			break
+		}
+	}
+	state.Nodes = append(state.Nodes, admitted)
 }
 
 func (s *Service) administerCluster(ctx context.Context, request *wire.ClusterAdminRequest) (*wire.ClusterState, error) {
