@@ -45,6 +45,8 @@ type Options struct {
 	CallTimeout, RetryTimeout time.Duration
 	// MaxBytesPerSecond limits the uncompressed entries that are read or written. The default is no limit.
 	MaxBytesPerSecond int64
+	// SkipsAbandonedShards lets Create and VisitRows leave out the data shards that trust-survivors has abandoned.
+	SkipsAbandonedShards bool
 }
 
 // Cluster sends calls to the leaders of hash ranges. It is safe for concurrent use.
@@ -54,6 +56,10 @@ type Cluster struct {
 	limiter   *rate.Limiter
 	routing   atomic.Pointer[routing]
 	refreshes singleflight.Group
+	// abandonedShards has the data shards that were abandoned before Connect.
+	abandonedShards []*wire.ShardDescriptor
+	// finalConfig is nil unless the metadata shard is abandoned, so that the configuration cannot change.
+	finalConfig *wire.ClusterConfig
 }
 
 // routing is immutable.
@@ -76,9 +82,13 @@ func Connect(ctx context.Context, pool *transport.Pool, addresses []string, opti
 		c.limiter = rate.NewLimiter(rate.Limit(options.MaxBytesPerSecond), maxMessageBytes)
 		c.limiter.AllowN(time.Now(), maxMessageBytes)
 	}
-	state, err := c.administer(ctx, addresses, 0, newReadStateRequest())
+	var state *wire.ClusterState
+	err := retryPolicy{timeout: options.RetryTimeout}.runAttempts(ctx, func() (_ *wire.Result, err error) {
+		state, err = c.fetchInitialState(ctx, addresses)
+		return nil, err
+	})
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+		return nil, fmt.Errorf("read the cluster state: %w", err)
 	}
 	initial := &routing{table: topology.NewRoutingTable().WithShards(state.Shards), addresses: map[uint64]string{}, clusterID: state.ClusterId}
 	initial.addNodes(state)

@@ -11,8 +11,11 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// FetchConfig returns the committed configuration.
+// FetchConfig returns the committed configuration. The caller must not modify it.
 func (c *Cluster) FetchConfig(ctx context.Context) (*wire.ClusterConfig, error) {
+	if c.finalConfig != nil {
+		return c.finalConfig, nil
+	}
 	return c.sendAdminRequest(ctx, newReadStateRequest())
 }
 

@@ -46,6 +46,9 @@ type fileBuffers struct {
 // Create writes a backup of cluster to store, which must be empty. With resume it may instead hold an
 // unfinished backup of that cluster, whose complete parts are kept.
 func Create(ctx context.Context, cluster *Cluster, store objectstore.Store, resume bool, progress *Progress) (*Summary, error) {
+	if err := cluster.checkReadable(); err != nil {
+		return nil, err
+	}
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(compressionWindowBytes),
 		zstd.WithEncoderConcurrency(cluster.options.Parallelism))
 	if err != nil {
@@ -61,6 +64,12 @@ func Create(ctx context.Context, cluster *Cluster, store objectstore.Store, resu
 	missing, err := c.findMissingRanges(ctx)
 	if err != nil {
 		return nil, err
+	}
+	missing, skipped := cluster.excludeAbandonedShards(missing)
+	for _, empty := range skipped {
+		if err := c.writeIndex(ctx, &partIndex{Part: *empty, Files: []dataFile{}}); err != nil {
+			return nil, err
+		}
 	}
 	if err := cluster.traverseRanges(ctx, missing, traversal{targetBytes: partBytes, visit: c.writePart}); err != nil {
 		return nil, err
@@ -198,10 +207,15 @@ func (c *creation) writePart(ctx context.Context, source *snapshot) error {
 			c.progress.AddCounts(file.Counts)
 		}
 	}
-	index := &partIndex{BackupID: c.header.BackupID, Part: *written, Files: files}
+	index := &partIndex{Part: *written, Files: files}
 	// The release that the shard follows can then restore the backup, which a rollback needs.
 	index.formatVersion = min(int(source.State.EntryVersion), formatVersion)
-	if err := writeDocument(ctx, c.store, written.getIndexName(), index); err != nil {
+	return c.writeIndex(ctx, index)
+}
+
+func (c *creation) writeIndex(ctx context.Context, index *partIndex) error {
+	index.BackupID = c.header.BackupID
+	if err := writeDocument(ctx, c.store, index.Part.getIndexName(), index); err != nil {
 		return err
 	}
 	c.addPart(index)
@@ -251,7 +265,7 @@ func (c *creation) writeManifest(ctx context.Context) (*Summary, error) {
 	}
 	slices.SortFunc(c.parts, func(a, b *part) int { return cmp.Compare(a.First, b.First) })
 	finished := &manifest{Summary: Summary{Identity: c.header.Identity, FinishedAt: time.Now().UTC()}, Parts: c.parts}
-	finished.formatVersion = c.formatVersion
+	finished.formatVersion, finished.AbandonedShardIDs = c.formatVersion, listAbandonedShardIDs(c.parts)
 	if finished.Config, err = (protojson.MarshalOptions{UseProtoNames: true}).Marshal(config); err != nil {
 		return nil, err
 	}

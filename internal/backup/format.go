@@ -81,6 +81,8 @@ type header struct {
 type Summary struct {
 	Identity
 	FinishedAt time.Time `json:"finished_at"`
+	// AbandonedShardIDs has the shards whose keys the backup lacks.
+	AbandonedShardIDs []uint64 `json:"abandoned_shard_ids,omitempty"`
 	Counts
 }
 
@@ -111,6 +113,8 @@ type part struct {
 	// LastVersion and RequestWatermarkMs are those of the shard.
 	LastVersion        uint64 `json:"last_version,string"`
 	RequestWatermarkMs uint64 `json:"request_watermark_ms"`
+	// AbandonedShardID is 0 unless the part is empty because that shard was abandoned.
+	AbandonedShardID uint64 `json:"abandoned_shard_id,omitempty"`
 	Counts
 }
 

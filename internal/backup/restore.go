@@ -80,6 +80,9 @@ func Restore(ctx context.Context, cluster *Cluster, source *Reader, options Rest
 }
 
 func (r *restoration) runPhases(ctx context.Context) (revision uint64, err error) {
+	if err := r.cluster.checkWritable(); err != nil {
+		return 0, err
+	}
 	r.progress.StartPhase("check the cluster")
 	foundRow, err := r.surveyShards(ctx)
 	if err != nil {

@@ -19,12 +19,16 @@ type RowSink interface {
 // VisitRows commits every row that has not expired, once, to one of several concurrent sinks. All rows of a
 // partition are from one snapshot, which is at least as recent as the call.
 func (c *Cluster) VisitRows(ctx context.Context, progress *Progress, newSink func() RowSink) error {
+	if err := c.checkReadable(); err != nil {
+		return err
+	}
+	readable, _ := c.excludeAbandonedShards([]*wire.HashRange{newFullRange()})
 	visit := func(ctx context.Context, source *snapshot) error {
 		sink := newSink()
 		defer sink.Close()
 		return source.copyRows(ctx, sink, progress)
 	}
-	return c.traverseRanges(ctx, []*wire.HashRange{newFullRange()}, traversal{targetBytes: partBytes, rowsOnly: true, visit: visit})
+	return c.traverseRanges(ctx, readable, traversal{targetBytes: partBytes, rowsOnly: true, visit: visit})
 }
 
 // copyRows leaves the last partition of each read uncommitted, because the next read may continue it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -94,7 +95,9 @@ func (c *Cluster) traversePrefix(ctx context.Context, t traversal, hashRange *wi
 			err = fmt.Errorf("%w: the cluster has entry_version=%d, and this executable knows the rows of up to %d; upgrade it",
 				ErrConflict, opened.State.EntryVersion, wire.MaxEntryVersion)
 		} else {
+			stopKeepAlive := opened.startKeepAlive(ctx)
 			err = t.visit(ctx, opened)
+			stopKeepAlive()
 		}
 		opened.close(ctx)
 		switch {
@@ -166,20 +169,35 @@ func (s *snapshot) readPage(ctx context.Context, maxBytes uint32) (*wire.ReadRan
 	}
 }
 
-// waitForRate waits until the rate limit allows sizeBytes, and keeps the snapshot open meanwhile.
+// waitForRate waits until the rate limit allows sizeBytes.
 func (s *snapshot) waitForRate(ctx context.Context, sizeBytes int) error {
-	allowed := time.After(s.cluster.limiter.ReserveN(time.Now(), min(sizeBytes, maxMessageBytes)).Delay())
-	for {
-		select {
-		case <-allowed:
-			return nil
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(keepAliveInterval):
-			// The cursor is above every key, so the read is empty. The next one reports a failure.
-			request := &wire.ReadRangeRequest{SnapshotId: s.SnapshotId, Cursor: []byte{0xff}, MaxBytes: 1}
-			_ = s.cluster.callNode(ctx, s.address, wire.Method_METHOD_READ_RANGE, request, &wire.ReadRangeResponse{})
+	select {
+	case <-time.After(s.cluster.limiter.ReserveN(time.Now(), min(sizeBytes, maxMessageBytes)).Delay()):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// startKeepAlive keeps the snapshot open while its visit waits for the rate limit, an upload or the reader of a pipe.
+func (s *snapshot) startKeepAlive(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(keepAliveInterval):
+				// The cursor is above every key, so the read is empty. The visit's next one reports a failure.
+				request := &wire.ReadRangeRequest{SnapshotId: s.SnapshotId, Cursor: []byte{0xff}, MaxBytes: 1}
+				_ = s.cluster.callNode(ctx, s.address, wire.Method_METHOD_READ_RANGE, request, &wire.ReadRangeResponse{})
+			}
 		}
+	})
+	return func() {
+		cancel()
+		group.Wait()
 	}
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -57,12 +58,17 @@ func newBackupCommand() *cobra.Command {
 				if err != nil {
 					return classifyTransferError(err, "The backup is incomplete. Repeat the command with --resume to continue it.")
 				}
-				return flags.printSummary(command, store, summary, "is complete")
+				outcome := "is complete"
+				if len(summary.AbandonedShardIDs) > 0 {
+					outcome = "is finished"
+				}
+				return flags.printSummary(command, store, summary, outcome)
 			})
 		},
 	}
 	flags.registerStorageTransfer(command)
 	location.register(command)
+	flags.registerSkipAbandonedShards(command)
 	command.Flags().BoolVar(&resume, "resume", false, "continue an unfinished backup in LOCATION, if there is one")
 	command.AddCommand(newVerifyCommand())
 	return command
@@ -112,6 +118,7 @@ func (f *transferFlags) printSummary(command *cobra.Command, store objectstore.S
 	if count := f.progress.GetStatus().OmittedCount; count > 0 {
 		fmt.Fprintf(command.ErrOrStderr(), "Left out %d rows and request records that belong to no namespace, so no client can read them.\n", count)
 	}
-	return f.printResult(command.OutOrStdout(), summary, fmt.Sprintf("Backup %s %s: %s, taken from %s to %s, in %s.", summary.BackupID, outcome,
+	err := f.printResult(command.OutOrStdout(), summary, fmt.Sprintf("Backup %s %s: %s, taken from %s to %s, in %s.", summary.BackupID, outcome,
 		formatCounts(summary.Counts), summary.StartedAt.Format(time.RFC3339), summary.FinishedAt.Format(time.RFC3339), store.FormatPath("")))
+	return cmp.Or(err, checkNoShardSkipped("backup", summary.AbandonedShardIDs))
 }

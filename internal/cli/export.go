@@ -39,13 +39,15 @@ func newExportCommand() *cobra.Command {
 				})
 			}
 			return flags.runStorageTransfer(command, func(ctx context.Context, cluster *backup.Cluster, _ *transport.Pool) error {
-				return flags.writeExport(command, arguments, func(output io.Writer) error {
+				err := flags.writeExport(command, arguments, func(output io.Writer) error {
 					return jsonl.Export(ctx, cluster, flags.namespace, output, &flags.progress)
 				})
+				return cmp.Or(err, checkNoShardSkipped("export", cluster.ListAbandonedShardIDs()))
 			})
 		},
 	}
 	flags.registerStorageTransfer(command)
+	flags.registerSkipAbandonedShards(command)
 	command.Flags().StringVarP(&flags.namespace, "namespace", "n", "", "export only this namespace (or KVGATE_NAMESPACE; default all)")
 	command.Flags().StringVar(&savedReplicaDirectory, "saved-replica", "", "export this saved-shard-* directory of a storage node instead of the cluster")
 	return command

@@ -23,11 +23,12 @@ const (
 // transferFlags are the flags of the commands that move much data: backup, restore, import and export.
 type transferFlags struct {
 	clientFlags
-	parallelism  int
-	retryTimeout time.Duration
-	maxRate      byteSize
-	isQuiet      bool
-	progress     backup.Progress
+	parallelism          int
+	retryTimeout         time.Duration
+	maxRate              byteSize
+	isQuiet              bool
+	skipsAbandonedShards bool
+	progress             backup.Progress
 }
 
 func (f *transferFlags) registerProgress(command *cobra.Command, defaultParallelism int) {
@@ -47,6 +48,18 @@ func (f *transferFlags) registerStorageTransfer(command *cobra.Command) {
 	f.registerRetryTimeout(command)
 	command.Flags().Var(&f.maxRate, "max-rate", "uncompressed bytes per second, such as 200MiB")
 	command.Flags().Lookup("max-rate").DefValue = "no limit"
+}
+
+func (f *transferFlags) registerSkipAbandonedShards(command *cobra.Command) {
+	command.Flags().BoolVar(&f.skipsAbandonedShards, "skip-abandoned-shards", false, "leave out the shards that trust-survivors has abandoned, and exit with code 7 if there are any")
+}
+
+// checkNoShardSkipped keeps exit code 0 for a copy of every shard. subject is "backup" or "export".
+func checkNoShardSkipped(subject string, shardIDs []uint64) error {
+	if len(shardIDs) == 0 {
+		return nil
+	}
+	return exitError{fmt.Errorf("the %s lacks the keys of the abandoned shard_ids=%v", subject, shardIDs), exitDegraded, "The command has finished for all other shards."}
 }
 
 // runTransfer prints progress while transfer runs. SIGINT and SIGTERM end its context.
@@ -78,9 +91,10 @@ func (f *transferFlags) runStorageTransfer(command *cobra.Command, transfer func
 		defer pool.Close()
 		cluster, err := backup.Connect(ctx, pool, controller.ListLiveAddresses(connection.status), backup.Options{
 			Parallelism: f.parallelism, CallTimeout: f.timeout, RetryTimeout: f.retryTimeout, MaxBytesPerSecond: int64(f.maxRate),
+			SkipsAbandonedShards: f.skipsAbandonedShards,
 		})
 		if err != nil {
-			return newUnreachableError(err)
+			return classifyTransferError(err, "Nothing was changed. 'kvgate status' shows what shard 0, which has the cluster state, waits for.")
 		}
 		return transfer(ctx, cluster, pool)
 	})

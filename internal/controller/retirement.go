@@ -47,9 +47,12 @@ func (n *nodeView) hasDeparted() bool {
 // hasCurrentDescriptors is false while a shard may have voters that its descriptor in the view lacks.
 // A shard whose voters are all retired cannot change.
 func (v *clusterView) hasCurrentDescriptors() bool {
-	return !slices.ContainsFunc(v.shards, func(shard *shardView) bool {
-		return !shard.isAvailable() && slices.ContainsFunc(shard.voters, func(voter *replicaView) bool { return !voter.node.IsRetired() })
-	})
+	return !slices.ContainsFunc(v.shards, func(shard *shardView) bool { return !shard.isAvailable() && !shard.isAbandoned() })
+}
+
+// isAbandoned reports whether all voters are retired, so that the shard stays unavailable for good.
+func (s *shardView) isAbandoned() bool {
+	return !slices.ContainsFunc(s.voters, func(voter *replicaView) bool { return !voter.node.IsRetired() })
 }
 
 // listRetirableNodes returns the removed nodes that are voters of no shard, and the replaced ones that are also

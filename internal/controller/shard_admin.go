@@ -85,6 +85,25 @@ func SplitShard(ctx context.Context, pool *transport.Pool, addresses []string, s
 	return wire.GetChildShardID(splitHash), nil
 }
 
+// FetchAbandonedShards returns the shards that trust-survivors has abandoned, in hash order, and if there are any, the
+// newest state that a live node has cached. It works without the metadata shard.
+func FetchAbandonedShards(ctx context.Context, pool *transport.Pool, addresses []string) (shards []*wire.ShardDescriptor, state *wire.ClusterState, err error) {
+	status, err := FetchStatus(ctx, pool, addresses)
+	if err != nil || !slices.ContainsFunc(status.Nodes, func(node *wire.NodeStatus) bool { return node.Node.IsRetired() && node.ReplicaCount > 0 }) {
+		return nil, nil, err
+	}
+	view, err := fetchView(ctx, pool, addresses)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, shard := range view.shards {
+		if shard.isAbandoned() {
+			shards = append(shards, shard.descriptor)
+		}
+	}
+	return shards, view.state, nil
+}
+
 // fetchView collects the reports of the nodes that the status shows as live.
 func fetchView(ctx context.Context, pool *transport.Pool, addresses []string) (*clusterView, error) {
 	status, err := FetchStatus(ctx, pool, addresses)

@@ -77,7 +77,11 @@ func TrustSurvivors(ctx context.Context, pool *transport.Pool, addresses []strin
 		return RecoveryResult{}, err
 	}
 	planned, err := planRecovery(r.view, abandonedShardIDs, nil)
-	if err != nil || len(planned) == 0 {
+	// Only the retirement of its voters records that a shard is abandoned.
+	abandonsShard := len(lostNodes) > 0 && slices.ContainsFunc(r.view.shards, func(shard *shardView) bool {
+		return shard.isAbandoned() && slices.Contains(abandonedShardIDs, shard.descriptor.ShardId)
+	})
+	if err != nil || len(planned) == 0 && !abandonsShard {
 		return RecoveryResult{}, err
 	}
 	r.result.Generation, r.result.RetiredNodes = r.view.state.GetGeneration(), lostNodes
