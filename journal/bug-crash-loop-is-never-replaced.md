@@ -10,6 +10,8 @@
 and replace it. Leaders list it as lagging, so it is not promoted, and the status is not healthy. While a process runs it is still reported as reachable, because `trust-survivors` relies on that.
 A node that runs for longer between its exits catches up each time, and keeps its votes.
 
+That replacement [did not last](bug-crash-looping-node-regains-votes.md), and a drain has taken the place of the early demotion.
+
 **Rejected.** A quarantine on `EIO`: a transient error on two nodes would discard two intact disks.
 
 **Tests.** `TestCrashLoopingNodeIsReplaced`, `TestNodeRegainsItsVotesAfterCrashLoop`, `health.TestCrashLoopStartsWithThreeShortRunsAndEndsWithLongerRun`.

@@ -1,16 +1,24 @@
 package controller
 
 import (
+	"cmp"
 	"maps"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/health"
 )
 
 type replicaKey struct{ shardID, replicaID uint64 }
 
 type nodeHistory struct {
+	// incarnation is that of the last report.
 	incarnation uint64
 	// Each time is zero while its condition does not hold.
 	healthySince, downSince time.Time
+	// runs also covers a node without replicas, which has no peers. Its times count from history.epoch.
+	runs health.CrashLoop
+	// crashLoopTime is the time since the first exit of the node's crash loop, or 0.
+	crashLoopTime time.Duration
 }
 
 type leadershipTransfer struct {
@@ -21,7 +29,9 @@ type leadershipTransfer struct {
 // history is what the planner needs from earlier rounds. Losing it only restarts the timers.
 type history struct {
 	config Config
-	nodes  map[uint64]nodeHistory
+	// epoch precedes the first round.
+	epoch time.Time
+	nodes map[uint64]nodeHistory
 	// learners has those that are reachable but not ready.
 	learners map[replicaKey]learnerProgress
 	// corrupt keeps a verdict until the replica is removed, because a restart erases the checksums.
@@ -68,9 +78,14 @@ func (h *history) observeView(view *clusterView, now time.Time) []checksumMismat
 }
 
 func (h *history) observeNodes(view *clusterView, now time.Time) {
+	h.epoch = orNow(h.epoch, now.Add(-time.Second))
+	elapsed := now.Sub(h.epoch)
 	for _, node := range view.nodes {
 		previous := h.nodes[node.Id]
-		current := nodeHistory{incarnation: node.report.GetIncarnation()}
+		current := nodeHistory{incarnation: cmp.Or(node.report.GetIncarnation(), previous.incarnation), runs: previous.runs, crashLoopTime: node.crashLoopTime}
+		if startedAt := current.runs.Update(elapsed, node.isLive(), current.incarnation != previous.incarnation); startedAt != 0 {
+			current.crashLoopTime = max(current.crashLoopTime, elapsed-startedAt)
+		}
 		switch {
 		case !node.isLive():
 			current.downSince = orNow(previous.downSince, now)

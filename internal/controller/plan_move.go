@@ -45,11 +45,11 @@ func (s *shardPlan) findVoter(node *nodePlan) *replicaView {
 	return s.voters[slices.IndexFunc(s.voters, func(voter *replicaView) bool { return voter.node == node.nodeView })]
 }
 
-// findLeftBehindMember returns a member that lags on a full disk or has an exhausted one, or nil. It may catch up only once its node has
-// fewer replicas, and until then no other voter of the shard can move.
+// findLeftBehindMember returns a member that lags on a full disk, has an exhausted one or is in a crash loop, or nil. It may
+// never catch up, and until it does no other voter of the shard can move.
 func (s *shardPlan) findLeftBehindMember() *nodePlan {
 	for _, member := range s.members {
-		if s.leader != nil && member.report.GetDiskFull() && slices.ContainsFunc(s.voters, func(voter *replicaView) bool {
+		if member.isInCrashLoop || s.leader != nil && member.report.GetDiskFull() && slices.ContainsFunc(s.voters, func(voter *replicaView) bool {
 			return voter.node == member.nodeView && (!s.isInSync(voter) || member.report.DiskExhausted)
 		}) {
 			return member
@@ -89,7 +89,7 @@ func (s *shardPlan) isMovable() bool {
 }
 
 func (p *planner) startDrain(shard *shardPlan) {
-	source, description := shard.findLeftBehindMember(), "add a learner to replace a voter on a full disk"
+	source, description := shard.findLeftBehindMember(), "add a learner to replace a voter on a full disk or in a crash loop"
 	if index := slices.IndexFunc(shard.members, (*nodePlan).isDraining); source == nil && index >= 0 {
 		source, description = shard.members[index], "add a learner to drain a node"
 	}
@@ -97,7 +97,8 @@ func (p *planner) startDrain(shard *shardPlan) {
 		return
 	}
 	others := excludeNode(shard.members, source)
-	target := p.chooseTarget(shard, others, nil, (*nodePlan).isHealthy)
+	// If all nodes are in a crash loop, that of some is detected later.
+	target := p.chooseTarget(shard, others, nil, func(node *nodePlan) bool { return node.isHealthy() && (node.hasLongRun || !source.isInCrashLoop) })
 	if target == nil || p.expectsBetterZone(others, target) {
 		return
 	}
@@ -111,7 +112,7 @@ func (p *planner) startDrain(shard *shardPlan) {
 // still return. A drain waits for it, because two replicas in one zone would not survive that zone's failure.
 func (p *planner) expectsBetterZone(others []*nodePlan, target *nodePlan) bool {
 	return slices.ContainsFunc(p.nodes, func(node *nodePlan) bool {
-		mayReturn := !node.isLive() && !node.hasDeparted() && !node.isDraining() &&
+		mayReturn := !node.isLive() && !node.hasDeparted() && !node.isDraining() && !node.isInCrashLoop &&
 			!hasLasted(p.history.nodes[node.Id].downSince, p.config.ReplaceSilentDelay, p.now)
 		return (node.isHealthy() || mayReturn) && countSameZone(others, node) < countSameZone(others, target)
 	})

@@ -92,10 +92,10 @@ func (p *planner) isDefective(shard *shardPlan, learner *replicaView) bool {
 }
 
 // isViable reports whether the learner can become a voter. A repair also accepts a ready learner on a
-// draining or full node, since its data is already there.
+// draining, full or crash-looping node, since its data is already there.
 func (p *planner) isViable(shard *shardPlan, learner *replicaView) bool {
 	return shard.isReachable(learner) && !p.isDefective(shard, learner) && !learner.node.needsUpgrade && !learner.node.displacesRequiredVoter &&
-		(learner.node.isHealthy() || len(shard.voters) < topology.ReplicationFactor && shard.isReady(learner))
+		(p.getNode(learner).isHealthy() || len(shard.voters) < topology.ReplicationFactor && shard.isReady(learner))
 }
 
 // isLost reports whether an unreachable learner is no longer expected to return. The shard must have
@@ -185,7 +185,7 @@ func (p *planner) startRepair(shard *shardPlan) {
 	}
 	var successor *nodePlan
 	for _, learner := range shard.learners {
-		if !shard.isReachable(learner) && !p.isLost(shard, learner) {
+		if !shard.isReachable(learner) && !p.isLost(shard, learner) && !p.getNode(learner).isInCrashLoop {
 			return
 		}
 		if learner.node.hasDeparted() {
@@ -198,6 +198,12 @@ func (p *planner) startRepair(shard *shardPlan) {
 		return
 	}
 	target := p.chooseTarget(shard, shard.members, successor, (*nodePlan).isHealthy)
+	if target == nil && !slices.ContainsFunc(shard.learners, func(learner *replicaView) bool {
+		return p.getNode(learner).isInCrashLoop && !p.isLost(shard, learner)
+	}) {
+		// A voter in a crash loop is better than none.
+		target = p.chooseTarget(shard, shard.members, successor, func(node *nodePlan) bool { return node.nodeView.isHealthy() })
+	}
 	if target == nil {
 		return
 	}

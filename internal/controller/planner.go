@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -43,8 +44,11 @@ type planner struct {
 type nodePlan struct {
 	*nodeView
 	zoneIndex int
-	// isStable is true if the node has been healthy for StableDelay and is not evicted.
+	// isStable is true if the node has been healthy for StableDelay, and is neither evicted nor in a crash loop.
 	isStable bool
+	// isInCrashLoop is true once the loop has lasted for ReplaceRefusedDelay. hasLongRun is true if the node has been
+	// healthy for longer than any process of a crash loop runs.
+	isInCrashLoop, hasLongRun bool
 	// isCatchingUp is true if a replica on the node is replaying a backlog of entries.
 	isCatchingUp bool
 	// voterCount, peerCount and leaderCount are projected. leaderCount omits the metadata shard, which
@@ -111,10 +115,13 @@ func newPlanner(view *clusterView, past *history, now time.Time) *planner {
 		if !slices.Contains(zones, node.Zone) {
 			zones = append(zones, node.Zone)
 		}
+		observed := past.nodes[node.Id]
 		p.nodes = append(p.nodes, &nodePlan{
-			nodeView:  node,
-			zoneIndex: slices.Index(zones, node.Zone),
-			isStable:  hasLasted(past.nodes[node.Id].healthySince, p.config.StableDelay, now) && !node.isEvicted(),
+			nodeView:      node,
+			zoneIndex:     slices.Index(zones, node.Zone),
+			isStable:      hasLasted(observed.healthySince, p.config.StableDelay, now) && !node.isEvicted() && observed.crashLoopTime == 0,
+			isInCrashLoop: observed.crashLoopTime >= p.config.ReplaceRefusedDelay,
+			hasLongRun:    hasLasted(observed.healthySince, health.MaxShortRunTime, now),
 		})
 	}
 	for _, shardView := range view.shards {
@@ -137,6 +144,9 @@ func newPlanner(view *clusterView, past *history, now time.Time) *planner {
 	}
 	return p
 }
+
+// isHealthy adds the crash loops, which one round of reports does not always show.
+func (n *nodePlan) isHealthy() bool { return n.nodeView.isHealthy() && !n.isInCrashLoop }
 
 func (p *planner) getNode(replica *replicaView) *nodePlan { return p.nodes[replica.node.index] }
 

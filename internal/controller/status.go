@@ -180,7 +180,7 @@ func isFullyReplicated(shard *shardView) bool {
 	oldHalfCount, newHalfCount := 0, 0
 	for _, voter := range shard.voters {
 		// An exhausted disk is in sync only until the next write.
-		if !shard.isInSync(voter) || voter.node.report.DiskExhausted {
+		if !shard.isInSync(voter) || voter.node.report.DiskExhausted || shard.isHiddenFullDisk(voter) {
 			continue
 		}
 		role := shard.descriptor.FindReplica(voter.id).Role
@@ -194,6 +194,11 @@ func isFullyReplicated(shard *shardView) bool {
 	isRecovering := func(replica *replicaView) bool { return replica.report.GetRecovering() }
 	return min(oldHalfCount, newHalfCount) >= topology.ReplicationFactor && len(listNetworkFaults(shard)) == 0 &&
 		!slices.ContainsFunc(shard.learners, isRecovering) && !slices.ContainsFunc(shard.strays, isRecovering)
+}
+
+// isHiddenFullDisk reports whether replica is on a full disk while the shard takes writes that add data. The stop of another voter would end that.
+func (s *shardView) isHiddenFullDisk(replica *replicaView) bool {
+	return replica.node.report.GetDiskFull() && s.hasQuorum(func(voter *replicaView) bool { return !voter.node.report.GetDiskFull() })
 }
 
 // listNetworkFaults describes the faults that the leader's links do not show, and that stop the shard once one voter stops.
@@ -253,6 +258,8 @@ func describeReplica(view *clusterView, shard *shardView, replica *replicaView) 
 		return "is in another data directory than that node runs on"
 	case !replica.node.isLive() && view.unjoinedAddresses[replica.node.Address]:
 		return "is unreachable, and the node with an empty data directory at its address has not joined yet"
+	case replica.node.crashLoopTime > 0:
+		return "is in a crash loop; see that node's log"
 	case !replica.node.isLive():
 		return "is unreachable" + describeOutageDelay(view, shard, replica.node)
 	case replica.node.needsUpgrade:
@@ -273,6 +280,8 @@ func describeReplica(view *clusterView, shard *shardView, replica *replicaView) 
 		return "is catching up" + describeRepeatedSnapshot(shard, replica)
 	case replica.node.report.DiskExhausted:
 		return "has an exhausted disk"
+	case shard.isHiddenFullDisk(replica):
+		return "has a full disk"
 	case replica.node.report.ClusterStateVersion < view.state.Version:
 		return fmt.Sprintf("has cluster_state_version=%d, expected %d; if this lasts, see that node's log",
 			replica.node.report.ClusterStateVersion, view.state.Version)

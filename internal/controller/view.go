@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -36,6 +37,8 @@ type nodeView struct {
 	report *wire.NodeReport
 	// condition is the worst of the node's own report and its peers' judgements.
 	condition wire.NodeCondition
+	// crashLoopTime is the longest time for which a peer has seen the node in a crash loop, or 0.
+	crashLoopTime time.Duration
 	// needsUpgrade is true for a live node that cannot apply the cluster's entry version.
 	needsUpgrade bool
 	// successor is nil unless the node is down and another identity answers with its name at its address.
@@ -106,6 +109,7 @@ func (v *clusterView) resolveConditions() {
 		for _, peer := range node.report.GetPeers() {
 			if judged := v.nodeByID[peer.NodeId]; judged != nil {
 				judged.condition = max(judged.condition, peer.Judgement)
+				judged.crashLoopTime = max(judged.crashLoopTime, time.Duration(peer.CrashLoopMs)*time.Millisecond)
 			}
 		}
 	}

@@ -3,16 +3,17 @@ package health
 import "time"
 
 const (
-	// A peer is in a crash loop once minShortRunCount processes in a row have each run for less than maxShortRunTime.
+	// A peer is in a crash loop once minShortRunCount processes in a row have each run for less than MaxShortRunTime.
 	minShortRunCount = 3
-	maxShortRunTime  = 20 * time.Second
+	// MaxShortRunTime is the run time from which a process is not part of a crash loop.
+	MaxShortRunTime = 20 * time.Second
 	// minStableRunTime is the shortest run that ends a crash loop.
 	minStableRunTime = 5 * time.Second
 )
 
-// crashLoop follows the processes of one peer. Each of them may answer heartbeats, so liveness does not show that
-// the peer makes no progress.
-type crashLoop struct {
+// CrashLoop follows the processes of one node. Each of them may answer heartbeats, so liveness does not show that
+// the node makes no progress.
+type CrashLoop struct {
 	// startedAt and liveAt are when the current process was first seen, and last seen live.
 	startedAt, liveAt time.Duration
 	shortRunCount     int
@@ -21,10 +22,10 @@ type crashLoop struct {
 	firstExitAt time.Duration
 }
 
-// update takes one tick, and returns Assessment.CrashLoopStartedAt.
-func (c *crashLoop) update(now time.Duration, isLive, isNewProcess bool) time.Duration {
+// Update takes one observation at a positive time, and returns the time of the loop's first exit, or 0.
+func (c *CrashLoop) Update(now time.Duration, isLive, isNewProcess bool) time.Duration {
 	if isNewProcess {
-		if runTime := c.liveAt - c.startedAt; c.startedAt != 0 && runTime < maxShortRunTime {
+		if runTime := c.liveAt - c.startedAt; c.startedAt != 0 && runTime < MaxShortRunTime {
 			if c.shortRunCount++; c.shortRunCount == 1 {
 				c.firstExitAt, c.longestRunTime = c.liveAt, 0
 			}
@@ -35,9 +36,9 @@ func (c *crashLoop) update(now time.Duration, isLive, isNewProcess bool) time.Du
 	if isLive {
 		c.liveAt = now
 	}
-	stableRunTime := maxShortRunTime
+	stableRunTime := MaxShortRunTime
 	if c.shortRunCount >= minShortRunCount {
-		stableRunTime = min(max(2*c.longestRunTime, minStableRunTime), maxShortRunTime)
+		stableRunTime = min(max(2*c.longestRunTime, minStableRunTime), MaxShortRunTime)
 	}
 	if c.liveAt-c.startedAt >= stableRunTime {
 		c.shortRunCount = 0

@@ -26,7 +26,7 @@ func TestCrashLoopStartsWithThreeShortRunsAndEndsWithLongerRun(t *testing.T) {
 	for range 5 {
 		f.restartPeer(time.Second)
 		f.restartPeer(time.Second)
-		f.restartPeer(maxShortRunTime + time.Second)
+		f.restartPeer(MaxShortRunTime + time.Second)
 		requireStart(0)
 	}
 	f.restartPeer(4 * time.Second)

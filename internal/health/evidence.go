@@ -27,7 +27,7 @@ type peerRecord struct {
 	incarnation uint64
 	// restarted hides the verdicts on the peer's previous process.
 	restarted latch
-	crashLoop crashLoop
+	crashLoop CrashLoop
 	// similarSpace delays Assessment.HasMoreSpace.
 	similarSpace latch
 	listedAt     time.Duration
@@ -71,7 +71,7 @@ func (m *Monitor) judgePeers(now time.Duration, gatewayCounts map[string]int, pe
 
 func (m *Monitor) judgePeer(now time.Duration, gatewayCounts map[string]int, peer Peer, record *peerRecord) {
 	hasRestarted := record.restarted.update(now, record.incarnation != 0 && record.incarnation != peer.Incarnation, signalWindow)
-	crashLoopStartedAt := record.crashLoop.update(now, peer.IsLive, record.incarnation != peer.Incarnation)
+	crashLoopStartedAt := record.crashLoop.Update(now, peer.IsLive, record.incarnation != peer.Incarnation)
 	record.incarnation = peer.Incarnation
 	counts := record.countVerdicts(now)
 	// A node that gateways cannot use hears from only some of them, so it judges no other.

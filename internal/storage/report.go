@@ -1,8 +1,6 @@
 package storage
 
 import (
-	"cmp"
-
 	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -61,10 +59,12 @@ func (n *Node) buildReport() *wire.NodeReport {
 			continue
 		}
 		peerReport := &wire.PeerReport{NodeId: remote.ID, Judgement: remote.GetState().Assessment.Judgement}
-		if peerState := remote.GetState(); !peerState.IsLive {
-			// The short runs of a crash loop postpone neither the peer's demotion nor its replacement.
-			failedAt := cmp.Or(peerState.Assessment.CrashLoopStartedAt, peerState.LiveAt)
-			peerReport.UnreachableMs = uint64(max((now - failedAt).Milliseconds(), 1))
+		peerState := remote.GetState()
+		if startedAt := peerState.Assessment.CrashLoopStartedAt; startedAt != 0 {
+			peerReport.CrashLoopMs = uint64(max((now - startedAt).Milliseconds(), 1))
+		}
+		if !peerState.IsLive {
+			peerReport.UnreachableMs = uint64(max((now - peerState.LiveAt).Milliseconds(), 1))
 			peerReport.Refused, peerReport.NeverAnswered = peerState.IsRefused, peerState.Incarnation == 0
 		}
 		report.Peers = append(report.Peers, peerReport)
