@@ -12,10 +12,8 @@ import (
 // fetchInitialState also sets abandonedShards and finalConfig. It accepts a cached state only if the metadata shard is
 // abandoned. One that is merely unavailable may have committed a namespace or a revocation that no live node knows.
 func (c *Cluster) fetchInitialState(ctx context.Context, addresses []string) (*wire.ClusterState, error) {
-	shards, cached, err := controller.FetchAbandonedShards(ctx, c.pool, addresses)
-	if err != nil {
-		return nil, err
-	}
+	// After a failure, an abandoned shard is treated like any other that is unavailable.
+	shards, cached, _ := controller.FetchAbandonedShards(ctx, c.pool, addresses)
 	if c.abandonedShards = shards; len(shards) > 0 && shards[0].ShardId == wire.MetadataShardID {
 		c.abandonedShards, c.finalConfig = shards[1:], cached.Config
 		return cached, nil
