@@ -12,8 +12,10 @@ and the early demotion is gone. The target must have run for 20 s, which no loop
 
 **Rejected.** Demoting the node while it runs: without a spare, that leaves two voters where three could survive the next failure.
 
+**Failed attempt.** At first the demoted replica stayed listed if no process lived until a poll, since each one restarted its peers' timers. A looping learner is now removed once three voters are caught up.
+
 **What remains.** A new controller knows nothing of a looping node without replicas. It may give it some until three more short runs have passed, and then moves them back.
 
-**Tests.** `TestCrashLoopingNodeStaysReplaced`, `TestCrashLoopWithoutBetterNodeMovesNothing`, `TestCrashLoopingNodeIsTheLastResortOfRepair`.
+**Tests.** `TestCrashLoopingNodeStaysReplaced`, `TestCrashLoopWithoutBetterNodeMovesNothing`, `TestCrashLoopingNodeIsTheLastResortOfRepair`, `TestCrashLoopingNodeWithoutReportsLosesItsReplicas`.
 
 **Cost.** One field in peer reports. A controller of an earlier release ignores it.

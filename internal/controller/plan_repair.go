@@ -167,6 +167,9 @@ func (p *planner) diagnoseLearner(shard *shardPlan, learner *replicaView) string
 	case len(shard.voters) < topology.ReplicationFactor:
 		// An unreachable learner may return before its replacement is ready.
 		return ""
+	case p.getNode(learner).isInCrashLoop && shard.areOtherVotersCaughtUp(nil):
+		// Its processes may answer heartbeats and no poll, so that it is neither reachable nor ever lost.
+		return "remove a learner in a crash loop"
 	case !shard.isReachable(learner):
 		if p.isLost(shard, learner) || isUnreachable(shard.leader.node, learner.node, p.config.DemoteRefusedDelay, p.config.DemoteSilentDelay) {
 			return "remove an unreachable learner"

@@ -99,3 +99,23 @@ func TestCrashLoopingNodeIsTheLastResortOfRepair(t *testing.T) {
 		})
 	})
 }
+
+// Each process answers heartbeats, and exits before the controller's next poll.
+func TestCrashLoopingNodeWithoutReportsLosesItsReplicas(t *testing.T) {
+	runScenario(t, sim.Options{StorageCount: 4}, func(_ *testing.T, s *scenario) {
+		s.putValues(10, 100, 0)
+		s.setFilter(func(sent frame) frameAction {
+			if sent.to == "s0" && sent.getMethod() == wire.Method_METHOD_NODE_REPORT {
+				return dropFrame
+			}
+			return deliverFrame
+		})
+		s.startCrashLoop("s0", time.Second)
+		s.WaitUntil(2*recoveryTimeout, func() error {
+			if status, err := s.GetStatus(); err != nil || status.Nodes[0].ReplicaCount > 0 {
+				return fmt.Errorf("status=%v, error=%w, expected no replicas on s0", status, err)
+			}
+			return nil
+		})
+	})
+}
