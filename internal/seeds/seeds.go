@@ -6,7 +6,7 @@
 //   - No cluster is selected against more addresses of a release that names none.
 //   - An address that fails keeps its last vote, so a fault resolves no conflict.
 //   - A silent address delays the selection by at most the grace period after the first answer. Until that
-//     answer, the addresses that have failed are asked again.
+//     answer, the addresses that have failed are asked again, and the sample grows.
 package seeds
 
 import (
@@ -32,6 +32,8 @@ const (
 	// The delay between the retries of the failed addresses in one Select doubles within these bounds.
 	minRetryDelay = 100 * time.Millisecond
 	maxRetryDelay = time.Second
+	// Until the first answer, a sample grows by sampleGrowthFactor in each quarter of the grace period.
+	sampleGrowthFactor = 4
 )
 
 // UnnamedClusterID is the result of a Query for a server that has reached a cluster, but whose release names none.
@@ -56,7 +58,8 @@ type Query[T any] func(ctx context.Context, address string) (clusterID uint64, v
 type Selector[T any] struct {
 	// ClusterID is the only acceptable cluster, or 0 until Select has set it.
 	ClusterID uint64
-	// SampleSize limits the addresses that have answered or are being asked in one Select. The default is 16.
+	// SampleSize limits the addresses that have answered or are being asked in one Select, unless all
+	// are silent. The default is 16.
 	SampleSize int
 	// GracePeriod is how long the other addresses may take after the first answer. The default is 1 s.
 	GracePeriod time.Duration
@@ -73,6 +76,8 @@ type outcome[T any] struct {
 	Answer[T]
 	resolved []string
 	err      error
+	// queueDelay is how long the query has waited for the sample to grow.
+	queueDelay time.Duration
 }
 
 // Select asks addresses concurrently, and each IP address of a name that has several in network. It returns the
@@ -94,12 +99,16 @@ func (s *Selector[T]) Select(ctx context.Context, network transport.Network, add
 	retryDelay := minRetryDelay
 	retryTimer := time.NewTimer(retryDelay)
 	defer retryTimer.Stop()
+	growthInterval := max(limitToDeadline(ctx, cmp.Or(s.GracePeriod, defaultGracePeriod))/4, time.Millisecond)
+	growthTicker := time.NewTicker(growthInterval)
+	defer growthTicker.Stop()
+	var growthDuration time.Duration
 	for {
-		for len(r.queue) > 0 && r.pendingCount < r.countOpenVotes() {
-			address := r.queue[0]
+		for len(r.queue) > 0 && r.pendingCount < max(r.countOpenVotes(), r.grownSampleSize) {
+			address, queueDelay := r.queue[0], growthDuration
 			r.queue, r.pendingCount = r.queue[1:], r.pendingCount+1
 			queries.Go(func() {
-				result := outcome[T]{Answer: Answer[T]{Address: address}, resolved: transport.ResolveAddress(queryCtx, network, address)}
+				result := outcome[T]{Answer: Answer[T]{Address: address}, queueDelay: queueDelay, resolved: transport.ResolveAddress(queryCtx, network, address)}
 				if len(result.resolved) <= 1 {
 					result.ClusterID, result.Value, result.err = query(queryCtx, address)
 				}
@@ -120,6 +129,10 @@ func (s *Selector[T]) Select(ctx context.Context, network transport.Network, add
 		case result := <-outcomes:
 			r.record(ctx, result)
 		case <-graceExpired:
+		case <-growthTicker.C:
+			if len(r.answers) == 0 && len(r.queue) > 0 && ctx.Err() == nil {
+				r.grownSampleSize, growthDuration = sampleGrowthFactor*r.pendingCount, growthDuration+growthInterval
+			}
 		case <-retryTimer.C:
 			if len(r.answers) == 0 && ctx.Err() == nil {
 				r.queue, r.failedAddresses = append(r.queue, r.failedAddresses...), nil
@@ -139,6 +152,8 @@ type round[T any] struct {
 	// failedAddresses wait for a retry.
 	failedAddresses []string
 	pendingCount    int
+	// grownSampleSize is 0, or the limit of pendingCount while no address has answered.
+	grownSampleSize int
 	answers         []Answer[T]
 	// graceDeadline is zero until an address has answered.
 	graceDeadline time.Time
@@ -157,7 +172,7 @@ func (r *round[T]) enqueue(addresses []string) {
 
 // countOpenVotes returns the number of answers that can still arrive.
 func (r *round[T]) countOpenVotes() int {
-	return min(cmp.Or(r.SampleSize, defaultSampleSize)-len(r.answers), r.pendingCount+len(r.queue))
+	return min(max(cmp.Or(r.SampleSize, defaultSampleSize)-len(r.answers), 0), r.pendingCount+len(r.queue))
 }
 
 func (r *round[T]) record(ctx context.Context, result outcome[T]) {
@@ -183,10 +198,12 @@ func (r *round[T]) record(ctx context.Context, result outcome[T]) {
 		if r.votes[result.Address] = result.ClusterID; result.ClusterID == 0 {
 			delete(r.votes, result.Address)
 		}
-		r.answers = append(r.answers, result.Answer)
-		r.limitGracePeriod(ctx, cmp.Or(r.GracePeriod, defaultGracePeriod))
+		r.answers, r.grownSampleSize = append(r.answers, result.Answer), 0
+		// The silent addresses have used queueDelay of their grace period. Those asked later keep at least half of it.
+		gracePeriod := limitToDeadline(ctx, cmp.Or(r.GracePeriod, defaultGracePeriod))
+		r.limitGracePeriod(gracePeriod - min(result.queueDelay, gracePeriod/2))
 		if _, margin := r.findLeader(); margin >= 2 && r.ConfirmedGracePeriod != 0 {
-			r.limitGracePeriod(ctx, r.ConfirmedGracePeriod)
+			r.limitGracePeriod(limitToDeadline(ctx, r.ConfirmedGracePeriod))
 		}
 	}
 }
@@ -198,11 +215,15 @@ func (r *round[T]) recordFailure(ctx context.Context, err error) {
 	}
 }
 
-// limitGracePeriod leaves the caller half of the time until the deadline of ctx.
-func (r *round[T]) limitGracePeriod(ctx context.Context, period time.Duration) {
+// limitToDeadline shortens period to leave the caller half of the time until the deadline of ctx.
+func limitToDeadline(ctx context.Context, period time.Duration) time.Duration {
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		period = min(period, time.Until(deadline)/2)
+		return min(period, time.Until(deadline)/2)
 	}
+	return period
+}
+
+func (r *round[T]) limitGracePeriod(period time.Duration) {
 	if deadline := time.Now().Add(period); r.graceDeadline.IsZero() || deadline.Before(r.graceDeadline) {
 		r.graceDeadline = deadline
 	}
