@@ -123,7 +123,8 @@ func (b *Batch) ScanPage(partition string, options ScanOptions) int {
 // timeout of all operations, is in Result.Err. Each call generates new automatic request IDs.
 //
 // Unless batch.Unordered is set, operations on one key take effect in batch order, through every retry. The others are
-// concurrent. Each change between reading and writing a key costs a round trip. If an operation is
+// concurrent. Each change between reading and writing a key costs a round trip. The limit is 1,000
+// of those, or 200 per second until the deadline of ctx if that is more. If an operation is
 // refused or unanswered, the later ones that it must precede are refused.
 func (c *Client) Do(ctx context.Context, batch *Batch) ([]Result, error) {
 	operations := batch.list.operations
@@ -131,7 +132,10 @@ func (c *Client) Do(ctx context.Context, batch *Batch) ([]Result, error) {
 	if failure := wire.ValidateRequest(request); failure != nil {
 		return nil, newError(failure, nil, nil)
 	}
-	states, run := c.core.executeBatch(ctx, &wire.Arena{}, request, batchOptions{argumentFailures: batch.list.failures, isUnordered: batch.Unordered})
+	states, run, failure := c.core.executeBatch(ctx, &wire.Arena{}, request, batchOptions{argumentFailures: batch.list.failures, isUnordered: batch.Unordered})
+	if failure != nil {
+		return nil, newError(failure, nil, nil)
+	}
 	defer run.releaseArena()
 	results := make([]Result, len(operations))
 	// The reads of a refused batch share one error, so that an overload makes little garbage.

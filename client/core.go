@@ -87,7 +87,10 @@ func (c *Client) ExecuteBounded(ctx context.Context, request *wire.Request, maxR
 	if request.Tenant == "" {
 		request.Tenant = c.core.config.Tenant
 	}
-	states, run := c.core.executeBatch(ctx, nil, request, batchOptions{maxResultBytes: maxResultBytes})
+	states, run, failure := c.core.executeBatch(ctx, nil, request, batchOptions{maxResultBytes: maxResultBytes})
+	if failure != nil {
+		return &wire.Response{Failure: failure}
+	}
 	response := &wire.Response{Results: make([]*wire.Result, len(states)), Load: run.action.describeAdmission()}
 	for index := range states {
 		response.Results[index] = states[index].result
@@ -105,19 +108,24 @@ type batchOptions struct {
 }
 
 // executeBatch runs request in frames of its own and returns the final state of each operation, in arena.
-func (c *core) executeBatch(ctx context.Context, arena *wire.Arena, request *wire.Request, options batchOptions) ([]operationState, *execution) {
+// If request has too many stages, it sends nothing and returns only that failure.
+func (c *core) executeBatch(ctx context.Context, arena *wire.Arena, request *wire.Request, options batchOptions) ([]operationState, *execution, *wire.Result) {
 	now := time.Now()
+	deadline := computeDeadline(ctx, now, request.TimeoutUs)
 	var schedule *batchorder.Schedule
 	if !options.isUnordered {
 		schedule = batchorder.Plan(request.Operations)
 	}
 	if schedule != nil {
+		if failure := schedule.CheckStageCount(deadline.Sub(now)); failure != nil {
+			return nil, nil, failure
+		}
 		// A late answer to any stage may still use the states.
 		arena = nil
 	}
 	states := statePool.Structs.Allocate(arena, len(request.Operations))
 	traceParent := cmp.Or(request.TraceParent, findTraceParent(ctx))
-	run := c.newExecution(request.Namespace, findRequestAction(ctx, request), traceParent, computeDeadline(ctx, now, request.TimeoutUs))
+	run := c.newExecution(request.Namespace, findRequestAction(ctx, request), traceParent, deadline)
 	run.tenant, run.isOrdered, run.done = request.Tenant, !options.isUnordered, make(chan struct{})
 	run.maxResultBytes, run.arena = options.maxResultBytes, arena
 	run.states = statePool.Pointers.Allocate(arena, len(states))[:0]
@@ -135,7 +143,7 @@ func (c *core) executeBatch(ctx context.Context, arena *wire.Arena, request *wir
 	} else {
 		run.runToCompletion(ctx)
 	}
-	return states, run
+	return states, run, nil
 }
 
 func findRequestAction(ctx context.Context, request *wire.Request) *action {

@@ -38,6 +38,9 @@ func (g *Gateway) executeStages(ctx context.Context, request *wire.Request) *wir
 	if schedule == nil || wire.ValidateRequest(request) != nil {
 		return g.executeStage(ctx, request, receivedAt, deadline, maxExecuteResponseBytes, charge)
 	}
+	if failure := schedule.CheckStageCount(deadline.Sub(receivedAt)); failure != nil {
+		return &wire.Response{Failure: failure}
+	}
 	response, isFirst := &wire.Response{Results: make([]*wire.Result, len(request.Operations))}, true
 	schedule.Run(response.Results, maxExecuteResponseBytes, func(indexes []int, maxResultBytes int) {
 		answer := response
