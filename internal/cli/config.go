@@ -93,13 +93,11 @@ func newConfigApplyCommand() *cobra.Command {
 			if err := a.readFile(command); err != nil {
 				return a.newFileError(err)
 			}
-			return a.flags.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) error {
-				result, err := a.applyFile(ctx, pool, addresses)
-				if err != nil {
-					return err
-				}
-				return a.printOutcome(command, result)
-			})
+			result, err := a.applyFile(command.Context())
+			if err != nil {
+				return err
+			}
+			return a.printOutcome(command, result)
 		},
 	}
 	a.flags.register(command)
@@ -131,13 +129,17 @@ func (a *configApplication) newFileError(err error) error {
 	return exitError{fmt.Errorf("%s: %w", a.path, err), exitUsage, "Nothing was changed. 'kvgate config apply --help' lists the keys."}
 }
 
-func (a *configApplication) applyFile(ctx context.Context, pool *transport.Pool, addresses []string) (*applyResultJSON, error) {
-	clusterID := a.flags.selector.ClusterID
-	status, err := controller.FetchClusterStatus(ctx, pool, addresses, clusterID)
+// applyFile ends within one --timeout, the selection of the cluster included.
+func (a *configApplication) applyFile(ctx context.Context) (*applyResultJSON, error) {
+	ctx, cancel := context.WithTimeout(ctx, a.flags.timeout)
+	defer cancel()
+	connection, err := a.flags.connectAdmin(ctx)
 	if err != nil {
-		return nil, newUnreachableError(err)
+		return nil, err
 	}
-	addresses = controller.ListLiveAddresses(status)
+	defer connection.pool.Close()
+	pool, status, clusterID := connection.pool, connection.status, a.flags.selector.ClusterID
+	addresses := controller.ListLiveAddresses(status)
 	current, err := controller.FetchClusterConfig(ctx, pool, addresses, clusterID)
 	if err != nil {
 		return nil, newUnreachableError(err)
