@@ -17,8 +17,6 @@ import (
 const (
 	messageCrossPartition = "CROSSSLOT Keys in request are in different partitions, so the command cannot be atomic; " +
 		"give them one hash tag, as in {user:1}:name"
-	// maxSnapshotReads bounds how often a read across partitions is repeated to find one consistent moment.
-	maxSnapshotReads = 16
 	// minSnapshotReads tolerate one changing partition. Options.Timeout bounds the further ones.
 	minSnapshotReads = 3
 	// maxCollectedBytes bounds the reply of a command across partitions.
@@ -194,7 +192,7 @@ func (s *session) readSnapshot(split *splitCommand) []byte {
 	var beforePrevious, previous []partResult
 	deadline := time.Now().Add(s.server.options.Timeout)
 	// A client whose own timeout passes sends its whole pipeline again.
-	for readCount := 0; readCount < minSnapshotReads || readCount < maxSnapshotReads && time.Now().Before(deadline); readCount++ {
+	for readCount := 0; readCount < minSnapshotReads || time.Now().Before(deadline); readCount++ {
 		current, failure := s.collectParts(split)
 		switch {
 		case failure != nil:

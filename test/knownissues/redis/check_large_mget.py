@@ -1,4 +1,4 @@
-"""One MGET of all sessions, as connect-redis's all() sends it, must succeed beside touches.
+"""One MGET of 20,000 sessions, as connect-redis's all() sends it, must succeed beside touches.
 
 --control sends no touches.
 """
@@ -9,7 +9,7 @@ import threading
 from lib.cluster import IS_CONTROL, Cluster, require, run_check
 from lib.redis_connection import RedisConnection, RedisError, get_sidecar
 
-SESSION_KEYS = [f"sess:{index}" for index in range(2000)]
+SESSION_KEYS = [f"sess:{index}" for index in range(20000)]
 
 
 def touch_sessions(connection: RedisConnection, stopped: threading.Event) -> None:
