@@ -7,6 +7,7 @@ package faultfs
 
 import (
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -25,8 +26,10 @@ type FS struct {
 	syncLatency time.Duration
 	syncErr     error
 	createErr   error
-	isDelayed   func(path string) bool
-	isFailed    func(path string) bool
+	// createSuffix selects the files to which createErr applies.
+	createSuffix string
+	isDelayed    func(path string) bool
+	isFailed     func(path string) bool
 	// freeBytes is negative if the space is not limited.
 	freeBytes int64
 	// linkCounts has, for each path of a file with hard links, the number of that file's paths.
@@ -94,10 +97,13 @@ func (fs *FS) FailSyncs(err error) {
 }
 
 // FailCreates makes every Create return err, such as syscall.ENOSPC for a lack of inodes. Nil ends the fault.
-func (fs *FS) FailCreates(err error) {
+func (fs *FS) FailCreates(err error) { fs.FailCreatesWithSuffix("", err) }
+
+// FailCreatesWithSuffix is FailCreates for the names that end in suffix.
+func (fs *FS) FailCreatesWithSuffix(suffix string, err error) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	fs.createErr = err
+	fs.createSuffix, fs.createErr = suffix, err
 }
 
 // SetFreeBytes sets the free space that GetDiskUsage reports. Writes that extend a file consume it
@@ -130,9 +136,9 @@ func (fs *FS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 // Create implements vfs.FS.
 func (fs *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	fs.mutex.Lock()
-	createErr := fs.createErr
+	createErr, suffix := fs.createErr, fs.createSuffix
 	fs.mutex.Unlock()
-	if createErr != nil {
+	if createErr != nil && strings.HasSuffix(name, suffix) {
 		fs.injectedErrorCount.Add(1)
 		return nil, &os.PathError{Op: "open", Path: name, Err: createErr}
 	}

@@ -18,6 +18,8 @@ const (
 	// The time limit of a page is random in this range, so that where it expires says less than the page's duration does.
 	minListingTime = 25 * time.Millisecond
 	maxListingTime = 75 * time.Millisecond
+	// shortListingDivisor divides that limit for a page that would delay other requests.
+	shortListingDivisor = 25
 	// A page reads up to maxListingSteps rows of its namespace. After its time limit it has a random budget in this
 	// range for the other namespaces.
 	minListingSteps = 2048
@@ -81,6 +83,10 @@ func (b *foreignBudget) isSpent() bool {
 	return b != nil && b.stepCount >= b.stepBudget
 }
 
+func drawListingTime() time.Duration {
+	return minListingTime + rand.N(maxListingTime-minListingTime)
+}
+
 func drawListingBudget() int {
 	const spread = (maxListingSteps - minListingSteps) / 2
 	return maxListingSteps - rand.IntN(spread) - rand.IntN(spread)
@@ -97,10 +103,16 @@ func (v *view) executeKeyListing(namespaceID uint32, step readStep, budget *resp
 		return err
 	}
 	if budget.listingDeadline.IsZero() {
-		budget.listingDeadline = time.Now().Add(cmp.Or(call.listingTimeLimit, minListingTime+rand.N(maxListingTime-minListingTime)))
+		budget.listingDeadline = time.Now().Add(cmp.Or(call.listingTimeLimit, drawListingTime()))
 	} else if time.Now().After(budget.listingDeadline) {
 		call.Result.Detail = &wire.ResultDetail{ResumeAfter: slices.Concat(call.Operation.PartitionKey, suffix)}
 		return nil
+	}
+	// Nothing interrupts a page, so only one at a time has the whole limit, and none that holds up a shard's writes.
+	if slot := &call.Shard.store.longListingMutex; v.buffer == nil && slot.TryLock() {
+		defer slot.Unlock()
+	} else if shortDeadline := time.Now().Add(drawListingTime() / shortListingDivisor); shortDeadline.Before(budget.listingDeadline) {
+		budget.listingDeadline = shortDeadline
 	}
 	if _, err := v.openIterator(); err != nil {
 		return err

@@ -65,3 +65,17 @@ func TestKeyListingsOfOneRequestShareTheTimeLimit(t *testing.T) {
 		t.Errorf("pages=%v and %v, expected the key, and then an empty page that resumes at %x", first, second, start)
 	}
 }
+
+// No machine passes this many partitions in the 3 ms of a short page.
+func TestConcurrentKeyListingHasShortTimeLimit(t *testing.T) {
+	f, listing := newUnflushedFixture(t), wire.NewKeyListing(encodeListingHash(0), 0)
+	f.putForeignPartitions(16*maxListingSteps, "v")
+	if position := f.readListing(listing, unreachedTimeLimit).Detail.ResumeAfter; position != nil {
+		t.Fatalf("a lone page ended at position=%x, expected the end of the shard", position)
+	}
+	f.store.longListingMutex.Lock()
+	defer f.store.longListingMutex.Unlock()
+	if f.readListing(listing, unreachedTimeLimit).Detail.ResumeAfter == nil {
+		t.Error("a page beside a long one reached the end of the shard, expected it to end early")
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -30,6 +31,9 @@ var ErrNoSpaceToCompact = engine.ErrNoSpaceToCompact
 
 // ErrSnapshotRevoked is engine.ErrSnapshotRevoked.
 var ErrSnapshotRevoked = engine.ErrSnapshotRevoked
+
+// IsOutOfSpace reports whether err means that a file system or a quota has no free block or inode.
+func IsOutOfSpace(err error) bool { return engine.IsOutOfSpace(err) }
 
 // IsCorruption reports whether err means that the store's own files are damaged.
 func IsCorruption(err error) bool { return engine.IsCorruption(err) }
@@ -62,6 +66,8 @@ type Store struct {
 	// Tests set partBytes to replace defaultPartBytes, and afterPart to interrupt an entry between two parts.
 	partBytes int
 	afterPart func() error
+	// longListingMutex is held by the one page of a key listing that has the whole time limit.
+	longListingMutex sync.Mutex
 }
 
 // Open opens the store in directory, and creates it if necessary.

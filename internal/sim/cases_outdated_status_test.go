@@ -43,6 +43,18 @@ func TestStatusNamesAnIdleNodeWithoutInodes(t *testing.T) {
 	})
 }
 
+// The last inodes of a disk suffice for a probe file, and not for the tables of a flush.
+func TestStatusNamesANodeThatCannotFlush(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		s.TransferLeadership(1, "s1")
+		s.DiskFaults("s0").FailCreatesWithSuffix(".sst", syscall.ENOSPC)
+		s.putValues(20, 16<<10, 0)
+		s.waitForCause(10*time.Second, "voter on s0 has an exhausted disk")
+		s.DiskFaults("s0").FailCreates(nil)
+		s.WaitHealthy(recoveryTimeout)
+	})
+}
+
 // s0 cannot save the state that adds s3.
 func TestStatusUsesTheNewestClusterState(t *testing.T) {
 	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {

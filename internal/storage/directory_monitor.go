@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -21,7 +22,7 @@ type fileID struct{ device, inode uint64 }
 
 // IsOutOfSpace reports whether err means that a file system or a quota has no free block or inode.
 func IsOutOfSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+	return kv.IsOutOfSpace(err)
 }
 
 // runDirectoryMonitor finds the faults that the open files hide: writes and fsyncs still succeed on a file that is

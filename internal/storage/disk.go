@@ -116,7 +116,8 @@ func (n *Node) runDiskMonitor() {
 // readFreeBytes returns unknownFreeBytes if the file system reports no size. runDirectoryMonitor still finds such a disk
 // full, or failed.
 func (n *Node) readFreeBytes() int64 {
-	if n.disk.rejectsFiles.Load() {
+	// A failed flush deletes its output, which frees enough for the probe file.
+	if n.disk.rejectsFiles.Load() || n.store.IsFlushBlocked() {
 		return 0
 	}
 	usage, err := n.config.FS.GetDiskUsage(n.config.DataDir)

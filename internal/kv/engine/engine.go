@@ -33,6 +33,7 @@ type Controls interface {
 	FlushContext(ctx context.Context) error
 	AdvancePacing(now time.Duration) (debtRatio float64)
 	HasBacklog() bool
+	IsFlushBlocked() bool
 	WritePressure() string
 	StallAge() time.Duration
 	Statistics() Statistics

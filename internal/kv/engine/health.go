@@ -48,6 +48,8 @@ type health struct {
 	failed    chan struct{}
 	// isRetrying is set by a background error that can end without a restart.
 	isRetrying atomic.Bool
+	// isFlushBlocked is set while the latest flush has failed for lack of space, which Pebble retries until it succeeds.
+	isFlushBlocked atomic.Bool
 	// isClosing ends the pacing of reads. Close waits for Pebble's pass over the statistics of all tables,
 	// which would otherwise take backgroundRetryDelay for each.
 	isClosing atomic.Bool
@@ -128,8 +130,16 @@ func (h *health) handleBackgroundError(err error) {
 	}
 }
 
+// IsOutOfSpace reports whether err means that a file system or a quota has no free block or inode.
+func IsOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// IsFlushBlocked reports whether the disk has no room for a memtable's files, whatever free space it reports.
+func (e *Engine) IsFlushBlocked() bool { return e.health.isFlushBlocked.Load() }
+
 func isOutOfResources(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+	return IsOutOfSpace(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
 
 func (h *health) handleCorruption(info pebble.DataCorruptionInfo) {

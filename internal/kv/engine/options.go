@@ -126,7 +126,10 @@ func newPebbleOptions(options Options, health *health, pacer *pacer, scheduler *
 			BackgroundError: health.handleBackgroundError,
 			DataCorruption:  health.handleCorruption,
 			FlushBegin:      func(pebble.FlushInfo) { pressure.requestSample() },
-			FlushEnd:        func(pebble.FlushInfo) { pressure.requestSample() },
+			FlushEnd: func(info pebble.FlushInfo) {
+				health.isFlushBlocked.Store(IsOutOfSpace(info.Err))
+				pressure.requestSample()
+			},
 			CompactionEnd: func(pebble.CompactionInfo) {
 				spaceFS.hasOutput.Store(false)
 				pressure.requestSample()
