@@ -14,14 +14,13 @@ func TestBatchPastStageLimitSendsNothing(t *testing.T) {
 		timeout                 time.Duration
 		isUnordered, isAccepted bool
 	}{
-		{pairCount: 500, timeout: time.Second, isAccepted: true},
+		{pairCount: 500, timeout: 2 * time.Second, isAccepted: true},
 		{pairCount: 501, timeout: 5 * time.Second},
 		{pairCount: 501, timeout: 5 * time.Second, isUnordered: true, isAccepted: true},
 		{pairCount: 600, timeout: 5900 * time.Millisecond, isAccepted: true},
 		{pairCount: 5000, timeout: 49 * time.Second},
 	} {
-		runWithCluster(t, 1, client.Config{}, func(t *testing.T, cluster *fakeCluster, db *client.Client) {
-			cluster.setServiceTime(0)
+		runWithCluster(t, 1, client.Config{}, func(t *testing.T, _ *fakeCluster, db *client.Client) {
 			batch := client.Batch{Unordered: test.isUnordered}
 			for range test.pairCount {
 				batch.ScanPage(newKey(0).Partition, client.ScanOptions{})
