@@ -21,7 +21,22 @@ import (
 type batchExecutor func(context.Context, *wire.Request) *wire.Response
 
 func (s *scenario) listBatchExecutors() map[string]batchExecutor {
-	return map[string]batchExecutor{"sdk": s.kv.Execute, "gateway": s.Gateway("g0").Gateway().Execute}
+	gateway := s.Gateway("g0").Gateway()
+	executeOnGateway := func(ctx context.Context, request *wire.Request) *wire.Response {
+		response := gateway.Execute(ctx, request)
+		for _, result := range response.Results {
+			// A gateway leaves the items encoded.
+			var items []*wire.Item
+			for item := range result.Detail.IterateItems() {
+				items = append(items, item.CloneVT())
+			}
+			if len(items) > 0 {
+				result.Detail = &wire.ResultDetail{Items: items, ResumeAfter: result.Detail.ResumeAfter}
+			}
+		}
+		return response
+	}
+	return map[string]batchExecutor{"sdk": s.kv.Execute, "gateway": executeOnGateway}
 }
 
 func TestReadSkippedForSizePrecedesLaterWrite(t *testing.T) {
