@@ -74,3 +74,29 @@ func TestHandshakesAreNotEvictedFasterThanTheyAreServed(t *testing.T) {
 		}
 	})
 }
+
+func TestEarlierHealthChecksDoNotShortenTheGracePeriod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, slots := &newHandshakeLimiter().started, make([]slot, maxHandshakeCount+1)
+		for range 2 * maxHandshakeCount {
+			var check slot
+			pool.acquire(&check, nil)
+			pool.release(&check, false)
+		}
+		time.Sleep(3 * time.Second)
+		var evictedCount atomic.Int32
+		for index := range slots {
+			own := &slots[index]
+			go func() {
+				if pool.acquire(own, func() { evictedCount.Add(1); pool.release(own, false) }) {
+					pool.startGracePeriod(own)
+				}
+			}()
+			synctest.Wait()
+		}
+		if time.Sleep(maxHandshakeGracePeriod / 2); evictedCount.Load() != 0 {
+			t.Errorf("evicted_count=%d within half of the grace period, expected 0", evictedCount.Load())
+		}
+		time.Sleep(maxHandshakeGracePeriod)
+	})
+}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"container/list"
+	"math"
 	"sync"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 // authenticate, so that a burst of real clients evicts none. While most do not, it is so short that the slots
 // turn over as fast as a full port admits connections.
 const maxHandshakeGracePeriod = DefaultDialTimeout
+
+// failureTimeConstant is how slowly a pool forgets its failures, which after a flood or health checks say nothing of the next burst.
+const failureTimeConstant = time.Second
 
 // slotPool admits up to maxCount unauthenticated connections. A free slot goes to the newest waiting connection,
 // so a real client does not wait behind a queue of hostile ones. The port's cap bounds the queue. Nothing else may
@@ -28,7 +32,9 @@ type slotPool struct {
 	queued, working, active, evicted list.List
 	// failureRatio is the moving average, over about maxCount slots, of those that ended without authentication.
 	failureRatio float64
-	timer        *time.Timer
+	// decayedAt is the time at which failureRatio holds, or zero before the first outcome.
+	decayedAt time.Time
+	timer     *time.Timer
 }
 
 // slot is one connection's use of a slotPool, whose mutex guards it.
@@ -90,11 +96,19 @@ func (p *slotPool) release(s *slot, isAuthenticated bool) {
 	defer p.mutex.Unlock()
 	if s.isOutcomePending {
 		s.isOutcomePending = false
+		p.failureRatio, p.decayedAt = p.getFailureRatioLocked(), time.Now()
 		if p.failureRatio -= p.failureRatio / float64(p.maxCount); !isAuthenticated {
 			p.failureRatio += 1 / float64(p.maxCount)
 		}
 	}
 	p.freeLocked(s)
+}
+
+func (p *slotPool) getFailureRatioLocked() float64 {
+	if p.decayedAt.IsZero() {
+		return p.failureRatio
+	}
+	return p.failureRatio * math.Exp(-float64(time.Since(p.decayedAt))/float64(failureTimeConstant))
 }
 
 // free is release for a connection whose outcome is still unknown. A later release records the outcome.
@@ -132,7 +146,7 @@ func (p *slotPool) assignLocked() {
 	}
 	stopTimer(p.timer)
 	minGracePeriod := connlimit.GetGracePeriod(p.maxCount)
-	gracePeriod := maxHandshakeGracePeriod - time.Duration(min(2*p.failureRatio, 1)*float64(maxHandshakeGracePeriod-minGracePeriod))
+	gracePeriod := maxHandshakeGracePeriod - time.Duration(min(2*p.getFailureRatioLocked(), 1)*float64(maxHandshakeGracePeriod-minGracePeriod))
 	delay := min(p.evictLocked(&p.active, gracePeriod), p.evictLocked(&p.working, maxHandshakeGracePeriod))
 	if p.queued.Len() > p.evicted.Len() {
 		p.timer = time.AfterFunc(delay, p.assign)
