@@ -15,7 +15,7 @@ import (
 	"unsafe"
 )
 
-// layoutMagic names the layout of header and Slot. Memory with any other value is initialized again.
+// layoutMagic names the layout of header and Slot. Memory with an unknown value is initialized again.
 const layoutMagic = 0x6b76_7769_746e_0002
 
 type header struct {
@@ -86,12 +86,15 @@ func Open(memory Memory) (*Witness, error) {
 		unclaimed: map[replicaKey]*Slot{},
 	}
 	slotCount := w.header.slotCount.Load()
-	if w.header.magic.Load() != layoutMagic || slotCount > uint64(len(w.slots)) || memory.Reserve(headerBytes+int(slotCount)*slotBytes) != nil {
+	switch magic := w.header.magic.Load(); {
+	case magic != layoutMagic && magic != layout1Magic || slotCount > uint64(len(w.slots)) || memory.Reserve(headerBytes+int(slotCount)*slotBytes) != nil:
 		w.header.magic.Store(0)
 		w.header.id.Store(max(rand.Uint64(), 1))
 		w.header.generation.Store(0)
 		w.header.slotCount.Store(0)
 		w.header.magic.Store(layoutMagic)
+	case magic == layout1Magic:
+		w.migrateLayout1(slotCount)
 	}
 	w.id, w.generation = w.header.id.Load(), w.header.generation.Add(1)
 	for index := range w.header.slotCount.Load() {
