@@ -15,6 +15,11 @@ const (
 	excessHalfLife      = 700 * time.Millisecond
 	// maxExcess bounds a sample of the excess, so that a burst leaves no long trace in its average.
 	maxExcess = 1
+	// maxMeanRatio bounds the concurrency by the last known mean of the fleet. Calls that waited for a paused gateway
+	// would otherwise raise its average, and with it the fleet's mean, a thousandfold and for seconds after their end.
+	maxMeanRatio = 8
+	// minConcurrencyLimit keeps that bound and the mean from lowering each other to 0 while few gateways have all the load.
+	minConcurrencyLimit = 1
 )
 
 // ConcurrencyMeter is the gateway's side of Load.ConcurrencyExcess. The zero value is ready, and it is
@@ -28,6 +33,8 @@ type ConcurrencyMeter struct {
 	mutex     sync.Mutex
 	sampledAt time.Time
 	smoothed  float64
+	// fleetMean is 0 until it is known.
+	fleetMean float64
 }
 
 // FleetComparison relates a gateway's concurrency to the fleet's mean. The zero value means unknown.
@@ -49,7 +56,9 @@ func (m *ConcurrencyMeter) SampleConcurrency(now time.Time) float64 {
 	defer m.mutex.Unlock()
 	if elapsed := now.Sub(m.sampledAt); elapsed >= ConcurrencyReportInterval/2 {
 		m.smoothed = updateAverage(m.smoothed, float64(m.callTime.Swap(0))/float64(elapsed), elapsed, concurrencyHalfLife)
-		m.sampledAt = now
+		if m.sampledAt = now; m.fleetMean > 0 {
+			m.smoothed = min(m.smoothed, max(maxMeanRatio*m.fleetMean, minConcurrencyLimit))
+		}
 	}
 	return m.smoothed
 }
@@ -59,6 +68,9 @@ func (m *ConcurrencyMeter) ObserveFleetMean(now time.Time, mean float64) {
 	if mean <= 0 {
 		return
 	}
+	m.mutex.Lock()
+	m.fleetMean = mean
+	m.mutex.Unlock()
 	next := &FleetComparison{Ratio: m.SampleConcurrency(now) / mean, comparedAt: now}
 	if previous := m.GetComparison(now); !previous.comparedAt.IsZero() {
 		next.Excess = updateAverage(previous.Excess, min(next.Ratio-1, maxExcess), now.Sub(previous.comparedAt), excessHalfLife)

@@ -90,13 +90,22 @@ func TestBurstOverSlowNetworkIsAdmittedSteadily(t *testing.T) {
 	}
 }
 
-// The fleet is larger than any client's subset. A frame costs a gateway about 2 ms.
+// The fleet is larger than any client's subset.
 func TestPausedZoneRegainsItsShare(t *testing.T) {
 	t.Parallel()
+	t.Run("idle fleet", func(t *testing.T) { checkPausedZoneShare(t, newSmallActionBurst(t, 150)) })
+	// A frame costs a gateway about 2 ms.
+	t.Run("busy fleet", func(t *testing.T) {
+		burst := newSmallActionBurst(t, 150)
+		burst.gatewayCosts.Call, burst.storeDelay = 500*time.Microsecond, 2*time.Millisecond
+		checkPausedZoneShare(t, burst)
+	})
+}
+
+func checkPausedZoneShare(t *testing.T, burst *virtualBurst) {
+	t.Parallel()
 	const gatewayCount, pausedCount = 60, 20
-	burst := newSmallActionBurst(t, 150)
 	spec := burst.spec
-	burst.gatewayCosts.Call, burst.storeDelay = 500*time.Microsecond, 2*time.Millisecond
 	spec.Cluster.Gateways, spec.Clients = gatewayCount, 200
 	spec.Burst.BaselineDuration, spec.Burst.Duration, spec.Duration = time.Second, 4*time.Second, 7*time.Second
 	spec.Burst.Slowdown = SlowdownSpec{GatewayFraction: 0.33, Period: time.Hour, Pause: spec.Burst.Duration}
