@@ -71,12 +71,13 @@ func checkHistory(events []event) *verdict {
 }
 
 func (v *verdict) checkKey(key string, events []*event) {
-	writes, undecidedCount := map[int64]*event{}, 0
+	writes := map[int64]*event{}
 	var effective, sortedWrites []*event
+	var undecidedStarts []time.Duration
 	for _, e := range events {
 		switch {
 		case e.Outcome == unknown:
-			undecidedCount++
+			undecidedStarts = append(undecidedStarts, e.Start)
 		case e.Kind == kindRead:
 			effective = append(effective, e)
 		case e.Kind == kindExpiry || e.Outcome == applied:
@@ -100,9 +101,35 @@ func (v *verdict) checkKey(key string, events []*event) {
 	if strings.HasSuffix(key, "/list") {
 		v.checkElements(effective, writes)
 	}
-	highest := v.checkRealTimeOrder(key, effective, writes, undecidedCount)
-	if surplus := highest - int64(len(writes)); !isRegister(key) && surplus > int64(undecidedCount) {
-		v.addViolation("refusal-or-at-most-once", fmt.Sprintf("key=%s reached %d with applied=%d and undecided=%d", key, highest, len(writes), undecidedCount))
+	v.checkRealTimeOrder(key, effective, writes)
+	v.checkSurplus(key, effective, sortedWrites, undecidedStarts)
+}
+
+// checkSurplus requires one undecided write, which started before the event ended, for each Order that an event
+// shows and no applied write has. An Order of a key that is not a register shows all lower ones too.
+func (v *verdict) checkSurplus(key string, events, sortedWrites []*event, undecidedStarts []time.Duration) {
+	slices.Sort(undecidedStarts)
+	slices.SortFunc(events, func(a, b *event) int { return cmp.Compare(a.End, b.End) })
+	firstReads := map[int64]*event{}
+	for _, e := range events {
+		appliedCount, isApplied := slices.BinarySearchFunc(sortedWrites, e.Order, func(write *event, order int64) int { return cmp.Compare(write.Order, order) })
+		if isApplied {
+			appliedCount++
+		} else if e.Order < 0 {
+			v.addViolation("refusal-or-at-most-once", "no write has this result", e)
+		} else if first := firstReads[e.Order]; first == nil && e.Order != 0 {
+			firstReads[e.Order] = e
+		} else if first != nil && isRegister(key) && first.Detail != e.Detail {
+			v.addViolation("linearizability", "two reads of one version differ", first, e)
+		}
+		surplus := e.Order - int64(appliedCount)
+		if isRegister(key) {
+			surplus = int64(len(firstReads))
+		}
+		if undecidedCount, _ := slices.BinarySearch(undecidedStarts, e.End+1); surplus > int64(undecidedCount) {
+			v.addViolation("refusal-or-at-most-once", fmt.Sprintf("%d results have no applied write, with undecided=%d", surplus, undecidedCount), e)
+			return
+		}
 	}
 }
 
@@ -118,9 +145,9 @@ func (v *verdict) checkElements(events []*event, pushes map[int64]*event) {
 	}
 }
 
-// checkRealTimeOrder requires that no event has a lower Order than one that ended before its start. It returns the highest Order.
-func (v *verdict) checkRealTimeOrder(key string, byStart []*event, writes map[int64]*event, undecidedCount int) (highest int64) {
-	// An expiry has no guaranteed end, so its delay is measured and not checked.
+// checkRealTimeOrder requires that no event has a lower Order than one that ended before its start.
+func (v *verdict) checkRealTimeOrder(key string, byStart []*event, writes map[int64]*event) {
+	// An expiry may be late by -max-expiry-delay, so it has a check of its own.
 	byEnd := slices.DeleteFunc(slices.Clone(byStart), func(e *event) bool { return e.Kind == kindExpiry })
 	slices.SortFunc(byStart, func(a, b *event) int { return cmp.Compare(a.Start, b.Start) })
 	slices.SortFunc(byEnd, func(a, b *event) int { return cmp.Compare(a.End, b.End) })
@@ -135,7 +162,6 @@ func (v *verdict) checkRealTimeOrder(key string, byStart []*event, writes map[in
 			// Removals have even orders. The earliest one that is still possible constrains later reads least.
 			e.Order = floor.Order + floor.Order%2
 		}
-		highest = max(highest, e.Order)
 		source := writes[e.Order]
 		switch {
 		case e.Kind == kindExpiry:
@@ -145,20 +171,18 @@ func (v *verdict) checkRealTimeOrder(key string, byStart []*event, writes map[in
 				promise = "ttl"
 			}
 			v.addViolation(promise, "the second event starts after the first and precedes it", floor, e)
-		case e.Kind != kindRead || e.Order == 0:
-		case source == nil:
-			if undecidedCount == 0 {
-				v.addViolation("refusal-or-at-most-once", "no applied write has this result", e)
-			}
+		case e.Kind != kindRead || e.Order == 0 || source == nil:
 		case source.Kind == kindExpiry && source.Start > e.End:
 			v.addViolation("ttl", "the key was absent before its expiry", source, e)
 		case source.Detail != e.Detail || source.IsAbsent != e.IsAbsent || e.Version != 0 && source.Version != 0 && e.Version != source.Version:
 			v.addViolation("linearizability", "the read differs from its write", source, e)
 		case writes[e.Order+1] != nil && writes[e.Order+1].Kind == kindExpiry:
-			v.maxExpiryDelay = max(v.maxExpiryDelay, e.Start-writes[e.Order+1].End)
+			delay := e.Start - writes[e.Order+1].End
+			if v.maxExpiryDelay = max(v.maxExpiryDelay, delay); delay > *expiryDelayLimit {
+				v.addViolation("ttl", fmt.Sprintf("the key was present %v after its expiry", delay), writes[e.Order+1], e)
+			}
 		}
 	}
-	return highest
 }
 
 // listOutages returns the merged periods of at least minimum in which some counter had no acknowledged write.

@@ -39,6 +39,7 @@ var (
 	zone             = flag.String("zone", "", "zone of the SDK client")
 	prefix           = flag.String("prefix", "run", "prefix of the partition keys, which must be unused")
 	duration         = flag.Duration("duration", time.Minute, "duration of the load")
+	expiryDelayLimit = flag.Duration("max-expiry-delay", 100*time.Millisecond, "bound on a late expiry; raise it by a clock error or a link delay that the run injects")
 	floodWorkerCount = flag.Int("flood-workers", 1000, "concurrent batches of -mode flood")
 )
 

@@ -35,8 +35,12 @@ type register struct {
 	floor uint32
 	// deleteSequence is the latest acknowledged delete. 0 stands for the initial absence.
 	deleteSequence uint32
-	// openDeleteCount counts the deletes that are pending or have an unknown outcome.
-	openDeleteCount uint32
+	// acknowledgedSequence is the latest acknowledged put.
+	acknowledgedSequence uint32
+	pendingDeleteCount   uint32
+	// unknownDeleteCount counts the deletes with an unknown outcome that no miss has needed yet, and
+	// missSequence is latestSequence at the last miss that needed one.
+	unknownDeleteCount, missSequence uint32
 	// refreshedAt is the latest start of an acknowledged put, and writtenAt the latest end.
 	refreshedAt, writtenAt milliseconds
 	// isRemoved is true once version is known to be deleted or expired.
@@ -72,6 +76,13 @@ func (p *pendingWrites) removeWrite(sequence uint32) {
 	}
 }
 
+func (p *pendingWrites) mayContain(sequence uint32) bool {
+	if sequence >= p.newerStart {
+		return p.newerCount > 0
+	}
+	return sequence >= p.olderStart && p.olderCount > 0
+}
+
 func (p *pendingWrites) isEmpty() bool { return p.olderCount == 0 && p.newerCount == 0 }
 
 func (c *Checker) beginRegisterCall(call *target.Call, ticket *Ticket) {
@@ -88,7 +99,7 @@ func (c *Checker) beginRegisterCall(call *target.Call, ticket *Ticket) {
 	ticket.sequence, ticket.wasContended = r.latestSequence, !r.pending.isEmpty()
 	ticket.floor = r.pending.addWrite(ticket.sequence)
 	if call.Kind == target.Delete {
-		r.openDeleteCount++
+		r.pendingDeleteCount++
 		r.mutex.Unlock()
 		return
 	}
@@ -131,7 +142,9 @@ func (c *Checker) checkHit(r *register, result *target.Result, ticket *Ticket) *
 	switch {
 	case h.sequence > r.latestSequence:
 		return newViolation(RuleExtraWrite, "read write %d, but only %d were issued", h.sequence, r.latestSequence)
-	case r.rejected.hasWrite(r.latestSequence, h.sequence):
+	case r.rejected.hasWrite(r.latestSequence, h.sequence),
+		// The window forgets a write in a long run of refusals, which does not raise the floor either.
+		h.sequence > r.acknowledgedSequence && !r.pending.mayContain(h.sequence) && !c.isUnknownWrite(h.writeID):
 		return newViolation(RuleRefusedApplied, "read write %d, which the store reported as not applied", h.sequence)
 	case result.Version < ticket.version:
 		return newViolation(RuleStale, "version=%d, expected at least %d", result.Version, ticket.version)
@@ -147,11 +160,15 @@ func (c *Checker) checkHit(r *register, result *target.Result, ticket *Ticket) *
 }
 
 func (c *Checker) checkMissLocked(r *register, ticket *Ticket, now time.Duration) *Violation {
-	mayBeDeleted := r.openDeleteCount > 0 || r.deleteSequence >= ticket.floor
+	// Unless a later put has replaced it, the absence that an earlier miss found explains this one too.
+	mayBeDeleted := r.pendingDeleteCount > 0 || max(r.deleteSequence, r.missSequence) >= ticket.floor
 	// All puts of a key have one TTL, so a put that applies later cannot expire earlier.
 	mayBeExpired := ticket.TTL > 0 && now >= ticket.refreshedAt.toDuration()+ticket.TTL-c.expiryTolerance
 	if !mayBeDeleted && !mayBeExpired {
-		return newViolation(RuleLost, "not found, expected write %d or later", ticket.floor)
+		if r.unknownDeleteCount == 0 {
+			return newViolation(RuleLost, "not found, expected write %d or later", ticket.floor)
+		}
+		r.unknownDeleteCount, r.missSequence = r.unknownDeleteCount-1, r.latestSequence
 	}
 	r.observeAbsenceLocked(ticket)
 	return nil
@@ -160,13 +177,15 @@ func (c *Checker) checkMissLocked(r *register, ticket *Ticket, now time.Duration
 func (c *Checker) finishWriteLocked(r *register, call *target.Call, ticket *Ticket, now time.Duration) *Violation {
 	r.pending.removeWrite(ticket.sequence)
 	status := call.Result.Status
+	if call.Kind == target.Delete {
+		r.pendingDeleteCount--
+	}
 	if status == target.Unknown {
-		r.hasUnknownWrite = true
+		if r.hasUnknownWrite = true; call.Kind == target.Delete {
+			r.unknownDeleteCount++
+		}
 		c.addUnknownWrite(writeID{ticket.Index, ticket.sequence})
 		return nil
-	}
-	if call.Kind == target.Delete {
-		r.openDeleteCount--
 	}
 	switch {
 	case status != target.OK:
@@ -176,6 +195,7 @@ func (c *Checker) finishWriteLocked(r *register, call *target.Call, ticket *Tick
 		r.observeAbsenceLocked(ticket)
 		return nil
 	default:
+		r.acknowledgedSequence = max(r.acknowledgedSequence, ticket.sequence)
 		r.refreshedAt = max(r.refreshedAt, toMilliseconds(ticket.startedAt))
 		r.writtenAt = max(r.writtenAt, toMilliseconds(now))
 		return r.acknowledgePutLocked(call, ticket)

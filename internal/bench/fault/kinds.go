@@ -35,6 +35,9 @@ type step func(*injection, context.Context) error
 
 const backupKindName = "old-backup"
 
+// ClockStepKindName names the only kind of fault that makes a clock wrong.
+const ClockStepKindName = "clock-step"
+
 var kinds = []kind{
 	{name: "kill", inject: (*injection).killVictim},
 	{name: "terminate", inject: (*injection).terminateVictim},
@@ -54,7 +57,7 @@ var kinds = []kind{
 	{name: "dropped-flows", inject: (*injection).dropFlows, confirm: (*injection).confirmDroppedFlows, needsRules: true},
 	{name: "lost-responses", inject: (*injection).loseResponses, confirm: (*injection).confirmLostResponses, needsRules: true},
 	{name: "duplicates", inject: (*injection).duplicateMessages, confirm: (*injection).confirmDuplicates, needsRules: true},
-	{name: "clock-step", inject: (*injection).stepClock, confirm: (*injection).confirmClockStep, needsRules: true},
+	{name: ClockStepKindName, inject: (*injection).stepClock, confirm: (*injection).confirmClockStep, needsRules: true},
 
 	{name: "stalled-disk", inject: (*injection).stallDisk, confirm: (*injection).confirmStall, needsRules: true},
 	{name: "full-disk", inject: (*injection).fillDisk, confirm: (*injection).confirmFullDisk, needsRules: true},

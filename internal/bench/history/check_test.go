@@ -195,6 +195,18 @@ func TestLateExpiryIsAViolationOnlyWithAccurateClocks(t *testing.T) {
 	}
 }
 
+func TestClockFaultExcusesLateExpiryOnlyWhileItLasts(t *testing.T) {
+	read := newOperation(200, 201, get, newSuccess("1", 1))
+	recorded := newHistory(acknowledgedTTLPut, read)
+	recorded.AccurateClocks = true
+	for fault, isViolation := range map[Period]bool{{0, read.Start - 1}: true, {0, read.Start}: false, {read.End + 1, 2 * read.End}: true} {
+		recorded.ClockFaults = []Period{fault}
+		if report := Check(recorded); hasPromise(report, PromiseTTL) != isViolation {
+			t.Errorf("clock_fault=%v gives violations=%v", fault, report.Violations)
+		}
+	}
+}
+
 func TestIncompleteCheckIsAViolation(t *testing.T) {
 	unsettled := newHistory(acknowledgedPut)
 	unsettled.IsSettled = false

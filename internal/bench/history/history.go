@@ -12,10 +12,18 @@ type History struct {
 	// ClockSlack and AccurateClocks are those of Options.
 	ClockSlack     time.Duration `json:"clock_slack"`
 	AccurateClocks bool          `json:"accurate_clocks"`
+	// ClockFaults are the exceptions to AccurateClocks.
+	ClockFaults []Period `json:"clock_faults,omitempty"`
 	// IsSettled is true if Recorder.Settle succeeded.
 	IsSettled  bool         `json:"is_settled"`
 	Notes      []Note       `json:"notes"`
 	Operations []*Operation `json:"-"`
+}
+
+// Period is a span of a history's time.
+type Period struct {
+	Start time.Duration `json:"start"`
+	End   time.Duration `json:"end"`
 }
 
 // Note is an event outside the workload, such as a fault.

@@ -49,7 +49,7 @@ type search struct {
 // checkLinearizability returns false if the search was abandoned.
 func (c *partitionCheck) checkLinearizability(steps []*step) bool {
 	assignRanks(steps)
-	strict := search{model: model{clockSlack: c.history.ClockSlack, accurateClocks: c.history.AccurateClocks}}
+	strict := search{model: model{clockSlack: c.history.ClockSlack, accurateClocks: c.history.AccurateClocks, clockFaults: c.history.ClockFaults}}
 	if strict.findLinearization(steps) {
 		return true
 	}

@@ -26,6 +26,7 @@ type table struct {
 type model struct {
 	clockSlack     time.Duration
 	accurateClocks bool
+	clockFaults    []Period
 	// ignoresExpiryRules lets each operation see a row with a TTL as present or absent. It serves
 	// only to classify a violation.
 	ignoresExpiryRules bool
@@ -38,7 +39,9 @@ type model struct {
 // have expired are tried in an order that puts each before its supersets, so no row expires without
 // evidence.
 func (m model) applyOperation(before table, operation *step, deadline time.Duration) (table, bool) {
-	isExpiryDue := !m.ignoresExpiryRules && (m.accurateClocks || operation.Request.IsReadBack)
+	overlapsOperation := func(fault Period) bool { return fault.Start <= operation.End && operation.Start <= fault.End }
+	hasAccurateClocks := m.accurateClocks && !slices.ContainsFunc(m.clockFaults, overlapsOperation)
+	isExpiryDue := !m.ignoresExpiryRules && (hasAccurateClocks || operation.Request.IsReadBack)
 	var overdueKeys, candidateKeys []string
 	for _, current := range before.rows {
 		switch {

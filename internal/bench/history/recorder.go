@@ -29,8 +29,8 @@ type Options struct {
 	// ClockSlack is the tolerated error of an expiry time. It covers message delays, not clock
 	// faults, which the cluster has to mask. The default is 1 s.
 	ClockSlack time.Duration
-	// AccurateClocks states that no node's clock is stepped. Every operation must then see expired
-	// keys as absent. Otherwise a clock fault may delay an expiry until Settle.
+	// AccurateClocks states that no node's clock is stepped, except as passed to RecordClockFault. Every other
+	// operation must then see expired keys as absent. Otherwise a clock fault may delay an expiry until Settle.
 	AccurateClocks bool
 	// LargeValueBytes is the maximum size of the occasional large value. The default is 256 KiB.
 	LargeValueBytes int
@@ -59,10 +59,11 @@ type Recorder struct {
 	operationCount         atomic.Int64
 	acknowledgedWriteCount atomic.Int64
 
-	mutex      sync.Mutex
-	operations []*Operation
-	notes      []Note
-	isSettled  bool
+	mutex       sync.Mutex
+	operations  []*Operation
+	notes       []Note
+	clockFaults []Period
+	isSettled   bool
 }
 
 // NewRecorder returns a recorder with an empty history. It starts no goroutine.
@@ -83,6 +84,14 @@ func (r *Recorder) Note(text string) {
 	r.notes = append(r.notes, Note{Time: r.takeTimestamp(), Text: text})
 }
 
+// RecordClockFault allows late expiries in the last duration, and for ClockSlack more.
+func (r *Recorder) RecordClockFault(duration time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := r.takeTimestamp()
+	r.clockFaults = append(r.clockFaults, Period{Start: now - duration, End: now + r.options.ClockSlack})
+}
+
 // OperationCount returns the number of recorded operations that Check can examine, which excludes
 // reads, lookups and resolves without an answer.
 func (r *Recorder) OperationCount() int64 { return r.operationCount.Load() }
@@ -98,6 +107,7 @@ func (r *Recorder) History() *History {
 		Seed:           r.options.Seed,
 		ClockSlack:     r.options.ClockSlack,
 		AccurateClocks: r.options.AccurateClocks,
+		ClockFaults:    slices.Clone(r.clockFaults),
 		IsSettled:      r.isSettled,
 		Notes:          slices.Clone(r.notes),
 		Operations:     slices.Clone(r.operations),

@@ -44,7 +44,7 @@ type faultsRun struct {
 
 // runFaults keeps its directory if the run fails.
 func runFaults(ctx context.Context, env *environment) (result report.Report, err error) {
-	run := &faultsRun{recorder: history.NewRecorder(history.Options{Seed: env.Seed, ThinkTime: env.spec.Faults.ThinkTime})}
+	run := &faultsRun{recorder: history.NewRecorder(history.Options{Seed: env.Seed, ThinkTime: env.spec.Faults.ThinkTime, AccurateClocks: true})}
 	if run.directory, err = makeRunDirectory(env.DataDir); err != nil {
 		return nil, err
 	}
@@ -172,8 +172,12 @@ func (r *faultsRun) injectFaults(ctx context.Context, injector *fault.Injector) 
 	}
 	minFaultCount := max(spec.MinFaultCount, injector.GetRoundLength())
 	for startedAt := time.Now(); result.FaultCount < minFaultCount || r.recorder.OperationCount() < spec.MinCheckedOperations || time.Since(startedAt) < r.spec.Duration; {
-		writeCount := r.recorder.AcknowledgedWriteCount()
+		writeCount, faultStartedAt := r.recorder.AcknowledgedWriteCount(), time.Now()
 		outcome, err := injector.RunNextFault(ctx)
+		// A fault that failed may have no outcome.
+		if err != nil || outcome.Kind == fault.ClockStepKindName {
+			r.recorder.RecordClockFault(time.Since(faultStartedAt))
+		}
 		if err != nil {
 			return err
 		}
