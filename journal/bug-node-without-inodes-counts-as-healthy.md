@@ -11,6 +11,7 @@ Any other error of the probe or of the save stops the node, except a lack of fil
 
 **Rejected.** Closing the node when the save lacks space: the save follows another node's replacement, so that would take the quorum, and the reads with it. Reading the free inodes from `statfs` misses quotas and a read-only remount.
 
-**Tests.** `TestDiskWithoutInodesCountsAsFull`, `TestNodeStopsWhenItCannotWriteItsDirectory`, `TestLackOfFileDescriptorsStopsNoNode`.
+**Tests.** `TestDiskWithoutInodesCountsAsFull`, `TestNodeStopsWhenItCannotWriteItsDirectory`, `TestLackOfFileDescriptorsStopsNoNode`. `TestExpectedFailureRepairWaitsForVoterWithoutInodes` shows the wait:
+the new identity joins through the metadata shard, which cannot commit while one voter is lost and another takes no entry.
 
 **Cost.** One unsynced file of one byte every 500 ms; not measured. Two such nodes make their shards refuse writes at once, and not only at the next log segment.

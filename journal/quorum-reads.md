@@ -45,7 +45,7 @@ The model has one key, and no splits or expiry.
 
 A gateway takes the first pair that answers, which is rarely the dangerous one. So each seeded run also reads one key from every node, on both sides of any partition, and checks every pair
 and its own earlier answers as snapshots. 600 seeds passed, with 475,489 such reads. Of 17 planted bugs, the seeded runs find three, and each of the others has a
-directed test. No test overlaps a read with the installation of a snapshot.
+directed test. `TestReadDuringSnapshotInstallationProvesNothing` reads from a follower whose installation is held at the ingestion, and has a planted bug too.
 
 ## When to hedge
 

@@ -69,6 +69,9 @@ var directedMutations = []directedMutation{
 	{"ignore_log_before_restart_or_snapshot", "./internal/sim", laggingTest + "restart", []substitution{{
 		"internal/storage/replica/raft_storage.go", "touches.reset(r.getLastIndex())", "touches.reset(0)",
 	}}},
+	{"serve_during_snapshot_installation", "./internal/sim", "TestReadDuringSnapshotInstallationProvesNothing", []substitution{{
+		"internal/storage/replica/snapshot.go", "r.quorumReads.touches.touchAll(state.AppliedIndex)", "",
+	}}},
 	{"ignore_expiry", "./internal/sim", "TestPairRevivesNoExpiredRow", []substitution{{
 		evidencePath, "case data.ExpiresAtMs != 0 &&", "case false &&",
 	}}},
