@@ -15,7 +15,8 @@ type State struct {
 	// IsLive means that the peer answers, that each node can send to the other, and that the peer's disk works.
 	IsLive    bool
 	IsRefused bool
-	// isRaftDisconnected means that the peer answers heartbeats, but that the Raft channel gets no connection.
+	// isRaftDisconnected means that the peer answers heartbeats, but that the Raft channel gets no connection, or its path
+	// drops large packets.
 	isRaftDisconnected bool
 	// Epoch counts the transitions to live. Messages may have been lost between two epochs.
 	Epoch         uint64
