@@ -195,6 +195,15 @@ func TestLateExpiryIsAViolationOnlyWithAccurateClocks(t *testing.T) {
 	}
 }
 
+func TestAccurateClocksAllowNoEarlyExpiry(t *testing.T) {
+	recorded := newHistory(newOperation(0, 1, newTTLPut("a", "1", 100), version1), newOperation(96, 97, get, notFound))
+	for _, recorded.AccurateClocks = range []bool{false, true} {
+		if report := Check(recorded); hasPromise(report, PromiseTTL) != recorded.AccurateClocks {
+			t.Errorf("AccurateClocks=%t gives violations=%v", recorded.AccurateClocks, report.Violations)
+		}
+	}
+}
+
 func TestClockFaultExcusesLateExpiryOnlyWhileItLasts(t *testing.T) {
 	read := newOperation(200, 201, get, newSuccess("1", 1))
 	recorded := newHistory(acknowledgedTTLPut, read)

@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// maxClockRounding is how early a key may expire with accurate clocks, which are read in whole milliseconds.
+const maxClockRounding = 2 * time.Millisecond
+
 // row is one key of the model. A row with a TTL expires from earliestExpiry to latestExpiry.
 type row struct {
 	Item
@@ -32,6 +35,10 @@ type model struct {
 	ignoresExpiryRules bool
 }
 
+func (m model) hasAccurateClocks(start, end time.Duration) bool {
+	return m.accurateClocks && !slices.ContainsFunc(m.clockFaults, func(fault Period) bool { return fault.Start <= end && start <= fault.End })
+}
+
 // applyOperation returns the state after operation, and whether its result is possible in before.
 // deadline is the latest time at which operation can take effect.
 //
@@ -39,9 +46,7 @@ type model struct {
 // have expired are tried in an order that puts each before its supersets, so no row expires without
 // evidence.
 func (m model) applyOperation(before table, operation *step, deadline time.Duration) (table, bool) {
-	overlapsOperation := func(fault Period) bool { return fault.Start <= operation.End && operation.Start <= fault.End }
-	hasAccurateClocks := m.accurateClocks && !slices.ContainsFunc(m.clockFaults, overlapsOperation)
-	isExpiryDue := !m.ignoresExpiryRules && (hasAccurateClocks || operation.Request.IsReadBack)
+	isExpiryDue := !m.ignoresExpiryRules && (m.hasAccurateClocks(operation.Start, operation.End) || operation.Request.IsReadBack)
 	var overdueKeys, candidateKeys []string
 	for _, current := range before.rows {
 		switch {
@@ -136,8 +141,12 @@ func (m model) applyWrite(state *table, operation *step, write *Request, observe
 	}
 	if write.TTL != 0 {
 		updated.hasTTL = true
-		updated.earliestExpiry = operation.sentAt + write.TTL - m.clockSlack
 		updated.latestExpiry = operation.End + write.TTL + m.clockSlack
+		earlySlack := m.clockSlack
+		if m.hasAccurateClocks(operation.sentAt, updated.latestExpiry) {
+			earlySlack = min(earlySlack, maxClockRounding)
+		}
+		updated.earliestExpiry = operation.sentAt + write.TTL - earlySlack
 	}
 	state.lastVersion = max(observedVersion, state.lastVersion+1)
 	updated.Key, updated.Version, expected.Version = write.Key, state.lastVersion, state.lastVersion

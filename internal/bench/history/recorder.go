@@ -30,7 +30,8 @@ type Options struct {
 	// faults, which the cluster has to mask. The default is 1 s.
 	ClockSlack time.Duration
 	// AccurateClocks states that no node's clock is stepped, except as passed to RecordClockFault. Every other
-	// operation must then see expired keys as absent. Otherwise a clock fault may delay an expiry until Settle.
+	// operation must then see expired keys as absent, and no others.
+	// Otherwise a clock fault may delay an expiry until Settle.
 	AccurateClocks bool
 	// LargeValueBytes is the maximum size of the occasional large value. The default is 256 KiB.
 	LargeValueBytes int
@@ -84,12 +85,13 @@ func (r *Recorder) Note(text string) {
 	r.notes = append(r.notes, Note{Time: r.takeTimestamp(), Text: text})
 }
 
-// RecordClockFault allows late expiries in the last duration, and for ClockSlack more.
+// RecordClockFault suspends AccurateClocks for the last duration, and for as long as a peer may use a reading of that clock.
 func (r *Recorder) RecordClockFault(duration time.Duration) {
+	const maxClockReadingAge = 3 * time.Second
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := r.takeTimestamp()
-	r.clockFaults = append(r.clockFaults, Period{Start: now - duration, End: now + r.options.ClockSlack})
+	r.clockFaults = append(r.clockFaults, Period{Start: now - duration, End: now + maxClockReadingAge})
 }
 
 // OperationCount returns the number of recorded operations that Check can examine, which excludes
