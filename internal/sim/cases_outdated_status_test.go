@@ -45,7 +45,7 @@ func TestStatusNamesAnIdleNodeWithoutInodes(t *testing.T) {
 
 // The last inodes of a disk suffice for a probe file, and not for the tables of a flush.
 func TestStatusNamesANodeThatCannotFlush(t *testing.T) {
-	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
 		s.TransferLeadership(1, "s1")
 		s.DiskFaults("s0").FailCreatesWithSuffix(".sst", syscall.ENOSPC)
 		s.putValues(20, 16<<10, 0)
