@@ -1,11 +1,11 @@
 package kv
 
 import (
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -69,11 +69,12 @@ func TestRepliesAreReservedBeforeTheyAreCopied(t *testing.T) {
 		t.Errorf("reserved_bytes=%d, expected about page_bytes=%d", reservedBytes, pageBytes)
 	}
 
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	f.readWithin(new(replyAllowance), scans...)
-	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > uint64(5*pageBytes) {
-		t.Errorf("10 refused pages of %d bytes allocated %d bytes", pageBytes, after.TotalAlloc-before.TotalAlloc)
+	page, call := newScanPage(partition{}, scans[0]), &ReadCall{ReplyReserver: new(replyAllowance)}
+	for range rowCount {
+		page.addEncodedItem(nil, layout.Row{Value: make([]byte, valueBytes)}, call)
+	}
+	if copiedBytes := len(*page.buffer); copiedBytes >= minReservedValueBytes {
+		t.Errorf("a page without a grant has copied_bytes=%d, expected fewer than %d", copiedBytes, minReservedValueBytes)
 	}
 
 	f.apply(newProgram(wire.RedisWrites, "set key "+strings.Repeat("x", 2*minReservedValueBytes)))
