@@ -1,15 +1,32 @@
 package resp
 
 import (
+	"bufio"
 	"errors"
 	"io"
+	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
+// halfClosingConn records the half-close that a net.Pipe lacks.
+type halfClosingConn struct {
+	net.Conn
+	isWriteClosed atomic.Bool
+}
+
+func (c *halfClosingConn) CloseWrite() error {
+	c.isWriteClosed.Store(true)
+	return nil
+}
+
 func TestClosingConnectionAnswersClientThatKeepsSending(t *testing.T) {
-	runWithSlowSender(t, false, func(t *testing.T, server *Server, c *testClient) {
+	runWithSlowSender(t, false, func(t *testing.T, server *Server, _ *testClient) {
+		local, remote := net.Pipe()
+		c, served := &testClient{t, local, bufio.NewReader(local)}, &halfClosingConn{Conn: remote}
+		server.startSession(served)
 		const interval = 50 * time.Millisecond
 		const refusedCount = int(drainTimeout/interval) - 1
 		c.send(largeWrite)
@@ -36,6 +53,9 @@ func TestClosingConnectionAnswersClientThatKeepsSending(t *testing.T) {
 			t.Errorf("max_latency=%s, expected at most %s", maxLatency, 2*maxClosingGap)
 		}
 		c.expectLines(abortLine)
+		if synctest.Wait(); !served.isWriteClosed.Load() {
+			t.Error("the sidecar has not closed its side after the last line")
+		}
 		// A client that is still sending its pipeline would send all of it again after an error.
 		requireNoError(t, <-sent)
 		requireNoError(t, c.Close())
