@@ -1,17 +1,19 @@
-# A node behind a path that drops large packets kept its vote
+# A node behind a path that drops large packets keeps its vote (open)
 
 **Found by** the model-run test that checks recorded histories under faults, with the [lossy links](bug-lossy-replication-keeps-leaderships.md).
 
-**Symptom.** The node lost its leaderships but stayed a voter, although no large entry could reach or leave it. It was never replaced, so its shards survived no further failure.
+**Symptom.** The node loses its leaderships but stays a voter, although no large entry can reach or leave it. It is never replaced, so its shards survive no further failure.
 
-**Cause.** A peer was live if it answered heartbeats, which are small. The Raft connection stalled at its first large frame, and each replacement worked until the next one.
+**Cause.** A peer is live if it answers heartbeats, which are small. The Raft connection stalls at its first large frame, and each replacement works until the next one.
 
-**Fix.** Each node sends each peer a ping of 10 KiB every 5 s, on a connection of its own. After 15 s of answered heartbeats without an answered ping, the pair is
-[cut in both directions](bug-one-way-cut-keeps-vote.md) until a ping passes. The demotion follows 30 s later.
+**Failed attempt.** b598cff sent each peer a ping of 10 KiB every 5 s, and cut the pair after 15 s without an answer. A model-run test with real packet filters found two faults, and it was reverted:
+
+- It [stopped a cluster whose paths all drop large packets](bug-padded-ping-stops-cluster.md).
+- A node whose outgoing packets were dropped got its votes back every 200 s. Its idle links were reopened without memory of the cut, and a learner needs only incoming packets to catch up.
 
 **Rejected.** Judging by the stalled Raft connection: a demotion needs both other voters' reports, and a follower sends nothing large. A backlog on a slow link also looks the same.
 
-**Test.** `TestNodeBehindPathThatDropsLargePacketsIsDemoted`, for each direction and both, with the node as a leader and as a follower. It was not tried with real packet filters.
+**What a fix needs.** Heartbeats must carry each direction's ping result, because a node cannot tell a fault of its outgoing path from one of all paths. Silence may count only
+while the other two voters' link passes pings in both directions, so that a common fault which starts or ends unevenly moves nothing. A promotion must wait for a passed ping in each direction, and a log line must name the cause.
 
-**Cost.** One connection and 2 KiB/s per peer and direction. No new message: earlier releases answer the ping too, but send none, so a fault of their outgoing path goes unnoticed.
-Nodes whose paths all drop large packets stop, where they could have served small writes until the first large one.
+**Test.** `TestExpectedFailureNodeWithLargePacketLossKeepsVote`.

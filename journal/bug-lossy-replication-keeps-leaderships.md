@@ -24,4 +24,4 @@ The evictions that were traced came in the first 2 s of the loss, before the lin
 `health.TestOnlyNodeWhoseLinksAreWorseThanItsPeersIsEvicted`, and the simulation's `lossy_replication`. On real processes the node led nothing, and write p99 was 16 ms.
 
 **Cost.** Three heartbeat fields; the rule needs most of a node's peers upgraded. Lasting loss at most doubles the heartbeats; their CPU time was not measured. A node that is over 25 ms
-from peers which are 8 times closer to each other does not lead. A path that drops large packets needs [a check of its own](bug-large-packet-loss-keeps-vote.md).
+from peers which are 8 times closer to each other does not lead. A node behind a path that drops large packets is evicted but [keeps its vote](bug-large-packet-loss-keeps-vote.md).

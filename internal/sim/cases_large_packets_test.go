@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -57,41 +56,42 @@ func (c *largePacketConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-func TestNodeBehindPathThatDropsLargePacketsIsDemoted(t *testing.T) {
-	t.Parallel()
-	for name, matchesLink := range map[string]func(from, to string) bool{
-		"outgoing": func(from, to string) bool { return from == "s0" && to != "s0" },
-		"incoming": func(from, to string) bool { return from != "s0" && to == "s0" },
-		"both":     func(from, to string) bool { return (from == "s0") != (to == "s0") },
-	} {
-		for _, leaderName := range []string{"s0", "s1"} {
-			t.Run(name+"/leader="+leaderName, func(t *testing.T) {
-				var filter largePacketFilter
-				runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
-					s.TransferLeadership(1, leaderName)
-					filter.matchesLink.Store(&matchesLink)
-					stopWrites := s.startLoop(time.Second, func() { _ = s.putValue(s.getUnusedKey(), 4<<10) })
-					s.WaitUntil(time.Minute, func() error {
-						for shardID := range uint64(2) {
-							shard := s.GetReplicas(shardID)["s1"].GetShard()
-							if !slices.ContainsFunc(shard.GetReplicas(), func(member *wire.Replica) bool { return member.Role == wire.RoleLearner }) {
-								return fmt.Errorf("shard=%v, expected s0 as a learner", shard)
-							}
-						}
-						return nil
-					})
-					stopWrites()
-					// Before the demotion, this reboot would wait for an answer from s0.
-					s.CutPower("s2")
-					s.Restart("s2")
-					s.incrementOn("s1", "s2")
-					s.putValues(5, 4<<10, 0)
-
-					filter.matchesLink.Store(nil)
-					s.WaitHealthy(recoveryTimeout)
-					s.verifyValues()
-				}, filter.configureStorage)
-			})
+// No quorum is free of this fault, so a node that counted as failed for it would stop the calls that fit in small packets.
+func TestLargePacketLossOnAllLinksStopsNoSmallWrite(t *testing.T) {
+	var filter largePacketFilter
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		s.putValues(5, 10, time.Second)
+		getTerm := func() uint64 { return s.GetReplicas(1)[s.FindLeader(1)].GetTerm() }
+		initialTerm := getTerm()
+		filter.matchesLink.Store(new(func(from, to string) bool { return from != to }))
+		s.putValues(60, 10, time.Second)
+		s.verifyValues()
+		if term := getTerm(); term != initialTerm {
+			t.Errorf("term=%d, expected %d", term, initialTerm)
 		}
-	}
+		filter.matchesLink.Store(nil)
+	}, filter.configureStorage)
+}
+
+// See journal/bug-large-packet-loss-keeps-vote.md.
+func TestExpectedFailureNodeWithLargePacketLossKeepsVote(t *testing.T) {
+	var filter largePacketFilter
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		s.TransferLeadership(1, "s1")
+		filter.matchesLink.Store(new(func(from, to string) bool { return (from == "s0") != (to == "s0") }))
+		stopWrites := s.startLoop(time.Second, func() { _ = s.putValue(s.getUnusedKey(), 4<<10) })
+		time.Sleep(time.Minute)
+		stopWrites()
+		replicas := s.GetReplicas(1)
+		if replicas["s0"].GetAppliedIndex() >= replicas["s1"].GetAppliedIndex() {
+			t.Fatalf("replicas=%v, expected s0 to be behind s1", replicas)
+		}
+		if slices.ContainsFunc(replicas["s1"].GetShard().GetReplicas(), func(member *wire.Replica) bool { return member.Role == wire.RoleLearner }) {
+			t.Error("shard 1 has a learner, so the known issue is gone")
+		}
+
+		filter.matchesLink.Store(nil)
+		s.WaitHealthy(recoveryTimeout)
+		s.verifyValues()
+	}, filter.configureStorage)
 }

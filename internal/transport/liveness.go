@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"context"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -84,26 +83,6 @@ func (c *Channel) hasSilentChecks(checkCount int) bool {
 	}
 	l := &c.current.liveness
 	return l.silentCheckCount >= checkCount && l.readCount.Load() == l.checkedAtReadCount
-}
-
-// Ping sends a ping with payloadBytes of padding, and returns nil once the server has answered it.
-func (c *Channel) Ping(ctx context.Context, payloadBytes int) error {
-	err := c.Call(ctx, pingMethod, padding(payloadBytes), padding(0))
-	if _, isAnswer := errors.AsType[*RemoteError](err); isAnswer || FindDenial(err) != nil && c.Ready() {
-		return nil
-	}
-	return err
-}
-
-// padding is a message of that many zero bytes.
-type padding int
-
-func (p padding) SizeVT() int                    { return int(p) }
-func (p padding) UnmarshalVTUnsafe([]byte) error { return nil }
-
-func (p padding) MarshalToSizedBufferVT(buffer []byte) (int, error) {
-	clear(buffer[len(buffer)-int(p):])
-	return int(p), nil
 }
 
 // CheckLiveness makes an idle connection prove that it works, as a message would.

@@ -45,20 +45,14 @@ type Peer struct {
 // that log entries never delay them.
 type linkPair struct {
 	control, raft *transport.Channel
-	// path carries only the pings of checkLargePackets, so that no backlog delays them and their loss stalls nothing else.
-	path *transport.Channel
 	// The times belong to the heartbeat goroutine. raftOutage is how long raft has not worked while control has.
 	redialAt, answeredAt, raftOutage time.Duration
-	// pathSilence is how long control has worked since path last answered. It belongs to the heartbeat goroutine.
-	pathSilence                 time.Duration
-	isPathPinged, hasPathAnswer atomic.Bool
 }
 
 func (l *linkPair) close() {
 	if l != nil {
 		l.control.Close()
 		l.raft.Close()
-		l.path.Close()
 	}
 }
 
@@ -86,7 +80,6 @@ func (p *Peer) connect() *linkPair {
 	links := &linkPair{
 		control: transport.NewChannel(address, options),
 		raft:    transport.NewChannel(address, options),
-		path:    transport.NewChannel(address, transport.ChannelOptions{Network: p.set.config.Network}),
 	}
 	p.links.Swap(links).close()
 	return links
