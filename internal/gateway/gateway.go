@@ -101,6 +101,8 @@ type Gateway struct {
 	stopAnnouncement context.CancelFunc
 	// isInitialPolicyChecked is set by the first CheckPolicy that allows a request.
 	isInitialPolicyChecked atomic.Bool
+	isInitialPolicyStarted atomic.Bool
+	initialPolicyDone      chan struct{}
 	closeOnce              sync.Once
 	goroutines             sync.WaitGroup
 
@@ -128,15 +130,16 @@ func New(config Config) (*Gateway, error) {
 	limits := ledger.New(config.Limits)
 	config.Admission.GetOutstandingCalls = limits.OutstandingCalls
 	g := &Gateway{
-		config:      config,
-		id:          rand.Uint64() | 1,
-		admission:   admission.New(config.Admission),
-		scheduler:   schedulerdelay.NewMonitor(),
-		ledger:      limits,
-		directory:   newDirectory(config.Address, config.Zone),
-		prober:      nodeProber{tickDue: make(chan struct{}, 1)},
-		viewChanged: make(chan struct{}, 1),
-		executions:  map[*execution]struct{}{},
+		initialPolicyDone: make(chan struct{}),
+		config:            config,
+		id:                rand.Uint64() | 1,
+		admission:         admission.New(config.Admission),
+		scheduler:         schedulerdelay.NewMonitor(),
+		ledger:            limits,
+		directory:         newDirectory(config.Address, config.Zone),
+		prober:            nodeProber{tickDue: make(chan struct{}, 1)},
+		viewChanged:       make(chan struct{}, 1),
+		executions:        map[*execution]struct{}{},
 	}
 	g.seedChannels = transport.NewPool(transport.ChannelOptions{Network: config.Network, OnSilence: g.handleSilence})
 	g.silenceDetected = make(chan struct{}, 1)

@@ -44,6 +44,23 @@ func (g *Gateway) CheckPolicy() *wire.Result {
 	return nil
 }
 
+// waitForInitialPolicy keeps a gateway that uses tokens unlisted and unready during its first CheckPolicy, which would
+// otherwise hold its first requests while the metadata shard is silent. After a refusal, those requests check again.
+func (g *Gateway) waitForInitialPolicy() {
+	if g.config.OnConfig == nil {
+		return
+	}
+	if g.isInitialPolicyStarted.Swap(true) {
+		<-g.initialPolicyDone
+		return
+	}
+	defer close(g.initialPolicyDone)
+	for g.view.Load().version == 0 && g.ctx.Err() == nil {
+		time.Sleep(policyPollInterval)
+	}
+	g.CheckPolicy()
+}
+
 func newOutdatedPolicyRefusal() *wire.Result {
 	return wire.NewRefusal(wire.CodeUnavailable, unavailableRetryAfter, "the gateway is starting or shutting down, and cannot confirm that its tokens are current")
 }
