@@ -22,10 +22,10 @@ func TestRepairOfLargeRowsFinishesBehindASlowLink(t *testing.T) {
 		s.putValues(rowCount, valueBytes, 0)
 		limiter.SetLimit(bytesPerSecond)
 		s.RestartWithEmptyDisk("s2")
-		// Heartbeats and reports take about a quarter of this link.
-		const dataDuration = time.Second * rowCount * valueBytes / bytesPerSecond
+		// Heartbeats and reports take about a quarter of this link, so the 96 s of data take 127 s.
+		const dataDuration, repairTimeout = time.Second * rowCount * valueBytes / bytesPerSecond, 145 * time.Second
 		time.Sleep(dataDuration)
-		s.WaitHealthy(dataDuration)
+		s.WaitHealthy(repairTimeout - dataDuration)
 		if count := s.CountLogs(`msg="snapshot failed"`); count > 0 {
 			t.Errorf("failed_snapshot_count=%d, expected 0", count)
 		}
