@@ -90,7 +90,7 @@ func (l *controlLoop) runRound() {
 	}
 
 	// A step of this round may have made a voter of a node that view shows as retirable.
-	hasRetired := !slices.ContainsFunc(planned.steps, promotesRemovingNode) && l.retireNodes(view)
+	hasRetired := !slices.ContainsFunc(planned.steps, promotesRemovingNode) && l.retireNodes(view.listRetirableNodes())
 	isActive := planned.inProgress || len(planned.steps) > 0 || hasRetired
 	if !isActive || now.Sub(l.shardsSyncedAt) >= l.config.ShardSyncInterval {
 		l.syncShards(view)

@@ -71,9 +71,8 @@ func (v *clusterView) listRetirableNodes() []*wire.Node {
 	return retirable
 }
 
-// retireNodes reports whether it retired a node. It skips one whose entry has changed since view.
-func (l *controlLoop) retireNodes(view *clusterView) bool {
-	retirable := view.listRetirableNodes()
+// retireNodes reports whether it retired a node. It skips one whose entry differs from that in retirable.
+func (l *controlLoop) retireNodes(retirable []*wire.Node) bool {
 	if len(retirable) == 0 {
 		return false
 	}

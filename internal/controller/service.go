@@ -31,6 +31,8 @@ type Service struct {
 	cancel      context.CancelFunc
 	updateSlots chan struct{}
 	statusCalls chan *transport.Call
+	// departureRequests has capacity 1.
+	departureRequests chan struct{}
 
 	// mutex orders the start of a request's goroutine with Close.
 	mutex      sync.Mutex
@@ -48,6 +50,8 @@ func Start(config Config) *Service {
 		metrics:     newMetrics(),
 		updateSlots: make(chan struct{}, maxConcurrentUpdates),
 		statusCalls: make(chan *transport.Call, maxQueuedStatusCalls),
+
+		departureRequests: make(chan struct{}, 1),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if config.Registerer != nil {
@@ -55,6 +59,7 @@ func Start(config Config) *Service {
 	}
 	s.goroutines.Go(s.serveStatusCalls)
 	s.goroutines.Go(s.runControlLoop)
+	s.goroutines.Go(s.serveDepartureRequests)
 	return s
 }
 
@@ -116,7 +121,11 @@ func (s *Service) startUpdate(call *transport.Call, request interface{ Unmarshal
 		}
 		ctx, cancel := context.WithTimeout(s.ctx, updateTimeout)
 		defer cancel()
-		call.Reply(newAdminResponse(update(ctx)))
+		state, err := update(ctx)
+		if mayNeedDepartureRepair(state) {
+			s.requestDepartureRepair()
+		}
+		call.Reply(newAdminResponse(state, err))
 	})
 }
 
