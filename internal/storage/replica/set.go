@@ -67,6 +67,8 @@ type Set struct {
 	log        *raftlog.Store
 	scheduler  scheduler
 	inlineTask eventloop.Task
+	// inboxBytes is the size of the received entries that the replicas have not processed.
+	inboxBytes atomic.Int64
 	// unpairedLogs has the logs without a replica, by shard ID. It is nil outside Load.
 	unpairedLogs map[uint64]*raftlog.Log
 
