@@ -23,8 +23,8 @@ type recoveryMutation struct {
 
 var recoveryMutations = []recoveryMutation{
 	{"retire_at_join", "TestStartOnEmptyDirectoriesDiscardsNoDisk", "under-replicated", []substitution{{
-		"internal/controller/membership.go", "\tstate.Nodes = append(state.Nodes, &wire.Node{",
-		"for _, node := range state.Nodes { if node.Address == joiner.Address { node.State = wire.NodeState_NODE_STATE_RETIRED } }; state.Nodes = append(state.Nodes, &wire.Node{",
+		"internal/controller/membership.go", "\tstate.Nodes = append(state.Nodes, admitted)",
+		"for _, node := range state.Nodes { if node.Address == joiner.Address { node.State = wire.NodeState_NODE_STATE_RETIRED } }; state.Nodes = append(state.Nodes, admitted)",
 	}}},
 	{"retire_replaced_voter", "TestStartOnEmptyDirectoriesDiscardsNoDisk", "under-replicated", []substitution{{
 		retirementPath, "v.hasCurrentDescriptors() && !slices.ContainsFunc(v.shards, isRequiredBy)", "isRequiredBy != nil",
