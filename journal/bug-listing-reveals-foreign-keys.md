@@ -17,6 +17,7 @@ adjacent partitions, which a tenant could sharpen with a key of its own. So did 
   Below 2,050 foreign steps, the result does not depend on foreign rows at all.
 
 A [third fix](bug-listing-position-reveals-hash.md) replaced the count and the own budget, and applies the foreign budget only after a time limit.
+A [fourth](bug-late-listing-reveals-hash.md) replaced that budget.
 
 **The first attempt** had one random budget for all rows. A model-run test of it spent that budget with keys of its own, and recovered the hash of a partition with a value
 of 1 MiB from the mean length of the pages. It also found that each key then counted as about three rows, so `KEYS` failed at 420,000 keys.

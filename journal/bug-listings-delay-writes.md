@@ -7,10 +7,14 @@ ms, against 8 ms with bddeed1.
 
 **Cause.** Each page passed foreign rows for 25 to 75 ms, so a few took every worker of the leader. A page that went through the log held up the shard's writes as long.
 
-**Fix.** Partly fixed. One page per node has the whole limit; the others, and those in the log, have a 25th of it. The median was then 27 and 32 ms in two runs,
-and 25 ms without the time limit of pages, on a busy machine. A short limit for every page gave 24 ms, and so did yielding the processor within a page. So the
-rest is the volume of work, which only pacing by tenant would lower. That is not built.
+A foreign row also cost a seek, and one entry could hold 256 pages. The model-run tests of the sidecar and of the guards showed the second: 100 listings beside expired keys stalled a put for 3.5 s.
 
-**Test.** `kv.TestConcurrentKeyListingHasShortTimeLimit`. `security/check_scans_delay_writes.py` shows the rest.
+**Fix** (`kv/key_listing.go`). A page has [a budget of steps](bug-late-listing-reveals-hash.md) instead of a time limit. It steps over a foreign row, and seeks only at a partition's second one. A batch reads one page. Its other
+listings return their own start, and the retry runs outside the log, since the batch has committed the time. On a busy machine the median write then rose from 3.9 to 5.8 ms, against 8.2 ms with bddeed1, and the put after
+100 listings took 9 to 66 ms.
 
-**Cost.** A short page shows coarse foreign density sooner, as its duration does.
+**Failed attempts.** A 25th of the time limit for all but one page per node left 13 to 32 ms, and 0.3 s after the 100 listings. The budget of steps with a seek per row left 19 ms and 0.4 to 0.8 s.
+
+**Tests.** `TestRequestOrBatchListsOnePage`, `TestKeyListingAmongManyForeignRowsRevealsNoHash`.
+
+**Cost.** Concurrent listings beside expiring keys need more round trips.

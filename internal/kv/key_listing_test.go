@@ -8,33 +8,19 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// Time limits that a page never reaches, and that it has reached at its first key.
-const unreachedTimeLimit, expiredTimeLimit = time.Hour, -time.Hour
-
-func (f *fixture) readListing(operation *wire.Operation, timeLimit time.Duration) *wire.Result {
-	f.t.Helper()
-	calls := f.newCalls(operation)
-	calls[0].listingTimeLimit = timeLimit
-	if requireNoError(f.t, f.store.Read(nil, testNamespaceID, calls, wire.MaxResponseBytes)); calls[0].NeedsLog {
-		f.t.Fatalf("read of %v needs the log, expected a result", operation)
-	}
-	return calls[0].Result
-}
-
 // listKeys returns the type of each key, and the number of rows examined. selectShard, if set, runs before each page.
 func (f *fixture) listKeys(limit uint32, selectShard func(hash uint64) *fixture) (types map[string]string, rowCount uint64) {
 	types = map[string]string{}
-	for position, pageIndex := make([]byte, wire.ListingHashBytes), 0; position != nil; pageIndex++ {
-		operation, owner, timeLimit := wire.NewKeyListing(position, limit), f, []time.Duration{expiredTimeLimit, unreachedTimeLimit}[pageIndex%2]
+	for position := make([]byte, wire.ListingHashBytes); position != nil; {
+		operation, owner := wire.NewKeyListing(position, limit), f
 		if selectShard != nil {
-			owner, timeLimit = selectShard(operation.RoutingHash()), expiredTimeLimit
+			owner = selectShard(operation.RoutingHash())
 		}
-		result := owner.readListing(operation, timeLimit)
+		result := owner.read(operation)
 		requireCode(f.t, result, wire.CodeOK)
 		for _, item := range result.Detail.Items {
 			if types[string(item.SortKey)] != "" {
@@ -138,7 +124,7 @@ func TestKeyListingDoesNotDependOnFewForeignRows(t *testing.T) {
 		for _, start := range []uint64{0, hash, hash + 1} {
 			for limit := range uint32(4) {
 				operation := wire.NewKeyListing(encodeListingHash(start), limit)
-				if actual, expected := shared.readListing(operation, unreachedTimeLimit), alone.readListing(operation, unreachedTimeLimit); !actual.EqualVT(expected) {
+				if actual, expected := shared.read(operation), alone.read(operation); !actual.EqualVT(expected) {
 					t.Errorf("start=%x, limit=%d: result=%v beside foreign rows, expected %v", start, limit, actual, expected)
 				}
 			}
@@ -154,8 +140,8 @@ func TestKeyListingAmongManyForeignRowsRevealsNoHash(t *testing.T) {
 	f, pageCount := newListFixture(t), 0
 	f.putForeignPartitions(partitionCount, "v")
 	for position := encodeListingHash(0); position != nil; pageCount++ {
-		result := f.readListing(wire.NewKeyListing(position, 1), expiredTimeLimit)
-		// Half a budget spans about 2^-5 of the hashes.
+		result := f.read(wire.NewKeyListing(position, 1))
+		// A budget spans over 2^-4 of the hashes, and the last interval is at least a sixth of that.
 		if position = result.Detail.ResumeAfter; position != nil && (binary.BigEndian.Uint64(position)<<7 != 0 || result.Version != 0) {
 			t.Fatalf("position=%x and row_count=%d, expected at most 7 significant bits and 0", position, result.Version)
 		}
@@ -196,13 +182,13 @@ func TestKeyListingRechecksHashAfterPausingAmongItsDeadFields(t *testing.T) {
 		requireNoError(t, err)
 		f.apply(newProgram(0, "hset k"+formatFields("v")+" z v"))
 		f.apply(newProgram(0, "hdel k"+formatFields("")))
-		page := f.readListing(wire.NewKeyListing(encodeListingHash(0), 0), expiredTimeLimit).Detail
+		page := f.read(wire.NewKeyListing(encodeListingHash(0), 0)).Detail
 		if len(page.Items) > 0 || page.ResumeAfter == nil {
 			t.Fatalf("page=%v, expected it to end among the dead fields", page)
 		}
 		f.apply(newProgram(0, "hdel k z", write))
 		for len(page.Items) == 0 && page.ResumeAfter != nil {
-			page = f.readListing(wire.NewKeyListing(page.ResumeAfter, 0), expiredTimeLimit).Detail
+			page = f.read(wire.NewKeyListing(page.ResumeAfter, 0)).Detail
 		}
 		if len(page.Items) != 1 {
 			t.Errorf("items=%v after %q, expected the key", page.Items, write)
@@ -219,23 +205,9 @@ func TestKeyListingPagesDoNotShrinkBesideLargeForeignValues(t *testing.T) {
 	f := newListFixture(t)
 	f.putForeignPartitions(7, strings.Repeat("v", 1<<20))
 	f.apply(generateOperations(keyCount, func(index int) *wire.Operation { return newPut(fmt.Sprint(index), "", "v") })...)
-	result := f.readListing(wire.NewKeyListing(encodeListingHash(0), wire.MaxScanLimit), unreachedTimeLimit)
+	result := f.read(wire.NewKeyListing(encodeListingHash(0), wire.MaxScanLimit))
 	if itemCount := len(result.Detail.Items); itemCount != maxListingSteps || result.Version != maxListingSteps {
 		t.Errorf("item_count=%d and row_count=%d, expected %d", itemCount, result.Version, maxListingSteps)
-	}
-}
-
-func TestForeignBudgetIgnoresPositionsInsideCell(t *testing.T) {
-	const cell = 1 << (64 - listingCellBits)
-	budget := foreignBudget{stepBudget: minListingSteps, lastHash: cell + 1, isCellPartial: true}
-	for _, step := range []struct {
-		hash                    uint64
-		expectedCount, addition int
-	}{{cell + 2, 0, 256}, {2 * cell, 0, 256}, {2*cell + 1, 0, 1}, {3 * cell, 257, maxCellBudgets * minListingSteps}, {3*cell + 1, 257 + maxCellBudgets*minListingSteps, 0}} {
-		if budget.advanceTo(step.hash); budget.stepCount != step.expectedCount {
-			t.Errorf("step_count=%d at hash=%x, expected %d", budget.stepCount, step.hash, step.expectedCount)
-		}
-		budget.cellStepCount += step.addition
 	}
 }
 

@@ -11,6 +11,9 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
+// maxRangePauses bounds the tombstones that a page passes in one keyRange.
+const maxRangePauses = 4
+
 // A keyRange collects the Redis keys among the rows of one hash and namespace ID for a keyListing. Its positions
 // are the parts of row keys that follow prefix.
 type keyRange struct {
@@ -19,8 +22,8 @@ type keyRange struct {
 
 	keys                 []listedKey
 	sizeBytes, stepCount int
-	// lateStepCount is a page's whole budget once the cursor has paused after the deadline. Tombstones count in no other way.
-	lateStepCount int
+	// pauseCount stands for the tombstones, which are not in stepCount.
+	pauseCount int
 	// next is the position at which the range has more rows, or nil.
 	next []byte
 }
@@ -71,7 +74,7 @@ func (r *keyRange) collectKeys(start, end []byte) error {
 }
 
 // readRows reads the first live row of each key, and seeks past the others. It sets next once it has more keys than
-// the page can take, or its steps have reached stepBudget.
+// the page can take, its steps have reached stepBudget, or it has maxRangePauses. With stepBudget=math.MaxInt it passes any number of tombstones.
 func (r *keyRange) readRows(lower, upper []byte, stepBudget int) error {
 	l := r.listing
 	for needsSeek := true; bytes.Compare(lower, upper) < 0 && !l.step.call.NeedsLog; {
@@ -83,14 +86,14 @@ func (r *keyRange) readRows(lower, upper []byte, stepBudget int) error {
 			return err
 		}
 		isFull := len(l.page.Items)+len(r.keys) >= l.limit || l.sizeBytes+r.sizeBytes >= maxListingPageBytes
-		if (position.state == cursorAtRow || r.lateStepCount > 0) && (isFull || r.stepCount+r.lateStepCount >= stepBudget) {
+		if position.state == cursorAtRow && (isFull || r.stepCount >= stepBudget) || r.pauseCount >= maxRangePauses && stepBudget != math.MaxInt {
 			r.next = r.selectNextPosition(lower, position)
 			return nil
 		}
 		if position.state == cursorAtRow {
 			r.stepCount += countListingSteps(position)
-		} else if l.isLate() {
-			r.lateStepCount = maxListingSteps
+		} else {
+			r.pauseCount++
 		}
 		finishedPrefix, err := r.visitRow(position.key, position.row)
 		if err != nil {

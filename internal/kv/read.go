@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/kiwave/kvgate/internal/kv/cache"
 	"github.com/kiwave/kvgate/internal/kv/layout"
@@ -40,8 +39,6 @@ type ReadCall struct {
 	ReplyReserver ReplyReserver
 	// reservedReplyBytes is what ReplyReserver has granted. A repeated attempt of the read reuses it.
 	reservedReplyBytes int
-	// listingTimeLimit replaces the random time limit of a key listing, unless it is 0.
-	listingTimeLimit time.Duration
 }
 
 // A readStep is a ReadCall with the shard state that it executes against.
@@ -244,8 +241,8 @@ type responseBudget struct {
 	hasServedRead  bool
 	// isCacheExhausted is set once a cached scan or Redis read has not fitted.
 	isCacheExhausted bool
-	// listingDeadline is shared by the request's key listings. The first one sets it.
-	listingDeadline time.Time
+	// hasListedKeys is set once a key listing has read its page.
+	hasListedKeys bool
 }
 
 // allowsCachedGet keeps hits from using up the budget, so the first call is served even if it is a miss.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -66,8 +65,6 @@ type Store struct {
 	// Tests set partBytes to replace defaultPartBytes, and afterPart to interrupt an entry between two parts.
 	partBytes int
 	afterPart func() error
-	// longListingMutex is held by the one page of a key listing that has the whole time limit.
-	longListingMutex sync.Mutex
 }
 
 // Open opens the store in directory, and creates it if necessary.
