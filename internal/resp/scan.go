@@ -16,12 +16,15 @@ const (
 	// cursorHashBits is the size of a SCAN cursor that is the start of a hash, which any sidecar can continue.
 	cursorHashBits = wire.ListingCursorBits
 	// One SCAN returns once it has passed maxScanRows rows of its namespace, read maxScanPages pages or taken
-	// maxScanTime, whatever it has found.
-	maxScanRows  = 16 << 10
-	maxScanPages = 64
-	maxScanTime  = time.Second
-	// KEYS fails past any of these limits. Only maxKeysTime bounds its way through other namespaces.
-	maxKeysTime       = 20 * time.Second
+	// Options.Timeout/scanTimeDivisor, whatever it has found.
+	maxScanRows     = 16 << 10
+	maxScanPages    = 64
+	scanTimeDivisor = 8
+	// KEYS fails after Options.Timeout once it has read minKeysPages, which pass over a million rows of other
+	// namespaces, and another page per minKeysPageRows rows of its own.
+	minKeysPages    = 512
+	minKeysPageRows = 100
+	// KEYS also fails past either of these limits.
 	maxKeysRows       = 1_000_000
 	maxKeysReplyBytes = 8 << 20
 )
@@ -36,6 +39,8 @@ type keyScan struct {
 	// encodedKeys has matchCount bulk strings.
 	encodedKeys                    []byte
 	matchCount, keyCount, rowCount int
+	// pageCount omits the pages that a busy shard has returned without advancing.
+	pageCount int
 }
 
 // startKeyScan orders the scan after the connection's earlier writes. It replies with an error and returns nil if it cannot.
@@ -62,6 +67,9 @@ func (k *keyScan) readPage(limit int) []byte {
 			k.encodedKeys = rediscmd.AppendBulk(k.encodedKeys, item.SortKey)
 			k.matchCount++
 		}
+	}
+	if !bytes.Equal(k.position, result.GetDetail().GetResumeAfter()) {
+		k.pageCount++
 	}
 	k.position, k.rowCount = bytes.Clone(result.GetDetail().GetResumeAfter()), k.rowCount+int(result.Version)
 	return nil
@@ -116,8 +124,8 @@ func (s *session) runScan(arguments [][]byte) {
 	if scan == nil {
 		return
 	}
-	deadline := time.Now().Add(maxScanTime)
-	for pageCount := 0; scan.position != nil && scan.keyCount < limit && scan.rowCount < maxScanRows && pageCount < maxScanPages && time.Now().Before(deadline); pageCount++ {
+	deadline := time.Now().Add(s.server.options.Timeout / scanTimeDivisor)
+	for isLate := false; !isLate && scan.position != nil && scan.keyCount < limit && scan.rowCount < maxScanRows && scan.pageCount < maxScanPages; isLate = time.Now().After(deadline) {
 		if failure := scan.readPage(limit - scan.keyCount); failure != nil {
 			s.reply(failure)
 			return
@@ -139,14 +147,14 @@ func (s *session) runKeys(arguments [][]byte) {
 func (s *session) collectKeys(scan *keyScan) []byte {
 	charge := s.newResponseCharge()
 	defer charge.Release()
-	for deadline := time.Now().Add(maxKeysTime); scan.position != nil; {
+	for deadline := time.Now().Add(s.server.options.Timeout); scan.position != nil; {
 		switch failure := scan.readPage(wire.MaxScanLimit); {
 		case failure != nil:
 			return failure
 		case scan.rowCount > maxKeysRows || len(scan.encodedKeys) > maxKeysReplyBytes:
 			return encodeError("ERR KEYS exceeds the limit of %d rows to examine or %d bytes to return; use SCAN", maxKeysRows, maxKeysReplyBytes)
-		case scan.position != nil && time.Now().After(deadline):
-			return encodeError("ERR KEYS exceeds the time limit of %s; use SCAN", maxKeysTime)
+		case scan.position != nil && scan.pageCount >= minKeysPages+scan.rowCount/minKeysPageRows && time.Now().After(deadline):
+			return encodeError("ERR KEYS has not passed the other namespaces within timeout=%s; use SCAN", s.server.options.Timeout)
 		case len(scan.encodedKeys) > max(charge.Size(), unchargedResultBytes) && !charge.TryAdd(len(scan.encodedKeys)-charge.Size()):
 			return encodeFailure(replyMemoryRefusal)
 		}
