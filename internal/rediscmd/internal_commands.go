@@ -14,7 +14,7 @@ const (
 	StampCommand = "kvgate.stamp"
 
 	commitCommand  = "kvgate.commit"
-	timeCommand    = "kvgate.time"
+	timeCommand    = wire.RedisTimeCommand
 	rowCommand     = "kvgate.row"
 	pageCommand    = "kvgate.page"
 	headerCommand  = "kvgate.header"

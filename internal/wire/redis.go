@@ -1,6 +1,9 @@
 package wire
 
-import "encoding/binary"
+import (
+	"bytes"
+	"encoding/binary"
+)
 
 // Short names of the operation types that carry Redis commands.
 const (
@@ -48,6 +51,16 @@ func (x *Operation) IsRedis() bool {
 // HasRedisFlag reports whether the operation is a Redis program with every bit of flag.
 func (x *Operation) HasRedisFlag(flag RedisFlags) bool {
 	return x.IsRedis() && len(x.Value) >= RedisProgramHeaderBytes && RedisFlags(x.Value[1])&flag == flag
+}
+
+// RedisTimeCommand returns the clock of a script. Each fetch of a script's rows starts with it.
+const RedisTimeCommand = "kvgate.time"
+
+var encodedRedisTimeCommand = append([]byte{1, byte(len(RedisTimeCommand))}, RedisTimeCommand...)
+
+// FetchesScriptClock reports whether the operation returns the time at which a script's TTLs start.
+func (x *Operation) FetchesScriptClock() bool {
+	return x.Type == OpRedisRead && bytes.HasPrefix(x.Value[min(len(x.Value), RedisProgramHeaderBytes):], encodedRedisTimeCommand)
 }
 
 // CountCommands is CallCount, except that each command of a Redis program counts. Quotas and fair shares

@@ -2,18 +2,20 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 
 	"github.com/kiwave/kvgate/internal/storage/peer"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// A clockProbe holds a write that sets a TTL until another voter has read its clock. A pause of the leader's machine can stop
-// its wall clock and its estimates of the others alike, so only a reading from after the write's arrival shows that its TTL
+// A clockProbe holds an operation that starts a TTL until another voter has read its clock. A pause of the leader's machine can stop
+// its wall clock and its estimates of the others alike, so only a reading from after the operation's arrival shows that its TTL
 // does not start in the past. The probe shares the rounds in which reads confirm the leadership.
 type clockProbe struct {
 	replica *Replica
 	current *Leadership
-	write   *Write
+	finish  func(timeMs uint64, refusal *wire.Result)
 
 	mutex        sync.Mutex
 	asked        VoterMask
@@ -25,11 +27,25 @@ type clockProbe struct {
 
 // SubmitWrite is EnqueueWrite, after a clockProbe if write needs one.
 func (r *Replica) SubmitWrite(write *Write) {
-	if current := r.leadership.Load(); current != nil && write.needsClockProbe() {
+	switch current := r.leadership.Load(); {
+	case current != nil && write.needsClockProbe():
 		r.startClockProbe(current, write)
-	} else {
+	case current != nil && slices.ContainsFunc(write.Request.Operations, (*wire.Operation).FetchesScriptClock):
+		r.ProbeClock(current, func(timeMs uint64, _ *wire.Result) {
+			// A script may set no TTL, so only its commit can be refused.
+			_, ttlStartMs := current.GetTimesMs(r.config.Peers.ReadClock())
+			write.ttlStartMs = max(ttlStartMs, timeMs)
+			r.EnqueueWrite(write)
+		})
+	default:
 		r.EnqueueWrite(write)
 	}
+}
+
+// ProbeClock calls finish once, with a later reading of another voter's clock, or with 0 and a refusal. A voter of an earlier
+// release reads 0. finish must not block.
+func (r *Replica) ProbeClock(current *Leadership, finish func(timeMs uint64, refusal *wire.Result)) {
+	(&clockProbe{replica: r, current: current, finish: finish}).askVoters(false)
 }
 
 func (w *Write) needsClockProbe() bool {
@@ -45,11 +61,18 @@ func (r *Replica) startClockProbe(current *Leadership, write *Write) {
 	} else if write.timeMs, write.ttlStartMs = current.GetTimesMs(now); write.timeMs == 0 {
 		write.Fail(r.BuildNotLeader())
 	} else {
-		(&clockProbe{replica: r, current: current, write: write}).askVoters(false)
+		r.ProbeClock(current, func(timeMs uint64, refusal *wire.Result) {
+			if refusal != nil {
+				write.Fail(refusal)
+				return
+			}
+			write.ttlStartMs = max(write.ttlStartMs, timeMs)
+			r.EnqueueWrite(write)
+		})
 	}
 }
 
-// askVoters asks the first prompt voter, or all live ones. It fails the write if no answer is outstanding.
+// askVoters asks the first prompt voter, or all live ones. It ends with a refusal if no answer is outstanding.
 func (p *clockProbe) askVoters(asksAll bool) {
 	var added []*peer.Peer
 	p.mutex.Lock()
@@ -70,9 +93,9 @@ func (p *clockProbe) askVoters(asksAll bool) {
 	case !asksAll:
 		p.askVoters(true)
 	case hasOutlier:
-		p.write.Fail(newAmbiguousTimeRefusal())
+		p.finish(0, newAmbiguousTimeRefusal())
 	default:
-		p.write.Fail(p.replica.BuildNotLeader())
+		p.finish(0, p.replica.BuildNotLeader())
 	}
 }
 
@@ -99,6 +122,5 @@ func (p *clockProbe) RecordConfirmations(_ *peer.Peer, confirmations *peer.Confi
 		p.askVoters(true)
 		return
 	}
-	p.write.ttlStartMs = max(p.write.ttlStartMs, timeMs)
-	p.replica.EnqueueWrite(p.write)
+	p.finish(timeMs, nil)
 }
