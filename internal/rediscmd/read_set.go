@@ -101,6 +101,8 @@ func (s *ReadSet) storeReplies(reads []Condition, replies []byte) bool {
 func (s *ReadSet) Refresh(commit *Commit, conflict *wire.Result) {
 	previous := *s
 	*s = *NewReadSet(s.partitionKey, s.execute)
+	// Only the time of a fetch is known to follow the arrival of the scripts.
+	s.fetchTimeMs = previous.fetchTimeMs
 	s.storeReplies(commit.Conditions, conflict.Value)
 	if commit.TimeMs == 0 || s.timeMs <= commit.TimeMs+maxClockLagMs {
 		return

@@ -107,7 +107,13 @@ func (s *readSet) execute() {
 		s.unconfirmedCount = len(s.shards)
 		s.requestConfirmations(false)
 	}
+	if !s.startClockProbes() {
+		s.startRead()
+	}
+}
 
+func (s *readSet) startRead() {
+	e := s.execution
 	results := wire.ResultPool.Structs.Allocate(e.call.Arena, len(s.calls))
 	for index := range s.calls {
 		s.calls[index].Result = &results[index]
