@@ -43,7 +43,7 @@ type electionState struct {
 
 	campaignAt       time.Duration
 	campaignInterval time.Duration
-	// termStartedAt is 0 unless the current term has had no leader since that time.
+	// termStartedAt is 0 unless this process has seen a term start at that time, and no leader since.
 	termStartedAt time.Duration
 	// firstCampaignAt delays the voters of a new shard that are not its planned leader.
 	firstCampaignAt time.Duration
