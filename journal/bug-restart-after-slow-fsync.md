@@ -18,4 +18,4 @@ safe, but a second restart would wait again.
 instead, over three restarts. `test/mutation` plants a bug in each rule, and `test/model` has both (`skip-witness-of-commit`, `forget-witnessed-commit`).
 The model found no violation in its six scopes with witnesses, nor in 500,000 walks each on 3 and 4 nodes.
 
-**Cost.** The witness has another layout, so the restart that upgrades a node, or rolls it back, needs both other voters. A record is seven words instead of five; not measured.
+**Cost.** The witness has another layout, so the restart that rolls a node back needs both other voters. An upgrade [migrates it](bug-upgrade-discards-witness.md). A record is seven words instead of five; not measured.

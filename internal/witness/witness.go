@@ -3,7 +3,8 @@
 // whether its disk has every promise that was made on this machine. See journal/old-disks.md.
 //
 // Invariants:
-//   - A process that is killed at any instruction leaves each slot with its previous or its next record.
+//   - A process that is killed at any instruction leaves each slot with its previous or its next record. During
+//     a migration of the layout it leaves no records.
 //   - Writing a slot needs no lock, allocation or system call.
 //   - A nil *Witness and a nil *Slot record nothing, as on a machine that has just booted.
 package witness
@@ -15,7 +16,7 @@ import (
 	"unsafe"
 )
 
-// layoutMagic names the layout of header and Slot. Memory with any other value is initialized again.
+// layoutMagic names the layout of header and Slot. Memory with any other value but firstLayoutMagic is initialized again.
 const layoutMagic = 0x6b76_7769_746e_0002
 
 type header struct {
@@ -85,6 +86,7 @@ func Open(memory Memory) (*Witness, error) {
 		slots:     unsafe.Slice((*Slot)(unsafe.Pointer(&data[headerBytes])), (len(data)-headerBytes)/slotBytes),
 		unclaimed: map[replicaKey]*Slot{},
 	}
+	w.migrateFirstLayout()
 	slotCount := w.header.slotCount.Load()
 	if w.header.magic.Load() != layoutMagic || slotCount > uint64(len(w.slots)) || memory.Reserve(headerBytes+int(slotCount)*slotBytes) != nil {
 		w.header.magic.Store(0)
