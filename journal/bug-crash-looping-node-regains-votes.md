@@ -14,7 +14,7 @@ and the early demotion is gone. The target must have run for 20 s, which no loop
 
 **Failed attempt.** At first the demoted replica stayed listed if no process lived until a poll, since each one restarted its peers' timers. A looping learner is now removed once three voters are caught up.
 
-**What remains.** A new controller knows nothing of a looping node without replicas. It may give it some until three more short runs have passed, and then moves them back.
+A new controller knew nothing of a looping node without replicas; see [the later fix](bug-failing-node-gets-replicas-again.md).
 
 **Tests.** `TestCrashLoopingNodeStaysReplaced`, `TestCrashLoopWithoutBetterNodeMovesNothing`, `TestCrashLoopingNodeIsTheLastResortOfRepair`, `TestCrashLoopingNodeWithoutReportsLosesItsReplicas`.
 

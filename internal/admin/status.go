@@ -57,6 +57,8 @@ type NodeStatus struct {
 	DiskFreeBytes uint64 `json:"disk_free_bytes"`
 	// Condition is "healthy", or says why the node gives up its leaderships.
 	Condition string `json:"condition"`
+	// ExclusionCause is the fault for which a live node gets a replica only as a repair's last resort.
+	ExclusionCause string `json:"exclusion_cause,omitempty"`
 }
 
 // ShardProblem says why a shard is unavailable or under-replicated.
@@ -95,16 +97,17 @@ func NewStatus(status *wire.ClusterStatus) Status {
 			condition = "disk_exhausted"
 		}
 		converted.Nodes = append(converted.Nodes, NodeStatus{
-			ID:            fmt.Sprintf("%016x", entry.Node.GetId()),
-			Name:          entry.Node.GetName(),
-			Zone:          entry.Node.GetZone(),
-			Address:       entry.Node.GetAddress(),
-			State:         strings.ToLower(strings.TrimPrefix(entry.Node.GetState().String(), "NODE_STATE_")),
-			Live:          entry.Live,
-			ReplicaCount:  entry.ReplicaCount,
-			LeaderCount:   entry.LeaderCount,
-			DiskFreeBytes: entry.DiskFreeBytes,
-			Condition:     condition,
+			ID:             fmt.Sprintf("%016x", entry.Node.GetId()),
+			Name:           entry.Node.GetName(),
+			Zone:           entry.Node.GetZone(),
+			Address:        entry.Node.GetAddress(),
+			State:          strings.ToLower(strings.TrimPrefix(entry.Node.GetState().String(), "NODE_STATE_")),
+			Live:           entry.Live,
+			ReplicaCount:   entry.ReplicaCount,
+			LeaderCount:    entry.LeaderCount,
+			DiskFreeBytes:  entry.DiskFreeBytes,
+			Condition:      condition,
+			ExclusionCause: entry.ExclusionCause,
 		})
 	}
 	for _, gateway := range status.LostGateways {

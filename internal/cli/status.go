@@ -161,6 +161,9 @@ func formatConditions(text *strings.Builder, nodes []admin.NodeStatus) {
 		if explanation, found := conditionTexts[node.Condition]; found {
 			fmt.Fprintf(text, "\nNode %s gives up its leaderships (%s): %s", admin.QuoteIfNeeded(node.Name), node.Condition, explanation)
 		}
+		if node.ExclusionCause != "" {
+			fmt.Fprintf(text, "\nNode %s gets no new replicas: %s", admin.QuoteIfNeeded(node.Name), node.ExclusionCause)
+		}
 	}
 }
 

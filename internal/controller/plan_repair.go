@@ -181,6 +181,16 @@ func (p *planner) diagnoseLearner(shard *shardPlan, learner *replicaView) string
 	return ""
 }
 
+// isWorthAwaiting reports whether learner is unreachable, and its return may still save a copy of the shard.
+func (p *planner) isWorthAwaiting(shard *shardPlan, learner *replicaView) bool {
+	if shard.isReachable(learner) || p.isLost(shard, learner) || p.getNode(learner).isInCrashLoop {
+		return false
+	}
+	// The first heartbeats to a new learner's node get StableDelay.
+	isEmpty := learner.node.isLive() && learner.report.GetShard() == nil
+	return !isEmpty || !isUnreachable(shard.leader.node, learner.node, p.config.StableDelay, p.config.StableDelay)
+}
+
 // startRepair adds a learner to a shard that has two voters and expects none of its learners to recover.
 func (p *planner) startRepair(shard *shardPlan) {
 	if len(shard.voters) >= topology.ReplicationFactor || shard.candidate != nil || !shard.acceptsStep() {
@@ -188,7 +198,7 @@ func (p *planner) startRepair(shard *shardPlan) {
 	}
 	var successor *nodePlan
 	for _, learner := range shard.learners {
-		if !shard.isReachable(learner) && !p.isLost(shard, learner) && !p.getNode(learner).isInCrashLoop {
+		if p.isWorthAwaiting(shard, learner) {
 			return
 		}
 		if learner.node.hasDeparted() {
@@ -204,7 +214,7 @@ func (p *planner) startRepair(shard *shardPlan) {
 	if target == nil && !slices.ContainsFunc(shard.learners, func(learner *replicaView) bool {
 		return p.getNode(learner).isInCrashLoop && !p.isLost(shard, learner)
 	}) {
-		// A voter in a crash loop is better than none.
+		// A voter in a crash loop, or one that only some peers reach, is better than none.
 		target = p.chooseTarget(shard, shard.members, successor, func(node *nodePlan) bool { return node.nodeView.isHealthy() })
 	}
 	if target == nil {

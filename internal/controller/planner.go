@@ -44,7 +44,7 @@ type planner struct {
 type nodePlan struct {
 	*nodeView
 	zoneIndex int
-	// isStable is true if the node has been healthy for StableDelay, and is neither evicted nor in a crash loop.
+	// isStable is true if the node has been healthy for StableDelay, and is not evicted, disconnected or in a crash loop.
 	isStable bool
 	// isInCrashLoop is true once the loop has lasted for ReplaceRefusedDelay. hasLongRun is true if the node has been
 	// healthy for longer than any process of a crash loop runs.
@@ -119,7 +119,7 @@ func newPlanner(view *clusterView, past *history, now time.Time) *planner {
 		p.nodes = append(p.nodes, &nodePlan{
 			nodeView:      node,
 			zoneIndex:     slices.Index(zones, node.Zone),
-			isStable:      hasLasted(observed.healthySince, p.config.StableDelay, now) && !node.isEvicted() && observed.crashLoopTime == 0,
+			isStable:      hasLasted(observed.healthySince, p.config.StableDelay, now) && !node.isEvicted() && observed.crashLoopTime == 0 && !node.isDisconnected,
 			isInCrashLoop: observed.crashLoopTime >= p.config.ReplaceRefusedDelay,
 			hasLongRun:    hasLasted(observed.healthySince, health.MaxShortRunTime, now),
 		})
@@ -145,8 +145,10 @@ func newPlanner(view *clusterView, past *history, now time.Time) *planner {
 	return p
 }
 
-// isHealthy adds the crash loops, which one round of reports does not always show.
-func (n *nodePlan) isHealthy() bool { return n.nodeView.isHealthy() && !n.isInCrashLoop }
+// isHealthy adds the crash loops, which one round of reports does not always show, and the disconnected nodes.
+func (n *nodePlan) isHealthy() bool {
+	return n.nodeView.isHealthy() && !n.isInCrashLoop && !n.isDisconnected
+}
 
 func (p *planner) getNode(replica *replicaView) *nodePlan { return p.nodes[replica.node.index] }
 

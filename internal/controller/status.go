@@ -103,7 +103,7 @@ func summarizeStatus(view *clusterView) *wire.ClusterStatus {
 		}
 		status.Nodes = append(status.Nodes, &wire.NodeStatus{
 			Node: described, Live: node.isLive(), DiskFreeBytes: node.report.GetDiskFreeBytes(), Condition: node.condition,
-			DiskExhausted: node.report.GetDiskExhausted(),
+			DiskExhausted: node.report.GetDiskExhausted(), ExclusionCause: node.describeExclusion(),
 		})
 		status.GatewayAddresses = append(status.GatewayAddresses, node.report.GetGatewayAddresses()...)
 	}
@@ -262,6 +262,8 @@ func describeReplica(view *clusterView, shard *shardView, replica *replicaView) 
 		return "is in a crash loop; see that node's log"
 	case !replica.node.isLive():
 		return "is unreachable" + describeOutageDelay(view, shard, replica.node)
+	case replica.node.isDisconnected:
+		return "cannot exchange messages with most of its peers"
 	case replica.node.needsUpgrade:
 		return fmt.Sprintf("cannot apply the cluster's entry_version=%d; upgrade that node", view.state.EntryVersion)
 	case replica.node.report.SnapshotError != "" && !shard.isCaughtUp(replica):

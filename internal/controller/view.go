@@ -39,6 +39,8 @@ type nodeView struct {
 	condition wire.NodeCondition
 	// crashLoopTime is the longest time for which a peer has seen the node in a crash loop, or 0.
 	crashLoopTime time.Duration
+	// isDisconnected is true for a live node without a caught-up replica that most of its working peers cannot reach.
+	isDisconnected bool
 	// needsUpgrade is true for a live node that cannot apply the cluster's entry version.
 	needsUpgrade bool
 	// successor is nil unless the node is down and another identity answers with its name at its address.
@@ -97,6 +99,7 @@ func newClusterView(state *wire.ClusterState, reports []*wire.NodeReport) *clust
 	for _, shard := range view.shards {
 		view.resolveReplicas(shard)
 	}
+	view.resolveDisconnections()
 	view.resolveSuccessors()
 	view.outages = view.findOutages()
 	return view

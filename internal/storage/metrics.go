@@ -96,7 +96,7 @@ func (m *metrics) register(n *Node) {
 	addGauge("disk_free_bytes", "Free space in the data directory.", func() int64 { return int64(n.disk.freeBytes.Load()) })
 	addGauge("log_pending_bytes", "Log records that wait for the disk.", n.log.PendingBytes)
 	addGauge("recovering_replicas", "Replicas that have restarted and wait for answers from the other voters.", n.countRecoveringReplicas)
-	addGauge("unreachable_peers", "Nodes that share a shard with this one and do not answer its heartbeats.", n.countUnreachablePeers)
+	addGauge("unreachable_peers", "Nodes that do not answer the heartbeats of this one, and share a shard with it or did when they became silent.", n.countUnreachablePeers)
 	addGauge("outgoing_snapshots", "Snapshots that are being sent.", func() int64 { return int64(n.snapshots.CountOutgoing()) })
 	addGauge("state_bytes", "Disk space of the stored data, without the Raft log.", func() int64 { return int64(n.store.Statistics().DiskBytes) })
 	addGauge("compaction_debt_bytes", "Estimate of the data that waits for compaction.", func() int64 { return int64(n.store.Statistics().CompactionDebtBytes) })

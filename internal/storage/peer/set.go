@@ -156,5 +156,16 @@ func (s *Set) Tick(isLocalOverloaded bool) {
 	for _, remote := range s.List() {
 		remote.countSilence(isLocalOverloaded)
 		remote.hedgeLateConfirmations()
+		if s.isFailing(remote) {
+			s.Get(remote.ID)
+		}
 	}
+}
+
+// isFailing reports whether remote is a member with a fault that only heartbeats show. Such a peer does not become idle when
+// its replicas have moved, because the controller would then see a healthy, empty node.
+func (s *Set) isFailing(remote *Peer) bool {
+	state := remote.GetState()
+	return (!state.IsLive && !state.IsRefused || state.Assessment.CrashLoopStartedAt != 0) && !remote.IsIdle() &&
+		!s.isRetired(remote.ID) && s.host.ClusterState().FindNode(remote.ID) != nil
 }
