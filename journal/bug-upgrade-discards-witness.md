@@ -1,16 +1,14 @@
-# An upgrade discarded the witness
+# The restart that upgraded a node needed both other voters
 
-**Found by** the model-run test of the store. It was a cost of [the witness's second layout](bug-restart-after-slow-fsync.md).
+**Found by** the model-run test of the storage changes. It was a regression of [the witness's new layout](bug-restart-after-slow-fsync.md).
 
-**Symptom.** A node of bddeed1 was stopped for its upgrade, and another died. The upgraded node waited for the dead one, so no shard served.
+**How it showed.** A node of bddeed1 was stopped, a second died, and the first started with the new executable. No write succeeded until the dead node returned.
 
-**Cause.** Memory of the first layout was initialized again.
+**Cause.** Memory with another layout was initialized again, as after a reboot.
 
-**Fix.** It is converted in place, with its ID and generation. An old record's position becomes the synced one, which is the rule of bddeed1.
-A process that is killed during the conversion leaves no witness, which costs time and no promise.
+**Fix.** `Open` converts layout 1 in place. Such a record has no commit of its own, and names an unsynced one as its last entry, which only requires more of
+the disk. A kill during the conversion leaves no magic number, so the witness is lost and never wrong.
 
-**What remains.** bddeed1 does not know the second layout, so the restart that rolls a node back needs both other voters.
+**Test.** `witness.TestRecordsOfLayout1SurviveTheUpgrade`, and the same steps on real processes.
 
-**Test.** `TestOpenKeepsRecordsOfFirstLayout`.
-
-**Cost.** None after the first start.
+**Cost.** A rollback still loses the witness.

@@ -5,32 +5,24 @@ import (
 	"unsafe"
 )
 
-// firstLayoutMagic names the layout of release bddeed1, which has the same header.
-const firstLayoutMagic = 0x6b76_7769_746e_0001
+// layout1Magic is that of bddeed1. Its header is the same, and its records have no commit: it stored a committed entry
+// that was not synced in place of the last one, which only requires more of the disk.
+const layout1Magic = 0x6b76_7769_746e_0001
 
-// A firstLayoutSlot has one position in each record: the later of the synced and the committed entry. As a synced position, that
-// asks no less of the disk than the two positions of a Record do.
-type firstLayoutSlot struct {
+type layout1Slot struct {
 	shardID, replicaID, current uint64
 	records                     [2]struct{ generation, term, logTerm, logIndex uint64 }
 }
 
-// migrateFirstLayout converts memory of the first layout, with its ID and generation. Memory that does not fit keeps its magic.
-func (w *Witness) migrateFirstLayout() {
-	slotCount := w.header.slotCount.Load()
-	if w.header.magic.Load() != firstLayoutMagic || slotCount > uint64(len(w.slots)) || w.memory.Reserve(headerBytes+int(slotCount)*slotBytes) != nil {
-		return
-	}
-	previousSlots := slices.Clone(unsafe.Slice((*firstLayoutSlot)(unsafe.Pointer(unsafe.SliceData(w.slots))), slotCount))
-	// The layouts overlap, so no process may read the slots until all are converted.
+// migrateLayout1 converts the slots in place. If its process is killed, the memory is initialized again.
+func (w *Witness) migrateLayout1(slotCount uint64) {
 	w.header.magic.Store(0)
-	for index, previous := range previousSlots {
+	for index, old := range slices.Clone(unsafe.Slice((*layout1Slot)(unsafe.Pointer(&w.slots[0])), slotCount)) {
 		slot := &w.slots[index]
-		slot.shardID.Store(previous.shardID)
-		slot.replicaID.Store(previous.replicaID)
-		slot.current.Store(0)
-		if previous.current == 1 || previous.current == 2 {
-			record := previous.records[previous.current-1]
+		slot.shardID.Store(old.shardID)
+		slot.replicaID.Store(old.replicaID)
+		if slot.current.Store(0); old.current == 1 || old.current == 2 {
+			record := old.records[old.current-1]
 			slot.Store(Record{Generation: record.generation, Term: record.term, LogTerm: record.logTerm, LogIndex: record.logIndex})
 		}
 	}

@@ -3,8 +3,7 @@
 // whether its disk has every promise that was made on this machine. See journal/old-disks.md.
 //
 // Invariants:
-//   - A process that is killed at any instruction leaves each slot with its previous or its next record. During
-//     a migration of the layout it leaves no records.
+//   - A process that is killed at any instruction leaves each slot with its previous or its next record.
 //   - Writing a slot needs no lock, allocation or system call.
 //   - A nil *Witness and a nil *Slot record nothing, as on a machine that has just booted.
 package witness
@@ -16,7 +15,7 @@ import (
 	"unsafe"
 )
 
-// layoutMagic names the layout of header and Slot. Memory with any other value but firstLayoutMagic is initialized again.
+// layoutMagic names the layout of header and Slot. Memory with an unknown value is initialized again.
 const layoutMagic = 0x6b76_7769_746e_0002
 
 type header struct {
@@ -86,14 +85,16 @@ func Open(memory Memory) (*Witness, error) {
 		slots:     unsafe.Slice((*Slot)(unsafe.Pointer(&data[headerBytes])), (len(data)-headerBytes)/slotBytes),
 		unclaimed: map[replicaKey]*Slot{},
 	}
-	w.migrateFirstLayout()
 	slotCount := w.header.slotCount.Load()
-	if w.header.magic.Load() != layoutMagic || slotCount > uint64(len(w.slots)) || memory.Reserve(headerBytes+int(slotCount)*slotBytes) != nil {
+	switch magic := w.header.magic.Load(); {
+	case magic != layoutMagic && magic != layout1Magic || slotCount > uint64(len(w.slots)) || memory.Reserve(headerBytes+int(slotCount)*slotBytes) != nil:
 		w.header.magic.Store(0)
 		w.header.id.Store(max(rand.Uint64(), 1))
 		w.header.generation.Store(0)
 		w.header.slotCount.Store(0)
 		w.header.magic.Store(layoutMagic)
+	case magic == layout1Magic:
+		w.migrateLayout1(slotCount)
 	}
 	w.id, w.generation = w.header.id.Load(), w.header.generation.Add(1)
 	for index := range w.header.slotCount.Load() {
