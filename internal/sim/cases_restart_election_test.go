@@ -12,7 +12,7 @@ import (
 // Only s1 can lead shard 1, and no election of its term is in progress. Writes to shard 2 keep the slow disk of s2 busy.
 func TestRestartedVoterWithLongestLogAwaitsNoVotes(t *testing.T) {
 	const latency = time.Second
-	runScenario(t, sim.Options{ShardCount: 2}, func(t *testing.T, s *scenario) {
+	runScenario(t, sim.Options{ShardCount: 2}, func(_ *testing.T, s *scenario) {
 		partitions := findPartitionPerShard(s, 2)
 		put := func(name string, shardID uint64) error {
 			_, err := s.Execute(name, &wire.Operation{Type: wire.OpPut, PartitionKey: []byte(partitions[shardID])})
