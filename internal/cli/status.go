@@ -44,11 +44,15 @@ func (f *clientFlags) fetchStatus(ctx context.Context) (admin.Status, error) {
 }
 
 // waitForStatus polls until isReached holds or timeout has passed, and returns the last outcome. It
-// retries an unreachable cluster, but not an invalid flag or a rejected credential.
+// retries an unreachable cluster, but not an invalid flag or a rejected credential. It fails as unavailable only
+// if no poll was answered, which tells the upgrade loop that a node has never started.
 func (f *clientFlags) waitForStatus(command *cobra.Command, timeout time.Duration, isReached func(admin.Status) bool) (admin.Status, error) {
-	for deadline := time.Now().Add(timeout); ; {
+	for deadline, hasAnswered := time.Now().Add(timeout), false; ; {
 		status, err := f.fetchStatus(command.Context())
 		exitCode, _ := classifyError(err, "")
+		if hasAnswered = hasAnswered || err == nil; hasAnswered && exitCode == exitUnavailable && !time.Now().Before(deadline) {
+			return status, exitError{fmt.Errorf("the address stopped answering during the wait: %w", err), exitDegraded, "Check that its node is running."}
+		}
 		if err == nil && isReached(status) || err != nil && exitCode != exitUnavailable || !time.Now().Before(deadline) {
 			return status, err
 		}
