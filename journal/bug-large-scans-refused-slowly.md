@@ -10,6 +10,9 @@ and the SDK's retries joined the queue again. Admission does not see that queue,
 **Fix.** `Pacer.Enqueue` refuses a read whose predicted wait is too long. While the refused reads show that the demand exceeds the pace, a refused tenant
 gets a queue of 25 ms and a hint beyond its deadline. A request's own reads do not count toward its wait, so a lone batch is never refused at once.
 
+The long hints at first made paused HTTP connections resume together, at half of their timeout, and `TestFloodSparesOtherCalls` failed with a p99 of 24 ms.
+So a hint is enforced for at most 1 s, with jitter, which gives 18 ms.
+
 **Measurements.** Three storage nodes, three gateways and the generator shared four busy cores. The burst had 300 actions/s for 10 s, with one run per row.
 
 | Variant | Refusal p99, ms | The same per 250 ms, after the first 1.5 s | Timeouts |
