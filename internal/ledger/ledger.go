@@ -8,7 +8,8 @@
 // tenants can still use that node.
 //
 // Two exceptions prevent starvation. A small charge may also use a reserve, under the same rule, and a
-// charge passes when it is the only one of its size class. Nothing here blocks.
+// charge passes when it is the only one of its size class. Within the limit, transient charges do not
+// count against a tenant's only large one. Nothing here blocks.
 package ledger
 
 import (

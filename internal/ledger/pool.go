@@ -70,6 +70,8 @@ type Pool struct {
 	// excess sums computeExcess of the charges. It does not reduce what is free, or a charge that
 	// passes as the only one of its size class could leave nothing to the other tenants.
 	excess atomic.Int64
+	// transient has the charges with IsTransient, which total counts too.
+	transient Account
 
 	mutex     sync.Mutex
 	evictors  []func()
@@ -123,7 +125,8 @@ func (p *Pool) isWithinShare(size int64, tenant *Account, peerSize int64, isInPr
 	case tenant.Used()+peerSize <= factor*p.getFree():
 		return true
 	case size > MaxSmallBytes:
-		return large == size
+		// The transient charges may be the remaining parts of this transfer.
+		return large == size || tenant != nil && large-p.transient.large.Load() == size && p.getFree() >= 0
 	default:
 		return small == size && peerSize <= size || tenant.getSmall()+peerSize <= factor*(p.limit/reserveDivisor-small)
 	}
@@ -166,7 +169,9 @@ type Charge struct {
 	Tenant, Peer *Account
 	// IsInProgress means that the transfer belongs to an action that has been served before.
 	IsInProgress bool
-	size         int64
+	// IsTransient marks a response that is being received. It has no Tenant, and is charged to one once it is complete.
+	IsTransient bool
+	size        int64
 }
 
 // Add changes the charge by delta, whatever the limit. It is for memory that already exists.
@@ -179,6 +184,9 @@ func (c *Charge) Add(delta int) {
 	c.Pool.total.resize(previousSize, c.size)
 	if excess := c.Pool.computeExcess(c.size) - c.Pool.computeExcess(previousSize); excess != 0 {
 		c.Pool.excess.Add(excess)
+	}
+	if c.IsTransient {
+		c.Pool.transient.resize(previousSize, c.size)
 	}
 	c.Tenant.resize(previousSize, c.size)
 	c.Peer.resize(previousSize, c.size)

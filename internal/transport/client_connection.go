@@ -141,7 +141,7 @@ func (c *clientConnection) readResponses() {
 		joins.startJoin(fragments, func(payload []byte) { c.completeCall(h.callID, payload, nil) })
 		return nil
 	}
-	frames.selectPool = c.channel.selectResponsePool
+	frames.selectPool, frames.fragments.charge.IsTransient = c.channel.selectResponsePool, true
 	err := c.output.socket.readLoop(func(data []byte, _ time.Time) error {
 		c.liveness.readCount.Add(1)
 		return frames.decode(data)

@@ -50,7 +50,7 @@ func (f *fragmentBuffer) takeMessage() (payload []byte, isDiscarded bool) {
 // moveMessage returns a buffer with the message and its charge, and empties f.
 func (f *fragmentBuffer) moveMessage() *fragmentBuffer {
 	moved := *f
-	*f = fragmentBuffer{charge: ledger.Charge{Pool: moved.charge.Pool, Tenant: moved.charge.Tenant}}
+	*f = fragmentBuffer{charge: ledger.Charge{Pool: moved.charge.Pool, Tenant: moved.charge.Tenant, IsTransient: moved.charge.IsTransient}}
 	return &moved
 }
 
