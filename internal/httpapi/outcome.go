@@ -21,7 +21,9 @@ func (e *exchange) serveOutcome(operationType wire.OperationType) *problem {
 		return problem
 	}
 	outcome := result.Detail.GetOutcome()
-	return e.writeJSON(result.SizeVT(), false, func(w *jsonWriter) {
+	// A resolve changes state only if the write has not applied, and that outcome has no result.
+	mayRefuse := operationType == wire.OpLookup || outcome.GetApplied()
+	return e.writeJSON(result.MeasureMemory(), mayRefuse, func(w *jsonWriter) {
 		if outcome.GetApplied() {
 			w.writeText(`{"outcome":"applied"`)
 		} else {
