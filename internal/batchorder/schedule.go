@@ -2,14 +2,15 @@ package batchorder
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // A Schedule is the stages of a batch in which a read and a write share a key.
 type Schedule struct {
-	// SharesValues makes a derived get alias the value of its put. A server sets it, since it modifies no
-	// result, and a copy for each get would be memory that no pool covers.
+	// SharesValues makes a derived get alias the value of its put, and the reads beyond the result limit share one
+	// failure. A server sets it, since it modifies no result, and a copy for each get would be memory that no pool covers.
 	SharesValues bool
 
 	operations []*wire.Operation
@@ -102,12 +103,16 @@ func (s *Schedule) Run(results []*wire.Result, maxResultBytes int, executeStage 
 	// From here on, a mark is 1 + the index of an unfinished operation.
 	s.keys.clearMarks()
 	resultBytes := 0
+	getLimitFailure := func() *wire.Result { return NewResultLimitFailure(maxResultBytes) }
+	if s.SharesValues {
+		getLimitFailure = sync.OnceValue(getLimitFailure)
+	}
 	for stageIndex, stage := range stages {
 		remainingBytes := max(maxResultBytes-resultBytes, 0)
 		stage = slices.DeleteFunc(stage, func(index int) bool {
 			results[index] = s.findRefusal(results, index)
 			if results[index] == nil && maxResultBytes > 0 && remainingBytes == 0 && !s.operations[index].IsWrite() {
-				results[index] = NewResultLimitFailure(maxResultBytes)
+				results[index] = getLimitFailure()
 			}
 			s.recordResult(index, results[index])
 			return results[index] != nil
@@ -121,7 +126,7 @@ func (s *Schedule) Run(results []*wire.Result, maxResultBytes int, executeStage 
 		}
 		for _, index := range derivedGets[stageIndex] {
 			if maxResultBytes > 0 && resultBytes >= maxResultBytes {
-				results[index] = NewResultLimitFailure(maxResultBytes)
+				results[index] = getLimitFailure()
 			} else {
 				results[index] = s.deriveResult(results, index)
 				resultBytes += results[index].SizeVT()
