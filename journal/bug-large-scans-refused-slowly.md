@@ -32,3 +32,6 @@ the p99 of a short overload. Few of the scanning actions complete, before and af
 
 **Cost.** The pace is the same. A single burst that needs over half of its timeout may get errors where a late retry would have succeeded. After an overload, concurrent
 callers that ignore the hint keep getting refusals in place of a wait.
+
+**On a quiet machine** with 32 vCPUs, one run each of the full script with different seeds: refusal p99 went from 1,663 to 124 ms, failed actions from 150 to 0, and goodput from
+0.08 to 0.12 of the capacity. A fifth of the same tenants' ordinary actions succeeded during the burst. Recovery took 1.75 and 0.25 s.
