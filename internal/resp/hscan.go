@@ -28,9 +28,9 @@ type scanPosition struct {
 }
 
 // add returns a random cursor, so that one from another sidecar is not mistaken for a known one. It is above
-// the cursors that are hashes, and below 2^53, so JavaScript represents it exactly.
+// the cursors that need no table, and below 2^53, so JavaScript represents it exactly.
 func (t *cursorTable) add(position scanPosition) int64 {
-	cursor := 1<<cursorHashBits | rand.Int64N(1<<cursorHashBits)
+	cursor := unfinishedStartCursor + 1 + rand.Int64N(1<<cursorHashBits-1)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.current == nil || len(t.current) == cursorGenerationSize {

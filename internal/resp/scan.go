@@ -15,6 +15,8 @@ import (
 const (
 	// cursorHashBits is the size of a SCAN cursor that is the start of a hash, which any sidecar can continue.
 	cursorHashBits = wire.ListingCursorBits
+	// unfinishedStartCursor is the position of cursor 0 in a reply, where 0 would end the scan.
+	unfinishedStartCursor = 1 << cursorHashBits
 	// One SCAN returns once it has passed maxScanRows rows of its namespace, read maxScanPages pages or taken
 	// Options.Timeout/scanTimeDivisor, whatever it has found.
 	maxScanRows     = 16 << 10
@@ -83,15 +85,23 @@ func encodeHashPosition(cursor int64) []byte {
 	return binary.BigEndian.AppendUint64(nil, uint64(cursor)<<(64-cursorHashBits))
 }
 
+func roundDownToCursor(position []byte) int64 {
+	return int64(binary.BigEndian.Uint64(position) >> (64 - cursorHashBits))
+}
+
+// isProgressLostByRounding reports whether position is a hash after start that rounds down to the same cursor.
+func isProgressLostByRounding(start, position []byte) bool {
+	return len(position) == wire.ListingHashBytes && bytes.Compare(position, start) > 0 && roundDownToCursor(position) == roundDownToCursor(start)
+}
+
 // encodeKeyCursor needs the table only for a position inside a partition. It rounds any other one down, such as the
-// first hash of a shard, provided that the scan still advances from start.
+// first hash of a shard, provided that the scan keeps its progress from start.
 func (t *cursorTable) encodeKeyCursor(start, position []byte) int64 {
 	if position == nil {
 		return 0
 	}
-	cursor := int64(binary.BigEndian.Uint64(position) >> (64 - cursorHashBits))
-	if len(position) == wire.ListingHashBytes && bytes.Compare(encodeHashPosition(cursor), start) > 0 {
-		return cursor
+	if len(position) == wire.ListingHashBytes && !isProgressLostByRounding(start, position) {
+		return cmp.Or(roundDownToCursor(position), unfinishedStartCursor)
 	}
 	return t.add(scanPosition{wire.MetadataHash, position})
 }
@@ -99,6 +109,9 @@ func (t *cursorTable) encodeKeyCursor(start, position []byte) int64 {
 // decodeKeyCursor returns nil for an invalid cursor.
 func (t *cursorTable) decodeKeyCursor(text []byte) []byte {
 	cursor, isInteger := rediscmd.ParseInteger(text)
+	if cursor == unfinishedStartCursor {
+		cursor = 0
+	}
 	if isInteger && cursor>>cursorHashBits == 0 {
 		return encodeHashPosition(cursor)
 	}
@@ -129,6 +142,17 @@ func (s *session) runScan(arguments [][]byte) {
 		if failure := scan.readPage(limit - scan.keyCount); failure != nil {
 			s.reply(failure)
 			return
+		}
+	}
+	// A call that starts just below a shard's first hash must pass it, or the next call would start there again.
+	for isProgressLostByRounding(position, scan.position) {
+		pageCount := scan.pageCount
+		if failure := scan.readPage(max(limit-scan.keyCount, 1)); failure != nil {
+			s.reply(failure)
+			return
+		}
+		if scan.pageCount == pageCount {
+			scan = &keyScan{position: position} // The shard is busy, so the next call repeats this one.
 		}
 	}
 	s.reply(encodeAggregate(rediscmd.TypeArray, strconv.FormatInt(s.server.cursors.encodeKeyCursor(position, scan.position), 10), scan.encodeKeys()))
