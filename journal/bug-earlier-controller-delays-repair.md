@@ -7,11 +7,11 @@
 **Cause.** Since [a join retires nothing](bug-retired-intact-disks.md), the controller must recognize a replaced node, and that of an earlier release sees only a dead one.
 `node remove` had the same gap, because that controller does not know the state `removing`.
 
-**Fix.** While the metadata leader lacks entry version 4, the node that served the request runs the planner for the shards of departed nodes, for up to 2 minutes. It demotes,
-adds learners and retires under the controller's own conditions, and leaves promotions to the controller.
+**Fix.** While the metadata leader lacks entry version 4, the node that served the request runs the planner for the shards of departed nodes, for up to 2 minutes. It demotes
+and adds learners, leaves promotions to the controller, and [retires nothing](bug-stale-view-retires-voter.md).
 
 **Rejected.** Retiring at the join under such a controller brings the loss of intact disks back. Moving the metadata leadership needs an upgraded voter of that shard.
 
-**Tests.** `TestReplacedDiskIsRepairedAtOnceUnderEarlierController` and `TestRemovedNodeIsRetiredAtOnceUnderEarlierController` in `internal/sim`.
+**Tests.** `TestReplacedDiskIsRepairedAtOnceUnderEarlierController` and `TestRemovedNodeIsDemotedAtOnceUnderEarlierController` in `internal/sim`.
 
-**Cost.** That node polls every report for those 2 minutes; not measured. If it stops, the delays of a dead node apply. After a longer repair, the former identity is retired only by an upgraded controller, or after the next join or command.
+**Cost.** That node polls every report for those 2 minutes; not measured. If it stops, the delays of a dead node apply. A replaced identity is retired after the upgrade, and a removed one by an upgraded controller or a second `node remove`.

@@ -9,7 +9,8 @@ import (
 
 // A controller without entry version 4 expects a join or a removal to retire the departed node, and otherwise
 // waits for the delays of a dead one. So the node that served the request starts those repairs. config_index
-// guards every step against the controller's. See journal/bug-earlier-controller-delays-repair.md.
+// guards every step against the controller's. It retires no node, because that controller fences no promotion.
+// See journal/bug-earlier-controller-delays-repair.md.
 
 // mayNeedDepartureRepair reports whether state, which may be nil, can have both such a controller and a departed node.
 func mayNeedDepartureRepair(state *wire.ClusterState) bool {
@@ -78,8 +79,6 @@ func (l *controlLoop) runDepartureRound(view *clusterView) bool {
 	l.stateVersion = view.state.Version
 	l.history.observeView(view, now)
 	steps := planDepartureSteps(view, l.history, now)
-	// The controller may promote a live node at any time, even one that is being removed.
-	l.retireNodes(slices.DeleteFunc(view.listRetirableNodes(), func(node *wire.Node) bool { return view.nodeByID[node.Id].isLive() }))
 	return l.executeSteps(steps) < len(steps)
 }
 

@@ -11,6 +11,7 @@
 //     that it was planned for, so a stale or concurrent controller cannot apply it twice.
 //   - A move is recognized from the descriptor alone. The controller keeps only timers, loads, swaps and
 //     checksum verdicts in memory, so a new metadata leader continues every repair and abandons a swap.
-//   - An identity is retired only once it is a voter of no shard, or by TrustSurvivors.
+//   - An identity is retired only once it is a voter of no shard, or by TrustSurvivors. The commit is conditional
+//     on the state that preceded the reports, and the promotion of a candidate changes that state first.
 //   - A change leaves at least two voters, and every remaining voter was caught up when it was planned.
 package controller

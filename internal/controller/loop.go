@@ -83,14 +83,15 @@ func (l *controlLoop) runRound() {
 	planned := planSteps(view, l.history, now)
 	l.history.recordSteps(planned.steps, now)
 	planningTime += time.Since(now)
-	if failedCount := l.executeSteps(planned.steps); failedCount > 0 && failedCount == len(planned.steps) {
+	steps := l.fencePromotions(planned.steps)
+	if failedCount := l.executeSteps(steps); len(planned.steps) > 0 && failedCount == len(steps) {
 		l.failedRoundCount++
 	} else {
 		l.failedRoundCount = 0
 	}
 
 	// A step of this round may have made a voter of a node that view shows as retirable.
-	hasRetired := !slices.ContainsFunc(planned.steps, promotesRemovingNode) && l.retireNodes(view.listRetirableNodes())
+	hasRetired := !slices.ContainsFunc(planned.steps, promotesRemovingNode) && l.retireNodes(view)
 	isActive := planned.inProgress || len(planned.steps) > 0 || hasRetired
 	if !isActive || now.Sub(l.shardsSyncedAt) >= l.config.ShardSyncInterval {
 		l.syncShards(view)

@@ -109,14 +109,15 @@ func (s *Service) administerCluster(ctx context.Context, request *wire.ClusterAd
 	if clusterID := s.config.Node.ClusterState().ClusterId; request.ClusterId != 0 && request.ClusterId != clusterID {
 		return nil, fmt.Errorf("the node belongs to cluster_id=%016x, expected %016x", clusterID, request.ClusterId)
 	}
+	if action, isRemoval := request.Action.(*wire.ClusterAdminRequest_RemoveNode); isRemoval {
+		return s.commitRemoval(ctx, action.RemoveNode)
+	}
 	return s.commitChange(ctx, func(state *wire.ClusterState) error {
 		switch action := request.Action.(type) {
 		case *wire.ClusterAdminRequest_DrainNode:
 			return setNodeState(s.collectView(ctx, state), action.DrainNode, wire.NodeState_NODE_STATE_DRAINING)
 		case *wire.ClusterAdminRequest_UndrainNode:
 			return setNodeState(s.collectView(ctx, state), action.UndrainNode, wire.NodeState_NODE_STATE_ACTIVE)
-		case *wire.ClusterAdminRequest_RemoveNode:
-			return removeNode(s.collectView(ctx, state), action.RemoveNode)
 		case *wire.ClusterAdminRequest_ApplyConfig:
 			return reviseConfig(state, action.ApplyConfig, request.ExpectedRevision)
 		case *wire.ClusterAdminRequest_ChangeAccess:
@@ -157,8 +158,39 @@ func setNodeState(view *clusterView, nameOrID string, nodeState wire.NodeState) 
 	return nil
 }
 
-// removeNode retires a node in view.state that is a voter of no shard. It marks any other as removing, because
-// the shard can lose a second voter before the demotion commits.
+// commitRemoval commits the state removing first, under which the node's promotions are fenced, and
+// then retires the node if new reports allow it.
+func (s *Service) commitRemoval(ctx context.Context, nameOrID string) (*wire.ClusterState, error) {
+	var nodeID uint64
+	marked, err := s.commitChange(ctx, func(state *wire.ClusterState) error {
+		view := s.collectView(ctx, state)
+		node, err := resolveNode(view, nameOrID)
+		if err != nil {
+			return err
+		}
+		err = removeNode(view, nameOrID)
+		// The name can belong to a new identity by the time of a retry.
+		nodeID, nameOrID = node.Id, fmt.Sprintf("%016x", node.Id)
+		return err
+	})
+	if err != nil || marked.FindNode(nodeID).IsRetired() {
+		return marked, err
+	}
+	retired, err := s.commitChange(ctx, func(state *wire.ClusterState) error {
+		if state.FindNode(nodeID).GetState() != wire.NodeState_NODE_STATE_REMOVING {
+			return nil
+		}
+		return removeNode(s.collectView(ctx, state), nameOrID)
+	})
+	if err != nil {
+		s.config.Logger.Info("the retirement is left to the controller", "node", nameOrID, "error", err)
+		return marked, nil
+	}
+	return retired, nil
+}
+
+// removeNode marks a node in view.state as removing. It retires one that is removing already and is a voter of no
+// shard: a shard can lose a second voter before the demotion commits.
 func removeNode(view *clusterView, nameOrID string) error {
 	node, err := resolveNode(view, nameOrID)
 	if err != nil || node.IsRetired() {
@@ -179,6 +211,10 @@ func removeNode(view *clusterView, nameOrID string) error {
 	}
 	if node.isLive() && replicaCount > 0 {
 		return newRequestError(wire.CodeConditionFailed, "node %q is live and has %d replicas; drain it and wait until it has none", nameOrID, replicaCount)
+	}
+	if !node.isRemoving() {
+		node.State = wire.NodeState_NODE_STATE_REMOVING
+		return nil
 	}
 	node.State = wire.NodeState_NODE_STATE_RETIRED
 	if mayBeVoter {

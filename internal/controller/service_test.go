@@ -91,6 +91,9 @@ func TestConcurrentJoinsSurviveUnknownOutcomes(t *testing.T) {
 func TestWipedNodeRejoinsAndIsRepaired(t *testing.T) {
 	runWithCluster(t, 3, func(t *testing.T, c *fakeCluster) {
 		c.bootstrapCluster()
+		c.runLocked(func() {
+			c.modifyReport = func(report *wire.NodeReport) { report.MaxEntryVersion = wire.MaxEntryVersion }
+		})
 		original := c.nodes[0].node
 		clusterID := c.nodes[0].ClusterState().ClusterId
 		_, err := c.sendJoin(1, original, clusterID+1)

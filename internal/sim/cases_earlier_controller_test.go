@@ -40,22 +40,25 @@ func TestReplacedDiskIsRepairedAtOnceUnderEarlierController(t *testing.T) {
 		formerNodeID := s.listNodeIDs()["s2"]
 		s.RestartWithEmptyDisk("s2")
 		time.Sleep(3 * time.Second)
-		if s.Storage("s0").Node().ClusterState().FindNode(formerNodeID).IsRetired() {
-			t.Error("the former identity is retired while its shards have two voters")
-		}
 		s.promoteLearners("s2")
-		s.waitForRetirement(formerNodeID)
+		time.Sleep(3 * time.Second)
+		if s.Storage("s0").Node().ClusterState().FindNode(formerNodeID).IsRetired() {
+			t.Error("the former identity is retired under a controller that fences no promotion")
+		}
 		s.verifyValues()
 	}, configureEarlierController)
 }
 
-func TestRemovedNodeIsRetiredAtOnceUnderEarlierController(t *testing.T) {
+func TestRemovedNodeIsDemotedAtOnceUnderEarlierController(t *testing.T) {
 	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
 		s.TransferLeadership(wire.MetadataShardID, "s1")
 		nodeID := s.listNodeIDs()["s2"]
 		s.Crash("s2")
 		time.Sleep(time.Second)
 		request := &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_RemoveNode{RemoveNode: "s2"}}
+		s.requireNoError(s.Call("s0", wire.Method_METHOD_CLUSTER_ADMIN, request, &wire.AdminResponse{}))
+		time.Sleep(2 * time.Second)
+		// The second request retires only a node that is a voter of no shard.
 		s.requireNoError(s.Call("s0", wire.Method_METHOD_CLUSTER_ADMIN, request, &wire.AdminResponse{}))
 		s.waitForRetirement(nodeID)
 	}, configureEarlierController)
