@@ -89,27 +89,23 @@ func (e *execution) announceReservationLocked(now time.Time, request *wire.Reque
 func (e *execution) resizeReadLocked(now time.Time, index int, refusal *wire.Result) bool {
 	task, sizeBytes := &e.tasks[index], int(min(refusal.Detail.RequiredBytes, transport.MaxMessageBytes))
 	e.resources.tenant.MarkContended(now)
-	read := &ledger.PacedRead{Tenant: e.resources.tenant, SizeBytes: sizeBytes, Deadline: e.deadline, Request: e}
 	if task.isResized || !e.resources.resultCharge.TryAdd(sizeBytes) {
-		e.refuseLargeReadLocked(now, index, read, refusal.Detail.Message)
+		e.countRefusals(causeMemory, 1)
+		e.settleLocked(index, refusal)
 		return false
 	}
 	task.isResized, task.reservedBytes, task.route, e.resources.hasReservedReads = true, int32(sizeBytes), nil, true
 	pacer, delays := e.gateway.ledger.LargeReads, e.gateway.admission
-	if sizeBytes <= ledger.MaxSmallBytes || pacer.TryStart(now, delays, sizeBytes) {
-		return true
+	if task.isPaced = sizeBytes > ledger.MaxSmallBytes && !pacer.TryStart(now, delays, sizeBytes); task.isPaced {
+		pacer.Enqueue(delays, &ledger.PacedRead{
+			Tenant: e.resources.tenant, SizeBytes: sizeBytes, Deadline: e.deadline, Resume: func(isTurn bool) { e.resumeRead(index, isTurn) },
+		})
 	}
-	read.Resume = func(isTurn bool) { e.resumeRead(index, read, isTurn) }
-	if !pacer.Enqueue(delays, read) {
-		e.refuseLargeReadLocked(now, index, read, pacingMessage)
-		return false
-	}
-	task.isPaced = true
 	return true
 }
 
 // resumeRead ends the wait of the task at index in the pacer.
-func (e *execution) resumeRead(index int, read *ledger.PacedRead, isTurn bool) {
+func (e *execution) resumeRead(index int, isTurn bool) {
 	e.mutex.Lock()
 	now := time.Now()
 	if !e.finished && e.results[index] == nil {
@@ -117,22 +113,14 @@ func (e *execution) resumeRead(index int, read *ledger.PacedRead, isTurn bool) {
 			e.resources.tenant.MarkContended(now)
 			e.dispatchLocked(now)
 		} else {
-			e.refuseLargeReadLocked(now, index, read, pacingMessage)
+			e.countRefusals(causeMemory, 1)
+			e.settleLocked(index, pacingRefusal)
 		}
 	}
 	e.unlockAndContinue(now)
 }
 
-const pacingMessage = "the tenant has its share of the gateway's time for large reads"
-
-// refuseLargeReadLocked refuses the task at index, and releases its reservation.
-func (e *execution) refuseLargeReadLocked(now time.Time, index int, read *ledger.PacedRead, message string) {
-	task, retryAfter := &e.tasks[index], e.gateway.ledger.LargeReads.RecordRefusal(now, e.gateway.admission, read)
-	e.resources.resultCharge.Add(-int(task.reservedBytes))
-	task.reservedBytes = 0
-	e.countRefusals(causeMemory, 1)
-	e.settleLocked(index, wire.NewRefusal(wire.CodeOverloaded, retryAfter, message))
-}
+var pacingRefusal = wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, "the tenant has its share of the gateway's time for large reads")
 
 // isLargeTransfer reports whether a storage response of payloadBytes is part of a large read or write, whose
 // duration says nothing about the queues.

@@ -15,13 +15,6 @@ const (
 	// normal in the same time. The delay does not show the first reads yet, whose cost is mostly on the next server.
 	slowStartFactor   = 16
 	slowStartDuration = time.Second
-	// maxRefusedBacklog is over half of the default timeout. It also bounds the retry hint.
-	maxRefusedBacklog = 3 * time.Second
-	// refusalLifetime is how long after a refusal its tenant may count as overloaded.
-	refusalLifetime = time.Second
-	// maxOverloadedWait keeps an overloaded tenant's queue short. A long one serves no more reads, uses up the
-	// timeouts of the actions, and delays the refusal of the other reads in a batch.
-	maxOverloadedWait = RetryAfter / 4
 )
 
 // A DelaySource knows how long a server's small requests have recently waited for its CPU.
@@ -42,10 +35,6 @@ type Pacer struct {
 	slowStartEnd time.Time
 	// waiting is in the order of the turns. A timer is pending while it is not empty.
 	waiting []*PacedRead
-	// refusedBacklog is the time that the refused reads would have taken, less the idle time until drainedAt.
-	// It grows only while the demand exceeds the pace.
-	refusedBacklog time.Duration
-	drainedAt      time.Time
 }
 
 // A PacedRead waits in a Pacer.
@@ -53,10 +42,7 @@ type PacedRead struct {
 	Tenant    *Tenant
 	SizeBytes int
 	Deadline  time.Time
-	// Request identifies the reads that are answered together. It is a pointer, or nil for a single read.
-	Request any
-	// Resume is called once, on another goroutine, if Enqueue accepts the read.
-	// isTurn is false once the read has waited for half of its time.
+	// Resume is called once, on another goroutine. isTurn is false once the read has waited for half of its time.
 	Resume func(isTurn bool)
 	// round orders the reads. Each tenant has one read in a round.
 	round     int
@@ -70,14 +56,9 @@ func (p *Pacer) TryStart(now time.Time, source DelaySource, sizeBytes int) bool 
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.waiting) > 0 {
+	if len(p.waiting) > 0 || p.getRemainingGapLocked(now, source) > 0 {
 		return false
 	}
-	remainingGap := p.getRemainingGapLocked(now, source)
-	if remainingGap > 0 {
-		return false
-	}
-	p.drainBacklogLocked(now, remainingGap)
 	p.startGapLocked(now, sizeBytes)
 	return true
 }
@@ -89,73 +70,22 @@ func (p *Pacer) startGapLocked(now time.Time, sizeBytes int) {
 	p.startedAt, p.sizeBytes = now, sizeBytes
 }
 
-// Enqueue adds a read for which TryStart has failed. It returns false instead if the reads of other requests would delay
-// it for over half of its remaining time, or for over maxOverloadedWait while its tenant is overloaded and already waits.
-// The caller then refuses it with the hint of RecordRefusal.
-func (p *Pacer) Enqueue(source DelaySource, read *PacedRead) bool {
+// Enqueue adds a read for which TryStart has failed.
+func (p *Pacer) Enqueue(source DelaySource, read *PacedRead) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now := time.Now()
-	maxWait := read.Deadline.Sub(now) / 2
-	if read.expiresAt = now.Add(maxWait); len(p.waiting) > 0 {
+	if read.expiresAt = read.Deadline.Add(-time.Until(read.Deadline) / 2); len(p.waiting) == 0 {
+		time.AfterFunc(0, func() { p.dispatchReads(source) })
+	} else {
 		read.round = p.waiting[0].round
 	}
-	isOverloaded := p.isOverloadedLocked(now, read)
 	for _, other := range p.waiting {
-		if other.Tenant != read.Tenant {
-			continue
-		}
-		if read.round = other.round + 1; isOverloaded && !read.hasSameRequest(other) {
-			maxWait = min(maxWait, maxOverloadedWait)
+		if other.Tenant == read.Tenant {
+			read.round = other.round + 1
 		}
 	}
 	index, _ := slices.BinarySearchFunc(p.waiting, read.round+1, func(other *PacedRead, round int) int { return other.round - round })
-	precedingBytes := 0
-	for _, other := range p.waiting[:index] {
-		if !read.hasSameRequest(other) {
-			precedingBytes += other.SizeBytes
-		}
-	}
-	if computeGap(source.GetSmallRequestDelay(now), precedingBytes) > maxWait {
-		return false
-	}
-	if len(p.waiting) == 0 {
-		time.AfterFunc(0, func() { p.dispatchReads(source) })
-	}
 	p.waiting = slices.Insert(p.waiting, index, read)
-	return true
-}
-
-// RecordRefusal counts a refused read toward the backlog, and returns its retry hint. That of an overloaded
-// tenant ends after read.Deadline, because a retry would only delay the refusal.
-func (p *Pacer) RecordRefusal(now time.Time, source DelaySource, read *PacedRead) (retryAfter time.Duration) {
-	if p == nil || read.SizeBytes <= MaxSmallBytes {
-		return RetryAfter
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.drainBacklogLocked(now, p.getRemainingGapLocked(now, source))
-	p.refusedBacklog = min(p.refusedBacklog+computeGap(source.GetSmallRequestDelay(now), read.SizeBytes), maxRefusedBacklog)
-	if read.Tenant.readRefusedAt = now; p.isOverloadedLocked(now, read) {
-		return max(2*p.refusedBacklog, RetryAfter)
-	}
-	return RetryAfter
-}
-
-// drainBacklogLocked subtracts the idle time since the end of the gap, which remainingGap gives as a negative duration.
-func (p *Pacer) drainBacklogLocked(now time.Time, remainingGap time.Duration) {
-	if idleDuration := min(now.Sub(p.drainedAt), -max(remainingGap, -maxRefusedBacklog)); idleDuration > 0 {
-		p.refusedBacklog, p.drainedAt = max(p.refusedBacklog-idleDuration, 0), now
-	}
-}
-
-// isOverloadedLocked reports whether the refused reads would take over half of read's remaining time, and its tenant has a recent one.
-func (p *Pacer) isOverloadedLocked(now time.Time, read *PacedRead) bool {
-	return p.refusedBacklog > read.Deadline.Sub(now)/2 && now.Sub(read.Tenant.readRefusedAt) < refusalLifetime
-}
-
-func (r *PacedRead) hasSameRequest(other *PacedRead) bool {
-	return r.Request != nil && r.Request == other.Request
 }
 
 // dispatchReads starts the next read if the gap has ended, and gives up those that have waited too long.
@@ -192,12 +122,7 @@ func (p *Pacer) dispatchReads(source DelaySource) {
 }
 
 func (p *Pacer) getRemainingGapLocked(now time.Time, source DelaySource) time.Duration {
-	factor := max(slowStartFactor*p.slowStartEnd.Sub(p.startedAt)/slowStartDuration, 1)
-	return p.startedAt.Add(computeGap(factor*source.GetSmallRequestDelay(now), p.sizeBytes)).Sub(now)
-}
-
-// computeGap returns the time that reads of sizeBytes take while small requests wait for delay.
-func computeGap(delay time.Duration, sizeBytes int) time.Duration {
-	size := float64(sizeBytes)
-	return time.Duration(min(float64(delay)*size/bytesPerDelay, float64(time.Second)*size/minBytesPerSecond))
+	size, factor := time.Duration(p.sizeBytes), max(slowStartFactor*p.slowStartEnd.Sub(p.startedAt)/slowStartDuration, 1)
+	gap := min(factor*source.GetSmallRequestDelay(now)*size/bytesPerDelay, time.Second*size/minBytesPerSecond)
+	return p.startedAt.Add(gap).Sub(now)
 }

@@ -39,8 +39,6 @@ type Tenant struct {
 	contendedUntil atomic.Int64
 	// lookupCount is guarded by the mutex of the lookupQueue.
 	lookupCount int
-	// readRefusedAt is the time of the last refusal of a large read. The mutex of the Pacer guards it.
-	readRefusedAt time.Time
 
 	mutex sync.Mutex
 	// spentCalls is the level of a leaky bucket that drains at the tenant's rate.

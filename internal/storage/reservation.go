@@ -35,17 +35,13 @@ func (e *execution) waitForTurn(now time.Time, tenant *ledger.Tenant) bool {
 	if e.memory.pacer = nil; pacer.TryStart(now, e.memory.delays, sizeBytes) {
 		return false
 	}
-	read := &ledger.PacedRead{Tenant: tenant, SizeBytes: sizeBytes, Deadline: e.deadline}
-	read.Resume = func(isTurn bool) {
+	pacer.Enqueue(e.memory.delays, &ledger.PacedRead{Tenant: tenant, SizeBytes: sizeBytes, Deadline: e.deadline, Resume: func(isTurn bool) {
 		if e.pacedFor = time.Since(now); isTurn {
 			e.enqueue()
 		} else {
-			e.refuse(pacer.RecordRefusal(time.Now(), e.memory.delays, read), "the tenant has its share of the time for large reads")
+			e.refuse(ledger.RetryAfter, "the tenant has its share of the time for large reads")
 		}
-	}
-	if !pacer.Enqueue(e.memory.delays, read) {
-		read.Resume(false)
-	}
+	}})
 	return true
 }
 
