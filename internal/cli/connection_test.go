@@ -47,7 +47,7 @@ func startFakeMember(t *testing.T, clusterID uint64, delay time.Duration) *fakeM
 }
 
 func listClusterCommands(t *testing.T) []string {
-	return []string{"delete p s", "node drain storage-0", "config get", "token list", "shard list", "export", "backup " + t.TempDir()}
+	return []string{"delete p s", "node drain storage-0", "config get", "token list", "shard list", "export --retry-timeout 1s", "backup --retry-timeout 1s " + t.TempDir()}
 }
 
 func TestCommandsUseTheClusterOfMostAddresses(t *testing.T) {
