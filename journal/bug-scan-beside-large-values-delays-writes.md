@@ -12,5 +12,3 @@ The tester measured 4 ms with bddeed1, and 2.3 s and `OUTCOMEUNKNOWN` beside 250
 **Possible fix.** Let the entry only commit the time, and list outside the log at that time. Raising `maxRowSkipSteps` alone would weaken the noise that hides foreign rows.
 
 **Test.** `test/knownissues/security/check_scans_beside_large_values.py`, expected to fail.
-
-**Suspected too.** `KEYS` does not count the pages that a busy shard returns unread, so beside other listings of expiring keys it may outlast `--timeout` many times. A run with 64 clients did not end within 50 s, but neither did its control.

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -171,10 +172,17 @@ func (s *session) runKeys(arguments [][]byte) {
 func (s *session) collectKeys(scan *keyScan) []byte {
 	charge := s.newResponseCharge()
 	defer charge.Release()
-	for deadline := time.Now().Add(s.server.options.Timeout); scan.position != nil; {
-		switch failure := scan.readPage(wire.MaxScanLimit); {
+	for deadline, advancedAt := time.Now().Add(s.server.options.Timeout), time.Now(); scan.position != nil; {
+		pageCount := scan.pageCount
+		failure := scan.readPage(wire.MaxScanLimit)
+		if scan.pageCount > pageCount {
+			advancedAt = time.Now()
+		}
+		switch {
 		case failure != nil:
 			return failure
+		case time.Since(advancedAt) > s.server.options.Timeout:
+			return encodeFailure(wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, "other listings have kept KEYS from advancing; use SCAN"))
 		case scan.rowCount > maxKeysRows || len(scan.encodedKeys) > maxKeysReplyBytes:
 			return encodeError("ERR KEYS exceeds the limit of %d rows to examine or %d bytes to return; use SCAN", maxKeysRows, maxKeysReplyBytes)
 		case scan.position != nil && scan.pageCount >= minKeysPages+scan.rowCount/minKeysPageRows && time.Now().After(deadline):
