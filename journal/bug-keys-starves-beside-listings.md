@@ -11,6 +11,6 @@ count toward the limit of `KEYS`.
 **Fix.** Partly fixed. `KEYS` is refused as overloaded once it has not advanced for `--timeout`. The retries still have no fairness; a request for each listing
 would give that, and is not built.
 
-**Test.** `resp.TestKeysIsRefusedAfterTimeoutWithoutProgress`.
+**Test.** `resp.TestKeysIsRefusedAfterTimeoutWithoutProgress`, and `kv.TestExpectedFailureLaterListingsOfRequestDoNotAdvance` for the rest.
 
 **Cost.** None measured.

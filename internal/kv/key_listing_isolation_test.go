@@ -142,3 +142,17 @@ func TestRequestOrBatchListsOnePage(t *testing.T) {
 	requireNoError(t, err)
 	checkPages(results[0][0].Detail, results[1][0].Detail)
 }
+
+// This test shows a known issue of the README, and fails once that issue is gone. A sidecar merges the listings of its
+// connections into one request, and nothing gives a turn to one that keeps coming second.
+func TestExpectedFailureLaterListingsOfRequestDoNotAdvance(t *testing.T) {
+	f, start := newListFixture(t), encodeListingHash(1)
+	f.apply(newPut("key", "", "v"))
+	for range 100 {
+		calls := f.newCalls(wire.NewKeyListing(encodeListingHash(0), 0), wire.NewKeyListing(start, 0))
+		requireNoError(t, f.store.Read(nil, testNamespaceID, calls, wire.MaxResponseBytes))
+		if position := calls[1].Result.Detail.ResumeAfter; !bytes.Equal(position, start) {
+			t.Fatalf("the second listing advanced to position=%x", position)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,4 +31,17 @@ func TestKeysIsRefusedAfterTimeoutWithoutProgress(t *testing.T) {
 			connectThroughPipe(t, server).exchange("KEYS *", expectedLine)
 		})
 	}
+}
+
+// A page that ends inside a partition has passed only that partition's rows and tombstones.
+func TestKeysPassesItsOwnTombstonesPastTheTimeout(t *testing.T) {
+	f, pageCount := newFixture(t, Options{Timeout: 100 * time.Millisecond}), 0
+	f.executor.setIntercept(func(*wire.Operation) *wire.Result {
+		time.Sleep(300 * time.Microsecond)
+		if pageCount++; pageCount > minKeysPages+1 {
+			return &wire.Result{}
+		}
+		return &wire.Result{Detail: &wire.ResultDetail{ResumeAfter: fmt.Appendf(encodeHashPosition(1), "%08d", pageCount)}}
+	})
+	f.dial().exchange("KEYS *", "*0")
 }

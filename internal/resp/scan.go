@@ -44,6 +44,8 @@ type keyScan struct {
 	matchCount, keyCount, rowCount int
 	// pageCount omits the pages that a busy shard has returned without advancing.
 	pageCount int
+	// innerPageCount counts those of them that ended inside a partition of the namespace.
+	innerPageCount int
 }
 
 // startKeyScan orders the scan after the connection's earlier writes. It replies with an error and returns nil if it cannot.
@@ -72,7 +74,9 @@ func (k *keyScan) readPage(limit int) []byte {
 		}
 	}
 	if !bytes.Equal(k.position, result.GetDetail().GetResumeAfter()) {
-		k.pageCount++
+		if k.pageCount++; len(result.GetDetail().GetResumeAfter()) > wire.ListingHashBytes {
+			k.innerPageCount++
+		}
 	}
 	k.position, k.rowCount = bytes.Clone(result.GetDetail().GetResumeAfter()), k.rowCount+int(result.Version)
 	return nil
@@ -185,8 +189,8 @@ func (s *session) collectKeys(scan *keyScan) []byte {
 			return encodeFailure(wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, "other listings have kept KEYS from advancing; use SCAN"))
 		case scan.rowCount > maxKeysRows || len(scan.encodedKeys) > maxKeysReplyBytes:
 			return encodeError("ERR KEYS exceeds the limit of %d rows to examine or %d bytes to return; use SCAN", maxKeysRows, maxKeysReplyBytes)
-		case scan.position != nil && scan.pageCount >= minKeysPages+scan.rowCount/minKeysPageRows && time.Now().After(deadline):
-			return encodeError("ERR KEYS has not passed the other namespaces within timeout=%s; use SCAN", s.server.options.Timeout)
+		case scan.position != nil && scan.pageCount-scan.innerPageCount >= minKeysPages+scan.rowCount/minKeysPageRows && time.Now().After(deadline):
+			return encodeError("ERR KEYS has not passed the other namespaces and deleted keys within timeout=%s; use SCAN", s.server.options.Timeout)
 		case len(scan.encodedKeys) > max(charge.Size(), unchargedResultBytes) && !charge.TryAdd(len(scan.encodedKeys)-charge.Size()):
 			return encodeFailure(replyMemoryRefusal)
 		}
