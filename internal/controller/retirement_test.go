@@ -48,3 +48,12 @@ func TestViewFromBeforeRetirementPromotesNothing(t *testing.T) {
 		requireEqual(t, "step count", len(loop.fencePromotions([]step{promotion})), 0)
 	})
 }
+
+// This test shows a known issue of the README, and fails once that issue is gone.
+func TestExpectedFailurePromotionOfNewDiskWaitsForMetadataShard(t *testing.T) {
+	runWithRetirableNode(t, func(t *testing.T, loop *controlLoop, _ *clusterView, promotion step) {
+		c := loop.config.Node.(followerNode).cluster
+		c.runLocked(func() { c.isMetadataDown = true })
+		requireEqual(t, "step count", len(loop.fencePromotions([]step{promotion})), 0)
+	})
+}

@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,7 +51,7 @@ func TestReplacedDiskIsRepairedAtOnceUnderEarlierController(t *testing.T) {
 }
 
 func TestRemovedNodeIsDemotedAtOnceUnderEarlierController(t *testing.T) {
-	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
 		s.TransferLeadership(wire.MetadataShardID, "s1")
 		nodeID := s.listNodeIDs()["s2"]
 		s.Crash("s2")
@@ -58,8 +59,43 @@ func TestRemovedNodeIsDemotedAtOnceUnderEarlierController(t *testing.T) {
 		request := &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_RemoveNode{RemoveNode: "s2"}}
 		s.requireNoError(s.Call("s0", wire.Method_METHOD_CLUSTER_ADMIN, request, &wire.AdminResponse{}))
 		time.Sleep(2 * time.Second)
+		if s.Storage("s0").Node().ClusterState().FindNode(nodeID).IsRetired() {
+			t.Error("the node is retired under a controller that fences no promotion")
+		}
 		// The second request retires only a node that is a voter of no shard.
 		s.requireNoError(s.Call("s0", wire.Method_METHOD_CLUSTER_ADMIN, request, &wire.AdminResponse{}))
 		s.waitForRetirement(nodeID)
+	}, configureEarlierController)
+}
+
+// The following tests show known issues of the README, and fail once those are gone.
+
+func TestExpectedFailureRemovedNodeStaysUnderEarlierController(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		s.TransferLeadership(wire.MetadataShardID, "s1")
+		nodeID := s.listNodeIDs()["s2"]
+		s.Crash("s2")
+		time.Sleep(time.Second)
+		request := &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_RemoveNode{RemoveNode: "s2"}}
+		s.requireNoError(s.Call("s0", wire.Method_METHOD_CLUSTER_ADMIN, request, &wire.AdminResponse{}))
+		time.Sleep(10 * time.Second)
+		if state := s.Storage("s0").Node().ClusterState().FindNode(nodeID).State; state != wire.NodeState_NODE_STATE_REMOVING {
+			t.Errorf("state=%v, expected the node to stay removing", state)
+		}
+	}, configureEarlierController)
+}
+
+func TestExpectedFailureNameOfReplacedDiskIsAmbiguousDuringUpgrade(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		s.TransferLeadership(wire.MetadataShardID, "s1")
+		s.RestartWithEmptyDisk("s2")
+		time.Sleep(3 * time.Second)
+		s.promoteLearners("s2")
+		s.Crash("s2")
+		time.Sleep(time.Second)
+		request, response := &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_RemoveNode{RemoveNode: "s2"}}, &wire.AdminResponse{}
+		if err := errors.Join(s.Call("s0", wire.Method_METHOD_CLUSTER_ADMIN, request, response), response.Err()); err == nil || !strings.Contains(err.Error(), "ambiguous") {
+			t.Errorf("error=%v, expected an ambiguous name", err)
+		}
 	}, configureEarlierController)
 }
