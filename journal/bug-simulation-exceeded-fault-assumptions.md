@@ -19,3 +19,6 @@ own disk.
 
 **Cost.** None in the product. An independent check accepted the change, but found that the first seed also shows a gap of the product:
 bug-power-loss-after-demotion.md.
+
+**The wait for the synced commit index is gone again.** An independent check showed that it hid [a product bug](bug-power-loss-after-demotion.md). With that fixed,
+the injector has its original fixed delay, so random seeds can catch a regression.

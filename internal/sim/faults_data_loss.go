@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/raftlog"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -121,42 +120,25 @@ func (i *injector) releaseAfterRepair() {
 }
 
 // checkDemoted returns nil once a quorum of every shard has applied a descriptor in which nodeID is not
-// a voter, and has synced its commit index.
+// a voter, and has had the time to persist its commit index.
 func (i *injector) checkDemoted(nodeID uint64) error {
 	for shardIDs := i.listInitialShardIDs(); len(shardIDs) > 0; shardIDs = shardIDs[1:] {
 		shardID := shardIDs[0]
 		replicas := i.GetReplicas(shardID)
 		descriptor := replicas[selectLeader(replicas)].GetShard()
-		hasSynced := func(member *wire.Replica) bool {
-			for name, replica := range replicas {
+		hasApplied := func(member *wire.Replica) bool {
+			for _, replica := range replicas {
 				if replica.ReplicaId == member.Id {
-					return replica.CaughtUp && replica.Shard.GetConfigIndex() == descriptor.ConfigIndex &&
-						i.readSyncedCommitIndex(name, replica) >= descriptor.ConfigIndex
+					return replica.CaughtUp && replica.Shard.GetConfigIndex() == descriptor.ConfigIndex
 				}
 			}
 			return false
 		}
-		if descriptor == nil || descriptor.FindReplicaOnNode(nodeID).IsVoter() || !descriptor.HasQuorum(hasSynced) {
+		if descriptor == nil || descriptor.FindReplicaOnNode(nodeID).IsVoter() || !descriptor.HasQuorum(hasApplied) {
 			return fmt.Errorf("node_id=%016x may be a voter of shard_id=%d", nodeID, shardID)
 		}
 		shardIDs = appendChildIDs(shardIDs, descriptor)
 	}
+	time.Sleep(8 * i.options.SyncLatency)
 	return nil
-}
-
-// readSyncedCommitIndex returns the commit index that replica would have after a power loss of its node, or 0
-// if it would have no log.
-func (i *injector) readSyncedCommitIndex(name string, replica *wire.ReplicaReport) uint64 {
-	store, err := raftlog.Open(DataDirectory+"/node/log", raftlog.Options{FS: i.Disk(name).clone(0, 0), SegmentBytes: 32 << 10})
-	if err != nil {
-		i.t.Errorf("open the synced log of node=%s: %v", name, err)
-		return 0
-	}
-	defer store.Close()
-	for _, log := range store.Logs() {
-		if log.ShardID() == replica.ShardId && log.ReplicaID() == replica.ReplicaId {
-			return log.HardState().Commit
-		}
-	}
-	return 0
 }
