@@ -30,8 +30,8 @@ func (l *lane) computeWindowLocked() int {
 }
 
 // ExecuteIndependent executes operations in no particular order, in one frame with concurrent calls if
-// they are few, and appends their results to results. It serves kvgate's own protocol adapters;
-// applications use the typed methods.
+// they are few and none lists keys, and appends their results to results. It serves kvgate's own
+// protocol adapters; applications use the typed methods.
 //
 // operations must be within the limits of one request. A write without a request ID gets one in place.
 // Unlike Execute it can return CODE_RESPONSE_FULL, for an operation that no attempt has executed, so
@@ -52,15 +52,18 @@ func (c *Client) executeIndependent(named *action, operations []*wire.Operation,
 	states := make([]operationState, len(operations))
 	sendable := make([]*operationState, 0, len(operations))
 	key, payloadBytes := laneKey{namespace: c.namespace, adapterTimeout: timeout}, 0
+	// A storage node reads one page of key listings per request, and the other calls of that request wait for it.
+	hasListing := false
 	for index, operation := range operations {
 		if state := &states[index]; state.prepare(&c.core.fleet.clock, now, operation) {
 			state.waiter, state.isIndependent, sendable = &waiter, true, append(sendable, state)
 			key.isWrite = key.isWrite || operation.IsWrite()
+			hasListing = hasListing || operation.Type == wire.OpListKeys
 			payloadBytes += operation.PayloadBytes()
 		}
 	}
 	waiter.Add(len(sendable))
-	if named != nil && len(sendable) > 0 || len(sendable) >= maxMergedOperations || payloadBytes > maxMergedCallBytes {
+	if (named != nil || hasListing) && len(sendable) > 0 || len(sendable) >= maxMergedOperations || payloadBytes > maxMergedCallBytes {
 		run := c.core.newExecution(c.namespace, named, "", now.Add(timeout))
 		run.states, run.decision = sendable, decision
 		run.start()

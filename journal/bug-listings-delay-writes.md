@@ -13,8 +13,10 @@ A foreign row also cost a seek, and one entry could hold 256 pages. The model-ru
 listings return their own start, and the retry runs outside the log unless another key has expired since. On a busy machine the median write then rose from 3.9 to 5.8 ms, against 8.2 ms with bddeed1, and the put after
 100 listings took 9 to 66 ms.
 
+A [later fix](bug-scan-beside-large-values-delays-writes.md) took all pages out of the log.
+
 **Failed attempts.** A 25th of the time limit for all but one page per node left 13 to 32 ms, and 0.3 s after the 100 listings. The budget of steps with a seek per row left 19 ms and 0.4 to 0.8 s.
 
-**Tests.** `TestRequestOrBatchListsOnePage`, `TestKeyListingAmongManyForeignRowsRevealsNoHash`.
+**Tests.** `TestRequestListsOnePage`, `TestKeyListingAmongManyForeignRowsRevealsNoHash`.
 
 **Cost.** Concurrent listings beside expiring keys need more round trips.

@@ -46,8 +46,6 @@ type Batch struct {
 	changesCursor bool
 	// pointDeletionBytes counts toward maxPointDeletionBytes.
 	pointDeletionBytes int
-	// hasListedKeys is set once a key listing has read its page.
-	hasListedKeys bool
 }
 
 // applyState is the part of a Batch that outlasts the commit of a part.

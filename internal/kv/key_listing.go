@@ -28,8 +28,7 @@ const (
 type keyListing struct {
 	step        readStep
 	namespaceID uint32
-	cursor      segmentCursor
-	segments    *shardSegments
+	cursor      *shardSegments
 
 	page             *wire.ResultDetail
 	limit, sizeBytes int
@@ -48,36 +47,30 @@ func (v *view) executeKeyListing(namespaceID uint32, step readStep, budget *resp
 		setResult(call.Result, wire.NewFailure(wire.CodeInvalidArgument, "position=%.32x is not from a listing of this namespace", suffix))
 		return nil
 	}
-	// Nothing interrupts a page, so a request gets one, and so does a batch, which holds up the shard's writes.
-	hasListedKeys := &budget.hasListedKeys
-	if step.batch != nil {
-		hasListedKeys = &step.batch.hasListedKeys
-	}
-	if *hasListedKeys {
+	// Nothing interrupts a page, so a request gets one. A batch would delay the shard's writes, so it only commits the time.
+	if budget.hasListedKeys || step.batch != nil {
 		call.Result.Detail = &wire.ResultDetail{ResumeAfter: slices.Concat(call.Operation.PartitionKey, suffix)}
 		return nil
 	}
-	*hasListedKeys = true
-	if err := v.drainShard(); err != nil {
-		return err
-	}
+	budget.hasListedKeys = true
 	if _, err := v.openIterator(); err != nil {
 		return err
 	}
 	defer v.cursor.stop()
-	segments := &shardSegments{storedSegments: storedSegments{&v.cursor}}
-	segments.shardLower, segments.shardUpper = rowSegment.getBounds(step.state.Shard.HashRange)
-	listing := keyListing{
-		step: step, namespaceID: namespaceID, cursor: segments, segments: segments, page: &wire.ResultDetail{},
-		limit:   int(min(cmp.Or(call.Operation.GetOptions().GetLimit(), wire.DefaultScanLimit), wire.MaxScanLimit)),
-		skipped: newSkipBudget(call.Hash),
-	}
-	if v.pendingRows != nil {
-		listing.cursor = &mergedCursor{stored: listing.cursor, pending: v.pendingRows}
-	}
+	listing := newKeyListing(&v.cursor, namespaceID, step)
 	err := listing.fillPage(call.Hash, suffix[min(len(suffix), layout.NamespaceBytes):])
 	call.Result.Detail, call.Result.Version, call.LastHash = listing.page, uint64(listing.stepCount), step.state.Shard.HashRange.Last
 	return err
+}
+
+func newKeyListing(cursor *storedCursor, namespaceID uint32, step readStep) *keyListing {
+	segments := &shardSegments{storedSegments: storedSegments{cursor}}
+	segments.shardLower, segments.shardUpper = rowSegment.getBounds(step.state.Shard.HashRange)
+	return &keyListing{
+		step: step, namespaceID: namespaceID, cursor: segments, page: &wire.ResultDetail{},
+		limit:   int(min(cmp.Or(step.call.Operation.GetOptions().GetLimit(), wire.DefaultScanLimit), wire.MaxScanLimit)),
+		skipped: newSkipBudget(step.call.Hash),
+	}
 }
 
 func (l *keyListing) isPageFull() bool {
@@ -125,7 +118,7 @@ func (l *keyListing) fillPage(firstHash uint64, start []byte) error {
 		if lower != nil {
 			l.cursor.startSegment(lower, upper, false)
 		} else {
-			l.segments.restartKeyCount()
+			l.cursor.restartKeyCount()
 		}
 		position, err := l.cursor.readNext()
 		if err != nil {

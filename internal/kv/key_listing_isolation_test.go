@@ -123,36 +123,12 @@ func TestSkipBudgetCountsWholeCellsAfterTheFirst(t *testing.T) {
 	}
 }
 
-func TestRequestOrBatchListsOnePage(t *testing.T) {
+func TestRequestListsOnePage(t *testing.T) {
 	f, start := newListFixture(t), encodeListingHash(1)
 	f.apply(newPut("key", "", "v"))
-	checkPages := func(first, second *wire.ResultDetail) {
-		t.Helper()
-		if len(first.Items) != 1 || len(second.Items) > 0 || !bytes.Equal(second.ResumeAfter, start) {
-			t.Errorf("pages=%v and %v, expected the key, and then an empty page that resumes at %x", first, second, start)
-		}
-	}
 	calls := f.newCalls(wire.NewKeyListing(start, 0), wire.NewKeyListing(start, 0))
 	requireNoError(t, f.store.Read(nil, testNamespaceID, calls, wire.MaxResponseBytes))
-	checkPages(calls[0].Result.Detail, calls[1].Result.Detail)
-
-	command := f.newCommand(wire.NewKeyListing(start, 0))
-	command.Requests = append(command.Requests, command.Requests[0].CloneVT())
-	results, err := f.commitCommand(command)
-	requireNoError(t, err)
-	checkPages(results[0][0].Detail, results[1][0].Detail)
-}
-
-// This test shows a known issue of the README, and fails once that issue is gone. A sidecar merges the listings of its
-// connections into one request, and nothing gives a turn to one that keeps coming second.
-func TestExpectedFailureLaterListingsOfRequestDoNotAdvance(t *testing.T) {
-	f, start := newListFixture(t), encodeListingHash(1)
-	f.apply(newPut("key", "", "v"))
-	for range 100 {
-		calls := f.newCalls(wire.NewKeyListing(encodeListingHash(0), 0), wire.NewKeyListing(start, 0))
-		requireNoError(t, f.store.Read(nil, testNamespaceID, calls, wire.MaxResponseBytes))
-		if position := calls[1].Result.Detail.ResumeAfter; !bytes.Equal(position, start) {
-			t.Fatalf("the second listing advanced to position=%x", position)
-		}
+	if first, second := calls[0].Result.Detail, calls[1].Result.Detail; len(first.Items) != 1 || len(second.Items) > 0 || !bytes.Equal(second.ResumeAfter, start) {
+		t.Errorf("pages=%v and %v, expected the key, and then an empty page that resumes at %x", first, second, start)
 	}
 }

@@ -86,7 +86,7 @@ func TestKeyListingReturnsEachKeyOnceAcrossSplits(t *testing.T) {
 	}
 }
 
-func TestKeyListingInTheLogSeesEarlierWrites(t *testing.T) {
+func TestKeyListingInTheLogOnlyCommitsTheTime(t *testing.T) {
 	f := newListFixture(t)
 	f.apply(newProgram(0, "set expired v px 1"), newProgram(0, "set deleted v"))
 	f.timeMs++
@@ -95,8 +95,11 @@ func TestKeyListingInTheLogSeesEarlierWrites(t *testing.T) {
 	if requireNoError(t, f.store.Read(nil, testNamespaceID, calls, wire.MaxResponseBytes)); !calls[0].NeedsLog {
 		t.Fatalf("result=%v before replicated time had expired the key", calls[0].Result)
 	}
-	items := f.apply(newProgram(0, "del deleted"), newProgram(0, "rpush added v"), listing)[2].Detail.Items
-	if len(items) != 1 || string(items[0].SortKey) != "added" {
+	page := f.apply(newProgram(0, "del deleted"), newProgram(0, "rpush added v"), listing)[2].Detail
+	if len(page.Items) > 0 || !bytes.Equal(page.ResumeAfter, listing.PartitionKey) {
+		t.Errorf("page=%v from the log, expected an empty one that resumes at its start", page)
+	}
+	if items := f.read(listing).Detail.Items; len(items) != 1 || string(items[0].SortKey) != "added" {
 		t.Errorf("items=%v, expected only the added key", items)
 	}
 }

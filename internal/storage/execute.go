@@ -19,7 +19,8 @@ const overloadRetryAfter = 50 * time.Millisecond
 
 // execution is one request in progress. It is split into a readSet and one writeSet per shard,
 // which fill disjoint results; the last one to finish sends the response and releases call.Arena.
-// Only the readSet allocates in that arena once it has started, and nothing in it reaches a replica.
+// Key listings follow in further parts; see listingState. Only a readSet allocates in that arena once
+// it has started, and nothing in it reaches a replica.
 type execution struct {
 	node        *Node
 	call        *transport.Call
@@ -36,8 +37,9 @@ type execution struct {
 	span     *tracing.Span
 	// queueDelay is the time from the request's arrival until its start.
 	queueDelay time.Duration
-	// pacedFor is the wait for a turn of the ledger's pacer, which is no part of queueDelay.
+	// pacedFor is the wait for a turn of the ledger's pacer or of the listingLimiter, which is no part of queueDelay.
 	pacedFor time.Duration
+	listings listingState
 	results  []*wire.Result
 	// evidence answers request.ReadQuery.
 	evidence []*wire.ReadEvidence
@@ -139,12 +141,14 @@ func (e *execution) run() {
 			continue
 		}
 		hash := operation.RoutingHash()
-		position := table.FindByHash(hash)
+		position := e.findShard(table, hash, index)
 		switch {
 		case position < 0:
-			e.results[index] = &wire.Result{Code: wire.CodeNotLeader}
-		case table.ByHash[position].IsCorruptLeader():
-			e.results[index] = newCorruptLeaderRefusal()
+		case operation.Type == wire.OpListKeys && e.request.ReadQuery != nil:
+			// A quorum read cannot serve it.
+			e.results[index] = table.ByHash[position].BuildNotLeader()
+		case operation.Type == wire.OpListKeys:
+			e.listings.pendingIndexes = append(e.listings.pendingIndexes, index)
 		case operation.IsWrite() || footprint.MayOverlap(operation):
 			if e.results[index] = versionGate.checkOperation(table.ByHash[position], operation, hash); e.results[index] == nil {
 				writes.add(e, table.ByHash[position], index)
@@ -158,15 +162,33 @@ func (e *execution) run() {
 	e.finishPart()
 }
 
-func (e *execution) finishPart() {
-	if e.unfinished.Add(-1) == 0 {
-		e.node.metrics.calls.Add(float64(len(e.results)))
-		if e.usesLog && !e.memory.coverResults(len(e.results), e.getResult) {
-			// The transport then limits the backlog itself.
-			e.call.AssignTenant(nil)
-		}
-		e.reply(&wire.Response{Results: e.results, ReadEvidence: e.evidence})
+// findShard returns the position of hash in table.ByHash. If no replica can serve it, it refuses the operation at index and returns -1.
+func (e *execution) findShard(table *replica.Table, hash uint64, index int) int {
+	switch position := table.FindByHash(hash); {
+	case position < 0:
+		e.results[index] = &wire.Result{Code: wire.CodeNotLeader}
+	case table.ByHash[position].IsCorruptLeader():
+		e.results[index] = newCorruptLeaderRefusal()
+	default:
+		return position
 	}
+	return -1
+}
+
+func (e *execution) finishPart() {
+	if e.unfinished.Add(-1) != 0 {
+		return
+	}
+	if len(e.listings.pendingIndexes) > 0 {
+		e.node.scope.Spawn(e.readListings)
+		return
+	}
+	e.node.metrics.calls.Add(float64(len(e.results)))
+	if (e.usesLog || e.listings.readCount > 0) && !e.memory.coverResults(len(e.results), e.getResult) {
+		// The transport then limits the backlog itself.
+		e.call.AssignTenant(nil)
+	}
+	e.reply(&wire.Response{Results: e.results, ReadEvidence: e.evidence})
 }
 
 func (e *execution) getResult(index int) (*wire.Operation, *wire.Result) {
@@ -188,7 +210,7 @@ func (e *execution) reply(response *wire.Response) {
 			resource = admission.Writes
 		}
 		// A request that waited for a lost leader or quorum says nothing about the load, nor does a large one's own transfer.
-		isLarge := max(len(e.call.Payload), e.memory.charge.Size()) > ledger.MaxSmallBytes || e.pacedFor > 0
+		isLarge := max(len(e.call.Payload), e.memory.charge.Size()) > ledger.MaxSmallBytes || e.pacedFor > 0 || e.listings.readCount > 0
 		if len(response.Results) > 0 && !response.Results[0].Code.IsRetryable() && !isLarge {
 			controller.ObserveDelay(now, resource, now.Sub(e.call.ReceivedAt))
 		}

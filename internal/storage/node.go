@@ -64,6 +64,7 @@ type Node struct {
 	admission *admission.Controller
 	ledger    *ledger.Ledger
 	requests  chan *execution
+	listings  *listingLimiter
 	metrics   *metrics
 
 	closed atomic.Bool
@@ -105,6 +106,7 @@ func openNode(config Config) (*Node, error) {
 		pool:              transport.NewPool(transport.ChannelOptions{Network: config.Network}),
 		admission:         admission.New(config.Admission),
 		requests:          make(chan *execution, config.Limits.Calls),
+		listings:          newListingLimiter(max(config.WorkerCount/2, 1)),
 		ledger:            limits,
 		metrics:           newMetrics(),
 	}

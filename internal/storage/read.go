@@ -26,6 +26,8 @@ type readSet struct {
 	// targets is parallel to calls.
 	targets []readTarget
 	clock   peer.ClockReading
+	// isTimeCommitted means that an entry has committed a time after the request's arrival, so no row needs the log.
+	isTimeCommitted bool
 
 	mutex      sync.Mutex
 	askedPeers []*peer.Peer
@@ -84,9 +86,11 @@ func (s *readSet) add(table *replica.Table, position int, hash uint64, operation
 		}
 		shard := member.GetShard()
 		timeMs, ttlStartMs := voters.GetTimesMs(s.clock)
-		s.shards = append(s.shards, shardRead{
-			replica: member, shard: shard, state: shard.State(), leadership: current, nowMs: member.GetReadTimeMs(timeMs), ttlStartMs: ttlStartMs,
-		})
+		var nowMs uint64
+		if !s.isTimeCommitted {
+			nowMs = member.GetReadTimeMs(timeMs)
+		}
+		s.shards = append(s.shards, shardRead{replica: member, shard: shard, state: shard.State(), leadership: current, nowMs: nowMs, ttlStartMs: ttlStartMs})
 		s.shardSlots[position] = int32(len(s.shards))
 	}
 	shardIndex := s.shardSlots[position] - 1
@@ -237,6 +241,9 @@ func (s *readSet) finish() {
 			// The entry commits the time by which the row has expired, so it can never reappear.
 			throughLog.add(e, read.replica, int(target.operationIndex))
 			order.Postpone(int(target.operationIndex), s.calls[index].Result)
+			if s.calls[index].Operation.Type == wire.OpListKeys {
+				e.listings.pendingIndexes = append(e.listings.pendingIndexes, int(target.operationIndex))
+			}
 		default:
 			e.results[target.operationIndex] = s.calls[index].Result
 		}
