@@ -31,7 +31,7 @@ const (
 	NodeState_NODE_STATE_DRAINING NodeState = 1
 	// The identity is never used again. A process that holds it quarantines its data and rejoins.
 	NodeState_NODE_STATE_RETIRED NodeState = 2
-	// An operator has removed the node. It drains, and the controller retires it once it is a voter of no shard.
+	// Only in a ClusterStatus: the node is draining and has removal_requested.
 	NodeState_NODE_STATE_REMOVING NodeState = 3
 	// Only in a ClusterStatus: the node is down, and another identity answers with its name at its address.
 	NodeState_NODE_STATE_REPLACED NodeState = 4
@@ -381,13 +381,18 @@ func (x *ClusterStateDelta) GetShardsDigest() uint64 {
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random and non-zero, chosen when a data directory is created.
-	Id            uint64    `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string    `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Zone          string    `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
-	Address       string    `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	State         NodeState `protobuf:"varint,5,opt,name=state,proto3,enum=kvgate.v1.NodeState" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Id      uint64    `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name    string    `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Zone    string    `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	Address string    `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	State   NodeState `protobuf:"varint,5,opt,name=state,proto3,enum=kvgate.v1.NodeState" json:"state,omitempty"`
+	// With NODE_STATE_DRAINING: an operator has removed the node, which is retired once it is a member of no shard.
+	// It is no state, because a controller of an earlier release gives replicas to a node in an unknown state.
+	RemovalRequested bool `protobuf:"varint,6,opt,name=removal_requested,json=removalRequested,proto3" json:"removal_requested,omitempty"`
+	// A controller has seen the node replaced and without replicas. Only then can it be retired as a replaced node.
+	RetirementAnnounced bool `protobuf:"varint,7,opt,name=retirement_announced,json=retirementAnnounced,proto3" json:"retirement_announced,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -453,6 +458,20 @@ func (x *Node) GetState() NodeState {
 		return x.State
 	}
 	return NodeState_NODE_STATE_ACTIVE
+}
+
+func (x *Node) GetRemovalRequested() bool {
+	if x != nil {
+		return x.RemovalRequested
+	}
+	return false
+}
+
+func (x *Node) GetRetirementAnnounced() bool {
+	if x != nil {
+		return x.RetirementAnnounced
+	}
+	return false
 }
 
 type ClusterConfig struct {
@@ -3605,13 +3624,15 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"lostUnixMs\"g\n" +
 	"\x11ClusterStateDelta\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.kvgate.v1.ClusterStateR\x05state\x12#\n" +
-	"\rshards_digest\x18\x02 \x01(\x06R\fshardsDigest\"\x84\x01\n" +
+	"\rshards_digest\x18\x02 \x01(\x06R\fshardsDigest\"\xe4\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12*\n" +
-	"\x05state\x18\x05 \x01(\x0e2\x14.kvgate.v1.NodeStateR\x05state\"\xd8\x02\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x14.kvgate.v1.NodeStateR\x05state\x12+\n" +
+	"\x11removal_requested\x18\x06 \x01(\bR\x10removalRequested\x121\n" +
+	"\x14retirement_announced\x18\a \x01(\bR\x13retirementAnnounced\"\xd8\x02\n" +
 	"\rClusterConfig\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x124\n" +
 	"\n" +
