@@ -1,16 +1,19 @@
-# After a disk replacement during an upgrade, the node's name is ambiguous
+# After a disk replacement during an upgrade, the node's name was ambiguous
 
-**Found by** the model-run test of [the conditional retirement](bug-stale-view-retires-voter.md), of which it is a regression. That fix stays, because it keeps
-intact voters from being discarded.
+**Found by** the model-run test of [the conditional retirement](bug-stale-view-retires-voter.md), of which it was a regression.
 
-**How it showed.** `node drain`, `node remove` and `trust-survivors` refused the name, and a drain below three nodes was accepted. If the new identity is removed
-by its ID, the former one stays active after the upgrade.
+**How it showed.** `node drain`, `node remove` and `trust-survivors` refused the name, and a drain below three nodes was accepted. If the new identity was removed
+by its ID, the former one stayed active after the upgrade.
 
-**Cause.** The former identity stays until entry version 4, and counts as replaced only while its successor is live, and only on an upgraded node.
+**Cause.** The former identity stays until entry version 4, and counted as replaced only while its successor was live, and only on an upgraded node.
 
-**Fix.** Open; not attempted. Upgraded nodes could treat a silent identity without replicas as replaced whenever a later one has its name and address. That
-cannot help a request that a node of bddeed1 serves.
+**Fix.** While all identities with one name and address are down, the last one with replicas, or else the last one, represents those without replicas, in commands
+and in the status. `node remove` removes those with it. The drain guard counts addresses. The CLI sends `node` commands to an upgraded node if one is live.
 
-**Test.** `sim.TestExpectedFailureNameOfReplacedDiskIsAmbiguousDuringUpgrade`.
+**Failed attempt.** Treating such an identity as replaced in the planner too would have retired one that has joined and not reported yet.
 
-**Cost.** None.
+**What remains.** The CLI of bddeed1 can still pick a node of its own release, which needs the node's ID.
+
+**Tests.** `controller.TestNameMeansIdentityWithReplicasWhileBothAreDown`, `TestUpgradedNodeIsPreferred`, `sim.TestRemovalRetiresBothIdentitiesOfReplacedDiskDuringUpgrade`.
+
+**Cost.** A `node` command collects one more round of reports. Not measured.

@@ -8,10 +8,10 @@
 `node remove` had the same gap, because that controller does not know the state `removing`.
 
 **Fix.** While the metadata leader lacks entry version 4, the node that served the request runs the planner for the shards of departed nodes, for up to 2 minutes. It demotes
-and adds learners, leaves promotions to the controller, and [retires nothing](bug-stale-view-retires-voter.md).
+and adds learners, leaves promotions to the controller, and [retires only removed nodes](bug-removal-waits-for-upgraded-controller.md).
 
 **Rejected.** Retiring at the join under such a controller brings the loss of intact disks back. Moving the metadata leadership needs an upgraded voter of that shard.
 
-**Tests.** `TestReplacedDiskIsRepairedAtOnceUnderEarlierController` and `TestRemovedNodeIsDemotedAtOnceUnderEarlierController` in `internal/sim`.
+**Tests.** `TestReplacedDiskIsRepairedAtOnceUnderEarlierController` and `TestRemovedNodeIsRetiredAtOnceUnderEarlierController` in `internal/sim`.
 
-**Cost.** That node polls every report for those 2 minutes; not measured. If it stops, the delays of a dead node apply. A replaced identity is retired after the upgrade, and a removed one by an upgraded controller or a second `node remove`.
+**Cost.** That node polls every report for those 2 minutes; not measured. If it stops, the delays of a dead node apply. A replaced identity is retired after the upgrade.

@@ -22,7 +22,8 @@ Replica deletion needed no change: a removal names its `config_index`, and the d
 **Tests.** `TestViewFromBeforePromotionRetiresNothing` and `TestViewFromBeforeRetirementPromotesNothing` in `internal/controller`. The two tests of the departure repair
 asserted its retirements; they assert their absence and the demotion instead.
 
-**Limits**, from reading the code. A node that the operator has removed can still be retired as a voter, if its promotion is in flight while it is down, or is made by a
-controller of an earlier release before the descriptor is stored. A controller that cannot read the state judges from its cached one whether a promotion needs the fence.
+**Later changes.** [The fence is needed only after an announcement](bug-promotion-waits-for-metadata-shard.md), and
+[a removed node is retired only as a member of no shard](bug-removal-waits-for-upgraded-controller.md), also by the departure repair. They close two gaps of this fix: a removed
+node's promotion in flight, and a fence that was skipped because of a cached state.
 
 **Cost.** One read of the state in a round with promotions, and one write if it promotes a candidate, which then waits for the metadata shard. `node remove` collects reports twice. Not measured.

@@ -61,7 +61,8 @@ func newNodeActionCommand(action, summary, confirmation string, newRequest func(
 func (f *clientFlags) sendAdminAction(command *cobra.Command, request *wire.ClusterAdminRequest) (state *wire.ClusterState, err error) {
 	err = f.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) (err error) {
 		request.ClusterId = f.selector.ClusterID
-		if state, err = controller.Administer(ctx, pool, findStorageAddresses(ctx, pool, addresses), request); err != nil {
+		addresses = controller.PreferUpgradedNodes(ctx, pool, findStorageAddresses(ctx, pool, addresses))
+		if state, err = controller.Administer(ctx, pool, addresses, request); err != nil {
 			return classifyAdminError(err)
 		}
 		return nil

@@ -9,7 +9,8 @@ import (
 
 // A controller without entry version 4 expects a join or a removal to retire the departed node, and otherwise
 // waits for the delays of a dead one. So the node that served the request starts those repairs. config_index
-// guards every step against the controller's. It retires no node, because that controller fences no promotion.
+// guards every step against the controller's. That controller fences no promotion, so only a removed node
+// is retired: it is draining, and gets no new learner.
 // See journal/bug-earlier-controller-delays-repair.md.
 
 // mayNeedDepartureRepair reports whether state, which may be nil, can have both such a controller and a departed node.
@@ -22,7 +23,7 @@ func mayNeedDepartureRepair(state *wire.ClusterState) bool {
 		if node.IsRetired() {
 			continue
 		}
-		if node.State == wire.NodeState_NODE_STATE_REMOVING || nameByAddress[node.Address] == node.Name {
+		if node.IsRemoving() || nameByAddress[node.Address] == node.Name {
 			return true
 		}
 		nameByAddress[node.Address] = node.Name
@@ -53,7 +54,7 @@ func (s *Service) serveDepartureRequests() {
 func (s *Service) repairDepartures() {
 	loop := &controlLoop{Service: s, history: newHistory(s.config)}
 	for deadline := time.Now().Add(s.config.ReplaceSilentDelay); time.Now().Before(deadline); {
-		state := loop.loadState()
+		state, _ := loop.loadState()
 		if !mayNeedDepartureRepair(state) {
 			return
 		}
@@ -73,21 +74,22 @@ func (v *clusterView) hasEarlierController() bool {
 	})
 }
 
-// runDepartureRound reports whether a step succeeded.
+// runDepartureRound reports whether a step or a retirement succeeded.
 func (l *controlLoop) runDepartureRound(view *clusterView) bool {
 	now := time.Now()
 	l.stateVersion = view.state.Version
 	l.history.observeView(view, now)
 	steps := planDepartureSteps(view, l.history, now)
-	return l.executeSteps(steps) < len(steps)
+	hasProgressed := l.executeSteps(steps) < len(steps)
+	return l.retireNodes(view) || hasProgressed
 }
 
-// planDepartureSteps returns the demotions and new learners of the shards that have a replica on a departed node
-// that is not retired. The controller promotes the learners.
+// planDepartureSteps returns the demotions and new learners of the shards that have a replica on a removed or departed node
+// that is not retired, and the removals of a removed node's learners. The controller promotes the learners.
 func planDepartureSteps(view *clusterView, past *history, now time.Time) []step {
 	p := newPlanner(view, past, now)
-	isOnDepartedNode := func(replica *replicaView) bool { return replica.node.hasDeparted() && !replica.node.IsRetired() }
-	for _, phase := range []func(*shardPlan){p.demoteFailedVoter, p.advanceRepair, p.startRepair} {
+	isOnDepartedNode := func(replica *replicaView) bool { return replica.node.isReplaced() || replica.node.IsRemoving() }
+	for _, phase := range []func(*shardPlan){p.demoteFailedVoter, p.advanceRepair, p.startRepair, p.removeSurplusLearner} {
 		for _, shard := range p.shards {
 			if slices.ContainsFunc(slices.Concat(shard.voters, shard.learners), isOnDepartedNode) {
 				phase(shard)
@@ -96,6 +98,6 @@ func planDepartureSteps(view *clusterView, past *history, now time.Time) []step 
 	}
 	return slices.DeleteFunc(p.steps, func(planned step) bool {
 		change := planned.request.GetChangeReplicas()
-		return change.GetDemoteReplicaId() == 0 && change.GetAddLearnerNodeId() == 0
+		return change.GetDemoteReplicaId() == 0 && change.GetAddLearnerNodeId() == 0 && (change.GetRemoveReplicaId() == 0 || !planned.subject.IsRemoving())
 	})
 }

@@ -30,6 +30,7 @@ type fakeCluster struct {
 	// lostPutResponseCount is the number of further puts that apply but report an unknown outcome.
 	lostPutResponseCount int
 	isMetadataDown       bool
+	isMetadataReadOnly   bool
 	modifyReport         func(*wire.NodeReport)
 	trustRequests        []*wire.ShardAdminRequest
 }
@@ -216,6 +217,8 @@ func (n *fakeNode) executeOperation(operation *wire.Operation) *wire.Result {
 		return &wire.Result{Code: wire.CodeNotFound}
 	case operation.Type == wire.OpGet:
 		return &wire.Result{Value: c.value, Version: c.keyVersion}
+	case c.isMetadataReadOnly:
+		return &wire.Result{Code: wire.CodeUnavailable}
 	case operation.Options.IfAbsent && c.keyVersion != 0, operation.Options.IfVersion != 0 && operation.Options.IfVersion != c.keyVersion:
 		return &wire.Result{Code: wire.CodeConditionFailed}
 	}

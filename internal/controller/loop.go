@@ -61,7 +61,7 @@ func (s *Service) runControlLoop() {
 
 // runRound waits for its steps, so the next round's reports reflect them and no step needs tracking.
 func (l *controlLoop) runRound() {
-	state := l.loadState()
+	state, _ := l.loadState()
 	addresses := listAddresses(state)
 	l.reports.evictReports(addresses)
 	reports := updateReports(l.ctx, l.pool, addresses, l.config.ReportTimeout, l.reports.byAddress)
@@ -90,8 +90,7 @@ func (l *controlLoop) runRound() {
 		l.failedRoundCount = 0
 	}
 
-	// A step of this round may have made a voter of a node that view shows as retirable.
-	hasRetired := !slices.ContainsFunc(planned.steps, promotesRemovingNode) && l.retireNodes(view)
+	hasRetired := l.retireNodes(view)
 	isActive := planned.inProgress || len(planned.steps) > 0 || hasRetired
 	if !isActive || now.Sub(l.shardsSyncedAt) >= l.config.ShardSyncInterval {
 		l.syncShards(view)
@@ -105,15 +104,15 @@ func (l *controlLoop) runRound() {
 
 // loadState reads the state, which recovers a change whose author failed before it pushed it. If the
 // read fails the cache serves: repair must go on under overload, and config_index guards every step.
-func (l *controlLoop) loadState() *wire.ClusterState {
+func (l *controlLoop) loadState() (state *wire.ClusterState, isCurrent bool) {
 	ctx, cancel := context.WithTimeout(l.ctx, l.config.ReportTimeout)
 	defer cancel()
 	state, _, err := l.metadata.readState(ctx)
 	if err != nil {
 		l.config.Logger.Debug("planning from the cached cluster state", "error", err)
-		return l.config.Node.ClusterState()
+		return l.config.Node.ClusterState(), false
 	}
-	return state
+	return state, true
 }
 
 // listOutdatedAddresses chooses at random, so that nodes that cannot store the state starve no others.

@@ -96,7 +96,7 @@ func admitNode(state *wire.ClusterState, joiner *wire.Node) {
 	admitted := &wire.Node{Id: joiner.Id, Name: joiner.Name, Zone: joiner.Zone, Address: joiner.Address}
 	for _, earlier := range slices.Backward(state.Nodes) {
 		if earlier.Name == joiner.Name && earlier.Address == joiner.Address && !earlier.IsRetired() {
-			if earlier.State == wire.NodeState_NODE_STATE_DRAINING {
+			if earlier.State == wire.NodeState_NODE_STATE_DRAINING && !earlier.IsRemoving() {
 				admitted.State = earlier.State
 			}
 			break
@@ -143,18 +143,19 @@ func setNodeState(view *clusterView, nameOrID string, nodeState wire.NodeState) 
 		return newRequestError(wire.CodeConditionFailed, "node %q is retired", nameOrID)
 	}
 	if nodeState == wire.NodeState_NODE_STATE_DRAINING && node.State != nodeState {
-		remainingCount := 0
+		// The identities at one address are one node.
+		remainingAddresses := map[string]bool{}
 		for _, other := range view.nodes {
-			if other != node && !other.isReplaced() && other.State == wire.NodeState_NODE_STATE_ACTIVE {
-				remainingCount++
+			if other.Address != node.Address && !other.isSuperseded() && other.State == wire.NodeState_NODE_STATE_ACTIVE {
+				remainingAddresses[other.Address] = true
 			}
 		}
-		if remainingCount < topology.ReplicationFactor {
+		if remainingCount := len(remainingAddresses); remainingCount < topology.ReplicationFactor {
 			return newRequestError(wire.CodeConditionFailed, "draining node %q would leave %d active nodes, but each shard needs %d; add a node first",
 				nameOrID, remainingCount, topology.ReplicationFactor)
 		}
 	}
-	node.State = nodeState
+	node.State, node.RemovalRequested = nodeState, false
 	return nil
 }
 
@@ -177,7 +178,7 @@ func (s *Service) commitRemoval(ctx context.Context, nameOrID string) (*wire.Clu
 		return marked, err
 	}
 	retired, err := s.commitChange(ctx, func(state *wire.ClusterState) error {
-		if state.FindNode(nodeID).GetState() != wire.NodeState_NODE_STATE_REMOVING {
+		if !state.FindNode(nodeID).IsRemoving() {
 			return nil
 		}
 		return removeNode(s.collectView(ctx, state), nameOrID)
@@ -189,21 +190,20 @@ func (s *Service) commitRemoval(ctx context.Context, nameOrID string) (*wire.Clu
 	return retired, nil
 }
 
-// removeNode marks a node in view.state as removing. It retires one that is removing already and is a voter of no
-// shard: a shard can lose a second voter before the demotion commits.
+// removeNode marks a node in view.state as removing, and with it the identities without replicas that it supersedes. It retires one
+// that is removing already and is a member of no shard: a shard can lose a second voter before the demotion commits.
 func removeNode(view *clusterView, nameOrID string) error {
 	node, err := resolveNode(view, nameOrID)
 	if err != nil || node.IsRetired() {
 		return err
 	}
-	replicaCount, mayBeVoter := 0, !node.isLive() && !view.hasCurrentDescriptors()
+	replicaCount := 0
 	for _, shard := range view.shards {
 		replica := shard.descriptor.FindReplicaOnNode(node.Id)
 		if replica == nil {
 			continue
 		}
 		replicaCount++
-		mayBeVoter = mayBeVoter || replica.IsVoter()
 		if !node.isLive() && replica.IsVoter() && !shard.isAvailable() {
 			return newRequestError(wire.CodeConditionFailed, "node %q is a voter of shard_id=%d, which is unavailable and may need that disk; restore the shard first",
 				nameOrID, shard.descriptor.ShardId)
@@ -212,27 +212,28 @@ func removeNode(view *clusterView, nameOrID string) error {
 	if node.isLive() && replicaCount > 0 {
 		return newRequestError(wire.CodeConditionFailed, "node %q is live and has %d replicas; drain it and wait until it has none", nameOrID, replicaCount)
 	}
-	if !node.isRemoving() {
-		node.State = wire.NodeState_NODE_STATE_REMOVING
+	if node.IsRemoving() && node.memberShardCount == 0 && (node.isLive() || view.hasCurrentDescriptors) {
+		node.State = wire.NodeState_NODE_STATE_RETIRED
 		return nil
 	}
-	node.State = wire.NodeState_NODE_STATE_RETIRED
-	if mayBeVoter {
-		node.State = wire.NodeState_NODE_STATE_REMOVING
+	for _, other := range view.nodes {
+		if other == node || other.representative == node && !other.IsRetired() && other.memberShardCount == 0 {
+			other.MarkRemoving()
+		}
 	}
 	return nil
 }
 
-// resolveNode returns the one node in view.state that matches nameOrID. It returns a retired or replaced node only
+// resolveNode returns the one node in view.state that matches nameOrID. It returns a retired or superseded node only
 // if no other node matches.
 func resolveNode(view *clusterView, nameOrID string) (*nodeView, error) {
 	var match *nodeView
 	for _, node := range view.nodes[:len(view.state.Nodes)] {
 		switch {
 		case !matchesNode(node.Node, nameOrID):
-		case match == nil || match.IsRetired() || match.isReplaced() && !node.IsRetired():
+		case match == nil || match.IsRetired() || match.isSuperseded() && !node.IsRetired():
 			match = node
-		case !node.IsRetired() && !node.isReplaced():
+		case !node.IsRetired() && !node.isSuperseded():
 			return nil, newRequestError(wire.CodeInvalidArgument, "node %q is ambiguous: use the node ID %016x or %016x", nameOrID, match.Id, node.Id)
 		}
 	}

@@ -159,6 +159,9 @@ func (p *planner) removeSurplusLearner(shard *shardPlan) {
 // diagnoseLearner returns the description of the learner's removal, or an empty string if it stays.
 func (p *planner) diagnoseLearner(shard *shardPlan, learner *replicaView) string {
 	switch {
+	case learner.node.IsRemoving() && learner.node.voterShardCount == 0 && p.hasCurrentDescriptors:
+		// Only that keeps the node from its retirement.
+		return "remove the learner of a removed node"
 	case p.isCorrupt(shard, learner) && !learner.node.isLive() && !learner.node.hasDeparted() && len(shard.voters) < topology.ReplicationFactor:
 		// It may have missed its mark, without which it would not save its rows.
 		return ""

@@ -39,6 +39,8 @@ type planner struct {
 	sharedShardCounts []int32
 	// hasUrgentMoves is true while a repair or a drain is in progress or waits for capacity.
 	hasUrgentMoves bool
+	// hasCurrentDescriptors is that of the view.
+	hasCurrentDescriptors bool
 }
 
 type nodePlan struct {
@@ -109,7 +111,7 @@ func planSteps(view *clusterView, past *history, now time.Time) plan {
 
 func newPlanner(view *clusterView, past *history, now time.Time) *planner {
 	p := &planner{config: past.config, history: past, now: now, sharedShardCounts: make([]int32, len(view.nodes)*len(view.nodes))}
-	p.limits = view.state.GetConfig().GetShards()
+	p.limits, p.hasCurrentDescriptors = view.state.GetConfig().GetShards(), view.hasCurrentDescriptors
 	var zones []string
 	for _, node := range view.nodes {
 		if !slices.Contains(zones, node.Zone) {

@@ -199,7 +199,7 @@ func TestRemoveKeepsADiskThatAShardNeeds(t *testing.T) {
 	m.restartNode(m.state.Nodes[1])
 	m.advanceRaft()
 	requireNoError(t, removeNode(m.buildView(), "storage-0"))
-	requireEqual(t, "state", m.state.Nodes[0].State, wire.NodeState_NODE_STATE_REMOVING)
+	requireEqual(t, "is removing", m.state.Nodes[0].IsRemoving(), true)
 	requireEqual(t, "retirable node count before the demotion", len(m.buildView().listRetirableNodes()), 0)
 	m.runFor(time.Second)
 	requireEqual(t, "retirable node count after the demotion", len(m.buildView().listRetirableNodes()), 1)

@@ -97,9 +97,12 @@ func summarizeStatus(view *clusterView) *wire.ClusterStatus {
 			}
 		}
 		described := node.Node
-		if node.isReplaced() {
+		if node.isSuperseded() {
 			described = described.CloneVT()
 			described.State = wire.NodeState_NODE_STATE_REPLACED
+		} else if node.IsRemoving() {
+			described = described.CloneVT()
+			described.State = wire.NodeState_NODE_STATE_REMOVING
 		}
 		status.Nodes = append(status.Nodes, &wire.NodeStatus{
 			Node: described, Live: node.isLive(), DiskFreeBytes: node.report.GetDiskFreeBytes(), Condition: node.condition,

@@ -146,6 +146,11 @@ func resolveLostNodes(view *clusterView, names []string) ([]*wire.Node, error) {
 			return nil, newRequestError(wire.CodeInvalidArgument, "node %q is live or unknown; only a node that is down can be declared lost", name)
 		}
 		matches = slices.DeleteFunc(matches, (*nodeView).IsRetired)
+		// A superseded identity without replicas matters to no shard.
+		isUnused := func(node *nodeView) bool { return node.isSuperseded() && node.memberShardCount == 0 }
+		if countMatches(matches, isUnused) < len(matches) {
+			matches = slices.DeleteFunc(matches, isUnused)
+		}
 		if len(matches) > 1 {
 			return nil, newRequestError(wire.CodeInvalidArgument, "node %q has several data directories that are down; name each lost one by its node ID, such as %016x or %016x",
 				name, matches[0].Id, matches[1].Id)

@@ -19,6 +19,8 @@ type clusterView struct {
 	shards     []*shardView
 	superseded []supersededReplica
 	outages    outages
+	// hasCurrentDescriptors is false while a shard may have members that its descriptor in the view lacks.
+	hasCurrentDescriptors bool
 	// unjoinedAddresses answer for a node that belongs to no cluster.
 	unjoinedAddresses map[string]bool
 }
@@ -43,8 +45,12 @@ type nodeView struct {
 	isDisconnected bool
 	// needsUpgrade is true for a live node that cannot apply the cluster's entry version.
 	needsUpgrade bool
+	// memberShardCount and voterShardCount count the shards whose descriptors list the node.
+	memberShardCount, voterShardCount int
 	// successor is nil unless the node is down and another identity answers with its name at its address.
 	successor *nodeView
+	// representative is the identity that commands and the status use instead of this one, or nil.
+	representative *nodeView
 	// displacesRequiredVoter is true for the successor of a voter of an unavailable shard. It gets no replicas,
 	// because they would be lost to their shards when that voter's data directory returns.
 	displacesRequiredVoter bool
@@ -100,6 +106,7 @@ func newClusterView(state *wire.ClusterState, reports []*wire.NodeReport) *clust
 		view.resolveReplicas(shard)
 	}
 	view.resolveDisconnections()
+	view.resolveMemberships()
 	view.resolveSuccessors()
 	view.outages = view.findOutages()
 	return view
@@ -175,7 +182,7 @@ func (v *clusterView) resolveReplicas(shard *shardView) {
 func (n *nodeView) isLive() bool { return n.report != nil }
 
 func (n *nodeView) isDraining() bool {
-	return n.State == wire.NodeState_NODE_STATE_DRAINING || n.isRemoving()
+	return n.State == wire.NodeState_NODE_STATE_DRAINING
 }
 
 // isEvicted reports whether the node gives its leaderships to other voters.

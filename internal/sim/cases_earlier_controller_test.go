@@ -2,7 +2,7 @@ package sim_test
 
 import (
 	"errors"
-	"strings"
+	"fmt"
 	"testing"
 	"time"
 
@@ -50,52 +50,53 @@ func TestReplacedDiskIsRepairedAtOnceUnderEarlierController(t *testing.T) {
 	}, configureEarlierController)
 }
 
-func TestRemovedNodeIsDemotedAtOnceUnderEarlierController(t *testing.T) {
+func TestRemovedNodeIsRetiredAtOnceUnderEarlierController(t *testing.T) {
 	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
 		s.TransferLeadership(wire.MetadataShardID, "s1")
 		nodeID := s.listNodeIDs()["s2"]
 		s.Crash("s2")
 		time.Sleep(time.Second)
-		request := &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_RemoveNode{RemoveNode: "s2"}}
-		s.requireNoError(s.Call("s0", wire.Method_METHOD_CLUSTER_ADMIN, request, &wire.AdminResponse{}))
-		time.Sleep(2 * time.Second)
-		if s.Storage("s0").Node().ClusterState().FindNode(nodeID).IsRetired() {
-			t.Error("the node is retired under a controller that fences no promotion")
-		}
-		// The second request retires only a node that is a voter of no shard.
-		s.requireNoError(s.Call("s0", wire.Method_METHOD_CLUSTER_ADMIN, request, &wire.AdminResponse{}))
+		s.requireNoError(s.removeNodeOn("s0", "s2"))
+		// An earlier controller gives a node in any other state new replicas, and fences no promotion.
+		s.WaitUntil(time.Second, func() error {
+			if member := s.Storage("s0").Node().ClusterState().FindNode(nodeID); member.State != wire.NodeState_NODE_STATE_DRAINING {
+				return fmt.Errorf("member=%v is not draining", member)
+			}
+			return nil
+		})
 		s.waitForRetirement(nodeID)
-	}, configureEarlierController)
-}
-
-// The following tests show known issues of the README, and fail once those are gone.
-
-func TestExpectedFailureRemovedNodeStaysUnderEarlierController(t *testing.T) {
-	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
-		s.TransferLeadership(wire.MetadataShardID, "s1")
-		nodeID := s.listNodeIDs()["s2"]
-		s.Crash("s2")
-		time.Sleep(time.Second)
-		request := &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_RemoveNode{RemoveNode: "s2"}}
-		s.requireNoError(s.Call("s0", wire.Method_METHOD_CLUSTER_ADMIN, request, &wire.AdminResponse{}))
-		time.Sleep(10 * time.Second)
-		if state := s.Storage("s0").Node().ClusterState().FindNode(nodeID).State; state != wire.NodeState_NODE_STATE_REMOVING {
-			t.Errorf("state=%v, expected the node to stay removing", state)
+		for _, shardID := range []uint64{wire.MetadataShardID, 1} {
+			if replica := s.GetReplicas(shardID)[s.FindLeader(shardID)].Shard.FindReplicaOnNode(nodeID); replica != nil {
+				t.Errorf("shard_id=%d has replica=%v on the retired node", shardID, replica)
+			}
 		}
 	}, configureEarlierController)
 }
 
-func TestExpectedFailureNameOfReplacedDiskIsAmbiguousDuringUpgrade(t *testing.T) {
-	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+func (s *scenario) removeNodeOn(server, name string) error {
+	request, response := &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_RemoveNode{RemoveNode: name}}, &wire.AdminResponse{}
+	return errors.Join(s.Call(server, wire.Method_METHOD_CLUSTER_ADMIN, request, response), response.Err())
+}
+
+func TestRemovalRetiresBothIdentitiesOfReplacedDiskDuringUpgrade(t *testing.T) {
+	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
 		s.TransferLeadership(wire.MetadataShardID, "s1")
+		formerNodeID := s.listNodeIDs()["s2"]
 		s.RestartWithEmptyDisk("s2")
 		time.Sleep(3 * time.Second)
 		s.promoteLearners("s2")
+		// The earlier controller removes the former identity's learners.
+		for _, shardID := range []uint64{wire.MetadataShardID, 1} {
+			s.WaitUntil(5*time.Second, func() error {
+				learner := s.GetReplicas(shardID)[s.FindLeader(shardID)].GetShard().FindReplicaOnNode(formerNodeID)
+				return s.changeReplicas(shardID, &wire.ChangeReplicas{RemoveReplicaId: learner.GetId()})
+			})
+		}
+		nodeID := s.requireReport("s2").Node.Id
 		s.Crash("s2")
 		time.Sleep(time.Second)
-		request, response := &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_RemoveNode{RemoveNode: "s2"}}, &wire.AdminResponse{}
-		if err := errors.Join(s.Call("s0", wire.Method_METHOD_CLUSTER_ADMIN, request, response), response.Err()); err == nil || !strings.Contains(err.Error(), "ambiguous") {
-			t.Errorf("error=%v, expected an ambiguous name", err)
-		}
+		s.requireNoError(s.removeNodeOn("s0", "s2"))
+		s.waitForRetirement(nodeID)
+		s.waitForRetirement(formerNodeID)
 	}, configureEarlierController)
 }

@@ -36,7 +36,7 @@ func SelectNewerState(cached, stored *wire.ClusterState) *wire.ClusterState {
 		case merged.Nodes[index].IsRetired():
 		case node.IsRetired():
 			// The generation may have made the node a shard's only survivor.
-			merged.Nodes[index].State = wire.NodeState_NODE_STATE_REMOVING
+			merged.Nodes[index].MarkRemoving()
 		default:
 			merged.Nodes[index] = node
 		}

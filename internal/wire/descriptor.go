@@ -77,6 +77,16 @@ func (x *ClusterState) FindNode(nodeID uint64) *Node {
 	return nil
 }
 
+// IsRemoving reports whether an operator has removed the node, which is not retired yet.
+func (x *Node) IsRemoving() bool {
+	return x.GetState() == NodeState_NODE_STATE_DRAINING && x.RemovalRequested
+}
+
+// MarkRemoving makes IsRemoving true.
+func (x *Node) MarkRemoving() {
+	x.State, x.RemovalRequested = NodeState_NODE_STATE_DRAINING, true
+}
+
 // IsRetired reports whether the node's identity is out of use for good.
 func (x *Node) IsRetired() bool {
 	return x.GetState() == NodeState_NODE_STATE_RETIRED
