@@ -77,6 +77,8 @@ type Cluster struct {
 	clients                    []*client.Client
 	// routes has the listening address behind each address that MoveStorage has changed.
 	routes map[string]string
+	// lossRatios has the ratios of the packet losses in force, by sender and receiver.
+	lossRatios map[[2]string][]float64
 }
 
 // Start creates a cluster and returns once it is healthy.
@@ -89,13 +91,14 @@ func Start(t testing.TB, options Options) *Cluster {
 	options.NetworkJitter = cmp.Or(options.NetworkJitter, options.NetworkLatency)
 	options.SyncLatency = cmp.Or(options.SyncLatency, time.Millisecond)
 	c := &Cluster{
-		Network:  simnet.New(options.Seed),
-		t:        t,
-		options:  options,
-		log:      &logSink{output: options.LogOutput},
-		random:   rand.New(rand.NewPCG(options.Seed, 0)),
-		machines: map[string]*machine{},
-		routes:   map[string]string{},
+		Network:    simnet.New(options.Seed),
+		t:          t,
+		options:    options,
+		log:        &logSink{output: options.LogOutput},
+		random:     rand.New(rand.NewPCG(options.Seed, 0)),
+		machines:   map[string]*machine{},
+		routes:     map[string]string{},
+		lossRatios: map[[2]string][]float64{},
 	}
 	c.logger = c.log.newLogger("harness")
 	c.Network.SetLatency(options.NetworkLatency, options.NetworkJitter)

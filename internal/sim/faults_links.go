@@ -2,6 +2,8 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 )
 
@@ -44,10 +46,24 @@ func (c *Cluster) CutConnections(callers, callees []string) (restore func()) {
 	return func() { forEachLink(callers, callees, c.Network.UnblockDials) }
 }
 
-// SetPacketLoss loses lossRatio of what senders send to receivers.
+// SetPacketLoss loses lossRatio of what senders send to receivers. A link with several losses has the highest ratio.
 func (c *Cluster) SetPacketLoss(senders, receivers []string, lossRatio float64) (restore func()) {
-	forEachLink(senders, receivers, func(from, to string) { c.Network.SetLinkLoss(from, to, lossRatio) })
-	return func() { c.SetPacketLoss(senders, receivers, 0) }
+	updateLinks := func(update func([]float64) []float64) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		forEachLink(senders, receivers, func(from, to string) {
+			link := [2]string{from, to}
+			c.lossRatios[link] = update(c.lossRatios[link])
+			c.Network.SetLinkLoss(from, to, slices.Max(append([]float64{0}, c.lossRatios[link]...)))
+		})
+	}
+	updateLinks(func(ratios []float64) []float64 { return append(ratios, lossRatio) })
+	return sync.OnceFunc(func() {
+		updateLinks(func(ratios []float64) []float64 {
+			index := slices.Index(ratios, lossRatio)
+			return slices.Delete(ratios, index, index+1)
+		})
+	})
 }
 
 // cutOneDirection cuts a node's connections to each other storage node, or that node's connections to it.
