@@ -38,9 +38,9 @@ func newRemovedNode() *wire.Node {
 	return removed
 }
 
-// newOtherIdentity returns a second identity with the name and address of the node at index.
-func newOtherIdentity(index int) *wire.Node {
-	other := newTestNode(index, 3)
+// newOtherIdentity returns a second identity with the name and address of storage-2.
+func newOtherIdentity() *wire.Node {
+	other := newTestNode(2, 3)
 	other.Id += 0x100
 	return other
 }
@@ -52,7 +52,7 @@ func (l *controlLoop) collectCurrentView() *clusterView {
 
 // runWithRetirableNode passes a view that retires a removed node, and then one that retires a replaced node.
 func runWithRetirableNode(t *testing.T, test func(*testing.T, *controlLoop, *clusterView, step)) {
-	for _, added := range []*wire.Node{newRemovedNode(), newOtherIdentity(2)} {
+	for _, added := range []*wire.Node{newRemovedNode(), newOtherIdentity()} {
 		runWithAddedNode(t, added, func(t *testing.T, _ *fakeCluster, loop *controlLoop, promotion step) {
 			if !added.IsRemoving() {
 				requireEqual(t, "has announced", loop.retireNodes(loop.collectCurrentView()), true)
@@ -85,7 +85,7 @@ func TestViewFromBeforeRetirementPromotesNothing(t *testing.T) {
 }
 
 func TestNewDiskIsPromotedWhileMetadataShardTakesNoWrite(t *testing.T) {
-	runWithAddedNode(t, newOtherIdentity(2), func(t *testing.T, c *fakeCluster, loop *controlLoop, promotion step) {
+	runWithAddedNode(t, newOtherIdentity(), func(t *testing.T, c *fakeCluster, loop *controlLoop, promotion step) {
 		view := loop.collectCurrentView()
 		c.runLocked(func() { c.isMetadataReadOnly = true })
 		requireEqual(t, "step count", len(loop.fencePromotions([]step{promotion})), 1)
@@ -100,7 +100,7 @@ func TestNewDiskIsPromotedWhileMetadataShardTakesNoWrite(t *testing.T) {
 }
 
 func TestCachedStateDoesNotRuleOutRetirement(t *testing.T) {
-	runWithAddedNode(t, newOtherIdentity(2), func(t *testing.T, c *fakeCluster, loop *controlLoop, promotion step) {
+	runWithAddedNode(t, newOtherIdentity(), func(t *testing.T, c *fakeCluster, loop *controlLoop, promotion step) {
 		c.runLocked(func() { c.isMetadataDown = true })
 		requireEqual(t, "step count", len(loop.fencePromotions([]step{promotion})), 0)
 	})
@@ -130,7 +130,7 @@ func TestPromotionOfStoredLearnerWritesNoState(t *testing.T) {
 func TestNameMeansIdentityWithReplicasWhileBothAreDown(t *testing.T) {
 	for _, emptyIndex := range []int{0, 4} {
 		m := newModelCluster(t, 1, 4, 3, 4, Config{})
-		used, empty := m.state.Nodes[2], newOtherIdentity(2)
+		used, empty := m.state.Nodes[2], newOtherIdentity()
 		m.stopNode(used, false)
 		m.advanceRaft()
 		reports := m.buildReports()
