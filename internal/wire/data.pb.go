@@ -680,9 +680,12 @@ type Result struct {
 	// Absent for a successful get, put, delete or increment, and for CODE_NOT_FOUND.
 	Detail *ResultDetail `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
 	// Get, and from entry version 3 also put, increment and set TTL: the key's expiry time in Unix milliseconds, or 0.
-	ExpiresAtMs   uint64 `protobuf:"varint,5,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpiresAtMs uint64 `protobuf:"varint,5,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// Redis read of MGET, EXISTS or TOUCH with a fingerprint: if two runs return the same one, other than 0, and the same
+	// replies, those held at every moment between them. Unlike the fingerprint in version, it ignores changes of a TTL.
+	ValueFingerprint uint64 `protobuf:"varint,6,opt,name=value_fingerprint,json=valueFingerprint,proto3" json:"value_fingerprint,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -746,6 +749,13 @@ func (x *Result) GetDetail() *ResultDetail {
 func (x *Result) GetExpiresAtMs() uint64 {
 	if x != nil {
 		return x.ExpiresAtMs
+	}
+	return 0
+}
+
+func (x *Result) GetValueFingerprint() uint64 {
+	if x != nil {
+		return x.ValueFingerprint
 	}
 	return 0
 }
@@ -2124,13 +2134,14 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\r_resume_after\"5\n" +
 	"\tHashRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x06R\x04last\"\xb2\x01\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\"\xdf\x01\n" +
 	"\x06Result\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.kvgate.v1.CodeR\x04code\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12/\n" +
 	"\x06detail\x18\x04 \x01(\v2\x17.kvgate.v1.ResultDetailR\x06detail\x12\"\n" +
-	"\rexpires_at_ms\x18\x05 \x01(\x04R\vexpiresAtMs\"\xe1\x03\n" +
+	"\rexpires_at_ms\x18\x05 \x01(\x04R\vexpiresAtMs\x12+\n" +
+	"\x11value_fingerprint\x18\x06 \x01(\x04R\x10valueFingerprint\"\xe1\x03\n" +
 	"\fResultDetail\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12.\n" +

@@ -136,6 +136,7 @@ func (m *Result) CloneVT() *Result {
 	r.Version = m.Version
 	r.Detail = m.Detail.CloneVT()
 	r.ExpiresAtMs = m.ExpiresAtMs
+	r.ValueFingerprint = m.ValueFingerprint
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -704,6 +705,9 @@ func (this *Result) EqualVT(that *Result) bool {
 		return false
 	}
 	if this.ExpiresAtMs != that.ExpiresAtMs {
+		return false
+	}
+	if this.ValueFingerprint != that.ValueFingerprint {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1651,6 +1655,11 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ValueFingerprint != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValueFingerprint))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.ExpiresAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresAtMs))
@@ -3022,6 +3031,9 @@ func (m *Result) SizeVT() (n int) {
 	if m.ExpiresAtMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresAtMs))
 	}
+	if m.ValueFingerprint != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ValueFingerprint))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4385,6 +4397,25 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpiresAtMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValueFingerprint", wireType)
+			}
+			m.ValueFingerprint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValueFingerprint |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8275,6 +8306,25 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpiresAtMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValueFingerprint", wireType)
+			}
+			m.ValueFingerprint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValueFingerprint |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
