@@ -18,15 +18,28 @@ The sidecar also gave up after 16 reads, with most of `--timeout` left.
 
 **Cost.** A command that cannot succeed reads for all of `--timeout`, one read at a time, and the rest of its pipeline waits.
 
-**What stays.** The chance of a proof falls exponentially with the number of changes during one read, so many more keys or writes still fail. None of these was built.
+**Second fix** (`kv/value_changes.go`). A change of a TTL does not count. Each shard has a table with the index of the last entry that could store a value in a partition, and a read returns that as a second fingerprint. While it stays
+the same, keys can only vanish, so equal replies prove that nothing changed in between. Partitions share 2,048 slots, but a collision matters only for a key whose version has changed too. Of 10 `MGET` of 20,000 keys beside about 500 writes per second,
+in one run each on four busy cores:
+
+| Writes | Failures | Mean time |
+| --- | --- | --- |
+| `EXPIRE`, before | 10 | 2.1 s |
+| `EXPIRE` | 0 | 166 ms |
+| `EXPIRE`, and 2% `SET` | 0 | 246 ms |
+| `SET` | 10 | 2.1 s |
+
+It costs 16 KiB per replica, a hash and a store per write, and the field `Result.value_fingerprint`. The time was not measured. An earlier release leaves the field at 0, which proves nothing.
+
+**What stays.** The chance of a proof falls exponentially with the number of values that change during one read, so many more keys or writes still fail. None of these was built.
 
 | Option | Verdict |
 | --- | --- |
 | Compare values instead of versions | A key can change and change back between the reads, so the reply need never have held |
 | Read only the changed keys again | That proves nothing about the others meanwhile |
 | Hold back the sidecar's own writes | It stalls them, and other sidecars still write |
-| A second fingerprint that ignores changes of expiry | It needs a new counter in the commit path or a new field in each row. It covers `touch`, but not `SET` |
+| Ask each shard which keys have changed, and read those again | The window shrinks to two round trips, which still fails at thousands of writes per second. It needs a new operation and a log of changes |
 | Leaders delay writes to the keys during the reads | The general fix, but one reader can delay every shard, and the other calls of a delayed frame |
 | Pin two snapshots of each shard in quick succession, and compare the keys in both | The window would not grow with the key count. It needs a protocol for snapshots that outlive a request |
 
-**Tests.** `resp.TestMGetOfChangingKeysUsesItsWholeTimeout`, and for what stays `redis/check_large_mget.py` in `test/knownissues`, with 20,000 sessions.
+**Tests.** `resp.TestMGetOfChangingKeysUsesItsWholeTimeout`, `TestMGetAcceptsKeysOfWhichOnlyTheTTLChanges`, those in `kv/value_changes_test.go`, and for what stays `redis/check_large_mget.py` in `test/knownissues`, with 20,000 sessions.

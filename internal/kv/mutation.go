@@ -14,6 +14,7 @@ const maxIntegerBytes = 20
 // applyMutation changes the pending rows. An operation that fails changes nothing.
 func (b *Batch) applyMutation(target partition, operation *wire.Operation) (*wire.Result, error) {
 	b.getBatchRows()
+	b.shard.valueChanges.recordWrite(target, operation, b.state.AppliedIndex)
 	if operation.Type == wire.OpRedisWrite {
 		return b.applyRedisProgram(target, operation)
 	}

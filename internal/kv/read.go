@@ -336,5 +336,5 @@ func checkOwnership(state *wire.ShardState, hash uint64) *wire.Result {
 
 func setResult(target, source *wire.Result) {
 	target.Code, target.Value, target.Version, target.Detail = source.Code, source.Value, source.Version, source.Detail
-	target.ExpiresAtMs = source.ExpiresAtMs
+	target.ExpiresAtMs, target.ValueFingerprint = source.ExpiresAtMs, source.ValueFingerprint
 }

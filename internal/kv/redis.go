@@ -142,7 +142,7 @@ func (v *view) setRedisResult(rows *redisRows, outcome rediscmd.Outcome) {
 		}
 		call.Result.Value = v.arena.copyBytes(outcome.Replies)
 		if call.Operation.HasRedisFlag(wire.RedisFingerprint) {
-			call.Result.Version = rows.computeFingerprint()
+			call.Result.Version, call.Result.ValueFingerprint = rows.computeFingerprint(), rows.computeValueFingerprint()
 		}
 	}
 }
@@ -151,7 +151,7 @@ func (v *view) setRedisResult(rows *redisRows, outcome rediscmd.Outcome) {
 // repeats one. A row that was created and removed between two reads leaves no version, but it changes the
 // removal mark. That mark and the count of restore steps are local to a process, which the shard and the term identify.
 func (r *redisRows) computeFingerprint() uint64 {
-	fingerprint, state := mixFingerprint(r.rowFingerprint, r.shard.restoreStepCount.Load()), r.step.state
+	fingerprint := r.rowFingerprint
 	if r.hasAbsentRow {
 		// A read through the log has no mark from before it started.
 		mark := r.shard.getRemovalMark(r.target.hash)
@@ -160,7 +160,13 @@ func (r *redisRows) computeFingerprint() uint64 {
 		}
 		fingerprint = mixFingerprint(fingerprint, mark)
 	}
-	return mixFingerprint(mixFingerprint(fingerprint, state.Shard.ShardId), state.AppliedTerm)
+	return r.mixHistory(fingerprint)
+}
+
+// mixHistory extends fingerprint with the count of restore steps, the shard and the term.
+func (r *redisRows) mixHistory(fingerprint uint64) uint64 {
+	fingerprint = mixFingerprint(fingerprint, r.shard.restoreStepCount.Load())
+	return mixFingerprint(mixFingerprint(fingerprint, r.step.state.Shard.ShardId), r.step.state.AppliedTerm)
 }
 
 // getRemovalMark returns a value that changes before the removal of any row of the partition is visible.

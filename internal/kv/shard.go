@@ -38,10 +38,12 @@ type Shard struct {
 	buffer *engine.WriteBuffer
 	// applyBuffers belongs to the apply goroutine.
 	applyBuffers cache.Buffers
+	valueChanges valueChanges
 }
 
 func (s *Store) newShard(state *wire.ShardState) *Shard {
 	shard := &Shard{store: s, cache: s.rowCache.NewShard(), buffer: s.engine.NewWriteBuffer()}
+	shard.valueChanges.initialIndex = state.AppliedIndex
 	shard.state.Store(state)
 	return shard
 }

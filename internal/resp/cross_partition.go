@@ -48,8 +48,16 @@ type splitCommand struct {
 
 // A partResult is the outcome of one part.
 type partResult struct {
-	reply       []byte
-	fingerprint uint64
+	reply                         []byte
+	fingerprint, valueFingerprint uint64
+	// unchangedCount is the number of consecutive earlier reads since which reply has provably held.
+	unchangedCount int
+}
+
+// isUnchangedSince reports whether the reply held at every moment since the earlier read.
+func (r *partResult) isUnchangedSince(earlier *partResult) bool {
+	return r.fingerprint != 0 && r.fingerprint == earlier.fingerprint ||
+		r.valueFingerprint != 0 && r.valueFingerprint == earlier.valueFingerprint && bytes.Equal(r.reply, earlier.reply)
 }
 
 func (s *session) runCrossPartition(arguments [][]byte) {
@@ -144,7 +152,7 @@ func (s *session) collectParts(split *splitCommand) (results []partResult, failu
 	results = make([]partResult, 0, len(split.parts))
 	collectedBytes := 0
 	err := s.pipeline.execute(slices.Clone(split.parts), false, func(finished *call) error {
-		results = append(results, partResult{bytes.Clone(finished.reply), finished.fingerprint})
+		results = append(results, partResult{reply: bytes.Clone(finished.reply), fingerprint: finished.fingerprint, valueFingerprint: finished.valueFingerprint})
 		switch collectedBytes += len(finished.reply); {
 		case split.command.IsWrite():
 			return nil
@@ -189,17 +197,23 @@ func (s *session) runParts(split *splitCommand) []byte {
 // readSnapshot repeats a read until its results provably held at one moment. That is so if no part
 // changed between two reads, or if at most one did from the read before to the read after.
 func (s *session) readSnapshot(split *splitCommand) []byte {
-	var beforePrevious, previous []partResult
+	var previous []partResult
 	deadline := time.Now().Add(s.server.options.Timeout)
 	// A client whose own timeout passes sends its whole pipeline again.
 	for readCount := 0; readCount < minSnapshotReads || time.Now().Before(deadline); readCount++ {
 		current, failure := s.collectParts(split)
-		switch {
-		case failure != nil:
+		if failure != nil {
 			return failure
-		case previous != nil && countChangedParts(previous, current) == 0:
+		}
+		for index := range previous {
+			if current[index].isUnchangedSince(&previous[index]) {
+				current[index].unchangedCount = previous[index].unchangedCount + 1
+			}
+		}
+		switch {
+		case countChangedParts(current, 1) == 0:
 			return split.mergeReplies(current)
-		case beforePrevious != nil && countChangedParts(beforePrevious, current) <= 1:
+		case readCount >= 2 && countChangedParts(current, 2) <= 1:
 			return split.mergeReplies(previous)
 		}
 		keptBytes := 0
@@ -207,18 +221,16 @@ func (s *session) readSnapshot(split *splitCommand) []byte {
 			keptBytes += len(current[index].reply)
 		}
 		split.charge.Add(min(keptBytes-split.charge.Size(), 0))
-		for index := range previous {
-			previous[index].reply = nil
-		}
-		beforePrevious, previous = previous, current
+		previous = current
 	}
 	s.pipeline.refusals.refusePartition(split.parts[0].partitionKey, snapshotRefusal)
 	return encodeFailure(snapshotRefusal)
 }
 
-func countChangedParts(earlier, later []partResult) (count int) {
-	for index := range earlier {
-		if fingerprint := earlier[index].fingerprint; fingerprint == 0 || fingerprint != later[index].fingerprint {
+// countChangedParts counts the parts that may have changed since readCount reads before results.
+func countChangedParts(results []partResult, readCount int) (count int) {
+	for index := range results {
+		if results[index].unchangedCount < readCount {
 			count++
 		}
 	}

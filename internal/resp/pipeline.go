@@ -44,8 +44,8 @@ type call struct {
 	readIndex int
 
 	// reply is RESP3, and nil until the call is finished.
-	reply       []byte
-	fingerprint uint64
+	reply                         []byte
+	fingerprint, valueFingerprint uint64
 }
 
 func (c *call) isWrite() bool {
@@ -288,7 +288,7 @@ func (p *pipeline) distributeReplies(calls []call, sent *group, result *wire.Res
 	for index, position := sent.first, 0; position < sent.count; index, position = calls[index].next, position+1 {
 		answered := &calls[index]
 		if answered.reply, replies = cutReply(replies); answered.reply != nil {
-			answered.fingerprint = result.Version
+			answered.fingerprint, answered.valueFingerprint = result.Version, result.ValueFingerprint
 			continue
 		}
 		answered.needsReadProgram = !answered.isWrite()

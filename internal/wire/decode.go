@@ -23,27 +23,28 @@ const (
 	varintType = uint64(protowire.VarintType)
 	bytesType  = uint64(protowire.BytesType)
 
-	tagRequestOperations     = 9<<3 | bytesType
-	tagRequestConcurrency    = 15<<3 | bytesType
-	tagRequestReadQuery      = 50<<3 | bytesType
-	tagOperationType         = 1<<3 | varintType
-	tagOperationPartitionKey = 2<<3 | bytesType
-	tagOperationSortKey      = 3<<3 | bytesType
-	tagOperationValue        = 4<<3 | bytesType
-	tagOperationRequestID    = 5<<3 | bytesType
-	tagOperationOptions      = 6<<3 | bytesType
-	tagOptionsOperations     = 9<<3 | bytesType
-	tagResponseResults       = 1<<3 | bytesType
-	tagResponseFailure       = 2<<3 | bytesType
-	tagResultCode            = 1<<3 | varintType
-	tagResultValue           = 2<<3 | bytesType
-	tagResultVersion         = 3<<3 | varintType
-	tagResultDetail          = 4<<3 | bytesType
-	tagResultExpiresAt       = 5<<3 | varintType
-	tagDetailItems           = 4<<3 | bytesType
-	tagDetailResults         = 6<<3 | bytesType
-	tagDetailOutcome         = 7<<3 | bytesType
-	tagOutcomeResult         = 3<<3 | bytesType
+	tagRequestOperations      = 9<<3 | bytesType
+	tagRequestConcurrency     = 15<<3 | bytesType
+	tagRequestReadQuery       = 50<<3 | bytesType
+	tagOperationType          = 1<<3 | varintType
+	tagOperationPartitionKey  = 2<<3 | bytesType
+	tagOperationSortKey       = 3<<3 | bytesType
+	tagOperationValue         = 4<<3 | bytesType
+	tagOperationRequestID     = 5<<3 | bytesType
+	tagOperationOptions       = 6<<3 | bytesType
+	tagOptionsOperations      = 9<<3 | bytesType
+	tagResponseResults        = 1<<3 | bytesType
+	tagResponseFailure        = 2<<3 | bytesType
+	tagResultCode             = 1<<3 | varintType
+	tagResultValue            = 2<<3 | bytesType
+	tagResultVersion          = 3<<3 | varintType
+	tagResultDetail           = 4<<3 | bytesType
+	tagResultExpiresAt        = 5<<3 | varintType
+	tagResultValueFingerprint = 6<<3 | varintType
+	tagDetailItems            = 4<<3 | bytesType
+	tagDetailResults          = 6<<3 | bytesType
+	tagDetailOutcome          = 7<<3 | bytesType
+	tagOutcomeResult          = 3<<3 | bytesType
 )
 
 // maxResultDepth allows a lookup's result to hold an atomic batch's result, which holds results.
@@ -212,6 +213,8 @@ func (d responseDecoder) decodeResult(result *Result, data []byte, depth int) er
 			result.Version = reader.varint
 		case tagResultExpiresAt:
 			result.ExpiresAtMs = reader.varint
+		case tagResultValueFingerprint:
+			result.ValueFingerprint = reader.varint
 		case tagResultDetail:
 			reader.err = d.decodeDetail(allocateIfNil(&result.Detail), reader.getBytes(), depth)
 		default:
