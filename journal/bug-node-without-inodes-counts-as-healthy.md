@@ -11,6 +11,10 @@ Any other error of the probe or of the save stops the node, except a lack of fil
 
 **Rejected.** Closing the node when the save lacks space: the save follows another node's replacement, so that would take the quorum, and the reads with it. Reading the free inodes from `statfs` misses quotas and a read-only remount.
 
+**Why that wait stays**, from reading; no fix was coded. The join and every change of voters are log entries, which need two of the three old voters. One is lost, and the other
+must first store every entry that it has missed. That fits in its open segment only if the cluster was nearly idle, and otherwise needs new files. Without it the remaining voter would have to
+reconfigure alone, which is unsafe while [the lost disk may only be unmounted](bug-disk-loss-after-demotion.md).
+
 **Tests.** `TestDiskWithoutInodesCountsAsFull`, `TestNodeStopsWhenItCannotWriteItsDirectory`, `TestLackOfFileDescriptorsStopsNoNode`. `TestExpectedFailureRepairWaitsForVoterWithoutInodes` shows the wait:
 the new identity joins through the metadata shard, which cannot commit while one voter is lost and another takes no entry.
 
