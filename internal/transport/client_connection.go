@@ -59,6 +59,10 @@ func (c *clientConnection) enqueueLocked(m *message, callback func([]byte, error
 	if backlogBytes := c.output.backlogBytes.Load(); backlogBytes >= int64(c.channel.options.MaxBacklogBytes) {
 		return fmt.Errorf("%w: %d bytes are unwritten", errBacklogFull, backlogBytes)
 	}
+	if m.size > maxFramePayloadBytes && !c.liveness.hasPinged {
+		// The server then reports its progress with the message.
+		c.enqueuePingLocked()
+	}
 	if err := c.output.enqueue(m); err != nil {
 		return err
 	}

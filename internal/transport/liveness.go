@@ -50,6 +50,7 @@ type liveness struct {
 	// pingOffset is the position of the ping's end in the output, and writtenBytes that of the last check.
 	pingOffset, writtenBytes int64
 	dialTime                 time.Duration
+	hasPinged                bool
 }
 
 func (l *liveness) isOverdue() bool { return l.silentCheckCount+l.idleCheckCount >= checksUntilDial }
@@ -148,7 +149,7 @@ func (c *clientConnection) handleSilenceLocked() {
 		l.silentCheckCount, l.pingOffset = 1, endOffset
 		// On a draining connection, the finish stands for the ping.
 		if current == c {
-			_ = c.output.enqueue(&message{header: header{kind: kindRequest, method: pingMethod, callID: pingCallID}})
+			c.enqueuePingLocked()
 			go c.output.flush()
 		}
 		if onSilence := c.channel.options.OnSilence; onSilence != nil && l.promptCallCount > 0 && l.wouldBeOverdue() {
@@ -173,6 +174,37 @@ func (c *clientConnection) handleSilenceLocked() {
 	case l.promptCallCount > 0 || c.holdsBarrier:
 		_ = c.channel.startDialLocked()
 	}
+}
+
+func (c *clientConnection) enqueuePingLocked() {
+	c.liveness.hasPinged = true
+	// A connection that cannot take it is closed.
+	_ = c.output.enqueue(&message{header: header{kind: kindRequest, method: pingMethod, callID: pingCallID}})
+}
+
+// readProgress is a server's side of the checks. Only the connection's reader uses it.
+type readProgress struct {
+	// isReported is true once a ping or a one-way message has shown that the client accepts the answer to a ping.
+	isReported bool
+	checkedAt  time.Time
+	// endOffset is that of the output at checkedAt.
+	endOffset int64
+}
+
+// reportReadProgress answers in advance while the server reads and has nothing to write. On a slow link the client's ping
+// waits behind data in socket buffers and queues, whose progress the client cannot see, and a new connection overtakes it.
+func (c *serverConnection) reportReadProgress() error {
+	progress := &c.readProgress
+	if !progress.isReported || c.receivedAt.Sub(progress.checkedAt) < livenessInterval {
+		return nil
+	}
+	var err error
+	if _, endOffset := c.output.getOffsets(); endOffset == progress.endOffset {
+		err = c.output.send(&message{header: header{kind: kindResponse, callID: pingCallID}})
+	}
+	progress.checkedAt = c.receivedAt
+	_, progress.endOffset = c.output.getOffsets()
+	return err
 }
 
 // getOffsets returns the bytes written so far, and what they will be after the present backlog.

@@ -37,6 +37,7 @@ type serverConnection struct {
 	// Only the reader uses these fields. resumedAt is the end of its latest wait for the client to read.
 	resumedAt    time.Time
 	receivedAt   time.Time
+	readProgress readProgress
 	grant        *wire.Grant
 	requestCount int
 	finished     bool
@@ -133,7 +134,10 @@ func (c *serverConnection) readRequests() error {
 		account := &c.tenant.Load().Requests
 		c.decoder.frameCharge.SetTenant(account)
 		c.decoder.fragments.charge.SetTenant(account)
-		return c.decoder.decode(data)
+		if err := c.decoder.decode(data); err != nil {
+			return err
+		}
+		return c.reportReadProgress()
 	})
 }
 
@@ -176,7 +180,9 @@ func (c *serverConnection) acceptCall(h header, call *Call) (bool, error) {
 			c.resumedAt = time.Now()
 		}
 	}
-	if h.kind == kindRequest && h.method == pingMethod {
+	isPing := h.kind == kindRequest && h.method == pingMethod
+	c.readProgress.isReported = c.readProgress.isReported || isPing || h.kind == kindOneWay
+	if isPing {
 		return false, c.output.send(&message{header: header{kind: kindResponse, callID: h.callID}})
 	}
 	if c.requestCount++; c.requestCount == c.server.options.MaxRequests {
