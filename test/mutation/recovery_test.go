@@ -27,10 +27,10 @@ var recoveryMutations = []recoveryMutation{
 		"for _, node := range state.Nodes { if node.Address == joiner.Address { node.State = wire.NodeState_NODE_STATE_RETIRED } }; state.Nodes = append(state.Nodes, admitted)",
 	}}},
 	{"retire_replaced_voter", "TestStartOnEmptyDirectoriesDiscardsNoDisk", "under-replicated", []substitution{{
-		retirementPath, "v.hasCurrentDescriptors() && !slices.ContainsFunc(v.shards, isRequiredBy)", "isRequiredBy != nil",
+		retirementPath, "isCandidate && v.hasCurrentDescriptors && node.memberShardCount == 0", "isCandidate",
 	}}},
 	{"retire_removed_voter", "TestDiskIsKeptUntilItsDemotionCommits", "after timeout", []substitution{{
-		"internal/controller/membership.go", "if mayBeVoter {", "if false && mayBeVoter {",
+		"internal/controller/membership.go", "node.IsRemoving() && node.memberShardCount == 0 && (node.isLive() || view.hasCurrentDescriptors)", "node.IsRemoving()",
 	}}},
 	{"give_replicas_to_displacing_node", "TestStartOnEmptyDirectoriesDiscardsNoDisk", "while a shard needs its previous disk", []substitution{{
 		retirementPath, "displacesRequiredVoter = true", "displacesRequiredVoter = false",
