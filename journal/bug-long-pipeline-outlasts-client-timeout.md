@@ -7,7 +7,7 @@
 **Cause.** Ordered writes to different partitions take one commit each. go-redis gives all replies of a pipeline one deadline of 5 s, and then sends it again on a new
 connection, three times. The documented precaution, a read timeout above `--timeout`, did not cover that. The sidecar also went on with up to 1,024 commands of the closed connection.
 
-**Fixed.** A pipeline stops at the first failed write to its connection, and it writes every 16 round trips (`resp.TestPipelineOfClosedConnectionStops`). The documents give the real bound, and
+**Fixed.** A pipeline stops at the first failed write to its connection, and it writes every 16 round trips, [later replaced by a time](bug-slow-pipeline-withholds-replies.md) (`resp.TestPipelineOfClosedConnectionStops`). The documents give the real bound, and
 `KVGATE.ACTION id TIMEOUT ms` as the way to end a pipeline before the client's timeout.
 
 **Not fixable: the resend itself.** It is the client's decision, and a Redis server gets it too if a pipeline is long enough. Each way to prevent it fails:

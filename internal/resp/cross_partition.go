@@ -90,6 +90,10 @@ func (s *session) runAcrossPartitions(command *rediscmd.Command, arguments [][]b
 func (s *session) runSplit(command *rediscmd.Command, arguments [][]byte, flags wire.RedisFlags, run func(*splitCommand) []byte) {
 	s.flushPending()
 	if len(arguments) > unchargedArgumentCount {
+		if refusal := s.pipeline.prepareToWait(); refusal != nil {
+			s.refuseCommand(refusal)
+			return
+		}
 		ctx, cancel := context.WithTimeout(context.Background(), s.server.options.Timeout)
 		defer cancel()
 		sizeBytes := int64(len(arguments) * splitArgumentBytes)

@@ -35,13 +35,13 @@ func (s *session) runOrdering(arguments [][]byte) {
 // runOrderedStep executes some of the first calls, such that they take effect in order. calls[0] is
 // unfinished. A write cannot be undone, so it starts only after every earlier call on another
 // partition has finished, and no later one starts before it has.
-func (p *pipeline) runOrderedStep(calls []call) {
+func (p *pipeline) runOrderedStep(calls []call, emit func(*call) error) error {
 	readCount := countIndependentReads(calls)
 	if sharedCount := countCallsOnPartition(calls); sharedCount >= readCount {
 		p.runRound(calls, sharedCount)
-	} else {
-		p.runOrderedReads(calls, readCount)
+		return nil
 	}
+	return p.runOrderedReads(calls, readCount, emit)
 }
 
 // countCallsOnPartition returns how many leading calls are finished or on the partition of the first.
@@ -73,15 +73,18 @@ func countIndependentReads(calls []call) (count int) {
 // read whose program is new or changed finishes at its own, later moment, and the rest need another
 // round. The earlier round may be another connection's. Unchanged keys thus take one round if the sidecar has
 // read them before and otherwise two, and every round finishes a read.
-func (p *pipeline) runOrderedReads(calls []call, readCount int) {
+func (p *pipeline) runOrderedReads(calls []call, readCount int, emit func(*call) error) error {
 	end := p.planReadGroups(calls[:readCount])
 	defer func() { clear(p.plannedReads) }()
-	for next, lookahead, roundCount := 0, end, 0; next < end; roundCount++ {
+	for next, lookahead, roundCount := 0, end, 0; ; roundCount++ {
 		isAnswered := p.runReadRound(calls, next, min(next+lookahead, end))
 		start := next
 		var isComplete bool
-		if next, isComplete = p.finishOrderedReads(calls[:end], next); !isAnswered || !isComplete || p.isHoldingTooMuch() {
-			return
+		if next, isComplete = p.finishOrderedReads(calls[:end], next); !isAnswered || !isComplete || next == end || p.isHoldingTooMuch() {
+			return nil
+		}
+		if _, err := p.emitFinishedCalls(calls[start:next], emit); err != nil || !p.writer.hasCapacity() || p.prepareToWait() != nil {
+			return err
 		}
 		// The first round may stop only because a program is new.
 		if scaledCount := lookaheadFactor * (next - start); roundCount == 1 {

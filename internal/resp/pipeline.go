@@ -3,6 +3,7 @@ package resp
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/rediscmd"
@@ -20,12 +21,16 @@ const (
 	maxHeldBytes = 8 << 20
 	// maxUnresolvedWrites bounds a connection's memory of unknown outcomes. Past it, they are resolved before any command.
 	maxUnresolvedWrites = 4 * maxRoundOperations
-	// stepsPerSend is the number of steps after which a long pipeline sends the replies that it has, so
-	// that a client's timeout for one read does not cover the whole pipeline, and a closed connection is noticed.
-	stepsPerSend = 16
+	// A pipeline that has sent nothing for Options.Timeout/sendIntervalDivisor sends the replies that it has before it
+	// waits again, so that a client's timeout for one read does not cover the whole pipeline, and a closed connection is noticed.
+	sendIntervalDivisor = 100
 )
 
-var malformedReply = encodeError("ERR the storage node's reply is malformed")
+var (
+	malformedReply = encodeError("ERR the storage node's reply is malformed")
+	// emittedReply replaces a reply that has been emitted, which frees it and leaves its call finished.
+	emittedReply = []byte{}
+)
 
 // A call is one command or transaction on one partition, or a reply that needs no operation.
 type call struct {
@@ -74,8 +79,10 @@ type pipeline struct {
 	server  *Server
 	writer  *writer
 	shedder shedder
-	// sendReplies sends the replies that have been emitted.
-	sendReplies func()
+	// sendReplies sends the replies that have been emitted, and reports whether there were any that it could send.
+	sendReplies func() bool
+	// silentSince is when the current input or segment started, or sendReplies last sent something.
+	silentSince time.Time
 	// ordersByPartition is set if commands on different partitions may take effect in any order.
 	ordersByPartition bool
 	// unresolved has the writes whose outcome is unknown. Such a write could
@@ -100,16 +107,10 @@ func (p *pipeline) execute(calls []call, isOrdered bool, emit func(*call) error)
 	}()
 	p.refuseIfShed(calls)
 	p.refuseFollowingCalls(calls)
-	for stepCount := 1; ; stepCount++ {
-		for ; len(calls) > 0 && calls[0].reply != nil; calls = calls[1:] {
-			if err := emit(&calls[0]); err != nil {
-				return err
-			}
-			p.heldBytes = max(p.heldBytes-len(calls[0].reply), 0)
-			calls[0].reply = nil
-		}
-		if len(calls) == 0 {
-			return nil
+	for {
+		finishedCount, err := p.emitFinishedCalls(calls, emit)
+		if calls = calls[finishedCount:]; err != nil || len(calls) == 0 {
+			return err
 		}
 		if err := p.waitForClient(calls); errors.Is(err, errClientNotReading) {
 			p.refuseCalls(calls, backlogRefusal)
@@ -117,19 +118,42 @@ func (p *pipeline) execute(calls []call, isOrdered bool, emit func(*call) error)
 		} else if err != nil {
 			return err
 		}
-		if stepCount%stepsPerSend == 0 {
-			p.sendReplies()
-		}
-		if p.server.isDrainOver.Load() || p.shedder.isPasswordRemoved() {
-			p.refuseCalls(calls, closingRefusal)
+		if refusal := p.prepareToWait(); refusal != nil {
+			p.refuseCalls(calls, refusal)
 		} else if cause := p.resolveAllWrites(&calls[0]); cause != nil {
 			p.refuseCalls(calls, cause)
-		} else if isOrdered {
-			p.runOrderedStep(calls)
-		} else {
+		} else if !isOrdered {
 			p.runRound(calls, len(calls))
+		} else if err := p.runOrderedStep(calls, emit); err != nil {
+			return err
 		}
 	}
+}
+
+// emitFinishedCalls returns the number of finished calls at the start of calls. It passes each of them to emit only once.
+func (p *pipeline) emitFinishedCalls(calls []call, emit func(*call) error) (count int, err error) {
+	for ; count < len(calls) && calls[count].reply != nil; count++ {
+		if finished := &calls[count]; len(finished.reply) > 0 {
+			if err := emit(finished); err != nil {
+				return count, err
+			}
+			p.heldBytes, finished.reply = max(p.heldBytes-len(finished.reply), 0), emittedReply
+		}
+	}
+	return count, nil
+}
+
+// prepareToWait precedes each round trip, and any other wait of a command. It sends the replies that are due. If the
+// connection is closing, it refuses the rest of the pipeline and returns that refusal, which the command must answer with.
+func (p *pipeline) prepareToWait() *wire.Result {
+	if time.Since(p.silentSince) >= p.server.options.Timeout/sendIntervalDivisor && p.sendReplies() {
+		p.silentSince = time.Now()
+	}
+	if !p.server.isDrainOver.Load() && !p.shedder.isPasswordRemoved() && p.writer.getError() == nil {
+		return nil
+	}
+	p.refusals.refuseAll(closingRefusal)
+	return closingRefusal
 }
 
 // waitForClient blocks while the client has too many unread replies. It returns an error once the client is gone.

@@ -39,6 +39,14 @@ func (r replyStream) appendReply(reply []byte) error {
 	return r.flush()
 }
 
+// tryFlush is flush, unless there is no output or it must wait for the replies of previous.
+func (r replyStream) tryFlush() (isFlushed bool, err error) {
+	if len(*r.output) == 0 || !r.previous.isDone() {
+		return false, nil
+	}
+	return true, r.flush()
+}
+
 func (r replyStream) flush() error {
 	err := r.previous.waitUntilDone()
 	if err == nil {

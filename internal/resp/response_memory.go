@@ -84,6 +84,9 @@ func (p *pipeline) executeOperation(operation *wire.Operation) *wire.Result {
 		return shedRefusal
 	}
 	for {
+		if refusal := p.prepareToWait(); refusal != nil {
+			return refusal
+		}
 		result := p.executeOperations([]*wire.Operation{operation})[0]
 		if clear(p.results); result.Code != wire.CodeResponseFull {
 			return result

@@ -3,6 +3,7 @@ package resp
 import (
 	"errors"
 	"maps"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -146,10 +147,10 @@ func (s *session) tryStartSegment() bool {
 		server: s.server, writer: &s.writer, shedder: newShedder(s.server, nil),
 		ordersByPartition: s.pipeline.ordersByPartition, unresolved: s.pipeline.unresolved, refusals: s.pipeline.refusals,
 		heldCharge: s.newResponseCharge(), roundBuffers: &owned.roundBuffers,
-		sendReplies: func() {
-			if stream.previous.isDone() {
-				_ = stream.flush() // The segment's last flush returns the same error.
-			}
+		silentSince: time.Now(),
+		sendReplies: func() bool {
+			isSent, _ := stream.tryFlush() // The segment's last flush returns the same error.
+			return isSent
 		},
 	}
 	executor.shedder.scope, executor.shedder.password = s.pipeline.shedder.scope, s.pipeline.shedder.password

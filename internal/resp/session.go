@@ -89,7 +89,7 @@ func newSession(server *Server, connection net.Conn) *session {
 	s.writer.drained.L = &s.writer.mutex
 	s.writer.immediate, _ = connection.(immediateWriter)
 	s.writer.socket, _ = unwrapTLS(connection).(activityRecorder)
-	s.pipeline = pipeline{server: server, shedder: newShedder(server, connection), sendReplies: s.sendOutput, writer: &s.writer, heldCharge: s.newResponseCharge()}
+	s.pipeline = pipeline{server: server, shedder: newShedder(server, connection), sendReplies: s.trySendOutput, writer: &s.writer, heldCharge: s.newResponseCharge()}
 	s.pipeline.refusals = newRefusalView(&s.continuation.latestInputNumber)
 	s.pipeline.unresolved = &unresolvedSet{memory: &unresolvedMemory{serverBytes: &server.unresolvedBytes}}
 	s.emitReply = func(finished *call) error { return s.appendOutput(finished.reply) }
@@ -145,6 +145,7 @@ func (s *session) serve() error {
 func (s *session) answerInput() error {
 	s.acquireWorkspace()
 	defer s.releaseWorkspace()
+	s.pipeline.silentSince = time.Now()
 	parseErr := s.handleInput()
 	s.protectIfAuthenticated()
 	s.submitPending()
@@ -264,6 +265,13 @@ func (s *session) sendOutput() {
 	if len(s.output) > 0 {
 		s.fail(s.getReplyStream().flush())
 	}
+}
+
+// trySendOutput is pipeline.sendReplies.
+func (s *session) trySendOutput() bool {
+	isSent, err := s.getReplyStream().tryFlush()
+	s.fail(err)
+	return isSent
 }
 
 // finish tells the client the cause if it can act on it, and closes the connection.

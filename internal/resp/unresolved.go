@@ -77,6 +77,9 @@ func (p *pipeline) resolveWrite(partitionKey []byte, next *call) *wire.Result {
 
 // resolveManyWrites resolves one round of the writes in sets. It returns a failure if none could be resolved.
 func (p *pipeline) resolveManyWrites(sets ...*unresolvedSet) (failure *wire.Result) {
+	if refusal := p.prepareToWait(); refusal != nil {
+		return refusal
+	}
 	var operations []*wire.Operation
 	var owners []*unresolvedSet
 	for _, set := range sets {
