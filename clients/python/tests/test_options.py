@@ -47,6 +47,17 @@ class OptionsTest(unittest.TestCase):
             client.run(stage)
         self.assertEqual(value.result(), "é")
 
+    def test_encoding_applies_to_the_partitions_of_a_stage(self):
+        for options, suffix in (({"encoding_errors": "surrogateescape"}, "\udcff"), ({"encoding": "latin-1"}, "ÿ")):
+            stage, key = kvgate.Stage(), str(uuid.uuid4())
+            value = stage.get(key + suffix)
+            stage.set(key.encode() + b"\xff", "new")
+            with kvgate.Client(URL, **options) as client:
+                # The read keeps its result only if the write is known to be on its partition.
+                client.run(stage)
+                client.run(stage)
+            self.assertIsNone(value.result())
+
     def test_rejected_handshake_is_a_kvgate_error(self):
         stage = kvgate.Stage()
         stage.get("key")

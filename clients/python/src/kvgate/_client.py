@@ -15,7 +15,7 @@ from redis.driver_info import DriverInfo
 from ._action import DEFAULT_TIMEOUT, Action, get_action
 from ._errors import DeadlineExceededError, convert_error
 from ._order import iterate_rounds
-from ._stage import Command, Request, Stage
+from ._stage import Argument, Command, Request, Stage
 
 DEFAULT_URL = "redis://127.0.0.1:6379"
 # The sidecar answers at the deadline. Its reply may take this many more seconds to arrive.
@@ -38,6 +38,9 @@ class _Codec:
         self._is_utf8 = (self._encoder.encoding, self._encoder.encoding_errors) == ("utf-8", "strict")
         self.decode_reply = self._decode_strings if self._encoder.decode_responses else None
         pool.connection_kwargs["decode_responses"] = False
+
+    def encode_argument(self, argument: Argument) -> bytes:
+        return bytes(self._encoder.encode(argument))
 
     def encode_commands(self, commands: Iterable[Command]) -> list[bytes]:
         if not self._is_utf8:
@@ -151,7 +154,7 @@ class Client:
     def run(self, stage: Stage) -> None:
         """Run `stage` in the current action. If a call fails, raise its KvgateError; the others may have applied."""
         action = get_action()
-        for requests in iterate_rounds(stage._requests):
+        for requests in iterate_rounds(stage._requests, self._codec.encode_argument):
             attempt = _Attempt(action, requests, self._codec)
             _socket_deadline.set(time.monotonic() + attempt.get_timeout())
             try:
@@ -203,7 +206,7 @@ class AsyncClient:
     async def run(self, stage: Stage) -> None:
         """Run `stage` in the current action. If a call fails, raise its KvgateError; the others may have applied."""
         action = get_action()
-        for requests in iterate_rounds(stage._requests):
+        for requests in iterate_rounds(stage._requests, self._codec.encode_argument):
             attempt = _Attempt(action, requests, self._codec)
             try:
                 attempt.check_deadline()

@@ -1,20 +1,18 @@
 """The order of a stage's calls on one partition, across failures and runs. This module does no I/O."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from ._errors import DeadlineExceededError, KvgateError, RefusedError, UnavailableError
 from ._stage import Argument, Command, Request
 
-
-def _encode_argument(argument: Argument) -> bytes:
-    return bytes(argument) if isinstance(argument, bytes | bytearray | memoryview) else str(argument).encode()
+Encode = Callable[[Argument], bytes]
 
 
-def _list_keys(command: Command) -> Command:
+def _list_keys(command: Command, encode: Encode) -> Command:
     """Return a key of each partition that `command` uses."""
-    match _encode_argument(command[0]).upper():
+    match encode(command[0]).upper():
         case b"KVGATE.ONCE":
-            return _list_keys(command[2:]) if len(command) > 2 else ()
+            return _list_keys(command[2:], encode) if len(command) > 2 else ()
         case b"KVGATE.RESOLVE":
             return command[2:3]
         case b"EVAL" | b"EVALSHA" | b"EVAL_RO" | b"EVALSHA_RO":
@@ -30,8 +28,8 @@ def _get_partition(key: bytes) -> bytes:
     return key[start : end + 1] if 0 <= start < end - 1 else key
 
 
-def _find_partitions(request: Request) -> set[bytes]:
-    return {_get_partition(_encode_argument(key)) for command in request.commands for key in _list_keys(command)}
+def _find_partitions(request: Request, encode: Encode) -> set[bytes]:
+    return {_get_partition(encode(key)) for command in request.commands for key in _list_keys(command, encode)}
 
 
 def _list_due_requests(partitions: dict[Request, set[bytes]]) -> list[Request]:
@@ -57,7 +55,7 @@ def _convert_to_refusal(cause: KvgateError) -> KvgateError:
     return UnavailableError(f"UNAVAILABLE not applied: an earlier call on its partition failed with {cause.code}")
 
 
-def iterate_rounds(requests: list[Request]) -> Iterator[list[Request]]:
+def iterate_rounds(requests: list[Request], encode: Encode) -> Iterator[list[Request]]:
     """Yield the requests to send together. The caller records their replies before it continues.
 
     A write is sent only once the earlier calls on its partition have their answers, because it cannot be undone
@@ -67,7 +65,7 @@ def iterate_rounds(requests: list[Request]) -> Iterator[list[Request]]:
         if due := [request for request in requests if not request.is_applied]:
             yield due
         return
-    partitions = {request: _find_partitions(request) for request in requests}
+    partitions = {request: _find_partitions(request, encode) for request in requests}
     rounds: dict[int, list[Request]] = {}
     round_indexes: dict[bytes, int] = {}
     for request in _list_due_requests(partitions):
