@@ -11,6 +11,9 @@ import { CommandError, convertError, KvgateError, OutcomeUnknownError } from "./
 
 /** Only these codes are final for a request ID. Any other may come from an attempt that did not reach its record. */
 const FINAL_CODES = new Set(["FENCED", "IDCONFLICT", "IDEXPIRED", "RESULTEXPIRED", "WRONGTYPE"]);
+/** After these errors a write has not run. Any other CommandError may be that of a script which has written. */
+const NOT_RUN_PATTERN =
+  /^(NOSCRIPT|NOAUTH|WRONGPASS|NOPERM|FENCED|IDCONFLICT) |^ERR (namespace_not_found:|invalid_argument:|an earlier .* of this connection was refused)/;
 
 /** Returns a UUIDv7. */
 export function createRequestId() {
@@ -48,6 +51,7 @@ export class Call {
 
 /** A command or a transaction. A read has no requestId. */
 export class Request {
+  /** A request that is applied is never sent again. That includes a write that may have run before it failed. */
   isApplied = false;
   isUncertain = false;
   /** @type {unknown[]} */
@@ -83,6 +87,7 @@ export class Request {
     if (error) {
       this.isUncertain ||= this.requestId !== undefined && error.name !== "ReplyError";
       this.recordFailure(error);
+      this.isApplied = this.isWrite && this.#mayHaveRunBeforeFailure();
       return;
     }
     /** @type {unknown[]} */
@@ -90,6 +95,12 @@ export class Request {
     this.results = results.map((result) => (result instanceof Error ? convertError(result) : result));
     this.failure = undefined;
     this.isApplied = this.requestId !== undefined;
+  }
+
+  #mayHaveRunBeforeFailure() {
+    if (!(this.failure instanceof CommandError) || NOT_RUN_PATTERN.test(this.failure.message)) return false;
+    // The errors of a transaction that has run are inside its reply.
+    return this.commands.length === 1 || FINAL_CODES.has(this.failure.code);
   }
 
   /** @param {Error} cause */

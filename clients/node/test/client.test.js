@@ -156,6 +156,32 @@ test("only a final error replaces an unknown outcome", async (context) => {
   }
 });
 
+test("a write that has run and failed keeps its error", async (context) => {
+  const [stage, check, key] = [new kvgate.Stage(), new kvgate.Stage(), randomUUID()];
+  stage.write("EVAL", "redis.call('INCR', KEYS[1]) return redis.error_reply('LIMIT exceeded')", 1, key);
+  const [refusing, closing] = [await startMock(context, "-UNAVAILABLE retry_after_ms=1 not applied\r\n"), await startMock(context, null)];
+  for (const runner of [client, refusing.client, closing.client]) await assert.rejects(runner.run(stage), { name: "CommandError", code: "LIMIT" });
+  await assert.rejects(kvgate.runAction({ timeoutMs: 0 }, () => client.run(stage)), { code: "LIMIT" });
+  const count = check.get(key);
+  await client.run(check);
+  assert.equal(count.getResult(), "1");
+});
+
+test("a write that has failed without running is sent again", async (context) => {
+  const stage = new kvgate.Stage();
+  const count = stage.incrby(randomUUID());
+  for (const writeReply of [
+    "-NOSCRIPT No matching script\r\n",
+    "-ERR namespace_not_found: namespace=default does not exist\r\n",
+    "-NOPERM the token may not write\r\n",
+    "-ERR an earlier KVGATE.ACTION of this connection was refused\r\n",
+  ]) {
+    await assert.rejects((await startMock(context, writeReply)).client.run(stage), kvgate.CommandError);
+  }
+  await client.run(stage);
+  assert.equal(count.getResult(), 1);
+});
+
 test("an unanswered resolve names its request ID", async (context) => {
   for (const reply of [null, "-OUTCOMEUNKNOWN no quorum\r\n"]) {
     const stage = new kvgate.Stage();

@@ -22,6 +22,7 @@ export class Request {
      * @param {string} [requestId]
      */
     constructor(commands: Command[], requestId?: string);
+    /** A request that is applied is never sent again. That includes a write that may have run before it failed. */
     isApplied: boolean;
     isUncertain: boolean;
     /** @type {unknown[]} */
@@ -39,6 +40,7 @@ export class Request {
     recordReplies(replies: any[]): void;
     /** @param {Error} cause */
     recordFailure(cause: Error): void;
+    #private;
 }
 /** Redis commands with typed results. Values are decoded as UTF-8, except by read and write, and times are in seconds. */
 export class Commands {

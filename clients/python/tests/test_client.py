@@ -130,6 +130,33 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
             with self.assertRaises(expected_type):
                 await self.run_stage(stage, await self.start_mock(write_reply))
 
+    async def test_write_that_has_run_and_failed_keeps_its_error(self):
+        stage, check = kvgate.Stage(), kvgate.Stage()
+        stage.write("EVAL", "redis.call('INCR', KEYS[1]) return redis.error_reply('LIMIT exceeded')", 1, self.key)
+        refusal = b"-UNAVAILABLE retry_after_ms=1 not applied\r\n"
+        for url in (os.environ["KVGATE_URL"], await self.start_mock(refusal), await self.start_mock(None)):
+            with self.assertRaisesRegex(kvgate.CommandError, "^LIMIT"):
+                await self.run_stage(stage, url)
+        with kvgate.start_action(timeout=0), self.assertRaisesRegex(kvgate.CommandError, "^LIMIT"):
+            await self.run_stage(stage)
+        count = check.get(self.key)
+        await self.run_stage(check)
+        self.assertEqual(count.result(), b"1")
+
+    async def test_write_that_has_failed_without_running_is_sent_again(self):
+        stage = kvgate.Stage()
+        count = stage.incrby(self.key)
+        for write_reply in (
+            b"-NOSCRIPT No matching script\r\n",
+            b"-ERR namespace_not_found: namespace=default does not exist\r\n",
+            b"-NOPERM the token may not write\r\n",
+            b"-ERR an earlier KVGATE.ACTION of this connection was refused\r\n",
+        ):
+            with self.assertRaises(kvgate.CommandError):
+                await self.run_stage(stage, await self.start_mock(write_reply))
+        await self.run_stage(stage)
+        self.assertEqual(count.result(), 1)
+
     async def test_unanswered_resolve_names_its_request_id(self):
         for reply in (None, b"-OUTCOMEUNKNOWN no quorum\r\n"):
             stage = kvgate.Stage()

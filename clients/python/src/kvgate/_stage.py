@@ -1,5 +1,6 @@
 """The calls of one stage. This module does no I/O."""
 
+import re
 import secrets
 import time
 import uuid
@@ -18,6 +19,11 @@ Decode = Callable[[object], object]
 
 # Only these codes are final for a request ID. Any other may come from an attempt that did not reach its record.
 _FINAL_CODES = frozenset({"FENCED", "IDCONFLICT", "IDEXPIRED", "RESULTEXPIRED", "WRONGTYPE"})
+# After these errors a write has not run. Any other CommandError may be that of a script which has written.
+_NOT_RUN_PATTERN = re.compile(
+    r"(NOSCRIPT|NOAUTH|WRONGPASS|NOPERM|FENCED|IDCONFLICT) "
+    r"|ERR (namespace_not_found:|invalid_argument:|an earlier .* of this connection was refused)"
+)
 _NO_REPLY = object()
 
 
@@ -48,7 +54,10 @@ class Call(Generic[T]):
 
 
 class Request:
-    """A command or a transaction. `request_id` is None for a read."""
+    """A command or a transaction. `request_id` is None for a read.
+
+    One that `is_applied` is never sent again. That includes a write that may have run before it failed.
+    """
 
     __slots__ = ("calls", "commands", "failure", "has_run", "is_applied", "is_uncertain", "is_write", "request_id")
 
@@ -71,6 +80,7 @@ class Request:
         for reply in replies:
             if isinstance(reply, Exception):
                 self.record_failure(convert_error(reply))
+                self.is_applied = self.is_write and self._may_have_run_before_failure()
                 return
         self.has_run, self.is_applied, self.failure = True, self.request_id is not None, None
         if decode and self.commands[0][0] != b"KVGATE.RESOLVE":
@@ -81,6 +91,12 @@ class Request:
             return
         for call, reply in zip(self.calls, replies[-1], strict=True):
             call._reply = convert_error(reply) if isinstance(reply, Exception) else reply
+
+    def _may_have_run_before_failure(self) -> bool:
+        if not isinstance(self.failure, CommandError) or _NOT_RUN_PATTERN.match(str(self.failure)):
+            return False
+        # The errors of a transaction that has run are inside its reply.
+        return len(self.commands) == 1 or self.failure.code in _FINAL_CODES
 
     def record_failure(self, error: KvgateError) -> None:
         self.is_uncertain = self.is_uncertain or error.code == "OUTCOMEUNKNOWN"
