@@ -35,7 +35,7 @@ func TestAppliedEntryLeavesDiskWithinOneDay(t *testing.T) {
 		"idle":    func(*fixture) {},
 		"restart": func(f *fixture) { f.reopenStore() },
 		// Segments are then dropped for their size, and could be recycled.
-		"low limit": func(f *fixture) { f.store.LimitRetainBytes(f.store.SizeBytes()) },
+		"low limit": func(f *fixture) { f.store.LimitRetainBytes(f.store.SizeBytes(), f.store.SizeBytes()) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(f *fixture) {

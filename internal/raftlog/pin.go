@@ -3,7 +3,7 @@ package raftlog
 import "slices"
 
 // A Pin keeps the entries of one log above an index, however much the other logs grow: truncation relocates them. It is
-// ignored while the store exceeds the limit of LimitRetainBytes, and once one of its entries is compacted. Unlike the Log,
+// ignored while the store exceeds the pinLimitBytes of LimitRetainBytes, and once one of its entries is compacted. Unlike the Log,
 // it is safe for concurrent use.
 type Pin struct {
 	log *Log

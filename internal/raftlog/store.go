@@ -41,8 +41,8 @@ type Store struct {
 	acceptedBytes, durableBytes atomic.Int64
 	// retainBytes is Options.RetainBytes, or less after LimitRetainBytes.
 	retainBytes atomic.Int64
-	// limitBytes is the argument of LimitRetainBytes, which bounds hints and pins.
-	limitBytes atomic.Int64
+	// limitBytes and pinLimitBytes are the arguments of LimitRetainBytes.
+	limitBytes, pinLimitBytes atomic.Int64
 	// syncStart is one more than the nanoseconds from openedAt to the running write, or 0 if idle.
 	syncStart atomic.Int64
 	failure   atomic.Pointer[error]
@@ -81,6 +81,7 @@ func openStore(path string, options Options) (*Store, error) {
 	}
 	s.retainBytes.Store(options.RetainBytes)
 	s.limitBytes.Store(math.MaxInt64)
+	s.pinLimitBytes.Store(math.MaxInt64)
 	s.closeOnce = sync.OnceValue(s.shutDown)
 	w := &writer{store: s, group: &group{}}
 	skipped, err := s.recoverLogs()
@@ -166,8 +167,10 @@ func (s *Store) CheckSegments() error {
 }
 
 // LimitRetainBytes replaces Options.RetainBytes with limitBytes if that is less. The store then drops
-// segments without waiting for further writes. Above limitBytes it also ignores hints and pins.
-func (s *Store) LimitRetainBytes(limitBytes int64) {
+// segments without waiting for further writes. Above limitBytes it also ignores hints, and above pinLimitBytes pins.
+// The writes of any log take the store to limitBytes, so a pin needs a pinLimitBytes that is several segments higher.
+func (s *Store) LimitRetainBytes(limitBytes, pinLimitBytes int64) {
+	s.pinLimitBytes.Store(pinLimitBytes)
 	s.limitBytes.Store(limitBytes)
 	s.retainBytes.Store(min(limitBytes, s.options.RetainBytes))
 	if limitBytes < s.options.RetainBytes {

@@ -65,8 +65,10 @@ func (t *truncator) dropOldestSegment() (dropped bool, err error) {
 		return false, nil
 	}
 	logs := s.Logs()
-	fitsDisk := totalBytes <= s.limitBytes.Load()
-	honored := retention{honorsHint: fitsDisk && totalBytes/retainHintFactor <= retainBytes, honorsPins: fitsDisk}
+	honored := retention{
+		honorsHint: totalBytes <= s.limitBytes.Load() && totalBytes/retainHintFactor <= retainBytes,
+		honorsPins: totalBytes <= s.pinLimitBytes.Load(),
+	}
 	// Waiting rewrites nothing, so pinned entries are relocated only above the size that hints may reach.
 	if honored.honorsHint && slices.ContainsFunc(logs, func(l *Log) bool { return l.isRetaining(oldest.sequence, honored) }) {
 		return false, nil

@@ -195,7 +195,7 @@ func TestOverwriteDuringRelocationWins(t *testing.T) {
 func TestRetainYieldsToTheDiskLimit(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		l, limitBytes := f.store.Create(1, 1), f.options.RetainBytes
-		f.store.LimitRetainBytes(limitBytes)
+		f.store.LimitRetainBytes(limitBytes, 4*limitBytes)
 		l.Retain(1)
 		for range 100 {
 			f.appendEntries(l, 10, true)

@@ -81,14 +81,14 @@ func TestSnapshotThatOutlastsTheLogIsSentOnce(t *testing.T) {
 	}, configureSlowSnapshotsAndShortLog)
 }
 
-// With less than two reserves free, the log shrinks whatever a follower needs.
+// With less than 1.5 reserves free, the log shrinks whatever a follower needs.
 func TestStatusNamesARepeatedSnapshot(t *testing.T) {
 	const reserveBytes = 512 << 10
 	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
 		s.putValues(64, 8<<10, 0)
 		s.startLoop(100*time.Millisecond, func() {
-			s.DiskFaults("s0").SetFreeBytes(reserveBytes * 7 / 4)
-			s.DiskFaults("s1").SetFreeBytes(reserveBytes * 7 / 4)
+			s.DiskFaults("s0").SetFreeBytes(reserveBytes * 5 / 4)
+			s.DiskFaults("s1").SetFreeBytes(reserveBytes * 5 / 4)
 		})
 		stopWrites := s.startOverwrites()
 		s.RestartWithEmptyDisk("s2")

@@ -33,9 +33,12 @@ type diskBudget struct{ reserveBytes int64 }
 // getLogShrinkBytes is the free space that the Raft log leaves, down to getMinLogBytes.
 func (b diskBudget) getLogShrinkBytes() int64 { return 2 * b.reserveBytes }
 
+// getLowBytes is the free space below which the disk is low, and the Raft log gives up its pins.
+func (b diskBudget) getLowBytes() int64 { return b.reserveBytes * 3 / 2 }
+
 func (b diskBudget) classifySpace(freeBytes int64) health.SpaceLevel {
 	switch {
-	case freeBytes >= b.reserveBytes*3/2:
+	case freeBytes >= b.getLowBytes():
 		return health.SpaceAmple
 	case freeBytes >= b.reserveBytes:
 		return health.SpaceLow
@@ -136,7 +139,8 @@ func (n *Node) checkDiskSpace() {
 	previous := health.SpaceLevel(disk.level.Swap(uint32(level)))
 	disk.freeBytes.Store(uint64(freeBytes % unknownFreeBytes))
 	disk.freeBytesAtLogStart.Store(freeBytes + diskBytesPerLogByte*writtenBytes)
-	n.log.LimitRetainBytes(max(n.log.SizeBytes()+freeBytes-budget.getLogShrinkBytes(), budget.getMinLogBytes()))
+	usableBytes, minLogBytes := n.log.SizeBytes()+freeBytes, budget.getMinLogBytes()
+	n.log.LimitRetainBytes(max(usableBytes-budget.getLogShrinkBytes(), minLogBytes), max(usableBytes-budget.getLowBytes(), minLogBytes))
 
 	if level >= health.SpaceLow {
 		disk.reclaimUntil.Store(int64(n.scope.GetUptime() + reclamationDuration))
