@@ -1,14 +1,25 @@
-# The input buffers of TLS are outside the pools
+# The input buffers of TLS were outside the pools
 
-**Found by** the model-run test of the clients. **Open.**
+**Found by** the model-run test of the clients.
 
-**How it showed.** One token opened 4,080 connections to the binary port, each with 4 long polls and most of a frame in records of 16 KiB. The gateway peaked at 350 MiB, and at 194 MiB without the polls and with the SDK's records of 4 KiB.
+**How it showed.** One token opened 4,080 connections to the binary port, each with 4 long polls and most of a frame in records of 16 KiB. The gateway peaked at 331 to 350 MiB, and at 194 MiB without the polls and with the SDK's records of 4 KiB.
 
-**Cause.** Package tls keeps a buffer for a connection's largest record, and doubles it when a read has included the start of the next. In a heap profile those buffers had 165 MiB, or 40 KiB each. The polls' goroutines add about 60 MiB.
+**Cause.** Package tls keeps a buffer for a connection's largest record, and doubles it when a read has included the start of the next. In a heap profile those buffers had 165 MiB, or 40 KiB each. It also keeps the
+buffer of the handshake, and a server name of any length. The HTTP, Redis and admin ports had the same buffers.
 
-**Options,** none built.
+**Fix** (`transport/tls_input.go`). Package tls has no API for these buffers, so an accepted connection reaches them by reflection, between its reads.
+- On the binary port, a session decrypts in a pooled buffer and then keeps only the bytes of an incomplete record. Above 4 KiB those are charged to the tenant's requests, or else to a reserve of 8 MiB. Past both, the connection closes,
+  because a record cannot be discarded. The SDK's records are never charged.
+- The other ports read with blocking calls. Before each, the buffer is sized for the next record, so an idle connection keeps about 4 KiB at most, and a stalled one a single record.
+- A server name above 255 bytes closes the connection.
+
+The same input peaks at 171 MiB, in one run on four shared cores.
+
+**Options that were dropped,** by reasoning.
 - Passing one record at a time would leave 18 KiB, but records of rising sizes still give 32 KiB.
-- A charge to the tenant's requests bounds it, but 500 such connections would then hold half of the pool, and further ones would have to be closed with their calls.
-- Decrypting outside package tls would free the buffers between reads. It needs the traffic keys, and key updates.
+- Charging the buffers without freeing them lets 500 idle connections hold half of the pool.
+- Decrypting outside package tls needs the traffic keys, key updates and cryptographic code of our own.
 
-**Test.** `test/knownissues/memory/check_tls_buffers.py`, which is expected to fail.
+**Tests.** `TestBinaryConnectionKeepsOnlyItsIncompleteRecord`, `TestStreamKeepsAtMostOneRecord`, `TestIncompleteRecordsAreChargedAndBounded`, `TestLongServerNameClosesTheConnection`.
+
+**Cost.** The servers depend on three private fields of `tls.Conn`. If a release of Go changes them, every test that accepts a TLS connection panics. Dialed connections do not use them, so the SDK works with any release.

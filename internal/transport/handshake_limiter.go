@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/tls"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -19,9 +20,22 @@ const (
 	// maxBufferedCiphertextBytes is how much a peer may send that yields no plaintext. It holds a real handshake
 	// and the largest record. Package tls alone buffers a message of up to 256 KiB, also after the handshake.
 	maxBufferedCiphertextBytes = 24 << 10
+	// maxServerNameBytes is the limit of a DNS name. Package tls keeps a name of any length for the connection's life.
+	maxServerNameBytes = 255
 )
 
 var errHandshakeTooLarge = fmt.Errorf("the TLS handshake exceeds the limit of %d bytes", maxBufferedCiphertextBytes)
+
+// runServerHandshake is session.Handshake with the limit on the server name.
+func runServerHandshake(session *tls.Conn) error {
+	if err := session.Handshake(); err != nil {
+		return err
+	}
+	if size := len(session.ConnectionState().ServerName); size > maxServerNameBytes {
+		return fmt.Errorf("the TLS server name has %d bytes, the limit is %d", size, maxServerNameBytes)
+	}
+	return nil
+}
 
 // handshakeLimiter bounds the memory of one listener's unauthenticated connections.
 type handshakeLimiter struct{ started, large slotPool }

@@ -70,6 +70,8 @@ type Server struct {
 	unknownTenant ledger.Tenant
 	// unreserved is nil without options.Ledger.
 	unreserved *unreservedBacklog
+	// recordReserve has recordReserveBytes.
+	recordReserve *ledger.Pool
 
 	mutex       sync.Mutex
 	isStopping  bool
@@ -89,6 +91,8 @@ func NewServer(handler Handler, options ServerOptions) *Server {
 		stopping:    make(chan struct{}),
 		stopped:     make(chan struct{}),
 		connections: map[*serverConnection]struct{}{},
+
+		recordReserve: ledger.NewPool(recordReserveBytes),
 	}
 	if options.Ledger != nil && !options.Ledger.IsDisabled() {
 		s.unreserved = &unreservedBacklog{limitBytes: options.ResponsePool.Limit() / unreservedDivisor, evict: s.evictUnreserved}

@@ -129,6 +129,12 @@ func (c *serverConnection) readRequests() error {
 	}
 	defer c.joins.waitUntilIdle()
 	defer c.decoder.release()
+	if socket.tls != nil {
+		input := socket.tls.records.input
+		input.tenantCharge.Pool, input.reserveCharge.Pool = c.server.options.RequestPool, c.server.recordReserve
+		input.tenantCharge.Tenant = &c.tenant.Load().Requests
+		defer input.releaseCharges()
+	}
 	return socket.readLoop(func(data []byte, receivedAt time.Time) error {
 		c.receivedAt = receivedAt
 		account := &c.tenant.Load().Requests
@@ -251,7 +257,7 @@ func (c *serverConnection) release(cause error) {
 	stopTimer(c.timer)
 	c.mutex.Unlock()
 	if errors.Is(cause, errMalformedFrame) || errors.Is(cause, errWriteStalled) || errors.Is(cause, errEvicted) || errors.Is(cause, errDrainTimeout) ||
-		errors.Is(cause, errDeniedOneWay) || errors.Is(cause, errTooManyConnections) || errors.Is(cause, errMisrouted) {
+		errors.Is(cause, errDeniedOneWay) || errors.Is(cause, errTooManyConnections) || errors.Is(cause, errMisrouted) || errors.Is(cause, errRecordMemory) {
 		c.server.options.Logger.Warn("closed a connection", "peer", c.output.socket.conn.RemoteAddr().String(), "error", cause)
 	}
 }

@@ -106,6 +106,7 @@ func (l tlsListener) Accept() (net.Conn, error) {
 	secured := &TLSConn{Conn: conn, options: l.options, config: l.options.GetServerConfig(), records: recordLayer{Conn: conn}}
 	secured.records.guard = &handshakeGuard{limiter: l.limiter}
 	secured.records.session, secured.verifyServer = tls.Server(&secured.records, secured.config), func() error { return errDirectIO }
+	secured.records.input = getSessionInput(secured.records.session)
 	return secured, nil
 }
 
@@ -211,7 +212,7 @@ func isPreface(err tls.RecordHeaderError) bool {
 func (c *TLSConn) greetClient() (*wire.Grant, error) {
 	_ = c.SetWriteDeadline(time.Now().Add(prefaceTimeout))
 	session := c.records.session
-	if err := session.Handshake(); err != nil {
+	if err := runServerHandshake(session); err != nil {
 		if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && isPreface(plain) {
 			_, _ = c.Conn.Write((&RejectionError{Code: wire.CodeUnauthenticated, Message: "this port requires TLS and a credential"}).encode())
 		}

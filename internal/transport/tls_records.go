@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"crypto/tls"
 	"net"
 	"os"
@@ -9,8 +10,8 @@ import (
 )
 
 const (
-	// maxRecordBytes is the plaintext of one TLS record. Package tls keeps a buffer as large as the
-	// largest record that a connection has received, so smaller records keep idle connections small.
+	// maxRecordBytes is the plaintext of one TLS record. On a dialed connection, package tls keeps a buffer as
+	// large as the largest record that it has received, so smaller records keep idle connections small.
 	// See journal/security.md.
 	maxRecordBytes = 4 << 10
 	// maxCiphertextBytes holds a frameBuffer's records, and the key updates that a peer can ask for.
@@ -29,6 +30,8 @@ type recordLayer struct {
 	isEstablished bool
 	// guard is nil on a dialed connection.
 	guard *handshakeGuard
+	// input is nil on a dialed connection, whose peer sends records of maxRecordBytes.
+	input *sessionInput
 	// received is ciphertext that the session has not read yet. Only the reader uses it.
 	received []byte
 
@@ -77,7 +80,7 @@ func (r *recordLayer) Write(record []byte) (int, error) {
 func (r *recordLayer) wrapConsumer(consume func([]byte, time.Time) error) func([]byte, time.Time) error {
 	return func(ciphertext []byte, receivedAt time.Time) (err error) {
 		r.received = ciphertext
-		buffer := acquireBuffer(largeBufferBytes)
+		buffer, inputBuffer := acquireBuffer(largeBufferBytes), r.input.borrowBuffer()
 		// Records are joined, so that the decoder sees the frames whole and copies them once.
 		for readErr := error(nil); err == nil && readErr == nil; {
 			for buffer.size = 0; readErr == nil && buffer.size < len(buffer.bytes); {
@@ -94,7 +97,7 @@ func (r *recordLayer) wrapConsumer(consume func([]byte, time.Time) error) func([
 		}
 		r.received = nil
 		releaseBuffer(buffer)
-		return err
+		return cmp.Or(err, r.input.returnBuffer(inputBuffer))
 	}
 }
 

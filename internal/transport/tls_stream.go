@@ -25,6 +25,7 @@ func (l *streamListener) Accept() (net.Conn, error) {
 	}
 	stream := &TLSStream{socket: guardedSocket{Conn: conn, guard: handshakeGuard{limiter: l.limiter}}}
 	stream.Conn = tls.Server(&stream.socket, l.config)
+	stream.input = getSessionInput(stream.Conn)
 	return stream, nil
 }
 
@@ -32,18 +33,20 @@ func (l *streamListener) Accept() (net.Conn, error) {
 type TLSStream struct {
 	*tls.Conn
 	socket guardedSocket
+	input  *sessionInput
 	// isEstablished is set after the handshake. Only the reader uses it.
 	isEstablished bool
 }
 
 func (s *TLSStream) Read(buffer []byte) (int, error) {
 	if !s.isEstablished {
-		if err := s.Handshake(); err != nil {
+		if err := runServerHandshake(s.Conn); err != nil {
 			return 0, err
 		}
 		s.isEstablished = true
 		s.socket.guard.finishHandshake()
 	}
+	s.input.trimBuffers()
 	size, err := s.Conn.Read(buffer)
 	if size > 0 {
 		s.socket.guard.recordPlaintext()
