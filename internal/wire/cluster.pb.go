@@ -1738,6 +1738,8 @@ type PeerReport struct {
 	NeverAnswered bool `protobuf:"varint,4,opt,name=never_answered,json=neverAnswered,proto3" json:"never_answered,omitempty"`
 	// The time since the first exit of the peer's crash loop; 0 if it is in none.
 	CrashLoopMs uint64 `protobuf:"varint,5,opt,name=crash_loop_ms,json=crashLoopMs,proto3" json:"crash_loop_ms,omitempty"`
+	// The peer's wall clock minus this node's; 0 unless they differ by more than two replicas of a shard tolerate.
+	ClockConflictMs int64 `protobuf:"zigzag64,6,opt,name=clock_conflict_ms,json=clockConflictMs,proto3" json:"clock_conflict_ms,omitempty"`
 	// The peer's condition according to the gateways.
 	Judgement     NodeCondition `protobuf:"varint,60,opt,name=judgement,proto3,enum=kvgate.v1.NodeCondition" json:"judgement,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1805,6 +1807,13 @@ func (x *PeerReport) GetNeverAnswered() bool {
 func (x *PeerReport) GetCrashLoopMs() uint64 {
 	if x != nil {
 		return x.CrashLoopMs
+	}
+	return 0
+}
+
+func (x *PeerReport) GetClockConflictMs() int64 {
+	if x != nil {
+		return x.ClockConflictMs
 	}
 	return 0
 }
@@ -2953,9 +2962,11 @@ type ClusterAdminRequest struct {
 	// With apply_config: the revision that the change replaces. 0 means any.
 	ExpectedRevision uint64 `protobuf:"varint,8,opt,name=expected_revision,json=expectedRevision,proto3" json:"expected_revision,omitempty"`
 	// Unless 0, a node of another cluster changes nothing and answers CODE_UNAVAILABLE.
-	ClusterId     uint64 `protobuf:"fixed64,9,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId uint64 `protobuf:"fixed64,9,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Unless 0, a request that would change another version of the cluster state fails with CODE_REQUEST_FENCED.
+	ExpectedStateVersion uint64 `protobuf:"varint,10,opt,name=expected_state_version,json=expectedStateVersion,proto3" json:"expected_state_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ClusterAdminRequest) Reset() {
@@ -3068,6 +3079,13 @@ func (x *ClusterAdminRequest) GetExpectedRevision() uint64 {
 func (x *ClusterAdminRequest) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *ClusterAdminRequest) GetExpectedStateVersion() uint64 {
+	if x != nil {
+		return x.ExpectedStateVersion
 	}
 	return 0
 }
@@ -3226,8 +3244,10 @@ type ClusterStatus struct {
 	ReporterName string `protobuf:"bytes,80,opt,name=reporter_name,json=reporterName,proto3" json:"reporter_name,omitempty"`
 	// That node reached no leader of the metadata shard, or could not read a newer cluster state.
 	MayBeOutdated bool `protobuf:"varint,81,opt,name=may_be_outdated,json=mayBeOutdated,proto3" json:"may_be_outdated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Describes each pair of voters that would refuse writes with a TTL after the stop of their shard's third voter. Sorted.
+	ClockConflicts []string `protobuf:"bytes,82,rep,name=clock_conflicts,json=clockConflicts,proto3" json:"clock_conflicts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -3356,6 +3376,13 @@ func (x *ClusterStatus) GetMayBeOutdated() bool {
 		return x.MayBeOutdated
 	}
 	return false
+}
+
+func (x *ClusterStatus) GetClockConflicts() []string {
+	if x != nil {
+		return x.ClockConflicts
+	}
+	return nil
 }
 
 type ShardSummary struct {
@@ -3736,14 +3763,15 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\tcondition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tcondition\x12:\n" +
 	"\x19drained_gateway_addresses\x18F \x03(\tR\x17drainedGatewayAddresses\x12%\n" +
 	"\x0esnapshot_error\x18P \x01(\tR\rsnapshotError\x12%\n" +
-	"\x0edisk_exhausted\x18Q \x01(\bR\rdiskExhausted\"\xe9\x01\n" +
+	"\x0edisk_exhausted\x18Q \x01(\bR\rdiskExhausted\"\x95\x02\n" +
 	"\n" +
 	"PeerReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12%\n" +
 	"\x0eunreachable_ms\x18\x02 \x01(\x04R\runreachableMs\x12\x18\n" +
 	"\arefused\x18\x03 \x01(\bR\arefused\x12%\n" +
 	"\x0enever_answered\x18\x04 \x01(\bR\rneverAnswered\x12\"\n" +
-	"\rcrash_loop_ms\x18\x05 \x01(\x04R\vcrashLoopMs\x126\n" +
+	"\rcrash_loop_ms\x18\x05 \x01(\x04R\vcrashLoopMs\x12*\n" +
+	"\x11clock_conflict_ms\x18\x06 \x01(\x12R\x0fclockConflictMs\x126\n" +
 	"\tjudgement\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tjudgement\"\xfb\x06\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
@@ -3840,7 +3868,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\vJoinRequest\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\x06R\tclusterId\"\xbd\x03\n" +
+	"cluster_id\x18\x02 \x01(\x06R\tclusterId\"\xf3\x03\n" +
 	"\x13ClusterAdminRequest\x12\x1f\n" +
 	"\n" +
 	"drain_node\x18\x01 \x01(\tH\x00R\tdrainNode\x12#\n" +
@@ -3854,11 +3882,13 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x10dismiss_gateways\x18F \x01(\v2\x1a.kvgate.v1.DismissGatewaysH\x00R\x0fdismissGateways\x12+\n" +
 	"\x11expected_revision\x18\b \x01(\x04R\x10expectedRevision\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\t \x01(\x06R\tclusterIdB\b\n" +
+	"cluster_id\x18\t \x01(\x06R\tclusterId\x124\n" +
+	"\x16expected_state_version\x18\n" +
+	" \x01(\x04R\x14expectedStateVersionB\b\n" +
 	"\x06action\"/\n" +
 	"\x0fDismissGateways\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x16\n" +
-	"\x14ClusterStatusRequest\"\x82\x05\n" +
+	"\x14ClusterStatusRequest\"\xab\x05\n" +
 	"\rClusterStatus\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -3875,7 +3905,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\brefusals\x182 \x03(\v2\x12.kvgate.v1.RefusalR\brefusals\x12<\n" +
 	"\rlost_gateways\x18F \x03(\v2\x17.kvgate.v1.KnownGatewayR\flostGateways\x12#\n" +
 	"\rreporter_name\x18P \x01(\tR\freporterName\x12&\n" +
-	"\x0fmay_be_outdated\x18Q \x01(\bR\rmayBeOutdated\"\xb7\x01\n" +
+	"\x0fmay_be_outdated\x18Q \x01(\bR\rmayBeOutdated\x12'\n" +
+	"\x0fclock_conflicts\x18R \x03(\tR\x0eclockConflicts\"\xb7\x01\n" +
 	"\fShardSummary\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1b\n" +
 	"\tlast_hash\x18\x02 \x01(\x06R\blastHash\x12$\n" +

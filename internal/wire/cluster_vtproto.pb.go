@@ -558,6 +558,7 @@ func (m *PeerReport) CloneVT() *PeerReport {
 	r.Refused = m.Refused
 	r.NeverAnswered = m.NeverAnswered
 	r.CrashLoopMs = m.CrashLoopMs
+	r.ClockConflictMs = m.ClockConflictMs
 	r.Judgement = m.Judgement
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -950,6 +951,7 @@ func (m *ClusterAdminRequest) CloneVT() *ClusterAdminRequest {
 	r := new(ClusterAdminRequest)
 	r.ExpectedRevision = m.ExpectedRevision
 	r.ClusterId = m.ClusterId
+	r.ExpectedStateVersion = m.ExpectedStateVersion
 	if m.Action != nil {
 		r.Action = m.Action.(interface {
 			CloneVT() isClusterAdminRequest_Action
@@ -1118,6 +1120,11 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.LostGateways = tmpContainer
+	}
+	if rhs := m.ClockConflicts; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ClockConflicts = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2035,6 +2042,9 @@ func (this *PeerReport) EqualVT(that *PeerReport) bool {
 	if this.CrashLoopMs != that.CrashLoopMs {
 		return false
 	}
+	if this.ClockConflictMs != that.ClockConflictMs {
+		return false
+	}
 	if this.Judgement != that.Judgement {
 		return false
 	}
@@ -2710,6 +2720,9 @@ func (this *ClusterAdminRequest) EqualVT(that *ClusterAdminRequest) bool {
 	if this.ClusterId != that.ClusterId {
 		return false
 	}
+	if this.ExpectedStateVersion != that.ExpectedStateVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3027,6 +3040,15 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 	}
 	if this.MayBeOutdated != that.MayBeOutdated {
 		return false
+	}
+	if len(this.ClockConflicts) != len(that.ClockConflicts) {
+		return false
+	}
+	for i, vx := range this.ClockConflicts {
+		vy := that.ClockConflicts[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4603,6 +4625,11 @@ func (m *PeerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.ClockConflictMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ClockConflictMs)<<1)^uint64((m.ClockConflictMs>>63))))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.CrashLoopMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CrashLoopMs))
 		i--
@@ -5692,6 +5719,11 @@ func (m *ClusterAdminRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.ExpectedStateVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedStateVersion))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.ClusterId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
@@ -5930,6 +5962,17 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ClockConflicts) > 0 {
+		for iNdEx := len(m.ClockConflicts) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ClockConflicts[iNdEx])
+			copy(dAtA[i:], m.ClockConflicts[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ClockConflicts[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if m.MayBeOutdated {
 		i--
@@ -6865,6 +6908,9 @@ func (m *PeerReport) SizeVT() (n int) {
 	if m.CrashLoopMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CrashLoopMs))
 	}
+	if m.ClockConflictMs != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.ClockConflictMs))
+	}
 	if m.Judgement != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Judgement))
 	}
@@ -7308,6 +7354,9 @@ func (m *ClusterAdminRequest) SizeVT() (n int) {
 	if m.ClusterId != 0 {
 		n += 9
 	}
+	if m.ExpectedStateVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpectedStateVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7480,6 +7529,12 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.MayBeOutdated {
 		n += 3
+	}
+	if len(m.ClockConflicts) > 0 {
+		for _, s := range m.ClockConflicts {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11025,6 +11080,27 @@ func (m *PeerReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockConflictMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.ClockConflictMs = int64(v)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Judgement", wireType)
@@ -13626,6 +13702,25 @@ func (m *ClusterAdminRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedStateVersion", wireType)
+			}
+			m.ExpectedStateVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedStateVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 16:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChangeAccess", wireType)
@@ -14265,6 +14360,38 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayBeOutdated = bool(v != 0)
+		case 82:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockConflicts", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockConflicts = append(m.ClockConflicts, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18329,6 +18456,27 @@ func (m *PeerReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockConflictMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.ClockConflictMs = int64(v)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Judgement", wireType)
@@ -20946,6 +21094,25 @@ func (m *ClusterAdminRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedStateVersion", wireType)
+			}
+			m.ExpectedStateVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedStateVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 16:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChangeAccess", wireType)
@@ -21601,6 +21768,42 @@ func (m *ClusterStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayBeOutdated = bool(v != 0)
+		case 82:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockConflicts", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ClockConflicts = append(m.ClockConflicts, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
