@@ -122,12 +122,6 @@ func fetchStatusFrom(ctx context.Context, pool *transport.Pool, address string) 
 	return status, nil
 }
 
-// Administer sends request to one of the storage nodes at addresses and returns the cluster state
-// after the change. A rejection is a *RequestError. Every action is idempotent.
-func Administer(ctx context.Context, pool *transport.Pool, addresses []string, request *wire.ClusterAdminRequest) (*wire.ClusterState, error) {
-	return retryAdmin(ctx, pool, addresses, wire.Method_METHOD_CLUSTER_ADMIN, request)
-}
-
 // PreferUpgradedNodes moves the addresses of the nodes with this release's entry version to the front. A node of
 // an earlier release takes a replaced identity for a node of its own.
 func PreferUpgradedNodes(ctx context.Context, pool *transport.Pool, addresses []string) []string {
@@ -150,6 +144,13 @@ func ListDrainingNodes(state *wire.ClusterState, nameOrID string) (nodes []*wire
 
 // retryAdmin tries addresses in order, in adminPassCount passes, until one accepts or rejects request.
 func retryAdmin(ctx context.Context, pool *transport.Pool, addresses []string, method wire.Method, request transport.Marshaler) (*wire.ClusterState, error) {
+	return retryAttempts(ctx, addresses, func(ctx context.Context, address string) (*wire.ClusterState, error) {
+		return callAdmin(ctx, pool, address, method, request)
+	})
+}
+
+// retryAttempts is retryAdmin with attempt in place of one call.
+func retryAttempts(ctx context.Context, addresses []string, attempt func(context.Context, string) (*wire.ClusterState, error)) (*wire.ClusterState, error) {
 	lastErr := errNoAddresses
 	for pass := range adminPassCount {
 		if pass > 0 && !sleepContext(ctx, 6*retryDelay) {
@@ -157,7 +158,7 @@ func retryAdmin(ctx context.Context, pool *transport.Pool, addresses []string, m
 		}
 		for _, address := range addresses {
 			attemptCtx, cancel := context.WithTimeout(ctx, adminAttemptTimeout)
-			state, err := callAdmin(attemptCtx, pool, address, method, request)
+			state, err := attempt(attemptCtx, address)
 			cancel()
 			if _, rejected := errors.AsType[*RequestError](err); err == nil || rejected {
 				return state, err

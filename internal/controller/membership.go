@@ -110,27 +110,37 @@ func (s *Service) administerCluster(ctx context.Context, request *wire.ClusterAd
 		return nil, fmt.Errorf("the node belongs to cluster_id=%016x, expected %016x", clusterID, request.ClusterId)
 	}
 	if action, isRemoval := request.Action.(*wire.ClusterAdminRequest_RemoveNode); isRemoval {
-		return s.commitRemoval(ctx, action.RemoveNode)
+		return s.commitRemoval(ctx, action.RemoveNode, request.ExpectedStateVersion)
 	}
 	return s.commitChange(ctx, func(state *wire.ClusterState) error {
-		switch action := request.Action.(type) {
-		case *wire.ClusterAdminRequest_DrainNode:
-			return setNodeState(s.collectView(ctx, state), action.DrainNode, wire.NodeState_NODE_STATE_DRAINING)
-		case *wire.ClusterAdminRequest_UndrainNode:
-			return setNodeState(s.collectView(ctx, state), action.UndrainNode, wire.NodeState_NODE_STATE_ACTIVE)
-		case *wire.ClusterAdminRequest_ApplyConfig:
-			return reviseConfig(state, action.ApplyConfig, request.ExpectedRevision)
-		case *wire.ClusterAdminRequest_ChangeAccess:
-			return reviseAccess(state, action.ChangeAccess)
-		case *wire.ClusterAdminRequest_DismissGateways:
-			dismissGateways(state, action.DismissGateways.GetAddresses())
-			return nil
-		case *wire.ClusterAdminRequest_ReadState:
-			return nil
-		default:
-			return newRequestError(wire.CodeInvalidArgument, "the cluster administration request has no known action")
+		original := state.CloneVT()
+		// A request that changes nothing passes on any version, because it may be the retry of one that has applied.
+		if err := s.applyAction(ctx, state, request); err != nil || state.EqualVT(original) {
+			return err
 		}
+		return checkStateVersion(original, request.ExpectedStateVersion)
 	})
+}
+
+// applyAction applies any action but a removal to state.
+func (s *Service) applyAction(ctx context.Context, state *wire.ClusterState, request *wire.ClusterAdminRequest) error {
+	switch action := request.Action.(type) {
+	case *wire.ClusterAdminRequest_DrainNode:
+		return setNodeState(s.collectView(ctx, state), action.DrainNode, wire.NodeState_NODE_STATE_DRAINING)
+	case *wire.ClusterAdminRequest_UndrainNode:
+		return setNodeState(s.collectView(ctx, state), action.UndrainNode, wire.NodeState_NODE_STATE_ACTIVE)
+	case *wire.ClusterAdminRequest_ApplyConfig:
+		return reviseConfig(state, action.ApplyConfig, request.ExpectedRevision)
+	case *wire.ClusterAdminRequest_ChangeAccess:
+		return reviseAccess(state, action.ChangeAccess)
+	case *wire.ClusterAdminRequest_DismissGateways:
+		dismissGateways(state, action.DismissGateways.GetAddresses())
+		return nil
+	case *wire.ClusterAdminRequest_ReadState:
+		return nil
+	default:
+		return newRequestError(wire.CodeInvalidArgument, "the cluster administration request has no known action")
+	}
 }
 
 // setNodeState changes a node in view.state.
@@ -161,13 +171,18 @@ func setNodeState(view *clusterView, nameOrID string, nodeState wire.NodeState) 
 
 // commitRemoval commits the state removing first, under which the node's promotions are fenced, and
 // then retires the node if new reports allow it.
-func (s *Service) commitRemoval(ctx context.Context, nameOrID string) (*wire.ClusterState, error) {
+func (s *Service) commitRemoval(ctx context.Context, nameOrID string, expectedVersion uint64) (*wire.ClusterState, error) {
 	var nodeID uint64
 	marked, err := s.commitChange(ctx, func(state *wire.ClusterState) error {
 		view := s.collectView(ctx, state)
 		node, err := resolveNode(view, nameOrID)
 		if err != nil {
 			return err
+		}
+		if !node.IsRemoving() && !node.IsRetired() {
+			if err := checkStateVersion(state, expectedVersion); err != nil {
+				return err
+			}
 		}
 		err = removeNode(view, nameOrID)
 		// The name can belong to a new identity by the time of a retry.

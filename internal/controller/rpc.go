@@ -83,6 +83,9 @@ func listAddresses(state *wire.ClusterState) []string {
 	return slices.Compact(addresses)
 }
 
+// A refusalError is the answer of a node that has changed nothing, and may accept a retry.
+type refusalError struct{ error }
+
 // callAdmin sends a request whose response is an AdminResponse. A rejection is a *RequestError.
 func callAdmin(ctx context.Context, pool *transport.Pool, address string, method wire.Method, request transport.Marshaler) (*wire.ClusterState, error) {
 	response := &wire.AdminResponse{}
@@ -92,7 +95,9 @@ func callAdmin(ctx context.Context, pool *transport.Pool, address string, method
 	switch {
 	case response.Code == wire.CodeOK:
 		return response.State, nil
-	case response.Code.IsRefusal() || response.Code == wire.CodeOutcomeUnknown:
+	case response.Code.IsRefusal():
+		return nil, refusalError{response.Err()}
+	case response.Code == wire.CodeOutcomeUnknown:
 		return nil, response.Err()
 	default:
 		return nil, &RequestError{Code: response.Code, Message: response.Message}
