@@ -19,7 +19,8 @@ type Executor interface {
 	Execute(ctx context.Context, request *wire.Request) *wire.Response
 }
 
-// A Sender executes the operations of an import, through overloads and outages of up to RetryTimeout.
+// A Sender executes the operations of an import, through outages of up to RetryTimeout. Overload does not count
+// toward it, because the import's other batches can use up a tenant's quota for longer than that.
 type Sender struct {
 	Executor                  Executor
 	CallTimeout, RetryTimeout time.Duration
@@ -34,7 +35,7 @@ func (s Sender) SendOperations(ctx context.Context, namespace string, operations
 	results := make([]*wire.Result, len(operations))
 	var pendingSortKeys []string
 	var saveErr error
-	err := retryPolicy{timeout: s.RetryTimeout}.runAttempts(ctx, func() (failure *wire.Result, _ error) {
+	err := retryPolicy{timeout: s.RetryTimeout, ignoresOverload: true}.runAttempts(ctx, func() (failure *wire.Result, _ error) {
 		request := &wire.Request{Namespace: namespace, Priority: importPriority}
 		var indexes []int
 		for index, operation := range operations {
@@ -59,7 +60,8 @@ func (s Sender) SendOperations(ctx context.Context, namespace string, operations
 			switch {
 			case isSuccess(operations[index], result):
 				results[index] = result
-			case failure == nil || failure.Code.IsRetryable():
+			// A rejection ends the attempts, and an outage counts toward the timeout even beside an overload.
+			case failure == nil || failure.Code.IsRetryable() && result.Code != wire.CodeOverloaded:
 				failure = result
 			}
 		}
@@ -82,11 +84,23 @@ func isSuccess(operation *wire.Operation, result *wire.Result) bool {
 func (s Sender) ProbeHashExpiry(ctx context.Context, namespace string) (isAccepted bool, err error) {
 	put := newPendingOperation(wire.OpPut, "probe")
 	put.Options = &wire.OperationOptions{TtlMs: 1, ExpiresAtMs: 1, IsHashExpiry: true}
+	s.Executor = featureProbe{s.Executor}
 	err = s.sendUnsaved(ctx, namespace, []*wire.Operation{put})
 	if rejection, ok := errors.AsType[RejectionError](err); ok && rejection.Result.Code == wire.CodeInvalidArgument {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// A featureProbe makes an upgraded leader of a shard with an earlier entry version answer like one of an earlier release.
+type featureProbe struct{ Executor }
+
+func (p featureProbe) Execute(ctx context.Context, request *wire.Request) *wire.Response {
+	response := p.Executor.Execute(ctx, request)
+	if result := response.ResultAt(0); result.IsEntryVersionRefusal() {
+		return &wire.Response{Failure: wire.NewFailure(wire.CodeInvalidArgument, "%s", result.Detail.Message)}
+	}
+	return response
 }
 
 // FindErrorReply returns the first error among the replies of a Redis transaction, or nil. Such a result has CodeOK,

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/kv"
@@ -28,8 +27,7 @@ func (g *entryVersionGate) checkOperation(member *replica.Replica, operation *wi
 	}
 	refusal := member.BuildNotLeader()
 	if member.GetLeadership() != nil {
-		refusal = wire.NewRefusal(wire.CodeUnavailable, entryVersionRetryAfter, fmt.Sprintf(
-			"an operation requires entry_version=%d and the shard has entry_version=%d; finish upgrading the storage nodes", requiredVersion, shardVersion))
+		refusal = wire.NewEntryVersionRefusal(entryVersionRetryAfter, requiredVersion, shardVersion)
 	}
 	if *g == nil {
 		*g = make(entryVersionGate)

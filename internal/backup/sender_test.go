@@ -1,0 +1,55 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// A recoveringExecutor answers with failures until recoversAt.
+type recoveringExecutor struct {
+	failures   []*wire.Result
+	recoversAt time.Time
+}
+
+func (e recoveringExecutor) Execute(context.Context, *wire.Request) *wire.Response {
+	if time.Now().Before(e.recoversAt) {
+		return &wire.Response{Results: e.failures}
+	}
+	return &wire.Response{Results: []*wire.Result{{}, {}}}
+}
+
+func TestOnlyAnOutageCountsTowardTheSendersTimeout(t *testing.T) {
+	overloaded, unavailable := wire.NewRefusal(wire.CodeOverloaded, time.Second, "quota"), wire.NewRefusal(wire.CodeUnavailable, time.Second, "no leader")
+	for _, test := range []struct {
+		failures    []*wire.Result
+		expectedErr error
+	}{
+		{[]*wire.Result{overloaded, overloaded}, nil},
+		{[]*wire.Result{overloaded, unavailable}, ErrUnavailable},
+		{[]*wire.Result{unavailable, overloaded}, ErrUnavailable},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			sender := Sender{Executor: recoveringExecutor{test.failures, time.Now().Add(5 * time.Minute)}, RetryTimeout: time.Minute}
+			if _, err := sender.SendOperations(t.Context(), "default", []*wire.Operation{{Type: wire.OpPut}, {Type: wire.OpPut}}); !errors.Is(err, test.expectedErr) {
+				t.Errorf("error=%v after %v, expected %v", err, test.failures, test.expectedErr)
+			}
+		})
+	}
+}
+
+func TestProbeHashExpiryDistinguishesAnUpgradeFromAnOutage(t *testing.T) {
+	for refusal, expectedErr := range map[*wire.Result]error{
+		wire.NewEntryVersionRefusal(time.Second, wire.EntryVersion4, wire.EntryVersion3): nil,
+		wire.NewRefusal(wire.CodeUnavailable, time.Second, "no leader"):                  ErrUnavailable,
+	} {
+		isAccepted, err := Sender{Executor: fixedExecutor{refusal}, RetryTimeout: -time.Second}.ProbeHashExpiry(t.Context(), "default")
+		if isAccepted || !errors.Is(err, expectedErr) {
+			t.Errorf("isAccepted=%t and error=%v after %v, expected false and %v", isAccepted, err, refusal, expectedErr)
+		}
+	}
+}
