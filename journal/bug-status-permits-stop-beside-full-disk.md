@@ -8,7 +8,7 @@
 
 **Fix.** A voter on a full disk is a problem, with the node's name, while its shard still has such a quorum. With two full disks the shard already refuses puts and a stop changes nothing, so the disks can be enlarged in turn.
 
-**What remains.** By reading, one wrong clock is the same case for writes that set a TTL. No report has a node's clock offset yet.
+**Related.** [One wrong clock](bug-status-permits-stop-beside-wrong-clock.md) is the same case. This fix caused [waits that never ended](bug-full-disk-blocks-waits.md).
 
 **Test.** `TestStatusPermitsNoStopBesideOneFullDisk`.
 

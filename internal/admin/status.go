@@ -23,6 +23,8 @@ type Status struct {
 	Gateways             []string          `json:"gateways"`
 	LostGateways         []LostGateway     `json:"lost_gateways"`
 	Refusals             []Refusal         `json:"refusals"`
+	// ClockConflicts describes the voters that would refuse writes with a TTL after the stop of another node.
+	ClockConflicts []string `json:"clock_conflicts,omitempty"`
 	// Reporter is the storage node that collected the status. An earlier release leaves it empty.
 	Reporter string `json:"reporter,omitempty"`
 	// MayBeOutdated means that Reporter could not confirm that its cluster state is the current one.
@@ -88,6 +90,7 @@ func NewStatus(status *wire.ClusterStatus) Status {
 		Refusals:                  []Refusal{},
 		LostGateways:              []LostGateway{},
 		Gateways:                  append([]string{}, status.GatewayAddresses...),
+		ClockConflicts:            status.ClockConflicts,
 		Reporter:                  status.ReporterName,
 		MayBeOutdated:             status.MayBeOutdated,
 	}

@@ -92,7 +92,8 @@ func newDrainCommand() *cobra.Command {
 				return flags.printNodeAction(command, name, "is draining. It can be removed once 'kvgate status' shows 0 replicas on it.")
 			}
 			isDrained := func(status admin.Status) bool {
-				return isFullyReplicated(status) && areNodesEmpty(status, controller.ListDrainingNodes(state, name))
+				// The replica counts of an unavailable shard may be outdated.
+				return status.UnavailableShardCount == 0 && !status.MayBeOutdated && areNodesEmpty(status, controller.ListDrainingNodes(state, name))
 			}
 			if status, err := flags.waitForStatus(command, time.Duration(waitTimeout), isDrained); err != nil || !isDrained(status) {
 				return exitError{
@@ -142,5 +143,5 @@ func classifyAdminError(err error) error {
 	if errors.As(err, new(*controller.RequestError)) {
 		return err
 	}
-	return exitError{err, exitOutcomeUnknown, "The change may have applied. Check 'kvgate status'; repeating the command is safe."}
+	return exitError{err, exitOutcomeUnknown, "The change may have applied. Check 'kvgate status', 'kvgate config get' or 'kvgate token list' before you repeat the command."}
 }

@@ -68,6 +68,23 @@ func isFullyReplicated(status admin.Status) bool {
 	return status.UnavailableShardCount+status.UnderReplicatedShardCount == 0 && !status.MayBeOutdated
 }
 
+// checkNodeStop returns nil if any one storage node may be stopped.
+func checkNodeStop(status admin.Status) error {
+	switch {
+	case !isFullyReplicated(status):
+		return exitError{
+			errors.New("the cluster has unavailable or under-replicated shards"), exitDegraded,
+			"Resolve the listed problems: start the nodes that are not live, and enlarge a full disk or add a node to its zone. Until then, restart no other storage node.",
+		}
+	case len(status.ClockConflicts) > 0:
+		return exitError{
+			fmt.Errorf("the stop of a storage node would fail writes that set a TTL: %s", status.ClockConflicts[0]), exitDegraded,
+			"Synchronize the clocks of the storage nodes.",
+		}
+	}
+	return nil
+}
+
 func newStatusCommand() *cobra.Command {
 	var flags clientFlags
 	var check, checkService bool
@@ -84,7 +101,7 @@ func newStatusCommand() *cobra.Command {
 			isRefusing := func(status admin.Status) bool { return checkService && len(status.Refusals) > 0 }
 			// With --check-service alone, --wait does not also require full replication.
 			requiresReplication := check || waitTimeout > 0 && !checkService
-			isDegraded := func(status admin.Status) bool { return requiresReplication && !isFullyReplicated(status) }
+			isDegraded := func(status admin.Status) bool { return requiresReplication && checkNodeStop(status) != nil }
 			status, err := flags.waitForStatus(command, time.Duration(waitTimeout), func(status admin.Status) bool {
 				return !isRefusing(status) && !isDegraded(status)
 			})
@@ -98,16 +115,13 @@ func newStatusCommand() *cobra.Command {
 				return exitError{fmt.Errorf("the cluster refuses calls: reason=%s", status.Refusals[0].Reason), exitRefusing, status.Refusals[0].Advice}
 			}
 			if isDegraded(status) {
-				return exitError{
-					errors.New("the cluster has unavailable or under-replicated shards"), exitDegraded,
-					"Start the nodes that are not live, and restart no other storage node until repair has finished.",
-				}
+				return checkNodeStop(status)
 			}
 			return nil
 		},
 	}
 	flags.register(command)
-	command.Flags().BoolVar(&check, "check", false, "exit with code 7 if a shard is unavailable or under-replicated")
+	command.Flags().BoolVar(&check, "check", false, "exit with code 7 if a shard is unavailable or under-replicated, or its clocks disagree")
 	command.Flags().BoolVar(&checkService, "check-service", false, "exit with code 9 if calls are being refused for a reason other than overload")
 	command.Flags().Var(&waitTimeout, "wait", "wait up to this long for the checks to pass; without a check flag, implies --check")
 	return command
@@ -143,6 +157,9 @@ func formatStatus(status admin.Status) string {
 			kind = "unavailable"
 		}
 		fmt.Fprintf(&text, "\nShard %d is %s: %s", problem.ShardID, kind, problem.Cause)
+	}
+	for _, conflict := range status.ClockConflicts[:min(len(status.ClockConflicts), maxPrintedProblemCount)] {
+		fmt.Fprintf(&text, "\nClocks disagree: %s", conflict)
 	}
 	formatConditions(&text, status.Nodes)
 	formatLostGateways(&text, status.LostGateways)

@@ -31,9 +31,10 @@ type modelCluster struct {
 type modelNode struct {
 	incarnation uint64
 	// downSince is zero while the node runs.
-	downSince time.Time
-	isSilent  bool
-	diskFull  bool
+	downSince     time.Time
+	isSilent      bool
+	diskFull      bool
+	diskFreeBytes uint64
 	// dropsSnapshots keeps new learners from catching up.
 	dropsSnapshots bool
 }
@@ -176,7 +177,7 @@ func (m *modelCluster) buildReports() []*wire.NodeReport {
 		if model := m.nodes[node.Id]; m.isUp(node.Id) {
 			report := &wire.NodeReport{
 				Node: node, Incarnation: model.incarnation, ClusterId: m.state.ClusterId,
-				ClusterStateVersion: m.state.Version, DiskFull: model.diskFull, Peers: peers,
+				ClusterStateVersion: m.state.Version, DiskFull: model.diskFull, DiskFreeBytes: model.diskFreeBytes, Peers: peers,
 			}
 			reports, reportByNodeID[node.Id] = append(reports, report), report
 		}

@@ -64,18 +64,18 @@ func (s *shardPlan) mustMoveFrom(source *nodePlan) bool {
 }
 
 // chooseSource returns the member that target should replace, or nil if no exchange is an improvement.
-// Improvements are, in order: fewer draining members, more zones, more even replica counts.
+// Improvements are, in order: fewer draining members, more zones, fewer full disks, more even replica counts.
 func (p *planner) chooseSource(members []*nodePlan, target *nodePlan) *nodePlan {
 	var best *nodePlan
-	var bestCost [4]int
+	var bestCost [5]int
 	for _, source := range members {
 		others := excludeNode(members, source)
 		zoneLoss := countSameZone(others, target) - countSameZone(others, source)
-		if !source.isDraining() && (zoneLoss > 0 || zoneLoss == 0 && source.voterCount-target.voterCount < minImbalance) {
+		if !source.isDraining() && (zoneLoss > 0 || zoneLoss == 0 && !source.staysFull && source.voterCount-target.voterCount < minImbalance) {
 			continue
 		}
 		newPeerCount, _ := p.countNewPeers(others, target)
-		cost := [4]int{toInt(!source.isDraining()), zoneLoss, newPeerCount, -source.voterCount}
+		cost := [5]int{toInt(!source.isDraining()), zoneLoss, toInt(!source.staysFull), newPeerCount, -source.voterCount}
 		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
 			best, bestCost = source, cost
 		}
@@ -135,6 +135,38 @@ func (p *planner) startZoneMove(shard *shardPlan) {
 	if target != nil && p.addLearner(shard, target, "add a learner in a missing zone") {
 		p.replaceMember(shard, source, target)
 	}
+}
+
+// startFullDiskMove replaces a voter that keeps up on a full disk, because the shard takes writes that add data only
+// while its other voters run. That is not worth a zone.
+func (p *planner) startFullDiskMove(shard *shardPlan) {
+	for _, source := range shard.members {
+		if !source.staysFull || !shard.isMovable() || !shard.areOtherVotersCaughtUp(nil) {
+			continue
+		}
+		others := excludeNode(shard.members, source)
+		target := p.chooseTarget(shard, others, nil, func(node *nodePlan) bool {
+			return node.isStable && countSameZone(others, node) <= countSameZone(others, source) && p.hasSpaceForReplica(node)
+		})
+		if target != nil && p.addLearner(shard, target, "add a learner to replace a voter on a full disk") {
+			p.replaceMember(shard, source, target)
+		}
+	}
+}
+
+// hasSpaceForReplica keeps replicas from moving back and forth: a node whose disk has been full must have half a
+// reserve to spare after it has received the largest shard.
+func (p *planner) hasSpaceForReplica(node *nodePlan) bool {
+	fullFreeBytes := p.history.nodes[node.Id].fullFreeBytes
+	if fullFreeBytes == 0 {
+		return true
+	}
+	var maxSizeBytes uint64
+	for _, shard := range p.shards {
+		sizeBytes, _ := shard.getSizeBytes()
+		maxSizeBytes = max(maxSizeBytes, sizeBytes)
+	}
+	return node.report.GetDiskFreeBytes() >= fullFreeBytes*3/2+maxSizeBytes*uint64(node.receivingCount+1)
 }
 
 // chooseTarget returns the best eligible node to hold the shard together with others, or nil. It

@@ -51,6 +51,8 @@ type nodePlan struct {
 	// isInCrashLoop is true once the loop has lasted for ReplaceRefusedDelay. hasLongRun is true if the node has been
 	// healthy for longer than any process of a crash loop runs.
 	isInCrashLoop, hasLongRun bool
+	// staysFull is true once the node's disk has been full for ReplaceRefusedDelay.
+	staysFull bool
 	// isCatchingUp is true if a replica on the node is replaying a backlog of entries.
 	isCatchingUp bool
 	// voterCount, peerCount and leaderCount are projected. leaderCount omits the metadata shard, which
@@ -82,7 +84,7 @@ func planSteps(view *clusterView, past *history, now time.Time) plan {
 		p.isolateCorruptReplicas, p.demoteFailedVoter,
 		// Moves in progress enter the projection before any new move is chosen.
 		p.advanceRepair, p.advanceMove, p.removeSurplusLearner,
-		p.startRepair, p.startDrain, p.startZoneMove,
+		p.startRepair, p.startDrain, p.startZoneMove, p.startFullDiskMove,
 		p.destroyStrays,
 	}
 	for _, phase := range phases {
@@ -123,6 +125,7 @@ func newPlanner(view *clusterView, past *history, now time.Time) *planner {
 			zoneIndex:     slices.Index(zones, node.Zone),
 			isStable:      hasLasted(observed.healthySince, p.config.StableDelay, now) && !node.isEvicted() && observed.crashLoopTime == 0 && !node.isDisconnected,
 			isInCrashLoop: observed.crashLoopTime >= p.config.ReplaceRefusedDelay,
+			staysFull:     hasLasted(observed.fullSince, p.config.ReplaceRefusedDelay, now),
 			hasLongRun:    hasLasted(observed.healthySince, health.MaxShortRunTime, now),
 		})
 	}

@@ -135,7 +135,7 @@ func summarizeStatus(view *clusterView) *wire.ClusterStatus {
 			Cause:       describeShard(view, shard),
 		})
 	}
-	status.Refusals = listRefusals(view)
+	status.Refusals, status.ClockConflicts = listRefusals(view), listClockConflicts(view)
 	status.Nodes = slices.DeleteFunc(status.Nodes, func(node *wire.NodeStatus) bool {
 		return isOutOfUse(node) && node.ReplicaCount == 0 && !isAwaited[node.Node.Id]
 	})

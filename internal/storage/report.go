@@ -63,7 +63,9 @@ func (n *Node) buildReport() *wire.NodeReport {
 		if startedAt := peerState.Assessment.CrashLoopStartedAt; startedAt != 0 {
 			peerReport.CrashLoopMs = uint64(max((now - startedAt).Milliseconds(), 1))
 		}
-		if !peerState.IsLive {
+		if peerState.IsLive {
+			peerReport.ClockConflictMs = peerState.Clock.GetConflictMs(n.peers.ReadClock())
+		} else {
 			peerReport.UnreachableMs = uint64(max((now - peerState.LiveAt).Milliseconds(), 1))
 			peerReport.Refused, peerReport.NeverAnswered = peerState.IsRefused, peerState.Incarnation == 0
 		}

@@ -49,6 +49,14 @@ type Clock struct {
 	RequestUptimeMs int64
 }
 
+// GetConflictMs returns the peer's wall clock minus this node's, or 0 if they are within MaxClockDifference.
+func (c Clock) GetConflictMs(now ClockReading) int64 {
+	if differenceMs := now.UptimeMs + c.OffsetMs - now.WallMs; max(differenceMs, -differenceMs) > MaxClockDifference.Milliseconds() {
+		return differenceMs
+	}
+	return 0
+}
+
 // addReading takes a reading that the peer made between the uptimes sentAt and receivedAt. The estimate
 // moves only as far as the reading requires. Otherwise a response that a partition held back would set
 // it back by the length of the partition, and writes would build on expired rows.

@@ -11,14 +11,14 @@ import (
 // the earlier one, which is safe for expiring rows, but a TTL that started there could end early.
 func (l *Leadership) HasAmbiguousTime(now peer.ClockReading) bool {
 	var liveCount int
-	var differenceMs int64
+	var conflictMs int64
 	for _, voter := range l.Voters {
 		if state := voter.Peer.GetState(); state.IsLive {
 			liveCount++
-			differenceMs = now.UptimeMs + state.Clock.OffsetMs - now.WallMs
+			conflictMs = state.Clock.GetConflictMs(now)
 		}
 	}
-	return liveCount == 1 && max(differenceMs, -differenceMs) > peer.MaxClockDifference.Milliseconds()
+	return liveCount == 1 && conflictMs != 0
 }
 
 // mayHavePaused reports whether the leader's own clock is outvoted only by estimates from before it jumped. A TTL that
