@@ -209,7 +209,7 @@ func (e *execution) failFrameLocked(now time.Time, frame *frame, err error) {
 		if task := &e.tasks[index]; task.frame == frame {
 			e.detachLocked(task)
 			task.unanswered = task.unanswered || mayHaveArrived
-			e.recordFailureLocked(now, task)
+			e.recordLostSendLocked(now, frame.node, task, err)
 		}
 	}
 }

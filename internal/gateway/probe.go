@@ -120,7 +120,7 @@ func (g *Gateway) sendProbe(age time.Duration, node *storageNode, probe *wire.St
 	finish := func(_ []byte, err error) {
 		// An earlier release answers with an error.
 		isAnswered := !errors.Is(err, transport.ErrNotSent) && !errors.Is(err, transport.ErrConnectionLost)
-		if isAnswered {
+		if isAnswered || errors.Is(err, transport.ErrFlowDropped) {
 			node.silentSince.Store(0)
 		}
 		g.prober.mutex.Lock()

@@ -26,6 +26,20 @@ func (g *Gateway) recordPoll(node *storageNode, err error) {
 	}
 }
 
+// recordLostSendLocked is recordFailureLocked for a send to node that has ended with err. A dropped flow to the leader is
+// no failure of the shard: a new connection works, and the silence that preceded it was that of the old one.
+func (e *execution) recordLostSendLocked(now time.Time, node *storageNode, task *task, err error) {
+	if errors.Is(err, transport.ErrFlowDropped) {
+		node.silentSince.Store(0)
+		if node.id == task.route.LeaderNodeID {
+			e.gateway.outages.recordSuccess(task.route.ShardID)
+			task.failureCount, task.giveUpAfter = 0, 0
+			return
+		}
+	}
+	e.recordFailureLocked(now, task)
+}
+
 // recordElections discards the failed dials and probes of new leaders, which may just have restarted or returned.
 func (m *membership) recordElections(leaders []*wire.ShardLeader) {
 	for _, leader := range leaders {

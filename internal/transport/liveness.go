@@ -29,7 +29,8 @@ const (
 	pingCallID uint64 = 0
 )
 
-var errFlowDropped = errors.New("silent while a new connection to the same address works")
+// ErrFlowDropped accompanies ErrConnectionLost or ErrNotSent when the server is known to be reachable.
+var ErrFlowDropped = errors.New("silent while a new connection to the same address works")
 
 // liveness is the state of a connection's checks. Channel.mutex guards all of it but readCount.
 type liveness struct {
@@ -169,7 +170,7 @@ func (c *clientConnection) handleSilenceLocked() {
 		l.silentCheckCount++
 	case current != nil:
 		if l.replacedCheckCount++; l.replacedCheckCount >= checksUntilClose+int(dialTimeFactor*current.liveness.dialTime/livenessInterval) {
-			c.closeInBackground(errFlowDropped)
+			c.closeInBackground(ErrFlowDropped)
 		}
 	case l.promptCallCount > 0 || c.holdsBarrier:
 		_ = c.channel.startDialLocked()
