@@ -3139,6 +3139,113 @@ func (*ClusterAdminRequest_ChangeAccess) isClusterAdminRequest_Action() {}
 
 func (*ClusterAdminRequest_DismissGateways) isClusterAdminRequest_Action() {}
 
+// RelayRequest asks a storage node to call another member, which the controller cannot reach.
+type RelayRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// Types that are valid to be assigned to Request:
+	//
+	//	*RelayRequest_NodeReport
+	//	*RelayRequest_ShardAdmin
+	//	*RelayRequest_PushClusterState
+	Request       isRelayRequest_Request `protobuf_oneof:"request"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayRequest) Reset() {
+	*x = RelayRequest{}
+	mi := &file_internal_wire_cluster_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayRequest) ProtoMessage() {}
+
+func (x *RelayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_cluster_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
+func (*RelayRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *RelayRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *RelayRequest) GetRequest() isRelayRequest_Request {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *RelayRequest) GetNodeReport() *NodeReportRequest {
+	if x != nil {
+		if x, ok := x.Request.(*RelayRequest_NodeReport); ok {
+			return x.NodeReport
+		}
+	}
+	return nil
+}
+
+func (x *RelayRequest) GetShardAdmin() *ShardAdminRequest {
+	if x != nil {
+		if x, ok := x.Request.(*RelayRequest_ShardAdmin); ok {
+			return x.ShardAdmin
+		}
+	}
+	return nil
+}
+
+func (x *RelayRequest) GetPushClusterState() *ClusterState {
+	if x != nil {
+		if x, ok := x.Request.(*RelayRequest_PushClusterState); ok {
+			return x.PushClusterState
+		}
+	}
+	return nil
+}
+
+type isRelayRequest_Request interface {
+	isRelayRequest_Request()
+}
+
+type RelayRequest_NodeReport struct {
+	NodeReport *NodeReportRequest `protobuf:"bytes,2,opt,name=node_report,json=nodeReport,proto3,oneof"`
+}
+
+type RelayRequest_ShardAdmin struct {
+	ShardAdmin *ShardAdminRequest `protobuf:"bytes,3,opt,name=shard_admin,json=shardAdmin,proto3,oneof"`
+}
+
+type RelayRequest_PushClusterState struct {
+	PushClusterState *ClusterState `protobuf:"bytes,4,opt,name=push_cluster_state,json=pushClusterState,proto3,oneof"`
+}
+
+func (*RelayRequest_NodeReport) isRelayRequest_Request() {}
+
+func (*RelayRequest_ShardAdmin) isRelayRequest_Request() {}
+
+func (*RelayRequest_PushClusterState) isRelayRequest_Request() {}
+
 // DismissGateways removes addresses from ClusterState.gateways.
 type DismissGateways struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3149,7 +3256,7 @@ type DismissGateways struct {
 
 func (x *DismissGateways) Reset() {
 	*x = DismissGateways{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[35]
+	mi := &file_internal_wire_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3161,7 +3268,7 @@ func (x *DismissGateways) String() string {
 func (*DismissGateways) ProtoMessage() {}
 
 func (x *DismissGateways) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[35]
+	mi := &file_internal_wire_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3174,7 +3281,7 @@ func (x *DismissGateways) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissGateways.ProtoReflect.Descriptor instead.
 func (*DismissGateways) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DismissGateways) GetAddresses() []string {
@@ -3192,7 +3299,7 @@ type ClusterStatusRequest struct {
 
 func (x *ClusterStatusRequest) Reset() {
 	*x = ClusterStatusRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[36]
+	mi := &file_internal_wire_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3311,7 @@ func (x *ClusterStatusRequest) String() string {
 func (*ClusterStatusRequest) ProtoMessage() {}
 
 func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[36]
+	mi := &file_internal_wire_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3324,7 @@ func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*ClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 type ClusterStatus struct {
@@ -3252,7 +3359,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[37]
+	mi := &file_internal_wire_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3371,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[37]
+	mi := &file_internal_wire_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +3384,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ClusterStatus) GetError() string {
@@ -3401,7 +3508,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[38]
+	mi := &file_internal_wire_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3413,7 +3520,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[38]
+	mi := &file_internal_wire_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3426,7 +3533,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ShardSummary) GetShardId() uint64 {
@@ -3482,7 +3589,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[39]
+	mi := &file_internal_wire_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3494,7 +3601,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[39]
+	mi := &file_internal_wire_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3507,7 +3614,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{39}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -3577,7 +3684,7 @@ type ShardProblem struct {
 
 func (x *ShardProblem) Reset() {
 	*x = ShardProblem{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[40]
+	mi := &file_internal_wire_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3589,7 +3696,7 @@ func (x *ShardProblem) String() string {
 func (*ShardProblem) ProtoMessage() {}
 
 func (x *ShardProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[40]
+	mi := &file_internal_wire_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3602,7 +3709,7 @@ func (x *ShardProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProblem.ProtoReflect.Descriptor instead.
 func (*ShardProblem) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{40}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ShardProblem) GetShardId() uint64 {
@@ -3885,7 +3992,15 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"cluster_id\x18\t \x01(\x06R\tclusterId\x124\n" +
 	"\x16expected_state_version\x18\n" +
 	" \x01(\x04R\x14expectedStateVersionB\b\n" +
-	"\x06action\"/\n" +
+	"\x06action\"\xfe\x01\n" +
+	"\fRelayRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12?\n" +
+	"\vnode_report\x18\x02 \x01(\v2\x1c.kvgate.v1.NodeReportRequestH\x00R\n" +
+	"nodeReport\x12?\n" +
+	"\vshard_admin\x18\x03 \x01(\v2\x1c.kvgate.v1.ShardAdminRequestH\x00R\n" +
+	"shardAdmin\x12G\n" +
+	"\x12push_cluster_state\x18\x04 \x01(\v2\x17.kvgate.v1.ClusterStateH\x00R\x10pushClusterStateB\t\n" +
+	"\arequest\"/\n" +
 	"\x0fDismissGateways\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x16\n" +
 	"\x14ClusterStatusRequest\"\xab\x05\n" +
@@ -3953,7 +4068,7 @@ func file_internal_wire_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_internal_wire_cluster_proto_goTypes = []any{
 	(NodeState)(0),                    // 0: kvgate.v1.NodeState
 	(ReplicaRole)(0),                  // 1: kvgate.v1.ReplicaRole
@@ -3992,18 +4107,19 @@ var file_internal_wire_cluster_proto_goTypes = []any{
 	(*AdminResponse)(nil),             // 34: kvgate.v1.AdminResponse
 	(*JoinRequest)(nil),               // 35: kvgate.v1.JoinRequest
 	(*ClusterAdminRequest)(nil),       // 36: kvgate.v1.ClusterAdminRequest
-	(*DismissGateways)(nil),           // 37: kvgate.v1.DismissGateways
-	(*ClusterStatusRequest)(nil),      // 38: kvgate.v1.ClusterStatusRequest
-	(*ClusterStatus)(nil),             // 39: kvgate.v1.ClusterStatus
-	(*ShardSummary)(nil),              // 40: kvgate.v1.ShardSummary
-	(*NodeStatus)(nil),                // 41: kvgate.v1.NodeStatus
-	(*ShardProblem)(nil),              // 42: kvgate.v1.ShardProblem
-	(*HashRange)(nil),                 // 43: kvgate.v1.HashRange
-	(*ShardLeader)(nil),               // 44: kvgate.v1.ShardLeader
-	(NodeCondition)(0),                // 45: kvgate.v1.NodeCondition
-	(RefusalReason)(0),                // 46: kvgate.v1.RefusalReason
-	(Code)(0),                         // 47: kvgate.v1.Code
-	(*Refusal)(nil),                   // 48: kvgate.v1.Refusal
+	(*RelayRequest)(nil),              // 37: kvgate.v1.RelayRequest
+	(*DismissGateways)(nil),           // 38: kvgate.v1.DismissGateways
+	(*ClusterStatusRequest)(nil),      // 39: kvgate.v1.ClusterStatusRequest
+	(*ClusterStatus)(nil),             // 40: kvgate.v1.ClusterStatus
+	(*ShardSummary)(nil),              // 41: kvgate.v1.ShardSummary
+	(*NodeStatus)(nil),                // 42: kvgate.v1.NodeStatus
+	(*ShardProblem)(nil),              // 43: kvgate.v1.ShardProblem
+	(*HashRange)(nil),                 // 44: kvgate.v1.HashRange
+	(*ShardLeader)(nil),               // 45: kvgate.v1.ShardLeader
+	(NodeCondition)(0),                // 46: kvgate.v1.NodeCondition
+	(RefusalReason)(0),                // 47: kvgate.v1.RefusalReason
+	(Code)(0),                         // 48: kvgate.v1.Code
+	(*Refusal)(nil),                   // 49: kvgate.v1.Refusal
 }
 var file_internal_wire_cluster_proto_depIdxs = []int32{
 	5,  // 0: kvgate.v1.ClusterState.nodes:type_name -> kvgate.v1.Node
@@ -4020,21 +4136,21 @@ var file_internal_wire_cluster_proto_depIdxs = []int32{
 	10, // 11: kvgate.v1.AccessPolicy.tokens:type_name -> kvgate.v1.Token
 	11, // 12: kvgate.v1.AccessPolicy.revoked_certificates:type_name -> kvgate.v1.RevokedCertificate
 	1,  // 13: kvgate.v1.Replica.role:type_name -> kvgate.v1.ReplicaRole
-	43, // 14: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
+	44, // 14: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
 	14, // 15: kvgate.v1.ShardDescriptor.replicas:type_name -> kvgate.v1.Replica
 	16, // 16: kvgate.v1.ShardDescriptor.splits:type_name -> kvgate.v1.Split
 	15, // 17: kvgate.v1.Split.child:type_name -> kvgate.v1.ShardDescriptor
 	2,  // 18: kvgate.v1.WatchClusterStateResponse.state:type_name -> kvgate.v1.ClusterState
-	44, // 19: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
+	45, // 19: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
 	5,  // 20: kvgate.v1.NodeReport.node:type_name -> kvgate.v1.Node
 	24, // 21: kvgate.v1.NodeReport.replicas:type_name -> kvgate.v1.ReplicaReport
 	23, // 22: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
-	45, // 23: kvgate.v1.NodeReport.condition:type_name -> kvgate.v1.NodeCondition
-	45, // 24: kvgate.v1.PeerReport.judgement:type_name -> kvgate.v1.NodeCondition
+	46, // 23: kvgate.v1.NodeReport.condition:type_name -> kvgate.v1.NodeCondition
+	46, // 24: kvgate.v1.PeerReport.judgement:type_name -> kvgate.v1.NodeCondition
 	15, // 25: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
 	26, // 26: kvgate.v1.ReplicaReport.version_samples:type_name -> kvgate.v1.VersionSample
 	27, // 27: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
-	46, // 28: kvgate.v1.ReplicaReport.refusal_reasons:type_name -> kvgate.v1.RefusalReason
+	47, // 28: kvgate.v1.ReplicaReport.refusal_reasons:type_name -> kvgate.v1.RefusalReason
 	25, // 29: kvgate.v1.ReplicaReport.snapshots:type_name -> kvgate.v1.SnapshotProgress
 	2,  // 30: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
 	31, // 31: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
@@ -4043,24 +4159,27 @@ var file_internal_wire_cluster_proto_depIdxs = []int32{
 	33, // 34: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
 	30, // 35: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
 	15, // 36: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
-	47, // 37: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
+	48, // 37: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
 	2,  // 38: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
 	5,  // 39: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
 	6,  // 40: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
 	9,  // 41: kvgate.v1.ClusterAdminRequest.change_access:type_name -> kvgate.v1.AccessPolicy
-	37, // 42: kvgate.v1.ClusterAdminRequest.dismiss_gateways:type_name -> kvgate.v1.DismissGateways
-	41, // 43: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
-	42, // 44: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
-	40, // 45: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
-	48, // 46: kvgate.v1.ClusterStatus.refusals:type_name -> kvgate.v1.Refusal
-	3,  // 47: kvgate.v1.ClusterStatus.lost_gateways:type_name -> kvgate.v1.KnownGateway
-	5,  // 48: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
-	45, // 49: kvgate.v1.NodeStatus.condition:type_name -> kvgate.v1.NodeCondition
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	38, // 42: kvgate.v1.ClusterAdminRequest.dismiss_gateways:type_name -> kvgate.v1.DismissGateways
+	21, // 43: kvgate.v1.RelayRequest.node_report:type_name -> kvgate.v1.NodeReportRequest
+	29, // 44: kvgate.v1.RelayRequest.shard_admin:type_name -> kvgate.v1.ShardAdminRequest
+	2,  // 45: kvgate.v1.RelayRequest.push_cluster_state:type_name -> kvgate.v1.ClusterState
+	42, // 46: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
+	43, // 47: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
+	41, // 48: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
+	49, // 49: kvgate.v1.ClusterStatus.refusals:type_name -> kvgate.v1.Refusal
+	3,  // 50: kvgate.v1.ClusterStatus.lost_gateways:type_name -> kvgate.v1.KnownGateway
+	5,  // 51: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
+	46, // 52: kvgate.v1.NodeStatus.condition:type_name -> kvgate.v1.NodeCondition
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_cluster_proto_init() }
@@ -4092,13 +4211,18 @@ func file_internal_wire_cluster_proto_init() {
 		(*ClusterAdminRequest_ChangeAccess)(nil),
 		(*ClusterAdminRequest_DismissGateways)(nil),
 	}
+	file_internal_wire_cluster_proto_msgTypes[35].OneofWrappers = []any{
+		(*RelayRequest_NodeReport)(nil),
+		(*RelayRequest_ShardAdmin)(nil),
+		(*RelayRequest_PushClusterState)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_cluster_proto_rawDesc), len(file_internal_wire_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -64,6 +64,8 @@ const (
 	Method_METHOD_CLUSTER_ADMIN Method = 49
 	// ClusterStatusRequest, ClusterStatus. Served by the controller package on every storage node.
 	Method_METHOD_CLUSTER_STATUS Method = 50
+	// RelayRequest -> the response of the relayed request. Only a node of entry version 4 or later is sent this.
+	Method_METHOD_RELAY Method = 51
 	// OpenRangeRequest, OpenRangeResponse. Served by storage nodes, for backup and export.
 	Method_METHOD_OPEN_RANGE Method = 64
 	// ReadRangeRequest, ReadRangeResponse. Served by storage nodes, for backup and export.
@@ -96,6 +98,7 @@ var (
 		48: "METHOD_JOIN",
 		49: "METHOD_CLUSTER_ADMIN",
 		50: "METHOD_CLUSTER_STATUS",
+		51: "METHOD_RELAY",
 		64: "METHOD_OPEN_RANGE",
 		65: "METHOD_READ_RANGE",
 		66: "METHOD_RESTORE",
@@ -121,6 +124,7 @@ var (
 		"METHOD_JOIN":                48,
 		"METHOD_CLUSTER_ADMIN":       49,
 		"METHOD_CLUSTER_STATUS":      50,
+		"METHOD_RELAY":               51,
 		"METHOD_OPEN_RANGE":          64,
 		"METHOD_READ_RANGE":          65,
 		"METHOD_RESTORE":             66,
@@ -2271,7 +2275,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"is_partial\x18\x04 \x01(\bR\tisPartial\x12%\n" +
 	"\x0eis_unavailable\x18\x05 \x01(\bR\risUnavailable\x12\x14\n" +
 	"\x05zones\x182 \x03(\tR\x05zones\x12!\n" +
-	"\fzone_indexes\x183 \x03(\rR\vzoneIndexes*\xb6\x04\n" +
+	"\fzone_indexes\x183 \x03(\rR\vzoneIndexes*\xc8\x04\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eMETHOD_EXECUTE\x10\x01\x12\x10\n" +
@@ -2291,7 +2295,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x19METHOD_PUSH_CLUSTER_DELTA\x10$\x12\x0f\n" +
 	"\vMETHOD_JOIN\x100\x12\x18\n" +
 	"\x14METHOD_CLUSTER_ADMIN\x101\x12\x19\n" +
-	"\x15METHOD_CLUSTER_STATUS\x102\x12\x15\n" +
+	"\x15METHOD_CLUSTER_STATUS\x102\x12\x10\n" +
+	"\fMETHOD_RELAY\x103\x12\x15\n" +
 	"\x11METHOD_OPEN_RANGE\x10@\x12\x15\n" +
 	"\x11METHOD_READ_RANGE\x10A\x12\x12\n" +
 	"\x0eMETHOD_RESTORE\x10B\x12\x14\n" +
