@@ -115,7 +115,9 @@ func areNodesEmpty(status admin.Status, nodes []*wire.Node) bool {
 	for _, node := range nodes {
 		isListed := false
 		for _, listed := range status.Nodes {
-			if listed.ID != fmt.Sprintf("%016x", node.Id) && (listed.Name != node.Name || listed.Address != node.Address) {
+			// A node of an earlier release lists a replaced identity as active.
+			isReplaced := !listed.Live && listed.State == "active" && listed.ReplicaCount == 0
+			if listed.ID != fmt.Sprintf("%016x", node.Id) && (listed.Name != node.Name || listed.Address != node.Address || isReplaced) {
 				continue
 			}
 			if isListed = true; listed.ReplicaCount > 0 || listed.State == "active" {
