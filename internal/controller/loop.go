@@ -33,6 +33,7 @@ type controlLoop struct {
 	*Service
 	history          *history
 	reports          reportCache
+	relays           relayTable
 	nodeVersions     nodeVersions
 	nextRoundAt      time.Time
 	stateVersion     uint64
@@ -63,9 +64,7 @@ func (s *Service) runControlLoop() {
 func (l *controlLoop) runRound() {
 	state, _ := l.loadState()
 	addresses := listAddresses(state)
-	l.reports.evictReports(addresses)
-	reports := updateReports(l.ctx, l.pool, addresses, l.config.ReportTimeout, l.reports.byAddress)
-	l.reports.storeReports(reports)
+	reports := l.pollReports(addresses)
 	viewStartedAt := time.Now()
 	view := newClusterView(state, reports)
 	planningTime := time.Since(viewStartedAt)
@@ -75,7 +74,7 @@ func (l *controlLoop) runRound() {
 	l.stateVersion = view.state.Version
 	l.metrics.view.Store(view)
 	// A leader must know a node's address before it can add a learner there.
-	l.pushState(l.ctx, view.state, nil, listOutdatedAddresses(view))
+	l.pushOutdatedNodes(view)
 	l.raiseEntryVersion(view)
 
 	now := time.Now()
@@ -177,7 +176,10 @@ func (l *controlLoop) executeSteps(steps []step) int {
 
 func (l *controlLoop) executeStep(ctx context.Context, planned step) error {
 	err := ctx.Err()
-	if planned.request.StateVersion = l.stateVersion; err == nil {
+	if planned.request.StateVersion = l.stateVersion; err == nil && l.relays[planned.address].isWorking {
+		relayed := &wire.RelayRequest{Address: planned.address, Request: &wire.RelayRequest_ShardAdmin{ShardAdmin: planned.request}}
+		_, err = callAdmin(ctx, l.pool, l.relays[planned.address].address, wire.Method_METHOD_RELAY, relayed)
+	} else if err == nil {
 		_, err = callAdmin(ctx, l.pool, planned.address, wire.Method_METHOD_SHARD_ADMIN, planned.request)
 	}
 	if err != nil {

@@ -30,6 +30,7 @@ type Service struct {
 	ctx         context.Context
 	cancel      context.CancelFunc
 	updateSlots chan struct{}
+	relaySlots  chan struct{}
 	statusCalls chan *transport.Call
 	// departureRequests has capacity 1.
 	departureRequests chan struct{}
@@ -49,6 +50,7 @@ func Start(config Config) *Service {
 		metadata:    newMetadataStore(config.Node, pool),
 		metrics:     newMetrics(),
 		updateSlots: make(chan struct{}, maxConcurrentUpdates),
+		relaySlots:  make(chan struct{}, maxConcurrentRelays),
 		statusCalls: make(chan *transport.Call, maxQueuedStatusCalls),
 
 		departureRequests: make(chan struct{}, 1),
@@ -75,7 +77,7 @@ func (s *Service) Close() {
 	}
 }
 
-// Handle serves METHOD_JOIN, METHOD_CLUSTER_ADMIN and METHOD_CLUSTER_STATUS. It does not block.
+// Handle serves METHOD_JOIN, METHOD_CLUSTER_ADMIN, METHOD_CLUSTER_STATUS and METHOD_RELAY. It does not block.
 func (s *Service) Handle(call *transport.Call) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -96,6 +98,8 @@ func (s *Service) Handle(call *transport.Call) {
 		default:
 			call.Reply(&wire.ClusterStatus{Error: fmt.Sprintf("%d status requests are already waiting", maxQueuedStatusCalls)})
 		}
+	case wire.Method_METHOD_RELAY:
+		s.startRelay(call)
 	default:
 		call.Fail(fmt.Errorf("the controller does not serve method=%s", call.Method))
 	}

@@ -221,7 +221,7 @@ func (s *Storage) reopenInstance() bool {
 
 func (i *storageInstance) handleCall(call *transport.Call) {
 	switch call.Method {
-	case wire.Method_METHOD_JOIN, wire.Method_METHOD_CLUSTER_ADMIN, wire.Method_METHOD_CLUSTER_STATUS:
+	case wire.Method_METHOD_JOIN, wire.Method_METHOD_CLUSTER_ADMIN, wire.Method_METHOD_CLUSTER_STATUS, wire.Method_METHOD_RELAY:
 		i.controller.Handle(call)
 	default:
 		i.node.Handle(call)

@@ -47,6 +47,7 @@ var allowedMethods = map[Role]map[Role][]wire.Method{
 			wire.Method_METHOD_PUSH_CLUSTER_DELTA,
 			wire.Method_METHOD_SHARD_ADMIN,
 			wire.Method_METHOD_JOIN,
+			wire.Method_METHOD_RELAY,
 			wire.Method_METHOD_CLUSTER_STATUS,
 		},
 		RoleGateway: {
