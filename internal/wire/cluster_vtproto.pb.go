@@ -513,6 +513,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Condition = m.Condition
 	r.SnapshotError = m.SnapshotError
 	r.DiskExhausted = m.DiskExhausted
+	r.TimeMs = m.TimeMs
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -2056,6 +2057,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		return false
 	}
 	if this.DiskExhausted != that.DiskExhausted {
+		return false
+	}
+	if this.TimeMs != that.TimeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4588,6 +4592,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.DiskExhausted {
 		i--
@@ -7141,6 +7152,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.DiskExhausted {
 		n += 3
+	}
+	if m.TimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11253,6 +11267,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DiskExhausted = bool(v != 0)
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeMs", wireType)
+			}
+			m.TimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18835,6 +18868,25 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DiskExhausted = bool(v != 0)
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeMs", wireType)
+			}
+			m.TimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
