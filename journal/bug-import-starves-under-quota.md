@@ -6,9 +6,11 @@
 
 **Cause.** Its 16 lanes race for the quota, and one lost for all of `--retry-timeout`.
 
-**Fix.** Overload restarts the timeout in the sender of `import` and `import-redis`, as it already did for `restore`. A batch that also meets an outage counts as that.
-Restarting it only on another lane's progress was rejected: under a small quota, one batch's debt can outlast the timeout.
+**Fix.** In `import` and `import-redis`, a timeout that ends in an overload is granted again if any operation of the run has succeeded during it. A batch that also meets an outage
+counts as that. `restore` already ignored overload.
 
-**Test.** `TestOnlyAnOutageCountsTowardTheSendersTimeout`.
+**Failed attempt.** Ignoring overload altogether left an import running forever when nothing was admitted, which a test of `jsonl` showed.
 
-**Cost.** An import into a cluster that stays overloaded runs until it is interrupted.
+**Test.** `TestSenderOutlastsAnOverloadWhileTheImportAdvances`.
+
+**Cost.** An overload that admits nothing can last twice `--retry-timeout` before the import ends.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/rediscmd"
@@ -19,13 +20,15 @@ type Executor interface {
 	Execute(ctx context.Context, request *wire.Request) *wire.Response
 }
 
-// A Sender executes the operations of an import, through outages of up to RetryTimeout. Overload does not count
-// toward it, because the import's other batches can use up a tenant's quota for longer than that.
+// A Sender executes the operations of an import, through overloads and outages of up to RetryTimeout.
 type Sender struct {
 	Executor                  Executor
 	CallTimeout, RetryTimeout time.Duration
 	// Pending is nil only if no later import needs protection from this one's delayed writes.
 	Pending *PendingWrites
+	// SuccessCount, unless nil, counts the successful operations of the whole import. An overload is endured while it grows,
+	// because the import's other batches can take all of a tenant's quota for longer than RetryTimeout.
+	SuccessCount *atomic.Int64
 }
 
 // SendOperations repeats the operations that may yet succeed. A write keeps its request ID, so it applies once and a
@@ -35,7 +38,8 @@ func (s Sender) SendOperations(ctx context.Context, namespace string, operations
 	results := make([]*wire.Result, len(operations))
 	var pendingSortKeys []string
 	var saveErr error
-	err := retryPolicy{timeout: s.RetryTimeout, ignoresOverload: true}.runAttempts(ctx, func() (failure *wire.Result, _ error) {
+	s.SuccessCount = cmp.Or(s.SuccessCount, &atomic.Int64{})
+	err := s.runAttempts(ctx, func() (failure *wire.Result, _ error) {
 		request := &wire.Request{Namespace: namespace, Priority: importPriority}
 		var indexes []int
 		for index, operation := range operations {
@@ -60,6 +64,7 @@ func (s Sender) SendOperations(ctx context.Context, namespace string, operations
 			switch {
 			case isSuccess(operations[index], result):
 				results[index] = result
+				s.SuccessCount.Add(1)
 			// A rejection ends the attempts, and an outage counts toward the timeout even beside an overload.
 			case failure == nil || failure.Code.IsRetryable() && result.Code != wire.CodeOverloaded:
 				failure = result
@@ -71,6 +76,21 @@ func (s Sender) SendOperations(ctx context.Context, namespace string, operations
 		s.Pending.finishRows(namespace, pendingSortKeys)
 	}
 	return results, err
+}
+
+// runAttempts grants another RetryTimeout if one ends in an overload, and the import has advanced during it.
+func (s Sender) runAttempts(ctx context.Context, attempt func() (*wire.Result, error)) error {
+	for {
+		var failure *wire.Result
+		previousCount := s.SuccessCount.Load()
+		err := retryPolicy{timeout: s.RetryTimeout}.runAttempts(ctx, func() (_ *wire.Result, err error) {
+			failure, err = attempt()
+			return failure, err
+		})
+		if !errors.Is(err, ErrUnavailable) || failure.GetCode() != wire.CodeOverloaded || s.SuccessCount.Load() == previousCount {
+			return err
+		}
+	}
 }
 
 // isSuccess also accepts the absence of a key that is read, the conflict of a conditional Redis program, and the resolve

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,31 +11,39 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// A recoveringExecutor answers with failures until recoversAt.
+// A recoveringExecutor answers with failures until recoversAt. Each request adds to otherSuccessCount, as other batches would.
 type recoveringExecutor struct {
-	failures   []*wire.Result
-	recoversAt time.Time
+	failures          []*wire.Result
+	recoversAt        time.Time
+	otherSuccessCount *atomic.Int64
 }
 
 func (e recoveringExecutor) Execute(context.Context, *wire.Request) *wire.Response {
+	e.otherSuccessCount.Add(1)
 	if time.Now().Before(e.recoversAt) {
 		return &wire.Response{Results: e.failures}
 	}
 	return &wire.Response{Results: []*wire.Result{{}, {}}}
 }
 
-func TestOnlyAnOutageCountsTowardTheSendersTimeout(t *testing.T) {
+func TestSenderOutlastsAnOverloadWhileTheImportAdvances(t *testing.T) {
 	overloaded, unavailable := wire.NewRefusal(wire.CodeOverloaded, time.Second, "quota"), wire.NewRefusal(wire.CodeUnavailable, time.Second, "no leader")
 	for _, test := range []struct {
 		failures    []*wire.Result
+		advances    bool
 		expectedErr error
 	}{
-		{[]*wire.Result{overloaded, overloaded}, nil},
-		{[]*wire.Result{overloaded, unavailable}, ErrUnavailable},
-		{[]*wire.Result{unavailable, overloaded}, ErrUnavailable},
+		{[]*wire.Result{overloaded, overloaded}, true, nil},
+		{[]*wire.Result{overloaded, overloaded}, false, ErrUnavailable},
+		{[]*wire.Result{overloaded, unavailable}, true, ErrUnavailable},
+		{[]*wire.Result{unavailable, overloaded}, true, ErrUnavailable},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			sender := Sender{Executor: recoveringExecutor{test.failures, time.Now().Add(5 * time.Minute)}, RetryTimeout: time.Minute}
+			executor := recoveringExecutor{test.failures, time.Now().Add(5 * time.Minute), &atomic.Int64{}}
+			sender := Sender{Executor: executor, RetryTimeout: time.Minute}
+			if test.advances {
+				sender.SuccessCount = executor.otherSuccessCount
+			}
 			if _, err := sender.SendOperations(t.Context(), "default", []*wire.Operation{{Type: wire.OpPut}, {Type: wire.OpPut}}); !errors.Is(err, test.expectedErr) {
 				t.Errorf("error=%v after %v, expected %v", err, test.failures, test.expectedErr)
 			}

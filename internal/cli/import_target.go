@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
@@ -31,7 +32,9 @@ func (f *transferFlags) runImport(command *cobra.Command, write func(context.Con
 			return err
 		}
 		defer store.Close()
-		sender := backup.Sender{Executor: store, CallTimeout: f.timeout, RetryTimeout: f.retryTimeout, Pending: backup.NewPendingWrites(store.NewRequestID)}
+		sender := backup.Sender{
+			Executor: store, CallTimeout: f.timeout, RetryTimeout: f.retryTimeout, Pending: backup.NewPendingWrites(store.NewRequestID), SuccessCount: &atomic.Int64{},
+		}
 		err = write(ctx, importTarget{store.ClusterID(), sender})
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), f.timeout)
 		defer cancel()
