@@ -12,13 +12,27 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-func reviseAccess(state *wire.ClusterState, change *wire.AccessPolicy) error {
-	revised, err := topology.ReviseAccess(state.Config, change, time.Now())
+// reviseAccess drops an expired entry only on the evidence of two clocks, because nothing brings it back.
+func (s *Service) reviseAccess(ctx context.Context, state *wire.ClusterState, change *wire.AccessPolicy) error {
+	revised, err := topology.ReviseAccess(state.Config, change, time.UnixMilli(0))
+	if pruned, _ := topology.ReviseAccess(state.Config, change, time.Now()); !pruned.EqualVT(revised) {
+		revised, err = topology.ReviseAccess(state.Config, change, s.fetchMetadataTime(ctx, state))
+	}
 	if err != nil {
 		return newRequestError(wire.CodeInvalidArgument, "%v", err)
 	}
 	state.Config = revised
 	return nil
+}
+
+// fetchMetadataTime returns the second-highest clock among the metadata shard's voters, or the epoch if fewer than two tell theirs.
+func (s *Service) fetchMetadataTime(ctx context.Context, state *wire.ClusterState) time.Time {
+	clocksMs := []int64{0, 0}
+	for _, voter := range s.collectView(ctx, state).shards[0].voters {
+		clocksMs = append(clocksMs, voter.node.report.GetTimeMs())
+	}
+	slices.Sort(clocksMs)
+	return time.UnixMilli(clocksMs[len(clocksMs)-2])
 }
 
 // ChangeAccess commits change to the access policy, through a storage node that one of addresses
@@ -29,7 +43,7 @@ func ChangeAccess(ctx context.Context, pool *transport.Pool, addresses []string,
 	if err != nil {
 		return nil, err
 	}
-	state, err := Administer(ctx, pool, ListLiveAddresses(status), &wire.ClusterAdminRequest{
+	state, err := Administer(ctx, pool, PreferUpgradedNodes(ctx, pool, ListLiveAddresses(status)), &wire.ClusterAdminRequest{
 		Action: &wire.ClusterAdminRequest_ChangeAccess{ChangeAccess: change}, ClusterId: status.ClusterId,
 	})
 	if err != nil {

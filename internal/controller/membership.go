@@ -132,7 +132,7 @@ func (s *Service) applyAction(ctx context.Context, state *wire.ClusterState, req
 	case *wire.ClusterAdminRequest_ApplyConfig:
 		return reviseConfig(state, action.ApplyConfig, request.ExpectedRevision)
 	case *wire.ClusterAdminRequest_ChangeAccess:
-		return reviseAccess(state, action.ChangeAccess)
+		return s.reviseAccess(ctx, state, action.ChangeAccess)
 	case *wire.ClusterAdminRequest_DismissGateways:
 		dismissGateways(state, action.DismissGateways.GetAddresses())
 		return nil

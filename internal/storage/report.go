@@ -33,6 +33,7 @@ func (n *Node) buildReport() *wire.NodeReport {
 		Incarnation:         n.incarnation,
 		ClusterId:           state.GetClusterId(),
 		ClusterStateVersion: state.GetVersion(),
+		TimeMs:              n.peers.ReadClock().WallMs,
 		MaxEntryVersion:     n.config.MaxEntryVersion,
 		DiskFreeBytes:       n.disk.freeBytes.Load(),
 		DiskStalled:         n.getHealth().IsStalled,
