@@ -19,6 +19,9 @@ import (
 // connections at their age cap.
 const proxyLifetime = time.Minute
 
+// maxEnforcedHint bounds a pause. Longer ones would all end together, at half of the timeout.
+const maxEnforcedHint = time.Second
+
 // pauseState is what a connection remembers of its tenants and refusals.
 type pauseState struct {
 	// tenant is that of the previous request.
@@ -124,7 +127,11 @@ func (e *exchange) recordHint(retryAfter time.Duration) time.Duration {
 	e.tenant.Refusals.RecordRefusal(now, max(now.Sub(e.getReceivedAt()), now.Sub(e.startedAt)))
 	backoff, _ := e.server.getBackoff(now, e.tenant)
 	retryAfter = max(retryAfter, backoff.Truncate(time.Millisecond))
-	e.isRefused, e.connection.retryAt, e.connection.wasInProgress = true, now.Add(retryAfter), e.call.ActionInProgress
+	enforcedHint := retryAfter
+	if retryAfter > maxEnforcedHint {
+		enforcedHint = maxEnforcedHint - rand.N(maxEnforcedHint/4)
+	}
+	e.isRefused, e.connection.retryAt, e.connection.wasInProgress = true, now.Add(enforcedHint), e.call.ActionInProgress
 	return retryAfter
 }
 
