@@ -1,41 +1,60 @@
 # A burst of large scans is refused slowly
 
-**Found by** `kvbench run overload` with ten scans of 500 rows per action. **Open.** The attempt below, commit ab716ee, was reverted.
+**Found by** `kvbench run overload` with ten scans of 500 rows per action. **Fixed,** except as under "What remains".
 
 **How it showed.** SDK refusals took 1.6 s at p99, and calls timed out.
 
-**Cause.** The pacer accepted every large read, so its queue stood at half of the timeout. A stage waited for its first scan, had the next refused,
-and the SDK's retries joined the queue again. Admission does not see that queue, so nearly every refusal came in the middle of an action.
+**Cause.** The pacer accepted every large read and refused it after half of its timeout. The SDK's retries then joined the queue again.
 
-**Attempt.** `Pacer.Enqueue` refuses a read whose predicted wait is too long. While the refused reads show that the demand exceeds the pace, a refused tenant
-gets a queue of 25 ms and a hint beyond its deadline. A request's own reads do not count toward its wait, so a lone batch is never refused at once.
+**Fix.** The queue stays long, but the gateway decides before the wait, and an accepted read is nearly always served. The decision uses only the present queues and the pace, so refusals cannot sustain themselves.
 
-The long hints at first made paused HTTP connections resume together, at half of their timeout, and `TestFloodSparesOtherCalls` failed with a p99 of 24 ms.
-So a hint is enforced for at most 1 s, with jitter, which gives 18 ms.
+- A node reports its queue's wait in the hint of the refusal that gives the read's size. The gateway adds its own, and refuses all of the request's large reads if that exceeds 3/4 of the timeout.
+- The hint exceeds the timeout, so the SDK does not retry. HTTP connections are paused for at most 1 s of it, or they would resume together.
+- A waiting read reserves its memory at its turn. Before, the pool limited the queue first, with refusals that were retried.
+- A batch with several large reads of the same rows waits once for each, so the prediction is multiplied.
+- A node's queue can grow while the read waits on its gateway. An overdue read therefore starts out of turn, at a bounded rate.
 
-**Measurements.** Three storage nodes, three gateways and the generator shared four busy cores. The burst had 300 actions/s for 10 s, with one run per row.
+## Attempts
 
-| Variant | Refusal p99, ms | The same per 250 ms, after the first 1.5 s | Timeouts |
+Commit ab716ee gave an overloaded tenant a queue of 25 ms, and reached 124 ms on a quiet machine. It was reverted: a model-run test found that 16 callers of 1 MiB gets in a loop had 94% of their reads refused
+for as long as they ran after a burst. A server cannot tell such callers from an open loop without letting its queue grow.
+
+The steps of the fix, on four busy cores with four gateways, one run each:
+
+| Variant | Refusal p99, ms | Timeouts | Ordinary actions that succeeded |
 | --- | --- | --- | --- |
-| Before | 1,737 | not recorded | 2.9% |
-| Refuse by the predicted wait, with long hints and a quarter of the timeout in an overload | 1,556 | not recorded | 0.5% |
-| A short queue, with a backlog per tenant that drains all the time | 1,114 | mostly 700 to 1,200: the state switched on and off | 0.1% |
-| A short queue, with a backlog that drains in idle time. Committed | 819 | 10 to 319, mostly under 100 | 0 |
-| Also refuse the long queue when the overload is detected | 721 | 11 to 762 | 0 |
+| Before | 1,884 | 3.7% | 59% |
+| Refuse by the predicted wait | 1,909 | 0.1% | 95% |
+| Multiply it for reads of the same rows | 1,909 | 0.1% | 94% |
+| Predict at the lowest pace | 1,950, but 23 with 12 gateways | 0.1% | 93% |
+| Start overdue reads | 36 | 0.2% | 97% |
+| Predict at 1.5 times the measured gaps. Chosen | 16 | 0.2% | 93% |
 
-At 650 actions/s the p99 was 1,827 ms before and 913 after, with 2.0% and no timeouts. Per 250 ms it was 1,300 to 1,950 before, and 16 to 258 after the first 0.75 s.
+The lowest pace refused pools that fitted: 24 callers with a timeout of 1 s, which were served at 120 MiB/s, had 53 failures in 7 s.
 
-**What remains.** The first long queue must fill before an overload can be told from one burst that it would absorb. The stages in it take about a second, which decides
-the p99 of a short overload. Few of the scanning actions complete, before and after, because reads are refused without regard to their action.
+## On a quiet machine
 
-**Test.** `test/knownissues/overload/check_large_scans.py`.
+32 vCPUs. The first rows are the original input: 5 times the capacity for 15 s, from the baseline's own tenants. The floods come from another tenant.
 
-**Cost.** The pace is the same. A single burst that needs over half of its timeout may get errors where a late retry would have succeeded. After an overload, concurrent
-callers that ignore the hint keep getting refusals in place of a wait.
+| Input, seed | Refusal p99, ms | Failed actions | Ordinary actions that succeeded | Recovery, s |
+| --- | --- | --- | --- | --- |
+| Scans, before | 1,663 | 150 | | 1.75 |
+| Scans, 91301 | 49 | 0 | 26% | 1.25 |
+| Scans, 91302 | 56 | 15 | 16% | 5 |
+| Scans, 91303 | 60 | 10 | 17% | **No healthy 10 s within the 20 s observed** |
+| 4,000 gets of 1 MB per second, 91311 | **144** | 0 | 100% | 0 |
+| 15,000 actions of two gets of 100 KiB per second, 91312 | 0.3 | 0 | 100% | 0 |
 
-**On a quiet machine** with 32 vCPUs, one run each of the full script with different seeds: refusal p99 went from 1,663 to 124 ms, failed actions from 150 to 0, and goodput from
-0.08 to 0.12 of the capacity. A fifth of the same tenants' ordinary actions succeeded during the burst. Recovery took 1.75 and 0.25 s.
+Reads of 100 KiB are not paced, and admission refuses them.
 
-**Why it was reverted.** A model-run test found that the overloaded state sustained itself. 16 callers read 1 MiB values in a loop without a failure, grew to 200 for 3 s, and
-then had 94% of their reads refused for as long as the run lasted. Each refusal of the short queue added to the backlog, which drained only in idle time, and a closed loop leaves
-none. That breaks the promise of recovery, which is worse than slow refusals. A next attempt must end the state by evidence that its own refusals cannot produce.
+## What remains
+
+- Almost none of the scanning actions complete, as before: each of their scans waits in the long queue. Those that have written break. Serving an older action first would make the prediction for the newer ones wrong.
+- The same tenants' ordinary actions are shed, because they are in the same flow. A lower priority for the scans would separate them.
+- At the start of a flood, all gateways fill their queues before the nodes' queues show it, and part of those reads are refused late.
+
+**Tests.** `sim.TestBurstOfLargeScansIsRefusedQuicklyAndEnds`, `gateway.TestLargeReadsAreRefusedAtOnceIfTheNodesQueueIsTooLong` and `ledger/pacer_wait_test.go`.
+For what remains, `sim.TestExpectedFailureFewActionsOfManyLargeScansComplete` and `test/knownissues/overload/check_large_gets.py`.
+
+**Cost.** A read can wait for 7/8 of its timeout instead of half, and overdue reads can add 32 MiB/s per server to the pace. A caller that obeys the hint pauses for longer than its timeout.
+The protocol is unchanged: an earlier node reports no wait, and an earlier gateway passes the longer hint on.

@@ -223,6 +223,7 @@ func (e *execution) applyResponseLocked(now time.Time, frame *frame, response *w
 	var parked, unserved batchorder.ReadOrder
 	if response.Failure == nil {
 		parked.Operations, unserved.Operations = e.request.Operations, e.request.Operations
+		e.decideLargeReadsLocked(now, frame.taskIndexes, response.Results)
 	}
 	for resultIndex, index := range frame.taskIndexes {
 		task := &e.tasks[index]

@@ -289,6 +289,7 @@ func (e *execution) judgeGroupLocked(now time.Time, group *readGroup) (hasReleas
 	if results := e.findProvenResults(group); results != nil {
 		group.isOver = true
 		e.releaseLocked(group)
+		e.decideLargeReadsLocked(now, group.taskIndexes, results)
 		refusedCount, unserved := 0, batchorder.ReadOrder{Operations: e.request.Operations}
 		for position, index := range group.taskIndexes {
 			hasReleased = e.endOtherAttemptsLocked(&e.tasks[index]) || hasReleased

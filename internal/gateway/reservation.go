@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/batchorder"
 	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -21,8 +23,11 @@ type resources struct {
 	reservation ledger.Reservation
 	// isRequestCharged means that the caller of Execute accounts for the request's bytes.
 	isRequestCharged bool
-	// hasReservedReads is set once a task has had reservedBytes.
+	// hasReservedReads is set once a task has been resized.
 	hasReservedReads bool
+	// The request's first large read sets hasAcceptedLargeReads or pacingRefusal.
+	hasAcceptedLargeReads bool
+	pacingRefusal         *wire.Result
 	// resultCharge covers the storage responses that the results alias. Its owner releases it once
 	// the response has been passed on.
 	resultCharge *ledger.Charge
@@ -84,43 +89,100 @@ func (e *execution) announceReservationLocked(now time.Time, request *wire.Reque
 	request.MaxResponseBytes = max(request.MaxResponseBytes, reservedBytes)
 }
 
-// resizeReadLocked handles a read that a node has refused for its size. It reserves that size and
-// reports that the task must be dispatched again, or else settles it with refusal.
+// resizeReadLocked handles a read that a node has refused for its size. It reports that the task
+// must be dispatched again, now or at its turn, or else settles it with a refusal.
 func (e *execution) resizeReadLocked(now time.Time, index int, refusal *wire.Result) bool {
 	task, sizeBytes := &e.tasks[index], int(min(refusal.Detail.RequiredBytes, transport.MaxMessageBytes))
 	e.resources.tenant.MarkContended(now)
-	if task.isResized || !e.resources.resultCharge.TryAdd(sizeBytes) {
-		e.countRefusals(causeMemory, 1)
-		e.settleLocked(index, refusal)
+	isLarge := sizeBytes > ledger.MaxSmallBytes
+	if isLarge && e.resources.pacingRefusal != nil {
+		e.refuseReadLocked(index, e.resources.pacingRefusal)
 		return false
 	}
-	task.isResized, task.reservedBytes, task.route, e.resources.hasReservedReads = true, int32(sizeBytes), nil, true
-	pacer, delays := e.gateway.ledger.LargeReads, e.gateway.admission
-	if task.isPaced = sizeBytes > ledger.MaxSmallBytes && !pacer.TryStart(now, delays, sizeBytes); task.isPaced {
-		pacer.Enqueue(delays, &ledger.PacedRead{
-			Tenant: e.resources.tenant, SizeBytes: sizeBytes, Deadline: e.deadline, Resume: func(isTurn bool) { e.resumeRead(index, isTurn) },
-		})
+	if task.isResized || !e.resources.resultCharge.TryAdd(sizeBytes) {
+		e.refuseReadLocked(index, wire.NewRefusal(refusal.Code, ledger.RetryAfter, refusal.Detail.Message))
+		return false
 	}
+	task.isResized, task.route, e.resources.hasReservedReads = true, nil, true
+	pacer, delays := e.gateway.ledger.LargeReads, e.gateway.admission
+	if task.isPaced = isLarge && !pacer.TryStart(now, delays, sizeBytes); !task.isPaced {
+		task.reservedBytes = int32(sizeBytes)
+		return true
+	}
+	// A waiting read holds no memory, so only the wait limits the queue.
+	e.resources.resultCharge.Add(-sizeBytes)
+	pacer.Enqueue(delays, &ledger.PacedRead{
+		Tenant: e.resources.tenant, SizeBytes: sizeBytes, Deadline: e.deadline, Resume: func(isTurn bool) { e.resumeRead(index, sizeBytes, now, isTurn) },
+	})
 	return true
 }
 
-// resumeRead ends the wait of the task at index in the pacer.
-func (e *execution) resumeRead(index int, isTurn bool) {
+// decideLargeReadsLocked takes a node's results for taskIndexes, before they are applied. The first that hold a large read
+// decide whether all of the request's may wait for their turns, because a refusal is sent only with the other results.
+func (e *execution) decideLargeReadsLocked(now time.Time, taskIndexes []int32, results []*wire.Result) {
+	first := slices.IndexFunc(results, isLargeReadRefusal)
+	if first < 0 || e.resources.hasAcceptedLargeReads || e.resources.pacingRefusal != nil {
+		return
+	}
+	// The node's hint includes the wait in its own pacer.
+	wait := e.gateway.ledger.LargeReads.PredictWait(e.resources.tenant) + max(results[first].RetryAfter()-ledger.RetryAfter, 0)
+	wait *= time.Duration(e.countPacedRounds(taskIndexes, results))
+	if e.resources.hasAcceptedLargeReads = wait <= ledger.ComputeAcceptedWait(e.deadline.Sub(now)); !e.resources.hasAcceptedLargeReads {
+		e.resources.pacingRefusal = newPacingRefusal(wait)
+	}
+}
+
+// countPacedRounds returns how often the caller must at least wait for a turn. It sends a read again if that was
+// skipped, or follows a large read of the same rows.
+func (e *execution) countPacedRounds(taskIndexes []int32, results []*wire.Result) int {
+	order, postponedCounts, laterRoundCount := batchorder.ReadOrder{Operations: e.request.Operations}, map[uint64]int{}, 0
+	for position, index := range taskIndexes {
+		switch result := results[position]; {
+		case result.Code == wire.CodeResponseFull:
+			laterRoundCount = max(laterRoundCount, 1)
+		case isLargeReadRefusal(result):
+			if hash := e.tasks[index].hash; order.FindCause(int(index)) != nil {
+				postponedCounts[hash]++
+				laterRoundCount = max(laterRoundCount, postponedCounts[hash])
+			}
+			order.Postpone(int(index), result)
+		}
+	}
+	return 1 + laterRoundCount
+}
+
+func isLargeReadRefusal(result *wire.Result) bool {
+	return result.Code.IsRefusal() && result.Detail.GetRequiredBytes() > ledger.MaxSmallBytes
+}
+
+// resumeRead ends the wait in the pacer of the task at index, which began at enqueuedAt.
+func (e *execution) resumeRead(index, sizeBytes int, enqueuedAt time.Time, isTurn bool) {
 	e.mutex.Lock()
 	now := time.Now()
 	if !e.finished && e.results[index] == nil {
-		if e.tasks[index].isPaced = false; isTurn {
+		task := &e.tasks[index]
+		switch task.isPaced = false; {
+		case !isTurn:
+			e.refuseReadLocked(index, newPacingRefusal(now.Sub(enqueuedAt)))
+		case !e.resources.resultCharge.TryAdd(sizeBytes):
+			e.settleLocked(index, e.gateway.refuseForMemory(e.request.Tenant, "responses", 1))
+		default:
+			task.reservedBytes = int32(sizeBytes)
 			e.resources.tenant.MarkContended(now)
 			e.dispatchLocked(now)
-		} else {
-			e.countRefusals(causeMemory, 1)
-			e.settleLocked(index, pacingRefusal)
 		}
 	}
 	e.unlockAndContinue(now)
 }
 
-var pacingRefusal = wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, "the tenant has its share of the gateway's time for large reads")
+func (e *execution) refuseReadLocked(index int, refusal *wire.Result) {
+	e.countRefusals(causeMemory, 1)
+	e.settleLocked(index, refusal)
+}
+
+func newPacingRefusal(wait time.Duration) *wire.Result {
+	return wire.NewRefusal(wire.CodeOverloaded, min(ledger.ComputePacingHint(wait), wire.MaxTimeout), "the tenant has its share of the time for large reads")
+}
 
 // isLargeTransfer reports whether a storage response of payloadBytes is part of a large read or write, whose
 // duration says nothing about the queues.

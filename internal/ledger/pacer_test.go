@@ -47,9 +47,11 @@ func TestPacerGapFollowsTheDelayOfSmallRequests(t *testing.T) {
 
 func TestPacerAlternatesTenantsAndRefusesLateReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const sizeBytes, timeout = 200 * bytesPerDelay, 900 * time.Millisecond
+		const sizeBytes, timeout = 200 * bytesPerDelay, 520 * time.Millisecond
 		pacer, source, startedAt := newWarmPacer(time.Now()), fixedDelay(time.Millisecond/2), time.Now()
 		pacer.TryStart(startedAt, source, sizeBytes)
+		// No overdue read may start out of turn.
+		pacer.overdueUntil = startedAt.Add(time.Second)
 		tenants, events := map[string]*Tenant{"heavy": {}, "light": {}}, make(chan string, 5)
 		for _, name := range []string{"heavy", "heavy", "heavy", "heavy", "light"} {
 			pacer.Enqueue(source, &PacedRead{Tenant: tenants[name], SizeBytes: sizeBytes, Deadline: startedAt.Add(timeout), Resume: func(isTurn bool) {

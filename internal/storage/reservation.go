@@ -16,11 +16,13 @@ type resultMemory struct {
 	// pacer is nil once the request has had its turn.
 	pacer  *ledger.Pacer
 	delays ledger.DelaySource
+	tenant *ledger.Tenant
 }
 
 // openResultMemory charges the results to the request's tenant and to the gateway's connection.
 func (e *execution) openResultMemory(tenant *ledger.Tenant) {
 	e.memory.limitBytes, e.memory.pacer, e.memory.delays = int(e.request.ReservedResponseBytes), e.node.ledger.LargeReads, e.node.admission
+	e.memory.tenant = tenant
 	e.memory.charge = ledger.Charge{
 		Pool: e.node.ledger.Responses, Tenant: &tenant.Responses, Peer: e.call.AssignTenant(&tenant.Responses), IsInProgress: e.request.ActionInProgress,
 	}
@@ -39,7 +41,7 @@ func (e *execution) waitForTurn(now time.Time, tenant *ledger.Tenant) bool {
 		if e.pacedFor = time.Since(now); isTurn {
 			e.enqueue()
 		} else {
-			e.refuse(ledger.RetryAfter, "the tenant has its share of the time for large reads")
+			e.refuse(min(ledger.ComputePacingHint(e.pacedFor), wire.MaxTimeout), "the tenant has its share of the time for large reads")
 		}
 	}})
 	return true
@@ -50,7 +52,7 @@ func (m *resultMemory) Reserve(sizeBytes int) *wire.Result {
 	if m.fitsLimit(sizeBytes) && (sizeBytes <= ledger.MaxSmallBytes || m.pacer.TryStart(time.Now(), m.delays, sizeBytes)) && m.charge.TryAdd(sizeBytes) {
 		return nil
 	}
-	return newMemoryRefusal(sizeBytes)
+	return m.newRefusal(sizeBytes)
 }
 
 // ResizeReply implements kv.ReplyReserver. It does not pace, because a reply has cost its CPU time once its size is known.
@@ -59,11 +61,13 @@ func (m *resultMemory) ResizeReply(previousBytes, sizeBytes int) *wire.Result {
 		return nil
 	}
 	m.charge.Add(-previousBytes)
-	return newMemoryRefusal(sizeBytes)
+	return m.newRefusal(sizeBytes)
 }
 
-func newMemoryRefusal(sizeBytes int) *wire.Result {
-	refusal := wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, "the tenant has its share of the memory for responses")
+// newRefusal adds the wait of a second attempt to the hint, so that the gateway can refuse the read before its own wait.
+func (m *resultMemory) newRefusal(sizeBytes int) *wire.Result {
+	retryAfter := min(ledger.RetryAfter+m.pacer.PredictWait(m.tenant), wire.MaxTimeout)
+	refusal := wire.NewRefusal(wire.CodeOverloaded, retryAfter, "the tenant has its share of the memory for responses")
 	refusal.Detail.RequiredBytes = uint32(sizeBytes)
 	return refusal
 }
