@@ -44,8 +44,7 @@ type Config struct {
 	// whenever the client learns of another. The client itself stops using a gateway that presents one.
 	// Calls are not concurrent, and must not block.
 	OnRevocation func(serials []string)
-	// Network opens connections. The default is TCP. Clients with the default shed actions together when their
-	// process is short of CPU. A client with another network decides alone, so a process should have few of those.
+	// Network opens connections. The default is TCP.
 	Network Network
 	// MaxAttempts limits how often a refused or timed-out operation is tried. The default is 3.
 	// Failover from a dead or paused gateway does not count.

@@ -33,7 +33,7 @@ type core struct {
 
 func startCore(ctx context.Context, config Config) (*core, error) {
 	c := &core{config: config, fleet: newFleet(config)}
-	c.local, c.releaseLoad = selectSharedLoad(config.Network).acquireLoad()
+	c.local, c.releaseLoad = selectSharedLoad().acquireLoad()
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc

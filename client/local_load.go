@@ -36,9 +36,10 @@ type sharedLoad struct {
 // accept the delay that the others cause, and they would raise each other's targets (journal/client-overload.md).
 var processLoad sharedLoad
 
-// selectSharedLoad isolates a client with its own network, which may simulate another host on another clock.
-func selectSharedLoad(network Network) *sharedLoad {
-	if network != nil {
+// selectSharedLoad isolates a client in a testing/synctest bubble, which cannot share a goroutine or a clock with
+// the rest of the process. Only there does time.Now lack the monotonic reading that Round strips.
+func selectSharedLoad() *sharedLoad {
+	if now := time.Now(); now == now.Round(0) { //nolint:staticcheck // Equal ignores the monotonic reading.
 		return &sharedLoad{}
 	}
 	return &processLoad
