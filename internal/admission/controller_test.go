@@ -96,6 +96,10 @@ func TestDelayThatLoadDoesNotCauseRefusesNothing(t *testing.T) {
 		"pause of 500 ms": func(m *model) { m.idleAt = m.now + 500*time.Millisecond },
 		"5 ms more":       func(m *model) { m.extraDelay = func() time.Duration { return 5 * time.Millisecond } },
 		"30 ms more":      func(m *model) { m.extraDelay = func() time.Duration { return 30 * time.Millisecond } },
+		"80 ms more":      func(m *model) { m.extraDelay = func() time.Duration { return 80 * time.Millisecond } },
+		"0 to 100 ms more": func(m *model) {
+			m.extraDelay = func() time.Duration { return time.Duration(m.random.Int64N(int64(100 * time.Millisecond))) }
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m, steady := newModel(Config{}, 4), newSource("", 0.5, 0, 20)
@@ -220,6 +224,17 @@ func TestCreepingDelayIsNotLearnedAsUsual(t *testing.T) {
 	expectBetween(t, "goodput over capacity", late.goodput*m.costFactor, 0.85, 1)
 	expectBetween(t, "broken actions", float64(late.brokenCount), 0, 0)
 	expectBetween(t, "p99 in ms", late.p99Ms, 0, 1500)
+}
+
+func TestQueueAtTheCapacityIsNotExcused(t *testing.T) {
+	m, steady, burst := newModel(Config{}, 4), newSource("", 1.02, 0, 112), newSource("", 4, 100, 110)
+	for at := 5 * time.Second; at < steady.end; at += 7 * time.Second {
+		m.schedule(at, func() { m.idleAt = max(m.idleAt, m.now) + 80*time.Millisecond })
+	}
+	m.run(steady, burst)
+	during := summarize(98, 112, steady, burst)
+	expectBetween(t, "broken actions", float64(during.brokenCount), 0, 0)
+	expectBetween(t, "p99 in ms", during.p99Ms, 0, 1000)
 }
 
 func TestLongTimeoutsOfSomeRequestsHardlyRaiseTheLimit(t *testing.T) {

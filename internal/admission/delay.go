@@ -29,6 +29,8 @@ const (
 	deviationTolerance = 4
 	// excuseTimeConstant is how slowly a server forgets a delay that it could not lower.
 	excuseTimeConstant = 30 * time.Second
+	// maxConstantVariation is the largest standard deviation of a constant delay, as a fraction of its mean.
+	maxConstantVariation = 0.125
 )
 
 // decayingMean is a mean whose samples lose weight with age.
@@ -71,6 +73,8 @@ type delayMeter struct {
 	// standingFor is how long the delay has been above the limit, and standingPeak its peak in the first rateTimeConstant.
 	standingFor  time.Duration
 	standingPeak float64
+	// standingDelay and standingSquare average the delay and its square from then on.
+	standingDelay, standingSquare decayingMean
 }
 
 // hasLongQueue reports whether, by Little's law, enough requests wait for their number to explain the delay.
@@ -159,8 +163,19 @@ func (d *delayMeter) isStanding(elapsed, maxStandingTime time.Duration, limit fl
 		return false
 	}
 	if d.standingFor <= rateTimeConstant {
-		d.standingPeak = max(d.standingPeak, delay)
+		d.standingPeak, d.standingDelay, d.standingSquare = max(d.standingPeak, delay), decayingMean{}, decayingMean{}
+	} else {
+		d.standingDelay.add(delay, 1)
+		d.standingSquare.add(delay*delay, 1)
 	}
 	d.standingFor += min(elapsed, delayTimeConstant)
 	return delay > significantRatio*d.standingPeak || d.standingFor > maxStandingTime
+}
+
+// isConstant reports whether the standing delay has stayed near its mean for half of usualTimeConstant. The queue
+// of a server at its capacity follows the random arrivals instead.
+func (d *delayMeter) isConstant() bool {
+	mean := d.standingDelay.get()
+	variance := d.standingSquare.get() - mean*mean
+	return d.standingFor > usualTimeConstant/2 && variance <= maxConstantVariation*maxConstantVariation*mean*mean
 }

@@ -5,15 +5,38 @@ import (
 	"time"
 )
 
+const (
+	// maxSteadyGrowth is how far the noise of a steady load takes the demand above the usual one.
+	maxSteadyGrowth = 1.25
+	// harmlessDuration is how long a delay must be harmless before it is excused. A queue can be constant for seconds by chance.
+	harmlessDuration = 10 * time.Second
+)
+
 // detectOverloadLocked reports whether a healthy server must begin to shed.
 func (c *Controller) detectOverloadLocked(elapsed time.Duration) bool {
 	c.capacity = max(c.demand.throughput, 1)
 	c.peakCapacity = max(c.capacity, c.flows.total.usualDemand)
 	isOverloaded, maxStandingTime := c.debtRatio > significantRatio || c.computeBacklogRatioLocked() > 1, c.computeMaxStandingTimeLocked()
 	for resource := range Downstream {
-		isOverloaded = c.delays[resource].isStanding(elapsed, maxStandingTime, c.computeTargetsLocked(resource).limit) || isOverloaded
+		meter := &c.delays[resource]
+		if !meter.isStanding(elapsed, maxStandingTime, c.computeTargetsLocked(resource).limit) {
+			continue
+		}
+		if !c.isHarmlessLocked(meter) {
+			isOverloaded = true
+		} else if meter.standingFor > harmlessDuration {
+			meter.excused, meter.standingFor, meter.standingPeak = meter.standingDelay.get(), 0, 0
+		}
 	}
 	return isOverloaded || c.isBurstQueueingLocked()
+}
+
+// isHarmlessLocked reports whether a standing delay needs no shedding. If it is constant and the demand has not grown, the server
+// keeps up with its usual load. It may take a third of an action's timeout, because excusing it makes the limit twice as long.
+func (c *Controller) isHarmlessLocked(meter *delayMeter) bool {
+	waitCount := c.demand.getStageCount() * min(meter.completions/max(c.demand.admitted.requests, 1), 1)
+	maxDelay := c.computeBaseLimitLocked() * min(maxStageCount/3/waitCount, maxLimitRatio)
+	return meter.isConstant() && meter.recent.get() <= maxDelay && c.flows.total.demand <= maxSteadyGrowth*c.flows.total.usualDemand
 }
 
 // computeMaxStandingTimeLocked returns how long a delay may stay above the limit. The clearer a rise of the

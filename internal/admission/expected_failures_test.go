@@ -9,8 +9,8 @@ import (
 // TestDelayThatLoadDoesNotCauseRefusesNothing. See journal/bug-slower-store-causes-refusals.md.
 func TestExpectedFailureMuchSlowerStoreCausesRefusals(t *testing.T) {
 	for name, getDelay := range map[string]func(*model) time.Duration{
-		"80 ms more":       func(*model) time.Duration { return 80 * time.Millisecond },
-		"0 to 100 ms more": func(m *model) time.Duration { return time.Duration(m.random.Int64N(int64(100 * time.Millisecond))) },
+		"120 ms more":      func(*model) time.Duration { return 120 * time.Millisecond },
+		"0 to 240 ms more": func(m *model) time.Duration { return time.Duration(m.random.Int64N(int64(240 * time.Millisecond))) },
 	} {
 		m, steady := newModel(Config{}, 4), newSource("", 0.5, 0, 20)
 		m.schedule(8*time.Second, func() { m.extraDelay = func() time.Duration { return getDelay(m) } })
@@ -18,6 +18,18 @@ func TestExpectedFailureMuchSlowerStoreCausesRefusals(t *testing.T) {
 		ratio := summarize(0, 20, steady).successRatio
 		if t.Logf("%s: success_ratio=%.4f", name, ratio); ratio == 1 {
 			t.Errorf("%s: nothing was refused, so the known issue is gone", name)
+		}
+	}
+}
+
+// It shows a known issue of the README, and fails once that is gone. See journal/bug-shedding-returns-after-flood.md.
+func TestExpectedFailurePauseAfterStartInFloodCausesRefusals(t *testing.T) {
+	for floodStartSeconds, isRefusalExpected := range map[int]bool{0: true, 10: false} {
+		m, steady := newModel(Config{}, 4), newSource("", 0.6, 0, 30)
+		m.schedule(22*time.Second, func() { m.idleAt = max(m.idleAt, m.now) + 500*time.Millisecond })
+		m.run(steady, newSource("flood", 4, floodStartSeconds, 20))
+		if ratio := summarize(22, 30, steady).successRatio; ratio < 1 != isRefusalExpected {
+			t.Errorf("floodStartSeconds=%d: success_ratio=%.4f, but isRefusalExpected=%t", floodStartSeconds, ratio, isRefusalExpected)
 		}
 	}
 }
