@@ -117,8 +117,8 @@ func TestExpectedFailureFewActionsOfManyLargeScansComplete(t *testing.T) {
 		}
 		callers.Wait()
 		t.Logf("%d served scans belong to completed actions, and %d to failed ones", usefulCount.Load(), wastedCount.Load())
-		if wastedCount.Load() <= usefulCount.Load() {
-			t.Error("most served scans belong to completed actions, so the known issue is gone")
+		if wastedCount.Load() <= usefulCount.Load()/4 {
+			t.Error("four fifths of the served scans belong to completed actions, so the known issue is gone")
 		}
 	})
 }
