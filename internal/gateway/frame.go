@@ -209,7 +209,7 @@ func (e *execution) failFrameLocked(now time.Time, frame *frame, err error) {
 		if task := &e.tasks[index]; task.frame == frame {
 			e.detachLocked(task)
 			task.unanswered = task.unanswered || mayHaveArrived
-			e.recordFailureLocked(now, task)
+			e.recordLostSendLocked(now, frame.node, task, err)
 		}
 	}
 }
@@ -223,6 +223,7 @@ func (e *execution) applyResponseLocked(now time.Time, frame *frame, response *w
 	var parked, unserved batchorder.ReadOrder
 	if response.Failure == nil {
 		parked.Operations, unserved.Operations = e.request.Operations, e.request.Operations
+		e.decideLargeReadsLocked(now, frame.taskIndexes, response.Results)
 	}
 	for resultIndex, index := range frame.taskIndexes {
 		task := &e.tasks[index]
