@@ -22,4 +22,4 @@ The same input peaks at 171 MiB, in one run on four shared cores.
 
 **Tests.** `TestBinaryConnectionKeepsOnlyItsIncompleteRecord`, `TestStreamKeepsAtMostOneRecord`, `TestIncompleteRecordsAreChargedAndBounded`, `TestLongServerNameClosesTheConnection`.
 
-**Cost.** The servers depend on three private fields of `tls.Conn`. If a release of Go changes them, every test that accepts a TLS connection panics. Dialed connections do not use them, so the SDK works with any release.
+**Cost.** The servers depend on three private fields of `tls.Conn`. A build constraint limits that to Go 1.26. With a later release the servers leave the buffers alone, so the bug returns, and the first three tests fail and say what to verify.

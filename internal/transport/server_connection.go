@@ -129,7 +129,7 @@ func (c *serverConnection) readRequests() error {
 	}
 	defer c.joins.waitUntilIdle()
 	defer c.decoder.release()
-	if socket.tls != nil {
+	if socket.tls != nil && socket.tls.records.input != nil {
 		input := socket.tls.records.input
 		input.tenantCharge.Pool, input.reserveCharge.Pool = c.server.options.RequestPool, c.server.recordReserve
 		input.tenantCharge.Tenant = &c.tenant.Load().Requests

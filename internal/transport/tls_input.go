@@ -2,10 +2,8 @@ package transport
 
 import (
 	"bytes"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
-	"reflect"
 	"sync"
 
 	"github.com/kiwave/kvgate/internal/ledger"
@@ -30,7 +28,7 @@ var sharedInputPool = sync.Pool{New: func() any { return new([sharedInputBytes]b
 
 // sessionInput has the input buffers of an accepted tls.Conn. Package tls grows them to as much as 40 KiB each,
 // at the peer's choice, and has no API that frees them, so they are reached by reflection. Only the connection's
-// reader may use them, and only between calls of Read. See journal/bug-tls-input-buffers.md.
+// reader may use them, and only between calls of Read. A nil value leaves them alone. See journal/bug-tls-input-buffers.md.
 type sessionInput struct {
 	// ciphertext has the records that are not decrypted yet, and handshake an incomplete handshake message.
 	ciphertext, handshake *bytes.Buffer
@@ -38,20 +36,6 @@ type sessionInput struct {
 	plaintext *bytes.Reader
 	// One of the charges covers what returnBuffer has left. reserveCharge applies if tenantCharge is refused.
 	tenantCharge, reserveCharge ledger.Charge
-}
-
-func getSessionInput(session *tls.Conn) *sessionInput {
-	return &sessionInput{
-		ciphertext: getSessionField[bytes.Buffer](session, "rawInput"),
-		handshake:  getSessionField[bytes.Buffer](session, "hand"),
-		plaintext:  getSessionField[bytes.Reader](session, "input"),
-	}
-}
-
-// getSessionField panics if a release of Go has renamed the field or changed its type.
-func getSessionField[T any](session *tls.Conn, name string) *T {
-	field := reflect.ValueOf(session).Elem().FieldByName(name)
-	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*T)
 }
 
 // borrowBuffer makes the session decrypt in a pooled buffer, until returnBuffer. It returns nil if s is nil, or
@@ -92,6 +76,9 @@ func (s *sessionInput) releaseCharges() {
 
 // trimBuffers precedes a Read that may block. It sizes the buffer for the next record, if that is incomplete.
 func (s *sessionInput) trimBuffers() {
+	if s == nil {
+		return
+	}
 	pending, recordBytes := s.ciphertext.Bytes(), recordHeaderBytes
 	if len(pending) >= recordHeaderBytes {
 		recordBytes += int(binary.BigEndian.Uint16(pending[3:]))
