@@ -1,8 +1,6 @@
 package mutation
 
 import (
-	"bytes"
-	"os/exec"
 	"testing"
 
 	"github.com/kiwave/kvgate/internal/bench/history"
@@ -89,14 +87,7 @@ var directedMutations = []directedMutation{
 func TestDirectedTestsDetectMutations(t *testing.T) {
 	for _, planted := range directedMutations {
 		t.Run(planted.name, func(t *testing.T) {
-			if applySubstitutions(t, planted.substitutions); !*runFlag {
-				return
-			}
-			t.Parallel()
-			command := exec.CommandContext(t.Context(), buildTests(t, planted.packagePath, planted.substitutions), "-test.run="+planted.testName)
-			if output, err := command.CombinedOutput(); err == nil || !bytes.Contains(output, []byte("stale read")) {
-				t.Errorf("test=%s reported no stale read: error=%v, output=%.400s", planted.testName, err, output)
-			}
+			requireDetection(t, planted.packagePath, planted.testName, "stale read", planted.substitutions)
 		})
 	}
 }

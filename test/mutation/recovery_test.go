@@ -1,8 +1,6 @@
 package mutation
 
 import (
-	"bytes"
-	"os/exec"
 	"testing"
 )
 
@@ -109,14 +107,7 @@ var recoveryMutations = []recoveryMutation{
 func TestRecoveryTestsDetectMutations(t *testing.T) {
 	for _, planted := range recoveryMutations {
 		t.Run(planted.name, func(t *testing.T) {
-			if applySubstitutions(t, planted.substitutions); !*runFlag {
-				return
-			}
-			t.Parallel()
-			command := exec.CommandContext(t.Context(), buildTests(t, "./internal/sim", planted.substitutions), "-test.run=^"+planted.testName+"$")
-			if output, err := command.CombinedOutput(); err == nil || !bytes.Contains(output, []byte(planted.expectedText)) {
-				t.Errorf("test=%s did not report text=%q: error=%v, output=%.400s", planted.testName, planted.expectedText, err, output)
-			}
+			requireDetection(t, simPackage, "^"+planted.testName+"$", planted.expectedText, planted.substitutions)
 		})
 	}
 }

@@ -1,0 +1,34 @@
+package engine
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A drain is held after it has sealed its list, and before Pebble shows the write.
+func TestWriteStaysVisibleDuringItsDrain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const group = 1
+		e, models := openBufferModels(t, vfs.NewMem(), 1)
+		buffer, key, resume := models[0].WriteBuffer, []byte("key"), make(chan struct{})
+		requireNoError(t, buffer.Commit(
+			func(list *WriteList) { list.AddWrite(group, key, nil, []byte("value")) },
+			func(*pebble.Batch) error { <-resume; return nil }))
+		drainErrors := make(chan error, 2)
+		go func() { drainErrors <- buffer.Drain() }()
+		synctest.Wait()
+		if value, _ := buffer.AppendValue(nil, group, key); string(value) != "value" {
+			t.Errorf("stale read: the buffer has value=%q during the drain, expected the written one", value)
+		}
+		go func() { drainErrors <- buffer.DrainGroup(group) }()
+		if synctest.Wait(); len(drainErrors) > 0 {
+			t.Errorf("stale read: DrainGroup returned while Pebble has value=%q, expected the written one", readValue(t, e, key))
+		}
+		close(resume)
+		requireNoError(t, <-drainErrors)
+		requireNoError(t, <-drainErrors)
+	})
+}
