@@ -19,7 +19,7 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
         async with kvgate.AsyncClient(url) as client:
             await client.run(stage)
 
-    async def start_mock(self, write_reply):
+    async def start_mock(self, write_reply, action_reply=b"+OK\r\n"):
         """Return the URL of a sidecar that answers one write with write_reply, or disconnects if that is None."""
 
         async def serve_connection(reader, writer):
@@ -29,7 +29,7 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
                 elif write_reply is None:
                     break
                 else:
-                    writer.write(b"+OK\r\n" + write_reply)
+                    writer.write(action_reply + write_reply)
             writer.close()
 
         server = await asyncio.start_server(serve_connection, "127.0.0.1", 0)
@@ -156,6 +156,19 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
                 await self.run_stage(stage, await self.start_mock(write_reply))
         await self.run_stage(stage)
         self.assertEqual(count.result(), 1)
+
+    async def test_rejected_connection_leaves_no_unknown_outcome(self):
+        for reply, expected_type in (
+            (b"-NOAUTH Authentication required.\r\n", kvgate.CommandError),
+            (b"-ERR max number of clients reached\r\n", kvgate.UnavailableError),
+        ):
+            stage = kvgate.Stage()
+            stage.incrby(self.key)
+            with self.assertRaises(expected_type):
+                await self.run_stage(stage, await self.start_mock(reply, action_reply=reply))
+            # The same error after KVGATE.ACTION has succeeded may be that of a script.
+            with self.assertRaises(kvgate.OutcomeUnknownError):
+                await self.run_stage(stage, await self.start_mock(reply))
 
     async def test_unanswered_resolve_names_its_request_id(self):
         for reply in (None, b"-OUTCOMEUNKNOWN no quorum\r\n"):

@@ -129,8 +129,11 @@ class _Attempt:
             request.record_replies(replies[start:end], self._codec.decode_reply)
             start = end
 
-    def record_interruption(self, cause: BaseException) -> None:
-        """Record that the commands may have been sent, and that their replies will not be read."""
+    def record_interruption(self, cause: BaseException, reply_count: int) -> None:
+        """Record that the commands may have been sent, and that their replies after `reply_count` will not be read."""
+        # redis-py raises some error replies, such as NOAUTH. If that is KVGATE.ACTION's, no command after it runs.
+        if reply_count == 0 and isinstance(cause, redis.ConnectionError) and cause.status_code:
+            return
         error = convert_error(ConnectionError(repr(cause)))
         for request in self._requests:
             request.is_uncertain = request.request_id is not None
@@ -179,7 +182,7 @@ class Client:
                 except redis.ResponseError as error:
                     replies.append(error)
         except BaseException as error:
-            attempt.record_interruption(error)
+            attempt.record_interruption(error, len(replies))
             connection.disconnect()
             raise
         finally:
@@ -228,7 +231,7 @@ class AsyncClient:
                 except redis.ResponseError as error:
                     replies.append(error)
         except BaseException as error:
-            attempt.record_interruption(error)
+            attempt.record_interruption(error, len(replies))
             await connection.disconnect(nowait=True)
             raise
         finally:
