@@ -21,6 +21,8 @@ type Draft struct {
 	rows    *overlay
 	machine Machine
 	commit  Commit
+	// usedCount is the number of the ReadSet's used reads that the conditions imply.
+	usedCount int
 	// argumentCount is that of the conditions and commands. readBytes and writeBytes are their work.
 	argumentCount, readBytes, writeBytes int
 	usesClock, hasReturnedTime           bool
@@ -29,7 +31,7 @@ type Draft struct {
 // StartDraft returns an empty draft, which replaces any earlier one of s.
 func (s *ReadSet) StartDraft() *Draft {
 	for _, read := range s.used {
-		read.isUsed = false
+		read.clearUse()
 	}
 	s.used = nil
 	return &Draft{reads: s, rows: newOverlay(s)}
@@ -97,14 +99,40 @@ func (d *Draft) runAttempt(operation *wire.Operation, attempt *overlay) Outcome 
 
 // addConditions adds the reads that the last command has used, as far as they fit in a program. It reports whether all did.
 func (d *Draft) addConditions() bool {
-	for _, read := range d.reads.used[len(d.commit.Conditions):] {
-		d.argumentCount += int(read.Command[0])
-		d.readBytes += RowWorkBytes*max(len(read.rows), 1) + len(read.Command) + len(read.Reply)
-		if d.readBytes > MaxWorkBytes || d.argumentCount > maxDraftArguments {
+	for ; d.usedCount < len(d.reads.used); d.usedCount++ {
+		if !d.tryAddCondition(d.reads.used[d.usedCount]) {
+			return d.tryOmitCoveredPages()
+		}
+	}
+	return true
+}
+
+func (d *Draft) tryAddCondition(read *fetchedRead) bool {
+	argumentCount := d.argumentCount + int(read.Command[0])
+	readBytes := d.readBytes + RowWorkBytes*max(len(read.rows), 1) + len(read.Command) + len(read.Reply)
+	if readBytes > MaxWorkBytes || argumentCount > maxDraftArguments {
+		return false
+	}
+	d.argumentCount, d.readBytes, d.commit.Conditions = argumentCount, readBytes, append(d.commit.Conditions, read.Condition)
+	return true
+}
+
+// tryOmitCoveredPages replaces the conditions with all used reads but the covered pages, if those fit. It is the last
+// resort, because a conflict returns the current rows only of the conditions.
+func (d *Draft) tryOmitCoveredPages() bool {
+	rebuilt := Draft{argumentCount: d.argumentCount}
+	for _, condition := range d.commit.Conditions {
+		rebuilt.argumentCount -= int(condition.Command[0])
+	}
+	for _, read := range d.reads.used {
+		if !read.isCovered && !rebuilt.tryAddCondition(read) {
 			return false
 		}
-		d.commit.Conditions = append(d.commit.Conditions, read.Condition)
 	}
+	for _, read := range d.reads.used {
+		read.isOmitted = read.isCovered
+	}
+	d.usedCount, d.argumentCount, d.readBytes, d.commit.Conditions = len(d.reads.used), rebuilt.argumentCount, rebuilt.readBytes, rebuilt.commit.Conditions
 	return true
 }
 

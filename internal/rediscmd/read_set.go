@@ -16,6 +16,8 @@ const (
 	pageGrowthFactor = 16
 	// readOverheadBytes is a fetchedRead with its entries in ReadSet.reads, ReadSet.used and the conditions of a Draft.
 	readOverheadBytes = 256
+	// maxFetchedBytes covers rows of MaxWorkBytes and the smaller pages before them, of which only the last can be as large.
+	maxFetchedBytes = 2*MaxWorkBytes + MaxWorkBytes/8
 )
 
 // A fetchedRead is a read of rows and its reply.
@@ -23,6 +25,19 @@ type fetchedRead struct {
 	Condition
 	rows               []pageRow
 	isComplete, isUsed bool
+	// isCovered is set on a page if the Draft uses a larger one that starts with the same rows, and isOmitted if it is therefore no condition.
+	isCovered, isOmitted bool
+}
+
+func (r *fetchedRead) clearUse() {
+	r.isUsed, r.isCovered, r.isOmitted = false, false, false
+}
+
+// isPrefixOf reports whether larger has the rows of the incomplete page r and more, so that r holds whenever larger does.
+func (r *fetchedRead) isPrefixOf(larger *fetchedRead) bool {
+	_, content, _ := cutBulk(r.Reply)
+	_, largerContent, _ := cutBulk(larger.Reply)
+	return len(larger.rows) > len(r.rows) && bytes.HasPrefix(largerContent, content[:len(content)-len(pageContinues)])
 }
 
 // measureMemory leaves out the reply, which is part of a larger one.
@@ -112,19 +127,19 @@ func (s *ReadSet) storeReplies(reads []Condition, replies []byte) bool {
 }
 
 // Refresh replaces the time and the cached rows with those that the conflict of commit has returned. If the commit's time
-// was too old, it keeps the other rows, since fetching them again would take as long.
+// was too old, it keeps the other rows, since fetching them again would take as long. It always keeps the omitted pages, which
+// must not be newer than those that cover them: after a difference, only the smaller page is validated.
 func (s *ReadSet) Refresh(commit *Commit, conflict *wire.Result) {
 	previous := *s
 	*s = *NewReadSet(s.partitionKey, s.execute)
 	// Only the time of a fetch is known to follow the arrival of the scripts.
 	s.fetchTimeMs = previous.fetchTimeMs
 	s.storeReplies(commit.Conditions, conflict.Value)
-	if commit.TimeMs == 0 || s.timeMs <= commit.TimeMs+maxClockLagMs {
-		return
-	}
+	isTooOld := commit.TimeMs != 0 && s.timeMs > commit.TimeMs+maxClockLagMs
 	for _, read := range previous.used {
-		if command := string(read.Command); s.reads[command] == nil {
-			s.reads[command], read.isUsed = read, false
+		if command := string(read.Command); (isTooOld || read.isOmitted) && s.reads[command] == nil {
+			read.clearUse()
+			s.reads[command] = read
 			s.fetchCount, s.fetchedBytes = s.fetchCount+1, s.fetchedBytes+RowWorkBytes+len(command)+len(read.Reply)
 			s.memoryBytes += read.measureMemory() + len(read.Reply)
 		}
@@ -159,7 +174,7 @@ func (s *ReadSet) fetchMissing(maxCount int) *wire.Result {
 		return result
 	case !s.storeReplies(reads, result.Value):
 		return wire.NewFailure(wire.CodeInvalidArgument, "the storage node's reply to a read of rows is malformed")
-	case s.fetchedBytes > 2*MaxWorkBytes:
+	case s.fetchedBytes > maxFetchedBytes:
 		return newDraftLimitFailure()
 	}
 	return nil
@@ -222,10 +237,14 @@ func (s *ReadSet) Get(sortKey []byte) (Row, bool) {
 
 // Scan implements Rows.
 func (s *ReadSet) Scan(prefix, start []byte, visit func(sortKey []byte, row Row) bool) {
+	var previous *fetchedRead
 	for limitBytes, visitedCount := int64(firstPageBytes), 0; ; limitBytes *= pageGrowthFactor {
 		page := s.findRead(encodePageCommand(prefix, limitBytes))
 		if page == nil {
 			return
+		}
+		if previous != nil && page.isUsed && !previous.isCovered {
+			previous.isCovered = previous.isPrefixOf(page)
 		}
 		startIndex, _ := page.searchRow(start)
 		for visitedCount = max(visitedCount, startIndex); visitedCount < len(page.rows); visitedCount++ {
@@ -236,7 +255,7 @@ func (s *ReadSet) Scan(prefix, start []byte, visit func(sortKey []byte, row Row)
 		if page.isComplete {
 			return
 		}
-		limitBytes = max(limitBytes, int64(len(page.Reply)))
+		previous, limitBytes = page, max(limitBytes, int64(len(page.Reply)))
 	}
 }
 
