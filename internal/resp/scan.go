@@ -28,7 +28,7 @@ const (
 	minKeysPages    = 512
 	minKeysPageRows = 100
 	// KEYS also fails past either of these limits.
-	maxKeysRows       = 1_000_000
+	maxKeysKeyCount   = 1_000_000
 	maxKeysReplyBytes = 8 << 20
 )
 
@@ -40,8 +40,10 @@ type keyScan struct {
 	// position is nil at the end of the namespace.
 	position []byte
 	// encodedKeys has matchCount bulk strings.
-	encodedKeys                    []byte
-	matchCount, keyCount, rowCount int
+	encodedKeys          []byte
+	matchCount, keyCount int
+	// rowCount measures work. It includes expired rows, and a large value counts as many rows.
+	rowCount int
 	// pageCount omits the pages that a busy shard has returned without advancing.
 	pageCount int
 	// innerPageCount counts those of them that ended inside a partition of the namespace.
@@ -187,8 +189,8 @@ func (s *session) collectKeys(scan *keyScan) []byte {
 			return failure
 		case time.Since(advancedAt) > s.server.options.Timeout:
 			return encodeFailure(wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, "other listings have kept KEYS from advancing; use SCAN"))
-		case scan.rowCount > maxKeysRows || len(scan.encodedKeys) > maxKeysReplyBytes:
-			return encodeError("ERR KEYS exceeds the limit of %d rows to examine or %d bytes to return; use SCAN", maxKeysRows, maxKeysReplyBytes)
+		case scan.keyCount > maxKeysKeyCount || len(scan.encodedKeys) > maxKeysReplyBytes:
+			return encodeError("ERR KEYS exceeds the limit of %d keys to examine or %d bytes to return; use SCAN", maxKeysKeyCount, maxKeysReplyBytes)
 		case scan.position != nil && scan.pageCount-scan.innerPageCount >= minKeysPages+scan.rowCount/minKeysPageRows && time.Now().After(deadline):
 			return encodeError("ERR KEYS has not passed the other namespaces and deleted keys within timeout=%s; use SCAN", s.server.options.Timeout)
 		case len(scan.encodedKeys) > max(charge.Size(), unchargedResultBytes) && !charge.TryAdd(len(scan.encodedKeys)-charge.Size()):
