@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/kiwave/kvgate/internal/kv/layout"
@@ -29,6 +28,8 @@ type keyListing struct {
 	step        readStep
 	namespaceID uint32
 	cursor      *shardSegments
+	// rows and lists keep their buffers between calls of listHash.
+	rows, lists keyRange
 
 	page             *wire.ResultDetail
 	limit, sizeBytes int
@@ -75,30 +76,6 @@ func newKeyListing(cursor *storedCursor, namespaceID uint32, step readStep) *key
 
 func (l *keyListing) isPageFull() bool {
 	return len(l.page.Items) >= l.limit || l.sizeBytes >= maxListingPageBytes
-}
-
-// shardSegments seeks within fixed bounds, because new ones make Pebble load its blocks again, and a block can have a
-// value of 4 MiB. A segment can pass its upper bound. Its length is geometrically distributed, so whether the cursor
-// pauses at a tombstone is independent of where the segment has started, which can be at a foreign row.
-type shardSegments struct {
-	storedSegments
-	shardLower, shardUpper []byte
-}
-
-func (s *shardSegments) startSegment(lower, _ []byte, _ bool) {
-	s.start(s.shardLower, s.shardUpper, false, drawSegmentKeys())
-	s.lower = lower
-}
-
-// restartKeyCount keeps a live row from counting toward the next pause.
-func (s *shardSegments) restartKeyCount() {
-	if !s.isBudgetSpent {
-		s.remainingKeyCount = drawSegmentKeys() + 1
-	}
-}
-
-func drawSegmentKeys() int {
-	return 1 + int(rand.ExpFloat64()*listingSegmentKeys)
 }
 
 // fillPage starts at firstHash, at the part of a row key that follows the namespace ID.
@@ -154,6 +131,8 @@ func (l *keyListing) fillPage(firstHash uint64, start []byte) error {
 		if position.state == cursorPaused {
 			l.skipped.addSteps(stepCount)
 		}
+		// Whatever foreign rows precede position, the namespace has no earlier row with this hash.
+		l.cursor.retainPosition(position.key[:1+layout.PositionBytes], position)
 		lower = layout.GetPrefixEnd(position.key[:1+layout.PositionBytes])
 		if err := l.listHash(hash, nil); err != nil {
 			return err
@@ -202,8 +181,9 @@ func (l *keyListing) pauseAtHash(hash uint64) {
 // the same order. Both advance together, because a key moves between them when a write changes its type.
 func (l *keyListing) listHash(hash uint64, start []byte) error {
 	l.lastOwnHash = hash
-	rows := keyRange{listing: l, prefix: binary.BigEndian.AppendUint32(rowSegment.appendPosition(nil, hash), l.namespaceID)}
-	lists := keyRange{listing: l, prefix: binary.BigEndian.AppendUint32(rowSegment.appendPosition(nil, hash), l.namespaceID|wire.ListNamespaceBit)}
+	rows, lists := &l.rows, &l.lists
+	rows.reset(l, hash, l.namespaceID)
+	lists.reset(l, hash, l.namespaceID|wire.ListNamespaceBit)
 	if err := rows.collectKeys(start, nil); err != nil {
 		return err
 	}
@@ -212,7 +192,7 @@ func (l *keyListing) listHash(hash uint64, start []byte) error {
 	}
 	l.stepCount += rows.stepCount + lists.stepCount
 	l.skipped.addSteps((rows.pauseCount + lists.pauseCount) * listingSegmentKeys)
-	next, keys := rows.next, slices.Concat(rows.keys, lists.keys)
+	next, keys := rows.next, append(rows.keys, lists.keys...)
 	if lists.next != nil {
 		next = lists.next
 	}

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -38,8 +39,15 @@ func getListedBytes(item *wire.Item) int {
 	return resultOverheadBytes + len(item.SortKey)
 }
 
+func (r *keyRange) reset(listing *keyListing, hash uint64, namespaceID uint32) {
+	*r = keyRange{listing: listing, prefix: binary.BigEndian.AppendUint32(rowSegment.appendPosition(r.prefix[:0], hash), namespaceID), keys: r.keys[:0]}
+}
+
 // findKeyStart returns the start of the Redis key that contains position, or position if there is none.
 func (r *keyRange) findKeyStart(position []byte) []byte {
+	if len(position) == 0 {
+		return position
+	}
 	decoded, err := decodeDataKey(slices.Concat(r.prefix, position))
 	if err != nil {
 		return position // A position between two keys need not be a row key.
@@ -57,7 +65,7 @@ func (r *keyRange) collectKeys(start, end []byte) error {
 		upper = slices.Concat(r.prefix, end)
 	}
 	stepBudget := max(maxListingSteps-r.listing.stepCount, 2*listingSegmentKeys)
-	if keyStart := slices.Concat(r.prefix, r.findKeyStart(start)); len(keyStart) < len(lower) {
+	if keyStart := lower[:len(r.prefix)+len(r.findKeyStart(start))]; len(keyStart) < len(lower) {
 		// The previous page ended among this key's dead rows. If the rest is dead too, the key can have a new row among those.
 		keyEnd := layout.GetPrefixEnd(keyStart)
 		if err := r.readRows(lower, keyEnd, stepBudget); err != nil || r.next != nil {
@@ -103,6 +111,15 @@ func (r *keyRange) readRows(lower, upper []byte, stepBudget int) error {
 			lower = layout.GetPrefixEnd(finishedPrefix)
 		} else {
 			lower = layout.GetSuccessor(position.key)
+		}
+		// A string has one row, and a step is cheaper than a seek.
+		if position.state == cursorAtRow && len(finishedPrefix) == len(position.key) && r == &l.rows {
+			if position, err = l.cursor.stepToward(lower); err != nil {
+				return err
+			}
+			if position.state == cursorAtRow && bytes.Compare(position.key, lower) < 0 {
+				r.stepCount += countListingSteps(position)
+			}
 		}
 	}
 	return nil
