@@ -6,7 +6,7 @@
 
 **Cause.** redis-py raises `NOAUTH` and `ERR max number of clients reached` as connection errors, and the package took each of those for a lost reply.
 
-**Fix.** If that error is the reply to `KVGATE.ACTION`, no command has run, and the writes get it as their failure. At a later position it may be a script's own error, and the outcome stays unknown.
+**Fix.** If that error is the reply to `KVGATE.ACTION`, no command has run, and the writes get it as their failure. At a later position it may be a script's own error, and the writes without a reply stay unknown.
 
 **Test.** `test_rejected_connection_leaves_no_unknown_outcome`.
 

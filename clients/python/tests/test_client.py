@@ -166,8 +166,9 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
             stage.incrby(self.key)
             with self.assertRaises(expected_type):
                 await self.run_stage(stage, await self.start_mock(reply, action_reply=reply))
-            # The same error after KVGATE.ACTION has succeeded may be that of a script.
-            with self.assertRaises(kvgate.OutcomeUnknownError):
+            # After KVGATE.ACTION has succeeded, the error says nothing about the next write.
+            stage.incrby(str(uuid.uuid4()))
+            with kvgate.start_action(timeout=1), self.assertRaises(kvgate.OutcomeUnknownError):
                 await self.run_stage(stage, await self.start_mock(reply))
 
     async def test_unanswered_resolve_names_its_request_id(self):
