@@ -192,7 +192,8 @@ func (l *keyListing) listHash(hash uint64, start []byte) error {
 	}
 	l.stepCount += rows.stepCount + lists.stepCount
 	l.skipped.addSteps((rows.pauseCount + lists.pauseCount) * listingSegmentKeys)
-	next, keys := rows.next, append(rows.keys, lists.keys...)
+	rows.keys = append(rows.keys, lists.keys...)
+	next, keys := rows.next, rows.keys
 	if lists.next != nil {
 		next = lists.next
 	}
