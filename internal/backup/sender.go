@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/rediscmd"
@@ -25,6 +26,9 @@ type Sender struct {
 	CallTimeout, RetryTimeout time.Duration
 	// Pending is nil only if no later import needs protection from this one's delayed writes.
 	Pending *PendingWrites
+	// SuccessCount, unless nil, counts the successful operations of the whole import. An overload is endured while it grows,
+	// because the import's other batches can take all of a tenant's quota for longer than RetryTimeout.
+	SuccessCount *atomic.Int64
 }
 
 // SendOperations repeats the operations that may yet succeed. A write keeps its request ID, so it applies once and a
@@ -34,7 +38,8 @@ func (s Sender) SendOperations(ctx context.Context, namespace string, operations
 	results := make([]*wire.Result, len(operations))
 	var pendingSortKeys []string
 	var saveErr error
-	err := retryPolicy{timeout: s.RetryTimeout}.runAttempts(ctx, func() (failure *wire.Result, _ error) {
+	s.SuccessCount = cmp.Or(s.SuccessCount, &atomic.Int64{})
+	err := s.runAttempts(ctx, func() (failure *wire.Result, _ error) {
 		request := &wire.Request{Namespace: namespace, Priority: importPriority}
 		var indexes []int
 		for index, operation := range operations {
@@ -59,7 +64,9 @@ func (s Sender) SendOperations(ctx context.Context, namespace string, operations
 			switch {
 			case isSuccess(operations[index], result):
 				results[index] = result
-			case failure == nil || failure.Code.IsRetryable():
+				s.SuccessCount.Add(1)
+			// A rejection ends the attempts, and an outage counts toward the timeout even beside an overload.
+			case failure == nil || failure.Code.IsRetryable() && result.Code != wire.CodeOverloaded:
 				failure = result
 			}
 		}
@@ -69,6 +76,21 @@ func (s Sender) SendOperations(ctx context.Context, namespace string, operations
 		s.Pending.finishRows(namespace, pendingSortKeys)
 	}
 	return results, err
+}
+
+// runAttempts grants another RetryTimeout if one ends in an overload, and the import has advanced during it.
+func (s Sender) runAttempts(ctx context.Context, attempt func() (*wire.Result, error)) error {
+	for {
+		var failure *wire.Result
+		previousCount := s.SuccessCount.Load()
+		err := retryPolicy{timeout: s.RetryTimeout}.runAttempts(ctx, func() (_ *wire.Result, err error) {
+			failure, err = attempt()
+			return failure, err
+		})
+		if !errors.Is(err, ErrUnavailable) || failure.GetCode() != wire.CodeOverloaded || s.SuccessCount.Load() == previousCount {
+			return err
+		}
+	}
 }
 
 // isSuccess also accepts the absence of a key that is read, the conflict of a conditional Redis program, and the resolve
@@ -82,11 +104,23 @@ func isSuccess(operation *wire.Operation, result *wire.Result) bool {
 func (s Sender) ProbeHashExpiry(ctx context.Context, namespace string) (isAccepted bool, err error) {
 	put := newPendingOperation(wire.OpPut, "probe")
 	put.Options = &wire.OperationOptions{TtlMs: 1, ExpiresAtMs: 1, IsHashExpiry: true}
+	s.Executor = featureProbe{s.Executor}
 	err = s.sendUnsaved(ctx, namespace, []*wire.Operation{put})
 	if rejection, ok := errors.AsType[RejectionError](err); ok && rejection.Result.Code == wire.CodeInvalidArgument {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// A featureProbe makes an upgraded leader of a shard with an earlier entry version answer like one of an earlier release.
+type featureProbe struct{ Executor }
+
+func (p featureProbe) Execute(ctx context.Context, request *wire.Request) *wire.Response {
+	response := p.Executor.Execute(ctx, request)
+	if result := response.ResultAt(0); result.IsEntryVersionRefusal() {
+		return &wire.Response{Failure: wire.NewFailure(wire.CodeInvalidArgument, "%s", result.Detail.Message)}
+	}
+	return response
 }
 
 // FindErrorReply returns the first error among the replies of a Redis transaction, or nil. Such a result has CodeOK,

@@ -1573,6 +1573,8 @@ type NodeReport struct {
 	SnapshotError string `protobuf:"bytes,80,opt,name=snapshot_error,json=snapshotError,proto3" json:"snapshot_error,omitempty"`
 	// The disk has no room for log entries, or takes no new file.
 	DiskExhausted bool `protobuf:"varint,81,opt,name=disk_exhausted,json=diskExhausted,proto3" json:"disk_exhausted,omitempty"`
+	// The wall clock, in Unix milliseconds. An earlier release leaves it 0.
+	TimeMs        int64 `protobuf:"varint,82,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1726,6 +1728,13 @@ func (x *NodeReport) GetDiskExhausted() bool {
 	return false
 }
 
+func (x *NodeReport) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 // PeerReport is one node's view of another with which it shares a shard.
 type PeerReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1738,6 +1747,8 @@ type PeerReport struct {
 	NeverAnswered bool `protobuf:"varint,4,opt,name=never_answered,json=neverAnswered,proto3" json:"never_answered,omitempty"`
 	// The time since the first exit of the peer's crash loop; 0 if it is in none.
 	CrashLoopMs uint64 `protobuf:"varint,5,opt,name=crash_loop_ms,json=crashLoopMs,proto3" json:"crash_loop_ms,omitempty"`
+	// The peer's wall clock minus this node's; 0 unless they differ by more than two replicas of a shard tolerate.
+	ClockConflictMs int64 `protobuf:"zigzag64,6,opt,name=clock_conflict_ms,json=clockConflictMs,proto3" json:"clock_conflict_ms,omitempty"`
 	// The peer's condition according to the gateways.
 	Judgement     NodeCondition `protobuf:"varint,60,opt,name=judgement,proto3,enum=kvgate.v1.NodeCondition" json:"judgement,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1805,6 +1816,13 @@ func (x *PeerReport) GetNeverAnswered() bool {
 func (x *PeerReport) GetCrashLoopMs() uint64 {
 	if x != nil {
 		return x.CrashLoopMs
+	}
+	return 0
+}
+
+func (x *PeerReport) GetClockConflictMs() int64 {
+	if x != nil {
+		return x.ClockConflictMs
 	}
 	return 0
 }
@@ -2953,9 +2971,11 @@ type ClusterAdminRequest struct {
 	// With apply_config: the revision that the change replaces. 0 means any.
 	ExpectedRevision uint64 `protobuf:"varint,8,opt,name=expected_revision,json=expectedRevision,proto3" json:"expected_revision,omitempty"`
 	// Unless 0, a node of another cluster changes nothing and answers CODE_UNAVAILABLE.
-	ClusterId     uint64 `protobuf:"fixed64,9,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId uint64 `protobuf:"fixed64,9,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Unless 0, a request that would change another version of the cluster state fails with CODE_REQUEST_FENCED.
+	ExpectedStateVersion uint64 `protobuf:"varint,10,opt,name=expected_state_version,json=expectedStateVersion,proto3" json:"expected_state_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ClusterAdminRequest) Reset() {
@@ -3072,6 +3092,13 @@ func (x *ClusterAdminRequest) GetClusterId() uint64 {
 	return 0
 }
 
+func (x *ClusterAdminRequest) GetExpectedStateVersion() uint64 {
+	if x != nil {
+		return x.ExpectedStateVersion
+	}
+	return 0
+}
+
 type isClusterAdminRequest_Action interface {
 	isClusterAdminRequest_Action()
 }
@@ -3121,6 +3148,113 @@ func (*ClusterAdminRequest_ChangeAccess) isClusterAdminRequest_Action() {}
 
 func (*ClusterAdminRequest_DismissGateways) isClusterAdminRequest_Action() {}
 
+// RelayRequest asks a storage node to call another member, which the controller cannot reach.
+type RelayRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// Types that are valid to be assigned to Request:
+	//
+	//	*RelayRequest_NodeReport
+	//	*RelayRequest_ShardAdmin
+	//	*RelayRequest_PushClusterState
+	Request       isRelayRequest_Request `protobuf_oneof:"request"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayRequest) Reset() {
+	*x = RelayRequest{}
+	mi := &file_internal_wire_cluster_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayRequest) ProtoMessage() {}
+
+func (x *RelayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_cluster_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
+func (*RelayRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *RelayRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *RelayRequest) GetRequest() isRelayRequest_Request {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *RelayRequest) GetNodeReport() *NodeReportRequest {
+	if x != nil {
+		if x, ok := x.Request.(*RelayRequest_NodeReport); ok {
+			return x.NodeReport
+		}
+	}
+	return nil
+}
+
+func (x *RelayRequest) GetShardAdmin() *ShardAdminRequest {
+	if x != nil {
+		if x, ok := x.Request.(*RelayRequest_ShardAdmin); ok {
+			return x.ShardAdmin
+		}
+	}
+	return nil
+}
+
+func (x *RelayRequest) GetPushClusterState() *ClusterState {
+	if x != nil {
+		if x, ok := x.Request.(*RelayRequest_PushClusterState); ok {
+			return x.PushClusterState
+		}
+	}
+	return nil
+}
+
+type isRelayRequest_Request interface {
+	isRelayRequest_Request()
+}
+
+type RelayRequest_NodeReport struct {
+	NodeReport *NodeReportRequest `protobuf:"bytes,2,opt,name=node_report,json=nodeReport,proto3,oneof"`
+}
+
+type RelayRequest_ShardAdmin struct {
+	ShardAdmin *ShardAdminRequest `protobuf:"bytes,3,opt,name=shard_admin,json=shardAdmin,proto3,oneof"`
+}
+
+type RelayRequest_PushClusterState struct {
+	PushClusterState *ClusterState `protobuf:"bytes,4,opt,name=push_cluster_state,json=pushClusterState,proto3,oneof"`
+}
+
+func (*RelayRequest_NodeReport) isRelayRequest_Request() {}
+
+func (*RelayRequest_ShardAdmin) isRelayRequest_Request() {}
+
+func (*RelayRequest_PushClusterState) isRelayRequest_Request() {}
+
 // DismissGateways removes addresses from ClusterState.gateways.
 type DismissGateways struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3131,7 +3265,7 @@ type DismissGateways struct {
 
 func (x *DismissGateways) Reset() {
 	*x = DismissGateways{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[35]
+	mi := &file_internal_wire_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3143,7 +3277,7 @@ func (x *DismissGateways) String() string {
 func (*DismissGateways) ProtoMessage() {}
 
 func (x *DismissGateways) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[35]
+	mi := &file_internal_wire_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3156,7 +3290,7 @@ func (x *DismissGateways) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissGateways.ProtoReflect.Descriptor instead.
 func (*DismissGateways) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DismissGateways) GetAddresses() []string {
@@ -3174,7 +3308,7 @@ type ClusterStatusRequest struct {
 
 func (x *ClusterStatusRequest) Reset() {
 	*x = ClusterStatusRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[36]
+	mi := &file_internal_wire_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3186,7 +3320,7 @@ func (x *ClusterStatusRequest) String() string {
 func (*ClusterStatusRequest) ProtoMessage() {}
 
 func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[36]
+	mi := &file_internal_wire_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3199,7 +3333,7 @@ func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*ClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 type ClusterStatus struct {
@@ -3226,13 +3360,15 @@ type ClusterStatus struct {
 	ReporterName string `protobuf:"bytes,80,opt,name=reporter_name,json=reporterName,proto3" json:"reporter_name,omitempty"`
 	// That node reached no leader of the metadata shard, or could not read a newer cluster state.
 	MayBeOutdated bool `protobuf:"varint,81,opt,name=may_be_outdated,json=mayBeOutdated,proto3" json:"may_be_outdated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Describes each pair of voters that would refuse writes with a TTL after the stop of their shard's third voter. Sorted.
+	ClockConflicts []string `protobuf:"bytes,82,rep,name=clock_conflicts,json=clockConflicts,proto3" json:"clock_conflicts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[37]
+	mi := &file_internal_wire_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3380,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[37]
+	mi := &file_internal_wire_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3393,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ClusterStatus) GetError() string {
@@ -3358,6 +3494,13 @@ func (x *ClusterStatus) GetMayBeOutdated() bool {
 	return false
 }
 
+func (x *ClusterStatus) GetClockConflicts() []string {
+	if x != nil {
+		return x.ClockConflicts
+	}
+	return nil
+}
+
 type ShardSummary struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	ShardId  uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
@@ -3374,7 +3517,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[38]
+	mi := &file_internal_wire_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3386,7 +3529,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[38]
+	mi := &file_internal_wire_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3399,7 +3542,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ShardSummary) GetShardId() uint64 {
@@ -3455,7 +3598,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[39]
+	mi := &file_internal_wire_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3610,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[39]
+	mi := &file_internal_wire_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3623,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{39}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -3550,7 +3693,7 @@ type ShardProblem struct {
 
 func (x *ShardProblem) Reset() {
 	*x = ShardProblem{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[40]
+	mi := &file_internal_wire_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3562,7 +3705,7 @@ func (x *ShardProblem) String() string {
 func (*ShardProblem) ProtoMessage() {}
 
 func (x *ShardProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[40]
+	mi := &file_internal_wire_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3575,7 +3718,7 @@ func (x *ShardProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProblem.ProtoReflect.Descriptor instead.
 func (*ShardProblem) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{40}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ShardProblem) GetShardId() uint64 {
@@ -3715,7 +3858,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\atime_ms\x18( \x01(\x04R\x06timeMs\x12,\n" +
 	"\x12suspected_node_ids\x18< \x03(\x06R\x10suspectedNodeIds\"G\n" +
 	"\x11NodeReportRequest\x122\n" +
-	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\xd2\x05\n" +
+	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\xeb\x05\n" +
 	"\n" +
 	"NodeReport\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12 \n" +
@@ -3736,14 +3879,16 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\tcondition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tcondition\x12:\n" +
 	"\x19drained_gateway_addresses\x18F \x03(\tR\x17drainedGatewayAddresses\x12%\n" +
 	"\x0esnapshot_error\x18P \x01(\tR\rsnapshotError\x12%\n" +
-	"\x0edisk_exhausted\x18Q \x01(\bR\rdiskExhausted\"\xe9\x01\n" +
+	"\x0edisk_exhausted\x18Q \x01(\bR\rdiskExhausted\x12\x17\n" +
+	"\atime_ms\x18R \x01(\x03R\x06timeMs\"\x95\x02\n" +
 	"\n" +
 	"PeerReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12%\n" +
 	"\x0eunreachable_ms\x18\x02 \x01(\x04R\runreachableMs\x12\x18\n" +
 	"\arefused\x18\x03 \x01(\bR\arefused\x12%\n" +
 	"\x0enever_answered\x18\x04 \x01(\bR\rneverAnswered\x12\"\n" +
-	"\rcrash_loop_ms\x18\x05 \x01(\x04R\vcrashLoopMs\x126\n" +
+	"\rcrash_loop_ms\x18\x05 \x01(\x04R\vcrashLoopMs\x12*\n" +
+	"\x11clock_conflict_ms\x18\x06 \x01(\x12R\x0fclockConflictMs\x126\n" +
 	"\tjudgement\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tjudgement\"\xfb\x06\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
@@ -3840,7 +3985,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\vJoinRequest\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\x06R\tclusterId\"\xbd\x03\n" +
+	"cluster_id\x18\x02 \x01(\x06R\tclusterId\"\xf3\x03\n" +
 	"\x13ClusterAdminRequest\x12\x1f\n" +
 	"\n" +
 	"drain_node\x18\x01 \x01(\tH\x00R\tdrainNode\x12#\n" +
@@ -3854,11 +3999,21 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x10dismiss_gateways\x18F \x01(\v2\x1a.kvgate.v1.DismissGatewaysH\x00R\x0fdismissGateways\x12+\n" +
 	"\x11expected_revision\x18\b \x01(\x04R\x10expectedRevision\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\t \x01(\x06R\tclusterIdB\b\n" +
-	"\x06action\"/\n" +
+	"cluster_id\x18\t \x01(\x06R\tclusterId\x124\n" +
+	"\x16expected_state_version\x18\n" +
+	" \x01(\x04R\x14expectedStateVersionB\b\n" +
+	"\x06action\"\xfe\x01\n" +
+	"\fRelayRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12?\n" +
+	"\vnode_report\x18\x02 \x01(\v2\x1c.kvgate.v1.NodeReportRequestH\x00R\n" +
+	"nodeReport\x12?\n" +
+	"\vshard_admin\x18\x03 \x01(\v2\x1c.kvgate.v1.ShardAdminRequestH\x00R\n" +
+	"shardAdmin\x12G\n" +
+	"\x12push_cluster_state\x18\x04 \x01(\v2\x17.kvgate.v1.ClusterStateH\x00R\x10pushClusterStateB\t\n" +
+	"\arequest\"/\n" +
 	"\x0fDismissGateways\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x16\n" +
-	"\x14ClusterStatusRequest\"\x82\x05\n" +
+	"\x14ClusterStatusRequest\"\xab\x05\n" +
 	"\rClusterStatus\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -3875,7 +4030,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\brefusals\x182 \x03(\v2\x12.kvgate.v1.RefusalR\brefusals\x12<\n" +
 	"\rlost_gateways\x18F \x03(\v2\x17.kvgate.v1.KnownGatewayR\flostGateways\x12#\n" +
 	"\rreporter_name\x18P \x01(\tR\freporterName\x12&\n" +
-	"\x0fmay_be_outdated\x18Q \x01(\bR\rmayBeOutdated\"\xb7\x01\n" +
+	"\x0fmay_be_outdated\x18Q \x01(\bR\rmayBeOutdated\x12'\n" +
+	"\x0fclock_conflicts\x18R \x03(\tR\x0eclockConflicts\"\xb7\x01\n" +
 	"\fShardSummary\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1b\n" +
 	"\tlast_hash\x18\x02 \x01(\x06R\blastHash\x12$\n" +
@@ -3922,7 +4078,7 @@ func file_internal_wire_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_internal_wire_cluster_proto_goTypes = []any{
 	(NodeState)(0),                    // 0: kvgate.v1.NodeState
 	(ReplicaRole)(0),                  // 1: kvgate.v1.ReplicaRole
@@ -3961,18 +4117,19 @@ var file_internal_wire_cluster_proto_goTypes = []any{
 	(*AdminResponse)(nil),             // 34: kvgate.v1.AdminResponse
 	(*JoinRequest)(nil),               // 35: kvgate.v1.JoinRequest
 	(*ClusterAdminRequest)(nil),       // 36: kvgate.v1.ClusterAdminRequest
-	(*DismissGateways)(nil),           // 37: kvgate.v1.DismissGateways
-	(*ClusterStatusRequest)(nil),      // 38: kvgate.v1.ClusterStatusRequest
-	(*ClusterStatus)(nil),             // 39: kvgate.v1.ClusterStatus
-	(*ShardSummary)(nil),              // 40: kvgate.v1.ShardSummary
-	(*NodeStatus)(nil),                // 41: kvgate.v1.NodeStatus
-	(*ShardProblem)(nil),              // 42: kvgate.v1.ShardProblem
-	(*HashRange)(nil),                 // 43: kvgate.v1.HashRange
-	(*ShardLeader)(nil),               // 44: kvgate.v1.ShardLeader
-	(NodeCondition)(0),                // 45: kvgate.v1.NodeCondition
-	(RefusalReason)(0),                // 46: kvgate.v1.RefusalReason
-	(Code)(0),                         // 47: kvgate.v1.Code
-	(*Refusal)(nil),                   // 48: kvgate.v1.Refusal
+	(*RelayRequest)(nil),              // 37: kvgate.v1.RelayRequest
+	(*DismissGateways)(nil),           // 38: kvgate.v1.DismissGateways
+	(*ClusterStatusRequest)(nil),      // 39: kvgate.v1.ClusterStatusRequest
+	(*ClusterStatus)(nil),             // 40: kvgate.v1.ClusterStatus
+	(*ShardSummary)(nil),              // 41: kvgate.v1.ShardSummary
+	(*NodeStatus)(nil),                // 42: kvgate.v1.NodeStatus
+	(*ShardProblem)(nil),              // 43: kvgate.v1.ShardProblem
+	(*HashRange)(nil),                 // 44: kvgate.v1.HashRange
+	(*ShardLeader)(nil),               // 45: kvgate.v1.ShardLeader
+	(NodeCondition)(0),                // 46: kvgate.v1.NodeCondition
+	(RefusalReason)(0),                // 47: kvgate.v1.RefusalReason
+	(Code)(0),                         // 48: kvgate.v1.Code
+	(*Refusal)(nil),                   // 49: kvgate.v1.Refusal
 }
 var file_internal_wire_cluster_proto_depIdxs = []int32{
 	5,  // 0: kvgate.v1.ClusterState.nodes:type_name -> kvgate.v1.Node
@@ -3989,21 +4146,21 @@ var file_internal_wire_cluster_proto_depIdxs = []int32{
 	10, // 11: kvgate.v1.AccessPolicy.tokens:type_name -> kvgate.v1.Token
 	11, // 12: kvgate.v1.AccessPolicy.revoked_certificates:type_name -> kvgate.v1.RevokedCertificate
 	1,  // 13: kvgate.v1.Replica.role:type_name -> kvgate.v1.ReplicaRole
-	43, // 14: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
+	44, // 14: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
 	14, // 15: kvgate.v1.ShardDescriptor.replicas:type_name -> kvgate.v1.Replica
 	16, // 16: kvgate.v1.ShardDescriptor.splits:type_name -> kvgate.v1.Split
 	15, // 17: kvgate.v1.Split.child:type_name -> kvgate.v1.ShardDescriptor
 	2,  // 18: kvgate.v1.WatchClusterStateResponse.state:type_name -> kvgate.v1.ClusterState
-	44, // 19: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
+	45, // 19: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
 	5,  // 20: kvgate.v1.NodeReport.node:type_name -> kvgate.v1.Node
 	24, // 21: kvgate.v1.NodeReport.replicas:type_name -> kvgate.v1.ReplicaReport
 	23, // 22: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
-	45, // 23: kvgate.v1.NodeReport.condition:type_name -> kvgate.v1.NodeCondition
-	45, // 24: kvgate.v1.PeerReport.judgement:type_name -> kvgate.v1.NodeCondition
+	46, // 23: kvgate.v1.NodeReport.condition:type_name -> kvgate.v1.NodeCondition
+	46, // 24: kvgate.v1.PeerReport.judgement:type_name -> kvgate.v1.NodeCondition
 	15, // 25: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
 	26, // 26: kvgate.v1.ReplicaReport.version_samples:type_name -> kvgate.v1.VersionSample
 	27, // 27: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
-	46, // 28: kvgate.v1.ReplicaReport.refusal_reasons:type_name -> kvgate.v1.RefusalReason
+	47, // 28: kvgate.v1.ReplicaReport.refusal_reasons:type_name -> kvgate.v1.RefusalReason
 	25, // 29: kvgate.v1.ReplicaReport.snapshots:type_name -> kvgate.v1.SnapshotProgress
 	2,  // 30: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
 	31, // 31: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
@@ -4012,24 +4169,27 @@ var file_internal_wire_cluster_proto_depIdxs = []int32{
 	33, // 34: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
 	30, // 35: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
 	15, // 36: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
-	47, // 37: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
+	48, // 37: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
 	2,  // 38: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
 	5,  // 39: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
 	6,  // 40: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
 	9,  // 41: kvgate.v1.ClusterAdminRequest.change_access:type_name -> kvgate.v1.AccessPolicy
-	37, // 42: kvgate.v1.ClusterAdminRequest.dismiss_gateways:type_name -> kvgate.v1.DismissGateways
-	41, // 43: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
-	42, // 44: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
-	40, // 45: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
-	48, // 46: kvgate.v1.ClusterStatus.refusals:type_name -> kvgate.v1.Refusal
-	3,  // 47: kvgate.v1.ClusterStatus.lost_gateways:type_name -> kvgate.v1.KnownGateway
-	5,  // 48: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
-	45, // 49: kvgate.v1.NodeStatus.condition:type_name -> kvgate.v1.NodeCondition
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	38, // 42: kvgate.v1.ClusterAdminRequest.dismiss_gateways:type_name -> kvgate.v1.DismissGateways
+	21, // 43: kvgate.v1.RelayRequest.node_report:type_name -> kvgate.v1.NodeReportRequest
+	29, // 44: kvgate.v1.RelayRequest.shard_admin:type_name -> kvgate.v1.ShardAdminRequest
+	2,  // 45: kvgate.v1.RelayRequest.push_cluster_state:type_name -> kvgate.v1.ClusterState
+	42, // 46: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
+	43, // 47: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
+	41, // 48: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
+	49, // 49: kvgate.v1.ClusterStatus.refusals:type_name -> kvgate.v1.Refusal
+	3,  // 50: kvgate.v1.ClusterStatus.lost_gateways:type_name -> kvgate.v1.KnownGateway
+	5,  // 51: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
+	46, // 52: kvgate.v1.NodeStatus.condition:type_name -> kvgate.v1.NodeCondition
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_cluster_proto_init() }
@@ -4061,13 +4221,18 @@ func file_internal_wire_cluster_proto_init() {
 		(*ClusterAdminRequest_ChangeAccess)(nil),
 		(*ClusterAdminRequest_DismissGateways)(nil),
 	}
+	file_internal_wire_cluster_proto_msgTypes[35].OneofWrappers = []any{
+		(*RelayRequest_NodeReport)(nil),
+		(*RelayRequest_ShardAdmin)(nil),
+		(*RelayRequest_PushClusterState)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_cluster_proto_rawDesc), len(file_internal_wire_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
