@@ -2631,8 +2631,10 @@ type ChangeReplicas struct {
 	RemoveReplicaId uint64 `protobuf:"varint,5,opt,name=remove_replica_id,json=removeReplicaId,proto3" json:"remove_replica_id,omitempty"`
 	// The demotion fails if the leader reaches the voter's node.
 	OnlyIfUnreachable bool `protobuf:"varint,6,opt,name=only_if_unreachable,json=onlyIfUnreachable,proto3" json:"only_if_unreachable,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// An exchange may demote the leader, which then hands over within the joint configuration. An earlier release refuses that.
+	MayDemoteLeader bool `protobuf:"varint,7,opt,name=may_demote_leader,json=mayDemoteLeader,proto3" json:"may_demote_leader,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChangeReplicas) Reset() {
@@ -2703,6 +2705,13 @@ func (x *ChangeReplicas) GetRemoveReplicaId() uint64 {
 func (x *ChangeReplicas) GetOnlyIfUnreachable() bool {
 	if x != nil {
 		return x.OnlyIfUnreachable
+	}
+	return false
+}
+
+func (x *ChangeReplicas) GetMayDemoteLeader() bool {
+	if x != nil {
+		return x.MayDemoteLeader
 	}
 	return false
 }
@@ -3957,14 +3966,15 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"SplitShard\x12!\n" +
 	"\fconfig_index\x18\x01 \x01(\x04R\vconfigIndex\x12\x1d\n" +
 	"\n" +
-	"split_hash\x18\x02 \x01(\x06R\tsplitHash\"\x98\x02\n" +
+	"split_hash\x18\x02 \x01(\x06R\tsplitHash\"\xc4\x02\n" +
 	"\x0eChangeReplicas\x12!\n" +
 	"\fconfig_index\x18\x01 \x01(\x04R\vconfigIndex\x12-\n" +
 	"\x13add_learner_node_id\x18\x02 \x01(\x06R\x10addLearnerNodeId\x12,\n" +
 	"\x12promote_replica_id\x18\x03 \x01(\x04R\x10promoteReplicaId\x12*\n" +
 	"\x11demote_replica_id\x18\x04 \x01(\x04R\x0fdemoteReplicaId\x12*\n" +
 	"\x11remove_replica_id\x18\x05 \x01(\x04R\x0fremoveReplicaId\x12.\n" +
-	"\x13only_if_unreachable\x18\x06 \x01(\bR\x11onlyIfUnreachable\"T\n" +
+	"\x13only_if_unreachable\x18\x06 \x01(\bR\x11onlyIfUnreachable\x12*\n" +
+	"\x11may_demote_leader\x18\a \x01(\bR\x0fmayDemoteLeader\"T\n" +
 	"\x0eTrustSurvivors\x12\"\n" +
 	"\rlost_node_ids\x18\x01 \x03(\x06R\vlostNodeIds\x12\x1e\n" +
 	"\n" +

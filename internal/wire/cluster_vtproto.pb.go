@@ -850,6 +850,7 @@ func (m *ChangeReplicas) CloneVT() *ChangeReplicas {
 	r.DemoteReplicaId = m.DemoteReplicaId
 	r.RemoveReplicaId = m.RemoveReplicaId
 	r.OnlyIfUnreachable = m.OnlyIfUnreachable
+	r.MayDemoteLeader = m.MayDemoteLeader
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2623,6 +2624,9 @@ func (this *ChangeReplicas) EqualVT(that *ChangeReplicas) bool {
 		return false
 	}
 	if this.OnlyIfUnreachable != that.OnlyIfUnreachable {
+		return false
+	}
+	if this.MayDemoteLeader != that.MayDemoteLeader {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5581,6 +5585,16 @@ func (m *ChangeReplicas) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayDemoteLeader {
+		i--
+		if m.MayDemoteLeader {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.OnlyIfUnreachable {
 		i--
 		if m.OnlyIfUnreachable {
@@ -7526,6 +7540,9 @@ func (m *ChangeReplicas) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemoveReplicaId))
 	}
 	if m.OnlyIfUnreachable {
+		n += 2
+	}
+	if m.MayDemoteLeader {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -13264,6 +13281,26 @@ func (m *ChangeReplicas) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnlyIfUnreachable = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayDemoteLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayDemoteLeader = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20865,6 +20902,26 @@ func (m *ChangeReplicas) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OnlyIfUnreachable = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayDemoteLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayDemoteLeader = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
