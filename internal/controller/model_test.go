@@ -299,7 +299,14 @@ func (m *modelCluster) applyChange(shard *modelShard, request *wire.ShardAdminRe
 	next.ConfigIndex++
 	promoted, demoted := next.FindReplica(change.PromoteReplicaId), next.FindReplica(change.DemoteReplicaId)
 	m.require(promoted == nil || !promoted.IsVoter() && m.isCaughtUp(shard, promoted.NodeId), request, "promotes a replica that is not a ready learner")
-	m.require(demoted == nil || demoted.IsVoter() && demoted.NodeId != shard.leaderNodeID, request, "demotes the leader or a learner")
+	m.require(demoted == nil || demoted.IsVoter() && (demoted.NodeId != shard.leaderNodeID || change.MayDemoteLeader), request, "demotes the leader or a learner")
+	if change.MayDemoteLeader {
+		m.require(promoted != nil && !m.nodes[promoted.NodeId].diskFull && !slices.ContainsFunc(next.Replicas, func(member *wire.Replica) bool {
+			return member.IsVoter() && member != demoted && !m.nodes[member.NodeId].diskFull
+		}), request, "demotes the leader although a follower can lead, or the learner cannot")
+		shard.leaderNodeID = promoted.NodeId
+		shard.term++
+	}
 	switch nodeID := change.AddLearnerNodeId; {
 	case nodeID != 0:
 		m.require(shard.replicaByNodeID[nodeID] == nil, request, "the node already has a replica")

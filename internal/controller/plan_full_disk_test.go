@@ -3,6 +3,8 @@ package controller
 import (
 	"testing"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 func TestVotersLeaveAFullDiskWithinTheirZone(t *testing.T) {
@@ -26,4 +28,13 @@ func TestVotersLeaveAFullDiskWithinTheirZone(t *testing.T) {
 	full.diskFreeBytes = 1 << 30
 	m.runFor(time.Minute)
 	requireEqual(t, "replica_count with space", countReplicas(2), 4)
+}
+
+func TestDrainMovesALeaderWhoseFollowersAreFull(t *testing.T) {
+	m := newModelCluster(t, 1, 3, 3, 8, Config{})
+	m.nodes[m.state.Nodes[0].Id].diskFull, m.nodes[m.state.Nodes[1].Id].diskFull = true, true
+	m.state.Nodes[2].State = wire.NodeState_NODE_STATE_DRAINING
+	m.joinNode(newTestNode(5, 3))
+	m.runFor(20 * time.Second)
+	requireEqual(t, "replica_count", summarizeStatus(m.buildView()).Nodes[2].ReplicaCount, 0)
 }

@@ -31,14 +31,19 @@ func (p *planner) advanceMove(shard *shardPlan) {
 		outgoing := shard.findVoter(source)
 		switch {
 		case !shard.acceptsStep() || !shard.isReady(learner) || !shard.areOtherVotersCaughtUp(outgoing):
-		case outgoing == shard.leader:
+		case outgoing == shard.leader && !shard.areFollowersFull():
 			p.vacateLeadership(shard)
 		default:
-			change := &wire.ChangeReplicas{PromoteReplicaId: learner.id, DemoteReplicaId: outgoing.id}
+			change := &wire.ChangeReplicas{PromoteReplicaId: learner.id, DemoteReplicaId: outgoing.id, MayDemoteLeader: outgoing == shard.leader}
 			p.changeReplicas(shard, learner.node, change, "exchange a voter for a learner")
 		}
 		return
 	}
+}
+
+// areFollowersFull reports whether no follower would keep the leadership, so that only the incoming voter can take it.
+func (s *shardPlan) areFollowersFull() bool {
+	return !slices.ContainsFunc(s.voters, func(voter *replicaView) bool { return voter != s.leader && !voter.node.report.GetDiskFull() })
 }
 
 func (s *shardPlan) findVoter(node *nodePlan) *replicaView {

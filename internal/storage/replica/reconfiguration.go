@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -49,7 +50,7 @@ func planDescriptor(current *wire.ShardDescriptor, step *wire.ChangeReplicas, le
 		next.Replicas = slices.DeleteFunc(next.Replicas, func(member *wire.Replica) bool { return member == removed })
 	case step.PromoteReplicaId != 0 && (promoted == nil || promoted.IsVoter()):
 		return nil, fmt.Errorf("promote_replica_id=%d is not a learner", step.PromoteReplicaId)
-	case step.DemoteReplicaId != 0 && (!demoted.IsVoter() || demoted.Id == leaderID):
+	case step.DemoteReplicaId != 0 && (!demoted.IsVoter() || demoted.Id == leaderID && (!step.MayDemoteLeader || promoted == nil)):
 		return nil, fmt.Errorf("demote_replica_id=%d is the leader or not a voter", step.DemoteReplicaId)
 	case promoted != nil && demoted != nil:
 		promoted.Role, demoted.Role = wire.RoleVoterIncoming, wire.RoleVoterOutgoing
@@ -208,7 +209,10 @@ func (r *Replica) leaveJointConfiguration(current *Leadership) {
 		return
 	}
 	if current.Descriptor.FindReplica(r.ID).Role == wire.RoleVoterOutgoing {
-		r.transferToBestVoter(current, func(*peer.State) bool { return true })
+		// A voter on a full disk would hand the shard back.
+		if r.transferToBestVoter(current, func(state *peer.State) bool { return state.Health.Space < health.SpaceFull }); r.canPropose() {
+			r.transferToBestVoter(current, func(*peer.State) bool { return true })
+		}
 		return
 	}
 	next := current.Descriptor.CloneVT()
