@@ -6,8 +6,11 @@ import (
 	"time"
 )
 
-// replyHistoryLength is the number of replies that a rank is estimated from.
-const replyHistoryLength = 64
+const (
+	// replyHistoryLength and replyHistoryDuration bound the replies that a rank is estimated from.
+	replyHistoryLength   = 64
+	replyHistoryDuration = 300 * time.Millisecond
+)
 
 // replyHistory has the times of the latest replies to admitted input, on all connections. It is safe for concurrent use.
 //
@@ -28,12 +31,12 @@ func (h *replyHistory) recordReply(now time.Time) {
 
 // computeRank returns the fraction of the recent past that followed a reply more closely than receivedAt does.
 // For new actions that is uniform from 0 to 1, as a level expects, and for later steps it is low. Without a reply
-// within maxThinkTime it is random.
+// within replyHistoryDuration it is random.
 func (h *replyHistory) computeRank(receivedAt time.Time) float64 {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	var latestAge, previousAge, closerTime time.Duration
-	for offset := 1; offset <= replyHistoryLength && previousAge < maxThinkTime; offset++ {
+	for offset := 1; offset <= replyHistoryLength && previousAge < replyHistoryDuration; offset++ {
 		age := receivedAt.Sub(h.times[(h.nextIndex+replyHistoryLength-offset)%replyHistoryLength])
 		if age <= previousAge {
 			continue
@@ -41,10 +44,10 @@ func (h *replyHistory) computeRank(receivedAt time.Time) float64 {
 		if latestAge == 0 {
 			latestAge = age
 		}
-		if age < maxThinkTime {
+		if age < replyHistoryDuration {
 			closerTime += min(age-previousAge, latestAge)
 		}
-		previousAge = min(age, maxThinkTime)
+		previousAge = min(age, replyHistoryDuration)
 	}
 	if closerTime == 0 {
 		return rand.Float64()

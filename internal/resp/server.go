@@ -76,7 +76,7 @@ type Server struct {
 	stats        stats
 	cursors      cursorTable
 	fingerprints fingerprintTable
-	replies      replyHistory
+	replies      replySchedule
 	scripts      *scriptCache
 	scheduler    scriptScheduler
 	actions      *actionTable

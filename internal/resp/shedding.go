@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"math"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"time"
@@ -23,6 +25,9 @@ const (
 	// maxAdmissionAge is the age at which a busy connection draws another rank, so that the same clients are
 	// not served throughout an overload.
 	maxAdmissionAge = 10 * time.Second
+	// keptRankRatio times the admitted fraction is the rank that an admitted connection keeps. A pool passes that rank on to
+	// new actions, so with the rank of its arrival time, only a level that also refuses every later step would end it.
+	keptRankRatio = 1.0 / 8
 )
 
 var (
@@ -38,7 +43,7 @@ type timestampedConnection interface {
 // shedder admits or refuses a connection's input. Unless the client names an action, the commands that it has
 // sent together are decided together, and the connection keeps its rank while the client continues promptly.
 // A refusal ends the rank: a pool that reuses its latest connection would otherwise send everything to one
-// that is refused. A new rank comes from the server's replyHistory.
+// that is refused. Without a rank that passes, the input is judged by its arrival time in the server's replySchedule.
 type shedder struct {
 	server *Server
 	// scope takes over the decision and the execution while it has an action.
@@ -51,8 +56,10 @@ type shedder struct {
 	// isDecided means that decision and isRefused hold for the current input.
 	isDecided, isRefused bool
 	// commandCount counts the commands under the current decision.
-	commandCount         int
-	rankedAt, answeredAt time.Time
+	commandCount int
+	// rank is what the connection keeps from its admission at rankedAt.
+	rank                            float64
+	rankedAt, decidedAt, answeredAt time.Time
 	// roundCount counts the served rounds of the current input, and previousRoundCount those of the one before.
 	roundCount, previousRoundCount int
 }
@@ -73,23 +80,42 @@ func (s *shedder) admit(partitionKey []byte, commandCount int) bool {
 		return !s.isRefused
 	}
 	now := time.Now()
-	if s.isRefused || now.Sub(s.answeredAt) > maxThinkTime || now.Sub(s.rankedAt) > maxAdmissionAge {
-		receivedAt := now
-		if s.socket != nil {
-			receivedAt = s.socket.ReceivedAt()
-		}
-		s.decision.ActionID, s.rankedAt = admission.MakeActionID(s.server.replies.computeRank(receivedAt)), now
-	}
-	ticket := admission.Ticket{ActionID: s.decision.ActionID, IsStandalone: true}
+	ticket := admission.Ticket{IsStandalone: true}
 	shedding := s.server.admission.GetReport().Lookup(now, &ticket.Flow).Max(s.server.executor.FindShedding(now, partitionKey))
-	s.isDecided, s.isRefused, s.commandCount = true, shedding.Refuses(now, &ticket), commandCount
-	s.decision.Level, s.decision.InProgress = shedding.Level, false
+	admittedFraction := math.Exp(-float64(shedding.Level))
+	appliedFraction, isAdmitted := s.judgeInput(now, admittedFraction, shedding.IsHotPartition)
+	s.isDecided, s.isRefused, s.decidedAt, s.commandCount = true, !isAdmitted, now, commandCount
+	// The SDK and the gateway judge the first round again, by this ID and perhaps at a higher level.
+	ticket.ActionID = admission.MakeActionID(rand.Float64() * admittedFraction * keptRankRatio)
+	s.decision = admission.Decision{ActionID: ticket.ActionID, Level: float32(-math.Log(appliedFraction))}
 	if s.isRefused {
 		s.server.executor.CountRefusedAction()
 	} else {
-		s.server.admission.RecordWork(now, &ticket, admission.Work{Calls: commandCount, Timeout: replyWaitTolerance * s.server.options.Timeout, Level: shedding.Level})
+		if shedding.Level > 0 {
+			s.server.replies.claimReply()
+		}
+		s.server.admission.RecordWork(now, &ticket, admission.Work{Calls: commandCount, Timeout: replyWaitTolerance * s.server.options.Timeout, Level: s.decision.Level})
 	}
 	return !s.isRefused
+}
+
+// judgeInput decides on new input, at a level that admits admittedFraction of the new actions. appliedFraction is that of the
+// rule by which it has decided.
+func (s *shedder) judgeInput(now time.Time, admittedFraction float64, isHotPartition bool) (appliedFraction float64, isAdmitted bool) {
+	replies, protectedRank := &s.server.replies, 0.0
+	if admittedFraction < 1 && !isHotPartition {
+		protectedRank = replies.recordFraction(now, admittedFraction)
+	}
+	if !s.isRefused && s.rank < admittedFraction && now.Sub(s.answeredAt) <= maxThinkTime && now.Sub(s.rankedAt) <= maxAdmissionAge {
+		return admittedFraction, true
+	}
+	receivedAt := now
+	if s.socket != nil {
+		receivedAt = s.socket.ReceivedAt()
+	}
+	admittedFraction = max(admittedFraction, protectedRank)
+	s.rank, s.rankedAt = admittedFraction*keptRankRatio, now
+	return admittedFraction, admittedFraction == 1 || replies.history.computeRank(receivedAt) < admittedFraction
 }
 
 // shedAction reports whether the sidecar's own level refuses the named action, which it judges once. Otherwise it charges commandCount
@@ -161,7 +187,7 @@ func (s *shedder) finishInput(isPartial bool) {
 		s.server.latestRoundCount.Store(int64(s.roundCount))
 		s.roundCount, s.previousRoundCount = 0, s.roundCount
 		if s.scope.action == nil {
-			s.server.replies.recordReply(s.answeredAt)
+			s.answeredAt = s.server.replies.waitForRelease(s.answeredAt.Sub(s.decidedAt))
 		}
 	}
 }
