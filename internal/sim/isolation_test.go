@@ -118,8 +118,8 @@ func (f *isolationFixture) startFlood(tenant string, connectionCount int) *atomi
 	return &servedCount
 }
 
-// The gateway is the bottleneck. Every quiet action must succeed, also in the first second of the flood, which
-// the bound on latency omits.
+// The gateway is the bottleneck. Every quiet action must succeed, also in the first second of the flood, whose
+// latency is the subject of TestExpectedFailureStartOfFloodDelaysOtherTenant.
 func TestFloodSparesOtherCalls(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the simulation takes minutes with the race detector")
@@ -129,6 +129,7 @@ func TestFloodSparesOtherCalls(t *testing.T) {
 		valueBytes, connectionCount int
 	}{
 		"small values":                    {noisyTenant, 100, 500},
+		"values of medium size":           {noisyTenant, 100 << 10, 500},
 		"few readers of a large value":    {noisyTenant, wire.MaxValueBytes, 4},
 		"large values of the same tenant": {quietTenant, wire.MaxValueBytes, 500},
 	} {
@@ -149,6 +150,24 @@ func TestFloodSparesOtherCalls(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The flood's 500 first requests are in the gateway's queue before anything is shed.
+func TestExpectedFailureStartOfFloodDelaysOtherTenant(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the simulation takes minutes with the race detector")
+	}
+	synctest.Test(t, func(t *testing.T) {
+		f := startIsolationFixture(t)
+		if _, err := f.quiet.Put(t.Context(), client.Key{Partition: "p", Sort: "s"}, make([]byte, 100)); err != nil {
+			t.Fatal(err)
+		}
+		baseline := f.runQuietActions(3 * time.Second)
+		f.startFlood(noisyTenant, 500)
+		if p99 := f.runQuietActions(time.Second); p99 <= 2*baseline {
+			t.Errorf("p99=%s is within twice %s, so the known issue is gone", p99, baseline)
+		}
+	})
 }
 
 // A sidecar serves the HTTP API from an SDK client.
