@@ -1,0 +1,11 @@
+# One tenant bursts over HTTP, with LIFO pools, no action ID and immediate retries, beside tenants that use the SDK.
+extends: overload
+burst:
+  load: 3
+  source: {clients: 48, own_tenant: true, client_kind: http}
+  http: {send_action_headers: false, send_timeout: false, max_attempts: 3}
+  targets:
+    baseline_traffic_success_ratio: {min: 0.999}
+    baseline_traffic_p99_ratio: {}
+    timeout_ratio: {max: 0.01}
+    hint_ignoring_refusal_p99_ms: {}
