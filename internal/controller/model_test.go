@@ -31,9 +31,10 @@ type modelCluster struct {
 type modelNode struct {
 	incarnation uint64
 	// downSince is zero while the node runs.
-	downSince time.Time
-	isSilent  bool
-	diskFull  bool
+	downSince     time.Time
+	isSilent      bool
+	diskFull      bool
+	diskFreeBytes uint64
 	// dropsSnapshots keeps new learners from catching up.
 	dropsSnapshots bool
 }
@@ -176,7 +177,7 @@ func (m *modelCluster) buildReports() []*wire.NodeReport {
 		if model := m.nodes[node.Id]; m.isUp(node.Id) {
 			report := &wire.NodeReport{
 				Node: node, Incarnation: model.incarnation, ClusterId: m.state.ClusterId,
-				ClusterStateVersion: m.state.Version, DiskFull: model.diskFull, Peers: peers,
+				ClusterStateVersion: m.state.Version, DiskFull: model.diskFull, DiskFreeBytes: model.diskFreeBytes, Peers: peers,
 			}
 			reports, reportByNodeID[node.Id] = append(reports, report), report
 		}
@@ -298,7 +299,14 @@ func (m *modelCluster) applyChange(shard *modelShard, request *wire.ShardAdminRe
 	next.ConfigIndex++
 	promoted, demoted := next.FindReplica(change.PromoteReplicaId), next.FindReplica(change.DemoteReplicaId)
 	m.require(promoted == nil || !promoted.IsVoter() && m.isCaughtUp(shard, promoted.NodeId), request, "promotes a replica that is not a ready learner")
-	m.require(demoted == nil || demoted.IsVoter() && demoted.NodeId != shard.leaderNodeID, request, "demotes the leader or a learner")
+	m.require(demoted == nil || demoted.IsVoter() && (demoted.NodeId != shard.leaderNodeID || change.MayDemoteLeader), request, "demotes the leader or a learner")
+	if change.MayDemoteLeader {
+		m.require(promoted != nil && !m.nodes[promoted.NodeId].diskFull && !slices.ContainsFunc(next.Replicas, func(member *wire.Replica) bool {
+			return member.IsVoter() && member != demoted && !m.nodes[member.NodeId].diskFull
+		}), request, "demotes the leader although a follower can lead, or the learner cannot")
+		shard.leaderNodeID = promoted.NodeId
+		shard.term++
+	}
 	switch nodeID := change.AddLearnerNodeId; {
 	case nodeID != 0:
 		m.require(shard.replicaByNodeID[nodeID] == nil, request, "the node already has a replica")
