@@ -29,7 +29,7 @@ func runWithGatewaySnapshots(t *testing.T, run func(t *testing.T, s *scenario, r
 				}
 				time.Sleep(20 * time.Millisecond)
 			}
-			return int(counter.CountReads("cache") - previousCount)
+			return counter.CountReads("cache") - previousCount
 		})
 	}, disableController)
 }
