@@ -3,40 +3,75 @@ package storage
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/kiwave/kvgate/internal/ledger"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// listingStripeCount is the number of queues that the namespaces of key listings are distributed over.
-const listingStripeCount = 64
+const (
+	// listingStripeCount is the number of queues that the namespaces of key listings are distributed over.
+	listingStripeCount = 64
+	// listingMeanPageCount is about how many recent pages predict the wait in such a queue.
+	listingMeanPageCount = 8
+)
 
 // A listingLimiter bounds the concurrent pages of key listings, each of which can load over 100 MB. Its semaphores are
 // FIFO. Only the holders of a stripe's slots wait for the shared ones, so one namespace cannot starve the others.
 type listingLimiter struct {
-	stripes [listingStripeCount]*semaphore.Weighted
-	shared  *semaphore.Weighted
+	stripes   [listingStripeCount]listingStripe
+	shared    *semaphore.Weighted
+	slotCount int
+}
+
+type listingStripe struct {
+	slots *semaphore.Weighted
+	// pageCount is the number of pages that hold a slot or wait for one.
+	pageCount atomic.Int64
+	// meanHoldTime is a moving average of how long a page holds its slot, in nanoseconds. A lost update is harmless.
+	meanHoldTime atomic.Int64
 }
 
 func newListingLimiter(slotCount int) *listingLimiter {
-	limiter := &listingLimiter{shared: semaphore.NewWeighted(int64(slotCount))}
+	limiter := &listingLimiter{shared: semaphore.NewWeighted(int64(slotCount)), slotCount: slotCount}
 	for index := range limiter.stripes {
-		limiter.stripes[index] = semaphore.NewWeighted(int64(slotCount))
+		limiter.stripes[index].slots = semaphore.NewWeighted(int64(slotCount))
 	}
 	return limiter
 }
 
-// runInSlot returns the error of ctx, without calling work, if ctx ends before a slot is free.
+// runInSlot returns an error, without calling work, if no slot is free in time for an answer before the deadline of ctx.
+// It does so at once if the length of the namespace's queue shows that.
 func (l *listingLimiter) runInSlot(ctx context.Context, namespaceID uint32, work func()) error {
-	for _, slots := range []*semaphore.Weighted{l.stripes[namespaceID%listingStripeCount], l.shared} {
-		if err := slots.Acquire(ctx, 1); err != nil {
-			return err
+	stripe := &l.stripes[namespaceID%listingStripeCount]
+	precedingRoundCount := (stripe.pageCount.Add(1) - 1) / int64(l.slotCount)
+	defer stripe.pageCount.Add(-1)
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout := time.Until(deadline)
+		acceptedWait := ledger.ComputeAcceptedWait(timeout)
+		if time.Duration(precedingRoundCount*stripe.meanHoldTime.Load()) > acceptedWait {
+			return context.DeadlineExceeded
 		}
-		defer slots.Release(1)
+		// Half of the remainder is for preceding pages that take longer than the mean, and half for the answer.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, (acceptedWait+timeout)/2)
+		defer cancel()
 	}
+	if err := stripe.slots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer stripe.slots.Release(1)
+	heldAt := time.Now()
+	if err := l.shared.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer l.shared.Release(1)
 	work()
+	mean := stripe.meanHoldTime.Load()
+	stripe.meanHoldTime.Store(mean + (int64(time.Since(heldAt))-mean)/listingMeanPageCount)
 	return nil
 }
 
@@ -79,7 +114,7 @@ func (e *execution) readListings() {
 		e.pacedFor += time.Since(queuedAt)
 		e.node.metrics.refusedCalls.Add(float64(len(indexes)))
 		for _, index := range indexes {
-			e.results[index] = wire.NewRefusal(wire.CodeOverloaded, overloadRetryAfter, "storage is overloaded: the deadline passed in the queue of key listings")
+			e.results[index] = wire.NewRefusal(wire.CodeOverloaded, overloadRetryAfter, "storage is overloaded: the queue of key listings is too long for the deadline")
 		}
 	}
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,6 +29,34 @@ func TestListingsOfOneNamespaceDoNotStarveAnother(t *testing.T) {
 		}
 		if flood.Wait(); time.Since(startedAt) < pageCount/slotCount*pageDuration {
 			t.Errorf("%d pages took %s, expected at most %d at a time", pageCount, time.Since(startedAt), slotCount)
+		}
+	})
+}
+
+func TestListingsBeyondTheDeadlineAreRefusedAtOnce(t *testing.T) {
+	const slotCount, pageCount, pageDuration, timeout = 2, 1000, 10 * time.Millisecond, time.Second
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newListingLimiter(slotCount)
+		// The first burst finds no mean, so its refusals only have to precede the deadline.
+		for _, maxRefusalDelay := range []time.Duration{timeout / 8 * 7, 0} {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			var burst sync.WaitGroup
+			var servedCount, lateCount atomic.Int64
+			startedAt := time.Now()
+			for range pageCount {
+				burst.Go(func() {
+					if limiter.runInSlot(ctx, 1, func() { time.Sleep(pageDuration) }) == nil {
+						servedCount.Add(1)
+					} else if time.Since(startedAt) > maxRefusalDelay {
+						lateCount.Add(1)
+					}
+				})
+			}
+			burst.Wait()
+			cancel()
+			if minServedCount := int64(slotCount * timeout / 2 / pageDuration); servedCount.Load() < minServedCount || lateCount.Load() > 0 {
+				t.Errorf("served_count=%d, expected at least %d; %d refusals took over %s", servedCount.Load(), minServedCount, lateCount.Load(), maxRefusalDelay)
+			}
 		}
 	})
 }
