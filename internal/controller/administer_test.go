@@ -130,3 +130,23 @@ func TestAnsweredAttemptsLeaveNoDoubt(t *testing.T) {
 		requireEqual(t, "is a rejection", errors.As(err, new(*RequestError)), true)
 	})
 }
+
+func TestFencedRequestDoesNotWaitForASilentNode(t *testing.T) {
+	runWithCluster(t, 5, func(t *testing.T, c *fakeCluster) {
+		c.bootstrapCluster()
+		staleVersion := c.readState().Version
+		c.commitRequest(newDrainRequest("storage-3"))
+		for _, other := range c.nodes[:4] {
+			c.network.Block(other.node.Name, "storage-4")
+		}
+		for _, request := range []*wire.ClusterAdminRequest{newDrainRequest("storage-2"), newUndrainRequest("storage-3"), newRemoveRequest("storage-4")} {
+			request.ExpectedStateVersion = staleVersion
+			startedAt := time.Now()
+			_, err := c.nodes[1].service.administerCluster(t.Context(), request)
+			rejection, _ := errors.AsType[*RequestError](err)
+			if elapsed := time.Since(startedAt); rejection == nil || rejection.Code != wire.CodeRequestFenced || elapsed >= c.nodes[1].service.config.ReportTimeout {
+				t.Errorf("request=%v: error=%v after %s, expected it to be fenced without a wait", request, err, elapsed)
+			}
+		}
+	})
+}

@@ -109,10 +109,13 @@ func (s *Service) administerCluster(ctx context.Context, request *wire.ClusterAd
 	if clusterID := s.config.Node.ClusterState().ClusterId; request.ClusterId != 0 && request.ClusterId != clusterID {
 		return nil, fmt.Errorf("the node belongs to cluster_id=%016x, expected %016x", clusterID, request.ClusterId)
 	}
-	if action, isRemoval := request.Action.(*wire.ClusterAdminRequest_RemoveNode); isRemoval {
-		return s.commitRemoval(ctx, action.RemoveNode, request.ExpectedStateVersion)
+	if _, isRemoval := request.Action.(*wire.ClusterAdminRequest_RemoveNode); isRemoval {
+		return s.commitRemoval(ctx, request)
 	}
 	return s.commitChange(ctx, func(state *wire.ClusterState) error {
+		if err := fenceWithoutView(state, request); err != nil {
+			return err
+		}
 		original := state.CloneVT()
 		// A request that changes nothing passes on any version, because it may be the retry of one that has applied.
 		if err := s.applyAction(ctx, state, request); err != nil || state.EqualVT(original) {
@@ -120,6 +123,30 @@ func (s *Service) administerCluster(ctx context.Context, request *wire.ClusterAd
 		}
 		return checkStateVersion(original, request.ExpectedStateVersion)
 	})
+}
+
+// fenceWithoutView checks the version of an action on a node that cannot have applied yet. A view takes ReportTimeout beside a
+// silent node, under updateLock, and every commit fences all the requests that wait for that lock.
+func fenceWithoutView(state *wire.ClusterState, request *wire.ClusterAdminRequest) error {
+	var hasResult func(*wire.Node) bool
+	switch action := request.Action.(type) {
+	case *wire.ClusterAdminRequest_DrainNode:
+		hasResult = func(node *wire.Node) bool {
+			return matchesNode(node, action.DrainNode) && node.State == wire.NodeState_NODE_STATE_DRAINING
+		}
+	case *wire.ClusterAdminRequest_UndrainNode:
+		hasResult = func(node *wire.Node) bool {
+			return matchesNode(node, action.UndrainNode) && node.State == wire.NodeState_NODE_STATE_ACTIVE
+		}
+	case *wire.ClusterAdminRequest_RemoveNode:
+		hasResult = func(node *wire.Node) bool {
+			return matchesNode(node, action.RemoveNode) && (node.IsRemoving() || node.IsRetired())
+		}
+	}
+	if hasResult == nil || slices.ContainsFunc(state.Nodes, hasResult) {
+		return nil
+	}
+	return checkStateVersion(state, request.ExpectedStateVersion)
 }
 
 // applyAction applies any action but a removal to state.
@@ -171,16 +198,19 @@ func setNodeState(view *clusterView, nameOrID string, nodeState wire.NodeState) 
 
 // commitRemoval commits the state removing first, under which the node's promotions are fenced, and
 // then retires the node if new reports allow it.
-func (s *Service) commitRemoval(ctx context.Context, nameOrID string, expectedVersion uint64) (*wire.ClusterState, error) {
-	var nodeID uint64
+func (s *Service) commitRemoval(ctx context.Context, request *wire.ClusterAdminRequest) (*wire.ClusterState, error) {
+	nodeID, nameOrID := uint64(0), request.GetRemoveNode()
 	marked, err := s.commitChange(ctx, func(state *wire.ClusterState) error {
+		if err := fenceWithoutView(state, request); err != nil {
+			return err
+		}
 		view := s.collectView(ctx, state)
 		node, err := resolveNode(view, nameOrID)
 		if err != nil {
 			return err
 		}
 		if !node.IsRemoving() && !node.IsRetired() {
-			if err := checkStateVersion(state, expectedVersion); err != nil {
+			if err := checkStateVersion(state, request.ExpectedStateVersion); err != nil {
 				return err
 			}
 		}

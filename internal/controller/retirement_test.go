@@ -121,7 +121,7 @@ func TestPromotionOfStoredLearnerWritesNoState(t *testing.T) {
 
 		// That promotion may be in flight.
 		requireEqual(t, "retirable node count", len(view.listRetirableNodes()), 0)
-		removed, err := loop.commitRemoval(t.Context(), promotion.subject.Name, 0)
+		removed, err := loop.commitRemoval(t.Context(), newRemoveRequest(promotion.subject.Name))
 		requireNoError(t, err)
 		requireEqual(t, "is retired", removed.FindNode(promotion.subject.Id).IsRetired(), false)
 	})
