@@ -42,16 +42,32 @@ The lowest pace refused pools that fitted: 24 callers with a timeout of 1 s, whi
 | Scans, 91301 | 49 | 0 | 26% | 1.25 |
 | Scans, 91302 | 56 | 15 | 16% | 5 |
 | Scans, 91303 | 60 | 10 | 17% | **No healthy 10 s within the 20 s observed** |
+| The same seed, observed for 45 s | 86 | 34 | 17% | 0.25 |
 | 4,000 gets of 1 MB per second, 91311 | **144** | 0 | 100% | 0 |
 | 15,000 actions of two gets of 100 KiB per second, 91312 | 0.3 | 0 | 100% | 0 |
 
 Reads of 100 KiB are not paced, and admission refuses them.
+
+`overload-redis-actions --rate 632` passed with seeds 91321 to 91323: nothing broken, a goodput of 0.65 to 0.75, and recovery within 0.25 s. Before, the first seed had 0.60 and 2.75 s.
+`burst --rate 2000` with seed 91331 recovered in 0.75 s before and after, with a goodput of 0.86 and 0.94.
+
+## Four gateways and four storage nodes
+
+On four busy cores, 5% of the actions then timed out. The timers' lateness made the pace lower than predicted, and a read that had waited for 7/8 of its time twice had 25 ms left.
+So the measured pace includes the lateness, and a read keeps 250 ms. This change was not run on the quiet machine.
+
+| One run each | Refusal p99 and timeouts before that change | After |
+| --- | --- | --- |
+| A burst of 24 s | 77 ms, 5.3% | 57 ms, 0.03% |
+| 100 s, with a node killed in the middle and a spare for its replicas | 1,950 ms, 5.6% | **848 ms**, 0.15% |
+| Three storage nodes, 10 s, with different seeds | 16 ms, 0.15% | **510 ms**, 0.1% |
 
 ## What remains
 
 - Almost none of the scanning actions complete, as before: each of their scans waits in the long queue. Those that have written break. Serving an older action first would make the prediction for the newer ones wrong.
 - The same tenants' ordinary actions are shed, because they are in the same flow. A lower priority for the scans would separate them.
 - At the start of a flood, all gateways fill their queues before the nodes' queues show it, and part of those reads are refused late.
+- Late refusals are about 1% of all where the gateways' and the nodes' paces are alike, so the p99 falls on either side.
 
 **Tests.** `sim.TestBurstOfLargeScansIsRefusedQuicklyAndEnds`, `gateway.TestLargeReadsAreRefusedAtOnceIfTheNodesQueueIsTooLong` and `ledger/pacer_wait_test.go`.
 For what remains, `sim.TestExpectedFailureFewActionsOfManyLargeScansComplete` and `test/knownissues/overload/check_large_gets.py`.

@@ -18,6 +18,8 @@ const (
 	paceMargin        = 1.5
 	// paceTimeConstant smooths the gaps, in units of computeMaxGap.
 	paceTimeConstant = time.Second
+	// transferAllowance is the time that a read keeps after its wait, if that is at most half of its timeout.
+	transferAllowance = 250 * time.Millisecond
 	// maxOverdueDebt bounds the reads that start out of turn at once, to 8 MiB and one more read.
 	maxOverdueDebt = time.Second / 4
 )
@@ -58,8 +60,11 @@ type PacedRead struct {
 	expiresAt time.Time
 }
 
-// computeMaxWait returns the wait after which a Pacer gives up a read with the remaining timeout.
-func computeMaxWait(timeout time.Duration) time.Duration { return timeout / 8 * 7 }
+// computeMaxWait returns the wait after which a Pacer gives up a read's turn. The read may already have
+// waited on a gateway, so an eighth of its remaining timeout could be too little for the transfer.
+func computeMaxWait(timeout time.Duration) time.Duration {
+	return timeout - max(timeout/8, min(timeout/2, transferAllowance))
+}
 
 // ComputeAcceptedWait returns the longest predicted wait at which a request's large reads are accepted. The margin to computeMaxWait
 // keeps them from being refused after they have waited. Refusals do not affect it, so they cannot sustain themselves.
@@ -91,7 +96,7 @@ func (p *Pacer) startGapLocked(now time.Time, sizeBytes int) {
 }
 
 // PredictWait returns how long a read of tenant would wait for the reads in the queue. It assumes gaps of paceMargin
-// times the recent ones, because the delay of small requests can rise at any time.
+// times the recent ones, up to computeMaxGap, because the delay of small requests can rise at any time.
 func (p *Pacer) PredictWait(tenant *Tenant) time.Duration {
 	if p == nil {
 		return 0
@@ -103,7 +108,7 @@ func (p *Pacer) PredictWait(tenant *Tenant) time.Duration {
 	for _, read := range p.waiting[:index] {
 		wait += computeMaxGap(read.SizeBytes)
 	}
-	return time.Duration(float64(wait) * min(paceMargin*p.meanGapRatio, 1))
+	return time.Duration(float64(wait) * max(min(paceMargin*p.meanGapRatio, 1), p.meanGapRatio))
 }
 
 // findTurnLocked returns the index in p.waiting and the round of a further read of tenant.
@@ -172,7 +177,8 @@ func (p *Pacer) dispatchReads(source DelaySource) {
 // recordGapLocked adds the gap that ends now to meanGapRatio.
 func (p *Pacer) recordGapLocked(now time.Time) {
 	maxGap := computeMaxGap(p.sizeBytes)
-	gap := min(now.Sub(p.startedAt), maxGap)
+	// The gap includes the timer's lateness, but not a pause of the process.
+	gap := min(now.Sub(p.startedAt), 2*maxGap)
 	p.meanGapRatio += (float64(gap) - p.meanGapRatio*float64(maxGap)) / float64(max(paceTimeConstant, maxGap))
 }
 

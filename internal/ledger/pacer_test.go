@@ -47,7 +47,7 @@ func TestPacerGapFollowsTheDelayOfSmallRequests(t *testing.T) {
 
 func TestPacerAlternatesTenantsAndRefusesLateReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const sizeBytes, timeout = 200 * bytesPerDelay, 520 * time.Millisecond
+		const sizeBytes, timeout = 200 * bytesPerDelay, 700 * time.Millisecond
 		pacer, source, startedAt := newWarmPacer(time.Now()), fixedDelay(time.Millisecond/2), time.Now()
 		pacer.TryStart(startedAt, source, sizeBytes)
 		// No overdue read may start out of turn.
