@@ -67,7 +67,7 @@ So the measured pace includes the lateness, and a read keeps 250 ms. This change
 - Almost none of the scanning actions complete, as before: each of their scans waits in the long queue. Those that have written break. Serving an older action first would make the prediction for the newer ones wrong.
 - The same tenants' ordinary actions are shed, because they are in the same flow. A lower priority for the scans would separate them.
 - At the start of a flood, all gateways fill their queues before the nodes' queues show it, and part of those reads are refused late.
-- Late refusals are about 1% of all where the gateways' and the nodes' paces are alike, so the p99 falls on either side.
+- With four gateways and three live nodes, late refusals are around 1% of all, so the p99 falls on either side. In the run with a kill, nearly all came after it. That case has no test of its own.
 
 **Tests.** `sim.TestBurstOfLargeScansIsRefusedQuicklyAndEnds`, `gateway.TestLargeReadsAreRefusedAtOnceIfTheNodesQueueIsTooLong` and `ledger/pacer_wait_test.go`.
 For what remains, `sim.TestExpectedFailureFewActionsOfManyLargeScansComplete` and `test/knownissues/overload/check_large_gets.py`.
