@@ -13,7 +13,8 @@ real queue is in the pool. Actions that time out early also look short to the se
 rank and priority. Only served rounds count toward the projected wait, or refused actions would make every pipeline look one round long.
 
 **Test.** `resp.TestLongReplyWaitsShedNewNamedActions`. With the seeds 1761766168, 1130134029 and 3184690642, goodput was 0.61, 0.69 and 0.77 of the capacity,
-no action broke or timed out, refusal p99 was 2 to 4 ms, and recovery took 4.5, 0.25 and 0.25 s.
+no action broke or timed out, refusal p99 was 2 to 4 ms, and recovery took 4.5, 0.25 and 0.25 s. Three new seeds on a later build (3964069840, 1265715012 and 3965941009)
+gave a goodput of 0.61, 0.64 and 0.66, no broken action or timeout, a refusal p99 of at most 2.4 ms, and recovery in 0.25 s.
 
 **Cost.** Each round of a named action takes the controller's mutex; not measured. More than 128 concurrent pipelines of named actions can be refused by the
 sidecar alone.

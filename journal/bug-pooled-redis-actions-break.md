@@ -34,6 +34,9 @@ runs of 6 or 7 s on real processes, mostly in the first second: the steps of one
 | | 2700229833 | 2.5% | 0.89 | 0 | 32 | 1,330 | 0.25 |
 | | 3590252100 | 2.7% | 0.89 | 0.03% | 40 | 1,930 | 0.25 |
 
+After a pipeline's finished replies began to leave before each round trip, `overload-redis` (seed 124325303) and `overload-redis-pooled` (4215805466) each broke 0.6%, with a goodput of 1.06 and 0.93, a refusal p99
+of 30 and 31 ms and no timeout. `overload-starved-sidecar --rate 400` (3510112297) broke 2.5%, with a refusal p99 of 55 ms.
+
 **What the sidecar cannot know.** A step on another connection, with other keys, differs from a new action only by its timing. If the application works between steps for longer than about
 an eighth of the interval, the two are the same input, and no rule admits one more often than the other. With up to 40 ms between steps the model breaks 71%, and broke 83% before. Such an application must keep
 its connection (14% in the model, 20% before) or name its actions.

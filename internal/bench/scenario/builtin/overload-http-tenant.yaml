@@ -6,6 +6,8 @@ burst:
   http: {send_action_headers: false, send_timeout: false, max_attempts: 3}
   targets:
     baseline_traffic_success_ratio: {min: 0.999}
-    baseline_traffic_p99_ratio: {}
+    baseline_traffic_p99_ratio: {max: 2}
     timeout_ratio: {max: 0.01}
+    # These figures describe the bursting clients, which are paused and name no actions. burst-http-retries bounds them.
+    broken_action_ratio: {}
     hint_ignoring_refusal_p99_ms: {}
