@@ -1574,9 +1574,11 @@ type NodeReport struct {
 	// The disk has no room for log entries, or takes no new file.
 	DiskExhausted bool `protobuf:"varint,81,opt,name=disk_exhausted,json=diskExhausted,proto3" json:"disk_exhausted,omitempty"`
 	// The wall clock, in Unix milliseconds. An earlier release leaves it 0.
-	TimeMs        int64 `protobuf:"varint,82,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeMs int64 `protobuf:"varint,82,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The free space below which the disk is full. An earlier release leaves it 0.
+	DiskReserveBytes uint64 `protobuf:"varint,83,opt,name=disk_reserve_bytes,json=diskReserveBytes,proto3" json:"disk_reserve_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -1731,6 +1733,13 @@ func (x *NodeReport) GetDiskExhausted() bool {
 func (x *NodeReport) GetTimeMs() int64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *NodeReport) GetDiskReserveBytes() uint64 {
+	if x != nil {
+		return x.DiskReserveBytes
 	}
 	return 0
 }
@@ -3867,7 +3876,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\atime_ms\x18( \x01(\x04R\x06timeMs\x12,\n" +
 	"\x12suspected_node_ids\x18< \x03(\x06R\x10suspectedNodeIds\"G\n" +
 	"\x11NodeReportRequest\x122\n" +
-	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\xeb\x05\n" +
+	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\x99\x06\n" +
 	"\n" +
 	"NodeReport\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12 \n" +
@@ -3889,7 +3898,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x19drained_gateway_addresses\x18F \x03(\tR\x17drainedGatewayAddresses\x12%\n" +
 	"\x0esnapshot_error\x18P \x01(\tR\rsnapshotError\x12%\n" +
 	"\x0edisk_exhausted\x18Q \x01(\bR\rdiskExhausted\x12\x17\n" +
-	"\atime_ms\x18R \x01(\x03R\x06timeMs\"\x95\x02\n" +
+	"\atime_ms\x18R \x01(\x03R\x06timeMs\x12,\n" +
+	"\x12disk_reserve_bytes\x18S \x01(\x04R\x10diskReserveBytes\"\x95\x02\n" +
 	"\n" +
 	"PeerReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12%\n" +

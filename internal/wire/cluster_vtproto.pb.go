@@ -514,6 +514,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.SnapshotError = m.SnapshotError
 	r.DiskExhausted = m.DiskExhausted
 	r.TimeMs = m.TimeMs
+	r.DiskReserveBytes = m.DiskReserveBytes
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -2061,6 +2062,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		return false
 	}
 	if this.TimeMs != that.TimeMs {
+		return false
+	}
+	if this.DiskReserveBytes != that.DiskReserveBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4596,6 +4600,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskReserveBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskReserveBytes))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.TimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
@@ -7169,6 +7180,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.TimeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
+	}
+	if m.DiskReserveBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskReserveBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11299,6 +11313,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskReserveBytes", wireType)
+			}
+			m.DiskReserveBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskReserveBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -18920,6 +18953,25 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskReserveBytes", wireType)
+			}
+			m.DiskReserveBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskReserveBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
