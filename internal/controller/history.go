@@ -15,8 +15,6 @@ type nodeHistory struct {
 	incarnation uint64
 	// Each time is zero while its condition does not hold.
 	healthySince, downSince, fullSince time.Time
-	// fullFreeBytes is the most free space with which the node's disk has been full for long, or 0. It estimates the reserve.
-	fullFreeBytes uint64
 	// runs also covers a node without replicas, which has no peers. Its times count from history.epoch.
 	runs health.CrashLoop
 	// crashLoopTime is the time since the first exit of the node's crash loop, or 0.
@@ -88,10 +86,8 @@ func (h *history) observeNodes(view *clusterView, now time.Time) {
 		if startedAt := current.runs.Update(elapsed, node.isLive(), current.incarnation != previous.incarnation); startedAt != 0 {
 			current.crashLoopTime = max(current.crashLoopTime, elapsed-startedAt)
 		}
-		if current.fullFreeBytes = previous.fullFreeBytes; node.report.GetDiskFull() {
-			if current.fullSince = orNow(previous.fullSince, now); hasLasted(current.fullSince, h.config.ReplaceRefusedDelay, now) {
-				current.fullFreeBytes = max(current.fullFreeBytes, node.report.DiskFreeBytes)
-			}
+		if node.report.GetDiskFull() {
+			current.fullSince = orNow(previous.fullSince, now)
 		}
 		switch {
 		case !node.isLive():

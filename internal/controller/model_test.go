@@ -35,6 +35,8 @@ type modelNode struct {
 	isSilent      bool
 	diskFull      bool
 	diskFreeBytes uint64
+	// diskReserveBytes is 0 for a node of an earlier release.
+	diskReserveBytes uint64
 	// dropsSnapshots keeps new learners from catching up.
 	dropsSnapshots bool
 }
@@ -177,7 +179,8 @@ func (m *modelCluster) buildReports() []*wire.NodeReport {
 		if model := m.nodes[node.Id]; m.isUp(node.Id) {
 			report := &wire.NodeReport{
 				Node: node, Incarnation: model.incarnation, ClusterId: m.state.ClusterId,
-				ClusterStateVersion: m.state.Version, DiskFull: model.diskFull, DiskFreeBytes: model.diskFreeBytes, Peers: peers,
+				ClusterStateVersion: m.state.Version, DiskFull: model.diskFull, Peers: peers,
+				DiskFreeBytes: model.diskFreeBytes, DiskReserveBytes: model.diskReserveBytes,
 			}
 			reports, reportByNodeID[node.Id] = append(reports, report), report
 		}

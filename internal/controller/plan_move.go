@@ -159,19 +159,15 @@ func (p *planner) startFullDiskMove(shard *shardPlan) {
 	}
 }
 
-// hasSpaceForReplica keeps replicas from moving back and forth: a node whose disk has been full must have half a
-// reserve to spare after it has received the largest shard.
+// hasKnownSpace is false for a node of an earlier release, and for a file system that reports no size.
+func (n *nodeView) hasKnownSpace() bool {
+	return n.report.GetDiskReserveBytes() > 0 && n.report.DiskFreeBytes > 0
+}
+
+// hasSpaceForReplica reports whether the node is known to keep 1.5 reserves after it has received one more shard. Each
+// shard in transfer counts as the largest. The margin keeps replicas from moving back and forth.
 func (p *planner) hasSpaceForReplica(node *nodePlan) bool {
-	fullFreeBytes := p.history.nodes[node.Id].fullFreeBytes
-	if fullFreeBytes == 0 {
-		return true
-	}
-	var maxSizeBytes uint64
-	for _, shard := range p.shards {
-		sizeBytes, _ := shard.getSizeBytes()
-		maxSizeBytes = max(maxSizeBytes, sizeBytes)
-	}
-	return node.report.GetDiskFreeBytes() >= fullFreeBytes*3/2+maxSizeBytes*uint64(node.receivingCount+1)
+	return node.hasKnownSpace() && node.report.DiskFreeBytes >= node.report.DiskReserveBytes*3/2+p.maxShardSizeBytes*uint64(node.receivingCount+1)
 }
 
 // chooseTarget returns the best eligible node to hold the shard together with others, or nil. It

@@ -61,7 +61,7 @@ func (p *planner) rebalanceReplicas() {
 	for len(targets) > 0 {
 		target := slices.MinFunc(targets, compareVoterCounts)
 		waitingVoterCount, isWaiting := waitingVoterCounts[target.zoneIndex]
-		if target.isShedding || !p.hasSpaceForReplica(target) || isWaiting && isImbalanced(target.voterCount, waitingVoterCount) {
+		if target.isShedding || target.hasKnownSpace() && !p.hasSpaceForReplica(target) || isWaiting && isImbalanced(target.voterCount, waitingVoterCount) {
 			targets = excludeNode(targets, target)
 			continue
 		}

@@ -41,6 +41,8 @@ type planner struct {
 	hasUrgentMoves bool
 	// hasCurrentDescriptors is that of the view.
 	hasCurrentDescriptors bool
+	// maxShardSizeBytes is the size of the largest measured shard.
+	maxShardSizeBytes uint64
 }
 
 type nodePlan struct {
@@ -51,7 +53,8 @@ type nodePlan struct {
 	// isInCrashLoop is true once the loop has lasted for ReplaceRefusedDelay. hasLongRun is true if the node has been
 	// healthy for longer than any process of a crash loop runs.
 	isInCrashLoop, hasLongRun bool
-	// staysFull is true once the node's disk has been full for ReplaceRefusedDelay.
+	// staysFull is true once the node's disk has been full for ReplaceRefusedDelay. It requires a known reserve, without
+	// which rebalancing would return the replicas that leave the node.
 	staysFull bool
 	// isCatchingUp is true if a replica on the node is replaying a backlog of entries.
 	isCatchingUp bool
@@ -125,7 +128,7 @@ func newPlanner(view *clusterView, past *history, now time.Time) *planner {
 			zoneIndex:     slices.Index(zones, node.Zone),
 			isStable:      hasLasted(observed.healthySince, p.config.StableDelay, now) && !node.isEvicted() && observed.crashLoopTime == 0 && !node.isDisconnected,
 			isInCrashLoop: observed.crashLoopTime >= p.config.ReplaceRefusedDelay,
-			staysFull:     hasLasted(observed.fullSince, p.config.ReplaceRefusedDelay, now),
+			staysFull:     hasLasted(observed.fullSince, p.config.ReplaceRefusedDelay, now) && node.hasKnownSpace(),
 			hasLongRun:    hasLasted(observed.healthySince, health.MaxShortRunTime, now),
 		})
 	}
@@ -145,6 +148,8 @@ func newPlanner(view *clusterView, past *history, now time.Time) *planner {
 		if shard.leader != nil && shard.descriptor.ShardId != wire.MetadataShardID {
 			p.getProjectedLeader(shard).leaderCount++
 		}
+		sizeBytes, _ := shard.getSizeBytes()
+		p.maxShardSizeBytes = max(p.maxShardSizeBytes, sizeBytes)
 		p.inProgress = p.inProgress || shard.descriptor.IsJoint() && shard.isAvailable()
 	}
 	return p

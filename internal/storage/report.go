@@ -36,6 +36,7 @@ func (n *Node) buildReport() *wire.NodeReport {
 		TimeMs:              n.peers.ReadClock().WallMs,
 		MaxEntryVersion:     n.config.MaxEntryVersion,
 		DiskFreeBytes:       n.disk.freeBytes.Load(),
+		DiskReserveBytes:    uint64(n.disk.getBudget().reserveBytes),
 		DiskStalled:         n.getHealth().IsStalled,
 		DiskFull:            n.isDiskFull(),
 		DiskExhausted:       n.getSpaceLevel() == health.SpaceExhausted,
