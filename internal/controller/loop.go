@@ -67,6 +67,7 @@ func (l *controlLoop) runRound() {
 	reports := l.pollReports(addresses)
 	viewStartedAt := time.Now()
 	view := newClusterView(state, reports)
+	view.markRelayedNodes(l.relays)
 	planningTime := time.Since(viewStartedAt)
 	if l.ctx.Err() != nil || !l.config.Node.IsMetadataLeader() {
 		return

@@ -37,6 +37,9 @@ type modelNode struct {
 	diskFreeBytes uint64
 	// diskReserveBytes is 0 for a node of an earlier release.
 	diskReserveBytes uint64
+	// cutPeer is a node that this one cannot reach. It learns that from the heartbeats that start with their first common shard.
+	cutPeer      *wire.Node
+	cutPeerSince time.Time
 	// dropsSnapshots keeps new learners from catching up.
 	dropsSnapshots bool
 }
@@ -181,6 +184,9 @@ func (m *modelCluster) buildReports() []*wire.NodeReport {
 				Node: node, Incarnation: model.incarnation, ClusterId: m.state.ClusterId,
 				ClusterStateVersion: m.state.Version, DiskFull: model.diskFull, Peers: peers,
 				DiskFreeBytes: model.diskFreeBytes, DiskReserveBytes: model.diskReserveBytes,
+			}
+			if cut := m.buildCutPeerReport(node); cut != nil {
+				report.Peers = append(slices.Clone(peers), cut)
 			}
 			reports, reportByNodeID[node.Id] = append(reports, report), report
 		}

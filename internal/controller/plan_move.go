@@ -21,8 +21,17 @@ func (p *planner) advanceMove(shard *shardPlan) {
 			continue
 		}
 		source := p.chooseMoveSource(shard, learner)
+		if source == nil {
+			continue
+		}
+		others := excludeNode(shard.members, source)
 		// The learner may be the voter that an earlier move has just demoted, in any zone.
-		if source == nil || shard.mustMoveFrom(source) && p.expectsBetterZone(excludeNode(shard.members, source), p.getNode(learner)) {
+		if shard.mustMoveFrom(source) && p.expectsBetterZone(others, p.getNode(learner)) {
+			continue
+		}
+		// A cut link is no worse than a voter that is left behind.
+		requiresLinks := source != shard.findLeftBehindMember()
+		if requiresLinks && !p.reachesMembers(others, p.getNode(learner)) {
 			continue
 		}
 		p.setCandidate(shard, learner)
@@ -31,6 +40,8 @@ func (p *planner) advanceMove(shard *shardPlan) {
 		outgoing := shard.findVoter(source)
 		switch {
 		case !shard.acceptsStep() || !shard.isReady(learner) || !shard.areOtherVotersCaughtUp(outgoing):
+		case requiresLinks && hasCutLink(others, p.getNode(learner), 0):
+			// The first heartbeats of a new link are pending.
 		case outgoing == shard.leader && !shard.areFollowersFull():
 			p.vacateLeadership(shard)
 		default:
@@ -101,9 +112,11 @@ func (p *planner) startDrain(shard *shardPlan) {
 	if source == nil || !shard.isMovable() {
 		return
 	}
-	others := excludeNode(shard.members, source)
+	others, isLeftBehind := excludeNode(shard.members, source), source == shard.findLeftBehindMember()
 	// If all nodes are in a crash loop, that of some is detected later.
-	target := p.chooseTarget(shard, others, nil, func(node *nodePlan) bool { return node.isHealthy() && (node.hasLongRun || !source.isInCrashLoop) })
+	target := p.chooseTarget(shard, others, nil, func(node *nodePlan) bool {
+		return node.isHealthy() && (node.hasLongRun || !source.isInCrashLoop) && (isLeftBehind || p.reachesMembers(others, node))
+	})
 	if target == nil || p.expectsBetterZone(others, target) {
 		return
 	}
@@ -115,11 +128,14 @@ func (p *planner) startDrain(shard *shardPlan) {
 
 // expectsBetterZone reports whether a node in a better zone than target's is healthy, or is down but may
 // still return. A drain waits for it, because two replicas in one zone would not survive that zone's failure.
+// It does not wait for a node behind a cut link.
 func (p *planner) expectsBetterZone(others []*nodePlan, target *nodePlan) bool {
 	return slices.ContainsFunc(p.nodes, func(node *nodePlan) bool {
 		mayReturn := !node.isLive() && !node.hasDeparted() && !node.isDraining() && !node.isInCrashLoop &&
 			!hasLasted(p.history.nodes[node.Id].downSince, p.config.ReplaceSilentDelay, p.now)
-		return (node.isHealthy() || mayReturn) && countSameZone(others, node) < countSameZone(others, target)
+		// The peers of a node that has just returned may not have reached it yet.
+		return (node.isHealthy() || mayReturn) && countSameZone(others, node) < countSameZone(others, target) &&
+			(!node.hasLongRun || p.reachesMembers(others, node))
 	})
 }
 
@@ -135,7 +151,7 @@ func (p *planner) startZoneMove(shard *shardPlan) {
 		return
 	}
 	target := p.chooseTarget(shard, excludeNode(shard.members, source), nil, func(node *nodePlan) bool {
-		return node.isStable && countSameZone(shard.members, node) == 0
+		return node.isStable && countSameZone(shard.members, node) == 0 && p.reachesMembers(shard.members, node)
 	})
 	if target != nil && p.addLearner(shard, target, "add a learner in a missing zone") {
 		p.replaceMember(shard, source, target)
@@ -151,7 +167,8 @@ func (p *planner) startFullDiskMove(shard *shardPlan) {
 		}
 		others := excludeNode(shard.members, source)
 		target := p.chooseTarget(shard, others, nil, func(node *nodePlan) bool {
-			return node.isStable && countSameZone(others, node) <= countSameZone(others, source) && p.hasSpaceForReplica(node)
+			return node.isStable && countSameZone(others, node) <= countSameZone(others, source) && p.hasSpaceForReplica(node) &&
+				p.reachesMembers(others, node)
 		})
 		if target != nil && p.addLearner(shard, target, "add a learner to replace a voter on a full disk") {
 			p.replaceMember(shard, source, target)
@@ -171,20 +188,20 @@ func (p *planner) hasSpaceForReplica(node *nodePlan) bool {
 }
 
 // chooseTarget returns the best eligible node to hold the shard together with others, or nil. It
-// prefers a new zone, then successor, then few replicas and few new peers. It ignores the limit on
+// prefers working links, then a new zone, then successor, then few replicas and few new peers. It ignores the limit on
 // concurrent moves: waiting for the best node is better than enlarging the peer sets for good.
 func (p *planner) chooseTarget(shard *shardPlan, others []*nodePlan, successor *nodePlan, isEligible func(*nodePlan) bool) *nodePlan {
 	// A new peer costs an eighth of a node's mean replica count, and a whole one past MaxPeerCount.
 	meanVoterCount := max(topology.ReplicationFactor*len(p.shards)/len(p.nodes), 1)
 	var best *nodePlan
-	var bestCost [3]int
+	var bestCost [4]int
 	for _, node := range p.nodes {
 		if !isEligible(node) || shard.descriptor.FindReplicaOnNode(node.Id) != nil {
 			continue
 		}
 		newPeerCount, exceedsLimit := p.countNewPeers(others, node)
 		load := 8*node.voterCount + (newPeerCount+8*toInt(exceedsLimit))*meanVoterCount
-		cost := [3]int{countSameZone(others, node), toInt(node != successor), load}
+		cost := [4]int{toInt(!p.reachesMembers(others, node)), countSameZone(others, node), toInt(node != successor), load}
 		if (best == nil || slices.Compare(cost[:], bestCost[:]) < 0) && !isUnreachable(shard.leader.node, node.nodeView, 0, 0) {
 			best, bestCost = node, cost
 		}

@@ -96,7 +96,7 @@ func (p *planner) chooseRebalancingMove(groups []*shardGroup, target *nodePlan) 
 				continue
 			}
 			cost := [3]int{toInt(exceedsLimit), newPeerCount, -source.voterCount}
-			if bestGroup == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
+			if (bestGroup == nil || slices.Compare(cost[:], bestCost[:]) < 0) && p.reachesMembers(group.members[:], target) {
 				bestGroup, bestSource, bestCost = group, source, cost
 			}
 		}

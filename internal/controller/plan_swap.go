@@ -103,7 +103,7 @@ func (p *planner) swapReplicas() {
 				return false
 			}
 			_, exceedsLimit := p.countNewPeers(excludeNode(shard.members, source), target)
-			return !exceedsLimit && !isUnreachable(shard.leader.node, target.nodeView, 0, 0)
+			return !exceedsLimit && !isUnreachable(shard.leader.node, target.nodeView, 0, 0) && p.reachesMembers(shard.members, target)
 		},
 		move: func(shard *shardPlan, source, target *nodePlan) {
 			if p.addLearner(shard, target, "add a learner to balance size and writes") {

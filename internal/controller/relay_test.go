@@ -11,8 +11,11 @@ import (
 func TestControllerUsesANodeThatOnlyOthersReach(t *testing.T) {
 	runWithCluster(t, 3, func(t *testing.T, c *fakeCluster) {
 		c.bootstrapCluster()
+		relayNode := newTestNode(6, 3)
 		c.runLocked(func() {
-			c.modifyReport = func(report *wire.NodeReport) { report.MaxEntryVersion = wire.MaxEntryVersion }
+			c.modifyReport = func(report *wire.NodeReport) {
+				report.MaxEntryVersion, report.DiskFull = wire.MaxEntryVersion, report.Node.Id == relayNode.Id
+			}
 		})
 		leaderIndex := slices.IndexFunc(c.nodes, (*fakeNode).IsMetadataLeader)
 		observer, drained := c.nodes[(leaderIndex+1)%3], c.nodes[(leaderIndex+2)%3]
@@ -26,7 +29,15 @@ func TestControllerUsesANodeThatOnlyOthersReach(t *testing.T) {
 		_, err = Administer(t.Context(), c.pool, []string{drained.node.Address}, newDrainRequest(drained.node.Name))
 		requireNoError(t, err)
 		time.Sleep(time.Minute)
-		status, err := FetchStatus(t.Context(), c.pool, []string{drained.node.Address})
+		c.runLocked(func() { requireEqual(t, "add_count of a drain across the cut link", c.model.addCount, 0) })
+
+		// A repair takes the spare, because the only other node has a full disk. That one relays.
+		c.startNode(relayNode)
+		_, err = c.sendJoin((leaderIndex+2)%3, relayNode, 0)
+		requireNoError(t, err)
+		c.stopNode((leaderIndex + 2) % 3)
+		time.Sleep(time.Minute)
+		status, err := FetchStatus(t.Context(), c.pool, []string{relayNode.Address})
 		requireNoError(t, err)
 		requireEqual(t, "replica_count of the spare", status.Nodes[3].ReplicaCount, 13)
 		requireEqual(t, "state version of the spare", spare.ClusterState().Version, c.nodes[leaderIndex].ClusterState().Version)

@@ -43,6 +43,8 @@ type nodeView struct {
 	crashLoopTime time.Duration
 	// isDisconnected is true for a live node without a caught-up replica that most of its working peers cannot reach.
 	isDisconnected bool
+	// unreachableController is the controller's node if this node's report came through a relay, or nil.
+	unreachableController *nodeView
 	// needsUpgrade is true for a live node that cannot apply the cluster's entry version.
 	needsUpgrade bool
 	// memberShardCount and voterShardCount count the shards whose descriptors list the node.

@@ -1,0 +1,39 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// markRelayedNodes sets nodeView.unreachableController. It completes a view before the control loop publishes it.
+func (v *clusterView) markRelayedNodes(relays relayTable) {
+	for _, shard := range v.shards {
+		if shard.descriptor.ShardId != wire.MetadataShardID || shard.leader == nil {
+			continue
+		}
+		for _, node := range v.nodes {
+			if relays[node.Address].isWorking {
+				node.unreachableController = shard.leader.node
+			}
+		}
+	}
+}
+
+// hasCutLink reports whether target and a live node of members have missed each other's heartbeats for delay, in either
+// direction, or are the controller's node and one that it reaches only through a relay.
+func hasCutLink(members []*nodePlan, target *nodePlan, delay time.Duration) bool {
+	isCut := func(observer, node *nodeView) bool {
+		return node.unreachableController == observer || isUnreachable(observer, node, delay, delay)
+	}
+	return slices.ContainsFunc(members, func(member *nodePlan) bool {
+		return member != target && member.isLive() && (isCut(member.nodeView, target.nodeView) || isCut(target.nodeView, member.nodeView))
+	})
+}
+
+// reachesMembers reports whether no link between target and members is known to be cut for StableDelay. A shard with such a
+// link between two voters stops when the third fails.
+func (p *planner) reachesMembers(members []*nodePlan, target *nodePlan) bool {
+	return !hasCutLink(members, target, p.config.StableDelay)
+}
