@@ -1,6 +1,6 @@
 # A flood delays other tenants
 
-**Found by** a model's review of [limits](limits.md). **Fixed, except for the first second of a flood.**
+**Found by** a model's review of [limits](limits.md). **Open.**
 
 **Symptom.** One gateway, three storage nodes and the clients shared four busy cores, one run each. 500 closed-loop HTTP clients flooded for 10 s of 14, beside a tenant whose p99 alone was 5 ms.
 
@@ -29,22 +29,24 @@ Pacing does bring the flood down to about one of small gets, but the check still
 - The gap follows the delay of all small requests, the reader's own included. So a tenant's batches of small values above 64 KiB would be paced on any busy gateway, down to 32 MiB/s, even with no other tenant.
 - The constant is also the allowance in `reserved_response_bytes`, which nodes of earlier releases subtract.
 
-**Fix.** The flood's connections returned in waves, and 500 results of 100 KiB stood in the queues ahead of the other tenant. On a contended gateway, a tenant's HTTP connections whose previous response had 32 to 256 KiB now
-take turns within a window of 384 KiB. A turn lasts at most 10 ms, and a request waits for at most an eighth of its timeout, so admission control still sees a real overload.
+**Failed attempt: a window per tenant.** The flood's connections returned in waves, and 500 results of 100 KiB stood in the queues ahead of the other tenant. On a contended gateway, a tenant's HTTP connections whose previous response had 32 to 256 KiB
+took turns within a window of 384 KiB. A turn lasted at most 10 ms, and a request waited for at most an eighth of its timeout.
 
 | Window | Quiet p99 in virtual time, 10.6 ms alone | Flood's reads served |
 | --- | --- | --- |
 | None | 27.7 | 8,176 |
 | 1 MiB | 31.4 | 6,693 |
 | 512 KiB | 20.8 to 23.4 | 7,000 to 8,400 |
-| **384 KiB** | 14.8 to 16.7 | 5,500 to 5,700 |
+| 384 KiB | 14.8 to 16.7 | 5,500 to 5,700 |
 
-The window was chosen on this test. A wait for the CPU alone detected the contention too late (28 ms), so shedding counts too. On four busy cores the known issue's script went from
-28 to 72 ms (three runs, 3.5 to 5 ms alone) to 7, 10 and 22 ms (6 to 8 ms alone). On 32 idle vCPUs it did not show the issue before either.
+The window was chosen on this test. A wait for the CPU alone detected the contention too late (28 ms), so shedding counted too. On four busy cores the known issue's script went from
+28 to 72 ms (three runs, 3.5 to 5 ms alone) to 7, 10 and 22 ms (6 to 8 ms alone). On 32 idle vCPUs it did not show the issue even without the window.
 
-**Still open.** A new flood's connections have no previous response, and the controller needs tens of milliseconds to react. In that first second the quiet p99 is 100 to 215 ms in virtual time, also with small values. Until the gateway has
+It was reverted, because a model-run test showed that it was worse than the bug. The window is a queue that no controller sees. An ordinary load of 600 requests per second, gets of 200 KB and small puts, went from a p99 of
+about 25 ms to 640 ms and stayed there. Requests of a high priority waited as long behind their tenant's flood. Limiting the window to reads on connections that have ignored a hint was considered: a pool looks the same after any
+overload, and refusals would still wait. A fix needs a cost of results in admission control, or a delay that counts only other tenants' requests.
+
+**The first second.** The controller needs tens of milliseconds to react. In that first second the quiet p99 is 100 to 215 ms in virtual time, also with small values. Until the gateway has
 read a request, it cannot know its tenant, so only a queue per tenant between parsing and execution could shorten that. It was not built.
 
-**Tests.** `httpapi.TestConnectionsWithMediumResponsesTakeTurns`, the case of 100 KiB in `sim.TestFloodSparesOtherCalls`, and `TestExpectedFailureStartOfFloodDelaysOtherTenant`.
-
-**Cost.** For 10 s after any contention, one tenant's such requests on a gateway get 384 KiB per round trip, and at least 37 MiB/s. Their refusals can wait for a turn too.
+**Tests,** all expected to fail: `test/knownissues/security/check_flood_delays_tenants.py`, and `TestExpectedFailureFloodOfMediumValuesDelaysOtherTenant` and `TestExpectedFailureStartOfFloodDelaysOtherTenant` in `sim`.

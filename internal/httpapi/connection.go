@@ -29,8 +29,6 @@ type connection struct {
 	// writtenAt is the end of the latest write. A request that arrived before then has waited for its own
 	// client or for the connection's earlier requests, which is no queue of the server.
 	writtenAt time.Time
-	// responseBytes is the size of the latest response other than a refusal.
-	responseBytes int
 	// capFraction is this connection's share of the caps, from 0.5 to 1.
 	capFraction float64
 	// protectedTenant is the tenant within whose share the connection is exempt from eviction, or nil.

@@ -36,9 +36,6 @@ func (e *exchange) writeHeader(status int, contentType []string, payloadBytes in
 	// A slow reader must not keep the request's bytes in memory.
 	e.upload.release()
 	e.call.Operations, e.operation.Value = nil, nil
-	if !e.isRefused {
-		e.connection.responseBytes = payloadBytes
-	}
 	if contentType != nil {
 		header := e.writer.Header()
 		// A cache that answered without revalidating could make a key go backwards.

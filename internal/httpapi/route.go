@@ -104,9 +104,6 @@ func (e *exchange) dispatch() *problem {
 	if problem := e.waitForHint(); problem != nil {
 		return problem
 	}
-	if endTurn := e.waitForTurn(); endTurn != nil {
-		defer endTurn()
-	}
 	return endpoint.serve(e)
 }
 

@@ -90,7 +90,6 @@ type Server struct {
 	uploads, downloads transferSet
 	pausedCount        atomic.Int64
 	proxies            proxySet
-	responseWindows    responseWindowSet
 	// draining ends at Shutdown.
 	draining   context.Context
 	startDrain context.CancelFunc
@@ -108,7 +107,6 @@ func NewServer(executor Executor, options Options) *Server {
 		options.Ledger = ledger.New(ledger.GatewayLimits)
 	}
 	s := &Server{executor: executor, options: options, limiter: connlimit.New(options.MaxConnections)}
-	s.responseWindows.windows = map[*ledger.Tenant]*responseWindow{}
 	s.draining, s.startDrain = context.WithCancel(context.Background())
 	options.Ledger.Requests.AddEvictor(s.uploads.evictSlowConnections)
 	options.Ledger.Responses.AddEvictor(s.downloads.evictSlowConnections)
@@ -256,8 +254,6 @@ func (e *exchange) executeCall() (*wire.Response, *problem) {
 		ctx = wire.WithResultReserver(ctx, results.tryAdd)
 	}
 	response := e.server.executor.Execute(ctx, &e.call)
-	if e.announceAction(response.Load); response.Load.GetShedLevel() > 0 {
-		e.server.responseWindows.markContended(e.startedAt)
-	}
+	e.announceAction(response.Load)
 	return response, nil
 }
