@@ -24,15 +24,7 @@ func TestLargeReadsAreRefusedAtOnceIfTheNodesQueueIsTooLong(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
 				c.callGateway(newPut(1, strings.Repeat("x", 1<<20))).requireCodes(t, wire.CodeOK)
-				readCount := 0
-				c.intercept = func(uint64, *wire.Operation) *wire.Result {
-					if readCount++; readCount > len(script.operations) {
-						return nil
-					}
-					refusal := wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter+script.nodeWait, "the read must wait for its turn")
-					refusal.Detail.RequiredBytes = 1 << 20
-					return refusal
-				}
+				c.deferLargeReads(len(script.operations), script.nodeWait)
 				request := newRequest(script.operations...)
 				request.SetTimeout(timeout)
 				response := <-c.startCall(request)
@@ -42,5 +34,29 @@ func TestLargeReadsAreRefusedAtOnceIfTheNodesQueueIsTooLong(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestLongTimeoutDoesNotLengthenTheQueueOfLargeReads(t *testing.T) {
+	for nodeWait, expected := range map[time.Duration]wire.Code{time.Second: wire.CodeOK, 2 * time.Second: wire.CodeOverloaded} {
+		runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
+			c.callGateway(newPut(1, strings.Repeat("x", 1<<20))).requireCodes(t, wire.CodeOK)
+			c.deferLargeReads(1, nodeWait)
+			request := newRequest(newGet(1))
+			request.SetTimeout(time.Minute)
+			(<-c.startCall(request)).requireCodes(t, expected)
+		})
+	}
+}
+
+// deferLargeReads answers the next readCount operations as a node does whose pacer has a queue of nodeWait.
+func (c *fakeCluster) deferLargeReads(readCount int, nodeWait time.Duration) {
+	c.intercept = func(uint64, *wire.Operation) *wire.Result {
+		if readCount--; readCount < 0 {
+			return nil
+		}
+		refusal := wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter+nodeWait, "the read must wait for its turn")
+		refusal.Detail.RequiredBytes = 1 << 20
+		return refusal
 	}
 }

@@ -126,9 +126,10 @@ func (e *execution) decideLargeReadsLocked(now time.Time, taskIndexes []int32, r
 	}
 	// The node's hint includes the wait in its own pacer.
 	wait := e.gateway.ledger.LargeReads.PredictWait(e.resources.tenant) + max(results[first].RetryAfter()-ledger.RetryAfter, 0)
-	wait *= time.Duration(e.countPacedRounds(taskIndexes, results))
-	if e.resources.hasAcceptedLargeReads = wait <= ledger.ComputeAcceptedWait(e.deadline.Sub(now)); !e.resources.hasAcceptedLargeReads {
-		e.resources.pacingRefusal = newPacingRefusal(wait)
+	totalWait := wait * time.Duration(e.countPacedRounds(taskIndexes, results))
+	e.resources.hasAcceptedLargeReads = wait <= ledger.MaxQueueWait && totalWait <= ledger.ComputeAcceptedWait(e.deadline.Sub(now))
+	if !e.resources.hasAcceptedLargeReads {
+		e.resources.pacingRefusal = newPacingRefusal(totalWait)
 	}
 }
 

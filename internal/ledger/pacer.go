@@ -24,6 +24,10 @@ const (
 	maxOverdueDebt = time.Second / 4
 )
 
+// MaxQueueWait is the longest predicted wait for one turn that is accepted at any timeout. It is the accepted wait at the
+// sidecar's default timeout, so callers with longer ones cannot starve those reads, or leave a queue that outlasts their burst.
+const MaxQueueWait = 1500 * time.Millisecond
+
 // A DelaySource knows how long a server's small requests have recently waited for its CPU.
 type DelaySource interface {
 	GetSmallRequestDelay(now time.Time) time.Duration
