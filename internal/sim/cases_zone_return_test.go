@@ -24,7 +24,19 @@ func sumCallSeconds(clients []*client.Client) map[string]float64 {
 
 // Clients that send one action every 10 s have no current load reports, and rotate their subsets slowly.
 func TestIdleClientsBalanceAfterAZoneReturns(t *testing.T) {
-	const gatewayCount, clientCount, actionInterval = 12, 60, 10 * time.Second
+	t.Parallel()
+	t.Run("180_frames_per_gateway", func(t *testing.T) { runZoneReturn(t, 12, 60, 3) })
+	t.Run("66_frames_per_gateway", func(t *testing.T) {
+		if testing.Short() {
+			t.Skip("the large fleet is slow with the race detector")
+		}
+		runZoneReturn(t, 36, 200, 1)
+	})
+}
+
+// runZoneReturn measures the concurrency over actionCount actions of each client.
+func runZoneReturn(t *testing.T, gatewayCount, clientCount, actionCount int) {
+	const actionInterval = 10 * time.Second
 	runScenario(t, sim.Options{GatewayCount: gatewayCount, ShardCount: 6, NetworkLatency: 2 * time.Millisecond}, func(t *testing.T, s *scenario) {
 		zone, others := []string{"s2"}, []string{"s0", "s1"}
 		for index, name := range s.GatewayNames() {
@@ -45,7 +57,7 @@ func TestIdleClientsBalanceAfterAZoneReturns(t *testing.T) {
 					latencies.recordRead(t.Context(), kv, fmt.Sprint("partition-", index, "-", stage), 5*time.Second)
 				}
 			})
-			time.Sleep(actionInterval / clientCount)
+			time.Sleep(actionInterval / time.Duration(clientCount))
 		}
 		s.Partition(zone, others)
 		time.Sleep(25 * time.Second)
@@ -55,7 +67,7 @@ func TestIdleClientsBalanceAfterAZoneReturns(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		latencies.takePercentile(100)
 		before := sumCallSeconds(clients)
-		time.Sleep(3 * actionInterval)
+		time.Sleep(time.Duration(actionCount) * actionInterval)
 
 		callSeconds, total, zoneTotal := sumCallSeconds(clients), 0.0, 0.0
 		for address := range callSeconds {
@@ -65,7 +77,7 @@ func TestIdleClientsBalanceAfterAZoneReturns(t *testing.T) {
 		for _, name := range zone[1:] {
 			zoneTotal += callSeconds[sim.GetAddress(name)]
 		}
-		ratio, zoneShare, slowest := slices.Max(slices.Collect(maps.Values(callSeconds)))*gatewayCount/total, zoneTotal/total, latencies.takePercentile(100)
+		ratio, zoneShare, slowest := slices.Max(slices.Collect(maps.Values(callSeconds)))*float64(gatewayCount)/total, zoneTotal/total, latencies.takePercentile(100)
 		t.Logf("concurrency_ratio=%.2f zone_share=%.2f slowest=%v", ratio, zoneShare, slowest)
 		if ratio > 2 || zoneShare < 0.25 || slowest > time.Second {
 			t.Errorf("concurrency_ratio=%.2f zone_share=%.2f slowest=%v, expected at most 2, at least 0.25 and at most 1s", ratio, zoneShare, slowest)

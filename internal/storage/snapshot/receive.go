@@ -91,7 +91,11 @@ func (t *Transfers) runIncomingTransfer(first *wire.SnapshotChunk, chunks <-chan
 			(<-chunks).result <- errors.New("the transfer has ended")
 		}
 	}()
-	receiver, err := t.config.Store.NewSnapshotReceiver(first.State)
+	var receiver *kv.SnapshotReceiver
+	err := t.runDiskStep(func() (err error) {
+		receiver, err = t.config.Store.NewSnapshotReceiver(first.State)
+		return err
+	})
 	if err != nil {
 		if !errors.Is(err, kv.ErrRangeConflict) && t.GetStoreError() == "" {
 			t.config.Logger.Warn("cannot receive a snapshot", "error", err)
@@ -100,7 +104,9 @@ func (t *Transfers) runIncomingTransfer(first *wire.SnapshotChunk, chunks <-chan
 		(<-chunks).result <- err
 		return
 	}
-	defer receiver.Abort()
+	// Abort closes, and so syncs, the open table.
+	defer func() { _ = t.runDiskStep(func() error { receiver.Abort(); return nil }) }()
+	writeData := func(data []byte) error { return t.runDiskStep(func() error { return receiver.Write(data) }) }
 	isNewReplica := !t.host.HasShardData(first.State.Shard.ShardId)
 	var chunk incomingChunk
 	// parts has the data of the continued messages since the last complete chunk.
@@ -115,17 +121,17 @@ func (t *Transfers) runIncomingTransfer(first *wire.SnapshotChunk, chunks <-chan
 		case chunk.Sequence != sequence:
 			err = fmt.Errorf("sequence=%d, expected %d", chunk.Sequence, sequence)
 		case chunk.Last:
-			if err = receiver.Finish(); err == nil {
+			if err = t.runDiskStep(receiver.Finish); err == nil {
 				err = t.host.InstallSnapshot(first, receiver)
 			}
 		case len(parts) == 0 && !chunk.Continued:
-			err = receiver.Write(chunk.Data)
+			err = writeData(chunk.Data)
 		case len(parts)+len(chunk.Data) > maxAssembledBytes:
 			err = fmt.Errorf("the parts of a chunk exceed max_bytes=%d", maxAssembledBytes)
 		case chunk.Continued:
 			parts = append(parts, chunk.Data...)
 		default:
-			err, parts = receiver.Write(append(parts, chunk.Data...)), nil
+			err, parts = writeData(append(parts, chunk.Data...)), nil
 		}
 		// A bad chunk or a full disk ends only the transfer. A failing disk would fail every retry too,
 		// and a node without other replicas has no other write that would stop it.
@@ -142,6 +148,17 @@ func (t *Transfers) runIncomingTransfer(first *wire.SnapshotChunk, chunks <-chan
 	}
 }
 
+// runDiskStep counts step in overdueStepCount from chunkTimeout on, when its sender has given up. The node's stall
+// detection does not cover a snapshot's files, and the senders' retries would take every slot and then seem only queued.
+func (t *Transfers) runDiskStep(step func() error) error {
+	timer := time.AfterFunc(chunkTimeout, func() { t.overdueStepCount.Add(1) })
+	err := step()
+	if !timer.Stop() {
+		t.overdueStepCount.Add(-1)
+	}
+	return err
+}
+
 // observeReceiveError takes the result of an incoming transfer, which is nil for an installed snapshot.
 func (t *Transfers) observeReceiveError(err error) {
 	t.mutex.Lock()
@@ -154,7 +171,11 @@ func (t *Transfers) observeReceiveError(err error) {
 }
 
 // GetStoreError returns the file system error of a recent incoming snapshot, or "" if there is none or a later one was installed.
+// A write that hangs counts as an error until it ends.
 func (t *Transfers) GetStoreError() string {
+	if t.overdueStepCount.Load() > 0 {
+		return fmt.Sprintf("a write has not finished within timeout=%s", chunkTimeout)
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if time.Since(t.storeErrorAt) >= storeErrorDuration {

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -60,6 +61,8 @@ type Transfers struct {
 	outgoingSlots chan struct{}
 	pacer         *ratePacer
 	latency       latencyMonitor
+	// overdueStepCount is the number of incoming transfers that have waited chunkTimeout for the disk, and still do.
+	overdueStepCount atomic.Int32
 
 	mutex    sync.Mutex
 	incoming map[uint64]chan incomingChunk
