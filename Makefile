@@ -39,8 +39,10 @@ test-nocgo: ## Run the tests of the packages that differ in a build without cgo
 # The admission tests share nothing between goroutines and are slow with the detector, so they are left out.
 # With several threads, Go 1.26 can run two timers of one synctest bubble on one race detector context,
 # which crashes the detector. So each process gets one thread, and each simulation test its own process.
+# The tests of readers beside a commit have no bubble, and run again on several threads.
 test-race: ## Run the short tests with the race detector
 	go test -race -short -cpu=1 $$(go list ./... | grep -v -e /internal/sim$$ -e /internal/admission$$)
+	go test -race -short -cpu=4 ./internal/kv -run='NeverGoBackwards|SeeWholeCommits|KeepBatchOrder|SkipNoLiveRow'
 	go test -race -c -o $(TOOLS)/sim.race.test ./internal/sim
 	cd internal/sim && $(TOOLS)/sim.race.test -test.list='^Test' | \
 		xargs -P $(PROCESSES) -I NAME $(TOOLS)/sim.race.test -test.short -test.cpu=1 -test.run='^NAME$$'
