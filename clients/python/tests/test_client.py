@@ -171,6 +171,13 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
             with kvgate.start_action(timeout=1), self.assertRaises(kvgate.OutcomeUnknownError):
                 await self.run_stage(stage, await self.start_mock(reply))
 
+    async def test_error_of_a_script_that_has_written_is_no_refusal(self):
+        for message in ("LOADING the history", "ERR max number of clients reached"):
+            stage = kvgate.Stage()
+            stage.write("EVAL", "redis.call('INCR', KEYS[1]) return redis.error_reply(ARGV[1])", 1, self.key, message)
+            with kvgate.start_action(timeout=1), self.assertRaises((kvgate.CommandError, kvgate.OutcomeUnknownError)):
+                await self.run_stage(stage)
+
     async def test_unanswered_resolve_names_its_request_id(self):
         for reply in (None, b"-OUTCOMEUNKNOWN no quorum\r\n"):
             stage = kvgate.Stage()

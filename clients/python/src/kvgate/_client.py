@@ -123,6 +123,9 @@ class _Attempt:
 
     def record_replies(self, replies: list[object]) -> None:
         # If KVGATE.ACTION has failed, so has every command after it.
+        if isinstance(replies[0], redis.ConnectionError):
+            self.record_failure(replies[0])
+            return
         start = 1
         for request in self._requests:
             end = start + len(request.commands)

@@ -62,8 +62,14 @@ def convert_error(error: Exception) -> KvgateError:
         return DeadlineExceededError("TIMEOUT the sidecar did not answer before the action's deadline")
     if not isinstance(error, redis.ResponseError | redis.AuthenticationError):
         return UnavailableError(f"UNAVAILABLE the connection to the sidecar failed: {error}")
+    return convert_reply(error)
+
+
+def convert_reply(error: Exception) -> KvgateError:
+    """Classify an error reply. A script can return one that redis-py parses as a ConnectionError, such as LOADING."""
     # redis-py moves the codes that it knows from the message to status_code.
-    message = f"{error.status_code} {error}" if error.status_code else str(error)
+    status_code = getattr(error, "status_code", None)
+    message = f"{status_code} {error}" if status_code else str(error)
     if unknown := re.match(r"OUTCOMEUNKNOWN request_id=(.*?) index=", message):
         return OutcomeUnknownError(message, unknown[1])
     return _ERROR_TYPES.get(message.partition(" ")[0], CommandError)(message)

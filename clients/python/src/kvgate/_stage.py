@@ -9,7 +9,7 @@ from collections.abc import Callable, Mapping, Sequence
 from itertools import chain
 from typing import Any, Generic, TypeVar
 
-from ._errors import CommandError, KvgateError, OutcomeUnknownError, convert_error
+from ._errors import CommandError, KvgateError, OutcomeUnknownError, convert_reply
 
 T = TypeVar("T")
 Key = str | bytes
@@ -79,7 +79,7 @@ class Request:
         """Take one reply for each of `commands`. `decode` is for the results that have user data."""
         for reply in replies:
             if isinstance(reply, Exception):
-                self.record_failure(convert_error(reply))
+                self.record_failure(convert_reply(reply))
                 self.is_applied = self.is_write and self._may_have_run_before_failure()
                 return
         self.has_run, self.is_applied, self.failure = True, self.request_id is not None, None
@@ -90,7 +90,7 @@ class Request:
             self.calls[0]._reply = replies[0]
             return
         for call, reply in zip(self.calls, replies[-1], strict=True):
-            call._reply = convert_error(reply) if isinstance(reply, Exception) else reply
+            call._reply = convert_reply(reply) if isinstance(reply, Exception) else reply
 
     def _may_have_run_before_failure(self) -> bool:
         if not isinstance(self.failure, CommandError) or _NOT_RUN_PATTERN.match(str(self.failure)):
@@ -116,7 +116,7 @@ def _convert_outcome(reply: Any) -> bool:
     fields = _convert_map(reply)
     match fields[b"replies"]:
         case [Exception() as error]:
-            raise convert_error(error)
+            raise convert_reply(error)
     return bool(fields[b"outcome"] == b"applied")
 
 
