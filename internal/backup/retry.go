@@ -54,6 +54,9 @@ func (p retryPolicy) runAttempts(ctx context.Context, attempt func() (*wire.Resu
 			return err
 		case code == wire.CodeOverloaded && p.ignoresOverload:
 			deadline = time.Now().Add(p.timeout)
+		case code == wire.CodeOverloaded && result.RetryAfter() >= wire.MaxTimeout:
+			// A quota's debt outlasts the longest hint, and ends by itself.
+			deadline = time.Now().Add(wire.MaxTimeout + p.timeout)
 		case time.Now().After(deadline):
 			if err == nil {
 				err = errors.New(RejectionError{result}.Error())

@@ -28,6 +28,7 @@ func (e recoveringExecutor) Execute(context.Context, *wire.Request) *wire.Respon
 
 func TestSenderOutlastsAnOverloadWhileTheImportAdvances(t *testing.T) {
 	overloaded, unavailable := wire.NewRefusal(wire.CodeOverloaded, time.Second, "quota"), wire.NewRefusal(wire.CodeUnavailable, time.Second, "no leader")
+	inDebt := wire.NewRefusal(wire.CodeOverloaded, wire.MaxTimeout, "quota")
 	for _, test := range []struct {
 		failures    []*wire.Result
 		advances    bool
@@ -35,6 +36,7 @@ func TestSenderOutlastsAnOverloadWhileTheImportAdvances(t *testing.T) {
 	}{
 		{[]*wire.Result{overloaded, overloaded}, true, nil},
 		{[]*wire.Result{overloaded, overloaded}, false, ErrUnavailable},
+		{[]*wire.Result{inDebt, inDebt}, false, nil},
 		{[]*wire.Result{overloaded, unavailable}, true, ErrUnavailable},
 		{[]*wire.Result{unavailable, overloaded}, true, ErrUnavailable},
 	} {
