@@ -11,8 +11,8 @@ import (
 const (
 	// maxHandshakeCount bounds the connections of one listener that are in their handshake. On the binary port, that includes the token.
 	maxHandshakeCount = 512
-	// maxWorkingHandshakeCount is slotPool.maxWorkingCount for them.
-	maxWorkingHandshakeCount = 8
+	// maxWorkingHandshakeCount is slotPool.maxWorkingCount for them. See journal/bug-handshakes-of-one-host.md.
+	maxWorkingHandshakeCount = 1
 	// maxLargeHandshakeCount bounds those that have sent over largeHandshakeBytes and have not authenticated. A parsed
 	// ClientHello can take 10 times its size.
 	maxLargeHandshakeCount = 64
@@ -77,6 +77,10 @@ func (g *handshakeGuard) startGracePeriod() {
 
 func (g *handshakeGuard) acquireSlots(socket net.Conn, sizeBytes int) bool {
 	previousBytes := g.receivedBytes
+	if previousBytes == 0 {
+		g.started.host = getSourceHost(socket)
+		g.large.host = g.started.host
+	}
 	g.receivedBytes += sizeBytes
 	closeSocket := func() { _ = socket.Close() }
 	if previousBytes == 0 && !g.limiter.started.acquire(&g.started, func() {

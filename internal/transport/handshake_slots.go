@@ -17,19 +17,28 @@ const maxHandshakeGracePeriod = DefaultDialTimeout
 // failureTimeConstant is how slowly a pool forgets its failures, which after a flood or health checks say nothing of the next burst.
 const failureTimeConstant = time.Second
 
+// floodFailureRatio is the failureRatio above which a pool limits its working slots.
+const floodFailureRatio = 1.0 / 8
+
+// A slotPool has a reserve of maxCount/reserveSlotDivisor more slots. A connection skips the queue for one if its
+// host has at most half that many connections in the pool. So one host's slow handshakes delay no other host.
+const reserveSlotDivisor = 8
+
 // slotPool admits up to maxCount unauthenticated connections. A free slot goes to the newest waiting connection,
 // so a real client does not wait behind a queue of hostile ones. The port's cap bounds the queue. Nothing else may
 // remove from it: a peer would reconnect and overtake a real client, more often than slots become free.
 type slotPool struct {
 	maxCount int
 	// maxWorkingCount, unless 0, pauses the evictions before the long grace period while that many slots are changing
-	// hands or wait for a CPU. A longer run queue would delay real clients past their grace period.
+	// hands or wait for a CPU. A longer run queue would delay real clients past their grace period. See also isThrottledLocked.
 	maxWorkingCount int
 
 	mutex sync.Mutex
 	// The lists have values of type *slot, oldest first. An evicted slot is taken until its memory is released.
 	// A working slot has not yet waited for its peer, so it has the long grace period, and an active one has.
 	queued, working, active, evicted list.List
+	// countByHost counts the slots in the lists.
+	countByHost map[string]int
 	// failureRatio is the moving average, over about maxCount slots, of those that ended without authentication.
 	failureRatio float64
 	// decayedAt is the time at which failureRatio holds, or zero before the first outcome.
@@ -39,6 +48,8 @@ type slotPool struct {
 
 // slot is one connection's use of a slotPool, whose mutex guards it.
 type slot struct {
+	// host is the result of getSourceHost. It is set before acquire.
+	host string
 	// element belongs to owner, or both are nil.
 	owner      *list.List
 	element    *list.Element
@@ -61,6 +72,9 @@ func (p *slotPool) acquire(s *slot, evict func()) bool {
 	}
 	s.evict, s.dequeued = evict, make(chan struct{})
 	p.moveLocked(s, &p.queued)
+	if reserveCount := p.maxCount / reserveSlotDivisor; p.countByHost[s.host] <= reserveCount/2 && p.countTakenLocked() < p.maxCount+reserveCount {
+		p.grantLocked(s)
+	}
 	if p.assignLocked(); s.owner == &p.queued {
 		p.mutex.Unlock()
 		<-s.dequeued
@@ -131,31 +145,54 @@ func (p *slotPool) moveLocked(s *slot, target *list.List) {
 	}
 	if s.owner != nil {
 		s.owner.Remove(s.element)
+		if p.countByHost[s.host]--; p.countByHost[s.host] == 0 {
+			delete(p.countByHost, s.host)
+		}
 	}
 	if s.owner, s.element = target, nil; target != nil {
 		s.element = target.PushBack(s)
+		if p.countByHost == nil {
+			p.countByHost = map[string]int{}
+		}
+		p.countByHost[s.host]++
 	}
+}
+
+func (p *slotPool) countTakenLocked() int { return p.working.Len() + p.active.Len() + p.evicted.Len() }
+
+// countMissingLocked returns the number of queued connections for which no slot is free or being evicted.
+func (p *slotPool) countMissingLocked() int {
+	return p.queued.Len() - p.evicted.Len() - max(p.maxCount-p.countTakenLocked(), 0)
+}
+
+func (p *slotPool) grantLocked(s *slot) {
+	s.movedAt, s.isOutcomePending = time.Now(), true
+	p.moveLocked(s, &p.working)
+}
+
+// isThrottledLocked reports whether the queue must wait for the working slots. The handshakes of a flood would
+// otherwise fill the run queue, in which the accept loop and the established connections wait too.
+func (p *slotPool) isThrottledLocked() bool {
+	return p.maxWorkingCount > 0 && p.working.Len() >= p.maxWorkingCount && p.getFailureRatioLocked() > floodFailureRatio
 }
 
 // assignLocked serves the queue with the free slots, and evicts for the rest of it.
 func (p *slotPool) assignLocked() {
-	for p.queued.Len() > 0 && p.working.Len()+p.active.Len()+p.evicted.Len() < p.maxCount {
-		newest := p.queued.Back().Value.(*slot)
-		newest.movedAt, newest.isOutcomePending = time.Now(), true
-		p.moveLocked(newest, &p.working)
+	for p.queued.Len() > 0 && p.countTakenLocked() < p.maxCount && !p.isThrottledLocked() {
+		p.grantLocked(p.queued.Back().Value.(*slot))
 	}
 	stopTimer(p.timer)
 	minGracePeriod := connlimit.GetGracePeriod(p.maxCount)
 	gracePeriod := maxHandshakeGracePeriod - time.Duration(min(2*p.getFailureRatioLocked(), 1)*float64(maxHandshakeGracePeriod-minGracePeriod))
 	delay := min(p.evictLocked(&p.active, gracePeriod), p.evictLocked(&p.working, maxHandshakeGracePeriod))
-	if p.queued.Len() > p.evicted.Len() {
+	if p.countMissingLocked() > 0 {
 		p.timer = time.AfterFunc(delay, p.assign)
 	}
 }
 
 // evictLocked evicts from owner for the queue, and returns the time until it may evict again.
 func (p *slotPool) evictLocked(owner *list.List, gracePeriod time.Duration) time.Duration {
-	for p.queued.Len() > p.evicted.Len() && owner.Len() > 0 {
+	for p.countMissingLocked() > 0 && owner.Len() > 0 {
 		oldest := owner.Front().Value.(*slot)
 		if p.maxWorkingCount > 0 && p.working.Len()+p.evicted.Len() >= p.maxWorkingCount {
 			gracePeriod = maxHandshakeGracePeriod

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -50,7 +51,7 @@ func (n *tlsNetwork) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tlsListener{listener, &n.options, newHandshakeLimiter()}, nil
+	return tlsListener{newFairListener(listener, fdlimit.GetAcceptQueueCount()), &n.options, newHandshakeLimiter()}, nil
 }
 
 func (n *tlsNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
