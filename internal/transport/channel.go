@@ -129,6 +129,17 @@ func (c *Channel) Address() string { return c.address }
 // Ready reports whether an established connection is usable now.
 func (c *Channel) Ready() bool { return c.ready.Load() }
 
+// GetBacklogBytes returns the size of the messages that wait for a connection, or for the current one's socket.
+func (c *Channel) GetBacklogBytes() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	sizeBytes := int64(c.waitingBytes)
+	if c.current != nil {
+		sizeBytes += c.current.output.backlogBytes.Load()
+	}
+	return sizeBytes
+}
+
 // Start sends a request, which it marshals before returning. If it returns an error, which always
 // matches ErrNotSent, callback never runs. Otherwise callback runs exactly once unless the call is
 // cancelled. It runs on a transport goroutine, must not block, and owns payload unless

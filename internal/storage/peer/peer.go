@@ -39,6 +39,8 @@ type Peer struct {
 	outbox    outbox
 	inbound   inboundPosition
 	confirmer confirmer
+	// catchUpSlots is the semaphore of RunCatchUpRead.
+	catchUpSlots chan struct{}
 }
 
 // linkPair is the connections to one address. Heartbeats and confirmations have their own, so

@@ -131,7 +131,7 @@ func (s *Set) addPeer(nodeID uint64) *Peer {
 	if remote := s.List()[nodeID]; remote != nil {
 		return remote
 	}
-	remote := &Peer{set: s, ID: nodeID, probe: lifecycle.NewSignal()}
+	remote := &Peer{set: s, ID: nodeID, probe: lifecycle.NewSignal(), catchUpSlots: make(chan struct{}, maxCatchUpReadCount)}
 	remote.outbox.wake = lifecycle.NewSignal()
 	remote.confirmer.startTask.Run = remote.startConfirmRound
 	remote.state.Store(&State{LiveAt: s.config.Scope.GetUptime()})

@@ -6,6 +6,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/kiwave/kvgate/internal/storage/peer"
 )
 
 // catchUpState belongs to a leader's reads of the log's files for lagging followers. One message can take
@@ -27,12 +29,27 @@ func (r *Replica) getFollowerEntries(low, high uint64) []*raftpb.Entry {
 	}
 	if !slices.Contains(state.pendingIndexes, low) {
 		state.pendingIndexes = append(state.pendingIndexes, low)
-		log := r.log
-		r.config.Scope.Spawn(func() {
+		log, follower := r.log, r.findFollowerAt(low)
+		read := func() {
 			// An I/O error stops the node by itself. After any other error Raft sends a snapshot, or no longer leads.
 			entries, _ := log.Entries(low, high, maxAppendMessageBytes)
-			r.enqueueTask(func() { r.sendLoadedEntries(low, entries) })
-		})
+			_ = r.runTask(func() { r.sendLoadedEntries(low, entries) }) // It fails only when the node stops.
+		}
+		if follower == nil {
+			r.config.Scope.Spawn(read)
+		} else {
+			r.config.Scope.Spawn(func() { follower.RunCatchUpRead(read) })
+		}
+	}
+	return nil
+}
+
+// findFollowerAt returns the node of a follower whose next entry has index, or nil.
+func (r *Replica) findFollowerAt(index uint64) *peer.Peer {
+	for _, member := range r.GetDescriptor().GetReplicas() {
+		if member.Id != r.ID && r.getProgress(member.Id).Next == index {
+			return r.getPeer(member.Id)
+		}
 	}
 	return nil
 }
