@@ -17,8 +17,8 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// maxStorageRSSBytes is the allowance for traffic in docs/limits.md. The cache is nearly empty here.
-const maxStorageRSSBytes = 640 << 20
+// maxStorageRSSBytes is below the allowance for traffic in docs/limits.md, since there is one gateway. The cache is nearly empty here.
+const maxStorageRSSBytes = 512 << 20
 
 // limitMessage matches the refusals at a limit on calls or bytes.
 var limitMessage = regexp.MustCompile(`memory|share|_limit|waiting for storage`)
