@@ -32,9 +32,10 @@ func TestControllerUsesANodeThatOnlyOthersReach(t *testing.T) {
 		c.runLocked(func() { requireEqual(t, "add_count of a drain across the cut link", c.model.addCount, 0) })
 
 		// A repair takes the spare, because the only other node has a full disk. That one relays.
-		c.startNode(relayNode)
-		_, err = c.sendJoin((leaderIndex+2)%3, relayNode, 0)
+		started := c.startNode(relayNode)
+		state, err := c.sendJoin((leaderIndex+2)%3, relayNode, 0)
 		requireNoError(t, err)
+		c.runLocked(func() { started.state = state })
 		c.stopNode((leaderIndex + 2) % 3)
 		time.Sleep(time.Minute)
 		status, err := FetchStatus(t.Context(), c.pool, []string{relayNode.Address})
