@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kiwave/kvgate/internal/admin"
+	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/transport"
 )
 
@@ -39,8 +40,10 @@ func (f *clientFlags) fetchStatus(ctx context.Context) (admin.Status, error) {
 	if err != nil {
 		return admin.Status{}, err
 	}
-	connection.pool.Close()
-	return admin.NewStatus(connection.status), nil
+	defer connection.pool.Close()
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+	defer cancel()
+	return admin.NewStatus(controller.PreferUpgradedStatus(ctx, connection.pool, connection.status)), nil
 }
 
 // waitForStatus polls until isReached holds or timeout has passed, and returns the last outcome. It
