@@ -31,6 +31,7 @@ type fakeCluster struct {
 	lostPutResponseCount int
 	isMetadataDown       bool
 	isMetadataReadOnly   bool
+	answerSplit          func() *wire.AdminResponse
 	modifyReport         func(*wire.NodeReport)
 	trustRequests        []*wire.ShardAdminRequest
 }
@@ -180,6 +181,9 @@ func (n *fakeNode) handleCall(call *transport.Call) {
 		case wire.Method_METHOD_SHARD_ADMIN:
 			if request := decodeRequest(c.t, call, &wire.ShardAdminRequest{}); request.GetTrustSurvivors() != nil {
 				c.trustRequests = append(c.trustRequests, request)
+			} else if request.GetSplitShard() != nil && c.answerSplit != nil {
+				call.Reply(c.answerSplit())
+				return
 			} else {
 				c.model.applyStep(request)
 			}

@@ -84,7 +84,10 @@ func listAddresses(state *wire.ClusterState) []string {
 }
 
 // A refusalError is the answer of a node that has changed nothing, and may accept a retry.
-type refusalError struct{ error }
+type refusalError struct {
+	error
+	code wire.Code
+}
 
 // callAdmin sends a request whose response is an AdminResponse. A rejection is a *RequestError.
 func callAdmin(ctx context.Context, pool *transport.Pool, address string, method wire.Method, request transport.Marshaler) (*wire.ClusterState, error) {
@@ -96,7 +99,7 @@ func callAdmin(ctx context.Context, pool *transport.Pool, address string, method
 	case response.Code == wire.CodeOK:
 		return response.State, nil
 	case response.Code.IsRefusal():
-		return nil, refusalError{response.Err()}
+		return nil, refusalError{response.Err(), response.Code}
 	case response.Code == wire.CodeOutcomeUnknown:
 		return nil, response.Err()
 	default:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
@@ -54,6 +55,24 @@ func listNodeNames(replicas []*replicaView) []string {
 // SplitShard splits a data shard at splitHash, or in the middle if that is 0, and returns the ID of the new
 // shard. It works without the metadata shard. With a splitHash it is idempotent. A rejection is a *RequestError.
 func SplitShard(ctx context.Context, pool *transport.Pool, addresses []string, shardID, splitHash uint64) (uint64, error) {
+	for deadline := time.Now().Add(maxSplitWait); ; {
+		childID, err := attemptSplit(ctx, pool, addresses, shardID, splitHash)
+		if !errors.Is(err, errShardIsChanging) {
+			return childID, err
+		}
+		if time.Now().After(deadline) || !sleepContext(ctx, 2*retryDelay) {
+			return 0, newRequestError(wire.CodeConditionFailed, "shard_id=%d has no leader, or is changing", shardID)
+		}
+	}
+}
+
+// maxSplitWait covers a transfer of the leadership, an election or a change of the replicas.
+const maxSplitWait = 3 * time.Second
+
+// errShardIsChanging means that no split was proposed.
+var errShardIsChanging = errors.New("the shard has no leader, or is changing")
+
+func attemptSplit(ctx context.Context, pool *transport.Pool, addresses []string, shardID, splitHash uint64) (uint64, error) {
 	view, err := fetchView(ctx, pool, addresses)
 	if err != nil {
 		return 0, err
@@ -74,12 +93,15 @@ func SplitShard(ctx context.Context, pool *transport.Pool, addresses []string, s
 	case len(view.shards) > topology.MaxShardCount:
 		return 0, newRequestError(wire.CodeConditionFailed, "the cluster has the limit of %d shards", topology.MaxShardCount)
 	case shard.leader == nil:
-		return 0, newRequestError(wire.CodeConditionFailed, "shard_id=%d has no leader", shardID)
+		return 0, errShardIsChanging
 	}
 	request := newSplitRequest(shard.descriptor, splitHash)
 	request.NodeId = shard.leader.node.Id
 	// A retry would report a split whose response was lost as a failed condition.
 	if _, err := callAdmin(ctx, pool, shard.leader.node.Address, wire.Method_METHOD_SHARD_ADMIN, request); err != nil {
+		if refusal, isRefused := errors.AsType[refusalError](err); isRefused && refusal.code == wire.CodeNotLeader {
+			return 0, errShardIsChanging
+		}
 		return 0, fmt.Errorf("split shard_id=%d at split_hash=%016x: %w", shardID, splitHash, err)
 	}
 	return wire.GetChildShardID(splitHash), nil
