@@ -15,7 +15,7 @@ pause while 8 slots are changing hands or wait for a CPU. No put of 60 then fail
 
 **What remains.** Complete ClientHellos on all three ports at once, on four cores shared with their senders, saturate the CPU. HTTPS puts then took 2.3 s at the median and none failed. With 5,000 on the binary port, 900 above its cap,
 all 60 `kvgate put`s failed, as they do with bddeed1; by reading, they wait in the kernel's queue for longer than the dial timeout. Such a sender cannot be told from a client before the key exchange, so that needs a rate limit in front of the port.
-A tenant that delays its handshakes and then authenticates keeps the long grace period, so by reading a new connection can wait 2 s for a slot. [A later fix](bug-handshakes-of-one-host.md) spares other hosts in both cases.
+A tenant that delays its handshakes and then authenticates keeps the long grace period, so by reading a new connection can wait 2 s for a slot. [A later fix](bug-handshakes-of-one-host.md) spares other hosts in the second case.
 
 **Options that were dropped,** by reasoning. A slot only for a complete ClientHello stops just this input. Faster slots alone still leave about half of the arrivals unserved.
 

@@ -40,10 +40,6 @@ func (s Share) Limit(requestedCount int) int {
 	return min(s.GetCount(), requestedCount)
 }
 
-// GetAcceptQueueCount returns the number of connections that a TLS port may queue beyond its share. The queues of
-// a role's ports add up to less than one sixteenth.
-func GetAcceptQueueCount() int { return min(GetLimit(), FullLimit) / 64 }
-
 // CheckLimit returns an error if the process may not open enough files to run a server.
 func CheckLimit() error {
 	if limit := GetLimit(); limit < minLimit {

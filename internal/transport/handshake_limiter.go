@@ -11,8 +11,8 @@ import (
 const (
 	// maxHandshakeCount bounds the connections of one listener that are in their handshake. On the binary port, that includes the token.
 	maxHandshakeCount = 512
-	// maxWorkingHandshakeCount is slotPool.maxWorkingCount for them. See journal/bug-handshakes-of-one-host.md.
-	maxWorkingHandshakeCount = 1
+	// maxWorkingHandshakeCount is slotPool.maxWorkingCount for them.
+	maxWorkingHandshakeCount = 8
 	// maxLargeHandshakeCount bounds those that have sent over largeHandshakeBytes and have not authenticated. A parsed
 	// ClientHello can take 10 times its size.
 	maxLargeHandshakeCount = 64
@@ -78,7 +78,7 @@ func (g *handshakeGuard) startGracePeriod() {
 func (g *handshakeGuard) acquireSlots(socket net.Conn, sizeBytes int) bool {
 	previousBytes := g.receivedBytes
 	if previousBytes == 0 {
-		g.started.host = getSourceHost(socket)
+		g.started.host, _, _ = net.SplitHostPort(socket.RemoteAddr().String()) // The addresses without a port share "".
 		g.large.host = g.started.host
 	}
 	g.receivedBytes += sizeBytes

@@ -17,9 +17,6 @@ const maxHandshakeGracePeriod = DefaultDialTimeout
 // failureTimeConstant is how slowly a pool forgets its failures, which after a flood or health checks say nothing of the next burst.
 const failureTimeConstant = time.Second
 
-// floodFailureRatio is the failureRatio above which a pool limits its working slots.
-const floodFailureRatio = 1.0 / 8
-
 // A slotPool has a reserve of maxCount/reserveSlotDivisor more slots. A connection skips the queue for one if its
 // host has at most half that many connections in the pool. So one host's slow handshakes delay no other host.
 const reserveSlotDivisor = 8
@@ -30,7 +27,7 @@ const reserveSlotDivisor = 8
 type slotPool struct {
 	maxCount int
 	// maxWorkingCount, unless 0, pauses the evictions before the long grace period while that many slots are changing
-	// hands or wait for a CPU. A longer run queue would delay real clients past their grace period. See also isThrottledLocked.
+	// hands or wait for a CPU. A longer run queue would delay real clients past their grace period.
 	maxWorkingCount int
 
 	mutex sync.Mutex
@@ -48,7 +45,7 @@ type slotPool struct {
 
 // slot is one connection's use of a slotPool, whose mutex guards it.
 type slot struct {
-	// host is the result of getSourceHost. It is set before acquire.
+	// host is the peer's address without its port. It is set before acquire.
 	host string
 	// element belongs to owner, or both are nil.
 	owner      *list.List
@@ -170,15 +167,9 @@ func (p *slotPool) grantLocked(s *slot) {
 	p.moveLocked(s, &p.working)
 }
 
-// isThrottledLocked reports whether the queue must wait for the working slots. The handshakes of a flood would
-// otherwise fill the run queue, in which the accept loop and the established connections wait too.
-func (p *slotPool) isThrottledLocked() bool {
-	return p.maxWorkingCount > 0 && p.working.Len() >= p.maxWorkingCount && p.getFailureRatioLocked() > floodFailureRatio
-}
-
 // assignLocked serves the queue with the free slots, and evicts for the rest of it.
 func (p *slotPool) assignLocked() {
-	for p.queued.Len() > 0 && p.countTakenLocked() < p.maxCount && !p.isThrottledLocked() {
+	for p.queued.Len() > 0 && p.countTakenLocked() < p.maxCount {
 		p.grantLocked(p.queued.Back().Value.(*slot))
 	}
 	stopTimer(p.timer)

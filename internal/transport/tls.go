@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -51,7 +50,7 @@ func (n *tlsNetwork) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tlsListener{newFairListener(listener, fdlimit.GetAcceptQueueCount()), &n.options, newHandshakeLimiter()}, nil
+	return tlsListener{listener, &n.options, newHandshakeLimiter()}, nil
 }
 
 func (n *tlsNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {

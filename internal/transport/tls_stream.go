@@ -4,14 +4,12 @@ import (
 	"crypto/tls"
 	"net"
 	"time"
-
-	"github.com/kiwave/kvgate/internal/fdlimit"
 )
 
 // NewTLSListener is tls.NewListener for the protocols other than the binary one, with the limits of a
 // handshakeLimiter. Its connections are of type *TLSStream.
 func NewTLSListener(listener net.Listener, config *tls.Config) net.Listener {
-	return &streamListener{Listener: newFairListener(listener, fdlimit.GetAcceptQueueCount()), config: config, limiter: newHandshakeLimiter()}
+	return &streamListener{Listener: listener, config: config, limiter: newHandshakeLimiter()}
 }
 
 type streamListener struct {
