@@ -5,5 +5,5 @@
 - **Fix** (`peer/catch_up.go`): the shards of a node share 16 reads per peer. Each starts once less than 16 MiB is unsent to that peer, and keeps its slot until Raft has its entries. The leaders then grew by 155 and 170 MiB. These are single runs.
 - **Rejected:** a lower limit on the channel, which drops appends that were already read, and those of current shards. A limit for the whole node lets one slow follower delay the others.
 - **Remains:** the limit is per peer, and a read holds at least one whole entry. Entries from the log's cache do not wait.
-- **Test:** `peer.TestCatchUpReadsWaitForSlotsAndUnsentMessages`.
+- **Tests:** `peer.TestCatchUpReadsWaitForSlotsAndUnsentMessages`, `peer.TestCatchUpReadWaitsForTheBacklogOfTheConnection` and `sim.TestShardsShareTheCatchUpReadsOfOneFollower`. They fail without the slots or the outbox check, the backlog check, and the call in `replica`, in that order.
 - **Cost:** a second follower that needs the same entries waits for the first one's read. The catch-up ended 2.8 s after the follower's last pause, against 5.9 s.

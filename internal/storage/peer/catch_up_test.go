@@ -38,3 +38,24 @@ func TestCatchUpReadsWaitForSlotsAndUnsentMessages(t *testing.T) {
 		requireStartedCount(3 * maxCatchUpReadCount)
 	})
 }
+
+func TestCatchUpReadWaitsForTheBacklogOfTheConnection(t *testing.T) {
+	runWithPeer(t, func(t *testing.T, f *fixture) {
+		f.network.Block("local", "remote")
+		// The socket's buffer takes a part.
+		for range 2 {
+			f.remote.Enqueue(&wire.PeerMessage{Raft: &wire.RaftMessage{Entries: []*wire.LogEntry{{Data: make([]byte, maxCatchUpUnsentBytes)}}}})
+			f.set.Flush()
+			synctest.Wait()
+		}
+		var isStarted atomic.Bool
+		go f.remote.RunCatchUpRead(func() { isStarted.Store(true) })
+		if time.Sleep(2 * catchUpPollInterval); isStarted.Load() {
+			t.Error("the read started behind a blocked connection")
+		}
+		f.network.Unblock("local", "remote")
+		if f.runTicks(100 * time.Millisecond); !isStarted.Load() {
+			t.Error("the read did not start after the connection had drained")
+		}
+	})
+}
