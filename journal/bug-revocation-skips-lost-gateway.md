@@ -7,7 +7,7 @@
 **Fix** (`controller/access.go`). A revocation also waits for every gateway in the committed cluster state, and exits with 7 unless each confirms or refuses connections.
 
 **Not built.** Storage nodes could refuse requests of a gateway with an older policy. Each revocation would then refuse every tenant's calls until the polls return. Without that, a gateway
-that was dismissed or has not announced itself yet is not waited for, and applies the revocation at its next poll. A draining one [checks for itself](bug-draining-gateway-keeps-token.md).
+that was dismissed is not waited for, and applies the revocation at its next poll. A [draining](bug-draining-gateway-keeps-token.md) or [starting](bug-revocation-misses-starting-gateway.md) one checks for itself.
 
 **Test.** `TestRevocationReportsLostGatewayThatMayStillRun`.
 

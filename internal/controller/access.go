@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -49,10 +50,18 @@ func ChangeAccess(ctx context.Context, pool *transport.Pool, addresses []string,
 	if err != nil {
 		return nil, err
 	}
-	// The state has the gateways that have started since the status, and those that are lost.
-	listed, lost := slices.Clone(status.GatewayAddresses), []string(nil)
+	listed := slices.Clone(status.GatewayAddresses)
+	if isRevocation(change) {
+		// A gateway can have started since the first status. One that this status lacks checks its policy once it is listed.
+		if status, err = FetchClusterStatus(ctx, pool, append(ListLiveAddresses(status), addresses...), status.ClusterId); err != nil {
+			return nil, fmt.Errorf("the change is committed, but the gateways that must confirm it are unknown: %w", err)
+		}
+		listed = slices.Compact(slices.Sorted(slices.Values(append(listed, status.GatewayAddresses...))))
+	}
+	// The state also has the gateways that are lost.
+	var lost []string
 	for _, gateway := range state.Gateways {
-		if !slices.Contains(status.GatewayAddresses, gateway.Address) && isRevocation(change) {
+		if !slices.Contains(listed, gateway.Address) && isRevocation(change) {
 			lost = append(lost, gateway.Address)
 		}
 	}

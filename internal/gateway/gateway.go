@@ -99,8 +99,9 @@ type Gateway struct {
 	cancel           context.CancelFunc
 	announcement     context.Context
 	stopAnnouncement context.CancelFunc
-	// isInitialPolicyChecked is set by the first CheckPolicy that allows a request.
+	// isInitialPolicyChecked is set by the first CheckPolicy that allows a request after hasBeenListed, or without a majority.
 	isInitialPolicyChecked atomic.Bool
+	hasBeenListed          atomic.Bool
 	isInitialPolicyStarted atomic.Bool
 	initialPolicyDone      chan struct{}
 	closeOnce              sync.Once

@@ -31,7 +31,7 @@ func (g *Gateway) CheckPolicy() *wire.Result {
 	if g.view.Load().version == 0 {
 		return wire.NewRefusal(wire.CodeUnavailable, unavailableRetryAfter, "the gateway has not reached the cluster yet")
 	}
-	now := time.Now()
+	now, wasListed := time.Now(), g.hasBeenListed.Load()
 	deadline := now.Add(2 * stateCheckTimeout)
 	check := g.waitForStateCheck(now, deadline)
 	for check.revision > g.view.Load().settings.revision && time.Now().Before(deadline) {
@@ -40,7 +40,10 @@ func (g *Gateway) CheckPolicy() *wire.Result {
 	if check.revision > g.view.Load().settings.revision || !check.hasMajority && g.announcement.Err() != nil {
 		return newOutdatedPolicyRefusal()
 	}
-	g.isInitialPolicyChecked.Store(true)
+	// A revocation that commits between this check and the listing does not wait for the gateway.
+	if wasListed || !check.hasMajority {
+		g.isInitialPolicyChecked.Store(true)
+	}
 	return nil
 }
 
@@ -59,6 +62,14 @@ func (g *Gateway) waitForInitialPolicy() {
 		time.Sleep(policyPollInterval)
 	}
 	g.CheckPolicy()
+}
+
+// recordListing follows each announcement that a storage node has confirmed. The first starts the last CheckPolicy
+// of the gateway's start, so that a later request does not wait for it.
+func (g *Gateway) recordListing() {
+	if g.config.OnConfig != nil && !g.hasBeenListed.Swap(true) {
+		g.startGoroutine(func() { g.CheckPolicy() })
+	}
 }
 
 func newOutdatedPolicyRefusal() *wire.Result {

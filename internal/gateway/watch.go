@@ -86,6 +86,9 @@ func (g *Gateway) watchLeadership(ctx context.Context, node *storageNode, cluste
 		if pollCtx.Err() != nil {
 			return nil
 		}
+		if err == nil {
+			g.recordListing()
+		}
 		wasFailing := node.isFailing()
 		g.recordPoll(node, err)
 		g.recordSuspects(node, response.SuspectedNodeIds)

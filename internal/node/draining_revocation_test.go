@@ -110,6 +110,35 @@ func TestUnlistedGatewayAcceptsNoRevokedToken(t *testing.T) {
 		putAndRequire("revoked", "draining")
 
 		requireNoError(draining.Close())
+		// A gateway starts at each moment before the commit, and the command's requests are fast or slow.
+		setLatency := func(from string, latency time.Duration) {
+			for _, name := range hosts {
+				network.SetLinkLatency(from, name, latency, 0)
+			}
+		}
+		for _, name := range hosts {
+			network.SetLinkLatency(name, "starting", 30*time.Millisecond, 0)
+		}
+		setLatency("starting", 30*time.Millisecond)
+		for index := range 40 {
+			delay, operatorLatency := time.Duration(16+index/2)*25*time.Millisecond, time.Duration(index%2)*400*time.Millisecond
+			secret, token = security.NewToken("chat", []string{"default"}, time.Now().Add(time.Hour))
+			changeAccess()
+			setLatency("operator", operatorLatency)
+			gateways := make(chan *Gateway, 1)
+			time.AfterFunc(delay, func() { gateways <- startGateway("starting", seeds) })
+			time.Sleep(3 * (400*time.Millisecond - operatorLatency)) // The command's third request commits.
+			token.Revoked = true
+			changeAccess()
+			starting := <-gateways
+			if _, failure := starting.authenticateToken(secret, time.Now()); failure == nil {
+				t.Errorf("the gateway accepts the revoked token with delay=%s and operator_latency=%s", delay, operatorLatency)
+			}
+			setLatency("operator", 0)
+			requireNoError(starting.Shutdown(t.Context()))
+			time.Sleep(2 * time.Second)
+		}
+
 		secret, token = security.NewToken("chat", []string{"default"}, time.Now().Add(time.Hour))
 		changeAccess()
 		time.Sleep(time.Second)
