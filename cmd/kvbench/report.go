@@ -41,7 +41,11 @@ func (f *reportFlags) getReportPath() string {
 }
 
 func (f *reportFlags) checkPaths() error {
-	return errors.Join(checkWritable("--output", f.getReportPath()), f.plots.checkPaths(f.getReportPath()))
+	if f.output == formatJSON {
+		return f.plots.checkPaths(os.Stdout.Name())
+	}
+	reportPath := f.getReportPath()
+	return errors.Join(checkWritable("--output", reportPath), f.plots.checkPaths(reportPath))
 }
 
 // writeReport does nothing if result is nil.
@@ -56,7 +60,15 @@ func (f *reportFlags) writeReport(summary io.Writer, result report.Report) (err 
 	if path := f.getReportPath(); path != "" {
 		err = report.WriteJSON(path, result)
 	}
+	if file, isFile := summary.(*os.File); isFile && f.writesTo(file.Name()) {
+		summary = io.Discard
+	}
 	return errors.Join(err, f.plots.plotResult(result), report.WriteSummary(summary, result))
+}
+
+// writesTo reports whether path receives the JSON report or a plot.
+func (f *reportFlags) writesTo(path string) bool {
+	return isSameFile(path, f.getReportPath()) || isSameFile(path, f.plots.htmlPath) || isSameFile(path, f.plots.svgPath)
 }
 
 // plotFlags are the files that receive the plots of one or more reports.

@@ -62,7 +62,7 @@ func (f *transferFlags) writeExport(command *cobra.Command, arguments []string, 
 		}
 		return classifyTransferError(err, "The export is incomplete.")
 	}
-	if len(arguments) == 0 || arguments[0] == "-" {
+	if len(arguments) == 0 || arguments[0] == "-" || isPathOfStream(arguments[0], command.OutOrStdout()) {
 		return export(command.OutOrStdout())
 	}
 	if err := exportToFile(arguments[0], export); err != nil {

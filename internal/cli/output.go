@@ -63,3 +63,14 @@ func isCharacterDevice(stream any) bool {
 	info, err := file.Stat()
 	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }
+
+// isPathOfStream reports whether path, such as /dev/stdout, names the file that stream has open.
+func isPathOfStream(path string, stream any) bool {
+	file, ok := stream.(*os.File)
+	if !ok {
+		return false
+	}
+	streamInfo, streamErr := file.Stat()
+	pathInfo, pathErr := os.Stat(path)
+	return streamErr == nil && pathErr == nil && os.SameFile(streamInfo, pathInfo)
+}
