@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"io"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,9 +23,14 @@ func (e *Engine) WriteCheckpoint(directory string, spans []pebble.CheckpointSpan
 	return errors.Join(e.db.Checkpoint(directory, pebble.WithRestrictToSpans(spans)), e.health.getFailure())
 }
 
-// OpenCheckpoint opens the result of WriteCheckpoint for reading.
+// OpenCheckpoint opens the result of WriteCheckpoint for reading. It writes nothing, so directory may be read-only.
 func OpenCheckpoint(fileSystem vfs.FS, directory string) (*pebble.DB, error) {
 	// Pebble's default logger ends the process at a corrupt table.
 	logger := newHealth(Options{Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}})
-	return pebble.Open(directory, &pebble.Options{FS: fileSystem, ReadOnly: true, Logger: logger})
+	return pebble.Open(directory, &pebble.Options{FS: locklessFS{fileSystem}, ReadOnly: true, Logger: logger})
 }
+
+// locklessFS omits the LOCK file, which Pebble creates even with ReadOnly. A checkpoint has no writer to exclude.
+type locklessFS struct{ vfs.FS }
+
+func (locklessFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
