@@ -71,8 +71,15 @@ func TestTenantOutstandingLimit(t *testing.T) {
 		c.network.Pause(formatHost(1))
 		first, other := c.startCall(newTenantRequest("limited", false)), c.startCall(newTenantRequest("other", false))
 		advanceTime(time.Millisecond)
+		(<-c.startCall(newTenantRequest("limited", false))).requireCodes(t, wire.CodeOverloaded)
+		// Actions in progress may reach twice the limit, and a batch may cross that.
+		batch := newRequest(newPut(1, "a"), newPut(1, "b"), newPut(1, "c"))
+		batch.Tenant, batch.ActionInProgress = "limited", true
+		inProgress := c.startCall(batch)
+		advanceTime(time.Millisecond)
 		(<-c.startCall(newTenantRequest("limited", true))).requireCodes(t, wire.CodeOverloaded)
 		c.network.Resume(formatHost(1))
+		(<-inProgress).requireCodes(t, wire.CodeOK, wire.CodeOK, wire.CodeOK)
 		(<-first).requireCodes(t, wire.CodeOK)
 		(<-other).requireCodes(t, wire.CodeOK)
 		(<-c.startCall(newTenantRequest("limited", false))).requireCodes(t, wire.CodeOK)

@@ -20,6 +20,22 @@ type Quota struct {
 	MaxCallsPerSecond, MaxOutstandingCalls uint32
 }
 
+// inProgressQuotaFactor multiplies each limit of a Quota for actions in progress, so that it refuses whole actions.
+const inProgressQuotaFactor = 2
+
+// admitsOutstandingCalls ignores callCount for an action in progress. New actions keep outstandingCalls near the
+// limit, so a large batch would otherwise never fit.
+func (q Quota) admitsOutstandingCalls(outstandingCalls, callCount int, isInProgress bool) bool {
+	switch limit := int(q.MaxOutstandingCalls); {
+	case limit == 0 || outstandingCalls == 0:
+		return true
+	case isInProgress:
+		return outstandingCalls < inProgressQuotaFactor*limit
+	default:
+		return outstandingCalls+callCount <= limit
+	}
+}
+
 type namedQuota struct {
 	Quota
 	name string
@@ -126,7 +142,7 @@ func (t *Tenant) refundQuota(callCount int) {
 // checkQuotaLocked checks the usage before the request, so that a request larger than a limit still
 // passes once the tenant has waited.
 func (t *Tenant) checkQuotaLocked(now time.Time, quota *namedQuota, outstandingCalls, callCount int, isInProgress bool) *Refusal {
-	if limit := int(quota.MaxOutstandingCalls); limit != 0 && outstandingCalls > 0 && outstandingCalls+callCount > limit {
+	if !quota.admitsOutstandingCalls(outstandingCalls, callCount, isInProgress) {
 		return quota.newRefusal(outstandingRetryAfter, "max_outstanding_calls", quota.MaxOutstandingCalls)
 	}
 	rate := float64(quota.MaxCallsPerSecond)
@@ -136,11 +152,10 @@ func (t *Tenant) checkQuotaLocked(now time.Time, quota *namedQuota, outstandingC
 	if now.After(t.drainedAt) {
 		t.spentCalls, t.drainedAt = max(t.spentCalls-rate*now.Sub(t.drainedAt).Seconds(), 0), now
 	}
-	// A new action may use a burst of one second. One in progress may use two, so that the limit
-	// refuses whole actions.
+	// A new action may use a burst of one second.
 	burstCalls := rate
 	if isInProgress {
-		burstCalls *= 2
+		burstCalls *= inProgressQuotaFactor
 	}
 	if excessCalls := t.spentCalls + 1 - burstCalls; excessCalls > 0 {
 		retryAfter := time.Duration(excessCalls/rate*float64(time.Second)) + time.Millisecond
