@@ -59,7 +59,7 @@ type NodeStatus struct {
 	DiskFreeBytes uint64 `json:"disk_free_bytes"`
 	// Condition is "healthy", or says why the node gives up its leaderships.
 	Condition string `json:"condition"`
-	// ExclusionCause is the fault for which a live node gets a replica only as a repair's last resort.
+	// ExclusionCause is the fault for which a live node gets no replica, or one only as a repair's last resort.
 	ExclusionCause string `json:"exclusion_cause,omitempty"`
 }
 

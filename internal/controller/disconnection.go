@@ -1,6 +1,9 @@
 package controller
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // resolveDisconnections sets nodeView.isDisconnected. A broken link looks the same from both ends, so only nodes with a
 // caught-up replica judge, and only the others are judged.
@@ -31,6 +34,8 @@ func (n *nodeView) describeExclusion() string {
 	switch {
 	case n.isLive() && n.crashLoopTime > 0:
 		return "it is in a crash loop; see its log"
+	case n.needsUpgrade:
+		return fmt.Sprintf("its release has max_entry_version=%d, which is below the cluster's entry version; upgrade it", n.report.MaxEntryVersion)
 	case n.isDisconnected:
 		return "it cannot exchange messages with most of its peers; check the firewalls and routes in both directions"
 	}
