@@ -61,7 +61,7 @@ func (p *planner) rebalanceReplicas() {
 	for len(targets) > 0 {
 		target := slices.MinFunc(targets, compareVoterCounts)
 		waitingVoterCount, isWaiting := waitingVoterCounts[target.zoneIndex]
-		if target.isShedding || !p.hasSpaceForReplica(target) || isWaiting && isImbalanced(target.voterCount, waitingVoterCount) {
+		if target.isShedding || target.hasKnownSpace() && !p.hasSpaceForReplica(target) || isWaiting && isImbalanced(target.voterCount, waitingVoterCount) {
 			targets = excludeNode(targets, target)
 			continue
 		}
@@ -96,7 +96,7 @@ func (p *planner) chooseRebalancingMove(groups []*shardGroup, target *nodePlan) 
 				continue
 			}
 			cost := [3]int{toInt(exceedsLimit), newPeerCount, -source.voterCount}
-			if bestGroup == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
+			if (bestGroup == nil || slices.Compare(cost[:], bestCost[:]) < 0) && p.reachesMembers(group.members[:], target) {
 				bestGroup, bestSource, bestCost = group, source, cost
 			}
 		}
