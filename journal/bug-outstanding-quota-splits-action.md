@@ -15,5 +15,5 @@
 - **What remains:** actions that widen after their first stage can together pass twice the limit, and are then refused midway. The gateway cannot know their width at admission.
 - **Rejected:** exempting actions in progress would void the limit for busy Redis connections, which count as in progress, and for any client that sets the flag. Refusing new actions for 40 ms after
   a midway refusal cut the finished actions fivefold, and raised the share of midway refusals (341 and 736 for 1, 10, 1). Holding such requests in a queue was not tried.
-- **Test:** `ledger.TestOutstandingLimitLeavesMarginForActionsInProgress`, `gateway.TestTenantOutstandingLimit`.
+- **Test:** `ledger.TestOutstandingLimitLeavesMarginForActionsInProgress`, `gateway.TestTenantOutstandingLimit`. `ledger.TestExpectedFailureOutstandingLimitRefusesActionsThatWiden` shows what remains.
 - **Cost:** a tenant can have twice its limit and one batch outstanding.

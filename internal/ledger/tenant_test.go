@@ -23,3 +23,20 @@ func TestOutstandingLimitLeavesMarginForActionsInProgress(t *testing.T) {
 		t.Errorf("new_count=%d and in_progress_count=%d, expected 10 each", newCount, inProgressCount)
 	}
 }
+
+// It shows a known issue of the README, and fails once that is gone. See journal/bug-outstanding-quota-splits-action.md.
+func TestExpectedFailureOutstandingLimitRefusesActionsThatWiden(t *testing.T) {
+	const actionCount, laterCallCount = 5, 10
+	l := New(GatewayLimits)
+	l.SetTenants(map[string]Quota{"limited": {MaxOutstandingCalls: 2 * actionCount}})
+	refusedCount := 0
+	for range actionCount {
+		request := Request{Tenant: l.GetTenant("limited"), Calls: laterCallCount, IsInProgress: true}
+		if l.Reserve(startTime, request, &Reservation{}) != nil {
+			refusedCount++
+		}
+	}
+	if refusedCount == 0 {
+		t.Error("refused_count=0, expected refusals of actions whose first stages of one call fit the limit together")
+	}
+}
