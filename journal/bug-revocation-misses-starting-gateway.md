@@ -14,3 +14,4 @@ Every revocation would then refuse all tenants' calls until the polls return.
 **Test.** `TestUnlistedGatewayAcceptsNoRevokedToken` starts a gateway at 20 moments of a fast and a slow command, and fails without either half of the fix.
 
 **Cost.** One more status request per revocation, and one more check per start of a secure gateway. If that status fails, the command reports an unknown outcome and can be repeated.
+Beside a paused storage node, 9 revocations on a busy machine took 4.0 s at the median, against 3.7 s, and all succeeded.
