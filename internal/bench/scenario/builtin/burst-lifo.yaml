@@ -9,3 +9,5 @@ burst:
   # before it, or whose pauses were shorter than its queue, would leave no trace in the pools.
   # burst-linger gives the product the same slowdown.
   slowdown: {period: 2s, pause: 1900ms, linger: 6s}
+  # A control arm has no bounds.
+  targets: {recovery_seconds: {}, max_concurrency_ratio: {}}

@@ -4,7 +4,7 @@ kind: burst
 # Where the capacity search starts.
 rate: 600
 warmup: 4s
-# The period after the last burst.
+# The period after the last burst. It covers the bound of recovery_seconds and then recovery.hold.
 duration: 60s
 interval: 250ms
 clients: 200
@@ -117,6 +117,9 @@ burst:
     max_concurrency_window: 15s
     min_gateway_frames: 200
 
-  # `targets` maps figures to their bounds, as in `targets: {goodput_ratio: {min: 0.9}}`. The figures omit this
-  # much of the start of each burst.
+  # The bounds of figures, as `min` and `max`. A figure with `{}` is only reported.
+  targets:
+    recovery_seconds: {max: 30}
+    max_concurrency_ratio: {max: 2}
+  # The figures that describe a burst omit this much of its start.
   target_delay: 0s

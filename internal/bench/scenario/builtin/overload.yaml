@@ -3,7 +3,6 @@
 extends: burst
 rate: 500
 warmup: 2s
-duration: 20s
 clients: 48
 scale: {users_cpus: 64}
 cluster:
@@ -16,8 +15,6 @@ burst:
   baseline_duration: 8s
   duration: 15s
   slowdown: {gateway_fraction: 0}
-  recovery: {hold: 10s, max_window: 5s}
+  recovery: {max_window: 5s}
   targets:
-    recovery_seconds: {max: 30}
-    max_concurrency_ratio: {max: 2}
     sdk_refusal_p99_ms: {max: 10}

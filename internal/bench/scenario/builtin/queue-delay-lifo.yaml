@@ -3,3 +3,6 @@ extends: queue-delay
 cluster:
   storage_args: [--unsafe-disable-overload-protection]
   gateway_args: [--unsafe-disable-overload-protection]
+burst:
+  # A control arm has no bounds.
+  targets: {recovery_seconds: {}, max_concurrency_ratio: {}}

@@ -7,7 +7,6 @@ workload:
   extends: flat
   action: {stages: 1, write_stages: 1, gets: 1200, writes: 0}
   shared: {keys: 2000, size: {bytes: 32}}
-duration: 35s
 clients: 800
 action_timeout: 10s
 # The generator spends 2 ms of CPU on an action. This is a third of the queue delay to be shown.
