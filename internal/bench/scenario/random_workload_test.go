@@ -18,7 +18,6 @@ var (
 	usesHTTP          = flag.Bool("workloads.http", false, "send the workloads of batches over HTTP with action headers, which takes several times as long")
 	knownCapacity     = flag.Float64("workloads.capacity", 0, "the capacity that an earlier run of the seed found; 0 searches for it, which takes most of the time")
 	networkDelay      = flag.Duration("workloads.network-delay", 0, "the delay that every link adds in each direction")
-	usesFullPeriods   = flag.Bool("workloads.full-periods", false, "use the baseline, the recovery windows and the final period of the burst scenario, which takes about twice as long")
 	logsSeries        = flag.Bool("workloads.series", false, "print every interval of a random workload")
 )
 
@@ -94,9 +93,6 @@ func TestRandomWorkloadsRecover(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			burst, description := drawVirtualBurst(t, seed)
 			burst.knownCapacity, burst.networkDelay = *knownCapacity, *networkDelay
-			if *usesFullPeriods {
-				restoreFullPeriods(t, burst.spec)
-			}
 			figures := burst.run(t)
 			t.Logf("RESULT %d %s | %s", seed, &figures, description)
 			if *logsSeries {
@@ -108,6 +104,18 @@ func TestRandomWorkloadsRecover(t *testing.T) {
 			if !(figures.recoverySeconds <= 2) || figures.goodputRatio < 0.9 {
 				missCount++
 			}
+
+			// The shortened run ends before a late peak of p99, so the bounds need the periods of the burst scenario.
+			restoreFullPeriods(t, burst.spec)
+			burst.knownCapacity = figures.capacity
+			full := burst.run(t)
+			concurrencyRatio := float64(findMaximum(full.measured.listRatiosAfterBursts()))
+			t.Logf("FULL %d %s concurrency=%.2f", seed, &full, concurrencyRatio)
+			if *logsSeries {
+				full.logSeries(t)
+			}
+			expectFigure(t, "recovery_seconds with the full periods", full.recoverySeconds, 0, 30)
+			expectFigure(t, "max_concurrency_ratio with the full periods", concurrencyRatio, 1, 2)
 		})
 	}
 	if missCount > *workloadCount/20 {
