@@ -5,15 +5,9 @@ extends: overload
 # that are smaller than the puts would fit in the memory that those leave.
 workload: large-put
 max_attempts: 1
-# The gateway has CPU to spare, so that only its budgets can affect the other tenants.
-cluster:
-  storage: 6
-  gateways: 1
-  gateway_env: []
-  cpus: {storage: 0, gateways: 0}
+cluster: {storage: 6, gateways: 1}
 burst:
   capacity: 1000
-  baseline_load: 0.3
   duration: 3s
   source: {clients: 16, own_tenant: true, own_process: true, workload: large-put, rate: 16000, duration: 100ms}
   disturbance: {storage_nodes: 1, pause: 1h, separate_shards: true}
