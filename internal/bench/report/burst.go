@@ -34,6 +34,8 @@ type Burst struct {
 	// BaselineP99Ratio and BaselineConcurrencyRatio are the noise: the worst windows before any burst.
 	BaselineP99Ratio         Figure `json:"baseline_p99_ratio"`
 	BaselineConcurrencyRatio Figure `json:"baseline_concurrency_ratio"`
+	// PeakStolenCPUs is the highest mean of BurstInterval.StolenCPUs in a window.
+	PeakStolenCPUs Figure `json:"peak_stolen_cpus"`
 
 	// AfterQueueDelayMs is the median, over the intervals after the bursts, of MaxQueueDelayMs, and
 	// AfterGatewayCPU that of GatewayCPU.
@@ -100,6 +102,8 @@ type BurstInterval struct {
 	// GatewayCPU and StorageCPU are the used fractions of each role's CPUs.
 	GatewayCPU Figure `json:"gateway_cpu_utilization"`
 	StorageCPU Figure `json:"storage_cpu_utilization"`
+	// StolenCPUs is the mean number of the machine's CPUs that its hypervisor withheld (steal time).
+	StolenCPUs Figure `json:"stolen_cpus"`
 	// MaxQueueDelayMs is the longest wait of a probe, which needs no storage, at any gateway.
 	MaxQueueDelayMs Figure `json:"max_gateway_queue_delay_ms"`
 }
@@ -122,6 +126,7 @@ func (b *Burst) ListRows() []Row {
 		{"refusal p99", b.RefusalP99Ms.String() + " ms"},
 		{"admitted p99", fmt.Sprintf("%s ms in the burst, %s ms before", b.AdmittedP99Ms, b.BaselineP99Ms)},
 		{"noise before the burst", fmt.Sprintf("p99 ratio %s, concurrency ratio %s", b.BaselineP99Ratio, b.BaselineConcurrencyRatio)},
+		{"peak steal time", b.PeakStolenCPUs.String() + " CPUs"},
 		{"after the burst", fmt.Sprintf("worst gateway queue delay %s ms at a mean CPU utilization of %s", b.AfterQueueDelayMs, b.AfterGatewayCPU)},
 		{"peak write amplification", b.PeakWriteAmplification.String()},
 		{"elections", fmt.Sprintf("%.0f", float64(b.Elections))},

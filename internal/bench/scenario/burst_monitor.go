@@ -32,6 +32,8 @@ type fleetSample struct {
 	loads []target.GatewayLoad
 	// The CPU times of a process that has exited stay at their last value.
 	gatewayCPUSeconds, storageCPUSeconds, clientCPUSeconds float64
+	// stealSeconds is the CPU time that the machine's hypervisor has withheld, or NaN without /proc.
+	stealSeconds float64
 	// maxProbeDelay is the longest round trip of the probes answered since the previous sample.
 	maxProbeDelay time.Duration
 }
@@ -77,7 +79,7 @@ func (m *fleetMonitor) collectSamples(ctx context.Context, startedAt time.Time, 
 		for _, node := range m.storage {
 			sample.storageCPUSeconds += m.readCPUSeconds(node.PID)
 		}
-		sample.clientCPUSeconds = m.readCPUSeconds(os.Getpid())
+		sample.clientCPUSeconds, sample.stealSeconds = m.readCPUSeconds(os.Getpid()), readStealSeconds()
 		m.mutex.Lock()
 		sample.maxProbeDelay, m.maxProbeDelay = m.maxProbeDelay, 0
 		m.mutex.Unlock()
@@ -89,6 +91,18 @@ func (m *fleetMonitor) collectSamples(ctx context.Context, startedAt time.Time, 
 func (m *fleetMonitor) readCPUSeconds(pid int) float64 {
 	m.cpuSeconds[pid] = max(m.cpuSeconds[pid], readCPUTimes([]int{pid})[pid])
 	return m.cpuSeconds[pid]
+}
+
+func readStealSeconds() float64 {
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return math.NaN()
+	}
+	statistics, err := fileSystem.Stat()
+	if err != nil {
+		return math.NaN()
+	}
+	return statistics.CPUTotal.Steal
 }
 
 func (m *fleetMonitor) probeGateway(address string) {

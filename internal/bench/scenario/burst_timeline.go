@@ -143,6 +143,21 @@ func (t *timeline) computePeakWriteAmplification() float64 {
 	return peak / t.computeWriteRate(0, baselineEnd)
 }
 
+// computeStolenCPUs returns the mean number of CPUs that the hypervisor withheld between two samples.
+func (t *timeline) computeStolenCPUs(start, end int) float64 {
+	before, after := &t.samples[start], &t.samples[end]
+	return (after.stealSeconds - before.stealSeconds) / after.takenAt.Sub(before.takenAt).Seconds()
+}
+
+// findPeakStolenCPUs returns the highest value of a window of Recovery.MinWindow.
+func (t *timeline) findPeakStolenCPUs() report.Figure {
+	var values []float64
+	for start, end := 0, t.countIntervals(t.spec.Recovery.MinWindow); end <= len(t.series); start, end = start+1, end+1 {
+		values = append(values, t.computeStolenCPUs(start, end))
+	}
+	return findMaximum(values)
+}
+
 func findMedian(values []report.Figure) report.Figure {
 	return slices.Sorted(slices.Values(values))[len(values)/2]
 }
@@ -187,6 +202,7 @@ func (r *burstRun) buildReport(t *timeline) *report.Burst {
 		BaselineP99Ratio:         findMaximum(baselineWindowP99s) / report.Figure(baselineP99),
 		BaselineConcurrencyRatio: findMaximum(t.listConcurrencyRatios(0, baselineEnd)),
 		PeakWriteAmplification:   report.Figure(t.computePeakWriteAmplification()),
+		PeakStolenCPUs:           t.findPeakStolenCPUs(),
 		Tenants:                  r.listTenants(),
 	}
 	for _, burst := range r.burst.listBursts() {
@@ -238,6 +254,7 @@ func (t *timeline) describeInterval(index int, cpus *cpuPlan) report.BurstInterv
 		WritesPerSecond:  report.Figure(t.computeWriteRate(index, index+1)),
 		GatewayCPU:       computeUtilization(after.gatewayCPUSeconds-before.gatewayCPUSeconds, cpus.gateways),
 		StorageCPU:       computeUtilization(after.storageCPUSeconds-before.storageCPUSeconds, cpus.storage),
+		StolenCPUs:       report.Figure(t.computeStolenCPUs(index, index+1)),
 		MaxQueueDelayMs:  report.Figure(after.maxProbeDelay.Seconds() * 1000),
 	}
 	for _, concurrency := range t.listConcurrency(index, index+1) {
