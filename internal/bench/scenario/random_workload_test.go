@@ -16,7 +16,7 @@ var (
 	firstWorkloadSeed = flag.Uint64("workloads.first-seed", 1, "the seed of the first random workload")
 	workloadCount     = flag.Int("workloads.count", 1, "the number of random workloads")
 	usesHTTP          = flag.Bool("workloads.http", false, "send the workloads of batches over HTTP with action headers, which takes several times as long")
-	knownCapacity     = flag.Float64("workloads.capacity", 0, "the capacity that an earlier run of the seed found; 0 searches for it, which takes most of the time")
+	knownCapacity     = flag.Float64("workloads.capacity", 0, "the capacity that an earlier run of the seed found; 0 searches for it. The second burst always has its own search")
 	networkDelay      = flag.Duration("workloads.network-delay", 0, "the delay that every link adds in each direction")
 	logsSeries        = flag.Bool("workloads.series", false, "print every interval of a random workload")
 )
@@ -107,7 +107,8 @@ func TestRandomWorkloadsRecover(t *testing.T) {
 
 			// The shortened run ends before a late peak of p99, so the bounds need the periods of the burst scenario.
 			restoreFullPeriods(t, burst.spec)
-			burst.knownCapacity = figures.capacity
+			// Short conversations would make every scan grow throughout this run, and with it the load.
+			burst.spec.Workload.Spec.Messages.Keys, burst.knownCapacity = burst.spec.Workload.Spec.Action.ScanLimit, 0
 			full := burst.run(t)
 			concurrencyRatio := float64(findMaximum(full.measured.listRatiosAfterBursts()))
 			t.Logf("FULL %d %s concurrency=%.2f", seed, &full, concurrencyRatio)
