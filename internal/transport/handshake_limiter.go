@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/tls"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -10,8 +11,8 @@ import (
 const (
 	// maxHandshakeCount bounds the connections of one listener that are in their handshake. On the binary port, that includes the token.
 	maxHandshakeCount = 512
-	// maxWorkingHandshakeCount is slotPool.maxWorkingCount for them.
-	maxWorkingHandshakeCount = 8
+	// maxWorkingHandshakeCount is slotPool.maxWorkingCount for them. See journal/bug-handshakes-of-one-host.md.
+	maxWorkingHandshakeCount = 1
 	// maxLargeHandshakeCount bounds those that have sent over largeHandshakeBytes and have not authenticated. A parsed
 	// ClientHello can take 10 times its size.
 	maxLargeHandshakeCount = 64
@@ -19,9 +20,22 @@ const (
 	// maxBufferedCiphertextBytes is how much a peer may send that yields no plaintext. It holds a real handshake
 	// and the largest record. Package tls alone buffers a message of up to 256 KiB, also after the handshake.
 	maxBufferedCiphertextBytes = 24 << 10
+	// maxServerNameBytes is the limit of a DNS name. Package tls keeps a name of any length for the connection's life.
+	maxServerNameBytes = 255
 )
 
 var errHandshakeTooLarge = fmt.Errorf("the TLS handshake exceeds the limit of %d bytes", maxBufferedCiphertextBytes)
+
+// runServerHandshake is session.Handshake with the limit on the server name.
+func runServerHandshake(session *tls.Conn) error {
+	if err := session.Handshake(); err != nil {
+		return err
+	}
+	if size := len(session.ConnectionState().ServerName); size > maxServerNameBytes {
+		return fmt.Errorf("the TLS server name has %d bytes, the limit is %d", size, maxServerNameBytes)
+	}
+	return nil
+}
 
 // handshakeLimiter bounds the memory of one listener's unauthenticated connections.
 type handshakeLimiter struct{ started, large slotPool }
@@ -63,6 +77,10 @@ func (g *handshakeGuard) startGracePeriod() {
 
 func (g *handshakeGuard) acquireSlots(socket net.Conn, sizeBytes int) bool {
 	previousBytes := g.receivedBytes
+	if previousBytes == 0 {
+		g.started.host = getSourceHost(socket)
+		g.large.host = g.started.host
+	}
 	g.receivedBytes += sizeBytes
 	closeSocket := func() { _ = socket.Close() }
 	if previousBytes == 0 && !g.limiter.started.acquire(&g.started, func() {

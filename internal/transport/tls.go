@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -50,7 +51,7 @@ func (n *tlsNetwork) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tlsListener{listener, &n.options, newHandshakeLimiter()}, nil
+	return tlsListener{newFairListener(listener, fdlimit.GetAcceptQueueCount()), &n.options, newHandshakeLimiter()}, nil
 }
 
 func (n *tlsNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
@@ -106,6 +107,7 @@ func (l tlsListener) Accept() (net.Conn, error) {
 	secured := &TLSConn{Conn: conn, options: l.options, config: l.options.GetServerConfig(), records: recordLayer{Conn: conn}}
 	secured.records.guard = &handshakeGuard{limiter: l.limiter}
 	secured.records.session, secured.verifyServer = tls.Server(&secured.records, secured.config), func() error { return errDirectIO }
+	secured.records.input = getSessionInput(secured.records.session)
 	return secured, nil
 }
 
@@ -211,7 +213,7 @@ func isPreface(err tls.RecordHeaderError) bool {
 func (c *TLSConn) greetClient() (*wire.Grant, error) {
 	_ = c.SetWriteDeadline(time.Now().Add(prefaceTimeout))
 	session := c.records.session
-	if err := session.Handshake(); err != nil {
+	if err := runServerHandshake(session); err != nil {
 		if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && isPreface(plain) {
 			_, _ = c.Conn.Write((&RejectionError{Code: wire.CodeUnauthenticated, Message: "this port requires TLS and a credential"}).encode())
 		}

@@ -19,7 +19,7 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
         async with kvgate.AsyncClient(url) as client:
             await client.run(stage)
 
-    async def start_mock(self, write_reply):
+    async def start_mock(self, write_reply, action_reply=b"+OK\r\n"):
         """Return the URL of a sidecar that answers one write with write_reply, or disconnects if that is None."""
 
         async def serve_connection(reader, writer):
@@ -29,7 +29,7 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
                 elif write_reply is None:
                     break
                 else:
-                    writer.write(b"+OK\r\n" + write_reply)
+                    writer.write(action_reply + write_reply)
             writer.close()
 
         server = await asyncio.start_server(serve_connection, "127.0.0.1", 0)
@@ -129,6 +129,54 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
         ):
             with self.assertRaises(expected_type):
                 await self.run_stage(stage, await self.start_mock(write_reply))
+
+    async def test_write_that_has_run_and_failed_keeps_its_error(self):
+        stage, check = kvgate.Stage(), kvgate.Stage()
+        stage.write("EVAL", "redis.call('INCR', KEYS[1]) return redis.error_reply('LIMIT exceeded')", 1, self.key)
+        refusal = b"-UNAVAILABLE retry_after_ms=1 not applied\r\n"
+        for url in (os.environ["KVGATE_URL"], await self.start_mock(refusal), await self.start_mock(None)):
+            with self.assertRaisesRegex(kvgate.CommandError, "^LIMIT"):
+                await self.run_stage(stage, url)
+        with kvgate.start_action(timeout=0), self.assertRaisesRegex(kvgate.CommandError, "^LIMIT"):
+            await self.run_stage(stage)
+        count = check.get(self.key)
+        await self.run_stage(check)
+        self.assertEqual(count.result(), b"1")
+
+    async def test_write_that_has_failed_without_running_is_sent_again(self):
+        stage = kvgate.Stage()
+        count = stage.incrby(self.key)
+        for write_reply in (
+            b"-NOSCRIPT No matching script\r\n",
+            b"-ERR namespace_not_found: namespace=default does not exist\r\n",
+            b"-NOPERM the token may not write\r\n",
+            b"-ERR an earlier KVGATE.ACTION of this connection was refused\r\n",
+        ):
+            with self.assertRaises(kvgate.CommandError):
+                await self.run_stage(stage, await self.start_mock(write_reply))
+        await self.run_stage(stage)
+        self.assertEqual(count.result(), 1)
+
+    async def test_rejected_connection_leaves_no_unknown_outcome(self):
+        for reply, expected_type in (
+            (b"-NOAUTH Authentication required.\r\n", kvgate.CommandError),
+            (b"-ERR max number of clients reached\r\n", kvgate.UnavailableError),
+        ):
+            stage = kvgate.Stage()
+            stage.incrby(self.key)
+            with self.assertRaises(expected_type):
+                await self.run_stage(stage, await self.start_mock(reply, action_reply=reply))
+            # After KVGATE.ACTION has succeeded, the error says nothing about the next write.
+            stage.incrby(str(uuid.uuid4()))
+            with kvgate.start_action(timeout=1), self.assertRaises(kvgate.OutcomeUnknownError):
+                await self.run_stage(stage, await self.start_mock(reply))
+
+    async def test_error_of_a_script_that_has_written_is_no_refusal(self):
+        for message in ("LOADING the history", "ERR max number of clients reached"):
+            stage = kvgate.Stage()
+            stage.write("EVAL", "redis.call('INCR', KEYS[1]) return redis.error_reply(ARGV[1])", 1, self.key, message)
+            with kvgate.start_action(timeout=1), self.assertRaises((kvgate.CommandError, kvgate.OutcomeUnknownError)):
+                await self.run_stage(stage)
 
     async def test_unanswered_resolve_names_its_request_id(self):
         for reply in (None, b"-OUTCOMEUNKNOWN no quorum\r\n"):

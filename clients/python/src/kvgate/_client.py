@@ -15,7 +15,7 @@ from redis.driver_info import DriverInfo
 from ._action import DEFAULT_TIMEOUT, Action, get_action
 from ._errors import DeadlineExceededError, convert_error
 from ._order import iterate_rounds
-from ._stage import Command, Request, Stage
+from ._stage import Argument, Command, Request, Stage
 
 DEFAULT_URL = "redis://127.0.0.1:6379"
 # The sidecar answers at the deadline. Its reply may take this many more seconds to arrive.
@@ -38,6 +38,9 @@ class _Codec:
         self._is_utf8 = (self._encoder.encoding, self._encoder.encoding_errors) == ("utf-8", "strict")
         self.decode_reply = self._decode_strings if self._encoder.decode_responses else None
         pool.connection_kwargs["decode_responses"] = False
+
+    def encode_argument(self, argument: Argument) -> bytes:
+        return bytes(self._encoder.encode(argument))
 
     def encode_commands(self, commands: Iterable[Command]) -> list[bytes]:
         if not self._is_utf8:
@@ -120,14 +123,20 @@ class _Attempt:
 
     def record_replies(self, replies: list[object]) -> None:
         # If KVGATE.ACTION has failed, so has every command after it.
+        if isinstance(replies[0], redis.ConnectionError):
+            self.record_failure(replies[0])
+            return
         start = 1
         for request in self._requests:
             end = start + len(request.commands)
             request.record_replies(replies[start:end], self._codec.decode_reply)
             start = end
 
-    def record_interruption(self, cause: BaseException) -> None:
-        """Record that the commands may have been sent, and that their replies will not be read."""
+    def record_interruption(self, cause: BaseException, reply_count: int) -> None:
+        """Record that the commands may have been sent, and that their replies after `reply_count` will not be read."""
+        # redis-py raises some error replies, such as NOAUTH. If that is KVGATE.ACTION's, no command after it runs.
+        if reply_count == 0 and isinstance(cause, redis.ConnectionError) and cause.status_code:
+            return
         error = convert_error(ConnectionError(repr(cause)))
         for request in self._requests:
             request.is_uncertain = request.request_id is not None
@@ -151,7 +160,7 @@ class Client:
     def run(self, stage: Stage) -> None:
         """Run `stage` in the current action. If a call fails, raise its KvgateError; the others may have applied."""
         action = get_action()
-        for requests in iterate_rounds(stage._requests):
+        for requests in iterate_rounds(stage._requests, self._codec.encode_argument):
             attempt = _Attempt(action, requests, self._codec)
             _socket_deadline.set(time.monotonic() + attempt.get_timeout())
             try:
@@ -176,7 +185,7 @@ class Client:
                 except redis.ResponseError as error:
                     replies.append(error)
         except BaseException as error:
-            attempt.record_interruption(error)
+            attempt.record_interruption(error, len(replies))
             connection.disconnect()
             raise
         finally:
@@ -203,7 +212,7 @@ class AsyncClient:
     async def run(self, stage: Stage) -> None:
         """Run `stage` in the current action. If a call fails, raise its KvgateError; the others may have applied."""
         action = get_action()
-        for requests in iterate_rounds(stage._requests):
+        for requests in iterate_rounds(stage._requests, self._codec.encode_argument):
             attempt = _Attempt(action, requests, self._codec)
             try:
                 attempt.check_deadline()
@@ -225,7 +234,7 @@ class AsyncClient:
                 except redis.ResponseError as error:
                     replies.append(error)
         except BaseException as error:
-            attempt.record_interruption(error)
+            attempt.record_interruption(error, len(replies))
             await connection.disconnect(nowait=True)
             raise
         finally:

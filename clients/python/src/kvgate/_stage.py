@@ -1,5 +1,6 @@
 """The calls of one stage. This module does no I/O."""
 
+import re
 import secrets
 import time
 import uuid
@@ -8,7 +9,7 @@ from collections.abc import Callable, Mapping, Sequence
 from itertools import chain
 from typing import Any, Generic, TypeVar
 
-from ._errors import CommandError, KvgateError, OutcomeUnknownError, convert_error
+from ._errors import CommandError, KvgateError, OutcomeUnknownError, convert_reply
 
 T = TypeVar("T")
 Key = str | bytes
@@ -18,6 +19,11 @@ Decode = Callable[[object], object]
 
 # Only these codes are final for a request ID. Any other may come from an attempt that did not reach its record.
 _FINAL_CODES = frozenset({"FENCED", "IDCONFLICT", "IDEXPIRED", "RESULTEXPIRED", "WRONGTYPE"})
+# After these errors a write has not run. Any other CommandError may be that of a script which has written.
+_NOT_RUN_PATTERN = re.compile(
+    r"(NOSCRIPT|NOAUTH|WRONGPASS|NOPERM|FENCED|IDCONFLICT) "
+    r"|ERR (namespace_not_found:|invalid_argument:|an earlier .* of this connection was refused)"
+)
 _NO_REPLY = object()
 
 
@@ -48,7 +54,10 @@ class Call(Generic[T]):
 
 
 class Request:
-    """A command or a transaction. `request_id` is None for a read."""
+    """A command or a transaction. `request_id` is None for a read.
+
+    One that `is_applied` is never sent again. That includes a write that may have run before it failed.
+    """
 
     __slots__ = ("calls", "commands", "failure", "has_run", "is_applied", "is_uncertain", "is_write", "request_id")
 
@@ -70,7 +79,8 @@ class Request:
         """Take one reply for each of `commands`. `decode` is for the results that have user data."""
         for reply in replies:
             if isinstance(reply, Exception):
-                self.record_failure(convert_error(reply))
+                self.record_failure(convert_reply(reply))
+                self.is_applied = self.is_write and self._may_have_run_before_failure()
                 return
         self.has_run, self.is_applied, self.failure = True, self.request_id is not None, None
         if decode and self.commands[0][0] != b"KVGATE.RESOLVE":
@@ -80,7 +90,13 @@ class Request:
             self.calls[0]._reply = replies[0]
             return
         for call, reply in zip(self.calls, replies[-1], strict=True):
-            call._reply = convert_error(reply) if isinstance(reply, Exception) else reply
+            call._reply = convert_reply(reply) if isinstance(reply, Exception) else reply
+
+    def _may_have_run_before_failure(self) -> bool:
+        if not isinstance(self.failure, CommandError) or _NOT_RUN_PATTERN.match(str(self.failure)):
+            return False
+        # The errors of a transaction that has run are inside its reply.
+        return len(self.commands) == 1 or self.failure.code in _FINAL_CODES
 
     def record_failure(self, error: KvgateError) -> None:
         self.is_uncertain = self.is_uncertain or error.code == "OUTCOMEUNKNOWN"
@@ -100,7 +116,7 @@ def _convert_outcome(reply: Any) -> bool:
     fields = _convert_map(reply)
     match fields[b"replies"]:
         case [Exception() as error]:
-            raise convert_error(error)
+            raise convert_reply(error)
     return bool(fields[b"outcome"] == b"applied")
 
 
