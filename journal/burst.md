@@ -295,3 +295,5 @@ One interval of 250 ms decided each of the two slow recoveries at 1,534: 94 ms a
 A `burst` and a `burst-none` on a machine with about 15% steal time recovered in 0.75 and 0 s, but against baselines of 190 ms, so they show nothing.
 
 The same fleet at 1,534 had these earlier results, which the table in docs/benchmarks.md no longer lists: `burst` 0.75 s twice, `burst-kill` never and 0.75 s, and `burst-writes` 16.5 s.
+
+[bug-steady-p99-drifts.md](bug-steady-p99-drifts.md) has later measurements of the slow periods.

@@ -3,4 +3,4 @@
 from lib.cluster import run_check
 from lib.overload import check_targets
 
-run_check(lambda: check_targets("overload-ignored-hints", {"recovery_seconds": {"max": 30}}, "--seed", "3559259931"))
+run_check(lambda: check_targets("overload-ignored-hints", {"recovery_seconds": {"max": 30}}, "--seed", "32003"))
