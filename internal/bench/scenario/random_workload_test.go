@@ -108,7 +108,7 @@ func TestRandomWorkloadsRecover(t *testing.T) {
 			// The shortened run ends before a late peak of p99, so the bounds need the periods of the burst scenario.
 			restoreFullPeriods(t, burst.spec)
 			// Short conversations would make every scan grow throughout this run, and with it the load.
-			burst.spec.Workload.Spec.Messages.Keys, burst.knownCapacity = burst.spec.Workload.Spec.Action.ScanLimit, 0
+			burst.spec.Workload.Messages.Keys, burst.knownCapacity = burst.spec.Workload.Action.ScanLimit, 0
 			full := burst.run(t)
 			concurrencyRatio := float64(findMaximum(full.measured.listRatiosAfterBursts()))
 			t.Logf("FULL %d %s concurrency=%.2f", seed, &full, concurrencyRatio)
