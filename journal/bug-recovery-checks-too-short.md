@@ -6,7 +6,7 @@ A model-run review of the project's history found checks that were shortened or 
 | --- | --- | --- |
 | `overload-*` (68be720) | A hold of 10 s in a run of 20 s passed late peaks, and failed recoveries of 10 to 30 s | A hold of 30 s in 60 s. A run takes 40 s more. One of three runs of `overload-ignored-hints` [fails it](bug-steady-p99-drifts.md). Apart from `overload-paused-leader`, the others were not rerun |
 | `burst*`, `overload-30m`, `queue-delay` | No verdict at all | Both bounds are targets, except in the control arms. `TestBurstScenariosCheckTheWholeRecoveryBound` covers this row and the one above |
-| Random workloads (2df1f52) | A hold of 4 s, and no check of the concurrency. The share of 95 in 100 applies only to the speed targets, and allows no miss below 20 seeds, so it stays | Each seed also runs with the periods of `burst`, and must meet both bounds. Seed 1 takes 204 s of one core |
+| Random workloads (2df1f52) | A hold of 4 s, and no check of the concurrency. The share of 95 in 100 applies only to the speed targets, and allows no miss below 20 seeds, so it stays | Each seed also runs with the periods of `burst`, and must meet both bounds. Both runs of seed 1 together take 204 s of one core |
 | `overload-paused-leader` (37469ae) | The spare CPUs and the halved load hid a miss | Restored; see below |
 | The meter of HTTP clients (ff04029) | The old meter was wrong. It added a request's whole duration to the interval in which it ended, so calls that were outstanding in the burst counted after it. The new one is the time integral that defines concurrency, as for the other clients | None. The product change of that time was not measured by itself |
 | `fleet` (42a9df5) | It has no burst and no target, so it never checked the promise. The step-downs at its former load are [not cured](scaling.md#the-control-plane-fed-its-own-overload) on a machine that is too small | None, and not rerun |

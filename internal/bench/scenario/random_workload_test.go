@@ -104,23 +104,34 @@ func TestRandomWorkloadsRecover(t *testing.T) {
 			if !(figures.recoverySeconds <= 2) || figures.goodputRatio < 0.9 {
 				missCount++
 			}
+		})
+	}
+	if missCount > *workloadCount/20 {
+		t.Errorf("%d of %d workloads missed a recovery within 2 s or a goodput of 0.9, expected at most 1 in 20", missCount, *workloadCount)
+	}
+}
 
-			// The shortened run ends before a late peak of p99, so the bounds need the periods of the burst scenario.
+// The shortened run of TestRandomWorkloadsRecover ends before a late peak of p99.
+func TestRandomWorkloadsMeetRecoveryBoundsWithFullPeriods(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("a workload takes minutes with the race detector")
+	}
+	for seed := *firstWorkloadSeed; seed < *firstWorkloadSeed+uint64(*workloadCount); seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			burst, _ := drawVirtualBurst(t, seed)
 			restoreFullPeriods(t, burst.spec)
 			// Short conversations would make every scan grow throughout this run, and with it the load.
-			burst.spec.Workload.Messages.Keys, burst.knownCapacity = burst.spec.Workload.Action.ScanLimit, 0
+			burst.spec.Workload.Messages.Keys, burst.networkDelay = burst.spec.Workload.Action.ScanLimit, *networkDelay
 			full := burst.run(t)
 			concurrencyRatio := float64(findMaximum(full.measured.listRatiosAfterBursts()))
 			t.Logf("FULL %d %s concurrency=%.2f", seed, &full, concurrencyRatio)
 			if *logsSeries {
 				full.logSeries(t)
 			}
-			expectFigure(t, "recovery_seconds with the full periods", full.recoverySeconds, 0, 30)
-			expectFigure(t, "max_concurrency_ratio with the full periods", concurrencyRatio, 1, 2)
+			expectFigure(t, "recovery_seconds", full.recoverySeconds, 0, 30)
+			expectFigure(t, "max_concurrency_ratio", concurrencyRatio, 1, 2)
 		})
-	}
-	if missCount > *workloadCount/20 {
-		t.Errorf("%d of %d workloads missed a recovery within 2 s or a goodput of 0.9, expected at most 1 in 20", missCount, *workloadCount)
 	}
 }
 
