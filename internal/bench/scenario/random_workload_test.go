@@ -16,9 +16,8 @@ var (
 	firstWorkloadSeed = flag.Uint64("workloads.first-seed", 1, "the seed of the first random workload")
 	workloadCount     = flag.Int("workloads.count", 1, "the number of random workloads")
 	usesHTTP          = flag.Bool("workloads.http", false, "send the workloads of batches over HTTP with action headers, which takes several times as long")
-	knownCapacity     = flag.Float64("workloads.capacity", 0, "the capacity that an earlier run of the seed found; 0 searches for it, which takes most of the time")
+	knownCapacity     = flag.Float64("workloads.capacity", 0, "the capacity that an earlier run of the seed found; 0 searches for it. The second burst always has its own search")
 	networkDelay      = flag.Duration("workloads.network-delay", 0, "the delay that every link adds in each direction")
-	usesFullPeriods   = flag.Bool("workloads.full-periods", false, "use the baseline, the recovery windows and the final period of the burst scenario, which takes about twice as long")
 	logsSeries        = flag.Bool("workloads.series", false, "print every interval of a random workload")
 )
 
@@ -94,9 +93,6 @@ func TestRandomWorkloadsRecover(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			burst, description := drawVirtualBurst(t, seed)
 			burst.knownCapacity, burst.networkDelay = *knownCapacity, *networkDelay
-			if *usesFullPeriods {
-				restoreFullPeriods(t, burst.spec)
-			}
 			figures := burst.run(t)
 			t.Logf("RESULT %d %s | %s", seed, &figures, description)
 			if *logsSeries {
@@ -112,6 +108,30 @@ func TestRandomWorkloadsRecover(t *testing.T) {
 	}
 	if missCount > *workloadCount/20 {
 		t.Errorf("%d of %d workloads missed a recovery within 2 s or a goodput of 0.9, expected at most 1 in 20", missCount, *workloadCount)
+	}
+}
+
+// The shortened run of TestRandomWorkloadsRecover ends before a late peak of p99.
+func TestRandomWorkloadsMeetRecoveryBoundsWithFullPeriods(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("a workload takes minutes with the race detector")
+	}
+	for seed := *firstWorkloadSeed; seed < *firstWorkloadSeed+uint64(*workloadCount); seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			burst, _ := drawVirtualBurst(t, seed)
+			restoreFullPeriods(t, burst.spec)
+			// Short conversations would make every scan grow throughout this run, and with it the load.
+			burst.spec.Workload.Messages.Keys, burst.networkDelay = burst.spec.Workload.Action.ScanLimit, *networkDelay
+			full := burst.run(t)
+			concurrencyRatio := float64(findMaximum(full.measured.listRatiosAfterBursts()))
+			t.Logf("FULL %d %s concurrency=%.2f", seed, &full, concurrencyRatio)
+			if *logsSeries {
+				full.logSeries(t)
+			}
+			expectFigure(t, "recovery_seconds", full.recoverySeconds, 0, 30)
+			expectFigure(t, "max_concurrency_ratio", concurrencyRatio, 1, 2)
+		})
 	}
 }
 
