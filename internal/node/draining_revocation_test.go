@@ -70,10 +70,10 @@ func TestUnlistedGatewayAcceptsNoRevokedToken(t *testing.T) {
 			}
 		}
 		changeAccess()
-		tenantTLS := admin.NewClientTLS()
+		tenantTLS, tenantSecret := admin.NewClientTLS(), secret
 		tenantTLS.Certificates, tenantTLS.GetClientCertificate = nil, nil
 		tenant := transport.NewChannel("draining:1", transport.ChannelOptions{Network: transport.NewTLSNetwork(network.Host("tenant"), transport.TLSOptions{
-			GetClientCredentials: func() (*tls.Config, string, error) { return tenantTLS, secret, nil },
+			GetClientCredentials: func() (*tls.Config, string, error) { return tenantTLS, tenantSecret, nil },
 		})})
 		defer tenant.Close()
 		execute := func(channel *transport.Channel, operation *wire.Operation) (*wire.Response, error) {
