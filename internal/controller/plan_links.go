@@ -37,3 +37,13 @@ func hasCutLink(members []*nodePlan, target *nodePlan, delay time.Duration) bool
 func (p *planner) reachesMembers(members []*nodePlan, target *nodePlan) bool {
 	return !hasCutLink(members, target, p.config.StableDelay)
 }
+
+// prefersAnotherTarget reports whether a repair's learner is not ready and behind a cut link, while a healthy node has working
+// links to the voters. A new learner recovers only once it reaches every voter, and its links are unknown before it is added.
+func (p *planner) prefersAnotherTarget(shard *shardPlan, learner *replicaView) bool {
+	// The peers of a node that has just returned may not have reached it yet.
+	target := p.getNode(learner)
+	return !shard.isReady(learner) && target.hasLongRun && !p.reachesMembers(shard.members, target) && slices.ContainsFunc(p.nodes, func(node *nodePlan) bool {
+		return node.isHealthy() && !slices.Contains(shard.members, node) && p.reachesMembers(shard.members, node)
+	})
+}

@@ -79,6 +79,12 @@ func (s *shardPlan) mustMoveFrom(source *nodePlan) bool {
 	return source.isDraining() || source == s.findLeftBehindMember()
 }
 
+// awaitsDrain reports whether a member must move. advanceMove takes any learner of such a shard for that member's
+// replacement, and rejects those that startDrain would not have added.
+func (s *shardPlan) awaitsDrain() bool {
+	return slices.ContainsFunc(s.members, s.mustMoveFrom)
+}
+
 // chooseSource returns the member that target should replace, or nil if no exchange is an improvement.
 // Improvements are, in order: fewer draining members, more zones, fewer full disks, more even replica counts.
 func (p *planner) chooseSource(members []*nodePlan, target *nodePlan) *nodePlan {
@@ -151,7 +157,7 @@ func (p *planner) startZoneMove(shard *shardPlan) {
 		return
 	}
 	target := p.chooseTarget(shard, excludeNode(shard.members, source), nil, func(node *nodePlan) bool {
-		return node.isStable && countSameZone(shard.members, node) == 0 && p.reachesMembers(shard.members, node)
+		return node.isStable && countSameZone(shard.members, node) == 0 && !p.lacksSpaceForReplica(node) && p.reachesMembers(shard.members, node)
 	})
 	if target != nil && p.addLearner(shard, target, "add a learner in a missing zone") {
 		p.replaceMember(shard, source, target)
@@ -162,7 +168,7 @@ func (p *planner) startZoneMove(shard *shardPlan) {
 // while its other voters run. That is not worth a zone.
 func (p *planner) startFullDiskMove(shard *shardPlan) {
 	for _, source := range shard.members {
-		if !source.staysFull || !shard.isMovable() || !shard.areOtherVotersCaughtUp(nil) {
+		if !source.staysFull || !shard.isMovable() || shard.awaitsDrain() || !shard.areOtherVotersCaughtUp(nil) {
 			continue
 		}
 		others := excludeNode(shard.members, source)
@@ -185,6 +191,11 @@ func (n *nodeView) hasKnownSpace() bool {
 // shard in transfer counts as the largest. The margin keeps replicas from moving back and forth.
 func (p *planner) hasSpaceForReplica(node *nodePlan) bool {
 	return node.hasKnownSpace() && node.report.DiskFreeBytes >= node.report.DiskReserveBytes*3/2+p.maxShardSizeBytes*uint64(node.receivingCount+1)
+}
+
+// lacksSpaceForReplica is false for a node whose space is unknown.
+func (p *planner) lacksSpaceForReplica(node *nodePlan) bool {
+	return node.hasKnownSpace() && !p.hasSpaceForReplica(node)
 }
 
 // chooseTarget returns the best eligible node to hold the shard together with others, or nil. It

@@ -26,7 +26,7 @@ func (p *planner) groupMovableShards() []*shardGroup {
 	groupByMembers := map[[topology.ReplicationFactor]*nodePlan]*shardGroup{}
 	for _, shard := range p.shards {
 		// Moving the metadata shard would balance no load and could interrupt the controller.
-		if shard.descriptor.ShardId == wire.MetadataShardID || !shard.isSettled() {
+		if shard.descriptor.ShardId == wire.MetadataShardID || !shard.isSettled() || shard.awaitsDrain() {
 			continue
 		}
 		members := [topology.ReplicationFactor]*nodePlan(shard.members)
@@ -61,7 +61,7 @@ func (p *planner) rebalanceReplicas() {
 	for len(targets) > 0 {
 		target := slices.MinFunc(targets, compareVoterCounts)
 		waitingVoterCount, isWaiting := waitingVoterCounts[target.zoneIndex]
-		if target.isShedding || target.hasKnownSpace() && !p.hasSpaceForReplica(target) || isWaiting && isImbalanced(target.voterCount, waitingVoterCount) {
+		if target.isShedding || p.lacksSpaceForReplica(target) || isWaiting && isImbalanced(target.voterCount, waitingVoterCount) {
 			targets = excludeNode(targets, target)
 			continue
 		}

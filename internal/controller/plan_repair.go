@@ -130,7 +130,7 @@ func (p *planner) advanceRepair(shard *shardPlan) {
 	}
 	var chosen *replicaView
 	for _, learner := range shard.learners {
-		if p.isViable(shard, learner) && (chosen == nil || !shard.isReady(chosen) && shard.isReady(learner)) {
+		if p.isViable(shard, learner) && !p.prefersAnotherTarget(shard, learner) && (chosen == nil || !shard.isReady(chosen) && shard.isReady(learner)) {
 			chosen = learner
 		}
 	}

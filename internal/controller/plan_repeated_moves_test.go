@@ -1,0 +1,56 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+func TestRepairReplacesALearnerBehindACutLink(t *testing.T) {
+	m := newModelCluster(t, 1, 3, 3, 8, Config{})
+	m.stopNode(m.state.Nodes[0], false)
+	m.runFor(15 * time.Second)
+	// The cut is unknown until the spare has a learner, which cannot recover without both voters.
+	spare := m.nodes[m.addNode(3).Id]
+	spare.cutPeer, spare.dropsSnapshots = m.state.Nodes[1], true
+	m.addNode(3)
+	m.runFor(time.Minute)
+	status := summarizeStatus(m.buildView())
+	requireEqual(t, "under_replicated_shard_count", status.UnderReplicatedShardCount, 0)
+	requireEqual(t, "replica_count of the working spare", status.Nodes[4].ReplicaCount, 9)
+	addCount := m.addCount
+	m.runFor(time.Minute)
+	requireEqual(t, "add_count", m.addCount, addCount)
+}
+
+func TestWaitingDrainStartsNoOtherMoveOfItsShards(t *testing.T) {
+	for name, freeBytes := range map[string]uint64{"rebalancing": 1 << 30, "full disk": 30 << 20} {
+		t.Run(name, func(t *testing.T) {
+			m := newModelCluster(t, 1, 3, 3, 8, Config{})
+			m.setFreeBytes(m.state.Nodes[0], freeBytes)
+			spare := m.joinNode(newTestNode(5, 3))
+			m.stopNode(spare, true)
+			m.state.Nodes[2].State = wire.NodeState_NODE_STATE_DRAINING
+			m.setFreeBytes(m.joinNode(newTestNode(6, 3)), 1<<30)
+			m.runFor(time.Minute)
+			requireEqual(t, "add_count while the drain waits", m.addCount, 0)
+			m.restartNode(spare)
+			m.runFor(time.Minute)
+			status := summarizeStatus(m.buildView())
+			requireEqual(t, "replica_count of the draining node", status.Nodes[2].ReplicaCount, 0)
+			requireEqual(t, "the added node has replicas", status.Nodes[4].ReplicaCount >= 4, true)
+		})
+	}
+}
+
+func TestZoneMovesRequireSpaceOnTheTarget(t *testing.T) {
+	m := newModelCluster(t, 1, 3, 2, 8, Config{})
+	target := m.joinNode(newTestNode(5, 3))
+	m.setFreeBytes(target, testReserveBytes*13/10)
+	m.runFor(time.Minute)
+	requireEqual(t, "add_count", m.addCount, 0)
+	m.setFreeBytes(target, 1<<30)
+	m.runFor(time.Minute)
+	m.requireRepaired()
+}
