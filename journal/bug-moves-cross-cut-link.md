@@ -11,4 +11,4 @@ An exchange waits until the heartbeats of all its links are answered. A drain ta
 
 **Tests.** `TestMovesAvoidACutLinkBetweenVoters`, `TestDrainAndRepairPreferAWorkingLinkToAZone`, and `TestControllerUsesANodeThatOnlyOthersReach`, which had required a drain across the cut link.
 
-**Cost.** A drain whose only target is behind a cut link waits for the link. Voters whose link is cut later still stay where they are, and the status names them.
+**Cost.** A drain whose only target is behind a cut link waits for the link. Voters whose link is cut later still [stay where they are](bug-voters-stay-across-cut-link.md), and the status names them.
