@@ -9,8 +9,9 @@ import (
 	"github.com/kiwave/kvgate/internal/sim"
 )
 
-func (s *scenario) hasVoter(shardID uint64, observerName, name string) bool {
-	replica := s.GetReplicas(shardID)[observerName].GetShard().FindReplicaOnNode(s.requireReport(name).Node.Id)
+// hasVoter reports whether the descriptor of shard 1 on s0 has a voter on the named node.
+func (s *scenario) hasVoter(name string) bool {
+	replica := s.GetReplicas(1)["s0"].GetShard().FindReplicaOnNode(s.requireReport(name).Node.Id)
 	return replica != nil && replica.IsVoter()
 }
 
@@ -21,7 +22,7 @@ func TestExpectedFailureVotersStayOnBothEndsOfACutLink(t *testing.T) {
 		s.incrementOn("g0")
 		s.Partition([]string{"s1"}, []string{"s2"})
 		time.Sleep(3 * time.Minute)
-		if !s.hasVoter(1, "s0", "s1") || !s.hasVoter(1, "s0", "s2") {
+		if !s.hasVoter("s1") || !s.hasVoter("s2") {
 			t.Fatal("s1 or s2 is not a voter, so the known issue is gone")
 		}
 		s.Crash("s0")
@@ -44,13 +45,13 @@ func TestExpectedFailureRepairWaitsForLinkToSoleSpare(t *testing.T) {
 				s.Partition([]string{"s1"}, []string{"s3"})
 				s.Crash("s2")
 				time.Sleep(time.Minute)
-				if s.hasVoter(1, "s0", "s3") {
+				if s.hasVoter("s3") {
 					t.Fatal("s3 is a voter, so the known issue is gone")
 				}
 				s.incrementOn("g0")
 				s.Network.Heal()
 				s.WaitHealthy(recoveryTimeout)
-				if !s.hasVoter(1, "s0", "s3") {
+				if !s.hasVoter("s3") {
 					t.Error("s3 is not a voter although its link works")
 				}
 			})
