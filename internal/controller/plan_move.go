@@ -119,9 +119,12 @@ func (p *planner) startDrain(shard *shardPlan) {
 		return
 	}
 	others, isLeftBehind := excludeNode(shard.members, source), source == shard.findLeftBehindMember()
+	// A compaction can leave a voter on a full disk behind for a moment. A second full disk would stop the shard's writes.
+	requiresSpace := isLeftBehind && !source.isDraining() && !source.isInCrashLoop && !source.report.GetDiskExhausted()
 	// If all nodes are in a crash loop, that of some is detected later.
 	target := p.chooseTarget(shard, others, nil, func(node *nodePlan) bool {
-		return node.isHealthy() && (node.hasLongRun || !source.isInCrashLoop) && (isLeftBehind || p.reachesMembers(others, node))
+		return node.isHealthy() && (node.hasLongRun || !source.isInCrashLoop) && (isLeftBehind || p.reachesMembers(others, node)) &&
+			(!requiresSpace || !p.wouldFillDisk(shard, node))
 	})
 	if target == nil || p.expectsBetterZone(others, target) {
 		return
@@ -191,6 +194,12 @@ func (n *nodeView) hasKnownSpace() bool {
 // shard in transfer counts as the largest. The margin keeps replicas from moving back and forth.
 func (p *planner) hasSpaceForReplica(node *nodePlan) bool {
 	return node.hasKnownSpace() && node.report.DiskFreeBytes >= node.report.DiskReserveBytes*3/2+p.maxShardSizeBytes*uint64(node.receivingCount+1)
+}
+
+// wouldFillDisk reports whether the node is known to be full once it has received the shard and those in transfer.
+func (p *planner) wouldFillDisk(shard *shardPlan, node *nodePlan) bool {
+	sizeBytes, _ := shard.getSizeBytes()
+	return node.hasKnownSpace() && node.report.DiskFreeBytes < node.report.DiskReserveBytes+sizeBytes+p.maxShardSizeBytes*uint64(node.receivingCount)
 }
 
 // lacksSpaceForReplica is false for a node whose space is unknown.

@@ -54,3 +54,18 @@ func TestZoneMovesRequireSpaceOnTheTarget(t *testing.T) {
 	m.runFor(time.Minute)
 	m.requireRepaired()
 }
+
+func TestLaggingReplicaMovesToNoDiskThatItWouldFill(t *testing.T) {
+	const shardSizeBytes = testReserveBytes / 2
+	m := newModelCluster(t, 1, 3, 3, 1, Config{})
+	source, target, shard := m.state.Nodes[2], m.joinNode(newTestNode(5, 3)), m.shards[1]
+	m.setFreeBytes(target, testReserveBytes+shardSizeBytes-1)
+	m.setFreeBytes(source, testReserveBytes*2/5)
+	shard.usage, shard.leaderNodeID = &wire.ShardUsage{SizeBytes: shardSizeBytes}, m.state.Nodes[0].Id
+	shard.replicaByNodeID[source.Id].caughtUpAt = m.now.Add(time.Hour)
+	m.runFor(10 * time.Second)
+	requireEqual(t, "add_count", m.addCount, 0)
+	m.setFreeBytes(target, testReserveBytes+shardSizeBytes)
+	m.runFor(10 * time.Second)
+	requireEqual(t, "the source has a replica", shard.descriptor.FindReplicaOnNode(source.Id) != nil, false)
+}
