@@ -79,6 +79,12 @@ func (s *shardPlan) mustMoveFrom(source *nodePlan) bool {
 	return source.isDraining() || source == s.findLeftBehindMember()
 }
 
+// awaitsDrain reports whether a member must move. advanceMove takes any learner of such a shard for that member's
+// replacement, and rejects those that startDrain would not have added.
+func (s *shardPlan) awaitsDrain() bool {
+	return slices.ContainsFunc(s.members, s.mustMoveFrom)
+}
+
 // chooseSource returns the member that target should replace, or nil if no exchange is an improvement.
 // Improvements are, in order: fewer draining members, more zones, fewer full disks, more even replica counts.
 func (p *planner) chooseSource(members []*nodePlan, target *nodePlan) *nodePlan {
@@ -113,9 +119,12 @@ func (p *planner) startDrain(shard *shardPlan) {
 		return
 	}
 	others, isLeftBehind := excludeNode(shard.members, source), source == shard.findLeftBehindMember()
+	// A compaction can leave a voter on a full disk behind for a moment. A second full disk would stop the shard's writes.
+	requiresSpace := isLeftBehind && !source.isDraining() && !source.isInCrashLoop && !source.report.GetDiskExhausted()
 	// If all nodes are in a crash loop, that of some is detected later.
 	target := p.chooseTarget(shard, others, nil, func(node *nodePlan) bool {
-		return node.isHealthy() && (node.hasLongRun || !source.isInCrashLoop) && (isLeftBehind || p.reachesMembers(others, node))
+		return node.isHealthy() && (node.hasLongRun || !source.isInCrashLoop) && (isLeftBehind || p.reachesMembers(others, node)) &&
+			(!requiresSpace || !p.wouldFillDisk(shard, node))
 	})
 	if target == nil || p.expectsBetterZone(others, target) {
 		return
@@ -151,7 +160,7 @@ func (p *planner) startZoneMove(shard *shardPlan) {
 		return
 	}
 	target := p.chooseTarget(shard, excludeNode(shard.members, source), nil, func(node *nodePlan) bool {
-		return node.isStable && countSameZone(shard.members, node) == 0 && p.reachesMembers(shard.members, node)
+		return node.isStable && countSameZone(shard.members, node) == 0 && !p.lacksSpaceForReplica(node) && p.reachesMembers(shard.members, node)
 	})
 	if target != nil && p.addLearner(shard, target, "add a learner in a missing zone") {
 		p.replaceMember(shard, source, target)
@@ -162,7 +171,7 @@ func (p *planner) startZoneMove(shard *shardPlan) {
 // while its other voters run. That is not worth a zone.
 func (p *planner) startFullDiskMove(shard *shardPlan) {
 	for _, source := range shard.members {
-		if !source.staysFull || !shard.isMovable() || !shard.areOtherVotersCaughtUp(nil) {
+		if !source.staysFull || !shard.isMovable() || shard.awaitsDrain() || !shard.areOtherVotersCaughtUp(nil) {
 			continue
 		}
 		others := excludeNode(shard.members, source)
@@ -185,6 +194,17 @@ func (n *nodeView) hasKnownSpace() bool {
 // shard in transfer counts as the largest. The margin keeps replicas from moving back and forth.
 func (p *planner) hasSpaceForReplica(node *nodePlan) bool {
 	return node.hasKnownSpace() && node.report.DiskFreeBytes >= node.report.DiskReserveBytes*3/2+p.maxShardSizeBytes*uint64(node.receivingCount+1)
+}
+
+// wouldFillDisk reports whether the node is known to be full once it has received the shard and those in transfer.
+func (p *planner) wouldFillDisk(shard *shardPlan, node *nodePlan) bool {
+	sizeBytes, _ := shard.getSizeBytes()
+	return node.hasKnownSpace() && node.report.DiskFreeBytes < node.report.DiskReserveBytes+sizeBytes+p.maxShardSizeBytes*uint64(node.receivingCount)
+}
+
+// lacksSpaceForReplica is false for a node whose space is unknown.
+func (p *planner) lacksSpaceForReplica(node *nodePlan) bool {
+	return node.hasKnownSpace() && !p.hasSpaceForReplica(node)
 }
 
 // chooseTarget returns the best eligible node to hold the shard together with others, or nil. It
