@@ -78,16 +78,16 @@ func (s Sender) SendOperations(ctx context.Context, namespace string, operations
 	return results, err
 }
 
-// runAttempts grants another RetryTimeout if one ends in an overload, and the import has advanced during it.
+// runAttempts grants another RetryTimeout if an overload has taken part of one, and the import has advanced during it.
 func (s Sender) runAttempts(ctx context.Context, attempt func() (*wire.Result, error)) error {
 	for {
-		var failure *wire.Result
-		previousCount := s.SuccessCount.Load()
-		err := retryPolicy{timeout: s.RetryTimeout}.runAttempts(ctx, func() (_ *wire.Result, err error) {
-			failure, err = attempt()
+		wasOverloaded, previousCount := false, s.SuccessCount.Load()
+		err := retryPolicy{timeout: s.RetryTimeout}.runAttempts(ctx, func() (*wire.Result, error) {
+			failure, err := attempt()
+			wasOverloaded = wasOverloaded || failure.GetCode() == wire.CodeOverloaded
 			return failure, err
 		})
-		if !errors.Is(err, ErrUnavailable) || failure.GetCode() != wire.CodeOverloaded || s.SuccessCount.Load() == previousCount {
+		if !errors.Is(err, ErrUnavailable) || !wasOverloaded || s.SuccessCount.Load() == previousCount {
 			return err
 		}
 	}

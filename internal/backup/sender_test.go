@@ -64,3 +64,29 @@ func TestProbeHashExpiryDistinguishesAnUpgradeFromAnOutage(t *testing.T) {
 		}
 	}
 }
+
+// A scriptedExecutor answers with results in turn, and then succeeds. Each request adds to otherSuccessCount.
+type scriptedExecutor struct {
+	results           []*wire.Result
+	otherSuccessCount atomic.Int64
+}
+
+func (e *scriptedExecutor) Execute(context.Context, *wire.Request) *wire.Response {
+	e.otherSuccessCount.Add(1)
+	result := &wire.Result{}
+	if len(e.results) > 0 {
+		result, e.results = e.results[0], e.results[1:]
+	}
+	return &wire.Response{Results: []*wire.Result{result}}
+}
+
+func TestSenderRetriesAFailureThatFollowsAnOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		overloaded := wire.NewRefusal(wire.CodeOverloaded, 40*time.Second, "quota")
+		executor := &scriptedExecutor{results: []*wire.Result{overloaded, overloaded, wire.NewFailure(wire.CodeRequestFenced, "resolved")}}
+		sender := Sender{Executor: executor, RetryTimeout: time.Minute, SuccessCount: &executor.otherSuccessCount}
+		if _, err := sender.SendOperations(t.Context(), "default", []*wire.Operation{{Type: wire.OpPut}}); err != nil {
+			t.Errorf("error=%v, expected a retry of the fenced write", err)
+		}
+	})
+}
