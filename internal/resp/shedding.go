@@ -20,8 +20,6 @@ const (
 	minWaitingCount = 128
 	// maxProjectedRounds bounds the rounds of a projected wait. A longer pipeline is a bulk job, which gets its replies in parts.
 	maxProjectedRounds = 64
-	// minGeneralTimeoutCount operations of a round, each on another partition, are very unlikely to share one shard.
-	minGeneralTimeoutCount = 16
 	// maxThinkTime is the longest time from a reply to the next step of the same action.
 	maxThinkTime = admission.RetryAfter
 	// maxAdmissionAge is the age at which a busy connection draws another rank, so that the same clients are
@@ -160,9 +158,10 @@ func (s *shedder) measureRound(waitForResults func() []*wire.Result) []*wire.Res
 	results := waitForResults()
 	waitingCount := server.waitingCount.Add(-1)
 	s.answeredAt, s.decision.InProgress = time.Now(), true
-	if slices.ContainsFunc(results, func(result *wire.Result) bool { return isUnserved(result.Code) }) {
+	for _, result := range results {
 		// The wait for a shard that does not answer says nothing about the load.
-		if s.rankedAt = (time.Time{}); !isGeneralTimeout(results) {
+		if isUnserved(result.Code) {
+			s.rankedAt = time.Time{}
 			return results
 		}
 	}
@@ -173,13 +172,6 @@ func (s *shedder) measureRound(waitForResults func() []*wire.Result) []*wire.Res
 	// An excess of 0 is reported too, or the controller would learn the usual delay from overloads alone.
 	server.admission.ObserveDelay(s.answeredAt, admission.Reads, excessWait)
 	return results
-}
-
-// isGeneralTimeout reports whether a round has timed out on so many partitions, and on all of them, that no single shard explains it.
-func isGeneralTimeout(results []*wire.Result) bool {
-	return len(results) >= minGeneralTimeoutCount && !slices.ContainsFunc(results, func(result *wire.Result) bool {
-		return result.Code != wire.CodeDeadlineExceeded && result.Code != wire.CodeOutcomeUnknown
-	})
 }
 
 func (s *shedder) executeWithin(timeout time.Duration, operations []*wire.Operation, results []*wire.Result) []*wire.Result {
