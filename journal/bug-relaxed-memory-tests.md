@@ -10,4 +10,4 @@ large reads are then refused. The other tests share that sidecar and tenant, and
 
 **Small calls beside 2,000 readers may be shed** (d390be9). Not restored. With the original assertion the test failed in 8 of 8 runs, in which 1 to 42 of about 260 small actions were refused. Every refusal was
 shedding, on the gateway or a storage node, and none was a pool's limit, which the test still forbids. The small calls belong to the flood's own tenant, and the readers' process competes for the servers' cores, so the
-servers are overloaded and that tenant may be shed. `sim.TestFloodSparesOtherCalls` has the same flood without that competition, and allows no refusal. Whether real servers with cores of their own refuse none was not measured.
+servers are overloaded and that tenant may be shed. `sim.TestFloodSparesOtherCalls` has the same flood without that competition, and allows no refusal. An independent check found that the test would pass with every small action shed, so it allows 3/4; a starved machine shed up to 40%. Whether real servers with cores of their own refuse none was not measured.

@@ -31,8 +31,7 @@ All on 6 shared CPUs with the data in memory, so the latencies say nothing about
 | 6 minutes, 50 KB sessions, 45 actions/s | 15 | Failed with an infinite p99, because the baseline alone overloaded those CPUs. One log grew to 2,460 MiB |
 | The same at 30 actions/s, after the fix below | 15 | Passed. No log exceeded 1,082 MiB |
 
-The runs with large values were meant to check the limit on the log, which `chat` reaches only after about 15 minutes. The full two hours
-have not been run for this entry.
+The runs with large values were meant to check the limit on the log, which `chat` reaches only after about 15 minutes. 
 
 ## A former leader pinned its log
 
@@ -43,3 +42,14 @@ step-down would also do so in a forced re-election, while the follower still nee
 
 The verdict did not report this, because the episode ended and the late median was back at 1,026 MiB. It judges trends; `cycles` in
 the report shows such episodes.
+
+## Two hours
+
+Commit 4106fe7 passed with seed 3455139915: 110 cycles, each with a burst, a revision and a fault, and no wrong answer. All 411,777 actions of the quiet periods succeeded.
+
+| Highest sample | RSS, MiB | Goroutines | Connections | Raft log, MiB |
+| --- | --- | --- | --- | --- |
+| Storage node | 200 | 89 | 29 | 1,073 |
+| Gateway | 47 | 72 | 36 | |
+
+No process's median RSS grew by more than 3 MiB. The 8 CPUs were shared with builds and tests, so the action p99, 113 ms early and 52 ms late, could hide a drift.

@@ -71,6 +71,9 @@ func TestManyReadersOfOneLargeValue(t *testing.T) {
 	if servedCount == 0 {
 		t.Error("no large read was served")
 	}
+	if failureCount > callCount*3/4 {
+		t.Errorf("refused_count=%d of %d small actions, expected at most 3/4", failureCount, callCount)
+	}
 	waitUntil(ctx, t, "the gateway serves a large read", func() bool {
 		item, err := kv.Get(ctx, client.Key{Partition: "p", Sort: "large"})
 		return err == nil && bytes.Equal(item.Value, value)
