@@ -69,3 +69,31 @@ func TestLaggingReplicaMovesToNoDiskThatItWouldFill(t *testing.T) {
 	m.runFor(10 * time.Second)
 	requireEqual(t, "the source has a replica", shard.descriptor.FindReplicaOnNode(source.Id) != nil, false)
 }
+
+// newClusterWithSmallSpare returns a cluster whose only spare in source's zone has no space for shard. Another zone has a large one.
+func newClusterWithSmallSpare(t *testing.T) (m *modelCluster, source, smallSpare *wire.Node, shard *modelShard) {
+	const shardSizeBytes = testReserveBytes / 2
+	m = newModelCluster(t, 1, 3, 3, 1, Config{})
+	source, smallSpare, shard = m.state.Nodes[2], m.joinNode(newTestNode(5, 3)), m.shards[1]
+	m.setFreeBytes(smallSpare, testReserveBytes+shardSizeBytes-1)
+	m.setFreeBytes(m.joinNode(newTestNode(3, 3)), 100*testReserveBytes)
+	shard.usage, shard.leaderNodeID = &wire.ShardUsage{SizeBytes: shardSizeBytes}, m.state.Nodes[0].Id
+	return m, source, smallSpare, shard
+}
+
+// It shows a known issue of the README, and fails once that is gone. See journal/bug-drain-repeats-onto-small-disk.md.
+func TestExpectedFailureDrainChoosesSpareWithoutSpace(t *testing.T) {
+	m, source, smallSpare, shard := newClusterWithSmallSpare(t)
+	source.State = wire.NodeState_NODE_STATE_DRAINING
+	m.runFor(time.Minute)
+	requireEqual(t, "the small spare has a replica", shard.descriptor.FindReplicaOnNode(smallSpare.Id) != nil, true)
+}
+
+// It shows a known issue of the README, and fails once that is gone. See journal/bug-lagging-replica-waits-for-small-disk.md.
+func TestExpectedFailureLaggingReplicaWaitsForSpareWithoutSpace(t *testing.T) {
+	m, source, _, shard := newClusterWithSmallSpare(t)
+	m.setFreeBytes(source, testReserveBytes*2/5)
+	shard.replicaByNodeID[source.Id].caughtUpAt = m.now.Add(time.Hour)
+	m.runFor(10 * time.Minute)
+	requireEqual(t, "the source has a replica", shard.descriptor.FindReplicaOnNode(source.Id) != nil, true)
+}
