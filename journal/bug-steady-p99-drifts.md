@@ -49,8 +49,35 @@ Five variants alternated every 10 s in the run with seed 31004. Each has 20 wind
 
 The differences are within those that the compactions' phases cause, and have no trend in the headroom, so none was kept.
 
+## A limit on the run time of compactions: not merged
+
+The budget counts written bytes, which do not bound CPU time. This attempt added a second token bucket to the pacer, which all compactions share. Each block is charged the time since
+the previous block's waits ended, up to 4 ms, and the job then yields the CPU. The rate is a tenth of the CPUs up to a depth of 5 in level 0, 15% at 6 and 30% at 7.
+It is unlimited from 8, where the backlog starts, and whenever the byte budget is lifted or the job is urgent. Flushes are not charged.
+The engine's tests passed, including the model of write admission, but that model does not run the pacer.
+
+`kvbench run overload-ignored-hints --rate 2303 --seed SEED` ran alone on 32 vCPUs, in the order of the rows, against 93e925cb.
+The intervals are the 232 of 250 ms from 2 s after the burst. No run had a wrong answer.
+
+| Seed | Variant | Baseline p99, ms | Recovery, s | p99 of the intervals: median, 90th percentile, highest, ms | Intervals over 60 ms | Peak steal time, CPUs |
+| --- | --- | --- | --- | --- | --- | --- |
+| 32003 | Unchanged | 52 | **Never** | 45, 68, 133 | 40 | 1.10 |
+| 32003 | Limit | 50 | 29 | 40, 56, 94 | 12 | 0.05 |
+| 32004 | Unchanged | 46 | 2.5 | 35, 46, 83 | 3 | 0.04 |
+| 32004 | Limit | 42 | 0 | 33, 43, 70 | 2 | 0.02 |
+| 32005 | Unchanged | 38 | 0 | 35, 48, 69 | 3 | 0.02 |
+| 32005 | Limit | 39 | 0 | 33, 45, 73 | 2 | 0.02 |
+
+The median and the 90th percentile are lower in each pair, but that does not prove a gain. The only miss had steal time, the other pairs differ by 2 or 3 ms, and the baseline
+fell during the series, in which the limit always ran second. A recovery of 29 s also shows that the limit does not remove the drift.
+The depth of level 0 and the time that jobs slept were not recorded.
+
+The effect on sustained writes is unknown. One pair of `overload-compaction`, shortened to 3 minutes with 2 gateways, ran on four cores of a busy machine. It offered only 7 actions/s,
+too few for a backlog. Both variants served every action and missed the goodput stability with the same 0.62, which is that of the arrivals. The unchanged one recovered at once.
+The limit never did, with up to 9 CPUs of steal time against 1.2.
+
 ## Not tried
 
-- A token bucket of several seconds for compactions, with a cap on their share of the CPUs, so that a job can wait while requests queue and does not catch up at once.
+- Postponing a compaction for several seconds while requests queue, and charging flushes to the limit on run time.
 - Different thresholds for level 0 on each node, so that replicas do not compact together.
 - Measuring the baseline after the first compactions. That would raise the limit, so it is not as strict.
