@@ -96,8 +96,15 @@ func TestSurvivorsRestartOnceDemotionIsReported(t *testing.T) {
 		cluster.RestartWithDisk("s0", images[0])
 		cluster.RestartWithDisk("s1", images[1])
 		time.Sleep(20 * time.Second)
-		if cluster.GetReplicas(0)["s0"].GetRecovering() || cluster.GetReplicas(1)["s0"].GetRecovering() {
-			t.Fatal("a survivor waits for the demoted voter")
+		for _, name := range []string{"s0", "s1"} {
+			// The first request can fail on a connection from before the power loss.
+			cluster.WaitUntil(time.Second, func() (err error) {
+				report, err = cluster.GetReport(name)
+				return err
+			})
+			if slices.ContainsFunc(report.Replicas, (*wire.ReplicaReport).GetRecovering) {
+				t.Fatalf("survivor node=%s waits for the demoted voter", name)
+			}
 		}
 		cluster.FindLeader(0)
 		cluster.FindLeader(1)
