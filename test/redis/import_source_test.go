@@ -38,9 +38,13 @@ func TestImportRedisIsExact(t *testing.T) {
 		"reports a source that was full at the start": testInitiallyFullSource,
 		"reports the eviction of one large key":       testLargeKeyEviction,
 		"mixes its parts with no other writer's":      testChangedCopies,
+		"replaces closed idle connections":            testClosedIdleConnections,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newImportFixture(t, cluster)) })
 	}
+	t.Run("continues its scan in no other process", func(t *testing.T) {
+		testReconnectionToOtherProcess(t, newImportFixture(t, cluster), newImportFixture(t, cluster).sourceAddress)
+	})
 	t.Run("exits with 6 once it has sent a write", func(t *testing.T) {
 		f := newImportFixture(t, cluster)
 		for index := range 2000 {

@@ -90,28 +90,30 @@ func Import(ctx context.Context, sender backup.Sender, options Options, progress
 	return i.result, err
 }
 
-// connectSource returns the first connection of i.reader, which is free for other calls while no worker runs.
-func (i *importer) connectSource(ctx context.Context) (first sourceConnection, server serverDescription, err error) {
-	if first, err = i.Source.dialServer(ctx); err != nil {
-		return first, server, err
+// connectSource opens the connections of i.reader.
+func (i *importer) connectSource(ctx context.Context) (server serverDescription, err error) {
+	first, err := i.Source.dialServer(ctx)
+	if err != nil {
+		return server, err
 	}
 	if server, err = first.describeServer(); err != nil {
-		return first, server, err
+		return server, err
 	}
+	i.reader.redial = func() (sourceConnection, error) { return i.Source.redialServer(ctx, server.runID) }
 	i.reader.budget = newMemoryBudget(server)
 	i.reader.connections = make(chan sourceConnection, i.reader.budget.limitConnections(i.Parallelism))
 	for i.reader.connections <- first; len(i.reader.connections) < cap(i.reader.connections); {
 		connection, err := i.Source.dialServer(ctx)
 		if err != nil {
-			return first, server, err
+			return server, err
 		}
 		i.reader.connections <- connection
 	}
-	return first, server, nil
+	return server, nil
 }
 
 func (i *importer) copyDatabase(ctx context.Context) error {
-	control, server, err := i.connectSource(ctx)
+	server, err := i.connectSource(ctx)
 	if err != nil {
 		return err
 	}
@@ -135,14 +137,21 @@ func (i *importer) copyDatabase(ctx context.Context) error {
 		if err := i.saveCheckpoint(); err != nil {
 			return err
 		}
-		keys, cursor, err := control.scanKeys(i.checkpoint.Cursor, i.Match, keysPerWorker*i.Parallelism, i.reader.budget.replyBytes/scannedKeyBytes)
-		if err != nil {
+		var keys []string
+		var cursor string
+		if err := i.reader.useConnection(ctx, 0, func(c sourceConnection) (err error) {
+			keys, cursor, err = c.scanKeys(i.checkpoint.Cursor, i.Match, keysPerWorker*i.Parallelism, i.reader.budget.replyBytes/scannedKeyBytes)
+			return err
+		}); err != nil {
 			return err
 		}
 		if err := i.copyPage(ctx, keys); err != nil {
 			return err
 		}
-		if server, err = control.describeServer(); err != nil {
+		if err := i.reader.useConnection(ctx, 0, func(c sourceConnection) (err error) {
+			server, err = c.describeServer()
+			return err
+		}); err != nil {
 			return err
 		}
 		i.reader.budget = newMemoryBudget(server)

@@ -31,6 +31,8 @@ var errKeyChanged = errors.New("it changed during every attempt to read it")
 type keyReader struct {
 	// connections has those that are not in use.
 	connections chan sourceConnection
+	// redial replaces a connection that the source, or a proxy, has closed while it was idle.
+	redial func() (sourceConnection, error)
 	// budget is replaced between two pages of keys.
 	budget *memoryBudget
 	// refusesTransactions is set once the source has refused to queue a read, as Redis 7.0 does at its maxmemory.
@@ -47,6 +49,12 @@ func (r *keyReader) useConnection(ctx context.Context, replyBytes int, use func(
 	defer release()
 	select {
 	case connection := <-r.connections:
+		if !connection.isOpen() {
+			_ = connection.Close()
+			if connection, err = r.redial(); err != nil {
+				return err
+			}
+		}
 		// After an error the connection can have unread replies, so it is not used again.
 		if err = use(connection); err == nil {
 			r.connections <- connection

@@ -42,8 +42,40 @@ func (s Source) dialServer(ctx context.Context) (sourceConnection, error) {
 	if err != nil {
 		return sourceConnection{}, fmt.Errorf("connect to the source %s: %w", s, err)
 	}
-	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	return sourceConnection{connection}, nil
+	return sourceConnection{contextConnection{connection, context.AfterFunc(ctx, func() { _ = connection.Close() })}}, nil
+}
+
+// A contextConnection closes when a context ends. Close releases the context's reference to it.
+type contextConnection struct {
+	redis.Conn
+	stop func() bool
+}
+
+func (c contextConnection) Close() error {
+	c.stop()
+	return c.Conn.Close()
+}
+
+// redialServer returns another connection to the process with runID, because a cursor of SCAN holds for no other.
+func (s Source) redialServer(ctx context.Context, runID string) (sourceConnection, error) {
+	connection, err := s.dialServer(ctx)
+	if err != nil {
+		return connection, err
+	}
+	server, err := connection.describeServer()
+	if err == nil && (runID == "" || server.runID != runID) {
+		err = fmt.Errorf("source: a connection closed, and the new one has run_id=%q, which does not identify the process with run_id=%q", server.runID, runID)
+	}
+	return connection, err
+}
+
+// isOpen reports whether the source still answers on c. It sends TIME, because the documented permissions lack PING.
+func (c sourceConnection) isOpen() bool {
+	if c.Send("TIME") != nil || c.Flush() != nil {
+		return false
+	}
+	_, err := c.receiveReplies(1)
+	return err == nil
 }
 
 type serverDescription struct {
