@@ -4,6 +4,7 @@ import (
 	"net/url"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/backup/redisimport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -50,6 +51,22 @@ func testOverwrittenFields(t *testing.T, f importFixture) {
 				t.Errorf("%+v: field=%d has result=%v, expected value=%s and expires_at_ms=%d", test, index, result, getValue(expectedMs), expectedMs)
 				break
 			}
+		}
+	}
+}
+
+// In turn, each command that reads a time is late, as behind another client's slow command.
+func testExpiryWithDelayedCommands(t *testing.T, f importFixture) {
+	const expiresAtMs = "4000000000000"
+	f.writeSource(t, []string{"hset", "delayed", "field", "value"}, []string{"pexpireat", "delayed", expiresAtMs})
+	store := f.dialGateway(t)
+	for _, commandName := range []string{"TIME", "PTTL", "PEXPIRETIME"} {
+		address := startCommandProxy(t, f.sourceAddress, commandName, func() { time.Sleep(20 * time.Millisecond) })
+		if result, err := f.importKeys(t, store, &url.URL{Scheme: "redis", Host: address}, "checkpoint"); err != nil || result != (redisimport.Result{CopiedCount: 1}) {
+			t.Fatalf("delayed command=%s: result=%+v and error=%v, expected 1 copied key", commandName, result, err)
+		}
+		if actual := f.destination.runCommand(t, "pexpiretime", "delayed").Text; actual != expiresAtMs {
+			t.Errorf("delayed command=%s: expires_at_ms=%s, expected %s", commandName, actual, expiresAtMs)
 		}
 	}
 }

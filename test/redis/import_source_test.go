@@ -39,6 +39,7 @@ func TestImportRedisIsExact(t *testing.T) {
 		"reports the eviction of one large key":       testLargeKeyEviction,
 		"mixes its parts with no other writer's":      testChangedCopies,
 		"replaces closed idle connections":            testClosedIdleConnections,
+		"reads expiry times exactly despite delays":   testExpiryWithDelayedCommands,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newImportFixture(t, cluster)) })
 	}

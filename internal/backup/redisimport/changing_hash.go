@@ -9,13 +9,13 @@ import (
 	"github.com/gomodule/redigo/redis"
 )
 
-// readHashScript returns the replies of TIME, PTTL and HGETALL, and then each field's expiry time.
-const readHashScript = `local time, ttl = redis.call('TIME'), redis.call('PTTL', KEYS[1])
+// readHashScript returns the replies of the expiry command in ARGV[1], TIME and HGETALL, and then each field's expiry time.
+const readHashScript = `local expiry, time = redis.call(ARGV[1], KEYS[1]), redis.call('TIME')
 local pairs, times = redis.call('HGETALL', KEYS[1]), {}
 for index = 1, #pairs / 2 do
   times[index] = redis.call('HPEXPIRETIME', KEYS[1], 'FIELDS', 1, pairs[2 * index - 1])[1]
 end
-return {time, ttl, pairs, times}`
+return {expiry, time, pairs, times}`
 
 // maxScriptFieldCount keeps the script far below the time after which a server answers other clients with BUSY.
 const maxScriptFieldCount = 200_000
@@ -44,7 +44,7 @@ func (c sourceConnection) readChangingHash(e *entry) error {
 		return err
 	}
 	listScriptCommands := func(e *entry) []sourceCommand {
-		return []sourceCommand{newSourceCommand("EVAL_RO", readHashScript, 1, e.key)}
+		return []sourceCommand{newSourceCommand("EVAL_RO", readHashScript, 1, e.key, e.expiryCommand)}
 	}
 	e.resetContent()
 	return runPipeline(c, []*entry{e}, listScriptCommands, func(e *entry, replies []any) error {

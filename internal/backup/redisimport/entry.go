@@ -37,6 +37,8 @@ type entry struct {
 	length, estimatedBytes int
 	// content is a string's value, a hash's fields and values in turn, or a list's elements.
 	content [][]byte
+	// expiryCommand is absoluteExpiryCommand if the source accepts that, and otherwise relativeExpiryCommand.
+	expiryCommand string
 	// expiresAtMs is by the source's clock, or 0.
 	expiresAtMs int64
 	// fieldExpiries has the expiry time of each field that expires before its hash.
@@ -58,7 +60,7 @@ func (e *entry) getEstimatedBytes() int { return e.estimatedBytes }
 func (e *entry) hasFailed() bool { return e.err != nil }
 
 func (e *entry) resetContent() {
-	*e = entry{keyType: e.keyType, key: e.key, length: e.length, estimatedBytes: e.estimatedBytes}
+	*e = entry{keyType: e.keyType, key: e.key, length: e.length, estimatedBytes: e.estimatedBytes, expiryCommand: e.expiryCommand}
 }
 
 func (e *entry) describeSkip() string {

@@ -23,6 +23,8 @@ const (
 	assumedRowBytes = 1 << 10
 	// maxReadAttempts bounds the reads of a key that changes during them.
 	maxReadAttempts = 5
+	// absoluteExpiryCommand needs Redis 7. The reply of relativeExpiryCommand is added to that of TIME.
+	absoluteExpiryCommand, relativeExpiryCommand = "PEXPIRETIME", "PTTL"
 )
 
 var errKeyChanged = errors.New("it changed during every attempt to read it")
@@ -175,7 +177,7 @@ func newEntries(keys []string) []*entry {
 	return entries
 }
 
-// describeEntries gives each entry a type and a size, or an error.
+// describeEntries gives each entry a type, a size and an expiryCommand, or an error.
 func (c sourceConnection) describeEntries(entries []*entry) error {
 	listTypeCommands := func(e *entry) []sourceCommand { return []sourceCommand{newSourceCommand("TYPE", e.key)} }
 	if err := runPipeline(c, selectReadable(entries), listTypeCommands, parseType); err != nil {
@@ -196,7 +198,7 @@ func parseType(e *entry, replies []any) error {
 
 // listSizeCommands has every element measured, because a sample can miss the large ones.
 func listSizeCommands(e *entry) []sourceCommand {
-	commands := []sourceCommand{newSourceCommand(e.lengthCommand, e.key)}
+	commands := []sourceCommand{newSourceCommand(e.lengthCommand, e.key), newSourceCommand(absoluteExpiryCommand, e.key)}
 	if e.keyType != stringType {
 		commands = append(commands, newSourceCommand("MEMORY", "USAGE", e.key, "SAMPLES", 0))
 	}
@@ -204,9 +206,13 @@ func listSizeCommands(e *entry) []sourceCommand {
 }
 
 func parseSize(e *entry, replies []any) (err error) {
+	e.expiryCommand = relativeExpiryCommand
+	if _, isAccepted := replies[1].(int64); isAccepted {
+		e.expiryCommand = absoluteExpiryCommand
+	}
 	if e.length, err = redis.Int(replies[0], nil); e.keyType == stringType {
 		e.estimatedBytes, e.err = e.length+replyOverheadBytes, checkValueSize(e.length)
-	} else if usedBytes, usageErr := redis.Int(replies[1], nil); usageErr == nil {
+	} else if usedBytes, usageErr := redis.Int(replies[2], nil); usageErr == nil {
 		e.estimatedBytes = usedBytes + e.length*replyOverheadBytes
 	} else {
 		// The size is unknown, so no other such key shares the pipeline.
@@ -215,10 +221,10 @@ func parseSize(e *entry, replies []any) (err error) {
 	return err
 }
 
-// listExpiryCommands uses PTTL and TIME, because PEXPIRETIME needs Redis 7. They precede the read, so that the
-// time of reading a large value is not between them.
+// listExpiryCommands precede the read, so that the time of reading a large value is not between them. TIME is last,
+// so that a delay after relativeExpiryCommand cannot make the key expire early.
 func listExpiryCommands(e *entry, first sourceCommand) []sourceCommand {
-	return []sourceCommand{first, newSourceCommand("TIME"), newSourceCommand("PTTL", e.key)}
+	return []sourceCommand{first, newSourceCommand(e.expiryCommand, e.key), newSourceCommand("TIME")}
 }
 
 func listWatchCommands(e *entry) []sourceCommand {
@@ -260,19 +266,21 @@ func (r *keyReader) readWhole(c sourceConnection, entries []*entry) error {
 	})
 }
 
-func parseExpiry(e *entry, timeReply, ttlReply any) error {
+func parseExpiry(e *entry, expiryReply, timeReply any) error {
 	clock, timeErr := redis.Int64s(timeReply, nil)
-	ttlMs, ttlErr := redis.Int64(ttlReply, nil)
-	if err := cmp.Or(timeErr, ttlErr); err != nil || len(clock) != 2 {
+	expiryMs, expiryErr := redis.Int64(expiryReply, nil)
+	if err := cmp.Or(timeErr, expiryErr); err != nil || len(clock) != 2 {
 		return cmp.Or(err, errors.New("the reply of TIME is malformed"))
 	}
-	if ttlMs >= 0 {
-		e.expiresAtMs = clock[0]*1000 + clock[1]/1000 + ttlMs
+	if expiryMs >= 0 {
+		if e.expiresAtMs = expiryMs; e.expiryCommand == relativeExpiryCommand {
+			e.expiresAtMs += clock[0]*1000 + clock[1]/1000
+		}
 	}
 	return nil
 }
 
-// parseContent takes the replies of TIME, PTTL and the read.
+// parseContent takes the replies of expiryCommand, TIME and the read.
 func parseContent(e *entry, replies []any) (err error) {
 	if len(replies) != 3 {
 		return errors.New("the reply of EXEC is malformed")
