@@ -219,14 +219,7 @@ func getAddresses(names []string) []string {
 // Partition blocks both directions between each host of left and each of right, until Network.Heal.
 func (c *Cluster) Partition(left, right []string) {
 	c.logger.Info("partition", "left", left, "right", right)
-	for _, first := range left {
-		for _, second := range right {
-			if first != second {
-				c.Network.Block(first, second)
-				c.Network.Block(second, first)
-			}
-		}
-	}
+	c.Network.Partition(left, right)
 }
 
 // CountLogs returns how many log records of all nodes, at any level, contain text.

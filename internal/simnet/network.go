@@ -106,6 +106,20 @@ func (n *Network) SetLinkLoss(from, to string, lossRatio float64) {
 // Block holds all bytes in one direction until Unblock or Heal. Dials in either direction hang.
 func (n *Network) Block(from, to string) { n.applyChange(func() { n.blocked[link{from, to}] = true }) }
 
+// Partition blocks both directions between each host of left and each other host of right. It visits the
+// connections once, whereas Block visits them for each link.
+func (n *Network) Partition(left, right []string) {
+	n.applyChange(func() {
+		for _, first := range left {
+			for _, second := range right {
+				if first != second {
+					n.blocked[link{first, second}], n.blocked[link{second, first}] = true, true
+				}
+			}
+		}
+	})
+}
+
 // Unblock reverts Block and delivers the held bytes.
 func (n *Network) Unblock(from, to string) {
 	n.applyChange(func() { delete(n.blocked, link{from, to}) })
