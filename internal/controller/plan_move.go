@@ -26,7 +26,7 @@ func (p *planner) advanceMove(shard *shardPlan) {
 		}
 		others := excludeNode(shard.members, source)
 		// The learner may be the voter that an earlier move has just demoted, in any zone.
-		if shard.mustMoveFrom(source) && p.expectsBetterZone(others, p.getNode(learner)) {
+		if shard.mustMoveFrom(source) && p.expectsBetterZone(shard, others, p.getNode(learner)) {
 			continue
 		}
 		// A cut link is no worse than a voter that is left behind.
@@ -110,24 +110,31 @@ func (s *shardPlan) isMovable() bool {
 	return len(s.voters) == topology.ReplicationFactor && s.candidate == nil && s.acceptsStep()
 }
 
-func (p *planner) startDrain(shard *shardPlan) {
-	source, description := shard.findLeftBehindMember(), "add a learner to replace a voter on a full disk or in a crash loop"
-	if index := slices.IndexFunc(shard.members, (*nodePlan).isDraining); source == nil && index >= 0 {
-		source, description = shard.members[index], "add a learner to drain a node"
+// findDrainSource returns the member that must move first, or nil.
+func (s *shardPlan) findDrainSource() *nodePlan {
+	source := s.findLeftBehindMember()
+	if index := slices.IndexFunc(s.members, (*nodePlan).isDraining); source == nil && index >= 0 {
+		return s.members[index]
 	}
+	return source
+}
+
+func (p *planner) startDrain(shard *shardPlan) {
+	source := shard.findDrainSource()
 	if source == nil || !shard.isMovable() {
 		return
 	}
 	others, isLeftBehind := excludeNode(shard.members, source), source == shard.findLeftBehindMember()
-	// A compaction can leave a voter on a full disk behind for a moment. A second full disk would stop the shard's writes.
-	requiresSpace := isLeftBehind && !source.isDraining() && !source.isInCrashLoop && !source.report.GetDiskExhausted()
 	// If all nodes are in a crash loop, that of some is detected later.
 	target := p.chooseTarget(shard, others, nil, func(node *nodePlan) bool {
-		return node.isHealthy() && (node.hasLongRun || !source.isInCrashLoop) && (isLeftBehind || p.reachesMembers(others, node)) &&
-			(!requiresSpace || !p.wouldFillDisk(shard, node))
+		return node.isHealthy() && (node.hasLongRun || !source.isInCrashLoop) && (isLeftBehind || p.reachesMembers(others, node))
 	})
-	if target == nil || p.expectsBetterZone(others, target) {
+	if target == nil || p.expectsBetterZone(shard, others, target) {
 		return
+	}
+	description := "add a learner to drain a node"
+	if isLeftBehind {
+		description = "add a learner to replace a voter on a full disk or in a crash loop"
 	}
 	p.hasUrgentMoves = true
 	if p.addLearner(shard, target, description) {
@@ -137,14 +144,14 @@ func (p *planner) startDrain(shard *shardPlan) {
 
 // expectsBetterZone reports whether a node in a better zone than target's is healthy, or is down but may
 // still return. A drain waits for it, because two replicas in one zone would not survive that zone's failure.
-// It does not wait for a node behind a cut link.
-func (p *planner) expectsBetterZone(others []*nodePlan, target *nodePlan) bool {
+// It does not wait for a node behind a cut link, or for one that the shard would fill.
+func (p *planner) expectsBetterZone(shard *shardPlan, others []*nodePlan, target *nodePlan) bool {
 	return slices.ContainsFunc(p.nodes, func(node *nodePlan) bool {
 		mayReturn := !node.isLive() && !node.hasDeparted() && !node.isDraining() && !node.isInCrashLoop &&
 			!hasLasted(p.history.nodes[node.Id].downSince, p.config.ReplaceSilentDelay, p.now)
 		// The peers of a node that has just returned may not have reached it yet.
 		return (node.isHealthy() || mayReturn) && countSameZone(others, node) < countSameZone(others, target) &&
-			(!node.hasLongRun || p.reachesMembers(others, node))
+			(!node.hasLongRun || p.reachesMembers(others, node)) && !shard.wouldFillDisk(node, 0)
 	})
 }
 
@@ -196,10 +203,12 @@ func (p *planner) hasSpaceForReplica(node *nodePlan) bool {
 	return node.hasKnownSpace() && node.report.DiskFreeBytes >= node.report.DiskReserveBytes*3/2+p.maxShardSizeBytes*uint64(node.receivingCount+1)
 }
 
-// wouldFillDisk reports whether the node is known to be full once it has received the shard and those in transfer.
-func (p *planner) wouldFillDisk(shard *shardPlan, node *nodePlan) bool {
-	sizeBytes, _ := shard.getSizeBytes()
-	return node.hasKnownSpace() && node.report.DiskFreeBytes < node.report.DiskReserveBytes+sizeBytes+p.maxShardSizeBytes*uint64(node.receivingCount)
+// wouldFillDisk reports whether the node is known to be full once it has received the shard and additionalBytes. It is false
+// for a node that has a replica of the shard, whose free space already lacks some or all of it.
+func (s *shardPlan) wouldFillDisk(node *nodePlan, additionalBytes uint64) bool {
+	sizeBytes, _ := s.getSizeBytes()
+	return node.hasKnownSpace() && node.report.DiskFreeBytes < node.report.DiskReserveBytes+sizeBytes+additionalBytes &&
+		s.descriptor.FindReplicaOnNode(node.Id) == nil
 }
 
 // lacksSpaceForReplica is false for a node whose space is unknown.
@@ -208,20 +217,25 @@ func (p *planner) lacksSpaceForReplica(node *nodePlan) bool {
 }
 
 // chooseTarget returns the best eligible node to hold the shard together with others, or nil. It
-// prefers working links, then a new zone, then successor, then few replicas and few new peers. It ignores the limit on
+// prefers working links, then space, then a new zone, then successor, then few replicas and few new peers. It ignores the limits on
 // concurrent moves: waiting for the best node is better than enlarging the peer sets for good.
+// Only a repair may fill a disk, because isViable accepts a learner on a full disk for no other move.
 func (p *planner) chooseTarget(shard *shardPlan, others []*nodePlan, successor *nodePlan, isEligible func(*nodePlan) bool) *nodePlan {
 	// A new peer costs an eighth of a node's mean replica count, and a whole one past MaxPeerCount.
 	meanVoterCount := max(topology.ReplicationFactor*len(p.shards)/len(p.nodes), 1)
 	var best *nodePlan
-	var bestCost [4]int
+	var bestCost [5]int
 	for _, node := range p.nodes {
 		if !isEligible(node) || shard.descriptor.FindReplicaOnNode(node.Id) != nil {
 			continue
 		}
+		fillsDisk := shard.wouldFillDisk(node, 0)
+		if fillsDisk && len(shard.voters) >= topology.ReplicationFactor {
+			continue
+		}
 		newPeerCount, exceedsLimit := p.countNewPeers(others, node)
 		load := 8*node.voterCount + (newPeerCount+8*toInt(exceedsLimit))*meanVoterCount
-		cost := [4]int{toInt(!p.reachesMembers(others, node)), countSameZone(others, node), toInt(node != successor), load}
+		cost := [5]int{toInt(!p.reachesMembers(others, node)), toInt(fillsDisk), countSameZone(others, node), toInt(node != successor), load}
 		if (best == nil || slices.Compare(cost[:], bestCost[:]) < 0) && !isUnreachable(shard.leader.node, node.nodeView, 0, 0) {
 			best, bestCost = node, cost
 		}
@@ -242,10 +256,11 @@ func (p *planner) countNewPeers(others []*nodePlan, target *nodePlan) (newPeerCo
 }
 
 // addLearner reports whether it planned the step. It does not while either end is at MaxMovesPerNode,
-// or while target still has a removed replica of the shard.
+// while the shard and those in transfer, each counted as the largest, would fill target, or while target still has a removed replica of the shard.
 func (p *planner) addLearner(shard *shardPlan, target *nodePlan, description string) bool {
 	sender := p.getNode(shard.leader)
 	if target.receivingCount >= p.config.MaxMovesPerNode || sender.sendingCount >= p.config.MaxMovesPerNode ||
+		target.receivingCount > 0 && shard.wouldFillDisk(target, p.maxShardSizeBytes*uint64(target.receivingCount)) ||
 		slices.ContainsFunc(shard.strays, func(stray *replicaView) bool { return stray.node == target.nodeView }) {
 		return false
 	}

@@ -81,19 +81,75 @@ func newClusterWithSmallSpare(t *testing.T) (m *modelCluster, source, smallSpare
 	return m, source, smallSpare, shard
 }
 
-// It shows a known issue of the README, and fails once that is gone. See journal/bug-drain-repeats-onto-small-disk.md.
-func TestExpectedFailureDrainChoosesSpareWithoutSpace(t *testing.T) {
-	m, source, smallSpare, shard := newClusterWithSmallSpare(t)
-	source.State = wire.NodeState_NODE_STATE_DRAINING
-	m.runFor(time.Minute)
-	requireEqual(t, "the small spare has a replica", shard.descriptor.FindReplicaOnNode(smallSpare.Id) != nil, true)
+func TestMovesPreferSpaceToAZone(t *testing.T) {
+	for name, trigger := range map[string]func(*modelCluster, *wire.Node){
+		"drain":  func(_ *modelCluster, source *wire.Node) { source.State = wire.NodeState_NODE_STATE_DRAINING },
+		"repair": func(m *modelCluster, source *wire.Node) { m.stopNode(source, false) },
+		"lagging voter": func(m *modelCluster, source *wire.Node) {
+			m.setFreeBytes(source, testReserveBytes*2/5)
+			m.shards[1].replicaByNodeID[source.Id].caughtUpAt = m.now.Add(time.Hour)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, source, smallSpare, shard := newClusterWithSmallSpare(t)
+			trigger(m, source)
+			m.runFor(2 * time.Minute)
+			requireEqual(t, "the source has a replica", shard.descriptor.FindReplicaOnNode(source.Id) != nil, false)
+			requireEqual(t, "the small spare has a replica", shard.descriptor.FindReplicaOnNode(smallSpare.Id) != nil, false)
+			requireEqual(t, "learners of the shard", shard.descriptor.NextReplicaId-m.state.Shards[1].NextReplicaId, 1)
+		})
+	}
 }
 
-// It shows a known issue of the README, and fails once that is gone. See journal/bug-lagging-replica-waits-for-small-disk.md.
-func TestExpectedFailureLaggingReplicaWaitsForSpareWithoutSpace(t *testing.T) {
-	m, source, _, shard := newClusterWithSmallSpare(t)
-	m.setFreeBytes(source, testReserveBytes*2/5)
-	shard.replicaByNodeID[source.Id].caughtUpAt = m.now.Add(time.Hour)
-	m.runFor(10 * time.Minute)
-	requireEqual(t, "the source has a replica", shard.descriptor.FindReplicaOnNode(source.Id) != nil, true)
+func TestOnlyARepairFillsTheSoleSpare(t *testing.T) {
+	m, source, smallSpare, shard := newClusterWithSmallSpare(t)
+	m.setFreeBytes(m.state.Nodes[4], testReserveBytes/2)
+	source.State = wire.NodeState_NODE_STATE_DRAINING
+	m.runFor(time.Minute)
+	requireEqual(t, "the drain uses the small spare", shard.descriptor.FindReplicaOnNode(smallSpare.Id) != nil, false)
+	m.stopNode(source, false)
+	m.runFor(time.Minute)
+	requireEqual(t, "the repair uses the small spare", shard.descriptor.FindReplicaOnNode(smallSpare.Id).IsVoter(), true)
+}
+
+// The spare in the source's zone has space for one large shard and all small ones, but not for two large ones.
+func TestDrainAwaitsTransfersBeforeItGivesUpAZone(t *testing.T) {
+	const largeSizeBytes = testReserveBytes / 2
+	for largeCount, expectedCount := range map[int]uint32{1: 9, 8: 2} {
+		m := newModelCluster(t, 1, 3, 3, 8, Config{})
+		for _, shard := range m.shards[1 : 1+largeCount] {
+			shard.usage = &wire.ShardUsage{SizeBytes: largeSizeBytes}
+		}
+		spare := m.joinNode(newTestNode(5, 3))
+		m.setFreeBytes(m.joinNode(newTestNode(3, 3)), 100*testReserveBytes)
+		m.state.Nodes[2].State = wire.NodeState_NODE_STATE_DRAINING
+		for range 200 {
+			freeBytes := uint64(testReserveBytes + largeSizeBytes*3/2)
+			for _, shard := range m.shards {
+				if m.isCaughtUp(shard, spare.Id) {
+					freeBytes -= shard.usage.GetSizeBytes()
+				}
+			}
+			requireEqual(t, "the spare's disk is full", m.setFreeBytes(spare, freeBytes).diskFull, false)
+			m.runRound()
+		}
+		status := summarizeStatus(m.buildView())
+		requireEqual(t, "replica_count of the source", status.Nodes[2].ReplicaCount, 0)
+		requireEqual(t, "replica_count of the spare", status.Nodes[3].ReplicaCount, expectedCount)
+	}
+}
+
+func TestSwapsRequireSpaceOnBothNodes(t *testing.T) {
+	m := newLoadedCluster(t, 12, 96, setSize)
+	for _, node := range m.state.Nodes {
+		m.setFreeBytes(node, testReserveBytes*3/2)
+	}
+	m.runUntilSwapsEnd()
+	requireEqual(t, "add_count without space", m.addCount, 0)
+	// No node has space for the largest shard, which keeps no smaller one from moving.
+	for _, node := range m.state.Nodes {
+		m.setFreeBytes(node, wire.DefaultMaxShardSizeMiB<<20/4)
+	}
+	m.runUntilSwapsEnd()
+	requireEqual(t, "shards are swapped with space", m.addCount > 0, true)
 }

@@ -61,11 +61,11 @@ func (l *controlLoop) pollReports(addresses []string) []*wire.NodeReport {
 }
 
 // fetchRelayedReport returns nil after a failure.
-func (l *controlLoop) fetchRelayedReport(relayAddress, address string) *wire.NodeReport {
-	ctx, cancel := context.WithTimeout(l.ctx, l.config.ReportTimeout)
+func (s *Service) fetchRelayedReport(relayAddress, address string) *wire.NodeReport {
+	ctx, cancel := context.WithTimeout(s.ctx, s.config.ReportTimeout)
 	defer cancel()
 	request, report := &wire.RelayRequest{Address: address, Request: &wire.RelayRequest_NodeReport{NodeReport: &wire.NodeReportRequest{}}}, &wire.NodeReport{}
-	if l.pool.Get(relayAddress).Call(ctx, wire.Method_METHOD_RELAY, request, report) != nil || report.GetNode().GetAddress() != address {
+	if s.pool.Get(relayAddress).Call(ctx, wire.Method_METHOD_RELAY, request, report) != nil || report.GetNode().GetAddress() != address {
 		return nil
 	}
 	return report

@@ -54,6 +54,7 @@ func (s *Service) collectStatus(state *wire.ClusterState) *wire.ClusterStatus {
 	}
 	status := summarizeStatus(view)
 	if status.Error == "" {
+		s.explainBlockedDrains(view, status)
 		status.ReporterName = s.config.NodeName
 		status.MayBeOutdated = !isStateCurrent || !slices.ContainsFunc(view.shards, func(shard *shardView) bool {
 			return shard.descriptor.ShardId == wire.MetadataShardID && shard.leader != nil
