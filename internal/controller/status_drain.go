@@ -61,7 +61,9 @@ func (p *planner) describeBlockedDrains(drains []pendingDrain) map[uint64]string
 
 // explainBlockedDrains adds the causes of describeBlockedDrains to status. view must not be shared.
 func (s *Service) explainBlockedDrains(view *clusterView, status *wire.ClusterStatus) {
-	if !slices.ContainsFunc(view.nodes, func(node *nodeView) bool { return node.voterShardCount > 0 && (node.isDraining() || node.report.GetDiskFull()) }) {
+	if !slices.ContainsFunc(view.nodes, func(node *nodeView) bool {
+		return node.voterShardCount > 0 && (node.isDraining() || node.report.GetDiskFull())
+	}) {
 		return
 	}
 	p := newPlanner(view, newHistory(s.config), time.Now())
