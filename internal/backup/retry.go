@@ -30,6 +30,8 @@ type retryPolicy struct {
 	ignoresOverload bool
 	// refreshRoutes, if set, runs before the retry of any failure but CodeOverloaded.
 	refreshRoutes func(context.Context)
+	// prepareAttempt, if set, runs before each attempt. It has retries of its own, so its time does not count, and its error is final.
+	prepareAttempt func() error
 }
 
 // runAttempts returns nil once attempt returns no error and a result that is nil or has CodeOK. It repeats attempt
@@ -37,6 +39,13 @@ type retryPolicy struct {
 func (p retryPolicy) runAttempts(ctx context.Context, attempt func() (*wire.Result, error)) error {
 	deadline := time.Now().Add(p.timeout)
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		if p.prepareAttempt != nil {
+			remaining := time.Until(deadline)
+			if err := p.prepareAttempt(); err != nil {
+				return err
+			}
+			deadline = time.Now().Add(remaining)
+		}
 		result, err := attempt()
 		code := result.GetCode()
 		if err == nil && code == wire.CodeOK {

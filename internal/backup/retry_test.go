@@ -29,7 +29,7 @@ func TestRetryPolicy(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var isRefreshed bool
 			var nextAttemptAt time.Time
-			policy := retryPolicy{timeout, test.ignoresOverload, func(context.Context) { isRefreshed = true }}
+			policy := retryPolicy{timeout: timeout, ignoresOverload: test.ignoresOverload, refreshRoutes: func(context.Context) { isRefreshed = true }}
 			startedAt := time.Now()
 			err := policy.runAttempts(t.Context(), func() (*wire.Result, error) {
 				if time.Now().Before(nextAttemptAt) {

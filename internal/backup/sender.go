@@ -37,22 +37,23 @@ type Sender struct {
 func (s Sender) SendOperations(ctx context.Context, namespace string, operations []*wire.Operation) ([]*wire.Result, error) {
 	results := make([]*wire.Result, len(operations))
 	var pendingSortKeys []string
-	var saveErr error
+	var request *wire.Request
+	var indexes []int
 	s.SuccessCount = cmp.Or(s.SuccessCount, &atomic.Int64{})
-	err := s.runAttempts(ctx, func() (failure *wire.Result, _ error) {
-		request := &wire.Request{Namespace: namespace, Priority: importPriority}
-		var indexes []int
+	prepareRequest := func() error {
+		request, indexes = &wire.Request{Namespace: namespace, Priority: importPriority}, nil
 		for index, operation := range operations {
 			if results[index] == nil {
 				indexes, request.Operations = append(indexes, index), append(request.Operations, operation)
 			}
 		}
-		var sortKey string
-		if sortKey, saveErr = s.saveWrites(ctx, namespace, request.Operations); saveErr != nil {
-			return nil, nil // It has had its own retries.
-		} else if sortKey != "" {
+		sortKey, err := s.saveWrites(ctx, namespace, request.Operations)
+		if sortKey != "" {
 			pendingSortKeys = append(pendingSortKeys, sortKey)
 		}
+		return err
+	}
+	err := s.runAttempts(ctx, prepareRequest, func() (failure *wire.Result, _ error) {
 		request.SetTimeout(s.CallTimeout)
 		response := s.Executor.Execute(ctx, request)
 		for position, index := range indexes {
@@ -72,22 +73,27 @@ func (s Sender) SendOperations(ctx context.Context, namespace string, operations
 		}
 		return failure, nil
 	})
-	if err = cmp.Or(saveErr, err); err == nil && len(pendingSortKeys) > 0 {
+	if err == nil && len(pendingSortKeys) > 0 {
 		s.Pending.finishRows(namespace, pendingSortKeys)
 	}
 	return results, err
 }
 
 // runAttempts grants another RetryTimeout if an overload has taken part of one, and the import has advanced during it.
-func (s Sender) runAttempts(ctx context.Context, attempt func() (*wire.Result, error)) error {
+func (s Sender) runAttempts(ctx context.Context, prepareAttempt func() error, attempt func() (*wire.Result, error)) error {
 	for {
+		var prepareErr error
+		policy := retryPolicy{timeout: s.RetryTimeout, prepareAttempt: func() error {
+			prepareErr = prepareAttempt()
+			return prepareErr
+		}}
 		wasOverloaded, previousCount := false, s.SuccessCount.Load()
-		err := retryPolicy{timeout: s.RetryTimeout}.runAttempts(ctx, func() (*wire.Result, error) {
+		err := policy.runAttempts(ctx, func() (*wire.Result, error) {
 			failure, err := attempt()
 			wasOverloaded = wasOverloaded || failure.GetCode() == wire.CodeOverloaded
 			return failure, err
 		})
-		if !errors.Is(err, ErrUnavailable) || !wasOverloaded || s.SuccessCount.Load() == previousCount {
+		if prepareErr != nil || !errors.Is(err, ErrUnavailable) || !wasOverloaded || s.SuccessCount.Load() == previousCount {
 			return err
 		}
 	}

@@ -90,3 +90,15 @@ func TestSenderRetriesAFailureThatFollowsAnOverload(t *testing.T) {
 		}
 	})
 }
+
+func TestWaitOfThePendingRowLeavesTheWholeRetryTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		overloaded := wire.NewRefusal(wire.CodeOverloaded, 40*time.Second, "quota")
+		// The results are those of the scan for earlier runs, of three puts of the pending row, and of the write.
+		executor := &scriptedExecutor{results: []*wire.Result{{}, overloaded, overloaded, {}, wire.NewFailure(wire.CodeOutcomeUnknown, "paused")}}
+		sender := Sender{Executor: executor, RetryTimeout: time.Minute, Pending: NewPendingWrites(func(string) string { return "id" })}
+		if _, err := sender.SendOperations(t.Context(), "default", []*wire.Operation{{Type: wire.OpPut}}); err != nil || len(executor.results) > 0 {
+			t.Errorf("error=%v and unused results=%v, expected a retry of the write", err, executor.results)
+		}
+	})
+}
