@@ -13,4 +13,4 @@ and commit only on it, unless they change nothing. The client reads a newer vers
 **Tests.** `TestRetryAfterALostResponseNeitherAppliesAgainNorDeniesTheChange`, `TestDelayedAttemptDoesNotUndoALaterChange`, `TestAnsweredAttemptsLeaveNoDoubt`.
 
 **Cost.** One more read per node action, and a new request field. An unanswered attempt that did not apply ends with 6 if anything changed the state before its retry. A node of an
-earlier release ignores the condition, so the command prefers upgraded nodes.
+earlier release ignores the condition, so the command prefers upgraded nodes, and [checks it in place of the others](bug-admin-retry-during-upgrade.md).
