@@ -167,6 +167,25 @@ test("a write that has run and failed keeps its error", async (context) => {
   assert.equal(count.getResult(), "1");
 });
 
+test("a script's error with a code of Redis Cluster is a CommandError", async () => {
+  for (const message of ["MOVED to the archive", "ASK the user", "MOVED 1 localhost:1", "TRYAGAIN later"]) {
+    const [stage, check, key] = [new kvgate.Stage(), new kvgate.Stage(), randomUUID()];
+    stage.write("EVAL", "redis.call('INCR', KEYS[1]) return redis.error_reply(ARGV[1])", 1, key, message);
+    for (let runIndex = 0; runIndex < 2; runIndex++) await assert.rejects(client.run(stage), { name: "CommandError", message });
+    const count = check.get(key);
+    await client.run(check);
+    assert.equal(count.getResult(), "1");
+  }
+});
+
+test("TRYAGAIN of an earlier sidecar is a refusal", async (context) => {
+  for (const writeReply of ["-TRYAGAIN not applied: the keys\r\n", "-TRYAGAIN keys in several partitions kept\r\n"]) {
+    const [stage, mock] = [new kvgate.Stage(), await startMock(context, writeReply)];
+    stage.incrby(randomUUID());
+    await assert.rejects(mock.client.run(stage), kvgate.UnavailableError);
+  }
+});
+
 test("a write that has failed without running is sent again", async (context) => {
   const stage = new kvgate.Stage();
   const count = stage.incrby(randomUUID());

@@ -178,6 +178,28 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
             with kvgate.start_action(timeout=1), self.assertRaises((kvgate.CommandError, kvgate.OutcomeUnknownError)):
                 await self.run_stage(stage)
 
+    async def test_script_error_with_a_code_of_redis_cluster_is_a_command_error(self):
+        script = "redis.call('INCR', KEYS[1]) return redis.error_reply(ARGV[1])"
+        for message in ("MOVED to the archive", "ASK the user", "MOVED 1 localhost:1", "TRYAGAIN later"):
+            stage, check, key = kvgate.Stage(), kvgate.Stage(), str(uuid.uuid4())
+            single = stage.write("EVAL", script, 1, key, message)
+            nested = stage.add_transaction().write("EVAL", script, 1, key, message)
+            for _ in range(2):
+                with self.assertRaises(kvgate.CommandError):
+                    await self.run_stage(stage)
+                for call in (single, nested):
+                    self.assertRaisesRegex(kvgate.CommandError, f"^{message}$", call.result)
+            count = check.get(key)
+            await self.run_stage(check)
+            self.assertEqual(count.result(), b"2")
+
+    async def test_tryagain_of_an_earlier_sidecar_is_a_refusal(self):
+        for reply in (b"-TRYAGAIN not applied: the keys\r\n", b"-TRYAGAIN keys in several partitions kept\r\n"):
+            stage = kvgate.Stage()
+            stage.incrby(self.key)
+            with self.assertRaises(kvgate.UnavailableError):
+                await self.run_stage(stage, await self.start_mock(reply))
+
     async def test_unanswered_resolve_names_its_request_id(self):
         for reply in (None, b"-OUTCOMEUNKNOWN no quorum\r\n"):
             stage = kvgate.Stage()

@@ -30,6 +30,16 @@ _CONNECTION_ERRORS = (redis.ConnectionError, redis.TimeoutError, redis.InvalidRe
 _DEFAULT_OPTIONS: dict[str, Any] = {"driver_info": DriverInfo(name="", lib_version="")}
 
 
+def _create_parser_class(base: Any) -> type:
+    """Return a subclass of `base` that leaves ASK and MOVED unparsed, because a script can put any text after them."""
+    error_types = {code: error for code, error in base.EXCEPTION_CLASSES.items() if code not in ("ASK", "MOVED")}
+    return type("Parser", (base,), {"EXCEPTION_CLASSES": error_types})
+
+
+_BLOCKING_OPTIONS = {**_DEFAULT_OPTIONS, "parser_class": _create_parser_class(redis.connection.DefaultParser)}
+_ASYNC_OPTIONS = {**_DEFAULT_OPTIONS, "parser_class": _create_parser_class(redis.asyncio.connection.DefaultParser)}
+
+
 class _Codec:
     """Applies the pool's encoding options to each call, so that a value which cannot be decoded fails only its own."""
 
@@ -152,7 +162,7 @@ class Client:
     """A thread-safe client. `options` are those of redis.ConnectionPool, such as password and ssl_ca_certs."""
 
     def __init__(self, url: str = DEFAULT_URL, **options: Any) -> None:
-        options = {**_DEFAULT_OPTIONS, "socket_timeout": DEFAULT_TIMEOUT, **options}
+        options = {**_BLOCKING_OPTIONS, "socket_timeout": DEFAULT_TIMEOUT, **options}
         self._pool: Any = redis.ConnectionPool.from_url(url, **options)
         self._pool.connection_class = type("Connection", (_ActionTimeouts, self._pool.connection_class), {})
         self._codec = _Codec(self._pool)
@@ -206,7 +216,7 @@ class AsyncClient:
     """A client for one event loop. `options` are those of redis.asyncio.ConnectionPool."""
 
     def __init__(self, url: str = DEFAULT_URL, **options: Any) -> None:
-        self._pool: Any = redis.asyncio.ConnectionPool.from_url(url, **{**_DEFAULT_OPTIONS, **options})
+        self._pool: Any = redis.asyncio.ConnectionPool.from_url(url, **{**_ASYNC_OPTIONS, **options})
         self._codec = _Codec(self._pool)
 
     async def run(self, stage: Stage) -> None:
