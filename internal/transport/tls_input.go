@@ -74,17 +74,18 @@ func (s *sessionInput) releaseCharges() {
 	s.reserveCharge.Release()
 }
 
-// trimBuffers precedes a Read that may block. It sizes the buffer for the next record, if that is incomplete.
-func (s *sessionInput) trimBuffers() {
+// trimBuffers precedes a Read that may block. It sizes the buffer for the next record, if that is incomplete,
+// and reports whether it has.
+func (s *sessionInput) trimBuffers() bool {
 	if s == nil {
-		return
+		return false
 	}
 	pending, recordBytes := s.ciphertext.Bytes(), recordHeaderBytes
 	if len(pending) >= recordHeaderBytes {
 		recordBytes += int(binary.BigEndian.Uint16(pending[3:]))
 	}
 	if s.plaintext.Len() > 0 || len(pending) >= recordBytes {
-		return
+		return false
 	}
 	resizeBuffer(s.handshake, s.handshake.Len())
 	if expectedBytes := recordBytes + bytes.MinRead; s.ciphertext.Cap() < expectedBytes || s.ciphertext.Cap() > expectedBytes+maxSpareInputBytes {
@@ -93,6 +94,7 @@ func (s *sessionInput) trimBuffers() {
 		s.ciphertext.Reset()
 		s.ciphertext.Write(pending)
 	}
+	return true
 }
 
 // resizeBuffer moves the content of buffer to a new allocation of capacityBytes.

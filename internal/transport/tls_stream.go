@@ -3,8 +3,12 @@ package transport
 import (
 	"crypto/tls"
 	"net"
+	"os"
 	"time"
 )
+
+// errUntrimmedInput is temporary, so a tls.Conn stays usable after it.
+var errUntrimmedInput error = &net.OpError{Op: "read", Err: os.ErrDeadlineExceeded}
 
 // NewTLSListener is tls.NewListener for the protocols other than the binary one, with the limits of a
 // handshakeLimiter. Its connections are of type *TLSStream.
@@ -43,15 +47,22 @@ func (s *TLSStream) Read(buffer []byte) (int, error) {
 		if err := runServerHandshake(s.Conn); err != nil {
 			return 0, err
 		}
-		s.isEstablished = true
+		s.isEstablished, s.socket.requiresTrim = true, s.input != nil
 		s.socket.guard.finishHandshake()
 	}
-	s.input.trimBuffers()
-	size, err := s.Conn.Read(buffer)
-	if size > 0 {
-		s.socket.guard.recordPlaintext()
+	for {
+		s.socket.isTrimmed = s.input.trimBuffers()
+		size, err := s.Conn.Read(buffer)
+		if size > 0 {
+			s.socket.guard.recordPlaintext()
+		}
+		if err != errUntrimmedInput { //nolint:errorlint // Read returns this very value.
+			return size, err
+		}
+		if size > 0 {
+			return size, nil
+		}
 	}
-	return size, err
 }
 
 // NetConn returns the connection that the listener has wrapped.
@@ -66,9 +77,16 @@ func (s *TLSStream) MarkAuthenticated() { s.socket.guard.releaseSlots(true) }
 type guardedSocket struct {
 	net.Conn
 	guard handshakeGuard
+	// If requiresTrim is set, each Read needs a new isTrimmed. Otherwise package tls would continue after a record
+	// without plaintext, such as a key update, and block with the buffer of the earlier records.
+	requiresTrim, isTrimmed bool
 }
 
 func (s *guardedSocket) Read(buffer []byte) (int, error) {
+	if s.requiresTrim && !s.isTrimmed {
+		return 0, errUntrimmedInput
+	}
+	s.isTrimmed = false
 	return s.guard.readCiphertext(s.Conn, buffer)
 }
 
