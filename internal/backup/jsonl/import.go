@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -74,7 +75,9 @@ type importer struct {
 	deferred        deferredExpiries
 	// dispatchedCount is the number of valid lines that the dispatcher has seen.
 	dispatchedCount int64
-	result          ImportResult
+	// openBlocks are the dispatcher's blocks from whose start a failed import may have to continue, in input order.
+	openBlocks []*dispatchedBlock
+	result     ImportResult
 	// stop is the position of result.NextLine, once the input has been read up to there.
 	stop position
 }
@@ -87,6 +90,8 @@ type laneTask struct {
 type dispatchedBlock struct {
 	lineCount int64
 	end       position
+	// firstIndexes has the index in each list's first line. Repeating the block needs that many elements.
+	firstIndexes map[listName]uint64
 	// written is closed when pendingTaskCount reaches 0.
 	pendingTaskCount atomic.Int32
 	written          chan struct{}
@@ -163,15 +168,22 @@ func (i *importer) dispatchBlocks(ctx context.Context, blocks <-chan *block, dis
 }
 
 func (i *importer) dispatchBlock(ctx context.Context, source *block, dispatched chan<- *dispatchedBlock) error {
-	target := &dispatchedBlock{end: source.end, written: make(chan struct{})}
-	linesByLane := make([][]*line, len(i.lanes))
+	target, linesByLane := i.openBlock(source.end)
 	stopErr := source.readErr
 	for index := range source.lines {
 		current := &source.lines[index]
 		if err := i.resolveNamespace(ctx, current); err != nil {
 			return err
 		}
+		if current.err == nil && i.removesRequiredElement(current) {
+			target.end = current.position
+			if err := cmp.Or(i.sendBlock(ctx, target, linesByLane, dispatched), i.waitForOpenBlocks(ctx)); err != nil {
+				return err
+			}
+			target, linesByLane = i.openBlock(source.end)
+		}
 		if current.err == nil {
+			target.recordFirstIndex(current)
 			if err := i.deferHashExpiry(ctx, current, i.dispatchedCount); err != nil {
 				return err
 			}
@@ -190,13 +202,57 @@ func (i *importer) dispatchBlock(ctx context.Context, source *block, dispatched 
 		}
 		i.ReportInvalid(invalid)
 	}
+	return cmp.Or(i.sendBlock(ctx, target, linesByLane, dispatched), stopErr)
+}
+
+func (i *importer) openBlock(end position) (target *dispatchedBlock, linesByLane [][]*line) {
+	for len(i.openBlocks) > 0 && i.openBlocks[0].pendingTaskCount.Load() == 0 {
+		i.openBlocks = slices.Delete(i.openBlocks, 0, 1)
+	}
+	target = &dispatchedBlock{end: end, firstIndexes: map[listName]uint64{}, written: make(chan struct{})}
+	i.openBlocks = append(i.openBlocks, target)
+	return target, make([][]*line, len(i.lanes))
+}
+
+func (b *dispatchedBlock) recordFirstIndex(current *line) {
+	if current.listKey == nil {
+		return
+	}
+	name := current.getListName()
+	if _, isKnown := b.firstIndexes[name]; !isKnown {
+		b.firstIndexes[name] = current.element.index
+	}
+}
+
+// removesRequiredElement reports whether current leaves its list too short for a repeat of an open block.
+// Such a line is written only after all earlier ones, so that ImportResult.NextLine is never before it by then.
+func (i *importer) removesRequiredElement(current *line) bool {
+	if current.listKey == nil {
+		return false
+	}
+	name := current.getListName()
+	return slices.ContainsFunc(i.openBlocks, func(open *dispatchedBlock) bool { return open.firstIndexes[name] > current.element.index+1 })
+}
+
+func (i *importer) waitForOpenBlocks(ctx context.Context) error {
+	for _, open := range i.openBlocks {
+		select {
+		case <-open.written:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+func (i *importer) sendBlock(ctx context.Context, target *dispatchedBlock, linesByLane [][]*line, dispatched chan<- *dispatchedBlock) error {
 	target.pendingTaskCount.Store(int32(len(i.lanes)))
 	for laneIndex, lines := range linesByLane {
 		if err := send(ctx, i.lanes[laneIndex], laneTask{lines: lines, block: target}); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(send(ctx, dispatched, target), stopErr)
+	return send(ctx, dispatched, target)
 }
 
 // collectBlocks advances the result over the blocks that are completely written, in input order.

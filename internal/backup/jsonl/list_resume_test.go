@@ -1,0 +1,47 @@
+package jsonl
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/kiwave/kvgate/internal/backup"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// A markerExecutor fails each request that has the element "marker", which may have applied all the same.
+type markerExecutor struct{ recordingExecutor }
+
+func (e *markerExecutor) Execute(ctx context.Context, request *wire.Request) *wire.Response {
+	if bytes.Contains(request.Operations[0].Value, []byte("marker")) {
+		return &wire.Response{Failure: wire.NewFailure(wire.CodeInvalidArgument, "interrupted")}
+	}
+	return e.recordingExecutor.Execute(ctx, request)
+}
+
+func TestNextLineNeedsNoElementThatALaterLineRemoves(t *testing.T) {
+	for _, test := range []struct {
+		name                              string
+		startLine, lineCount, markerIndex int64
+		expectedLine                      int64
+	}{
+		{"replaced", 50, 100, 0, 101},
+		{"truncated", 50, 100, 47, 101},
+		{"still long enough", 50, 100, 48, 50},
+		{"repeated from its first line", 1, 100, 0, 1},
+		{"in several blocks", 1, 20_000, 0, 20_001},
+	} {
+		var input strings.Builder
+		for index := range test.lineCount {
+			fmt.Fprintf(&input, `{"list_key": "list", "list_index": %d, "value_text": "element"}`+"\n", index)
+		}
+		fmt.Fprintf(&input, `{"list_key": "list", "list_index": %d, "value_text": "marker"}`, test.markerIndex)
+		options := ImportOptions{DefaultNamespace: "default", Parallelism: 1, StartLine: test.startLine}
+		result, err := Import(t.Context(), &markerExecutor{recordingExecutor{replies: ":0\r\n"}}, strings.NewReader(input.String()), options, &backup.Progress{})
+		if err == nil || result.NextLine != test.expectedLine || result.ImportedCount != test.expectedLine-test.startLine {
+			t.Errorf("%s: error=%v and result=%+v, expected next_line=%d", test.name, err, result, test.expectedLine)
+		}
+	}
+}
