@@ -38,13 +38,17 @@ type retryPolicy struct {
 // after a transport error or a retryable code. For a result with another code it returns a RejectionError.
 func (p retryPolicy) runAttempts(ctx context.Context, attempt func() (*wire.Result, error)) error {
 	deadline := time.Now().Add(p.timeout)
+	// outageDeadline follows the first failure other than an overload. No debt extends it, because a failed attempt adds to the debt.
+	var outageDeadline time.Time
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		if p.prepareAttempt != nil {
-			remaining := time.Until(deadline)
+			startedAt := time.Now()
 			if err := p.prepareAttempt(); err != nil {
 				return err
 			}
-			deadline = time.Now().Add(remaining)
+			if deadline = deadline.Add(time.Since(startedAt)); !outageDeadline.IsZero() {
+				outageDeadline = outageDeadline.Add(time.Since(startedAt))
+			}
 		}
 		result, err := attempt()
 		code := result.GetCode()
@@ -53,6 +57,10 @@ func (p retryPolicy) runAttempts(ctx context.Context, attempt func() (*wire.Resu
 		}
 		if rejection, ok := errors.AsType[*transport.RejectionError](err); ok {
 			code = rejection.Code
+		}
+		isOutage := code != wire.CodeOverloaded && !p.ignoresOverload
+		if isOutage && outageDeadline.IsZero() {
+			outageDeadline = time.Now().Add(p.timeout)
 		}
 		switch isFinal := code != wire.CodeOK && !code.IsRetryable(); {
 		case ctx.Err() != nil:
@@ -66,7 +74,7 @@ func (p retryPolicy) runAttempts(ctx context.Context, attempt func() (*wire.Resu
 		case code == wire.CodeOverloaded && result.RetryAfter() >= wire.MaxTimeout:
 			// A quota's debt outlasts the longest hint, and ends by itself.
 			deadline = time.Now().Add(wire.MaxTimeout + p.timeout)
-		case time.Now().After(deadline):
+		case time.Now().After(deadline) || isOutage && time.Now().After(outageDeadline):
 			if err == nil {
 				err = errors.New(RejectionError{result}.Error())
 			}
