@@ -20,7 +20,7 @@ import (
 
 const (
 	defaultEndpoint = "https://s3.amazonaws.com"
-	// objectTimeout bounds one transfer together with the library's retries.
+	// objectTimeout bounds one transfer or deletion together with the library's retries.
 	objectTimeout = 5 * time.Minute
 	// downloadAttemptCount covers failures in a response's body, which the library does not retry.
 	downloadAttemptCount = 3
@@ -50,8 +50,12 @@ func openBucket(bucketAndPrefix, endpoint string) (Store, error) {
 	if value, err := chain.GetWithContext(nil); err != nil || value.AccessKeyID == "" || value.SecretAccessKey == "" {
 		return nil, errors.New("found no S3 credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE")
 	}
+	transport, err := minio.DefaultTransport(service.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.New(service.Host, &minio.Options{
-		Creds: chain, Secure: service.Scheme == "https", Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+		Creds: chain, Transport: queryTransport{transport}, Secure: service.Scheme == "https", Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("S3 endpoint=%s: %w", service, err)
@@ -121,5 +125,7 @@ func (s *bucketStore) List(ctx context.Context, directory string) iter.Seq2[Obje
 }
 
 func (s *bucketStore) Delete(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
+	defer cancel()
 	return s.wrapError("delete", name, s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{}))
 }
