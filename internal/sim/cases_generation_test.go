@@ -138,16 +138,23 @@ func TestSurvivorsIgnoreRetiredNodeThatKeepsRunning(t *testing.T) {
 			}
 			return deliverFrame
 		})
+		// If the retired node is heard, the leader keeps starting new terms. That is slow to simulate, and can fail any later step.
+		requireNoTermRestart := func() {
+			if count := s.CountLogs("follower lost acknowledged entries"); count > 0 {
+				t.Fatalf("the retired node takes part: term_restart_count=%d, expected 0", count)
+			}
+		}
+		defer requireNoTermRestart()
 		s.Network.Heal()
 		s.putVersioned(versionedKey)
-		// If the retired node is heard, it can also depose the leader.
 		for index := range 40 {
+			requireNoTermRestart()
 			if err := s.putValue(s.getUnusedKey(), 100); err != nil {
 				t.Fatalf("the retired node takes part: write %d has error=%v", index, err)
 			}
 			time.Sleep(100 * time.Millisecond)
 		}
-		if leader := s.GetReplicas(1)[s.FindLeader(1)]; len(leader.ReplicatingReplicaIds) != 2 || s.CountLogs("follower lost acknowledged entries") > 0 {
+		if leader := s.GetReplicas(1)[s.FindLeader(1)]; len(leader.ReplicatingReplicaIds) != 2 {
 			t.Errorf("the retired node takes part: the leader has report=%v", leader)
 		}
 	}, disableController)
