@@ -176,7 +176,7 @@ func (p *pipeline) runSegment(predecessor *segment, calls []call, stream replySt
 	err := predecessor.waitUntilDone()
 	if err == nil {
 		err = p.execute(calls, !p.ordersByPartition, func(finished *call) error { return stream.appendReply(finished.reply) })
-		p.shedder.finishInput(false)
+		p.shedder.finishInput(false, false)
 	}
 	return errors.Join(err, stream.flush())
 }

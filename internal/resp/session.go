@@ -149,7 +149,9 @@ func (s *session) answerInput() error {
 	parseErr := s.handleInput()
 	s.protectIfAuthenticated()
 	s.submitPending()
-	s.pipeline.shedder.finishInput(s.finishInput())
+	// A failure is not held back: a write that arrived meanwhile would start a new pipeline, and overtake the failed one.
+	mayWait := s.pipeline.shedder.scope.action == nil && !s.pipeline.refusals.isActive()
+	s.pipeline.shedder.finishInput(s.finishInput(), mayWait)
 	s.submitOutput()
 	return errors.Join(s.err, parseErr)
 }

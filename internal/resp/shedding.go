@@ -181,12 +181,13 @@ func (s *shedder) executeWithin(timeout time.Duration, operations []*wire.Operat
 	return s.server.executor.ExecuteIndependent(operations, timeout, s.decision, results)
 }
 
-// finishInput precedes the last replies to one read. isPartial means that the pipeline continues.
-func (s *shedder) finishInput(isPartial bool) {
+// finishInput precedes the last replies to one read. isPartial means that the pipeline continues. The replies
+// wait for a release only if mayWait is set.
+func (s *shedder) finishInput(isPartial, mayWait bool) {
 	if s.isDecided = s.isDecided && isPartial; !isPartial && s.roundCount > 0 {
 		s.server.latestRoundCount.Store(int64(s.roundCount))
 		s.roundCount, s.previousRoundCount = 0, s.roundCount
-		if s.scope.action == nil {
+		if mayWait {
 			s.answeredAt = s.server.replies.waitForRelease(s.answeredAt.Sub(s.decidedAt))
 		}
 	}
