@@ -35,21 +35,26 @@ func TestIncompleteHeadersAreChargedToTheirTenant(t *testing.T) {
 	})
 }
 
+func measureLiveHeap() int64 {
+	var stats runtime.MemStats
+	// The sync.Pools of net/http keep the buffers of closed connections through one collection.
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
 func TestWaitingRequestHoldsNoHeaders(t *testing.T) {
 	const connectionCount, maxExtraBytes = 200, 10 << 10
 	measureConnection := func(headers ...string) (sizeBytes int64) {
 		synctest.Test(t, func(t *testing.T) {
 			f := startFixture(t, Options{}, nil)
-			var before, after runtime.MemStats
-			runtime.GC()
-			runtime.ReadMemStats(&before)
+			before := measureLiveHeap()
 			for range connectionCount {
 				f.dialServer().writeText(formatHead(putLine, 1, headers...))
 			}
 			synctest.Wait()
-			runtime.GC()
-			runtime.ReadMemStats(&after)
-			sizeBytes = (int64(after.HeapAlloc) - int64(before.HeapAlloc)) / connectionCount
+			sizeBytes = (measureLiveHeap() - before) / connectionCount
 			time.Sleep(time.Minute)
 		})
 		return sizeBytes
