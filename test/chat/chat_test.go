@@ -14,8 +14,8 @@ func TestPackages(t *testing.T) {
 	t.Parallel()
 	// These tests compare replies, which a refusal on a busy machine would change.
 	unprotected := []string{"--unsafe-disable-overload-protection"}
-	f := startFixture(t, localcluster.Options{StorageArgs: unprotected, GatewayArgs: unprotected, SidecarArgs: []string{"--timeout", "60s"}})
-	sidecarVariable := "KVGATE_URL=" + f.sidecarURL
+	f := startFixture(t, localcluster.Options{StorageArgs: unprotected, GatewayArgs: unprotected, SidecarCount: 2, SidecarArgs: []string{"--timeout", "60s"}})
+	sidecarVariable := "KVGATE_URL=" + f.sidecarURLs[0]
 	t.Run("python", func(t *testing.T) {
 		t.Parallel()
 		runProgram(t, append(installPythonPackage(t), sidecarVariable), findPython(t), "-B", "-m", "unittest", "discover", "clients/python/tests")
@@ -24,6 +24,7 @@ func TestPackages(t *testing.T) {
 		t.Parallel()
 		findPath(t, "clients/node/node_modules")
 		runProgram(t, []string{sidecarVariable}, "node", "--test", "clients/node/test/client.test.js")
+		runProgram(t, []string{"KVGATE_URL=" + f.sidecarURLs[1]}, "node", "--test", "clients/node/test/burst.test.js")
 	})
 }
 

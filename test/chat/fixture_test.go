@@ -63,22 +63,26 @@ func installPythonPackage(t *testing.T) []string {
 }
 
 type fixture struct {
-	cluster    *localcluster.Cluster
-	db         *client.Client
-	seeds      []string
-	sidecarURL string
+	cluster     *localcluster.Cluster
+	db          *client.Client
+	seeds       []string
+	sidecarURLs []string
 }
 
 func startFixture(t *testing.T, options localcluster.Options) *fixture {
 	binary, err := localcluster.FindBinary(t.Context(), t.TempDir())
 	requireNoError(t, err)
-	options.Binary, options.DataDir, options.GatewayCount, options.ShardCount, options.SidecarCount = binary, t.TempDir(), 2, 6, 1
+	options.Binary, options.DataDir, options.GatewayCount, options.ShardCount, options.SidecarCount = binary, t.TempDir(), 2, 6, max(options.SidecarCount, 1)
 	cluster, err := localcluster.Start(t.Context(), options)
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, cluster.Stop()) })
 	manifest := cluster.Manifest()
-	sidecar := manifest.Nodes[slices.IndexFunc(manifest.Nodes, func(node localcluster.NodeInfo) bool { return node.Role == localcluster.RoleSidecar })]
-	f := &fixture{cluster: cluster, seeds: manifest.Addresses(localcluster.RoleGateway), sidecarURL: "redis://" + sidecar.RedisAddress}
+	f := &fixture{cluster: cluster, seeds: manifest.Addresses(localcluster.RoleGateway)}
+	for _, node := range manifest.Nodes {
+		if node.Role == localcluster.RoleSidecar {
+			f.sidecarURLs = append(f.sidecarURLs, "redis://"+node.RedisAddress)
+		}
+	}
 	f.db, err = client.Dial(t.Context(), client.Config{Seeds: f.seeds})
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, f.db.Close()) })
@@ -103,10 +107,10 @@ func (f *fixture) startBackend(t *testing.T, language string, processCount int, 
 		command = []string{filepath.Join(t.TempDir(), "chat"), "--kvgate", strings.Join(f.seeds, ",")}
 		runProgram(t, nil, "go", "build", "-o", command[0], examples+"/go")
 	case "python":
-		command, environment = []string{findPython(t), examples + "/python/chat.py", "--kvgate", f.sidecarURL}, installPythonPackage(t)
+		command, environment = []string{findPython(t), examples + "/python/chat.py", "--kvgate", f.sidecarURLs[0]}, installPythonPackage(t)
 	case "node":
 		findPath(t, "examples/chat/node/node_modules")
-		command = []string{"node", examples + "/node/chat.js", "--kvgate", f.sidecarURL}
+		command = []string{"node", examples + "/node/chat.js", "--kvgate", f.sidecarURLs[0]}
 	default:
 		t.Fatalf("language=%q, expected go, python or node", language)
 	}

@@ -6,12 +6,10 @@ import { once } from "node:events";
 import { connect, createServer } from "node:net";
 import { env } from "node:process";
 import { after, test } from "node:test";
-import { setImmediate, setTimeout } from "node:timers/promises";
+import { setTimeout } from "node:timers/promises";
 import { URL } from "node:url";
 
 import * as kvgate from "kvgate";
-
-import { getAction } from "../src/action.js";
 
 const client = new kvgate.Client(env.KVGATE_URL ?? assert.fail("KVGATE_URL is not set"));
 after(() => client.close());
@@ -82,23 +80,6 @@ test("calls fail separately", async () => {
   assert.equal(count.getResult(), 1);
   assert.throws(() => wrongType.getResult(), { code: "WRONGTYPE" });
   assert.throws(() => aborted.getResult(), { code: "CROSSSLOT" });
-});
-
-test("actions that share connections keep their own deadlines", async () => {
-  const key = randomUUID();
-  const incrementWithin = (timeoutMs) =>
-    kvgate.runAction({ timeoutMs }, async () => {
-      const [action, stage] = [getAction(), new kvgate.Stage()];
-      const count = stage.incrby(key);
-      await setImmediate();
-      await client.run(stage);
-      assert.equal(getAction(), action);
-      return count.getResult();
-    });
-  const results = await Promise.all(
-    Array.from({ length: 200 }, () => Promise.all([incrementWithin(60_000), assert.rejects(incrementWithin(0), kvgate.DeadlineExceededError)])),
-  );
-  assert.deepEqual(new Set(results.map(([count]) => count - 1)), new Set(results.keys()));
 });
 
 test("each stage on a shared connection sends its own deadline", { timeout: 60_000 }, async (context) => {
