@@ -90,8 +90,8 @@ func TestDistanceToPauseAmongTombstonesIsGeometric(t *testing.T) {
 // This test shows a known issue of the README, and fails once that issue is gone. The caller's second namespace spends
 // the mean budget below the foreign row, and the rest of it far above.
 func TestExpectedFailureLargeForeignRowShiftsPageEnds(t *testing.T) {
-	// The difference of the two shares has a standard deviation of 0.005.
-	const pageCount, meanBudgetRows, minShareDifference = 20_000, (minSkipSteps + maxSkipSteps) / 2 / maxRowSkipSteps, 0.025
+	// The difference of the two shares has a mean of 0.037, which is 6.6 standard deviations above minShareDifference.
+	const pageCount, meanBudgetRows, minShareDifference = 120_000, (minSkipSteps + maxSkipSteps) / 2 / maxRowSkipSteps, 0.025
 	before, after := slices.Repeat([]uint64{1 << 45}, meanBudgetRows), slices.Repeat([]uint64{1 << 63}, meanBudgetRows)
 	measureEarlyEndShare := func(foreignHashes ...uint64) (share float64) {
 		for position, count := range countPageEnds(slices.Concat(before, foreignHashes, after), pageCount) {
@@ -102,6 +102,6 @@ func TestExpectedFailureLargeForeignRowShiftsPageEnds(t *testing.T) {
 		return share
 	}
 	if with, without := measureEarlyEndShare(1<<54), measureEarlyEndShare(); with-without < minShareDifference {
-		t.Errorf("share=%.3f of the pages ended early with the row, and %.3f without it, expected a difference of about 0.06", with, without)
+		t.Errorf("share=%.3f of the pages ended early with the row, and %.3f without it, expected a difference of about 0.037", with, without)
 	}
 }
