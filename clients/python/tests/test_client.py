@@ -180,7 +180,8 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
 
     async def test_script_error_with_a_code_of_redis_cluster_is_a_command_error(self):
         script = "redis.call('INCR', KEYS[1]) return redis.error_reply(ARGV[1])"
-        for message in ("MOVED to the archive", "ASK the user", "MOVED 1 localhost:1", "TRYAGAIN later"):
+        messages = ("MOVED to the archive", "ASK the user", "MOVED 1 localhost:1", "TRYAGAIN later")
+        for message in (*messages, "LOADING the history", "ERR invalid password"):
             stage, check, key = kvgate.Stage(), kvgate.Stage(), str(uuid.uuid4())
             single = stage.write("EVAL", script, 1, key, message)
             nested = stage.add_transaction().write("EVAL", script, 1, key, message)

@@ -31,8 +31,15 @@ _DEFAULT_OPTIONS: dict[str, Any] = {"driver_info": DriverInfo(name="", lib_versi
 
 
 def _create_parser_class(base: Any) -> type:
-    """Return a subclass of `base` that leaves ASK and MOVED unparsed, because a script can put any text after them."""
-    error_types = {code: error for code, error in base.EXCEPTION_CLASSES.items() if code not in ("ASK", "MOVED")}
+    """Return a subclass of `base` that parses only the errors with which a sidecar rejects a connection.
+
+    Any other may be a script's, which redis-py could fail to parse, or take for a failure of the connection.
+    """
+    error_types = {
+        "NOAUTH": redis.AuthenticationError,
+        "WRONGPASS": redis.AuthenticationError,
+        "ERR": {"max number of clients reached": redis.ConnectionError},
+    }
     return type("Parser", (base,), {"EXCEPTION_CLASSES": error_types})
 
 

@@ -67,7 +67,7 @@ def convert_error(error: Exception) -> KvgateError:
 
 
 def convert_reply(error: Exception) -> KvgateError:
-    """Classify an error reply. A script can return one that redis-py parses as a ConnectionError, such as LOADING."""
+    """Classify an error reply. A script can return one that redis-py parses as a ConnectionError."""
     # redis-py moves the codes that it knows from the message to status_code.
     status_code = getattr(error, "status_code", None)
     message = f"{status_code} {error}" if status_code else str(error)
