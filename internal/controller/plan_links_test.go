@@ -76,3 +76,44 @@ func TestDrainAndRepairPreferAWorkingLinkToAZone(t *testing.T) {
 		})
 	}
 }
+
+// countShardsOnBoth returns the number of shards with replicas on both nodes.
+func (m *modelCluster) countShardsOnBoth(first, second *wire.Node) (count int) {
+	for _, shard := range m.shards {
+		count += toInt(shard.descriptor.FindReplicaOnNode(first.Id) != nil && shard.descriptor.FindReplicaOnNode(second.Id) != nil)
+	}
+	return count
+}
+
+func TestVoterLeavesACutLinkWithinItsZone(t *testing.T) {
+	for seed := range uint64(20) {
+		m := newModelCluster(t, seed, 6+int(seed%4), 3, 24, Config{})
+		m.runUntilIdle()
+		m.stepLossRate = 0.1
+		replicas := m.shards[seed].descriptor.Replicas
+		first, second := m.state.FindNode(replicas[seed%3].NodeId), m.state.FindNode(replicas[(seed+1)%3].NodeId)
+		m.nodes[first.Id].cutPeer = second
+		addCount := m.addCount
+		m.runFor(110 * time.Second)
+		requireEqual(t, "add_count before ReplaceSilentDelay", m.addCount, addCount)
+		m.runFor(2 * time.Minute)
+		requireEqual(t, "shards across the cut link", m.countShardsOnBoth(first, second), 0)
+		addCount = m.addCount
+		m.runFor(5 * time.Minute)
+		requireEqual(t, "add_count afterwards", m.addCount, addCount)
+		m.requireRepaired()
+	}
+}
+
+// Every node of one zone is cut from the only node of another, so each target has the same fault.
+func TestCutLinksOfAWholeZoneEndAllMoves(t *testing.T) {
+	m := newModelCluster(t, 1, 3, 3, 8, Config{})
+	for _, node := range []*wire.Node{m.state.Nodes[0], m.joinNode(newTestNode(3, 3)), m.joinNode(newTestNode(6, 3))} {
+		m.nodes[node.Id].cutPeer = m.state.Nodes[1]
+	}
+	m.runFor(5 * time.Minute)
+	addCount := m.addCount
+	m.runFor(10 * time.Minute)
+	requireEqual(t, "add_count", m.addCount, addCount)
+	requireEqual(t, "shards across the first cut link", m.countShardsOnBoth(m.state.Nodes[0], m.state.Nodes[1]), 9)
+}

@@ -203,6 +203,9 @@ func (p *planner) chooseMoveSource(shard *shardPlan, learner *replicaView) *node
 			return shard.members[index]
 		}
 	}
+	if source := p.findCutLinkSource(shard, p.getNode(learner)); source != nil {
+		return source
+	}
 	return p.chooseSource(shard.members, p.getNode(learner))
 }
 
