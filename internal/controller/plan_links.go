@@ -47,39 +47,3 @@ func (p *planner) prefersAnotherTarget(shard *shardPlan, learner *replicaView) b
 		return node.isHealthy() && !slices.Contains(shard.members, node) && p.reachesMembers(shard.members, node)
 	})
 }
-
-// hasLastingCut reports whether source and another member are live and have missed each other's heartbeats for ReplaceSilentDelay.
-func (p *planner) hasLastingCut(shard *shardPlan, source *nodePlan) bool {
-	delay := p.config.ReplaceSilentDelay
-	return source.isLive() && slices.ContainsFunc(shard.members, func(member *nodePlan) bool {
-		return member != source && member.isLive() &&
-			(isUnreachable(member.nodeView, source.nodeView, delay, delay) || isUnreachable(source.nodeView, member.nodeView, delay, delay))
-	})
-}
-
-// findCutLinkSource returns the end of a cut link that target may replace, or nil. It stays within the zone, because a cut between
-// two zones would otherwise move a third of all data.
-func (p *planner) findCutLinkSource(shard *shardPlan, target *nodePlan) *nodePlan {
-	for _, source := range shard.members {
-		if source.zoneIndex == target.zoneIndex && p.hasLastingCut(shard, source) && !shard.awaitsDrain() {
-			return source
-		}
-	}
-	return nil
-}
-
-// startCutLinkMove replaces one end of a cut link between two voters, because the shard stops if the third one fails.
-// The target must also reach the voter that it replaces, or it cannot finish its recovery.
-func (p *planner) startCutLinkMove(shard *shardPlan) {
-	for _, source := range shard.members {
-		if !shard.isMovable() || len(shard.learners) > 0 || !p.hasLastingCut(shard, source) {
-			continue
-		}
-		target := p.chooseTarget(shard, excludeNode(shard.members, source), nil, func(node *nodePlan) bool {
-			return node.isStable && p.findCutLinkSource(shard, node) == source && !p.lacksSpaceForReplica(node) && p.reachesMembers(shard.members, node)
-		})
-		if target != nil && p.addLearner(shard, target, "add a learner to replace a voter behind a cut link") {
-			p.replaceMember(shard, source, target)
-		}
-	}
-}

@@ -34,15 +34,11 @@ func (p *planner) advanceMove(shard *shardPlan) {
 		if requiresLinks && !p.reachesMembers(others, p.getNode(learner)) {
 			continue
 		}
-		hasLastingCut := p.hasLastingCut(shard, source)
 		p.setCandidate(shard, learner)
 		p.replaceMember(shard, source, p.getNode(learner))
 		p.hasUrgentMoves = p.hasUrgentMoves || shard.mustMoveFrom(source) && shard.leader != nil
 		outgoing := shard.findVoter(source)
 		switch {
-		case outgoing == shard.leader && hasLastingCut && !shard.areOtherVotersCaughtUp(outgoing):
-			// The voter at the link's other end catches up only under another leader.
-			p.vacateLeadership(shard)
 		case !shard.acceptsStep() || !shard.isReady(learner) || !shard.areOtherVotersCaughtUp(outgoing):
 		case requiresLinks && hasCutLink(others, p.getNode(learner), 0):
 			// The first heartbeats of a new link are pending.

@@ -203,9 +203,6 @@ func (p *planner) chooseMoveSource(shard *shardPlan, learner *replicaView) *node
 			return shard.members[index]
 		}
 	}
-	if source := p.findCutLinkSource(shard, p.getNode(learner)); source != nil {
-		return source
-	}
 	return p.chooseSource(shard.members, p.getNode(learner))
 }
 

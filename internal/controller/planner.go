@@ -87,7 +87,7 @@ func planSteps(view *clusterView, past *history, now time.Time) plan {
 		p.isolateCorruptReplicas, p.demoteFailedVoter,
 		// Moves in progress enter the projection before any new move is chosen.
 		p.advanceRepair, p.advanceMove, p.removeSurplusLearner,
-		p.startRepair, p.startDrain, p.startZoneMove, p.startFullDiskMove, p.startCutLinkMove,
+		p.startRepair, p.startDrain, p.startZoneMove, p.startFullDiskMove,
 		p.destroyStrays,
 	}
 	for _, phase := range phases {
