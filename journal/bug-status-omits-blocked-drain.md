@@ -13,3 +13,5 @@ No report shows a cut link between the controller's node and a spare without pee
 
 **Cost.** No new field or method. While a drain waits, a status makes up to four more calls, which take 500 ms if the link is cut. With more than four such spares it makes none,
 and so does not explain a controller that reaches none of them.
+
+**On real processes,** with the spare cut from each of two voters in turn, the other nodes' status named the link, and the drain finished once it worked. The node at the link's end reports the spare as down.
