@@ -7,9 +7,10 @@
 **Cause.** An admitted batch that fails still counts toward the quota. Its debt gave the longest hint, which restarted the timeout, so the import renewed its
 own extension.
 
-**Fix.** A second deadline starts at the first failure that is no overload. No debt extends it, and such a failure after it ends the import.
+**Fix.** The lanes share the time of the first failure since the last success, overloads aside. Such a failure more than the timeout later ends the import. A
+first attempt kept that time for each batch, and failed the tester's script: the lanes take turns, so each is admitted only once in many debts.
 
-**Test.** `TestOutageEndsTheAttemptsDespiteItsOwnQuotaDebt`.
+**Test.** `TestOutageEndsTheImportDespiteItsOwnQuotaDebt`.
 
-**Cost.** Under such a quota the import notices the outage only when a batch is admitted twice, which can take one debt per lane. Two short outages that hit
-the same batch more than the timeout apart end it too.
+**Cost.** Under such a quota the import notices the end of the timeout only at its next admission. Two short outages end it too if they are more than the timeout
+apart and no operation succeeds between them.

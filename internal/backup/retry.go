@@ -32,23 +32,22 @@ type retryPolicy struct {
 	refreshRoutes func(context.Context)
 	// prepareAttempt, if set, runs before each attempt. It has retries of its own, so its time does not count, and its error is final.
 	prepareAttempt func() error
+	// recordOutage, if set, follows any retryable failure but CodeOverloaded, and returns how long the outage has lasted.
+	// An outage ends the attempts after timeout whatever a quota's debt, because the failed attempts renew that debt.
+	recordOutage func() time.Duration
 }
 
 // runAttempts returns nil once attempt returns no error and a result that is nil or has CodeOK. It repeats attempt
 // after a transport error or a retryable code. For a result with another code it returns a RejectionError.
 func (p retryPolicy) runAttempts(ctx context.Context, attempt func() (*wire.Result, error)) error {
 	deadline := time.Now().Add(p.timeout)
-	// outageDeadline follows the first failure other than an overload. No debt extends it, because a failed attempt adds to the debt.
-	var outageDeadline time.Time
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		if p.prepareAttempt != nil {
 			startedAt := time.Now()
 			if err := p.prepareAttempt(); err != nil {
 				return err
 			}
-			if deadline = deadline.Add(time.Since(startedAt)); !outageDeadline.IsZero() {
-				outageDeadline = outageDeadline.Add(time.Since(startedAt))
-			}
+			deadline = deadline.Add(time.Since(startedAt))
 		}
 		result, err := attempt()
 		code := result.GetCode()
@@ -57,10 +56,6 @@ func (p retryPolicy) runAttempts(ctx context.Context, attempt func() (*wire.Resu
 		}
 		if rejection, ok := errors.AsType[*transport.RejectionError](err); ok {
 			code = rejection.Code
-		}
-		isOutage := code != wire.CodeOverloaded && !p.ignoresOverload
-		if isOutage && outageDeadline.IsZero() {
-			outageDeadline = time.Now().Add(p.timeout)
 		}
 		switch isFinal := code != wire.CodeOK && !code.IsRetryable(); {
 		case ctx.Err() != nil:
@@ -74,7 +69,7 @@ func (p retryPolicy) runAttempts(ctx context.Context, attempt func() (*wire.Resu
 		case code == wire.CodeOverloaded && result.RetryAfter() >= wire.MaxTimeout:
 			// A quota's debt outlasts the longest hint, and ends by itself.
 			deadline = time.Now().Add(wire.MaxTimeout + p.timeout)
-		case time.Now().After(deadline) || isOutage && time.Now().After(outageDeadline):
+		case time.Now().After(deadline) || code != wire.CodeOverloaded && p.recordOutage != nil && p.recordOutage() > p.timeout:
 			if err == nil {
 				err = errors.New(RejectionError{result}.Error())
 			}

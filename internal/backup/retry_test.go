@@ -62,22 +62,3 @@ func TestSenderReportsARejectionAmongRetryableResults(t *testing.T) {
 		t.Fatalf("error=%v, results=%v; expected too_large and only the last result", err, results)
 	}
 }
-
-// Each attempt that the quota admits fails, and leaves a debt that outlasts the longest hint.
-func TestOutageEndsTheAttemptsDespiteItsOwnQuotaDebt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const timeout = 2 * time.Minute
-		ctx, cancel := context.WithTimeout(t.Context(), 2*timeout)
-		defer cancel()
-		isInDebt := true
-		err := retryPolicy{timeout: timeout}.runAttempts(ctx, func() (*wire.Result, error) {
-			if isInDebt = !isInDebt; isInDebt {
-				return wire.NewRefusal(wire.CodeOverloaded, wire.MaxTimeout, "quota"), nil
-			}
-			return wire.NewRefusal(wire.CodeUnavailable, time.Second, "no leader"), nil
-		})
-		if !errors.Is(err, ErrUnavailable) {
-			t.Errorf("error=%v, expected %v", err, ErrUnavailable)
-		}
-	})
-}

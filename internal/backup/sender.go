@@ -29,6 +29,8 @@ type Sender struct {
 	// SuccessCount, unless nil, counts the successful operations of the whole import. An overload is endured while it grows,
 	// because the import's other batches can take all of a tenant's quota for longer than RetryTimeout.
 	SuccessCount *atomic.Int64
+	// OutageStartedAt, unless nil, has the time of the whole import's first failure since its last success, overloads aside.
+	OutageStartedAt *atomic.Pointer[time.Time]
 }
 
 // SendOperations repeats the operations that may yet succeed. A write keeps its request ID, so it applies once and a
@@ -40,6 +42,7 @@ func (s Sender) SendOperations(ctx context.Context, namespace string, operations
 	var request *wire.Request
 	var indexes []int
 	s.SuccessCount = cmp.Or(s.SuccessCount, &atomic.Int64{})
+	s.OutageStartedAt = cmp.Or(s.OutageStartedAt, &atomic.Pointer[time.Time]{})
 	prepareRequest := func() error {
 		request, indexes = &wire.Request{Namespace: namespace, Priority: importPriority}, nil
 		for index, operation := range operations {
@@ -66,6 +69,7 @@ func (s Sender) SendOperations(ctx context.Context, namespace string, operations
 			case isSuccess(operations[index], result):
 				results[index] = result
 				s.SuccessCount.Add(1)
+				s.OutageStartedAt.Store(nil)
 			// A rejection ends the attempts, and an outage counts toward the timeout even beside an overload.
 			case failure == nil || failure.Code.IsRetryable() && result.Code != wire.CodeOverloaded:
 				failure = result
@@ -83,7 +87,7 @@ func (s Sender) SendOperations(ctx context.Context, namespace string, operations
 func (s Sender) runAttempts(ctx context.Context, prepareAttempt func() error, attempt func() (*wire.Result, error)) error {
 	for {
 		var prepareErr error
-		policy := retryPolicy{timeout: s.RetryTimeout, prepareAttempt: func() error {
+		policy := retryPolicy{timeout: s.RetryTimeout, recordOutage: s.recordOutage, prepareAttempt: func() error {
 			prepareErr = prepareAttempt()
 			return prepareErr
 		}}
@@ -97,6 +101,12 @@ func (s Sender) runAttempts(ctx context.Context, prepareAttempt func() error, at
 			return err
 		}
 	}
+}
+
+func (s Sender) recordOutage() time.Duration {
+	now := time.Now()
+	s.OutageStartedAt.CompareAndSwap(nil, &now)
+	return now.Sub(*cmp.Or(s.OutageStartedAt.Load(), &now))
 }
 
 // isSuccess also accepts the absence of a key that is read, the conflict of a conditional Redis program, and the resolve

@@ -3,10 +3,13 @@ package backup
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -101,4 +104,41 @@ func TestWaitOfThePendingRowLeavesTheWholeRetryTimeout(t *testing.T) {
 			t.Errorf("error=%v and unused results=%v, expected a retry of the write", err, executor.results)
 		}
 	})
+}
+
+// A failingQuotaExecutor admits one request per debt, and fails it as in an outage.
+type failingQuotaExecutor struct {
+	mutex      sync.Mutex
+	debtEndsAt time.Time
+}
+
+func (e *failingQuotaExecutor) Execute(context.Context, *wire.Request) *wire.Response {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if debt := time.Until(e.debtEndsAt); debt > 0 {
+		return &wire.Response{Failure: wire.NewRefusal(wire.CodeOverloaded, min(debt, wire.MaxTimeout), "quota")}
+	}
+	e.debtEndsAt = time.Now().Add(100 * time.Second)
+	return &wire.Response{Failure: wire.NewRefusal(wire.CodeUnavailable, time.Second, "no leader")}
+}
+
+func TestOutageEndsTheImportDespiteItsOwnQuotaDebt(t *testing.T) {
+	for _, laneCount := range []int{1, 16} {
+		synctest.Test(t, func(t *testing.T) {
+			// The third admission is the first that follows the timeout.
+			ctx, cancel := context.WithTimeout(t.Context(), 210*time.Second)
+			defer cancel()
+			sender := Sender{Executor: &failingQuotaExecutor{}, RetryTimeout: 2 * time.Minute, OutageStartedAt: &atomic.Pointer[time.Time]{}}
+			lanes, ctx := errgroup.WithContext(ctx)
+			for range laneCount {
+				lanes.Go(func() error {
+					_, err := sender.SendOperations(ctx, "default", []*wire.Operation{{Type: wire.OpPut}})
+					return err
+				})
+			}
+			if err := lanes.Wait(); !errors.Is(err, ErrUnavailable) {
+				t.Errorf("lane_count=%d: error=%v, expected %v", laneCount, err, ErrUnavailable)
+			}
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -33,7 +34,8 @@ func (f *transferFlags) runImport(command *cobra.Command, write func(context.Con
 		}
 		defer store.Close()
 		sender := backup.Sender{
-			Executor: store, CallTimeout: f.timeout, RetryTimeout: f.retryTimeout, Pending: backup.NewPendingWrites(store.NewRequestID), SuccessCount: &atomic.Int64{},
+			Executor: store, CallTimeout: f.timeout, RetryTimeout: f.retryTimeout, Pending: backup.NewPendingWrites(store.NewRequestID),
+			SuccessCount: &atomic.Int64{}, OutageStartedAt: &atomic.Pointer[time.Time]{},
 		}
 		err = write(ctx, importTarget{store.ClusterID(), sender})
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), f.timeout)

@@ -104,7 +104,10 @@ func Import(ctx context.Context, executor backup.Executor, input io.Reader, opti
 	options.CallTimeout = cmp.Or(options.CallTimeout, wire.DefaultTimeout)
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, backup.DefaultRetryTimeout)
 	i := &importer{ImportOptions: options, progress: progress, namespaceErrors: map[string]error{}}
-	i.sender = backup.Sender{Executor: executor, CallTimeout: options.CallTimeout, RetryTimeout: options.RetryTimeout, Pending: options.Pending, SuccessCount: &atomic.Int64{}}
+	i.sender = backup.Sender{
+		Executor: executor, CallTimeout: options.CallTimeout, RetryTimeout: options.RetryTimeout, Pending: options.Pending,
+		SuccessCount: &atomic.Int64{}, OutageStartedAt: &atomic.Pointer[time.Time]{},
+	}
 	i.result.NextLine = max(options.StartLine, 1)
 	progress.StartPhase("import")
 	group, groupCtx := errgroup.WithContext(ctx)
