@@ -33,7 +33,7 @@ func (s *ReadSet) StartDraft() *Draft {
 	for _, read := range s.used {
 		read.clearUse()
 	}
-	s.used = nil
+	s.used, s.hasMixedPages, s.isTooLargeMixed = nil, false, false
 	return &Draft{reads: s, rows: newOverlay(s)}
 }
 
@@ -59,6 +59,7 @@ func (d *Draft) RunCommand(command *Command, arguments [][]byte) ([]byte, *wire.
 		attempt := newOverlay(d.rows)
 		outcome := d.runAttempt(operation, attempt)
 		if !d.addConditions() {
+			d.reads.isTooLargeMixed = d.reads.hasMixedPages
 			return nil, newDraftLimitFailure()
 		}
 		if len(d.reads.missing) > 0 || d.reads.timeMs == 0 && command.KeyStep != NoKeys {

@@ -70,6 +70,8 @@ type ReadSet struct {
 	used         []*fetchedRead
 	fetchedBytes int
 	memoryBytes  int
+	// hasMixedPages is set if a page of the current Draft lacks the rows of a smaller one, and isTooLargeMixed if its conditions then did not fit.
+	hasMixedPages, isTooLargeMixed bool
 }
 
 // NewReadSet returns an empty set that fetches with execute. The results must stay unchanged.
@@ -126,14 +128,29 @@ func (s *ReadSet) storeReplies(reads []Condition, replies []byte) bool {
 	return true
 }
 
+// DiscardMixedPages empties s, and returns true, if a Draft has exceeded its limit with pages of different moments. A commit
+// could not refute that failure: it validates only the smaller pages, whose rows may have returned to the same values.
+func (s *ReadSet) DiscardMixedPages() bool {
+	if !s.isTooLargeMixed {
+		return false
+	}
+	s.clearReads()
+	return true
+}
+
+func (s *ReadSet) clearReads() {
+	// Only the time of a fetch is known to follow the arrival of the scripts.
+	fetchTimeMs := s.fetchTimeMs
+	*s = *NewReadSet(s.partitionKey, s.execute)
+	s.fetchTimeMs = fetchTimeMs
+}
+
 // Refresh replaces the time and the cached rows with those that the conflict of commit has returned. If the commit's time
 // was too old, it keeps the other rows, since fetching them again would take as long. It always keeps the omitted pages, which
 // must not be newer than those that cover them: after a difference, only the smaller page is validated.
 func (s *ReadSet) Refresh(commit *Commit, conflict *wire.Result) {
 	previous := *s
-	*s = *NewReadSet(s.partitionKey, s.execute)
-	// Only the time of a fetch is known to follow the arrival of the scripts.
-	s.fetchTimeMs = previous.fetchTimeMs
+	s.clearReads()
 	s.storeReplies(commit.Conditions, conflict.Value)
 	isTooOld := commit.TimeMs != 0 && s.timeMs > commit.TimeMs+maxClockLagMs
 	for _, read := range previous.used {
@@ -245,6 +262,7 @@ func (s *ReadSet) Scan(prefix, start []byte, visit func(sortKey []byte, row Row)
 		}
 		if previous != nil && page.isUsed && !previous.isCovered {
 			previous.isCovered = previous.isPrefixOf(page)
+			s.hasMixedPages = s.hasMixedPages || !previous.isCovered
 		}
 		startIndex, _ := page.searchRow(start)
 		for visitedCount = max(visitedCount, startIndex); visitedCount < len(page.rows); visitedCount++ {

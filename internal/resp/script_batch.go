@@ -83,6 +83,8 @@ var scriptDeadlineRefusal = wire.NewRefusal(wire.CodeUnavailable, admission.Retr
 
 var cacheMiss = wire.NewFailure(wire.CodeUnavailable, "the script needs rows that are not cached")
 
+var mixedPages = wire.NewFailure(wire.CodeUnavailable, "the rows changed between two fetches")
+
 // chargeReads sets readCharge to the size of the cached rows plus arrivedBytes, and reports whether the pool covers that.
 func (b *scriptBatch) chargeReads(arrivedBytes int) bool {
 	growthBytes := b.reads.GetMemoryBytes() + arrivedBytes - b.readCharge.Size()
@@ -116,6 +118,10 @@ func (b *scriptBatch) commitJobs() *wire.Result {
 	first := b.jobs[0]
 	for range maxScriptAttempts {
 		commit, jobCount, failure := b.draftCommit()
+		if failure == mixedPages {
+			first.shedder.server.stats.scriptConflictCount.Add(1)
+			continue
+		}
 		if failure != nil {
 			return b.settleFailure(failure)
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -51,4 +52,22 @@ func TestScriptValidatesRowsOfOmittedPages(t *testing.T) {
 			client.exchange(countFieldsScript+";get {t}runs", ":299", "$1", "1")
 		}
 	}
+}
+
+// The field has another value during the last fetch only, so the smaller pages are valid again at the commit.
+func TestScriptWithinTheLimitSurvivesARevertedChange(t *testing.T) {
+	f, client := newHashFixture(t, 295, 28_000)
+	fetchCount := 0
+	f.executor.setIntercept(func(operation *wire.Operation) *wire.Result {
+		if bytes.Contains(operation.Value, []byte("kvgate.page")) {
+			fetchCount++
+		}
+		if letter, isChanged := map[int]string{4: "w", 5: "v"}[fetchCount]; isChanged {
+			command := [][]byte{[]byte("hset"), []byte("{t}hash"), []byte("0000"), bytes.Repeat([]byte(letter), 28_000)}
+			program := rediscmd.AppendCommand(rediscmd.AppendProgramHeader(nil, rediscmd.FindCommand(command[0]).GetFlags(command)), command)
+			f.executor.applyLocked(&wire.Operation{Type: wire.OpRedisWrite, PartitionKey: rediscmd.GetPartitionKey(command[1]), Value: program})
+		}
+		return nil
+	})
+	client.exchange(countFieldsScript+";get {t}runs", ":295", "$1", "1")
 }

@@ -61,6 +61,9 @@ func (b *scriptBatch) runJobs(maxJobCount int) (commit *rediscmd.Commit, jobCoun
 	defer runner.draftCharge.Release()
 	replies, err := runner.runJob(b.jobs[0])
 	if commit, jobCount = runner.draft.BuildCommit(), 1; err != nil {
+		if b.reads.DiscardMixedPages() {
+			return nil, 0, mixedPages
+		}
 		return commit, jobCount, convertInterruption(commit, err)
 	}
 	for runner.deadline = time.Now().Add(maxBatchDuration); jobCount < maxJobCount && runner.checkDeadline() == nil; jobCount++ {
