@@ -35,6 +35,8 @@ type clientFlags struct {
 	namespace    string
 	timeout      time.Duration
 	files        security.Files
+	// maxAttempts is client.Config.MaxAttempts.
+	maxAttempts int
 	// selector keeps every request of the command with one cluster.
 	selector seeds.Selector[*wire.ClusterStatus]
 }
@@ -152,7 +154,7 @@ func (f *clientFlags) buildClientConfig() (config client.Config, err error) {
 	if config.Seeds, err = f.findAddresses(localcluster.RoleGateway); err != nil {
 		return config, err
 	}
-	config.ClusterID = f.selector.ClusterID
+	config.ClusterID, config.MaxAttempts = f.selector.ClusterID, f.maxAttempts
 	if config.Namespace = f.namespace; f.files.TokenFile == "" {
 		config.Token = os.Getenv(tokenVariable)
 	}

@@ -27,6 +27,8 @@ func (f *transferFlags) registerImport(command *cobra.Command) {
 
 // runImport is runTransfer with a connection to the gateways. It fences the writes that write leaves in flight.
 func (f *transferFlags) runImport(command *cobra.Command, write func(context.Context, importTarget) error) error {
+	// The sender must see every failure. A retry by the SDK would meet the quota that the failed attempt has used, and hide an outage.
+	f.maxAttempts = 1
 	return f.runTransfer(command, func(ctx context.Context) error {
 		store, err := f.dialCluster(ctx)
 		if err != nil {
