@@ -10,6 +10,9 @@ import (
 // minImbalance is the least difference in replicas or leaders that moving one of them reduces.
 const minImbalance = 2
 
+// reserveBytesPerMemTableByte bounds the rows that a node's shard sizes omit: its memtable is at most an eighth of its reserve.
+const reserveBytesPerMemTableByte = 8
+
 // advanceMove finds the learner that is better placed than one of three voters, and exchanges the two
 // once it is ready. The demoted voter is then worse placed than any voter, so it is removed as surplus.
 func (p *planner) advanceMove(shard *shardPlan) {
@@ -144,18 +147,19 @@ func (p *planner) startDrain(shard *shardPlan) {
 
 // expectsBetterZone reports whether a node in a better zone than target's is healthy, or is down but may
 // still return. A drain waits for it, because two replicas in one zone would not survive that zone's failure.
-// It does not wait for a node behind a cut link, or for one that the shard would fill.
+// It does not wait for a node behind a cut link, or for one that lacks the margin for the shard.
 func (p *planner) expectsBetterZone(shard *shardPlan, others []*nodePlan, target *nodePlan) bool {
 	return slices.ContainsFunc(p.nodes, func(node *nodePlan) bool {
 		mayReturn := !node.isLive() && !node.hasDeparted() && !node.isDraining() && !node.isInCrashLoop &&
 			!hasLasted(p.history.nodes[node.Id].downSince, p.config.ReplaceSilentDelay, p.now)
 		// The peers of a node that has just returned may not have reached it yet.
 		return (node.isHealthy() || mayReturn) && countSameZone(others, node) < countSameZone(others, target) &&
-			(!node.hasLongRun || p.reachesMembers(others, node)) && !shard.wouldFillDisk(node, 0)
+			(!node.hasLongRun || p.reachesMembers(others, node)) && !shard.lacksMargin(node, 0)
 	})
 }
 
-// startZoneMove separates two replicas in one zone if another zone has room.
+// startZoneMove separates two replicas in one zone if another zone has room. It requires the margin for which a drain or a
+// repair gives up a zone, so it undoes a choice that was based on an overestimated size.
 func (p *planner) startZoneMove(shard *shardPlan) {
 	var source *nodePlan
 	for _, member := range shard.members {
@@ -166,8 +170,12 @@ func (p *planner) startZoneMove(shard *shardPlan) {
 	if source == nil || !shard.isMovable() || !shard.areOtherVotersCaughtUp(nil) {
 		return
 	}
+	var assumedBytes uint64
+	if _, isKnown := shard.getSizeBytes(); !isKnown {
+		assumedBytes = p.maxShardSizeBytes
+	}
 	target := p.chooseTarget(shard, excludeNode(shard.members, source), nil, func(node *nodePlan) bool {
-		return node.isStable && countSameZone(shard.members, node) == 0 && !p.lacksSpaceForReplica(node) && p.reachesMembers(shard.members, node)
+		return node.isStable && countSameZone(shard.members, node) == 0 && !shard.lacksMargin(node, assumedBytes) && p.reachesMembers(shard.members, node)
 	})
 	if target != nil && p.addLearner(shard, target, "add a learner in a missing zone") {
 		p.replaceMember(shard, source, target)
@@ -211,13 +219,18 @@ func (s *shardPlan) wouldFillDisk(node *nodePlan, additionalBytes uint64) bool {
 		s.descriptor.FindReplicaOnNode(node.Id) == nil
 }
 
+// lacksMargin is wouldFillDisk with a margin of half a reserve, for the Raft log, uncompacted rows and an underestimated size.
+func (s *shardPlan) lacksMargin(node *nodePlan, additionalBytes uint64) bool {
+	return s.wouldFillDisk(node, node.report.GetDiskReserveBytes()/2+additionalBytes)
+}
+
 // lacksSpaceForReplica is false for a node whose space is unknown.
 func (p *planner) lacksSpaceForReplica(node *nodePlan) bool {
 	return node.hasKnownSpace() && !p.hasSpaceForReplica(node)
 }
 
 // chooseTarget returns the best eligible node to hold the shard together with others, or nil. It
-// prefers working links, then space, then a new zone, then successor, then few replicas and few new peers. It ignores the limits on
+// prefers working links, then space with a margin, then a new zone, then successor, then few replicas and few new peers. It ignores the limits on
 // concurrent moves: waiting for the best node is better than enlarging the peer sets for good.
 // Only a repair may fill a disk, because isViable accepts a learner on a full disk for no other move.
 func (p *planner) chooseTarget(shard *shardPlan, others []*nodePlan, successor *nodePlan, isEligible func(*nodePlan) bool) *nodePlan {
@@ -235,7 +248,8 @@ func (p *planner) chooseTarget(shard *shardPlan, others []*nodePlan, successor *
 		}
 		newPeerCount, exceedsLimit := p.countNewPeers(others, node)
 		load := 8*node.voterCount + (newPeerCount+8*toInt(exceedsLimit))*meanVoterCount
-		cost := [5]int{toInt(!p.reachesMembers(others, node)), toInt(fillsDisk), countSameZone(others, node), toInt(node != successor), load}
+		spaceCost := toInt(fillsDisk) + toInt(shard.lacksMargin(node, 0))
+		cost := [5]int{toInt(!p.reachesMembers(others, node)), spaceCost, countSameZone(others, node), toInt(node != successor), load}
 		if (best == nil || slices.Compare(cost[:], bestCost[:]) < 0) && !isUnreachable(shard.leader.node, node.nodeView, 0, 0) {
 			best, bestCost = node, cost
 		}
@@ -256,11 +270,13 @@ func (p *planner) countNewPeers(others []*nodePlan, target *nodePlan) (newPeerCo
 }
 
 // addLearner reports whether it planned the step. It does not while either end is at MaxMovesPerNode,
-// while the shard and those in transfer, each counted as the largest, would fill target, or while target still has a removed replica of the shard.
+// while the shard and those in transfer, each counted as the largest, plus the sender's memtable would leave target no margin,
+// or while target still has a removed replica of the shard.
 func (p *planner) addLearner(shard *shardPlan, target *nodePlan, description string) bool {
 	sender := p.getNode(shard.leader)
+	pendingBytes := p.maxShardSizeBytes*uint64(target.receivingCount) + sender.report.GetDiskReserveBytes()/reserveBytesPerMemTableByte
 	if target.receivingCount >= p.config.MaxMovesPerNode || sender.sendingCount >= p.config.MaxMovesPerNode ||
-		target.receivingCount > 0 && shard.wouldFillDisk(target, p.maxShardSizeBytes*uint64(target.receivingCount)) ||
+		target.receivingCount > 0 && shard.lacksMargin(target, pendingBytes) ||
 		slices.ContainsFunc(shard.strays, func(stray *replicaView) bool { return stray.node == target.nodeView }) {
 		return false
 	}

@@ -112,7 +112,7 @@ func TestOnlyARepairFillsTheSoleSpare(t *testing.T) {
 	requireEqual(t, "the repair uses the small spare", shard.descriptor.FindReplicaOnNode(smallSpare.Id).IsVoter(), true)
 }
 
-// The spare in the source's zone has space for one large shard and all small ones, but not for two large ones.
+// The spare in the source's zone has the margin for one large shard and all small ones, but not for two large ones.
 func TestDrainAwaitsTransfersBeforeItGivesUpAZone(t *testing.T) {
 	const largeSizeBytes = testReserveBytes / 2
 	for largeCount, expectedCount := range map[int]uint32{1: 9, 8: 2} {
@@ -124,7 +124,7 @@ func TestDrainAwaitsTransfersBeforeItGivesUpAZone(t *testing.T) {
 		m.setFreeBytes(m.joinNode(newTestNode(3, 3)), 100*testReserveBytes)
 		m.state.Nodes[2].State = wire.NodeState_NODE_STATE_DRAINING
 		for range 200 {
-			freeBytes := uint64(testReserveBytes + largeSizeBytes*3/2)
+			freeBytes := uint64(testReserveBytes*3/2 + largeSizeBytes*3/2)
 			for _, shard := range m.shards {
 				if m.isCaughtUp(shard, spare.Id) {
 					freeBytes -= shard.usage.GetSizeBytes()

@@ -102,8 +102,8 @@ func (p *planner) swapReplicas() {
 			if source.zoneIndex != target.zoneIndex || shard.hasStep || len(shard.strays) > 0 || slices.Contains(shard.members, target) {
 				return false
 			}
-			// The target receives this shard before it sheds the other one. The margin is that of hasSpaceForReplica.
-			if shard.wouldFillDisk(target, target.report.GetDiskReserveBytes()/2) {
+			// The target receives this shard before it sheds the other one.
+			if shard.lacksMargin(target, 0) {
 				return false
 			}
 			_, exceedsLimit := p.countNewPeers(excludeNode(shard.members, source), target)

@@ -1,0 +1,159 @@
+package controller
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// A diskModel derives the free space of nodes from their replicas, whose actual sizes may differ from the reported ones.
+type diskModel struct {
+	*modelCluster
+	// capacityBytes has, by node ID, the free space without any replica.
+	capacityBytes map[uint64]int
+	// actualBytes has the size of each shard, by index.
+	actualBytes []int
+	// fullRoundCount counts the rounds in which a disk was full.
+	fullRoundCount int
+}
+
+// newDiskModel returns three nodes on large disks, with data shards of actualBytes that report estimatedBytes.
+func newDiskModel(t *testing.T, seed uint64, shardCount, actualBytes, estimatedBytes int) *diskModel {
+	d := &diskModel{modelCluster: newModelCluster(t, seed, 3, 3, shardCount, Config{}), capacityBytes: map[uint64]int{}, actualBytes: make([]int, shardCount+1)}
+	for _, node := range d.state.Nodes {
+		d.setFreeBytes(node, 100<<30).diskReserveBytes = 1 << 30
+	}
+	for index := 1; index <= shardCount; index++ {
+		d.actualBytes[index], d.shards[index].usage = actualBytes, &wire.ShardUsage{SizeBytes: uint64(estimatedBytes)}
+	}
+	return d
+}
+
+// addSpare adds a node to the zone index%3, with usableBytes above its reserve.
+func (d *diskModel) addSpare(index, usableBytes int) *wire.Node {
+	node := d.joinNode(newTestNode(index, 3))
+	d.capacityBytes[node.Id] = testReserveBytes + usableBytes
+	return node
+}
+
+// startDrain drains the node of zone 2 beside a small spare in that zone, which it returns, and a large one in zone 0.
+func (d *diskModel) startDrain(usableBytes int) *wire.Node {
+	d.state.Nodes[2].State = wire.NodeState_NODE_STATE_DRAINING
+	d.addSpare(3, 100<<30)
+	return d.addSpare(5, usableBytes)
+}
+
+// runWithDisks returns the number of learners that were added during duration.
+func (d *diskModel) runWithDisks(duration time.Duration) int {
+	addCount := d.addCount
+	for deadline := d.now.Add(duration); d.now.Before(deadline); d.runRound() {
+		for nodeID, freeBytes := range d.capacityBytes {
+			for index, shard := range d.shards {
+				if replica := shard.replicaByNodeID[nodeID]; replica != nil && !d.now.Before(replica.caughtUpAt) {
+					freeBytes -= d.actualBytes[index]
+				}
+			}
+			d.fullRoundCount += toInt(d.setFreeBytes(d.state.FindNode(nodeID), uint64(max(freeBytes, 1))).diskFull)
+		}
+	}
+	return d.addCount - addCount
+}
+
+func (d *diskModel) requireReplicated(expectedSharedZoneCount int) {
+	d.t.Helper()
+	status := summarizeStatus(d.buildView())
+	sharedZoneCount := 0
+	for _, shard := range status.Shards {
+		sharedZoneCount += toInt(shard.SharedZone != "")
+	}
+	if status.UnderReplicatedShardCount != 0 || status.Nodes[2].ReplicaCount != 0 || sharedZoneCount != expectedSharedZoneCount {
+		d.t.Errorf("under_replicated_shard_count=%d, replica_count=%d on the source and shared_zone_count=%d, expected 0, 0 and %d",
+			status.UnderReplicatedShardCount, status.Nodes[2].ReplicaCount, sharedZoneCount, expectedSharedZoneCount)
+	}
+}
+
+func TestDrainAndRepairLeaveSpaceForTheLog(t *testing.T) {
+	for _, isRepair := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isRepair=%t", isRepair), func(t *testing.T) {
+			d := newDiskModel(t, 1, 8, 7<<20, 7<<20)
+			spare := d.startDrain(45 << 20)
+			if isRepair {
+				d.stopNode(d.state.Nodes[2], false)
+			}
+			d.runWithDisks(2 * time.Minute)
+			// The Raft log and the uncompacted rows grow.
+			d.capacityBytes[spare.Id] -= testReserveBytes / 3
+			requireEqual(t, "learners after the growth", d.runWithDisks(2*time.Minute), 0)
+			requireEqual(t, "full_round_count", d.fullRoundCount, 0)
+			d.requireReplicated(5)
+		})
+	}
+}
+
+// The larger shard never fits on the spare, and must not keep the smaller one from it.
+func TestShardReturnsToItsZoneOnceItsSizeIsCorrected(t *testing.T) {
+	d := newDiskModel(t, 1, 2, 200<<20, 200<<20)
+	d.actualBytes[1], d.shards[1].usage.SizeBytes = 57<<20, 88<<20
+	d.startDrain(57<<20 + testReserveBytes/2)
+	d.runWithDisks(time.Minute)
+	d.requireReplicated(2)
+	d.shards[1].usage = nil
+	requireEqual(t, "learners while the size is unknown", d.runWithDisks(time.Minute), 0)
+	d.shards[1].usage = &wire.ShardUsage{SizeBytes: 57 << 20}
+	d.runWithDisks(time.Minute)
+	d.requireReplicated(1)
+}
+
+func TestUnflushedShardsMoveToASmallSpareOneAtATime(t *testing.T) {
+	d := newDiskModel(t, 1, 2, 29<<20, 0)
+	d.startDrain(45 << 20)
+	d.runWithDisks(time.Minute)
+	requireEqual(t, "full_round_count", d.fullRoundCount, 0)
+	d.requireReplicated(1)
+}
+
+// Each size is wrong by up to the margin, in either direction, and changes its error once.
+func TestMovesEndWithInexactSizes(t *testing.T) {
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		d := newDiskModel(t, seed, 1+random.IntN(8), 0, 0)
+		for index := 1; index < len(d.shards); index++ {
+			d.actualBytes[index] = random.IntN(testReserveBytes)
+		}
+		d.startDrain(random.IntN(4 * testReserveBytes))
+		d.addSpare(8, random.IntN(2*testReserveBytes))
+		for range 2 {
+			for index := 1; index < len(d.shards); index++ {
+				d.shards[index].usage.SizeBytes = uint64(max(d.actualBytes[index]+random.IntN(testReserveBytes)-testReserveBytes/2, 0))
+			}
+			d.runWithDisks(time.Minute)
+			if addCount := d.runWithDisks(time.Minute); addCount != 0 || d.fullRoundCount != 0 || summarizeStatus(d.buildView()).Nodes[2].ReplicaCount != 0 {
+				t.Fatalf("seed=%d: add_count=%d in the second minute and full_round_count=%d, expected 0, 0 and an empty source", seed, addCount, d.fullRoundCount)
+			}
+		}
+	}
+}
+
+// The voters share zones, and the node of the third zone has no replica.
+func TestEquallyLowDisksMoveNothing(t *testing.T) {
+	for _, freeBytes := range []uint64{testReserveBytes * 3 / 4, testReserveBytes, testReserveBytes*3/2 - 1} {
+		m := newModelCluster(t, 1, 4, 2, 8, Config{})
+		m.joinNode(newTestNode(5, 3))
+		for _, node := range m.state.Nodes {
+			m.setFreeBytes(node, freeBytes)
+		}
+		m.runFor(5 * time.Minute)
+		requireEqual(t, fmt.Sprintf("add_count with free_bytes=%d", freeBytes), m.addCount, 0)
+	}
+}
+
+// It shows a known issue of the README, and fails once that is gone. See journal/bug-shard-size-omits-memtable.md.
+func TestExpectedFailureUnflushedShardRepeatsItsMove(t *testing.T) {
+	d := newDiskModel(t, 1, 1, 57<<20, 0)
+	d.startDrain(45 << 20)
+	d.runWithDisks(time.Minute)
+	requireEqual(t, "learners are added in the second minute", d.runWithDisks(time.Minute) > 10, true)
+}
