@@ -4,7 +4,7 @@ A model-run review of the project's history found checks that were shortened or 
 
 | Check | Finding | Change |
 | --- | --- | --- |
-| `overload-*` (68be720) | A hold of 10 s in a run of 20 s passed late peaks, and failed recoveries of 10 to 30 s | A hold of 30 s in 60 s. A run takes 40 s more. One of three runs of `overload-ignored-hints` [fails it](bug-steady-p99-drifts.md). Apart from `overload-paused-leader`, the others were not rerun |
+| `overload-*` (68be720) | A hold of 10 s in a run of 20 s passed late peaks, and failed recoveries of 10 to 30 s | A hold of 30 s in 60 s. A run takes 40 s more. One of three runs of `overload-ignored-hints` [fails it](bug-steady-p99-drifts.md). So does one of 18 runs of [six more scenarios](overload-recovery-runs.md). Apart from `overload-paused-leader`, the others were not rerun |
 | `burst*`, `overload-30m`, `queue-delay` | No verdict at all | Both bounds are targets, except in the control arms. `TestBurstScenariosCheckTheWholeRecoveryBound` covers this row and the one above |
 | Random workloads (2df1f52) | A hold of 4 s, and no check of the concurrency. The share of 95 in 100 applies only to the speed targets, and allows no miss below 20 seeds, so it stays | Each seed also runs with the periods of `burst`, and must meet both bounds. Both runs of seed 1 together take 204 s of one core |
 | `overload-paused-leader` (37469ae) | The spare CPUs and the halved load hid a miss | Restored; see below |

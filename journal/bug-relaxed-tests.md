@@ -16,4 +16,4 @@ The five tests of `kv` that read beside a commit have no bubble, so `make test-r
 **Large fleets.** With 150 gateways and 833 clients, the ratio after a zone's return was 1.56 and 1.45. A run with 600 gateways did not finish in 20 minutes; [later ones](bug-returning-zone-at-600-gateways.md) did.
 
 **Margins.** The concurrency ratio of `TestBurstRecoversUnlessPoolsAreLIFO/SDK` was 1.14 to 1.23 in 43 runs, against 1.3. `TestWritesAreAdmittedAtTheRateThatCompactionsSustain` is seeded, and passed 20 of 20.
-With random seeds, 2 of its 80 cases had a window at 0.77 and 0.78 of the capacity, against 0.8. Both had slow memtables at five times the capacity. The cause was not traced.
+With random seeds, 2 of its 80 cases had a window at 0.77 and 0.78 of the capacity, against 0.8. Both had slow memtables at five times the capacity. That is [an open bug](bug-write-admission-undershoots.md).

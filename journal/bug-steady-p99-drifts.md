@@ -72,6 +72,21 @@ The median and the 90th percentile are lower in each pair, but that does not pro
 fell during the series, in which the limit always ran second. A recovery of 29 s also shows that the limit does not remove the drift.
 The depth of level 0 and the time that jobs slept were not recorded.
 
+Three more pairs ran in the other order, on one build of 0efda95f with a switch for the limit and a log of the pacer. None had a wrong answer, or over 0.08 CPUs of steal time after the burst.
+
+| Seed | Variant | Baseline p99, ms | Recovery, s | p99 of the intervals: median, 90th percentile, highest, ms | Intervals over 60 ms | Final depth of level 0 | Wait for the limit per node, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 32006 | Limit | 69 | 4 | 38, 56, 136 | 17 | 7, 7, 7 | 44 to 49 |
+| 32006 | Unchanged | 52 | 24.25 | 38, 55, 110 | 12 | 7, 7, 4 | |
+| 32007 | Limit | 45 | 0 | 35, 46, 74 | 5 | 7, 7, 6 | 37 to 44 |
+| 32007 | Unchanged | 44 | 0 | 34, 48, 76 | 6 | 4, 4, 7 | |
+| 32008 | Limit | 40 | **Never** | 34, 47, 113 | 4 | 6, 7, 6 | 37 to 43 |
+| 32008 | Unchanged | 53 | 25.5 | 37, 52, 107 | 10 | 4, 5, 3 | |
+
+**The limit was rejected.** It does act, but each variant missed once in six runs, and in this order 26 against 28 intervals passed 60 ms. The recovery follows the baseline's p99 more than the variant.
+The limit also leaves level 0 deeper, at 6 or 7 of the 8 at which shedding can start. The Go tests of full disks in `sim`, `kv` and `storage` passed with it.
+`overload-compaction` and the scripts for full disks were not run, because they could only have added reasons against it.
+
 The effect on sustained writes is unknown. One pair of `overload-compaction`, shortened to 3 minutes with 2 gateways, ran on four cores of a busy machine. It offered only 7 actions/s,
 too few for a backlog. Both variants served every action and missed the goodput stability with the same 0.62, which is that of the arrivals. The unchanged one recovered at once.
 The limit never did, with up to 9 CPUs of steal time against 1.2.
