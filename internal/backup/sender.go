@@ -97,16 +97,22 @@ func (s Sender) runAttempts(ctx context.Context, prepareAttempt func() error, at
 			wasOverloaded = wasOverloaded || failure.GetCode() == wire.CodeOverloaded
 			return failure, err
 		})
-		if prepareErr != nil || !errors.Is(err, ErrUnavailable) || !wasOverloaded || s.SuccessCount.Load() == previousCount {
+		if prepareErr != nil || s.getOutageDuration() > s.RetryTimeout || !errors.Is(err, ErrUnavailable) || !wasOverloaded || s.SuccessCount.Load() == previousCount {
 			return err
 		}
 	}
 }
 
 func (s Sender) recordOutage() time.Duration {
-	now := time.Now()
-	s.OutageStartedAt.CompareAndSwap(nil, &now)
-	return now.Sub(*cmp.Or(s.OutageStartedAt.Load(), &now))
+	s.OutageStartedAt.CompareAndSwap(nil, new(time.Now()))
+	return s.getOutageDuration()
+}
+
+func (s Sender) getOutageDuration() time.Duration {
+	if startedAt := s.OutageStartedAt.Load(); startedAt != nil {
+		return time.Since(*startedAt)
+	}
+	return 0
 }
 
 // isSuccess also accepts the absence of a key that is read, the conflict of a conditional Redis program, and the resolve

@@ -128,7 +128,9 @@ func TestOutageEndsTheImportDespiteItsOwnQuotaDebt(t *testing.T) {
 			// The third admission is the first that follows the timeout.
 			ctx, cancel := context.WithTimeout(t.Context(), 210*time.Second)
 			defer cancel()
-			sender := Sender{Executor: &failingQuotaExecutor{}, RetryTimeout: 2 * time.Minute, OutageStartedAt: &atomic.Pointer[time.Time]{}}
+			sender := Sender{Executor: &failingQuotaExecutor{}, RetryTimeout: 2 * time.Minute, SuccessCount: &atomic.Int64{}, OutageStartedAt: &atomic.Pointer[time.Time]{}}
+			// A success of another lane before the outage earns no further timeout.
+			time.AfterFunc(time.Millisecond, func() { sender.SuccessCount.Add(1) })
 			lanes, ctx := errgroup.WithContext(ctx)
 			for range laneCount {
 				lanes.Go(func() error {
