@@ -32,6 +32,6 @@ page ends, down to a cell. A tenant with a second namespace can fill one cell wi
 range per namespace would end that, and either moves every stored row.
 
 **Tests.** `TestKeyListingDoesNotDependOnFewForeignRows`, `TestKeyListingAmongManyForeignRowsRevealsNoHash`,
-`TestKeyListingPagesDoNotShrinkBesideLargeForeignValues`, `TestForeignBudgetIgnoresPositionsInsideCell`.
+`TestKeyListingPagesDoNotShrinkBesideLargeForeignValues`. The fourth fix replaced the test of the cells with `TestSkipBudgetCountsWholeCellsAfterTheFirst`.
 
 **Cost.** A page passes a quarter fewer foreign partitions on average. The time was not measured.

@@ -18,4 +18,6 @@ connection, three times. The documented precaution, a read timeout above `--time
   that have no timeout or one per read, such as redis-py and `redis-cli --pipe`.
 - Recognizing the resend. It has no ID, and is byte for byte the same as an application that runs the same pipeline twice.
 
+**Expected failure.** `redis/check_long_pipeline.py` in test/knownissues.
+
 **Cost.** None.

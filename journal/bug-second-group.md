@@ -16,6 +16,6 @@ from them. It would receive exactly the same if nobody had run the command, and 
 operator can tell the two apart, by stopping those machines or moving their disks. The documents claimed that stopping them at once was enough; they and the command's output say this instead.
 
 **Tests.** `TestGatewayThatReachedSurvivorUsesNoSecondGroup` and `TestTrustSurvivorsNamesSilentGateway` in `internal/sim`.
-`TestExpectedFailureGatewayThatReachesOnlyLostNodesServesThem` shows the rest.
+`TestExpectedFailureGatewayThatReachesOnlyLostNodesServesThem` and `recovery/check_second_group.py` in test/knownissues show the rest.
 
 **Cost.** The command waits up to 5 s for the gateways.
