@@ -14,4 +14,5 @@ request. There it serves if no majority answers, because gateways must be able t
 
 **Cost.** During the drain of a secure gateway, one more round trip per binary request and two per HTTP request. Not measured.
 
-**Not fixed,** by reading. A gateway that the operator has dismissed, or that reaches no majority of the metadata shard at its start, applies the revocation at its next poll.
+**Not fixed.** A gateway that the operator has dismissed, or that reaches no majority of the metadata shard at its start, applies the revocation at its next poll.
+Refusing instead would stop new gateways whenever the metadata shard is down. `TestExpectedFailureGatewayThatStartsCutOffAcceptsRevokedToken` shows the second case; the first is by reading.

@@ -19,56 +19,100 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
+// A secureCluster has three storage nodes with TLS on a simulated network.
+type secureCluster struct {
+	t       *testing.T
+	network *simnet.Network
+	store   security.Store
+	hosts   []string
+	admin   *security.Credentials
+	pool    *transport.Pool
+}
+
+func startSecureCluster(t *testing.T) *secureCluster {
+	c := &secureCluster{t: t, network: simnet.New(1), store: security.Store(filepath.Join(t.TempDir(), "secrets")), hosts: []string{"storage-0", "storage-1", "storage-2"}}
+	c.requireNoError(c.store.Create(nil, time.Now().Add(time.Hour)))
+	for _, name := range c.hosts {
+		node, err := StartStorage(StorageConfig{Security: Security{Credentials: c.loadCredentials(security.RoleStorage)}, Config: storage.Config{
+			Name: name, Zone: name, Address: name + ":1", DataDir: "/data", Seeds: seeds, CacheBytes: 8 << 20, FS: vfs.NewMem(), Network: c.network.Host(name),
+		}})
+		c.requireNoError(err)
+		t.Cleanup(func() { _ = node.Close() })
+	}
+	c.admin = c.loadCredentials(security.RoleAdmin)
+	adminNetwork := c.admin.SecureNetwork(c.network.Host("operator"))
+	c.requireNoError(controller.Bootstrap(t.Context(), adminNetwork, seeds, 1))
+	c.pool = transport.NewPool(transport.ChannelOptions{Network: adminNetwork})
+	t.Cleanup(c.pool.Close)
+	return c
+}
+
+func (c *secureCluster) requireNoError(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *secureCluster) loadCredentials(role security.Role) *security.Credentials {
+	credentials, err := security.Load(c.store.Directory(string(role)), role)
+	c.requireNoError(err)
+	return credentials
+}
+
+func (c *secureCluster) startGateway(name string, seeds []string) *Gateway {
+	started, err := StartGateway(GatewayConfig{
+		Security: Security{Credentials: c.loadCredentials(security.RoleGateway)}, Config: gateway.Config{Address: name + ":1", Seeds: seeds, Network: c.network.Host(name)},
+	})
+	c.requireNoError(err)
+	waitUntil(c.t, "the gateway has a state", func() bool { return started.gateway.ClusterID() != 0 })
+	return started
+}
+
+func (c *secureCluster) commitToken(token *wire.Token) {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), 10*time.Second)
+	defer cancel()
+	if unconfirmed, err := controller.ChangeAccess(ctx, c.pool, seeds, &wire.AccessPolicy{Tokens: []*wire.Token{token}}); err != nil || len(unconfirmed) > 0 {
+		c.t.Fatalf("unconfirmed=%q and error=%v, expected neither", unconfirmed, err)
+	}
+}
+
+// The test shows a known issue of the README, and fails once that is gone. See journal/bug-draining-gateway-keeps-token.md.
+func TestExpectedFailureGatewayThatStartsCutOffAcceptsRevokedToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSecureCluster(t)
+		secret, token := security.NewToken("chat", []string{"default"}, time.Now().Add(time.Hour))
+		c.commitToken(token)
+		time.Sleep(time.Second)
+		for _, isolated := range []string{"storage-0", "started"} {
+			for _, name := range []string{"storage-1", "storage-2", "operator"} {
+				c.network.Block(name, isolated)
+				c.network.Block(isolated, name)
+			}
+		}
+		time.Sleep(30 * time.Second)
+		token.Revoked = true
+		c.commitToken(token)
+		started := c.startGateway("started", seeds[:1])
+		defer started.Close()
+		if _, failure := started.authenticateToken(secret, time.Now()); failure != nil {
+			t.Errorf("failure=%v, expected the known acceptance of the revoked token", failure)
+		}
+	})
+}
+
 // A revocation waits neither for a draining gateway, nor for one that starts later from an outdated seed.
 func TestUnlistedGatewayAcceptsNoRevokedToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		requireNoError := func(err error) {
-			t.Helper()
-			if err != nil {
-				t.Fatal(err)
-			}
-		}
-		network, store := simnet.New(1), security.Store(filepath.Join(t.TempDir(), "secrets"))
-		requireNoError(store.Create(nil, time.Now().Add(time.Hour)))
-		loadCredentials := func(role security.Role) *security.Credentials {
-			credentials, err := security.Load(store.Directory(string(role)), role)
-			requireNoError(err)
-			return credentials
-		}
-		hosts := []string{"storage-0", "storage-1", "storage-2"}
-		for _, name := range hosts {
-			node, err := StartStorage(StorageConfig{Security: Security{Credentials: loadCredentials(security.RoleStorage)}, Config: storage.Config{
-				Name: name, Zone: name, Address: name + ":1", DataDir: "/data", Seeds: seeds, CacheBytes: 8 << 20, FS: vfs.NewMem(), Network: network.Host(name),
-			}})
-			requireNoError(err)
-			defer node.Close()
-		}
-		admin := loadCredentials(security.RoleAdmin)
-		adminNetwork := admin.SecureNetwork(network.Host("operator"))
-		requireNoError(controller.Bootstrap(t.Context(), adminNetwork, seeds, 1))
-		startGateway := func(name string, seeds []string) *Gateway {
-			started, err := StartGateway(GatewayConfig{
-				Security: Security{Credentials: loadCredentials(security.RoleGateway)}, Config: gateway.Config{Address: name + ":1", Seeds: seeds, Network: network.Host(name)},
-			})
-			requireNoError(err)
-			waitUntil(t, "the gateway has a state", func() bool { return started.gateway.ClusterID() != 0 })
-			return started
-		}
+		c := startSecureCluster(t)
+		network, hosts, admin, pool, requireNoError, startGateway := c.network, c.hosts, c.admin, c.pool, c.requireNoError, c.startGateway
 		draining, other := startGateway("draining", seeds), startGateway("other", seeds)
 		defer draining.Close()
 		defer other.Close()
 		waitUntil(t, "the gateways are ready", func() bool { return draining.Ready() && other.Ready() })
-		pool := transport.NewPool(transport.ChannelOptions{Network: adminNetwork})
-		defer pool.Close()
 		secret, token := security.NewToken("chat", []string{"default"}, time.Now().Add(time.Hour))
-		changeAccess := func() {
-			t.Helper()
-			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-			defer cancel()
-			if unconfirmed, err := controller.ChangeAccess(ctx, pool, seeds, &wire.AccessPolicy{Tokens: []*wire.Token{token}}); err != nil || len(unconfirmed) > 0 {
-				t.Fatalf("unconfirmed=%q and error=%v, expected neither", unconfirmed, err)
-			}
-		}
+		changeAccess := func() { c.commitToken(token) }
 		changeAccess()
 		tenantTLS, tenantSecret := admin.NewClientTLS(), secret
 		tenantTLS.Certificates, tenantTLS.GetClientCertificate = nil, nil
