@@ -99,6 +99,14 @@ func (w *redisWorkload) repeatCommand(arguments ...any) (reply any, code string)
 	return w.repeatUntilDefinite(func() (any, string) { return w.sendCommand(arguments...) })
 }
 
+// applyWrite returns once the write has applied or the test has ended. After an unknown outcome, the next command of any
+// client on that pooled connection makes the sidecar fence the ID, so the write then needs a new one.
+func (w *redisWorkload) applyWrite(arguments ...any) {
+	for code := "FENCED"; code == "FENCED" && w.isRunning(); {
+		_, code = w.repeatCommand(append([]any{"KVGATE.ONCE", uuid.Must(uuid.NewV7()).String()}, arguments...)...)
+	}
+}
+
 // decideCommand resolves OUTCOMEUNKNOWN by the automatic ID and the index in its message. The code is FENCED
 // if that command was not applied.
 func (w *redisWorkload) decideCommand(command *redis.Cmd, key string) (reply any, code string) {
@@ -234,8 +242,8 @@ func (w *redisWorkload) replayPipeline(commands []*redis.Cmd) map[string]string 
 
 func (w *redisWorkload) advanceAlternatingKeys(*rand.Rand) {
 	step := w.completedStep.Load() + 1
-	w.repeatCommand("KVGATE.ONCE", uuid.Must(uuid.NewV7()).String(), "SET", alternatingKeys[step%2], step)
-	w.repeatCommand("KVGATE.ONCE", uuid.Must(uuid.NewV7()).String(), "DEL", alternatingKeys[(step+1)%2])
+	w.applyWrite("SET", alternatingKeys[step%2], step)
+	w.applyWrite("DEL", alternatingKeys[(step+1)%2])
 	w.completedStep.Store(step)
 }
 
