@@ -1,4 +1,4 @@
-# An overestimated size cost a shard its third zone for good
+# An overestimated size cost a shard its third zone for good (partly open)
 
 **Found by** the model-run test of [the choice of targets by free space](bug-drain-repeats-onto-small-disk.md), which caused it.
 
@@ -12,5 +12,7 @@ has failed or is left behind, so a changing estimate cannot move a shard back an
 
 **Tests.** `controller.TestShardReturnsToItsZoneOnceItsSizeIsCorrected` and `TestMovesEndWithInexactSizes`.
 
-**Cost.** The shard above still stays in two zones, because it would leave the spare 1.14 reserves, which [writes use up](bug-drain-fills-spare-to-its-reserve.md). Release bddeed1 put it there.
-An overestimate costs a second copy of the shard, and a drain onto a sole spare waits for the compaction.
+**Open.** The shard above still stays in two zones, because it would leave the spare 1.14 reserves, which [writes use up](bug-drain-fills-spare-to-its-reserve.md). Release bddeed1 put it there.
+`TestExpectedFailureShardWithoutMarginLeavesItsZone` shows it. A margin that admits this shard, 10 MiB, is less than the 15 MiB that writes took on such a disk.
+
+**Cost.** An overestimate costs a second copy of the shard, and a drain onto a sole spare waits for the compaction.

@@ -157,3 +157,11 @@ func TestExpectedFailureUnflushedShardRepeatsItsMove(t *testing.T) {
 	d.runWithDisks(time.Minute)
 	requireEqual(t, "learners are added in the second minute", d.runWithDisks(time.Minute) > 10, true)
 }
+
+// It shows a known issue of the README, and fails once that is gone. See journal/bug-overestimated-size-costs-a-zone.md.
+func TestExpectedFailureShardWithoutMarginLeavesItsZone(t *testing.T) {
+	d := newDiskModel(t, 1, 1, 57<<20, 57<<20)
+	d.startDrain(68 << 20)
+	d.runWithDisks(5 * time.Minute)
+	d.requireReplicated(1)
+}
