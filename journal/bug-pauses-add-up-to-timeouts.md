@@ -6,9 +6,9 @@
 
 **Cause.** A build that logged each gateway's `RefusalMeter` twice a second showed two stable states.
 
-- Some gateways stop enforcing hints when the tenant's connections double, and then answer most of its requests. The others pause for 0.1 to 0.5 s, at 30 to 80 connections each. At most 0.25% of the actions time out.
+- Some gateways stop enforcing hints when the tenant's connections double, and then answer most of its requests. The others mostly pause for 0.1 to 0.5 s, at under 100 connections each. At most 0.25% of the actions time out.
 - Every gateway enforces hints for the whole burst. A doubling ends the enforcement, but the bucket is still full, so the next refusal that is not free restarts it with twice the connection limit.
-  The limit rises until it is above what the pauses need, 700 to 1,200 connections per gateway. Nearly every request then waits for over 0.8 s, and three attempts exceed the action's 2 s.
+  The limit rises until it is above what the pauses need, 700 to 1,200 connections per gateway. About four in five requests then wait for over 0.8 s, and three attempts exceed the action's 2 s.
 
 In the second state the pauses protect nobody, because these clients start actions at a fixed rate. A gateway refused about 1,100 requests a second with pauses, and about 1,200 without.
 The second state appeared under steal time and at a higher rate. No traced run had 3 to 7% timeouts, so that those runs were partly in it is an inference.
@@ -18,7 +18,7 @@ The restart cannot just be removed. The 2,000 callers of `overload-ignored-hints
 ## Attempts
 
 Each row is one `kvbench run SCENARIO --rate RATE --seed SEED --duration 1s`, so without a recovery check, alone on 32 vCPUs. The build was 782a1adc with the logging and the variant.
-Every action of the other tenants succeeded. An invalid run is one that kvbench's report marks so.
+Every action of the other tenants succeeded. The concurrency ratio was at most 1.91, except for 5.86 in the unchanged run with seed 51002, which ended 1 s after its burst like the others. An invalid run is one that kvbench's report marks so.
 
 | Variant | Rule |
 | --- | --- |
@@ -56,4 +56,4 @@ A fix has to tell a closed loop from pooled clients while both are paused, which
 
 **Not tried.** Comparing a tenant's rate of requests before and during the pauses, and ending those that do not lower it.
 
-**Test.** `test/knownissues/overload/check_http_tenant.py`, which is expected to fail. It can pass on an idle machine, as two of the three unchanged runs at its rate met its bounds.
+**Test.** `test/knownissues/overload/check_http_tenant.py`, which is expected to fail. It can pass on an idle machine, as two of the three unchanged runs at its rate met its two bounds.
