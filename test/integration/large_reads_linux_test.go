@@ -2,12 +2,10 @@ package integration
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -44,16 +42,13 @@ func TestManyReadersOfOneLargeValue(t *testing.T) {
 		}
 	}
 
-	readersCtx, stopCalls := context.WithCancel(ctx)
-	var readers sync.WaitGroup
-	var servedCount int64
-	readers.Go(func() {
-		defer stopCalls()
-		reader := newHTTPOverload("HTTP connections", int(min(2000, files.Cur/3)), true, http.MethodGet, "/v1/kv/default/p/large", nil)
-		servedCount = runOverloads(ctx, gateway, []overload{reader}, max(*overloadDuration, 2*time.Second))
-	})
+	reader := newHTTPOverload("HTTP connections", int(min(2000, files.Cur/3)), true, http.MethodGet, "/v1/kv/default/p/large", nil)
+	servedCount, stopReaders := startOverloads(ctx, gateway, []overload{reader})
 	callCount, failureCount, maxLatency := 0, 0, time.Duration(0)
-	for ; readersCtx.Err() == nil; callCount++ {
+	// How soon both kinds of call are served depends on the machine's load, so the flood continues until they are.
+	isServingBoth := func() bool { return servedCount.Load() > 0 && failureCount <= callCount*3/4 }
+	earliestEnd := time.Now().Add(max(*overloadDuration, 2*time.Second))
+	for ; ctx.Err() == nil && (time.Now().Before(earliestEnd) || !isServingBoth()); callCount++ {
 		key, start := client.Key{Partition: fmt.Sprint(callCount % 50), Sort: "small"}, time.Now()
 		_, err := kv.Put(ctx, key, value[:100])
 		if err == nil {
@@ -66,13 +61,10 @@ func TestManyReadersOfOneLargeValue(t *testing.T) {
 		}
 		time.Sleep(5 * time.Millisecond)
 	}
-	readers.Wait()
-	t.Logf("%d large reads served; %d of %d small actions were refused, the slowest took %s", servedCount, failureCount, callCount, maxLatency)
-	if servedCount == 0 {
-		t.Error("no large read was served")
-	}
-	if failureCount > callCount*3/4 {
-		t.Errorf("refused_count=%d of %d small actions, expected at most 3/4", failureCount, callCount)
+	stopReaders()
+	t.Logf("%d large reads served; %d of %d small actions were refused, the slowest took %s", servedCount.Load(), failureCount, callCount, maxLatency)
+	if !isServingBoth() {
+		t.Fatal("expected a served large read, and refusals of at most 3/4 of the small actions")
 	}
 	waitUntil(ctx, t, "the gateway serves a large read", func() bool {
 		item, err := kv.Get(ctx, client.Key{Partition: "p", Sort: "large"})

@@ -141,13 +141,12 @@ func listOverloads(connectionCount int) []overload {
 	}
 }
 
-// runOverloads returns the number of requests served. Each client retries at once, but those that
+// startOverloads counts the requests served until stop is called. Each client retries at once, but those that
 // stand for many connections send one request per second.
-func runOverloads(ctx context.Context, gateway localcluster.NodeInfo, overloads []overload, duration time.Duration) int64 {
-	ctx, cancel := context.WithTimeout(ctx, duration)
-	defer cancel()
+func startOverloads(ctx context.Context, gateway localcluster.NodeInfo, overloads []overload) (servedCount *atomic.Int64, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
 	var clients sync.WaitGroup
-	var servedCount atomic.Int64
+	servedCount = &atomic.Int64{}
 	for _, kind := range overloads {
 		pause := time.Millisecond
 		if strings.HasSuffix(kind.name, "connections") {
@@ -164,8 +163,10 @@ func runOverloads(ctx context.Context, gateway localcluster.NodeInfo, overloads 
 			})
 		}
 	}
-	clients.Wait()
-	return servedCount.Load()
+	return servedCount, func() {
+		cancel()
+		clients.Wait()
+	}
 }
 
 func readPeakRSSBytes(t *testing.T, pid int) uint64 {
@@ -210,13 +211,15 @@ func TestGatewayMemory(t *testing.T) {
 			nodes := cluster.Manifest().Nodes
 			gateway := nodes[slices.IndexFunc(nodes, func(node localcluster.NodeInfo) bool { return node.Role == localcluster.RoleGateway })]
 
-			servedCount := runOverloads(ctx, gateway, selected, duration)
+			servedCount, stopOverloads := startOverloads(ctx, gateway, selected)
+			time.Sleep(duration)
+			stopOverloads()
 			waitUntil(ctx, t, "the gateway serves a large read", func() bool {
 				item, err := kv.Get(ctx, client.Key{Partition: "0", Sort: "large"})
 				return err == nil && bytes.Equal(item.Value, value)
 			})
 			peakBytes := readPeakRSSBytes(t, gateway.PID)
-			t.Logf("peak RSS %d MiB, %d requests served", peakBytes>>20, servedCount)
+			t.Logf("peak RSS %d MiB, %d requests served", peakBytes>>20, servedCount.Load())
 			if peakBytes > maxGatewayRSSBytes {
 				t.Errorf("peak RSS is %d MiB, the limit is %d", peakBytes>>20, maxGatewayRSSBytes>>20)
 			}
