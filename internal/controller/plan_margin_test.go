@@ -165,3 +165,18 @@ func TestExpectedFailureShardWithoutMarginLeavesItsZone(t *testing.T) {
 	d.runWithDisks(5 * time.Minute)
 	d.requireReplicated(1)
 }
+
+// A node of an earlier release reports no reserve, so its disk may be as full as that of the spare.
+func TestShardsKeepTheirZoneBesideNodesOfUnknownSpace(t *testing.T) {
+	for _, isRepair := range []bool{false, true} {
+		d := newDiskModel(t, 1, 4, 1<<20, 1<<20)
+		d.state.Nodes[2].State = wire.NodeState_NODE_STATE_DRAINING
+		d.setFreeBytes(d.joinNode(newTestNode(3, 3)), testReserveBytes*4/3).diskReserveBytes = 0
+		d.addSpare(5, testReserveBytes/3)
+		if isRepair {
+			d.stopNode(d.state.Nodes[2], false)
+		}
+		d.runWithDisks(5 * time.Minute)
+		d.requireReplicated(0)
+	}
+}

@@ -147,14 +147,14 @@ func (p *planner) startDrain(shard *shardPlan) {
 
 // expectsBetterZone reports whether a node in a better zone than target's is healthy, or is down but may
 // still return. A drain waits for it, because two replicas in one zone would not survive that zone's failure.
-// It does not wait for a node behind a cut link, or for one that lacks the margin for the shard.
+// It does not wait for a node behind a cut link, or for one that is short of space for the shard.
 func (p *planner) expectsBetterZone(shard *shardPlan, others []*nodePlan, target *nodePlan) bool {
 	return slices.ContainsFunc(p.nodes, func(node *nodePlan) bool {
 		mayReturn := !node.isLive() && !node.hasDeparted() && !node.isDraining() && !node.isInCrashLoop &&
 			!hasLasted(p.history.nodes[node.Id].downSince, p.config.ReplaceSilentDelay, p.now)
 		// The peers of a node that has just returned may not have reached it yet.
 		return (node.isHealthy() || mayReturn) && countSameZone(others, node) < countSameZone(others, target) &&
-			(!node.hasLongRun || p.reachesMembers(others, node)) && !shard.lacksMargin(node, 0)
+			(!node.hasLongRun || p.reachesMembers(others, node)) && p.computeSpaceCost(shard, node) == 0
 	})
 }
 
@@ -224,6 +224,11 @@ func (s *shardPlan) lacksMargin(node *nodePlan, additionalBytes uint64) bool {
 	return s.wouldFillDisk(node, node.report.GetDiskReserveBytes()/2+additionalBytes)
 }
 
+// computeSpaceCost ignores the margin while that of some node is unknown, which would otherwise win with any free space.
+func (p *planner) computeSpaceCost(shard *shardPlan, node *nodePlan) int {
+	return toInt(shard.wouldFillDisk(node, 0)) + toInt(!p.hasUnknownReserve && shard.lacksMargin(node, 0))
+}
+
 // lacksSpaceForReplica is false for a node whose space is unknown.
 func (p *planner) lacksSpaceForReplica(node *nodePlan) bool {
 	return node.hasKnownSpace() && !p.hasSpaceForReplica(node)
@@ -242,14 +247,12 @@ func (p *planner) chooseTarget(shard *shardPlan, others []*nodePlan, successor *
 		if !isEligible(node) || shard.descriptor.FindReplicaOnNode(node.Id) != nil {
 			continue
 		}
-		fillsDisk := shard.wouldFillDisk(node, 0)
-		if fillsDisk && len(shard.voters) >= topology.ReplicationFactor {
+		if shard.wouldFillDisk(node, 0) && len(shard.voters) >= topology.ReplicationFactor {
 			continue
 		}
 		newPeerCount, exceedsLimit := p.countNewPeers(others, node)
 		load := 8*node.voterCount + (newPeerCount+8*toInt(exceedsLimit))*meanVoterCount
-		spaceCost := toInt(fillsDisk) + toInt(shard.lacksMargin(node, 0))
-		cost := [5]int{toInt(!p.reachesMembers(others, node)), spaceCost, countSameZone(others, node), toInt(node != successor), load}
+		cost := [5]int{toInt(!p.reachesMembers(others, node)), p.computeSpaceCost(shard, node), countSameZone(others, node), toInt(node != successor), load}
 		if (best == nil || slices.Compare(cost[:], bestCost[:]) < 0) && !isUnreachable(shard.leader.node, node.nodeView, 0, 0) {
 			best, bestCost = node, cost
 		}

@@ -43,6 +43,8 @@ type planner struct {
 	hasCurrentDescriptors bool
 	// maxShardSizeBytes is the size of the largest measured shard.
 	maxShardSizeBytes uint64
+	// hasUnknownReserve is true while a live node reports no disk reserve, as one of an earlier release.
+	hasUnknownReserve bool
 }
 
 type nodePlan struct {
@@ -123,6 +125,7 @@ func newPlanner(view *clusterView, past *history, now time.Time) *planner {
 			zones = append(zones, node.Zone)
 		}
 		observed := past.nodes[node.Id]
+		p.hasUnknownReserve = p.hasUnknownReserve || node.isLive() && node.report.DiskReserveBytes == 0
 		p.nodes = append(p.nodes, &nodePlan{
 			nodeView:      node,
 			zoneIndex:     slices.Index(zones, node.Zone),
