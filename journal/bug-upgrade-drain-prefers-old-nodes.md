@@ -7,7 +7,8 @@ when it was killed.
 
 **Cause.** An earlier release reports no reserve, so its nodes never lacked the margin, which ranks above the zone.
 
-**Fix.** The margin counts only while every live node reports its reserve.
+**Fix.** The margin counts only while every live node without a replica of the shard reports its reserve. A first form looked at the members too, and failed
+`TestDrainAwaitsTransfersBeforeItGivesUpAZone`.
 
 **Test.** `TestShardsKeepTheirZoneBesideNodesOfUnknownSpace`.
 

@@ -224,9 +224,10 @@ func (s *shardPlan) lacksMargin(node *nodePlan, additionalBytes uint64) bool {
 	return s.wouldFillDisk(node, node.report.GetDiskReserveBytes()/2+additionalBytes)
 }
 
-// computeSpaceCost ignores the margin while that of some node is unknown, which would otherwise win with any free space.
+// computeSpaceCost ignores the margin while that of a possible target is unknown, which would otherwise win with any free space.
 func (p *planner) computeSpaceCost(shard *shardPlan, node *nodePlan) int {
-	return toInt(shard.wouldFillDisk(node, 0)) + toInt(!p.hasUnknownReserve && shard.lacksMargin(node, 0))
+	hasUnknownTarget := slices.ContainsFunc(p.nodesWithoutReserve, func(other *nodeView) bool { return shard.descriptor.FindReplicaOnNode(other.Id) == nil })
+	return toInt(shard.wouldFillDisk(node, 0)) + toInt(!hasUnknownTarget && shard.lacksMargin(node, 0))
 }
 
 // lacksSpaceForReplica is false for a node whose space is unknown.

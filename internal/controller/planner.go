@@ -43,8 +43,8 @@ type planner struct {
 	hasCurrentDescriptors bool
 	// maxShardSizeBytes is the size of the largest measured shard.
 	maxShardSizeBytes uint64
-	// hasUnknownReserve is true while a live node reports no disk reserve, as one of an earlier release.
-	hasUnknownReserve bool
+	// nodesWithoutReserve are the live nodes that report no disk reserve, as those of an earlier release.
+	nodesWithoutReserve []*nodeView
 }
 
 type nodePlan struct {
@@ -125,7 +125,9 @@ func newPlanner(view *clusterView, past *history, now time.Time) *planner {
 			zones = append(zones, node.Zone)
 		}
 		observed := past.nodes[node.Id]
-		p.hasUnknownReserve = p.hasUnknownReserve || node.isLive() && node.report.DiskReserveBytes == 0
+		if node.isLive() && node.report.DiskReserveBytes == 0 {
+			p.nodesWithoutReserve = append(p.nodesWithoutReserve, node)
+		}
 		p.nodes = append(p.nodes, &nodePlan{
 			nodeView:      node,
 			zoneIndex:     slices.Index(zones, node.Zone),
