@@ -3,7 +3,7 @@ import { clearTimeout, setTimeout } from "node:timers";
 import { Command, Redis } from "ioredis";
 
 import { getAction } from "./action.js";
-import { DeadlineExceededError, KvgateError, OutcomeUnknownError } from "./errors.js";
+import { DeadlineExceededError, KvgateError, OutcomeUnknownError, UnavailableError } from "./errors.js";
 import { iterateRounds } from "./order.js";
 import { getRequests } from "./stage.js";
 
@@ -33,6 +33,15 @@ function convertIntegers(reply) {
   if (Array.isArray(reply)) return reply.map(convertIntegers);
   if (typeof reply !== "string") return reply;
   return Number.isSafeInteger(Number(reply)) ? Number(reply) : BigInt(reply);
+}
+
+/**
+ * Returns a refusal if reply, the first of a connection, says that the sidecar has rejected that without reading it.
+ * @param {unknown} reply
+ */
+function convertConnectionLimit(reply) {
+  if (!(reply instanceof Error) || reply.message !== "ERR max number of clients reached") return undefined;
+  return new UnavailableError(`UNAVAILABLE not applied: ${reply.message}`);
 }
 
 /** One socket. ioredis must not reconnect it, because it would send commands again without their action. */
@@ -128,12 +137,17 @@ export class Client {
     try {
       const connectError = connection.redis.status !== "ready" && (await Promise.race([connection.connectError, timeoutError]));
       if (connectError) {
-        for (const request of requests) request.recordFailure(connectError);
+        for (const request of requests) request.recordFailure(convertConnectionLimit(connectError) ?? connectError);
         return;
       }
       const commands = [action.buildCommand(), ...requests.flatMap((request) => request.commands)];
       const outcome = await Promise.race([connection.fetchReplies(commands), timeoutError]);
       const replies = outcome instanceof Error ? commands.map(() => outcome) : this.#options.stringNumbers ? outcome : outcome.map(convertIntegers);
+      const rejection = convertConnectionLimit(replies[0]);
+      if (rejection) {
+        for (const request of requests) request.recordFailure(rejection);
+        return;
+      }
       // If KVGATE.ACTION has failed, so has every command after it.
       let start = 1;
       for (const request of requests) {

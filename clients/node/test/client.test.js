@@ -159,6 +159,18 @@ test("a script's error with a code of Redis Cluster is a CommandError", async ()
   }
 });
 
+test("the sidecar's connection limit is a refusal", async (context) => {
+  const server = createServer((socket) => socket.once("data", () => socket.end("-ERR max number of clients reached\r\n")));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close());
+  for (const options of [{}, { password: "secret" }]) {
+    const [stage, refused] = [new kvgate.Stage(), new kvgate.Client(`redis://127.0.0.1:${server.address().port}`, options)];
+    context.after(() => refused.close());
+    stage.incrby(randomUUID());
+    await assert.rejects(kvgate.runAction({ timeoutMs: 60_000 }, () => refused.run(stage)), kvgate.UnavailableError);
+  }
+});
+
 test("TRYAGAIN of an earlier sidecar is a refusal", async (context) => {
   for (const writeReply of ["-TRYAGAIN not applied: the keys\r\n", "-TRYAGAIN keys in several partitions kept\r\n"]) {
     const [stage, mock] = [new kvgate.Stage(), await startMock(context, writeReply)];

@@ -90,7 +90,7 @@ type laneTask struct {
 type dispatchedBlock struct {
 	lineCount int64
 	end       position
-	// firstIndexes has the index in each list's first line. Repeating the block needs that many elements.
+	// firstIndexes has the index in each list's first line that has not expired. Repeating the block needs that many elements.
 	firstIndexes map[listName]uint64
 	// written is closed when pendingTaskCount reaches 0.
 	pendingTaskCount atomic.Int32
@@ -218,7 +218,7 @@ func (i *importer) openBlock(end position) (target *dispatchedBlock, linesByLane
 }
 
 func (b *dispatchedBlock) recordFirstIndex(current *line) {
-	if current.listKey == nil {
+	if current.listKey == nil || current.element.isExpired() {
 		return
 	}
 	name := current.getListName()
@@ -233,8 +233,11 @@ func (i *importer) removesRequiredElement(current *line) bool {
 	if current.listKey == nil {
 		return false
 	}
-	name := current.getListName()
-	return slices.ContainsFunc(i.openBlocks, func(open *dispatchedBlock) bool { return open.firstIndexes[name] > current.element.index+1 })
+	name, length := current.getListName(), current.element.index+1
+	if current.element.isExpired() {
+		length = 0
+	}
+	return slices.ContainsFunc(i.openBlocks, func(open *dispatchedBlock) bool { return open.firstIndexes[name] > length })
 }
 
 func (i *importer) waitForOpenBlocks(ctx context.Context) error {

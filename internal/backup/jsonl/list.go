@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -40,6 +41,11 @@ type listElement struct {
 	value []byte
 	// expiresAtMs is 0 if the line has no expiry time.
 	expiresAtMs uint64
+}
+
+// isExpired reports whether the element's line deletes its list, at any index.
+func (e listElement) isExpired() bool {
+	return e.expiresAtMs != 0 && e.expiresAtMs <= uint64(time.Now().UnixMilli())
 }
 
 // parseListElement makes l.put a Redis transaction.

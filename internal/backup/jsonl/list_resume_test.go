@@ -45,3 +45,19 @@ func TestNextLineNeedsNoElementThatALaterLineRemoves(t *testing.T) {
 		}
 	}
 }
+
+func TestExpiredLineRemovesEveryElementAndRequiresNone(t *testing.T) {
+	const liveLine, expiredLine = `{"list_key": "list", "list_index": %d, "value_text": "element"}` + "\n",
+		`{"list_key": "list", "list_index": %d, "value_text": "marker", "expires_at": "2001-01-01T00:00:00Z"}` + "\n"
+	importText := func(executor backup.Executor, text string, indexes ...any) (ImportResult, error) {
+		input := strings.NewReader(fmt.Sprintf(text, indexes...))
+		return Import(t.Context(), executor, input, ImportOptions{DefaultNamespace: "default", Parallelism: 1}, &backup.Progress{})
+	}
+	if result, err := importText(&markerExecutor{recordingExecutor{replies: ":0\r\n"}}, liveLine+expiredLine, 1, 2); err == nil || result.NextLine != 2 {
+		t.Errorf("error=%v and result=%+v, expected next_line=2", err, result)
+	}
+	executor := &recordingExecutor{replies: ":0\r\n"}
+	if _, err := importText(executor, strings.Repeat(expiredLine, 3), 5, 6, 7); err != nil || len(executor.batchSizes) != 1 {
+		t.Errorf("error=%v and batch_sizes=%v, expected one batch", err, executor.batchSizes)
+	}
+}
