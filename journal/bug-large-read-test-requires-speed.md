@@ -8,7 +8,7 @@
 
 **Fix.** The flood lasts at least 2 s, and then until a large read has been served and at most 3/4 of the small actions have been refused. The test fails if that does not happen within its timeout.
 Small actions after the end of the flood do not count any more. The limits on memory and on the kinds of failure are unchanged, and `sim.TestFloodSparesOtherCalls` requires served reads within 2 s of simulated time.
-On the same cores it passed 24 of 24 runs, at most 1.1 s after the 2 s, and 8 of 8 with a flood of 12 s, one of which needed 38 s more.
+On the same cores it passed 24 of 24 runs, at most 1.1 s after the 2 s, and 8 of 8 with a flood of 12 s, one of which needed 38 s more. With the race detector, where the old test failed too, it passed 15 of 15.
 
 **Test.** `TestManyReadersOfOneLargeValue`.
 
