@@ -13,3 +13,5 @@ On the same cores it passed 24 of 24 runs, at most 1.1 s after the 2 s, and 8 of
 **Test.** `TestManyReadersOfOneLargeValue`.
 
 **Cost.** None.
+
+**Review.** A second model planted a starvation of large reads, and one of small calls, for 10 s. This test misses both, unlike its earlier form, and `sim.TestFloodSparesOtherCalls` detects both. The bound on time is therefore kept only there, where the load of the machine cannot affect it.

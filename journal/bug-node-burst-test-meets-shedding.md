@@ -14,3 +14,5 @@ fails it. The results must still be exactly 1 to 200, which also shows that no r
 **Test.** `clients/node/test/burst.test.js`, started by `TestPackages`.
 
 **Cost.** None.
+
+**Review.** A second model found that retrying every `OverloadedError` hid a planted refusal on shared connections, so the test retries only the refusal for a lack of CPU.

@@ -14,3 +14,5 @@ failed in the same way, and the new one passed with 14 fenced deletes.
 **Test.** `TestPromisesOverSDKAndRedis`.
 
 **Cost.** None.
+
+**Review.** A second model found that the new writer hid a planted `FENCED` for a fresh ID, so `FENCED` at a first attempt fails the test.

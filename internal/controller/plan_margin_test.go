@@ -2,7 +2,9 @@ package controller
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -178,5 +180,30 @@ func TestShardsKeepTheirZoneBesideNodesOfUnknownSpace(t *testing.T) {
 		}
 		d.runWithDisks(5 * time.Minute)
 		d.requireReplicated(0)
+	}
+}
+
+func TestMarginNeverTakesTheLastCopyOutsideAZone(t *testing.T) {
+	for _, isRepair := range []bool{false, true} {
+		d := newDiskModel(t, 1, 4, 1<<20, 1<<20)
+		d.addSpare(3, 100<<30)
+		d.addSpare(6, 100<<30)
+		d.addSpare(4, testReserveBytes/3)
+		d.addSpare(5, testReserveBytes/3)
+		for _, source := range d.state.Nodes[1:3] {
+			if source.State = wire.NodeState_NODE_STATE_DRAINING; isRepair {
+				d.stopNode(source, false)
+			}
+			d.runWithDisks(5 * time.Minute)
+		}
+		for _, shard := range d.buildView().shards {
+			zones := map[string]bool{}
+			for _, voter := range shard.voters {
+				zones[voter.node.Zone] = !voter.node.isDraining()
+			}
+			if len(zones) < 2 || slices.Contains(slices.Collect(maps.Values(zones)), false) {
+				t.Errorf("isRepair=%t: shard_id=%d has zones=%v, expected active voters in at least two", isRepair, shard.descriptor.ShardId, zones)
+			}
+		}
 	}
 }

@@ -147,14 +147,15 @@ func (p *planner) startDrain(shard *shardPlan) {
 
 // expectsBetterZone reports whether a node in a better zone than target's is healthy, or is down but may
 // still return. A drain waits for it, because two replicas in one zone would not survive that zone's failure.
-// It does not wait for a node behind a cut link, or for one that is short of space for the shard.
+// It does not wait for a node behind a cut link, or for one that chooseTarget would pass over for its space.
 func (p *planner) expectsBetterZone(shard *shardPlan, others []*nodePlan, target *nodePlan) bool {
 	return slices.ContainsFunc(p.nodes, func(node *nodePlan) bool {
 		mayReturn := !node.isLive() && !node.hasDeparted() && !node.isDraining() && !node.isInCrashLoop &&
 			!hasLasted(p.history.nodes[node.Id].downSince, p.config.ReplaceSilentDelay, p.now)
 		// The peers of a node that has just returned may not have reached it yet.
 		return (node.isHealthy() || mayReturn) && countSameZone(others, node) < countSameZone(others, target) &&
-			(!node.hasLongRun || p.reachesMembers(others, node)) && p.computeSpaceCost(shard, node) == 0
+			(!node.hasLongRun || p.reachesMembers(others, node)) &&
+			!shard.wouldFillDisk(node, 0) && p.computePlacementCost(shard, others, node) < p.computePlacementCost(shard, others, target)
 	})
 }
 
@@ -224,10 +225,12 @@ func (s *shardPlan) lacksMargin(node *nodePlan, additionalBytes uint64) bool {
 	return s.wouldFillDisk(node, node.report.GetDiskReserveBytes()/2+additionalBytes)
 }
 
-// computeSpaceCost ignores the margin while that of a possible target is unknown, which would otherwise win with any free space.
-func (p *planner) computeSpaceCost(shard *shardPlan, node *nodePlan) int {
+// computePlacementCost ranks, from the worst: a disk that the shard would fill, all voters in one zone, a missing margin, and two voters in
+// one zone. It ignores the margin while that of a possible target is unknown, which would otherwise win with any free space.
+func (p *planner) computePlacementCost(shard *shardPlan, others []*nodePlan, node *nodePlan) int {
 	hasUnknownTarget := slices.ContainsFunc(p.nodesWithoutReserve, func(other *nodeView) bool { return shard.descriptor.FindReplicaOnNode(other.Id) == nil })
-	return toInt(shard.wouldFillDisk(node, 0)) + toInt(!hasUnknownTarget && shard.lacksMargin(node, 0))
+	sameZoneCount := countSameZone(others, node)
+	return toInt(shard.wouldFillDisk(node, 0))<<3 | toInt(sameZoneCount > 1)<<2 | toInt(!hasUnknownTarget && shard.lacksMargin(node, 0))<<1 | toInt(sameZoneCount > 0)
 }
 
 // lacksSpaceForReplica is false for a node whose space is unknown.
@@ -236,14 +239,14 @@ func (p *planner) lacksSpaceForReplica(node *nodePlan) bool {
 }
 
 // chooseTarget returns the best eligible node to hold the shard together with others, or nil. It
-// prefers working links, then space with a margin, then a new zone, then successor, then few replicas and few new peers. It ignores the limits on
+// prefers working links, then a low computePlacementCost, then successor, then few replicas and few new peers. It ignores the limits on
 // concurrent moves: waiting for the best node is better than enlarging the peer sets for good.
 // Only a repair may fill a disk, because isViable accepts a learner on a full disk for no other move.
 func (p *planner) chooseTarget(shard *shardPlan, others []*nodePlan, successor *nodePlan, isEligible func(*nodePlan) bool) *nodePlan {
 	// A new peer costs an eighth of a node's mean replica count, and a whole one past MaxPeerCount.
 	meanVoterCount := max(topology.ReplicationFactor*len(p.shards)/len(p.nodes), 1)
 	var best *nodePlan
-	var bestCost [5]int
+	var bestCost [4]int
 	for _, node := range p.nodes {
 		if !isEligible(node) || shard.descriptor.FindReplicaOnNode(node.Id) != nil {
 			continue
@@ -253,7 +256,7 @@ func (p *planner) chooseTarget(shard *shardPlan, others []*nodePlan, successor *
 		}
 		newPeerCount, exceedsLimit := p.countNewPeers(others, node)
 		load := 8*node.voterCount + (newPeerCount+8*toInt(exceedsLimit))*meanVoterCount
-		cost := [5]int{toInt(!p.reachesMembers(others, node)), p.computeSpaceCost(shard, node), countSameZone(others, node), toInt(node != successor), load}
+		cost := [4]int{toInt(!p.reachesMembers(others, node)), p.computePlacementCost(shard, others, node), toInt(node != successor), load}
 		if (best == nil || slices.Compare(cost[:], bestCost[:]) < 0) && !isUnreachable(shard.leader.node, node.nodeView, 0, 0) {
 			best, bestCost = node, cost
 		}

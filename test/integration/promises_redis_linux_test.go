@@ -103,7 +103,14 @@ func (w *redisWorkload) repeatCommand(arguments ...any) (reply any, code string)
 // client on that pooled connection makes the sidecar fence the ID, so the write then needs a new one.
 func (w *redisWorkload) applyWrite(arguments ...any) {
 	for code := "FENCED"; code == "FENCED" && w.isRunning(); {
-		_, code = w.repeatCommand(append([]any{"KVGATE.ONCE", uuid.Must(uuid.NewV7()).String()}, arguments...)...)
+		command, attemptCount := append([]any{"KVGATE.ONCE", uuid.Must(uuid.NewV7()).String()}, arguments...), 0
+		_, code = w.repeatUntilDefinite(func() (any, string) {
+			attemptCount++
+			return w.sendCommand(command...)
+		})
+		if code == "FENCED" && attemptCount == 1 {
+			w.t.Errorf("%v: FENCED at the first attempt", command)
+		}
 	}
 }
 

@@ -12,13 +12,13 @@ import { getAction } from "../src/action.js";
 const client = new kvgate.Client(env.KVGATE_URL ?? assert.fail("KVGATE_URL is not set"));
 after(() => client.close());
 
-/** Calls startAction again after each OverloadedError, which means that nothing was applied. */
+/** Calls startAction again after each refusal for a lack of CPU, which means that nothing was applied. */
 async function retryOverloaded(context, startAction) {
   for (;;) {
     try {
       return await startAction();
     } catch (error) {
-      if (!(error instanceof kvgate.OverloadedError)) throw error;
+      if (!(error instanceof kvgate.OverloadedError && error.message.includes("short of CPU"))) throw error;
       await setTimeout(error.retryAfterMs, undefined, { signal: context.signal });
     }
   }
