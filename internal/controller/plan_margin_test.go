@@ -207,3 +207,18 @@ func TestMarginNeverTakesTheLastCopyOutsideAZone(t *testing.T) {
 		}
 	}
 }
+
+// The test shows a known issue of the README, and fails once that is gone. See journal/bug-shard-stays-in-one-zone.md.
+func TestExpectedFailureShardStaysInOneZoneBesideNodeWithoutMargin(t *testing.T) {
+	d := newDiskModel(t, 1, 4, 1<<20, 1<<20)
+	d.addSpare(3, 100<<30)
+	d.addSpare(6, 100<<30)
+	for _, source := range d.state.Nodes[1:3] {
+		source.State = wire.NodeState_NODE_STATE_DRAINING
+		d.runWithDisks(5 * time.Minute)
+	}
+	spare := d.addSpare(4, testReserveBytes/3)
+	requireEqual(t, "learners on a node without the margin", d.runWithDisks(5*time.Minute), 0)
+	d.capacityBytes[spare.Id] += testReserveBytes
+	requireEqual(t, "learners once it has the margin", d.runWithDisks(5*time.Minute), len(d.shards))
+}

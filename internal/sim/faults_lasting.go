@@ -73,10 +73,16 @@ func (i *injector) injectLastingFault(drawn *schedule) {
 	i.WaitHealthy(recoveryTimeout)
 }
 
+// undrainNodes uses IDs, because a node that has rejoined empty at another address shares its name with its former identity.
 func (i *injector) undrainNodes() {
 	for _, name := range i.StorageNames() {
 		i.WaitUntil(recoveryTimeout, func() error {
-			return i.Administer(&wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_UndrainNode{UndrainNode: name}})
+			report, err := i.GetReport(name)
+			if err != nil {
+				return err
+			}
+			nodeID := fmt.Sprintf("%016x", report.GetNode().GetId())
+			return i.Administer(&wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_UndrainNode{UndrainNode: nodeID}})
 		})
 	}
 }

@@ -47,6 +47,8 @@ function convertConnectionLimit(reply) {
 /** One socket. ioredis must not reconnect it, because it would send commands again without their action. */
 class Connection {
   stageCount = 0;
+  /** @type {UnavailableError | undefined} Only the first stage gets the reply that rejects a connection. */
+  rejection;
 
   /** @param {ClientOptions} options */
   constructor(options) {
@@ -143,7 +145,7 @@ export class Client {
       const commands = [action.buildCommand(), ...requests.flatMap((request) => request.commands)];
       const outcome = await Promise.race([connection.fetchReplies(commands), timeoutError]);
       const replies = outcome instanceof Error ? commands.map(() => outcome) : this.#options.stringNumbers ? outcome : outcome.map(convertIntegers);
-      const rejection = convertConnectionLimit(replies[0]);
+      const rejection = (connection.rejection ??= convertConnectionLimit(replies[0]));
       if (rejection) {
         for (const request of requests) request.recordFailure(rejection);
         return;

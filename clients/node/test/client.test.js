@@ -160,14 +160,16 @@ test("a script's error with a code of Redis Cluster is a CommandError", async ()
 });
 
 test("the sidecar's connection limit is a refusal", async (context) => {
-  const server = createServer((socket) => socket.once("data", () => socket.end("-ERR max number of clients reached\r\n")));
+  const server = createServer((socket) => socket.once("data", () => socket.end("-ERR max number of clients reached\r\n")).on("error", () => socket.destroy()));
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close());
   for (const options of [{}, { password: "secret" }]) {
-    const [stage, refused] = [new kvgate.Stage(), new kvgate.Client(`redis://127.0.0.1:${server.address().port}`, options)];
+    const refused = new kvgate.Client(`redis://127.0.0.1:${server.address().port}`, options);
     context.after(() => refused.close());
-    stage.incrby(randomUUID());
-    await assert.rejects(kvgate.runAction({ timeoutMs: 60_000 }, () => refused.run(stage)), kvgate.UnavailableError);
+    // So many stages share connections.
+    const stages = Array.from({ length: 200 }, () => new kvgate.Stage());
+    for (const stage of stages) stage.incrby(randomUUID());
+    await Promise.all(stages.map((stage) => assert.rejects(kvgate.runAction({ timeoutMs: 60_000 }, () => refused.run(stage)), kvgate.UnavailableError)));
   }
 });
 
