@@ -222,3 +222,33 @@ func TestExpectedFailureShardStaysInOneZoneBesideNodeWithoutMargin(t *testing.T)
 	d.capacityBytes[spare.Id] += testReserveBytes
 	requireEqual(t, "learners once it has the margin", d.runWithDisks(5*time.Minute), len(d.shards))
 }
+
+// The test shows a known issue of the README, and fails once that is gone. See journal/bug-last-outside-copy-fills-spare.md.
+func TestExpectedFailureLastCopyOutsideAZoneFillsSpare(t *testing.T) {
+	d := newDiskModel(t, 1, 8, 7<<20, 7<<20)
+	// The other two voters end in zone 0.
+	d.addSpare(6, 100<<30)
+	d.state.Nodes[1].State = wire.NodeState_NODE_STATE_DRAINING
+	d.runWithDisks(5 * time.Minute)
+	d.requireSpareFills(d.startDrain(45 << 20))
+}
+
+// The test shows a known issue of the README, and fails once that is gone. See journal/bug-drained-old-node-disables-margin.md.
+func TestExpectedFailureDrainedOldNodeDisablesMargin(t *testing.T) {
+	d := newDiskModel(t, 1, 8, 7<<20, 7<<20)
+	drained := d.joinNode(newTestNode(4, 3))
+	d.state.FindNode(drained.Id).State = wire.NodeState_NODE_STATE_DRAINING
+	d.setFreeBytes(drained, 100<<30).diskReserveBytes = 0
+	d.requireSpareFills(d.startDrain(45 << 20))
+}
+
+// requireSpareFills expects a full disk after the growth that TestDrainAndRepairLeaveSpaceForTheLog survives.
+func (d *diskModel) requireSpareFills(spare *wire.Node) {
+	d.t.Helper()
+	d.runWithDisks(2 * time.Minute)
+	d.capacityBytes[spare.Id] -= testReserveBytes / 3
+	d.runWithDisks(time.Minute)
+	if d.fullRoundCount == 0 {
+		d.t.Error("full_round_count=0, expected the known full disk")
+	}
+}

@@ -61,3 +61,15 @@ func TestExpiredLineRemovesEveryElementAndRequiresNone(t *testing.T) {
 		t.Errorf("error=%v and batch_sizes=%v, expected one batch", err, executor.batchSizes)
 	}
 }
+
+// The test shows a known issue of the README, and fails once that is gone. See journal/bug-import-start-line-inherits-expiry.md.
+func TestExpectedFailureNextLineIsInsideListThatInheritsExpiry(t *testing.T) {
+	const blockLineCount = 8192
+	input := formatLines(1, blockLineCount-1, 1) + `{"list_key": "list", "list_index": 0, "value_text": "element", "expires_at": "2001-01-01T00:00:00Z"}
+{"list_key": "list", "list_index": 1, "value_text": "marker"}`
+	executor := &markerExecutor{recordingExecutor{replies: ":0\r\n"}}
+	result, err := Import(t.Context(), executor, strings.NewReader(input), ImportOptions{DefaultNamespace: "default", Parallelism: 1}, &backup.Progress{})
+	if err == nil || result.NextLine != blockLineCount+1 {
+		t.Errorf("error=%v and result=%+v, expected the known advice of the line with index 1", err, result)
+	}
+}
