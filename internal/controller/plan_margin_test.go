@@ -233,13 +233,17 @@ func TestExpectedFailureLastCopyOutsideAZoneFillsSpare(t *testing.T) {
 	d.requireSpareFills(d.startDrain(45 << 20))
 }
 
-// The test shows a known issue of the README, and fails once that is gone. See journal/bug-drained-old-node-disables-margin.md.
-func TestExpectedFailureDrainedOldNodeDisablesMargin(t *testing.T) {
+func TestDrainedOldNodeLeavesTheMarginInForce(t *testing.T) {
 	d := newDiskModel(t, 1, 8, 7<<20, 7<<20)
 	drained := d.joinNode(newTestNode(4, 3))
 	d.state.FindNode(drained.Id).State = wire.NodeState_NODE_STATE_DRAINING
 	d.setFreeBytes(drained, 100<<30).diskReserveBytes = 0
-	d.requireSpareFills(d.startDrain(45 << 20))
+	spare := d.startDrain(45 << 20)
+	d.runWithDisks(2 * time.Minute)
+	d.capacityBytes[spare.Id] -= testReserveBytes / 3
+	d.runWithDisks(time.Minute)
+	requireEqual(t, "full_round_count", d.fullRoundCount, 0)
+	d.requireReplicated(5)
 }
 
 // requireSpareFills expects a full disk after the growth that TestDrainAndRepairLeaveSpaceForTheLog survives.

@@ -43,7 +43,7 @@ type planner struct {
 	hasCurrentDescriptors bool
 	// maxShardSizeBytes is the size of the largest measured shard.
 	maxShardSizeBytes uint64
-	// nodesWithoutReserve are the live nodes that report no disk reserve, as those of an earlier release.
+	// nodesWithoutReserve are the healthy nodes that report no disk reserve, as those of an earlier release.
 	nodesWithoutReserve []*nodeView
 }
 
@@ -125,7 +125,7 @@ func newPlanner(view *clusterView, past *history, now time.Time) *planner {
 			zones = append(zones, node.Zone)
 		}
 		observed := past.nodes[node.Id]
-		if node.isLive() && node.report.DiskReserveBytes == 0 {
+		if node.isHealthy() && node.report.DiskReserveBytes == 0 {
 			p.nodesWithoutReserve = append(p.nodesWithoutReserve, node)
 		}
 		p.nodes = append(p.nodes, &nodePlan{
