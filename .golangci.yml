@@ -20,23 +20,23 @@ linters:
     depguard:
       rules:
         leaves:
-          files: ["**/internal/wire/**", "**/internal/connlimit/**", "**/internal/fdlimit/**", "**/internal/balancer/**", "**/internal/admission/**", "**/internal/raftlog/**", "**/internal/ledger/**", "**/internal/schedulerdelay/**", "**/internal/monotonic/**", "!$test"]
+          files: ["**/internal/wire/**", "**/internal/connlimit/**", "**/internal/fdlimit/**", "**/internal/balancer/**", "**/internal/admission/**", "**/internal/raftlog/**", "**/internal/quota/**", "**/internal/schedulerdelay/**", "**/internal/monotonic/**", "!$test"]
           list-mode: lax
           allow: [github.com/kiwave/kvgate/internal/monotonic]
           deny:
             - pkg: github.com/kiwave/kvgate
               desc: this package imports no other kvgate package than monotonic
         wire-only:
-          files: ["**/internal/transport/**", "**/internal/batchorder/**", "**/internal/topology/**", "**/internal/httpapi/**", "**/internal/resp/**", "**/internal/rediscmd/**", "**/internal/health/**", "!$test"]
+          files: ["**/internal/transport/**", "**/internal/batchorder/**", "**/internal/topology/**", "**/internal/httpapi/**", "**/internal/redis/resp/**", "**/internal/redis/rediscmd/**", "**/internal/health/**", "!$test"]
           list-mode: lax
-          allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/admission, github.com/kiwave/kvgate/internal/connlimit, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/rediscmd, github.com/kiwave/kvgate/internal/redisscript, github.com/kiwave/kvgate/internal/ledger, github.com/kiwave/kvgate/internal/monotonic, github.com/kiwave/kvgate/internal/transport/eventloop]
+          allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/admission, github.com/kiwave/kvgate/internal/connlimit, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/redis/rediscmd, github.com/kiwave/kvgate/internal/redis/redisscript, github.com/kiwave/kvgate/internal/quota, github.com/kiwave/kvgate/internal/monotonic, github.com/kiwave/kvgate/internal/transport/eventloop]
           deny:
             - pkg: github.com/kiwave/kvgate
               desc: this package imports only wire, admission, connlimit, fdlimit, rediscmd, redisscript, ledger, monotonic and eventloop
         kv:
           files: ["**/internal/kv/*.go", "!$test"]
           list-mode: lax
-          allow: [github.com/kiwave/kvgate/internal/kv, github.com/kiwave/kvgate/internal/rediscmd, github.com/kiwave/kvgate/internal/wire]
+          allow: [github.com/kiwave/kvgate/internal/kv, github.com/kiwave/kvgate/internal/redis/rediscmd, github.com/kiwave/kvgate/internal/wire]
           deny:
             - pkg: github.com/kiwave/kvgate
               desc: the state machine imports only its subpackages, rediscmd and wire
@@ -68,7 +68,7 @@ linters:
             - github.com/kiwave/kvgate/internal/admission
             - github.com/kiwave/kvgate/internal/balancer
             - github.com/kiwave/kvgate/internal/batchorder
-            - github.com/kiwave/kvgate/internal/ledger
+            - github.com/kiwave/kvgate/internal/quota
             - github.com/kiwave/kvgate/internal/health
             - github.com/kiwave/kvgate/internal/schedulerdelay
             - github.com/kiwave/kvgate/internal/seeds
@@ -86,7 +86,7 @@ linters:
           allow:
             - github.com/kiwave/kvgate/internal/backup
             - github.com/kiwave/kvgate/internal/controller
-            - github.com/kiwave/kvgate/internal/rediscmd
+            - github.com/kiwave/kvgate/internal/redis/rediscmd
             - github.com/kiwave/kvgate/internal/topology
             - github.com/kiwave/kvgate/internal/transport
             - github.com/kiwave/kvgate/internal/wire
@@ -101,7 +101,7 @@ linters:
             - github.com/kiwave/kvgate/internal/batchorder
             - github.com/kiwave/kvgate/internal/health
             - github.com/kiwave/kvgate/internal/kv
-            - github.com/kiwave/kvgate/internal/ledger
+            - github.com/kiwave/kvgate/internal/quota
             - github.com/kiwave/kvgate/internal/raftlog
             - github.com/kiwave/kvgate/internal/seeds
             - github.com/kiwave/kvgate/internal/storage/
@@ -109,7 +109,7 @@ linters:
             - github.com/kiwave/kvgate/internal/tracing
             - github.com/kiwave/kvgate/internal/transport
             - github.com/kiwave/kvgate/internal/wire
-            - github.com/kiwave/kvgate/internal/witness
+            - github.com/kiwave/kvgate/internal/ackstate
           deny:
             - pkg: github.com/kiwave/kvgate
               desc: storage does not depend on the layers above it
@@ -125,7 +125,7 @@ linters:
             - github.com/kiwave/kvgate/internal/storage/snapshot
             - github.com/kiwave/kvgate/internal/transport
             - github.com/kiwave/kvgate/internal/wire
-            - github.com/kiwave/kvgate/internal/witness
+            - github.com/kiwave/kvgate/internal/ackstate
           deny:
             - pkg: github.com/kiwave/kvgate
               desc: replication knows nothing of requests, their admission or their limits

@@ -41,10 +41,10 @@ test-nocgo: ## Run the tests of the packages that differ in a build without cgo
 # which crashes the detector. So each process gets one thread, and each simulation test its own process.
 # The tests of readers beside a commit have no bubble, and run again on several threads.
 test-race: ## Run the short tests with the race detector
-	go test -race -short -cpu=1 $$(go list ./... | grep -v -e /internal/sim$$ -e /internal/admission$$)
+	go test -race -short -cpu=1 $$(go list ./... | grep -v -e /internal/testing/sim$$ -e /internal/admission$$)
 	go test -race -short -cpu=4 ./internal/kv -run='NeverGoBackwards|SeeWholeCommits|KeepBatchOrder|SkipNoLiveRow'
-	go test -race -c -o $(TOOLS)/sim.race.test ./internal/sim
-	cd internal/sim && $(TOOLS)/sim.race.test -test.list='^Test' | \
+	go test -race -c -o $(TOOLS)/sim.race.test ./internal/testing/sim
+	cd internal/testing/sim && $(TOOLS)/sim.race.test -test.list='^Test' | \
 		xargs -P $(PROCESSES) -I NAME $(TOOLS)/sim.race.test -test.short -test.cpu=1 -test.run='^NAME$$'
 
 SEEDS ?= 1000
@@ -56,7 +56,7 @@ test-mutations: ## Plant known bugs, one at a time, and require the simulation t
 	go test ./test/mutation -v -count=1 -timeout=30m -mutation.run
 
 simulate: ## Run the fault simulation: SEEDS=1000 FIRST_SEED=1 REPEAT=1, or SEEDS=0 DURATION=8h
-	go test ./internal/sim -v -count=1 -timeout=0 -run='^TestSimulation$$' -sim.seeds=$(SEEDS) -sim.first-seed=$(FIRST_SEED) \
+	go test ./internal/testing/sim -v -count=1 -timeout=0 -run='^TestSimulation$$' -sim.seeds=$(SEEDS) -sim.first-seed=$(FIRST_SEED) \
 		-sim.repeat=$(REPEAT) -sim.duration=$(DURATION) -sim.processes=$(PROCESSES)
 
 lint: $(TOOLS)/golangci-lint ## Run go vet and golangci-lint on every module

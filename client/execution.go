@@ -106,7 +106,7 @@ func (e *execution) start() {
 		}
 	}
 	e.core.registry.add(e)
-	e.prepareTicketLocked(now)
+	e.prepareRequestInfoLocked(now)
 	callCount := e.unfinishedCount
 	e.sendLocked(now, reasonFirst)
 	e.recordLocalLoadLocked(now, callCount)

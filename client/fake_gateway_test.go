@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
-	"github.com/kiwave/kvgate/internal/simnet"
+	"github.com/kiwave/kvgate/internal/testing/simnet"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )

@@ -29,7 +29,7 @@ const (
 type fleet struct {
 	channelOptions transport.ChannelOptions
 	zone           string
-	advice         admission.Advice
+	shedLevels     admission.ShedLevelCache
 	// origin is the gateways' latest reference to the tenant of this client.
 	origin  atomic.Uint64
 	cluster clusterIdentity

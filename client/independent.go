@@ -86,7 +86,7 @@ func (c *Client) executeIndependent(named *action, operations []*wire.Operation,
 // protocol adapters, which decide before ExecuteIndependent merges their calls.
 func (c *Client) FindShedding(now time.Time, partitionKey []byte) admission.Shedding {
 	flow := admission.Flow{Tenant: admission.HashTenant(c.core.config.Tenant), Partition: wire.PartitionHash(partitionKey)}
-	return c.core.fleet.advice.Lookup(now, &admission.Ticket{Flow: flow})
+	return c.core.fleet.shedLevels.Lookup(now, &admission.RequestInfo{Flow: flow})
 }
 
 // isSkippedForCaller reports whether s.result is a CODE_RESPONSE_FULL that ExecuteIndependent returns.

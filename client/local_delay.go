@@ -12,7 +12,7 @@ import (
 var processRefusal = wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, "this process is short of CPU and is shedding new actions, so the request was not sent")
 
 func (e *execution) isOutsideAction() bool {
-	return e.action == nil || e.action.isImplicit || e.ticket.IsStandalone
+	return e.action == nil || e.action.isImplicit || e.info.IsStandalone
 }
 
 // findLocalSheddingLocked returns the process's own shedding of the execution. Calls outside an action are
@@ -21,7 +21,7 @@ func (e *execution) findLocalSheddingLocked(now time.Time) admission.Shedding {
 	if e.isOutsideAction() {
 		return admission.Shedding{}
 	}
-	return e.core.local.controller.GetReport().Lookup(now, &e.ticket.Flow)
+	return e.core.local.controller.GetReport().Lookup(now, &e.info.Flow)
 }
 
 // recordLocalLoadLocked follows the decision on an execution's first frame. A healthy process reports every
@@ -35,7 +35,7 @@ func (e *execution) recordLocalLoadLocked(now time.Time, callCount int) {
 	// A delay of 0 is reported too, or the controller would learn the usual delay from its peaks alone.
 	local.controller.ObserveDelay(now, admission.Queue, local.scheduler.EstimateDelay(now))
 	if e.previous != nil {
-		local.controller.RecordWork(now, &e.ticket, admission.Work{Calls: callCount, Timeout: e.deadline.Sub(now), Level: e.level})
+		local.controller.RecordWork(now, &e.info, admission.Work{Calls: callCount, Timeout: e.deadline.Sub(now), Level: e.level})
 	}
 }
 

@@ -17,7 +17,7 @@ var localRefusal = wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, "t
 
 // sheddingState is what an execution knows about the admission of its action.
 type sheddingState struct {
-	ticket admission.Ticket
+	info admission.RequestInfo
 	// actionStart has only the level that the client has applied, until the action is in progress.
 	actionStart
 	// isPendingStart means that the execution counts in action.pendingStartCount.
@@ -28,33 +28,33 @@ type sheddingState struct {
 	decision admission.Decision
 }
 
-// prepareTicketLocked describes the execution for shedding. It reads only unfinished operations.
-func (e *execution) prepareTicketLocked(now time.Time) {
-	e.ticket = admission.Ticket{Flow: admission.Flow{Tenant: admission.HashTenant(e.tenant)}}
+// prepareRequestInfoLocked describes the execution for shedding. It reads only unfinished operations.
+func (e *execution) prepareRequestInfoLocked(now time.Time) {
+	e.info = admission.RequestInfo{Flow: admission.Flow{Tenant: admission.HashTenant(e.tenant)}}
 	if e.action != nil {
 		e.adoptAdmissionLocked(now)
-		e.ticket.ActionID, e.ticket.Priority = e.action.id, e.action.priority
+		e.info.ActionID, e.info.Priority = e.action.id, e.action.priority
 	}
 	switch {
-	case e.ticket.ActionID != 0:
-		e.ticket.ActionID += e.action.renewalCount.Load()
+	case e.info.ActionID != 0:
+		e.info.ActionID += e.action.renewalCount.Load()
 	case e.decision.ActionID != 0:
-		e.ticket.ActionID, e.level = e.decision.ActionID, e.decision.Level
+		e.info.ActionID, e.level = e.decision.ActionID, e.decision.Level
 	default:
-		e.ticket.ActionID, e.ticket.IsStandalone = max(rand.Uint64(), 1), true
+		e.info.ActionID, e.info.IsStandalone = max(rand.Uint64(), 1), true
 	}
-	if !e.ticket.InProgress && e.unfinishedCount == len(e.states) {
-		e.ticket.Partition = wire.FindDominantPartition(len(e.states), func(index int) *wire.Operation { return e.states[index].operation })
+	if !e.info.InProgress && e.unfinishedCount == len(e.states) {
+		e.info.Partition = wire.FindDominantPartition(len(e.states), func(index int) *wire.Operation { return e.states[index].operation })
 	}
 	if e.decision.InProgress {
-		e.ticket.InProgress, e.partition = true, e.ticket.Partition
+		e.info.InProgress, e.partition = true, e.info.Partition
 	}
 }
 
 // adoptAdmissionLocked marks the execution as in progress if its action has been admitted.
 func (e *execution) adoptAdmissionLocked(now time.Time) {
 	if admitted := e.action.spendAdmission(now, e.unfinishedCount); admitted != nil {
-		e.ticket.InProgress, e.ticket.Partition, e.actionStart = true, admitted.partition, admitted.actionStart
+		e.info.InProgress, e.info.Partition, e.actionStart = true, admitted.partition, admitted.actionStart
 	}
 }
 
@@ -75,21 +75,21 @@ func (e *execution) setPendingStartLocked(isPending bool) {
 // An action can begin with concurrent requests, on which gateways may disagree. If one is admitted, all
 // are, so a refusal waits for the decisions on the others.
 func (e *execution) withholdIfShedLocked(now time.Time) bool {
-	if e.ticket.InProgress {
+	if e.info.InProgress {
 		return false
 	}
-	shedding, refusal := e.core.fleet.advice.Lookup(now, &e.ticket), localRefusal
+	shedding, refusal := e.core.fleet.shedLevels.Lookup(now, &e.info), localRefusal
 	if local := e.findLocalSheddingLocked(now); local.Level > shedding.Level {
 		shedding, refusal = local, processRefusal
 	}
 	e.level = max(shedding.Level, e.decision.Level)
-	isShed, hasPendingSibling := e.isShed || shedding.Refuses(now, &e.ticket), false
+	isShed, hasPendingSibling := e.isShed || shedding.Refuses(now, &e.info), false
 	if e.action != nil {
 		isShed = isShed || monotonic.ConvertToNanos(now) < e.action.refusedUntil.Load()
 		e.setPendingStartLocked(!isShed)
 		// A sibling records its admission before it stops counting, so the count is read first.
 		hasPendingSibling = e.action.pendingStartCount.Load() > 0
-		if e.adoptAdmissionLocked(now); e.ticket.InProgress {
+		if e.adoptAdmissionLocked(now); e.info.InProgress {
 			e.setPendingStartLocked(false)
 			return false
 		}
@@ -122,7 +122,7 @@ func (e *execution) handleSheddingLocked(now time.Time, wasInProgress bool) {
 		}
 		return
 	}
-	e.isShed = e.retryCount > 0 || e.core.config.MaxAttempts == 1 || e.core.fleet.advice.Lookup(now, &e.ticket).Refuses(now, &e.ticket) ||
+	e.isShed = e.retryCount > 0 || e.core.config.MaxAttempts == 1 || e.core.fleet.shedLevels.Lookup(now, &e.info).Refuses(now, &e.info) ||
 		!e.core.fleet.allowRetry(now, e.unfinishedCount)
 	e.retryCount++
 	e.sendLocked(now, reasonRetry)
@@ -143,12 +143,12 @@ func (e *execution) recordSheddingLocked(now time.Time, answered *attempt, respo
 	// The level of an action in progress is that of the tenant that started it, which may be another.
 	if e.origin == 0 || e.origin == e.core.fleet.origin.Load() {
 		shedding := admission.Shedding{Level: load.GetShedLevel(), IsHotPartition: load.GetShedPartition() != 0}
-		e.core.fleet.advice.Record(now, answered.route.backend.Address(), &e.ticket, shedding, load.GetStorageShedLevel())
+		e.core.fleet.shedLevels.Record(now, answered.route.backend.Address(), &e.info, shedding, load.GetStorageShedLevel())
 	}
-	if response.Failure != nil || e.ticket.InProgress {
+	if response.Failure != nil || e.info.InProgress {
 		return
 	}
-	e.ticket.InProgress, e.actionStart = true, actionStart{load.GetActionOrigin(), e.ticket.Partition, load.GetAdmissionLevel()}
+	e.info.InProgress, e.actionStart = true, actionStart{load.GetActionOrigin(), e.info.Partition, load.GetAdmissionLevel()}
 	if e.action != nil {
 		if e.origin != e.core.fleet.origin.Load() {
 			e.core.fleet.origin.Store(e.origin)
@@ -160,8 +160,8 @@ func (e *execution) recordSheddingLocked(now time.Time, answered *attempt, respo
 
 // describeActionLocked adds the action to request.
 func (e *execution) describeActionLocked(request *wire.Request) {
-	request.ActionId, request.Priority, request.IsStandalone = e.ticket.ActionID, e.ticket.Priority, e.ticket.IsStandalone
-	if request.ShedLevel = e.level; e.ticket.InProgress {
+	request.ActionId, request.Priority, request.IsStandalone = e.info.ActionID, e.info.Priority, e.info.IsStandalone
+	if request.ShedLevel = e.level; e.info.InProgress {
 		e.describeInProgress(request)
 	}
 }

@@ -20,7 +20,7 @@ func shedAtLevel(cluster *fakeCluster, level float32, isShedding func(receivedRe
 			return cluster.store.execute(received.Request)
 		}
 		response := newOverloadedResponse(admission.RetryAfter)
-		isShed := admission.Shedding{Level: level}.Refuses(time.Now(), &admission.Ticket{ActionID: received.ActionId, InProgress: received.ActionInProgress})
+		isShed := admission.Shedding{Level: level}.Refuses(time.Now(), &admission.RequestInfo{ActionID: received.ActionId, InProgress: received.ActionInProgress})
 		if !isShed {
 			response = cluster.store.execute(received.Request)
 		}

@@ -262,4 +262,4 @@ waiting when it resumes, so it reports no queue delay.
 
 The port of the model's paused-zone test showed something else: in a nearly idle fleet, gateways that resume from a pause of 4 s get 0.15 to 0.5 of the mean load
 for 3 s, and 0.80 to 0.86 over the test's window of 2 to 7 s. The calls that waited dominate their concurrency average. Fading the excess on the gateway gave 0.85 and 0.91, and was
-dropped. With the model's cost per frame and a storage latency of 2 ms, the figure is 0.96 to 1.01, and the test used only those conditions until [the cause was fixed](bug-resumed-gateways-get-little-load.md).
+dropped. With the model's cost per frame and a storage latency of 2 ms, the figure is 0.96 to 1.01, and the test used only those conditions until [the cause was fixed](bugs/resumed-gateways-get-little-load.md).

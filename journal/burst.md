@@ -296,4 +296,4 @@ A `burst` and a `burst-none` on a machine with about 15% steal time recovered in
 
 The same fleet at 1,534 had these earlier results, which the table in docs/benchmarks.md no longer lists: `burst` 0.75 s twice, `burst-kill` never and 0.75 s, and `burst-writes` 16.5 s.
 
-[bug-steady-p99-drifts.md](bug-steady-p99-drifts.md) has later measurements of the slow periods.
+[bugs/steady-p99-drifts.md](bugs/steady-p99-drifts.md) has later measurements of the slow periods.

@@ -30,7 +30,7 @@ The version order assumes one counter per partition, which is stricter than the 
 | 96 clients, the same faults | 1,048,123 | 7.4 s on 3 threads |
 
 The second run peaked at 2.7 GiB, the simulated cluster and its disks included. To repeat it:
-`go test ./internal/bench/history -run Recorded -v -timeout 30m -operation-count 1000000 -client-count 96`.
+`go test ./internal/testing/history -run Recorded -v -timeout 30m -operation-count 1000000 -client-count 96`.
 
 What it does not check:
 
@@ -103,7 +103,7 @@ that matter most, because the system has a second defense against each:
 - **A stale read** was rare, probably because closed-loop clients spend the deposed leader's last second waiting for their
   first write to it. One fault now starts short-lived clients on both sides of the partition.
 
-The compound faults are in `internal/sim/faults_compound.go`, and are part of every campaign.
+The compound faults are in `internal/testing/sim/faults_compound.go`, and are part of every campaign.
 
 ## A bug found on the way
 

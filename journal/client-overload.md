@@ -44,6 +44,6 @@ The third variant still accepted the other clients' delay in one run, and would 
 A also lowered the limit at which shedding starts. Review showed in virtual time that an outside delay of 20 ms then refused 13% of the actions of 30 stages, against none before.
 So the final code keeps that limit and lowers only the targets that apply during a clear overload.
 
-A client with its own `Config.Network` at first kept its own controller; [bug-own-network-clients-time-out.md](bug-own-network-clients-time-out.md) has the fix.
+A client with its own `Config.Network` at first kept its own controller; [bugs/own-network-clients-time-out.md](bugs/own-network-clients-time-out.md) has the fix.
 
 Gateways that share CPUs could have it too. With 48 of them on 8 vCPUs, none accepted a delay in a shortened `burst-http-no-reuse`, which broke no action, and one did in `burst-http-retries`.

@@ -4,7 +4,7 @@
 
 Other replicated stores have published failures that random fault schedules reach rarely: a confirmation reused for a later
 read, a learner that does not know of its promotion, truncation during a snapshot. Each is now a scripted test in
-`internal/sim/cases_*_test.go`, on the real code in virtual time. A filter on the nodes' frames drops, duplicates or reacts to
+`internal/testing/sim/cases_*_test.go`, on the real code in virtual time. A filter on the nodes' frames drops, duplicates or reacts to
 single messages, so a fault lands on the exact protocol step.
 
 The nine published cases passed as first written, once the scenarios reached their preconditions. Four gaps that were suspected

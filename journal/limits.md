@@ -12,7 +12,7 @@ and the transport's backlog caps. None knew the others, and only admission knew 
 
 ## Design
 
-`internal/ledger` has three pools and one rule, the dynamic threshold of switch buffers: a charge's holders may hold at most 3 times what
+`internal/quota` has three pools and one rule, the dynamic threshold of switch buffers: a charge's holders may hold at most 3 times what
 is free, or 4 times for an action in progress. [docs/limits.md](../docs/limits.md) describes the behaviour.
 
 - **The tenant and the peer are added.** Separate thresholds need a smaller factor for a node than for a tenant, or one slow node blocks a

@@ -52,7 +52,7 @@ has no version, a stale value under a fresh version would pass, and Valkey has n
 
 The same tests plant 31 faults (stale, swapped, corrupt, lost, applied twice, refused but applied, conditions, expiry),
 and each is reported under the expected rule. Known gaps: a delete with an unknown outcome excuses every later miss of
-its key, and refusals are followed for only a key's 64 latest writes. Both were [closed later](bug-checkers-excuse-too-much.md).
+its key, and refusals are followed for only a key's 64 latest writes. Both were [closed later](bugs/checkers-excuse-too-much.md).
 
 ## Cost
 

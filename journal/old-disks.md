@@ -57,12 +57,12 @@ the survivor had every acknowledged write and could never be elected. The comman
   pushing a cluster state with a much higher version.
 
 Two lost voters that never restarted remain a quorum of the old configuration, and no rule on the survivor's side can stop
-them. The model does not cover any of this; `internal/sim/cases_quorum_loss_test.go` does.
+them. The model does not cover any of this; `internal/testing/sim/cases_quorum_loss_test.go` does.
 
 ## A restart without a reboot
 
 Kill one node, and restart the process of a second within the demotion delay: every shared shard was down until the first returned. The second
-node's disk was intact, but it had no way to know. Now a witness in a tmpfs proves it (`internal/witness`, `storage/witness.go`). On `kvgate dev`, 120
+node's disk was intact, but it had no way to know. Now a witness in a tmpfs proves it (`internal/ackstate`, `storage/witness.go`). On `kvgate dev`, 120
 puts succeeded 0.58 s after the restart, and the earlier release was still down after 12 s.
 
 The starting design had a witness of the position, term and vote, and one recovered voter that confirms from a durable record that no later

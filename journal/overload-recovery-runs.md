@@ -1,6 +1,6 @@
 # Overloads under the whole recovery check
 
-These runs used [the restored check](bug-recovery-checks-too-short.md): 30 healthy seconds that begin within 30 s. Each is `kvbench run SCENARIO --rate RATE --seed SEED` on e01d5099, alone on 32 vCPUs, with a new seed.
+These runs used [the restored check](bugs/recovery-checks-too-short.md): 30 healthy seconds that begin within 30 s. Each is `kvbench run SCENARIO --rate RATE --seed SEED` on e01d5099, alone on 32 vCPUs, with a new seed.
 No run had a wrong answer, an election or a refused write that was applied. Where the clients measure it, the concurrency ratio was at most 1.10. Bold figures miss a target.
 Steal time is the higher of the report's `peak_stolen_cpus` and the worst interval after the burst.
 
@@ -30,11 +30,11 @@ Every action of the other tenants succeeded in the six HTTP runs. Steal time can
 ## The misses
 
 **`overload-redis-actions`, seed 42001.** The worst p99 of each 4 s was at most 537 ms until 18 s after the burst. It then rose, passed 1 s from about 26 to 38 s, with unsuccessful actions in at least one interval, and fell to about 650 ms.
-So the fleet had recovered, and then [drifted](bug-steady-p99-drifts.md). The cause was not traced. The baseline load is 0.6 of the given capacity and the goodput in the burst only 0.66, so these clients leave little headroom.
+So the fleet had recovered, and then [drifted](bugs/steady-p99-drifts.md). The cause was not traced. The baseline load is 0.6 of the given capacity and the goodput in the burst only 0.66, so these clients leave little headroom.
 `overload/check_redis_actions.py` in test/knownissues repeats that run.
 
-**`overload-http-tenant`** missed its bound on timeouts in every run. The bursting clients send no timeout, and their refused stages take up to the action's 2 s, which fits [the pauses of connections that ignore hints](bug-pause-until-timeout.md).
-[A later trace](bug-pauses-add-up-to-timeouts.md) confirmed that the pauses cause timeouts. `overload/check_http_tenant.py` repeats the run with seed 42004.
+**`overload-http-tenant`** missed its bound on timeouts in every run. The bursting clients send no timeout, and their refused stages take up to the action's 2 s, which fits [the pauses of connections that ignore hints](bugs/pause-until-timeout.md).
+[A later trace](bugs/pauses-add-up-to-timeouts.md) confirmed that the pauses cause timeouts. `overload/check_http_tenant.py` repeats the run with seed 42004.
 
 Three earlier runs had at most 0.4% timeouts. To look for a regression, 06e9f0f3, which recorded them, ran with `--duration 3s`, so without a recovery check:
 

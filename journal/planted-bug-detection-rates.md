@@ -2,8 +2,8 @@
 
 One missed planted bug fails CI, so a model repeated all 87. To save builds, one test executable per package held every planted bug, and an environment variable selected one.
 
-**The 64 bugs with a directed test** ran with `GOMAXPROCS` from 1 to 32 on oversubscribed cores. [One was sometimes reported with another text](bug-demotion-test-reads-missing-report.md), and
-[one was very slow](bug-retired-node-test-simulates-endless-elections.md). Otherwise about 77,000 runs had no miss. Five slow tests ran 89 to 197 times, and the others at least 371 times.
+**The 64 bugs with a directed test** ran with `GOMAXPROCS` from 1 to 32 on oversubscribed cores. [One was sometimes reported with another text](bugs/demotion-test-reads-missing-report.md), and
+[one was very slow](bugs/retired-node-test-simulates-endless-elections.md). Otherwise about 77,000 runs had no miss. Five slow tests ran 89 to 197 times, and the others at least 371 times.
 
 **The 23 bugs of the seeded simulation** must each show within seeds 1 to 300. The last column takes every seed as an independent draw at the measured rate.
 

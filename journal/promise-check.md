@@ -466,7 +466,7 @@ restore, and the admission of a named action as a whole. No bug was planted in t
 ## The Python and Node packages, and the check at `853b1ff`
 
 **`853b1ff` was checked on one machine only, with no violation.** Its only change to Go product code since `a135611`, the last commit checked
-on separate machines, is in `internal/resp/eval.go`.
+on separate machines, is in `internal/redis/resp/eval.go`.
 
 The packages were first checked at `b1e00e1` on one machine, in runs of 20 s and 170 s with 46 SIGKILLs and pauses of storage nodes, gateways and
 the sidecar. No write was lost or repeated in 463,260 stage runs, and the checker detected 33 of 33 planted errors. That check and a later review found four faults.

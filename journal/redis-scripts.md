@@ -43,4 +43,4 @@ interrupted. So the syntax tree is rewritten to charge allocations, and the matc
 as octal and formats numbers with Go's rules. `PCall` itself panics on a stack overflow in a tail call, which the test of the limits found.
 A worker process with a memory limit would need none of the charging, but would add a round trip to each `redis.call`.
 
-The rewriting did not last: gopher-lua's compiler gave wrong results, and [an evaluator](bug-lua-and-keeps-old-value.md) replaced it.
+The rewriting did not last: gopher-lua's compiler gave wrong results, and [an evaluator](bugs/lua-and-keeps-old-value.md) replaced it.

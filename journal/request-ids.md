@@ -55,7 +55,7 @@ fingerprint. The lowest of them is that line's floor. The check is still about 4
 ## Digest and checksum
 
 The digest hashes a fixed list of fields, because protobuf bytes are not canonical. 64 bits suffice: two operations are compared only
-if a client reuses an ID within a partition, and a collision returns the first result instead of a conflict. That was reversed: see bug-request-digest-collision.md.
+if a client reuses an ID within a partition, and a collision returns the first result instead of a conflict. That was reversed: see bugs/request-digest-collision.md.
 
 A recorded failure keeps its message, so that a retry returns the same body. Replica checksums cover only its code, since two releases
 in a rolling upgrade may word it differently.

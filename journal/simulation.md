@@ -7,7 +7,7 @@ four faults in one order within a second, so they need thousands of runs, and a 
 
 ## Choice
 
-`internal/sim` runs the real storage nodes, controller, gateways and SDK in one `testing/synctest` bubble, on `simnet` and
+`internal/testing/sim` runs the real storage nodes, controller, gateways and SDK in one `testing/synctest` bubble, on `simnet` and
 Pebble's crashable `MemFS`. A seed draws a cluster and 20 virtual seconds of overlapping faults. After they end, the cluster
 must be fully replicated within 30 virtual seconds and acknowledge writes; then the history, the replica checksums and the
 goroutines are checked. A seed costs about 1 CPU-second.

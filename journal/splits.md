@@ -35,7 +35,7 @@ A second reading tried a stale incarnation at the leader, a store that reopens w
 at the same hash. None breaks the rule: each opening of the store draws a new incarnation, and within one a replica loses its log only
 with a tombstone. One case remains, found by reading and not reproduced. A child that `trust-survivors` starts at index 1 can keep the
 floor that it took while it had no data. To be elected it needs a second voter without data, which is a lost node that still runs.
-Survivors have since come to [ignore the lost nodes](bug-second-group.md), which closes this case.
+Survivors have since come to [ignore the lost nodes](bugs/second-group.md), which closes this case.
 
 ## The first leader
 
@@ -63,7 +63,7 @@ so such a child starts at index 1, and takes a snapshot or is forced in a second
 The survivor then gives its child no floor, and the controller destroys it. Gateways at first kept the discarded route until
 they restarted, because the higher shard ID won. Routes are now ordered first by the number of forced reconfigurations, which a term's
 high bits give. One gap remains and is documented: the guard ends when the shard leaves the survivor. A first entry that every voter must
-persist before the split would close it, at the price of a second change per split. It was not built: the lost nodes are [fenced through the gateways](bug-second-group.md) instead.
+persist before the split would close it, at the price of a second change per split. It was not built: the lost nodes are [fenced through the gateways](bugs/second-group.md) instead.
 
 ## When and where to split
 

@@ -12,7 +12,7 @@ the comparison was repeated with the real implementation.
 
 ## Conditions
 
-`bench/transport` runs the client and the server as two processes on loopback, both pinned to the same 8 cores of a
+`bench/transport` (last in commit beb1449a) runs the client and the server as two processes on loopback, both pinned to the same 8 cores of a
 32-core AMD EPYC virtual machine, with Go 1.26.8 and default GC settings. The figure is the user plus system CPU time of
 both processes per round trip. Every table has three alternating runs of 1 to 2 s per cell, and shows all of them.
 

@@ -36,7 +36,7 @@ type Controller struct {
 	usualCallerTolerance float64
 	// maxLinkDelay is the latest result of computeMaxLinkDelayLocked.
 	maxLinkDelay float64
-	// debtRatio is the latest argument of ObserveDebt.
+	// debtRatio is the latest argument of ObserveCompactionLoad.
 	debtRatio float64
 
 	isOverloaded   bool
@@ -75,19 +75,19 @@ type Work struct {
 }
 
 // RecordWork charges an admitted request to its flow.
-func (c *Controller) RecordWork(now time.Time, ticket *Ticket, work Work) {
-	calls, starts, offeredCount := float64(work.Calls), ticket.countStarts(), ticket.estimateOfferedCount(work.Level)
+func (c *Controller) RecordWork(now time.Time, info *RequestInfo, work Work) {
+	calls, starts, offeredCount := float64(work.Calls), info.countStarts(), info.estimateOfferedCount(work.Level)
 	timeoutSlack := 1 - 1/max(float64(work.Timeout)/float64(maxStageCount*minDelayLimit), 1)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.closeDueWindowLocked(now)
 	// One large request is no burst, and must not set the cost of an action.
 	cost := calls + min(float64(work.Bytes)/bytesPerCall, c.demand.recent.cost/minSampleCount)
-	request := traffic{cost: cost, calls: calls, requests: 1, starts: starts, offeredStarts: starts * offeredCount, actions: ticket.countActions()}
+	request := traffic{cost: cost, calls: calls, requests: 1, starts: starts, offeredStarts: starts * offeredCount, actions: info.countActions()}
 	if c.demand.window.addTraffic(1, &request); offeredCount > 1 || !c.isOverloaded {
 		c.demand.sampleCount += starts / offeredCount
 	}
-	c.flows.record(ticket, cost, starts, offeredCount*c.windowWeight)
+	c.flows.record(info, cost, starts, offeredCount*c.windowWeight)
 	c.timeoutSlack.add(timeoutSlack, 1)
 	c.callerTolerance.add(work.Tolerance.Seconds(), 1)
 }
@@ -117,9 +117,9 @@ func (c *Controller) ObserveRoundTrip(now time.Time, roundTrip, residence time.D
 	c.observeDelayLocked(Downstream, residence)
 }
 
-// ObserveDebt records the recent rate of work that is paid for later, such as by compactions, over the rate
+// ObserveCompactionLoad records the recent rate of work that is paid for later, such as by compactions, over the rate
 // that the server can sustain. A ratio above significantRatio is an overload although no request waits yet, and its target is 1.
-func (c *Controller) ObserveDebt(ratio float64) {
+func (c *Controller) ObserveCompactionLoad(ratio float64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.debtRatio = ratio

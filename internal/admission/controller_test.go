@@ -141,8 +141,8 @@ func TestStandaloneRequestsOfOnePartitionPassTogetherAndInTurn(t *testing.T) {
 	shedding, admittedCount := Shedding{Level: math.Ln2}, 0
 	for step := range 100 {
 		now := modelEpoch.Add(time.Duration(step) * rankRotationPeriod / 100)
-		first := shedding.Refuses(now, &Ticket{Flow: Flow{Partition: 7}, ActionID: rand.Uint64(), IsStandalone: true})
-		if second := shedding.Refuses(now, &Ticket{Flow: Flow{Partition: 7}, ActionID: rand.Uint64(), IsStandalone: true}); first != second {
+		first := shedding.Refuses(now, &RequestInfo{Flow: Flow{Partition: 7}, ActionID: rand.Uint64(), IsStandalone: true})
+		if second := shedding.Refuses(now, &RequestInfo{Flow: Flow{Partition: 7}, ActionID: rand.Uint64(), IsStandalone: true}); first != second {
 			t.Fatalf("step=%d: two requests of one partition got different decisions", step)
 		} else if !first {
 			admittedCount++
@@ -159,20 +159,20 @@ func TestInvalidLevelsFromTheNetworkAreBounded(t *testing.T) {
 		expectBetween(t, fmt.Sprint("level of ", levels), float64(report.Lookup(modelEpoch, flow).Level), 0, maxLevel)
 		expectBetween(t, "level of an expired report", float64(report.Lookup(modelEpoch.Add(ReportLifetime), flow).Level), 0, 0)
 	}
-	expectBetween(t, "offered count", (&Ticket{}).estimateOfferedCount(notANumber), 1, 1)
+	expectBetween(t, "offered count", (&RequestInfo{}).estimateOfferedCount(notANumber), 1, 1)
 }
 
-func TestAdviceNeedsTwoGatewaysAndSeparatesHotPartition(t *testing.T) {
-	var advice Advice
-	hot, other := &Ticket{Flow: Flow{Tenant: 1, Partition: 7}}, &Ticket{Flow: Flow{Tenant: 1, Partition: 8}}
+func TestShedLevelCacheNeedsTwoGatewaysAndSeparatesHotPartition(t *testing.T) {
+	var shedLevels ShedLevelCache
+	hot, other := &RequestInfo{Flow: Flow{Tenant: 1, Partition: 7}}, &RequestInfo{Flow: Flow{Tenant: 1, Partition: 8}}
 	for _, gateway := range []string{"first", "first", "second"} {
-		expectBetween(t, "level before two gateways agree", float64(advice.Lookup(modelEpoch, hot).Level), 0, 0)
-		advice.Record(modelEpoch, gateway, hot, Shedding{Level: 3, IsHotPartition: true}, 0)
-		advice.Record(modelEpoch, gateway, other, Shedding{}, 0)
+		expectBetween(t, "level before two gateways agree", float64(shedLevels.Lookup(modelEpoch, hot).Level), 0, 0)
+		shedLevels.Record(modelEpoch, gateway, hot, Shedding{Level: 3, IsHotPartition: true}, 0)
+		shedLevels.Record(modelEpoch, gateway, other, Shedding{}, 0)
 	}
-	expectBetween(t, "level of the hot partition", float64(advice.Lookup(modelEpoch, hot).Level), 3, 3)
-	expectBetween(t, "level of another partition", float64(advice.Lookup(modelEpoch, other).Level), 0, 0)
-	expectBetween(t, "faded level", float64(advice.Lookup(modelEpoch.Add(ReportLifetime), hot).Level), 0, 0)
+	expectBetween(t, "level of the hot partition", float64(shedLevels.Lookup(modelEpoch, hot).Level), 3, 3)
+	expectBetween(t, "level of another partition", float64(shedLevels.Lookup(modelEpoch, other).Level), 0, 0)
+	expectBetween(t, "faded level", float64(shedLevels.Lookup(modelEpoch.Add(ReportLifetime), hot).Level), 0, 0)
 }
 
 // The server has no usual delay to go by, and its delay without load is above the default target.
@@ -241,7 +241,7 @@ func TestLongTimeoutsOfSomeRequestsHardlyRaiseTheLimit(t *testing.T) {
 	computeLimit := func(timeouts ...time.Duration) time.Duration {
 		controller := New(Config{})
 		for index := range 10_000 {
-			controller.RecordWork(modelEpoch, &Ticket{}, Work{Calls: 1, Timeout: timeouts[index%len(timeouts)]})
+			controller.RecordWork(modelEpoch, &RequestInfo{}, Work{Calls: 1, Timeout: timeouts[index%len(timeouts)]})
 		}
 		return time.Duration(controller.computeBaseLimitLocked() * float64(time.Second)).Round(time.Millisecond)
 	}
@@ -292,7 +292,7 @@ func TestPauseAfterOneLargeRequestRefusesNothing(t *testing.T) {
 		m, steady := newModel(Config{}, 4), newSource("", 0.05, 0, 15).editFlow(spreadOverTenants(4))
 		m.costFactor = 10
 		m.schedule(10*time.Second, func() {
-			m.controller.RecordWork(modelEpoch.Add(m.now), &Ticket{Flow: Flow{Tenant: HashTenant("0")}}, Work{Calls: 1, Bytes: sizeBytes})
+			m.controller.RecordWork(modelEpoch.Add(m.now), &RequestInfo{Flow: Flow{Tenant: HashTenant("0")}}, Work{Calls: 1, Bytes: sizeBytes})
 			m.idleAt = m.now + 300*time.Millisecond
 		})
 		m.run(steady)
@@ -308,12 +308,12 @@ func TestMakeActionIDInvertsTheRank(t *testing.T) {
 
 func TestFlowGrowsByItsAdmittedTrafficWhileWindowsHaveLowWeight(t *testing.T) {
 	const actionsPerSecond, actionCost, windowWeight = 200, 50, 0.05
-	table, ticket := flowTable{tenants: map[uint64]*tenantMeter{}}, &Ticket{Flow: Flow{Tenant: 1}}
+	table, info := flowTable{tenants: map[uint64]*tenantMeter{}}, &RequestInfo{Flow: Flow{Tenant: 1}}
 	for range actionsPerSecond * 5 {
-		table.record(ticket, actionCost, 1, windowWeight)
+		table.record(info, actionCost, 1, windowWeight)
 		table.applyDecay(flowDecay{offered: 1, admitted: computeDecay(time.Second/actionsPerSecond, flowTimeConstant), usual: 1})
 	}
-	flow := table.findTenant(ticket.Tenant).flows[ticket.getPriorityIndex()]
+	flow := table.findTenant(info.Tenant).flows[info.getPriorityIndex()]
 	expectBetween(t, "arrival rate over the admitted one", flow.arrivalRate/actionsPerSecond, 0.95, 1.05)
 	expectBetween(t, "demand over the admitted one", flow.demand/actionsPerSecond/actionCost, 0.95, 1.05)
 }

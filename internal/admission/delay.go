@@ -128,9 +128,9 @@ func (d *delayMeter) learnUsualDelay(elapsed time.Duration, isSurging bool, base
 	d.usualDeviation.addSamples(factor, min(d.windowDeviation, maxSum), d.window.count)
 }
 
-// excuseDelay takes every window. A server with a backlog stays busy. If shedding has cut its completions to a third
+// raiseBaselineDelay takes every window. A server with a backlog stays busy. If shedding has cut its completions to a third
 // and the delay is still too long, that delay does not come from the load, and it returns true.
-func (d *delayMeter) excuseDelay(elapsed time.Duration, isOverloaded, persistsWithoutLoad bool) (isExcused bool) {
+func (d *delayMeter) raiseBaselineDelay(elapsed time.Duration, isOverloaded, persistsWithoutLoad bool) (isExcused bool) {
 	d.completions = d.completions*computeDecay(elapsed, rateTimeConstant) + d.window.count
 	if !isOverloaded {
 		// The overload may begin with a loss of capacity, which the slower count does not show yet.
@@ -152,7 +152,7 @@ func (d *delayMeter) excuseDelay(elapsed time.Duration, isOverloaded, persistsWi
 }
 
 // isStanding reports whether a delay above limit keeps growing, or lasts for maxStandingTime. The backlog of a pause is gone by then.
-// A slower disk or route looks like a full server, and only shedding tells them apart; see excuseDelay.
+// A slower disk or route looks like a full server, and only shedding tells them apart; see raiseBaselineDelay.
 func (d *delayMeter) isStanding(elapsed, maxStandingTime time.Duration, limit float64) bool {
 	delay := d.recent.get()
 	if delay <= limit || !d.hasLongQueue() {

@@ -21,9 +21,9 @@ const (
 // traffic has sums over admitted requests. The unit of cost is a call.
 type traffic struct {
 	cost, calls, requests float64
-	// starts sums Ticket.countStarts, and offeredStarts adds the refused actions that those stand for.
+	// starts sums RequestInfo.countStarts, and offeredStarts adds the refused actions that those stand for.
 	starts, offeredStarts float64
-	// actions sums Ticket.countActions.
+	// actions sums RequestInfo.countActions.
 	actions float64
 }
 

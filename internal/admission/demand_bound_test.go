@@ -8,7 +8,7 @@ import (
 func TestTenantStateIsBoundedAndExpires(t *testing.T) {
 	controller, now := New(Config{}), time.Now()
 	for tenant := range uint64(4 * maxTenants) {
-		controller.RecordWork(now, &Ticket{Flow: Flow{Tenant: tenant}, ActionID: tenant + 1}, Work{Calls: 1})
+		controller.RecordWork(now, &RequestInfo{Flow: Flow{Tenant: tenant}, ActionID: tenant + 1}, Work{Calls: 1})
 	}
 	if tenantCount := len(controller.flows.tenants); tenantCount != maxTenants {
 		t.Fatalf("tenant_count=%d, expected %d", tenantCount, maxTenants)

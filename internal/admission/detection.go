@@ -22,7 +22,7 @@ func (c *Controller) detectOverloadLocked(elapsed time.Duration) bool {
 		if !meter.isStanding(elapsed, maxStandingTime, c.computeTargetsLocked(resource).limit) {
 			continue
 		}
-		if !c.isHarmlessLocked(meter) {
+		if !c.isStableDelayLocked(meter) {
 			isOverloaded = true
 		} else if meter.standingFor > harmlessDuration {
 			meter.excused, meter.standingFor, meter.standingPeak = meter.standingDelay.get(), 0, 0
@@ -31,9 +31,9 @@ func (c *Controller) detectOverloadLocked(elapsed time.Duration) bool {
 	return isOverloaded || c.isBurstQueueingLocked()
 }
 
-// isHarmlessLocked reports whether a standing delay needs no shedding. If it is constant and the demand has not grown, the server
+// isStableDelayLocked reports whether a standing delay needs no shedding. If it is constant and the demand has not grown, the server
 // keeps up with its usual load. It may take a third of an action's timeout, because excusing it makes the limit twice as long.
-func (c *Controller) isHarmlessLocked(meter *delayMeter) bool {
+func (c *Controller) isStableDelayLocked(meter *delayMeter) bool {
 	waitCount := c.demand.getStageCount() * min(meter.completions/max(c.demand.admitted.requests, 1), 1)
 	maxDelay := c.computeBaseLimitLocked() * min(maxStageCount/3/waitCount, maxLimitRatio)
 	return meter.isConstant() && meter.recent.get() <= maxDelay && c.flows.total.demand <= maxSteadyGrowth*c.flows.total.usualDemand

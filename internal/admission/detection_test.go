@@ -25,7 +25,7 @@ func (s *scriptedServer) offerActions(rate int, duration time.Duration, observe 
 	interval := time.Second / time.Duration(rate)
 	for index := range int(duration / interval) {
 		s.now = s.now.Add(interval)
-		s.RecordWork(s.now, &Ticket{ActionID: uint64(index), IsStandalone: true}, Work{Calls: 1, Timeout: modelTimeout})
+		s.RecordWork(s.now, &RequestInfo{ActionID: uint64(index), IsStandalone: true}, Work{Calls: 1, Timeout: modelTimeout})
 		observe(s, index)
 	}
 	return s.GetReport() != nil
@@ -94,7 +94,7 @@ func TestServerThatIsNotTheBottleneckStopsShedding(t *testing.T) {
 		t.Fatal("the burst caused no shedding")
 	}
 	if s.offerActions(250, 3*time.Second, func(s *scriptedServer, _ int) {
-		s.RecordWork(s.now, &Ticket{IsStandalone: true}, Work{Calls: 1, Timeout: modelTimeout, Level: 4.6})
+		s.RecordWork(s.now, &RequestInfo{IsStandalone: true}, Work{Calls: 1, Timeout: modelTimeout, Level: 4.6})
 		s.ObserveDelay(s.now, Reads, time.Millisecond)
 	}) {
 		t.Error("the server still sheds after 3s at its usual delay")

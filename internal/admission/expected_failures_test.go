@@ -6,7 +6,7 @@ import (
 )
 
 // It shows a known issue of the README, and fails once that is gone. These cases then belong in
-// TestDelayThatLoadDoesNotCauseRefusesNothing. See journal/bug-slower-store-causes-refusals.md.
+// TestDelayThatLoadDoesNotCauseRefusesNothing. See journal/bugs/slower-store-causes-refusals.md.
 func TestExpectedFailureMuchSlowerStoreCausesRefusals(t *testing.T) {
 	for name, getDelay := range map[string]func(*model) time.Duration{
 		"120 ms more":      func(*model) time.Duration { return 120 * time.Millisecond },
@@ -22,7 +22,7 @@ func TestExpectedFailureMuchSlowerStoreCausesRefusals(t *testing.T) {
 	}
 }
 
-// It shows a known issue of the README, and fails once that is gone. See journal/bug-shedding-returns-after-flood.md.
+// It shows a known issue of the README, and fails once that is gone. See journal/bugs/shedding-returns-after-flood.md.
 func TestExpectedFailurePauseAfterStartInFloodCausesRefusals(t *testing.T) {
 	for floodStartSeconds, isRefusalExpected := range map[int]bool{0: true, 10: false} {
 		m, steady := newModel(Config{}, 4), newSource("", 0.6, 0, 30)

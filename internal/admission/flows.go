@@ -96,15 +96,15 @@ type flowTable struct {
 }
 
 // record counts an admitted request that stands for offeredCount offered ones.
-func (t *flowTable) record(ticket *Ticket, cost, starts, offeredCount float64) {
+func (t *flowTable) record(info *RequestInfo, cost, starts, offeredCount float64) {
 	sample := &flowMeter{demand: cost * offeredCount, arrivalRate: starts * offeredCount, admittedDemand: cost, admittedRate: starts}
 	t.total.add(sample)
-	hasPartition := ticket.Partition != 0 && ticket.Partition != runningKey
-	if hasPartition && t.partitions[ticket.Partition%partitionBucketCount].record(ticket, sample, &t.total, starts) {
+	hasPartition := info.Partition != 0 && info.Partition != runningKey
+	if hasPartition && t.partitions[info.Partition%partitionBucketCount].record(info, sample, &t.total, starts) {
 		return
 	}
-	tenant := t.findTenant(ticket.Tenant)
-	tenant.flows[ticket.getPriorityIndex()].add(sample)
+	tenant := t.findTenant(info.Tenant)
+	tenant.flows[info.getPriorityIndex()].add(sample)
 	tenant.startCount, tenant.usage = tenant.startCount+starts, tenant.usage+cost
 }
 

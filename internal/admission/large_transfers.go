@@ -7,17 +7,17 @@ const responseBytesPerCall = 16 * bytesPerCall
 
 // RecordResponse charges the flow of a request that RecordWork has counted for a response of work.Bytes,
 // as far as that costs more than its calls. It takes no lock otherwise.
-func (c *Controller) RecordResponse(now time.Time, ticket *Ticket, work Work) {
+func (c *Controller) RecordResponse(now time.Time, info *RequestInfo, work Work) {
 	cost := work.Bytes/responseBytesPerCall - work.Calls
 	if cost <= 0 {
 		return
 	}
-	offeredCount := ticket.estimateOfferedCount(work.Level)
+	offeredCount := info.estimateOfferedCount(work.Level)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.closeDueWindowLocked(now)
 	c.demand.window.cost += float64(cost)
-	c.flows.record(ticket, float64(cost), 0, offeredCount*c.windowWeight)
+	c.flows.record(info, float64(cost), 0, offeredCount*c.windowWeight)
 }
 
 // GetSmallRequestDelay returns the recent wait for the CPU, which tends to 0 while no small request is served.

@@ -56,7 +56,7 @@ func (c *Controller) closeDelayWindowsLocked(elapsed time.Duration, isHealthy bo
 	isThrottled := c.isOverloaded && c.demand.admitted.cost/rateTimeConstant.Seconds() < c.peakCapacity/2
 	for resource := range resourceCount {
 		meter := &c.delays[resource]
-		if meter.excuseDelay(elapsed, c.isOverloaded, isThrottled && c.isAboveTarget[resource]) {
+		if meter.raiseBaselineDelay(elapsed, c.isOverloaded, isThrottled && c.isAboveTarget[resource]) {
 			c.capacity, c.pressure = c.peakCapacity, 0
 		}
 		if isHealthy {

@@ -53,7 +53,7 @@ func (s *source) editFlow(edit func(*Flow, *rand.Rand)) *source {
 }
 
 type modelAction struct {
-	ticket             Ticket
+	info               RequestInfo
 	level              float32
 	arrival, latency   time.Duration
 	stageIndex         int
@@ -122,7 +122,7 @@ func (m *model) scheduleArrival(s *source, after time.Duration) {
 		startAt = s.pauseEnd
 	}
 	m.schedule(startAt, func() {
-		action := &modelAction{ticket: Ticket{Flow: s.drawFlow(m.random), ActionID: m.random.Uint64(), InProgress: s.claimsInProgress}, arrival: at}
+		action := &modelAction{info: RequestInfo{Flow: s.drawFlow(m.random), ActionID: m.random.Uint64(), InProgress: s.claimsInProgress}, arrival: at}
 		s.actions = append(s.actions, action)
 		m.sendStage(action)
 		m.scheduleArrival(s, at)
@@ -131,21 +131,21 @@ func (m *model) scheduleArrival(s *source, after time.Duration) {
 
 func (m *model) sendStage(action *modelAction) {
 	now, gateway, sentAt := modelEpoch.Add(m.now), m.random.IntN(len(m.reports)), m.now
-	shedding, timeout := m.reports[gateway].Lookup(now, &action.ticket.Flow), action.arrival+modelTimeout-m.now
-	if timeout < 0 || shedding.Refuses(now, &action.ticket) {
+	shedding, timeout := m.reports[gateway].Lookup(now, &action.info.Flow), action.arrival+modelTimeout-m.now
+	if timeout < 0 || shedding.Refuses(now, &action.info) {
 		action.isBroken = action.stageIndex > 0
 		return
 	}
 	if action.stageIndex == 0 {
 		action.level = shedding.Level
 	}
-	m.controller.RecordWork(now, &action.ticket, Work{Calls: 50, Timeout: timeout, Level: action.level})
+	m.controller.RecordWork(now, &action.info, Work{Calls: 50, Timeout: timeout, Level: action.level})
 	m.idleAt = max(m.idleAt, m.now) + time.Duration(m.random.ExpFloat64()*m.costFactor*float64(time.Second/modelCapacity/modelStageCount))
 	m.schedule(m.idleAt+modelRoundTrip+m.extraDelay(), func() {
 		m.controller.ObserveDelay(modelEpoch.Add(m.now), Reads, m.now-sentAt)
 		m.reports[gateway] = m.controller.GetReport()
 		if action.stageIndex++; action.stageIndex < modelStageCount {
-			action.ticket.InProgress = true
+			action.info.InProgress = true
 			m.startNextStage(action)
 		} else if action.latency = m.now - action.arrival; action.latency <= modelTimeout {
 			action.isServed = true

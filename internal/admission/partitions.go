@@ -18,17 +18,17 @@ type partitionBucket struct {
 }
 
 // record reports whether sample belongs to the flow of a culprit. total is the meter of all flows.
-func (b *partitionBucket) record(ticket *Ticket, sample, total *flowMeter, starts float64) (isCulprit bool) {
+func (b *partitionBucket) record(info *RequestInfo, sample, total *flowMeter, starts float64) (isCulprit bool) {
 	b.all.add(sample)
-	if b.partition != ticket.Partition {
+	if b.partition != info.Partition {
 		if b.votes -= sample.demand; b.votes > 0 || b.isHot {
 			return false
 		}
-		*b = partitionBucket{all: b.all, partition: ticket.Partition}
+		*b = partitionBucket{all: b.all, partition: info.Partition}
 	}
 	b.candidate.add(sample)
-	if b.votes += sample.demand; b.lastActionID != ticket.ActionID {
-		b.startCount, b.lastActionID = b.startCount+starts, ticket.ActionID
+	if b.votes += sample.demand; b.lastActionID != info.ActionID {
+		b.startCount, b.lastActionID = b.startCount+starts, info.ActionID
 	}
 	// A whole burst can arrive within one window, and would then count as the growth of its tenants.
 	b.classifyPartition(total)

@@ -25,7 +25,7 @@ type Report struct {
 	// Keys and Levels are parallel. A key is a partition's hash, a result of makeFlowKey or runningKey.
 	Keys   []uint64
 	Levels []float32
-	// HasDebt means that the ratio of Controller.ObserveDebt is near or above its target.
+	// HasDebt means that the ratio of Controller.ObserveCompactionLoad is near or above its target.
 	HasDebt bool
 	// CreatedAt is on the clock of the process that holds the report.
 	CreatedAt time.Time

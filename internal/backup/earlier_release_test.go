@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 
 	"github.com/kiwave/kvgate/internal/backup/objectstore"
-	"github.com/kiwave/kvgate/internal/simnet"
+	"github.com/kiwave/kvgate/internal/testing/simnet"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )

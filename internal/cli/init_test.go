@@ -8,9 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kiwave/kvgate/internal/faultfs"
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/storage"
+	"github.com/kiwave/kvgate/internal/testing/faultfs"
 )
 
 // The last node cannot save the first state until the third run.

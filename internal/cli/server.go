@@ -204,7 +204,7 @@ func newStorageCommand() *cobra.Command {
 				}
 				config.Logger = logger
 				config.Registerer, config.Tracer = flags.instrumentation.registry, flags.instrumentation.traces.Tracer()
-				if err := teardown.Defer(); err != nil {
+				if err := teardown.StartCleanupProcess(); err != nil {
 					logger.Info("peers will notice a crash only after this node's memory is freed", "error", err)
 				}
 				return startStorage(command.Context(), config)

@@ -8,10 +8,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kiwave/kvgate/internal/node"
-	"github.com/kiwave/kvgate/internal/resp"
+	"github.com/kiwave/kvgate/internal/redis/resp"
+	"github.com/kiwave/kvgate/internal/redis/sidecar"
 	"github.com/kiwave/kvgate/internal/runtimetuning"
 	"github.com/kiwave/kvgate/internal/security"
-	"github.com/kiwave/kvgate/internal/sidecar"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 

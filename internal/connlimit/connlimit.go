@@ -20,7 +20,7 @@ func GetGracePeriod(slotCount int) time.Duration {
 	return time.Duration(slotCount) * gracePerConnection
 }
 
-// shareFactor is how many times the free or evictable slots one tenant may have protected, as in package ledger.
+// shareFactor is how many times the free or evictable slots one tenant may have protected, as in package limiter.
 const shareFactor = 3
 
 // Limiter is safe for concurrent use.

@@ -11,7 +11,7 @@ import (
 // waits for the delays of a dead one. So the node that served the request starts those repairs. config_index
 // guards every step against the controller's. That controller fences no promotion, so only a removed node
 // is retired: it is draining, and gets no new learner.
-// See journal/bug-earlier-controller-delays-repair.md.
+// See journal/bugs/earlier-controller-delays-repair.md.
 
 // mayNeedDepartureRepair reports whether state, which may be nil, can have both such a controller and a departed node.
 func mayNeedDepartureRepair(state *wire.ClusterState) bool {

@@ -152,7 +152,7 @@ func TestEquallyLowDisksMoveNothing(t *testing.T) {
 	}
 }
 
-// It shows a known issue of the README, and fails once that is gone. See journal/bug-shard-size-omits-memtable.md.
+// It shows a known issue of the README, and fails once that is gone. See journal/bugs/shard-size-omits-memtable.md.
 func TestExpectedFailureUnflushedShardRepeatsItsMove(t *testing.T) {
 	d := newDiskModel(t, 1, 1, 57<<20, 0)
 	d.startDrain(45 << 20)
@@ -160,7 +160,7 @@ func TestExpectedFailureUnflushedShardRepeatsItsMove(t *testing.T) {
 	requireEqual(t, "learners are added in the second minute", d.runWithDisks(time.Minute) > 10, true)
 }
 
-// It shows a known issue of the README, and fails once that is gone. See journal/bug-overestimated-size-costs-a-zone.md.
+// It shows a known issue of the README, and fails once that is gone. See journal/bugs/overestimated-size-costs-a-zone.md.
 func TestExpectedFailureShardWithoutMarginLeavesItsZone(t *testing.T) {
 	d := newDiskModel(t, 1, 1, 57<<20, 57<<20)
 	d.startDrain(68 << 20)
@@ -208,7 +208,7 @@ func TestMarginNeverTakesTheLastCopyOutsideAZone(t *testing.T) {
 	}
 }
 
-// The test shows a known issue of the README, and fails once that is gone. See journal/bug-shard-stays-in-one-zone.md.
+// The test shows a known issue of the README, and fails once that is gone. See journal/bugs/shard-stays-in-one-zone.md.
 func TestExpectedFailureShardStaysInOneZoneBesideNodeWithoutMargin(t *testing.T) {
 	d := newDiskModel(t, 1, 4, 1<<20, 1<<20)
 	d.addSpare(3, 100<<30)
@@ -223,7 +223,7 @@ func TestExpectedFailureShardStaysInOneZoneBesideNodeWithoutMargin(t *testing.T)
 	requireEqual(t, "learners once it has the margin", d.runWithDisks(5*time.Minute), len(d.shards))
 }
 
-// The test shows a known issue of the README, and fails once that is gone. See journal/bug-last-outside-copy-fills-spare.md.
+// The test shows a known issue of the README, and fails once that is gone. See journal/bugs/last-outside-copy-fills-spare.md.
 func TestExpectedFailureLastCopyOutsideAZoneFillsSpare(t *testing.T) {
 	d := newDiskModel(t, 1, 8, 7<<20, 7<<20)
 	// The other two voters end in zone 0.

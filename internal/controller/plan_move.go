@@ -33,7 +33,7 @@ func (p *planner) advanceMove(shard *shardPlan) {
 			continue
 		}
 		// A cut link is no worse than a voter that is left behind.
-		requiresLinks := source != shard.findLeftBehindMember()
+		requiresLinks := source != shard.findStalledVoter()
 		if requiresLinks && !p.reachesMembers(others, p.getNode(learner)) {
 			continue
 		}
@@ -64,9 +64,9 @@ func (s *shardPlan) findVoter(node *nodePlan) *replicaView {
 	return s.voters[slices.IndexFunc(s.voters, func(voter *replicaView) bool { return voter.node == node.nodeView })]
 }
 
-// findLeftBehindMember returns a member that lags on a full disk, has an exhausted one or is in a crash loop, or nil. It may
+// findStalledVoter returns a member that lags on a full disk, has an exhausted one or is in a crash loop, or nil. It may
 // never catch up, and until it does no other voter of the shard can move.
-func (s *shardPlan) findLeftBehindMember() *nodePlan {
+func (s *shardPlan) findStalledVoter() *nodePlan {
 	for _, member := range s.members {
 		if member.isInCrashLoop || s.leader != nil && member.report.GetDiskFull() && slices.ContainsFunc(s.voters, func(voter *replicaView) bool {
 			return voter.node == member.nodeView && (!s.isInSync(voter) || member.report.DiskExhausted)
@@ -79,7 +79,7 @@ func (s *shardPlan) findLeftBehindMember() *nodePlan {
 
 // mustMoveFrom reports whether any healthy node is a better member than source.
 func (s *shardPlan) mustMoveFrom(source *nodePlan) bool {
-	return source.isDraining() || source == s.findLeftBehindMember()
+	return source.isDraining() || source == s.findStalledVoter()
 }
 
 // awaitsDrain reports whether a member must move. advanceMove takes any learner of such a shard for that member's
@@ -115,7 +115,7 @@ func (s *shardPlan) isMovable() bool {
 
 // findDrainSource returns the member that must move first, or nil.
 func (s *shardPlan) findDrainSource() *nodePlan {
-	source := s.findLeftBehindMember()
+	source := s.findStalledVoter()
 	if index := slices.IndexFunc(s.members, (*nodePlan).isDraining); source == nil && index >= 0 {
 		return s.members[index]
 	}
@@ -127,7 +127,7 @@ func (p *planner) startDrain(shard *shardPlan) {
 	if source == nil || !shard.isMovable() {
 		return
 	}
-	others, isLeftBehind := excludeNode(shard.members, source), source == shard.findLeftBehindMember()
+	others, isLeftBehind := excludeNode(shard.members, source), source == shard.findStalledVoter()
 	// If all nodes are in a crash loop, that of some is detected later.
 	target := p.chooseTarget(shard, others, nil, func(node *nodePlan) bool {
 		return node.isHealthy() && (node.hasLongRun || !source.isInCrashLoop) && (isLeftBehind || p.reachesMembers(others, node))

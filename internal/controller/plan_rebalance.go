@@ -61,7 +61,7 @@ func (p *planner) rebalanceReplicas() {
 	for len(targets) > 0 {
 		target := slices.MinFunc(targets, compareVoterCounts)
 		waitingVoterCount, isWaiting := waitingVoterCounts[target.zoneIndex]
-		if target.isShedding || p.lacksSpaceForReplica(target) || isWaiting && isImbalanced(target.voterCount, waitingVoterCount) {
+		if target.isMoveSource || p.lacksSpaceForReplica(target) || isWaiting && isImbalanced(target.voterCount, waitingVoterCount) {
 			targets = excludeNode(targets, target)
 			continue
 		}

@@ -191,7 +191,7 @@ func chooseSwap(rules swapRules, source, target *nodeCost) (heavy, light *shardP
 
 // chooseMoveSource returns the member that learner is to replace, or nil if it is surplus.
 func (p *planner) chooseMoveSource(shard *shardPlan, learner *replicaView) *nodePlan {
-	if source := shard.findLeftBehindMember(); source != nil {
+	if source := shard.findStalledVoter(); source != nil {
 		return source
 	}
 	switch move, found := p.history.swapMoves[shard.descriptor.ShardId]; {

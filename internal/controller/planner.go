@@ -65,8 +65,8 @@ type nodePlan struct {
 	voterCount, peerCount, leaderCount int
 	// receivingCount and sendingCount are the learners that are catching up on and from this node.
 	receivingCount, sendingCount int
-	// isGaining and isShedding are true if a move in progress ends or starts here.
-	isGaining, isShedding bool
+	// isGaining and isMoveSource are true if a move in progress ends or starts here.
+	isGaining, isMoveSource bool
 	// newLeaderCount is the number of leadership transfers to this node in this round.
 	newLeaderCount int
 }
@@ -176,7 +176,7 @@ func (p *planner) replaceMember(shard *shardPlan, source, target *nodePlan) {
 	shard.members = excludeNode(shard.members, source)
 	p.adjustMembership(shard.members, source, -1)
 	p.addMember(shard, target)
-	source.isShedding, target.isGaining = true, true
+	source.isMoveSource, target.isGaining = true, true
 }
 
 // adjustMembership counts one more (delta 1) or one fewer (delta -1) shard that node shares with others.

@@ -11,7 +11,7 @@ import (
 )
 
 // A retired identity quarantines its data, so only the shards' descriptors can prove that retirement is
-// safe: a shard's availability can end, but a demotion stays committed. See journal/bug-retired-intact-disks.md.
+// safe: a shard's availability can end, but a demotion stays committed. See journal/bugs/retired-intact-disks.md.
 
 var errStaleView = errors.New("the cluster state has changed since the reports were collected")
 

@@ -35,7 +35,7 @@ func (p *planner) diagnoseTarget(drain pendingDrain, target *nodePlan) string {
 	if drain.shard.wouldFillDisk(target, 0) {
 		return "it would fill the disk; free some space or add a node"
 	}
-	if drain.source != drain.shard.findLeftBehindMember() {
+	if drain.source != drain.shard.findStalledVoter() {
 		for _, member := range drain.shard.members {
 			if member != drain.source && !p.reachesMembers([]*nodePlan{member}, target) {
 				return fmt.Sprintf("the link to its voter on %s is cut; check the firewalls and routes in both directions, or add a node", member.Name)

@@ -109,7 +109,7 @@ func TestOnePeersJudgementShowsInStatusAndStopsRebalancing(t *testing.T) {
 	m := newModelCluster(t, 1, 3, 3, 6, Config{})
 	m.runFor(time.Minute)
 	reports := m.buildReports()
-	reports[0].Peers = []*wire.PeerReport{{NodeId: reports[1].Node.Id, Judgement: wire.NodeCondition_NODE_CONDITION_UNREACHABLE}}
+	reports[0].Peers = []*wire.PeerReport{{NodeId: reports[1].Node.Id, ReportedCondition: wire.NodeCondition_NODE_CONDITION_UNREACHABLE}}
 	view := newClusterView(m.state, reports)
 	for index, expected := range []string{"healthy", "unreachable", "healthy"} {
 		requireEqual(t, "condition", summarizeStatus(view).Nodes[index].Condition.Name(), expected)

@@ -120,7 +120,7 @@ func (v *clusterView) resolveConditions() {
 		node.condition = max(node.condition, node.report.GetCondition())
 		for _, peer := range node.report.GetPeers() {
 			if judged := v.nodeByID[peer.NodeId]; judged != nil {
-				judged.condition = max(judged.condition, peer.Judgement)
+				judged.condition = max(judged.condition, peer.ReportedCondition)
 				judged.crashLoopTime = max(judged.crashLoopTime, time.Duration(peer.CrashLoopMs)*time.Millisecond)
 			}
 		}

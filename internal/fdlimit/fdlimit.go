@@ -17,7 +17,7 @@ const (
 // A Share is one user's part of the descriptors.
 type Share struct{ sixteenths, maxCount int }
 
-// The shares of a role add up to at most 13 sixteenths. The maxima of a gateway, with its ledger, keep it
+// The shares of a role add up to at most 13 sixteenths. The maxima of a gateway, with its limiter, keep it
 // under 256 MiB; see journal/gateway-memory.md.
 var (
 	AdminPort     = Share{1, 256}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -22,7 +22,7 @@ const (
 // directory is the gateway list that clients watch.
 type directory struct {
 	ownAddress, ownZone string
-	watchers            *ledger.Pool
+	watchers            *quota.Pool
 	sources             listSources
 
 	mutex          sync.Mutex
@@ -42,7 +42,7 @@ type listState struct {
 }
 
 func newDirectory(ownAddress, ownZone string) *directory {
-	d := &directory{ownAddress: ownAddress, ownZone: ownZone, watchers: ledger.NewPool(maxDirectoryWatchers), changed: make(chan struct{})}
+	d := &directory{ownAddress: ownAddress, ownZone: ownZone, watchers: quota.NewPool(maxDirectoryWatchers), changed: make(chan struct{})}
 	d.setAnnounced(nil, listState{isPartial: true, isUnavailable: true})
 	return d
 }
@@ -112,7 +112,7 @@ func (g *Gateway) handleWatchGateways(call *transport.Call) {
 		g.replyWithList(call, list)
 		return
 	}
-	charge := ledger.Charge{Pool: g.directory.watchers, Tenant: &call.GetTenant().Watchers}
+	charge := quota.Charge{Pool: g.directory.watchers, Tenant: &call.GetTenant().Watchers}
 	if !charge.TryAdd(1) {
 		call.Fail(fmt.Errorf("the tenant has its share of the gateway list's limit of %d watchers", maxDirectoryWatchers))
 		return

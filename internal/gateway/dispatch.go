@@ -44,7 +44,7 @@ func (e *execution) dispatchLocked(now time.Time) {
 		}
 		isResend := task.route != nil
 		if nodeIndex := e.routeTaskLocked(now, view, task, retryDue); nodeIndex != noNode {
-			if detours != nil || view.nodes[nodeIndex].isDoubted() {
+			if detours != nil || view.nodes[nodeIndex].mayBeUnreachable() {
 				if nodeIndex = e.selectDetourLocked(now, view, &detours, task, nodeIndex); nodeIndex == noNode {
 					continue
 				}

@@ -1,5 +1,5 @@
 // Package gateway is the stateless tier between clients and storage nodes. It admits a request,
-// validates it, sends one frame to each storage node that leads one of its shards or witnesses one of its
+// validates it, sends one frame to each storage node that leads one of its shards or confirms one of its
 // reads, and merges the answers. A request runs to completion on transport callbacks and has no goroutine.
 //
 // Invariants:

@@ -18,7 +18,7 @@ type execution struct {
 	request     *wire.Request
 	namespaceID uint32
 	callCount   int
-	ticket      admission.Ticket
+	info        admission.RequestInfo
 	// level is the shedding level under which the request was admitted.
 	level      float32
 	resources  resources
@@ -70,7 +70,7 @@ type task struct {
 	isLeaderOnly, isLate bool
 	// isResized means that the read has been sent again with a reservation, of which reservedBytes is unused.
 	isResized bool
-	// isPaced means that the read waits for its turn in the ledger's pacer.
+	// isPaced means that the read waits for its turn in the limiter's pacer.
 	isPaced       bool
 	reservedBytes int32
 }
@@ -230,7 +230,7 @@ func (e *execution) finish(now time.Time) {
 	for _, fanOut := range e.fanOuts {
 		e.results[fanOut.index] = mergeLookup(e.request.Operations[fanOut.index], fanOut.listResults(e.results))
 	}
-	g.admission.RecordResponse(now, &e.ticket, admission.Work{Calls: e.callCount, Bytes: e.responseBytes, Level: e.level})
+	g.admission.RecordResponse(now, &e.info, admission.Work{Calls: e.callCount, Bytes: e.responseBytes, Level: e.level})
 	g.removeExecution(e)
 	e.resources.reservation.Release()
 	g.concurrency.RecordCompletion(e.callCount, now.Sub(e.receivedAt)+e.schedulerDelay)

@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/simnet"
+	"github.com/kiwave/kvgate/internal/testing/simnet"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -66,7 +66,7 @@ func runWithCluster(t *testing.T, config Config, test func(t *testing.T, c *fake
 		}
 		test(t, c)
 		// A poll of a crashed node is charged for the round trip of its dial.
-		if c.gateway.ledger.Requests.Used() != 0 {
+		if c.gateway.limiter.Requests.Used() != 0 {
 			advanceTime(2 * time.Millisecond)
 		}
 		c.requireNothingOutstanding()
@@ -377,11 +377,11 @@ func (c *fakeCluster) requireNothingOutstanding() {
 	for _, node := range g.view.Load().nodes {
 		heldCalls += node.waiting.Calls.Used()
 	}
-	if heldBytes := g.ledger.Requests.Used() + g.ledger.Responses.Used(); heldBytes != 0 {
+	if heldBytes := g.limiter.Requests.Used() + g.limiter.Responses.Used(); heldBytes != 0 {
 		c.t.Errorf("leaked %d bytes of the memory budgets", heldBytes)
 	}
-	if g.ledger.OutstandingCalls() != 0 || len(g.listExecutions()) != 0 || heldCalls != 0 {
-		c.t.Errorf("leaked %d admitted calls, %d executions and %d calls of quota", g.ledger.OutstandingCalls(), len(g.listExecutions()), heldCalls)
+	if g.limiter.OutstandingCalls() != 0 || len(g.listExecutions()) != 0 || heldCalls != 0 {
+		c.t.Errorf("leaked %d admitted calls, %d executions and %d calls of quota", g.limiter.OutstandingCalls(), len(g.listExecutions()), heldCalls)
 	}
 }
 

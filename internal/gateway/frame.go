@@ -8,7 +8,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/batchorder"
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -113,7 +113,7 @@ func (e *execution) sendFrameLocked(now time.Time, node *storageNode, request *w
 	})
 	if err != nil {
 		e.failFrameLocked(now, frame, err)
-	} else if request.ReservedResponseBytes > ledger.MaxSmallBytes {
+	} else if request.ReservedResponseBytes > quota.MaxSmallBytes {
 		frame.pending.MarkReserved()
 	}
 }

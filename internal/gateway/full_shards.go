@@ -34,7 +34,7 @@ func (g *Gateway) recordFullShards(age time.Duration, node *storageNode, shardID
 // writes to that shard are left to its leader, whose response renews or clears its list.
 func (e *execution) refuseWritesIfShardIsFullLocked(now time.Time) {
 	age := e.gateway.getAge(now)
-	if age >= time.Duration(e.gateway.fullShardsUntil.Load()) || e.ticket.IsStandalone {
+	if age >= time.Duration(e.gateway.fullShardsUntil.Load()) || e.info.IsStandalone {
 		return
 	}
 	view := e.gateway.view.Load()

@@ -20,7 +20,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/balancer"
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/schedulerdelay"
 	"github.com/kiwave/kvgate/internal/telemetry"
 	"github.com/kiwave/kvgate/internal/topology"
@@ -53,8 +53,8 @@ type Config struct {
 	// OnConfig, if set, receives each cluster configuration before requests use it, one at a time.
 	OnConfig func(*wire.ClusterConfig)
 	// Limits bounds the calls and bytes of the gateway and of the servers in front of it. A zero field
-	// selects that of ledger.GatewayLimits.
-	Limits ledger.Limits
+	// selects that of quota.GatewayLimits.
+	Limits quota.Limits
 	// Loops is that of the server that calls Handle, or nil.
 	Loops *eventloop.Group
 }
@@ -69,7 +69,7 @@ type Gateway struct {
 	metrics     *metrics
 	telemetry   telemetry.Recorder
 	scheduler   *schedulerdelay.Monitor
-	ledger      *ledger.Ledger
+	limiter     *quota.Limiter
 	directory   *directory
 	prober      nodeProber
 	outages     outageTable
@@ -91,7 +91,7 @@ type Gateway struct {
 	fullShardsUntil atomic.Int64
 	hotPartitions   hotPartitionSet
 	// parked counts the requests that wait for a leader.
-	parked      ledger.Destination
+	parked      quota.Destination
 	stateChecks singleflight.Group
 
 	// ctx ends at Close, and announcement at Withdraw or Close.
@@ -117,7 +117,7 @@ type Gateway struct {
 
 // New starts a gateway. It does not wait for the cluster; see Ready.
 func New(config Config) (*Gateway, error) {
-	config.Limits = config.Limits.WithDefaults(ledger.GatewayLimits)
+	config.Limits = config.Limits.WithDefaults(quota.GatewayLimits)
 	config.Limits.Disabled = config.Admission.Disabled
 	if err := config.validate(); err != nil {
 		return nil, err
@@ -128,7 +128,7 @@ func New(config Config) (*Gateway, error) {
 	if config.Network == nil {
 		config.Network = transport.TCP
 	}
-	limits := ledger.New(config.Limits)
+	limits := quota.New(config.Limits)
 	config.Admission.GetOutstandingCalls = limits.OutstandingCalls
 	g := &Gateway{
 		initialPolicyDone: make(chan struct{}),
@@ -136,7 +136,7 @@ func New(config Config) (*Gateway, error) {
 		id:                rand.Uint64() | 1,
 		admission:         admission.New(config.Admission),
 		scheduler:         schedulerdelay.NewMonitor(),
-		ledger:            limits,
+		limiter:           limits,
 		directory:         newDirectory(config.Address, config.Zone),
 		prober:            nodeProber{tickDue: make(chan struct{}, 1)},
 		viewChanged:       make(chan struct{}, 1),
@@ -196,8 +196,8 @@ func (g *Gateway) Handle(call *transport.Call) {
 	}
 }
 
-// Ledger returns the ledger that the servers in front of the gateway must share.
-func (g *Gateway) Ledger() *ledger.Ledger { return g.ledger }
+// Limiter returns the limiter that the servers in front of the gateway must share.
+func (g *Gateway) Limiter() *quota.Limiter { return g.limiter }
 
 // StorageAddresses returns the addresses of the storage nodes. It has none until the seeds have selected a cluster.
 func (g *Gateway) StorageAddresses() []string {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -55,7 +55,7 @@ func (c *fakeCluster) deferLargeReads(readCount int, nodeWait time.Duration) {
 		if readCount--; readCount < 0 {
 			return nil
 		}
-		refusal := wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter+nodeWait, "the read must wait for its turn")
+		refusal := wire.NewRefusal(wire.CodeOverloaded, quota.RetryAfter+nodeWait, "the read must wait for its turn")
 		refusal.Detail.RequiredBytes = 1 << 20
 		return refusal
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/balancer"
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -54,9 +54,9 @@ func TestTenantRateLimit(t *testing.T) {
 		requireServed("after half a second", "limited", false, 5)
 		requireServed("actions in progress", "limited", true, 10)
 
-		refusal := c.gateway.Screen(time.Now(), &wire.Request{Tenant: "limited", ActionId: 1}, 1)
+		refusal := c.gateway.CheckEarlyAdmission(time.Now(), &wire.Request{Tenant: "limited", ActionId: 1}, 1)
 		if refusal == nil || !strings.Contains(refusal.Detail.Message, "max_calls_per_second=10") {
-			t.Fatalf("Screen returned %v", refusal)
+			t.Fatalf("CheckEarlyAdmission returned %v", refusal)
 		}
 		advanceTime(refusal.RetryAfter())
 		requireServed("after the hint", "limited", false, 1)
@@ -88,10 +88,10 @@ func TestTenantOutstandingLimit(t *testing.T) {
 
 func TestUsedResponseBudgetNeverReportsAnAppliedWriteAsRefused(t *testing.T) {
 	const limitBytes = 1 << 20
-	limits := ledger.Limits{RequestBytes: limitBytes, ResponseBytes: limitBytes}
+	limits := quota.Limits{RequestBytes: limitBytes, ResponseBytes: limitBytes}
 	runWithCluster(t, Config{Limits: limits}, func(t *testing.T, c *fakeCluster) {
 		c.callGateway(newPut(1, strings.Repeat("x", limitBytes/2)), newPut(2, "small")).requireCodes(t, wire.CodeOK, wire.CodeOK)
-		large, small := ledger.Charge{Pool: c.gateway.ledger.Responses}, ledger.Charge{Pool: c.gateway.ledger.Responses}
+		large, small := quota.Charge{Pool: c.gateway.limiter.Responses}, quota.Charge{Pool: c.gateway.limiter.Responses}
 		large.Add(limitBytes)
 		c.callGateway(newGet(2)).requireCodes(t, wire.CodeOK)
 		// The transport discards this response, and the write's result with it.

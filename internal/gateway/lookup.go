@@ -24,7 +24,7 @@ func (e *execution) prepareLookupLocked(now time.Time, index int) {
 		e.tasks[index] = newLookupTask(requestID, info.Hash, info.Hash)
 		return
 	}
-	if refusal := g.ledger.SpendLookup(now, e.resources.tenant); refusal != nil {
+	if refusal := g.limiter.SpendLookup(now, e.resources.tenant); refusal != nil {
 		e.setResultLocked(index, g.refuseAtLimit(e.request.Tenant, refusal, 1))
 		return
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -66,19 +66,19 @@ func TestOpaqueLookupAsksEveryShard(t *testing.T) {
 // The lookups' parts also overflow the frame of node 1, which the fake would reject.
 func TestOpaqueLookupsAreRateLimited(t *testing.T) {
 	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
-		const getCount = wire.MaxBatchOperations - ledger.LookupBurst - 1
+		const getCount = wire.MaxBatchOperations - quota.LookupBurst - 1
 		c.callGateway(slices.Concat(
-			slices.Repeat([]*wire.Operation{newGet(1)}, getCount), slices.Repeat([]*wire.Operation{newLookup("id")}, ledger.LookupBurst+1),
+			slices.Repeat([]*wire.Operation{newGet(1)}, getCount), slices.Repeat([]*wire.Operation{newLookup("id")}, quota.LookupBurst+1),
 		)...).requireCodes(t, slices.Concat(
-			slices.Repeat([]wire.Code{wire.CodeNotFound}, getCount), slices.Repeat([]wire.Code{wire.CodeOK}, ledger.LookupBurst), []wire.Code{wire.CodeOverloaded},
+			slices.Repeat([]wire.Code{wire.CodeNotFound}, getCount), slices.Repeat([]wire.Code{wire.CodeOK}, quota.LookupBurst), []wire.Code{wire.CodeOverloaded},
 		)...)
 		other := newRequest(slices.Repeat([]*wire.Operation{newLookup("id")}, 40)...)
 		other.Tenant = "other"
 		(<-c.startCall(other)).requireCodes(t, slices.Repeat([]wire.Code{wire.CodeOK}, 40)...)
 		// The first tenant may hold what is free, which is 40 less than it holds. Each drained lookup gains it 2.
-		advanceTime(20 * time.Second / ledger.LookupsPerSecond)
+		advanceTime(20 * time.Second / quota.LookupsPerSecond)
 		c.callGateway(newLookup("id")).requireCodes(t, wire.CodeOverloaded)
-		advanceTime(time.Second / ledger.LookupsPerSecond)
+		advanceTime(time.Second / quota.LookupsPerSecond)
 		c.callGateway(newLookup("id")).requireCodes(t, wire.CodeOK)
 	})
 }

@@ -9,13 +9,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kiwave/kvgate/internal/admission"
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/telemetry"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// The causes of refusals, besides those of package ledger.
+// The causes of refusals, besides those of package limiter.
 const (
 	causeDeadline  = "deadline"
 	causeOverload  = "overload"
@@ -75,7 +75,7 @@ func newMetrics(g *Gateway) *metrics {
 	m.tenantRefusals.WithLabelValues("")
 	refusals := prometheus.NewCounterVec(prometheus.CounterOpts{Name: prefix + "refused_calls_total", Help: "Calls refused, by cause."}, []string{"cause"})
 	for _, cause := range []string{
-		ledger.CauseCallLimit, ledger.CauseByteLimit, ledger.CauseTenantLimit, ledger.CauseLookupRate, causeDeadline, causeOverload,
+		quota.CauseCallLimit, quota.CauseByteLimit, quota.CauseTenantLimit, quota.CauseLookupRate, causeDeadline, causeOverload,
 		causeNotReady, causeCancelled, causeNoLeader, causeNodeLimit, causeStorage, causeMemory,
 	} {
 		m.refusals[cause] = refusals.WithLabelValues(cause)
@@ -87,14 +87,14 @@ func newMetrics(g *Gateway) *metrics {
 		m.quorumReads[kind].served, m.quorumReads[kind].unproven = quorumReads.WithLabelValues(source, "served"), quorumReads.WithLabelValues(source, "unproven")
 	}
 	m.collectors = append(m.collectors, quorumReads, m.latency, m.queueWait, unanswered, m.tenantRefusals, refusals)
-	addGauge("outstanding_calls", "Calls admitted and not yet answered.", func() float64 { return float64(g.ledger.OutstandingCalls()) })
+	addGauge("outstanding_calls", "Calls admitted and not yet answered.", func() float64 { return float64(g.limiter.OutstandingCalls()) })
 	addGauge("queue_delay_seconds", "Recent wait of a request before the gateway began to work on it.", func() float64 {
 		return g.admission.GetDelay(time.Now(), admission.Queue).Seconds()
 	})
 	addGauge("config_revision", "Revision of the configuration in use.", func() float64 { return float64(g.view.Load().settings.revision) })
 	addGauge("concurrency_ratio", "Recent concurrency over the fleet's mean; 0 if that is unknown.", func() float64 { return g.ConcurrencyRatio(time.Now()) })
-	addGauge("request_buffer_bytes", "Memory held by requests.", func() float64 { return float64(g.ledger.Requests.Used()) })
-	addGauge("response_buffer_bytes", "Memory held by responses.", func() float64 { return float64(g.ledger.Responses.Used()) })
+	addGauge("request_buffer_bytes", "Memory held by requests.", func() float64 { return float64(g.limiter.Requests.Used()) })
+	addGauge("response_buffer_bytes", "Memory held by responses.", func() float64 { return float64(g.limiter.Responses.Used()) })
 	addGauge("cluster_state_version", "Version of the cluster state in use.", func() float64 { return float64(g.view.Load().version) })
 	return m
 }
@@ -175,7 +175,7 @@ func (g *Gateway) handleTelemetry(call *transport.Call) {
 		call.CloseConnection()
 		return
 	}
-	call.Reply(g.telemetry.Report(time.Now(), g.ledger.OutstandingCalls(), int(min(request.MaxSampleCount, telemetry.MaxSampleCount))))
+	call.Reply(g.telemetry.Report(time.Now(), g.limiter.OutstandingCalls(), int(min(request.MaxSampleCount, telemetry.MaxSampleCount))))
 }
 
 // countFirstRequest counts the action of an HTTP client, which reports none itself.

@@ -8,13 +8,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 func TestOnlyConfiguredTenantsBecomeLabels(t *testing.T) {
 	registry := prometheus.NewRegistry()
-	runWithCluster(t, Config{Limits: ledger.Limits{Calls: 1}, Registerer: registry}, func(t *testing.T, c *fakeCluster) {
+	runWithCluster(t, Config{Limits: quota.Limits{Calls: 1}, Registerer: registry}, func(t *testing.T, c *fakeCluster) {
 		fetchTelemetry := func() *wire.Telemetry {
 			report := &wire.Telemetry{}
 			if err := c.client.Call(t.Context(), wire.Method_METHOD_TELEMETRY, &wire.TelemetryRequest{MaxSampleCount: 5}, report); err != nil {

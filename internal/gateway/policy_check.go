@@ -3,7 +3,7 @@ package gateway
 import (
 	"time"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -82,7 +82,7 @@ func (g *Gateway) handleAuthorizedExecute(call *transport.Call) {
 		g.handleExecute(call)
 		return
 	}
-	charge := ledger.Charge{Pool: g.ledger.Requests, Tenant: &call.GetTenant().Requests, IsInProgress: true}
+	charge := quota.Charge{Pool: g.limiter.Requests, Tenant: &call.GetTenant().Requests, IsInProgress: true}
 	if !charge.TryAdd(policyWaitBytes+len(call.Payload)) || !g.startGoroutine(func() {
 		refusal := g.CheckPolicy()
 		if charge.Release(); refusal != nil || call.Grant.GetContext().Err() != nil {

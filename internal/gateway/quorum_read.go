@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/batchorder"
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -15,7 +15,7 @@ import (
 
 // A quorum read asks two replicas of a shard at once, and uses the results only if wire.ProvesCurrent accepts
 // their evidence. It runs beside the leader's path, which takes over whatever it cannot prove. A first attempt
-// holds its tasks back from that path until it fails, lacks a witness or its leader is replaced. A hedge holds none.
+// holds its tasks back from that path until it fails, lacks a quorum replica or its leader is replaced. A hedge holds none.
 
 // readKind is where the results of a quorum read come from.
 type readKind int
@@ -59,7 +59,7 @@ type readGroup struct {
 	// isLeaderless means that the leader's path would refuse the reads.
 	isLeaderless bool
 	// snapshot is set for readKindCached.
-	snapshot *partitionSnapshot
+	snapshot *partitionCacheEntry
 	answers  []readAnswer
 	// awaitedCount counts the replicas that have not answered, and awaitedDataCount those of them that read.
 	awaitedCount, awaitedDataCount int
@@ -133,7 +133,7 @@ func (e *execution) sendPlanLocked(now time.Time, plan *readPlan) {
 	// A large result is late because of its size, and a hedge's copies would only be later. A contended tenant must
 	// reserve it first.
 	if request.ReadQuery = query; e.quorum.hedgeCount > 0 || e.resources.tenant.IsContended(now) {
-		request.ReservedResponseBytes = ledger.MaxSmallBytes
+		request.ReservedResponseBytes = quota.MaxSmallBytes
 	}
 	e.quorum.frames = append(e.quorum.frames, plan.frames...)
 	for _, frame := range plan.frames {
@@ -241,7 +241,7 @@ func (e *execution) recordAnswersLocked(now time.Time, frame *quorumFrame, respo
 		if group.isOver {
 			continue
 		}
-		if !answer.evidence.IsWitness() {
+		if !answer.evidence.IsQuorumReplica() {
 			frame.node.timing.startAvoidance(now.Sub(e.gateway.startedAt))
 		}
 		if !isRetained || answer.evidence.GetDataIndex() == 0 || slices.ContainsFunc(answer.results, group.needsLeaderPath) {
@@ -327,7 +327,7 @@ func (e *execution) endOtherAttemptsLocked(task *task) (hasReleased bool) {
 // retainAnswersLocked charges a response of payloadBytes, or ends its first attempts and returns false. Each node
 // serves its first read whatever its size, so the responses of many nodes could exceed the budget many times.
 func (e *execution) retainAnswersLocked(now time.Time, frame *quorumFrame, payloadBytes int) bool {
-	isLarge := payloadBytes > ledger.MaxSmallBytes
+	isLarge := payloadBytes > quota.MaxSmallBytes
 	switch {
 	case isLarge && e.quorum.largePayloadBytes >= e.request.ResponseBudget():
 		e.endHeldReadsLocked(frame, &wire.Result{Code: wire.CodeResponseFull})

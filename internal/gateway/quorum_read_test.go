@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -40,7 +40,7 @@ func (c *fakeCluster) countQueriesAndOperations() (queryCount, operationCount in
 	return c.queryCount, operationCount
 }
 
-func TestWitnessesShareTheFramesOfLeaders(t *testing.T) {
+func TestQuorumReplicasShareTheFramesOfLeaders(t *testing.T) {
 	runWithCluster(t, Config{Reads: ReadConfig{HotPartitions: HotPartitionsOff}}, func(t *testing.T, c *fakeCluster) {
 		const requestCount = 20
 		for range requestCount {
@@ -52,7 +52,7 @@ func TestWitnessesShareTheFramesOfLeaders(t *testing.T) {
 	})
 }
 
-func TestLateWitnessIsReplacedWithoutSecondRead(t *testing.T) {
+func TestLateQuorumReplicaIsReplacedWithoutSecondRead(t *testing.T) {
 	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
 		c.gateway.view.Load().nodes[2].timing.recordLateness(time.Nanosecond)
 		c.callGateway()
@@ -68,7 +68,7 @@ func TestLateWitnessIsReplacedWithoutSecondRead(t *testing.T) {
 	})
 }
 
-func TestReadWithoutWitnessTakesTheLeadersPath(t *testing.T) {
+func TestReadWithoutQuorumReplicaTakesTheLeadersPath(t *testing.T) {
 	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
 		c.callGateway()
 		c.network.Pause(formatHost(2))
@@ -83,7 +83,7 @@ func TestHeldReadMovesToTheNewLeader(t *testing.T) {
 	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
 		c.network.Pause(formatHost(1))
 		// A contended tenant sends no hedge, which could reach the new leader too.
-		c.gateway.ledger.GetTenant("").MarkContended(time.Now())
+		c.gateway.limiter.GetTenant("").MarkContended(time.Now())
 		responses := c.startCall(newRequest(newGet(1)))
 		advanceTime(50 * millisecond)
 		c.electLeader(1, 2, true)
@@ -108,7 +108,7 @@ func TestRefusedReadIsNotSentAgain(t *testing.T) {
 
 // The gateway has memory for one value and the fragments of another.
 func TestReadsPastTheBudgetNeedNoMemory(t *testing.T) {
-	const valueBytes = ledger.MaxSmallBytes + 1
+	const valueBytes = quota.MaxSmallBytes + 1
 	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
 		request := newRequest(newGet(1), newGet(2), newGet(3))
 		request.MaxResponseBytes = valueBytes
@@ -116,8 +116,8 @@ func TestReadsPastTheBudgetNeedNoMemory(t *testing.T) {
 			c.callGateway(newPut(nodeID, strings.Repeat("x", valueBytes))).requireCodes(t, wire.CodeOK)
 			c.network.SetLinkLatency(formatHost(nodeID), "gateway", time.Duration(nodeID)*millisecond/2, 0)
 		}
-		others := ledger.Charge{Pool: c.gateway.ledger.Responses}
-		others.Add(int(ledger.GatewayLimits.ResponseBytes) - valueBytes*5/2)
+		others := quota.Charge{Pool: c.gateway.limiter.Responses}
+		others.Add(int(quota.GatewayLimits.ResponseBytes) - valueBytes*5/2)
 		defer others.Release()
 		(<-c.startCall(request)).requireCodes(t, wire.CodeOK, wire.CodeResponseFull, wire.CodeResponseFull)
 	})

@@ -60,8 +60,8 @@ func (m *membership) isUnreachable(age time.Duration, nodeIndex int32) bool {
 	return hasLasted(node.silentSince.Load()) || hasLasted(node.failingSince.Load()) && !node.channel.Ready()
 }
 
-// isDoubted is a cheap precondition of isUnreachable.
-func (n *storageNode) isDoubted() bool {
+// mayBeUnreachable is a cheap precondition of isUnreachable.
+func (n *storageNode) mayBeUnreachable() bool {
 	return n.failingSince.Load()|n.silentSince.Load() != 0
 }
 

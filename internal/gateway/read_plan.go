@@ -123,7 +123,7 @@ func (p *readPlan) addLeaderlessAttempt(e *execution, now time.Time, group *read
 }
 
 // addFirstAttempts holds the groups whose reads go to a pair of replicas. All leaders are added first, so that
-// the witnesses can be chosen among the nodes that get a frame anyway.
+// the quorum replicas can be chosen among the nodes that get a frame anyway.
 func (p *readPlan) addFirstAttempts(e *execution, groups []*readGroup) {
 	for _, group := range groups {
 		if p.addData(e, group) {
@@ -134,9 +134,9 @@ func (p *readPlan) addFirstAttempts(e *execution, groups []*readGroup) {
 		if group.leader == nil {
 			continue
 		}
-		// If the last witness has just become unavailable, the leader's answer proves nothing and releases the group.
-		if witness := p.selectWitness(group.route, group.leader); witness != nil {
-			p.addPart(witness, group, false)
+		// If the last quorum replica has just become unavailable, the leader's answer proves nothing and releases the group.
+		if replica := p.selectQuorumReplica(group.route, group.leader); replica != nil {
+			p.addPart(replica, group, false)
 		}
 	}
 }
@@ -151,10 +151,10 @@ func (p *readPlan) addData(e *execution, group *readGroup) bool {
 		return false
 	}
 	p.probeLateReplicas(group.route.ShardID)
-	isWitness := func(nodeIndex int32) bool {
+	isQuorumReplica := func(nodeIndex int32) bool {
 		return nodeIndex != leaderIndex && p.view.nodes[nodeIndex].isAvailable(p.age)
 	}
-	if !p.view.nodes[leaderIndex].isAvailable(p.age) || !slices.ContainsFunc(p.view.replicaNodes[group.route.ShardID], isWitness) {
+	if !p.view.nodes[leaderIndex].isAvailable(p.age) || !slices.ContainsFunc(p.view.replicaNodes[group.route.ShardID], isQuorumReplica) {
 		return false
 	}
 	group.kind, group.leader = readKindLeader, p.view.nodes[leaderIndex]
@@ -162,8 +162,8 @@ func (p *readPlan) addData(e *execution, group *readGroup) bool {
 	return true
 }
 
-// addEveryWitness asks all followers for the evidence that the group's first witness has not given.
-func (p *readPlan) addEveryWitness(group *readGroup) {
+// addEveryQuorumReplica asks all followers for the evidence that the group's first quorum replica has not given.
+func (p *readPlan) addEveryQuorumReplica(group *readGroup) {
 	for _, nodeIndex := range p.view.replicaNodes[group.route.ShardID] {
 		if node := p.view.nodes[nodeIndex]; node != group.leader && node.channel.Ready() {
 			p.addPart(node, group, false)
@@ -197,8 +197,8 @@ func (p *readPlan) addEveryReplica(e *execution, group *readGroup, includesLeade
 
 // addValidation asks any two replicas about the group's snapshot.
 func (p *readPlan) addValidation(group *readGroup) bool {
-	first := p.selectWitness(group.route, nil)
-	second := p.selectWitness(group.route, first)
+	first := p.selectQuorumReplica(group.route, nil)
+	second := p.selectQuorumReplica(group.route, first)
 	if second == nil {
 		return false
 	}
@@ -207,10 +207,10 @@ func (p *readPlan) addValidation(group *readGroup) bool {
 	return true
 }
 
-// selectWitness returns an available replica's node other than excluded, or nil. A node that was late comes last,
+// selectQuorumReplica returns an available replica's node other than excluded, or nil. A node that was late comes last,
 // unless it gets a frame anyway. Under saturation every node is late now and then, so lateness excludes none. Among
 // equals it prefers a node that sheds no load, then one that gets a frame anyway, then one in the gateway's zone.
-func (p *readPlan) selectWitness(route *topology.Route, excluded *storageNode) (best *storageNode) {
+func (p *readPlan) selectQuorumReplica(route *topology.Route, excluded *storageNode) (best *storageNode) {
 	replicas, bestScore, bestLateAt := p.view.replicaNodes[route.ShardID], -1, int64(math.MaxInt64)
 	start := rand.IntN(max(len(replicas), 1))
 	for offset := range replicas {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/redis/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -19,7 +19,7 @@ func TestEveryCommandOfARedisProgramCountsTowardTheQuota(t *testing.T) {
 			program := append(rediscmd.AppendProgramHeader(nil, wire.RedisWrites|wire.RedisAddsData), bytes.Repeat(command, commandCount)...)
 			request.Operations = []*wire.Operation{{Type: wire.OpRedisWrite, PartitionKey: []byte("k"), Value: program, RequestId: []byte{byte(commandCount)}}}
 			<-c.startCall(request)
-			refusal := c.gateway.Screen(time.Now(), &wire.Request{Tenant: "limited", ActionId: 1}, 1)
+			refusal := c.gateway.CheckEarlyAdmission(time.Now(), &wire.Request{Tenant: "limited", ActionId: 1}, 1)
 			return strings.Contains(refusal.GetDetail().GetMessage(), "max_calls_per_second=10")
 		}
 		if isRefusedAfter(8) || !isRefusedAfter(3) {

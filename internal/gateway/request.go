@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/tracing"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -30,7 +30,7 @@ func checkAddressee(request *wire.Request) *wire.Result {
 
 func (g *Gateway) handleExecute(call *transport.Call) {
 	// Reserve applies the stricter share of a new action, once that is known.
-	decoding := ledger.Charge{Pool: g.ledger.Requests, Tenant: &call.GetTenant().Requests, IsInProgress: true}
+	decoding := quota.Charge{Pool: g.limiter.Requests, Tenant: &call.GetTenant().Requests, IsInProgress: true}
 	if refusal := g.reserveDecoding(call, &decoding); refusal != nil {
 		call.Reply(g.newFailureResponse(time.Now(), refusal))
 		return
@@ -43,9 +43,9 @@ func (g *Gateway) handleExecute(call *transport.Call) {
 			call.Reply(g.newFailureResponse(time.Now(), failure))
 			return
 		}
-		tenant := g.ledger.GetTenant(request.Tenant)
+		tenant := g.limiter.GetTenant(request.Tenant)
 		call.SetTenant(tenant)
-		results := &ledger.Charge{Pool: g.ledger.Responses, Tenant: &tenant.Responses, Peer: call.AssignTenant(&tenant.Responses), IsInProgress: request.ActionInProgress}
+		results := &quota.Charge{Pool: g.limiter.Responses, Tenant: &tenant.Responses, Peer: call.AssignTenant(&tenant.Responses), IsInProgress: request.ActionInProgress}
 		arena := call.Arena
 		if arena == nil {
 			arena = &wire.Arena{}
@@ -67,13 +67,13 @@ func (g *Gateway) handleExecute(call *transport.Call) {
 	}
 }
 
-func (g *Gateway) executeOnce(ctx context.Context, request *wire.Request, receivedAt, deadline time.Time, results *ledger.Charge) *wire.Response {
+func (g *Gateway) executeOnce(ctx context.Context, request *wire.Request, receivedAt, deadline time.Time, results *quota.Charge) *wire.Response {
 	if ctx.Err() != nil {
 		return g.refuseAsUnavailable(time.Now(), request.Tenant, causeCancelled, len(request.Operations), "the request was cancelled before it was sent")
 	}
 	responses := make(chan *wire.Response, 1)
 	sizeBytes := request.SizeVT()
-	held := resources{tenant: g.ledger.GetTenant(request.Tenant), isRequestCharged: sizeBytes > ledger.MaxSmallBytes, resultCharge: results}
+	held := resources{tenant: g.limiter.GetTenant(request.Tenant), isRequestCharged: sizeBytes > quota.MaxSmallBytes, resultCharge: results}
 	execution := g.startRequest(request, receivedAt, deadline, sizeBytes, held, func(response *wire.Response) { responses <- response })
 	select {
 	case response := <-responses:
@@ -104,7 +104,7 @@ func (g *Gateway) startRequest(request *wire.Request, receivedAt, deadline time.
 }
 
 // admit returns the response of a request that fails as a whole, or unknownNamespaceResponse. Otherwise it
-// sets e.ticket and e.namespaceID.
+// sets e.info and e.namespaceID.
 func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Response {
 	request := e.request
 	callCount := 0
@@ -131,24 +131,24 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 	if !found {
 		return unknownNamespaceResponse
 	}
-	e.namespaceID, e.ticket = namespaceID, view.newTicket(request)
-	shedding, timeout := g.judgeTicket(now, view, &e.ticket, request.Operations), e.deadline.Sub(now)
-	g.levels.RecordShedding(now, e.ticket.Flow, shedding.applied)
-	if cause, refusal := g.findRefusal(now, &e.ticket, shedding, timeout); refusal != nil {
+	e.namespaceID, e.info = namespaceID, view.newRequestInfo(request)
+	shedding, timeout := g.computeShedLevels(now, view, &e.info, request.Operations), e.deadline.Sub(now)
+	g.levels.RecordShedding(now, e.info.Flow, shedding.applied)
+	if cause, refusal := g.findRefusal(now, &e.info, shedding, timeout); refusal != nil {
 		e.countRefusals(cause, callCount)
 		load := e.addShedding(g.getLoad(now), view, shedding)
 		// An action in progress that only this gateway refuses can continue on another.
-		load.IsShed = cause == causeStorage || cause == causeOverload && !e.ticket.InProgress
+		load.IsShed = cause == causeStorage || cause == causeOverload && !e.info.InProgress
 		return &wire.Response{Failure: refusal, Load: load}
 	}
 	if refusal := e.reserveRequest(now, callCount, sizeBytes); refusal != nil {
 		return g.newFailureResponse(now, refusal)
 	}
 	// Only a client that repeats the origin also repeats the level. For another, today's level is the best estimate.
-	if e.level = g.levels.LimitClaim(now, e.ticket.Flow, request.ShedLevel); request.ActionOrigin == 0 {
+	if e.level = g.levels.LimitClaim(now, e.info.Flow, request.ShedLevel); request.ActionOrigin == 0 {
 		e.level = max(e.level, shedding.applied.Level)
 	}
-	g.admission.RecordWork(now, &e.ticket, admission.Work{Calls: callCount, Bytes: sizeBytes, Timeout: timeout, Level: e.level})
+	g.admission.RecordWork(now, &e.info, admission.Work{Calls: callCount, Bytes: sizeBytes, Timeout: timeout, Level: e.level})
 	return nil
 }
 
@@ -168,7 +168,7 @@ func (g *Gateway) getLoad(now time.Time) *wire.Load {
 	return &wire.Load{
 		UnavailableRatio:  float32(g.getUnavailableRatio(now)),
 		ConcurrencyExcess: float32(g.concurrency.GetComparison(now).Excess),
-		OutstandingCalls:  uint32(g.ledger.OutstandingCalls()),
+		OutstandingCalls:  uint32(g.limiter.OutstandingCalls()),
 		QueueDelayUs:      uint32(min(g.admission.GetDelay(now, admission.Queue), wire.MaxTimeout).Microseconds()),
 	}
 }

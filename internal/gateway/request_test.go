@@ -10,7 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -60,7 +60,7 @@ func TestBadRequestsFailAsAWhole(t *testing.T) {
 }
 
 func TestLoneMaximalBatchIsServedPastEveryLimit(t *testing.T) {
-	runWithCluster(t, Config{Limits: ledger.Limits{Calls: 100}}, func(t *testing.T, c *fakeCluster) {
+	runWithCluster(t, Config{Limits: quota.Limits{Calls: 100}}, func(t *testing.T, c *fakeCluster) {
 		response := c.callGateway(slices.Repeat([]*wire.Operation{newGet(1), newGet(2)}, wire.MaxBatchOperations/2)...)
 		response.requireCodes(t, slices.Repeat([]wire.Code{wire.CodeNotFound}, wire.MaxBatchOperations)...)
 	})
@@ -68,7 +68,7 @@ func TestLoneMaximalBatchIsServedPastEveryLimit(t *testing.T) {
 
 func TestSlowNodeLeavesCapacityForOthers(t *testing.T) {
 	registry := prometheus.NewRegistry()
-	runWithCluster(t, Config{Limits: ledger.Limits{Calls: 20}, Registerer: registry}, func(t *testing.T, c *fakeCluster) {
+	runWithCluster(t, Config{Limits: quota.Limits{Calls: 20}, Registerer: registry}, func(t *testing.T, c *fakeCluster) {
 		c.network.Pause(formatHost(1))
 		var waiting []<-chan timedResponse
 		for range 6 {

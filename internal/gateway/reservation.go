@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/batchorder"
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -17,10 +17,10 @@ const (
 	maxUnreservedPayloadBytes = 64 << 10
 )
 
-// resources is what an execution holds in the ledger and in memory.
+// resources is what an execution holds in the limiter and in memory.
 type resources struct {
-	tenant      *ledger.Tenant
-	reservation ledger.Reservation
+	tenant      *quota.Tenant
+	reservation quota.Reservation
 	// isRequestCharged means that the caller of Execute accounts for the request's bytes.
 	isRequestCharged bool
 	// hasReservedReads is set once a task has been resized.
@@ -30,7 +30,7 @@ type resources struct {
 	pacingRefusal         *wire.Result
 	// resultCharge covers the storage responses that the results alias. Its owner releases it once
 	// the response has been passed on.
-	resultCharge *ledger.Charge
+	resultCharge *quota.Charge
 	// arena holds the request, the tasks and those responses, and has the owner of resultCharge. It is nil
 	// for a caller of Execute, who keeps the results.
 	arena *wire.Arena
@@ -38,10 +38,10 @@ type resources struct {
 
 // reserveRequest returns a refusal, or nil if the caller must end e.resources.reservation.
 func (e *execution) reserveRequest(now time.Time, callCount, sizeBytes int) *wire.Result {
-	refusal := e.gateway.ledger.Reserve(now, ledger.Request{
+	refusal := e.gateway.limiter.Reserve(now, quota.Request{
 		Tenant: e.resources.tenant, Calls: callCount, IsInProgress: e.request.ActionInProgress, IsCharged: e.resources.isRequestCharged,
 		// The limit on calls bounds the overhead of short batches.
-		Bytes: sizeBytes + max(callCount*callOverheadBytes-ledger.MaxSmallBytes, 0),
+		Bytes: sizeBytes + max(callCount*callOverheadBytes-quota.MaxSmallBytes, 0),
 	}, &e.resources.reservation)
 	if refusal == nil {
 		return nil
@@ -49,23 +49,23 @@ func (e *execution) reserveRequest(now time.Time, callCount, sizeBytes int) *wir
 	return e.gateway.refuseAtLimit(e.request.Tenant, refusal, callCount)
 }
 
-func (g *Gateway) refuseAtLimit(tenant string, refusal *ledger.Refusal, callCount int) *wire.Result {
+func (g *Gateway) refuseAtLimit(tenant string, refusal *quota.Refusal, callCount int) *wire.Result {
 	g.countRefusals(tenant, refusal.Cause, callCount)
 	return convertRefusal(refusal)
 }
 
-func convertRefusal(refusal *ledger.Refusal) *wire.Result {
+func convertRefusal(refusal *quota.Refusal) *wire.Result {
 	return wire.NewRefusal(wire.CodeOverloaded, min(refusal.RetryAfter, wire.MaxTimeout), refusal.Message)
 }
 
 func (g *Gateway) refuseForMemory(tenant, transferKind string, callCount int) *wire.Result {
 	g.countRefusals(tenant, causeMemory, callCount)
-	return wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, "the gateway's memory for "+transferKind+" is in use")
+	return wire.NewRefusal(wire.CodeOverloaded, quota.RetryAfter, "the gateway's memory for "+transferKind+" is in use")
 }
 
 // reserveDecoding charges the decoding of a long payload, which every connection could otherwise do at once. It refuses
 // a call that it cannot charge or that was not kept in memory, and counts that as one call of the token's tenant.
-func (g *Gateway) reserveDecoding(call *transport.Call, charge *ledger.Charge) *wire.Result {
+func (g *Gateway) reserveDecoding(call *transport.Call, charge *quota.Charge) *wire.Result {
 	if call.IsDiscarded || len(call.Payload) > maxUnreservedPayloadBytes && !charge.TryAdd(len(call.Payload)+wire.CountEncodedOperations(call.Payload)*callOverheadBytes) {
 		var header wire.Request
 		call.Grant.AssignTenant(&header)
@@ -85,7 +85,7 @@ func (e *execution) announceReservationLocked(now time.Time, request *wire.Reque
 	for _, index := range taskIndexes {
 		reservedBytes += uint32(e.tasks[index].reservedBytes)
 	}
-	request.ReservedResponseBytes = reservedBytes + ledger.MaxSmallBytes
+	request.ReservedResponseBytes = reservedBytes + quota.MaxSmallBytes
 	request.MaxResponseBytes = max(request.MaxResponseBytes, reservedBytes)
 }
 
@@ -94,24 +94,24 @@ func (e *execution) announceReservationLocked(now time.Time, request *wire.Reque
 func (e *execution) resizeReadLocked(now time.Time, index int, refusal *wire.Result) bool {
 	task, sizeBytes := &e.tasks[index], int(min(refusal.Detail.RequiredBytes, transport.MaxMessageBytes))
 	e.resources.tenant.MarkContended(now)
-	isLarge := sizeBytes > ledger.MaxSmallBytes
+	isLarge := sizeBytes > quota.MaxSmallBytes
 	if isLarge && e.resources.pacingRefusal != nil {
 		e.refuseReadLocked(index, e.resources.pacingRefusal)
 		return false
 	}
 	if task.isResized || !e.resources.resultCharge.TryAdd(sizeBytes) {
-		e.refuseReadLocked(index, wire.NewRefusal(refusal.Code, ledger.RetryAfter, refusal.Detail.Message))
+		e.refuseReadLocked(index, wire.NewRefusal(refusal.Code, quota.RetryAfter, refusal.Detail.Message))
 		return false
 	}
 	task.isResized, task.route, e.resources.hasReservedReads = true, nil, true
-	pacer, delays := e.gateway.ledger.LargeReads, e.gateway.admission
+	pacer, delays := e.gateway.limiter.LargeReads, e.gateway.admission
 	if task.isPaced = isLarge && !pacer.TryStart(now, delays, sizeBytes); !task.isPaced {
 		task.reservedBytes = int32(sizeBytes)
 		return true
 	}
 	// A waiting read holds no memory, so only the wait limits the queue.
 	e.resources.resultCharge.Add(-sizeBytes)
-	pacer.Enqueue(delays, &ledger.PacedRead{
+	pacer.Enqueue(delays, &quota.PacedRead{
 		Tenant: e.resources.tenant, SizeBytes: sizeBytes, Deadline: e.deadline, Resume: func(isTurn bool) { e.resumeRead(index, sizeBytes, now, isTurn) },
 	})
 	return true
@@ -125,9 +125,9 @@ func (e *execution) decideLargeReadsLocked(now time.Time, taskIndexes []int32, r
 		return
 	}
 	// The node's hint includes the wait in its own pacer.
-	wait := e.gateway.ledger.LargeReads.PredictWait(e.resources.tenant) + max(results[first].RetryAfter()-ledger.RetryAfter, 0)
+	wait := e.gateway.limiter.LargeReads.PredictWait(e.resources.tenant) + max(results[first].RetryAfter()-quota.RetryAfter, 0)
 	totalWait := wait * time.Duration(e.countPacedRounds(taskIndexes, results))
-	e.resources.hasAcceptedLargeReads = wait <= ledger.MaxQueueWait && totalWait <= ledger.ComputeAcceptedWait(e.deadline.Sub(now))
+	e.resources.hasAcceptedLargeReads = wait <= quota.MaxQueueWait && totalWait <= quota.ComputeAcceptedWait(e.deadline.Sub(now))
 	if !e.resources.hasAcceptedLargeReads {
 		e.resources.pacingRefusal = newPacingRefusal(totalWait)
 	}
@@ -153,7 +153,7 @@ func (e *execution) countPacedRounds(taskIndexes []int32, results []*wire.Result
 }
 
 func isLargeReadRefusal(result *wire.Result) bool {
-	return result.Code.IsRefusal() && result.Detail.GetRequiredBytes() > ledger.MaxSmallBytes
+	return result.Code.IsRefusal() && result.Detail.GetRequiredBytes() > quota.MaxSmallBytes
 }
 
 // resumeRead ends the wait in the pacer of the task at index, which began at enqueuedAt.
@@ -182,20 +182,20 @@ func (e *execution) refuseReadLocked(index int, refusal *wire.Result) {
 }
 
 func newPacingRefusal(wait time.Duration) *wire.Result {
-	return wire.NewRefusal(wire.CodeOverloaded, min(ledger.ComputePacingHint(wait), wire.MaxTimeout), "the tenant has its share of the time for large reads")
+	return wire.NewRefusal(wire.CodeOverloaded, min(quota.ComputePacingHint(wait), wire.MaxTimeout), "the tenant has its share of the time for large reads")
 }
 
 // isLargeTransfer reports whether a storage response of payloadBytes is part of a large read or write, whose
 // duration says nothing about the queues.
 func (e *execution) isLargeTransfer(response *wire.Response, payloadBytes int) bool {
-	return max(e.resources.reservation.GetBytes(), payloadBytes) > ledger.MaxSmallBytes || e.resources.hasReservedReads ||
+	return max(e.resources.reservation.GetBytes(), payloadBytes) > quota.MaxSmallBytes || e.resources.hasReservedReads ||
 		len(response.Results) > 0 && response.Results[0].Detail.GetRequiredBytes() > 0
 }
 
 // chargeUnreservedLocked charges a response that has arrived without a reservation. If it has come before its turn,
 // the tenant's further large results are reserved, and so paced.
 func (e *execution) chargeUnreservedLocked(now time.Time, payloadBytes int) bool {
-	if payloadBytes > ledger.MaxSmallBytes && !e.gateway.ledger.LargeReads.TryStart(now, e.gateway.admission, payloadBytes) {
+	if payloadBytes > quota.MaxSmallBytes && !e.gateway.limiter.LargeReads.TryStart(now, e.gateway.admission, payloadBytes) {
 		e.resources.tenant.MarkContended(now)
 	}
 	return e.resources.resultCharge.TryAdd(payloadBytes)

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -27,22 +27,22 @@ func TestContendedTenantReservesLargeReadsFirst(t *testing.T) {
 			}
 		}
 		requireRead("slow", 1, wire.CodeOK)
-		unread := ledger.Charge{Pool: c.gateway.ledger.Responses, Tenant: &c.gateway.ledger.GetTenant("slow").Responses}
-		unread.Add(int(ledger.GatewayLimits.ResponseBytes * 3 / 4))
+		unread := quota.Charge{Pool: c.gateway.limiter.Responses, Tenant: &c.gateway.limiter.GetTenant("slow").Responses}
+		unread.Add(int(quota.GatewayLimits.ResponseBytes * 3 / 4))
 		requireRead("slow", 1, wire.CodeOverloaded)
 		requireRead("slow", 1, wire.CodeOverloaded)
-		if frames := c.getFrames(1); frames[len(frames)-1].ReservedResponseBytes != ledger.MaxSmallBytes {
+		if frames := c.getFrames(1); frames[len(frames)-1].ReservedResponseBytes != quota.MaxSmallBytes {
 			t.Errorf("reserved_response_bytes=%d, expected the node to keep the value", frames[len(frames)-1].ReservedResponseBytes)
 		}
 		(<-c.startTenantCall("slow", newGet(4), newPut(4, "written"))).requireCodes(t, wire.CodeOK, wire.CodeOK)
 		requireRead("other", 1, wire.CodeOK)
 		// Room for the result once is enough, although its fragments arrive while it is reserved.
 		unread.Release()
-		others := ledger.Charge{Pool: c.gateway.ledger.Responses}
-		others.Add(int(ledger.GatewayLimits.ResponseBytes) - 2<<20)
+		others := quota.Charge{Pool: c.gateway.limiter.Responses}
+		others.Add(int(quota.GatewayLimits.ResponseBytes) - 2<<20)
 		requireRead("slow", 2, wire.CodeOK)
 		others.Release()
-		advanceTime(2 * ledger.EvictionInterval)
+		advanceTime(2 * quota.EvictionInterval)
 		requireRead("slow", 1, wire.CodeOK)
 	})
 }

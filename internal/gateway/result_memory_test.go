@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -73,7 +73,7 @@ func TestLookupIsChargedForItsDecodedResults(t *testing.T) {
 		})
 		lookup := newGet(1)
 		lookup.Type, lookup.SortKey, lookup.RequestId = wire.OpLookup, nil, []byte("id")
-		charge := &ledger.Charge{Pool: c.gateway.ledger.Responses}
+		charge := &quota.Charge{Pool: c.gateway.limiter.Responses}
 		defer charge.Release()
 		request := newRequest(lookup)
 		now := wire.GetReceivedAt(t.Context())

@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -34,7 +34,7 @@ func (g *Gateway) applyConfig(state *wire.ClusterState) {
 	g.view.Store(&next)
 }
 
-// parseSettings also passes the tenants' weights to admission, their quotas to the ledger, the revocations to the directory,
+// parseSettings also passes the tenants' weights to admission, their quotas to the limiter, the revocations to the directory,
 // and config to Config.OnConfig.
 func (g *Gateway) parseSettings(config *wire.ClusterConfig) settings {
 	parsed := settings{
@@ -48,12 +48,12 @@ func (g *Gateway) parseSettings(config *wire.ClusterConfig) settings {
 		parsed.namespaceIDs[namespace.Name] = namespace.Id
 	}
 	weights := make(map[string]uint32, len(config.GetTenants()))
-	quotas := make(map[string]ledger.Quota, len(config.GetTenants()))
+	quotas := make(map[string]quota.Quota, len(config.GetTenants()))
 	for _, tenant := range config.GetTenants() {
 		weights[tenant.Name] = tenant.Weight
-		quotas[tenant.Name] = ledger.Quota{MaxCallsPerSecond: tenant.MaxCallsPerSecond, MaxOutstandingCalls: tenant.MaxOutstandingCalls}
+		quotas[tenant.Name] = quota.Quota{MaxCallsPerSecond: tenant.MaxCallsPerSecond, MaxOutstandingCalls: tenant.MaxOutstandingCalls}
 	}
-	g.ledger.SetTenants(quotas)
+	g.limiter.SetTenants(quotas)
 	parsed.tenantWeights = weights
 	g.admission.SetTenantWeights(weights)
 	g.directory.setRevocations(config.GetAccess())

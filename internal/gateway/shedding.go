@@ -43,24 +43,24 @@ func (t *originTable) findTenant(reference uint64) uint64 {
 	return t.tenantByReference[reference]
 }
 
-// newTicket describes request for shedding, and gives it an action ID if it has none.
-func (v *view) newTicket(request *wire.Request) admission.Ticket {
+// newRequestInfo describes request for shedding, and gives it an action ID if it has none.
+func (v *view) newRequestInfo(request *wire.Request) admission.RequestInfo {
 	if request.ActionId == 0 {
 		request.ActionId, request.IsStandalone = rand.Uint64()|1, true
 	}
-	ticket := admission.Ticket{
+	info := admission.RequestInfo{
 		Flow:     admission.Flow{Priority: request.Priority, Partition: request.ActionPartition},
 		ActionID: request.ActionId, InProgress: request.ActionInProgress, IsStandalone: request.IsStandalone,
 	}
-	if !ticket.InProgress {
-		ticket.Partition = request.FindDominantPartition()
+	if !info.InProgress {
+		info.Partition = request.FindDominantPartition()
 	} else if request.ActionOrigin != 0 {
-		ticket.Tenant = v.settings.origins.findTenant(request.ActionOrigin)
+		info.Tenant = v.settings.origins.findTenant(request.ActionOrigin)
 	}
-	if ticket.Tenant == 0 {
-		ticket.Tenant = admission.HashTenant(request.Tenant)
+	if info.Tenant == 0 {
+		info.Tenant = admission.HashTenant(request.Tenant)
 	}
-	return ticket
+	return info
 }
 
 // verdict is the shedding that applies to one request.
@@ -73,12 +73,12 @@ type verdict struct {
 	storageLevel float32
 }
 
-// judgeTicket combines the levels of the gateway and of the storage nodes. A named action can reach any leader
+// computeShedLevels combines the levels of the gateway and of the storage nodes. A named action can reach any leader
 // later, so all of them count. For a standalone request, only those that lead the shards of operations do. A node
 // without a leadership was often evicted, and its delay describes that fault. It counts only for its compaction debt,
 // which it reports when a quorum may need it.
-func (g *Gateway) judgeTicket(now time.Time, view *view, ticket *admission.Ticket, operations []*wire.Operation) verdict {
-	own := g.admission.GetReport().Lookup(now, &ticket.Flow)
+func (g *Gateway) computeShedLevels(now time.Time, view *view, info *admission.RequestInfo, operations []*wire.Operation) verdict {
+	own := g.admission.GetReport().Lookup(now, &info.Flow)
 	result := verdict{own, own, own, 0}
 	if now.Sub(g.startedAt) >= time.Duration(g.storageSheddingUntil.Load()) {
 		return result
@@ -90,18 +90,18 @@ func (g *Gateway) judgeTicket(now time.Time, view *view, ticket *admission.Ticke
 		if !isLeader[index] && (report == nil || !report.HasDebt) {
 			continue
 		}
-		shedding := report.Lookup(now, &ticket.Flow)
+		shedding := report.Lookup(now, &info.Flow)
 		if highest = highest.Max(shedding); isFirst || shedding.Level < lowest.Level {
 			lowest, isFirst = shedding, false
 		}
 	}
-	if !ticket.IsStandalone {
+	if !info.IsStandalone {
 		return verdict{own, own.Max(highest), own.Max(highest), highest.Level}
 	}
 	previousNode := noNode
 	for _, operation := range operations {
 		if nodeIndex := view.findNode(view.table.FindRoute(operation.RoutingHash()).LeaderNodeID); nodeIndex != noNode && nodeIndex != previousNode {
-			result.applied, previousNode = result.applied.Max(view.nodes[nodeIndex].report.Load().Lookup(now, &ticket.Flow)), nodeIndex
+			result.applied, previousNode = result.applied.Max(view.nodes[nodeIndex].report.Load().Lookup(now, &info.Flow)), nodeIndex
 		}
 	}
 	if result.advised, result.storageLevel = own.Max(lowest), lowest.Level; result.applied.IsHotPartition {
@@ -111,15 +111,15 @@ func (g *Gateway) judgeTicket(now time.Time, view *view, ticket *admission.Ticke
 }
 
 // findRefusal returns the cause and the result of a refusal, or nil. timeout is the remaining time.
-func (g *Gateway) findRefusal(now time.Time, ticket *admission.Ticket, shedding verdict, timeout time.Duration) (cause string, refusal *wire.Result) {
+func (g *Gateway) findRefusal(now time.Time, info *admission.RequestInfo, shedding verdict, timeout time.Duration) (cause string, refusal *wire.Result) {
 	switch {
 	case g.config.Admission.Disabled:
 		return "", nil
 	case timeout < 0 || shedding.applied.Level > 0 && timeout < g.admission.GetDelay(now, admission.Downstream):
 		return causeDeadline, deadlineRefusal
-	case shedding.own.Refuses(now, ticket) && (ticket.InProgress || shedding.own.Level == shedding.applied.Level):
+	case shedding.own.Refuses(now, info) && (info.InProgress || shedding.own.Level == shedding.applied.Level):
 		return causeOverload, gatewayOverloadRefusal
-	case shedding.applied.Refuses(now, ticket):
+	case shedding.applied.Refuses(now, info):
 		return causeStorage, storageOverloadRefusal
 	}
 	return "", nil
@@ -143,11 +143,11 @@ func (g *Gateway) recordStorageReport(now time.Time, node *storageNode, report *
 
 // describeAction adds to a storage request what the node needs to charge the action's flow.
 func (e *execution) describeAction(request *wire.Request) {
-	request.ActionId, request.Priority, request.ActionInProgress = e.ticket.ActionID, e.ticket.Priority, e.ticket.InProgress
-	request.IsStandalone, request.ActionPartition, request.ShedLevel = e.ticket.IsStandalone, e.ticket.Partition, e.level
+	request.ActionId, request.Priority, request.ActionInProgress = e.info.ActionID, e.info.Priority, e.info.InProgress
+	request.IsStandalone, request.ActionPartition, request.ShedLevel = e.info.IsStandalone, e.info.Partition, e.level
 	request.DelayToleranceUs = uint32(e.gateway.admission.GetTolerance().Microseconds())
 	if e.request.ActionOrigin != 0 {
-		request.ActionOrigin = e.ticket.Tenant
+		request.ActionOrigin = e.info.Tenant
 	}
 }
 
@@ -155,17 +155,17 @@ func (e *execution) describeAction(request *wire.Request) {
 func (e *execution) buildLoad(now time.Time) *wire.Load {
 	g := e.gateway
 	view := g.view.Load()
-	shedding := g.judgeTicket(now, view, &e.ticket, e.request.Operations)
-	g.levels.RecordShedding(now, e.ticket.Flow, shedding.applied)
+	shedding := g.computeShedLevels(now, view, &e.info, e.request.Operations)
+	g.levels.RecordShedding(now, e.info.Flow, shedding.applied)
 	return e.addShedding(g.getLoad(now), view, shedding)
 }
 
 func (e *execution) addShedding(load *wire.Load, view *view, shedding verdict) *wire.Load {
 	if load.ShedLevel, load.StorageShedLevel = shedding.advised.Level, shedding.storageLevel; shedding.advised.IsHotPartition {
-		load.ShedPartition = e.ticket.Partition
+		load.ShedPartition = e.info.Partition
 	}
-	if !e.ticket.InProgress && !e.ticket.IsStandalone {
-		load.ActionOrigin, load.AdmissionLevel = view.settings.origins.getReference(e.ticket.Tenant), e.level
+	if !e.info.InProgress && !e.info.IsStandalone {
+		load.ActionOrigin, load.AdmissionLevel = view.settings.origins.getReference(e.info.Tenant), e.level
 	}
 	return load
 }

@@ -12,10 +12,10 @@ import (
 // newRefusingLoad returns the load of a storage node that is overloaded by new actions of tenant.
 func newRefusingLoad(t *testing.T, tenant string) *wire.Load {
 	controller, now := admission.New(admission.Config{}), time.Now()
-	controller.ObserveDebt(100)
+	controller.ObserveCompactionLoad(100)
 	for index := range uint64(200) {
-		ticket := &admission.Ticket{Flow: admission.Flow{Tenant: admission.HashTenant(tenant)}, ActionID: index}
-		controller.RecordWork(now.Add(time.Duration(index)*time.Millisecond), ticket, admission.Work{Calls: 1, Level: 6})
+		info := &admission.RequestInfo{Flow: admission.Flow{Tenant: admission.HashTenant(tenant)}, ActionID: index}
+		controller.RecordWork(now.Add(time.Duration(index)*time.Millisecond), info, admission.Work{Calls: 1, Level: 6})
 	}
 	report := controller.GetReport()
 	if report == nil || !report.HasDebt {
@@ -44,8 +44,8 @@ func TestGatewayDecidesOncePerActionForAllStorageNodes(t *testing.T) {
 		// A standalone request is judged by the nodes that it reaches.
 		call(&wire.Request{Tenant: "heavy"}, newGet(2)).requireCodes(t, wire.CodeNotFound)
 		call(&wire.Request{Tenant: "heavy"}, newGet(1)).requireCodes(t, wire.CodeOverloaded)
-		if refusal := c.gateway.Screen(time.Now(), &wire.Request{Tenant: "heavy", ActionId: 1}, 1); refusal.GetCode() != wire.CodeOverloaded {
-			t.Errorf("Screen returned %v, expected the refusal of Execute", refusal)
+		if refusal := c.gateway.CheckEarlyAdmission(time.Now(), &wire.Request{Tenant: "heavy", ActionId: 1}, 1); refusal.GetCode() != wire.CodeOverloaded {
+			t.Errorf("CheckEarlyAdmission returned %v, expected the refusal of Execute", refusal)
 		}
 		advanceTime(admission.ReportLifetime)
 		call(&wire.Request{Tenant: "heavy", ActionId: 1}, newGet(1)).requireCodes(t, wire.CodeNotFound)
@@ -74,11 +74,11 @@ func TestLevelOfNodeWithoutLeadershipCountsOnlyForDebt(t *testing.T) {
 
 func TestActionInProgressThatOneGatewayRefusesMayContinueOnAnother(t *testing.T) {
 	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
-		c.gateway.admission.ObserveDebt(100) // Starts the overload at once.
+		c.gateway.admission.ObserveCompactionLoad(100) // Starts the overload at once.
 		for range 4000 {
 			advanceTime(time.Millisecond)
 			c.gateway.admission.ObserveDelay(time.Now(), admission.Queue, time.Second)
-			c.gateway.admission.RecordWork(time.Now(), &admission.Ticket{Flow: admission.Flow{Tenant: admission.HashTenant("heavy")}}, admission.Work{Calls: 1})
+			c.gateway.admission.RecordWork(time.Now(), &admission.RequestInfo{Flow: admission.Flow{Tenant: admission.HashTenant("heavy")}}, admission.Work{Calls: 1})
 		}
 		refused := <-c.startCall(&wire.Request{Namespace: "default", Tenant: "heavy", ActionId: 1, ActionInProgress: true, Operations: []*wire.Operation{newGet(1)}})
 		if refused.requireCodes(t, wire.CodeOverloaded); refused.Load.GetIsShed() {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/batchorder"
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -17,7 +17,7 @@ const maxExecuteResponseBytes = 32 << 20
 // of the request's timeout and the end of ctx.
 // Unlike METHOD_EXECUTE it never answers CODE_RESPONSE_FULL: it reads up to 32 MiB, and answers the
 // remaining reads CODE_TOO_LARGE. The caller accounts for the memory of the response, and of a request
-// above ledger.MaxSmallBytes. Results may alias the request's values, and scan pages have their items encoded.
+// above quota.MaxSmallBytes. Results may alias the request's values, and scan pages have their items encoded.
 func (g *Gateway) Execute(ctx context.Context, request *wire.Request) *wire.Response {
 	response := g.executeStages(ctx, request)
 	if !request.ActionInProgress {
@@ -32,7 +32,7 @@ func (g *Gateway) executeStages(ctx context.Context, request *wire.Request) *wir
 	if ctxDeadline, ok := ctx.Deadline(); ok && ctxDeadline.Before(deadline) {
 		deadline = ctxDeadline
 	}
-	charge := &ledger.Charge{Pool: g.ledger.Responses, Tenant: &g.ledger.GetTenant(request.Tenant).Responses, IsInProgress: request.ActionInProgress}
+	charge := &quota.Charge{Pool: g.limiter.Responses, Tenant: &g.limiter.GetTenant(request.Tenant).Responses, IsInProgress: request.ActionInProgress}
 	defer charge.Release()
 	schedule := batchorder.Plan(request.Operations)
 	if schedule == nil || wire.ValidateRequest(request) != nil {
@@ -66,7 +66,7 @@ func (g *Gateway) executeStages(ctx context.Context, request *wire.Request) *wir
 }
 
 // executeStage executes request, and then its skipped reads until the results have maxResultBytes.
-func (g *Gateway) executeStage(ctx context.Context, request *wire.Request, receivedAt, deadline time.Time, maxResultBytes int, charge *ledger.Charge) *wire.Response {
+func (g *Gateway) executeStage(ctx context.Context, request *wire.Request, receivedAt, deadline time.Time, maxResultBytes int, charge *quota.Charge) *wire.Response {
 	response := g.executeOnce(ctx, request, receivedAt, deadline, charge)
 	for {
 		skipped, responseBytes := findSkippedReads(response.Results)

@@ -6,14 +6,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 func TestLargestPutIsDecodedWhileAnotherTenantHasItsShare(t *testing.T) {
 	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
-		pool := c.gateway.ledger.Requests
-		held := ledger.Charge{Pool: pool, Tenant: &c.gateway.ledger.GetTenant("heavy").Requests}
+		pool := c.gateway.limiter.Requests
+		held := quota.Charge{Pool: pool, Tenant: &c.gateway.limiter.GetTenant("heavy").Requests}
 		held.Add(int(pool.Limit() * 3 / 4))
 		defer held.Release()
 		c.callGateway(newPut(1, strings.Repeat("v", wire.MaxValueBytes))).requireCodes(t, wire.CodeOK)
@@ -35,7 +35,7 @@ func TestWatchersOfOneTenantLeaveRoomForOthers(t *testing.T) {
 			advanceTime(100 * time.Millisecond)
 			return refusedCount.Load()
 		}
-		c.gateway.directory.watchers = ledger.NewPool(100)
+		c.gateway.directory.watchers = quota.NewPool(100)
 		if heavy, other := countRefusedWatchers("heavy", 100), countRefusedWatchers("other", 10); heavy != 26 || other != 0 {
 			t.Errorf("%d and %d watchers were refused, expected 26 and 0", heavy, other)
 		}

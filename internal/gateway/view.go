@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kiwave/kvgate/internal/admission"
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -23,7 +23,7 @@ type storageNode struct {
 	zone      string
 	channel   *transport.Channel
 	timing    readTiming
-	waiting   ledger.Destination
+	waiting   quota.Destination
 	report    atomic.Pointer[admission.Report]
 	stopWatch context.CancelFunc
 	// fullShards is nil while all of the node's shards accept data.
@@ -190,7 +190,7 @@ func (g *Gateway) reuseOrOpenNode(described *wire.Node, previous *membership, cl
 	node.channel = transport.NewChannel(described.Address, transport.ChannelOptions{
 		OnSilence: g.handleSilence, CountsIdleTime: true,
 		Network: g.config.Network, LendsPayloads: true, Loops: g.config.Loops,
-		RequestPool: g.ledger.Requests, RequestPeer: &node.waiting.Requests, ResponsePool: g.ledger.Responses,
+		RequestPool: g.limiter.Requests, RequestPeer: &node.waiting.Requests, ResponsePool: g.limiter.Responses,
 	})
 	g.startGoroutine(func() { g.watchLeadership(ctx, node, clusterID) })
 	return node

@@ -7,8 +7,8 @@ import (
 
 // Assessment is a Monitor's view of one peer.
 type Assessment struct {
-	// Judgement follows from the gateways' verdicts that have reached this node.
-	Judgement Condition
+	// ReportedCondition follows from the gateways' verdicts that have reached this node.
+	ReportedCondition Condition
 	// IsSuspected asks all gateways to probe the peer, also those that send it no request.
 	IsSuspected bool
 	// IsAvoided means that reads should be confirmed by other voters.
@@ -89,10 +89,10 @@ func (m *Monitor) judgePeer(now time.Duration, gatewayCounts map[string]int, pee
 	}
 	record.updateCondition(now, m.config.TickInterval, minFaultTime, observed)
 	record.assessment = Assessment{
-		Judgement:    record.condition,
-		IsSuspected:  peer.IsLive && (record.condition != Healthy || isEvidenceValid && len(counts.complaintsByZone) > 0),
-		IsAvoided:    max(record.condition, peer.Status.Condition) == Slow || isOutlier(peer.PeakRoundTrip, m.referenceRoundTrip),
-		HasMoreSpace: record.compareSpace(now, peer.Status.Space, m.status.Space),
+		ReportedCondition: record.condition,
+		IsSuspected:       peer.IsLive && (record.condition != Healthy || isEvidenceValid && len(counts.complaintsByZone) > 0),
+		IsAvoided:         max(record.condition, peer.Status.Condition) == Slow || isOutlier(peer.PeakRoundTrip, m.referenceRoundTrip),
+		HasMoreSpace:      record.compareSpace(now, peer.Status.Space, m.status.Space),
 
 		CrashLoopStartedAt: crashLoopStartedAt,
 	}

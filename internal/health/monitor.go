@@ -83,8 +83,8 @@ type Peer struct {
 	// Silence is the time since the last heartbeat, and PeakRoundTrip a decaying maximum.
 	Silence, PeakRoundTrip time.Duration
 	Status                 Status
-	// Judgement is the peer's judgement of this node.
-	Judgement Condition
+	// ReportedCondition is the peer's judgement of this node.
+	ReportedCondition Condition
 	// Link covers this node's heartbeats to the peer, and ReverseStall is the Stall of the peer's to this node.
 	Link         LinkDelay
 	ReverseStall time.Duration
@@ -129,7 +129,7 @@ func (m *Monitor) UpdateStatus(now time.Duration, sample Sample, peers []Peer) S
 	m.status.Condition = max(m.disk.condition, m.links.condition)
 	for _, peer := range peers {
 		if peer.isRecent() {
-			m.status.Condition = max(m.status.Condition, peer.Judgement)
+			m.status.Condition = max(m.status.Condition, peer.ReportedCondition)
 		}
 	}
 	m.judgePeers(now, sample.GatewayCounts, peers)

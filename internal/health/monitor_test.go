@@ -57,7 +57,7 @@ func (f *monitorFixture) advanceBy(duration time.Duration) {
 func (f *monitorFixture) requireJudgementAfter(duration time.Duration, expected Condition) {
 	f.t.Helper()
 	f.advanceBy(duration)
-	if judgement := f.GetAssessment(suspectID).Judgement; judgement != expected {
+	if judgement := f.GetAssessment(suspectID).ReportedCondition; judgement != expected {
 		f.t.Fatalf("judgement=%s after %s, expected %s", judgement.Name(), duration, expected.Name())
 	}
 }
@@ -105,7 +105,7 @@ func TestComplaintsWithAnotherCauseEvictNothing(t *testing.T) {
 		"paused":           func(f *monitorFixture) { f.peers[0].Silence = 300 * time.Millisecond },
 		"restarted":        func(f *monitorFixture) { f.peers[0].Incarnation++ },
 		"hot shard":        func(f *monitorFixture) { f.peers[0].Status.IsSaturated = true },
-		"observer cut off": func(f *monitorFixture) { f.peers[1].Judgement = Unreachable },
+		"observer cut off": func(f *monitorFixture) { f.peers[1].ReportedCondition = Unreachable },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newMonitorFixture(t)
@@ -142,7 +142,7 @@ func TestLeadershipsReturnOnlyAfterPromptProbesWithBackoff(t *testing.T) {
 func TestPeersJudgementOutlastsShortSilence(t *testing.T) {
 	f := newMonitorFixture(t)
 	for silence, expected := range map[time.Duration]Condition{time.Second: Slow, time.Minute: Healthy} {
-		f.peers[1].IsLive, f.peers[1].Silence, f.peers[1].Judgement = false, silence, Slow
+		f.peers[1].IsLive, f.peers[1].Silence, f.peers[1].ReportedCondition = false, silence, Slow
 		if f.advanceBy(testTickInterval); f.status.Condition != expected {
 			t.Errorf("silence=%s: condition=%s, expected %s", silence, f.status.Condition.Name(), expected.Name())
 		}

@@ -60,7 +60,7 @@ type target struct {
 	// isUnanswered holds from a probe's sentAt until an answer, also across failed attempts.
 	isDue, isInFlight, isUnanswered bool
 	sentAt, roundTrip, sampledAt    time.Duration
-	inquiry                         *inquiry
+	probeSession                    *probeSession
 	// jitter is that of the recent probes, as computed by timer.
 	timer  LinkTimer
 	jitter time.Duration
@@ -72,8 +72,8 @@ type round struct {
 	lateDelay, evaluatedAt time.Duration
 }
 
-// inquiry times a suspect in rounds. Each round probes it together with two of its peers, the references.
-type inquiry struct {
+// probeSession times a suspect in rounds. Each round probes it together with two of its peers, the references.
+type probeSession struct {
 	rounds      [roundHistoryCount]round
 	roundCount  int
 	isRoundOpen bool
@@ -83,13 +83,13 @@ type inquiry struct {
 	nextPeerIndex     int
 
 	suspectedAt, probedAt, reportedAt time.Duration
-	// doubtEndsAt follows a stalled request, or a storage node's request for the inquiry, by signalWindow.
+	// doubtEndsAt follows a stalled request, or a storage node's request for the probeSession, by signalWindow.
 	doubtEndsAt time.Duration
 }
 
 // isInDoubt reports whether each round follows the last one at once. Prompt does not end that soon after a symptom,
 // because a lossy node often gets that verdict by chance, and slow rounds would take many seconds to correct it.
-func (i *inquiry) isInDoubt(now time.Duration) bool {
+func (i *probeSession) isInDoubt(now time.Duration) bool {
 	return i.verdict == Undecided || i.verdict == Prompt && now < i.doubtEndsAt
 }
 
@@ -97,10 +97,10 @@ func (i *inquiry) isInDoubt(now time.Duration) bool {
 // in RecordProbe. nodes has all storage nodes, and listPeers returns those that share a shard with one.
 func (p *Prober) ScheduleProbes(now time.Duration, nodes []NodeSample, listPeers func(nodeID uint64) []uint64) (nodeIDs []uint64) {
 	p.updateTargets(now, nodes)
-	p.startInquiries(now, nodes)
+	p.startProbeSessions(now, nodes)
 	for _, node := range nodes {
-		if suspect := p.targets[node.ID]; suspect.inquiry != nil {
-			p.advanceInquiry(now, suspect, node.IsSuspected, listPeers)
+		if suspect := p.targets[node.ID]; suspect.probeSession != nil {
+			p.advanceProbeSession(now, suspect, node.IsSuspected, listPeers)
 		}
 	}
 	for _, node := range nodes {
@@ -124,16 +124,16 @@ func (p *Prober) RecordProbe(now time.Duration, nodeID uint64, isAnswered bool) 
 		probed.isInFlight = false
 		if isAnswered {
 			probed.isUnanswered, probed.roundTrip = false, now-probed.sentAt
-			probed.jitter = probed.timer.AddRoundTrip(probed.roundTrip, probed.inquiry != nil && probed.inquiry.verdict >= Late).Jitter
+			probed.jitter = probed.timer.AddRoundTrip(probed.roundTrip, probed.probeSession != nil && probed.probeSession.verdict >= Late).Jitter
 		}
 	}
 }
 
-// ListVerdicts returns the verdict of each inquiry. While there is none, ScheduleProbes need not run without traffic.
+// ListVerdicts returns the verdict of each probeSession. While there is none, ScheduleProbes need not run without traffic.
 func (p *Prober) ListVerdicts() (verdicts []*wire.NodeVerdict) {
 	for _, suspect := range p.targets {
-		if suspect.inquiry != nil {
-			verdicts = append(verdicts, &wire.NodeVerdict{NodeId: suspect.id, Verdict: suspect.inquiry.verdict})
+		if suspect.probeSession != nil {
+			verdicts = append(verdicts, &wire.NodeVerdict{NodeId: suspect.id, Verdict: suspect.probeSession.verdict})
 		}
 	}
 	return verdicts
@@ -157,20 +157,20 @@ func (p *Prober) updateTargets(now time.Duration, nodes []NodeSample) {
 	}
 }
 
-// startInquiries starts or prolongs those that storage nodes ask for, and those of the nodes whose
+// startProbeSessions starts or prolongs those that storage nodes ask for, and those of the nodes whose
 // requests are much later than the others'.
-func (p *Prober) startInquiries(now time.Duration, nodes []NodeSample) {
+func (p *Prober) startProbeSessions(now time.Duration, nodes []NodeSample) {
 	var delayed []NodeSample
 	undecidedCount := 0
 	p.delays = p.delays[:0]
 	for _, node := range nodes {
 		suspect := p.targets[node.ID]
 		if node.IsSuspected {
-			isNew := suspect.inquiry == nil
+			isNew := suspect.probeSession == nil
 			if suspect.markSuspected(now); isNew {
-				suspect.inquiry.doubtEndsAt = now + signalWindow
+				suspect.probeSession.doubtEndsAt = now + signalWindow
 			}
-		} else if suspect.inquiry != nil && suspect.inquiry.isInDoubt(now) {
+		} else if suspect.probeSession != nil && suspect.probeSession.isInDoubt(now) {
 			undecidedCount++
 		}
 		if node.CallDelay > 0 {
@@ -190,31 +190,31 @@ func (p *Prober) startInquiries(now time.Duration, nodes []NodeSample) {
 	slices.SortFunc(delayed, func(left, right NodeSample) int { return cmp.Compare(right.CallDelay, left.CallDelay) })
 	for _, node := range delayed {
 		suspect, hasCapacity := p.targets[node.ID], undecidedCount < maxUndecidedCount
-		if !isOutlier(node.CallDelay, referenceDelay) || suspect.inquiry == nil && !hasCapacity {
+		if !isOutlier(node.CallDelay, referenceDelay) || suspect.probeSession == nil && !hasCapacity {
 			continue
 		}
-		wasInDoubt := suspect.inquiry != nil && suspect.inquiry.isInDoubt(now)
+		wasInDoubt := suspect.probeSession != nil && suspect.probeSession.isInDoubt(now)
 		if suspect.markSuspected(now); node.CallDelay >= longDelay && (wasInDoubt || hasCapacity) {
-			suspect.inquiry.doubtEndsAt = now + signalWindow
+			suspect.probeSession.doubtEndsAt = now + signalWindow
 		}
-		if !wasInDoubt && suspect.inquiry.isInDoubt(now) {
+		if !wasInDoubt && suspect.probeSession.isInDoubt(now) {
 			undecidedCount++
 		}
 	}
 }
 
 func (t *target) markSuspected(now time.Duration) {
-	if t.inquiry == nil {
-		t.inquiry = &inquiry{reportedAt: now - signalWindow}
+	if t.probeSession == nil {
+		t.probeSession = &probeSession{reportedAt: now - signalWindow}
 		t.isUnanswered = t.isInFlight
 	}
-	t.inquiry.suspectedAt = now
+	t.probeSession.suspectedAt = now
 }
 
-func (p *Prober) advanceInquiry(now time.Duration, suspect *target, isRequested bool, listPeers func(uint64) []uint64) {
-	current := suspect.inquiry
+func (p *Prober) advanceProbeSession(now time.Duration, suspect *target, isRequested bool, listPeers func(uint64) []uint64) {
+	current := suspect.probeSession
 	if now-current.suspectedAt > signalWindow {
-		suspect.inquiry = nil
+		suspect.probeSession = nil
 		return
 	}
 	previousVerdict := current.verdict
@@ -239,7 +239,7 @@ func (p *Prober) advanceInquiry(now time.Duration, suspect *target, isRequested 
 }
 
 // selectReferences takes the peers in turn. It passes over a peer that is down, but probes it too.
-func (i *inquiry) selectReferences(now time.Duration) {
+func (i *probeSession) selectReferences(now time.Duration) {
 	i.references = i.references[:0]
 	for count := 0; count < len(i.peers) && len(i.references) < 2; count++ {
 		i.nextPeerIndex++
@@ -253,7 +253,7 @@ func (i *inquiry) selectReferences(now time.Duration) {
 
 // evaluateRound counts the suspect as late only if every reference has answered much sooner. A gateway
 // that is itself slow or isolated, and an overload of all nodes, delay the references too.
-func (i *inquiry) evaluateRound(now time.Duration, suspect *target) {
+func (i *probeSession) evaluateRound(now time.Duration, suspect *target) {
 	delay := suspect.roundTrip
 	if suspect.isUnanswered {
 		delay = now - suspect.sentAt
@@ -285,7 +285,7 @@ func (i *inquiry) evaluateRound(now time.Duration, suspect *target) {
 }
 
 // sumLateDelays includes the open round.
-func (i *inquiry) sumLateDelays(now time.Duration) (totalDelay time.Duration) {
+func (i *probeSession) sumLateDelays(now time.Duration) (totalDelay time.Duration) {
 	for distance := range min(i.roundCount+1, roundHistoryCount) {
 		past := i.rounds[(i.roundCount-distance)%roundHistoryCount]
 		if distance < probeWindowCount || past.lateDelay >= longDelay && now-past.evaluatedAt < signalWindow {
@@ -297,7 +297,7 @@ func (i *inquiry) sumLateDelays(now time.Duration) (totalDelay time.Duration) {
 
 // exceedsPeersJitter reports whether delay exceeds the total jitter of the recent probes of most peers. With loss on
 // all links, each node is late in some rounds in which its references are not.
-func (i *inquiry) exceedsPeersJitter(delay time.Duration) bool {
+func (i *probeSession) exceedsPeersJitter(delay time.Duration) bool {
 	exceededCount := 0
 	for _, peer := range i.peers {
 		if delay > linkWindowCount*peer.jitter {

@@ -126,7 +126,7 @@ func TestBatchFailure(t *testing.T) {
 
 func TestLargeBatchResponseIsComplete(t *testing.T) {
 	value := bytes.Repeat([]byte{1, 2, 3, 4}, 2*jsonFlushBytes)
-	f := startFixture(t, Options{Ledger: newSmallLedger()}, respondWith(&wire.Result{Value: value, Version: 1}))
+	f := startFixture(t, Options{Limiter: newSmallLimiter()}, respondWith(&wire.Result{Value: value, Version: 1}))
 	var decoded struct{ Results []struct{ Value []byte } }
 	if err := json.Unmarshal([]byte(f.sendBatch(validGet, validGet).body), &decoded); err != nil || len(decoded.Results) != 2 || !bytes.Equal(decoded.Results[1].Value, value) {
 		t.Fatalf("got %d results, err=%v", len(decoded.Results), err)

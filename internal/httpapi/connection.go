@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 )
 
 const (
@@ -32,7 +32,7 @@ type connection struct {
 	// capFraction is this connection's share of the caps, from 0.5 to 1.
 	capFraction float64
 	// protectedTenant is the tenant within whose share the connection is exempt from eviction, or nil.
-	protectedTenant *ledger.Tenant
+	protectedTenant *quota.Tenant
 	pauseState
 }
 

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -17,9 +17,9 @@ type fakeFleet struct {
 	refusal *wire.Result
 }
 
-func (f *fakeFleet) ConnectionCaps() *wire.ConnectionCaps              { return f.caps.Load() }
-func (f *fakeFleet) ConcurrencyRatio(time.Time) float64                { return f.ratio }
-func (f *fakeFleet) Screen(time.Time, *wire.Request, int) *wire.Result { return f.refusal }
+func (f *fakeFleet) ConnectionCaps() *wire.ConnectionCaps                           { return f.caps.Load() }
+func (f *fakeFleet) ConcurrencyRatio(time.Time) float64                             { return f.ratio }
+func (f *fakeFleet) CheckEarlyAdmission(time.Time, *wire.Request, int) *wire.Result { return f.refusal }
 
 func TestGatewayAboveTheMeanRetiresConnections(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -113,8 +113,8 @@ func TestConnectionLimit(t *testing.T) {
 func TestSlowReaderIsEvictedOnceOthersAreRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const getLine = "GET /v1/kv/n/p/s"
-		limits := newSmallLedger()
-		f := startFixture(t, Options{Ledger: limits}, respondWith(&wire.Result{Value: make([]byte, 16<<20), Version: 1}))
+		limits := newSmallLimiter()
+		f := startFixture(t, Options{Limiter: limits}, respondWith(&wire.Result{Value: make([]byte, 16<<20), Version: 1}))
 		f.dialServer().writeText(formatHead(getLine, 0))
 		time.Sleep(10 * time.Second)
 		if limits.Responses.Used() == 0 {
@@ -130,8 +130,8 @@ func TestSlowReaderIsEvictedOnceOthersAreRefused(t *testing.T) {
 
 func TestEvictionTakesTheOldestSlowReaderOfAHeavyTenant(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limits := ledger.New(ledger.GatewayLimits)
-		f := startFixture(t, Options{Ledger: limits}, respondWith(&wire.Result{Value: make([]byte, wire.MaxValueBytes), Version: 1}))
+		limits := quota.New(quota.GatewayLimits)
+		f := startFixture(t, Options{Limiter: limits}, respondWith(&wire.Result{Value: make([]byte, wire.MaxValueBytes), Version: 1}))
 		f.dialServer().writeText(formatHead(testGetLine, 0, lightHeader))
 		for range 8 {
 			time.Sleep(time.Second)

@@ -18,8 +18,8 @@ func formatLargeHeaders() (headers []string) {
 
 func TestIncompleteHeadersAreChargedToTheirTenant(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limits := newSmallLedger()
-		f := startFixture(t, Options{Ledger: limits}, nil)
+		limits := newSmallLimiter()
+		f := startFixture(t, Options{Limiter: limits}, nil)
 		var last *rawConnection
 		for range 60 {
 			last = f.dialServer()

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/fdlimit"
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -31,7 +31,7 @@ type limitedListener struct {
 
 func newLimitedListener(listener net.Listener, server *Server) *limitedListener {
 	message := fmt.Sprintf("the gateway has reached its limit of %d HTTP connections", server.options.MaxConnections)
-	problem := newResultProblem(wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, message), nil)
+	problem := newResultProblem(wire.NewRefusal(wire.CodeOverloaded, quota.RetryAfter, message), nil)
 	l := &limitedListener{Listener: listener, server: server, response: formatLastResponse(problem), refusalSlots: make(chan struct{}, fdlimit.HTTPRefusals.GetCount())}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l

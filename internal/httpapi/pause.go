@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -25,7 +25,7 @@ const maxEnforcedHint = time.Second
 // pauseState is what a connection remembers of its tenants and refusals.
 type pauseState struct {
 	// tenant is that of the previous request.
-	tenant *ledger.Tenant
+	tenant *quota.Tenant
 	// isShared means that the connection has carried several tenants.
 	isShared bool
 	// retryAt is the end of the previous response's hint, or zero.
@@ -85,7 +85,7 @@ func (e *exchange) findResumeTime() (resumeAt time.Time) {
 		// A pooled connection may go on to another action, which has been admitted.
 	case previous.tenant == nil:
 		// A client that opens a connection per call cannot be told from its tenant's other new connections.
-		if backoff, isIgnored := e.server.getBackoff(now, e.tenant); isIgnored && e.tenant.Refusals.HasEscapes(now) {
+		if backoff, isIgnored := e.server.getBackoff(now, e.tenant); isIgnored && e.tenant.Refusals.HasRecentReconnects(now) {
 			resumeAt = now.Add(backoff)
 		}
 	case now.Before(previous.retryAt):
@@ -101,12 +101,12 @@ func (e *exchange) findResumeTime() (resumeAt time.Time) {
 
 // getBackoff adds jitter, so that the paused connections do not resume together. It shortens the backoff near
 // the connection limit, because clients that open another connection for each waiting call would use that up.
-func (s *Server) getBackoff(now time.Time, tenant *ledger.Tenant) (backoff time.Duration, isIgnored bool) {
-	if s.options.Ledger.IsDisabled() {
+func (s *Server) getBackoff(now time.Time, tenant *quota.Tenant) (backoff time.Duration, isIgnored bool) {
+	if s.options.Limiter.IsDisabled() {
 		return 0, false
 	}
 	if backoff, isIgnored = tenant.Refusals.GetBackoff(now); s.connectionCount.Load() > s.getSoftConnectionLimit() {
-		backoff = min(backoff, ledger.RetryAfter)
+		backoff = min(backoff, quota.RetryAfter)
 	}
 	return backoff - rand.N(backoff/4+1), isIgnored
 }
@@ -136,7 +136,7 @@ func (e *exchange) recordHint(retryAfter time.Duration) time.Duration {
 }
 
 // setTenant counts the connection for tenant, which may be nil, in place of the previous one.
-func (c *connection) setTenant(tenant *ledger.Tenant) {
+func (c *connection) setTenant(tenant *quota.Tenant) {
 	if tenant == c.tenant {
 		return
 	}
@@ -152,7 +152,7 @@ func (c *connection) setTenant(tenant *ledger.Tenant) {
 func (c *connection) recordClose(now time.Time) {
 	defer c.setTenant(nil)
 	if c.requestCount == 1 && now.Before(c.retryAt) {
-		c.tenant.Refusals.RecordEscape(now)
+		c.tenant.Refusals.RecordReconnect(now)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/connlimit"
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -26,7 +26,7 @@ type rejectingConn struct {
 	connection *connection
 	// headerCharge covers the headers of a later request until they are complete. It has no pool during the first,
 	// whose sender may have no credential.
-	headerCharge    ledger.Charge
+	headerCharge    quota.Charge
 	isHeaderRefused bool
 }
 
@@ -43,7 +43,7 @@ func (c *rejectingConn) Write(data []byte) (int, error) {
 		c.connection.writtenAt = time.Now()
 		return writtenBytes, err
 	case c.isHeaderRefused:
-		problem = newResultProblem(wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, errHeaderMemory.Error()), nil)
+		problem = newResultProblem(wire.NewRefusal(wire.CodeOverloaded, quota.RetryAfter, errHeaderMemory.Error()), nil)
 	case bytes.HasPrefix(data, []byte("HTTP/1.1 431 ")):
 		problem = newTooLarge("the request line and headers exceed the limit of %d bytes; a key part has at most 1 KiB", maxHeaderBytes)
 	case bytes.HasPrefix(data, []byte("HTTP/1.1 400 ")) && c.headers.IsExceeded():

@@ -5,7 +5,7 @@
 //     request that this package rejects has changed nothing.
 //   - Keys are bytes. Paths are never cleaned, and no key is converted lossily to or from JSON.
 //   - Every write has a request ID before it is executed, so an unknown outcome can be looked up.
-//   - Memory is bounded: connections by their count, and bodies by a ledger across all connections.
+//   - Memory is bounded: connections by their count, and bodies by a limiter across all connections.
 package httpapi
 
 import (
@@ -19,7 +19,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/connlimit"
 	"github.com/kiwave/kvgate/internal/fdlimit"
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -36,9 +36,9 @@ type Fleet interface {
 	ConnectionCaps() *wire.ConnectionCaps
 	// ConcurrencyRatio returns this gateway's concurrency over the fleet's mean, or 0 if it is unknown.
 	ConcurrencyRatio(now time.Time) float64
-	// Screen returns the refusal that Execute would give a request with the tenant, priority, action
+	// CheckEarlyAdmission returns the refusal that Execute would give a request with the tenant, priority, action
 	// and timeout of header and about callCount calls, or nil.
-	Screen(receivedAt time.Time, header *wire.Request, callCount int) *wire.Result
+	CheckEarlyAdmission(receivedAt time.Time, header *wire.Request, callCount int) *wire.Result
 }
 
 // Options tunes a Server. A zero field selects its default.
@@ -61,8 +61,8 @@ type Options struct {
 	HeaderTimeout time.Duration
 	// TransferTimeout (default 30 s) bounds the receipt of a whole request, and the sending of a large response.
 	TransferTimeout time.Duration
-	// Ledger bounds the bodies held at once. The default has ledger.GatewayLimits.
-	Ledger *ledger.Ledger
+	// Limiter bounds the bodies held at once. The default has quota.GatewayLimits.
+	Limiter *quota.Limiter
 	// AuthenticateToken returns the grant of a bearer token, or else a failure. nil allows every request.
 	AuthenticateToken func(token string, now time.Time) (*wire.Grant, *wire.Result)
 	// CheckAnonymous returns nil or a failure for each request, if AuthenticateToken is nil. It may be nil.
@@ -78,7 +78,7 @@ const maxHeaderBytes = connlimit.MaxHeaderBytes
 // reservedConnectionDivisor gives the part of MaxConnections in which only requests within their tenant's share execute.
 const reservedConnectionDivisor = 8
 
-var connectionShareRefusal = wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, "the tenant is beyond its share of the gateway's HTTP connections")
+var connectionShareRefusal = wire.NewRefusal(wire.CodeOverloaded, quota.RetryAfter, "the tenant is beyond its share of the gateway's HTTP connections")
 
 // Server serves the HTTP API.
 type Server struct {
@@ -103,13 +103,13 @@ func NewServer(executor Executor, options Options) *Server {
 	options.HeaderTimeout = cmp.Or(options.HeaderTimeout, 10*time.Second)
 	options.TransferTimeout = cmp.Or(options.TransferTimeout, 30*time.Second)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	if options.Ledger == nil {
-		options.Ledger = ledger.New(ledger.GatewayLimits)
+	if options.Limiter == nil {
+		options.Limiter = quota.New(quota.GatewayLimits)
 	}
 	s := &Server{executor: executor, options: options, limiter: connlimit.New(options.MaxConnections)}
 	s.draining, s.startDrain = context.WithCancel(context.Background())
-	options.Ledger.Requests.AddEvictor(s.uploads.evictSlowConnections)
-	options.Ledger.Responses.AddEvictor(s.downloads.evictSlowConnections)
+	options.Limiter.Requests.AddEvictor(s.uploads.evictSlowConnections)
+	options.Limiter.Responses.AddEvictor(s.downloads.evictSlowConnections)
 	s.server = http.Server{
 		Handler:           http.HandlerFunc(s.serveHTTP),
 		ConnContext:       attachConnection,
@@ -160,7 +160,7 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 		e.dropHeaders()
 		e.writeProblem(problem)
 	}
-	connection.stream.headerCharge = ledger.Charge{Pool: s.options.Ledger.Requests}
+	connection.stream.headerCharge = quota.Charge{Pool: s.options.Limiter.Requests}
 	if e.tenant != nil {
 		connection.stream.headerCharge.Tenant = &e.tenant.Requests
 	}
@@ -183,7 +183,7 @@ type exchange struct {
 	token     string
 	isProxied bool
 	// tenant is set once the headers are accepted.
-	tenant *ledger.Tenant
+	tenant *quota.Tenant
 
 	query      query
 	headers    writeHeaders

@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -79,13 +79,13 @@ func TestExecutionMayOutlastTheTransferTimeout(t *testing.T) {
 	})
 }
 
-func newSmallLedger() *ledger.Ledger {
-	return ledger.New(ledger.Limits{Calls: 1, RequestBytes: 1 << 20, ResponseBytes: 1 << 20})
+func newSmallLimiter() *quota.Limiter {
+	return quota.New(quota.Limits{Calls: 1, RequestBytes: 1 << 20, ResponseBytes: 1 << 20})
 }
 
 func TestRequestBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := startFixture(t, Options{Ledger: newSmallLedger()}, nil)
+		f := startFixture(t, Options{Limiter: newSmallLimiter()}, nil)
 		value := strings.Repeat("v", 1<<20)
 		f.dialServer().writeText(formatHead(putLine, wire.MaxValueBytes))
 		synctest.Wait()
@@ -102,7 +102,7 @@ func TestRequestBudget(t *testing.T) {
 		stalled.writeText("v")
 		requireBody(t, stalled.readReply("PUT"), "")
 		time.Sleep(time.Minute)
-		if usedBytes := f.server.options.Ledger.Requests.Used(); usedBytes != 0 {
+		if usedBytes := f.server.options.Limiter.Requests.Used(); usedBytes != 0 {
 			t.Errorf("usedBytes=%d after every request has ended", usedBytes)
 		}
 	})
@@ -111,7 +111,7 @@ func TestRequestBudget(t *testing.T) {
 func TestSlowReaderHoldsTheResponseBudgetUntilItsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const getLine = "GET /v1/kv/n/p/s"
-		f := startFixture(t, Options{Ledger: newSmallLedger()}, respondWith(&wire.Result{Value: make([]byte, 16<<20), Version: 1}))
+		f := startFixture(t, Options{Limiter: newSmallLimiter()}, respondWith(&wire.Result{Value: make([]byte, 16<<20), Version: 1}))
 		f.dialServer().writeText(formatHead(getLine, 0))
 		synctest.Wait()
 		requireProblem(t, f.sendRequest(getLine, ""), 429, "overloaded", "response bodies")

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -22,7 +22,7 @@ type transfer struct {
 	// set is nil if the transfer does not wait for the client.
 	set        *transferSet
 	connection *connection
-	charge     ledger.Charge
+	charge     quota.Charge
 	totalBytes int
 	// element is the transfer's entry in set, or nil.
 	element *list.Element
@@ -31,11 +31,11 @@ type transfer struct {
 // openTransfers sets e.tenant, and charges it for the bodies.
 func (e *exchange) openTransfers() {
 	s, isInProgress := e.server, e.call.ActionInProgress
-	e.tenant = s.options.Ledger.GetTenant(e.call.Tenant)
+	e.tenant = s.options.Limiter.GetTenant(e.call.Tenant)
 	e.upload = transfer{set: &s.uploads, connection: e.connection,
-		charge: ledger.Charge{Pool: s.options.Ledger.Requests, Tenant: &e.tenant.Requests, IsInProgress: isInProgress}}
+		charge: quota.Charge{Pool: s.options.Limiter.Requests, Tenant: &e.tenant.Requests, IsInProgress: isInProgress}}
 	e.download = transfer{set: &s.downloads, connection: e.connection,
-		charge: ledger.Charge{Pool: s.options.Ledger.Responses, Tenant: &e.tenant.Responses, IsInProgress: isInProgress}}
+		charge: quota.Charge{Pool: s.options.Limiter.Responses, Tenant: &e.tenant.Responses, IsInProgress: isInProgress}}
 }
 
 // tryAdd records sizeBytes more if the pool covers them, and reports whether it did.
@@ -87,7 +87,7 @@ type transferSet struct {
 type waitingTransfer struct {
 	connection *connection
 	// charge is a copy, because the exchange changes the original without a lock.
-	charge    ledger.Charge
+	charge    quota.Charge
 	startedAt time.Time
 }
 
@@ -116,7 +116,7 @@ func (s *transferSet) evictSlowConnections() {
 	for element := s.oldest.Front(); element != nil; element = element.Next() {
 		waiting := element.Value.(*waitingTransfer)
 		pool := waiting.charge.Pool
-		if time.Since(waiting.startedAt) < ledger.EvictionInterval || evictedBytes >= pool.GetEvictionSize() {
+		if time.Since(waiting.startedAt) < quota.EvictionInterval || evictedBytes >= pool.GetEvictionSize() {
 			return
 		}
 		if pool.IsHeavy(waiting.charge.Tenant, nil) {
@@ -127,5 +127,5 @@ func (s *transferSet) evictSlowConnections() {
 }
 
 func newBufferRefusal(bodyKind string) *problem {
-	return newResultProblem(wire.NewRefusal(wire.CodeOverloaded, ledger.RetryAfter, "too many large "+bodyKind+" bodies are in transfer"), nil)
+	return newResultProblem(wire.NewRefusal(wire.CodeOverloaded, quota.RetryAfter, "too many large "+bodyKind+" bodies are in transfer"), nil)
 }

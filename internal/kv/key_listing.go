@@ -23,7 +23,7 @@ const (
 // A keyListing builds one page of wire.OpListKeys. The rows of all namespaces are interleaved by hash, and the
 // caller chooses the start, so any exact effect of a foreign row on the result would let it find that row's key
 // by bisection. Foreign rows and tombstones therefore only spend a skipBudget, and nothing depends on a clock.
-// See journal/bug-late-listing-reveals-hash.md.
+// See journal/bugs/late-listing-reveals-hash.md.
 type keyListing struct {
 	step        readStep
 	namespaceID uint32

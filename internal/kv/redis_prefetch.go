@@ -5,7 +5,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/kv/cache"
 	"github.com/kiwave/kvgate/internal/kv/layout"
-	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/redis/rediscmd"
 )
 
 // prefetchedRows is one lookup of several rows in the caches. Only a cached read has any, so no write changes them.

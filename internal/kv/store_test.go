@@ -18,8 +18,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/kiwave/kvgate/internal/faultfs"
 	"github.com/kiwave/kvgate/internal/kv/engine"
+	"github.com/kiwave/kvgate/internal/testing/faultfs"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 

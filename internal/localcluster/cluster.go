@@ -17,9 +17,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/ackstate"
 	"github.com/kiwave/kvgate/internal/security"
 	"github.com/kiwave/kvgate/internal/wire"
-	"github.com/kiwave/kvgate/internal/witness"
 )
 
 // stopTimeout is how long the nodes of one role have between SIGTERM and SIGKILL.
@@ -158,7 +158,7 @@ func (c *Cluster) removeWitnesses() {
 	for _, process := range c.processes {
 		dataDirectories = append(dataDirectories, process.info.DataDir)
 	}
-	witness.RemoveFiles(witness.DefaultDirectory, dataDirectories...)
+	ackstate.RemoveFiles(ackstate.DefaultDirectory, dataDirectories...)
 }
 
 // stopRole needs no lock: children do not change once stopping is set.

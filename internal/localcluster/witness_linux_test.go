@@ -8,11 +8,11 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/kiwave/kvgate/internal/witness"
+	"github.com/kiwave/kvgate/internal/ackstate"
 )
 
 func countWitnessFiles(dataDirectory string) (fileCount int) {
-	paths, _ := filepath.Glob(filepath.Join(witness.DefaultDirectory, "kvgate-*", "*"))
+	paths, _ := filepath.Glob(filepath.Join(ackstate.DefaultDirectory, "kvgate-*", "*"))
 	for _, path := range paths {
 		if content, _ := os.ReadFile(path); bytes.HasPrefix(content, []byte(dataDirectory+"/")) {
 			fileCount++
@@ -22,7 +22,7 @@ func countWitnessFiles(dataDirectory string) (fileCount int) {
 }
 
 func TestWitnessesOutlastProcessesButNotTheCluster(t *testing.T) {
-	if err := witness.CheckDirectory(witness.DefaultDirectory); err != nil {
+	if err := ackstate.CheckDirectory(ackstate.DefaultDirectory); err != nil {
 		t.Skip(err)
 	}
 	dataDirectory := t.TempDir()

@@ -13,8 +13,8 @@ import (
 	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/gateway"
 	"github.com/kiwave/kvgate/internal/security"
-	"github.com/kiwave/kvgate/internal/simnet"
 	"github.com/kiwave/kvgate/internal/storage"
+	"github.com/kiwave/kvgate/internal/testing/simnet"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -78,7 +78,7 @@ func (c *secureCluster) commitToken(token *wire.Token) {
 	}
 }
 
-// The test shows a known issue of the README, and fails once that is gone. See journal/bug-draining-gateway-keeps-token.md.
+// The test shows a known issue of the README, and fails once that is gone. See journal/bugs/draining-gateway-keeps-token.md.
 func TestExpectedFailureGatewayThatStartsCutOffAcceptsRevokedToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startSecureCluster(t)

@@ -43,7 +43,7 @@ type GatewayConfig struct {
 	// 0 selects the default, and a negative value means no cap.
 	MaxConnectionAge      time.Duration
 	MaxConnectionRequests int
-	// HTTP tunes the HTTP API. StartGateway sets its Logger, Fleet and Ledger.
+	// HTTP tunes the HTTP API. StartGateway sets its Logger, Fleet and Limiter.
 	HTTP httpapi.Options
 }
 
@@ -96,9 +96,9 @@ func (g *Gateway) start(config GatewayConfig) error {
 		MaxMessageBytes: maxRequestBytes,
 		GetMaxAge:       func() time.Duration { return g.gateway.ConnectionCaps().MaxAge() },
 		MaxConnections:  fdlimit.GatewayPort.GetCount(),
-		RequestPool:     g.gateway.Ledger().Requests,
-		ResponsePool:    g.gateway.Ledger().Responses,
-		Ledger:          g.gateway.Ledger(),
+		RequestPool:     g.gateway.Limiter().Requests,
+		ResponsePool:    g.gateway.Limiter().Responses,
+		Limiter:         g.gateway.Limiter(),
 		Loops:           config.Loops,
 		Logger:          g.logger,
 	})
@@ -107,7 +107,7 @@ func (g *Gateway) start(config GatewayConfig) error {
 		if listener, g.httpAddress, err = listen(g.plainNetwork, "http-listen", config.HTTPAddress); err != nil {
 			return err
 		}
-		config.HTTP.Logger, config.HTTP.Fleet, config.HTTP.Ledger = g.logger, g.gateway, g.gateway.Ledger()
+		config.HTTP.Logger, config.HTTP.Fleet, config.HTTP.Limiter = g.logger, g.gateway, g.gateway.Limiter()
 		config.HTTP.CheckAnonymous = g.credentials.CheckBrowserAccess
 		g.httpServer = httpapi.NewServer(g.gateway, config.HTTP)
 		g.startServing(g.httpServer.Serve, addTLS(transport.AddTimestamps(listener), g.credentials.NewServerTLS()))

@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kiwave/kvgate/internal/controller"
-	"github.com/kiwave/kvgate/internal/simnet"
 	"github.com/kiwave/kvgate/internal/storage"
+	"github.com/kiwave/kvgate/internal/testing/simnet"
 	"github.com/kiwave/kvgate/internal/transport"
 )
 

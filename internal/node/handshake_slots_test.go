@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/redis/sidecar"
 	"github.com/kiwave/kvgate/internal/security"
-	"github.com/kiwave/kvgate/internal/sidecar"
-	"github.com/kiwave/kvgate/internal/simnet"
+	"github.com/kiwave/kvgate/internal/testing/simnet"
 )
 
 // A connection that kept its handshake slot would make a later one wait for its eviction.

@@ -17,9 +17,9 @@ import (
 	"github.com/kiwave/kvgate/internal/admin"
 	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/httpapi"
-	"github.com/kiwave/kvgate/internal/ledger"
-	"github.com/kiwave/kvgate/internal/resp"
-	"github.com/kiwave/kvgate/internal/sidecar"
+	"github.com/kiwave/kvgate/internal/quota"
+	"github.com/kiwave/kvgate/internal/redis/resp"
+	"github.com/kiwave/kvgate/internal/redis/sidecar"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -100,7 +100,7 @@ func (s *Sidecar) startRedis(config SidecarConfig) error {
 	}
 	options := config.Redis
 	options.Logger = s.logger
-	options.RequestPool, options.ResponsePool = ledger.NewPool(redisRequestBudgetBytes), ledger.NewPool(redisResponseBudgetBytes)
+	options.RequestPool, options.ResponsePool = quota.NewPool(redisRequestBudgetBytes), quota.NewPool(redisResponseBudgetBytes)
 	if config.Passwords != nil {
 		options.CheckPassword = func(password []byte) bool { return config.Passwords.Check(password, time.Now()) }
 	}

@@ -155,7 +155,7 @@ func (s *Storage) openInstance() error {
 	maxConnections := fdlimit.StoragePort.GetCount()
 	instance.server = transport.NewServer(instance.handleCall, transport.ServerOptions{
 		MaxConnections: maxConnections, ReservedConnections: maxConnections / 4,
-		ResponsePool: instance.node.Ledger().Responses, KeepsSlowPeers: true, Loops: nodeConfig.Loops, Logger: s.logger,
+		ResponsePool: instance.node.Limiter().Responses, KeepsSlowPeers: true, Loops: nodeConfig.Loops, Logger: s.logger,
 	})
 	s.current.Store(instance)
 	s.startServing(instance.server.Serve, listener)

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/redis/sidecar"
 	"github.com/kiwave/kvgate/internal/security"
-	"github.com/kiwave/kvgate/internal/sidecar"
-	"github.com/kiwave/kvgate/internal/simnet"
+	"github.com/kiwave/kvgate/internal/testing/simnet"
 )
 
 const poolPassword = "a-password-of-20-byte"

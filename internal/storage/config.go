@@ -11,12 +11,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"go.opentelemetry.io/otel/trace"
 
+	"github.com/kiwave/kvgate/internal/ackstate"
 	"github.com/kiwave/kvgate/internal/admission"
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/transport/eventloop"
 	"github.com/kiwave/kvgate/internal/wire"
-	"github.com/kiwave/kvgate/internal/witness"
 )
 
 // Config describes a storage node. Only Name, Address and DataDir are required.
@@ -67,13 +67,13 @@ type Config struct {
 
 	// Admission.Disabled also turns off Limits.
 	Admission admission.Config
-	// Limits bounds the calls and bytes of requests. A zero field selects that of ledger.StorageLimits.
-	Limits ledger.Limits
+	// Limits bounds the calls and bytes of requests. A zero field selects that of quota.StorageLimits.
+	Limits quota.Limits
 	// OnConfig, if set, receives each cluster configuration before it is published, one at a time.
 	OnConfig func(*wire.ClusterConfig)
 
 	// OpenWitness, if set, returns the node's memory that outlasts the process and ends with the machine's boot.
-	OpenWitness func(nodeID uint64) (witness.Memory, error)
+	OpenWitness func(nodeID uint64) (ackstate.Memory, error)
 
 	FS      vfs.FS
 	Network transport.Network
@@ -111,7 +111,7 @@ func (c Config) withDefaults() (Config, error) {
 	if c.WallClock == nil {
 		c.WallClock = time.Now
 	}
-	c.Limits = c.Limits.WithDefaults(ledger.StorageLimits)
+	c.Limits = c.Limits.WithDefaults(quota.StorageLimits)
 	c.Limits.Disabled = c.Admission.Disabled
 	return c, c.Limits.Validate()
 }

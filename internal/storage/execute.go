@@ -8,7 +8,7 @@ import (
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/batchorder"
 	"github.com/kiwave/kvgate/internal/kv"
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/storage/replica"
 	"github.com/kiwave/kvgate/internal/tracing"
 	"github.com/kiwave/kvgate/internal/transport"
@@ -26,7 +26,7 @@ type execution struct {
 	call        *transport.Call
 	request     *wire.Request
 	admitted    bool
-	reservation ledger.Reservation
+	reservation quota.Reservation
 	memory      resultMemory
 	// isOnWorker means that a request worker starts the request. Otherwise diskWork is what a worker continues with.
 	isOnWorker bool
@@ -37,7 +37,7 @@ type execution struct {
 	span     *tracing.Span
 	// queueDelay is the time from the request's arrival until its start.
 	queueDelay time.Duration
-	// pacedFor is the wait for a turn of the ledger's pacer or of the listingLimiter, which is no part of queueDelay.
+	// pacedFor is the wait for a turn of the limiter's pacer or of the listingLimiter, which is no part of queueDelay.
 	pacedFor time.Duration
 	listings listingState
 	results  []*wire.Result
@@ -71,8 +71,8 @@ func (w *writeSet) finish(results []*wire.Result) {
 	w.execution.finishPart()
 }
 
-// Ledger returns the ledger that the node's server must share.
-func (n *Node) Ledger() *ledger.Ledger { return n.ledger }
+// Limiter returns the limiter that the node's server must share.
+func (n *Node) Limiter() *quota.Limiter { return n.limiter }
 
 func (n *Node) handleExecute(call *transport.Call) {
 	request, err := call.Arena.DecodeRequest(call.Payload)
@@ -87,7 +87,7 @@ func (n *Node) handleExecute(call *transport.Call) {
 	}
 	// A client names its namespace, and leaves the ID at that of the metadata. Its seeds may be storage nodes.
 	if request.Namespace != "" && request.NamespaceId == wire.MetadataNamespaceID {
-		call.Reply(&wire.Response{Failure: wire.NewRefusal(wire.CodeUnavailable, ledger.RetryAfter, "address="+n.config.Address+" is a storage node, not a gateway")})
+		call.Reply(&wire.Response{Failure: wire.NewRefusal(wire.CodeUnavailable, quota.RetryAfter, "address="+n.config.Address+" is a storage node, not a gateway")})
 		return
 	}
 	if n.scope.IsStopped() {
@@ -108,8 +108,8 @@ func (n *Node) handleExecute(call *transport.Call) {
 	if request.NamespaceId != wire.MetadataNamespaceID {
 		now := time.Now()
 		// A request without operations counts as one call, so that the limit on calls also bounds the queue.
-		demand := ledger.Request{Tenant: n.ledger.GetTenant(request.Tenant), Calls: max(len(request.Operations), 1), Bytes: len(call.Payload), IsInProgress: request.ActionInProgress}
-		if refusal := n.ledger.Reserve(now, demand, &e.reservation); refusal != nil {
+		demand := quota.Request{Tenant: n.limiter.GetTenant(request.Tenant), Calls: max(len(request.Operations), 1), Bytes: len(call.Payload), IsInProgress: request.ActionInProgress}
+		if refusal := n.limiter.Reserve(now, demand, &e.reservation); refusal != nil {
 			e.refuse(refusal.RetryAfter, refusal.Cause)
 			return
 		}
@@ -210,7 +210,7 @@ func (e *execution) reply(response *wire.Response) {
 			resource = admission.Writes
 		}
 		// A request that waited for a lost leader or quorum says nothing about the load, nor does a large one's own transfer.
-		isLarge := max(len(e.call.Payload), e.memory.charge.Size()) > ledger.MaxSmallBytes || e.pacedFor > 0 || e.listings.readCount > 0
+		isLarge := max(len(e.call.Payload), e.memory.charge.Size()) > quota.MaxSmallBytes || e.pacedFor > 0 || e.listings.readCount > 0
 		if len(response.Results) > 0 && !response.Results[0].Code.IsRetryable() && !isLarge {
 			controller.ObserveDelay(now, resource, now.Sub(e.call.ReceivedAt))
 		}
@@ -220,7 +220,7 @@ func (e *execution) reply(response *wire.Response) {
 	}
 	e.span.End(response, e.queueDelay)
 	response.Load = &wire.Load{
-		OutstandingCalls: uint32(e.node.ledger.OutstandingCalls()),
+		OutstandingCalls: uint32(e.node.limiter.OutstandingCalls()),
 		QueueDelayUs:     uint32(controller.GetDelay(now, admission.Queue).Microseconds()),
 		ResidenceUs:      uint32(now.Sub(e.call.ReceivedAt).Microseconds()),
 		ShedReport:       convertReport(controller.GetReport()),

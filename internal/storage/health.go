@@ -44,7 +44,7 @@ func (n *Node) advanceHealth() {
 	for _, remote := range remotes {
 		if state := remote.GetState(); state.IsLive || !remote.IsIdle() {
 			h.peers = append(h.peers, health.Peer{
-				ID: remote.ID, Incarnation: state.Incarnation, IsLive: state.IsLive, Status: state.Health, Judgement: state.Judgement,
+				ID: remote.ID, Incarnation: state.Incarnation, IsLive: state.IsLive, Status: state.Health, ReportedCondition: state.ReportedCondition,
 				Silence: remote.GetSilence(), PeakRoundTrip: state.PeakRoundTrip,
 				Link: state.Link, ReverseStall: state.ReverseStall, TypicalLink: state.TypicalLink,
 			})
@@ -110,8 +110,8 @@ func (n *Node) publishAssessment(remote *peer.Peer) {
 	if isLooping := assessment.CrashLoopStartedAt != 0; isLooping != (previous.CrashLoopStartedAt != 0) {
 		n.logger.Warn("crash loop of a peer changed", "peer", n.ClusterState().FindNode(remote.ID).GetName(), "looping", isLooping)
 	}
-	if assessment.Judgement != previous.Judgement {
-		n.logger.Warn("gateways' judgement of a peer changed", "peer", n.ClusterState().FindNode(remote.ID).GetName(), "condition", assessment.Judgement.Name())
+	if assessment.ReportedCondition != previous.ReportedCondition {
+		n.logger.Warn("gateways' judgement of a peer changed", "peer", n.ClusterState().FindNode(remote.ID).GetName(), "condition", assessment.ReportedCondition.Name())
 	}
 }
 
@@ -153,7 +153,7 @@ func (n *Node) addHealth(heartbeat *wire.Heartbeat) {
 	heartbeat.SyncTimeMs = uint32(status.SyncTime.Milliseconds())
 	if recipient := n.peers.List()[heartbeat.Envelope.ToNodeId]; recipient != nil {
 		state := recipient.GetState()
-		heartbeat.Judgement, heartbeat.LinkStallUs = state.Assessment.Judgement, uint32(state.Link.Stall.Microseconds())
+		heartbeat.ReportedCondition, heartbeat.LinkStallUs = state.Assessment.ReportedCondition, uint32(state.Link.Stall.Microseconds())
 		typical := status.ComputeTypicalLink(state.Link)
 		heartbeat.TypicalRoundTripUs, heartbeat.TypicalJitterUs = uint32(typical.RoundTrip.Microseconds()), uint32(typical.Jitter.Microseconds())
 	}

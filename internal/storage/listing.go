@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -51,7 +51,7 @@ func (l *listingLimiter) runInSlot(ctx context.Context, namespaceID uint32, work
 	defer stripe.pageCount.Add(-1)
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout := time.Until(deadline)
-		acceptedWait := ledger.ComputeAcceptedWait(timeout)
+		acceptedWait := quota.ComputeAcceptedWait(timeout)
 		if time.Duration(precedingRoundCount*stripe.meanHoldTime.Load()) > acceptedWait {
 			return context.DeadlineExceeded
 		}

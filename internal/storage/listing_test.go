@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/sim"
+	"github.com/kiwave/kvgate/internal/testing/sim"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 

@@ -15,7 +15,7 @@ func (n *Node) sampleLoad() {
 	if debtRatio > 0 && canPeersKeepUp(n.peers.ListStates()) {
 		debtRatio = 0
 	}
-	n.admission.ObserveDebt(debtRatio)
+	n.admission.ObserveCompactionLoad(debtRatio)
 }
 
 // canPeersKeepUp reports whether there are peers, and all are live and have no compaction backlog. A backlog is then
@@ -33,8 +33,8 @@ func canPeersKeepUp(states []*peer.State) bool {
 // chargeFlow counts a request that a gateway has admitted. A storage node refuses none by its levels,
 // because another node may already be executing the rest of the request.
 func (n *Node) chargeFlow(now time.Time, request *wire.Request, sizeBytes int, timeout time.Duration) {
-	ticket := newTicket(request)
-	n.admission.RecordWork(now, &ticket, admission.Work{
+	info := newRequestInfo(request)
+	n.admission.RecordWork(now, &info, admission.Work{
 		Calls: len(request.Operations), Bytes: sizeBytes, Level: request.ShedLevel,
 		Timeout: timeout, Tolerance: time.Duration(request.DelayToleranceUs) * time.Microsecond,
 	})
@@ -42,19 +42,19 @@ func (n *Node) chargeFlow(now time.Time, request *wire.Request, sizeBytes int, t
 
 // chargeResponse adds the size of the results to the cost of the request's flow.
 func (e *execution) chargeResponse(now time.Time) {
-	ticket := newTicket(e.request)
-	e.node.admission.RecordResponse(now, &ticket, admission.Work{Calls: len(e.request.Operations), Bytes: e.memory.charge.Size(), Level: e.request.ShedLevel})
+	info := newRequestInfo(e.request)
+	e.node.admission.RecordResponse(now, &info, admission.Work{Calls: len(e.request.Operations), Bytes: e.memory.charge.Size(), Level: e.request.ShedLevel})
 }
 
-func newTicket(request *wire.Request) admission.Ticket {
-	ticket := admission.Ticket{
+func newRequestInfo(request *wire.Request) admission.RequestInfo {
+	info := admission.RequestInfo{
 		Flow:     admission.Flow{Tenant: request.ActionOrigin, Priority: request.Priority, Partition: request.ActionPartition},
 		ActionID: request.ActionId, InProgress: request.ActionInProgress, IsStandalone: request.IsStandalone,
 	}
-	if ticket.Tenant == 0 {
-		ticket.Tenant = admission.HashTenant(request.Tenant)
+	if info.Tenant == 0 {
+		info.Tenant = admission.HashTenant(request.Tenant)
 	}
-	return ticket
+	return info
 }
 
 func convertReport(report *admission.Report) *wire.ShedReport {

@@ -90,9 +90,9 @@ func (m *metrics) register(n *Node) {
 	}
 	addGauge("replicas", "Replicas on this node.", func() int64 { return int64(len(n.replicas.GetTable().ByShard)) })
 	addGauge("leaders", "Shards that this node serves.", func() int64 { return int64(len(n.leadership.load().GetShards())) })
-	addGauge("outstanding_calls", "Operations admitted and not answered.", func() int64 { return int64(n.ledger.OutstandingCalls()) })
-	addGauge("request_buffer_bytes", "Memory held by requests.", n.ledger.Requests.Used)
-	addGauge("response_buffer_bytes", "Memory held by responses.", n.ledger.Responses.Used)
+	addGauge("outstanding_calls", "Operations admitted and not answered.", func() int64 { return int64(n.limiter.OutstandingCalls()) })
+	addGauge("request_buffer_bytes", "Memory held by requests.", n.limiter.Requests.Used)
+	addGauge("response_buffer_bytes", "Memory held by responses.", n.limiter.Responses.Used)
 	addGauge("disk_free_bytes", "Free space in the data directory.", func() int64 { return int64(n.disk.freeBytes.Load()) })
 	addGauge("log_pending_bytes", "Log records that wait for the disk.", n.log.PendingBytes)
 	addGauge("recovering_replicas", "Replicas that have restarted and wait for answers from the other voters.", n.countRecoveringReplicas)

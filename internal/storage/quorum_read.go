@@ -74,7 +74,7 @@ func (s *readSet) finishQuorumRead() {
 
 // describeData leaves evidence.DataIndex at 0 if no witness could prove the results current.
 func (read *shardRead) describeData(evidence *wire.ReadEvidence) {
-	if read.hasFailed || !evidence.IsWitness() || evidence.ConfigIndex != read.state.Shard.ConfigIndex {
+	if read.hasFailed || !evidence.IsQuorumReplica() || evidence.ConfigIndex != read.state.Shard.ConfigIndex {
 		return
 	}
 	if read.leadership != nil && !read.superseded {

@@ -4,14 +4,14 @@ import (
 	"slices"
 
 	"github.com/kiwave/kvgate/internal/health"
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/storage/replica"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 func newCorruptLeaderRefusal() *wire.Result {
-	return wire.NewRefusal(wire.CodeUnavailable, ledger.RetryAfter, "the shard's leader has corrupt data, and waits for a correct replica to take over")
+	return wire.NewRefusal(wire.CodeUnavailable, quota.RetryAfter, "the shard's leader has corrupt data, and waits for a correct replica to take over")
 }
 
 // listRefusalReasons returns why the replica refuses calls although it leads, apart from overload.

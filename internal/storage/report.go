@@ -60,7 +60,7 @@ func (n *Node) buildReport() *wire.NodeReport {
 		if remote.IsIdle() {
 			continue
 		}
-		peerReport := &wire.PeerReport{NodeId: remote.ID, Judgement: remote.GetState().Assessment.Judgement}
+		peerReport := &wire.PeerReport{NodeId: remote.ID, ReportedCondition: remote.GetState().Assessment.ReportedCondition}
 		peerState := remote.GetState()
 		if startedAt := peerState.Assessment.CrashLoopStartedAt; startedAt != 0 {
 			peerReport.CrashLoopMs = uint64(max((now - startedAt).Milliseconds(), 1))

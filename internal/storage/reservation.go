@@ -3,45 +3,45 @@ package storage
 import (
 	"time"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // resultMemory is the charge of one request's results, from the read until the transport has them. The
 // request worker uses it, and then the part that finishes last.
 type resultMemory struct {
-	charge ledger.Charge
+	charge quota.Charge
 	// limitBytes is what the gateway has reserved, or 0.
 	limitBytes int
 	// pacer is nil once the request has had its turn.
-	pacer  *ledger.Pacer
-	delays ledger.DelaySource
-	tenant *ledger.Tenant
+	pacer  *quota.Pacer
+	delays quota.DelaySource
+	tenant *quota.Tenant
 }
 
 // openResultMemory charges the results to the request's tenant and to the gateway's connection.
-func (e *execution) openResultMemory(tenant *ledger.Tenant) {
-	e.memory.limitBytes, e.memory.pacer, e.memory.delays = int(e.request.ReservedResponseBytes), e.node.ledger.LargeReads, e.node.admission
+func (e *execution) openResultMemory(tenant *quota.Tenant) {
+	e.memory.limitBytes, e.memory.pacer, e.memory.delays = int(e.request.ReservedResponseBytes), e.node.limiter.LargeReads, e.node.admission
 	e.memory.tenant = tenant
-	e.memory.charge = ledger.Charge{
-		Pool: e.node.ledger.Responses, Tenant: &tenant.Responses, Peer: e.call.AssignTenant(&tenant.Responses), IsInProgress: e.request.ActionInProgress,
+	e.memory.charge = quota.Charge{
+		Pool: e.node.limiter.Responses, Tenant: &tenant.Responses, Peer: e.call.AssignTenant(&tenant.Responses), IsInProgress: e.request.ActionInProgress,
 	}
 }
 
 // waitForTurn reports whether the pacer has taken a request that the gateway has sent again for large results.
-func (e *execution) waitForTurn(now time.Time, tenant *ledger.Tenant) bool {
-	pacer, sizeBytes := e.memory.pacer, e.memory.limitBytes-ledger.MaxSmallBytes
-	if sizeBytes <= ledger.MaxSmallBytes {
+func (e *execution) waitForTurn(now time.Time, tenant *quota.Tenant) bool {
+	pacer, sizeBytes := e.memory.pacer, e.memory.limitBytes-quota.MaxSmallBytes
+	if sizeBytes <= quota.MaxSmallBytes {
 		return false
 	}
 	if e.memory.pacer = nil; pacer.TryStart(now, e.memory.delays, sizeBytes) {
 		return false
 	}
-	pacer.Enqueue(e.memory.delays, &ledger.PacedRead{Tenant: tenant, SizeBytes: sizeBytes, Deadline: e.deadline, Resume: func(isTurn bool) {
+	pacer.Enqueue(e.memory.delays, &quota.PacedRead{Tenant: tenant, SizeBytes: sizeBytes, Deadline: e.deadline, Resume: func(isTurn bool) {
 		if e.pacedFor = time.Since(now); isTurn {
 			e.enqueue()
 		} else {
-			e.refuse(min(ledger.ComputePacingHint(e.pacedFor), wire.MaxTimeout), "the tenant has its share of the time for large reads")
+			e.refuse(min(quota.ComputePacingHint(e.pacedFor), wire.MaxTimeout), "the tenant has its share of the time for large reads")
 		}
 	}})
 	return true
@@ -49,7 +49,7 @@ func (e *execution) waitForTurn(now time.Time, tenant *ledger.Tenant) bool {
 
 // Reserve implements kv.Reserver. The refusal tells the gateway how much to reserve for a second attempt.
 func (m *resultMemory) Reserve(sizeBytes int) *wire.Result {
-	if m.fitsLimit(sizeBytes) && (sizeBytes <= ledger.MaxSmallBytes || m.pacer.TryStart(time.Now(), m.delays, sizeBytes)) && m.charge.TryAdd(sizeBytes) {
+	if m.fitsLimit(sizeBytes) && (sizeBytes <= quota.MaxSmallBytes || m.pacer.TryStart(time.Now(), m.delays, sizeBytes)) && m.charge.TryAdd(sizeBytes) {
 		return nil
 	}
 	return m.newRefusal(sizeBytes)
@@ -66,7 +66,7 @@ func (m *resultMemory) ResizeReply(previousBytes, sizeBytes int) *wire.Result {
 
 // newRefusal adds the wait of a second attempt to the hint, so that the gateway can refuse the read before its own wait.
 func (m *resultMemory) newRefusal(sizeBytes int) *wire.Result {
-	retryAfter := min(ledger.RetryAfter+m.pacer.PredictWait(m.tenant), wire.MaxTimeout)
+	retryAfter := min(quota.RetryAfter+m.pacer.PredictWait(m.tenant), wire.MaxTimeout)
 	refusal := wire.NewRefusal(wire.CodeOverloaded, retryAfter, "the tenant has its share of the memory for responses")
 	refusal.Detail.RequiredBytes = uint32(sizeBytes)
 	return refusal

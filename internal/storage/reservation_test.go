@@ -3,14 +3,14 @@ package storage
 import (
 	"testing"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 func TestResultsPastTheReservationAreRefusedUnlessWritten(t *testing.T) {
 	const largeBytes = 1 << 20
-	pool := ledger.NewPool(4 * largeBytes)
-	(&ledger.Charge{Pool: pool}).Add(largeBytes)
+	pool := quota.NewPool(4 * largeBytes)
+	(&quota.Charge{Pool: pool}).Add(largeBytes)
 	operations := []*wire.Operation{{Type: wire.OpGet}, {Type: wire.OpScan}, {Type: wire.OpGet}, {Type: wire.OpRedisWrite}}
 	results := []*wire.Result{
 		{Value: []byte("first")}, {Detail: &wire.ResultDetail{Items: []*wire.Item{{Value: make([]byte, largeBytes)}}}},
@@ -18,7 +18,7 @@ func TestResultsPastTheReservationAreRefusedUnlessWritten(t *testing.T) {
 	}
 	getResult := func(index int) (*wire.Operation, *wire.Result) { return operations[index], results[index] }
 
-	memory := resultMemory{charge: ledger.Charge{Pool: pool}, limitBytes: ledger.MaxSmallBytes}
+	memory := resultMemory{charge: quota.Charge{Pool: pool}, limitBytes: quota.MaxSmallBytes}
 	if !memory.coverResults(3, getResult) || memory.charge.Size() != len("firstthird") {
 		t.Errorf("the reads are charged %d bytes, expected the two short values", memory.charge.Size())
 	}

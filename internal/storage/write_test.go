@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/sim"
+	"github.com/kiwave/kvgate/internal/testing/sim"
 )
 
 func TestWriteWaitsForTheSecondFastestDisk(t *testing.T) {

@@ -16,8 +16,8 @@ var holderName = [16]byte([]byte("kvgate-teardown\x00"))
 // readDescriptor. It returns the PID, or a negated errno.
 func cloneHolder(readDescriptor int, name *[16]byte) int
 
-// Defer lasts for the rest of the process's life. It needs Linux 5.9.
-func Defer() error {
+// StartCleanupProcess lasts for the rest of the process's life. It needs Linux 5.9.
+func StartCleanupProcess() error {
 	// A holder that could not close its copies of the descriptors would keep them open.
 	if err := unix.CloseRange(math.MaxUint32, math.MaxUint32, 0); err != nil {
 		return fmt.Errorf("close_range: %w", err)

@@ -20,7 +20,7 @@ func TestMain(m *testing.M) {
 	if os.Getenv(serverVariable) == "" {
 		os.Exit(m.Run())
 	}
-	fmt.Println(Defer())
+	fmt.Println(StartCleanupProcess())
 	_, _ = io.Copy(io.Discard, os.Stdin)
 }
 
@@ -56,7 +56,7 @@ func TestDescriptorsCloseBeforeMemoryIsFreed(t *testing.T) {
 		t.Fatal(err, inputErr, outputErr)
 	}
 	if result, _ := bufio.NewReader(output).ReadString('\n'); result != "<nil>\n" {
-		t.Fatalf("Defer returned %q, expected nil", result)
+		t.Fatalf("StartCleanupProcess returned %q, expected nil", result)
 	}
 	holder := findHolder(t, server.Process.Pid)
 	if descriptors, err := holder.FileDescriptorTargets(); err != nil || len(descriptors) != 1 {

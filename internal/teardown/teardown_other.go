@@ -2,5 +2,5 @@
 
 package teardown
 
-// Defer does nothing on this platform.
-func Defer() error { return nil }
+// StartCleanupProcess does nothing on this platform.
+func StartCleanupProcess() error { return nil }

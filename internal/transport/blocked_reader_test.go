@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 )
 
 func TestWaitForSlowReaderIsNoQueueDelay(t *testing.T) {
@@ -15,7 +15,7 @@ func TestWaitForSlowReaderIsNoQueueDelay(t *testing.T) {
 		f.startServer(func(call *Call) {
 			delays <- time.Since(call.ReceivedAt)
 			call.Reply(make(blob, maxFramePayloadBytes))
-		}, ServerOptions{ResponsePool: ledger.NewPool(testBudgetBytes)})
+		}, ServerOptions{ResponsePool: quota.NewPool(testBudgetBytes)})
 		conn := dialRaw(t, f.client, serverAddress)
 		var frames []byte
 		for callID := range uint64(callCount) {

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -14,7 +14,7 @@ const testBudgetBytes = 1 << 20
 
 func TestRequestPastTheBudgetIsDiscardedAndItsHolderEvicted(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
-		budget := ledger.NewPool(testBudgetBytes)
+		budget := quota.NewPool(testBudgetBytes)
 		server := f.startServer(func(call *Call) {
 			if call.IsDiscarded {
 				call.Fail(errors.New("discarded"))
@@ -29,7 +29,7 @@ func TestRequestPastTheBudgetIsDiscardedAndItsHolderEvicted(t *testing.T) {
 		}
 		channel := f.newConnectedChannel(ChannelOptions{})
 		for range 2 {
-			time.Sleep(ledger.EvictionInterval)
+			time.Sleep(quota.EvictionInterval)
 			requireEqual(t, "connection count", server.ConnectionCount(), 2)
 			if err := callEcho(t.Context(), channel, newPayload(1, testBudgetBytes)); !errors.As(err, new(*RemoteError)) {
 				t.Fatalf("error=%v, expected a discarded request", err)
@@ -46,12 +46,12 @@ func TestRequestPastTheBudgetIsDiscardedAndItsHolderEvicted(t *testing.T) {
 func TestSlowReaderHoldsItsWholeResponseUntilEvicted(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		const responseBytes = 16 << 20
-		budget := ledger.NewPool(testBudgetBytes)
+		budget := quota.NewPool(testBudgetBytes)
 		server := f.startServer(func(call *Call) { call.Reply(make(blob, responseBytes)) }, ServerOptions{ResponsePool: budget})
 		_, err := dialRaw(t, f.client, serverAddress).Write(encodeFrame(kindRequest, 0, 1, nil))
 		requireError(t, err, nil)
 		for range 2 {
-			time.Sleep(ledger.EvictionInterval)
+			time.Sleep(quota.EvictionInterval)
 			if usedBytes := budget.Used(); usedBytes < responseBytes {
 				t.Fatalf("usedBytes=%d, expected the whole response", usedBytes)
 			}
@@ -66,8 +66,8 @@ func TestSlowReaderHoldsItsWholeResponseUntilEvicted(t *testing.T) {
 func TestResponsesAreChargedToTheirTenantsAndTheLightestGoesFirst(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		const responseBytes, heavyCount = 4 << 20, 5
-		pool := ledger.NewPool(32 << 20)
-		var heavy, light ledger.Account
+		pool := quota.NewPool(32 << 20)
+		var heavy, light quota.Account
 		f.startServer(func(call *Call) {
 			if call.AssignTenant(&heavy); len(call.Payload) > 0 {
 				call.AssignTenant(&light)

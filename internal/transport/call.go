@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -33,7 +33,7 @@ type Call struct {
 	connection *serverConnection
 	callID     uint64
 	oneWay     bool
-	tenant     *ledger.Account
+	tenant     *quota.Account
 	// reservedBytes is the argument of SetReservedBytes.
 	reservedBytes int
 }
@@ -95,7 +95,7 @@ func (c *Call) CloseMisroutedConnection(expectedNodeID uint64) {
 
 // AssignTenant charges the response to tenant until it is written, and returns the account of the call's
 // connection. The handler must keep a large response within the share of these two. It must not overlap Reply.
-func (c *Call) AssignTenant(tenant *ledger.Account) (peer *ledger.Account) {
+func (c *Call) AssignTenant(tenant *quota.Account) (peer *quota.Account) {
 	c.tenant = tenant
 	return &c.connection.responses
 }
@@ -106,10 +106,10 @@ func (c *Call) SetReservedBytes(sizeBytes int) { c.reservedBytes = sizeBytes }
 
 // GetTenant returns the tenant of the call's connection: that of its token, or else the latest argument of
 // SetTenant. The connections that have neither share one.
-func (c *Call) GetTenant() *ledger.Tenant { return c.connection.tenant.Load() }
+func (c *Call) GetTenant() *quota.Tenant { return c.connection.tenant.Load() }
 
 // SetTenant makes the call's connection count for the tenant that its payload names.
-func (c *Call) SetTenant(tenant *ledger.Tenant) {
+func (c *Call) SetTenant(tenant *quota.Tenant) {
 	if c.GetTenant() != tenant {
 		c.connection.tenant.Store(tenant)
 	}

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/transport/eventloop"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -36,9 +36,9 @@ type ChannelOptions struct {
 	MaxBacklogBytes int
 	// RequestPool is charged for unwritten data, and ResponsePool for the fragments of incomplete
 	// responses. A response that it does not cover fails with ErrDiscarded. nil means no limit.
-	RequestPool, ResponsePool *ledger.Pool
+	RequestPool, ResponsePool *quota.Pool
 	// RequestPeer is the peer of the charges to RequestPool, or nil.
-	RequestPeer *ledger.Account
+	RequestPeer *quota.Account
 	// LendsPayloads means that a callback of Start gets its payload in the connection's read buffer, and
 	// must pass it to RetainPayload to use it after returning.
 	LendsPayloads bool
@@ -76,7 +76,7 @@ type Channel struct {
 	// waiting holds encoded messages that no connection can take yet.
 	waiting       []message
 	waitingBytes  int
-	waitingCharge ledger.Charge
+	waitingCharge quota.Charge
 	// barrierCount is the number of draining connections that may hold undelivered one-way messages.
 	// Later one-way messages wait until it is 0, or they could overtake those.
 	barrierCount int
@@ -114,8 +114,8 @@ func NewChannel(address string, options ChannelOptions) *Channel {
 	return c
 }
 
-func (c *Channel) newRequestCharge() ledger.Charge {
-	return ledger.Charge{Pool: c.options.RequestPool, Peer: c.options.RequestPeer}
+func (c *Channel) newRequestCharge() quota.Charge {
+	return quota.Charge{Pool: c.options.RequestPool, Peer: c.options.RequestPeer}
 }
 
 func (c *Channel) setWaitingBytesLocked(sizeBytes int) {
@@ -228,7 +228,7 @@ func (p Pending) MarkReserved() {
 	}
 }
 
-func (c *Channel) selectResponsePool(h header) *ledger.Pool {
+func (c *Channel) selectResponsePool(h header) *quota.Pool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.calls[h.callID].isReserved {

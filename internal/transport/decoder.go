@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"sync/atomic"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -25,7 +25,7 @@ type decoder struct {
 	// discard replaces deliver for a message that the budget of the charges did not cover.
 	discard func(h header) error
 	// selectPool, if set, returns the pool of a fragmented message at its first fragment.
-	selectPool func(h header) *ledger.Pool
+	selectPool func(h header) *quota.Pool
 	// beforeJoin, if set, precedes the joining of fragments in decode, which takes up to milliseconds.
 	beforeJoin func(sizeBytes int)
 
@@ -38,7 +38,7 @@ type decoder struct {
 	remainingBytes int
 	payload        []byte
 	// frameCharge covers payload, if that takes several reads.
-	frameCharge      ledger.Charge
+	frameCharge      quota.Charge
 	isFrameDiscarded bool
 
 	// The fragmented message in progress. Its kind is 0 if there is none.

@@ -6,7 +6,7 @@ import (
 )
 
 // An evictor runs while its pool refuses other transfers, at most once per
-// ledger.EvictionInterval. It closes the heavy connections that still hold what they held at its
+// quota.EvictionInterval. It closes the heavy connections that still hold what they held at its
 // previous run.
 
 func (s *Server) evictSlowSenders() {

@@ -5,13 +5,13 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 )
 
 // fragmentBuffer collects a fragmented message in pooled chunks. Its memory follows the bytes
 // received, and the message is copied once, into a slice of its exact size.
 type fragmentBuffer struct {
-	charge ledger.Charge
+	charge quota.Charge
 	chunks []*frameBuffer
 	// sizeBytes also counts the bytes of a discarded message.
 	sizeBytes   int
@@ -50,7 +50,7 @@ func (f *fragmentBuffer) takeMessage() (payload []byte, isDiscarded bool) {
 // moveMessage returns a buffer with the message and its charge, and empties f.
 func (f *fragmentBuffer) moveMessage() *fragmentBuffer {
 	moved := *f
-	*f = fragmentBuffer{charge: ledger.Charge{Pool: moved.charge.Pool, Tenant: moved.charge.Tenant, IsTransient: moved.charge.IsTransient}}
+	*f = fragmentBuffer{charge: quota.Charge{Pool: moved.charge.Pool, Tenant: moved.charge.Tenant, IsTransient: moved.charge.IsTransient}}
 	return &moved
 }
 

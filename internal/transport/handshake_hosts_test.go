@@ -37,7 +37,7 @@ func TestSlowHandshakesDelayNoOtherHost(t *testing.T) {
 	})
 }
 
-// It shows a known issue of the README, and fails once that is gone. See journal/bug-handshakes-of-one-host.md.
+// It shows a known issue of the README, and fails once that is gone. See journal/bugs/handshakes-of-one-host.md.
 func TestExpectedFailureSlowHandshakesDelayTheirOwnHost(t *testing.T) {
 	runOnBothTLSListeners(t, func(t *testing.T, f *fixture, callServer func()) {
 		if duration := f.measureCallBesideSlowHandshakes("client", callServer); duration <= maxHandshakeGracePeriod/4 {

@@ -3,7 +3,7 @@ package transport
 import (
 	"fmt"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -16,7 +16,7 @@ type message struct {
 	// arena holds encoded if the message is a response, which is never sent twice.
 	arena *wire.Arena
 	// tenant is set on a response whose size the handler has reserved.
-	tenant *ledger.Account
+	tenant *quota.Account
 	// reservedBytes is that of Call.SetReservedBytes.
 	reservedBytes int
 }

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/transport/eventloop"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -57,7 +57,7 @@ type output struct {
 	progressed      bool
 	// charge is backlogBytes plus bulkOffset, because a bulk message stays in memory until its last
 	// fragment, less the messages that have a charge of their own.
-	charge                    ledger.Charge
+	charge                    quota.Charge
 	writtenBytes, markedBytes int64
 	unreservedBytes           int64
 	// isBlocked means that the writer waits for the peer.
@@ -74,11 +74,11 @@ type output struct {
 // A bulkMessage has a charge if it has a tenant, since one connection can carry the responses of many.
 type bulkMessage struct {
 	message
-	charge ledger.Charge
+	charge quota.Charge
 }
 
 // newOutput takes the pool and the peer of its backlog from the empty charge.
-func newOutput(socket *socket, detectStalls bool, charge ledger.Charge) *output {
+func newOutput(socket *socket, detectStalls bool, charge quota.Charge) *output {
 	o := &output{socket: socket, detectStalls: detectStalls, createdAt: time.Now(), lastWriteAt: -inlineWriteGap, charge: charge}
 	o.backlogChanged.L, o.flushTask.Run = &o.mutex, func() { o.startWriting(true) }
 	return o
@@ -158,7 +158,7 @@ func (o *output) appendBulkLocked(m *message) error {
 	}
 	queued := bulkMessage{message: *m}
 	if m.tenant != nil {
-		queued.charge = ledger.Charge{Pool: o.charge.Pool, Tenant: m.tenant, Peer: o.charge.Peer}
+		queued.charge = quota.Charge{Pool: o.charge.Pool, Tenant: m.tenant, Peer: o.charge.Peer}
 		queued.charge.Add(m.size)
 	}
 	o.bulk = append(o.bulk, queued)
@@ -388,12 +388,12 @@ func (o *output) waitForBacklog() (hasWaited bool, err error) {
 }
 
 func (o *output) isHeavyLocked() bool {
-	return o.closeCause == nil && o.charge.Size() > ledger.MaxSmallBytes && o.charge.Pool.IsHeavy(o.charge.Tenant, o.charge.Peer)
+	return o.closeCause == nil && o.charge.Size() > quota.MaxSmallBytes && o.charge.Pool.IsHeavy(o.charge.Tenant, o.charge.Peer)
 }
 
 // isBacklogFull reports whether the backlog that no handler has reserved is the size of the whole pool.
 func (o *output) isBacklogFull() bool {
-	if o.backlogBytes.Load() <= ledger.MaxSmallBytes {
+	if o.backlogBytes.Load() <= quota.MaxSmallBytes {
 		return false
 	}
 	o.mutex.Lock()

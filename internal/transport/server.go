@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/connlimit"
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/transport/eventloop"
 )
 
@@ -43,14 +43,14 @@ type ServerOptions struct {
 	// ResponsePool is charged for unwritten responses, and defaults to one of a storage node's size. The
 	// server stops reading a connection whose backlog makes it heavy, and drops further responses once that
 	// backlog is the size of the pool.
-	RequestPool, ResponsePool *ledger.Pool
-	// While a pool refuses transfers, the heavy peers that hold it for more than ledger.EvictionInterval are
+	RequestPool, ResponsePool *quota.Pool
+	// While a pool refuses transfers, the heavy peers that hold it for more than quota.EvictionInterval are
 	// disconnected, unless KeepsSlowPeers is set because many tenants share each connection.
 	KeepsSlowPeers bool
-	// Ledger, if set, has the tenants of a port for clients. Each connection then counts for one (see Call.GetTenant),
+	// Limiter, if set, has the tenants of a port for clients. Each connection then counts for one (see Call.GetTenant),
 	// which has a share of MaxConnections and is charged for the connection's incomplete requests and small responses.
 	// The unwritten responses that no handler has reserved (see Call.SetReservedBytes) get an eighth of ResponsePool.
-	Ledger *ledger.Ledger
+	Limiter *quota.Limiter
 	// Loops, if set, reads the connections. It should also read the channels on which the handler sends, and
 	// whose callbacks reply.
 	Loops *eventloop.Group
@@ -67,11 +67,11 @@ type Server struct {
 	stopping chan struct{}
 	stopped  chan struct{}
 	// unknownTenant stands for the tenants that are not known.
-	unknownTenant ledger.Tenant
-	// unreserved is nil without options.Ledger.
+	unknownTenant quota.Tenant
+	// unreserved is nil without options.Limiter.
 	unreserved *unreservedBacklog
 	// recordReserve has recordReserveBytes.
-	recordReserve *ledger.Pool
+	recordReserve *quota.Pool
 
 	mutex       sync.Mutex
 	isStopping  bool
@@ -82,7 +82,7 @@ type Server struct {
 // NewServer returns a server that has no listener yet.
 func NewServer(handler Handler, options ServerOptions) *Server {
 	options.MaxMessageBytes = min(cmp.Or(options.MaxMessageBytes, MaxMessageBytes), MaxMessageBytes)
-	options.ResponsePool = cmp.Or(options.ResponsePool, ledger.NewPool(ledger.StorageLimits.ResponseBytes))
+	options.ResponsePool = cmp.Or(options.ResponsePool, quota.NewPool(quota.StorageLimits.ResponseBytes))
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{
 		handler:     handler,
@@ -92,9 +92,9 @@ func NewServer(handler Handler, options ServerOptions) *Server {
 		stopped:     make(chan struct{}),
 		connections: map[*serverConnection]struct{}{},
 
-		recordReserve: ledger.NewPool(recordReserveBytes),
+		recordReserve: quota.NewPool(recordReserveBytes),
 	}
-	if options.Ledger != nil && !options.Ledger.IsDisabled() {
+	if options.Limiter != nil && !options.Limiter.IsDisabled() {
 		s.unreserved = &unreservedBacklog{limitBytes: options.ResponsePool.Limit() / unreservedDivisor, evict: s.evictUnreserved}
 	}
 	if !options.KeepsSlowPeers {

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -25,9 +25,9 @@ type serverConnection struct {
 	server *Server
 	output *output
 	// responses is the peer of the connection's charges to the response pool.
-	responses ledger.Account
+	responses quota.Account
 	// tenant is the result of Call.GetTenant.
-	tenant atomic.Pointer[ledger.Tenant]
+	tenant atomic.Pointer[quota.Tenant]
 	ctx    context.Context
 	cancel context.CancelFunc
 	// pollCtx ends when long polls should reply; see Call.Draining.
@@ -43,7 +43,7 @@ type serverConnection struct {
 	finished     bool
 	isProtected  bool
 	// protectedTenant is the tenant within whose share the connection is protected, or nil.
-	protectedTenant *ledger.Tenant
+	protectedTenant *quota.Tenant
 	decoder         decoder
 	joins           joiner
 	// payloadArena holds the payload that the decoder is about to deliver, or is nil.
@@ -59,10 +59,10 @@ type serverConnection struct {
 
 func newServerConnection(server *Server, conn net.Conn) *serverConnection {
 	c := &serverConnection{server: server}
-	c.output = newOutput(newSocket(conn, true), true, ledger.Charge{Pool: server.options.ResponsePool, Peer: &c.responses})
+	c.output = newOutput(newSocket(conn, true), true, quota.Charge{Pool: server.options.ResponsePool, Peer: &c.responses})
 	c.output.loops, c.joins.socket, c.decoder.beforeJoin = server.options.Loops, c.output.socket, c.output.socket.prepareToJoin
 	c.decoder.maxMessageBytes = server.options.MaxMessageBytes
-	c.decoder.frameCharge = ledger.Charge{Pool: server.options.RequestPool}
+	c.decoder.frameCharge = quota.Charge{Pool: server.options.RequestPool}
 	c.tenant.Store(&server.unknownTenant)
 	c.output.unreserved = server.unreserved
 	c.decoder.fragments.charge = c.decoder.frameCharge
@@ -100,14 +100,14 @@ func (c *serverConnection) copyPayload(h header, data []byte) []byte {
 	return c.payloadArena.CopyBytes(data)
 }
 
-// greetClient exchanges the prefaces. With TLS, the server's preface waits until the client is admitted.
-func (c *serverConnection) greetClient() (err error) {
+// acceptHandshake exchanges the prefaces. With TLS, the server's preface waits until the client is admitted.
+func (c *serverConnection) acceptHandshake() (err error) {
 	socket := c.output.socket
 	_ = socket.conn.SetReadDeadline(time.Now().Add(prefaceTimeout))
 	if socket.tls == nil {
 		c.output.resumeWriting()
 		_, err = readPreface(socket.conn)
-	} else if c.grant, err = socket.tls.greetClient(); err == nil {
+	} else if c.grant, err = socket.tls.acceptHandshake(); err == nil {
 		c.output.resumeWriting()
 		socket.tls.setRotation(func() { c.startDrain(kindGoAway) })
 	}
@@ -116,11 +116,11 @@ func (c *serverConnection) greetClient() (err error) {
 }
 
 func (c *serverConnection) readRequests() error {
-	if err := c.greetClient(); err != nil {
+	if err := c.acceptHandshake(); err != nil {
 		return err
 	}
 	c.decoder.grant = c.grant
-	if tenants := c.server.options.Ledger; tenants != nil && c.grant != nil && c.grant.Tenant != "" {
+	if tenants := c.server.options.Limiter; tenants != nil && c.grant != nil && c.grant.Tenant != "" {
 		c.tenant.Store(tenants.GetTenant(c.grant.Tenant))
 	}
 	socket := c.output.socket
@@ -177,7 +177,7 @@ func (c *serverConnection) acceptCall(h header, call *Call) (bool, error) {
 	case h.kind != kindRequest && h.kind != kindOneWay:
 		return false, newMalformedError("kind=%d is not valid from a client", h.kind)
 	}
-	if c.output.backlogBytes.Load() > ledger.MaxSmallBytes {
+	if c.output.backlogBytes.Load() > quota.MaxSmallBytes {
 		hasWaited, err := c.output.waitForBacklog()
 		if err != nil {
 			return false, err
@@ -209,7 +209,7 @@ func (c *serverConnection) acceptCall(h header, call *Call) (bool, error) {
 // preventEviction exempts the connection from eviction at its first call, or once its tenant's share has room.
 // A peer with a certificate has no tenant.
 func (c *serverConnection) preventEviction(method wire.Method) error {
-	if c.server.options.Ledger != nil && (c.grant == nil || c.grant.Tenant != "") {
+	if c.server.options.Limiter != nil && (c.grant == nil || c.grant.Tenant != "") {
 		if tenant := c.tenant.Load(); tenant != c.protectedTenant {
 			if c.protectedTenant = nil; c.server.limiter.ProtectWithinShare(c.output.socket.conn, tenant) {
 				c.protectedTenant = tenant

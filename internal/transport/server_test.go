@@ -12,14 +12,14 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 )
 
 func TestSlowReaderIsBoundedAndDisconnected(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		response := make(blob, 1<<20)
 		var handledCount atomic.Int64
-		server := f.startServer(func(call *Call) { handledCount.Add(1); call.Reply(response) }, ServerOptions{ResponsePool: ledger.NewPool(8 << 20)})
+		server := f.startServer(func(call *Call) { handledCount.Add(1); call.Reply(response) }, ServerOptions{ResponsePool: quota.NewPool(8 << 20)})
 		healthy := f.newConnectedChannel(ChannelOptions{})
 		_, err := dialRaw(t, f.client, serverAddress).Write(bytes.Repeat(encodeFrame(kindRequest, 0, 1, nil), 1000))
 		requireError(t, err, nil)
@@ -56,7 +56,7 @@ func TestHealthyReaderOnSlowLinkReceivesLargeResponses(t *testing.T) {
 func TestResponsesPastBacklogLimitAreDropped(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		calls := make(chan *Call, 2)
-		f.startServer(func(call *Call) { calls <- call }, ServerOptions{ResponsePool: ledger.NewPool(2 << 20)})
+		f.startServer(func(call *Call) { calls <- call }, ServerOptions{ResponsePool: quota.NewPool(2 << 20)})
 		channel := f.newChannel(ChannelOptions{})
 		first, second := startCall(t, channel, nil), startCall(t, channel, nil)
 		synctest.Wait()

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/transport/eventloop"
 )
 
@@ -89,7 +89,7 @@ func TestTCPResumesPartialInlineWrites(t *testing.T) {
 func TestTCPPeersThatDoNotReadHoldNoLoop(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
 	network, response := loopNetwork{TCP, eventloop.NewGroup()}, make(blob, 1<<20)
-	pool := ledger.NewPool(8 << 20)
+	pool := quota.NewPool(8 << 20)
 	_, address := startServerOn(t, network, func(call *Call) {
 		if len(call.Payload) > 0 {
 			echoPayload(call)

@@ -7,13 +7,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 )
 
 // startClientPort starts a server with a gateway's pools. A payload of one byte names the connection's tenant.
-func (f *fixture) startClientPort(options ServerOptions, reply Handler) (*Server, *ledger.Ledger) {
-	limits := ledger.New(ledger.GatewayLimits)
-	options.Ledger, options.RequestPool, options.ResponsePool = limits, limits.Requests, limits.Responses
+func (f *fixture) startClientPort(options ServerOptions, reply Handler) (*Server, *quota.Limiter) {
+	limits := quota.New(quota.GatewayLimits)
+	options.Limiter, options.RequestPool, options.ResponsePool = limits, limits.Requests, limits.Responses
 	return f.startServer(func(call *Call) {
 		if call.IsDiscarded {
 			call.Fail(errors.New("discarded"))

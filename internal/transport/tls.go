@@ -208,8 +208,8 @@ func isPreface(err tls.RecordHeaderError) bool {
 	return err.Conn != nil && bytes.HasPrefix(err.RecordHeader[:], []byte(protocolMagic))
 }
 
-// greetClient runs the handshake, reads the client's preface and token, and sends any rejection.
-func (c *TLSConn) greetClient() (*wire.Grant, error) {
+// acceptHandshake runs the handshake, reads the client's preface and token, and sends any rejection.
+func (c *TLSConn) acceptHandshake() (*wire.Grant, error) {
 	_ = c.SetWriteDeadline(time.Now().Add(prefaceTimeout))
 	session := c.records.session
 	if err := runServerHandshake(session); err != nil {

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 )
 
 const (
@@ -28,14 +28,14 @@ var sharedInputPool = sync.Pool{New: func() any { return new([sharedInputBytes]b
 
 // sessionInput has the input buffers of an accepted tls.Conn. Package tls grows them to as much as 40 KiB each,
 // at the peer's choice, and has no API that frees them, so they are reached by reflection. Only the connection's
-// reader may use them, and only between calls of Read. A nil value leaves them alone. See journal/bug-tls-input-buffers.md.
+// reader may use them, and only between calls of Read. A nil value leaves them alone. See journal/bugs/tls-input-buffers.md.
 type sessionInput struct {
 	// ciphertext has the records that are not decrypted yet, and handshake an incomplete handshake message.
 	ciphertext, handshake *bytes.Buffer
 	// plaintext is the unread part of the latest record. It aliases the memory of ciphertext.
 	plaintext *bytes.Reader
 	// One of the charges covers what returnBuffer has left. reserveCharge applies if tenantCharge is refused.
-	tenantCharge, reserveCharge ledger.Charge
+	tenantCharge, reserveCharge quota.Charge
 }
 
 // borrowBuffer makes the session decrypt in a pooled buffer, until returnBuffer. It returns nil if s is nil, or

@@ -12,7 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/ledger"
+	"github.com/kiwave/kvgate/internal/quota"
 )
 
 const largestRecordBytes = 16 << 10
@@ -126,11 +126,11 @@ func TestStreamKeepsAtMostOneRecord(t *testing.T) {
 func TestIncompleteRecordsAreChargedAndBounded(t *testing.T) {
 	requireSessionInput(t)
 	runSimulated(t, func(t *testing.T, f *fixture) {
-		secured, pool := newTLSFixture(t), ledger.NewPool(8*largestRecordBytes)
+		secured, pool := newTLSFixture(t), quota.NewPool(8*largestRecordBytes)
 		listener, err := secured.wrapNetwork(f.network.Host("server")).Listen(serverAddress)
 		requireError(t, err, nil)
 		server := NewServer(echoPayload, ServerOptions{RequestPool: pool})
-		server.recordReserve = ledger.NewPool(4 * largestRecordBytes)
+		server.recordReserve = quota.NewPool(4 * largestRecordBytes)
 		go func() { _ = server.Serve(listener) }()
 		defer server.Close()
 		frame := encodeFrame(kindRequest, 0, 1, newPayload(1, largestRecordBytes-headerBytes))

@@ -1759,9 +1759,9 @@ type PeerReport struct {
 	// The peer's wall clock minus this node's; 0 unless they differ by more than two replicas of a shard tolerate.
 	ClockConflictMs int64 `protobuf:"zigzag64,6,opt,name=clock_conflict_ms,json=clockConflictMs,proto3" json:"clock_conflict_ms,omitempty"`
 	// The peer's condition according to the gateways.
-	Judgement     NodeCondition `protobuf:"varint,60,opt,name=judgement,proto3,enum=kvgate.v1.NodeCondition" json:"judgement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReportedCondition NodeCondition `protobuf:"varint,60,opt,name=reported_condition,json=reportedCondition,proto3,enum=kvgate.v1.NodeCondition" json:"reported_condition,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PeerReport) Reset() {
@@ -1836,9 +1836,9 @@ func (x *PeerReport) GetClockConflictMs() int64 {
 	return 0
 }
 
-func (x *PeerReport) GetJudgement() NodeCondition {
+func (x *PeerReport) GetReportedCondition() NodeCondition {
 	if x != nil {
-		return x.Judgement
+		return x.ReportedCondition
 	}
 	return NodeCondition_NODE_CONDITION_HEALTHY
 }
@@ -3605,7 +3605,7 @@ type NodeStatus struct {
 	ReplicaCount  uint32                 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	LeaderCount   uint32                 `protobuf:"varint,4,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	DiskFreeBytes uint64                 `protobuf:"varint,5,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
-	// The worst of the node's own report and its peers' judgements.
+	// The worst of the node's own report and the condition that its peers report.
 	Condition     NodeCondition `protobuf:"varint,60,opt,name=condition,proto3,enum=kvgate.v1.NodeCondition" json:"condition,omitempty"`
 	DiskExhausted bool          `protobuf:"varint,80,opt,name=disk_exhausted,json=diskExhausted,proto3" json:"disk_exhausted,omitempty"`
 	// The fault for which a live node gets a replica only as a repair's last resort, or empty.
@@ -3899,7 +3899,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x0esnapshot_error\x18P \x01(\tR\rsnapshotError\x12%\n" +
 	"\x0edisk_exhausted\x18Q \x01(\bR\rdiskExhausted\x12\x17\n" +
 	"\atime_ms\x18R \x01(\x03R\x06timeMs\x12,\n" +
-	"\x12disk_reserve_bytes\x18S \x01(\x04R\x10diskReserveBytes\"\x95\x02\n" +
+	"\x12disk_reserve_bytes\x18S \x01(\x04R\x10diskReserveBytes\"\xa6\x02\n" +
 	"\n" +
 	"PeerReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12%\n" +
@@ -3907,8 +3907,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\arefused\x18\x03 \x01(\bR\arefused\x12%\n" +
 	"\x0enever_answered\x18\x04 \x01(\bR\rneverAnswered\x12\"\n" +
 	"\rcrash_loop_ms\x18\x05 \x01(\x04R\vcrashLoopMs\x12*\n" +
-	"\x11clock_conflict_ms\x18\x06 \x01(\x12R\x0fclockConflictMs\x126\n" +
-	"\tjudgement\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tjudgement\"\xfb\x06\n" +
+	"\x11clock_conflict_ms\x18\x06 \x01(\x12R\x0fclockConflictMs\x12G\n" +
+	"\x12reported_condition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\x11reportedCondition\"\xfb\x06\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -4176,7 +4176,7 @@ var file_internal_wire_cluster_proto_depIdxs = []int32{
 	24, // 21: kvgate.v1.NodeReport.replicas:type_name -> kvgate.v1.ReplicaReport
 	23, // 22: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
 	46, // 23: kvgate.v1.NodeReport.condition:type_name -> kvgate.v1.NodeCondition
-	46, // 24: kvgate.v1.PeerReport.judgement:type_name -> kvgate.v1.NodeCondition
+	46, // 24: kvgate.v1.PeerReport.reported_condition:type_name -> kvgate.v1.NodeCondition
 	15, // 25: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
 	26, // 26: kvgate.v1.ReplicaReport.version_samples:type_name -> kvgate.v1.VersionSample
 	27, // 27: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage

@@ -561,7 +561,7 @@ func (m *PeerReport) CloneVT() *PeerReport {
 	r.NeverAnswered = m.NeverAnswered
 	r.CrashLoopMs = m.CrashLoopMs
 	r.ClockConflictMs = m.ClockConflictMs
-	r.Judgement = m.Judgement
+	r.ReportedCondition = m.ReportedCondition
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2101,7 +2101,7 @@ func (this *PeerReport) EqualVT(that *PeerReport) bool {
 	if this.ClockConflictMs != that.ClockConflictMs {
 		return false
 	}
-	if this.Judgement != that.Judgement {
+	if this.ReportedCondition != that.ReportedCondition {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4797,8 +4797,8 @@ func (m *PeerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Judgement != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Judgement))
+	if m.ReportedCondition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedCondition))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -7212,8 +7212,8 @@ func (m *PeerReport) SizeVT() (n int) {
 	if m.ClockConflictMs != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.ClockConflictMs))
 	}
-	if m.Judgement != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Judgement))
+	if m.ReportedCondition != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReportedCondition))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11498,9 +11498,9 @@ func (m *PeerReport) UnmarshalVT(dAtA []byte) error {
 			m.ClockConflictMs = int64(v)
 		case 60:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Judgement", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedCondition", wireType)
 			}
-			m.Judgement = 0
+			m.ReportedCondition = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -11510,7 +11510,7 @@ func (m *PeerReport) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Judgement |= NodeCondition(b&0x7F) << shift
+				m.ReportedCondition |= NodeCondition(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19138,9 +19138,9 @@ func (m *PeerReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.ClockConflictMs = int64(v)
 		case 60:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Judgement", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedCondition", wireType)
 			}
-			m.Judgement = 0
+			m.ReportedCondition = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -19150,7 +19150,7 @@ func (m *PeerReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Judgement |= NodeCondition(b&0x7F) << shift
+				m.ReportedCondition |= NodeCondition(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -8,7 +8,7 @@ import (
 
 // A generation is a history of the cluster. Each run of trust-survivors that changes anything starts a later one, and the
 // lost nodes may have advanced any counter of the earlier ones. Such a counter therefore has its generation in its high
-// bits: it is the generation times the counter's margin, plus the number of increments. See journal/bug-reused-history.md.
+// bits: it is the generation times the counter's margin, plus the number of increments. See journal/bugs/reused-history.md.
 const (
 	// ForcedTermMargin applies to the shards that have stopped waiting for a node, and to their children.
 	ForcedTermMargin = 1 << 24

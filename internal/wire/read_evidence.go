@@ -1,14 +1,14 @@
 package wire
 
-// IsWitness reports whether the evidence is from a replica that may take part in a quorum read.
-func (x *ReadEvidence) IsWitness() bool { return x.GetReplicaId() != 0 }
+// IsQuorumReplica reports whether the evidence is from a replica that may take part in a quorum read.
+func (x *ReadEvidence) IsQuorumReplica() bool { return x.GetReplicaId() != 0 }
 
 // ProvesCurrent reports whether the results that data describes are linearizable. first and second are the
 // evidence of two replicas of data's shard, sampled after the read arrived. One of them is data itself, unless
 // the results are a gateway's copy from an earlier read. See journal/quorum-reads.md.
 func ProvesCurrent(data, first, second *ReadEvidence) bool {
 	switch {
-	case !first.IsWitness() || !second.IsWitness() || first.ReplicaId == second.ReplicaId:
+	case !first.IsQuorumReplica() || !second.IsQuorumReplica() || first.ReplicaId == second.ReplicaId:
 		return false
 	case first.ConfigIndex != data.ConfigIndex || second.ConfigIndex != data.ConfigIndex:
 		return false

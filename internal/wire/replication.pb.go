@@ -471,7 +471,7 @@ type Tombstone struct {
 	// A committed descriptor that no longer contains replica_id.
 	Shard *ShardDescriptor `protobuf:"bytes,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The replica's term and its last committed entry.
-	Floor         *Floor `protobuf:"bytes,4,opt,name=floor,proto3" json:"floor,omitempty"`
+	Floor         *MinLogPosition `protobuf:"bytes,4,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,7 +527,7 @@ func (x *Tombstone) GetShard() *ShardDescriptor {
 	return nil
 }
 
-func (x *Tombstone) GetFloor() *Floor {
+func (x *Tombstone) GetFloor() *MinLogPosition {
 	if x != nil {
 		return x.Floor
 	}
@@ -815,10 +815,10 @@ type Heartbeat struct {
 	MaxEntryVersion uint32 `protobuf:"varint,40,opt,name=max_entry_version,json=maxEntryVersion,proto3" json:"max_entry_version,omitempty"`
 	// The sender has recently shed load with its CPUs in use.
 	Saturated bool `protobuf:"varint,60,opt,name=saturated,proto3" json:"saturated,omitempty"`
-	// The worst of the sender's judgement of its disk and its peers' judgements of it.
+	// The worst of the condition of the sender's disk and the condition that its peers report.
 	Condition NodeCondition `protobuf:"varint,61,opt,name=condition,proto3,enum=kvgate.v1.NodeCondition" json:"condition,omitempty"`
 	// The recipient's condition according to the gateways that reach the sender.
-	Judgement NodeCondition `protobuf:"varint,62,opt,name=judgement,proto3,enum=kvgate.v1.NodeCondition" json:"judgement,omitempty"`
+	ReportedCondition NodeCondition `protobuf:"varint,62,opt,name=reported_condition,json=reportedCondition,proto3,enum=kvgate.v1.NodeCondition" json:"reported_condition,omitempty"`
 	// The connections that the sender opens to the recipient do not work, so the recipient gets none of its Raft messages.
 	CannotReachRecipient bool `protobuf:"varint,110,opt,name=cannot_reach_recipient,json=cannotReachRecipient,proto3" json:"cannot_reach_recipient,omitempty"`
 	// The mean stall of the sender's recent heartbeats to the recipient.
@@ -1016,9 +1016,9 @@ func (x *Heartbeat) GetCondition() NodeCondition {
 	return NodeCondition_NODE_CONDITION_HEALTHY
 }
 
-func (x *Heartbeat) GetJudgement() NodeCondition {
+func (x *Heartbeat) GetReportedCondition() NodeCondition {
 	if x != nil {
-		return x.Judgement
+		return x.ReportedCondition
 	}
 	return NodeCondition_NODE_CONDITION_HEALTHY
 }
@@ -1401,8 +1401,8 @@ func (x *LogEntry) GetData() []byte {
 	return nil
 }
 
-// Floor bounds what a replica may have promised before it restarted.
-type Floor struct {
+// MinLogPosition bounds what a replica may have promised before it restarted.
+type MinLogPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	LogTerm       uint64                 `protobuf:"varint,2,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
@@ -1411,20 +1411,20 @@ type Floor struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Floor) Reset() {
-	*x = Floor{}
+func (x *MinLogPosition) Reset() {
+	*x = MinLogPosition{}
 	mi := &file_internal_wire_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Floor) String() string {
+func (x *MinLogPosition) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Floor) ProtoMessage() {}
+func (*MinLogPosition) ProtoMessage() {}
 
-func (x *Floor) ProtoReflect() protoreflect.Message {
+func (x *MinLogPosition) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1436,26 +1436,26 @@ func (x *Floor) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Floor.ProtoReflect.Descriptor instead.
-func (*Floor) Descriptor() ([]byte, []int) {
+// Deprecated: Use MinLogPosition.ProtoReflect.Descriptor instead.
+func (*MinLogPosition) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replication_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *Floor) GetTerm() uint64 {
+func (x *MinLogPosition) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Floor) GetLogTerm() uint64 {
+func (x *MinLogPosition) GetLogTerm() uint64 {
 	if x != nil {
 		return x.LogTerm
 	}
 	return 0
 }
 
-func (x *Floor) GetLogIndex() uint64 {
+func (x *MinLogPosition) GetLogIndex() uint64 {
 	if x != nil {
 		return x.LogIndex
 	}
@@ -1509,15 +1509,15 @@ func (x *FloorQuery) GetNonce() uint64 {
 type FloorAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Floor *Floor                 `protobuf:"bytes,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	Floor *MinLogPosition        `protobuf:"bytes,2,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The newest descriptor that the responder knows to be committed, if it has one.
 	Committed *ShardDescriptor `protobuf:"bytes,3,opt,name=committed,proto3" json:"committed,omitempty"`
 	// The later descriptors in the responder's log.
 	Pending []*ShardDescriptor `protobuf:"bytes,4,rep,name=pending,proto3" json:"pending,omitempty"`
 	// The responder's term and its last committed entry.
-	CommittedFloor *Floor `protobuf:"bytes,5,opt,name=committed_floor,json=committedFloor,proto3" json:"committed_floor,omitempty"`
+	CommittedFloor *MinLogPosition `protobuf:"bytes,5,opt,name=committed_floor,json=committedFloor,proto3" json:"committed_floor,omitempty"`
 	// The responder's term and last entry. Unlike floor, it leaves out the responder's own floor.
-	LogFloor *Floor `protobuf:"bytes,6,opt,name=log_floor,json=logFloor,proto3" json:"log_floor,omitempty"`
+	LogFloor *MinLogPosition `protobuf:"bytes,6,opt,name=log_floor,json=logFloor,proto3" json:"log_floor,omitempty"`
 	// Every process of the asker that the responder has heard from, since the one with this
 	// witness_generation, had the asker's witness_id. 0 if the asker has no witness.
 	FirstWitnessGeneration uint64 `protobuf:"varint,7,opt,name=first_witness_generation,json=firstWitnessGeneration,proto3" json:"first_witness_generation,omitempty"`
@@ -1562,7 +1562,7 @@ func (x *FloorAnswer) GetNonce() uint64 {
 	return 0
 }
 
-func (x *FloorAnswer) GetFloor() *Floor {
+func (x *FloorAnswer) GetFloor() *MinLogPosition {
 	if x != nil {
 		return x.Floor
 	}
@@ -1583,14 +1583,14 @@ func (x *FloorAnswer) GetPending() []*ShardDescriptor {
 	return nil
 }
 
-func (x *FloorAnswer) GetCommittedFloor() *Floor {
+func (x *FloorAnswer) GetCommittedFloor() *MinLogPosition {
 	if x != nil {
 		return x.CommittedFloor
 	}
 	return nil
 }
 
-func (x *FloorAnswer) GetLogFloor() *Floor {
+func (x *FloorAnswer) GetLogFloor() *MinLogPosition {
 	if x != nil {
 		return x.LogFloor
 	}
@@ -1875,13 +1875,13 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x123\n" +
 	"\n" +
-	"hash_range\x18\x03 \x01(\v2\x14.kvgate.v1.HashRangeR\thashRange\"\x9f\x01\n" +
+	"hash_range\x18\x03 \x01(\v2\x14.kvgate.v1.HashRangeR\thashRange\"\xa8\x01\n" +
 	"\tTombstone\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x120\n" +
-	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12&\n" +
-	"\x05floor\x18\x04 \x01(\v2\x10.kvgate.v1.FloorR\x05floor\"\xbd\x02\n" +
+	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12/\n" +
+	"\x05floor\x18\x04 \x01(\v2\x19.kvgate.v1.MinLogPositionR\x05floor\"\xbd\x02\n" +
 	"\aCommand\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12.\n" +
 	"\brequests\x18\x03 \x03(\v2\x12.kvgate.v1.RequestR\brequests\x12)\n" +
@@ -1903,7 +1903,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"fromNodeId\x12)\n" +
 	"\x10from_incarnation\x18\x03 \x01(\x06R\x0ffromIncarnation\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\xe4\b\n" +
+	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\xf5\b\n" +
 	"\tHeartbeat\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x122\n" +
@@ -1930,8 +1930,8 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"movedNodes\x12*\n" +
 	"\x11max_entry_version\x18( \x01(\rR\x0fmaxEntryVersion\x12\x1c\n" +
 	"\tsaturated\x18< \x01(\bR\tsaturated\x126\n" +
-	"\tcondition\x18= \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tcondition\x126\n" +
-	"\tjudgement\x18> \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tjudgement\x124\n" +
+	"\tcondition\x18= \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tcondition\x12G\n" +
+	"\x12reported_condition\x18> \x01(\x0e2\x18.kvgate.v1.NodeConditionR\x11reportedCondition\x124\n" +
 	"\x16cannot_reach_recipient\x18n \x01(\bR\x14cannotReachRecipient\x12\"\n" +
 	"\rlink_stall_us\x18o \x01(\rR\vlinkStallUs\x121\n" +
 	"\x15typical_round_trip_us\x18p \x01(\rR\x12typicalRoundTripUs\x12*\n" +
@@ -1967,21 +1967,21 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"S\n" +
-	"\x05Floor\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\\\n" +
+	"\x0eMinLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\x02 \x01(\x04R\alogTerm\x12\x1b\n" +
 	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\"\"\n" +
 	"\n" +
 	"FloorQuery\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xdf\x02\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xfa\x02\n" +
 	"\vFloorAnswer\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12&\n" +
-	"\x05floor\x18\x02 \x01(\v2\x10.kvgate.v1.FloorR\x05floor\x128\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12/\n" +
+	"\x05floor\x18\x02 \x01(\v2\x19.kvgate.v1.MinLogPositionR\x05floor\x128\n" +
 	"\tcommitted\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\tcommitted\x124\n" +
-	"\apending\x18\x04 \x03(\v2\x1a.kvgate.v1.ShardDescriptorR\apending\x129\n" +
-	"\x0fcommitted_floor\x18\x05 \x01(\v2\x10.kvgate.v1.FloorR\x0ecommittedFloor\x12-\n" +
-	"\tlog_floor\x18\x06 \x01(\v2\x10.kvgate.v1.FloorR\blogFloor\x128\n" +
+	"\apending\x18\x04 \x03(\v2\x1a.kvgate.v1.ShardDescriptorR\apending\x12B\n" +
+	"\x0fcommitted_floor\x18\x05 \x01(\v2\x19.kvgate.v1.MinLogPositionR\x0ecommittedFloor\x126\n" +
+	"\tlog_floor\x18\x06 \x01(\v2\x19.kvgate.v1.MinLogPositionR\blogFloor\x128\n" +
 	"\x18first_witness_generation\x18\a \x01(\x04R\x16firstWitnessGeneration\"\x9a\x01\n" +
 	"\x13ConfirmTermsRequest\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x1b\n" +
@@ -2031,7 +2031,7 @@ var file_internal_wire_replication_proto_goTypes = []any{
 	(*PeerMessage)(nil),          // 11: kvgate.v1.PeerMessage
 	(*RaftMessage)(nil),          // 12: kvgate.v1.RaftMessage
 	(*LogEntry)(nil),             // 13: kvgate.v1.LogEntry
-	(*Floor)(nil),                // 14: kvgate.v1.Floor
+	(*MinLogPosition)(nil),       // 14: kvgate.v1.MinLogPosition
 	(*FloorQuery)(nil),           // 15: kvgate.v1.FloorQuery
 	(*FloorAnswer)(nil),          // 16: kvgate.v1.FloorAnswer
 	(*ConfirmTermsRequest)(nil),  // 17: kvgate.v1.ConfirmTermsRequest
@@ -2055,14 +2055,14 @@ var file_internal_wire_replication_proto_depIdxs = []int32{
 	4,  // 6: kvgate.v1.RestoreState.last_loads:type_name -> kvgate.v1.LoadPosition
 	23, // 7: kvgate.v1.LoadPosition.hash_range:type_name -> kvgate.v1.HashRange
 	21, // 8: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
-	14, // 9: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.Floor
+	14, // 9: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.MinLogPosition
 	24, // 10: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
 	21, // 11: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
 	21, // 12: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
 	8,  // 13: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
 	25, // 14: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
 	26, // 15: kvgate.v1.Heartbeat.condition:type_name -> kvgate.v1.NodeCondition
-	26, // 16: kvgate.v1.Heartbeat.judgement:type_name -> kvgate.v1.NodeCondition
+	26, // 16: kvgate.v1.Heartbeat.reported_condition:type_name -> kvgate.v1.NodeCondition
 	8,  // 17: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
 	11, // 18: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
 	12, // 19: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
@@ -2070,11 +2070,11 @@ var file_internal_wire_replication_proto_depIdxs = []int32{
 	16, // 21: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
 	21, // 22: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
 	13, // 23: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
-	14, // 24: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.Floor
+	14, // 24: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.MinLogPosition
 	21, // 25: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
 	21, // 26: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
-	14, // 27: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.Floor
-	14, // 28: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.Floor
+	14, // 27: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.MinLogPosition
+	14, // 28: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.MinLogPosition
 	8,  // 29: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
 	8,  // 30: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
 	1,  // 31: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState

@@ -267,7 +267,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.MaxEntryVersion = m.MaxEntryVersion
 	r.Saturated = m.Saturated
 	r.Condition = m.Condition
-	r.Judgement = m.Judgement
+	r.ReportedCondition = m.ReportedCondition
 	r.CannotReachRecipient = m.CannotReachRecipient
 	r.LinkStallUs = m.LinkStallUs
 	r.TypicalRoundTripUs = m.TypicalRoundTripUs
@@ -399,11 +399,11 @@ func (m *LogEntry) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Floor) CloneVT() *Floor {
+func (m *MinLogPosition) CloneVT() *MinLogPosition {
 	if m == nil {
-		return (*Floor)(nil)
+		return (*MinLogPosition)(nil)
 	}
-	r := new(Floor)
+	r := new(MinLogPosition)
 	r.Term = m.Term
 	r.LogTerm = m.LogTerm
 	r.LogIndex = m.LogIndex
@@ -414,7 +414,7 @@ func (m *Floor) CloneVT() *Floor {
 	return r
 }
 
-func (m *Floor) CloneMessageVT() proto.Message {
+func (m *MinLogPosition) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -967,7 +967,7 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	if this.Condition != that.Condition {
 		return false
 	}
-	if this.Judgement != that.Judgement {
+	if this.ReportedCondition != that.ReportedCondition {
 		return false
 	}
 	if this.DiskExhausted != that.DiskExhausted {
@@ -1168,7 +1168,7 @@ func (this *LogEntry) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Floor) EqualVT(that *Floor) bool {
+func (this *MinLogPosition) EqualVT(that *MinLogPosition) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1186,8 +1186,8 @@ func (this *Floor) EqualVT(that *Floor) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Floor) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Floor)
+func (this *MinLogPosition) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*MinLogPosition)
 	if !ok {
 		return false
 	}
@@ -2133,8 +2133,8 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
-	if m.Judgement != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Judgement))
+	if m.ReportedCondition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedCondition))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -2612,7 +2612,7 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Floor) MarshalVT() (dAtA []byte, err error) {
+func (m *MinLogPosition) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2625,12 +2625,12 @@ func (m *Floor) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Floor) MarshalToVT(dAtA []byte) (int, error) {
+func (m *MinLogPosition) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Floor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *MinLogPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3370,8 +3370,8 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.Condition != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Condition))
 	}
-	if m.Judgement != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Judgement))
+	if m.ReportedCondition != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReportedCondition))
 	}
 	if m.DiskExhausted {
 		n += 3
@@ -3526,7 +3526,7 @@ func (m *LogEntry) SizeVT() (n int) {
 	return n
 }
 
-func (m *Floor) SizeVT() (n int) {
+func (m *MinLogPosition) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4744,7 +4744,7 @@ func (m *Tombstone) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Floor == nil {
-				m.Floor = &Floor{}
+				m.Floor = &MinLogPosition{}
 			}
 			if err := m.Floor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -5673,9 +5673,9 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			}
 		case 62:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Judgement", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedCondition", wireType)
 			}
-			m.Judgement = 0
+			m.ReportedCondition = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5685,7 +5685,7 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Judgement |= NodeCondition(b&0x7F) << shift
+				m.ReportedCondition |= NodeCondition(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6674,7 +6674,7 @@ func (m *LogEntry) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Floor) UnmarshalVT(dAtA []byte) error {
+func (m *MinLogPosition) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6697,10 +6697,10 @@ func (m *Floor) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Floor: wiretype end group for non-group")
+			return fmt.Errorf("proto: MinLogPosition: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Floor: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: MinLogPosition: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -6912,7 +6912,7 @@ func (m *FloorAnswer) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Floor == nil {
-				m.Floor = &Floor{}
+				m.Floor = &MinLogPosition{}
 			}
 			if err := m.Floor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -7018,7 +7018,7 @@ func (m *FloorAnswer) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.CommittedFloor == nil {
-				m.CommittedFloor = &Floor{}
+				m.CommittedFloor = &MinLogPosition{}
 			}
 			if err := m.CommittedFloor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -7054,7 +7054,7 @@ func (m *FloorAnswer) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.LogFloor == nil {
-				m.LogFloor = &Floor{}
+				m.LogFloor = &MinLogPosition{}
 			}
 			if err := m.LogFloor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -8858,7 +8858,7 @@ func (m *Tombstone) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Floor == nil {
-				m.Floor = &Floor{}
+				m.Floor = &MinLogPosition{}
 			}
 			if err := m.Floor.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -9795,9 +9795,9 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 62:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Judgement", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedCondition", wireType)
 			}
-			m.Judgement = 0
+			m.ReportedCondition = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9807,7 +9807,7 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Judgement |= NodeCondition(b&0x7F) << shift
+				m.ReportedCondition |= NodeCondition(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10790,7 +10790,7 @@ func (m *LogEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Floor) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *MinLogPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -10813,10 +10813,10 @@ func (m *Floor) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Floor: wiretype end group for non-group")
+			return fmt.Errorf("proto: MinLogPosition: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Floor: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: MinLogPosition: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -11028,7 +11028,7 @@ func (m *FloorAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Floor == nil {
-				m.Floor = &Floor{}
+				m.Floor = &MinLogPosition{}
 			}
 			if err := m.Floor.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -11134,7 +11134,7 @@ func (m *FloorAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.CommittedFloor == nil {
-				m.CommittedFloor = &Floor{}
+				m.CommittedFloor = &MinLogPosition{}
 			}
 			if err := m.CommittedFloor.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -11170,7 +11170,7 @@ func (m *FloorAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.LogFloor == nil {
-				m.LogFloor = &Floor{}
+				m.LogFloor = &MinLogPosition{}
 			}
 			if err := m.LogFloor.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err

@@ -14,8 +14,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/kiwave/kvgate/internal/ackstate"
 	"github.com/kiwave/kvgate/internal/localcluster"
-	"github.com/kiwave/kvgate/internal/witness"
 )
 
 const (
@@ -37,7 +37,7 @@ func TestMain(m *testing.M) {
 		os.Exit(1)
 	}
 	defer os.RemoveAll(buildDirectory)
-	defer witness.RemoveFiles(witness.DefaultDirectory)
+	defer ackstate.RemoveFiles(ackstate.DefaultDirectory)
 	m.Run()
 }
 

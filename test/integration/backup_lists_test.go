@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/kiwave/kvgate/client"
-	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/redis/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 

@@ -10,8 +10,8 @@ import (
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/gateway"
 	"github.com/kiwave/kvgate/internal/node"
-	"github.com/kiwave/kvgate/internal/simnet"
 	"github.com/kiwave/kvgate/internal/storage"
+	"github.com/kiwave/kvgate/internal/testing/simnet"
 )
 
 // testdata/baseline.tar.gz holds three storage directories that the commit in bench/BASELINE wrote.

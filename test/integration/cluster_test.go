@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/ackstate"
 	"github.com/kiwave/kvgate/internal/localcluster"
-	"github.com/kiwave/kvgate/internal/witness"
 )
 
 // testTimeout ends a test that hangs. It is not a speed requirement.
@@ -29,7 +29,7 @@ func TestMain(m *testing.M) {
 	}
 	exitCode := m.Run()
 	_ = os.RemoveAll(buildDirectory)
-	witness.RemoveFiles(witness.DefaultDirectory)
+	ackstate.RemoveFiles(ackstate.DefaultDirectory)
 	os.Exit(exitCode)
 }
 

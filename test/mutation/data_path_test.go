@@ -10,11 +10,11 @@ const (
 	kvPackage      = "./internal/kv"
 	enginePackage  = "./internal/kv/engine"
 	gatewayPackage = "./internal/gateway"
-	simPackage     = "./internal/sim"
+	simPackage     = "./internal/testing/sim"
 
 	writeBufferPath     = "internal/kv/engine/write_buffer.go"
 	gatewayFramePath    = "internal/gateway/frame.go"
-	gatewaySnapshotPath = "internal/gateway/partition_snapshot.go"
+	gatewaySnapshotPath = "internal/gateway/partition_cache_entry.go"
 	backupSnapshotPath  = "internal/backup/snapshot.go"
 
 	exportLossTest   = "TestExportHasEachRowOnceAfterSnapshotLossAndSplit"

@@ -18,7 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kiwave/kvgate/internal/bench/history"
+	"github.com/kiwave/kvgate/internal/testing/history"
 )
 
 const moduleRoot = "../.."
@@ -41,7 +41,7 @@ func TestSimulationDetectsMutations(t *testing.T) {
 	if !*runFlag {
 		t.Skip("run with -mutation.run, or with make test-mutations")
 	}
-	unmodifiedBinary := buildTests(t, "./internal/sim", nil)
+	unmodifiedBinary := buildTests(t, "./internal/testing/sim", nil)
 	// A build uses few cores, so other mutations simulate meanwhile.
 	semaphore := make(chan struct{}, max(runtime.GOMAXPROCS(0)/8, 1))
 	for _, planted := range slices.Concat(mutations, quorumReadMutations) {
@@ -49,7 +49,7 @@ func TestSimulationDetectsMutations(t *testing.T) {
 			t.Parallel()
 			semaphore <- struct{}{}
 			defer func() { <-semaphore }()
-			seeds := findDetectingSeeds(t, buildTests(t, "./internal/sim", planted.substitutions), planted.expectedPromises)
+			seeds := findDetectingSeeds(t, buildTests(t, "./internal/testing/sim", planted.substitutions), planted.expectedPromises)
 			if len(seeds) == 0 {
 				t.Fatalf("none of seed_count=%d seeds reported any of promises=%v", *seedCountFlag, planted.expectedPromises)
 			}

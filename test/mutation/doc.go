@@ -1,4 +1,4 @@
-// Package mutation shows that the simulation's checks can fail. It builds internal/sim with one bug
+// Package mutation shows that the simulation's checks can fail. It builds internal/testing/sim with one bug
 // at a time, through the -overlay flag of the go command, so no bug is ever in the source tree.
 //
 // A mutation is detected only if the history checker reports one of the expected promises, and does

@@ -1,6 +1,6 @@
 package mutation
 
-import "github.com/kiwave/kvgate/internal/bench/history"
+import "github.com/kiwave/kvgate/internal/testing/history"
 
 // substitution replaces the only occurrence of original in the file at path, which is relative to
 // the module root.

@@ -3,7 +3,7 @@ package mutation
 import (
 	"testing"
 
-	"github.com/kiwave/kvgate/internal/bench/history"
+	"github.com/kiwave/kvgate/internal/testing/history"
 )
 
 const (
@@ -36,50 +36,50 @@ type directedMutation struct {
 }
 
 var directedMutations = []directedMutation{
-	{"pair_replica_with_itself", "./internal/sim", laggingTest + "put", []substitution{{
+	{"pair_replica_with_itself", "./internal/testing/sim", laggingTest + "put", []substitution{{
 		evidencePath, " || first.ReplicaId == second.ReplicaId", "",
 	}}},
-	{"ignore_term_of_witness", "./internal/sim", "TestPairWithDeposedLeaderProvesNoOldValue", []substitution{{
+	{"ignore_term_of_witness", "./internal/testing/sim", "TestPairWithDeposedLeaderProvesNoOldValue", []substitution{{
 		evidencePath, " && second.Term <= data.LeaderTerm", "",
 	}}},
-	{"give_evidence_below_floor", "./internal/sim", laggingTest + "old_disk", []substitution{{
+	{"give_evidence_below_floor", "./internal/testing/sim", laggingTest + "old_disk", []substitution{{
 		quorumReadPath, "case r.isBelowFloor() || ", "case ",
 	}}},
-	{"give_evidence_as_learner", "./internal/sim", "TestPairWithLearnerProvesNothing", []substitution{{
+	{"give_evidence_as_learner", "./internal/testing/sim", "TestPairWithLearnerProvesNothing", []substitution{{
 		quorumReadPath, "descriptor.FindReplica(replicaID).IsVoter() && ", "",
 	}}},
-	{"ignore_split", "./internal/sim", laggingTest + "split", []substitution{
+	{"ignore_split", "./internal/testing/sim", laggingTest + "split", []substitution{
 		{evidencePath, "first.ConfigIndex != data.ConfigIndex || second.ConfigIndex != data.ConfigIndex", "false"},
 		{touchTablePath, "another shard.\n\t\t\tt.touchAll(entry.GetIndex())", "another shard."},
 	}},
-	{"ignore_fragments", "./internal/sim", laggingTest + "fragments", []substitution{{
+	{"ignore_fragments", "./internal/testing/sim", laggingTest + "fragments", []substitution{{
 		touchTablePath, "by itself.\n\t\t\tt.touchAll(entry.GetIndex())", "by itself.",
 	}}},
-	{"ignore_range_writes", "./internal/sim", laggingTest + "range_delete", []substitution{{
+	{"ignore_range_writes", "./internal/testing/sim", laggingTest + "range_delete", []substitution{{
 		"internal/wire/touch.go", ", partitionHash+rangeWriteOffset)", ")",
 	}}},
 	{"ignore_restore_steps", "./internal/storage/replica", "TestRestoreStepTouchesEveryKey", []substitution{{
 		"internal/wire/touch.go", "f.TouchesAll = true", "",
 	}}},
-	{"ignore_forgotten_keys", "./internal/sim", laggingTest + "forgotten_put", []substitution{{
+	{"ignore_forgotten_keys", "./internal/testing/sim", laggingTest + "forgotten_put", []substitution{{
 		touchTablePath, "t.baseIndex = max(t.baseIndex, t.olderIndex)", "",
 	}}},
-	{"ignore_log_before_restart_or_snapshot", "./internal/sim", laggingTest + "restart", []substitution{{
+	{"ignore_log_before_restart_or_snapshot", "./internal/testing/sim", laggingTest + "restart", []substitution{{
 		"internal/storage/replica/raft_storage.go", "touches.reset(r.getLastIndex())", "touches.reset(0)",
 	}}},
-	{"serve_during_snapshot_installation", "./internal/sim", "TestReadDuringSnapshotInstallationProvesNothing", []substitution{{
+	{"serve_during_snapshot_installation", "./internal/testing/sim", "TestReadDuringSnapshotInstallationProvesNothing", []substitution{{
 		"internal/storage/replica/snapshot.go", "r.quorumReads.touches.touchAll(state.AppliedIndex)", "",
 	}}},
-	{"ignore_expiry", "./internal/sim", "TestPairRevivesNoExpiredRow", []substitution{{
+	{"ignore_expiry", "./internal/testing/sim", "TestPairRevivesNoExpiredRow", []substitution{{
 		evidencePath, "case data.ExpiresAtMs != 0 &&", "case false &&",
 	}}},
-	{"ignore_time_in_log", "./internal/sim", "TestPairRevivesNoExpiredRow", []substitution{{
+	{"ignore_time_in_log", "./internal/testing/sim", "TestPairRevivesNoExpiredRow", []substitution{{
 		quorumReadPath, "max(timeMs, r.quorumReads.touches.timeMs.Load())", "timeMs",
 	}}},
 	{"serve_before_leader_applies", "./internal/storage/replica", "TestFollowerServesNoEntryThatItsLeaderHasNotApplied", []substitution{{
 		quorumReadPath, "min(appliedIndex, leaderAppliedIndex)", "appliedIndex",
 	}}},
-	{"give_evidence_beside_old_leader", "./internal/sim", "TestShardOfFirstEntryVersionGivesNoEvidence", []substitution{{
+	{"give_evidence_beside_old_leader", "./internal/testing/sim", "TestShardOfFirstEntryVersionGivesNoEvidence", []substitution{{
 		quorumReadPath, "state.GetEntryVersion() < wire.EntryVersion2", "state == nil",
 	}}},
 }

@@ -12,7 +12,7 @@ const (
 	witnessPath      = "internal/storage/replica/witness.go"
 )
 
-// recoveryMutation turns off one rule for restarts, for retiring nodes or for trust-survivors. The test in internal/sim must
+// recoveryMutation turns off one rule for restarts, for retiring nodes or for trust-survivors. The test in internal/testing/sim must
 // then fail with expectedText.
 type recoveryMutation struct {
 	name, testName, expectedText string

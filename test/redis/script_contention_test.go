@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/localcluster"
-	"github.com/kiwave/kvgate/internal/resp"
+	"github.com/kiwave/kvgate/internal/redis/resp"
 )
 
 var (

@@ -18,8 +18,8 @@ import (
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/gateway"
 	"github.com/kiwave/kvgate/internal/node"
-	"github.com/kiwave/kvgate/internal/simnet"
 	"github.com/kiwave/kvgate/internal/storage"
+	"github.com/kiwave/kvgate/internal/testing/simnet"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 

@@ -62,7 +62,7 @@ func TestExpiredLineRemovesEveryElementAndRequiresNone(t *testing.T) {
 	}
 }
 
-// The test shows a known issue of the README, and fails once that is gone. See journal/bug-import-start-line-inherits-expiry.md.
+// The test shows a known issue of the README, and fails once that is gone. See journal/bugs/import-start-line-inherits-expiry.md.
 func TestExpectedFailureNextLineIsInsideListThatInheritsExpiry(t *testing.T) {
 	const blockLineCount = 8192
 	input := formatLines(1, blockLineCount-1, 1) + `{"list_key": "list", "list_index": 0, "value_text": "element", "expires_at": "2001-01-01T00:00:00Z"}

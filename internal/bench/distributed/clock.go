@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/bench/fault"
-	"github.com/kiwave/kvgate/internal/bench/history"
+	"github.com/kiwave/kvgate/internal/testing/history"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )

@@ -9,8 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/bench/history"
-	"github.com/kiwave/kvgate/internal/sim"
+	"github.com/kiwave/kvgate/internal/testing/history"
+	"github.com/kiwave/kvgate/internal/testing/sim"
 )
 
 var generatorSkews = []time.Duration{0, 2 * time.Second, -3 * time.Second}

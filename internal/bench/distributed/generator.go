@@ -13,10 +13,10 @@ import (
 
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/bench/fault"
-	"github.com/kiwave/kvgate/internal/bench/history"
 	"github.com/kiwave/kvgate/internal/bench/load"
 	"github.com/kiwave/kvgate/internal/bench/sdktarget"
 	"github.com/kiwave/kvgate/internal/bench/workload"
+	"github.com/kiwave/kvgate/internal/testing/history"
 )
 
 // sweepConcurrency is low because all generators preload at once.

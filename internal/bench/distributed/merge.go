@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/bench/check"
-	"github.com/kiwave/kvgate/internal/bench/history"
 	"github.com/kiwave/kvgate/internal/bench/load"
+	"github.com/kiwave/kvgate/internal/testing/history"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/kiwave/kvgate/internal/bench/check"
-	"github.com/kiwave/kvgate/internal/bench/history"
 	"github.com/kiwave/kvgate/internal/bench/load"
+	"github.com/kiwave/kvgate/internal/testing/history"
 )
 
 const (

@@ -17,8 +17,8 @@ import (
 
 	"github.com/kiwave/kvgate/internal/cli"
 	"github.com/kiwave/kvgate/internal/controller"
-	"github.com/kiwave/kvgate/internal/faultfs"
 	"github.com/kiwave/kvgate/internal/node"
+	"github.com/kiwave/kvgate/internal/testing/faultfs"
 	"github.com/kiwave/kvgate/internal/transport"
 )
 

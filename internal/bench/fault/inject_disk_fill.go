@@ -3,9 +3,9 @@ package fault
 import (
 	"context"
 
-	"github.com/kiwave/kvgate/internal/bench/diskfill"
 	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/localcluster"
+	"github.com/kiwave/kvgate/internal/testing/diskfill"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 

@@ -19,7 +19,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/bench/peer"
 	"github.com/kiwave/kvgate/internal/bench/target"
-	"github.com/kiwave/kvgate/internal/rediscmd"
+	"github.com/kiwave/kvgate/internal/redis/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/bench/distributed"
-	"github.com/kiwave/kvgate/internal/bench/history"
 	"github.com/kiwave/kvgate/internal/bench/load"
 	"github.com/kiwave/kvgate/internal/bench/report"
 	"github.com/kiwave/kvgate/internal/bench/target"
+	"github.com/kiwave/kvgate/internal/testing/history"
 	"github.com/kiwave/kvgate/internal/yamlfile"
 )
 

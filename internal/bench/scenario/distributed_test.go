@@ -11,8 +11,8 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/kiwave/kvgate/internal/bench/distributed"
-	"github.com/kiwave/kvgate/internal/bench/history"
 	"github.com/kiwave/kvgate/internal/bench/load"
+	"github.com/kiwave/kvgate/internal/testing/history"
 )
 
 // writeSyntheticResults returns the files of two generators of the distributed scenario. Actions take

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/kiwave/kvgate/internal/bench/history"
 	"github.com/kiwave/kvgate/internal/bench/load"
 	"github.com/kiwave/kvgate/internal/bench/report"
 	"github.com/kiwave/kvgate/internal/localcluster"
+	"github.com/kiwave/kvgate/internal/testing/history"
 )
 
 // recordHistory injects no fault itself. It serves faults that only the machines can cause, such as

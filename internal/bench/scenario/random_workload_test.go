@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/bench/sdktarget"
-	"github.com/kiwave/kvgate/internal/simnet"
+	"github.com/kiwave/kvgate/internal/testing/simnet"
 )
 
 var (

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/bench/load"
-	"github.com/kiwave/kvgate/internal/simnet"
+	"github.com/kiwave/kvgate/internal/testing/simnet"
 )
 
 // newSmallActionBurst returns 12 gateways under a steady rate, with actions of 12 stages that are quick to simulate.

@@ -19,8 +19,8 @@ import (
 	"github.com/kiwave/kvgate/internal/bench/sdktarget"
 	"github.com/kiwave/kvgate/internal/bench/target"
 	"github.com/kiwave/kvgate/internal/node"
-	"github.com/kiwave/kvgate/internal/sim"
-	"github.com/kiwave/kvgate/internal/simnet"
+	"github.com/kiwave/kvgate/internal/testing/sim"
+	"github.com/kiwave/kvgate/internal/testing/simnet"
 )
 
 // virtualBurst is a burst scenario that runs the real SDK, gateways and storage nodes in virtual time, each

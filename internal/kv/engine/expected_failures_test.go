@@ -15,14 +15,14 @@ func startSlowMemTableOverload(seed uint64) *writeModel {
 	return model
 }
 
-// It shows a known issue of the README, and fails once that is gone. See journal/bug-write-admission-undershoots.md.
+// It shows a known issue of the README, and fails once that is gone. See journal/bugs/write-admission-undershoots.md.
 func TestExpectedFailureWriteAdmissionUndershoots(t *testing.T) {
 	if admittedLoad, _ := startSlowMemTableOverload(57).offerLoad(5, 30*time.Second); admittedLoad >= 0.8 {
 		t.Errorf("admitted_load=%.2f, but the known issue gives less than 0.8", admittedLoad)
 	}
 }
 
-// It shows a known issue of the README, and fails once that is gone. See journal/bug-write-admission-undershoots.md.
+// It shows a known issue of the README, and fails once that is gone. See journal/bugs/write-admission-undershoots.md.
 func TestExpectedFailureDeepLevelZeroShedsAfterOverload(t *testing.T) {
 	model := startSlowMemTableOverload(97)
 	for range 20 {

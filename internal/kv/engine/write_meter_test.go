@@ -42,10 +42,10 @@ func (m *writeModel) offerLoad(load float64, duration time.Duration) (admittedLo
 	for end := m.now + duration; m.now < end; m.now += modelTick {
 		var written float64
 		for offset := m.drawGap(load); offset < modelTick; offset += m.drawGap(load) {
-			now, ticket := time.Unix(1, 0).Add(m.now+offset), &admission.Ticket{ActionID: m.random.Uint64()}
+			now, info := time.Unix(1, 0).Add(m.now+offset), &admission.RequestInfo{ActionID: m.random.Uint64()}
 			offeredCount++
-			if shedding := m.controller.GetReport().Lookup(now, &ticket.Flow); !shedding.Refuses(now, ticket) {
-				m.controller.RecordWork(now, ticket, admission.Work{Calls: 300, Timeout: 2 * time.Second, Level: shedding.Level})
+			if shedding := m.controller.GetReport().Lookup(now, &info.Flow); !shedding.Refuses(now, info) {
+				m.controller.RecordWork(now, info, admission.Work{Calls: 300, Timeout: 2 * time.Second, Level: shedding.Level})
 				admittedCount++
 				written += 1 / (modelCapacity * m.memTableSeconds)
 			}
@@ -76,7 +76,7 @@ func (m *writeModel) advanceTree(written float64) {
 		m.compactingCount = min(m.sublevelCount, compactionSublevelCount+m.random.IntN(3))
 	}
 	m.meter.updateRates(m.now, applied, float64(m.sublevelCount))
-	m.controller.ObserveDebt(m.meter.computeDebtRatio(int64(m.sublevelCount)))
+	m.controller.ObserveCompactionLoad(m.meter.computeDebtRatio(int64(m.sublevelCount)))
 }
 
 func TestWritesAreAdmittedAtTheRateThatCompactionsSustain(t *testing.T) {

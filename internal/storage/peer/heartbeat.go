@@ -113,7 +113,7 @@ func (p *Peer) recordHeartbeat(links *linkPair, heartbeat *wire.Heartbeat, sentA
 			RoundTrip: time.Duration(heartbeat.TypicalRoundTripUs) * time.Microsecond, Jitter: time.Duration(heartbeat.TypicalJitterUs) * time.Microsecond,
 		}
 		state.WritePressure = heartbeat.WritePressure
-		state.Health, state.Judgement = decodeHealth(heartbeat), heartbeat.Judgement
+		state.Health, state.ReportedCondition = decodeHealth(heartbeat), heartbeat.ReportedCondition
 		state.MaxEntryVersion = max(heartbeat.MaxEntryVersion, wire.EntryVersion1)
 		state.Clock = state.Clock.addReading(int64(heartbeat.TimeMs), sentAt, now)
 		if state.IsLive {

@@ -21,9 +21,9 @@ type State struct {
 	// Epoch counts the transitions to live. Messages may have been lost between two epochs.
 	Epoch         uint64
 	WritePressure string
-	// Health is what the peer says of itself, and Judgement what it says of this node.
-	Health    health.Status
-	Judgement health.Condition
+	// Health is what the peer says of itself, and ReportedCondition what it says of this node.
+	Health            health.Status
+	ReportedCondition health.Condition
 	// Assessment is what this node's monitor says of the peer.
 	Assessment health.Assessment
 	// PeakRoundTrip is a decaying maximum over the heartbeats that were answered since the peer's last outage.
@@ -46,7 +46,7 @@ func (s *State) computeSilenceTimeout(minTimeout time.Duration, isLocalOverloade
 
 // GetCondition includes this node's judgement, which the peer may not have heard yet.
 func (s *State) GetCondition() health.Condition {
-	return max(s.Health.Condition, s.Assessment.Judgement)
+	return max(s.Health.Condition, s.Assessment.ReportedCondition)
 }
 
 // decodeHealth returns the sender's status.

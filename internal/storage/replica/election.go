@@ -390,7 +390,7 @@ func (r *Replica) admitVoteRequest(inbound peer.Message, message *raftpb.Message
 		}
 		r.postponeCampaign()
 	}
-	candidate := &wire.Floor{LogTerm: message.GetLogTerm(), LogIndex: message.GetIndex()}
+	candidate := &wire.MinLogPosition{LogTerm: message.GetLogTerm(), LogIndex: message.GetIndex()}
 	isPreVote := message.GetType() == raftpb.MsgPreVote
 	switch {
 	case r.status.RaftState == raft.StateLeader:

@@ -7,17 +7,17 @@ import (
 )
 
 // isLogBefore reports whether the log that ends at left is less up to date than the one at right.
-func isLogBefore(left, right *wire.Floor) bool {
+func isLogBefore(left, right *wire.MinLogPosition) bool {
 	return cmp.Or(cmp.Compare(left.GetLogTerm(), right.GetLogTerm()), cmp.Compare(left.GetLogIndex(), right.GetLogIndex())) < 0
 }
 
 // mergeFloors returns the higher term and the more up-to-date log position. Either may be nil.
-func mergeFloors(left, right *wire.Floor) *wire.Floor {
+func mergeFloors(left, right *wire.MinLogPosition) *wire.MinLogPosition {
 	position := left
 	if isLogBefore(left, right) {
 		position = right
 	}
-	return &wire.Floor{Term: max(left.GetTerm(), right.GetTerm()), LogTerm: position.GetLogTerm(), LogIndex: position.GetLogIndex()}
+	return &wire.MinLogPosition{Term: max(left.GetTerm(), right.GetTerm()), LogTerm: position.GetLogTerm(), LogIndex: position.GetLogIndex()}
 }
 
 // floorEvidence is what a recovering replica has heard, by replica ID. It includes the replica's
@@ -80,12 +80,12 @@ func (e floorEvidence) listMissing() []*wire.Replica {
 //
 // Of a non-voter's log only the committed part counts. Its other entries are in no quorum, and it
 // cannot be elected to spread them, so a floor that included them might never be reached.
-func (e floorEvidence) computeFloor() *wire.Floor {
+func (e floorEvidence) computeFloor() *wire.MinLogPosition {
 	committed := e.getCommitted()
 	if committed == nil || len(e.listMissing()) > 0 {
 		return nil
 	}
-	var floor *wire.Floor
+	var floor *wire.MinLogPosition
 	for replicaID, answer := range e.answers {
 		floor = mergeFloors(floor, answer.CommittedFloor)
 		if committed.FindReplica(replicaID).IsVoter() {

@@ -18,8 +18,8 @@ func newDescriptor(configIndex uint64, roles ...wire.ReplicaRole) *wire.ShardDes
 
 func newAnswer(term, lastIndex, commitIndex uint64, committed *wire.ShardDescriptor, pending ...*wire.ShardDescriptor) *wire.FloorAnswer {
 	return &wire.FloorAnswer{
-		Floor:          &wire.Floor{Term: term, LogTerm: term, LogIndex: lastIndex},
-		CommittedFloor: &wire.Floor{Term: term, LogTerm: term, LogIndex: commitIndex},
+		Floor:          &wire.MinLogPosition{Term: term, LogTerm: term, LogIndex: lastIndex},
+		CommittedFloor: &wire.MinLogPosition{Term: term, LogTerm: term, LogIndex: commitIndex},
 		Committed:      committed,
 		Pending:        pending,
 	}
@@ -37,7 +37,7 @@ func TestComputeFloor(t *testing.T) {
 		answers         answers
 		lostNodeID      uint64
 		expectedMissing []uint64
-		expectedFloor   *wire.Floor
+		expectedFloor   *wire.MinLogPosition
 	}{
 		"one of two other voters is not enough": {
 			answers:         answers{1: own, 2: newAnswer(5, 40, 40, threeVoters)},
@@ -45,11 +45,11 @@ func TestComputeFloor(t *testing.T) {
 		},
 		"the most up-to-date log wins over the longest": {
 			answers:       answers{1: own, 2: newAnswer(4, 90, 30, threeVoters), 3: newAnswer(5, 40, 30, threeVoters)},
-			expectedFloor: &wire.Floor{Term: 5, LogTerm: 5, LogIndex: 40},
+			expectedFloor: &wire.MinLogPosition{Term: 5, LogTerm: 5, LogIndex: 40},
 		},
 		"a committed demotion ends the wait": {
 			answers:       answers{1: own, 2: newAnswer(5, 40, 40, thirdDemoted)},
-			expectedFloor: &wire.Floor{Term: 5, LogTerm: 5, LogIndex: 40},
+			expectedFloor: &wire.MinLogPosition{Term: 5, LogTerm: 5, LogIndex: 40},
 		},
 		"an uncommitted demotion does not": {
 			answers:         answers{1: own, 2: newAnswer(5, 40, 19, threeVoters, thirdDemoted)},
@@ -61,7 +61,7 @@ func TestComputeFloor(t *testing.T) {
 		},
 		"only the committed part of a learner's log counts": {
 			answers:       answers{1: own, 2: newAnswer(5, 25, 20, thirdDemoted), 3: newAnswer(5, 90, 30, thirdDemoted)},
-			expectedFloor: &wire.Floor{Term: 5, LogTerm: 5, LogIndex: 30},
+			expectedFloor: &wire.MinLogPosition{Term: 5, LogTerm: 5, LogIndex: 30},
 		},
 		"a learner needs a majority": {
 			answers: answers{
@@ -69,7 +69,7 @@ func TestComputeFloor(t *testing.T) {
 				2: newAnswer(5, 40, 40, newDescriptor(20, learner, voter, voter, voter)),
 				3: newAnswer(5, 41, 40, threeVoters),
 			},
-			expectedFloor: &wire.Floor{Term: 5, LogTerm: 5, LogIndex: 41},
+			expectedFloor: &wire.MinLogPosition{Term: 5, LogTerm: 5, LogIndex: 41},
 		},
 		"no descriptor means no floor": {
 			answers: answers{1: newAnswer(0, 0, 0, nil), 2: newAnswer(0, 0, 0, nil)},
@@ -77,7 +77,7 @@ func TestComputeFloor(t *testing.T) {
 		"a node declared lost is not awaited": {
 			answers:       answers{1: own, 2: newAnswer(5, 40, 40, threeVoters)},
 			lostNodeID:    103,
-			expectedFloor: &wire.Floor{Term: 5, LogTerm: 5, LogIndex: 40},
+			expectedFloor: &wire.MinLogPosition{Term: 5, LogTerm: 5, LogIndex: 40},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -72,12 +72,12 @@ func (r *Replica) reconcileLog() {
 }
 
 // getLogPosition returns the position of the entry at index, which must not precede the applied one.
-func (r *Replica) getLogPosition(index uint64) *wire.Floor {
+func (r *Replica) getLogPosition(index uint64) *wire.MinLogPosition {
 	term, err := r.log.Term(index)
 	if err != nil {
 		panic(fmt.Sprintf("shard_id=%d has no entry at index=%d: %v", r.ShardID, index, err))
 	}
-	return &wire.Floor{Term: r.log.HardState().Term, LogTerm: term, LogIndex: index}
+	return &wire.MinLogPosition{Term: r.log.HardState().Term, LogTerm: term, LogIndex: index}
 }
 
 func (r *Replica) getLastIndex() uint64 {

@@ -7,9 +7,9 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/kiwave/kvgate/internal/ackstate"
 	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
-	"github.com/kiwave/kvgate/internal/witness"
 )
 
 const (
@@ -31,7 +31,7 @@ type recovery struct {
 	// ignoresLostCommits drops the committed positions that no responder's log has reached.
 	ignoresLostCommits bool
 	// witnessed is the last record of an earlier process on this machine. A repeated recovery has none.
-	witnessed witness.Record
+	witnessed ackstate.Record
 	// awaitedNodeIDs is for status reports.
 	awaitedNodeIDs []uint64
 }
@@ -156,7 +156,7 @@ func (r *Replica) queryCommitIndex() error {
 
 // adoptCommitIndex commits the log up to a position that another replica has committed. That fact
 // never expires, so it needs no nonce.
-func (r *Replica) adoptCommitIndex(committed *wire.Floor) error {
+func (r *Replica) adoptCommitIndex(committed *wire.MinLogPosition) error {
 	if err := r.handleReady(); err != nil || r.rawNode == nil || r.status.Lead != raft.None {
 		return err
 	}
@@ -187,7 +187,7 @@ func (r *Replica) finishRecoveryIfCovered() error {
 	}
 	if evidence.getCommitted().FindReplica(r.ID).GetFirstIncarnation() == r.config.Incarnation {
 		// The shard is younger than this process, so no earlier incarnation has promised anything in it.
-		floor = &wire.Floor{Term: bootstrapTerm}
+		floor = &wire.MinLogPosition{Term: bootstrapTerm}
 	}
 	if floor == nil {
 		var awaited []uint64

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/kiwave/kvgate/internal/ackstate"
 	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/raftlog"
@@ -16,7 +17,6 @@ import (
 	"github.com/kiwave/kvgate/internal/storage/snapshot"
 	"github.com/kiwave/kvgate/internal/transport/eventloop"
 	"github.com/kiwave/kvgate/internal/wire"
-	"github.com/kiwave/kvgate/internal/witness"
 )
 
 // Config has the settings and resources that the replicas of a node share. Only Witness and Loops may be nil.
@@ -30,7 +30,7 @@ type Config struct {
 	WorkerCount     int
 
 	Store     *kv.Store
-	Witness   *witness.Witness
+	Witness   *ackstate.File
 	Peers     *peer.Set
 	Snapshots *snapshot.Transfers
 	Loops     *eventloop.Group

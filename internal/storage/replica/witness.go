@@ -6,8 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kiwave/kvgate/internal/ackstate"
 	"github.com/kiwave/kvgate/internal/wire"
-	"github.com/kiwave/kvgate/internal/witness"
 )
 
 // A replica that restarts without a reboot can prove that its disk has all its promises, and then needs
@@ -16,8 +16,8 @@ import (
 
 // buildWitnessRecord describes the log once it has term and entries. A replica below its floor gets the
 // invalid record, because its disk lacks promises that it has yet to keep, unless they are all in a witnessed commit.
-func (r *Replica) buildWitnessRecord(term uint64, entries []*raftpb.Entry) witness.Record {
-	record := witness.Record{Term: term}
+func (r *Replica) buildWitnessRecord(term uint64, entries []*raftpb.Entry) ackstate.Record {
+	record := ackstate.Record{Term: term}
 	if len(entries) > 0 {
 		record.LogTerm, record.LogIndex = entries[len(entries)-1].GetTerm(), entries[len(entries)-1].GetIndex()
 	} else {
@@ -26,7 +26,7 @@ func (r *Replica) buildWitnessRecord(term uint64, entries []*raftpb.Entry) witne
 	}
 	isBelowFloor := isLogBefore(getSyncedPosition(record), r.floor)
 	if r.recovery != nil || isBelowFloor && !r.isFloorWitnessed {
-		return witness.Record{}
+		return ackstate.Record{}
 	}
 	if isBelowFloor {
 		record.CommitTerm, record.CommitIndex = r.floor.LogTerm, r.floor.LogIndex
@@ -38,27 +38,27 @@ func (r *Replica) buildWitnessRecord(term uint64, entries []*raftpb.Entry) witne
 // witnessWriter orders the two writers of a replica's slot: the log's callbacks, and a leader that commits.
 type witnessWriter struct {
 	// slot may be nil.
-	slot *witness.Slot
+	slot *ackstate.Slot
 
 	mutex sync.Mutex
 	// synced is the last record from the log.
-	synced witness.Record
+	synced ackstate.Record
 	// committed is the last entry that the replica committed as a leader in this process, or nil.
-	committed *wire.Floor
+	committed *wire.MinLogPosition
 }
 
-func getSyncedPosition(record witness.Record) *wire.Floor {
-	return &wire.Floor{LogTerm: record.LogTerm, LogIndex: record.LogIndex}
+func getSyncedPosition(record ackstate.Record) *wire.MinLogPosition {
+	return &wire.MinLogPosition{LogTerm: record.LogTerm, LogIndex: record.LogIndex}
 }
 
-func (w *witnessWriter) storeSynced(record witness.Record) {
+func (w *witnessWriter) storeSynced(record ackstate.Record) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.synced = record
 	w.storeLocked()
 }
 
-func (w *witnessWriter) storeCommitted(position *wire.Floor) {
+func (w *witnessWriter) storeCommitted(position *wire.MinLogPosition) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.committed = position
@@ -89,12 +89,12 @@ func (r *Replica) updateWitness() {
 
 // computeWitnessedFloor returns the floor if the disk provably has every vote and acknowledgement of the earlier
 // incarnations, and otherwise nil. The floor's position is committed.
-func (r *Replica) computeWitnessedFloor(evidence floorEvidence) *wire.Floor {
+func (r *Replica) computeWitnessedFloor(evidence floorEvidence) *wire.MinLogPosition {
 	witnessed := r.recovery.witnessed
 	if witnessed.Generation == 0 || !r.hasWitnessedLog(witnessed) || r.log.HardState().Term < witnessed.Term || !evidence.confirmsWitness(witnessed) {
 		return nil
 	}
-	floor := &wire.Floor{Term: witnessed.CommitTerm, LogTerm: witnessed.CommitTerm, LogIndex: witnessed.CommitIndex}
+	floor := &wire.MinLogPosition{Term: witnessed.CommitTerm, LogTerm: witnessed.CommitTerm, LogIndex: witnessed.CommitIndex}
 	// The other voters can have elected an earlier incarnation before its own vote was synced, so their terms count.
 	for _, answer := range evidence.answers {
 		floor.Term = max(floor.Term, answer.Floor.GetTerm())
@@ -104,7 +104,7 @@ func (r *Replica) computeWitnessedFloor(evidence floorEvidence) *wire.Floor {
 
 // hasWitnessedLog reports whether the log has the synced entry, or a later one from the term of the witnessed commit.
 // A leader applies entries before it syncs them, so its log can start after the synced entry.
-func (r *Replica) hasWitnessedLog(witnessed witness.Record) bool {
+func (r *Replica) hasWitnessedLog(witnessed ackstate.Record) bool {
 	if term, err := r.log.Term(witnessed.LogIndex); err == nil && term == witnessed.LogTerm {
 		return true
 	}
@@ -114,7 +114,7 @@ func (r *Replica) hasWitnessedLog(witnessed witness.Record) bool {
 
 // confirmsWitness reports whether no process without the witness has taken part in the shard since witnessed
 // was written. Such a process would have asked every voter of the configuration at that time for its floor.
-func (e floorEvidence) confirmsWitness(witnessed witness.Record) bool {
+func (e floorEvidence) confirmsWitness(witnessed ackstate.Record) bool {
 	committed, own := e.getCommitted(), e.answers[e.selfID]
 	// The voters of a later configuration may have joined after that process had asked.
 	isInSyncedLog := committed.GetConfigIndex() <= witnessed.LogIndex &&

@@ -1,0 +1,269 @@
+package resp
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/quota"
+	"github.com/kiwave/kvgate/internal/redis/rediscmd"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	messageCrossPartition = "CROSSSLOT Keys in request are in different partitions, so the command cannot be atomic; " +
+		"give them one hash tag, as in {user:1}:name"
+	// minSnapshotReads tolerate one changing partition. Options.Timeout bounds the further ones.
+	minSnapshotReads = 3
+	// maxCollectedBytes bounds the reply of a command across partitions.
+	maxCollectedBytes = 16 << 20
+	// maxSplitBytes bounds the splitCommands of all connections, at splitArgumentBytes for each argument. That covers a
+	// part, its copy during a read, and three results. Commands of up to unchargedArgumentCount fit a connection's buffers.
+	maxSplitBytes          = 64 << 20
+	splitArgumentBytes     = 512
+	unchargedArgumentCount = 256
+)
+
+var (
+	errStopCollecting = errors.New("the command has its reply")
+	// snapshotRefusal is not Redis Cluster's TRYAGAIN, after which go-redis sends the whole pipeline again.
+	snapshotRefusal = wire.NewRefusal(wire.CodeUnavailable, admission.RetryAfter,
+		"keys in several partitions kept changing during repeated reads, so there is no atomic reply; give them one hash tag, or read them with separate commands")
+	splitMemoryRefusal = wire.NewRefusal(wire.CodeOverloaded, quota.RetryAfter, "the sidecar's memory for commands across partitions is in use")
+)
+
+// A splitCommand is a command with keys in several partitions, as one command per partition.
+type splitCommand struct {
+	command *rediscmd.Command
+	parts   []call
+	// partIndexes has the index in parts of each key.
+	partIndexes []int
+	// charge covers the replies of the parts.
+	charge quota.Charge
+}
+
+// A partResult is the outcome of one part.
+type partResult struct {
+	reply                         []byte
+	fingerprint, valueFingerprint uint64
+	// unchangedCount is the number of consecutive earlier reads since which reply has provably held.
+	unchangedCount int
+}
+
+// isUnchangedSince reports whether the reply held at every moment since the earlier read.
+func (r *partResult) isUnchangedSince(earlier *partResult) bool {
+	return r.fingerprint != 0 && r.fingerprint == earlier.fingerprint ||
+		r.valueFingerprint != 0 && r.valueFingerprint == earlier.valueFingerprint && bytes.Equal(r.reply, earlier.reply)
+}
+
+func (s *session) runCrossPartition(arguments [][]byte) {
+	isSplit := rediscmd.IsKeyword(arguments[1], "split")
+	if !isSplit && !rediscmd.IsKeyword(arguments[1], "atomic") {
+		s.replyError("ERR mode=%.64q is unknown, expected ATOMIC or SPLIT", arguments[1])
+		return
+	}
+	s.settings.splitsAcrossPartitions = isSplit
+	s.confirmState(stateCrossPartition)
+}
+
+func (s *session) runAcrossPartitions(command *rediscmd.Command, arguments [][]byte) {
+	switch isSplit := s.settings.splitsAcrossPartitions; {
+	case command.KeyStep == rediscmd.TwoKeys:
+		s.replyError(messageCrossPartition)
+	case (len(arguments)-1)%command.KeyStep != 0:
+		s.reply(rediscmd.AppendError(nil, rediscmd.DescribeWrongArity(command.Name)))
+	case command.Name == "msetnx":
+		s.replyError(messageCrossPartition)
+	case isSplit:
+		s.runSplit(command, arguments, 0, s.runParts)
+	case command.IsWrite():
+		s.replyError("%s, or accept a non-atomic write with kvgate sidecar --cross-partition=split", messageCrossPartition)
+	default:
+		s.runSplit(command, arguments, wire.RedisFingerprint, s.readSnapshot)
+	}
+}
+
+func (s *session) runSplit(command *rediscmd.Command, arguments [][]byte, flags wire.RedisFlags, run func(*splitCommand) []byte) {
+	s.flushPending()
+	if len(arguments) > unchargedArgumentCount {
+		if refusal := s.pipeline.prepareToWait(); refusal != nil {
+			s.refuseCommand(refusal)
+			return
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), s.server.options.Timeout)
+		defer cancel()
+		sizeBytes := int64(len(arguments) * splitArgumentBytes)
+		if s.server.splitMemory.Acquire(ctx, sizeBytes) != nil {
+			s.refuseCommand(splitMemoryRefusal)
+			return
+		}
+		defer s.server.splitMemory.Release(sizeBytes)
+	}
+	split := splitByPartition(command, arguments, flags)
+	if !s.pipeline.admit(split.parts[0].partitionKey, 0) {
+		s.server.stats.countFailure(wire.CodeOverloaded, 1)
+		s.reply(shedReply)
+		return
+	}
+	split.charge = s.newResponseCharge()
+	defer split.charge.Release()
+	s.reply(run(split))
+	s.spreadRefusal(split.parts)
+}
+
+// spreadRefusal makes the failure of one of a command's parts cover the partitions of all.
+func (s *session) spreadRefusal(parts []call) {
+	var cause *wire.Result
+	for index := range parts {
+		cause = cmp.Or(cause, s.pipeline.refusals.findCause(parts[index].partitionKey))
+	}
+	for index := 0; cause != nil && index < len(parts); index++ {
+		s.pipeline.refusals.refusePartition(parts[index].partitionKey, cause)
+	}
+}
+
+func splitByPartition(command *rediscmd.Command, arguments [][]byte, flags wire.RedisFlags) *splitCommand {
+	split := &splitCommand{command: command}
+	indexesByPartition := make(map[string]int, len(arguments))
+	var partArguments [][][]byte
+	for argumentIndex, key := range command.IterateKeys(arguments) {
+		partitionKey := rediscmd.GetPartitionKey(key)
+		partIndex, found := indexesByPartition[string(partitionKey)]
+		if !found {
+			partIndex = len(split.parts)
+			indexesByPartition[string(partitionKey)] = partIndex
+			split.parts = append(split.parts, call{partitionKey: partitionKey, flags: flags | command.GetFlags(arguments)})
+			partArguments = append(partArguments, arguments[:1:1])
+		}
+		partArguments[partIndex] = append(partArguments[partIndex], arguments[argumentIndex:argumentIndex+command.KeyStep]...)
+		split.partIndexes = append(split.partIndexes, partIndex)
+	}
+	for index := range split.parts {
+		split.parts[index].commands = rediscmd.AppendCommand(nil, partArguments[index])
+	}
+	return split
+}
+
+// collectParts runs every part once. It returns their results, or else the command's error reply.
+func (s *session) collectParts(split *splitCommand) (results []partResult, failure []byte) {
+	if s.err != nil {
+		return nil, encodeError("ERR the connection is closing: %v", s.err)
+	}
+	results = make([]partResult, 0, len(split.parts))
+	collectedBytes := 0
+	err := s.pipeline.execute(slices.Clone(split.parts), false, func(finished *call) error {
+		results = append(results, partResult{reply: bytes.Clone(finished.reply), fingerprint: finished.fingerprint, valueFingerprint: finished.valueFingerprint})
+		switch collectedBytes += len(finished.reply); {
+		case split.command.IsWrite():
+			return nil
+		case finished.reply[0] == rediscmd.TypeError:
+			failure = finished.reply
+		case collectedBytes > maxCollectedBytes:
+			failure = encodeError("ERR the reply exceeds the limit of %d bytes; ask for fewer keys", maxCollectedBytes)
+		case collectedBytes > unchargedResultBytes && !split.charge.TryAdd(len(finished.reply)):
+			s.pipeline.refusals.refusePartition(finished.partitionKey, replyMemoryRefusal)
+			failure = encodeFailure(replyMemoryRefusal)
+		default:
+			return nil
+		}
+		return errStopCollecting
+	})
+	if err != nil && failure == nil {
+		s.fail(err)
+		failure = encodeError("PARTIAL the connection is closing: %v", err)
+	}
+	return results, failure
+}
+
+// runParts runs the parts independently. After a failed write, the error says that others may have applied.
+func (s *session) runParts(split *splitCommand) []byte {
+	results, failure := s.collectParts(split)
+	if failure != nil {
+		return failure
+	}
+	failedCount := 0
+	for _, result := range results {
+		if result.reply[0] == rediscmd.TypeError {
+			failedCount, failure = failedCount+1, result.reply
+		}
+	}
+	if failedCount > 0 {
+		return encodeError("PARTIAL the command failed in %d of %d partitions and applied in the others; last error: %s",
+			failedCount, len(results), parseToken(failure).content)
+	}
+	return split.mergeReplies(results)
+}
+
+// readSnapshot repeats a read until its results provably held at one moment. That is so if no part
+// changed between two reads, or if at most one did from the read before to the read after.
+func (s *session) readSnapshot(split *splitCommand) []byte {
+	var previous []partResult
+	deadline := time.Now().Add(s.server.options.Timeout)
+	// A client whose own timeout passes sends its whole pipeline again.
+	for readCount := 0; readCount < minSnapshotReads || time.Now().Before(deadline); readCount++ {
+		current, failure := s.collectParts(split)
+		if failure != nil {
+			return failure
+		}
+		for index := range previous {
+			if current[index].isUnchangedSince(&previous[index]) {
+				current[index].unchangedCount = previous[index].unchangedCount + 1
+			}
+		}
+		switch {
+		case countChangedParts(current, 1) == 0:
+			return split.mergeReplies(current)
+		case readCount >= 2 && countChangedParts(current, 2) <= 1:
+			return split.mergeReplies(previous)
+		}
+		keptBytes := 0
+		for index := range current {
+			keptBytes += len(current[index].reply)
+		}
+		split.charge.Add(min(keptBytes-split.charge.Size(), 0))
+		previous = current
+	}
+	s.pipeline.refusals.refusePartition(split.parts[0].partitionKey, snapshotRefusal)
+	return encodeFailure(snapshotRefusal)
+}
+
+// countChangedParts counts the parts that may have changed since readCount reads before results.
+func countChangedParts(results []partResult, readCount int) (count int) {
+	for index := range results {
+		if results[index].unchangedCount < readCount {
+			count++
+		}
+	}
+	return count
+}
+
+// mergeReplies combines arrays in key order, adds integers, and passes on a status.
+func (c *splitCommand) mergeReplies(results []partResult) []byte {
+	switch results[0].reply[0] {
+	case rediscmd.TypeArray:
+		remainders := make([][]byte, len(results))
+		for index, result := range results {
+			remainders[index] = result.reply[parseToken(result.reply).size:]
+		}
+		merged := rediscmd.AppendHeader(nil, rediscmd.TypeArray, len(c.partIndexes))
+		for _, partIndex := range c.partIndexes {
+			var element []byte
+			element, remainders[partIndex] = cutReply(remainders[partIndex])
+			merged = append(merged, element...)
+		}
+		return merged
+	case rediscmd.TypeInteger:
+		var sum int64
+		for _, result := range results {
+			count, _ := rediscmd.ParseInteger(parseToken(result.reply).content)
+			sum += count
+		}
+		return rediscmd.AppendInteger(nil, sum)
+	default:
+		return bytes.Clone(results[0].reply)
+	}
+}

@@ -1,0 +1,135 @@
+package resp
+
+import (
+	"bytes"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kiwave/kvgate/internal/quota"
+)
+
+const (
+	readAheadChunkBytes = 64 << 10
+	// chunkOverheadBytes covers a chunk's slice header and the rounding of its allocation.
+	chunkOverheadBytes = 64
+)
+
+// An input is the receiving side of a connection. Many clients read no reply until they have sent a whole pipeline,
+// so it also receives while the session waits for the client to read.
+type input struct {
+	server     *Server
+	connection net.Conn
+	writer     *writer
+	// deadline, which may be zero, and ignoresShutdown apply to Read. Only the session uses them.
+	deadline        time.Time
+	ignoresShutdown bool
+	// allowsReadAhead keeps a client without a credential out of the shared pool.
+	allowsReadAhead atomic.Bool
+
+	// mutex is held during each read of connection.
+	mutex       sync.Mutex
+	hasDeadline bool
+	// chunks is what readAhead has received and Read has not returned.
+	chunks [][]byte
+	charge quota.Charge
+}
+
+func (i *input) Read(buffer []byte) (int, error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if err := i.setDeadlineLocked(i.deadline); err != nil {
+		return 0, err
+	}
+	// Shutdown sets isStopping before its own deadline, so either that deadline or this check holds.
+	if !i.ignoresShutdown && i.server.isStopping.Load() {
+		return 0, net.ErrClosed
+	}
+	if len(i.chunks) == 0 {
+		return i.receiveLocked(buffer)
+	}
+	size := copy(buffer, i.chunks[0])
+	i.charge.Add(-size)
+	if i.chunks[0] = i.chunks[0][size:]; len(i.chunks[0]) == 0 {
+		i.chunks[0], i.chunks = nil, i.chunks[1:]
+		i.charge.Add(-chunkOverheadBytes)
+	}
+	return size, nil
+}
+
+func (i *input) receiveLocked(buffer []byte) (int, error) {
+	size, err := i.connection.Read(buffer)
+	if size > 0 {
+		i.writer.recordActivity()
+	}
+	return size, err
+}
+
+func (i *input) setDeadlineLocked(deadline time.Time) error {
+	if !i.hasDeadline && deadline.IsZero() {
+		return nil
+	}
+	i.hasDeadline = !deadline.IsZero()
+	return i.connection.SetReadDeadline(deadline)
+}
+
+// readAhead keeps what the socket has for later calls of Read. It returns false if there is no memory for that.
+func (i *input) readAhead() bool {
+	if !i.allowsReadAhead.Load() || !i.mutex.TryLock() {
+		return true
+	}
+	defer i.mutex.Unlock()
+	for buffer := []byte(nil); i.hasSocketData(); {
+		if i.charge.Pool.IsHeavy(nil, i.charge.Peer) || !i.charge.TryAdd(readAheadChunkBytes+chunkOverheadBytes) {
+			return false
+		}
+		if buffer == nil {
+			buffer = make([]byte, readAheadChunkBytes)
+		}
+		// After an error, Read meets the end of the connection.
+		_ = i.setDeadlineLocked(time.Now().Add(memoryPollInterval))
+		size, _ := i.receiveLocked(buffer)
+		if i.charge.Add(size - readAheadChunkBytes); size == 0 {
+			i.charge.Add(-chunkOverheadBytes)
+			break
+		}
+		i.chunks = append(i.chunks, bytes.Clone(buffer[:size]))
+	}
+	return true
+}
+
+// hasSocketData reports whether the kernel has unread bytes of the connection. It does not block.
+func (i *input) hasSocketData() (hasData bool) {
+	socket, isSocket := unwrapTLS(i.connection).(syscall.Conn)
+	if !isSocket {
+		return false
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return false
+	}
+	// Control fails only for a closed socket.
+	_ = raw.Control(func(descriptor uintptr) {
+		size, _, _ := unix.Recvfrom(int(descriptor), make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		hasData = size > 0
+	})
+	return hasData
+}
+
+func (i *input) release() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.chunks = nil
+	i.charge.Release()
+}
+
+func unwrapTLS(connection net.Conn) net.Conn {
+	if secured, isTLS := connection.(interface{ NetConn() net.Conn }); isTLS {
+		return secured.NetConn()
+	}
+	return connection
+}

@@ -1,0 +1,310 @@
+package resp
+
+import (
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/connlimit"
+	"github.com/kiwave/kvgate/internal/quota"
+	"github.com/kiwave/kvgate/internal/redis/rediscmd"
+)
+
+const (
+	// maxPendingCalls is the number of parsed commands at which a session executes them.
+	maxPendingCalls = 1024
+	// maxPendingReplyBytes is the size past which a reply does not wait among the pending calls.
+	maxPendingReplyBytes = 1 << 10
+	// maxOutputBytes is the size at which a session sends its replies although more will follow.
+	maxOutputBytes = 64 << 10
+	// maxRetainedBytes bounds each buffer that a session keeps between commands.
+	maxRetainedBytes = 128 << 10
+	// lingerTimeout bounds the wait for a client to close after its last reply.
+	lingerTimeout = time.Second
+	// passwordCheckInterval is how long an idle connection outlasts its password.
+	passwordCheckInterval = 5 * time.Second
+)
+
+var (
+	errQuit            = errors.New("the client sent QUIT")
+	errPasswordRemoved = errors.New("the client's password has been removed")
+	// errHTTPRequest stops a web page from running commands through the body of a request to this port.
+	errHTTPRequest = errors.New("the client speaks HTTP")
+)
+
+// A session is one connection. Only its own goroutine uses it.
+type session struct {
+	server     *Server
+	connection net.Conn
+	input      input
+	reader     reader
+	writer     writer
+	pipeline   pipeline
+	// requestAccount and responseAccount are the connection's shares of the server's pools.
+	requestAccount, responseAccount quota.Account
+	// machine runs the commands that have no key.
+	machine rediscmd.Machine
+
+	// workspace and its sessionBuffers are nil while the session waits for input.
+	workspace *workspace
+	*sessionBuffers
+	// latestSegment is nil until the connection has named an action.
+	latestSegment *segment
+	sequences     sequenceTable
+	continuation  continuation
+	// emitReply is bound once, since a method value per batch would allocate.
+	emitReply func(*call) error
+	// err ends the session once the current command is handled.
+	err error
+
+	id              int64
+	connectedAt     time.Time
+	isAuthenticated bool
+	// isProtected exempts the connection from eviction at the limit of connections.
+	isProtected bool
+	settings    settings
+	// refusedStates are those that the client has tried to set without success.
+	refusedStates stateSet
+	// transaction is nil outside MULTI.
+	transaction *transaction
+	watched     watchSet
+}
+
+// settings is what RESET returns to the default.
+type settings struct {
+	protocolVersion                   int
+	name, libraryName, libraryVersion string
+	splitsAcrossPartitions            bool
+	// ordersByPartition is pipeline.ordersByPartition for an action that does not set it, and outside actions.
+	ordersByPartition bool
+}
+
+func newSession(server *Server, connection net.Conn) *session {
+	options := &server.options
+	s := &session{server: server, connection: connection, id: server.stats.connectionCount.Add(1), connectedAt: time.Now()}
+	s.input.server, s.input.connection, s.input.writer, s.input.charge = server, connection, &s.writer, s.newRequestCharge()
+	s.reader.source, s.reader.charge, s.writer.input = &s.input, s.newRequestCharge(), &s.input
+	s.writer.connection, s.writer.stallTimeout, s.writer.charge = connection, options.StallTimeout, s.newResponseCharge()
+	s.writer.drained.L = &s.writer.mutex
+	s.writer.immediate, _ = connection.(immediateWriter)
+	s.writer.socket, _ = unwrapTLS(connection).(activityRecorder)
+	s.pipeline = pipeline{server: server, shedder: newShedder(server, connection), sendReplies: s.trySendOutput, writer: &s.writer, heldCharge: s.newResponseCharge()}
+	s.pipeline.refusals = newRefusalView(&s.continuation.latestInputNumber)
+	s.pipeline.unresolved = &unresolvedSet{memory: &unresolvedMemory{serverBytes: &server.unresolvedBytes}}
+	s.emitReply = func(finished *call) error { return s.appendOutput(finished.reply) }
+	s.resetSettings()
+	return s
+}
+
+func (s *session) newRequestCharge() quota.Charge {
+	return quota.Charge{Pool: s.server.options.RequestPool, Peer: &s.requestAccount}
+}
+
+func (s *session) newResponseCharge() quota.Charge {
+	return quota.Charge{Pool: s.server.options.ResponsePool, Peer: &s.responseAccount}
+}
+
+func (s *session) resetSettings() {
+	s.settings = settings{protocolVersion: 2, splitsAcrossPartitions: s.server.options.SplitsAcrossPartitions}
+	s.setAuthenticated(s.server.options.CheckPassword == nil)
+	s.endTransaction()
+	s.refusedStates, s.settings.ordersByPartition = 0, s.server.options.OrdersByPartition
+	s.enterScope(actionScope{}, s.settings.ordersByPartition)
+}
+
+func (s *session) setAuthenticated(isAuthenticated bool) {
+	s.isAuthenticated, s.reader.limits = isAuthenticated, unauthenticatedLimits
+	s.input.allowsReadAhead.Store(isAuthenticated)
+	if isAuthenticated {
+		s.reader.limits = authenticatedLimits
+		s.writer.hasAuthenticated.Store(true)
+		connlimit.MarkAuthenticated(s.connection)
+	}
+}
+
+// serve returns the reason for which the session ends.
+func (s *session) serve() error {
+	for {
+		gapTimeout := s.getGapTimeout()
+		if err := s.readInput(); err != nil {
+			return err
+		}
+		s.startInput(gapTimeout)
+		// Clients reconnect after a closed connection, but not after NOAUTH.
+		if s.isAuthenticated && s.pipeline.shedder.isPasswordRemoved() {
+			return errPasswordRemoved
+		}
+		if err := s.answerInput(); err != nil {
+			return err
+		}
+	}
+}
+
+// answerInput executes every complete command in the reader and sends the replies.
+func (s *session) answerInput() error {
+	s.acquireWorkspace()
+	defer s.releaseWorkspace()
+	s.pipeline.silentSince = time.Now()
+	parseErr := s.handleInput()
+	s.protectIfAuthenticated()
+	s.submitPending()
+	// A failure is not held back: a write that arrived meanwhile would start a new pipeline, and overtake the failed one.
+	mayWait := s.pipeline.shedder.scope.action == nil && !s.pipeline.refusals.isActive()
+	s.pipeline.shedder.finishInput(s.finishInput(), mayWait)
+	s.submitOutput()
+	return errors.Join(s.err, parseErr)
+}
+
+func (s *session) protectIfAuthenticated() {
+	if !s.isProtected && s.isAuthenticated {
+		s.isProtected = s.server.limiter.Protect(s.connection, 0)
+	}
+}
+
+// readInput lets an authenticated client stay idle between commands for any time.
+func (s *session) readInput() error {
+	if s.server.isStopping.Load() {
+		return net.ErrClosed
+	}
+	if s.continuation.isRead {
+		return nil
+	}
+	s.input.deadline, s.input.ignoresShutdown = time.Time{}, false
+	switch {
+	case !s.isAuthenticated:
+		s.input.deadline = s.connectedAt.Add(s.server.options.StallTimeout)
+	case s.reader.hasPartialCommand():
+		s.input.deadline = time.Now().Add(s.server.options.StallTimeout)
+	case s.server.options.CheckPassword != nil:
+		return s.readWhilePasswordIsValid()
+	}
+	return s.reader.fill()
+}
+
+// readWhilePasswordIsValid keeps an idle client of a removed password from holding its connection slot and memory.
+func (s *session) readWhilePasswordIsValid() error {
+	for {
+		s.input.deadline = time.Now().Add(passwordCheckInterval)
+		if err := s.reader.fill(); !isTimeout(err) || time.Now().Before(s.input.deadline) {
+			return err
+		}
+		if s.pipeline.shedder.isPasswordRemoved() {
+			return errPasswordRemoved
+		}
+	}
+}
+
+// handleInput handles every complete command in the reader.
+func (s *session) handleInput() error {
+	commandCount := int64(0)
+	defer func() { s.server.stats.commandCount.Add(commandCount) }()
+	for ; s.err == nil; commandCount++ {
+		arguments, err := s.reader.parseCommand()
+		if arguments == nil {
+			return err
+		}
+		if s.protectIfAuthenticated(); err != nil {
+			s.rejectSkipped(arguments, err)
+		} else if s.dispatch(arguments); len(s.pending) >= maxPendingCalls {
+			s.flushPending()
+		}
+		s.pipeline.heldCharge.Release()
+		if err := s.waitForClient(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForClient blocks while the client has too many unread replies.
+func (s *session) waitForClient() (parseErr error) {
+	err := s.writer.waitForCapacity()
+	if errors.Is(err, errClientNotReading) {
+		return s.refuseInputUntilClientReads()
+	}
+	s.fail(err)
+	return nil
+}
+
+// reply answers the current command with RESP3 bytes that do not change afterwards.
+func (s *session) reply(encoded []byte) {
+	if len(s.pending) == 0 {
+		s.fail(s.appendOutput(encoded))
+		return
+	}
+	s.pending = append(s.pending, call{reply: encoded})
+	if len(encoded) > maxPendingReplyBytes {
+		s.flushPending()
+	}
+}
+
+func (s *session) replyError(format string, arguments ...any) {
+	s.reply(encodeError(format, arguments...))
+}
+
+func (s *session) fail(err error) {
+	if s.err == nil {
+		s.err = err
+	}
+}
+
+// flushPending executes the pending calls, after every segment, and appends their replies to the output.
+func (s *session) flushPending() {
+	if err := s.latestSegment.waitUntilDone(); err != nil {
+		s.fail(err)
+	} else if len(s.pending) > 0 {
+		s.fail(s.pipeline.execute(s.pending, !s.pipeline.ordersByPartition, s.emitReply))
+	}
+	s.resetPending()
+}
+
+func (s *session) appendOutput(reply []byte) error {
+	return s.getReplyStream().appendReply(reply)
+}
+
+func (s *session) sendOutput() {
+	if len(s.output) > 0 {
+		s.fail(s.getReplyStream().flush())
+	}
+}
+
+// trySendOutput is pipeline.sendReplies.
+func (s *session) trySendOutput() bool {
+	isSent, err := s.getReplyStream().tryFlush()
+	s.fail(err)
+	return isSent
+}
+
+// finish tells the client the cause if it can act on it, and closes the connection.
+func (s *session) finish(cause error) {
+	s.acquireWorkspace()
+	defer s.releaseWorkspace()
+	cause = errors.Join(cause, s.latestSegment.waitUntilDone())
+	var violation protocolError
+	switch {
+	case errors.As(cause, &violation):
+		s.output = rediscmd.AppendError(s.output, string(violation))
+	case errors.Is(cause, errInputBudget):
+		s.output = append(s.output, encodeFailure(inputBudgetRefusal)...)
+	case s.continuation.mayContinue() && (s.server.isStopping.Load() || errors.Is(cause, errPasswordRemoved)):
+		s.refuseRestOfPipeline()
+	}
+	s.endTransaction()
+	s.pipeline.unresolved.memory.releaseAll()
+	s.input.release()
+	s.reader.charge.Release()
+	s.reader.buffer = nil
+	// A TLS connection that has not finished its handshake reads while it writes.
+	_ = s.connection.SetReadDeadline(time.Now().Add(lingerTimeout))
+	needsLinger := len(s.output) > 0 || errors.Is(cause, errQuit) || errors.Is(cause, errRepliesExpectedOff) || s.server.isStopping.Load()
+	s.sendOutput()
+	if isTimeout(errors.Join(cause, s.writer.waitUntilDrained())) && !s.server.isStopping.Load() {
+		s.server.stats.stalledConnectionCount.Add(1)
+	}
+	// Closing a socket with unread input resets it, which can discard the replies on their way.
+	if half, ok := s.connection.(interface{ CloseWrite() error }); ok && needsLinger && half.CloseWrite() == nil {
+		_, _ = io.Copy(io.Discard, s.connection)
+	}
+	_ = s.connection.Close()
+}
