@@ -292,7 +292,9 @@ type OpenRangeRequest struct {
 	// Leaves out the request records.
 	RowsOnly bool `protobuf:"varint,3,opt,name=rows_only,json=rowsOnly,proto3" json:"rows_only,omitempty"`
 	// Unless 0, a node of another cluster opens nothing.
-	ClusterId     uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// If present, a node of entry version 5 leaves out the entries of other namespaces.
+	Namespaces    *NamespaceSet `protobuf:"bytes,160,opt,name=namespaces,proto3" json:"namespaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +355,13 @@ func (x *OpenRangeRequest) GetClusterId() uint64 {
 		return x.ClusterId
 	}
 	return 0
+}
+
+func (x *OpenRangeRequest) GetNamespaces() *NamespaceSet {
+	if x != nil {
+		return x.Namespaces
+	}
+	return nil
 }
 
 type OpenRangeResponse struct {
@@ -577,7 +586,8 @@ func (x *ReadRangeResponse) GetNextCursor() []byte {
 }
 
 // RestoreStep is the value of an OPERATION_TYPE_RESTORE. It is idempotent, and applies to the shard
-// that contains all of the operation's hash_range.
+// that contains all of the operation's hash_range. From entry version 5 on, commands send only namespace_step.
+// The other fields remain because logs are replayed.
 type RestoreStep struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BackupId uint64                 `protobuf:"fixed64,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
@@ -588,6 +598,7 @@ type RestoreStep struct {
 	//	*RestoreStep_MarkLoaded
 	//	*RestoreStep_Unlock
 	//	*RestoreStep_Cancel
+	//	*RestoreStep_NamespaceStep
 	Action isRestoreStep_Action `protobuf_oneof:"action"`
 	// Makes the step notice that trust-survivors has discarded earlier ones. A load then returns an encoded
 	// LoadPosition, mark_loaded requires acknowledged_loads, and unlock requires every hash to be loaded.
@@ -686,6 +697,15 @@ func (x *RestoreStep) GetCancel() bool {
 	return false
 }
 
+func (x *RestoreStep) GetNamespaceStep() *NamespaceRestoreStep {
+	if x != nil {
+		if x, ok := x.Action.(*RestoreStep_NamespaceStep); ok {
+			return x.NamespaceStep
+		}
+	}
+	return nil
+}
+
 func (x *RestoreStep) GetChecksHistory() bool {
 	if x != nil {
 		return x.ChecksHistory
@@ -728,6 +748,10 @@ type RestoreStep_Cancel struct {
 	Cancel bool `protobuf:"varint,6,opt,name=cancel,proto3,oneof"`
 }
 
+type RestoreStep_NamespaceStep struct {
+	NamespaceStep *NamespaceRestoreStep `protobuf:"bytes,160,opt,name=namespace_step,json=namespaceStep,proto3,oneof"`
+}
+
 func (*RestoreStep_Lock) isRestoreStep_Action() {}
 
 func (*RestoreStep_Load) isRestoreStep_Action() {}
@@ -737,6 +761,8 @@ func (*RestoreStep_MarkLoaded) isRestoreStep_Action() {}
 func (*RestoreStep_Unlock) isRestoreStep_Action() {}
 
 func (*RestoreStep_Cancel) isRestoreStep_Action() {}
+
+func (*RestoreStep_NamespaceStep) isRestoreStep_Action() {}
 
 // RestoreLock makes a shard refuse clients.
 type RestoreLock struct {
@@ -810,11 +836,269 @@ func (x *RestoreLock) GetDiscardedBackupId() uint64 {
 	return 0
 }
 
+// NamespaceRestoreStep changes the ShardRestore with restore_id.
+type NamespaceRestoreStep struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RestoreId uint32                 `protobuf:"varint,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	// Types that are valid to be assigned to Action:
+	//
+	//	*NamespaceRestoreStep_Start
+	//	*NamespaceRestoreStep_Load
+	//	*NamespaceRestoreStep_MarkLoaded
+	//	*NamespaceRestoreStep_Finish
+	Action        isNamespaceRestoreStep_Action `protobuf_oneof:"action"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamespaceRestoreStep) Reset() {
+	*x = NamespaceRestoreStep{}
+	mi := &file_internal_wire_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamespaceRestoreStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamespaceRestoreStep) ProtoMessage() {}
+
+func (x *NamespaceRestoreStep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamespaceRestoreStep.ProtoReflect.Descriptor instead.
+func (*NamespaceRestoreStep) Descriptor() ([]byte, []int) {
+	return file_internal_wire_backup_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *NamespaceRestoreStep) GetRestoreId() uint32 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
+}
+
+func (x *NamespaceRestoreStep) GetAction() isNamespaceRestoreStep_Action {
+	if x != nil {
+		return x.Action
+	}
+	return nil
+}
+
+func (x *NamespaceRestoreStep) GetStart() *RestoreStart {
+	if x != nil {
+		if x, ok := x.Action.(*NamespaceRestoreStep_Start); ok {
+			return x.Start
+		}
+	}
+	return nil
+}
+
+func (x *NamespaceRestoreStep) GetLoad() []byte {
+	if x != nil {
+		if x, ok := x.Action.(*NamespaceRestoreStep_Load); ok {
+			return x.Load
+		}
+	}
+	return nil
+}
+
+func (x *NamespaceRestoreStep) GetMarkLoaded() *RestoreMark {
+	if x != nil {
+		if x, ok := x.Action.(*NamespaceRestoreStep_MarkLoaded); ok {
+			return x.MarkLoaded
+		}
+	}
+	return nil
+}
+
+func (x *NamespaceRestoreStep) GetFinish() bool {
+	if x != nil {
+		if x, ok := x.Action.(*NamespaceRestoreStep_Finish); ok {
+			return x.Finish
+		}
+	}
+	return false
+}
+
+type isNamespaceRestoreStep_Action interface {
+	isNamespaceRestoreStep_Action()
+}
+
+type NamespaceRestoreStep_Start struct {
+	Start *RestoreStart `protobuf:"bytes,2,opt,name=start,proto3,oneof"`
+}
+
+type NamespaceRestoreStep_Load struct {
+	// An encoded BackupEntries whose partition hashes are in hash_range. The result is an encoded LoadPosition.
+	Load []byte `protobuf:"bytes,3,opt,name=load,proto3,oneof"`
+}
+
+type NamespaceRestoreStep_MarkLoaded struct {
+	MarkLoaded *RestoreMark `protobuf:"bytes,4,opt,name=mark_loaded,json=markLoaded,proto3,oneof"`
+}
+
+type NamespaceRestoreStep_Finish struct {
+	// Requires every hash of the shard to be loaded.
+	Finish bool `protobuf:"varint,5,opt,name=finish,proto3,oneof"`
+}
+
+func (*NamespaceRestoreStep_Start) isNamespaceRestoreStep_Action() {}
+
+func (*NamespaceRestoreStep_Load) isNamespaceRestoreStep_Action() {}
+
+func (*NamespaceRestoreStep_MarkLoaded) isNamespaceRestoreStep_Action() {}
+
+func (*NamespaceRestoreStep_Finish) isNamespaceRestoreStep_Action() {}
+
+// RestoreStart creates the ShardRestore, or adds namespaces to it.
+type RestoreStart struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	LoadedNamespaces   *NamespaceSet          `protobuf:"bytes,1,opt,name=loaded_namespaces,json=loadedNamespaces,proto3" json:"loaded_namespaces,omitempty"`
+	ReplacedNamespaces *NamespaceSet          `protobuf:"bytes,2,opt,name=replaced_namespaces,json=replacedNamespaces,proto3" json:"replaced_namespaces,omitempty"`
+	// If present: the shard's last_version when it was found empty. A higher one fails the creation.
+	ExpectedLastVersion *uint64 `protobuf:"varint,3,opt,name=expected_last_version,json=expectedLastVersion,proto3,oneof" json:"expected_last_version,omitempty"`
+	// The least last_version and request_watermark_ms from now on.
+	MinLastVersion        uint64 `protobuf:"varint,4,opt,name=min_last_version,json=minLastVersion,proto3" json:"min_last_version,omitempty"`
+	MinRequestWatermarkMs uint64 `protobuf:"varint,5,opt,name=min_request_watermark_ms,json=minRequestWatermarkMs,proto3" json:"min_request_watermark_ms,omitempty"`
+	// If the RestoreState of this backup locks the shard, the shard's entries and the lock are deleted.
+	DiscardedBackupId uint64 `protobuf:"fixed64,6,opt,name=discarded_backup_id,json=discardedBackupId,proto3" json:"discarded_backup_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *RestoreStart) Reset() {
+	*x = RestoreStart{}
+	mi := &file_internal_wire_backup_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreStart) ProtoMessage() {}
+
+func (x *RestoreStart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_backup_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreStart.ProtoReflect.Descriptor instead.
+func (*RestoreStart) Descriptor() ([]byte, []int) {
+	return file_internal_wire_backup_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RestoreStart) GetLoadedNamespaces() *NamespaceSet {
+	if x != nil {
+		return x.LoadedNamespaces
+	}
+	return nil
+}
+
+func (x *RestoreStart) GetReplacedNamespaces() *NamespaceSet {
+	if x != nil {
+		return x.ReplacedNamespaces
+	}
+	return nil
+}
+
+func (x *RestoreStart) GetExpectedLastVersion() uint64 {
+	if x != nil && x.ExpectedLastVersion != nil {
+		return *x.ExpectedLastVersion
+	}
+	return 0
+}
+
+func (x *RestoreStart) GetMinLastVersion() uint64 {
+	if x != nil {
+		return x.MinLastVersion
+	}
+	return 0
+}
+
+func (x *RestoreStart) GetMinRequestWatermarkMs() uint64 {
+	if x != nil {
+		return x.MinRequestWatermarkMs
+	}
+	return 0
+}
+
+func (x *RestoreStart) GetDiscardedBackupId() uint64 {
+	if x != nil {
+		return x.DiscardedBackupId
+	}
+	return 0
+}
+
+// RestoreMark adds hash_range to ShardRestore.loaded_ranges, unless trust-survivors has discarded one of the loads.
+type RestoreMark struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	AcknowledgedLoads []*LoadPosition        `protobuf:"bytes,1,rep,name=acknowledged_loads,json=acknowledgedLoads,proto3" json:"acknowledged_loads,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *RestoreMark) Reset() {
+	*x = RestoreMark{}
+	mi := &file_internal_wire_backup_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreMark) ProtoMessage() {}
+
+func (x *RestoreMark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_backup_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreMark.ProtoReflect.Descriptor instead.
+func (*RestoreMark) Descriptor() ([]byte, []int) {
+	return file_internal_wire_backup_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RestoreMark) GetAcknowledgedLoads() []*LoadPosition {
+	if x != nil {
+		return x.AcknowledgedLoads
+	}
+	return nil
+}
+
 var File_internal_wire_backup_proto protoreflect.FileDescriptor
 
 const file_internal_wire_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/backup.proto\x12\tkvgate.v1\x1a\x18internal/wire/data.proto\x1a\x1finternal/wire/replication.proto\"l\n" +
+	"\x1ainternal/wire/backup.proto\x12\tkvgate.v1\x1a\x18internal/wire/data.proto\x1a\x1dinternal/wire/namespace.proto\x1a\x1finternal/wire/replication.proto\"l\n" +
 	"\rBackupEntries\x12(\n" +
 	"\x04rows\x18\x01 \x03(\v2\x14.kvgate.v1.BackupRowR\x04rows\x121\n" +
 	"\arecords\x18\x02 \x03(\v2\x17.kvgate.v1.BackupRecordR\arecords\"\xe8\x01\n" +
@@ -836,14 +1120,17 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x06digest\x18\x06 \x01(\x06R\x06digest\x12)\n" +
 	"\x06result\x18\a \x01(\v2\x11.kvgate.v1.ResultR\x06result\x12\"\n" +
 	"\rresult_end_ms\x18\b \x01(\x04R\vresultEndMs\x12#\n" +
-	"\rstrong_digest\x18\t \x01(\fR\fstrongDigest\"\xa6\x01\n" +
+	"\rstrong_digest\x18\t \x01(\fR\fstrongDigest\"\xe0\x01\n" +
 	"\x10OpenRangeRequest\x123\n" +
 	"\n" +
 	"hash_range\x18\x01 \x01(\v2\x14.kvgate.v1.HashRangeR\thashRange\x12!\n" +
 	"\ftarget_bytes\x18\x02 \x01(\x04R\vtargetBytes\x12\x1b\n" +
 	"\trows_only\x18\x03 \x01(\bR\browsOnly\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\x06R\tclusterId\"\xda\x01\n" +
+	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x128\n" +
+	"\n" +
+	"namespaces\x18\xa0\x01 \x01(\v2\x17.kvgate.v1.NamespaceSetR\n" +
+	"namespaces\"\xda\x01\n" +
 	"\x11OpenRangeResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.kvgate.v1.ResultR\afailure\x12\x1f\n" +
 	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +
@@ -863,7 +1150,7 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\trow_count\x18\x03 \x01(\rR\browCount\x12!\n" +
 	"\frecord_count\x18\x04 \x01(\rR\vrecordCount\x12\x1f\n" +
 	"\vnext_cursor\x18\x05 \x01(\fR\n" +
-	"nextCursor\"\xd8\x02\n" +
+	"nextCursor\"\xa3\x03\n" +
 	"\vRestoreStep\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x06R\bbackupId\x12,\n" +
 	"\x04lock\x18\x02 \x01(\v2\x16.kvgate.v1.RestoreLockH\x00R\x04lock\x12.\n" +
@@ -871,7 +1158,8 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\vmark_loaded\x18\x04 \x01(\bH\x00R\n" +
 	"markLoaded\x12\x18\n" +
 	"\x06unlock\x18\x05 \x01(\bH\x00R\x06unlock\x12\x18\n" +
-	"\x06cancel\x18\x06 \x01(\bH\x00R\x06cancel\x12%\n" +
+	"\x06cancel\x18\x06 \x01(\bH\x00R\x06cancel\x12I\n" +
+	"\x0enamespace_step\x18\xa0\x01 \x01(\v2\x1f.kvgate.v1.NamespaceRestoreStepH\x00R\rnamespaceStep\x12%\n" +
 	"\x0echecks_history\x18\a \x01(\bR\rchecksHistory\x12F\n" +
 	"\x12acknowledged_loads\x18\b \x03(\v2\x17.kvgate.v1.LoadPositionR\x11acknowledgedLoadsB\b\n" +
 	"\x06action\"\xd4\x01\n" +
@@ -879,7 +1167,26 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x15expected_last_version\x18\x01 \x01(\x04R\x13expectedLastVersion\x12(\n" +
 	"\x10min_last_version\x18\x02 \x01(\x04R\x0eminLastVersion\x127\n" +
 	"\x18min_request_watermark_ms\x18\x03 \x01(\x04R\x15minRequestWatermarkMs\x12.\n" +
-	"\x13discarded_backup_id\x18\x04 \x01(\x06R\x11discardedBackupIdB(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
+	"\x13discarded_backup_id\x18\x04 \x01(\x06R\x11discardedBackupId\"\xdb\x01\n" +
+	"\x14NamespaceRestoreStep\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x01 \x01(\rR\trestoreId\x12/\n" +
+	"\x05start\x18\x02 \x01(\v2\x17.kvgate.v1.RestoreStartH\x00R\x05start\x12\x14\n" +
+	"\x04load\x18\x03 \x01(\fH\x00R\x04load\x129\n" +
+	"\vmark_loaded\x18\x04 \x01(\v2\x16.kvgate.v1.RestoreMarkH\x00R\n" +
+	"markLoaded\x12\x18\n" +
+	"\x06finish\x18\x05 \x01(\bH\x00R\x06finishB\b\n" +
+	"\x06action\"\x84\x03\n" +
+	"\fRestoreStart\x12D\n" +
+	"\x11loaded_namespaces\x18\x01 \x01(\v2\x17.kvgate.v1.NamespaceSetR\x10loadedNamespaces\x12H\n" +
+	"\x13replaced_namespaces\x18\x02 \x01(\v2\x17.kvgate.v1.NamespaceSetR\x12replacedNamespaces\x127\n" +
+	"\x15expected_last_version\x18\x03 \x01(\x04H\x00R\x13expectedLastVersion\x88\x01\x01\x12(\n" +
+	"\x10min_last_version\x18\x04 \x01(\x04R\x0eminLastVersion\x127\n" +
+	"\x18min_request_watermark_ms\x18\x05 \x01(\x04R\x15minRequestWatermarkMs\x12.\n" +
+	"\x13discarded_backup_id\x18\x06 \x01(\x06R\x11discardedBackupIdB\x18\n" +
+	"\x16_expected_last_version\"U\n" +
+	"\vRestoreMark\x12F\n" +
+	"\x12acknowledged_loads\x18\x01 \x03(\v2\x17.kvgate.v1.LoadPositionR\x11acknowledgedLoadsB(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_backup_proto_rawDescOnce sync.Once
@@ -893,41 +1200,52 @@ func file_internal_wire_backup_proto_rawDescGZIP() []byte {
 	return file_internal_wire_backup_proto_rawDescData
 }
 
-var file_internal_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_backup_proto_goTypes = []any{
-	(*BackupEntries)(nil),     // 0: kvgate.v1.BackupEntries
-	(*BackupRow)(nil),         // 1: kvgate.v1.BackupRow
-	(*BackupRecord)(nil),      // 2: kvgate.v1.BackupRecord
-	(*OpenRangeRequest)(nil),  // 3: kvgate.v1.OpenRangeRequest
-	(*OpenRangeResponse)(nil), // 4: kvgate.v1.OpenRangeResponse
-	(*ReadRangeRequest)(nil),  // 5: kvgate.v1.ReadRangeRequest
-	(*ReadRangeResponse)(nil), // 6: kvgate.v1.ReadRangeResponse
-	(*RestoreStep)(nil),       // 7: kvgate.v1.RestoreStep
-	(*RestoreLock)(nil),       // 8: kvgate.v1.RestoreLock
-	(OperationType)(0),        // 9: kvgate.v1.OperationType
-	(*Result)(nil),            // 10: kvgate.v1.Result
-	(*HashRange)(nil),         // 11: kvgate.v1.HashRange
-	(*ShardState)(nil),        // 12: kvgate.v1.ShardState
-	(*LoadPosition)(nil),      // 13: kvgate.v1.LoadPosition
+	(*BackupEntries)(nil),        // 0: kvgate.v1.BackupEntries
+	(*BackupRow)(nil),            // 1: kvgate.v1.BackupRow
+	(*BackupRecord)(nil),         // 2: kvgate.v1.BackupRecord
+	(*OpenRangeRequest)(nil),     // 3: kvgate.v1.OpenRangeRequest
+	(*OpenRangeResponse)(nil),    // 4: kvgate.v1.OpenRangeResponse
+	(*ReadRangeRequest)(nil),     // 5: kvgate.v1.ReadRangeRequest
+	(*ReadRangeResponse)(nil),    // 6: kvgate.v1.ReadRangeResponse
+	(*RestoreStep)(nil),          // 7: kvgate.v1.RestoreStep
+	(*RestoreLock)(nil),          // 8: kvgate.v1.RestoreLock
+	(*NamespaceRestoreStep)(nil), // 9: kvgate.v1.NamespaceRestoreStep
+	(*RestoreStart)(nil),         // 10: kvgate.v1.RestoreStart
+	(*RestoreMark)(nil),          // 11: kvgate.v1.RestoreMark
+	(OperationType)(0),           // 12: kvgate.v1.OperationType
+	(*Result)(nil),               // 13: kvgate.v1.Result
+	(*HashRange)(nil),            // 14: kvgate.v1.HashRange
+	(*NamespaceSet)(nil),         // 15: kvgate.v1.NamespaceSet
+	(*ShardState)(nil),           // 16: kvgate.v1.ShardState
+	(*LoadPosition)(nil),         // 17: kvgate.v1.LoadPosition
 }
 var file_internal_wire_backup_proto_depIdxs = []int32{
 	1,  // 0: kvgate.v1.BackupEntries.rows:type_name -> kvgate.v1.BackupRow
 	2,  // 1: kvgate.v1.BackupEntries.records:type_name -> kvgate.v1.BackupRecord
-	9,  // 2: kvgate.v1.BackupRecord.operation_type:type_name -> kvgate.v1.OperationType
-	10, // 3: kvgate.v1.BackupRecord.result:type_name -> kvgate.v1.Result
-	11, // 4: kvgate.v1.OpenRangeRequest.hash_range:type_name -> kvgate.v1.HashRange
-	10, // 5: kvgate.v1.OpenRangeResponse.failure:type_name -> kvgate.v1.Result
-	11, // 6: kvgate.v1.OpenRangeResponse.hash_range:type_name -> kvgate.v1.HashRange
-	12, // 7: kvgate.v1.OpenRangeResponse.state:type_name -> kvgate.v1.ShardState
-	10, // 8: kvgate.v1.ReadRangeResponse.failure:type_name -> kvgate.v1.Result
-	8,  // 9: kvgate.v1.RestoreStep.lock:type_name -> kvgate.v1.RestoreLock
-	0,  // 10: kvgate.v1.RestoreStep.load:type_name -> kvgate.v1.BackupEntries
-	13, // 11: kvgate.v1.RestoreStep.acknowledged_loads:type_name -> kvgate.v1.LoadPosition
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 2: kvgate.v1.BackupRecord.operation_type:type_name -> kvgate.v1.OperationType
+	13, // 3: kvgate.v1.BackupRecord.result:type_name -> kvgate.v1.Result
+	14, // 4: kvgate.v1.OpenRangeRequest.hash_range:type_name -> kvgate.v1.HashRange
+	15, // 5: kvgate.v1.OpenRangeRequest.namespaces:type_name -> kvgate.v1.NamespaceSet
+	13, // 6: kvgate.v1.OpenRangeResponse.failure:type_name -> kvgate.v1.Result
+	14, // 7: kvgate.v1.OpenRangeResponse.hash_range:type_name -> kvgate.v1.HashRange
+	16, // 8: kvgate.v1.OpenRangeResponse.state:type_name -> kvgate.v1.ShardState
+	13, // 9: kvgate.v1.ReadRangeResponse.failure:type_name -> kvgate.v1.Result
+	8,  // 10: kvgate.v1.RestoreStep.lock:type_name -> kvgate.v1.RestoreLock
+	0,  // 11: kvgate.v1.RestoreStep.load:type_name -> kvgate.v1.BackupEntries
+	9,  // 12: kvgate.v1.RestoreStep.namespace_step:type_name -> kvgate.v1.NamespaceRestoreStep
+	17, // 13: kvgate.v1.RestoreStep.acknowledged_loads:type_name -> kvgate.v1.LoadPosition
+	10, // 14: kvgate.v1.NamespaceRestoreStep.start:type_name -> kvgate.v1.RestoreStart
+	11, // 15: kvgate.v1.NamespaceRestoreStep.mark_loaded:type_name -> kvgate.v1.RestoreMark
+	15, // 16: kvgate.v1.RestoreStart.loaded_namespaces:type_name -> kvgate.v1.NamespaceSet
+	15, // 17: kvgate.v1.RestoreStart.replaced_namespaces:type_name -> kvgate.v1.NamespaceSet
+	17, // 18: kvgate.v1.RestoreMark.acknowledged_loads:type_name -> kvgate.v1.LoadPosition
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_backup_proto_init() }
@@ -936,6 +1254,7 @@ func file_internal_wire_backup_proto_init() {
 		return
 	}
 	file_internal_wire_data_proto_init()
+	file_internal_wire_namespace_proto_init()
 	file_internal_wire_replication_proto_init()
 	file_internal_wire_backup_proto_msgTypes[7].OneofWrappers = []any{
 		(*RestoreStep_Lock)(nil),
@@ -943,14 +1262,22 @@ func file_internal_wire_backup_proto_init() {
 		(*RestoreStep_MarkLoaded)(nil),
 		(*RestoreStep_Unlock)(nil),
 		(*RestoreStep_Cancel)(nil),
+		(*RestoreStep_NamespaceStep)(nil),
 	}
+	file_internal_wire_backup_proto_msgTypes[9].OneofWrappers = []any{
+		(*NamespaceRestoreStep_Start)(nil),
+		(*NamespaceRestoreStep_Load)(nil),
+		(*NamespaceRestoreStep_MarkLoaded)(nil),
+		(*NamespaceRestoreStep_Finish)(nil),
+	}
+	file_internal_wire_backup_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_backup_proto_rawDesc), len(file_internal_wire_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -160,8 +160,10 @@ type ClusterState struct {
 	// The latest range of versions, inclusive, that differ only in gateways. A watch is not answered within it.
 	FirstEquivalentVersion uint64 `protobuf:"varint,71,opt,name=first_equivalent_version,json=firstEquivalentVersion,proto3" json:"first_equivalent_version,omitempty"`
 	LastEquivalentVersion  uint64 `protobuf:"varint,72,opt,name=last_equivalent_version,json=lastEquivalentVersion,proto3" json:"last_equivalent_version,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The start of the latest complete backup of the whole cluster, or 0.
+	LastBackupUnixMs int64 `protobuf:"varint,160,opt,name=last_backup_unix_ms,json=lastBackupUnixMs,proto3" json:"last_backup_unix_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterState) Reset() {
@@ -267,6 +269,13 @@ func (x *ClusterState) GetFirstEquivalentVersion() uint64 {
 func (x *ClusterState) GetLastEquivalentVersion() uint64 {
 	if x != nil {
 		return x.LastEquivalentVersion
+	}
+	return 0
+}
+
+func (x *ClusterState) GetLastBackupUnixMs() int64 {
+	if x != nil {
+		return x.LastBackupUnixMs
 	}
 	return 0
 }
@@ -485,9 +494,12 @@ type ClusterConfig struct {
 	Connections     *ConnectionCaps `protobuf:"bytes,5,opt,name=connections,proto3" json:"connections,omitempty"`
 	Shards          *ShardLimits    `protobuf:"bytes,12,opt,name=shards,proto3" json:"shards,omitempty"`
 	// Changed only by ClusterAdminRequest.change_access.
-	Access        *AccessPolicy `protobuf:"bytes,16,opt,name=access,proto3" json:"access,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Access *AccessPolicy `protobuf:"bytes,16,opt,name=access,proto3" json:"access,omitempty"`
+	// These two are changed only by ClusterAdminRequest.change_namespaces. Each leader copies the first into its shard.
+	DroppedNamespaces *NamespaceSet       `protobuf:"bytes,160,opt,name=dropped_namespaces,json=droppedNamespaces,proto3" json:"dropped_namespaces,omitempty"`
+	Restores          []*NamespaceRestore `protobuf:"bytes,161,rep,name=restores,proto3" json:"restores,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClusterConfig) Reset() {
@@ -569,6 +581,279 @@ func (x *ClusterConfig) GetAccess() *AccessPolicy {
 	return nil
 }
 
+func (x *ClusterConfig) GetDroppedNamespaces() *NamespaceSet {
+	if x != nil {
+		return x.DroppedNamespaces
+	}
+	return nil
+}
+
+func (x *ClusterConfig) GetRestores() []*NamespaceRestore {
+	if x != nil {
+		return x.Restores
+	}
+	return nil
+}
+
+// NamespaceRestore loads namespaces of a backup under new IDs. It is removed when all of them are dropped.
+type NamespaceRestore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first namespace ID that it has reserved.
+	Id       uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	BackupId uint64 `protobuf:"fixed64,2,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	// It restores a whole cluster, not one namespace.
+	IsWholeCluster bool                 `protobuf:"varint,3,opt,name=is_whole_cluster,json=isWholeCluster,proto3" json:"is_whole_cluster,omitempty"`
+	Namespaces     []*RestoredNamespace `protobuf:"bytes,4,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
+	// The existing namespaces with the same names. The publication drops them.
+	ReplacedNamespaces *NamespaceSet `protobuf:"bytes,5,opt,name=replaced_namespaces,json=replacedNamespaces,proto3" json:"replaced_namespaces,omitempty"`
+	// The namespaces have been added to ClusterConfig.namespaces.
+	IsPublished   bool `protobuf:"varint,6,opt,name=is_published,json=isPublished,proto3" json:"is_published,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamespaceRestore) Reset() {
+	*x = NamespaceRestore{}
+	mi := &file_internal_wire_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamespaceRestore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamespaceRestore) ProtoMessage() {}
+
+func (x *NamespaceRestore) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamespaceRestore.ProtoReflect.Descriptor instead.
+func (*NamespaceRestore) Descriptor() ([]byte, []int) {
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *NamespaceRestore) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *NamespaceRestore) GetBackupId() uint64 {
+	if x != nil {
+		return x.BackupId
+	}
+	return 0
+}
+
+func (x *NamespaceRestore) GetIsWholeCluster() bool {
+	if x != nil {
+		return x.IsWholeCluster
+	}
+	return false
+}
+
+func (x *NamespaceRestore) GetNamespaces() []*RestoredNamespace {
+	if x != nil {
+		return x.Namespaces
+	}
+	return nil
+}
+
+func (x *NamespaceRestore) GetReplacedNamespaces() *NamespaceSet {
+	if x != nil {
+		return x.ReplacedNamespaces
+	}
+	return nil
+}
+
+func (x *NamespaceRestore) GetIsPublished() bool {
+	if x != nil {
+		return x.IsPublished
+	}
+	return false
+}
+
+type RestoredNamespace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID in the backup.
+	SourceId      uint32     `protobuf:"varint,1,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	Namespace     *Namespace `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoredNamespace) Reset() {
+	*x = RestoredNamespace{}
+	mi := &file_internal_wire_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoredNamespace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoredNamespace) ProtoMessage() {}
+
+func (x *RestoredNamespace) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoredNamespace.ProtoReflect.Descriptor instead.
+func (*RestoredNamespace) Descriptor() ([]byte, []int) {
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RestoredNamespace) GetSourceId() uint32 {
+	if x != nil {
+		return x.SourceId
+	}
+	return 0
+}
+
+func (x *RestoredNamespace) GetNamespace() *Namespace {
+	if x != nil {
+		return x.Namespace
+	}
+	return nil
+}
+
+// NamespaceChange needs entry version 5. Each action is idempotent.
+type NamespaceChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Action:
+	//
+	//	*NamespaceChange_Reserve
+	//	*NamespaceChange_PublishRestoreId
+	//	*NamespaceChange_DiscardRestoreId
+	//	*NamespaceChange_DropNamespaceId
+	Action        isNamespaceChange_Action `protobuf_oneof:"action"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamespaceChange) Reset() {
+	*x = NamespaceChange{}
+	mi := &file_internal_wire_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamespaceChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamespaceChange) ProtoMessage() {}
+
+func (x *NamespaceChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamespaceChange.ProtoReflect.Descriptor instead.
+func (*NamespaceChange) Descriptor() ([]byte, []int) {
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *NamespaceChange) GetAction() isNamespaceChange_Action {
+	if x != nil {
+		return x.Action
+	}
+	return nil
+}
+
+func (x *NamespaceChange) GetReserve() *NamespaceRestore {
+	if x != nil {
+		if x, ok := x.Action.(*NamespaceChange_Reserve); ok {
+			return x.Reserve
+		}
+	}
+	return nil
+}
+
+func (x *NamespaceChange) GetPublishRestoreId() uint32 {
+	if x != nil {
+		if x, ok := x.Action.(*NamespaceChange_PublishRestoreId); ok {
+			return x.PublishRestoreId
+		}
+	}
+	return 0
+}
+
+func (x *NamespaceChange) GetDiscardRestoreId() uint32 {
+	if x != nil {
+		if x, ok := x.Action.(*NamespaceChange_DiscardRestoreId); ok {
+			return x.DiscardRestoreId
+		}
+	}
+	return 0
+}
+
+func (x *NamespaceChange) GetDropNamespaceId() uint32 {
+	if x != nil {
+		if x, ok := x.Action.(*NamespaceChange_DropNamespaceId); ok {
+			return x.DropNamespaceId
+		}
+	}
+	return 0
+}
+
+type isNamespaceChange_Action interface {
+	isNamespaceChange_Action()
+}
+
+type NamespaceChange_Reserve struct {
+	// Gives IDs to the namespaces that the equal restore lacks. Without an ID, it creates that restore if there is none.
+	Reserve *NamespaceRestore `protobuf:"bytes,1,opt,name=reserve,proto3,oneof"`
+}
+
+type NamespaceChange_PublishRestoreId struct {
+	PublishRestoreId uint32 `protobuf:"varint,2,opt,name=publish_restore_id,json=publishRestoreId,proto3,oneof"`
+}
+
+type NamespaceChange_DiscardRestoreId struct {
+	// Drops the namespaces of a restore, unless it is published.
+	DiscardRestoreId uint32 `protobuf:"varint,3,opt,name=discard_restore_id,json=discardRestoreId,proto3,oneof"`
+}
+
+type NamespaceChange_DropNamespaceId struct {
+	DropNamespaceId uint32 `protobuf:"varint,4,opt,name=drop_namespace_id,json=dropNamespaceId,proto3,oneof"`
+}
+
+func (*NamespaceChange_Reserve) isNamespaceChange_Action() {}
+
+func (*NamespaceChange_PublishRestoreId) isNamespaceChange_Action() {}
+
+func (*NamespaceChange_DiscardRestoreId) isNamespaceChange_Action() {}
+
+func (*NamespaceChange_DropNamespaceId) isNamespaceChange_Action() {}
+
 // ConnectionCaps bounds the reuse of client connections to gateways. 0 selects the gateway's default.
 type ConnectionCaps struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -581,7 +866,7 @@ type ConnectionCaps struct {
 
 func (x *ConnectionCaps) Reset() {
 	*x = ConnectionCaps{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[5]
+	mi := &file_internal_wire_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +878,7 @@ func (x *ConnectionCaps) String() string {
 func (*ConnectionCaps) ProtoMessage() {}
 
 func (x *ConnectionCaps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[5]
+	mi := &file_internal_wire_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +891,7 @@ func (x *ConnectionCaps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionCaps.ProtoReflect.Descriptor instead.
 func (*ConnectionCaps) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ConnectionCaps) GetMaxAgeMs() uint32 {
@@ -645,7 +930,7 @@ type ShardLimits struct {
 
 func (x *ShardLimits) Reset() {
 	*x = ShardLimits{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[6]
+	mi := &file_internal_wire_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +942,7 @@ func (x *ShardLimits) String() string {
 func (*ShardLimits) ProtoMessage() {}
 
 func (x *ShardLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[6]
+	mi := &file_internal_wire_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +955,7 @@ func (x *ShardLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLimits.ProtoReflect.Descriptor instead.
 func (*ShardLimits) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardLimits) GetMaxSizeMib() uint32 {
@@ -712,7 +997,7 @@ type AccessPolicy struct {
 
 func (x *AccessPolicy) Reset() {
 	*x = AccessPolicy{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[7]
+	mi := &file_internal_wire_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +1009,7 @@ func (x *AccessPolicy) String() string {
 func (*AccessPolicy) ProtoMessage() {}
 
 func (x *AccessPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[7]
+	mi := &file_internal_wire_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +1022,7 @@ func (x *AccessPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessPolicy.ProtoReflect.Descriptor instead.
 func (*AccessPolicy) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AccessPolicy) GetTokens() []*Token {
@@ -754,7 +1039,7 @@ func (x *AccessPolicy) GetRevokedCertificates() []*RevokedCertificate {
 	return nil
 }
 
-// Token is immutable, except for revoked.
+// Token changes only when it is revoked, or when one of its namespaces is dropped.
 type Token struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The SHA-256 hash of the token's text.
@@ -769,7 +1054,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[8]
+	mi := &file_internal_wire_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +1066,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[8]
+	mi := &file_internal_wire_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +1079,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Token) GetHash() []byte {
@@ -844,7 +1129,7 @@ type RevokedCertificate struct {
 
 func (x *RevokedCertificate) Reset() {
 	*x = RevokedCertificate{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[9]
+	mi := &file_internal_wire_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +1141,7 @@ func (x *RevokedCertificate) String() string {
 func (*RevokedCertificate) ProtoMessage() {}
 
 func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[9]
+	mi := &file_internal_wire_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +1154,7 @@ func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedCertificate.ProtoReflect.Descriptor instead.
 func (*RevokedCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RevokedCertificate) GetSerial() string {
@@ -897,7 +1182,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[10]
+	mi := &file_internal_wire_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1194,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[10]
+	mi := &file_internal_wire_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1207,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Namespace) GetName() string {
@@ -953,7 +1238,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[11]
+	mi := &file_internal_wire_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1250,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[11]
+	mi := &file_internal_wire_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1263,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Tenant) GetName() string {
@@ -1024,7 +1309,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[12]
+	mi := &file_internal_wire_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1321,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[12]
+	mi := &file_internal_wire_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1334,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -1096,7 +1381,7 @@ type ShardDescriptor struct {
 
 func (x *ShardDescriptor) Reset() {
 	*x = ShardDescriptor{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[13]
+	mi := &file_internal_wire_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1393,7 @@ func (x *ShardDescriptor) String() string {
 func (*ShardDescriptor) ProtoMessage() {}
 
 func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[13]
+	mi := &file_internal_wire_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1406,7 @@ func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDescriptor.ProtoReflect.Descriptor instead.
 func (*ShardDescriptor) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardDescriptor) GetShardId() uint64 {
@@ -1179,7 +1464,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[14]
+	mi := &file_internal_wire_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1476,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[14]
+	mi := &file_internal_wire_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1489,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Split) GetChild() *ShardDescriptor {
@@ -1232,7 +1517,7 @@ type WatchClusterStateRequest struct {
 
 func (x *WatchClusterStateRequest) Reset() {
 	*x = WatchClusterStateRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[15]
+	mi := &file_internal_wire_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1529,7 @@ func (x *WatchClusterStateRequest) String() string {
 func (*WatchClusterStateRequest) ProtoMessage() {}
 
 func (x *WatchClusterStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[15]
+	mi := &file_internal_wire_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1542,7 @@ func (x *WatchClusterStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchClusterStateRequest.ProtoReflect.Descriptor instead.
 func (*WatchClusterStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchClusterStateRequest) GetKnownVersion() uint64 {
@@ -1286,7 +1571,7 @@ type WatchClusterStateResponse struct {
 
 func (x *WatchClusterStateResponse) Reset() {
 	*x = WatchClusterStateResponse{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[16]
+	mi := &file_internal_wire_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1583,7 @@ func (x *WatchClusterStateResponse) String() string {
 func (*WatchClusterStateResponse) ProtoMessage() {}
 
 func (x *WatchClusterStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[16]
+	mi := &file_internal_wire_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1596,7 @@ func (x *WatchClusterStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchClusterStateResponse.ProtoReflect.Descriptor instead.
 func (*WatchClusterStateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchClusterStateResponse) GetState() *ClusterState {
@@ -1351,7 +1636,7 @@ type WatchLeadershipRequest struct {
 
 func (x *WatchLeadershipRequest) Reset() {
 	*x = WatchLeadershipRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[17]
+	mi := &file_internal_wire_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1648,7 @@ func (x *WatchLeadershipRequest) String() string {
 func (*WatchLeadershipRequest) ProtoMessage() {}
 
 func (x *WatchLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[17]
+	mi := &file_internal_wire_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1661,7 @@ func (x *WatchLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*WatchLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchLeadershipRequest) GetKnownDigest() uint64 {
@@ -1443,7 +1728,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[18]
+	mi := &file_internal_wire_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1740,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[18]
+	mi := &file_internal_wire_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1753,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Leadership) GetDigest() uint64 {
@@ -1509,7 +1794,7 @@ type NodeReportRequest struct {
 
 func (x *NodeReportRequest) Reset() {
 	*x = NodeReportRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[19]
+	mi := &file_internal_wire_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1806,7 @@ func (x *NodeReportRequest) String() string {
 func (*NodeReportRequest) ProtoMessage() {}
 
 func (x *NodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[19]
+	mi := &file_internal_wire_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1819,7 @@ func (x *NodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportRequest.ProtoReflect.Descriptor instead.
 func (*NodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeReportRequest) GetKnownReplicasDigest() uint64 {
@@ -1583,7 +1868,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[20]
+	mi := &file_internal_wire_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1880,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[20]
+	mi := &file_internal_wire_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1893,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -1766,7 +2051,7 @@ type PeerReport struct {
 
 func (x *PeerReport) Reset() {
 	*x = PeerReport{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[21]
+	mi := &file_internal_wire_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +2063,7 @@ func (x *PeerReport) String() string {
 func (*PeerReport) ProtoMessage() {}
 
 func (x *PeerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[21]
+	mi := &file_internal_wire_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +2076,7 @@ func (x *PeerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerReport.ProtoReflect.Descriptor instead.
 func (*PeerReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PeerReport) GetNodeId() uint64 {
@@ -1890,7 +2175,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[22]
+	mi := &file_internal_wire_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2187,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[22]
+	mi := &file_internal_wire_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2200,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaReport) GetShardId() uint64 {
@@ -2088,7 +2373,7 @@ type SnapshotProgress struct {
 
 func (x *SnapshotProgress) Reset() {
 	*x = SnapshotProgress{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[23]
+	mi := &file_internal_wire_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2385,7 @@ func (x *SnapshotProgress) String() string {
 func (*SnapshotProgress) ProtoMessage() {}
 
 func (x *SnapshotProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[23]
+	mi := &file_internal_wire_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2398,7 @@ func (x *SnapshotProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotProgress.ProtoReflect.Descriptor instead.
 func (*SnapshotProgress) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SnapshotProgress) GetReplicaId() uint64 {
@@ -2156,7 +2441,7 @@ type VersionSample struct {
 
 func (x *VersionSample) Reset() {
 	*x = VersionSample{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[24]
+	mi := &file_internal_wire_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2453,7 @@ func (x *VersionSample) String() string {
 func (*VersionSample) ProtoMessage() {}
 
 func (x *VersionSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[24]
+	mi := &file_internal_wire_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2466,7 @@ func (x *VersionSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionSample.ProtoReflect.Descriptor instead.
 func (*VersionSample) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VersionSample) GetIndex() uint64 {
@@ -2223,7 +2508,7 @@ type ShardUsage struct {
 
 func (x *ShardUsage) Reset() {
 	*x = ShardUsage{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[25]
+	mi := &file_internal_wire_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2520,7 @@ func (x *ShardUsage) String() string {
 func (*ShardUsage) ProtoMessage() {}
 
 func (x *ShardUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[25]
+	mi := &file_internal_wire_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2533,7 @@ func (x *ShardUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUsage.ProtoReflect.Descriptor instead.
 func (*ShardUsage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardUsage) GetSizeBytes() uint64 {
@@ -2298,7 +2583,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[26]
+	mi := &file_internal_wire_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2595,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[26]
+	mi := &file_internal_wire_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2608,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BootstrapRequest) GetState() *ClusterState {
@@ -2365,7 +2650,7 @@ type ShardAdminRequest struct {
 
 func (x *ShardAdminRequest) Reset() {
 	*x = ShardAdminRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[27]
+	mi := &file_internal_wire_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2662,7 @@ func (x *ShardAdminRequest) String() string {
 func (*ShardAdminRequest) ProtoMessage() {}
 
 func (x *ShardAdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[27]
+	mi := &file_internal_wire_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2675,7 @@ func (x *ShardAdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAdminRequest.ProtoReflect.Descriptor instead.
 func (*ShardAdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShardAdminRequest) GetNodeId() uint64 {
@@ -2583,7 +2868,7 @@ type SplitShard struct {
 
 func (x *SplitShard) Reset() {
 	*x = SplitShard{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[28]
+	mi := &file_internal_wire_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2880,7 @@ func (x *SplitShard) String() string {
 func (*SplitShard) ProtoMessage() {}
 
 func (x *SplitShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[28]
+	mi := &file_internal_wire_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2893,7 @@ func (x *SplitShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitShard.ProtoReflect.Descriptor instead.
 func (*SplitShard) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SplitShard) GetConfigIndex() uint64 {
@@ -2648,7 +2933,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[29]
+	mi := &file_internal_wire_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2945,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[29]
+	mi := &file_internal_wire_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2958,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ChangeReplicas) GetConfigIndex() uint64 {
@@ -2736,7 +3021,7 @@ type TrustSurvivors struct {
 
 func (x *TrustSurvivors) Reset() {
 	*x = TrustSurvivors{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[30]
+	mi := &file_internal_wire_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +3033,7 @@ func (x *TrustSurvivors) String() string {
 func (*TrustSurvivors) ProtoMessage() {}
 
 func (x *TrustSurvivors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[30]
+	mi := &file_internal_wire_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +3046,7 @@ func (x *TrustSurvivors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustSurvivors.ProtoReflect.Descriptor instead.
 func (*TrustSurvivors) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TrustSurvivors) GetLostNodeIds() []uint64 {
@@ -2796,7 +3081,7 @@ type ForceReconfiguration struct {
 
 func (x *ForceReconfiguration) Reset() {
 	*x = ForceReconfiguration{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[31]
+	mi := &file_internal_wire_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +3093,7 @@ func (x *ForceReconfiguration) String() string {
 func (*ForceReconfiguration) ProtoMessage() {}
 
 func (x *ForceReconfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[31]
+	mi := &file_internal_wire_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +3106,7 @@ func (x *ForceReconfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceReconfiguration.ProtoReflect.Descriptor instead.
 func (*ForceReconfiguration) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ForceReconfiguration) GetLostNodeIds() []uint64 {
@@ -2871,7 +3156,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[32]
+	mi := &file_internal_wire_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +3168,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[32]
+	mi := &file_internal_wire_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +3181,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AdminResponse) GetCode() Code {
@@ -2932,7 +3217,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[33]
+	mi := &file_internal_wire_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2944,7 +3229,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[33]
+	mi := &file_internal_wire_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2957,7 +3242,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *JoinRequest) GetNode() *Node {
@@ -2985,6 +3270,8 @@ type ClusterAdminRequest struct {
 	//	*ClusterAdminRequest_ReadState
 	//	*ClusterAdminRequest_ChangeAccess
 	//	*ClusterAdminRequest_DismissGateways
+	//	*ClusterAdminRequest_ChangeNamespaces
+	//	*ClusterAdminRequest_RecordBackupUnixMs
 	Action isClusterAdminRequest_Action `protobuf_oneof:"action"`
 	// With apply_config: the revision that the change replaces. 0 means any.
 	ExpectedRevision uint64 `protobuf:"varint,8,opt,name=expected_revision,json=expectedRevision,proto3" json:"expected_revision,omitempty"`
@@ -2998,7 +3285,7 @@ type ClusterAdminRequest struct {
 
 func (x *ClusterAdminRequest) Reset() {
 	*x = ClusterAdminRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[34]
+	mi := &file_internal_wire_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3297,7 @@ func (x *ClusterAdminRequest) String() string {
 func (*ClusterAdminRequest) ProtoMessage() {}
 
 func (x *ClusterAdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[34]
+	mi := &file_internal_wire_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3310,7 @@ func (x *ClusterAdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterAdminRequest.ProtoReflect.Descriptor instead.
 func (*ClusterAdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ClusterAdminRequest) GetAction() isClusterAdminRequest_Action {
@@ -3096,6 +3383,24 @@ func (x *ClusterAdminRequest) GetDismissGateways() *DismissGateways {
 	return nil
 }
 
+func (x *ClusterAdminRequest) GetChangeNamespaces() *NamespaceChange {
+	if x != nil {
+		if x, ok := x.Action.(*ClusterAdminRequest_ChangeNamespaces); ok {
+			return x.ChangeNamespaces
+		}
+	}
+	return nil
+}
+
+func (x *ClusterAdminRequest) GetRecordBackupUnixMs() int64 {
+	if x != nil {
+		if x, ok := x.Action.(*ClusterAdminRequest_RecordBackupUnixMs); ok {
+			return x.RecordBackupUnixMs
+		}
+	}
+	return 0
+}
+
 func (x *ClusterAdminRequest) GetExpectedRevision() uint64 {
 	if x != nil {
 		return x.ExpectedRevision
@@ -3152,6 +3457,15 @@ type ClusterAdminRequest_DismissGateways struct {
 	DismissGateways *DismissGateways `protobuf:"bytes,70,opt,name=dismiss_gateways,json=dismissGateways,proto3,oneof"`
 }
 
+type ClusterAdminRequest_ChangeNamespaces struct {
+	ChangeNamespaces *NamespaceChange `protobuf:"bytes,160,opt,name=change_namespaces,json=changeNamespaces,proto3,oneof"`
+}
+
+type ClusterAdminRequest_RecordBackupUnixMs struct {
+	// Raises ClusterState.last_backup_unix_ms.
+	RecordBackupUnixMs int64 `protobuf:"varint,161,opt,name=record_backup_unix_ms,json=recordBackupUnixMs,proto3,oneof"`
+}
+
 func (*ClusterAdminRequest_DrainNode) isClusterAdminRequest_Action() {}
 
 func (*ClusterAdminRequest_UndrainNode) isClusterAdminRequest_Action() {}
@@ -3165,6 +3479,10 @@ func (*ClusterAdminRequest_ReadState) isClusterAdminRequest_Action() {}
 func (*ClusterAdminRequest_ChangeAccess) isClusterAdminRequest_Action() {}
 
 func (*ClusterAdminRequest_DismissGateways) isClusterAdminRequest_Action() {}
+
+func (*ClusterAdminRequest_ChangeNamespaces) isClusterAdminRequest_Action() {}
+
+func (*ClusterAdminRequest_RecordBackupUnixMs) isClusterAdminRequest_Action() {}
 
 // RelayRequest asks a storage node to call another member, which the controller cannot reach.
 type RelayRequest struct {
@@ -3182,7 +3500,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[35]
+	mi := &file_internal_wire_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3194,7 +3512,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[35]
+	mi := &file_internal_wire_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3207,7 +3525,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RelayRequest) GetAddress() string {
@@ -3283,7 +3601,7 @@ type DismissGateways struct {
 
 func (x *DismissGateways) Reset() {
 	*x = DismissGateways{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[36]
+	mi := &file_internal_wire_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3295,7 +3613,7 @@ func (x *DismissGateways) String() string {
 func (*DismissGateways) ProtoMessage() {}
 
 func (x *DismissGateways) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[36]
+	mi := &file_internal_wire_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3308,7 +3626,7 @@ func (x *DismissGateways) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissGateways.ProtoReflect.Descriptor instead.
 func (*DismissGateways) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DismissGateways) GetAddresses() []string {
@@ -3326,7 +3644,7 @@ type ClusterStatusRequest struct {
 
 func (x *ClusterStatusRequest) Reset() {
 	*x = ClusterStatusRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[37]
+	mi := &file_internal_wire_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3656,7 @@ func (x *ClusterStatusRequest) String() string {
 func (*ClusterStatusRequest) ProtoMessage() {}
 
 func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[37]
+	mi := &file_internal_wire_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3669,7 @@ func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*ClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 type ClusterStatus struct {
@@ -3386,7 +3704,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[38]
+	mi := &file_internal_wire_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3398,7 +3716,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[38]
+	mi := &file_internal_wire_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3411,7 +3729,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ClusterStatus) GetError() string {
@@ -3535,7 +3853,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[39]
+	mi := &file_internal_wire_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3547,7 +3865,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[39]
+	mi := &file_internal_wire_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3560,7 +3878,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{39}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ShardSummary) GetShardId() uint64 {
@@ -3616,7 +3934,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[40]
+	mi := &file_internal_wire_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3628,7 +3946,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[40]
+	mi := &file_internal_wire_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3641,7 +3959,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{40}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -3711,7 +4029,7 @@ type ShardProblem struct {
 
 func (x *ShardProblem) Reset() {
 	*x = ShardProblem{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[41]
+	mi := &file_internal_wire_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3723,7 +4041,7 @@ func (x *ShardProblem) String() string {
 func (*ShardProblem) ProtoMessage() {}
 
 func (x *ShardProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[41]
+	mi := &file_internal_wire_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3736,7 +4054,7 @@ func (x *ShardProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProblem.ProtoReflect.Descriptor instead.
 func (*ShardProblem) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{41}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ShardProblem) GetShardId() uint64 {
@@ -3764,7 +4082,7 @@ var File_internal_wire_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/cluster.proto\x12\tkvgate.v1\x1a\x18internal/wire/data.proto\x1a\x1ainternal/wire/health.proto\x1a\x1binternal/wire/refusal.proto\"\x9e\x04\n" +
+	"\x1binternal/wire/cluster.proto\x12\tkvgate.v1\x1a\x18internal/wire/data.proto\x1a\x1ainternal/wire/health.proto\x1a\x1dinternal/wire/namespace.proto\x1a\x1binternal/wire/refusal.proto\"\xce\x04\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -3777,7 +4095,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x15initial_entry_version\x18P \x01(\rH\x00R\x13initialEntryVersion\x88\x01\x01\x123\n" +
 	"\bgateways\x18F \x03(\v2\x17.kvgate.v1.KnownGatewayR\bgateways\x128\n" +
 	"\x18first_equivalent_version\x18G \x01(\x04R\x16firstEquivalentVersion\x126\n" +
-	"\x17last_equivalent_version\x18H \x01(\x04R\x15lastEquivalentVersionB\x18\n" +
+	"\x17last_equivalent_version\x18H \x01(\x04R\x15lastEquivalentVersion\x12.\n" +
+	"\x13last_backup_unix_ms\x18\xa0\x01 \x01(\x03R\x10lastBackupUnixMsB\x18\n" +
 	"\x16_initial_entry_version\"J\n" +
 	"\fKnownGateway\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12 \n" +
@@ -3793,7 +4112,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12*\n" +
 	"\x05state\x18\x05 \x01(\x0e2\x14.kvgate.v1.NodeStateR\x05state\x12+\n" +
 	"\x11removal_requested\x18\x06 \x01(\bR\x10removalRequested\x121\n" +
-	"\x14retirement_announced\x18\a \x01(\bR\x13retirementAnnounced\"\xd8\x02\n" +
+	"\x14retirement_announced\x18\a \x01(\bR\x13retirementAnnounced\"\xdb\x03\n" +
 	"\rClusterConfig\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x124\n" +
 	"\n" +
@@ -3803,7 +4122,27 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x11next_namespace_id\x18\x04 \x01(\rR\x0fnextNamespaceId\x12;\n" +
 	"\vconnections\x18\x05 \x01(\v2\x19.kvgate.v1.ConnectionCapsR\vconnections\x12.\n" +
 	"\x06shards\x18\f \x01(\v2\x16.kvgate.v1.ShardLimitsR\x06shards\x12/\n" +
-	"\x06access\x18\x10 \x01(\v2\x17.kvgate.v1.AccessPolicyR\x06access\"\x81\x01\n" +
+	"\x06access\x18\x10 \x01(\v2\x17.kvgate.v1.AccessPolicyR\x06access\x12G\n" +
+	"\x12dropped_namespaces\x18\xa0\x01 \x01(\v2\x17.kvgate.v1.NamespaceSetR\x11droppedNamespaces\x128\n" +
+	"\brestores\x18\xa1\x01 \x03(\v2\x1b.kvgate.v1.NamespaceRestoreR\brestores\"\x94\x02\n" +
+	"\x10NamespaceRestore\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1b\n" +
+	"\tbackup_id\x18\x02 \x01(\x06R\bbackupId\x12(\n" +
+	"\x10is_whole_cluster\x18\x03 \x01(\bR\x0eisWholeCluster\x12<\n" +
+	"\n" +
+	"namespaces\x18\x04 \x03(\v2\x1c.kvgate.v1.RestoredNamespaceR\n" +
+	"namespaces\x12H\n" +
+	"\x13replaced_namespaces\x18\x05 \x01(\v2\x17.kvgate.v1.NamespaceSetR\x12replacedNamespaces\x12!\n" +
+	"\fis_published\x18\x06 \x01(\bR\visPublished\"d\n" +
+	"\x11RestoredNamespace\x12\x1b\n" +
+	"\tsource_id\x18\x01 \x01(\rR\bsourceId\x122\n" +
+	"\tnamespace\x18\x02 \x01(\v2\x14.kvgate.v1.NamespaceR\tnamespace\"\xe2\x01\n" +
+	"\x0fNamespaceChange\x127\n" +
+	"\areserve\x18\x01 \x01(\v2\x1b.kvgate.v1.NamespaceRestoreH\x00R\areserve\x12.\n" +
+	"\x12publish_restore_id\x18\x02 \x01(\rH\x00R\x10publishRestoreId\x12.\n" +
+	"\x12discard_restore_id\x18\x03 \x01(\rH\x00R\x10discardRestoreId\x12,\n" +
+	"\x11drop_namespace_id\x18\x04 \x01(\rH\x00R\x0fdropNamespaceIdB\b\n" +
+	"\x06action\"\x81\x01\n" +
 	"\x0eConnectionCaps\x12\x1c\n" +
 	"\n" +
 	"max_age_ms\x18\x01 \x01(\rR\bmaxAgeMs\x12%\n" +
@@ -4005,7 +4344,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\vJoinRequest\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\x06R\tclusterId\"\xf3\x03\n" +
+	"cluster_id\x18\x02 \x01(\x06R\tclusterId\"\xf5\x04\n" +
 	"\x13ClusterAdminRequest\x12\x1f\n" +
 	"\n" +
 	"drain_node\x18\x01 \x01(\tH\x00R\tdrainNode\x12#\n" +
@@ -4016,7 +4355,9 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\n" +
 	"read_state\x18\x05 \x01(\bH\x00R\treadState\x12>\n" +
 	"\rchange_access\x18\x10 \x01(\v2\x17.kvgate.v1.AccessPolicyH\x00R\fchangeAccess\x12G\n" +
-	"\x10dismiss_gateways\x18F \x01(\v2\x1a.kvgate.v1.DismissGatewaysH\x00R\x0fdismissGateways\x12+\n" +
+	"\x10dismiss_gateways\x18F \x01(\v2\x1a.kvgate.v1.DismissGatewaysH\x00R\x0fdismissGateways\x12J\n" +
+	"\x11change_namespaces\x18\xa0\x01 \x01(\v2\x1a.kvgate.v1.NamespaceChangeH\x00R\x10changeNamespaces\x124\n" +
+	"\x15record_backup_unix_ms\x18\xa1\x01 \x01(\x03H\x00R\x12recordBackupUnixMs\x12+\n" +
 	"\x11expected_revision\x18\b \x01(\x04R\x10expectedRevision\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\t \x01(\x06R\tclusterId\x124\n" +
@@ -4098,7 +4439,7 @@ func file_internal_wire_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_internal_wire_cluster_proto_goTypes = []any{
 	(NodeState)(0),                    // 0: kvgate.v1.NodeState
 	(ReplicaRole)(0),                  // 1: kvgate.v1.ReplicaRole
@@ -4107,109 +4448,120 @@ var file_internal_wire_cluster_proto_goTypes = []any{
 	(*ClusterStateDelta)(nil),         // 4: kvgate.v1.ClusterStateDelta
 	(*Node)(nil),                      // 5: kvgate.v1.Node
 	(*ClusterConfig)(nil),             // 6: kvgate.v1.ClusterConfig
-	(*ConnectionCaps)(nil),            // 7: kvgate.v1.ConnectionCaps
-	(*ShardLimits)(nil),               // 8: kvgate.v1.ShardLimits
-	(*AccessPolicy)(nil),              // 9: kvgate.v1.AccessPolicy
-	(*Token)(nil),                     // 10: kvgate.v1.Token
-	(*RevokedCertificate)(nil),        // 11: kvgate.v1.RevokedCertificate
-	(*Namespace)(nil),                 // 12: kvgate.v1.Namespace
-	(*Tenant)(nil),                    // 13: kvgate.v1.Tenant
-	(*Replica)(nil),                   // 14: kvgate.v1.Replica
-	(*ShardDescriptor)(nil),           // 15: kvgate.v1.ShardDescriptor
-	(*Split)(nil),                     // 16: kvgate.v1.Split
-	(*WatchClusterStateRequest)(nil),  // 17: kvgate.v1.WatchClusterStateRequest
-	(*WatchClusterStateResponse)(nil), // 18: kvgate.v1.WatchClusterStateResponse
-	(*WatchLeadershipRequest)(nil),    // 19: kvgate.v1.WatchLeadershipRequest
-	(*Leadership)(nil),                // 20: kvgate.v1.Leadership
-	(*NodeReportRequest)(nil),         // 21: kvgate.v1.NodeReportRequest
-	(*NodeReport)(nil),                // 22: kvgate.v1.NodeReport
-	(*PeerReport)(nil),                // 23: kvgate.v1.PeerReport
-	(*ReplicaReport)(nil),             // 24: kvgate.v1.ReplicaReport
-	(*SnapshotProgress)(nil),          // 25: kvgate.v1.SnapshotProgress
-	(*VersionSample)(nil),             // 26: kvgate.v1.VersionSample
-	(*ShardUsage)(nil),                // 27: kvgate.v1.ShardUsage
-	(*BootstrapRequest)(nil),          // 28: kvgate.v1.BootstrapRequest
-	(*ShardAdminRequest)(nil),         // 29: kvgate.v1.ShardAdminRequest
-	(*SplitShard)(nil),                // 30: kvgate.v1.SplitShard
-	(*ChangeReplicas)(nil),            // 31: kvgate.v1.ChangeReplicas
-	(*TrustSurvivors)(nil),            // 32: kvgate.v1.TrustSurvivors
-	(*ForceReconfiguration)(nil),      // 33: kvgate.v1.ForceReconfiguration
-	(*AdminResponse)(nil),             // 34: kvgate.v1.AdminResponse
-	(*JoinRequest)(nil),               // 35: kvgate.v1.JoinRequest
-	(*ClusterAdminRequest)(nil),       // 36: kvgate.v1.ClusterAdminRequest
-	(*RelayRequest)(nil),              // 37: kvgate.v1.RelayRequest
-	(*DismissGateways)(nil),           // 38: kvgate.v1.DismissGateways
-	(*ClusterStatusRequest)(nil),      // 39: kvgate.v1.ClusterStatusRequest
-	(*ClusterStatus)(nil),             // 40: kvgate.v1.ClusterStatus
-	(*ShardSummary)(nil),              // 41: kvgate.v1.ShardSummary
-	(*NodeStatus)(nil),                // 42: kvgate.v1.NodeStatus
-	(*ShardProblem)(nil),              // 43: kvgate.v1.ShardProblem
-	(*HashRange)(nil),                 // 44: kvgate.v1.HashRange
-	(*ShardLeader)(nil),               // 45: kvgate.v1.ShardLeader
-	(NodeCondition)(0),                // 46: kvgate.v1.NodeCondition
-	(RefusalReason)(0),                // 47: kvgate.v1.RefusalReason
-	(Code)(0),                         // 48: kvgate.v1.Code
-	(*Refusal)(nil),                   // 49: kvgate.v1.Refusal
+	(*NamespaceRestore)(nil),          // 7: kvgate.v1.NamespaceRestore
+	(*RestoredNamespace)(nil),         // 8: kvgate.v1.RestoredNamespace
+	(*NamespaceChange)(nil),           // 9: kvgate.v1.NamespaceChange
+	(*ConnectionCaps)(nil),            // 10: kvgate.v1.ConnectionCaps
+	(*ShardLimits)(nil),               // 11: kvgate.v1.ShardLimits
+	(*AccessPolicy)(nil),              // 12: kvgate.v1.AccessPolicy
+	(*Token)(nil),                     // 13: kvgate.v1.Token
+	(*RevokedCertificate)(nil),        // 14: kvgate.v1.RevokedCertificate
+	(*Namespace)(nil),                 // 15: kvgate.v1.Namespace
+	(*Tenant)(nil),                    // 16: kvgate.v1.Tenant
+	(*Replica)(nil),                   // 17: kvgate.v1.Replica
+	(*ShardDescriptor)(nil),           // 18: kvgate.v1.ShardDescriptor
+	(*Split)(nil),                     // 19: kvgate.v1.Split
+	(*WatchClusterStateRequest)(nil),  // 20: kvgate.v1.WatchClusterStateRequest
+	(*WatchClusterStateResponse)(nil), // 21: kvgate.v1.WatchClusterStateResponse
+	(*WatchLeadershipRequest)(nil),    // 22: kvgate.v1.WatchLeadershipRequest
+	(*Leadership)(nil),                // 23: kvgate.v1.Leadership
+	(*NodeReportRequest)(nil),         // 24: kvgate.v1.NodeReportRequest
+	(*NodeReport)(nil),                // 25: kvgate.v1.NodeReport
+	(*PeerReport)(nil),                // 26: kvgate.v1.PeerReport
+	(*ReplicaReport)(nil),             // 27: kvgate.v1.ReplicaReport
+	(*SnapshotProgress)(nil),          // 28: kvgate.v1.SnapshotProgress
+	(*VersionSample)(nil),             // 29: kvgate.v1.VersionSample
+	(*ShardUsage)(nil),                // 30: kvgate.v1.ShardUsage
+	(*BootstrapRequest)(nil),          // 31: kvgate.v1.BootstrapRequest
+	(*ShardAdminRequest)(nil),         // 32: kvgate.v1.ShardAdminRequest
+	(*SplitShard)(nil),                // 33: kvgate.v1.SplitShard
+	(*ChangeReplicas)(nil),            // 34: kvgate.v1.ChangeReplicas
+	(*TrustSurvivors)(nil),            // 35: kvgate.v1.TrustSurvivors
+	(*ForceReconfiguration)(nil),      // 36: kvgate.v1.ForceReconfiguration
+	(*AdminResponse)(nil),             // 37: kvgate.v1.AdminResponse
+	(*JoinRequest)(nil),               // 38: kvgate.v1.JoinRequest
+	(*ClusterAdminRequest)(nil),       // 39: kvgate.v1.ClusterAdminRequest
+	(*RelayRequest)(nil),              // 40: kvgate.v1.RelayRequest
+	(*DismissGateways)(nil),           // 41: kvgate.v1.DismissGateways
+	(*ClusterStatusRequest)(nil),      // 42: kvgate.v1.ClusterStatusRequest
+	(*ClusterStatus)(nil),             // 43: kvgate.v1.ClusterStatus
+	(*ShardSummary)(nil),              // 44: kvgate.v1.ShardSummary
+	(*NodeStatus)(nil),                // 45: kvgate.v1.NodeStatus
+	(*ShardProblem)(nil),              // 46: kvgate.v1.ShardProblem
+	(*NamespaceSet)(nil),              // 47: kvgate.v1.NamespaceSet
+	(*HashRange)(nil),                 // 48: kvgate.v1.HashRange
+	(*ShardLeader)(nil),               // 49: kvgate.v1.ShardLeader
+	(NodeCondition)(0),                // 50: kvgate.v1.NodeCondition
+	(RefusalReason)(0),                // 51: kvgate.v1.RefusalReason
+	(Code)(0),                         // 52: kvgate.v1.Code
+	(*Refusal)(nil),                   // 53: kvgate.v1.Refusal
 }
 var file_internal_wire_cluster_proto_depIdxs = []int32{
 	5,  // 0: kvgate.v1.ClusterState.nodes:type_name -> kvgate.v1.Node
-	15, // 1: kvgate.v1.ClusterState.shards:type_name -> kvgate.v1.ShardDescriptor
+	18, // 1: kvgate.v1.ClusterState.shards:type_name -> kvgate.v1.ShardDescriptor
 	6,  // 2: kvgate.v1.ClusterState.config:type_name -> kvgate.v1.ClusterConfig
 	3,  // 3: kvgate.v1.ClusterState.gateways:type_name -> kvgate.v1.KnownGateway
 	2,  // 4: kvgate.v1.ClusterStateDelta.state:type_name -> kvgate.v1.ClusterState
 	0,  // 5: kvgate.v1.Node.state:type_name -> kvgate.v1.NodeState
-	12, // 6: kvgate.v1.ClusterConfig.namespaces:type_name -> kvgate.v1.Namespace
-	13, // 7: kvgate.v1.ClusterConfig.tenants:type_name -> kvgate.v1.Tenant
-	7,  // 8: kvgate.v1.ClusterConfig.connections:type_name -> kvgate.v1.ConnectionCaps
-	8,  // 9: kvgate.v1.ClusterConfig.shards:type_name -> kvgate.v1.ShardLimits
-	9,  // 10: kvgate.v1.ClusterConfig.access:type_name -> kvgate.v1.AccessPolicy
-	10, // 11: kvgate.v1.AccessPolicy.tokens:type_name -> kvgate.v1.Token
-	11, // 12: kvgate.v1.AccessPolicy.revoked_certificates:type_name -> kvgate.v1.RevokedCertificate
-	1,  // 13: kvgate.v1.Replica.role:type_name -> kvgate.v1.ReplicaRole
-	44, // 14: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
-	14, // 15: kvgate.v1.ShardDescriptor.replicas:type_name -> kvgate.v1.Replica
-	16, // 16: kvgate.v1.ShardDescriptor.splits:type_name -> kvgate.v1.Split
-	15, // 17: kvgate.v1.Split.child:type_name -> kvgate.v1.ShardDescriptor
-	2,  // 18: kvgate.v1.WatchClusterStateResponse.state:type_name -> kvgate.v1.ClusterState
-	45, // 19: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
-	5,  // 20: kvgate.v1.NodeReport.node:type_name -> kvgate.v1.Node
-	24, // 21: kvgate.v1.NodeReport.replicas:type_name -> kvgate.v1.ReplicaReport
-	23, // 22: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
-	46, // 23: kvgate.v1.NodeReport.condition:type_name -> kvgate.v1.NodeCondition
-	46, // 24: kvgate.v1.PeerReport.reported_condition:type_name -> kvgate.v1.NodeCondition
-	15, // 25: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
-	26, // 26: kvgate.v1.ReplicaReport.version_samples:type_name -> kvgate.v1.VersionSample
-	27, // 27: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
-	47, // 28: kvgate.v1.ReplicaReport.refusal_reasons:type_name -> kvgate.v1.RefusalReason
-	25, // 29: kvgate.v1.ReplicaReport.snapshots:type_name -> kvgate.v1.SnapshotProgress
-	2,  // 30: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
-	31, // 31: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
-	15, // 32: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
-	32, // 33: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
-	33, // 34: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
-	30, // 35: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
-	15, // 36: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
-	48, // 37: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
-	2,  // 38: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
-	5,  // 39: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
-	6,  // 40: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
-	9,  // 41: kvgate.v1.ClusterAdminRequest.change_access:type_name -> kvgate.v1.AccessPolicy
-	38, // 42: kvgate.v1.ClusterAdminRequest.dismiss_gateways:type_name -> kvgate.v1.DismissGateways
-	21, // 43: kvgate.v1.RelayRequest.node_report:type_name -> kvgate.v1.NodeReportRequest
-	29, // 44: kvgate.v1.RelayRequest.shard_admin:type_name -> kvgate.v1.ShardAdminRequest
-	2,  // 45: kvgate.v1.RelayRequest.push_cluster_state:type_name -> kvgate.v1.ClusterState
-	42, // 46: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
-	43, // 47: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
-	41, // 48: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
-	49, // 49: kvgate.v1.ClusterStatus.refusals:type_name -> kvgate.v1.Refusal
-	3,  // 50: kvgate.v1.ClusterStatus.lost_gateways:type_name -> kvgate.v1.KnownGateway
-	5,  // 51: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
-	46, // 52: kvgate.v1.NodeStatus.condition:type_name -> kvgate.v1.NodeCondition
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	15, // 6: kvgate.v1.ClusterConfig.namespaces:type_name -> kvgate.v1.Namespace
+	16, // 7: kvgate.v1.ClusterConfig.tenants:type_name -> kvgate.v1.Tenant
+	10, // 8: kvgate.v1.ClusterConfig.connections:type_name -> kvgate.v1.ConnectionCaps
+	11, // 9: kvgate.v1.ClusterConfig.shards:type_name -> kvgate.v1.ShardLimits
+	12, // 10: kvgate.v1.ClusterConfig.access:type_name -> kvgate.v1.AccessPolicy
+	47, // 11: kvgate.v1.ClusterConfig.dropped_namespaces:type_name -> kvgate.v1.NamespaceSet
+	7,  // 12: kvgate.v1.ClusterConfig.restores:type_name -> kvgate.v1.NamespaceRestore
+	8,  // 13: kvgate.v1.NamespaceRestore.namespaces:type_name -> kvgate.v1.RestoredNamespace
+	47, // 14: kvgate.v1.NamespaceRestore.replaced_namespaces:type_name -> kvgate.v1.NamespaceSet
+	15, // 15: kvgate.v1.RestoredNamespace.namespace:type_name -> kvgate.v1.Namespace
+	7,  // 16: kvgate.v1.NamespaceChange.reserve:type_name -> kvgate.v1.NamespaceRestore
+	13, // 17: kvgate.v1.AccessPolicy.tokens:type_name -> kvgate.v1.Token
+	14, // 18: kvgate.v1.AccessPolicy.revoked_certificates:type_name -> kvgate.v1.RevokedCertificate
+	1,  // 19: kvgate.v1.Replica.role:type_name -> kvgate.v1.ReplicaRole
+	48, // 20: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
+	17, // 21: kvgate.v1.ShardDescriptor.replicas:type_name -> kvgate.v1.Replica
+	19, // 22: kvgate.v1.ShardDescriptor.splits:type_name -> kvgate.v1.Split
+	18, // 23: kvgate.v1.Split.child:type_name -> kvgate.v1.ShardDescriptor
+	2,  // 24: kvgate.v1.WatchClusterStateResponse.state:type_name -> kvgate.v1.ClusterState
+	49, // 25: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
+	5,  // 26: kvgate.v1.NodeReport.node:type_name -> kvgate.v1.Node
+	27, // 27: kvgate.v1.NodeReport.replicas:type_name -> kvgate.v1.ReplicaReport
+	26, // 28: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
+	50, // 29: kvgate.v1.NodeReport.condition:type_name -> kvgate.v1.NodeCondition
+	50, // 30: kvgate.v1.PeerReport.reported_condition:type_name -> kvgate.v1.NodeCondition
+	18, // 31: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
+	29, // 32: kvgate.v1.ReplicaReport.version_samples:type_name -> kvgate.v1.VersionSample
+	30, // 33: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
+	51, // 34: kvgate.v1.ReplicaReport.refusal_reasons:type_name -> kvgate.v1.RefusalReason
+	28, // 35: kvgate.v1.ReplicaReport.snapshots:type_name -> kvgate.v1.SnapshotProgress
+	2,  // 36: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
+	34, // 37: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
+	18, // 38: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
+	35, // 39: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
+	36, // 40: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
+	33, // 41: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
+	18, // 42: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
+	52, // 43: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
+	2,  // 44: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
+	5,  // 45: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
+	6,  // 46: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
+	12, // 47: kvgate.v1.ClusterAdminRequest.change_access:type_name -> kvgate.v1.AccessPolicy
+	41, // 48: kvgate.v1.ClusterAdminRequest.dismiss_gateways:type_name -> kvgate.v1.DismissGateways
+	9,  // 49: kvgate.v1.ClusterAdminRequest.change_namespaces:type_name -> kvgate.v1.NamespaceChange
+	24, // 50: kvgate.v1.RelayRequest.node_report:type_name -> kvgate.v1.NodeReportRequest
+	32, // 51: kvgate.v1.RelayRequest.shard_admin:type_name -> kvgate.v1.ShardAdminRequest
+	2,  // 52: kvgate.v1.RelayRequest.push_cluster_state:type_name -> kvgate.v1.ClusterState
+	45, // 53: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
+	46, // 54: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
+	44, // 55: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
+	53, // 56: kvgate.v1.ClusterStatus.refusals:type_name -> kvgate.v1.Refusal
+	3,  // 57: kvgate.v1.ClusterStatus.lost_gateways:type_name -> kvgate.v1.KnownGateway
+	5,  // 58: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
+	50, // 59: kvgate.v1.NodeStatus.condition:type_name -> kvgate.v1.NodeCondition
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_cluster_proto_init() }
@@ -4219,9 +4571,16 @@ func file_internal_wire_cluster_proto_init() {
 	}
 	file_internal_wire_data_proto_init()
 	file_internal_wire_health_proto_init()
+	file_internal_wire_namespace_proto_init()
 	file_internal_wire_refusal_proto_init()
 	file_internal_wire_cluster_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_wire_cluster_proto_msgTypes[27].OneofWrappers = []any{
+	file_internal_wire_cluster_proto_msgTypes[7].OneofWrappers = []any{
+		(*NamespaceChange_Reserve)(nil),
+		(*NamespaceChange_PublishRestoreId)(nil),
+		(*NamespaceChange_DiscardRestoreId)(nil),
+		(*NamespaceChange_DropNamespaceId)(nil),
+	}
+	file_internal_wire_cluster_proto_msgTypes[30].OneofWrappers = []any{
 		(*ShardAdminRequest_ChangeReplicas)(nil),
 		(*ShardAdminRequest_TransferLeadershipTo)(nil),
 		(*ShardAdminRequest_ComputeChecksum)(nil),
@@ -4232,7 +4591,7 @@ func file_internal_wire_cluster_proto_init() {
 		(*ShardAdminRequest_MarkCorrupt)(nil),
 		(*ShardAdminRequest_MinLastVersion)(nil),
 	}
-	file_internal_wire_cluster_proto_msgTypes[34].OneofWrappers = []any{
+	file_internal_wire_cluster_proto_msgTypes[37].OneofWrappers = []any{
 		(*ClusterAdminRequest_DrainNode)(nil),
 		(*ClusterAdminRequest_UndrainNode)(nil),
 		(*ClusterAdminRequest_RemoveNode)(nil),
@@ -4240,8 +4599,10 @@ func file_internal_wire_cluster_proto_init() {
 		(*ClusterAdminRequest_ReadState)(nil),
 		(*ClusterAdminRequest_ChangeAccess)(nil),
 		(*ClusterAdminRequest_DismissGateways)(nil),
+		(*ClusterAdminRequest_ChangeNamespaces)(nil),
+		(*ClusterAdminRequest_RecordBackupUnixMs)(nil),
 	}
-	file_internal_wire_cluster_proto_msgTypes[35].OneofWrappers = []any{
+	file_internal_wire_cluster_proto_msgTypes[38].OneofWrappers = []any{
 		(*RelayRequest_NodeReport)(nil),
 		(*RelayRequest_ShardAdmin)(nil),
 		(*RelayRequest_PushClusterState)(nil),
@@ -4252,7 +4613,7 @@ func file_internal_wire_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_cluster_proto_rawDesc), len(file_internal_wire_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   42,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -108,8 +108,12 @@ type ShardState struct {
 	// From entry version 2 on: the record of a UUIDv7 or ULID from this Unix millisecond or later has the ID's
 	// canonical spelling. That of an earlier ID may have any.
 	CanonicalIdStartMs uint64 `protobuf:"varint,40,opt,name=canonical_id_start_ms,json=canonicalIdStartMs,proto3" json:"canonical_id_start_ms,omitempty"`
-	// Absent unless a backup has been or is being restored. Both halves of a split inherit it.
+	// Absent unless a release before entry version 5 has restored a backup. Both halves of a split inherit it.
 	Restore *RestoreState `protobuf:"bytes,15,opt,name=restore,proto3" json:"restore,omitempty"`
+	// Absent until the first drop or restore. Both halves of a split inherit it.
+	Namespaces *ShardNamespaces `protobuf:"bytes,160,opt,name=namespaces,proto3" json:"namespaces,omitempty"`
+	// The least key that may be on disk although its namespace is dropped, or empty. Replicas differ in it.
+	DropCursor []byte `protobuf:"bytes,161,opt,name=drop_cursor,json=dropCursor,proto3" json:"drop_cursor,omitempty"`
 	// In the order of expires_at_ms.
 	Watches []*Watch `protobuf:"bytes,14,rep,name=watches,proto3" json:"watches,omitempty"`
 	// The controller has found that this replica's data differs. It is not replicated: the child of a split inherits
@@ -228,6 +232,20 @@ func (x *ShardState) GetRestore() *RestoreState {
 	return nil
 }
 
+func (x *ShardState) GetNamespaces() *ShardNamespaces {
+	if x != nil {
+		return x.Namespaces
+	}
+	return nil
+}
+
+func (x *ShardState) GetDropCursor() []byte {
+	if x != nil {
+		return x.DropCursor
+	}
+	return nil
+}
+
 func (x *ShardState) GetWatches() []*Watch {
 	if x != nil {
 		return x.Watches
@@ -320,7 +338,7 @@ func (x *Watch) GetExpiresAtMs() uint64 {
 	return 0
 }
 
-// RestoreState is a shard's progress in a restore.
+// RestoreState is a shard's progress in a restore by a release before entry version 5.
 type RestoreState struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BackupId uint64                 `protobuf:"fixed64,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
@@ -401,68 +419,6 @@ func (x *RestoreState) GetLastLoads() []*LoadPosition {
 	return nil
 }
 
-// LoadPosition is the log entry that applied a load step.
-type LoadPosition struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	// The hashes of the step. After a split, the entry belongs only to the history of their shards.
-	HashRange     *HashRange `protobuf:"bytes,3,opt,name=hash_range,json=hashRange,proto3" json:"hash_range,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LoadPosition) Reset() {
-	*x = LoadPosition{}
-	mi := &file_internal_wire_replication_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LoadPosition) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LoadPosition) ProtoMessage() {}
-
-func (x *LoadPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LoadPosition.ProtoReflect.Descriptor instead.
-func (*LoadPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *LoadPosition) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *LoadPosition) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
-func (x *LoadPosition) GetHashRange() *HashRange {
-	if x != nil {
-		return x.HashRange
-	}
-	return nil
-}
-
 // Tombstone is what remains of a removed replica.
 type Tombstone struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -478,7 +434,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_wire_replication_proto_msgTypes[5]
+	mi := &file_internal_wire_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +446,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[5]
+	mi := &file_internal_wire_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +459,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Tombstone) GetShardId() uint64 {
@@ -552,14 +508,16 @@ type Command struct {
 	MinLastVersion uint64 `protobuf:"varint,8,opt,name=min_last_version,json=minLastVersion,proto3" json:"min_last_version,omitempty"`
 	// Set if only two clocks are known and they disagree: the later one, which then bounds the times of request IDs.
 	// It needs entry version 4.
-	LaterClockMs  uint64 `protobuf:"varint,9,opt,name=later_clock_ms,json=laterClockMs,proto3" json:"later_clock_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LaterClockMs uint64 `protobuf:"varint,9,opt,name=later_clock_ms,json=laterClockMs,proto3" json:"later_clock_ms,omitempty"`
+	// Added to ShardNamespaces.dropped before the requests apply. It needs entry version 5.
+	DroppedNamespaces *NamespaceSet `protobuf:"bytes,160,opt,name=dropped_namespaces,json=droppedNamespaces,proto3" json:"dropped_namespaces,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_wire_replication_proto_msgTypes[6]
+	mi := &file_internal_wire_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +529,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[6]
+	mi := &file_internal_wire_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +542,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Command) GetTimeMs() uint64 {
@@ -643,6 +601,13 @@ func (x *Command) GetLaterClockMs() uint64 {
 	return 0
 }
 
+func (x *Command) GetDroppedNamespaces() *NamespaceSet {
+	if x != nil {
+		return x.DroppedNamespaces
+	}
+	return nil
+}
+
 // ConfigurationChange is the context of a Raft configuration entry.
 type ConfigurationChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -658,7 +623,7 @@ type ConfigurationChange struct {
 
 func (x *ConfigurationChange) Reset() {
 	*x = ConfigurationChange{}
-	mi := &file_internal_wire_replication_proto_msgTypes[7]
+	mi := &file_internal_wire_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +635,7 @@ func (x *ConfigurationChange) String() string {
 func (*ConfigurationChange) ProtoMessage() {}
 
 func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[7]
+	mi := &file_internal_wire_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +648,7 @@ func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationChange.ProtoReflect.Descriptor instead.
 func (*ConfigurationChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ConfigurationChange) GetExpectedConfigIndex() uint64 {
@@ -720,7 +685,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_internal_wire_replication_proto_msgTypes[8]
+	mi := &file_internal_wire_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +697,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[8]
+	mi := &file_internal_wire_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +710,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Envelope) GetClusterId() uint64 {
@@ -834,7 +799,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_wire_replication_proto_msgTypes[9]
+	mi := &file_internal_wire_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +811,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[9]
+	mi := &file_internal_wire_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +824,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Heartbeat) GetEnvelope() *Envelope {
@@ -1070,7 +1035,7 @@ type PeerBatch struct {
 
 func (x *PeerBatch) Reset() {
 	*x = PeerBatch{}
-	mi := &file_internal_wire_replication_proto_msgTypes[10]
+	mi := &file_internal_wire_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1047,7 @@ func (x *PeerBatch) String() string {
 func (*PeerBatch) ProtoMessage() {}
 
 func (x *PeerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[10]
+	mi := &file_internal_wire_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1060,7 @@ func (x *PeerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerBatch.ProtoReflect.Descriptor instead.
 func (*PeerBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerBatch) GetEnvelope() *Envelope {
@@ -1136,7 +1101,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_wire_replication_proto_msgTypes[11]
+	mi := &file_internal_wire_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1113,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[11]
+	mi := &file_internal_wire_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1126,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerMessage) GetShardId() uint64 {
@@ -1234,7 +1199,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_wire_replication_proto_msgTypes[12]
+	mi := &file_internal_wire_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1211,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[12]
+	mi := &file_internal_wire_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1224,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -1345,7 +1310,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_internal_wire_replication_proto_msgTypes[13]
+	mi := &file_internal_wire_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1322,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[13]
+	mi := &file_internal_wire_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1335,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -1413,7 +1378,7 @@ type MinLogPosition struct {
 
 func (x *MinLogPosition) Reset() {
 	*x = MinLogPosition{}
-	mi := &file_internal_wire_replication_proto_msgTypes[14]
+	mi := &file_internal_wire_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1390,7 @@ func (x *MinLogPosition) String() string {
 func (*MinLogPosition) ProtoMessage() {}
 
 func (x *MinLogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[14]
+	mi := &file_internal_wire_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1403,7 @@ func (x *MinLogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MinLogPosition.ProtoReflect.Descriptor instead.
 func (*MinLogPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MinLogPosition) GetTerm() uint64 {
@@ -1471,7 +1436,7 @@ type FloorQuery struct {
 
 func (x *FloorQuery) Reset() {
 	*x = FloorQuery{}
-	mi := &file_internal_wire_replication_proto_msgTypes[15]
+	mi := &file_internal_wire_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1448,7 @@ func (x *FloorQuery) String() string {
 func (*FloorQuery) ProtoMessage() {}
 
 func (x *FloorQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[15]
+	mi := &file_internal_wire_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1461,7 @@ func (x *FloorQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorQuery.ProtoReflect.Descriptor instead.
 func (*FloorQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FloorQuery) GetNonce() uint64 {
@@ -1527,7 +1492,7 @@ type FloorAnswer struct {
 
 func (x *FloorAnswer) Reset() {
 	*x = FloorAnswer{}
-	mi := &file_internal_wire_replication_proto_msgTypes[16]
+	mi := &file_internal_wire_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1504,7 @@ func (x *FloorAnswer) String() string {
 func (*FloorAnswer) ProtoMessage() {}
 
 func (x *FloorAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[16]
+	mi := &file_internal_wire_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1517,7 @@ func (x *FloorAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorAnswer.ProtoReflect.Descriptor instead.
 func (*FloorAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FloorAnswer) GetNonce() uint64 {
@@ -1618,7 +1583,7 @@ type ConfirmTermsRequest struct {
 
 func (x *ConfirmTermsRequest) Reset() {
 	*x = ConfirmTermsRequest{}
-	mi := &file_internal_wire_replication_proto_msgTypes[17]
+	mi := &file_internal_wire_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1595,7 @@ func (x *ConfirmTermsRequest) String() string {
 func (*ConfirmTermsRequest) ProtoMessage() {}
 
 func (x *ConfirmTermsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[17]
+	mi := &file_internal_wire_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1608,7 @@ func (x *ConfirmTermsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTermsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmTermsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConfirmTermsRequest) GetEnvelope() *Envelope {
@@ -1686,7 +1651,7 @@ type ConfirmTermsResponse struct {
 
 func (x *ConfirmTermsResponse) Reset() {
 	*x = ConfirmTermsResponse{}
-	mi := &file_internal_wire_replication_proto_msgTypes[18]
+	mi := &file_internal_wire_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1663,7 @@ func (x *ConfirmTermsResponse) String() string {
 func (*ConfirmTermsResponse) ProtoMessage() {}
 
 func (x *ConfirmTermsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[18]
+	mi := &file_internal_wire_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1676,7 @@ func (x *ConfirmTermsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTermsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmTermsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ConfirmTermsResponse) GetConfirmed() []bool {
@@ -1748,7 +1713,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_wire_replication_proto_msgTypes[19]
+	mi := &file_internal_wire_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1725,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[19]
+	mi := &file_internal_wire_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1738,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotChunk) GetEnvelope() *Envelope {
@@ -1836,11 +1801,11 @@ var File_internal_wire_replication_proto protoreflect.FileDescriptor
 
 const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/wire/replication.proto\x12\tkvgate.v1\x1a\x1binternal/wire/cluster.proto\x1a\x18internal/wire/data.proto\x1a\x1ainternal/wire/health.proto\"\x8c\x01\n" +
+	"\x1finternal/wire/replication.proto\x12\tkvgate.v1\x1a\x1binternal/wire/cluster.proto\x1a\x18internal/wire/data.proto\x1a\x1ainternal/wire/health.proto\x1a\x1dinternal/wire/namespace.proto\"\x8c\x01\n" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12<\n" +
-	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\x87\x05\n" +
+	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\xe6\x05\n" +
 	"\n" +
 	"ShardState\x120\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -1853,7 +1818,12 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\rentry_version\x18\b \x01(\rR\fentryVersion\x126\n" +
 	"\x17record_migration_cursor\x18\t \x01(\fR\x15recordMigrationCursor\x121\n" +
 	"\x15canonical_id_start_ms\x18( \x01(\x04R\x12canonicalIdStartMs\x121\n" +
-	"\arestore\x18\x0f \x01(\v2\x17.kvgate.v1.RestoreStateR\arestore\x12*\n" +
+	"\arestore\x18\x0f \x01(\v2\x17.kvgate.v1.RestoreStateR\arestore\x12;\n" +
+	"\n" +
+	"namespaces\x18\xa0\x01 \x01(\v2\x1a.kvgate.v1.ShardNamespacesR\n" +
+	"namespaces\x12 \n" +
+	"\vdrop_cursor\x18\xa1\x01 \x01(\fR\n" +
+	"dropCursor\x12*\n" +
 	"\awatches\x18\x0e \x03(\v2\x10.kvgate.v1.WatchR\awatches\x12\x1d\n" +
 	"\n" +
 	"is_corrupt\x182 \x01(\bR\tisCorrupt\x12X\n" +
@@ -1870,18 +1840,13 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\rloaded_ranges\x18\x03 \x03(\v2\x14.kvgate.v1.HashRangeR\floadedRanges\x12\x18\n" +
 	"\aloading\x18\x04 \x01(\bR\aloading\x126\n" +
 	"\n" +
-	"last_loads\x18\x05 \x03(\v2\x17.kvgate.v1.LoadPositionR\tlastLoads\"m\n" +
-	"\fLoadPosition\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\x123\n" +
-	"\n" +
-	"hash_range\x18\x03 \x01(\v2\x14.kvgate.v1.HashRangeR\thashRange\"\xa8\x01\n" +
+	"last_loads\x18\x05 \x03(\v2\x17.kvgate.v1.LoadPositionR\tlastLoads\"\xa8\x01\n" +
 	"\tTombstone\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x120\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12/\n" +
-	"\x05floor\x18\x04 \x01(\v2\x19.kvgate.v1.MinLogPositionR\x05floor\"\xbd\x02\n" +
+	"\x05floor\x18\x04 \x01(\v2\x19.kvgate.v1.MinLogPositionR\x05floor\"\x86\x03\n" +
 	"\aCommand\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12.\n" +
 	"\brequests\x18\x03 \x03(\v2\x12.kvgate.v1.RequestR\brequests\x12)\n" +
@@ -1891,7 +1856,8 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\rentry_version\x18\x06 \x01(\rR\fentryVersion\x12'\n" +
 	"\x0fmigrate_records\x18\a \x01(\bR\x0emigrateRecords\x12(\n" +
 	"\x10min_last_version\x18\b \x01(\x04R\x0eminLastVersion\x12$\n" +
-	"\x0elater_clock_ms\x18\t \x01(\x04R\flaterClockMs\"\xad\x01\n" +
+	"\x0elater_clock_ms\x18\t \x01(\x04R\flaterClockMs\x12G\n" +
+	"\x12dropped_namespaces\x18\xa0\x01 \x01(\v2\x17.kvgate.v1.NamespaceSetR\x11droppedNamespaces\"\xad\x01\n" +
 	"\x13ConfigurationChange\x122\n" +
 	"\x15expected_config_index\x18\x02 \x01(\x04R\x13expectedConfigIndex\x120\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x120\n" +
@@ -2015,74 +1981,77 @@ func file_internal_wire_replication_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replication_proto_rawDescData
 }
 
-var file_internal_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_wire_replication_proto_goTypes = []any{
 	(*NodeIdentity)(nil),         // 0: kvgate.v1.NodeIdentity
 	(*ShardState)(nil),           // 1: kvgate.v1.ShardState
 	(*Watch)(nil),                // 2: kvgate.v1.Watch
 	(*RestoreState)(nil),         // 3: kvgate.v1.RestoreState
-	(*LoadPosition)(nil),         // 4: kvgate.v1.LoadPosition
-	(*Tombstone)(nil),            // 5: kvgate.v1.Tombstone
-	(*Command)(nil),              // 6: kvgate.v1.Command
-	(*ConfigurationChange)(nil),  // 7: kvgate.v1.ConfigurationChange
-	(*Envelope)(nil),             // 8: kvgate.v1.Envelope
-	(*Heartbeat)(nil),            // 9: kvgate.v1.Heartbeat
-	(*PeerBatch)(nil),            // 10: kvgate.v1.PeerBatch
-	(*PeerMessage)(nil),          // 11: kvgate.v1.PeerMessage
-	(*RaftMessage)(nil),          // 12: kvgate.v1.RaftMessage
-	(*LogEntry)(nil),             // 13: kvgate.v1.LogEntry
-	(*MinLogPosition)(nil),       // 14: kvgate.v1.MinLogPosition
-	(*FloorQuery)(nil),           // 15: kvgate.v1.FloorQuery
-	(*FloorAnswer)(nil),          // 16: kvgate.v1.FloorAnswer
-	(*ConfirmTermsRequest)(nil),  // 17: kvgate.v1.ConfirmTermsRequest
-	(*ConfirmTermsResponse)(nil), // 18: kvgate.v1.ConfirmTermsResponse
-	(*SnapshotChunk)(nil),        // 19: kvgate.v1.SnapshotChunk
-	(*ClusterState)(nil),         // 20: kvgate.v1.ClusterState
-	(*ShardDescriptor)(nil),      // 21: kvgate.v1.ShardDescriptor
+	(*Tombstone)(nil),            // 4: kvgate.v1.Tombstone
+	(*Command)(nil),              // 5: kvgate.v1.Command
+	(*ConfigurationChange)(nil),  // 6: kvgate.v1.ConfigurationChange
+	(*Envelope)(nil),             // 7: kvgate.v1.Envelope
+	(*Heartbeat)(nil),            // 8: kvgate.v1.Heartbeat
+	(*PeerBatch)(nil),            // 9: kvgate.v1.PeerBatch
+	(*PeerMessage)(nil),          // 10: kvgate.v1.PeerMessage
+	(*RaftMessage)(nil),          // 11: kvgate.v1.RaftMessage
+	(*LogEntry)(nil),             // 12: kvgate.v1.LogEntry
+	(*MinLogPosition)(nil),       // 13: kvgate.v1.MinLogPosition
+	(*FloorQuery)(nil),           // 14: kvgate.v1.FloorQuery
+	(*FloorAnswer)(nil),          // 15: kvgate.v1.FloorAnswer
+	(*ConfirmTermsRequest)(nil),  // 16: kvgate.v1.ConfirmTermsRequest
+	(*ConfirmTermsResponse)(nil), // 17: kvgate.v1.ConfirmTermsResponse
+	(*SnapshotChunk)(nil),        // 18: kvgate.v1.SnapshotChunk
+	(*ClusterState)(nil),         // 19: kvgate.v1.ClusterState
+	(*ShardDescriptor)(nil),      // 20: kvgate.v1.ShardDescriptor
+	(*ShardNamespaces)(nil),      // 21: kvgate.v1.ShardNamespaces
 	(*ForceReconfiguration)(nil), // 22: kvgate.v1.ForceReconfiguration
 	(*HashRange)(nil),            // 23: kvgate.v1.HashRange
-	(*Request)(nil),              // 24: kvgate.v1.Request
-	(*Node)(nil),                 // 25: kvgate.v1.Node
-	(NodeCondition)(0),           // 26: kvgate.v1.NodeCondition
+	(*LoadPosition)(nil),         // 24: kvgate.v1.LoadPosition
+	(*Request)(nil),              // 25: kvgate.v1.Request
+	(*NamespaceSet)(nil),         // 26: kvgate.v1.NamespaceSet
+	(*Node)(nil),                 // 27: kvgate.v1.Node
+	(NodeCondition)(0),           // 28: kvgate.v1.NodeCondition
 }
 var file_internal_wire_replication_proto_depIdxs = []int32{
-	20, // 0: kvgate.v1.NodeIdentity.cluster_state:type_name -> kvgate.v1.ClusterState
-	21, // 1: kvgate.v1.ShardState.shard:type_name -> kvgate.v1.ShardDescriptor
+	19, // 0: kvgate.v1.NodeIdentity.cluster_state:type_name -> kvgate.v1.ClusterState
+	20, // 1: kvgate.v1.ShardState.shard:type_name -> kvgate.v1.ShardDescriptor
 	3,  // 2: kvgate.v1.ShardState.restore:type_name -> kvgate.v1.RestoreState
-	2,  // 3: kvgate.v1.ShardState.watches:type_name -> kvgate.v1.Watch
-	22, // 4: kvgate.v1.ShardState.pending_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
-	23, // 5: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
-	4,  // 6: kvgate.v1.RestoreState.last_loads:type_name -> kvgate.v1.LoadPosition
-	23, // 7: kvgate.v1.LoadPosition.hash_range:type_name -> kvgate.v1.HashRange
-	21, // 8: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
-	14, // 9: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.MinLogPosition
-	24, // 10: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
-	21, // 11: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
-	21, // 12: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
-	8,  // 13: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
-	25, // 14: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
-	26, // 15: kvgate.v1.Heartbeat.condition:type_name -> kvgate.v1.NodeCondition
-	26, // 16: kvgate.v1.Heartbeat.reported_condition:type_name -> kvgate.v1.NodeCondition
-	8,  // 17: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
-	11, // 18: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
-	12, // 19: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
-	15, // 20: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
-	16, // 21: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
-	21, // 22: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
-	13, // 23: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
-	14, // 24: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.MinLogPosition
-	21, // 25: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
-	21, // 26: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
-	14, // 27: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.MinLogPosition
-	14, // 28: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.MinLogPosition
-	8,  // 29: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
-	8,  // 30: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
-	1,  // 31: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	21, // 3: kvgate.v1.ShardState.namespaces:type_name -> kvgate.v1.ShardNamespaces
+	2,  // 4: kvgate.v1.ShardState.watches:type_name -> kvgate.v1.Watch
+	22, // 5: kvgate.v1.ShardState.pending_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
+	23, // 6: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
+	24, // 7: kvgate.v1.RestoreState.last_loads:type_name -> kvgate.v1.LoadPosition
+	20, // 8: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
+	13, // 9: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.MinLogPosition
+	25, // 10: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
+	26, // 11: kvgate.v1.Command.dropped_namespaces:type_name -> kvgate.v1.NamespaceSet
+	20, // 12: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
+	20, // 13: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
+	7,  // 14: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
+	27, // 15: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
+	28, // 16: kvgate.v1.Heartbeat.condition:type_name -> kvgate.v1.NodeCondition
+	28, // 17: kvgate.v1.Heartbeat.reported_condition:type_name -> kvgate.v1.NodeCondition
+	7,  // 18: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
+	10, // 19: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
+	11, // 20: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
+	14, // 21: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
+	15, // 22: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
+	20, // 23: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
+	12, // 24: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
+	13, // 25: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.MinLogPosition
+	20, // 26: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
+	20, // 27: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
+	13, // 28: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.MinLogPosition
+	13, // 29: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.MinLogPosition
+	7,  // 30: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
+	7,  // 31: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
+	1,  // 32: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replication_proto_init() }
@@ -2093,13 +2062,14 @@ func file_internal_wire_replication_proto_init() {
 	file_internal_wire_cluster_proto_init()
 	file_internal_wire_data_proto_init()
 	file_internal_wire_health_proto_init()
+	file_internal_wire_namespace_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replication_proto_rawDesc), len(file_internal_wire_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
