@@ -163,6 +163,11 @@ func (s *Service) applyAction(ctx context.Context, state *wire.ClusterState, req
 	case *wire.ClusterAdminRequest_DismissGateways:
 		dismissGateways(state, action.DismissGateways.GetAddresses())
 		return nil
+	case *wire.ClusterAdminRequest_ChangeNamespaces:
+		return changeNamespaces(state, action.ChangeNamespaces)
+	case *wire.ClusterAdminRequest_RecordBackupUnixMs:
+		state.LastBackupUnixMs = max(state.LastBackupUnixMs, action.RecordBackupUnixMs)
+		return nil
 	case *wire.ClusterAdminRequest_ReadState:
 		return nil
 	default:

@@ -77,6 +77,8 @@ func (sh *Shard) NewBatch() *Batch {
 		RequestIdEndMs:         current.RequestIdEndMs,
 		Watches:                current.Watches,
 		Restore:                current.Restore,
+		Namespaces:             current.Namespaces,
+		DropCursor:             current.DropCursor,
 		EntryVersion:           current.EntryVersion,
 		RecordMigrationCursor:  current.RecordMigrationCursor,
 		CanonicalIdStartMs:     current.CanonicalIdStartMs,
@@ -150,6 +152,7 @@ func (b *Batch) applyCommand(command *wire.Command, needResults bool) (results [
 		return nil, err
 	}
 	b.state.LastVersion = max(b.state.LastVersion, command.MinLastVersion)
+	b.dropNamespaces(command.DroppedNamespaces)
 	if command.MigrateRecords && b.progress.OperationCount == 0 {
 		if err := b.migrateRecords(); err != nil {
 			return nil, err

@@ -30,6 +30,8 @@ type RangeReader struct {
 	snapshot  Snapshot
 	segments  []segment
 	hashRange *wire.HashRange
+	// namespaces is nil, or has the only namespaces to read.
+	namespaces *wire.NamespaceSet
 	// RefusesLists fails a read that reaches a row of a Redis list, for a caller that would omit such rows.
 	RefusesLists bool
 }
@@ -59,8 +61,9 @@ func (s *Snapshot) NewRangeReader(request *wire.OpenRangeRequest) (*RangeReader,
 		// A timed or opaque record is positioned at the start of its bucket.
 		positions.First = max(hashRange.First&^bucketMask, shardRange.First)
 	}
-	reader := &RangeReader{snapshot: *s, segments: []segment{rowSegment}, hashRange: hashRange}
+	reader := &RangeReader{snapshot: *s, segments: []segment{rowSegment}, hashRange: hashRange, namespaces: request.Namespaces}
 	reader.snapshot.state = &wire.ShardState{Shard: &wire.ShardDescriptor{HashRange: positions}, TimeMs: s.state.TimeMs}
+	reader.snapshot.state.Namespaces = s.state.Namespaces
 	var err error
 	if !request.RowsOnly {
 		reader.segments, err = listSegments(s.snapshot.Reader(), positions)
@@ -117,6 +120,7 @@ func (r *RangeReader) appendEntry(response *wire.ReadRangeResponse, scratch *wir
 	case err != nil:
 		return engine.MarkCorruption(err)
 	case decoded.namespaceID == stagingNamespaceID || decoded.isSharedResult():
+	case r.namespaces != nil && !r.namespaces.Contains(decoded.namespaceID):
 	case decoded.segment == rowSegment && r.RefusesLists && wire.IsListNamespace(decoded.namespaceID):
 		response.Failure = wire.NewFailure(wire.CodeInvalidArgument, "the cluster has Redis lists, which the calling release does not know; upgrade the kvgate executable")
 	case decoded.segment == rowSegment && r.hashRange.Contains(decoded.position):

@@ -69,7 +69,7 @@ type deadRowFilter struct {
 
 func (f *deadRowFilter) isDead(key []byte, stored layout.Row) (bool, error) {
 	// A restore may load elements before their header.
-	if !wire.IsListNamespace(layout.GetNamespaceID(key)) || f.state.Restore.GetLocked() {
+	if namespaceID := layout.GetNamespaceID(key); !wire.IsListNamespace(namespaceID) || f.state.IsRestoring(namespaceID) {
 		return stored.IsExpired(f.state.TimeMs), nil
 	}
 	decoded, err := decodeDataKey(key)

@@ -13,6 +13,8 @@ func GetRequiredEntryVersion(operation *wire.Operation) uint32 {
 	switch {
 	case !operation.IsWrite():
 		return version
+	case operation.IsNamespaceRestoreStep():
+		return wire.EntryVersion5
 	case operation.GetOptions().GetIsHashExpiry():
 		return wire.EntryVersion4
 	case operation.Type == wire.OpSetTTL || operation.GetOptions().GetInitialTtlMs() != 0:

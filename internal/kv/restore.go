@@ -46,6 +46,10 @@ func (b *Batch) applyRestoreStep(operation *wire.Operation) (*wire.Result, error
 	if step.UnmarshalVTUnsafe(operation.Value) != nil || step.BackupId == 0 || hashRange.Contains(wire.MetadataHash) {
 		return wire.NewFailure(wire.CodeInvalidArgument, "the restore step is malformed"), nil
 	}
+	if step.GetNamespaceStep() != nil && wire.RuleNamespaceLifeCycle.IsActive(b.state.EntryVersion) {
+		return b.applyNamespaceStep(step.GetNamespaceStep(), hashRange)
+	}
+	// The rest serves the replay of logs from before wire.RuleNamespaceLifeCycle.
 	b.shard.restoreStepCount.Add(1)
 	b.state.Watches = nil
 	isOwnBackup := current.GetBackupId() == step.BackupId
@@ -53,7 +57,7 @@ func (b *Batch) applyRestoreStep(operation *wire.Operation) (*wire.Result, error
 	case step.GetLock() != nil:
 		return b.lockForRestore(step.BackupId, step.GetLock())
 	case step.GetUnlock() && isOwnBackup:
-		if b.checksHistory(step) && current.Locked && !isFullyLoaded(b.state) {
+		if b.checksHistory(step) && current.Locked && !isFullyLoaded(current.LoadedRanges, b.state) {
 			return newLostLoadFailure(b.state), nil
 		}
 		b.state.Restore = &wire.RestoreState{BackupId: step.BackupId}
@@ -67,7 +71,7 @@ func (b *Batch) applyRestoreStep(operation *wire.Operation) (*wire.Result, error
 	case !isOwnBackup || !current.Locked:
 		return wire.NewFailure(wire.CodeConditionFailed, "shard_id=%d is not locked for backup_id=%016x", b.state.Shard.ShardId, step.BackupId), nil
 	case step.GetMarkLoaded():
-		if b.checksHistory(step) && !hasAppliedLoads(current, step.AcknowledgedLoads, hashRange) {
+		if b.checksHistory(step) && !hasAppliedLoads(current.LastLoads, step.AcknowledgedLoads, hashRange) {
 			return newLostLoadFailure(b.state), nil
 		}
 		loaded := wire.MergeHashRanges(append(slices.Clone(current.LoadedRanges), hashRange))
@@ -82,7 +86,7 @@ func (b *Batch) applyRestoreStep(operation *wire.Operation) (*wire.Result, error
 		b.state.Restore = &wire.RestoreState{BackupId: step.BackupId, Locked: true, Loading: true, LoadedRanges: current.LoadedRanges, LastLoads: current.LastLoads}
 		result, err := b.loadEntries(step.GetLoad(), hashRange)
 		if err == nil && result.Code == wire.CodeOK && b.checksHistory(step) {
-			result.Value, err = b.recordLoad(b.state.Restore)
+			b.state.Restore.LastLoads, result.Value, err = b.recordLoad(current.LastLoads)
 		}
 		return result, err
 	}

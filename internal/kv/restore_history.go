@@ -13,29 +13,29 @@ func (b *Batch) checksHistory(step *wire.RestoreStep) bool {
 	return step.ChecksHistory && b.state.EntryVersion >= wire.EntryVersion2
 }
 
-// recordLoad adds the current entry to restore, which must not be published yet, and returns its encoded position.
-func (b *Batch) recordLoad(restore *wire.RestoreState) ([]byte, error) {
+// recordLoad returns a copy of lastLoads with the current entry, and that entry's encoded position.
+func (b *Batch) recordLoad(lastLoads []*wire.LoadPosition) (updated []*wire.LoadPosition, encoded []byte, err error) {
 	position := &wire.LoadPosition{Term: b.state.AppliedTerm, Index: b.state.AppliedIndex}
-	restore.LastLoads = slices.DeleteFunc(slices.Clone(restore.LastLoads), func(last *wire.LoadPosition) bool { return last.Term == position.Term })
-	restore.LastLoads = append(restore.LastLoads, position)
-	return position.MarshalVT()
+	updated = slices.DeleteFunc(slices.Clone(lastLoads), func(last *wire.LoadPosition) bool { return last.Term == position.Term })
+	encoded, err = position.MarshalVT()
+	return append(updated, position), encoded, err
 }
 
 // hasAppliedLoads reports whether the shard has applied each of acknowledged that overlaps hashRange. A log
 // that has an entry of some term also has the earlier entries of that term.
-func hasAppliedLoads(restore *wire.RestoreState, acknowledged []*wire.LoadPosition, hashRange *wire.HashRange) bool {
+func hasAppliedLoads(lastLoads, acknowledged []*wire.LoadPosition, hashRange *wire.HashRange) bool {
 	for _, load := range acknowledged {
 		overlaps := load.HashRange.GetFirst() <= hashRange.Last && hashRange.First <= load.HashRange.GetLast()
 		includesLoad := func(last *wire.LoadPosition) bool { return last.Term == load.Term && last.Index >= load.Index }
-		if overlaps && !slices.ContainsFunc(restore.LastLoads, includesLoad) {
+		if overlaps && !slices.ContainsFunc(lastLoads, includesLoad) {
 			return false
 		}
 	}
 	return true
 }
 
-func isFullyLoaded(state *wire.ShardState) bool {
-	return slices.ContainsFunc(state.Restore.LoadedRanges, func(loaded *wire.HashRange) bool { return loaded.Covers(state.Shard.HashRange) })
+func isFullyLoaded(loadedRanges []*wire.HashRange, state *wire.ShardState) bool {
+	return slices.ContainsFunc(loadedRanges, func(loaded *wire.HashRange) bool { return loaded.Covers(state.Shard.HashRange) })
 }
 
 func newLostLoadFailure(state *wire.ShardState) *wire.Result {

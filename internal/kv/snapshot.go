@@ -83,6 +83,11 @@ func (s *Snapshot) Checksum(ctx context.Context) (uint64, error) {
 		addIntegers(digest, uint64(state.EntryVersion), state.CanonicalIdStartMs)
 		addBytes(digest, state.RecordMigrationCursor)
 	}
+	encodedNamespaces, err := state.Namespaces.MarshalVT()
+	if err != nil {
+		return 0, err
+	}
+	addBytes(digest, encodedNamespaces)
 	for position := (snapshotPosition{}); !position.isStarted || len(position.segments) > 0; {
 		if err := ctx.Err(); err != nil {
 			return 0, err
@@ -160,8 +165,8 @@ func (s *Snapshot) visitSegment(position *snapshotPosition, remainingBytes *int,
 			return err
 		}
 		*remainingBytes -= resultOverheadBytes + len(iterator.Key()) + len(value)
-		isDead := false
-		if current == rowSegment {
+		isDead := isDroppedKey(s.state, iterator.Key())
+		if current == rowSegment && !isDead {
 			// A second fetch of the value would invalidate the first.
 			var stored layout.Row
 			if stored, err = decodeStoredRow(iterator.Key(), value); err == nil {

@@ -26,7 +26,7 @@ func (n *Node) listRefusalReasons(member *replica.Replica) (reasons []wire.Refus
 	if member.IsCorruptLeader() {
 		reasons = append(reasons, wire.RefusalReason_REFUSAL_REASON_CORRUPT_LEADER)
 	}
-	if member.GetState().GetRestore().GetLocked() {
+	if member.GetState().IsLockedByRestore() {
 		reasons = append(reasons, wire.RefusalReason_REFUSAL_REASON_RESTORE_UNFINISHED)
 	}
 	if current.HasAmbiguousTime(n.peers.ReadClock()) {

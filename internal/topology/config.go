@@ -89,7 +89,7 @@ func ValidateLoadWindow(window time.Duration) error {
 }
 
 // ReviseConfig returns the revision that follows current and has the content of requested. It
-// ignores the IDs, the revision and the access policy in requested. If nothing differs it returns
+// ignores the IDs, the revision, the access policy, the drops and the restores in requested. If nothing differs it returns
 // current itself, so that a retry adds no revision. Its error is a *ConfigError.
 func ReviseConfig(current, requested *wire.ClusterConfig) (*wire.ClusterConfig, error) {
 	if err := ValidateConfig(requested); err != nil {
@@ -105,7 +105,7 @@ func ReviseConfig(current, requested *wire.ClusterConfig) (*wire.ClusterConfig, 
 	}
 	for _, namespace := range current.Namespaces {
 		if byName[namespace.Name] == nil {
-			return nil, newConfigError([]string{"namespaces"}, "namespace %q is missing: an existing namespace cannot be dropped", namespace.Name)
+			return nil, newConfigError([]string{"namespaces"}, "namespace %q is missing; list it, or delete it with 'kvgate namespace drop'", namespace.Name)
 		}
 		byName[namespace.Name].Id = namespace.Id
 	}
@@ -115,6 +115,11 @@ func ReviseConfig(current, requested *wire.ClusterConfig) (*wire.ClusterConfig, 
 			namespace.Id = revised.NextNamespaceId
 			revised.NextNamespaceId++
 		}
+	}
+	revised.DroppedNamespaces = current.DroppedNamespaces
+	revised.Restores = current.Restores
+	if err := checkReservedNames(revised); err != nil {
+		return nil, newConfigError([]string{"namespaces"}, "%v", err)
 	}
 	if revised.EqualVT(current) {
 		return current, nil

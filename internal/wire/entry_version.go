@@ -86,5 +86,8 @@ func checkRestoreStep(encoded []byte) error {
 	if step.Action == nil || len(step.unknownFields) > 0 {
 		return fmt.Errorf("restore step has no action, or unknown fields=%.32x", step.unknownFields)
 	}
+	if nested := step.GetNamespaceStep(); nested != nil && (nested.Action == nil || len(nested.unknownFields) > 0) {
+		return fmt.Errorf("namespace restore step has no action, or unknown fields=%.32x", nested.unknownFields)
+	}
 	return nil
 }

@@ -61,7 +61,16 @@ func (x *Operation) isRestoreLoad() bool {
 		return false
 	}
 	var step RestoreStep
-	return step.UnmarshalVTUnsafe(x.Value) != nil || step.GetLoad().SizeVT() > 0
+	return step.UnmarshalVTUnsafe(x.Value) != nil || step.GetLoad().SizeVT() > 0 || len(step.GetNamespaceStep().GetLoad()) > 0
+}
+
+// IsNamespaceRestoreStep reports whether the operation is a restore step that needs RuleNamespaceLifeCycle.
+func (x *Operation) IsNamespaceRestoreStep() bool {
+	if x.Type != OpRestore {
+		return false
+	}
+	var step RestoreStep
+	return step.UnmarshalVTUnsafe(x.Value) == nil && step.GetNamespaceStep() != nil
 }
 
 // IsWrite reports whether the operation goes through the Raft log and can have an unknown outcome.

@@ -21,6 +21,7 @@ const (
 const (
 	tagCommandTimeMs   = 2<<3 | varintType
 	tagCommandRequests = 3<<3 | bytesType
+	tagCommandDrop     = 160<<3 | bytesType
 )
 
 func hashTouchedKey(partitionHash uint64, sortKey []byte) uint64 {
@@ -61,6 +62,8 @@ func (f *CommandFootprint) Parse(encoded []byte) {
 		switch command.tag {
 		case tagCommandTimeMs:
 			f.TimeMs = command.varint
+		case tagCommandDrop:
+			f.TouchesAll = true
 		case tagCommandRequests:
 			request := fieldReader{data: command.getBytes()}
 			for request.next() {

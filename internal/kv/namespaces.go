@@ -1,0 +1,70 @@
+package kv
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// checkNamespace returns nil if the shard serves namespaceID to clients. A dropped namespace gets a refusal, not
+// CodeNamespaceNotFound: its name can have a new ID that the gateway does not know yet.
+func checkNamespace(state *wire.ShardState, namespaceID uint32) *wire.Result {
+	if state.Namespaces == nil {
+		return nil
+	}
+	return findNamespaceRefusal(state.Namespaces, namespaceID)
+}
+
+func findNamespaceRefusal(namespaces *wire.ShardNamespaces, namespaceID uint32) *wire.Result {
+	if namespaces.Dropped.Contains(namespaceID) {
+		return wire.NewRefusal(wire.CodeUnavailable, restoreRetryAfter, fmt.Sprintf("namespace_id=%d is dropped", namespaceID))
+	}
+	if namespaces.FindBlockingRestore(namespaceID) != nil {
+		return wire.NewRefusal(wire.CodeUnavailable, restoreRetryAfter, "the restore of the namespace has not finished")
+	}
+	return nil
+}
+
+// withdrawRefusedReads must follow the reads. One that started before a drop or a restore can have seen the keys after it.
+func withdrawRefusedReads(calls []ReadCall, namespaceID uint32) {
+	for index := range calls {
+		call := &calls[index]
+		if refusal := checkNamespace(call.Shard.State(), namespaceID); refusal != nil {
+			call.resetResult()
+			setResult(call.Result, refusal)
+		}
+	}
+}
+
+// dropNamespaces makes the keys of the namespaces absent. Each replica deletes them later; see FindDroppedKeys.
+func (b *Batch) dropNamespaces(added *wire.NamespaceSet) {
+	if b.state.Namespaces.GetDropped().Covers(added) {
+		return
+	}
+	next := &wire.ShardNamespaces{Dropped: b.state.Namespaces.GetDropped().Union(added)}
+	for _, restore := range b.state.Namespaces.GetRestores() {
+		if !next.Dropped.Covers(restore.LoadedNamespaces) {
+			next.Restores = append(next.Restores, restore)
+		}
+	}
+	b.state.Namespaces = next
+	b.state.DropCursor = []byte{tableRows}
+}
+
+// setRestore replaces state.Namespaces and never modifies it, because published states share it.
+func (b *Batch) setRestore(restore *wire.ShardRestore) {
+	restores := slices.DeleteFunc(slices.Clone(b.state.Namespaces.GetRestores()), func(other *wire.ShardRestore) bool {
+		return other.RestoreId == restore.RestoreId
+	})
+	b.state.Namespaces = &wire.ShardNamespaces{Dropped: b.state.Namespaces.GetDropped(), Restores: append(restores, restore)}
+}
+
+// isDroppedKey reports whether the key of a row or a record belongs to a dropped namespace.
+func isDroppedKey(state *wire.ShardState, key []byte) bool {
+	if state.Namespaces.GetDropped() == nil {
+		return false
+	}
+	decoded, err := decodeDataKey(key)
+	return err == nil && state.Namespaces.Dropped.Contains(decoded.namespaceID)
+}

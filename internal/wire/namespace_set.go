@@ -1,0 +1,57 @@
+package wire
+
+import (
+	"cmp"
+	"slices"
+)
+
+// NewNamespaceSet returns the set of ids, which must be below ListNamespaceBit.
+func NewNamespaceSet(ids ...uint32) *NamespaceSet {
+	bounds := make([]uint32, 0, 2*len(ids))
+	for _, id := range ids {
+		bounds = append(bounds, id, id+1)
+	}
+	return mergeRuns(bounds)
+}
+
+// mergeRuns returns the union of the pairs in bounds, or nil if there are none.
+func mergeRuns(bounds []uint32) *NamespaceSet {
+	var merged []uint32
+	pairs := slices.Chunk(bounds[:len(bounds)&^1], 2)
+	for _, run := range slices.SortedFunc(pairs, func(a, b []uint32) int { return cmp.Compare(a[0], b[0]) }) {
+		if last := len(merged) - 1; last > 0 && run[0] <= merged[last] {
+			merged[last] = max(merged[last], run[1])
+		} else {
+			merged = append(merged, run...)
+		}
+	}
+	if len(merged) == 0 {
+		return nil
+	}
+	return &NamespaceSet{Bounds: merged}
+}
+
+// Contains ignores ListNamespaceBit, so it accepts the namespace ID of any row.
+func (x *NamespaceSet) Contains(id uint32) bool {
+	index, isBound := slices.BinarySearch(x.GetBounds(), id&^ListNamespaceBit)
+	return isBound == (index%2 == 0)
+}
+
+// Union returns a new set, or nil for the empty one.
+func (x *NamespaceSet) Union(other *NamespaceSet) *NamespaceSet {
+	return mergeRuns(slices.Concat(x.GetBounds(), other.GetBounds()))
+}
+
+// Covers reports whether every ID of other is in the set.
+func (x *NamespaceSet) Covers(other *NamespaceSet) bool {
+	return other == nil || slices.Equal(x.GetBounds(), other.Bounds) || slices.Equal(x.Union(other).GetBounds(), x.GetBounds())
+}
+
+// CollectNamespaceIDs returns the IDs of namespaces.
+func CollectNamespaceIDs(namespaces []*Namespace) *NamespaceSet {
+	ids := make([]uint32, len(namespaces))
+	for index, namespace := range namespaces {
+		ids[index] = namespace.Id
+	}
+	return NewNamespaceSet(ids...)
+}
