@@ -44,7 +44,9 @@ type archive struct {
 	entryVersion uint32
 }
 
-var entryVersionsByArchive = map[string]uint32{"format1.tar.gz": wire.EntryVersion1, "format2.tar.gz": wire.EntryVersion3}
+var entryVersionsByArchive = map[string]uint32{
+	"format1.tar.gz": wire.EntryVersion1, "format2.tar.gz": wire.EntryVersion3, "format3.tar.gz": wire.EntryVersion4,
+}
 
 // extractArchive also advances the virtual time to a minute after the archive was written.
 func extractArchive(t *testing.T, name string) archive {

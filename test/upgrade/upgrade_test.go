@@ -22,9 +22,15 @@ import (
 // Both partitions got the same writes. Those of "logged" are only in the Raft logs.
 var partitionKeys = []string{"flushed", "logged"}
 
-func TestFormat1StoreHasOnlyTheFlushedPartition(t *testing.T) {
+func TestStoreHasOnlyTheFlushedPartition(t *testing.T) {
+	for archiveName := range entryVersionsByArchive {
+		t.Run(archiveName, func(t *testing.T) { checkStore(t, archiveName) })
+	}
+}
+
+func checkStore(t *testing.T, archiveName string) {
 	synctest.Test(t, func(t *testing.T) {
-		fixture := extractArchive(t, "format1.tar.gz")
+		fixture := extractArchive(t, archiveName)
 		store, err := kv.Open("data/node/state", kv.Options{FS: fixture.loadDisk(t, 0), CacheBytes: 8 << 20})
 		requireNoError(t, err)
 		defer store.Close()
@@ -40,6 +46,13 @@ func TestFormat1StoreHasOnlyTheFlushedPartition(t *testing.T) {
 				t.Errorf("partition_key=%s: result=%v, error=%v, expected code=%s", partitionKey, calls[0].Result, err, expectedCode)
 			}
 		}
+		watchCount := 0
+		for _, shard := range store.Shards() {
+			watchCount += len(shard.State().Watches)
+		}
+		if fixture.entryVersion >= wire.EntryVersion4 && watchCount != 1 {
+			t.Errorf("watch_count=%d, expected the watch of {flushed}open-watch", watchCount)
+		}
 	})
 }
 
@@ -49,6 +62,10 @@ func TestFormat1DataDirectoriesOpenWhole(t *testing.T) {
 
 func TestFormat2DataDirectoriesOpenWhole(t *testing.T) {
 	checkDataDirectories(t, "format2.tar.gz")
+}
+
+func TestFormat3DataDirectoriesOpenWhole(t *testing.T) {
+	checkDataDirectories(t, "format3.tar.gz")
 }
 
 func checkDataDirectories(t *testing.T, archiveName string) {
@@ -69,6 +86,10 @@ func TestFormat1BackupRestoresWhole(t *testing.T) {
 
 func TestFormat2BackupRestoresWhole(t *testing.T) {
 	checkBackup(t, "format2.tar.gz")
+}
+
+func TestFormat3BackupRestoresWhole(t *testing.T) {
+	checkBackup(t, "format3.tar.gz")
 }
 
 func checkBackup(t *testing.T, archiveName string) {
@@ -183,6 +204,9 @@ func (a archive) checkContent(t *testing.T, store *client.Client) {
 			t.Errorf("retry of GETDEL in %s: result=%v, expected the deleted value", partitionKey, result)
 		}
 		a.checkRows(t, store, partitionKey, "value")
+		if a.entryVersion >= wire.EntryVersion4 {
+			a.checkVersion4Content(t, store, partitionKey)
+		}
 	}
 }
 
@@ -203,5 +227,8 @@ func (a archive) checkExpiredContent(t *testing.T, store *client.Client) {
 			t.Errorf("lookup of GETDEL in %s: outcome=%+v, error=%v, expected it to be applied without a result", partitionKey, outcome, err)
 		}
 		a.checkRows(t, store, partitionKey, "")
+		if a.entryVersion >= wire.EntryVersion4 {
+			a.checkExpiredVersion4Content(t, store, partitionKey)
+		}
 	}
 }
