@@ -139,7 +139,7 @@ type featureProbe struct{ Executor }
 
 func (p featureProbe) Execute(ctx context.Context, request *wire.Request) *wire.Response {
 	response := p.Executor.Execute(ctx, request)
-	if result := response.ResultAt(0); result.IsEntryVersionRefusal() {
+	if result := response.ResultAt(0); result.HasCause(wire.CauseEntryVersion) {
 		return &wire.Response{Failure: wire.NewFailure(wire.CodeInvalidArgument, "%s", result.Detail.Message)}
 	}
 	return response

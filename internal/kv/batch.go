@@ -66,23 +66,9 @@ type applyState struct {
 
 // NewBatch returns an empty batch. A shard has at most one batch at a time.
 func (sh *Shard) NewBatch() *Batch {
-	current, memory := sh.State(), batchMemoryPool.Get().(*batchMemory)
-	return &Batch{shard: sh, memory: memory, view: view{db: sh.store.db, buffer: sh.buffer, pendingRecords: &memory.records}, state: &wire.ShardState{
-		Shard:                  current.Shard,
-		AppliedIndex:           current.AppliedIndex,
-		AppliedTerm:            current.AppliedTerm,
-		LastVersion:            current.LastVersion,
-		TimeMs:                 current.TimeMs,
-		RequestWatermarkMs:     current.RequestWatermarkMs,
-		RequestIdEndMs:         current.RequestIdEndMs,
-		Watches:                current.Watches,
-		Restore:                current.Restore,
-		EntryVersion:           current.EntryVersion,
-		RecordMigrationCursor:  current.RecordMigrationCursor,
-		CanonicalIdStartMs:     current.CanonicalIdStartMs,
-		IsCorrupt:              current.IsCorrupt,
-		PendingReconfiguration: current.PendingReconfiguration,
-	}}
+	memory := batchMemoryPool.Get().(*batchMemory)
+	rows := view{db: sh.store.db, buffer: sh.buffer, pendingRecords: &memory.records}
+	return &Batch{shard: sh, memory: memory, view: rows, state: copyState(sh.State())}
 }
 
 // SetDescriptor replaces the shard's descriptor with a copy of descriptor.

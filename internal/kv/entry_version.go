@@ -36,10 +36,12 @@ func (b *Batch) adoptEntryVersion(command *wire.Command) error {
 		return nil
 	}
 	previousVersion := b.state.EntryVersion
-	if previousVersion == wire.EntryVersion3 && b.state.LastVersion > 0 {
+	if wire.RuleConditionalPrograms.IsActive(previousVersion) && !wire.RuleReproducibleVersions.IsActive(previousVersion) &&
+		b.state.LastVersion > 0 {
 		b.state.LastVersion += version4SkippedVersions
 	}
-	if b.state.EntryVersion = command.EntryVersion; previousVersion >= wire.EntryVersion2 {
+	b.state.EntryVersion = command.EntryVersion
+	if wire.RuleDetachedResults.IsActive(previousVersion) {
 		return nil
 	}
 	return b.startRecordMigration()
@@ -48,7 +50,7 @@ func (b *Batch) adoptEntryVersion(command *wire.Command) error {
 // checkRejectedProgram returns an error if operation, which failed as an invalid argument, is a Redis
 // program that its leader decoded and this release cannot. Checking only then saves decoding it twice.
 func checkRejectedProgram(command *wire.Command, operation *wire.Operation) error {
-	if command.EntryVersion < wire.EntryVersion2 || operation.Type != wire.OpRedisWrite {
+	if !wire.RuleValidatedCommands.IsActive(command.EntryVersion) || operation.Type != wire.OpRedisWrite {
 		return nil
 	}
 	if err := rediscmd.ValidateProgram(operation); err != nil {

@@ -20,8 +20,10 @@ const (
 	// formatVersion3 is for a shard of wire.EntryVersion4, whose state an earlier release would take for damage. It is also
 	// for a shard with part of an entry, which such a release would apply again, or with a pending reconfiguration, whose
 	// entries it would take for committed. No chunk has it.
-	formatVersion3   = 3
-	maxFormatVersion = formatVersion3
+	formatVersion3 = 3
+	// formatVersion4 is for a shard of wire.EntryVersion5.
+	formatVersion4   = 4
+	maxFormatVersion = formatVersion4
 )
 
 // storeFormat tracks the format version of a store.
@@ -39,6 +41,8 @@ type storeFormat struct {
 
 func getFormatVersion(state *wire.ShardState) byte {
 	switch {
+	case state.EntryVersion >= wire.EntryVersion5:
+		return formatVersion4
 	case state.EntryVersion >= wire.EntryVersion4 || state.PendingReconfiguration != nil:
 		return formatVersion3
 	case state.EntryVersion >= wire.EntryVersion2:

@@ -49,8 +49,8 @@ func TestOpenRejectsNewerFormat(t *testing.T) {
 	requireNoError(t, f.store.db.Set([]byte{tableFormat}, []byte{maxFormatVersion + 1}, pebble.NoSync))
 	requireNoError(t, f.store.Flush())
 	requireNoError(t, f.store.Close())
-	if _, err := Open(testDirectory, Options{FS: f.fs}); err == nil || IsCorruption(err) || !strings.Contains(err.Error(), "format_version=4") {
-		t.Fatalf("error = %v, expected a non-corruption error that names format_version=4", err)
+	if _, err := Open(testDirectory, Options{FS: f.fs}); err == nil || IsCorruption(err) || !strings.Contains(err.Error(), "format_version=5") {
+		t.Fatalf("error = %v, expected a non-corruption error that names format_version=5", err)
 	}
 }
 

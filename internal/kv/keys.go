@@ -114,7 +114,7 @@ type requestID struct {
 }
 
 func parseRequestID(raw []byte, state *wire.ShardState) requestID {
-	if state.EntryVersion < wire.EntryVersion2 {
+	if !wire.RuleCanonicalRequestIDs.IsActive(state.EntryVersion) {
 		return requestID{RequestIDInfo: wire.ParseVersion1RequestID(raw), raw: raw}
 	}
 	id := requestID{RequestIDInfo: wire.ParseRequestID(raw), raw: raw}

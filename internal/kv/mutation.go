@@ -52,7 +52,7 @@ func (b *Batch) keepChanges() error {
 
 func (b *Batch) undoChanges(saved savepoint) {
 	b.releaseChanges()
-	if b.state.LastVersion = saved.lastVersion; b.state.EntryVersion >= wire.EntryVersion4 {
+	if b.state.LastVersion = saved.lastVersion; wire.RuleExactWatchEnds.IsActive(b.state.EntryVersion) {
 		b.state.Watches = saved.watches
 	}
 }
@@ -81,7 +81,7 @@ func (b *Batch) applyAtomicBatch(target partition, operations []*wire.Operation)
 		if result.Code != wire.CodeOK {
 			b.undoChanges(saved)
 			failure := wire.NewFailure(result.Code, "operations[%d]: %s", index, result.Detail.Message)
-			if b.state.EntryVersion >= wire.EntryVersion3 {
+			if wire.RuleFailedIndex.IsActive(b.state.EntryVersion) {
 				failure.Detail.FailedIndex = new(uint32(index))
 			}
 			return failure, nil
@@ -94,7 +94,7 @@ func (b *Batch) applyAtomicBatch(target partition, operations []*wire.Operation)
 func (b *Batch) applySingleMutation(target partition, operation *wire.Operation) (*wire.Result, error) {
 	key := b.memory.keepAppended(target.appendRowKey(b.memory.encoded, operation.SortKey))
 	switch kind := operation.Type; {
-	case kind == wire.OpPut || kind == wire.OpDelete || kind == wire.OpIncrement || kind == wire.OpSetTTL && b.state.EntryVersion >= wire.EntryVersion3:
+	case kind == wire.OpPut || kind == wire.OpDelete || kind == wire.OpIncrement || kind == wire.OpSetTTL && wire.RuleSetTTL.IsActive(b.state.EntryVersion):
 		return b.applyRowMutation(key, operation)
 	case kind != wire.OpDeleteRange:
 		return wire.NewFailure(wire.CodeInvalidArgument, "operation type=%d is not valid here", operation.Type), nil
@@ -103,7 +103,7 @@ func (b *Batch) applySingleMutation(target partition, operation *wire.Operation)
 	}
 	b.view.pendingRows.deletePrefix(key)
 	// A non-empty prefix could match the elements of a list without its header.
-	if len(operation.SortKey) == 0 && b.state.EntryVersion >= wire.EntryVersion3 {
+	if len(operation.SortKey) == 0 && wire.RuleLists.IsActive(b.state.EntryVersion) {
 		target.namespaceID |= wire.ListNamespaceBit
 		b.view.pendingRows.deletePrefix(target.encodeRowKey(nil))
 	}
@@ -147,7 +147,7 @@ func (b *Batch) applyRowMutation(key []byte, operation *wire.Operation) (*wire.R
 		return b.applySetTTL(key, operation, previous), nil
 	default:
 		if expiresAtMs := options.GetExpiresAtMs(); expiresAtMs != 0 {
-			isHashExpiry := options.IsHashExpiry && b.state.EntryVersion >= wire.EntryVersion4
+			isHashExpiry := options.IsHashExpiry && wire.RulePutHashExpiry.IsActive(b.state.EntryVersion)
 			return b.storeRow(key, layout.Row{Value: operation.Value, ExpiresAtMs: expiresAtMs, IsHashExpiry: isHashExpiry}, 0), nil
 		}
 		return b.storeRow(key, layout.Row{Value: operation.Value}, options.GetTtlMs()), nil
@@ -161,7 +161,7 @@ func (b *Batch) storeRow(key []byte, updated layout.Row, ttlMs uint64) *wire.Res
 	}
 	b.putRow(key, updated)
 	result := &wire.Result{Version: b.state.LastVersion}
-	if b.state.EntryVersion >= wire.EntryVersion3 {
+	if wire.RuleExpiryInResults.IsActive(b.state.EntryVersion) {
 		result.ExpiresAtMs = updated.ExpiresAtMs
 	}
 	return result
@@ -206,7 +206,7 @@ func (b *Batch) applyIncrement(key []byte, operation *wire.Operation, previous l
 	}
 	value := strconv.AppendInt(nil, sum, 10)
 	ttlMs := operation.GetOptions().GetTtlMs()
-	if ttlMs == 0 && previous.Version == 0 && b.state.EntryVersion >= wire.EntryVersion3 {
+	if ttlMs == 0 && previous.Version == 0 && wire.RuleInitialTTL.IsActive(b.state.EntryVersion) {
 		ttlMs = operation.GetOptions().GetInitialTtlMs()
 	}
 	result := b.storeRow(key, layout.Row{Value: value, ExpiresAtMs: previous.ExpiresAtMs, IsHashExpiry: previous.IsHashExpiry}, ttlMs)

@@ -29,7 +29,7 @@ func (l redisListRows) getPartition() partition {
 // Get returns an element only if its header contains it, from wire.EntryVersion4 on. Replicas differ in the others.
 func (l redisListRows) Get(sortKey []byte) (rediscmd.Row, bool) {
 	decoded := rediscmd.DecodeListRowKey(l.rows.target.key, sortKey)
-	if !decoded.IsElement || l.rows.GetEntryVersion() < wire.EntryVersion4 {
+	if !decoded.IsElement || !wire.RuleCheckedListElements.IsActive(l.rows.GetEntryVersion()) {
 		return l.rows.getRow(l.getPartition(), sortKey)
 	}
 	header, _ := l.rows.getRow(l.getPartition(), decoded.HeaderSortKey)

@@ -137,7 +137,7 @@ func (r *redisRows) GetEntryVersion() uint32 {
 
 // marksHashExpiry is false under wire.EntryVersion1, in which every expiry time counts as the hash's.
 func (r *redisRows) marksHashExpiry() bool {
-	return r.GetEntryVersion() >= wire.EntryVersion2
+	return wire.RuleHashExpiryMark.IsActive(r.GetEntryVersion())
 }
 
 func (r *redisRows) convertRow(stored layout.Row) rediscmd.Row {

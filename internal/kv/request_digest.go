@@ -44,7 +44,7 @@ func (d *requestDigest) matches(retried requestDigest) bool {
 func computeDigest(operation *wire.Operation, entryVersion uint32) (digest requestDigest) {
 	var weak xxhash.Digest
 	weak.Reset()
-	strong, hasStrong := sha256.New(), entryVersion >= wire.EntryVersion4
+	strong, hasStrong := sha256.New(), wire.RuleStrongDigest.IsActive(entryVersion)
 	var buffer [128]byte
 	nested := operation.GetOptions().GetOperations()
 	for index := range 1 + len(nested) {
@@ -62,7 +62,7 @@ func computeDigest(operation *wire.Operation, entryVersion uint32) (digest reque
 		if expiresAtMs := options.GetExpiresAtMs(); expiresAtMs != 0 {
 			addIntegers(&weak, expiresAtMs)
 		}
-		if initialTTLMs := options.GetInitialTtlMs(); initialTTLMs != 0 && entryVersion >= wire.EntryVersion3 {
+		if initialTTLMs := options.GetInitialTtlMs(); initialTTLMs != 0 && wire.RuleInitialTTL.IsActive(entryVersion) {
 			addIntegers(&weak, initialTTLMs)
 		}
 		if hasStrong {

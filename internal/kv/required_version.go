@@ -14,9 +14,11 @@ func GetRequiredEntryVersion(operation *wire.Operation) uint32 {
 	case !operation.IsWrite():
 		return version
 	case operation.GetOptions().GetIsHashExpiry():
-		return wire.EntryVersion4
-	case operation.Type == wire.OpSetTTL || operation.GetOptions().GetInitialTtlMs() != 0:
-		return wire.EntryVersion3
+		return wire.RulePutHashExpiry.GetEntryVersion()
+	case operation.Type == wire.OpSetTTL:
+		return wire.RuleSetTTL.GetEntryVersion()
+	case operation.GetOptions().GetInitialTtlMs() != 0:
+		return wire.RuleInitialTTL.GetEntryVersion()
 	case operation.Type == wire.OpRedisWrite:
 		version = rediscmd.GetRequiredEntryVersion(operation)
 	}

@@ -59,7 +59,7 @@ func (b *Batch) applyRestoreStep(operation *wire.Operation) (*wire.Result, error
 		b.state.Restore = &wire.RestoreState{BackupId: step.BackupId}
 	case step.GetCancel():
 		if isOwnBackup && current.Locked && !current.Loading {
-			if b.state.Restore = nil; b.state.EntryVersion >= wire.EntryVersion4 {
+			if b.state.Restore = nil; wire.RuleCancelledRestoreState.IsActive(b.state.EntryVersion) {
 				// The empty state tells a later restore that the marks of finished ones on other shards are stale.
 				b.state.Restore = &wire.RestoreState{}
 			}
@@ -74,7 +74,7 @@ func (b *Batch) applyRestoreStep(operation *wire.Operation) (*wire.Result, error
 		b.state.Restore = &wire.RestoreState{BackupId: step.BackupId, Locked: true, Loading: true, LoadedRanges: loaded, LastLoads: current.LastLoads}
 	default:
 		// An empty load starts the loading. The shard had no live row, but it can have the records of deleted ones.
-		if !current.Loading && step.GetLoad().SizeVT() == 0 && b.state.EntryVersion >= wire.EntryVersion4 {
+		if !current.Loading && step.GetLoad().SizeVT() == 0 && wire.RuleRestoreClearsRecords.IsActive(b.state.EntryVersion) {
 			if err := b.discardEntries(); err != nil {
 				return nil, err
 			}
@@ -121,7 +121,7 @@ func (b *Batch) loadEntries(entries *wire.BackupEntries, hashRange *wire.HashRan
 	}
 	for _, entry := range entries.GetRows() {
 		loaded := layout.Row{Version: entry.Version, ExpiresAtMs: entry.ExpiresAtMs, Value: entry.Value}
-		if loaded.IsHashExpiry = entry.IsHashExpiry && b.state.EntryVersion >= wire.EntryVersion2; loaded.IsLive(b.state.TimeMs) {
+		if loaded.IsHashExpiry = entry.IsHashExpiry && wire.RuleHashExpiryMark.IsActive(b.state.EntryVersion); loaded.IsLive(b.state.TimeMs) {
 			b.view.pendingRows.setRow(newPartition(entry.NamespaceId, entry.PartitionKey).encodeRowKey(entry.SortKey), loaded)
 		}
 	}
@@ -137,7 +137,7 @@ func (b *Batch) loadEntries(entries *wire.BackupEntries, hashRange *wire.HashRan
 		}
 		b.view.keyBuffer = id.appendRecordKey(b.view.keyBuffer[:0], newPartition(entry.NamespaceId, entry.PartitionKey), b.state.Shard.HashRange)
 		loaded := &record{isFence: entry.Fence, operationType: entry.OperationType, digest: requestDigest{weak: entry.Digest}, result: entry.Result}
-		if b.state.EntryVersion >= wire.EntryVersion4 {
+		if wire.RuleStrongDigest.IsActive(b.state.EntryVersion) {
 			loaded.digest = newRequestDigest(entry.Digest, entry.StrongDigest)
 		}
 		// The result expires when it would have in the cluster that recorded it.
@@ -157,7 +157,7 @@ func (b *Batch) checkEntries(entries *wire.BackupEntries, hashRange *wire.HashRa
 	}
 	for _, entry := range entries.GetRows() {
 		sortKey := entry.SortKey
-		if b.state.EntryVersion >= wire.EntryVersion3 && wire.IsListNamespace(entry.NamespaceId) {
+		if wire.RuleLists.IsActive(b.state.EntryVersion) && wire.IsListNamespace(entry.NamespaceId) {
 			// The position of an element does not count toward the limit.
 			if decoded := rediscmd.DecodeListRowKey(entry.PartitionKey, sortKey); decoded.IsElement {
 				sortKey = decoded.HeaderSortKey

@@ -10,7 +10,7 @@ import (
 // own history that they follow every step on which they depend. See journal/backup.md.
 
 func (b *Batch) checksHistory(step *wire.RestoreStep) bool {
-	return step.ChecksHistory && b.state.EntryVersion >= wire.EntryVersion2
+	return step.ChecksHistory && wire.RuleRestoreHistory.IsActive(b.state.EntryVersion)
 }
 
 // recordLoad adds the current entry to restore, which must not be published yet, and returns its encoded position.

@@ -41,7 +41,7 @@ func (b *Batch) recordResult(key []byte, added *record, timeMs uint64) error {
 	if b.isShareable(key, added) {
 		return b.addSharedRecord(key, added)
 	}
-	if key[0] != tableOpaqueRecords || b.state.EntryVersion < wire.EntryVersion2 || added.isFence || !hasUserData(added.result) {
+	if key[0] != tableOpaqueRecords || !wire.RuleDetachedResults.IsActive(b.state.EntryVersion) || added.isFence || !hasUserData(added.result) {
 		return b.addRecord(key, added)
 	}
 	redacted := &record{
@@ -66,7 +66,7 @@ func (b *Batch) recordResult(key []byte, added *record, timeMs uint64) error {
 // wire.CodeResultExpired, such a command would count as applied.
 func (b *Batch) redactReply(added *record) []byte {
 	reply := added.result.GetValue()
-	if b.state.EntryVersion < wire.EntryVersion4 || added.operationType != wire.OpRedisWrite || len(reply) == 0 || bytes.IndexByte(reply, '\n') != len(reply)-1 {
+	if !wire.RuleRedactedReplies.IsActive(b.state.EntryVersion) || added.operationType != wire.OpRedisWrite || len(reply) == 0 || bytes.IndexByte(reply, '\n') != len(reply)-1 {
 		return nil
 	}
 	switch text := string(reply); {

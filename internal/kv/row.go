@@ -13,7 +13,7 @@ import (
 // encodeRowHeader returns memory that is valid until its next call. It adds a checksum once no earlier release can read the
 // shard. That depends on where a batch ends, so replicas can differ in which rows have one.
 func (b *Batch) encodeRowHeader(key []byte, r layout.Row) []byte {
-	return r.AppendStoredHeader(b.memory.rowHeader[:0], key, b.state.EntryVersion >= wire.EntryVersion4)
+	return r.AppendStoredHeader(b.memory.rowHeader[:0], key, wire.RuleRowChecksums.IsActive(b.state.EntryVersion))
 }
 
 // writeRowTo adds r, or its deletion if it is absent, to batch.

@@ -34,7 +34,7 @@ func encodeSharedResultKey(recordKey, checksum []byte) ([]byte, error) {
 
 func (b *Batch) isShareable(key []byte, added *record) bool {
 	return added.operationType == wire.OpRedisWrite && len(added.result.GetValue()) >= minSharedResultBytes &&
-		segment{table: key[0]}.holdsSharedResults() && b.state.EntryVersion >= wire.EntryVersion2
+		segment{table: key[0]}.holdsSharedResults() && wire.RuleSharedResults.IsActive(b.state.EntryVersion)
 }
 
 // addSharedRecord is addRecord for a record that isShareable.

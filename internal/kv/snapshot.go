@@ -73,15 +73,9 @@ func (s *Snapshot) NextChunk(maxBytes int) ([]byte, error) {
 
 // Checksum returns a hash of the logical content, which is equal on all replicas at one applied index.
 func (s *Snapshot) Checksum(ctx context.Context) (uint64, error) {
-	digest, state := xxhash.New(), s.state
-	addIntegers(digest, state.Shard.ShardId, state.Shard.ConfigIndex, state.AppliedIndex, state.AppliedTerm,
-		state.LastVersion, state.TimeMs, state.RequestWatermarkMs)
-	for _, watch := range state.Watches {
-		addIntegers(digest, watch.PrefixHash, watch.Token, watch.ExpiresAtMs)
-	}
-	if state.EntryVersion >= wire.EntryVersion2 {
-		addIntegers(digest, uint64(state.EntryVersion), state.CanonicalIdStartMs)
-		addBytes(digest, state.RecordMigrationCursor)
+	digest := xxhash.New()
+	if err := addStateToChecksum(digest, s.state); err != nil {
+		return 0, err
 	}
 	for position := (snapshotPosition{}); !position.isStarted || len(position.segments) > 0; {
 		if err := ctx.Err(); err != nil {

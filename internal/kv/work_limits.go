@@ -87,7 +87,7 @@ func (b *Batch) applyOperation(request *appliedRequest, operation *wire.Operatio
 func (b *Batch) applyMeteredWrite(request *appliedRequest, operation *wire.Operation) (result *wire.Result, err error) {
 	progress := &b.progress
 	b.meter = wire.WorkMeter{LimitBytes: wire.MaxOperationWorkBytes}
-	if b.state.EntryVersion < wire.EntryVersion4 {
+	if !wire.RuleWorkLimits.IsActive(b.state.EntryVersion) {
 		b.meter.LimitBytes = math.MaxInt
 	} else if progress.EntryWorkBytes > sharedEntryWorkBytes {
 		b.meter.LimitBytes = int(min(request.allowanceBytes-progress.RequestWorkBytes, wire.MaxOperationWorkBytes))
@@ -115,7 +115,7 @@ func (b *Batch) hasReducedWorkLimit() bool {
 // newWorkLimitResult returns the result of a write that has exceeded its meter. A refusal leaves no record.
 func (b *Batch) newWorkLimitResult() *wire.Result {
 	if b.hasReducedWorkLimit() {
-		return wire.NewRefusal(wire.CodeOverloaded, 0, entryWorkLimitMessage)
+		return wire.NewRefusal(wire.CodeOverloaded, 0, entryWorkLimitMessage).WithCause(wire.CauseEntryWorkLimit)
 	}
 	return wire.NewFailure(wire.CodeTooLarge, "the rows to load and write exceed the work limit of %d bytes; use fewer operations", wire.MaxOperationWorkBytes)
 }
@@ -123,7 +123,7 @@ func (b *Batch) newWorkLimitResult() *wire.Result {
 // IsWorkLimitRefusal reports whether result is that of a write for which its entry had no work left. So are the results
 // of all later writes of its request, and another entry can apply them.
 func IsWorkLimitRefusal(result *wire.Result) bool {
-	return result.Code == wire.CodeOverloaded && result.Detail.GetMessage() == entryWorkLimitMessage
+	return result.HasCause(wire.CauseEntryWorkLimit)
 }
 
 var entryWorkLimitMessage = fmt.Sprintf("earlier writes to the shard have used up the work limit of %d bytes per log entry", sharedEntryWorkBytes)
@@ -150,7 +150,7 @@ func (b *Batch) limitWriteResult(request *appliedRequest, operation *wire.Operat
 		}
 	}
 	// From wire.EntryVersion4 on, the meter bounds the results of writes.
-	if sizeBytes > maxSmallResultBytes && b.resultBytes > maxBatchResultBytes && b.state.EntryVersion < wire.EntryVersion4 && result.Code == wire.CodeOK {
+	if sizeBytes > maxSmallResultBytes && b.resultBytes > maxBatchResultBytes && !wire.RuleWorkLimits.IsActive(b.state.EntryVersion) && result.Code == wire.CodeOK {
 		return wire.NewUnanswered(operation, "the results of concurrent writes to the shard are too large to return")
 	}
 	b.resultBytes += sizeBytes

@@ -10,12 +10,13 @@ import (
 // the earlier versions stay, because logs are replayed. In every message, 0 stands for EntryVersion1.
 const (
 	EntryVersion1 = 1
-	// EntryVersion2 and the later versions are described in docs/storage-format.md.
+	// EntryVersion2 and the later versions each add the rules that rules.go lists.
 	EntryVersion2 = 2
 	EntryVersion3 = 3
 	EntryVersion4 = 4
+	EntryVersion5 = 5
 	// MaxEntryVersion is the highest version that this release applies.
-	MaxEntryVersion = EntryVersion4
+	MaxEntryVersion = EntryVersion5
 )
 
 // CheckEntryVersion returns an error unless a node with maxEntryVersion can apply entryVersion.
@@ -30,10 +31,10 @@ func CheckEntryVersion(entryVersion, maxEntryVersion uint32) error {
 // release does not know. A command of EntryVersion1 always passes: its leader did not validate it, and an
 // invalid write in it fails alike on every release.
 func (x *Command) CheckDecodable() error {
-	if (x.MinLastVersion != 0 || x.LaterClockMs != 0) && x.EntryVersion < EntryVersion4 {
+	if x.MinLastVersion != 0 && !RuleMinLastVersion.IsActive(x.EntryVersion) || x.LaterClockMs != 0 && !RuleLaterClock.IsActive(x.EntryVersion) {
 		return fmt.Errorf("command of entry_version=%d has min_last_version=%d and later_clock_ms=%d", x.EntryVersion, x.MinLastVersion, x.LaterClockMs)
 	}
-	if err := CheckEntryVersion(x.EntryVersion, MaxEntryVersion); err != nil || x.EntryVersion < EntryVersion2 {
+	if err := CheckEntryVersion(x.EntryVersion, MaxEntryVersion); err != nil || !RuleValidatedCommands.IsActive(x.EntryVersion) {
 		return err
 	}
 	if len(x.unknownFields) > 0 {

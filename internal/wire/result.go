@@ -30,6 +30,12 @@ const (
 	CodeResultExpired     = Code_CODE_RESULT_EXPIRED
 )
 
+// Short names of the causes of refusals.
+const (
+	CauseEntryWorkLimit = RefusalCause_REFUSAL_CAUSE_ENTRY_WORK_LIMIT
+	CauseEntryVersion   = RefusalCause_REFUSAL_CAUSE_ENTRY_VERSION
+)
+
 // Name returns the code's stable public name, such as "not_found".
 func (x Code) Name() string {
 	return strings.ToLower(strings.TrimPrefix(x.String(), "CODE_"))
@@ -69,6 +75,17 @@ func NewRefusal(code Code, retryAfter time.Duration, message string) *Result {
 		Message:      message,
 		RetryAfterMs: uint32(max(retryAfter.Milliseconds(), 1)),
 	}}
+}
+
+// WithCause sets the cause of a result from NewRefusal, and returns that result.
+func (x *Result) WithCause(cause RefusalCause) *Result {
+	x.Detail.RefusalCause = cause
+	return x
+}
+
+// HasCause reports whether the result is a refusal with cause.
+func (x *Result) HasCause(cause RefusalCause) bool {
+	return x.GetDetail().GetRefusalCause() == cause
 }
 
 // NewUnanswered returns the result of an operation that was sent and got no answer.

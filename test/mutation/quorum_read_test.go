@@ -80,7 +80,7 @@ var directedMutations = []directedMutation{
 		quorumReadPath, "min(appliedIndex, leaderAppliedIndex)", "appliedIndex",
 	}}},
 	{"give_evidence_beside_old_leader", "./internal/testing/sim", "TestShardOfFirstEntryVersionGivesNoEvidence", []substitution{{
-		quorumReadPath, "state.GetEntryVersion() < wire.EntryVersion2", "state == nil",
+		quorumReadPath, "!wire.RuleQuorumReads.IsActive(state.GetEntryVersion())", "state == nil",
 	}}},
 }
 

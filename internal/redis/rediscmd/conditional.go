@@ -74,7 +74,7 @@ func (c *Commit) AppendCommands(buffer []byte) []byte {
 
 // isConditional ignores the flag below wire.EntryVersion3, as the releases do that have only the earlier versions.
 func isConditional(operation *wire.Operation, entryVersion uint32) bool {
-	return entryVersion >= wire.EntryVersion3 && operation.HasRedisFlag(wire.RedisConditional)
+	return wire.RuleConditionalPrograms.IsActive(entryVersion) && operation.HasRedisFlag(wire.RedisConditional)
 }
 
 // GetRequestContent returns the part of operation.Value that its request record identifies it by under entryVersion.
@@ -134,7 +134,7 @@ func (m *Machine) parseCommitTime(text []byte) (timeMs, lagMs int64, ok bool) {
 	timeText, lagText, hasLag := bytes.Cut(text, []byte{','})
 	if timeMs, ok = ParseInteger(timeText); ok && hasLag {
 		lagMs, ok = ParseInteger(lagText)
-		ok = ok && m.rows.GetEntryVersion() >= wire.EntryVersion4
+		ok = ok && wire.RuleReplicatedRedisTime.IsActive(m.rows.GetEntryVersion())
 	}
 	return timeMs, lagMs, ok && 0 <= lagMs && lagMs <= timeMs
 }
@@ -151,7 +151,7 @@ func (m *Machine) runConditional() Outcome {
 	conditionStart := len(m.replies)
 	failure := m.runAtomically(body[:conditionCount])
 	// The sidecar has checked the limit on the rows that it read, so they have changed. It has not for the stamps of watches.
-	hasGrownRows := failure != nil && m.rows.GetEntryVersion() >= wire.EntryVersion4 && !m.meter.IsExceeded() &&
+	hasGrownRows := failure != nil && wire.RuleGrownConditions.IsActive(m.rows.GetEntryVersion()) && !m.meter.IsExceeded() &&
 		slices.ContainsFunc(body[:conditionCount], func(read invocation) bool { return read.command.Name != StampCommand })
 	if failure != nil && !hasGrownRows {
 		return Outcome{WorkBytes: m.workBytes, Failure: failure}

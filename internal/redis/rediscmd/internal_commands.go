@@ -119,7 +119,7 @@ func (m *Machine) replyRow(row Row, found bool) {
 
 // runElement handles KVGATE.ELEMENT sort_key. No header is known to contain the row, so only Get has the same result on all replicas.
 func runElement(m *Machine, arguments [][]byte) {
-	if m.rows.GetEntryVersion() >= wire.EntryVersion4 {
+	if wire.RuleCheckedListElements.IsActive(m.rows.GetEntryVersion()) {
 		row, found := m.rows.GetListRows().Get(arguments[1])
 		m.replyRow(Row{Value: row.Value}, found)
 		return

@@ -25,7 +25,7 @@ type list struct {
 }
 
 func (m *Machine) getListHeader() (Row, bool) {
-	if m.rows.GetEntryVersion() < wire.EntryVersion3 {
+	if !wire.RuleLists.IsActive(m.rows.GetEntryVersion()) {
 		return Row{}, false
 	}
 	return m.rows.GetListRows().Get(m.getSortKey(nil))

@@ -20,7 +20,7 @@ func splitDirection(signed int64) (end listEnd, magnitude int64) {
 // parseDirected parses a count or a rank. It replies with an error and returns false unless text is an integer that can be negated.
 func (m *Machine) parseDirected(text []byte) (int64, bool) {
 	signed, ok := m.parseIntegerArgument(text)
-	if ok && signed == math.MinInt64 && (m.isDraft || m.rows.GetEntryVersion() >= wire.EntryVersion4) {
+	if ok && signed == math.MinInt64 && (m.isDraft || wire.RuleNegatableCounts.IsActive(m.rows.GetEntryVersion())) {
 		m.replyError(fmt.Sprintf("ERR value is out of range, value must between %d and %d", -math.MaxInt64, math.MaxInt64))
 		return 0, false
 	}

@@ -198,7 +198,7 @@ func (m *Machine) runAtomically(invocations []invocation) *wire.Result {
 func (m *Machine) reset(rows Rows, nowMs uint64) {
 	m.rows, m.meter, m.replies, m.workBytes, m.limitError = rows, findWorkMeter(rows), m.replies[:0], 0, ""
 	m.clock = clock{nowMs: int64(nowMs), lagMs: m.draftLagMs}
-	if replicated, isReplicated := rows.(replicatedRows); isReplicated && rows.GetEntryVersion() >= wire.EntryVersion4 {
+	if replicated, isReplicated := rows.(replicatedRows); isReplicated && wire.RuleReplicatedRedisTime.IsActive(rows.GetEntryVersion()) {
 		m.lagMs = m.nowMs - int64(replicated.GetReplicatedTimeMs())
 	}
 }

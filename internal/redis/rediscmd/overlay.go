@@ -155,7 +155,7 @@ func newOverlay(base Rows) *overlay {
 func (o *overlay) flushWrites() {
 	o.flushTo(o.base)
 	o.lists.flushTo(o.lists.base)
-	if watched, isWatchable := o.base.(watchedRows); isWatchable && o.GetEntryVersion() >= wire.EntryVersion4 {
+	if watched, isWatchable := o.base.(watchedRows); isWatchable && wire.RuleExactWatchEnds.IsActive(o.GetEntryVersion()) {
 		for _, sortKey := range slices.Concat(o.undonePuts, o.lists.undonePuts) {
 			watched.EndWatch([]byte(sortKey))
 		}

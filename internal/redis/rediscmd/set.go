@@ -130,7 +130,7 @@ func (m *Machine) setString(value []byte, options setOptions, timeMs int64) {
 
 // replaceKey is putString that also removes the rows which a string hides. They would reappear when it expires.
 func (m *Machine) replaceKey(previous keyState, value []byte, expiresAtMs uint64) {
-	if previous.keyType == typeString && m.rows.GetEntryVersion() >= wire.EntryVersion4 && m.hasHiddenRows() {
+	if previous.keyType == typeString && wire.RuleSetRemovesHiddenRows.IsActive(m.rows.GetEntryVersion()) && m.hasHiddenRows() {
 		m.deleteKey()
 	}
 	m.putString(previous, value, expiresAtMs)

@@ -131,7 +131,7 @@ func (m *Machine) overwriteRange(state keyState, key []byte, offset int64, data 
 	}
 	value = append(value, make([]byte, length-len(value))...)
 	copy(value[offset:], data)
-	if m.rows.GetEntryVersion() >= wire.EntryVersion2 {
+	if wire.RuleStringEditCost.IsActive(m.rows.GetEntryVersion()) {
 		m.edited = editedString{key, value}
 	}
 	m.putString(state, value, state.ExpiresAtMs)

@@ -34,7 +34,7 @@ func inspectProgram(operation *wire.Operation) (entryVersion uint32, err error) 
 		}
 	}
 	if rowKeyBytes > wire.MaxOperationWorkBytes {
-		entryVersion = wire.EntryVersion4
+		entryVersion = max(entryVersion, wire.RuleWorkLimits.GetEntryVersion())
 	}
 	return entryVersion, err
 }

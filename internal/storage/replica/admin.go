@@ -58,7 +58,7 @@ func (r *Replica) startAdminRequest(request *wire.ShardAdminRequest) (*wire.Admi
 		return r.splitShard(request.GetSplitShard())
 	case request.GetComputeChecksum():
 		r.propose(r.leadership.Load(), &proposal{command: &wire.Command{ComputeChecksum: true}})
-	case request.GetMinLastVersion() != 0 && r.GetState().EntryVersion >= wire.EntryVersion4:
+	case request.GetMinLastVersion() != 0 && wire.RuleMinLastVersion.IsActive(r.GetState().EntryVersion):
 		r.propose(r.leadership.Load(), &proposal{command: &wire.Command{MinLastVersion: request.GetMinLastVersion()}})
 	case !r.transferLeadership(request.GetTransferLeadershipTo()):
 		return wire.NewAdminFailure(wire.CodeConditionFailed, "replica_id=%d is not a replicating voter", request.GetTransferLeadershipTo()), nil

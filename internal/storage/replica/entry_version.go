@@ -22,7 +22,7 @@ const (
 // encodeCommand overwrites buffer, or allocates a larger one.
 func encodeCommand(buffer []byte, command *wire.Command) []byte {
 	buffer = buffer[:0]
-	if command.EntryVersion > wire.EntryVersion1 {
+	if wire.RuleVersionHeader.IsActive(command.EntryVersion) {
 		buffer = append(buffer, versionMarker, byte(command.EntryVersion))
 	}
 	return mustAppendMessage(buffer, command)

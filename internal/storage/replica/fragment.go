@@ -97,7 +97,7 @@ func assembleCommand(batch *kv.Batch, entry *raftpb.Entry, own *proposal) (*wire
 func (r *Replica) proposeFragments(current *Leadership) {
 	state := &r.proposals
 	for state.inFlightFragmentCount < maxInFlightFragments && (state.fragments.proposal != nil || len(state.queuedLarge) > 0) && r.canPropose() {
-		if state.fragments.proposal == nil && r.selectEntryVersion() < wire.EntryVersion2 {
+		if state.fragments.proposal == nil && !wire.RuleFragments.IsActive(r.selectEntryVersion()) {
 			// A node from before fragments reports the same entry version, and would stop at one. The further
 			// proposal in flight keeps small writes from starving this one.
 			r.proposeWhole(current, &state.queuedLarge, maxInFlightProposals+1)

@@ -58,7 +58,7 @@ func (r *Replica) enterGeneration() {
 	}
 	if r.election.versionRaiseTerm != current.Term {
 		// trust-survivors has checked the release of every live replica.
-		r.proposals.entryVersion = max(r.proposals.entryVersion, wire.EntryVersion4)
+		r.proposals.entryVersion = max(r.proposals.entryVersion, wire.RuleMinLastVersion.GetEntryVersion())
 		inFlightCount := len(r.proposals.inFlight)
 		r.propose(current, &proposal{command: &wire.Command{MinLastVersion: r.computeMinLastVersion(current.GetTimeMs(r.config.Peers.ReadClock()))}})
 		if len(r.proposals.inFlight) == inFlightCount {

@@ -213,7 +213,7 @@ func (r *Replica) completeCommand(current *Leadership, next *proposal) bool {
 		next.command.TtlStartMs = max(next.command.TtlStartMs, cmp.Or(write.ttlStartMs, ttlStartMs))
 	}
 	// Beside a slow clock replicated time stands still, and correct request IDs would soon look too new.
-	if len(next.writes) > 0 && next.command.EntryVersion >= wire.EntryVersion4 && current.HasAmbiguousTime(now) {
+	if len(next.writes) > 0 && wire.RuleLaterClock.IsActive(next.command.EntryVersion) && current.HasAmbiguousTime(now) {
 		next.command.LaterClockMs = current.getLaterClockMs(now)
 	}
 	if timeMs == 0 {

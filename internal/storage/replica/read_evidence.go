@@ -33,7 +33,7 @@ func (r *Replica) publishReadVoters(state *wire.ShardState) {
 	published := r.quorumReads.voters.Load()
 	switch {
 	// A leader of entry version 1 may be of a release that ignores the time in its log when it reads.
-	case r.isBelowFloor() || state.GetEntryVersion() < wire.EntryVersion2:
+	case r.isBelowFloor() || !wire.RuleQuorumReads.IsActive(state.GetEntryVersion()):
 		r.quorumReads.voters.Store(nil)
 	case published != nil && published.Descriptor == state.Shard:
 	case formsQuorumWithAnyVoter(state.Shard, r.ID):

@@ -24,7 +24,7 @@ type versionSample struct {
 
 // addSample takes the state of a batch after an entry. An earlier entry version could make a rebuilt replica diverge again.
 func (s *versionSamples) addSample(state *wire.ShardState) {
-	if state.EntryVersion < wire.EntryVersion4 {
+	if !wire.RuleReproducibleVersions.IsActive(state.EntryVersion) {
 		return
 	}
 	s.latest = versionSample{state.AppliedIndex, state.AppliedTerm, state.LastVersion}

@@ -93,7 +93,7 @@ func TestDeadNodeDelaysEntryVersionAndMustUpgradeToReturn(t *testing.T) {
 				time.Sleep(10 * time.Second)
 				s.putValues(2, 100, 0)
 				s.requireNoStoppedNode()
-				if status, err := s.GetStatus(); err != nil || !strings.Contains(fmt.Sprint(status.Problems), "on s2 cannot apply the cluster's entry_version=4") {
+				if status, err := s.GetStatus(); err != nil || !strings.Contains(fmt.Sprint(status.Problems), fmt.Sprint("on s2 cannot apply the cluster's entry_version=", wire.MaxEntryVersion)) {
 					t.Errorf("status=%v, error=%v, expected a problem that asks to upgrade s2", status, err)
 				}
 				nodes.upgrade(s, "s2")
