@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,6 +22,7 @@ type sidecarFlags struct {
 	config         node.SidecarConfig
 	files          security.Files
 	passwordFile   string
+	clientTimeout  string
 	crossPartition *choice
 	ordering       *choice
 }
@@ -64,6 +66,8 @@ func (f *sidecarFlags) register(command *cobra.Command) {
 	flags.Var(f.crossPartition, "cross-partition", "atomic refuses MSET and DEL across partitions; split runs them, MGET and EXISTS partition by partition")
 	flags.Var(f.ordering, "ordering", "connection applies a pipeline's commands in order, as Redis does; partition runs different partitions concurrently")
 	flags.DurationVar(&config.Redis.Timeout, "timeout", resp.DefaultTimeout, "limit of one Redis command, retries included")
+	flags.StringVar(&f.clientTimeout, "client-timeout", "auto",
+		"read timeout of the Redis clients, before which the rest of a pipeline is refused: a `duration`, none, or auto for each library's default")
 	flags.IntVar(&config.Redis.MaxConnections, "max-connections", resp.DefaultMaxConnections, "limit of Redis connections")
 	flags.DurationVar(&f.drainTimeout, "drain-timeout", defaultDrainTimeout, "how long a shutdown waits for commands in progress")
 }
@@ -94,10 +98,29 @@ func (f *sidecarFlags) validate() error {
 			return err
 		}
 	}
+	clientTimeout, err := parseClientTimeout(f.clientTimeout)
+	if err != nil {
+		return err
+	}
+	config.Redis.ClientTimeout = clientTimeout
 	config.AdminAddress, config.Credentials = f.adminListen, f.credentials
 	config.Redis.SplitsAcrossPartitions, config.Redis.Version = f.crossPartition.value == "split", describeVersion()
 	config.Redis.OrdersByPartition = f.ordering.value == "partition"
 	return f.loadSecrets()
+}
+
+// parseClientTimeout returns a value of resp.Options.ClientTimeout.
+func parseClientTimeout(text string) (time.Duration, error) {
+	switch timeout, err := time.ParseDuration(text); {
+	case text == "auto":
+		return 0, nil
+	case text == "none":
+		return resp.NoClientTimeout, nil
+	case err != nil || timeout <= 0:
+		return 0, newUsageError("--client-timeout=%s must be auto, none or a positive duration such as 30s", text)
+	default:
+		return timeout, nil
+	}
 }
 
 // checkClientAddress requires a password besides TLS, because the sidecar lends its token to every client.

@@ -4,20 +4,38 @@
 
 **Symptom.** One `INCR` for each of 50,000 untagged keys in a pipeline of default go-redis failed after 20 s on an idle cluster, and the first key was 4.
 
-**Cause.** Ordered writes to different partitions take one commit each. go-redis gives all replies of a pipeline one deadline of 5 s, and then sends it again on a new
-connection, three times. The documented precaution, a read timeout above `--timeout`, did not cover that. The sidecar also went on with up to 1,024 commands of the closed connection.
+**Cause.** Ordered writes to different shards take one commit each. go-redis gives all replies of a pipeline one deadline, and then sends it again on a new
+connection, three times.
 
-**Fixed.** A pipeline stops at the first failed write to its connection, and it writes every 16 round trips, [later replaced by a time](slow-pipeline-withholds-replies.md) (`resp.TestPipelineOfClosedConnectionStops`). The documents give the real bound, and
-`KVGATE.ACTION id TIMEOUT ms` as the way to end a pipeline before the client's timeout.
+**What does not prevent it.**
 
-**Not fixable: the resend itself.** It is the client's decision, and a Redis server gets it too if a pipeline is long enough. Each way to prevent it fails:
+- Finishing in time. For any timeout some pipeline is longer.
+- Sending replies early. The sidecar [does](slow-pipeline-withholds-replies.md), but go-redis does not extend its deadline.
+- One time limit for all clients. It fails the bulk loads of those without a timeout, such as `redis-cli --pipe`.
+- Recognizing the resend. It is byte for byte the same as an application that runs the same pipeline twice.
 
-- Finishing in time. A write must not be visible before an earlier one on another shard, so each waits for the commit before it. For any timeout some pipeline is longer.
-- Sending replies early. The sidecar does, but go-redis does not extend its deadline.
-- Refusing the rest of a pipeline after a fixed time. The protocol does not carry the client's timeout. Any fixed time is too long for some clients, and fails the bulk loads of those
-  that have no timeout or one per read, such as redis-py and `redis-cli --pipe`.
-- Recognizing the resend. It has no ID, and is byte for byte the same as an application that runs the same pipeline twice.
+**Wrong guess.** From that list we concluded that the bug could not be fixed, since the protocol does not carry the client's timeout. It does carry the
+library's name and version, which give the default.
 
-**Expected failure.** `redis/check_long_pipeline.py` in test/knownissues.
+| Library | Default timeout | Resends after it | Recognized by |
+| --- | --- | --- | --- |
+| go-redis 9.22 to 9.24 | 5 s for all replies | 3 times | `CLIENT SETINFO` |
+| go-redis 9.2 to 9.21 | 3 s for all replies | 3 times | `CLIENT SETINFO` |
+| go-redis 9.0 and 9.1, or with `DisableIdentity` | 3 s, or 5 s | 3 times | `hello` in lower case, without a name |
+| go-redis 8 | 3 s for all replies | 3 times | Nothing: it has no handshake. It needs `--client-timeout=3s` |
+| redis-py 8 | 5 s for each read | 10 times | `CLIENT SETINFO` |
+| redis-py 7.4, ioredis 6.2 | None | | |
+| node-redis 6.4 | 5 s for a command, none for the socket | No | |
 
-**Cost.** None.
+The rows come from the libraries' sources; redis-py 8 was read but not run. The other listed libraries use one of these.
+
+**Fix.** No round trip starts after 60% of the timeout, and each ends by 80%. With one deadline for both, the last write of every long pipeline would have an
+unknown outcome. The rest of the pipeline gets `UNAVAILABLE`, which no library resends.
+
+The time counts from the arrival of the input. The first prototype restarted it whenever a read ended between two commands without filling the buffer, which a long pipeline
+does by chance. Kernel timestamps do not help either, because the tail of a pipeline waits in the sender's buffer. So an input inherits the arrival time of the previous
+one until a read empties the socket (`arrivalClock`).
+
+**Tests.** `TestPipelineEndsBeforeClientTimeout` and `TestRoundTripEndsBeforeClientTimeout` in `resp`, and `TestLongPipelineOfGoRedisAppliesAtMostOnce` in test/redis.
+
+**Cost.** A go-redis client with a longer timeout than the default must declare it. One more system call for each read of 4 KiB or more.

@@ -18,6 +18,7 @@ const (
 	stateTracking
 	stateOrdering
 	stateAction
+	stateClientTimeout
 	stateMulti
 	// stateOther is set by a command whose effect is not known, and only RESET restores it.
 	stateOther
@@ -25,7 +26,7 @@ const (
 	stateWatch
 
 	// keyCommandStates are those on which every command with a key depends.
-	keyCommandStates = stateUser | stateDatabase | stateTracking | stateOrdering | stateAction | stateMulti | stateOther
+	keyCommandStates = stateUser | stateDatabase | stateTracking | stateOrdering | stateAction | stateClientTimeout | stateMulti | stateOther
 )
 
 // refusedStateMessages has the error reply of a command that depends on each state.
@@ -35,6 +36,7 @@ var refusedStateMessages = map[stateSet]string{
 	stateTracking:       "ERR an earlier CLIENT TRACKING of this connection was refused, so a cached reply would never be invalidated; send CLIENT TRACKING OFF",
 	stateOrdering:       "ERR an earlier KVGATE.ORDERING of this connection was refused; send it with CONNECTION or PARTITION",
 	stateAction:         "ERR an earlier KVGATE.ACTION of this connection was refused, so this command would run outside its action; send a valid one",
+	stateClientTimeout:  "ERR an earlier KVGATE.CLIENTTIMEOUT of this connection was refused; send it with a number of milliseconds",
 	stateMulti:          "ERR an earlier MULTI of this connection was refused, so this command would run outside its transaction; send DISCARD",
 	stateOther:          "ERR an earlier RESET or unknown KVGATE command of this connection was refused; send RESET",
 	stateCrossPartition: "ERR an earlier KVGATE.CROSSPARTITION of this connection was refused; send it with ATOMIC or SPLIT",
@@ -69,6 +71,8 @@ func findRequestedState(arguments [][]byte) stateSet {
 		return stateOther
 	case "kvgate.action":
 		return stateAction
+	case "kvgate.clienttimeout":
+		return stateClientTimeout
 	case "kvgate.ordering":
 		return stateOrdering
 	case "kvgate.crosspartition":

@@ -94,7 +94,7 @@ func (s *session) runSplit(command *rediscmd.Command, arguments [][]byte, flags 
 			s.refuseCommand(refusal)
 			return
 		}
-		ctx, cancel := context.WithTimeout(context.Background(), s.server.options.Timeout)
+		ctx, cancel := context.WithTimeout(context.Background(), s.pipeline.shedder.limitTimeout(s.server.options.Timeout))
 		defer cancel()
 		sizeBytes := int64(len(arguments) * splitArgumentBytes)
 		if s.server.splitMemory.Acquire(ctx, sizeBytes) != nil {

@@ -57,6 +57,7 @@ func init() {
 		"kvgate.lookup":         {arity: -2, run: (*session).runLookup},
 		"kvgate.resolve":        {arity: 3, run: (*session).runResolve},
 		"kvgate.crosspartition": {arity: 2, run: (*session).runCrossPartition},
+		"kvgate.clienttimeout":  {arity: 2, run: (*session).runClientTimeout},
 		"kvgate.ordering":       {arity: 2, run: (*session).runOrdering},
 	}
 }
@@ -78,6 +79,10 @@ var unsupportedReasons = map[string]string{
 
 // dispatch answers one command or adds it to the pending calls.
 func (s *session) dispatch(arguments [][]byte) {
+	if string(arguments[0]) == "hello" {
+		s.settings.resemblesGoRedis = true
+		s.updateClientTimeout()
+	}
 	name := foldName(arguments[0])
 	if command := rediscmd.FindCommand(name); command != nil && s.isAuthenticated {
 		s.dispatchData(command, arguments, nil)

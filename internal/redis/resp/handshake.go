@@ -136,8 +136,10 @@ func (s *session) runClient(arguments [][]byte) {
 		s.replyOKUnless(setClientAttribute(&s.settings.name, arguments[2]))
 	case matches("setinfo", 4) && rediscmd.IsKeyword(arguments[2], "lib-name"):
 		s.replyOKUnless(setClientAttribute(&s.settings.libraryName, arguments[3]))
+		s.updateClientTimeout()
 	case matches("setinfo", 4) && rediscmd.IsKeyword(arguments[2], "lib-ver"):
 		s.replyOKUnless(setClientAttribute(&s.settings.libraryVersion, arguments[3]))
+		s.updateClientTimeout()
 	case matches("info", 2):
 		s.reply(encodeVerbatim(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n",
 			s.id, s.connection.RemoteAddr(), s.connection.LocalAddr(), s.settings.name, defaultUser,

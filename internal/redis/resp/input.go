@@ -102,6 +102,13 @@ func (i *input) readAhead() bool {
 	return true
 }
 
+// hasUnreadData reports whether Read would return data without waiting.
+func (i *input) hasUnreadData() bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return len(i.chunks) > 0 || i.hasSocketData()
+}
+
 // hasSocketData reports whether the kernel has unread bytes of the connection. It does not block.
 func (i *input) hasSocketData() (hasData bool) {
 	socket, isSocket := unwrapTLS(i.connection).(syscall.Conn)

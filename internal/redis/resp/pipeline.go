@@ -83,6 +83,9 @@ type pipeline struct {
 	sendReplies func() bool
 	// silentSince is when the current input or segment started, or sendReplies last sent something.
 	silentSince time.Time
+	// arrivedAt is when the current input arrived, from which clientTimeout counts.
+	arrivedAt     time.Time
+	clientTimeout clientTimeout
 	// ordersByPartition is set if commands on different partitions may take effect in any order.
 	ordersByPartition bool
 	// unresolved has the writes whose outcome is unknown. Such a write could
@@ -144,16 +147,20 @@ func (p *pipeline) emitFinishedCalls(calls []call, emit func(*call) error) (coun
 }
 
 // prepareToWait precedes each round trip, and any other wait of a command. It sends the replies that are due. If the
-// connection is closing, it refuses the rest of the pipeline and returns that refusal, which the command must answer with.
+// connection is closing or the client is about to time out, it refuses the rest of the pipeline and returns that
+// refusal, which the command must answer with.
 func (p *pipeline) prepareToWait() *wire.Result {
 	if time.Since(p.silentSince) >= p.server.options.Timeout/sendIntervalDivisor && p.sendReplies() {
 		p.silentSince = time.Now()
 	}
-	if !p.server.isDrainOver.Load() && !p.shedder.isPasswordRemoved() && p.writer.getError() == nil {
-		return nil
+	refusal := p.applyClientTimeout()
+	if p.server.isDrainOver.Load() || p.shedder.isPasswordRemoved() || p.writer.getError() != nil {
+		refusal = closingRefusal
 	}
-	p.refusals.refuseAll(closingRefusal)
-	return closingRefusal
+	if refusal != nil {
+		p.refusals.refuseAll(refusal)
+	}
+	return refusal
 }
 
 // waitForClient blocks while the client has too many unread replies. It returns an error once the client is gone.

@@ -48,7 +48,7 @@ func (p *pipeline) executeOperations(operations []*wire.Operation) []*wire.Resul
 			p.results[index] = responseFullResult
 		}
 	}
-	deadline := time.Now().Add(p.server.options.Timeout)
+	deadline := time.Now().Add(p.shedder.limitTimeout(p.server.options.Timeout))
 	for index, sizeBytes := range droppedSizes {
 		if sizeBytes > 0 {
 			p.results[index] = p.fetchReserved(operations[index], sizeBytes, deadline)

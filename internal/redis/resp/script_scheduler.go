@@ -23,7 +23,7 @@ type scriptScheduler struct {
 func (s *scriptScheduler) submitJob(partitionKey string, job *scriptJob) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	job.done, job.deadline = make(chan struct{}), time.Now().Add(job.shedder.server.options.Timeout)
+	job.done, job.deadline = make(chan struct{}), time.Now().Add(job.shedder.limitTimeout(job.shedder.server.options.Timeout))
 	if deadline := job.shedder.scope.deadline; !deadline.IsZero() && deadline.Before(job.deadline) {
 		job.deadline = deadline
 	}

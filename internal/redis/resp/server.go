@@ -43,6 +43,9 @@ const drainTimeout = 2 * time.Second
 type Options struct {
 	// Timeout (default DefaultTimeout) bounds each operation, retries included.
 	Timeout time.Duration
+	// ClientTimeout is the time after which clients send an unanswered pipeline again, or NoClientTimeout. The default is
+	// that of each connection's library. The server refuses the rest of a pipeline before that time.
+	ClientTimeout time.Duration
 	// CheckPassword is nil if clients need not authenticate.
 	CheckPassword func(password []byte) bool
 	// SplitsAcrossPartitions lets MGET, MSET, DEL and EXISTS run partition by partition, as proxies for

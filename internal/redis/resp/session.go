@@ -53,6 +53,7 @@ type session struct {
 	latestSegment *segment
 	sequences     sequenceTable
 	continuation  continuation
+	arrivals      arrivalClock
 	// emitReply is bound once, since a method value per batch would allocate.
 	emitReply func(*call) error
 	// err ends the session once the current command is handled.
@@ -75,7 +76,11 @@ type session struct {
 type settings struct {
 	protocolVersion                   int
 	name, libraryName, libraryVersion string
-	splitsAcrossPartitions            bool
+	// resemblesGoRedis is set by a HELLO in lower case, which go-redis 9 sends even if it does not name itself.
+	resemblesGoRedis bool
+	// declaredTimeout has the meaning of Options.ClientTimeout.
+	declaredTimeout        time.Duration
+	splitsAcrossPartitions bool
 	// ordersByPartition is pipeline.ordersByPartition for an action that does not set it, and outside actions.
 	ordersByPartition bool
 }
@@ -107,6 +112,8 @@ func (s *session) newResponseCharge() quota.Charge {
 
 func (s *session) resetSettings() {
 	s.settings = settings{protocolVersion: 2, splitsAcrossPartitions: s.server.options.SplitsAcrossPartitions}
+	s.settings.declaredTimeout = s.server.options.ClientTimeout
+	s.updateClientTimeout()
 	s.setAuthenticated(s.server.options.CheckPassword == nil)
 	s.endTransaction()
 	s.refusedStates, s.settings.ordersByPartition = 0, s.server.options.OrdersByPartition
@@ -146,9 +153,12 @@ func (s *session) answerInput() error {
 	s.acquireWorkspace()
 	defer s.releaseWorkspace()
 	s.pipeline.silentSince = time.Now()
+	isBehind := s.reader.wasFilled || s.reader.recentBytes >= minSplitBytes && s.input.hasUnreadData()
+	s.pipeline.arrivedAt = s.arrivals.recordRead(s.pipeline.silentSince, isBehind)
 	parseErr := s.handleInput()
 	s.protectIfAuthenticated()
 	s.submitPending()
+	s.arrivals.recordAnswer(time.Now(), s.input.hasUnreadData)
 	// A failure is not held back: a write that arrived meanwhile would start a new pipeline, and overtake the failed one.
 	mayWait := s.pipeline.shedder.scope.action == nil && !s.pipeline.refusals.isActive()
 	s.pipeline.shedder.finishInput(s.finishInput(), mayWait)

@@ -48,6 +48,8 @@ type shedder struct {
 	server *Server
 	// scope takes over the decision and the execution while it has an action.
 	scope actionScope
+	// deadline, unless zero, ends each round trip before the client's timeout.
+	deadline time.Time
 	// password is the one that authenticated the connection. Its bytes do not change.
 	password []byte
 	// socket is nil unless the connection implements it.
@@ -174,7 +176,18 @@ func (s *shedder) measureRound(waitForResults func() []*wire.Result) []*wire.Res
 	return results
 }
 
+// limitTimeout returns timeout, or the time until s.deadline if that is less.
+func (s *shedder) limitTimeout(timeout time.Duration) time.Duration {
+	if s.deadline.IsZero() {
+		return timeout
+	}
+	return min(timeout, time.Until(s.deadline))
+}
+
 func (s *shedder) executeWithin(timeout time.Duration, operations []*wire.Operation, results []*wire.Result) []*wire.Result {
+	if timeout = s.limitTimeout(timeout); timeout <= 0 {
+		return append(results, slices.Repeat([]*wire.Result{clientDeadlineRefusal}, len(operations))...)
+	}
 	if s.scope.action != nil {
 		return s.scope.executeOperations(s.server.actions, operations, timeout, results)
 	}

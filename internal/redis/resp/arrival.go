@@ -1,0 +1,36 @@
+package resp
+
+import "time"
+
+// arrivalPrecision is the age below which a session does not ask the kernel whether more input is waiting.
+const arrivalPrecision = 20 * time.Millisecond
+
+// An arrivalClock estimates the earliest time at which the client can have sent an input. Kernel timestamps are too
+// late for that, because a long pipeline waits in the sender's buffers until the sidecar reads.
+type arrivalClock struct {
+	// unreadSince precedes the arrival of all unread input. It is zero if there was none when the latest input was answered.
+	unreadSince time.Time
+	// isBehind is set if the latest read left input unread.
+	isBehind bool
+}
+
+// recordRead returns the arrival time of the input that has been read at now.
+func (c *arrivalClock) recordRead(now time.Time, hasUnreadInput bool) (arrivedAt time.Time) {
+	arrivedAt = c.unreadSince
+	if arrivedAt.IsZero() {
+		arrivedAt = now
+	}
+	c.isBehind = hasUnreadInput
+	c.unreadSince = now
+	if hasUnreadInput {
+		c.unreadSince = arrivedAt
+	}
+	return arrivedAt
+}
+
+// recordAnswer precedes the last replies to an input, so the client's reaction to them is not taken for waiting input.
+func (c *arrivalClock) recordAnswer(now time.Time, hasUnreadInput func() bool) {
+	if !c.isBehind && now.Sub(c.unreadSince) < arrivalPrecision || !hasUnreadInput() {
+		c.unreadSince = time.Time{}
+	}
+}
