@@ -61,7 +61,7 @@ func newNodeActionCommand(action, summary, confirmation string, newRequest func(
 func (f *clientFlags) sendAdminAction(command *cobra.Command, request *wire.ClusterAdminRequest) (state *wire.ClusterState, err error) {
 	err = f.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) (err error) {
 		request.ClusterId = f.selector.ClusterID
-		addresses = controller.PreferUpgradedNodes(ctx, pool, findStorageAddresses(ctx, pool, addresses))
+		addresses = findStorageAddresses(ctx, pool, addresses)
 		if state, err = controller.Administer(ctx, pool, addresses, request); err != nil {
 			return classifyAdminError(err)
 		}
@@ -115,9 +115,7 @@ func areNodesEmpty(status admin.Status, nodes []*wire.Node) bool {
 	for _, node := range nodes {
 		isListed := false
 		for _, listed := range status.Nodes {
-			// A node of an earlier release lists a replaced identity as active.
-			isReplaced := !listed.Live && listed.State == "active" && listed.ReplicaCount == 0
-			if listed.ID != fmt.Sprintf("%016x", node.Id) && (listed.Name != node.Name || listed.Address != node.Address || isReplaced) {
+			if listed.ID != fmt.Sprintf("%016x", node.Id) && (listed.Name != node.Name || listed.Address != node.Address) {
 				continue
 			}
 			if isListed = true; listed.ReplicaCount > 0 || listed.State == "active" {

@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/kiwave/kvgate/internal/admin"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -44,23 +43,5 @@ func TestCommandsThatPermitAStop(t *testing.T) {
 		requireResult(t, "status --check", test.checkCode, test.checkText)
 		requireResult(t, "status --wait 1ms", test.checkCode, test.checkText)
 		requireResult(t, "node drain --wait 1ms s0", test.drainCode, "s0")
-	}
-}
-
-func TestReplacedIdentityThatIsListedAsActiveDoesNotHoldUpADrain(t *testing.T) {
-	drained := &wire.Node{Id: 2, Name: "s0", Address: "s0:1", State: wire.NodeState_NODE_STATE_DRAINING}
-	other := &wire.Node{Id: 1, Name: drained.Name, Address: drained.Address}
-	for _, test := range []struct {
-		nodes   []*wire.NodeStatus
-		isEmpty bool
-	}{
-		{[]*wire.NodeStatus{{Node: other}, {Node: drained, Live: true}}, true},
-		{[]*wire.NodeStatus{{Node: other, ReplicaCount: 1}, {Node: drained, Live: true}}, false},
-		{[]*wire.NodeStatus{{Node: other, Live: true}, {Node: drained}}, false},
-		{[]*wire.NodeStatus{{Node: other}}, false},
-	} {
-		if isEmpty := areNodesEmpty(admin.NewStatus(&wire.ClusterStatus{Nodes: test.nodes}), []*wire.Node{drained}); isEmpty != test.isEmpty {
-			t.Errorf("isEmpty=%t for nodes=%v", isEmpty, test.nodes)
-		}
 	}
 }

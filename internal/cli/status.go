@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kiwave/kvgate/internal/admin"
-	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/transport"
 )
 
@@ -41,9 +40,7 @@ func (f *clientFlags) fetchStatus(ctx context.Context) (admin.Status, error) {
 		return admin.Status{}, err
 	}
 	defer connection.pool.Close()
-	ctx, cancel := context.WithTimeout(ctx, f.timeout)
-	defer cancel()
-	return admin.NewStatus(controller.PreferUpgradedStatus(ctx, connection.pool, connection.status)), nil
+	return admin.NewStatus(connection.status), nil
 }
 
 // waitForStatus polls until isReached holds or timeout has passed, and returns the last outcome. It

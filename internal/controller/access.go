@@ -44,7 +44,7 @@ func ChangeAccess(ctx context.Context, pool *transport.Pool, addresses []string,
 	if err != nil {
 		return nil, err
 	}
-	state, err := Administer(ctx, pool, PreferUpgradedNodes(ctx, pool, ListLiveAddresses(status)), &wire.ClusterAdminRequest{
+	state, err := Administer(ctx, pool, ListLiveAddresses(status), &wire.ClusterAdminRequest{
 		Action: &wire.ClusterAdminRequest_ChangeAccess{ChangeAccess: change}, ClusterId: status.ClusterId,
 	})
 	if err != nil {

@@ -39,10 +39,6 @@ func (c *adminChange) sendAttempt(ctx context.Context, address string) (*wire.Cl
 				return nil, err
 			}
 			c.request.ExpectedStateVersion = current.GetVersion()
-		} else if needsStateVersion(c.request) {
-			if err := c.checkRetry(ctx, address); err != nil {
-				return nil, err
-			}
 		}
 		state, err := callAdmin(ctx, c.pool, address, wire.Method_METHOD_CLUSTER_ADMIN, c.request)
 		rejection, isRejected := errors.AsType[*RequestError](err)
@@ -59,19 +55,6 @@ func (c *adminChange) sendAttempt(ctx context.Context, address string) (*wire.Cl
 func (c *adminChange) readState(ctx context.Context, address string) (*wire.ClusterState, error) {
 	read := &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_ReadState{ReadState: true}, ClusterId: c.request.ClusterId}
 	return callAdmin(ctx, c.pool, address, wire.Method_METHOD_CLUSTER_ADMIN, read)
-}
-
-// checkRetry checks ExpectedStateVersion in place of a node of a release before entry version 4, which ignores it.
-func (c *adminChange) checkRetry(ctx context.Context, address string) error {
-	report, err := fetchReport(ctx, c.pool, address, clientCallTimeout, nil)
-	if err != nil || report.MaxEntryVersion >= wire.EntryVersion4 {
-		return err
-	}
-	current, err := c.readState(ctx, address)
-	if err == nil && current.GetVersion() != c.request.ExpectedStateVersion {
-		err = fmt.Errorf("%w: %s; the cluster state has changed to version=%d since", errOutcomeUnknown, c.unansweredErr.Error(), current.GetVersion())
-	}
-	return err
 }
 
 // needsStateVersion is false for a read, for a configuration, whose condition is its revision, and for a change of

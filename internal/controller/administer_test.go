@@ -12,23 +12,11 @@ import (
 
 // administerThroughProxy sends request through a proxy, which gives the first attempt that is no read to intercept.
 func (c *fakeCluster) administerThroughProxy(request *wire.ClusterAdminRequest, intercept func(call *transport.Call, forward func())) error {
-	return c.administerThroughRelease(wire.MaxEntryVersion, request, intercept)
-}
-
-// administerThroughRelease makes the proxy act as a node with maxEntryVersion.
-func (c *fakeCluster) administerThroughRelease(maxEntryVersion uint32, request *wire.ClusterAdminRequest, intercept func(call *transport.Call, forward func())) error {
 	listener, err := c.network.Host("proxy").Listen(":1")
 	requireNoError(c.t, err)
 	var hasIntercepted atomic.Bool
 	server := transport.NewServer(func(call *transport.Call) {
-		if call.Method == wire.Method_METHOD_NODE_REPORT {
-			call.Reply(&wire.NodeReport{MaxEntryVersion: maxEntryVersion})
-			return
-		}
 		attempt, response := decodeRequest(c.t, call, &wire.ClusterAdminRequest{}), &wire.AdminResponse{}
-		if maxEntryVersion < wire.EntryVersion4 {
-			attempt.ExpectedStateVersion = 0
-		}
 		forward := func() {
 			if err := c.pool.Get(c.nodes[1].node.Address).Call(c.t.Context(), call.Method, attempt, response); err != nil {
 				c.t.Error(err)
@@ -111,25 +99,6 @@ func TestRetryAfterALostResponseNeitherAppliesAgainNorDeniesTheChange(t *testing
 				}
 			})
 		}
-	}
-}
-
-func TestRetryOnAnEarlierReleaseDoesNotUndoALaterChange(t *testing.T) {
-	for _, isApplied := range []bool{false, true} {
-		runWithCluster(t, 4, func(t *testing.T, c *fakeCluster) {
-			c.bootstrapCluster()
-			err := c.administerThroughRelease(wire.EntryVersion3, newDrainRequest("storage-0"), func(call *transport.Call, forward func()) {
-				if isApplied {
-					forward()
-					c.commitRequest(newUndrainRequest("storage-0"))
-				}
-				call.CloseConnection()
-			})
-			if (err != nil) != isApplied || errors.As(err, new(*RequestError)) {
-				t.Errorf("error=%v with isApplied=%t", err, isApplied)
-			}
-			requireEqual(t, "is draining", c.readState().Nodes[0].State == wire.NodeState_NODE_STATE_DRAINING, !isApplied)
-		})
 	}
 }
 

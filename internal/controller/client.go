@@ -122,16 +122,6 @@ func fetchStatusFrom(ctx context.Context, pool *transport.Pool, address string) 
 	return status, nil
 }
 
-// PreferUpgradedNodes moves the addresses of the nodes with this release's entry version to the front. A node of
-// an earlier release takes a replaced identity for a node of its own.
-func PreferUpgradedNodes(ctx context.Context, pool *transport.Pool, addresses []string) []string {
-	isUpgraded := map[string]bool{}
-	for _, report := range collectReports(ctx, pool, addresses, statusHedgeDelay) {
-		isUpgraded[report.Node.Address] = report.MaxEntryVersion >= wire.MaxEntryVersion
-	}
-	return slices.SortedStableFunc(slices.Values(addresses), func(a, b string) int { return toInt(isUpgraded[b]) - toInt(isUpgraded[a]) })
-}
-
 // ListDrainingNodes returns the draining nodes in state that an administrative request names by nameOrID.
 func ListDrainingNodes(state *wire.ClusterState, nameOrID string) (nodes []*wire.Node) {
 	for _, node := range state.GetNodes() {

@@ -20,7 +20,7 @@ func listClockConflicts(view *clusterView) []string {
 		for index, voter := range shard.voters {
 			for _, other := range shard.voters[:index] {
 				ahead, behind := voter.node, other.node
-				// A node of an earlier release reports no conflict.
+				// Either node may be down, or may not have measured the conflict yet.
 				leadMs := cmp.Or(findPeerReport(behind, ahead).GetClockConflictMs(), -findPeerReport(ahead, behind).GetClockConflictMs())
 				if leadMs < 0 {
 					ahead, behind, leadMs = behind, ahead, -leadMs

@@ -92,8 +92,7 @@ func judgeChildren(view *clusterView, shard *shardView, replicaID, checksumIndex
 func (p *planner) isolateCorruptReplicas(shard *shardPlan) {
 	var minLastVersion uint64
 	for _, replica := range slices.Concat(shard.voters, shard.learners) {
-		// A node of an earlier release knows no mark.
-		if !p.isCorrupt(shard, replica) || replica.report.GetShard() == nil || replica.node.report.MaxEntryVersion < wire.EntryVersion4 {
+		if !p.isCorrupt(shard, replica) || replica.report.GetShard() == nil {
 			continue
 		}
 		if shard.leader != nil {

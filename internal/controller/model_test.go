@@ -31,11 +31,10 @@ type modelCluster struct {
 type modelNode struct {
 	incarnation uint64
 	// downSince is zero while the node runs.
-	downSince     time.Time
-	isSilent      bool
-	diskFull      bool
-	diskFreeBytes uint64
-	// diskReserveBytes is 0 for a node of an earlier release.
+	downSince        time.Time
+	isSilent         bool
+	diskFull         bool
+	diskFreeBytes    uint64
 	diskReserveBytes uint64
 	// cutPeer is a node that this one cannot reach. It learns that from the heartbeats that start with their first common shard.
 	cutPeer      *wire.Node
@@ -55,11 +54,12 @@ type modelShard struct {
 }
 
 type modelReplica struct {
-	id            uint64
-	descriptor    *wire.ShardDescriptor
-	caughtUpAt    time.Time
-	isCorrupt     bool
-	checksumIndex uint64
+	id              uint64
+	descriptor      *wire.ShardDescriptor
+	caughtUpAt      time.Time
+	isCorrupt       bool
+	isMarkedCorrupt bool
+	checksumIndex   uint64
 }
 
 func newTestNode(index, zoneCount int) *wire.Node {
@@ -208,6 +208,7 @@ func (m *modelCluster) buildReplicaReport(shard *modelShard, nodeID uint64) *wir
 		LeaderNodeId: shard.leaderNodeID, Serving: nodeID == shard.leaderNodeID,
 		CaughtUp:      shard.leaderNodeID != 0 && m.isCaughtUp(shard, nodeID),
 		ChecksumIndex: replica.checksumIndex, Checksum: replica.checksumIndex + uint64(toInt(replica.isCorrupt)),
+		Corrupt: replica.isMarkedCorrupt,
 	}
 	if report.Usage = shard.usage; shard.usage != nil && !report.Serving {
 		report.Usage = &wire.ShardUsage{SizeBytes: shard.usage.SizeBytes}
@@ -278,6 +279,12 @@ func (m *modelCluster) applyStep(request *wire.ShardAdminRequest) {
 		replica := shard.replicaByNodeID[request.NodeId]
 		m.require(proof.ProvesRemoval(replica.id) && shard.descriptor.FindReplica(replica.id) == nil, request, "destroys a member")
 		delete(shard.replicaByNodeID, request.NodeId)
+		return
+	}
+	if request.GetMarkCorrupt() != 0 {
+		replica := shard.replicaByNodeID[request.NodeId]
+		m.require(replica.isCorrupt && replica.id == request.GetMarkCorrupt(), request, "marks a sound replica")
+		replica.isMarkedCorrupt = true
 		return
 	}
 	m.require(request.NodeId == shard.leaderNodeID, request, "the recipient is not the leader")

@@ -168,21 +168,6 @@ func TestExpectedFailureShardWithoutMarginLeavesItsZone(t *testing.T) {
 	d.requireReplicated(1)
 }
 
-// A node of an earlier release reports no reserve, so its disk may be as full as that of the spare.
-func TestShardsKeepTheirZoneBesideNodesOfUnknownSpace(t *testing.T) {
-	for _, isRepair := range []bool{false, true} {
-		d := newDiskModel(t, 1, 4, 1<<20, 1<<20)
-		d.state.Nodes[2].State = wire.NodeState_NODE_STATE_DRAINING
-		d.setFreeBytes(d.joinNode(newTestNode(3, 3)), testReserveBytes*4/3).diskReserveBytes = 0
-		d.addSpare(5, testReserveBytes/3)
-		if isRepair {
-			d.stopNode(d.state.Nodes[2], false)
-		}
-		d.runWithDisks(5 * time.Minute)
-		d.requireReplicated(0)
-	}
-}
-
 func TestMarginNeverTakesTheLastCopyOutsideAZone(t *testing.T) {
 	for _, isRepair := range []bool{false, true} {
 		d := newDiskModel(t, 1, 4, 1<<20, 1<<20)
@@ -231,19 +216,6 @@ func TestExpectedFailureLastCopyOutsideAZoneFillsSpare(t *testing.T) {
 	d.state.Nodes[1].State = wire.NodeState_NODE_STATE_DRAINING
 	d.runWithDisks(5 * time.Minute)
 	d.requireSpareFills(d.startDrain(45 << 20))
-}
-
-func TestDrainedOldNodeLeavesTheMarginInForce(t *testing.T) {
-	d := newDiskModel(t, 1, 8, 7<<20, 7<<20)
-	drained := d.joinNode(newTestNode(4, 3))
-	d.state.FindNode(drained.Id).State = wire.NodeState_NODE_STATE_DRAINING
-	d.setFreeBytes(drained, 100<<30).diskReserveBytes = 0
-	spare := d.startDrain(45 << 20)
-	d.runWithDisks(2 * time.Minute)
-	d.capacityBytes[spare.Id] -= testReserveBytes / 3
-	d.runWithDisks(time.Minute)
-	requireEqual(t, "full_round_count", d.fullRoundCount, 0)
-	d.requireReplicated(5)
 }
 
 // requireSpareFills expects a full disk after the growth that TestDrainAndRepairLeaveSpaceForTheLog survives.

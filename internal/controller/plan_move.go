@@ -155,7 +155,7 @@ func (p *planner) expectsBetterZone(shard *shardPlan, others []*nodePlan, target
 		// The peers of a node that has just returned may not have reached it yet.
 		return (node.isHealthy() || mayReturn) && countSameZone(others, node) < countSameZone(others, target) &&
 			(!node.hasLongRun || p.reachesMembers(others, node)) &&
-			!shard.wouldFillDisk(node, 0) && p.computePlacementCost(shard, others, node) < p.computePlacementCost(shard, others, target)
+			!shard.wouldFillDisk(node, 0) && computePlacementCost(shard, others, node) < computePlacementCost(shard, others, target)
 	})
 }
 
@@ -201,7 +201,7 @@ func (p *planner) startFullDiskMove(shard *shardPlan) {
 	}
 }
 
-// hasKnownSpace is false for a node of an earlier release, and for a file system that reports no size.
+// hasKnownSpace is false for a file system that reports no size.
 func (n *nodeView) hasKnownSpace() bool {
 	return n.report.GetDiskReserveBytes() > 0 && n.report.DiskFreeBytes > 0
 }
@@ -226,11 +226,10 @@ func (s *shardPlan) lacksMargin(node *nodePlan, additionalBytes uint64) bool {
 }
 
 // computePlacementCost ranks, from the worst: a disk that the shard would fill, all voters in one zone, a missing margin, and two voters in
-// one zone. It ignores the margin while that of a possible target is unknown, which would otherwise win with any free space.
-func (p *planner) computePlacementCost(shard *shardPlan, others []*nodePlan, node *nodePlan) int {
-	hasUnknownTarget := slices.ContainsFunc(p.nodesWithoutReserve, func(other *nodeView) bool { return shard.descriptor.FindReplicaOnNode(other.Id) == nil })
+// one zone.
+func computePlacementCost(shard *shardPlan, others []*nodePlan, node *nodePlan) int {
 	sameZoneCount := countSameZone(others, node)
-	return toInt(shard.wouldFillDisk(node, 0))<<3 | toInt(sameZoneCount > 1)<<2 | toInt(!hasUnknownTarget && shard.lacksMargin(node, 0))<<1 | toInt(sameZoneCount > 0)
+	return toInt(shard.wouldFillDisk(node, 0))<<3 | toInt(sameZoneCount > 1)<<2 | toInt(shard.lacksMargin(node, 0))<<1 | toInt(sameZoneCount > 0)
 }
 
 // lacksSpaceForReplica is false for a node whose space is unknown.
@@ -256,7 +255,7 @@ func (p *planner) chooseTarget(shard *shardPlan, others []*nodePlan, successor *
 		}
 		newPeerCount, exceedsLimit := p.countNewPeers(others, node)
 		load := 8*node.voterCount + (newPeerCount+8*toInt(exceedsLimit))*meanVoterCount
-		cost := [4]int{toInt(!p.reachesMembers(others, node)), p.computePlacementCost(shard, others, node), toInt(node != successor), load}
+		cost := [4]int{toInt(!p.reachesMembers(others, node)), computePlacementCost(shard, others, node), toInt(node != successor), load}
 		if (best == nil || slices.Compare(cost[:], bestCost[:]) < 0) && !isUnreachable(shard.leader.node, node.nodeView, 0, 0) {
 			best, bestCost = node, cost
 		}

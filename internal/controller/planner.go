@@ -43,8 +43,6 @@ type planner struct {
 	hasCurrentDescriptors bool
 	// maxShardSizeBytes is the size of the largest measured shard.
 	maxShardSizeBytes uint64
-	// nodesWithoutReserve are the healthy nodes that report no disk reserve, as those of an earlier release.
-	nodesWithoutReserve []*nodeView
 }
 
 type nodePlan struct {
@@ -125,9 +123,6 @@ func newPlanner(view *clusterView, past *history, now time.Time) *planner {
 			zones = append(zones, node.Zone)
 		}
 		observed := past.nodes[node.Id]
-		if node.isHealthy() && node.report.DiskReserveBytes == 0 {
-			p.nodesWithoutReserve = append(p.nodesWithoutReserve, node)
-		}
 		p.nodes = append(p.nodes, &nodePlan{
 			nodeView:      node,
 			zoneIndex:     slices.Index(zones, node.Zone),

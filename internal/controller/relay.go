@@ -42,9 +42,8 @@ func (l *controlLoop) pollReports(addresses []string) []*wire.NodeReport {
 
 	isDirect, relayAddresses := map[string]bool{}, []string(nil)
 	for _, report := range reports {
-		if isDirect[report.Node.Address] = true; report.MaxEntryVersion >= wire.EntryVersion4 {
-			relayAddresses = append(relayAddresses, report.Node.Address)
-		}
+		isDirect[report.Node.Address] = true
+		relayAddresses = append(relayAddresses, report.Node.Address)
 	}
 	next := relayTable{}
 	for index, address := range addresses {

@@ -80,12 +80,11 @@ func (s *shardView) isAbandoned() bool {
 
 // listRetirableNodes returns the removed and the replaced nodes that are members of no shard, so that config_index
 // refuses any promotion of theirs that is in flight. A replaced node that returns before then catches up, and needs no
-// rebuild. It also stays while a controller without entry version 4, which would give it replicas and fence no
-// promotion, can take over.
+// rebuild.
 func (v *clusterView) listRetirableNodes() []*wire.Node {
 	var retirable []*wire.Node
 	for _, node := range v.nodes {
-		isCandidate := node.IsRemoving() || node.isReplaced() && v.state.EntryVersion >= wire.EntryVersion4
+		isCandidate := node.IsRemoving() || node.isReplaced()
 		if isCandidate && v.hasCurrentDescriptors && node.memberShardCount == 0 {
 			retirable = append(retirable, node.Node)
 		}

@@ -159,17 +159,3 @@ func TestNameMeansIdentityWithReplicasWhileBothAreDown(t *testing.T) {
 		requireEqual(t, "both are removing", used.IsRemoving() && empty.IsRemoving(), true)
 	}
 }
-
-func TestUpgradedNodeIsPreferred(t *testing.T) {
-	runWithCluster(t, 3, func(t *testing.T, c *fakeCluster) {
-		addresses := c.listAddresses()
-		c.runLocked(func() {
-			c.modifyReport = func(report *wire.NodeReport) {
-				report.MaxEntryVersion = wire.MaxEntryVersion - uint32(toInt(report.Node.Address != addresses[2]))
-			}
-		})
-		if sorted, expected := PreferUpgradedNodes(t.Context(), c.pool, addresses), []string{addresses[2], addresses[0], addresses[1]}; !slices.Equal(sorted, expected) {
-			t.Errorf("addresses=%v, expected %v", sorted, expected)
-		}
-	})
-}

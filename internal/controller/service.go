@@ -32,8 +32,6 @@ type Service struct {
 	updateSlots chan struct{}
 	relaySlots  chan struct{}
 	statusCalls chan *transport.Call
-	// departureRequests has capacity 1.
-	departureRequests chan struct{}
 
 	// mutex orders the start of a request's goroutine with Close.
 	mutex      sync.Mutex
@@ -52,8 +50,6 @@ func Start(config Config) *Service {
 		updateSlots: make(chan struct{}, maxConcurrentUpdates),
 		relaySlots:  make(chan struct{}, maxConcurrentRelays),
 		statusCalls: make(chan *transport.Call, maxQueuedStatusCalls),
-
-		departureRequests: make(chan struct{}, 1),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if config.Registerer != nil {
@@ -61,7 +57,6 @@ func Start(config Config) *Service {
 	}
 	s.goroutines.Go(s.serveStatusCalls)
 	s.goroutines.Go(s.runControlLoop)
-	s.goroutines.Go(s.serveDepartureRequests)
 	return s
 }
 
@@ -125,11 +120,7 @@ func (s *Service) startUpdate(call *transport.Call, request interface{ Unmarshal
 		}
 		ctx, cancel := context.WithTimeout(s.ctx, updateTimeout)
 		defer cancel()
-		state, err := update(ctx)
-		if mayNeedDepartureRepair(state) {
-			s.requestDepartureRepair()
-		}
-		call.Reply(newAdminResponse(state, err))
+		call.Reply(newAdminResponse(update(ctx)))
 	})
 }
 

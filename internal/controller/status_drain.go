@@ -81,7 +81,7 @@ func (s *Service) explainBlockedDrains(view *clusterView, status *wire.ClusterSt
 // more than maxProbedTargetCount. No report shows such a link, because the controller adds no learner that would start its heartbeats.
 func (s *Service) probeControllerLinks(p *planner, drains []pendingDrain) {
 	index := slices.IndexFunc(p.shards, func(shard *shardPlan) bool { return shard.descriptor.ShardId == wire.MetadataShardID })
-	if index < 0 || p.shards[index].leader == nil || p.shards[index].leader.node.report.MaxEntryVersion < wire.EntryVersion4 {
+	if index < 0 || p.shards[index].leader == nil {
 		return
 	}
 	controller, isProbed := p.getNode(p.shards[index].leader), map[*nodePlan]bool{}
