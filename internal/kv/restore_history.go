@@ -10,7 +10,7 @@ import (
 // own history that they follow every step on which they depend. See journal/backup.md.
 
 func (b *Batch) checksHistory(step *wire.RestoreStep) bool {
-	return step.ChecksHistory && b.state.EntryVersion >= wire.EntryVersion2
+	return step.ChecksHistory && wire.RuleRestoreHistory.IsActive(b.state.EntryVersion)
 }
 
 // recordLoad returns a copy of lastLoads with the current entry, and that entry's encoded position.

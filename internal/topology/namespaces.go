@@ -158,8 +158,9 @@ func dropNamespace(config *wire.ClusterConfig, id uint32) error {
 
 func dropIDs(config *wire.ClusterConfig, ids *wire.NamespaceSet) {
 	config.DroppedNamespaces = config.DroppedNamespaces.Union(ids)
-	config.Namespaces = slices.DeleteFunc(config.Namespaces, func(namespace *wire.Namespace) bool { return ids.Contains(namespace.Id) })
+	isDropped := func(namespace *wire.Namespace) bool { return ids.Contains(namespace.Id) }
+	config.Namespaces = slices.DeleteFunc(config.Namespaces, isDropped)
 	config.Restores = slices.DeleteFunc(config.Restores, func(restore *wire.NamespaceRestore) bool {
-		return config.DroppedNamespaces.Covers(wire.CollectNamespaceIDs(restore.ListNamespaces()))
+		return slices.ContainsFunc(restore.ListNamespaces(), isDropped)
 	})
 }

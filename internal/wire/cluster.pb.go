@@ -595,7 +595,7 @@ func (x *ClusterConfig) GetRestores() []*NamespaceRestore {
 	return nil
 }
 
-// NamespaceRestore loads namespaces of a backup under new IDs. It is removed when all of them are dropped.
+// NamespaceRestore loads namespaces of a backup under new IDs. It is removed when one of them is dropped.
 type NamespaceRestore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first namespace ID that it has reserved.
