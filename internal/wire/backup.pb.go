@@ -185,7 +185,9 @@ type BackupRecord struct {
 	// For an opaque ID whose result has user data: the Unix millisecond that the watermark must reach to expire it.
 	ResultEndMs uint64 `protobuf:"varint,8,opt,name=result_end_ms,json=resultEndMs,proto3" json:"result_end_ms,omitempty"`
 	// The first 16 bytes of the SHA-256 of the input of digest. Empty for a record from before entry version 4.
-	StrongDigest  []byte `protobuf:"bytes,9,opt,name=strong_digest,json=strongDigest,proto3" json:"strong_digest,omitempty"`
+	StrongDigest []byte `protobuf:"bytes,9,opt,name=strong_digest,json=strongDigest,proto3" json:"strong_digest,omitempty"`
+	// From entry version 5 on it replaces partition_key, request_id, digest and strong_digest.
+	Keyed         *KeyedRecord `protobuf:"bytes,120,opt,name=keyed,proto3" json:"keyed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +285,112 @@ func (x *BackupRecord) GetStrongDigest() []byte {
 	return nil
 }
 
+func (x *BackupRecord) GetKeyed() *KeyedRecord {
+	if x != nil {
+		return x.Keyed
+	}
+	return nil
+}
+
+// KeyedRecord identifies a record by digests, which depend on neither the namespace nor the cluster.
+type KeyedRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It contains the partition's hash, and lies in one bucket. Each shard that overlaps it needs the record.
+	HashRange *HashRange `protobuf:"bytes,1,opt,name=hash_range,json=hashRange,proto3" json:"hash_range,omitempty"`
+	// A RequestIDKind.
+	IdKind uint32 `protobuf:"varint,2,opt,name=id_kind,json=idKind,proto3" json:"id_kind,omitempty"`
+	// Unless the ID is opaque: a Unix millisecond of the ID's hour that is no earlier than the ID's time.
+	MaxIdTimeMs uint64 `protobuf:"varint,3,opt,name=max_id_time_ms,json=maxIdTimeMs,proto3" json:"max_id_time_ms,omitempty"`
+	// The digest of the request ID, followed by that of the partition key.
+	Name            []byte `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	OperationDigest []byte `protobuf:"bytes,5,opt,name=operation_digest,json=operationDigest,proto3" json:"operation_digest,omitempty"`
+	// operation_digest comes from the XXH64 of a record from before entry version 4.
+	IsWeakDigest bool `protobuf:"varint,6,opt,name=is_weak_digest,json=isWeakDigest,proto3" json:"is_weak_digest,omitempty"`
+	// Present while the result has user data, so that a purge can find it. hash_range is then the partition's hash.
+	PartitionTag  []byte `protobuf:"bytes,7,opt,name=partition_tag,json=partitionTag,proto3" json:"partition_tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyedRecord) Reset() {
+	*x = KeyedRecord{}
+	mi := &file_internal_wire_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyedRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyedRecord) ProtoMessage() {}
+
+func (x *KeyedRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyedRecord.ProtoReflect.Descriptor instead.
+func (*KeyedRecord) Descriptor() ([]byte, []int) {
+	return file_internal_wire_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *KeyedRecord) GetHashRange() *HashRange {
+	if x != nil {
+		return x.HashRange
+	}
+	return nil
+}
+
+func (x *KeyedRecord) GetIdKind() uint32 {
+	if x != nil {
+		return x.IdKind
+	}
+	return 0
+}
+
+func (x *KeyedRecord) GetMaxIdTimeMs() uint64 {
+	if x != nil {
+		return x.MaxIdTimeMs
+	}
+	return 0
+}
+
+func (x *KeyedRecord) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *KeyedRecord) GetOperationDigest() []byte {
+	if x != nil {
+		return x.OperationDigest
+	}
+	return nil
+}
+
+func (x *KeyedRecord) GetIsWeakDigest() bool {
+	if x != nil {
+		return x.IsWeakDigest
+	}
+	return false
+}
+
+func (x *KeyedRecord) GetPartitionTag() []byte {
+	if x != nil {
+		return x.PartitionTag
+	}
+	return nil
+}
+
 // OpenRangeRequest asks a shard's leader for a snapshot of a prefix of hash_range.
 type OpenRangeRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -292,14 +400,16 @@ type OpenRangeRequest struct {
 	// Leaves out the request records.
 	RowsOnly bool `protobuf:"varint,3,opt,name=rows_only,json=rowsOnly,proto3" json:"rows_only,omitempty"`
 	// Unless 0, a node of another cluster opens nothing.
-	ClusterId     uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The caller knows BackupRecord.keyed. Otherwise a read that reaches such a record fails.
+	AcceptsKeyedRecords bool `protobuf:"varint,120,opt,name=accepts_keyed_records,json=acceptsKeyedRecords,proto3" json:"accepts_keyed_records,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *OpenRangeRequest) Reset() {
 	*x = OpenRangeRequest{}
-	mi := &file_internal_wire_backup_proto_msgTypes[3]
+	mi := &file_internal_wire_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +421,7 @@ func (x *OpenRangeRequest) String() string {
 func (*OpenRangeRequest) ProtoMessage() {}
 
 func (x *OpenRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_backup_proto_msgTypes[3]
+	mi := &file_internal_wire_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +434,7 @@ func (x *OpenRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRangeRequest.ProtoReflect.Descriptor instead.
 func (*OpenRangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OpenRangeRequest) GetHashRange() *HashRange {
@@ -355,6 +465,13 @@ func (x *OpenRangeRequest) GetClusterId() uint64 {
 	return 0
 }
 
+func (x *OpenRangeRequest) GetAcceptsKeyedRecords() bool {
+	if x != nil {
+		return x.AcceptsKeyedRecords
+	}
+	return false
+}
+
 type OpenRangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent on success.
@@ -371,7 +488,7 @@ type OpenRangeResponse struct {
 
 func (x *OpenRangeResponse) Reset() {
 	*x = OpenRangeResponse{}
-	mi := &file_internal_wire_backup_proto_msgTypes[4]
+	mi := &file_internal_wire_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +500,7 @@ func (x *OpenRangeResponse) String() string {
 func (*OpenRangeResponse) ProtoMessage() {}
 
 func (x *OpenRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_backup_proto_msgTypes[4]
+	mi := &file_internal_wire_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +513,7 @@ func (x *OpenRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRangeResponse.ProtoReflect.Descriptor instead.
 func (*OpenRangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OpenRangeResponse) GetFailure() *Result {
@@ -448,7 +565,7 @@ type ReadRangeRequest struct {
 
 func (x *ReadRangeRequest) Reset() {
 	*x = ReadRangeRequest{}
-	mi := &file_internal_wire_backup_proto_msgTypes[5]
+	mi := &file_internal_wire_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +577,7 @@ func (x *ReadRangeRequest) String() string {
 func (*ReadRangeRequest) ProtoMessage() {}
 
 func (x *ReadRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_backup_proto_msgTypes[5]
+	mi := &file_internal_wire_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +590,7 @@ func (x *ReadRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRangeRequest.ProtoReflect.Descriptor instead.
 func (*ReadRangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadRangeRequest) GetSnapshotId() uint64 {
@@ -513,7 +630,7 @@ type ReadRangeResponse struct {
 
 func (x *ReadRangeResponse) Reset() {
 	*x = ReadRangeResponse{}
-	mi := &file_internal_wire_backup_proto_msgTypes[6]
+	mi := &file_internal_wire_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +642,7 @@ func (x *ReadRangeResponse) String() string {
 func (*ReadRangeResponse) ProtoMessage() {}
 
 func (x *ReadRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_backup_proto_msgTypes[6]
+	mi := &file_internal_wire_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +655,7 @@ func (x *ReadRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRangeResponse.ProtoReflect.Descriptor instead.
 func (*ReadRangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadRangeResponse) GetFailure() *Result {
@@ -599,7 +716,7 @@ type RestoreStep struct {
 
 func (x *RestoreStep) Reset() {
 	*x = RestoreStep{}
-	mi := &file_internal_wire_backup_proto_msgTypes[7]
+	mi := &file_internal_wire_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +728,7 @@ func (x *RestoreStep) String() string {
 func (*RestoreStep) ProtoMessage() {}
 
 func (x *RestoreStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_backup_proto_msgTypes[7]
+	mi := &file_internal_wire_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +741,7 @@ func (x *RestoreStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStep.ProtoReflect.Descriptor instead.
 func (*RestoreStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RestoreStep) GetBackupId() uint64 {
@@ -754,7 +871,7 @@ type RestoreLock struct {
 
 func (x *RestoreLock) Reset() {
 	*x = RestoreLock{}
-	mi := &file_internal_wire_backup_proto_msgTypes[8]
+	mi := &file_internal_wire_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +883,7 @@ func (x *RestoreLock) String() string {
 func (*RestoreLock) ProtoMessage() {}
 
 func (x *RestoreLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_backup_proto_msgTypes[8]
+	mi := &file_internal_wire_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +896,7 @@ func (x *RestoreLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreLock.ProtoReflect.Descriptor instead.
 func (*RestoreLock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RestoreLock) GetExpectedLastVersion() uint64 {
@@ -825,7 +942,7 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\"\n" +
 	"\rexpires_at_ms\x18\x06 \x01(\x04R\vexpiresAtMs\x12$\n" +
-	"\x0eis_hash_expiry\x18\a \x01(\bR\fisHashExpiry\"\xd8\x02\n" +
+	"\x0eis_hash_expiry\x18\a \x01(\bR\fisHashExpiry\"\x86\x03\n" +
 	"\fBackupRecord\x12!\n" +
 	"\fnamespace_id\x18\x01 \x01(\rR\vnamespaceId\x12#\n" +
 	"\rpartition_key\x18\x02 \x01(\fR\fpartitionKey\x12\x1d\n" +
@@ -836,14 +953,25 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x06digest\x18\x06 \x01(\x06R\x06digest\x12)\n" +
 	"\x06result\x18\a \x01(\v2\x11.kvgate.v1.ResultR\x06result\x12\"\n" +
 	"\rresult_end_ms\x18\b \x01(\x04R\vresultEndMs\x12#\n" +
-	"\rstrong_digest\x18\t \x01(\fR\fstrongDigest\"\xa6\x01\n" +
+	"\rstrong_digest\x18\t \x01(\fR\fstrongDigest\x12,\n" +
+	"\x05keyed\x18x \x01(\v2\x16.kvgate.v1.KeyedRecordR\x05keyed\"\x8a\x02\n" +
+	"\vKeyedRecord\x123\n" +
+	"\n" +
+	"hash_range\x18\x01 \x01(\v2\x14.kvgate.v1.HashRangeR\thashRange\x12\x17\n" +
+	"\aid_kind\x18\x02 \x01(\rR\x06idKind\x12#\n" +
+	"\x0emax_id_time_ms\x18\x03 \x01(\x04R\vmaxIdTimeMs\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\fR\x04name\x12)\n" +
+	"\x10operation_digest\x18\x05 \x01(\fR\x0foperationDigest\x12$\n" +
+	"\x0eis_weak_digest\x18\x06 \x01(\bR\fisWeakDigest\x12#\n" +
+	"\rpartition_tag\x18\a \x01(\fR\fpartitionTag\"\xda\x01\n" +
 	"\x10OpenRangeRequest\x123\n" +
 	"\n" +
 	"hash_range\x18\x01 \x01(\v2\x14.kvgate.v1.HashRangeR\thashRange\x12!\n" +
 	"\ftarget_bytes\x18\x02 \x01(\x04R\vtargetBytes\x12\x1b\n" +
 	"\trows_only\x18\x03 \x01(\bR\browsOnly\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\x06R\tclusterId\"\xda\x01\n" +
+	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x122\n" +
+	"\x15accepts_keyed_records\x18x \x01(\bR\x13acceptsKeyedRecords\"\xda\x01\n" +
 	"\x11OpenRangeResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.kvgate.v1.ResultR\afailure\x12\x1f\n" +
 	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +
@@ -893,41 +1021,44 @@ func file_internal_wire_backup_proto_rawDescGZIP() []byte {
 	return file_internal_wire_backup_proto_rawDescData
 }
 
-var file_internal_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_wire_backup_proto_goTypes = []any{
 	(*BackupEntries)(nil),     // 0: kvgate.v1.BackupEntries
 	(*BackupRow)(nil),         // 1: kvgate.v1.BackupRow
 	(*BackupRecord)(nil),      // 2: kvgate.v1.BackupRecord
-	(*OpenRangeRequest)(nil),  // 3: kvgate.v1.OpenRangeRequest
-	(*OpenRangeResponse)(nil), // 4: kvgate.v1.OpenRangeResponse
-	(*ReadRangeRequest)(nil),  // 5: kvgate.v1.ReadRangeRequest
-	(*ReadRangeResponse)(nil), // 6: kvgate.v1.ReadRangeResponse
-	(*RestoreStep)(nil),       // 7: kvgate.v1.RestoreStep
-	(*RestoreLock)(nil),       // 8: kvgate.v1.RestoreLock
-	(OperationType)(0),        // 9: kvgate.v1.OperationType
-	(*Result)(nil),            // 10: kvgate.v1.Result
-	(*HashRange)(nil),         // 11: kvgate.v1.HashRange
-	(*ShardState)(nil),        // 12: kvgate.v1.ShardState
-	(*LoadPosition)(nil),      // 13: kvgate.v1.LoadPosition
+	(*KeyedRecord)(nil),       // 3: kvgate.v1.KeyedRecord
+	(*OpenRangeRequest)(nil),  // 4: kvgate.v1.OpenRangeRequest
+	(*OpenRangeResponse)(nil), // 5: kvgate.v1.OpenRangeResponse
+	(*ReadRangeRequest)(nil),  // 6: kvgate.v1.ReadRangeRequest
+	(*ReadRangeResponse)(nil), // 7: kvgate.v1.ReadRangeResponse
+	(*RestoreStep)(nil),       // 8: kvgate.v1.RestoreStep
+	(*RestoreLock)(nil),       // 9: kvgate.v1.RestoreLock
+	(OperationType)(0),        // 10: kvgate.v1.OperationType
+	(*Result)(nil),            // 11: kvgate.v1.Result
+	(*HashRange)(nil),         // 12: kvgate.v1.HashRange
+	(*ShardState)(nil),        // 13: kvgate.v1.ShardState
+	(*LoadPosition)(nil),      // 14: kvgate.v1.LoadPosition
 }
 var file_internal_wire_backup_proto_depIdxs = []int32{
 	1,  // 0: kvgate.v1.BackupEntries.rows:type_name -> kvgate.v1.BackupRow
 	2,  // 1: kvgate.v1.BackupEntries.records:type_name -> kvgate.v1.BackupRecord
-	9,  // 2: kvgate.v1.BackupRecord.operation_type:type_name -> kvgate.v1.OperationType
-	10, // 3: kvgate.v1.BackupRecord.result:type_name -> kvgate.v1.Result
-	11, // 4: kvgate.v1.OpenRangeRequest.hash_range:type_name -> kvgate.v1.HashRange
-	10, // 5: kvgate.v1.OpenRangeResponse.failure:type_name -> kvgate.v1.Result
-	11, // 6: kvgate.v1.OpenRangeResponse.hash_range:type_name -> kvgate.v1.HashRange
-	12, // 7: kvgate.v1.OpenRangeResponse.state:type_name -> kvgate.v1.ShardState
-	10, // 8: kvgate.v1.ReadRangeResponse.failure:type_name -> kvgate.v1.Result
-	8,  // 9: kvgate.v1.RestoreStep.lock:type_name -> kvgate.v1.RestoreLock
-	0,  // 10: kvgate.v1.RestoreStep.load:type_name -> kvgate.v1.BackupEntries
-	13, // 11: kvgate.v1.RestoreStep.acknowledged_loads:type_name -> kvgate.v1.LoadPosition
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 2: kvgate.v1.BackupRecord.operation_type:type_name -> kvgate.v1.OperationType
+	11, // 3: kvgate.v1.BackupRecord.result:type_name -> kvgate.v1.Result
+	3,  // 4: kvgate.v1.BackupRecord.keyed:type_name -> kvgate.v1.KeyedRecord
+	12, // 5: kvgate.v1.KeyedRecord.hash_range:type_name -> kvgate.v1.HashRange
+	12, // 6: kvgate.v1.OpenRangeRequest.hash_range:type_name -> kvgate.v1.HashRange
+	11, // 7: kvgate.v1.OpenRangeResponse.failure:type_name -> kvgate.v1.Result
+	12, // 8: kvgate.v1.OpenRangeResponse.hash_range:type_name -> kvgate.v1.HashRange
+	13, // 9: kvgate.v1.OpenRangeResponse.state:type_name -> kvgate.v1.ShardState
+	11, // 10: kvgate.v1.ReadRangeResponse.failure:type_name -> kvgate.v1.Result
+	9,  // 11: kvgate.v1.RestoreStep.lock:type_name -> kvgate.v1.RestoreLock
+	0,  // 12: kvgate.v1.RestoreStep.load:type_name -> kvgate.v1.BackupEntries
+	14, // 13: kvgate.v1.RestoreStep.acknowledged_loads:type_name -> kvgate.v1.LoadPosition
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_backup_proto_init() }
@@ -937,7 +1068,7 @@ func file_internal_wire_backup_proto_init() {
 	}
 	file_internal_wire_data_proto_init()
 	file_internal_wire_replication_proto_init()
-	file_internal_wire_backup_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_wire_backup_proto_msgTypes[8].OneofWrappers = []any{
 		(*RestoreStep_Lock)(nil),
 		(*RestoreStep_Load)(nil),
 		(*RestoreStep_MarkLoaded)(nil),
@@ -950,7 +1081,7 @@ func file_internal_wire_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_backup_proto_rawDesc), len(file_internal_wire_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -480,8 +480,10 @@ type OperationOptions struct {
 	// Increment: the TTL of a key that the increment creates. An existing key keeps its expiry.
 	InitialTtlMs uint64 `protobuf:"varint,20,opt,name=initial_ttl_ms,json=initialTtlMs,proto3" json:"initial_ttl_ms,omitempty"`
 	// Scan: only sort keys from start_key up to, but without, end_key, in either direction. Empty means no bound.
-	StartKey      []byte `protobuf:"bytes,21,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
-	EndKey        []byte `protobuf:"bytes,22,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	StartKey []byte `protobuf:"bytes,21,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey   []byte `protobuf:"bytes,22,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	// Range delete of a whole partition: also removes the user data from its request records. Needs entry version 5.
+	Purge         bool `protobuf:"varint,120,opt,name=purge,proto3" json:"purge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,6 +621,13 @@ func (x *OperationOptions) GetEndKey() []byte {
 		return x.EndKey
 	}
 	return nil
+}
+
+func (x *OperationOptions) GetPurge() bool {
+	if x != nil {
+		return x.Purge
+	}
+	return false
 }
 
 // HashRange is an inclusive range of partition hashes.
@@ -977,6 +986,8 @@ type RequestOutcome struct {
 	// The original result, if one is recorded. Its code is CODE_RESULT_EXPIRED once its values are gone.
 	Result        *Result       `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
 	OperationType OperationType `protobuf:"varint,4,opt,name=operation_type,json=operationType,proto3,enum=kvgate.v1.OperationType" json:"operation_type,omitempty"`
+	// From a storage node, for a lookup without a partition key. Two shards with the same one have copies of one record.
+	RecordName    []byte `protobuf:"bytes,120,opt,name=record_name,json=recordName,proto3" json:"record_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1037,6 +1048,13 @@ func (x *RequestOutcome) GetOperationType() OperationType {
 		return x.OperationType
 	}
 	return OperationType_OPERATION_TYPE_UNSPECIFIED
+}
+
+func (x *RequestOutcome) GetRecordName() []byte {
+	if x != nil {
+		return x.RecordName
+	}
+	return nil
 }
 
 // Request carries operations that succeed or fail one by one. Writes to the same key take effect in
@@ -2112,7 +2130,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\fR\trequestId\x125\n" +
-	"\aoptions\x18\x06 \x01(\v2\x1b.kvgate.v1.OperationOptionsR\aoptions\"\x94\x04\n" +
+	"\aoptions\x18\x06 \x01(\v2\x1b.kvgate.v1.OperationOptionsR\aoptions\"\xaa\x04\n" +
 	"\x10OperationOptions\x12\x15\n" +
 	"\x06ttl_ms\x18\x01 \x01(\x04R\x05ttlMs\x12\x1d\n" +
 	"\n" +
@@ -2134,7 +2152,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x0eis_hash_expiry\x18\f \x01(\bR\fisHashExpiry\x12$\n" +
 	"\x0einitial_ttl_ms\x18\x14 \x01(\x04R\finitialTtlMs\x12\x1b\n" +
 	"\tstart_key\x18\x15 \x01(\fR\bstartKey\x12\x17\n" +
-	"\aend_key\x18\x16 \x01(\fR\x06endKeyB\x0f\n" +
+	"\aend_key\x18\x16 \x01(\fR\x06endKey\x12\x14\n" +
+	"\x05purge\x18x \x01(\bR\x05purgeB\x0f\n" +
 	"\r_resume_after\"5\n" +
 	"\tHashRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
@@ -2164,12 +2183,14 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\bsort_key\x18\x01 \x01(\fR\asortKey\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\"\n" +
-	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\"\xac\x01\n" +
+	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\"\xcd\x01\n" +
 	"\x0eRequestOutcome\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x14\n" +
 	"\x05final\x18\x02 \x01(\bR\x05final\x12)\n" +
 	"\x06result\x18\x03 \x01(\v2\x11.kvgate.v1.ResultR\x06result\x12?\n" +
-	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\"\xee\x06\n" +
+	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\x12\x1f\n" +
+	"\vrecord_name\x18x \x01(\fR\n" +
+	"recordName\"\xee\x06\n" +
 	"\aRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12!\n" +
 	"\fnamespace_id\x18\x02 \x01(\rR\vnamespaceId\x12\x1d\n" +

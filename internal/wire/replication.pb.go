@@ -103,7 +103,7 @@ type ShardState struct {
 	RequestIdEndMs uint64 `protobuf:"varint,7,opt,name=request_id_end_ms,json=requestIdEndMs,proto3" json:"request_id_end_ms,omitempty"`
 	// The highest entry version that the shard has applied, which is the version of its rules. 0 means 1.
 	EntryVersion uint32 `protobuf:"varint,8,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
-	// The least key of an opaque ID's record that may still have the format of entry version 1. Empty if none has.
+	// The least key of an opaque ID's record that may still have the format of an earlier entry version. Empty if none has.
 	RecordMigrationCursor []byte `protobuf:"bytes,9,opt,name=record_migration_cursor,json=recordMigrationCursor,proto3" json:"record_migration_cursor,omitempty"`
 	// From entry version 2 on: the record of a UUIDv7 or ULID from this Unix millisecond or later has the ID's
 	// canonical spelling. That of an earlier ID may have any.
@@ -117,8 +117,13 @@ type ShardState struct {
 	IsCorrupt bool `protobuf:"varint,50,opt,name=is_corrupt,json=isCorrupt,proto3" json:"is_corrupt,omitempty"`
 	// Present while a forced reconfiguration has applied part of the log. The node finishes it before it starts.
 	PendingReconfiguration *ForceReconfiguration `protobuf:"bytes,51,opt,name=pending_reconfiguration,json=pendingReconfiguration,proto3" json:"pending_reconfiguration,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// From entry version 5 on: the last hour that can have records of earlier versions, and at least that of the switch.
+	LastLegacyRecordHour uint32 `protobuf:"varint,120,opt,name=last_legacy_record_hour,json=lastLegacyRecordHour,proto3" json:"last_legacy_record_hour,omitempty"`
+	// From entry version 5 on: the least key of a row that may lack a checksum, or empty if none does. Each replica
+	// advances it on its own, and a snapshot carries it with the rows.
+	RowChecksumCursor []byte `protobuf:"bytes,121,opt,name=row_checksum_cursor,json=rowChecksumCursor,proto3" json:"row_checksum_cursor,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -245,6 +250,20 @@ func (x *ShardState) GetIsCorrupt() bool {
 func (x *ShardState) GetPendingReconfiguration() *ForceReconfiguration {
 	if x != nil {
 		return x.PendingReconfiguration
+	}
+	return nil
+}
+
+func (x *ShardState) GetLastLegacyRecordHour() uint32 {
+	if x != nil {
+		return x.LastLegacyRecordHour
+	}
+	return 0
+}
+
+func (x *ShardState) GetRowChecksumCursor() []byte {
+	if x != nil {
+		return x.RowChecksumCursor
 	}
 	return nil
 }
@@ -1840,7 +1859,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12<\n" +
-	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\x87\x05\n" +
+	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\xee\x05\n" +
 	"\n" +
 	"ShardState\x120\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -1857,7 +1876,9 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\awatches\x18\x0e \x03(\v2\x10.kvgate.v1.WatchR\awatches\x12\x1d\n" +
 	"\n" +
 	"is_corrupt\x182 \x01(\bR\tisCorrupt\x12X\n" +
-	"\x17pending_reconfiguration\x183 \x01(\v2\x1f.kvgate.v1.ForceReconfigurationR\x16pendingReconfiguration\"\x85\x01\n" +
+	"\x17pending_reconfiguration\x183 \x01(\v2\x1f.kvgate.v1.ForceReconfigurationR\x16pendingReconfiguration\x125\n" +
+	"\x17last_legacy_record_hour\x18x \x01(\rR\x14lastLegacyRecordHour\x12.\n" +
+	"\x13row_checksum_cursor\x18y \x01(\fR\x11rowChecksumCursor\"\x85\x01\n" +
 	"\x05Watch\x12\x1f\n" +
 	"\vprefix_hash\x18\x01 \x01(\x06R\n" +
 	"prefixHash\x12!\n" +

@@ -57,6 +57,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.Restore = m.Restore.CloneVT()
 	r.IsCorrupt = m.IsCorrupt
 	r.PendingReconfiguration = m.PendingReconfiguration.CloneVT()
+	r.LastLegacyRecordHour = m.LastLegacyRecordHour
 	if rhs := m.RecordMigrationCursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -68,6 +69,11 @@ func (m *ShardState) CloneVT() *ShardState {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Watches = tmpContainer
+	}
+	if rhs := m.RowChecksumCursor; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RowChecksumCursor = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -631,6 +637,12 @@ func (this *ShardState) EqualVT(that *ShardState) bool {
 		return false
 	}
 	if !this.PendingReconfiguration.EqualVT(that.PendingReconfiguration) {
+		return false
+	}
+	if this.LastLegacyRecordHour != that.LastLegacyRecordHour {
+		return false
+	}
+	if string(this.RowChecksumCursor) != string(that.RowChecksumCursor) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1460,6 +1472,22 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RowChecksumCursor) > 0 {
+		i -= len(m.RowChecksumCursor)
+		copy(dAtA[i:], m.RowChecksumCursor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RowChecksumCursor)))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xca
+	}
+	if m.LastLegacyRecordHour != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastLegacyRecordHour))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.PendingReconfiguration != nil {
 		size, err := m.PendingReconfiguration.MarshalToSizedBufferVT(dAtA[:i])
@@ -3120,6 +3148,13 @@ func (m *ShardState) SizeVT() (n int) {
 		l = m.PendingReconfiguration.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LastLegacyRecordHour != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastLegacyRecordHour))
+	}
+	l = len(m.RowChecksumCursor)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4175,6 +4210,59 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.PendingReconfiguration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastLegacyRecordHour", wireType)
+			}
+			m.LastLegacyRecordHour = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastLegacyRecordHour |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 121:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RowChecksumCursor", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RowChecksumCursor = append(m.RowChecksumCursor[:0], dAtA[iNdEx:postIndex]...)
+			if m.RowChecksumCursor == nil {
+				m.RowChecksumCursor = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -8290,6 +8378,56 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.PendingReconfiguration.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastLegacyRecordHour", wireType)
+			}
+			m.LastLegacyRecordHour = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastLegacyRecordHour |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 121:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RowChecksumCursor", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RowChecksumCursor = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
