@@ -60,6 +60,8 @@ type Cluster struct {
 	abandonedShards []*wire.ShardDescriptor
 	// finalConfig is nil unless the metadata shard is abandoned, so that the configuration cannot change.
 	finalConfig *wire.ClusterConfig
+	// entryVersion is the cluster's at Connect.
+	entryVersion uint32
 }
 
 // routing is immutable.
@@ -90,6 +92,7 @@ func Connect(ctx context.Context, pool *transport.Pool, addresses []string, opti
 	if err != nil {
 		return nil, fmt.Errorf("read the cluster state: %w", err)
 	}
+	c.entryVersion = state.EntryVersion
 	initial := &routing{table: topology.NewRoutingTable().WithShards(state.Shards), addresses: map[uint64]string{}, clusterID: state.ClusterId}
 	initial.addNodes(state)
 	c.routing.Store(initial)

@@ -5,15 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
-	"path"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/kiwave/kvgate/internal/backup/objectstore"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -22,30 +19,45 @@ import (
 // compressionWindowBytes keeps the matches in a core's cache; see journal/backup.md.
 const compressionWindowBytes = 512 << 10
 
+// CreateOptions modifies Create.
+type CreateOptions struct {
+	// Namespace selects one namespace instead of the whole cluster.
+	Namespace string
+	// Resume accepts an unfinished backup in the store, and keeps its complete parts. A Worker implies it.
+	Resume bool
+	Worker Worker
+}
+
+// CreateResult is the outcome of a successful Create.
+type CreateResult struct {
+	// Summary covers only the worker's share unless IsComplete is set.
+	Summary
+	// IsComplete is false if the shares of other workers are missing.
+	IsComplete bool
+}
+
 // creation is one run of Create.
 type creation struct {
+	CreateOptions
 	cluster    *Cluster
 	store      objectstore.Store
 	progress   *Progress
 	header     header
 	encoder    *zstd.Encoder
-	namespaces *namespaceSet
+	namespaces *namespaceFilter
 	// buffers holds *fileBuffers.
 	buffers sync.Pool
 
 	mutex sync.Mutex
-	parts []*part
-	// formatVersion is the highest of the parts.
-	formatVersion int
+	share share
 }
 
 type fileBuffers struct {
 	entries, compressed []byte
 }
 
-// Create writes a backup of cluster to store, which must be empty. With resume it may instead hold an
-// unfinished backup of that cluster, whose complete parts are kept.
-func Create(ctx context.Context, cluster *Cluster, store objectstore.Store, resume bool, progress *Progress) (*Summary, error) {
+// Create writes a backup of cluster to store, which must be empty unless the options continue a backup.
+func Create(ctx context.Context, cluster *Cluster, store objectstore.Store, options CreateOptions, progress *Progress) (*CreateResult, error) {
 	if err := cluster.checkReadable(); err != nil {
 		return nil, err
 	}
@@ -55,131 +67,118 @@ func Create(ctx context.Context, cluster *Cluster, store objectstore.Store, resu
 		return nil, err
 	}
 	defer encoder.Close()
-	c := &creation{cluster: cluster, store: store, progress: progress, encoder: encoder, buffers: sync.Pool{New: func() any { return &fileBuffers{} }}}
-	c.namespaces = &namespaceSet{fetchConfig: cluster.FetchConfig, exists: map[uint32]bool{}}
-	progress.StartPhase("backup")
-	if err := c.claimStore(ctx, resume); err != nil {
+	c := &creation{CreateOptions: options, cluster: cluster, store: store, progress: progress, encoder: encoder}
+	c.buffers.New = func() any { return &fileBuffers{} }
+	progress.startRange("backup", c.Worker.getHashRange())
+	if err := c.claimStore(ctx); err != nil {
 		return nil, err
 	}
-	missing, err := c.findMissingRanges(ctx)
-	if err != nil {
+	// The process that finishes the backup deletes the partial files of the others, which can make them fail.
+	runErr := c.writeShare(ctx)
+	var finished manifest
+	switch err := readDocument(ctx, store, manifestName, &finished); {
+	case err == nil && finished.BackupID == c.header.BackupID:
+		return &CreateResult{Summary: finished.Summary, IsComplete: true}, c.recordBackup(ctx, &finished.Summary)
+	case runErr != nil:
+		return nil, runErr
+	case err == nil:
+		return nil, c.newTakeoverError()
+	case !errors.Is(err, fs.ErrNotExist) || c.Worker.Count <= 1:
 		return nil, err
 	}
-	missing, skipped := cluster.excludeAbandonedShards(missing)
-	for _, empty := range skipped {
-		if err := c.writeIndex(ctx, &partIndex{Part: *empty, Files: []dataFile{}}); err != nil {
-			return nil, err
-		}
-	}
-	if err := cluster.traverseRanges(ctx, missing, traversal{targetBytes: partBytes, visit: c.writePart}); err != nil {
-		return nil, err
-	}
-	return c.writeManifest(ctx)
+	return &CreateResult{Summary: c.summarize(c.share.Parts)}, nil
 }
 
-// claimStore writes the header.
-func (c *creation) claimStore(ctx context.Context, resume bool) error {
-	clusterID, location := Hex(c.cluster.ID()), c.store.FormatPath("")
-	c.header.Identity = Identity{BackupID: Hex(max(rand.Uint64(), 1)), ClusterID: clusterID, StartedAt: time.Now().UTC()}
+func (c *creation) newTakeoverError() error {
+	return fmt.Errorf("%w: another process has started a different backup in %s", ErrConflict, c.store.FormatPath(""))
+}
+
+// claimStore writes the header, or adopts the one that another process has written.
+func (c *creation) claimStore(ctx context.Context) error {
+	proposed := header{Identity: Identity{BackupID: Hex(max(rand.Uint64(), 1)), ClusterID: Hex(c.cluster.ID()), StartedAt: time.Now().UTC()}}
+	config, err := c.cluster.FetchConfig(ctx)
+	if err != nil {
+		return fmt.Errorf("read the configuration: %w", err)
+	}
+	if proposed.Namespace = c.Namespace; c.Namespace != "" && config.FindNamespace(c.Namespace) == nil {
+		return fmt.Errorf("namespace=%.128q: %w", c.Namespace, ErrNamespaceNotFound)
+	}
+	proposed.Namespaces = newNamespaceFilter(config, c.Namespace)
+	isStarted, err := c.checkLocation(ctx)
+	if err == nil && !isStarted {
+		err = createDocument(ctx, c.store, headerName, proposed)
+	}
+	if err == nil {
+		err = readDocument(ctx, c.store, headerName, &c.header)
+	}
+	switch location := c.store.FormatPath(""); {
+	case err != nil:
+		return err
+	case c.header.BackupID != proposed.BackupID && !c.Resume && !c.Worker.isSet():
+		return fmt.Errorf("%w: %s holds an unfinished backup; continue it with --resume, or choose another location", ErrConflict, location)
+	case c.header.ClusterID != proposed.ClusterID:
+		return fmt.Errorf("%w: %s is a backup of cluster_id=%s, but this is cluster_id=%s", ErrConflict, location, c.header.ClusterID, proposed.ClusterID)
+	case c.header.Namespace != c.Namespace:
+		return fmt.Errorf("%w: %s is a backup with --namespace=%q, not %q", ErrConflict, location, c.header.Namespace, c.Namespace)
+	}
+	// The header of an earlier release lists no namespaces.
+	c.namespaces = cmp.Or(c.header.Namespaces, proposed.Namespaces)
+	return nil
+}
+
+// checkLocation reports whether the store has a header, and refuses one with other content.
+func (c *creation) checkLocation(ctx context.Context) (isStarted bool, err error) {
 	var existingName string
 	for object, err := range c.store.List(ctx, "") {
 		if err != nil {
-			return err
+			return false, err
 		}
 		existingName = object.Name
 		break
 	}
-	if existingName != "" {
-		isStarted, startErr := hasFile(ctx, c.store, headerName)
-		isFinished, finishErr := hasFile(ctx, c.store, manifestName)
-		switch err := cmp.Or(startErr, finishErr); {
-		case err != nil:
-			return err
-		case isFinished:
-			return fmt.Errorf("%w: %s already holds a finished backup; choose another location", ErrConflict, location)
-		case !isStarted:
-			return fmt.Errorf("%w: %s is not empty: it has %q", ErrConflict, location, existingName)
-		case !resume:
-			return fmt.Errorf("%w: %s holds an unfinished backup; continue it with --resume, or choose another location", ErrConflict, location)
-		}
-		if err := readDocument(ctx, c.store, headerName, &c.header); err != nil {
-			return err
-		}
-		if c.header.ClusterID != clusterID {
-			return fmt.Errorf("%w: %s is a backup of cluster_id=%s, but this is cluster_id=%s", ErrConflict, location, c.header.ClusterID, clusterID)
-		}
+	if existingName == "" {
+		return false, nil
 	}
-	c.header.RunID = Hex(rand.Uint64())
-	return writeDocument(ctx, c.store, headerName, c.header)
+	isStarted, startErr := hasFile(ctx, c.store, headerName)
+	isFinished, finishErr := hasFile(ctx, c.store, manifestName)
+	switch location := c.store.FormatPath(""); {
+	case startErr != nil || finishErr != nil:
+		return false, cmp.Or(startErr, finishErr)
+	case isFinished && !(isStarted && c.Worker.isSet()):
+		return false, fmt.Errorf("%w: %s already holds a finished backup; choose another location", ErrConflict, location)
+	case !isStarted && !objectstore.IsTemporaryName(existingName, headerName):
+		return false, fmt.Errorf("%w: %s is not empty: it has %q", ErrConflict, location, existingName)
+	}
+	return isStarted, nil
 }
 
-// findMissingRanges keeps the complete parts of earlier runs, and returns the hashes that they leave out.
-func (c *creation) findMissingRanges(ctx context.Context) ([]*wire.HashRange, error) {
-	stored, err := c.readStoredParts(ctx)
+// writeShare writes the missing parts of the worker's hashes, and the manifest if no other share is missing.
+func (c *creation) writeShare(ctx context.Context) error {
+	if isFinished, err := hasFile(ctx, c.store, manifestName); isFinished || err != nil {
+		return err
+	}
+	missing, err := c.findMissingRanges(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	sizes, err := c.measureDataDirectories(ctx)
-	if err != nil {
-		return nil, err
-	}
-	var missing []*wire.HashRange
-	rest := newFullRange()
-	for _, index := range stored {
-		kept := &index.Part
-		if !rest.Covers(kept.getHashRange()) || sizes[kept.getDataDirectory()] != kept.StoredBytes {
-			continue
-		}
-		if first := uint64(kept.First); first > rest.First {
-			missing = append(missing, &wire.HashRange{First: rest.First, Last: first - 1})
-		}
-		c.addPart(index)
-		rest = cutRange(rest, uint64(kept.Last))
-	}
-	if rest != nil {
-		missing = append(missing, rest)
-	}
-	return missing, nil
-}
-
-// readStoredParts returns the intact indexes in hash order, without their file lists.
-func (c *creation) readStoredParts(ctx context.Context) ([]*partIndex, error) {
-	var stored []*partIndex
-	var group errgroup.Group
-	group.SetLimit(c.cluster.options.Parallelism)
-	for object, err := range c.store.List(ctx, indexDirectory) {
-		if err != nil {
-			return nil, errors.Join(err, group.Wait())
-		}
-		group.Go(func() error {
-			var index partIndex
-			err := readDocument(ctx, c.store, object.Name, &index)
-			if err == nil && index.BackupID == c.header.BackupID && index.Part.getIndexName() == object.Name {
-				index.Files = nil
-				c.mutex.Lock()
-				defer c.mutex.Unlock()
-				stored = append(stored, &index)
-			}
-			if errors.As(err, new(*DamageError)) {
-				return nil
-			}
+	missing, skipped := c.cluster.excludeAbandonedShards(missing)
+	for _, empty := range skipped {
+		if err := c.writeIndex(ctx, &partIndex{Part: *empty, Files: []dataFile{}}); err != nil {
 			return err
-		})
-	}
-	err := group.Wait()
-	slices.SortFunc(stored, func(a, b *partIndex) int { return cmp.Compare(a.Part.First, b.Part.First) })
-	return stored, err
-}
-
-func (c *creation) measureDataDirectories(ctx context.Context) (map[string]int64, error) {
-	sizes := map[string]int64{}
-	for object, err := range c.store.List(ctx, dataDirectory) {
-		if err != nil {
-			return nil, err
 		}
-		sizes[path.Dir(object.Name)] += object.SizeBytes
 	}
-	return sizes, nil
+	parts := traversal{targetBytes: partBytes, visit: c.writePart}
+	if c.Namespace != "" {
+		parts.namespaces = c.namespaces.Included
+	}
+	if err := c.cluster.traverseRanges(ctx, missing, parts); err != nil {
+		return err
+	}
+	shares, err := c.collectShares(ctx)
+	if err != nil || shares == nil {
+		return err
+	}
+	return c.writeManifest(ctx, shares)
 }
 
 func (c *creation) addPart(index *partIndex) {
@@ -187,7 +186,8 @@ func (c *creation) addPart(index *partIndex) {
 	c.progress.finishRange(complete.getHashRange())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.parts, c.formatVersion = append(c.parts, &complete), max(c.formatVersion, index.formatVersion)
+	c.share.Parts = append(c.share.Parts, &complete)
+	c.share.formatVersion = max(c.share.formatVersion, index.formatVersion)
 }
 
 func (c *creation) writePart(ctx context.Context, source *snapshot) error {
@@ -209,7 +209,7 @@ func (c *creation) writePart(ctx context.Context, source *snapshot) error {
 	}
 	index := &partIndex{Part: *written, Files: files}
 	// The release that the shard follows can then restore the backup, which a rollback needs.
-	index.formatVersion = min(int(source.State.EntryVersion), formatVersion)
+	index.formatVersion = getFormatVersion(source.State.EntryVersion)
 	return c.writeIndex(ctx, index)
 }
 
@@ -235,13 +235,11 @@ func (c *creation) writeDataFile(ctx context.Context, source *snapshot, name str
 		if err != nil {
 			return file, err
 		}
-		omittedCount, err := c.namespaces.deleteUnknown(ctx, entries)
-		if err == nil && omittedCount > 0 {
-			c.progress.addOmitted(omittedCount)
-			response.Entries, err = entries.MarshalVT()
-		}
-		if err != nil {
-			return file, err
+		deletedCount, lostCount := c.namespaces.deleteExcluded(entries)
+		if c.progress.addOmitted(lostCount); deletedCount > 0 {
+			if response.Entries, err = entries.MarshalVT(); err != nil {
+				return file, err
+			}
 		}
 		buffers.entries = append(buffers.entries, response.Entries...)
 		file.add(Counts{RowCount: int64(len(entries.Rows)), RecordCount: int64(len(entries.Records))})
@@ -254,64 +252,18 @@ func (c *creation) writeDataFile(ctx context.Context, source *snapshot, name str
 	return file, c.store.Put(ctx, name, buffers.compressed)
 }
 
-func (c *creation) writeManifest(ctx context.Context) (*Summary, error) {
-	// Namespaces are never dropped, so a configuration that is read last names every ID in the parts.
-	config, err := c.cluster.FetchConfig(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("read the configuration: %w", err)
+// recordBackup lets the storage nodes export the age of the last complete backup.
+func (c *creation) recordBackup(ctx context.Context, summary *Summary) error {
+	if summary.Namespace != "" || len(summary.AbandonedShardIDs) > 0 || c.cluster.finalConfig != nil ||
+		!wire.RuleNamespaceLifeCycle.IsActive(c.cluster.entryVersion) {
+		return nil
 	}
-	if err := c.namespaces.checkConfig(config); err != nil {
-		return nil, err
-	}
-	slices.SortFunc(c.parts, func(a, b *part) int { return cmp.Compare(a.First, b.First) })
-	finished := &manifest{Summary: Summary{Identity: c.header.Identity, FinishedAt: time.Now().UTC()}, Parts: c.parts}
-	finished.formatVersion, finished.AbandonedShardIDs = c.formatVersion, listAbandonedShardIDs(c.parts)
-	if finished.Config, err = (protojson.MarshalOptions{UseProtoNames: true}).Marshal(config); err != nil {
-		return nil, err
-	}
-	var current header
-	if err := readDocument(ctx, c.store, headerName, &current); err != nil {
-		return nil, err
-	}
-	// Another process can have finished its backup between this one's check of the location and its header.
-	isFinished, err := hasFile(ctx, c.store, manifestName)
-	if err != nil {
-		return nil, err
-	}
-	if current.RunID != c.header.RunID || isFinished {
-		return nil, fmt.Errorf("%w: another process has taken over the backup in %s", ErrConflict, c.store.FormatPath(""))
-	}
-	sizes, err := c.measureDataDirectories(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, listed := range c.parts {
-		if actual := sizes[listed.getDataDirectory()]; actual != listed.StoredBytes {
-			return nil, newDamageError(c.store, listed.getDataDirectory(), "the files have %d bytes, expected %d", actual, listed.StoredBytes)
-		}
-		finished.add(listed.Counts)
-	}
-	if err := c.deleteAbandonedFiles(ctx); err != nil {
-		return nil, fmt.Errorf("delete the files of abandoned parts: %w", err)
-	}
-	return &finished.Summary, writeDocument(ctx, c.store, manifestName, finished)
-}
-
-// deleteAbandonedFiles deletes what lost snapshots and interrupted runs have left.
-func (c *creation) deleteAbandonedFiles(ctx context.Context) error {
-	isListed := map[string]bool{}
-	for _, listed := range c.parts {
-		isListed[listed.getIndexName()], isListed[listed.getDataDirectory()] = true, true
-	}
-	for _, directory := range []string{indexDirectory, dataDirectory} {
-		for object, err := range c.store.List(ctx, directory) {
-			if err == nil && !isListed[object.Name] && !isListed[path.Dir(object.Name)] {
-				err = c.store.Delete(ctx, object.Name)
-			}
-			if err != nil {
-				return err
-			}
-		}
+	action := &wire.ClusterAdminRequest_RecordBackupUnixMs{RecordBackupUnixMs: summary.StartedAt.UnixMilli()}
+	if _, err := c.cluster.sendAdminRequest(ctx, &wire.ClusterAdminRequest{Action: action}); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotRecorded, err)
 	}
 	return nil
 }
+
+// ErrNotRecorded accompanies an error of Create after which the backup is complete.
+var ErrNotRecorded = errors.New("the backup is complete, but the cluster has not recorded its time")

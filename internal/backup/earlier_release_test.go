@@ -70,8 +70,8 @@ func TestOtherClusterAtANodesAddressIsNeitherReadNorChanged(t *testing.T) {
 		cluster, nodes := connectFakeNodes(t)
 		// Each call takes the addresses in a random order.
 		for range 30 {
-			r := &restoration{cluster: cluster, source: &Reader{config: &wire.ClusterConfig{}}}
-			for _, call := range []func(context.Context) (*wire.ClusterConfig, error){cluster.FetchConfig, r.prepareConfig} {
+			changeNamespaces := func(ctx context.Context) (*wire.ClusterConfig, error) { return cluster.changeNamespaces(ctx, &wire.NamespaceChange{}) }
+			for _, call := range []func(context.Context) (*wire.ClusterConfig, error){cluster.FetchConfig, changeNamespaces} {
 				nodes[1].clusterID.Store(1)
 				cluster.refreshRoutes(t.Context())
 				nodes[1].clusterID.Store(2)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/backup/objectstore"
@@ -16,9 +17,8 @@ import (
 )
 
 const (
-	// formatVersion is the highest version that this release reads and writes. Restoring a format version requires
-	// the entry version with the same number, so a file has the lowest one that can hold its entries.
-	formatVersion = 3
+	// formatVersion is the highest version that this release reads and writes.
+	formatVersion = 4
 	// minFormatVersion is the oldest version that it reads.
 	minFormatVersion = 1
 )
@@ -27,7 +27,10 @@ const (
 	headerName     = "backup.json"
 	manifestName   = "manifest.json"
 	indexDirectory = "index"
+	indexSuffix    = ".json"
 	dataDirectory  = "data"
+	shareDirectory = "workers"
+	shareFormat    = shareDirectory + "/%d-of-%d.json"
 
 	// fileBytes is the uncompressed size at which a data file ends. It is small enough to verify a
 	// whole file in memory and to upload it in one request.
@@ -37,10 +40,20 @@ const (
 	maxFileBytes = 96 << 20
 )
 
+// getFormatVersion returns the lowest format version that can hold the entries of a shard with entryVersion.
+func getFormatVersion(entryVersion uint32) int {
+	versions := [...]int{wire.EntryVersion1: 1, wire.EntryVersion2: 2, wire.EntryVersion3: 3, wire.EntryVersion4: 3, wire.EntryVersion5: 4}
+	return versions[entryVersion]
+}
+
 // DamageError is a file that is missing, truncated or corrupt.
 type DamageError struct {
 	Path, Problem string
+	// cause is fs.ErrNotExist for a missing file.
+	cause error
 }
+
+func (e *DamageError) Unwrap() error { return e.cause }
 
 func (e *DamageError) Error() string { return e.Path + ": " + e.Problem }
 
@@ -68,13 +81,14 @@ type Identity struct {
 	BackupID  Hex       `json:"backup_id"`
 	ClusterID Hex       `json:"cluster_id"`
 	StartedAt time.Time `json:"started_at"`
+	// Namespace is empty for a backup of a whole cluster.
+	Namespace string `json:"namespace,omitempty"`
 }
 
 // header is the first file of a backup.
 type header struct {
 	Identity
-	// RunID names the process that started or last resumed the backup. No other may finish it.
-	RunID Hex `json:"run_id"`
+	Namespaces *namespaceFilter `json:"namespace_ids"`
 }
 
 // Summary describes a finished backup.
@@ -94,6 +108,54 @@ type manifest struct {
 	// Parts tile the hashes of the data shards, in order.
 	Parts []*part `json:"parts"`
 	versioned
+}
+
+// share is the last file of a worker.
+type share struct {
+	BackupID Hex `json:"backup_id"`
+	// Parts tile the worker's hashes, in order.
+	Parts []*part `json:"parts"`
+	versioned
+}
+
+func getShareName(worker Worker) string { return fmt.Sprintf(shareFormat, worker.Number, worker.Count) }
+
+// listMissingWorkers returns the numbers of the workers without a share, for each count of workers that has written one.
+func listMissingWorkers(ctx context.Context, store objectstore.Store) (map[int][]int, error) {
+	isFinished, missing := map[Worker]bool{}, map[int][]int{}
+	for object, err := range store.List(ctx, shareDirectory) {
+		if err != nil {
+			return nil, err
+		}
+		var worker Worker
+		_, _ = fmt.Sscanf(object.Name, shareFormat, &worker.Number, &worker.Count) // The name is compared next.
+		if getShareName(worker) == object.Name && worker.Count <= maxWorkerCount {
+			isFinished[worker], missing[worker.Count] = true, nil
+		}
+	}
+	for count := range missing {
+		for number := 1; number <= count; number++ {
+			if !isFinished[Worker{Number: number, Count: count}] {
+				missing[count] = append(missing[count], number)
+			}
+		}
+	}
+	return missing, nil
+}
+
+// checkTiling returns an error unless parts cover the hashes of the data shards once, in order.
+func checkTiling(parts []*part) error {
+	rest := newFullRange()
+	for index, listed := range parts {
+		if listed == nil || !rest.Covers(listed.getHashRange()) || uint64(listed.First) != rest.First {
+			return fmt.Errorf("parts[%d] does not follow the part before it", index)
+		}
+		rest = cutRange(rest, uint64(listed.Last))
+	}
+	if rest != nil {
+		return fmt.Errorf("no part has hash=%016x", rest.First)
+	}
+	return nil
 }
 
 // versioned is embedded in a document whose format version depends on its entries. Others have minFormatVersion.
@@ -123,7 +185,14 @@ func (p *part) getHashRange() *wire.HashRange {
 }
 
 func (p *part) getIndexName() string {
-	return fmt.Sprintf("%s/%s-%s.json", indexDirectory, p.First, p.SnapshotID)
+	return fmt.Sprintf("%s/%s-%s%s", indexDirectory, p.First, p.SnapshotID, indexSuffix)
+}
+
+// parseFirstHash returns the first hash in the base name of an index, or 0.
+func parseFirstHash(baseName string) uint64 {
+	text, _, _ := strings.Cut(baseName, "-")
+	first, _ := strconv.ParseUint(text, 16, 64)
+	return first
 }
 
 func (p *part) getDataDirectory() string {
@@ -160,30 +229,45 @@ func computeChecksum(content []byte) string {
 	return hex.EncodeToString(digest[:])
 }
 
-func writeDocument(ctx context.Context, store objectstore.Store, name string, document any) error {
+func encodeDocument(document any) ([]byte, error) {
 	content, err := json.Marshal(document)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	version := minFormatVersion
 	if written, isVersioned := document.(versionedDocument); isVersioned {
 		version = max(version, written.getVersioned().formatVersion)
 	}
 	// The content is already compact, so the envelope embeds it unchanged.
-	encoded, err := json.Marshal(envelope{FormatVersion: version, SHA256: computeChecksum(content), Content: content})
+	return json.Marshal(envelope{FormatVersion: version, SHA256: computeChecksum(content), Content: content})
+}
+
+func writeDocument(ctx context.Context, store objectstore.Store, name string, document any) error {
+	encoded, err := encodeDocument(document)
 	if err != nil {
 		return err
 	}
 	return store.Put(ctx, name, encoded)
 }
 
+// createDocument is writeDocument, but keeps an existing file. The caller reads the file to learn whose it is.
+func createDocument(ctx context.Context, store objectstore.Store, name string, document any) error {
+	encoded, err := encodeDocument(document)
+	if err != nil {
+		return err
+	}
+	return store.PutIfAbsent(ctx, name, encoded)
+}
+
 func readFile(ctx context.Context, store objectstore.Store, name string) ([]byte, error) {
 	content, err := store.Get(ctx, name, maxFileBytes)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil, newDamageError(store, name, "the file is missing")
+		return nil, &DamageError{Path: store.FormatPath(name), Problem: "the file is missing", cause: fs.ErrNotExist}
 	case errors.Is(err, objectstore.ErrTooLarge):
 		return nil, newDamageError(store, name, "the file exceeds the limit of %d bytes", maxFileBytes)
+	case errors.Is(err, objectstore.ErrCorrupt):
+		return nil, newDamageError(store, name, "%v", err)
 	}
 	return content, err
 }
@@ -192,6 +276,9 @@ func readDocument(ctx context.Context, store objectstore.Store, name string, doc
 	encoded, err := readFile(ctx, store, name)
 	if err != nil {
 		return err
+	}
+	if objectstore.IsEncrypted(encoded) {
+		return fmt.Errorf("%w: %s is encrypted, so it needs --key-file", objectstore.ErrKey, store.FormatPath(name))
 	}
 	var outer envelope
 	if err := json.Unmarshal(encoded, &outer); err != nil {

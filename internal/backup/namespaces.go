@@ -1,61 +1,71 @@
 package backup
 
 import (
-	"context"
 	"fmt"
-	"maps"
-	"sync"
+	"slices"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// A namespaceSet keeps entries that the configuration does not name out of a backup, which earlier releases would reject.
-// No client can reach such entries: they have passed no gateway, or trust-survivors has lost their namespace.
-// It is safe for concurrent use.
-type namespaceSet struct {
-	fetchConfig func(context.Context) (*wire.ClusterConfig, error)
-
-	mutex sync.Mutex
-	// exists has each namespace ID that an entry or the configuration has had.
-	exists map[uint32]bool
+// A namespaceFilter fixes the namespaces of a backup at its start. One that a restore publishes later would be incomplete in it.
+type namespaceFilter struct {
+	Included *wire.NamespaceSet `json:"included"`
+	// Known adds the other namespaces and those that restores have reserved.
+	Known *wire.NamespaceSet `json:"known"`
+	// NextID is the ID of the first namespace that is created later.
+	NextID uint32 `json:"next_id"`
 }
 
-// deleteUnknown returns the number of entries that it has deleted. A namespace is committed before its first
-// entry, so the configuration is read again for each ID that has not occurred yet.
-func (s *namespaceSet) deleteUnknown(ctx context.Context, entries *wire.BackupEntries) (count int, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	count = deleteEntries(entries, func(stored entry) bool {
+// newNamespaceFilter includes the namespace with name, or all if that is empty.
+func newNamespaceFilter(config *wire.ClusterConfig, name string) *namespaceFilter {
+	filter := &namespaceFilter{Included: wire.CollectNamespaceIDs(config.Namespaces), NextID: config.NextNamespaceId}
+	filter.Known = filter.Included.Union(config.DroppedNamespaces)
+	for _, restore := range config.Restores {
+		filter.Known = filter.Known.Union(wire.CollectNamespaceIDs(restore.ListNamespaces()))
+	}
+	if name != "" {
+		filter.Included = wire.NewNamespaceSet(config.FindNamespace(name).Id)
+	}
+	return filter
+}
+
+// deleteExcluded also counts the deleted entries that no client can reach: they have passed no gateway, or
+// trust-survivors has lost their namespace.
+func (f *namespaceFilter) deleteExcluded(entries *wire.BackupEntries) (deletedCount, lostCount int) {
+	deletedCount = deleteEntries(entries, func(stored entry) bool {
 		id := getNamespaceID(stored)
-		if _, hasOccurred := s.exists[id]; !hasOccurred && err == nil {
-			var config *wire.ClusterConfig
-			if config, err = s.fetchConfig(ctx); err == nil {
-				s.exists[id] = false
-				maps.Copy(s.exists, listNamespaceIDs(config))
-			}
+		if f.Included.Contains(id) {
+			return false
 		}
-		return !s.exists[id]
+		if id < f.NextID && !f.Known.Contains(id) {
+			lostCount++
+		}
+		return true
 	})
-	return count, err
+	return deletedCount, lostCount
 }
 
-// checkConfig returns an error if config disagrees with a decision of deleteUnknown.
-func (s *namespaceSet) checkConfig(config *wire.ClusterConfig) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	current := listNamespaceIDs(config)
-	for id, existed := range s.exists {
-		if current[id] != existed {
-			return fmt.Errorf("%w: namespace_id=%d was lost or reused during the backup; take a new one in another location", ErrConflict, id)
-		}
+// restrictConfig returns the configuration of the manifest, given the cluster's at the end. Its dropped_namespaces are those
+// that were dropped meanwhile, of which some parts can have entries. name is that of newNamespaceFilter.
+func (f *namespaceFilter) restrictConfig(current *wire.ClusterConfig, name string) (*wire.ClusterConfig, error) {
+	config := current.CloneVT()
+	config.Restores = nil
+	config.Namespaces = slices.DeleteFunc(config.Namespaces, func(namespace *wire.Namespace) bool { return !f.Included.Contains(namespace.Id) })
+	switch remaining := wire.CollectNamespaceIDs(config.Namespaces); {
+	case remaining.Covers(f.Included):
+		config.DroppedNamespaces = nil
+	case name != "" || !remaining.Union(current.DroppedNamespaces).Covers(f.Included):
+		return nil, fmt.Errorf("%w: a namespace was dropped or lost during the backup; take a new one in another location", ErrConflict)
 	}
-	return nil
-}
-
-func listNamespaceIDs(config *wire.ClusterConfig) map[uint32]bool {
-	ids := map[uint32]bool{}
-	for _, namespace := range config.Namespaces {
-		ids[namespace.Id] = true
+	if name != "" {
+		return &wire.ClusterConfig{Namespaces: config.Namespaces}, nil
 	}
-	return ids
+	// A restore can add only tokens whose namespaces exist.
+	if access := config.Access; access != nil {
+		access.Tokens = slices.DeleteFunc(access.Tokens, func(token *wire.Token) bool {
+			token.Namespaces = slices.DeleteFunc(token.Namespaces, func(granted string) bool { return config.FindNamespace(granted) == nil })
+			return len(token.Namespaces) == 0
+		})
+	}
+	return config, nil
 }

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"context"
 	"errors"
 	"testing"
 
@@ -9,25 +8,32 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-func TestEntriesOfUnknownNamespacesAreLeftOut(t *testing.T) {
-	config := &wire.ClusterConfig{Namespaces: []*wire.Namespace{{Id: 1}}}
-	set := &namespaceSet{exists: map[uint32]bool{}, fetchConfig: func(context.Context) (*wire.ClusterConfig, error) { return config, nil }}
-	requireDeletedCount := func(expected int, rowNamespaceID, recordNamespaceID uint32) {
-		t.Helper()
-		count, err := set.deleteUnknown(t.Context(), &wire.BackupEntries{
-			Rows: []*wire.BackupRow{{NamespaceId: rowNamespaceID}}, Records: []*wire.BackupRecord{{NamespaceId: recordNamespaceID}},
-		})
-		if requireNoError(t, err); count != expected {
-			t.Fatalf("deleted_count=%d for namespace IDs %d and %d, expected %d", count, rowNamespaceID, recordNamespaceID, expected)
-		}
+func TestBackupHasOnlyTheNamespacesOfItsStart(t *testing.T) {
+	config := &wire.ClusterConfig{
+		Namespaces: []*wire.Namespace{{Name: "a", Id: 1}, {Name: "b", Id: 2}}, NextNamespaceId: 5,
+		Restores: []*wire.NamespaceRestore{{Namespaces: []*wire.RestoredNamespace{{Namespace: &wire.Namespace{Name: "restored", Id: 4}}}}},
 	}
-	requireDeletedCount(0, 1|wire.ListNamespaceBit, 1)
-	requireDeletedCount(2, 0, 9)
-	config.Namespaces = append(config.Namespaces, &wire.Namespace{Id: 2})
-	requireDeletedCount(0, 2, 2)
-	requireNoError(t, set.checkConfig(config))
-	if config.Namespaces = config.Namespaces[:1]; !errors.Is(set.checkConfig(config), ErrConflict) {
-		t.Fatal("a configuration that has lost a namespace is accepted")
+	filter, entries := newNamespaceFilter(config, ""), &wire.BackupEntries{}
+	for id := range uint32(6) {
+		entries.Rows = append(entries.Rows, &wire.BackupRow{NamespaceId: id | wire.ListNamespaceBit})
+		entries.Records = append(entries.Records, &wire.BackupRecord{NamespaceId: id})
+	}
+	// The IDs 0 and 3 are lost, 4 is reserved, and 5 is later.
+	if deletedCount, lostCount := filter.deleteExcluded(entries); deletedCount != 8 || lostCount != 4 {
+		t.Fatalf("deleted_count=%d and lost_count=%d, expected 8 and 4", deletedCount, lostCount)
+	}
+	config.Namespaces[1] = &wire.Namespace{Name: "restored", Id: 4}
+	if _, err := filter.restrictConfig(config, ""); !errors.Is(err, ErrConflict) {
+		t.Fatalf("error=%v, expected a conflict for the lost namespace", err)
+	}
+	config.DroppedNamespaces = wire.NewNamespaceSet(2)
+	config.Access = &wire.AccessPolicy{Tokens: []*wire.Token{{Namespaces: []string{"b"}}, {Namespaces: []string{"a", "restored"}}}}
+	expected := &wire.ClusterConfig{
+		Namespaces: config.Namespaces[:1], NextNamespaceId: 5, DroppedNamespaces: config.DroppedNamespaces,
+		Access: &wire.AccessPolicy{Tokens: []*wire.Token{{Namespaces: []string{"a"}}}},
+	}
+	if actual, err := filter.restrictConfig(config, ""); !actual.EqualVT(expected) {
+		t.Fatalf("config=%v and error=%v, expected %v", actual, err, expected)
 	}
 }
 
@@ -39,7 +45,7 @@ func TestBackupWithEntriesOfNoNamespaceIsReadable(t *testing.T) {
 	requireNoError(t, err)
 	defer reader.Close()
 	var progress Progress
-	requireNoError(t, reader.Verify(t.Context(), 1, &progress))
+	requireNoError(t, reader.Verify(t.Context(), Worker{}, 1, &progress))
 	if count := progress.GetStatus().OmittedCount; count != 2 {
 		t.Fatalf("omitted_count=%d, expected a row and its record", count)
 	}

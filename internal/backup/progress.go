@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"math"
 	"sync"
 
@@ -27,6 +28,8 @@ type Progress struct {
 	status Status
 	// omittedCount is that of the current phase.
 	omittedCount int64
+	// hashCount is the number of hashes that the current phase covers.
+	hashCount float64
 }
 
 // Status is a reading of Progress.
@@ -49,11 +52,33 @@ func (p *Progress) GetStatus() Status {
 }
 
 // StartPhase resets the status.
-func (p *Progress) StartPhase(phase string) {
+func (p *Progress) StartPhase(phase string) { p.startHashes(phase, math.MaxUint64, 0) }
+
+// startRange is StartPhase for a phase that covers only hashRange.
+func (p *Progress) startRange(phase string, hashRange *wire.HashRange) {
+	p.startHashes(phase, countHashes(hashRange), 0)
+}
+
+// startParts is StartPhase for a phase that covers only parts, of which earlier runs have left pending.
+func (p *Progress) startParts(phase string, parts, pending []*part) {
+	sumHashes := func(parts []*part) (hashCount float64) {
+		for _, listed := range parts {
+			hashCount += countHashes(listed.getHashRange())
+		}
+		return hashCount
+	}
+	p.startHashes(phase, sumHashes(parts), sumHashes(parts)-sumHashes(pending))
+}
+
+func (p *Progress) startHashes(phase string, hashCount, finishedCount float64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.status, p.omittedCount = Status{Phase: phase, OmittedCount: p.status.OmittedCount}, 0
+	p.hashCount = max(hashCount, 1)
+	p.status = Status{Phase: phase, Fraction: finishedCount / p.hashCount, OmittedCount: p.status.OmittedCount}
+	p.omittedCount = 0
 }
+
+func countHashes(hashRange *wire.HashRange) float64 { return float64(hashRange.Last - hashRange.First) }
 
 func (p *Progress) addOmitted(count int) {
 	p.mutex.Lock()
@@ -79,5 +104,5 @@ func (p *Progress) SetFraction(fraction float64) {
 func (p *Progress) finishRange(hashRange *wire.HashRange) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.status.Fraction += float64(hashRange.Last-hashRange.First) / math.MaxUint64
+	p.status.Fraction += countHashes(hashRange) / cmp.Or(p.hashCount, math.MaxUint64)
 }

@@ -51,10 +51,17 @@ func explainManifestError(ctx context.Context, store objectstore.Store, cause er
 	if isFinished, err := hasFile(ctx, store, manifestName); isFinished || err != nil {
 		return cause
 	}
-	if isStarted, _ := hasFile(ctx, store, headerName); isStarted {
-		return newDamageError(store, manifestName, "the file is missing, so the backup is incomplete; finish it with 'kvgate backup --resume'")
+	if isStarted, _ := hasFile(ctx, store, headerName); !isStarted {
+		return newDamageError(store, manifestName, "the file is missing, so this location holds no backup")
 	}
-	return newDamageError(store, manifestName, "the file is missing, so this location holds no backup")
+	advice := "finish it with 'kvgate backup --resume', or repeat its workers"
+	missing, _ := listMissingWorkers(ctx, store) // It only improves the advice.
+	for count, numbers := range missing {
+		if len(numbers) > 0 {
+			advice = fmt.Sprintf("of %d workers, these have not finished: %.300s", count, fmt.Sprint(numbers))
+		}
+	}
+	return newDamageError(store, manifestName, "the file is missing, so the backup is incomplete; %s", advice)
 }
 
 func (r *Reader) checkManifest() error {
@@ -67,17 +74,16 @@ func (r *Reader) checkManifest() error {
 	for _, namespace := range r.config.Namespaces {
 		r.namespaceNames[namespace.Id] = namespace.Name
 	}
-	rest := newFullRange()
-	for index, listed := range r.manifest.Parts {
-		if listed == nil || !rest.Covers(listed.getHashRange()) || uint64(listed.First) != rest.First {
-			return fmt.Errorf("parts[%d] does not follow the part before it", index)
-		}
-		rest = cutRange(rest, uint64(listed.Last))
+	return checkTiling(r.manifest.Parts)
+}
+
+// getHighestCounters returns the highest last_version and request_watermark_ms of any part.
+func (r *Reader) getHighestCounters() (lastVersion, watermarkMs uint64) {
+	for _, listed := range r.manifest.Parts {
+		lastVersion = max(lastVersion, listed.LastVersion)
+		watermarkMs = max(watermarkMs, listed.RequestWatermarkMs)
 	}
-	if rest != nil {
-		return fmt.Errorf("no part has hash=%016x", rest.First)
-	}
-	return nil
+	return lastVersion, watermarkMs
 }
 
 // Close releases the decoder.
@@ -86,13 +92,13 @@ func (r *Reader) Close() { r.decoder.Close() }
 // Summary describes the backup.
 func (r *Reader) Summary() *Summary { return &r.manifest.Summary }
 
-// Verify reads and checks every file. Its error joins the first *DamageError of each damaged part.
-func (r *Reader) Verify(ctx context.Context, parallelism int, progress *Progress) error {
-	return r.verifyParts(ctx, r.manifest.Parts, parallelism, progress)
+// Verify reads and checks every file of worker's share. Its error joins the first *DamageError of each damaged part.
+func (r *Reader) Verify(ctx context.Context, worker Worker, parallelism int, progress *Progress) error {
+	return r.verifyParts(ctx, worker.selectParts(r.manifest.Parts), parallelism, progress)
 }
 
 func (r *Reader) verifyParts(ctx context.Context, parts []*part, parallelism int, progress *Progress) error {
-	progress.StartPhase("verify")
+	progress.startParts("verify", parts, parts)
 	damage := make([]error, len(parts))
 	err := runConcurrently(ctx, len(parts), parallelism, func(ctx context.Context, index int) error {
 		err := r.readPart(ctx, parts[index], progress, func(*wire.BackupEntries) error { return nil })
@@ -145,6 +151,9 @@ func (r *Reader) readPart(ctx context.Context, listed *part, progress *Progress,
 			return newDamageError(r.store, listed.getFileName(fileIndex), "%v", err)
 		}
 		progress.addOmitted(deleteEntries(entries, hasNoNamespace))
+		if dropped := r.config.DroppedNamespaces; dropped != nil {
+			deleteEntries(entries, func(stored entry) bool { return dropped.Contains(stored.GetNamespaceId()) })
+		}
 		noteLostNamespaces(r, entries.Rows)
 		noteLostNamespaces(r, entries.Records)
 		if err := visit(entries); err != nil {
@@ -173,16 +182,12 @@ func (r *Reader) decodeDataFile(content []byte, file dataFile, listed *part, buf
 	if int64(len(entries.Rows)) != file.RowCount || int64(len(entries.Records)) != file.RecordCount {
 		return nil, fmt.Errorf("the file has %d rows and %d records, expected %d and %d", len(entries.Rows), len(entries.Records), file.RowCount, file.RecordCount)
 	}
-	if err := checkPartitions(entries.Rows, listed); err != nil {
-		return nil, err
-	}
-	return entries, checkPartitions(entries.Records, listed)
+	return entries, checkPartitions(entries, listed)
 }
 
 // entry is a *wire.BackupRow or a *wire.BackupRecord.
 type entry interface {
 	GetNamespaceId() uint32
-	GetPartitionKey() []byte
 	SizeVT() int
 }
 
@@ -220,11 +225,16 @@ func deleteEntries(entries *wire.BackupEntries, isDeleted func(entry) bool) int 
 	return count - len(entries.Rows) - len(entries.Records)
 }
 
-func checkPartitions[Entry entry](entries []Entry, listed *part) error {
+func checkPartitions(entries *wire.BackupEntries, listed *part) error {
 	hashRange := listed.getHashRange()
-	for _, checked := range entries {
-		if !hashRange.Contains(wire.PartitionHash(checked.GetPartitionKey())) {
-			return fmt.Errorf("namespace_id=%d, partition_key=%.100q does not belong to the part", checked.GetNamespaceId(), checked.GetPartitionKey())
+	for _, row := range entries.Rows {
+		if !hashRange.Contains(wire.PartitionHash(row.PartitionKey)) {
+			return fmt.Errorf("namespace_id=%d, partition_key=%.100q does not belong to the part", row.NamespaceId, row.PartitionKey)
+		}
+	}
+	for _, record := range entries.Records {
+		if first, last := record.GetHashBounds(); !hashRange.Covers(&wire.HashRange{First: first, Last: last}) {
+			return fmt.Errorf("a request record with namespace_id=%d and hash=%016x does not belong to the part", record.NamespaceId, first)
 		}
 	}
 	return nil

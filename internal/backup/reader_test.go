@@ -39,7 +39,7 @@ func verifyBackup(t *testing.T, store objectstore.Store) (Counts, error) {
 	}
 	defer reader.Close()
 	var progress Progress
-	err = reader.Verify(t.Context(), 2, &progress)
+	err = reader.Verify(t.Context(), Worker{}, 2, &progress)
 	return progress.GetStatus().Counts, err
 }
 
@@ -93,8 +93,8 @@ func TestManifestMustListEveryPartInAKnownVersion(t *testing.T) {
 	original.BackupID++
 	requireNoError(t, writeDocument(t.Context(), store, manifestName, original))
 	requireDamage(t, store, original.Parts[0].getIndexName(), "does not describe")
-	requireNoError(t, store.Put(t.Context(), manifestName, []byte(`{"format_version": 4}`)))
-	requireDamage(t, store, manifestName, "format_version=4")
+	requireNoError(t, store.Put(t.Context(), manifestName, []byte(`{"format_version": 5}`)))
+	requireDamage(t, store, manifestName, "format_version=5")
 }
 
 func TestVersionFloorExceedsEarlierRestores(t *testing.T) {

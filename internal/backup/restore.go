@@ -1,11 +1,9 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -14,27 +12,31 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// surveyBytes is the size of the reads that look for a first row.
-const surveyBytes = 64 << 10
-
 var (
-	// ErrUnfinished accompanies an error of Restore after which shards may be locked.
+	// ErrUnfinished accompanies an error of Restore after which its namespaces may be reserved.
 	ErrUnfinished = errors.New("the restore has not finished")
 	// ErrTokensMissing accompanies an error of Restore after which the cluster serves, and may lack the backup's tokens.
 	ErrTokensMissing = errors.New("the data is restored, but the tokens may not be")
+	// ErrInvalidOptions means that the options do not fit the backup or the cluster. Nothing was changed.
+	ErrInvalidOptions = errors.New("invalid options")
 )
 
 // RestoreOptions modifies Restore.
 type RestoreOptions struct {
+	// Namespace selects one namespace of the backup. Without it, a backup of a whole cluster restores a whole cluster.
+	Namespace string
+	// IntoNamespace replaces the name of the selected namespace, or of the backup's only one.
+	IntoNamespace string
+	Worker        Worker
 	// SkipPrecheck verifies each file only when it is loaded. That halves the reads, but a damaged file
-	// then leaves the cluster locked. It suits a backup that has just been verified; see journal/backup.md.
+	// then leaves the restore unfinished. It suits a backup that has just been verified; see journal/backup.md.
 	SkipPrecheck bool
-	// KeepConfig only adds the backup's namespaces to the cluster's configuration.
+	// KeepConfig keeps the tenants and limits of the cluster in the restore of a whole one.
 	KeepConfig bool
 	// RestoreTokens also accepts the backup's tenant tokens, so that services need no new ones. It is off
 	// because a token that was revoked after the backup would work again; see journal/backup.md.
 	RestoreTokens bool
-	// DiscardUnfinished deletes what an unfinished restore of another backup has loaded.
+	// DiscardUnfinished discards the unfinished restores that have reserved one of the names.
 	DiscardUnfinished bool
 }
 
@@ -42,6 +44,10 @@ type RestoreOptions struct {
 type RestoreResult struct {
 	// Revision is that of the resulting configuration.
 	Revision uint64
+	// Namespace is the new name, unless a whole cluster was restored.
+	Namespace string
+	// IsComplete is false if the parts of other workers are missing.
+	IsComplete bool
 	// IsTokensOnly means that another run had restored the backup, so this one has only added the tokens.
 	IsTokensOnly bool
 }
@@ -52,311 +58,200 @@ type restoration struct {
 	cluster  *Cluster
 	source   *Reader
 	progress *Progress
-	backupID uint64
-	// shards has the state of every shard at the start of the run.
-	shards []*wire.OpenRangeResponse
-	// unlockedRanges belong to the shards that an earlier run has completed. They may have new writes.
-	unlockedRanges []*wire.HashRange
-	// namespaceIDs is the last result of mapNamespaces.
-	namespaceIDs   map[uint32]uint32
-	namespaceMutex sync.Mutex
-	mayHoldLocks   bool
-	isTokensOnly   bool
-	// hasRows is set if an unlocked shard had a row at the start of the run.
-	hasRows bool
-	// clockOffset is how far the local clock is behind the cluster's, or 0.
-	clockOffset time.Duration
+	// requested has the namespaces to restore, without their IDs in the cluster.
+	requested *wire.NamespaceRestore
+	// survey is the most recent one.
+	survey *shardSurvey
+	// isUnfinished is set while the restore may be reserved and not published.
+	isUnfinished bool
+
+	reservedMutex sync.Mutex
+	// reserved is the cluster's record of the restore, or nil before the reservation. While parts are loaded, reservedMutex guards it.
+	reserved *wire.NamespaceRestore
 }
 
-// Restore loads source into cluster, which must have no rows, or continues an unfinished restore of
-// source.
+// Restore loads namespaces of source into cluster under reserved IDs, and publishes their names last. It continues an
+// unfinished restore with the same options. It replaces an existing namespace only in a cluster that has no rows.
 func Restore(ctx context.Context, cluster *Cluster, source *Reader, options RestoreOptions, progress *Progress) (RestoreResult, error) {
-	r := &restoration{RestoreOptions: options, cluster: cluster, source: source, progress: progress, backupID: uint64(source.manifest.BackupID)}
-	revision, err := r.runPhases(ctx)
-	if err != nil && r.mayHoldLocks {
+	r := &restoration{RestoreOptions: options, cluster: cluster, source: source, progress: progress}
+	var err error
+	if r.requested, err = r.buildRequest(); err != nil {
+		return RestoreResult{}, err
+	}
+	result, err := r.runPhases(ctx)
+	if err != nil && r.isUnfinished {
 		err = fmt.Errorf("%w: %w", ErrUnfinished, err)
 	}
-	return RestoreResult{revision, r.isTokensOnly}, err
+	if !r.requested.IsWholeCluster {
+		result.Namespace = r.requested.Namespaces[0].Namespace.Name
+	}
+	return result, err
 }
 
-func (r *restoration) runPhases(ctx context.Context) (revision uint64, err error) {
-	if err := r.cluster.checkWritable(); err != nil {
-		return 0, err
-	}
-	r.progress.StartPhase("check the cluster")
-	foundRow, err := r.surveyShards(ctx)
+func (r *restoration) runPhases(ctx context.Context) (RestoreResult, error) {
+	config, err := r.checkCluster(ctx)
 	if err != nil {
-		return 0, err
+		return RestoreResult{}, err
 	}
-	if foundRow != nil {
-		return 0, r.refuseNonEmptyCluster(ctx, foundRow)
+	if r.reserved.GetIsPublished() && r.survey.isFinished(r.reserved.Id) {
+		return r.reportEarlierRestore(ctx)
 	}
-	if err := r.checkEntryVersions(); err != nil {
-		return 0, err
-	}
-	if len(r.unlockedRanges) == len(r.shards) {
-		if !r.hasRows && r.source.Summary().RowCount > 0 {
-			return 0, fmt.Errorf("%w: backup_id=%016x has already been restored into this cluster, and its rows have been deleted or have expired; restore into a new cluster",
-				ErrConflict, r.backupID)
-		}
-		return r.finishRestoredCluster(ctx)
-	}
-	// An unlocked shard proves that an earlier run has applied the configuration, which may have changed since.
-	r.KeepConfig = r.KeepConfig || len(r.unlockedRanges) > 0
-	revision, err = r.loadBackup(ctx)
-	if errors.Is(err, ErrConflict) && r.verifyUnlocked(ctx) == nil {
-		// An overlapping run has finished the restore.
-		return r.finishRestoredCluster(ctx)
-	} else if err != nil {
-		return 0, err
-	}
-	r.progress.StartPhase("unlock")
-	if err := r.applyToShards(ctx, func(*wire.ShardState) *wire.RestoreStep {
-		return &wire.RestoreStep{Action: &wire.RestoreStep_Unlock{Unlock: true}}
-	}); err != nil {
-		return 0, err
-	}
-	if err := r.verifyUnlocked(ctx); err != nil {
-		return 0, err
-	}
-	if r.mayHoldLocks = false; r.RestoreTokens {
-		return r.restoreTokens(ctx)
-	}
-	return revision, nil
-}
-
-// finishRestoredCluster refuses a cluster in which another run has unlocked every shard, unless the tokens are left to do.
-func (r *restoration) finishRestoredCluster(ctx context.Context) (revision uint64, err error) {
-	if r.mayHoldLocks = false; r.RestoreTokens {
-		if isMissing, err := r.hasMissingToken(ctx); err != nil {
-			return 0, err
-		} else if r.isTokensOnly = isMissing; isMissing {
-			return r.restoreTokens(ctx)
+	if !r.SkipPrecheck {
+		if err := r.source.verifyParts(ctx, r.listPendingParts(r.Worker), r.cluster.options.Parallelism, r.progress); err != nil {
+			return RestoreResult{}, err
 		}
 	}
-	return 0, fmt.Errorf("%w: backup_id=%016x has already been restored into this cluster", ErrConflict, r.backupID)
-}
-
-// getTime returns the later of the local time and the cluster's.
-func (r *restoration) getTime() time.Time { return time.Now().Add(r.clockOffset) }
-
-// verifyUnlocked finds a shard whose unlock trust-survivors discarded while the restore waited for another.
-func (r *restoration) verifyUnlocked(ctx context.Context) error {
-	return r.verifyLockState(ctx, false, "has lost entries that the restore had loaded")
-}
-
-// verifyLockState returns a conflict with description unless every shard has this backup and the lock state isLocked.
-func (r *restoration) verifyLockState(ctx context.Context, isLocked bool, description string) error {
-	visit := func(_ context.Context, shard *snapshot) error {
-		if restore := shard.State.Restore; restore.GetBackupId() != r.backupID || restore.Locked != isLocked {
-			return fmt.Errorf("%w: shard_id=%d %s", ErrConflict, shard.State.Shard.GetShardId(), description)
-		}
-		return nil
+	if err := r.startRestore(ctx, config); err != nil {
+		return RestoreResult{}, err
 	}
-	return r.cluster.traverseRanges(ctx, []*wire.HashRange{newFullRange()}, traversal{rowsOnly: true, acceptsLocked: true, visit: visit})
+	// A shard refuses loads once another process has finished it, which the next survey tells from a loss.
+	loadErr := r.loadParts(ctx)
+	if loadErr != nil && !errors.Is(loadErr, ErrConflict) {
+		return RestoreResult{}, loadErr
+	}
+	if err := r.updateSurvey(ctx, nil); err != nil {
+		return RestoreResult{}, err
+	}
+	switch pending := r.listPendingParts(r.Worker); {
+	case len(pending) > 0 && loadErr != nil:
+		return RestoreResult{}, loadErr
+	case len(pending) > 0:
+		return RestoreResult{}, fmt.Errorf("%w: the shard of hash=%s has lost entries that the restore had loaded", ErrConflict, pending[0].First)
+	case len(r.listPendingParts(Worker{})) > 0:
+		return RestoreResult{}, nil
+	}
+	return r.finishRestore(ctx)
 }
 
-// surveyShards returns a row that clients can see, or nil. It changes nothing, so a restore that is aimed at
-// a cluster in use does not interrupt it.
-func (r *restoration) surveyShards(ctx context.Context) (foundRow *wire.BackupRow, err error) {
-	var mutex sync.Mutex
-	firstRows := map[*wire.OpenRangeResponse]*wire.BackupRow{}
-	visit := func(ctx context.Context, shard *snapshot) error {
-		clockOffset := time.Until(time.UnixMilli(int64(shard.NowMs)))
-		firstRow, err := r.findClientRow(ctx, shard)
-		if err != nil {
-			return err
-		}
-		r.progress.finishRange(shard.HashRange)
-		mutex.Lock()
-		defer mutex.Unlock()
-		r.shards, firstRows[shard.OpenRangeResponse] = append(r.shards, shard.OpenRangeResponse), firstRow
-		r.clockOffset, r.hasRows = max(r.clockOffset, clockOffset), r.hasRows || firstRow != nil
-		return nil
-	}
-	if err := r.cluster.traverseRanges(ctx, []*wire.HashRange{newFullRange()}, traversal{rowsOnly: true, acceptsLocked: true, visit: visit}); err != nil {
+// checkCluster finds the progress of earlier runs, and refuses a cluster that the restore must not change.
+func (r *restoration) checkCluster(ctx context.Context) (*wire.ClusterConfig, error) {
+	if err := r.cluster.checkWritable(); err != nil {
 		return nil, err
 	}
-	return r.inspectShards(firstRows), nil
+	config, err := r.cluster.FetchConfig(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r.reserved = config.FindEqualRestore(r.requested)
+	r.isUnfinished = r.reserved != nil && !r.reserved.IsPublished
+	var mustBeEmpty *wire.NamespaceSet
+	switch r.requested.ReplacedNamespaces = r.findExistingNamespaces(config); {
+	case r.reserved.GetIsPublished():
+		// trust-survivors can have taken the restore from a shard.
+		mustBeEmpty = wire.CollectNamespaceIDs(r.reserved.ListNamespaces())
+	case r.requested.IsWholeCluster || r.requested.ReplacedNamespaces != nil:
+		mustBeEmpty = wire.CollectNamespaceIDs(config.Namespaces)
+	}
+	if err := r.updateSurvey(ctx, mustBeEmpty); err != nil {
+		return nil, err
+	}
+	if r.survey.foundRow != nil {
+		return nil, r.refuseNonEmptyCluster(ctx, config)
+	}
+	if others := r.listConflictingRestores(config); len(others) > 0 && !r.DiscardUnfinished {
+		return nil, newUnfinishedRestoreError(others[0].BackupId)
+	}
+	return config, r.checkShards()
 }
 
-func (r *restoration) findClientRow(ctx context.Context, shard *snapshot) (*wire.BackupRow, error) {
-	switch restore := shard.State.Restore; {
-	case restore.GetLocked() && (restore.BackupId == r.backupID || r.DiscardUnfinished):
-		return nil, nil
-	case restore.GetLocked():
-		return nil, fmt.Errorf("%w: the restore of backup_id=%016x has not finished; finish it, or delete its data with --discard-unfinished",
-			ErrConflict, restore.BackupId)
-	}
-	for !shard.isRead {
-		rows, err := shard.readLiveRows(ctx, surveyBytes)
-		if err != nil {
-			return nil, err
-		}
-		if index := slices.IndexFunc(rows, func(row *wire.BackupRow) bool { return !hasNoNamespace(row) }); index >= 0 {
-			return rows[index], nil
-		}
-	}
-	return nil, nil
+func newUnfinishedRestoreError(backupID uint64) error {
+	return fmt.Errorf("%w: the restore of backup_id=%016x has not finished; finish it, or delete its data with --discard-unfinished",
+		ErrConflict, backupID)
 }
 
-// refuseNonEmptyCluster releases the locks of a run that was interrupted before it had locked every shard.
-// A client has written to another shard since, so no run could ever finish that restore.
-func (r *restoration) refuseNonEmptyCluster(ctx context.Context, foundRow *wire.BackupRow) error {
-	refusal := fmt.Errorf("%w: the cluster is not empty: it has partition_key=%.100q, sort_key=%.100q", ErrConflict, foundRow.PartitionKey, foundRow.SortKey)
-	r.mayHoldLocks = false // The refusal says which locks remain.
-	// isLoading has an entry for each backup that holds a lock.
-	isLoading := map[uint64]bool{}
-	for _, shard := range r.shards {
-		if restore := shard.State.Restore; restore.GetLocked() {
-			isLoading[restore.BackupId] = isLoading[restore.BackupId] || restore.Loading
+func (r *restoration) checkShards() error {
+	_, watermarkMs := r.source.getHighestCounters()
+	for _, shard := range r.survey.shards {
+		switch state := shard.State; {
+		case !wire.RuleNamespaceLifeCycle.IsActive(state.EntryVersion):
+			return fmt.Errorf("%w: shard_id=%d has entry_version=%d; upgrade every storage node first, or use the executable of their release",
+				ErrConflict, state.Shard.ShardId, state.EntryVersion)
+		case state.Restore.GetLocked() && state.Restore.BackupId != r.requested.BackupId && !r.DiscardUnfinished:
+			return newUnfinishedRestoreError(state.Restore.BackupId)
 		}
 	}
-	for _, backupID := range slices.Sorted(maps.Keys(isLoading)) {
-		if isLoading[backupID] {
-			refusal = fmt.Errorf("%w; the restore of backup_id=%016x has loaded data and still locks shards", refusal, backupID)
+	// The watermark belongs to the whole shard, so raising it would expire the request IDs of other namespaces early.
+	if watermark := time.UnixMilli(int64(watermarkMs)); !r.requested.IsWholeCluster && r.survey.getTime().Sub(watermark) < wire.RequestIDRetention {
+		return fmt.Errorf("%w: the backup's clock had passed %s, which is in this cluster's future; check both clocks",
+			ErrConflict, watermark.Add(wire.RequestIDRetention).UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// refuseNonEmptyCluster discards the restores that were interrupted before they had started on every shard. A client has
+// written to another shard since, so no run could ever finish them.
+func (r *restoration) refuseNonEmptyCluster(ctx context.Context, config *wire.ClusterConfig) error {
+	row := r.survey.foundRow
+	refusal := fmt.Errorf("%w: the cluster is not empty: it has partition_key=%.100q, sort_key=%.100q", ErrConflict, row.PartitionKey, row.SortKey)
+	if !r.requested.IsWholeCluster {
+		refusal = fmt.Errorf("%w: namespace=%q already exists", ErrConflict, r.requested.Namespaces[0].Namespace.Name)
+	}
+	r.isUnfinished = false // The refusal says what remains.
+	var unfinished []*wire.NamespaceRestore
+	if r.DiscardUnfinished {
+		unfinished = r.listConflictingRestores(config)
+	}
+	if r.reserved != nil && !r.reserved.IsPublished {
+		unfinished = append(unfinished, r.reserved)
+	}
+	for _, restore := range unfinished {
+		if r.survey.hasLoads(restore.Id) {
+			refusal = fmt.Errorf("%w; the restore of backup_id=%016x has loaded data, which 'kvgate namespace drop' deletes", refusal, restore.BackupId)
 			continue
 		}
-		r.progress.StartPhase("unlock")
-		if err := r.cancelLocks(ctx, backupID); err != nil {
-			return fmt.Errorf("release the locks of backup_id=%016x: %w", backupID, err)
+		if err := r.cluster.discardRestore(ctx, restore); err != nil {
+			return err
 		}
-		refusal = fmt.Errorf("%w; the locks of the interrupted restore of backup_id=%016x are released", refusal, backupID)
+		refusal = fmt.Errorf("%w; the interrupted restore of backup_id=%016x is discarded", refusal, restore.BackupId)
 	}
-	return fmt.Errorf("%w; restore into a new cluster", refusal)
+	return fmt.Errorf("%w; restore into a new cluster, or under a new name with --into-namespace", refusal)
 }
 
-// inspectShards finds the shards that an earlier run has locked or completed, and returns a row of any other.
-//
-// A shard keeps the mark of a finished restore after clients have emptied it. A restore unlocks its first shard
-// only once all are loading, so a shard in any other state shows that the marks are from before that restore.
-// A shard without a state can also have lost it to trust-survivors, so beside one only an empty shard's mark is stale.
-func (r *restoration) inspectShards(firstRows map[*wire.OpenRangeResponse]*wire.BackupRow) (foundRow *wire.BackupRow) {
-	var hasLaterRestore, hasShardWithoutState bool
-	for _, shard := range r.shards {
-		restore := shard.State.Restore
-		hasShardWithoutState = hasShardWithoutState || restore == nil
-		hasLaterRestore = hasLaterRestore || restore != nil && (restore.BackupId != r.backupID || restore.Locked && !restore.Loading)
-	}
-	for _, shard := range r.shards {
-		switch restore := shard.State.Restore; {
-		case restore.GetBackupId() == r.backupID && restore.Locked:
-			r.mayHoldLocks = true
-		case restore.GetBackupId() == r.backupID && !hasLaterRestore && (firstRows[shard] != nil || !hasShardWithoutState):
-			r.unlockedRanges = append(r.unlockedRanges, shard.HashRange)
-		default:
-			foundRow = cmp.Or(foundRow, firstRows[shard])
+// startRestore reserves the namespaces, and makes every shard accept their entries.
+func (r *restoration) startRestore(ctx context.Context, config *wire.ClusterConfig) (err error) {
+	r.progress.StartPhase("reserve")
+	for _, other := range r.listConflictingRestores(config) {
+		if err := r.cluster.discardRestore(ctx, other); err != nil {
+			return err
 		}
 	}
-	return foundRow
-}
-
-func (r *restoration) loadBackup(ctx context.Context) (revision uint64, err error) {
-	pending, loaded := r.findPendingParts()
-	if !r.SkipPrecheck {
-		if err := r.source.verifyParts(ctx, pending, r.cluster.options.Parallelism, r.progress); err != nil {
-			return 0, err
-		}
-	}
-	if err := r.lockShards(ctx); err != nil {
-		return 0, err
-	}
-	if err := r.startLoading(ctx); err != nil {
-		return 0, err
-	}
-	config, err := r.prepareConfig(ctx)
-	if err != nil {
-		return 0, fmt.Errorf("restore the namespaces and revocations: %w", err)
-	}
-	r.progress.StartPhase("restore")
-	for _, hashRange := range loaded {
-		r.progress.finishRange(hashRange)
-	}
-	// Neighboring parts go to the same shard, so hash order would use few nodes at a time.
-	rand.Shuffle(len(pending), func(i, j int) { pending[i], pending[j] = pending[j], pending[i] })
-	err = runConcurrently(ctx, len(pending), r.cluster.options.Parallelism, func(ctx context.Context, index int) error {
-		return r.loadPart(ctx, pending[index])
-	})
-	if err != nil || r.KeepConfig {
-		return config.Revision, err
-	}
-	if config, err = r.mergeConfig(ctx, true); err != nil {
-		return 0, fmt.Errorf("restore the tenants and limits: %w", err)
-	}
-	return config.Revision, nil
-}
-
-// findPendingParts returns the parts that earlier runs have not loaded, and the ranges of the others.
-func (r *restoration) findPendingParts() (pending []*part, loaded []*wire.HashRange) {
-	marked := slices.Clone(r.unlockedRanges)
-	for _, shard := range r.shards {
-		if restore := shard.State.Restore; restore.GetBackupId() == r.backupID {
-			// After a split both halves list all ranges of the parent, and each half has only its own entries.
-			for _, hashRange := range restore.LoadedRanges {
-				if first, last := max(hashRange.First, shard.HashRange.First), min(hashRange.Last, shard.HashRange.Last); first <= last {
-					marked = append(marked, &wire.HashRange{First: first, Last: last})
-				}
-			}
-		}
-	}
-	marked = wire.MergeHashRanges(marked)
-	for _, listed := range r.source.manifest.Parts {
-		hashRange := listed.getHashRange()
-		for len(marked) > 0 && marked[0].Last < hashRange.First {
-			marked = marked[1:]
-		}
-		if len(marked) > 0 && marked[0].Covers(hashRange) {
-			loaded = append(loaded, hashRange)
-		} else {
-			pending = append(pending, listed)
-		}
-	}
-	return pending, loaded
-}
-
-func (r *restoration) lockShards(ctx context.Context) error {
-	r.progress.StartPhase("lock")
-	r.mayHoldLocks = true
-	var lastVersion, watermarkMs uint64
-	for _, listed := range r.source.manifest.Parts {
-		lastVersion, watermarkMs = max(lastVersion, listed.LastVersion), max(watermarkMs, listed.RequestWatermarkMs)
-	}
-	lastVersion = computeVersionFloor(lastVersion, r.source.manifest.StartedAt, r.getTime())
-	err := r.applyToShards(ctx, func(state *wire.ShardState) *wire.RestoreStep {
-		lock := &wire.RestoreLock{ExpectedLastVersion: state.LastVersion, MinLastVersion: lastVersion, MinRequestWatermarkMs: watermarkMs}
-		if state.Restore.GetLocked() {
-			// An overlapping run can have unlocked the shard since, and deletes by clients do not raise its counter.
-			// Every lock has raised it above 0, so the step succeeds only while the shard is still locked.
-			lock.ExpectedLastVersion = 0
-			if r.DiscardUnfinished {
-				lock.DiscardedBackupId = state.Restore.BackupId
-			}
-		}
-		return &wire.RestoreStep{Action: &wire.RestoreStep_Lock{Lock: lock}}
-	})
-	if !errors.Is(err, ErrConflict) {
+	err = r.reserveNamespaces(ctx)
+	if r.isUnfinished = !errors.Is(err, ErrConflict); err != nil {
 		return err
 	}
-	// A client has written since the survey, so the cluster is in use and must serve again.
-	return errors.Join(err, r.cancelLocks(ctx, r.backupID))
+	err = r.startShards(ctx, slices.DeleteFunc(slices.Clone(r.survey.shards), func(shard *wire.OpenRangeResponse) bool {
+		started := shard.State.Namespaces.FindRestore(r.reserved.Id)
+		return started.GetLoadedNamespaces().Covers(wire.CollectNamespaceIDs(r.reserved.ListNamespaces()))
+	}))
+	if errors.Is(err, ErrConflict) && !r.reserved.IsPublished {
+		// A client has written since the survey, so the cluster is in use and must serve again.
+		discardErr := r.cluster.discardRestore(ctx, r.reserved)
+		r.isUnfinished = discardErr != nil
+		return errors.Join(err, discardErr)
+	}
+	if err != nil || !r.requested.IsWholeCluster {
+		return err
+	}
+	if _, err := r.changeAccess(ctx, &wire.AccessPolicy{RevokedCertificates: r.source.config.Access.GetRevokedCertificates()}); err != nil {
+		return fmt.Errorf("restore the revocations: %w", err)
+	}
+	return nil
 }
 
-// startLoading deletes the request records and fences that the cluster had. They would answer for writes that the
-// backup lacks. It must follow the last lock, because a lock can be cancelled only until then.
-func (r *restoration) startLoading(ctx context.Context) error {
-	r.progress.StartPhase("clear")
-	return r.applyToShards(ctx, func(*wire.ShardState) *wire.RestoreStep {
-		return &wire.RestoreStep{Action: &wire.RestoreStep_Load{Load: &wire.BackupEntries{}}}
+func (r *restoration) startShards(ctx context.Context, shards []*wire.OpenRangeResponse) error {
+	lastVersion, watermarkMs := r.source.getHighestCounters()
+	lastVersion = computeVersionFloor(lastVersion, r.source.manifest.StartedAt, r.survey.getTime())
+	loaded := wire.CollectNamespaceIDs(r.reserved.ListNamespaces())
+	return r.applyToShards(ctx, shards, func(state *wire.ShardState) *wire.NamespaceRestoreStep {
+		start := &wire.RestoreStart{
+			LoadedNamespaces: loaded, ReplacedNamespaces: r.reserved.ReplacedNamespaces, MinLastVersion: lastVersion,
+			MinRequestWatermarkMs: watermarkMs, DiscardedBackupId: state.Restore.GetBackupId(),
+		}
+		if r.reserved.ReplacedNamespaces != nil || r.reserved.IsPublished {
+			start.ExpectedLastVersion = &state.LastVersion
+		}
+		return &wire.NamespaceRestoreStep{RestoreId: r.reserved.Id, Action: &wire.NamespaceRestoreStep_Start{Start: start}}
 	})
-}
-
-// cancelLocks releases the locks of backupID under which nothing was loaded.
-func (r *restoration) cancelLocks(ctx context.Context, backupID uint64) error {
-	err := r.applyToShards(ctx, func(*wire.ShardState) *wire.RestoreStep {
-		return &wire.RestoreStep{BackupId: backupID, Action: &wire.RestoreStep_Cancel{Cancel: true}}
-	})
-	r.mayHoldLocks = err != nil
-	return err
 }
 
 // computeVersionFloor returns a version above all that clients can hold: those of the backup, those that
@@ -367,28 +262,83 @@ func computeVersionFloor(lastVersion uint64, backupStartedAt, now time.Time) uin
 	return max(lastVersion+uint64(max(now.Sub(backupStartedAt).Microseconds(), 0)), uint64(max(now.UnixMicro(), 0))*uint64(time.Microsecond))
 }
 
-// applyToShards attempts the step on every shard, also after a failure, so that no step is still in flight
-// when it returns a conflict.
-func (r *restoration) applyToShards(ctx context.Context, newStep func(*wire.ShardState) *wire.RestoreStep) error {
-	conflicts := make([]error, len(r.shards))
-	err := runConcurrently(ctx, len(r.shards), r.cluster.options.Parallelism*stepsPerPart, func(ctx context.Context, index int) error {
-		shard := r.shards[index]
-		err := r.applyToRange(ctx, shard.HashRange, newStep(shard.State))
-		if r.progress.finishRange(shard.HashRange); errors.Is(err, ErrConflict) {
-			conflicts[index], err = err, nil
-		}
-		return err
-	})
-	return cmp.Or(append([]error{err}, conflicts...)...)
+func (r *restoration) listPendingParts(worker Worker) []*part {
+	return r.survey.selectPendingParts(r.reserved.GetId(), worker.selectParts(r.source.manifest.Parts))
 }
 
-// checkEntryVersions refuses shards that would load the entries of a later format by the rules of an earlier one.
-func (r *restoration) checkEntryVersions() error {
-	for _, shard := range r.shards {
-		if formatVersion := r.source.manifest.formatVersion; formatVersion > minFormatVersion && int(shard.State.EntryVersion) < formatVersion {
-			return fmt.Errorf("%w: a backup of format_version=%d needs entry_version=%d, which shard_id=%d does not have; upgrade every storage node first",
-				ErrConflict, formatVersion, formatVersion, shard.State.Shard.ShardId)
+func (r *restoration) loadParts(ctx context.Context) error {
+	pending := r.listPendingParts(r.Worker)
+	r.progress.startParts("restore", r.Worker.selectParts(r.source.manifest.Parts), pending)
+	// Neighboring parts go to the same shard, so hash order would use few nodes at a time.
+	rand.Shuffle(len(pending), func(i, j int) { pending[i], pending[j] = pending[j], pending[i] })
+	restoreID := r.reserved.Id
+	return runConcurrently(ctx, len(pending), r.cluster.options.Parallelism, func(ctx context.Context, index int) error {
+		return r.loadPart(ctx, restoreID, pending[index])
+	})
+}
+
+// finishRestore follows the last load of any process.
+func (r *restoration) finishRestore(ctx context.Context) (RestoreResult, error) {
+	r.progress.StartPhase("publish")
+	wasPublished := r.reserved.IsPublished
+	finish := &wire.NamespaceRestoreStep{RestoreId: r.reserved.Id, Action: &wire.NamespaceRestoreStep_Finish{Finish: true}}
+	if err := r.applyToShards(ctx, r.survey.shards, func(*wire.ShardState) *wire.NamespaceRestoreStep { return finish }); err != nil {
+		return RestoreResult{}, err
+	}
+	// trust-survivors can have discarded one shard's step while the restore waited for another.
+	if err := r.updateSurvey(ctx, nil); err != nil {
+		return RestoreResult{}, err
+	}
+	if shard := r.survey.findUnfinishedShard(r.reserved.Id); shard != nil {
+		return RestoreResult{}, fmt.Errorf("%w: shard_id=%d has lost entries that the restore had loaded", ErrConflict, shard.Shard.ShardId)
+	}
+	config, err := r.restoreSettings(ctx)
+	if err != nil {
+		return RestoreResult{}, fmt.Errorf("restore the tenants and limits: %w", err)
+	}
+	if config.FindRestore(r.reserved.Id).GetIsPublished() && !wasPublished {
+		return r.reportEarlierRestore(ctx)
+	}
+	publication := &wire.NamespaceChange{Action: &wire.NamespaceChange_PublishRestoreId{PublishRestoreId: r.reserved.Id}}
+	if config, err = r.cluster.changeNamespaces(ctx, publication); err != nil {
+		return RestoreResult{}, err
+	}
+	if r.isUnfinished = false; r.RestoreTokens {
+		config, err = r.restoreTokens(ctx)
+	}
+	return RestoreResult{Revision: config.GetRevision(), IsComplete: true}, err
+}
+
+// reportEarlierRestore ends a run after another has published the restore. That is a success for a worker, and if the
+// tokens are left to add. Otherwise the caller could take the namespaces for unchanged copies of the backup.
+func (r *restoration) reportEarlierRestore(ctx context.Context) (RestoreResult, error) {
+	r.isUnfinished = false
+	config, err := r.cluster.FetchConfig(ctx)
+	if err != nil {
+		return RestoreResult{}, err
+	}
+	addsTokens := r.RestoreTokens && r.hasMissingToken(config)
+	if !r.Worker.isSet() {
+		if !addsTokens {
+			return RestoreResult{}, fmt.Errorf("%w: backup_id=%s has already been restored into this cluster; to repeat that, drop the namespaces first",
+				ErrConflict, r.source.manifest.BackupID)
+		}
+		survey, err := r.cluster.surveyShards(ctx, 0, wire.CollectNamespaceIDs(config.Namespaces), r.progress)
+		if err != nil {
+			return RestoreResult{}, err
+		}
+		if survey.foundRow == nil && r.source.Summary().RowCount > 0 {
+			return RestoreResult{}, fmt.Errorf("%w: backup_id=%s has already been restored into this cluster, and its rows have been deleted or "+
+				"have expired; to repeat the restore, drop the namespaces first", ErrConflict, r.source.manifest.BackupID)
 		}
 	}
-	return nil
+	if addsTokens {
+		config, err = r.restoreTokens(ctx)
+	}
+	return RestoreResult{Revision: config.GetRevision(), IsComplete: true, IsTokensOnly: !r.Worker.isSet()}, err
+}
+
+func (r *restoration) updateSurvey(ctx context.Context, mustBeEmpty *wire.NamespaceSet) (err error) {
+	r.survey, err = r.cluster.surveyShards(ctx, r.reserved.GetId(), mustBeEmpty, r.progress)
+	return err
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -17,13 +18,22 @@ type RowSink interface {
 }
 
 // VisitRows commits every row that has not expired, once, to one of several concurrent sinks. All rows of a
-// partition are from one snapshot, which is at least as recent as the call.
+// partition are from one snapshot, which is at least as recent as the call. It fails if a namespace is dropped meanwhile.
 func (c *Cluster) VisitRows(ctx context.Context, progress *Progress, newSink func() RowSink) error {
 	if err := c.checkReadable(); err != nil {
 		return err
 	}
+	before, err := c.FetchConfig(ctx)
+	if err != nil {
+		return err
+	}
 	readable, _ := c.excludeAbandonedShards([]*wire.HashRange{newFullRange()})
 	visit := func(ctx context.Context, source *snapshot) error {
+		for _, namespace := range before.Namespaces {
+			if source.State.Namespaces.GetDropped().Contains(namespace.Id) {
+				return fmt.Errorf("%w: namespace=%q was dropped after the start of the command", ErrConflict, namespace.Name)
+			}
+		}
 		sink := newSink()
 		defer sink.Close()
 		return source.copyRows(ctx, sink, progress)

@@ -51,7 +51,9 @@ type snapshot struct {
 type traversal struct {
 	targetBytes uint64
 	rowsOnly    bool
-	// acceptsLocked also visits shards with an unfinished restore.
+	// namespaces is nil, or lets the node leave out the entries of other namespaces.
+	namespaces *wire.NamespaceSet
+	// acceptsLocked also visits shards with an unfinished restore of a whole cluster.
 	acceptsLocked bool
 	// visit is called concurrently. It returns the error of snapshot.readEntries, if there is one.
 	visit func(context.Context, *snapshot) error
@@ -81,7 +83,9 @@ func (c *Cluster) traverseRanges(ctx context.Context, ranges []*wire.HashRange, 
 // traversePrefix visits a prefix of hashRange and passes the rest to startRange.
 func (c *Cluster) traversePrefix(ctx context.Context, t traversal, hashRange *wire.HashRange, startRange func(*wire.HashRange)) error {
 	for lossCount := 1; ; lossCount++ {
-		opened, err := c.openSnapshot(ctx, &wire.OpenRangeRequest{HashRange: hashRange, TargetBytes: t.targetBytes, RowsOnly: t.rowsOnly})
+		opened, err := c.openSnapshot(ctx, &wire.OpenRangeRequest{
+			HashRange: hashRange, TargetBytes: t.targetBytes, RowsOnly: t.rowsOnly, Namespaces: t.namespaces, AcceptsKeyedRecords: true,
+		})
 		if err != nil {
 			return fmt.Errorf("read from hash=%016x: %w", hashRange.First, err)
 		}
@@ -89,8 +93,8 @@ func (c *Cluster) traversePrefix(ctx context.Context, t traversal, hashRange *wi
 			startRange(rest)
 		}
 		hashRange, opened.resumeHash = opened.HashRange, opened.HashRange.First
-		if restore := opened.State.Restore; restore.GetLocked() && !t.acceptsLocked {
-			err = fmt.Errorf("%w: the restore of backup_id=%016x into this cluster has not finished", ErrConflict, restore.BackupId)
+		if opened.State.IsLockedByRestore() && !t.acceptsLocked {
+			err = fmt.Errorf("%w: a restore into this cluster has not finished", ErrConflict)
 		} else if opened.State.EntryVersion > wire.MaxEntryVersion {
 			err = fmt.Errorf("%w: the cluster has entry_version=%d, and this executable knows the rows of up to %d; upgrade it",
 				ErrConflict, opened.State.EntryVersion, wire.MaxEntryVersion)

@@ -37,6 +37,8 @@ type clientFlags struct {
 	files        security.Files
 	// maxAttempts is client.Config.MaxAttempts.
 	maxAttempts int
+	// ignoresNamespaceVariable keeps KVGATE_NAMESPACE from setting namespace.
+	ignoresNamespaceVariable bool
 	// selector keeps every request of the command with one cluster.
 	selector seeds.Selector[*wire.ClusterStatus]
 }
@@ -50,7 +52,10 @@ func (f *clientFlags) register(command *cobra.Command) {
 	registerCredentialsFlag(command, &f.files.Credentials, "admin")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		// Options of a write, such as --ttl, never come from the environment.
-		flagNames := []string{"namespace", "timeout", "credentials", "ca-file", "token-file"}
+		flagNames := []string{"timeout", "credentials", "ca-file", "token-file"}
+		if !f.ignoresNamespaceVariable {
+			flagNames = append(flagNames, "namespace")
+		}
 		if !flags.Changed("address") && !flags.Changed("cluster") {
 			flagNames = append(flagNames, "address", "cluster")
 		}

@@ -21,6 +21,8 @@ const (
 
 // peer is the credential behind an open connection: either chains or a token.
 type peer struct {
+	// grant is that of a token when it was admitted.
+	grant  *wire.Grant
 	chains [][]*x509.Certificate
 	serial string
 	token  tokenHash
@@ -107,6 +109,7 @@ func (c *Credentials) addConnection(conn *transport.TLSConn, remote *peer) (*wir
 	defer c.mutex.Unlock()
 	grant, failure := c.checkPeer(remote, time.Now())
 	if failure == nil {
+		remote.grant = grant
 		c.connections[conn] = remote
 	}
 	return grant, failure
@@ -144,7 +147,8 @@ func (c *Credentials) revalidateConnections() {
 	c.mutex.Lock()
 	current, rotationCount := c.material.Load(), max(minRotationCount, len(c.connections)/rotationStepCount+1)
 	for conn, remote := range c.connections {
-		if _, failure := c.checkPeer(remote, now); failure != nil {
+		// A connection keeps its grant, which must not outlive the drop of one of its namespaces.
+		if grant, failure := c.checkPeer(remote, now); failure != nil || grant != nil && !slices.Equal(grant.Namespaces, remote.grant.Namespaces) {
 			invalid = append(invalid, conn)
 		} else if len(outdated) < rotationCount && !remote.isRotating && !current.isOwnConfig(conn.Config()) {
 			remote.isRotating, outdated = true, append(outdated, conn)

@@ -55,9 +55,9 @@ type tokenValidity struct {
 	cancel context.CancelFunc
 }
 
-// getValidity returns a new value if p is nil, or does not allow the token for the same namespaces.
-func (p *policy) getValidity(token *wire.Token) (validity tokenValidity) {
-	if hash := tokenHash(token.Hash); p != nil && slices.Equal(p.tokens[hash].GetNamespaces(), token.Namespaces) {
+// getValidity returns a new value if p is nil or does not allow the token.
+func (p *policy) getValidity(hash tokenHash) (validity tokenValidity) {
+	if p != nil {
 		validity = p.validities[hash]
 	}
 	if validity.ctx == nil {
@@ -91,7 +91,7 @@ func (c *Credentials) SetPolicy(config *wire.ClusterConfig) {
 		hash := tokenHash(token.Hash)
 		parsed.tokens[hash] = token
 		if !token.Revoked {
-			parsed.validities[hash] = previous.getValidity(token)
+			parsed.validities[hash] = previous.getValidity(hash)
 			parsed.grants[token] = &wire.Grant{
 				Principal: fmt.Sprintf("token %s of tenant=%q", FormatTokenID(token), token.Tenant),
 				Methods:   tokenMethods, Tenant: token.Tenant, Namespaces: sortUnique(token.Namespaces), Validity: parsed.validities[hash].ctx,
@@ -101,7 +101,7 @@ func (c *Credentials) SetPolicy(config *wire.ClusterConfig) {
 	c.policy.Store(parsed)
 	if previous != nil {
 		for hash, validity := range previous.validities {
-			if parsed.validities[hash].ctx != validity.ctx {
+			if _, isValid := parsed.validities[hash]; !isValid {
 				validity.cancel()
 			}
 		}

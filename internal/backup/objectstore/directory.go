@@ -20,13 +20,33 @@ func (s directoryStore) FormatPath(name string) string {
 }
 
 func (s directoryStore) Put(_ context.Context, name string, content []byte) error {
+	return s.putFile(name, content, WriteFile)
+}
+
+func (s directoryStore) PutIfAbsent(_ context.Context, name string, content []byte) error {
+	if err := s.putFile(name, content, CreateFile); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+func (s directoryStore) putFile(name string, content []byte, publish func(string, func(*os.File) error) error) error {
 	if err := createDirectory(filepath.Dir(s.FormatPath(name))); err != nil {
 		return err
 	}
-	return WriteFile(s.FormatPath(name), func(file *os.File) error {
+	return publish(s.FormatPath(name), func(file *os.File) error {
 		_, err := file.Write(content)
 		return err
 	})
+}
+
+// temporaryPattern follows the name of a file while it is written.
+const temporaryPattern = ".*.tmp"
+
+// IsTemporaryName reports whether listedName can be a Put of name that is in progress, or was interrupted.
+func IsTemporaryName(listedName, name string) bool {
+	isMatch, _ := path.Match(name+temporaryPattern, listedName)
+	return isMatch
 }
 
 // WriteFile atomically and durably gives the file at filePath the content that write produces.
@@ -58,7 +78,7 @@ func renameExclusively(oldPath, newPath string) error {
 }
 
 func publishFile(filePath string, write func(*os.File) error, rename func(oldPath, newPath string) error) error {
-	file, err := os.CreateTemp(filepath.Dir(filePath), filepath.Base(filePath)+".*.tmp")
+	file, err := os.CreateTemp(filepath.Dir(filePath), filepath.Base(filePath)+temporaryPattern)
 	if err != nil {
 		return err
 	}
@@ -114,16 +134,19 @@ func (s directoryStore) Get(_ context.Context, name string, maxBytes int64) ([]b
 func (s directoryStore) List(_ context.Context, directory string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
 		err := fs.WalkDir(os.DirFS(s.root), path.Clean(directory), func(name string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() {
-				return err
+			var info fs.FileInfo
+			if err == nil && !entry.IsDir() {
+				info, err = entry.Info()
 			}
-			info, err := entry.Info()
-			if err == nil && !yield(Object{Name: name, SizeBytes: info.Size()}, nil) {
+			switch {
+			case errors.Is(err, fs.ErrNotExist):
+				return nil // Another process can rename or delete any entry.
+			case info != nil && !yield(Object{Name: name, SizeBytes: info.Size()}, nil):
 				return fs.SkipAll
 			}
 			return err
 		})
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err != nil {
 			yield(Object{}, &fs.PathError{Op: "list", Path: s.root, Err: err})
 		}
 	}

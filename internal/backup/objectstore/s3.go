@@ -8,29 +8,26 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"net"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
 	"strings"
-	"time"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-const (
-	defaultEndpoint = "https://s3.amazonaws.com"
-	// objectTimeout bounds one transfer or deletion together with the library's retries.
-	objectTimeout = 5 * time.Minute
-	// downloadAttemptCount covers failures in a response's body, which the library does not retry.
-	downloadAttemptCount = 3
-)
+const defaultEndpoint = "https://s3.amazonaws.com"
 
 type bucketStore struct {
 	client *minio.Client
 	bucket string
 	// prefix is empty or ends with a slash.
-	prefix string
+	prefix       string
+	hasConnected atomic.Bool
 }
 
 func openBucket(bucketAndPrefix, endpoint string) (Store, error) {
@@ -54,13 +51,24 @@ func openBucket(bucketAndPrefix, endpoint string) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	client, err := minio.New(service.Host, &minio.Options{
-		Creds: chain, Transport: queryTransport{transport}, Secure: service.Scheme == "https", Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+	store, dial := &bucketStore{bucket: bucket, prefix: prefix}, transport.DialContext
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		store.hasConnected.Store(true)
+		return stallConn{conn}, nil
+	}
+	// The library corrects the bucket's region in its second attempt.
+	store.client, err = minio.New(service.Host, &minio.Options{
+		Creds: chain, Transport: transport, Secure: service.Scheme == "https", MaxRetries: 2,
+		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("S3 endpoint=%s: %w", service, err)
 	}
-	return &bucketStore{client: client, bucket: bucket, prefix: prefix}, nil
+	return store, nil
 }
 
 func (s *bucketStore) FormatPath(name string) string {
@@ -78,28 +86,41 @@ func (s *bucketStore) wrapError(operation, name string, err error) error {
 }
 
 func (s *bucketStore) Put(ctx context.Context, name string, content []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
-	defer cancel()
-	// The service checks the MD5, so the signature need not cover the content too.
-	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(content), int64(len(content)),
-		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true})
+	return s.wrapError("put", name, s.putObject(ctx, name, content, minio.PutObjectOptions{}))
+}
+
+func (s *bucketStore) PutIfAbsent(ctx context.Context, name string, content []byte) error {
+	var options minio.PutObjectOptions
+	options.SetMatchETagExcept("*")
+	err := s.putObject(ctx, name, content, options)
+	if minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
+		return nil
+	}
 	return s.wrapError("put", name, err)
 }
 
-func (s *bucketStore) Get(ctx context.Context, name string, maxBytes int64) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
-	defer cancel()
-	for attempt := 1; ; attempt++ {
+func (s *bucketStore) putObject(ctx context.Context, name string, content []byte, options minio.PutObjectOptions) error {
+	options.DisableMultipart = true
+	// The service checks the MD5, so the signature need not cover the content too.
+	options.SendContentMd5 = true
+	options.DisableContentSha256 = true
+	return s.retryOperation(ctx, func(ctx context.Context, _ func()) error {
+		_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(content), int64(len(content)), options)
+		return err
+	})
+}
+
+func (s *bucketStore) Get(ctx context.Context, name string, maxBytes int64) (content []byte, err error) {
+	err = s.retryOperation(ctx, func(ctx context.Context, _ func()) error {
 		body, info, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
 		if err != nil {
-			return nil, s.wrapError("get", name, err)
+			return err
 		}
-		content, err := readContent(body, info.Size, maxBytes)
-		_ = body.Close()
-		if err == nil || errors.Is(err, ErrTooLarge) || attempt == downloadAttemptCount {
-			return content, s.wrapError("get", name, err)
-		}
-	}
+		defer body.Close()
+		content, err = readContent(body, info.Size, maxBytes)
+		return err
+	})
+	return content, s.wrapError("get", name, err)
 }
 
 func (s *bucketStore) List(ctx context.Context, directory string) iter.Seq2[Object, error] {
@@ -107,25 +128,30 @@ func (s *bucketStore) List(ctx context.Context, directory string) iter.Seq2[Obje
 		directory += "/"
 	}
 	return func(yield func(Object, error) bool) {
-		for info := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + directory, Recursive: true}) {
-			if info.Err != nil {
-				yield(Object{}, s.wrapError("list", directory, info.Err))
-				return
+		options := minio.ListObjectsOptions{Prefix: s.prefix + directory, Recursive: true}
+		err := s.retryOperation(ctx, func(ctx context.Context, restartTimeout func()) error {
+			for info := range s.client.ListObjectsIter(ctx, s.bucket, options) {
+				if info.Err != nil {
+					return info.Err
+				}
+				restartTimeout()
+				// Consoles represent a directory as an empty object whose key ends with a slash.
+				if !strings.HasSuffix(info.Key, "/") && !yield(Object{Name: strings.TrimPrefix(info.Key, s.prefix), SizeBytes: info.Size}, nil) {
+					return nil
+				}
+				options.StartAfter = info.Key
 			}
-			// Consoles represent a directory as an empty object whose key ends with a slash.
-			if !strings.HasSuffix(info.Key, "/") && !yield(Object{Name: strings.TrimPrefix(info.Key, s.prefix), SizeBytes: info.Size}, nil) {
-				return
-			}
-		}
-		// The library ends a cancelled listing without an error.
-		if ctx.Err() != nil {
-			yield(Object{}, ctx.Err())
+			// The library ends a cancelled listing without an error.
+			return ctx.Err()
+		})
+		if err != nil {
+			yield(Object{}, s.wrapError("list", directory, err))
 		}
 	}
 }
 
 func (s *bucketStore) Delete(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
-	defer cancel()
-	return s.wrapError("delete", name, s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{}))
+	return s.wrapError("delete", name, s.retryOperation(ctx, func(ctx context.Context, _ func()) error {
+		return s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
+	}))
 }

@@ -23,6 +23,8 @@ type Object struct {
 // Store is safe for concurrent use. Names are relative and separated by slashes.
 type Store interface {
 	Put(ctx context.Context, name string, content []byte) error
+	// PutIfAbsent is Put, but keeps an existing object. That is no error, because an earlier attempt can have written it.
+	PutIfAbsent(ctx context.Context, name string, content []byte) error
 	// Get returns an error that matches fs.ErrNotExist for a missing object, and ErrTooLarge for one above maxBytes.
 	Get(ctx context.Context, name string, maxBytes int64) ([]byte, error)
 	// List yields the objects below directory, which is empty for all of them. An error is the last element.

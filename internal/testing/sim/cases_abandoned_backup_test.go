@@ -59,7 +59,7 @@ func TestBackupAndExportCopyWhatSurvivesAbandonedShards(t *testing.T) {
 					store, err := objectstore.Open(t.TempDir(), "")
 					s.requireNoError(err)
 					cluster := s.connectBackup(backup.Options{})
-					_, backupErr := backup.Create(t.Context(), cluster, store, false, &backup.Progress{})
+					_, backupErr := backup.Create(t.Context(), cluster, store, backup.CreateOptions{}, &backup.Progress{})
 					if exportErr := jsonl.Export(t.Context(), cluster, "", io.Discard, &backup.Progress{}); !errors.Is(backupErr, backup.ErrConflict) || !errors.Is(exportErr, backup.ErrConflict) {
 						t.Errorf("backup error=%v, export error=%v, expected conflicts", backupErr, exportErr)
 					}

@@ -45,7 +45,7 @@ func (s *scenario) writeBackup(options backup.Options) objectstore.Store {
 	s.t.Helper()
 	store, err := objectstore.Open(s.t.TempDir(), "")
 	s.requireNoError(err)
-	_, err = backup.Create(s.t.Context(), s.connectBackup(options), store, false, &backup.Progress{})
+	_, err = backup.Create(s.t.Context(), s.connectBackup(options), store, backup.CreateOptions{}, &backup.Progress{})
 	s.requireNoError(err)
 	return store
 }
@@ -70,7 +70,7 @@ func (s *scenario) restoreFrom(store objectstore.Store, options backup.RestoreOp
 	return err
 }
 
-// interruptRestore leaves every shard locked.
+// interruptRestore leaves the restore started on every shard.
 func (s *scenario) interruptRestore(store objectstore.Store, options backup.RestoreOptions) {
 	options.SkipPrecheck = true
 	if err := s.restoreFrom(hookedStore{store, func() error { return context.Canceled }}, options); !errors.Is(err, backup.ErrUnfinished) {
@@ -157,7 +157,7 @@ func TestRestoreThatFillsTheDisksCanBeDiscarded(t *testing.T) {
 }
 
 func TestBackupHasTheFormatOfTheClustersEntryVersion(t *testing.T) {
-	for entryVersion, expected := range map[uint32]int{wire.EntryVersion1: 1, wire.EntryVersion3: 3, wire.EntryVersion4: 3} {
+	for entryVersion, expected := range map[uint32]int{wire.EntryVersion1: 1, wire.EntryVersion3: 3, wire.EntryVersion4: 3, wire.EntryVersion5: 4} {
 		t.Run(fmt.Sprint("entry_version=", entryVersion), func(t *testing.T) {
 			runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
 				store := s.writeBackup(backup.Options{})
@@ -171,7 +171,7 @@ func TestBackupHasTheFormatOfTheClustersEntryVersion(t *testing.T) {
 						}
 					}
 					s.requireNoError(store.Delete(t.Context(), "manifest.json"))
-					_, err := backup.Create(t.Context(), s.connectBackup(backup.Options{}), store, true, &backup.Progress{})
+					_, err := backup.Create(t.Context(), s.connectBackup(backup.Options{}), store, backup.CreateOptions{Resume: true}, &backup.Progress{})
 					s.requireNoError(err)
 				}
 			}, func(_ string, config *node.StorageConfig) { config.MaxEntryVersion = entryVersion })
@@ -262,29 +262,55 @@ func TestRestoreDeletesTheTargetsRecordsAndFences(t *testing.T) {
 	})
 }
 
-func TestRestoreLoadsShardWithTheMarkOfAnEarlierOne(t *testing.T) {
-	for _, entryVersion := range []uint32{wire.EntryVersion3, wire.EntryVersion4} {
-		t.Run(fmt.Sprint("entry_version=", entryVersion), func(t *testing.T) {
-			runScenario(t, sim.Options{ShardCount: 2}, func(t *testing.T, s *scenario) {
-				tuesday := s.writeOtherBackup(putSmallValues)
-				clear(s.acknowledged)
-				monday := s.writeOtherBackup(putSmallValues)
-				s.requireNoError(s.restoreFrom(monday, backup.RestoreOptions{}))
-				s.requireNoError(s.deleteAcknowledgedKeys())
-				key := s.getUnusedKey()
-				putKey := func() error { _, err := s.kv.Put(t.Context(), key, nil); return err }
-				if err := s.restoreFrom(hookedStore{tuesday, putKey}, backup.RestoreOptions{}); !errors.Is(err, backup.ErrConflict) {
-					t.Fatalf("error=%v, expected a conflict with the put", err)
-				}
-				if entryVersion >= wire.EntryVersion4 {
-					if err := s.restoreFrom(monday, backup.RestoreOptions{}); !errors.Is(err, backup.ErrConflict) {
-						t.Fatalf("error=%v, expected a refusal of the client's row", err)
-					}
-				}
-				s.requireNoError(s.kv.Delete(t.Context(), key))
-				s.requireNoError(s.restoreFrom(monday, backup.RestoreOptions{}))
-				s.verifyValues()
-			}, func(_ string, config *node.StorageConfig) { config.MaxEntryVersion = entryVersion })
-		})
-	}
+func TestRestoreReplacesAnEmptiedEarlierOne(t *testing.T) {
+	runScenario(t, sim.Options{ShardCount: 2}, func(t *testing.T, s *scenario) {
+		monday := s.writeOtherBackup(putSmallValues)
+		s.requireNoError(s.restoreFrom(monday, backup.RestoreOptions{}))
+		s.requireNoError(s.deleteAcknowledgedKeys())
+		clear(s.acknowledged)
+		tuesday, key := s.writeOtherBackup(putSmallValues), s.getUnusedKey()
+		putKey := func() error { _, err := s.kv.Put(t.Context(), key, nil); return err }
+		if err := s.restoreFrom(hookedStore{tuesday, putKey}, backup.RestoreOptions{}); !errors.Is(err, backup.ErrConflict) {
+			t.Fatalf("error=%v, expected a conflict with the put", err)
+		}
+		s.requireNoError(s.kv.Delete(t.Context(), key))
+		s.requireNoError(s.restoreFrom(tuesday, backup.RestoreOptions{}))
+		s.verifyValues()
+	})
+}
+
+func TestRestoreRefusesAClusterThatIsNotUpgraded(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		err := s.restoreFrom(s.writeBackup(backup.Options{}), backup.RestoreOptions{})
+		_, dropErr := s.connectBackup(backup.Options{}).DropNamespace(t.Context(), "default")
+		for _, err := range []error{err, dropErr} {
+			if !errors.Is(err, backup.ErrConflict) || !strings.Contains(err.Error(), "upgrade every storage node") {
+				t.Errorf("error=%v, expected a request to upgrade", err)
+			}
+		}
+	}, func(_ string, config *node.StorageConfig) { config.MaxEntryVersion = wire.EntryVersion4 })
+}
+
+// A release before entry version 5 has locked the whole shard.
+func TestRestoreDiscardsTheLockOfAnEarlierRelease(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		store := s.writeOtherBackup(putSmallValues)
+		row := &wire.BackupRow{NamespaceId: 1, PartitionKey: []byte("partial"), Version: 1}
+		for _, step := range []*wire.RestoreStep{
+			{BackupId: 7, Action: &wire.RestoreStep_Lock{Lock: &wire.RestoreLock{}}},
+			{BackupId: 7, Action: &wire.RestoreStep_Load{Load: &wire.BackupEntries{Rows: []*wire.BackupRow{row}}}},
+		} {
+			value, err := step.MarshalVT()
+			s.requireNoError(err)
+			options := &wire.OperationOptions{HashRange: &wire.HashRange{First: 1, Last: math.MaxUint64}}
+			if result, err := s.Execute(s.FindLeader(1), &wire.Operation{Type: wire.OpRestore, Value: value, Options: options}); err != nil || result.Code != wire.CodeOK {
+				t.Fatalf("result=%v, error=%v", result, err)
+			}
+		}
+		if err := s.restoreFrom(store, backup.RestoreOptions{}); !errors.Is(err, backup.ErrConflict) {
+			t.Fatalf("error=%v, expected a conflict", err)
+		}
+		s.requireNoError(s.restoreFrom(store, backup.RestoreOptions{DiscardUnfinished: true}))
+		s.verifyValues()
+	})
 }

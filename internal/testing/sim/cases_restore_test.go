@@ -28,7 +28,7 @@ func (s *scenario) createBackup(valueBytes int) *backup.Reader {
 	s.requireNoError(err)
 	cluster, err := backup.Connect(s.t.Context(), source.Pool, source.StorageAddresses(), backup.Options{})
 	s.requireNoError(err)
-	_, err = backup.Create(s.t.Context(), cluster, store, false, &backup.Progress{})
+	_, err = backup.Create(s.t.Context(), cluster, store, backup.CreateOptions{}, &backup.Progress{})
 	s.requireNoError(err)
 	source.Crash(source.NodeNames()...)
 	reader, err := backup.Open(s.t.Context(), store)

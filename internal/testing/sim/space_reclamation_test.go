@@ -259,7 +259,7 @@ func TestBackupStartsAgainAfterItsSnapshotIsRevoked(t *testing.T) {
 		})
 		outcome := make(chan error, 1)
 		go func() {
-			_, err := backup.Create(t.Context(), cluster, store, false, &backup.Progress{})
+			_, err := backup.Create(t.Context(), cluster, store, backup.CreateOptions{}, &backup.Progress{})
 			outcome <- err
 		}()
 		time.Sleep(time.Second)
@@ -278,7 +278,7 @@ func TestBackupStartsAgainAfterItsSnapshotIsRevoked(t *testing.T) {
 		reader, err := backup.Open(t.Context(), store)
 		s.requireNoError(err)
 		defer reader.Close()
-		s.requireNoError(reader.Verify(t.Context(), 1, &backup.Progress{}))
+		s.requireNoError(reader.Verify(t.Context(), backup.Worker{}, 1, &backup.Progress{}))
 		if rowCount := reader.Summary().RowCount; rowCount != int64(len(s.acknowledged)) {
 			t.Errorf("row_count=%d, expected %d", rowCount, len(s.acknowledged))
 		}
