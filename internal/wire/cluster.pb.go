@@ -1280,8 +1280,10 @@ type WatchClusterStateResponse struct {
 	State *ClusterState `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// state omits nodes and shards, because they are the same as in known_version.
 	TopologyUnchanged bool `protobuf:"varint,2,opt,name=topology_unchanged,json=topologyUnchanged,proto3" json:"topology_unchanged,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From a gateway: the storage nodes that have listed this process, so that configuration changes have waited for it.
+	ListingNodeIds []uint64 `protobuf:"fixed64,110,rep,packed,name=listing_node_ids,json=listingNodeIds,proto3" json:"listing_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WatchClusterStateResponse) Reset() {
@@ -1326,6 +1328,13 @@ func (x *WatchClusterStateResponse) GetTopologyUnchanged() bool {
 		return x.TopologyUnchanged
 	}
 	return false
+}
+
+func (x *WatchClusterStateResponse) GetListingNodeIds() []uint64 {
+	if x != nil {
+		return x.ListingNodeIds
+	}
+	return nil
 }
 
 // WatchLeadershipRequest also announces a gateway: the node lists gateway_address for as long as
@@ -3855,10 +3864,11 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\blog_term\x18\x02 \x01(\x04R\alogTerm\"_\n" +
 	"\x18WatchClusterStateRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12\x1e\n" +
-	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\"y\n" +
+	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\"\xa3\x01\n" +
 	"\x19WatchClusterStateResponse\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.kvgate.v1.ClusterStateR\x05state\x12-\n" +
-	"\x12topology_unchanged\x18\x02 \x01(\bR\x11topologyUnchanged\"\xfe\x01\n" +
+	"\x12topology_unchanged\x18\x02 \x01(\bR\x11topologyUnchanged\x12(\n" +
+	"\x10listing_node_ids\x18n \x03(\x06R\x0elistingNodeIds\"\xfe\x01\n" +
 	"\x16WatchLeadershipRequest\x12!\n" +
 	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\x12\x1e\n" +
 	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\x12'\n" +

@@ -414,6 +414,11 @@ func (m *WatchClusterStateResponse) CloneVT() *WatchClusterStateResponse {
 	r := new(WatchClusterStateResponse)
 	r.State = m.State.CloneVT()
 	r.TopologyUnchanged = m.TopologyUnchanged
+	if rhs := m.ListingNodeIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ListingNodeIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1849,6 +1854,15 @@ func (this *WatchClusterStateResponse) EqualVT(that *WatchClusterStateResponse) 
 	}
 	if this.TopologyUnchanged != that.TopologyUnchanged {
 		return false
+	}
+	if len(this.ListingNodeIds) != len(that.ListingNodeIds) {
+		return false
+	}
+	for i, vx := range this.ListingNodeIds {
+		vy := that.ListingNodeIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4361,6 +4375,17 @@ func (m *WatchClusterStateResponse) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ListingNodeIds) > 0 {
+		for iNdEx := len(m.ListingNodeIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ListingNodeIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ListingNodeIds)*8))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.TopologyUnchanged {
 		i--
@@ -7031,6 +7056,9 @@ func (m *WatchClusterStateResponse) SizeVT() (n int) {
 	}
 	if m.TopologyUnchanged {
 		n += 2
+	}
+	if len(m.ListingNodeIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ListingNodeIds)*8)) + len(m.ListingNodeIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10460,6 +10488,58 @@ func (m *WatchClusterStateResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TopologyUnchanged = bool(v != 0)
+		case 110:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ListingNodeIds = append(m.ListingNodeIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ListingNodeIds) == 0 {
+					m.ListingNodeIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ListingNodeIds = append(m.ListingNodeIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListingNodeIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18080,6 +18160,58 @@ func (m *WatchClusterStateResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TopologyUnchanged = bool(v != 0)
+		case 110:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ListingNodeIds = append(m.ListingNodeIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ListingNodeIds) == 0 {
+					m.ListingNodeIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ListingNodeIds = append(m.ListingNodeIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListingNodeIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -266,6 +266,8 @@ func (m *Request) CloneVT() *Request {
 	r.DelayToleranceUs = m.DelayToleranceUs
 	r.MaxResponseBytes = m.MaxResponseBytes
 	r.ClusterId = m.ClusterId
+	r.MinGeneration = m.MinGeneration
+	r.CredentialId = m.CredentialId
 	r.ReservedResponseBytes = m.ReservedResponseBytes
 	r.ConcurrencyReport = m.ConcurrencyReport.CloneVT()
 	r.TraceParent = m.TraceParent
@@ -399,6 +401,7 @@ func (m *Load) CloneVT() *Load {
 	r.GatewayId = m.GatewayId
 	r.UptimeUs = m.UptimeUs
 	r.ClusterId = m.ClusterId
+	r.Generation = m.Generation
 	if rhs := m.FullShardIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -465,6 +468,7 @@ func (m *ProbeRequest) CloneVT() *ProbeRequest {
 		return (*ProbeRequest)(nil)
 	}
 	r := new(ProbeRequest)
+	r.MinGeneration = m.MinGeneration
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -503,6 +507,7 @@ func (m *WatchGatewaysRequest) CloneVT() *WatchGatewaysRequest {
 	r := new(WatchGatewaysRequest)
 	r.KnownDigest = m.KnownDigest
 	r.MaxWaitMs = m.MaxWaitMs
+	r.MinGeneration = m.MinGeneration
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -522,6 +527,7 @@ func (m *GatewayList) CloneVT() *GatewayList {
 	r.Digest = m.Digest
 	r.TimeMs = m.TimeMs
 	r.ClusterId = m.ClusterId
+	r.Generation = m.Generation
 	r.IsPartial = m.IsPartial
 	r.IsUnavailable = m.IsUnavailable
 	if rhs := m.Addresses; rhs != nil {
@@ -936,6 +942,12 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.RefusedActionCount != that.RefusedActionCount {
 		return false
 	}
+	if this.MinGeneration != that.MinGeneration {
+		return false
+	}
+	if this.CredentialId != that.CredentialId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1151,6 +1163,9 @@ func (this *Load) EqualVT(that *Load) bool {
 			return false
 		}
 	}
+	if this.Generation != that.Generation {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1226,6 +1241,9 @@ func (this *ProbeRequest) EqualVT(that *ProbeRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
+	if this.MinGeneration != that.MinGeneration {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1274,6 +1292,9 @@ func (this *WatchGatewaysRequest) EqualVT(that *WatchGatewaysRequest) bool {
 		return false
 	}
 	if this.MaxWaitMs != that.MaxWaitMs {
+		return false
+	}
+	if this.MinGeneration != that.MinGeneration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1342,6 +1363,9 @@ func (this *GatewayList) EqualVT(that *GatewayList) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Generation != that.Generation {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1975,6 +1999,21 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CredentialId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CredentialId))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf9
+	}
+	if m.MinGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinGeneration))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.RefusedActionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedActionCount))
 		i--
@@ -2397,6 +2436,13 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Generation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.FullShardIds) > 0 {
 		var pksize2 int
 		for _, num := range m.FullShardIds {
@@ -2668,6 +2714,13 @@ func (m *ProbeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinGeneration))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -2760,6 +2813,13 @@ func (m *WatchGatewaysRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinGeneration))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.MaxWaitMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxWaitMs))
 		i--
@@ -2803,6 +2863,13 @@ func (m *GatewayList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Generation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.ZoneIndexes) > 0 {
 		var pksize2 int
@@ -3215,6 +3282,12 @@ func (m *Request) SizeVT() (n int) {
 	if m.RefusedActionCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefusedActionCount))
 	}
+	if m.MinGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinGeneration))
+	}
+	if m.CredentialId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3375,6 +3448,9 @@ func (m *Load) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.Generation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Generation))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3420,6 +3496,9 @@ func (m *ProbeRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.MinGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinGeneration))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3458,6 +3537,9 @@ func (m *WatchGatewaysRequest) SizeVT() (n int) {
 	}
 	if m.MaxWaitMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxWaitMs))
+	}
+	if m.MinGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3508,6 +3590,9 @@ func (m *GatewayList) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Generation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5574,6 +5659,35 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinGeneration", wireType)
+			}
+			m.MinGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 111:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CredentialId", wireType)
+			}
+			m.CredentialId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CredentialId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6607,6 +6721,25 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field FullShardIds", wireType)
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			m.Generation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6907,6 +7040,25 @@ func (m *ProbeRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: ProbeRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinGeneration", wireType)
+			}
+			m.MinGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7118,6 +7270,25 @@ func (m *WatchGatewaysRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxWaitMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinGeneration", wireType)
+			}
+			m.MinGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7423,6 +7594,25 @@ func (m *GatewayList) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ZoneIndexes", wireType)
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			m.Generation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -9490,6 +9680,35 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinGeneration", wireType)
+			}
+			m.MinGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 111:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CredentialId", wireType)
+			}
+			m.CredentialId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CredentialId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10523,6 +10742,25 @@ func (m *Load) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field FullShardIds", wireType)
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			m.Generation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10823,6 +11061,25 @@ func (m *ProbeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: ProbeRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinGeneration", wireType)
+			}
+			m.MinGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11034,6 +11291,25 @@ func (m *WatchGatewaysRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxWaitMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinGeneration", wireType)
+			}
+			m.MinGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11351,6 +11627,25 @@ func (m *GatewayList) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ZoneIndexes", wireType)
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			m.Generation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
