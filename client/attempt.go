@@ -65,6 +65,7 @@ func (e *execution) transmitLocked(now time.Time, next *attempt) {
 	request.Namespace, request.Tenant, request.Operations = e.namespace, e.tenant, wire.OperationPool.Pointers.Allocate(&scratch, len(next.states))
 	request.SetTimeout(e.deadline.Sub(now))
 	request.TraceParent, request.ClusterId = e.traceParent, e.core.fleet.cluster.id.Load()
+	request.MinGeneration = e.core.fleet.cluster.generation.Load()
 	e.describeActionLocked(request)
 	e.core.actionCounter.moveCountTo(request)
 	next.isInProgress = request.ActionInProgress

@@ -12,15 +12,24 @@ import (
 // Every later request carries it, so a gateway of another cluster that takes over an address executes nothing.
 type clusterIdentity struct {
 	id atomic.Uint64
+	// generation is the highest that a gateway of the cluster has reported. Every request carries it too, so a gateway
+	// that still uses the nodes that trust-survivors has retired executes nothing.
+	generation atomic.Uint64
 }
 
-// check returns an error if reportedID, unless 0, is not the client's cluster.
-func (c *clusterIdentity) check(reportedID uint64) error {
-	if reportedID == 0 || reportedID == c.id.Load() {
+// observe records a gateway's cluster and generation. It returns an error if reportedID, unless 0, is not the client's cluster.
+func (c *clusterIdentity) observe(reportedID, generation uint64) error {
+	if reportedID == 0 {
 		return nil
 	}
-	if c.id.CompareAndSwap(0, reportedID); c.id.Load() != reportedID {
+	if c.id.Load() == 0 {
+		c.id.CompareAndSwap(0, reportedID)
+	}
+	if c.id.Load() != reportedID {
 		return fmt.Errorf("it belongs to cluster_id=%016x, but this client to cluster_id=%016x; restart the client to move it", reportedID, c.id.Load())
+	}
+	for known := c.generation.Load(); known < generation; known = c.generation.Load() {
+		c.generation.CompareAndSwap(known, generation)
 	}
 	return nil
 }
@@ -28,7 +37,7 @@ func (c *clusterIdentity) check(reportedID uint64) error {
 // checkResponse turns the answer of another cluster's gateway into a transport error, so that the frame
 // fails over. The gateway has executed it only if it was sent before the client knew its cluster.
 func (c *clusterIdentity) checkResponse(response *wire.Response) error {
-	err := c.check(response.Load.GetClusterId())
+	err := c.observe(response.Load.GetClusterId(), response.Load.GetGeneration())
 	if err != nil && response.Failure != nil {
 		return fmt.Errorf("%w: %w", transport.ErrNotSent, err)
 	}

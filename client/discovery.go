@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -103,7 +104,9 @@ func (d *discovery) fetchFirstList(ctx context.Context) error {
 		startedAt := time.Now()
 		answers, err := selector.Select(ctx, d.fleet.channelOptions.Network, d.seeds, querySeed)
 		if err == nil {
-			best := slices.MinFunc(answers, func(a, b seeds.Answer[*listSource]) int { return a.Value.computeRank() - b.Value.computeRank() }).Value
+			best := slices.MinFunc(answers, func(a, b seeds.Answer[*listSource]) int {
+				return cmp.Or(cmp.Compare(b.Value.list.Generation, a.Value.list.Generation), a.Value.computeRank()-b.Value.computeRank())
+			}).Value
 			d.openTimeout = max(minOpenTimeout, 2*best.openDuration)
 			d.fleet.setDialTimeout(d.openTimeout - listTimeout)
 			d.recordSource(best, nil)
@@ -223,7 +226,7 @@ func (d *discovery) followSource(ctx context.Context, source *listSource) {
 	startedAt, secureDuration := time.Now(), addJitter(maxSecureWatchDuration)
 	for sleepWithJitter(ctx, minWatchInterval) {
 		rank, wait := source.computeRank(), addJitter(watchWait)
-		list, err := source.fetchList(ctx, wait, wait+listTimeout)
+		list, err := d.fetchList(ctx, source, wait, wait+listTimeout)
 		if err != nil || d.acceptList(source, list, list.Digest != source.list.Digest) != nil || source.computeRank() > rank {
 			return
 		}
@@ -253,7 +256,7 @@ func (d *discovery) recordSource(best *listSource, err error) {
 func (d *discovery) openSource(ctx context.Context, address string) (*listSource, error) {
 	options := transport.ChannelOptions{Network: d.fleet.channelOptions.Network, DialTimeout: d.openTimeout - listTimeout}
 	source, startedAt := &listSource{channel: transport.NewChannel(address, options)}, time.Now()
-	list, err := source.fetchList(ctx, time.Millisecond, d.openTimeout)
+	list, err := d.fetchList(ctx, source, time.Millisecond, d.openTimeout)
 	if err != nil {
 		source.close()
 		return nil, err
@@ -263,19 +266,20 @@ func (d *discovery) openSource(ctx context.Context, address string) (*listSource
 }
 
 // fetchList makes one poll.
-func (s *listSource) fetchList(ctx context.Context, wait, timeout time.Duration) (*wire.GatewayList, error) {
+func (d *discovery) fetchList(ctx context.Context, source *listSource, wait, timeout time.Duration) (*wire.GatewayList, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	request := &wire.WatchGatewaysRequest{KnownDigest: s.list.GetDigest(), MaxWaitMs: uint32(wait.Milliseconds())}
+	request := &wire.WatchGatewaysRequest{KnownDigest: source.list.GetDigest(), MaxWaitMs: uint32(wait.Milliseconds())}
+	request.MinGeneration = d.fleet.cluster.generation.Load()
 	list := &wire.GatewayList{}
-	err := s.channel.Call(ctx, wire.Method_METHOD_WATCH_GATEWAYS, request, list)
-	s.receivedAt = time.Now()
+	err := source.channel.Call(ctx, wire.Method_METHOD_WATCH_GATEWAYS, request, list)
+	source.receivedAt = time.Now()
 	return list, err
 }
 
 // acceptList takes the latest response of source, unless it is another cluster's. It has addresses only if isChanged.
 func (d *discovery) acceptList(source *listSource, list *wire.GatewayList, isChanged bool) error {
-	if err := d.fleet.cluster.check(list.ClusterId); err != nil {
+	if err := d.fleet.cluster.observe(list.ClusterId, list.Generation); err != nil {
 		return fmt.Errorf("gateway=%s: %w", source.channel.Address(), err)
 	}
 	d.fleet.clock.ObserveTime(source.receivedAt, list.TimeMs)

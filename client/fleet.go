@@ -294,13 +294,14 @@ func (f *fleet) sendProbeLocked(now time.Time, backend *balancer.Backend) {
 	entry := f.openLocked(backend)
 	entry.probe.Cancel()
 	channel := entry.channel
-	pending, err := channel.Start(wire.Method_METHOD_PROBE, &wire.ProbeRequest{}, func(payload []byte, err error) {
+	request := &wire.ProbeRequest{MinGeneration: f.cluster.generation.Load()}
+	pending, err := channel.Start(wire.Method_METHOD_PROBE, request, func(payload []byte, err error) {
 		load := &wire.Load{}
 		if err == nil {
 			err = load.UnmarshalVTUnsafe(payload)
 		}
 		if err == nil {
-			err = f.cluster.check(load.ClusterId)
+			err = f.cluster.observe(load.ClusterId, load.Generation)
 		}
 		f.mutex.Lock()
 		defer f.mutex.Unlock()

@@ -262,6 +262,8 @@ func newGatewayCommand() *cobra.Command {
 	}
 	flags.register(command, "127.0.0.1:7406", "127.0.0.1:7407")
 	command.Flags().StringVar(&config.Zone, "zone", "", "failure domain; a slow storage node loses its leaderships only if gateways in two zones find it slow")
+	command.Flags().Uint64Var(&config.MinGeneration, "min-generation", 0,
+		"refuse requests until the cluster state has this `generation`, which 'kvgate node trust-survivors' prints")
 	command.Flags().StringVar(&config.HTTPAddress, "http-listen", "127.0.0.1:7408", `host:port of the HTTP API; "" for none`)
 	command.Flags().BoolVar(&config.HTTP.DisableRebalancing, "http-disable-rebalancing", false, "keep HTTP connections while this gateway is busier than the fleet's mean")
 	command.Flags().DurationVar(&flags.drainTimeout, "drain-timeout", defaultDrainTimeout, "how long a shutdown waits for requests in progress")

@@ -172,8 +172,8 @@ func (f *clientFlags) changeAccess(command *cobra.Command, change *wire.AccessPo
 			return err
 		}
 		return exitError{
-			fmt.Errorf("the change is committed, but these gateways have not confirmed it: %.500s", strings.Join(unconfirmed, ", ")),
-			exitDegraded, "They get it as soon as they reach a storage node. Run 'kvgate node dismiss ADDRESS' for one that has stopped for good.",
+			fmt.Errorf("the change is committed, but these nodes have not confirmed it: %.500s", strings.Join(unconfirmed, ", ")),
+			exitDegraded, "They get it as soon as they reach the cluster. Run 'kvgate node dismiss ADDRESS' for a gateway that has stopped for good.",
 		}
 	})
 }

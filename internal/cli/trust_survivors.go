@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,12 +19,12 @@ import (
 
 // recoveryOutput is the JSON form of a controller.RecoveryResult.
 type recoveryOutput struct {
-	Generation             uint64                      `json:"generation"`
-	ReplicaCount           int                         `json:"replica_count"`
-	RetiredNodes           []string                    `json:"retired_nodes"`
-	Shards                 []controller.RecoveredShard `json:"shards"`
-	SilentGateways         []string                    `json:"silent_gateways"`
-	GatewaysWithLostConfig []string                    `json:"gateways_with_lost_config"`
+	Generation        uint64                      `json:"generation"`
+	ReplicaCount      int                         `json:"replica_count"`
+	RetiredNodes      []string                    `json:"retired_nodes"`
+	Shards            []controller.RecoveredShard `json:"shards"`
+	SilentGateways    []string                    `json:"silent_gateways"`
+	MayHaveLostConfig bool                        `json:"may_have_lost_config"`
 }
 
 func newTrustSurvivorsCommand() *cobra.Command {
@@ -71,17 +72,34 @@ func newTrustSurvivorsCommand() *cobra.Command {
 				return exitError{errors.New(err.Error()), exitOutcomeUnknown,
 					"The lost nodes are retired on some or all live nodes, and the listed shards have changed. Do not start the lost nodes; repeat the command."}
 			}
-			if len(result.MissingNodeNames) > 0 {
-				return exitError{fmt.Errorf("some shards stay unavailable, because these voters are down too: %s", strings.Join(result.MissingNodeNames, ", ")),
-					exitDegraded, "Start them or name them as lost, and repeat the command if 'kvgate status' asks for it."}
-			}
-			return printErr
+			return cmp.Or(checkRecoveryResult(result), printErr)
 		},
 	}
 	flags.register(command)
 	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "confirm the risk")
 	command.Flags().UintSliceVar(&abandonedShards, "abandon-shards", nil, "recover the other shards although the shards with these `IDs` have no survivor, and stay unavailable for good")
 	return command
+}
+
+// checkRecoveryResult returns an error with exitDegraded if result needs a further step from the operator.
+func checkRecoveryResult(result controller.RecoveryResult) error {
+	var problems, steps []string
+	if len(result.MissingNodeNames) > 0 {
+		problems = append(problems, "some shards stay unavailable, because these voters are down too: "+strings.Join(result.MissingNodeNames, ", "))
+		steps = append(steps, "Start them or name them as lost, and repeat the command if 'kvgate status' asks for it.")
+	}
+	if len(result.SilentGateways) > 0 {
+		problems = append(problems, fmt.Sprintf("these gateways have not confirmed the change: %.500s", strings.Join(result.SilentGateways, ", ")))
+		steps = append(steps, fmt.Sprintf("Stop those gateways, or restart them with --min-generation %d.", result.Generation))
+	}
+	if result.MayHaveLostConfig {
+		problems = append(problems, "recent configuration changes and revocations may be lost")
+		steps = append(steps, "Check 'kvgate config get', 'kvgate token list' and 'kvgate credentials revoked', and repeat what is missing.")
+	}
+	if len(problems) == 0 {
+		return nil
+	}
+	return exitError{errors.New(strings.Join(problems, "; ")), exitDegraded, strings.Join(steps, " ")}
 }
 
 // classifyRefusedRecovery takes an error that precedes every change.
@@ -107,7 +125,7 @@ func newRecoveryOutput(result controller.RecoveryResult) recoveryOutput {
 	output := recoveryOutput{
 		Generation: result.Generation, ReplicaCount: result.ReplicaCount, RetiredNodes: []string{},
 		Shards: append([]controller.RecoveredShard{}, result.Shards...), SilentGateways: append([]string{}, result.SilentGateways...),
-		GatewaysWithLostConfig: append([]string{}, result.GatewaysWithLostConfig...),
+		MayHaveLostConfig: result.MayHaveLostConfig,
 	}
 	for _, node := range result.RetiredNodes {
 		output.RetiredNodes = append(output.RetiredNodes, node.Name)
@@ -133,9 +151,11 @@ func (o recoveryOutput) formatText() string {
 	if len(o.SilentGateways) > 0 {
 		lines = append(lines, "These gateways have not confirmed the change, and may still use the lost nodes; stop them: "+strings.Join(o.SilentGateways, ", "))
 	}
-	if len(o.GatewaysWithLostConfig) > 0 {
-		lines = append(lines, "Check 'kvgate config get', and repeat any lost change or revocation. These gateways of an earlier release had a later configuration, "+
-			"which cannot be read: "+strings.Join(o.GatewaysWithLostConfig, ", "))
+	if o.MayHaveLostConfig {
+		lines = append(lines, "Recent configuration changes and revocations may be lost: the lost nodes were a quorum of the metadata shard.")
 	}
+	lines = append(lines, fmt.Sprintf("Start every gateway with --min-generation %d from now on.", o.Generation),
+		"Without it, a gateway that reaches only the lost nodes serves their old data to HTTP clients,",
+		"and to SDK clients and sidecars that have not reached a gateway with this generation.")
 	return strings.Join(lines, "\n")
 }

@@ -38,8 +38,9 @@ func (s *Service) fetchMetadataTime(ctx context.Context, state *wire.ClusterStat
 
 // ChangeAccess commits change to the access policy, through a storage node that one of addresses
 // lists, and waits until the gateways use it or ctx ends. It returns those that have not confirmed,
-// which for a revocation include the lost ones that may still run. A rejection is a *RequestError.
-func ChangeAccess(ctx context.Context, pool *transport.Pool, addresses []string, change *wire.AccessPolicy) (unconfirmedGateways []string, err error) {
+// which for a revocation include the lost ones that may still run, and the storage nodes of
+// waitForStorageNodes. A rejection is a *RequestError.
+func ChangeAccess(ctx context.Context, pool *transport.Pool, addresses []string, change *wire.AccessPolicy) (unconfirmedAddresses []string, err error) {
 	status, err := FetchStatus(ctx, pool, addresses)
 	if err != nil {
 		return nil, err
@@ -67,6 +68,10 @@ func ChangeAccess(ctx context.Context, pool *transport.Pool, addresses []string,
 	}
 	var group sync.WaitGroup
 	group.Go(func() { listed = WaitForRevision(ctx, pool, listed, state.Config.Revision) })
+	var outdated []string
+	if isRevocation(change) {
+		group.Go(func() { outdated = waitForStorageNodes(ctx, pool, state, ListLiveAddresses(status)) })
+	}
 	for index, address := range lost {
 		group.Go(func() {
 			if hasExitedOrConfirmed(ctx, pool, address, state.Config.Revision) {
@@ -75,7 +80,49 @@ func ChangeAccess(ctx context.Context, pool *transport.Pool, addresses []string,
 		})
 	}
 	group.Wait()
-	return append(listed, slices.DeleteFunc(lost, func(address string) bool { return address == "" })...), nil
+	return slices.Concat(listed, slices.DeleteFunc(lost, func(address string) bool { return address == "" }), outdated), nil
+}
+
+// waitForStorageNodes waits until the nodes at liveAddresses have state, or ctx ends. A node that has a revocation
+// enforces it for every gateway, so it returns only the addresses of the nodes without state that are a quorum of
+// a shard. Those could serve a dismissed gateway, or confirm an earlier policy to a starting one.
+func waitForStorageNodes(ctx context.Context, pool *transport.Pool, state *wire.ClusterState, liveAddresses []string) []string {
+	isConfirmed := map[uint64]bool{}
+	for {
+		isPending := false
+		for _, report := range collectReports(ctx, pool, liveAddresses, clientCallTimeout) {
+			if report.ClusterId == state.ClusterId && report.ClusterStateVersion >= state.Version {
+				isConfirmed[report.Node.Id] = true
+				liveAddresses = slices.DeleteFunc(liveAddresses, func(address string) bool { return address == report.Node.Address })
+			} else if report.ClusterId == state.ClusterId && !report.DiskFull && !report.DiskStalled {
+				isPending = true
+			}
+		}
+		outdated := listOutdatedQuorums(state, isConfirmed)
+		if len(liveAddresses) == 0 || !isPending && len(outdated) == 0 || !sleepContext(ctx, revisionPollInterval) {
+			return outdated
+		}
+	}
+}
+
+// listOutdatedQuorums returns the addresses of the unconfirmed voters of each shard in which those are a quorum.
+func listOutdatedQuorums(state *wire.ClusterState, isConfirmed map[uint64]bool) (addresses []string) {
+	isOutdated := func(replica *wire.Replica) bool {
+		node := state.FindNode(replica.NodeId)
+		return replica.IsVoter() && node != nil && !node.IsRetired() && !isConfirmed[node.Id]
+	}
+	for _, shard := range state.Shards {
+		if !shard.HasQuorum(isOutdated) {
+			continue
+		}
+		for _, replica := range shard.Replicas {
+			if isOutdated(replica) {
+				addresses = append(addresses, state.FindNode(replica.NodeId).Address)
+			}
+		}
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
 }
 
 func isRevocation(change *wire.AccessPolicy) bool {

@@ -31,9 +31,9 @@ type surveyAnswer struct {
 	report  *wire.NodeReport
 	state   *wire.ClusterState
 	status  *wire.ClusterStatus
-	// revision is that of a gateway of an earlier release, which sends no state.
-	revision uint64
-	err      error
+	// listingNodeIDs has the storage nodes that have listed a gateway.
+	listingNodeIDs []uint64
+	err            error
 }
 
 // surveyCluster asks addresses, and then each node and gateway that an answer names, until no new one appears.
@@ -84,9 +84,7 @@ func (s *survey) fillAnswer(ctx context.Context, answer *surveyAnswer) {
 	if _, isFetched := s.fetchedVersions.LoadOrStore([2]uint64{report.ClusterId, report.ClusterStateVersion}, true); !isFetched || answer.report == nil {
 		answer.err = s.callTwice(ctx, answer.address, wire.Method_METHOD_WATCH_CLUSTER_STATE, &wire.WatchClusterStateRequest{}, response)
 		answer.state = response.State
-	}
-	if load := (&wire.Load{}); answer.report == nil && answer.err != nil && s.callTwice(ctx, answer.address, wire.Method_METHOD_PROBE, &wire.ProbeRequest{}, load) == nil {
-		answer.revision = load.ConfigRevision
+		answer.listingNodeIDs = response.ListingNodeIds
 	}
 	if s.clusterID == 0 {
 		// It has the nodes that have moved. A node outside any cluster has none.
@@ -169,14 +167,22 @@ func (s *survey) listRunningGateways() (addresses []string) {
 	return addresses
 }
 
-// listGatewaysAboveRevision returns the gateways whose later configuration cannot be read.
-func (s *survey) listGatewaysAboveRevision(revision uint64) (addresses []string) {
-	for _, answer := range s.answers {
-		if answer.revision > revision {
-			addresses = append(addresses, answer.address)
-		}
+// mayLackConfig reports whether a committed configuration can be later than every one in the survey. In view, the lost
+// nodes are retired. If they are a quorum of the metadata shard, only the gateways that they have listed can have it.
+func (s *survey) mayLackConfig(view *clusterView) bool {
+	if !view.shards[0].hasQuorum(func(voter *replicaView) bool { return voter.node.IsRetired() }) {
+		return false
 	}
-	return addresses
+	runningAddresses := s.listRunningGateways()
+	isLost := func(nodeID uint64) bool { return view.state.FindNode(nodeID).IsRetired() }
+	hasCurrentCopy := false
+	for _, answer := range s.answers {
+		if answer.err != nil && slices.Contains(runningAddresses, answer.address) {
+			return true
+		}
+		hasCurrentCopy = hasCurrentCopy || slices.ContainsFunc(answer.listingNodeIDs, isLost)
+	}
+	return !hasCurrentCopy
 }
 
 // buildNewestState returns a copy of the newest state of a storage node, with the addresses at which the nodes

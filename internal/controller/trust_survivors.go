@@ -33,8 +33,8 @@ type RecoveryResult struct {
 	ReplicaCount int
 	// SilentGateways have not confirmed the retirements, so they may still use the lost nodes.
 	SilentGateways []string
-	// GatewaysWithLostConfig run an earlier release, and had a later configuration than any survivor has cached.
-	GatewaysWithLostConfig []string
+	// MayHaveLostConfig is true if a configuration change or revocation can have reached only processes that did not answer.
+	MayHaveLostConfig bool
 	// MissingNodeNames are down but not lost, and voters of a shard that stays unavailable until they return.
 	MissingNodeNames []string
 }
@@ -85,6 +85,7 @@ func TrustSurvivors(ctx context.Context, pool *transport.Pool, addresses []strin
 		return RecoveryResult{}, err
 	}
 	r.result.Generation, r.result.RetiredNodes = r.view.state.GetGeneration(), lostNodes
+	r.result.MayHaveLostConfig = r.mayLackConfig(r.view)
 	if slices.ContainsFunc(planned, func(recovery shardRecovery) bool { return recovery.target == nil }) {
 		// Those shards switch to this version, so no node of an earlier release may get their replicas.
 		r.view.state.EntryVersion = max(r.view.state.EntryVersion, wire.EntryVersion4)
@@ -116,7 +117,6 @@ func (r *survivorRecovery) prepareView(ctx context.Context, lostNodeNames []stri
 	for _, node := range lostNodes {
 		node.State = wire.NodeState_NODE_STATE_RETIRED
 	}
-	r.result.GatewaysWithLostConfig = r.listGatewaysAboveRevision(state.Config.Revision)
 	admitEmptyNodes(view, reports)
 	generation := state.GetGeneration()
 	var descriptors []*wire.ShardDescriptor
@@ -211,7 +211,7 @@ func (r *survivorRecovery) publishState(ctx context.Context) error {
 	defer cancel()
 	gatewayAddresses := r.listRunningGateways()
 	for _, address := range gatewayAddresses {
-		// A gateway may be polling a lost node. One of an earlier release refuses the call, and learns the state by its polls.
+		// A gateway may be polling a lost node. WaitForRevision reports a failed call.
 		group.Go(func() error {
 			_, _ = callAdmin(ctx, r.pool, address, wire.Method_METHOD_PUSH_CLUSTER_STATE, r.view.state)
 			return nil

@@ -37,7 +37,7 @@ type directory struct {
 
 // listState is what a list says about its gateway; see wire.GatewayList.
 type listState struct {
-	clusterID                uint64
+	clusterID, generation    uint64
 	isPartial, isUnavailable bool
 }
 
@@ -85,6 +85,7 @@ func (d *directory) publishLocked() {
 		zoneByAddress[d.ownAddress] = d.ownZone
 	}
 	list := &wire.GatewayList{RevokedSerials: d.revokedSerials, ClusterId: d.state.clusterID, IsPartial: d.state.isPartial, IsUnavailable: d.state.isUnavailable}
+	list.Generation = d.state.generation
 	list.SetGateways(zoneByAddress)
 	encoded, _ := list.MarshalVT() // It cannot fail.
 	// Digest 0 is that of a client that knows no list.
@@ -105,6 +106,10 @@ func (g *Gateway) handleWatchGateways(call *transport.Call) {
 	request := &wire.WatchGatewaysRequest{}
 	if err := request.UnmarshalVT(call.Payload); err != nil {
 		call.CloseConnection()
+		return
+	}
+	if members := g.view.Load().membership; members.getGeneration() < request.MinGeneration {
+		call.Fail(g.checkGeneration(members, request.MinGeneration))
 		return
 	}
 	list, changed := g.directory.getList()

@@ -79,10 +79,11 @@ func countFittingOperations(operations []*wire.Operation) int {
 
 func (e *execution) newStorageRequest(now time.Time, clusterID uint64) *wire.Request {
 	request := &wire.Request{
-		ClusterId:   clusterID,
-		NamespaceId: e.namespaceID,
-		Tenant:      e.request.Tenant,
-		TraceParent: e.span.TraceParent(),
+		ClusterId:    clusterID,
+		CredentialId: e.request.CredentialId,
+		NamespaceId:  e.namespaceID,
+		Tenant:       e.request.Tenant,
+		TraceParent:  e.span.TraceParent(),
 	}
 	e.describeAction(request)
 	remaining := e.deadline.Sub(now)

@@ -38,6 +38,8 @@ type Config struct {
 	Zone string
 	// Seeds are addresses of storage nodes.
 	Seeds []string
+	// MinGeneration makes the gateway refuse requests while its cluster state has a lower generation.
+	MinGeneration uint64
 	// Network defaults to transport.TCP.
 	Network    transport.Network
 	Logger     *slog.Logger
@@ -99,7 +101,7 @@ type Gateway struct {
 	cancel           context.CancelFunc
 	announcement     context.Context
 	stopAnnouncement context.CancelFunc
-	// isInitialPolicyChecked is set by the first CheckPolicy that allows a request after hasBeenListed, or without a majority.
+	// isInitialPolicyChecked is set by the first CheckPolicy that allows a request after hasBeenListed.
 	isInitialPolicyChecked atomic.Bool
 	hasBeenListed          atomic.Bool
 	isInitialPolicyStarted atomic.Bool
@@ -181,12 +183,7 @@ func (g *Gateway) Handle(call *transport.Call) {
 	case wire.Method_METHOD_EXECUTE:
 		g.handleAuthorizedExecute(call)
 	case wire.Method_METHOD_PROBE:
-		now := time.Now()
-		load := g.getLoad(now)
-		load.GatewayId, load.UptimeUs = g.id, uint64(now.Sub(g.startedAt).Microseconds())
-		load.ClusterId = g.ClusterID()
-		load.ConfigRevision = g.view.Load().settings.revision
-		call.Reply(load)
+		g.handleProbe(call)
 	case wire.Method_METHOD_WATCH_GATEWAYS:
 		g.handleWatchGateways(call)
 	case wire.Method_METHOD_TELEMETRY:
@@ -194,6 +191,25 @@ func (g *Gateway) Handle(call *transport.Call) {
 	default:
 		call.Fail(fmt.Errorf("method=%s is not served by a gateway", call.Method))
 	}
+}
+
+func (g *Gateway) handleProbe(call *transport.Call) {
+	request := &wire.ProbeRequest{}
+	if err := request.UnmarshalVT(call.Payload); err != nil {
+		call.CloseConnection()
+		return
+	}
+	now := time.Now()
+	members := g.view.Load().membership
+	load := g.getLoad(now)
+	load.GatewayId = g.id
+	load.UptimeUs = uint64(now.Sub(g.startedAt).Microseconds())
+	load.ConfigRevision = members.settings.revision
+	members.describeCluster(load)
+	if g.checkGeneration(members, request.MinGeneration) != nil {
+		load.UnavailableRatio = 1
+	}
+	call.Reply(load)
 }
 
 // Limiter returns the limiter that the servers in front of the gateway must share.
@@ -209,10 +225,29 @@ func (g *Gateway) StorageAddresses() []string {
 	return addresses
 }
 
-// Ready reports whether the gateway knows a leader for every data shard, and reaches most of them.
+// Ready reports whether CheckReady passes.
 func (g *Gateway) Ready() bool {
+	return g.CheckReady() == nil
+}
+
+// CheckReady returns nil if the gateway trusts its cluster state, knows a leader for every data shard, and reaches most of them.
+func (g *Gateway) CheckReady() error {
 	current := g.view.Load()
-	return g.ctx.Err() == nil && current.knowsAllLeaders() && current.reachesCluster()
+	if err := g.checkState(current.membership); err != nil {
+		return err
+	}
+	if g.ctx.Err() != nil || !current.knowsAllLeaders() || !current.reachesCluster() {
+		return errors.New("the gateway does not know a leader for every shard, or cannot reach most of them in its cluster")
+	}
+	return nil
+}
+
+// checkState returns the reason for which the gateway refuses every request although it has a cluster state, or nil.
+func (g *Gateway) checkState(members *membership) error {
+	if g.config.OnConfig != nil && members.version != 0 && !g.isInitialPolicyChecked.Load() {
+		return errUnconfirmedPolicy
+	}
+	return g.checkGeneration(members, 0)
 }
 
 // ClusterID returns the ID of the cluster that the seeds have selected, or 0.

@@ -129,10 +129,11 @@ func (g *Gateway) refreshDirectory() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	current := g.view.Load()
-	state := listState{clusterID: current.clusterID, isUnavailable: !current.reachesCluster()}
+	state := listState{clusterID: current.clusterID, generation: current.getGeneration(), isUnavailable: !current.reachesCluster()}
 	if l.isUnavailable.Swap(state.isUnavailable) != state.isUnavailable {
 		g.config.Logger.Info("reachability of the cluster changed", "reaches_most_leaders", !state.isUnavailable)
 	}
+	state.isUnavailable = state.isUnavailable || g.checkState(current.membership) != nil
 	state.isPartial = state.isUnavailable || !l.sources[0].isCurrent || !l.sources[1].isCurrent
 	merged := make(map[string]string, len(l.merged))
 	if state.isPartial {

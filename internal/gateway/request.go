@@ -52,7 +52,7 @@ func (g *Gateway) handleExecute(call *transport.Call) {
 		}
 		held := resources{tenant: tenant, resultCharge: results, arena: arena}
 		g.startRequest(request, call.ReceivedAt, call.ReceivedAt.Add(request.Timeout()), len(call.Payload), held, func(response *wire.Response) {
-			response.Load.ClusterId = g.ClusterID()
+			g.view.Load().describeCluster(response.Load)
 			call.SetReservedBytes(results.Size())
 			call.Reply(response)
 			results.Release()
@@ -126,6 +126,13 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 	if request.ClusterId != 0 && request.ClusterId != members.clusterID {
 		return g.newFailureResponse(now, wire.NewRefusal(wire.CodeUnavailable, unavailableRetryAfter,
 			fmt.Sprintf("the gateway belongs to cluster_id=%016x, not %016x", members.clusterID, request.ClusterId)))
+	}
+	if err := g.checkGeneration(members, request.MinGeneration); err != nil {
+		g.countRefusals(request.Tenant, causeNotReady, callCount)
+		response := g.newFailureResponse(now, wire.NewRefusal(wire.CodeUnavailable, unavailableRetryAfter, err.Error()))
+		// Only this client's balancer must avoid the gateway.
+		response.Load.UnavailableRatio = 1
+		return response
 	}
 	namespaceID, found := members.settings.namespaceIDs[request.Namespace]
 	if !found {

@@ -98,6 +98,7 @@ func findSkippedReads(results []*wire.Result) (indexes []int, responseBytes int)
 // newPartialRequest returns the operations of request at indexes, as a request of an action in progress.
 func newPartialRequest(request *wire.Request, indexes []int, budgetBytes int) *wire.Request {
 	partial := &wire.Request{
+		CredentialId:     request.CredentialId,
 		Namespace:        request.Namespace,
 		Tenant:           request.Tenant,
 		ActionId:         request.ActionId,

@@ -18,6 +18,11 @@ func (g *Gateway) HandleStateRequest(call *transport.Call) {
 	response := &wire.WatchClusterStateResponse{}
 	if known := g.view.Load().membership; known.version != 0 {
 		response.State = &wire.ClusterState{ClusterId: known.clusterID, Version: known.version, Nodes: known.describedNodes, Config: known.settings.config}
+		for _, node := range known.nodes {
+			if node.hasListedGateway.Load() {
+				response.ListingNodeIds = append(response.ListingNodeIds, node.id)
+			}
+		}
 	}
 	call.Reply(response)
 }

@@ -103,7 +103,7 @@ func (g *Gateway) checkClusterState() stateCheck {
 	revision := current.settings.revision
 	for range nodeIndexes {
 		response := <-responses
-		if response == nil {
+		if response == nil || current.isMetadataMoved(response.State, nodeIndexes) {
 			continue
 		}
 		for _, namespace := range response.State.GetConfig().GetNamespaces() {
@@ -114,5 +114,16 @@ func (g *Gateway) checkClusterState() stateCheck {
 			return stateCheck{startedAt: startedAt, hasMajority: true, namespaces: namespaces, revision: revision}
 		}
 	}
-	return stateCheck{startedAt: startedAt}
+	// A metadata shard whose nodes are all retired was abandoned, and commits no later configuration.
+	return stateCheck{startedAt: startedAt, hasMajority: len(nodeIndexes) == 0, namespaces: namespaces, revision: revision}
+}
+
+// isMetadataMoved reports whether later, which may be nil, has a voter of the metadata shard outside nodeIndexes.
+// A majority of nodeIndexes then proves nothing.
+func (m *membership) isMetadataMoved(later *wire.ClusterState, nodeIndexes []int32) bool {
+	return slices.ContainsFunc(later.GetShards(), func(shard *wire.ShardDescriptor) bool {
+		return shard.ShardId == wire.MetadataShardID && slices.ContainsFunc(shard.Replicas, func(replica *wire.Replica) bool {
+			return replica.IsVoter() && !later.FindNode(replica.NodeId).IsRetired() && !slices.Contains(nodeIndexes, m.findNode(replica.NodeId))
+		})
+	})
 }

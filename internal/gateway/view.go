@@ -32,6 +32,8 @@ type storageNode struct {
 	reportedAt atomic.Int64
 	// failingSince is the gateway's age at the first of consecutive failed dials, or 0.
 	failingSince atomic.Int64
+	// hasListedGateway is set once the node has answered a leadership poll.
+	hasListedGateway atomic.Bool
 	nodeTiming
 }
 

@@ -87,7 +87,7 @@ func (g *Gateway) watchLeadership(ctx context.Context, node *storageNode, cluste
 			return nil
 		}
 		if err == nil {
-			g.recordListing()
+			g.recordListing(node)
 		}
 		wasFailing := node.isFailing()
 		g.recordPoll(node, err)

@@ -1,9 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -78,8 +81,7 @@ func (c *secureCluster) commitToken(token *wire.Token) {
 	}
 }
 
-// The test shows a known issue of the README, and fails once that is gone. See journal/bugs/draining-gateway-keeps-token.md.
-func TestExpectedFailureGatewayThatStartsCutOffAcceptsRevokedToken(t *testing.T) {
+func TestGatewayThatStartsCutOffAcceptsNoToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startSecureCluster(t)
 		secret, token := security.NewToken("chat", []string{"default"}, time.Now().Add(time.Hour))
@@ -96,9 +98,78 @@ func TestExpectedFailureGatewayThatStartsCutOffAcceptsRevokedToken(t *testing.T)
 		c.commitToken(token)
 		started := c.startGateway("started", seeds[:1])
 		defer started.Close()
-		if _, failure := started.authenticateToken(secret, time.Now()); failure != nil {
-			t.Errorf("failure=%v, expected the known acceptance of the revoked token", failure)
+		for range 10 {
+			if _, failure := started.authenticateToken(secret, time.Now()); failure.GetCode() != wire.CodeUnavailable {
+				t.Fatalf("failure=%v, expected a refusal", failure)
+			}
+			if err := started.checkReady(); err == nil || !strings.Contains(err.Error(), "metadata shard") {
+				t.Fatalf("checkReady returned error=%v, expected one that names the metadata shard", err)
+			}
+			time.Sleep(time.Second)
 		}
+		c.network.Heal()
+		waitUntil(t, "the gateway is ready", started.Ready)
+		if _, failure := started.authenticateToken(secret, time.Now()); failure.GetCode() != wire.CodeUnauthenticated {
+			t.Errorf("failure=%v, expected the rejection of the revoked token", failure)
+		}
+	})
+}
+
+func TestRunningGatewayAcceptsTokenWithoutMetadataShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSecureCluster(t)
+		secret, token := security.NewToken("chat", []string{"default"}, time.Now().Add(time.Hour))
+		c.commitToken(token)
+		running := c.startGateway("running", seeds)
+		defer running.Close()
+		waitUntil(t, "the gateway is ready", running.Ready)
+		for _, name := range c.hosts {
+			c.network.Block("running", name)
+		}
+		time.Sleep(time.Minute)
+		if _, failure := running.authenticateToken(secret, time.Now()); failure != nil {
+			t.Errorf("failure=%v, expected none", failure)
+		}
+	})
+}
+
+// The gateway receives no cluster state after the revocation, but its requests reach the storage nodes.
+func TestStorageRefusesRevokedTokenOfDismissedGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSecureCluster(t)
+		secret, token := security.NewToken("chat", []string{"default"}, time.Now().Add(time.Hour))
+		c.commitToken(token)
+		credentials := c.loadCredentials(security.RoleGateway)
+		var once sync.Once
+		dismissed, err := gateway.New(gateway.Config{
+			Seeds: seeds, Network: credentials.SecureNetwork(c.network.Host("dismissed")),
+			OnConfig: func(config *wire.ClusterConfig) { once.Do(func() { credentials.SetPolicy(config) }) },
+		})
+		c.requireNoError(err)
+		defer dismissed.Close()
+		waitUntil(t, "the gateway is ready", dismissed.Ready)
+		requireCodes := func(expected wire.Code) {
+			t.Helper()
+			grant, failure := credentials.AuthenticateToken(secret, time.Now())
+			put := &wire.Operation{Type: wire.OpPut, PartitionKey: []byte("key")}
+			get := &wire.Operation{Type: wire.OpGet, PartitionKey: []byte("key")}
+			for _, operations := range [][]*wire.Operation{{put}, {get}, {get, put, get}} {
+				request := &wire.Request{Namespace: "default", Operations: operations}
+				if failure = cmp.Or(failure, grant.AuthorizeRequest(request)); failure != nil {
+					t.Fatalf("the gateway itself rejects the token: %v", failure)
+				}
+				response := dismissed.Execute(t.Context(), request)
+				for index := range operations {
+					if result := response.ResultAt(index); result.Code != expected {
+						t.Errorf("operations=%v have result=%v, expected code=%s", operations, result, expected)
+					}
+				}
+			}
+		}
+		requireCodes(wire.CodeOK)
+		token.Revoked = true
+		c.commitToken(token)
+		requireCodes(wire.CodeUnavailable)
 	})
 }
 

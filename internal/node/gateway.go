@@ -211,10 +211,7 @@ func (g *Gateway) checkReady() error {
 	if g.stopping.Load() {
 		return errShuttingDown
 	}
-	if !g.gateway.Ready() {
-		return errors.New("the gateway does not know a leader for every shard, or cannot reach most of them in its cluster")
-	}
-	return nil
+	return g.gateway.CheckReady()
 }
 
 // fetchStatus shuffles the addresses, so that a fleet's status requests spread over the storage nodes.

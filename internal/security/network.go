@@ -98,7 +98,10 @@ func (c *Credentials) admitCertificate(conn *transport.TLSConn, state *tls.Conne
 	if _, failure := c.addConnection(conn, newCertificatePeer(state)); failure != nil {
 		return nil, failure
 	}
-	return &wire.Grant{Principal: identity.String(), Methods: methods, MayAccessMetadata: identity.Role == RoleStorage}, nil
+	return &wire.Grant{
+		Principal: identity.String(), Methods: methods, MayAccessMetadata: identity.Role == RoleStorage,
+		CredentialID: hashToken(FormatSerial(state.PeerCertificates[0])).getCredentialID(), IsRevoked: c.isRevoked,
+	}, nil
 }
 
 // addConnection tracks conn if its credential is valid, and returns the results of checkPeer.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -25,6 +26,9 @@ type tokenHash [sha256.Size]byte
 
 func hashToken(secret string) tokenHash { return sha256.Sum256([]byte(secret)) }
 
+// getCredentialID returns the wire.Grant.CredentialID of a token, or of the hash of a certificate's serial number.
+func (h tokenHash) getCredentialID() uint64 { return binary.BigEndian.Uint64(h[:]) }
+
 // NewToken returns a secret for a client, and the record of it that the cluster stores.
 func NewToken(tenant string, namespaces []string, expiresAt time.Time) (secret string, record *wire.Token) {
 	secret = tokenPrefix + rand.Text()
@@ -44,6 +48,8 @@ type policy struct {
 	source         *wire.AccessPolicy
 	tokens         map[tokenHash]*wire.Token
 	revokedSerials map[string]bool
+	// revokedIDs has the credential IDs of the revoked tokens and certificates.
+	revokedIDs map[uint64]bool
 	// grants has an entry for each token that is not revoked.
 	grants map[*wire.Token]*wire.Grant
 	// validities has the same tokens. An entry passes to the next policy unless that revokes it.
@@ -78,12 +84,16 @@ func (c *Credentials) SetPolicy(config *wire.ClusterConfig) {
 	}
 	parsed := &policy{
 		source: config.Access, tokens: map[tokenHash]*wire.Token{}, revokedSerials: map[string]bool{},
-		grants: map[*wire.Token]*wire.Grant{}, validities: map[tokenHash]tokenValidity{},
+		grants: map[*wire.Token]*wire.Grant{}, validities: map[tokenHash]tokenValidity{}, revokedIDs: map[uint64]bool{},
 	}
 	for _, revoked := range config.GetAccess().GetRevokedCertificates() {
 		parsed.revokedSerials[revoked.Serial] = true
+		parsed.revokedIDs[hashToken(revoked.Serial).getCredentialID()] = true
 	}
 	for _, token := range config.GetAccess().GetTokens() {
+		if token.Revoked && len(token.Hash) == sha256.Size {
+			parsed.revokedIDs[tokenHash(token.Hash).getCredentialID()] = true
+		}
 		// An empty tenant would make the grant unrestricted.
 		if c.role != RoleGateway || len(token.Hash) != sha256.Size || token.Tenant == "" {
 			continue
@@ -95,6 +105,7 @@ func (c *Credentials) SetPolicy(config *wire.ClusterConfig) {
 			parsed.grants[token] = &wire.Grant{
 				Principal: fmt.Sprintf("token %s of tenant=%q", FormatTokenID(token), token.Tenant),
 				Methods:   tokenMethods, Tenant: token.Tenant, Namespaces: sortUnique(token.Namespaces), Validity: parsed.validities[hash].ctx,
+				CredentialID: hash.getCredentialID(),
 			}
 		}
 	}
@@ -107,6 +118,11 @@ func (c *Credentials) SetPolicy(config *wire.ClusterConfig) {
 		}
 	}
 	c.revalidateConnections()
+}
+
+func (c *Credentials) isRevoked(credentialID uint64) bool {
+	current := c.policy.Load()
+	return current != nil && current.revokedIDs[credentialID]
 }
 
 // SetRevocations is SetPolicy for a sidecar, which learns only the serial numbers of revoked certificates.

@@ -29,6 +29,10 @@ type Grant struct {
 	MayAccessMetadata bool
 	// Validity, if set, is cancelled when the caller's token is revoked.
 	Validity context.Context
+	// CredentialID identifies the caller's token or certificate.
+	CredentialID uint64
+	// IsRevoked, if set, reports whether the server knows of the revocation of a CredentialID.
+	IsRevoked func(credentialID uint64) bool
 }
 
 // GetContext returns the context for the caller's requests, which only a revocation cancels.
@@ -45,7 +49,8 @@ func (g *Grant) AllowsMethod(method Method) bool {
 }
 
 // AuthorizeStorageRequest returns a failure if a request to a storage node reaches past users' keys,
-// into the metadata shard or the steps of a restore, and the caller may not.
+// into the metadata shard or the steps of a restore, and the caller may not. It also refuses a request that a gateway
+// with an outdated policy relays for a revoked credential.
 func (g *Grant) AuthorizeStorageRequest(request *Request) *Result {
 	switch {
 	case g == nil:
@@ -53,6 +58,9 @@ func (g *Grant) AuthorizeStorageRequest(request *Request) *Result {
 		return NewFailure(CodePermissionDenied, "%s may not use the metadata shard", g.Principal)
 	case slices.ContainsFunc(request.Operations, func(operation *Operation) bool { return operation.Type == OpRestore }) && !g.AllowsMethod(Method_METHOD_RESTORE):
 		return NewFailure(CodePermissionDenied, "%s may not restore a backup", g.Principal)
+	case request.CredentialId != 0 && g.IsRevoked != nil && g.IsRevoked(request.CredentialId):
+		// A refusal keeps the outcome of earlier attempts unknown. The client's retry gets CodeUnauthenticated from a current gateway.
+		return NewFailure(CodeUnavailable, "the caller's credential is revoked, and the gateway has not received that revocation yet")
 	}
 	return nil
 }
@@ -64,10 +72,14 @@ func (g *Grant) AssignTenant(request *Request) {
 	}
 }
 
-// AuthorizeRequest assigns the tenant of a client's request, and returns a failure if the caller may
+// AuthorizeRequest assigns the tenant and credential of a client's request, and returns a failure if the caller may
 // not use its namespace. The failure does not reveal whether the namespace exists.
 func (g *Grant) AuthorizeRequest(request *Request) *Result {
-	if g == nil || g.Tenant == "" {
+	if g == nil {
+		return nil
+	}
+	request.CredentialId = g.CredentialID
+	if g.Tenant == "" {
 		return nil
 	}
 	g.AssignTenant(request)

@@ -1,17 +1,18 @@
-# trust-survivors loses a configuration that only a gateway of an earlier release has
+# trust-survivors exited with 0 although a revocation could be lost
 
-**Found by** the model-run test of the fix for [reused states](reused-cluster-state.md). **Open: no fix is possible.**
+**Found by** the model-run test of the fix for [reused states](reused-cluster-state.md), and a model's review of the known issues.
 
-**Symptom.** A change was committed while the later survivor was down, and both other metadata voters were lost. Only a gateway of an earlier release still had it, and the command replaced it.
+**Symptom.** A change was committed while the later survivor was down, and both other metadata voters were lost. The command takes the newest configuration of any node or gateway, but
+the only copy could be in a gateway that it could not read: one of release 8f21311 or bddeed1, which had no method for it, one that was unreachable, or one that had exited. It printed a line for the first case alone, and exited with 0.
 
-**Why no fix is possible.** The only copy is in that process's memory, and no change to this release alters what it sends. At 8f21311 and bddeed1:
+**Fix.** Those releases are no longer supported, and their special case is deleted. The command exits with 7 unless it has evidence that nothing is lost (`survey.mayLackConfig`). Either of these is enough:
 
-- It serves four methods: execute, probe, the list of gateways and telemetry. They carry the revision's number and the names of some namespaces in use, but no namespace ID, limit or token hash.
-- Its polls of storage nodes carry only the version that it knows. Its admin port has the storage nodes' status, metrics and profiles.
-- It writes no file, so its upgrade, which is a restart, erases the copy.
-- Trying requests against it cannot find a revocation: the cluster keeps only the tokens' hashes, so the command has no token to try.
+- The lost nodes are no quorum of the metadata shard, so a survivor has every committed change.
+- Every running gateway answered, and one of them had been listed by a lost node. A change that exited with 0 has waited for that process.
 
-**Rejected.** Leaving that gateway on its revision: it must take the new state to stop using the lost nodes, and every other gateway would still lack the change. Refusing while it runs: the operator
-could only stop it, which loses the same change and prolongs the outage. Both releases document this loss. The command names the gateway, so that the operator repeats the change.
+**Rejected.** Exiting with 7 after every loss of the metadata quorum: the common case, in which the gateways kept running, loses nothing, and a warning that always appears is ignored.
+Comparing a gateway's uptime with the time of the loss: a survivor that was down does not know that time.
 
-**Test.** `TestExpectedFailureTrustSurvivorsLosesConfigOfOldGateway`.
+**Cost.** A gateway of beb1449a does not report who listed it, so a fleet of only those gives 7 although nothing is lost.
+
+**Tests.** `TestTrustSurvivorsReportsPossibleLossOfConfig`, `TestRecoveryThatNeedsTheOperatorExitsAsDegraded`.

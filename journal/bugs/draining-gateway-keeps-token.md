@@ -8,11 +8,10 @@
 
 **Fix** (`gateway/policy_check.go`). After its withdrawal, a gateway asks most nodes of the metadata shard for their revision before it uses a token, on both ports, and waits until it has that one.
 Concurrent requests share a query. Without an answer it refuses the request as `unavailable`. A gateway that started from a cut-off seed accepted a revoked token too, so it also checks before its first
-request. There it serves if no majority answers, because gateways must be able to start without the metadata shard.
+request.
 
 **Test.** `TestUnlistedGatewayAcceptsNoRevokedToken`.
 
 **Cost.** During the drain of a secure gateway, one more round trip per binary request and two per HTTP request. Not measured.
 
-**Not fixed.** A gateway that the operator has dismissed, or that reaches no majority of the metadata shard at its start, applies the revocation at its next poll.
-Refusing instead would stop new gateways whenever the metadata shard is down. `TestExpectedFailureGatewayThatStartsCutOffAcceptsRevokedToken` shows the second case; the first is by reading.
+**Later.** Gateways that start cut off, and dismissed ones, are in [their own entry](../revocation-fails-closed.md).

@@ -510,8 +510,9 @@ func TestGatewayThatReachedSurvivorUsesNoSecondGroup(t *testing.T) {
 	}, disableController)
 }
 
-// This is a known issue, and the test fails once it is gone. g1 and the lost nodes receive exactly the messages that they
-// would if s0 were still down and nobody had run the command. See journal/bugs/second-group.md.
+// This is a known issue, and the test fails once it is gone. g1 has no MinGeneration and its caller knows no generation, so
+// both receive exactly the messages that they would
+// if s0 were still down and nobody had run the command. See journal/bugs/second-group.md.
 func TestExpectedFailureGatewayThatReachesOnlyLostNodesServesThem(t *testing.T) {
 	runScenario(t, sim.Options{GatewayCount: 2}, func(t *testing.T, s *scenario) {
 		value := s.startSecondGroup()

@@ -1,0 +1,27 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kiwave/kvgate/internal/controller"
+)
+
+func TestRecoveryThatNeedsTheOperatorExitsAsDegraded(t *testing.T) {
+	if err := checkRecoveryResult(controller.RecoveryResult{Generation: 17}); err != nil {
+		t.Errorf("error=%v for a complete recovery", err)
+	}
+	for expected, result := range map[string]controller.RecoveryResult{
+		"kvgate token list":   {Generation: 17, MayHaveLostConfig: true},
+		"--min-generation 17": {Generation: 17, SilentGateways: []string{"gateway:1"}},
+		"name them as lost":   {Generation: 17, MissingNodeNames: []string{"storage-1"}},
+	} {
+		exitCode, advice := classifyError(checkRecoveryResult(result), "kvgate")
+		if exitCode != exitDegraded || !strings.Contains(advice, expected) {
+			t.Errorf("result=%+v has exit_code=%d and advice=%q, expected %d and %q", result, exitCode, advice, exitDegraded, expected)
+		}
+		if text := newRecoveryOutput(result).formatText(); !strings.Contains(text, "--min-generation 17") {
+			t.Errorf("output=%q lacks the generation", text)
+		}
+	}
+}
