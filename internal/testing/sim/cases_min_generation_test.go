@@ -85,7 +85,7 @@ func TestTrustSurvivorsReportsPossibleLossOfConfig(t *testing.T) {
 		}, false, true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+			runScenario(t, sim.Options{GatewayCount: 2}, func(t *testing.T, s *scenario) {
 				time.Sleep(3 * time.Second)
 				s.Crash("s0")
 				namespaceCount := len(s.addNamespace("chat").Namespaces)
