@@ -49,6 +49,7 @@ type Engine struct {
 	health        *health
 	pressure      *pressureMonitor
 	pacer         *pacer
+	deletions     *deletionMeter
 	snapshots     snapshotSet
 	buffers       *writeBuffers
 	// markedUnpinnedBytes is getUnpinnedBytes at the last markUnpinnedTables, or nil before the first.
@@ -58,9 +59,11 @@ type Engine struct {
 	activeCount atomic.Int64
 	isClosed    atomic.Bool
 	idle        chan struct{}
-	closed      chan struct{}
-	stopping    <-chan struct{}
-	background  sync.WaitGroup
+	// closed is the Done channel of the context that cancel ends.
+	closed     <-chan struct{}
+	cancel     context.CancelFunc
+	stopping   <-chan struct{}
+	background sync.WaitGroup
 }
 
 // Open opens the database in directory, and creates it if necessary.
@@ -74,8 +77,8 @@ func Open(directory string, options Options) (*Engine, error) {
 		fs:        options.FS,
 		health:    newHealth(options),
 		pressure:  newPressureMonitor(options.getMemTableBytes()),
+		deletions: newDeletionMeter(options.getMemTableBytes()),
 		idle:      make(chan struct{}, 1),
-		closed:    make(chan struct{}),
 		stopping:  options.Stopping,
 		snapshots: snapshotSet{minAllowanceBytes: uint64(options.DiskReserveBytes / 16), open: make(map[*Snapshot]bool)},
 	}
@@ -85,7 +88,7 @@ func Open(directory string, options Options) (*Engine, error) {
 	e.pacer = newPacer(e.pressure, options.CPUCount)
 	e.pacer.countGCPauses = options.CountGCPauses
 	scheduler := newCompactionScheduler(e.health)
-	e.pebbleOptions = newPebbleOptions(options, e.health, e.pacer, scheduler)
+	e.pebbleOptions = newPebbleOptions(options, e.health, e.pacer, e.deletions, scheduler)
 	// The database holds its own reference.
 	defer e.pebbleOptions.Cache.Unref()
 	if err := removeUnusedFiles(e.fs, directory); err != nil {
@@ -97,7 +100,11 @@ func Open(directory string, options Options) (*Engine, error) {
 		}
 		return nil, err
 	}
-	e.pressure.takeSample(e.db)
+	ctx, cancel := context.WithCancel(context.Background())
+	e.closed, e.cancel = ctx.Done(), cancel
+	e.sampleTree()
+	e.background.Go(e.flushDeletions)
+	e.background.Go(func() { e.compactChains(ctx) })
 	e.background.Go(func() { e.monitorTree(scheduler) })
 	if err := e.checkSequenceNumbers(); err != nil {
 		return nil, errors.Join(err, e.Close())
@@ -139,13 +146,19 @@ func removeUnusedFiles(fileSystem vfs.FS, directory string) error {
 // monitorTree reacts to each change of the LSM tree, until the store closes.
 func (e *Engine) monitorTree(scheduler *compactionScheduler) {
 	for {
-		e.pressure.takeSample(e.db)
+		e.sampleTree()
 		scheduler.grantWaitingCompactions()
 		select {
 		case <-e.pressure.sampleRequested:
 		case <-e.closed:
 			return
 		}
+	}
+}
+
+func (e *Engine) sampleTree() {
+	if err := e.pressure.takeSample(e.db); err != nil {
+		e.health.handleBackgroundError(err)
 	}
 }
 
@@ -223,6 +236,11 @@ func (e *Engine) Commit(build func(*pebble.Batch) error) error {
 	if err := build(batch); err != nil {
 		return err
 	}
+	deletedRanges, err := findRangeDeletions(batch)
+	if err != nil {
+		return err
+	}
+	defer e.deletions.addRanges(deletedRanges)
 	e.pacer.recordCall(batch.Len())
 	return e.applyBatch(batch)
 }
@@ -289,7 +307,7 @@ func (e *Engine) Close() error {
 	if e.isClosed.Swap(true) {
 		return nil
 	}
-	close(e.closed)
+	e.cancel()
 	// Pebble's Close waits for the flushes and compactions in progress.
 	e.pacer.waiterCount.Add(1)
 	e.pacer.compactionWaiterCount.Add(1)

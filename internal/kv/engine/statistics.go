@@ -16,11 +16,11 @@ func (e *Engine) Statistics() Statistics {
 	return *e.pressure.statistics.Load()
 }
 
-func newStatistics(metrics *pebble.Metrics) *Statistics {
+func newStatistics(metrics *pebble.Metrics, sublevelCount int64) *Statistics {
 	return &Statistics{
 		DiskBytes:           metrics.DiskSpaceUsage(),
 		CompactionDebtBytes: metrics.Compact.EstimatedDebt,
-		Level0SublevelCount: int(metrics.Levels[0].Sublevels),
+		Level0SublevelCount: int(sublevelCount),
 		PinnedBytes:         metrics.Snapshots.PinnedSize,
 	}
 }
