@@ -66,7 +66,7 @@ lint-dashboard: internal/dashboard/node_modules ## Type-check and lint the dashb
 	cd internal/dashboard && npm run --silent check
 
 lint-scripts: deploy-tools ## Run shellcheck; needs micromamba
-	$(TOOLS)/peers/shellcheck .ci/run $(filter-out scripts/build-tags,$(wildcard scripts/*)) deploy/kubernetes/roll-storage
+	$(TOOLS)/peers/shellcheck .ci/run $(filter-out scripts/build-tags %.py,$(wildcard scripts/*)) deploy/kubernetes/roll-storage
 
 deploy-tools: $(TOOLS)/peers/kubectl ## Install kubectl, for test/deploy, and shellcheck; needs micromamba
 
@@ -100,8 +100,8 @@ lint-redis-clients: redis-clients ## Lint the Python and JavaScript tests of tes
 packages: $(TOOLS)/python/bin/mypy clients/node/node_modules examples/chat/node/node_modules ## Install what clients and examples need; needs micromamba and npm
 
 lint-packages: packages ## Lint and type-check the Python and JavaScript of clients and examples
-	$(TOOLS)/python/bin/ruff check --no-cache --config clients/python/pyproject.toml clients/python examples/chat/python
-	$(TOOLS)/python/bin/mypy --strict --cache-dir $(TOOLS)/mypy-cache clients/python/src examples/chat/python
+	$(TOOLS)/python/bin/ruff check --no-cache --config clients/python/pyproject.toml clients/python examples/chat/python scripts
+	$(TOOLS)/python/bin/mypy --strict --cache-dir $(TOOLS)/mypy-cache clients/python/src examples/chat/python scripts
 	npm run --silent --prefix clients/node check
 	clients/node/node_modules/.bin/eslint --max-warnings 0 --config clients/node/eslint.config.js examples/chat/node
 	clients/node/node_modules/.bin/tsc --project examples/chat/node
