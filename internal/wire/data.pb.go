@@ -297,6 +297,8 @@ const (
 	OperationType_OPERATION_TYPE_SET_TTL OperationType = 13
 	// value is a RestoreStep for options.hash_range. Gateways reject it.
 	OperationType_OPERATION_TYPE_RESTORE OperationType = 100
+	// Stores value in a new row. sort_key is the prefix of its sort key, and the shard assigns the rest; see append.go.
+	OperationType_OPERATION_TYPE_APPEND OperationType = 140
 )
 
 // Enum value maps for OperationType.
@@ -317,6 +319,7 @@ var (
 		12:  "OPERATION_TYPE_LIST_KEYS",
 		13:  "OPERATION_TYPE_SET_TTL",
 		100: "OPERATION_TYPE_RESTORE",
+		140: "OPERATION_TYPE_APPEND",
 	}
 	OperationType_value = map[string]int32{
 		"OPERATION_TYPE_UNSPECIFIED":  0,
@@ -334,6 +337,7 @@ var (
 		"OPERATION_TYPE_LIST_KEYS":    12,
 		"OPERATION_TYPE_SET_TTL":      13,
 		"OPERATION_TYPE_RESTORE":      100,
+		"OPERATION_TYPE_APPEND":       140,
 	}
 )
 
@@ -729,7 +733,7 @@ func (x *HashRange) GetLast() uint64 {
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Code  Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=kvgate.v1.Code" json:"code,omitempty"`
-	// Get: the value. Increment: the new value as ASCII decimal.
+	// Get: the value. Increment: the new value as ASCII decimal. Append: the assigned sort key.
 	Value []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// Get, put and increment: the key's version. Delete: the removed version, or 0 if absent.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
@@ -2384,7 +2388,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x14CODE_OUTCOME_UNKNOWN\x10\x10\x12\x16\n" +
 	"\x12CODE_RESPONSE_FULL\x10\x11\x12\x13\n" +
 	"\x0fCODE_NOT_LEADER\x10\x12\x12\x17\n" +
-	"\x13CODE_RESULT_EXPIRED\x10\x13*\xbf\x03\n" +
+	"\x13CODE_RESULT_EXPIRED\x10\x13*\xdb\x03\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_GET\x10\x01\x12\x16\n" +
@@ -2401,7 +2405,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x1aOPERATION_TYPE_REDIS_WRITE\x10\v\x12\x1c\n" +
 	"\x18OPERATION_TYPE_LIST_KEYS\x10\f\x12\x1a\n" +
 	"\x16OPERATION_TYPE_SET_TTL\x10\r\x12\x1a\n" +
-	"\x16OPERATION_TYPE_RESTORE\x10d*r\n" +
+	"\x16OPERATION_TYPE_RESTORE\x10d\x12\x1a\n" +
+	"\x15OPERATION_TYPE_APPEND\x10\x8c\x01*r\n" +
 	"\fRefusalCause\x12\x1d\n" +
 	"\x19REFUSAL_CAUSE_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eREFUSAL_CAUSE_ENTRY_WORK_LIMIT\x10\x01\x12\x1f\n" +
