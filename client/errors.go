@@ -48,6 +48,7 @@ var (
 type Code string
 
 // Error is the type of every error that a call returns. It must not be modified.
+// A test can construct one: &Error{Code: "condition_failed"} matches ErrConditionFailed.
 type Error struct {
 	Code    Code
 	Message string
@@ -57,7 +58,6 @@ type Error struct {
 	RequestID string
 
 	failedIndex *uint32
-	sentinel    error
 	cause       error
 }
 
@@ -82,9 +82,16 @@ func (e *Error) FailedIndex() (index int, ok bool) {
 	return int(*e.failedIndex), true
 }
 
+// WithFailedIndex returns a copy of the error whose FailedIndex is index, for tests.
+func (e *Error) WithFailedIndex(index int) *Error {
+	copied := *e
+	copied.failedIndex = new(uint32(index))
+	return &copied
+}
+
 // Is reports whether target is a sentinel for the error's code.
 func (e *Error) Is(target error) bool {
-	return errors.Is(e.sentinel, target)
+	return errors.Is(sentinels[e.Code], target)
 }
 
 // Unwrap returns the context error or ErrClosed that ended the call, or nil.
@@ -92,27 +99,28 @@ func (e *Error) Unwrap() error {
 	return e.cause
 }
 
-var sentinels = map[wire.Code]error{
-	wire.CodeNotFound:          ErrNotFound,
-	wire.CodeInvalidArgument:   ErrInvalidArgument,
-	wire.CodeNamespaceNotFound: ErrNamespaceNotFound,
-	wire.CodeTooLarge:          ErrTooLarge,
-	wire.CodeUnauthenticated:   ErrUnauthenticated,
-	wire.CodePermissionDenied:  ErrPermissionDenied,
-	wire.CodeRequestFenced:     ErrRequestFenced,
-	wire.CodeNotAnInteger:      ErrNotAnInteger,
-	wire.CodeIntegerOverflow:   ErrIntegerOverflow,
-	wire.CodeRequestIDExpired:  ErrRequestIDExpired,
-	wire.CodeConditionFailed:   ErrConditionFailed,
-	wire.CodeRequestIDConflict: ErrRequestIDConflict,
-	wire.CodeResultExpired:     ErrResultExpired,
-	wire.CodeOverloaded:        ErrOverloaded,
-	wire.CodeUnavailable:       ErrUnavailable,
-	wire.CodeOutcomeUnknown:    ErrOutcomeUnknown,
+var sentinels = map[Code]error{
+	"not_found":           ErrNotFound,
+	"invalid_argument":    ErrInvalidArgument,
+	"namespace_not_found": ErrNamespaceNotFound,
+	"too_large":           ErrTooLarge,
+	"unauthenticated":     ErrUnauthenticated,
+	"permission_denied":   ErrPermissionDenied,
+	"request_fenced":      ErrRequestFenced,
+	"not_an_integer":      ErrNotAnInteger,
+	"integer_overflow":    ErrIntegerOverflow,
+	"request_id_expired":  ErrRequestIDExpired,
+	"condition_failed":    ErrConditionFailed,
+	"request_id_conflict": ErrRequestIDConflict,
+	"result_expired":      ErrResultExpired,
+	"overloaded":          ErrOverloaded,
+	"unavailable":         ErrUnavailable,
+	"outcome_unknown":     ErrOutcomeUnknown,
+	"deadline_exceeded":   context.DeadlineExceeded,
 }
 
 // errKeyNotFound is shared, because an absent key is an ordinary result on the data path.
-var errKeyNotFound = &Error{Code: Code(wire.CodeNotFound.Name()), sentinel: ErrNotFound}
+var errKeyNotFound = &Error{Code: Code(wire.CodeNotFound.Name())}
 
 // newError converts a failed result. cause is the context error or ErrClosed that ended the call,
 // or nil.
@@ -132,7 +140,6 @@ func newError(failure *wire.Result, requestID []byte, cause error) error {
 		Message:    failure.GetDetail().GetMessage(),
 		RetryAfter: failure.RetryAfter(),
 		RequestID:  string(requestID),
-		sentinel:   sentinels[failure.Code],
 		cause:      cause,
 	}
 	if failure.Detail != nil {
