@@ -103,6 +103,7 @@ func TestRequestID(t *testing.T) {
 	}
 	c.exchange("kvgate.resolve third a;kvgate.once third incr a", "*6", "$", "outcome", "$", "not_applied", "$", "final", ":1", "$", "replies", "*0", "-FENCED")
 	c.exchange(`kvgate.once id get a;kvgate.once "" incr a;kvgate.once id del a b`, "-ERR KVGATE.ONCE needs a write", "-ERR request_id is 0 bytes", "-CROSSSLOT")
+	c.exchange(`kvgate.once id ZADD a 1 b;kvgate.once id ping`, "-ERR unknown command 'zadd'", "-ERR KVGATE.ONCE needs a write")
 }
 
 func TestWritesAcrossPartitions(t *testing.T) {

@@ -24,6 +24,8 @@ func (s *session) runOnce(arguments [][]byte) {
 		s.reject("ERR inside MULTI a request ID covers the whole transaction; end it with KVGATE.ONCE request_id EXEC")
 	case evalNames[string(name)] != "" && len(wrapped) >= firstKeyIndex:
 		s.dispatchScript(wrapped, requestID)
+	case command == nil && sessionCommands[string(name)].run == nil:
+		s.replyError("%s", describeUnknownCommand(wrapped))
 	case command == nil || !command.IsWrite():
 		s.replyError("ERR KVGATE.ONCE needs a write command, a script or EXEC, got '%.64s'", name)
 	default:
