@@ -94,7 +94,7 @@ func countMergedCalls(operation *wire.Operation) int {
 	switch {
 	case operation.PayloadBytes() > maxMergedCallBytes:
 		return 0
-	case operation.HasSingleKey():
+	case operation.HasSingleRow():
 		return 1
 	case operation.Type == wire.OpScan && operation.GetOptions().GetLimit() <= wire.DefaultScanLimit:
 		return int(cmp.Or(operation.GetOptions().GetLimit(), wire.DefaultScanLimit))

@@ -47,7 +47,7 @@ const (
 	optionRequestID
 )
 
-// WithTTL makes the key of a put or an increment expire after ttl, rounded up to a millisecond.
+// WithTTL makes the key of a put, an append or an increment expire after ttl, rounded up to a millisecond.
 func WithTTL(ttl time.Duration) WriteOption { return WriteOption{kind: optionTTL, ttl: ttl} }
 
 // WithInitialTTL is WithTTL for an increment that creates its key. An existing key keeps its expiry time,

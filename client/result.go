@@ -30,11 +30,11 @@ type Page struct {
 
 // Result is the result of one operation of a batch.
 type Result struct {
-	// Value is the value of a get, or the new value of an increment in ASCII decimal.
+	// Value is the value of a get, the new value of an increment in ASCII decimal, or the sort key of an append.
 	Value []byte
 	// Version is the key's version; for a delete, the removed version or 0.
 	Version uint64
-	// ExpiresAt is the key's expiry time after a get, put, increment or SetTTL, or zero if it has none.
+	// ExpiresAt is the key's expiry time after a get, put, append, increment or SetTTL, or zero if it has none.
 	ExpiresAt time.Time
 	// Items and NextCursor are the page of a scan.
 	Items      []Item

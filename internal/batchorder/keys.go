@@ -25,7 +25,7 @@ func appendSpans(spans []span, partitionKey []byte, operation *wire.Operation) [
 		return append(spans, span{partitionKey: partitionKey, sortKey: operation.SortKey})
 	}
 	switch operation.Type {
-	case wire.OpScan, wire.OpDeleteRange:
+	case wire.OpScan, wire.OpDeleteRange, wire.OpAppend:
 		return append(spans, span{partitionKey: partitionKey, sortKey: operation.SortKey, isPrefix: true})
 	case wire.OpAtomicBatch:
 		for _, nested := range operation.GetOptions().GetOperations() {

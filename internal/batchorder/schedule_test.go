@@ -21,14 +21,14 @@ func newRandomOperation(random *rand.Rand, types ...wire.OperationType) *wire.Op
 	}
 	operation.Options = &wire.OperationOptions{}
 	for range 2 {
-		operation.Options.Operations = append(operation.Options.Operations, newRandomOperation(random, wire.OpPut, wire.OpDeleteRange))
+		operation.Options.Operations = append(operation.Options.Operations, newRandomOperation(random, wire.OpPut, wire.OpAppend, wire.OpDeleteRange))
 	}
 	return operation
 }
 
 func touchesKey(operation *wire.Operation, sortKey string) bool {
 	switch operation.Type {
-	case wire.OpScan, wire.OpDeleteRange:
+	case wire.OpScan, wire.OpDeleteRange, wire.OpAppend:
 		return bytes.HasPrefix([]byte(sortKey), operation.SortKey)
 	case wire.OpAtomicBatch:
 		return slices.ContainsFunc(operation.Options.Operations, func(nested *wire.Operation) bool { return touchesKey(nested, sortKey) })
@@ -68,7 +68,8 @@ func TestScheduleMatchesDefinition(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		operations := make([]*wire.Operation, 1+random.IntN(12))
 		for index := range operations {
-			operations[index] = newRandomOperation(random, wire.OpGet, wire.OpGet, wire.OpScan, wire.OpPut, wire.OpDelete, wire.OpDeleteRange, wire.OpAtomicBatch)
+			operations[index] = newRandomOperation(random,
+				wire.OpGet, wire.OpGet, wire.OpScan, wire.OpPut, wire.OpAppend, wire.OpDelete, wire.OpDeleteRange, wire.OpAtomicBatch)
 			operations[index].PartitionKey = fmt.Append(nil, random.IntN(3))
 		}
 		stages, schedule := computeStages(operations), batchorder.Plan(operations)

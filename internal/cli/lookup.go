@@ -9,6 +9,7 @@ import (
 
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/admin"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 type outcomeJSON struct {
@@ -67,6 +68,8 @@ func newOutcomeJSON(outcome client.Outcome) outcomeJSON {
 		document.ResultExpired = true
 	case result.Err != nil:
 		document.Error = result.Err.Error()
+	case wire.IsSequenceKey(result.Value):
+		document.writeJSON = newAppendJSON(string(result.Value), result.Version)
 	default:
 		document.Value, document.Version = result.Value, result.Version
 	}
@@ -77,6 +80,9 @@ func (o outcomeJSON) formatText() string {
 	text := fmt.Sprintf("%s final=%t", o.Outcome, o.Final)
 	if o.Version != 0 {
 		text += fmt.Sprintf(" version=%d", o.Version)
+	}
+	if sortKey := o.SortKey + string(o.SortKeyBase64); sortKey != "" {
+		text += " sort_key=" + admin.QuoteIfNeeded(sortKey)
 	}
 	if len(o.Value) > 0 {
 		text += " value=" + admin.QuoteIfNeeded(string(o.Value))

@@ -15,7 +15,7 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// writeFlags are the flags of put, delete, increment and set-ttl.
+// writeFlags are the flags of put, append, delete, increment and set-ttl.
 type writeFlags struct {
 	clientFlags
 	requestID           string
@@ -25,20 +25,30 @@ type writeFlags struct {
 }
 
 type writeJSON struct {
-	Value   []byte `json:"value,omitempty"`
-	Version uint64 `json:"version,omitempty,string"`
+	SortKey       string `json:"sort_key,omitempty"`
+	SortKeyBase64 []byte `json:"sort_key_base64,omitempty"`
+	Value         []byte `json:"value,omitempty"`
+	Version       uint64 `json:"version,omitempty,string"`
 }
 
 func (f *writeFlags) registerWrite(command *cobra.Command, storesValue bool) {
-	f.registerWithNamespace(command)
+	f.registerRequest(command)
 	flags := command.Flags()
-	flags.StringVar(&f.requestID, "request-id", "", "apply at most once, however often the command is repeated with this ID")
 	flags.Uint64Var(&f.ifVersion, "if-version", 0, "apply only if the key has this version")
 	flags.BoolVar(&f.ifPresent, "if-present", false, "apply only if the key exists")
 	if storesValue {
 		flags.BoolVar(&f.ifAbsent, "if-absent", false, "apply only if the key does not exist")
-		flags.DurationVar(&f.ttl, "ttl", 0, "expire the key after this long, such as 30s or 24h")
+		f.registerTTL(command)
 	}
+}
+
+func (f *writeFlags) registerRequest(command *cobra.Command) {
+	f.registerWithNamespace(command)
+	command.Flags().StringVar(&f.requestID, "request-id", "", "apply at most once, however often the command is repeated with this ID")
+}
+
+func (f *writeFlags) registerTTL(command *cobra.Command) {
+	command.Flags().DurationVar(&f.ttl, "ttl", 0, "expire the key after this long, such as 30s or 24h")
 }
 
 // buildOptions rejects a flag whose zero value would silently turn it off.

@@ -110,6 +110,9 @@ func (w *jsonWriter) writeResult(operation *wire.Operation, result *wire.Result)
 		w.writeVersion(result.Version)
 	case wire.OpPut, wire.OpSetTTL:
 		w.writeVersion(result.Version)
+	case wire.OpAppend:
+		w.writeSortKey(",", result.Value)
+		w.writeVersion(result.Version)
 	case wire.OpScan:
 		w.writeText(",")
 		w.writePageFields(operation, result.Detail)
@@ -128,9 +131,12 @@ func (w *jsonWriter) writeNestedResults(operations []*wire.Operation, results []
 	w.writeArray(len(results), func(index int) {
 		// A lookup has the results without their operations, so their content decides the fields.
 		operation := &wire.Operation{Type: wire.OpPut}
-		if index < len(operations) {
+		switch value := results[index].Value; {
+		case index < len(operations):
 			operation = operations[index]
-		} else if len(results[index].Value) > 0 {
+		case wire.IsSequenceKey(value):
+			operation.Type = wire.OpAppend
+		case len(value) > 0:
 			operation.Type = wire.OpIncrement
 		}
 		w.writeResult(operation, results[index])

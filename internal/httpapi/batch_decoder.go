@@ -236,7 +236,7 @@ func (d *batchDecoder) readFieldValue(operation *decodedOperation, field fieldSe
 	case fieldOp:
 		text := d.readString(name)
 		if operation.Type, ok = operationTypesByName[string(text)]; !ok {
-			return newInvalidArgument("op=%.100q, expected get, put, delete, increment, set_ttl, scan, delete_range or atomic", text)
+			return newInvalidArgument("op=%.100q, expected get, put, append, delete, increment, set_ttl, scan, delete_range or atomic", text)
 		}
 	case fieldPartitionKey:
 		operation.PartitionKey = d.readPayload(name, isBase64)

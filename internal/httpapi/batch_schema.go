@@ -57,6 +57,7 @@ type operationSchema struct {
 var operationSchemas = map[wire.OperationType]operationSchema{
 	wire.OpGet:         {"get", fieldSortKey, fieldRequestID},
 	wire.OpPut:         {"put", fieldSortKey | fieldValue, fieldRequestID | fieldTTL | conditionFields},
+	wire.OpAppend:      {"append", fieldPrefix | fieldValue, fieldRequestID | fieldTTL},
 	wire.OpDelete:      {"delete", fieldSortKey, fieldRequestID | conditionFields},
 	wire.OpIncrement:   {"increment", fieldSortKey | fieldDelta, fieldRequestID | fieldTTL | fieldInitialTTL | conditionFields},
 	wire.OpSetTTL:      {"set_ttl", fieldSortKey | fieldTTL, fieldRequestID | conditionFields},

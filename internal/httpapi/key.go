@@ -46,18 +46,23 @@ func (e *exchange) serveGet() *problem {
 }
 
 func (e *exchange) servePut() *problem {
-	if problem := e.prepareWrite(wire.OpPut); problem != nil {
+	if problem := e.prepareValueWrite(wire.OpPut); problem != nil {
+		return problem
+	}
+	return e.completeWrite()
+}
+
+// prepareValueWrite is prepareWrite for an operation whose value is the request's body.
+func (e *exchange) prepareValueWrite(operationType wire.OperationType) (problem *problem) {
+	if problem := e.prepareWrite(operationType); problem != nil {
 		return problem
 	}
 	// An invalid key is refused before its body is read.
 	if failure := wire.ValidateOperation(&e.operation); failure != nil {
 		return newResultProblem(failure, nil)
 	}
-	var problem *problem
-	if e.operation.Value, problem = e.readValue(); problem != nil {
-		return problem
-	}
-	return e.completeWrite()
+	e.operation.Value, problem = e.readValue()
+	return problem
 }
 
 func (e *exchange) serveDelete() *problem {

@@ -239,6 +239,42 @@ paths:
           description: The scan succeeds.
           headers: {Kvgate-Action: {$ref: "#/components/headers/Action"}}
         default: {description: The status that GET would return.}
+    post:
+      operationId: appendValue
+      summary: Store a value in a new row, whose sort key the shard assigns in commit order
+      description: The sort key is `prefix`, `~` and 20 digits. The status is 412 if another row of the prefix would follow it.
+      parameters:
+        - name: prefix
+          in: query
+          required: true
+          description: The start of the sort key, of at most 1,003 bytes. It may be empty.
+          schema: {type: string}
+        - $ref: "#/components/parameters/ttl"
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        description: The value, of at most 4 MiB. The content type is ignored.
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: The value is saved.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+            Kvgate-Expires-At-Ms: {$ref: "#/components/headers/ExpiresAtMs"}
+            Kvgate-Action: {$ref: "#/components/headers/Action"}
+          content: {application/json: {schema: {$ref: "#/components/schemas/AppendedRow"}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "408": {$ref: "#/components/responses/RequestTimeout"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "413": {$ref: "#/components/responses/ContentTooLarge"}
+        "422": {$ref: "#/components/responses/UnprocessableContent"}
+        "429": {$ref: "#/components/responses/TooManyRequests"}
+        "503": {$ref: "#/components/responses/ServiceUnavailable"}
+        "504": {$ref: "#/components/responses/GatewayTimeout"}
     delete:
       operationId: deleteRange
       summary: Delete a partition or a prefix atomically
@@ -712,6 +748,16 @@ components:
         value: {$ref: "#/components/schemas/Bytes"}
         version: {$ref: "#/components/schemas/Version"}
         expires_at_ms: {$ref: "#/components/schemas/ExpiryTime"}
+    AppendedRow:
+      description: It has either `sort_key` or `sort_key_base64`.
+      type: object
+      required: [version]
+      additionalProperties: false
+      properties:
+        sort_key: {type: string}
+        sort_key_base64: {$ref: "#/components/schemas/Bytes"}
+        version: {$ref: "#/components/schemas/Version"}
+        expires_at_ms: {$ref: "#/components/schemas/ExpiryTime"}
     Page:
       type: object
       required: [items]
@@ -728,13 +774,14 @@ components:
         operations: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Operation"}}
     Operation:
       description: |
-        Every operation needs `partition_key`, except inside `atomic`, which takes puts, deletes, increments, TTL changes
+        Every operation needs `partition_key`, except inside `atomic`, which takes puts, appends, deletes, increments, TTL changes
         and range deletes without `partition_key` or `request_id`. A field and its `_base64` form exclude each other.
 
         | `op` | Required | Optional |
         | --- | --- | --- |
         | `get` | `sort_key` | |
         | `put` | `sort_key`, `value` | `ttl`, `if_version`, `if_absent`, `if_present`, `request_id` |
+        | `append` | `prefix`, `value` | `ttl`, `request_id` |
         | `delete` | `sort_key` | `if_version`, `if_absent`, `if_present`, `request_id` |
         | `increment` | `sort_key`, `delta` | `ttl` or `initial_ttl`, `if_version`, `if_absent`, `if_present`, `request_id` |
         | `set_ttl` | `sort_key`, `ttl` | `if_version`, `request_id` |
@@ -745,7 +792,7 @@ components:
       required: [op]
       additionalProperties: false
       properties:
-        op: {type: string, enum: [get, put, delete, increment, set_ttl, scan, delete_range, atomic]}
+        op: {type: string, enum: [get, put, append, delete, increment, set_ttl, scan, delete_range, atomic]}
         partition_key: {type: string, minLength: 1}
         partition_key_base64: {$ref: "#/components/schemas/Bytes"}
         sort_key: {type: string}
@@ -782,6 +829,8 @@ components:
       additionalProperties: false
       properties:
         status: {type: integer, description: The HTTP status of the operation.}
+        sort_key: {type: string, description: The sort key that an `append` has assigned.}
+        sort_key_base64: {$ref: "#/components/schemas/Bytes"}
         value: {$ref: "#/components/schemas/Bytes"}
         version: {$ref: "#/components/schemas/Version"}
         expires_at_ms: {$ref: "#/components/schemas/ExpiryTime"}
@@ -796,5 +845,5 @@ components:
       properties:
         outcome: {type: string, enum: [applied, not_applied]}
         final: {type: boolean, description: "If false, a delayed attempt may still apply."}
-        op: {type: string, enum: [put, delete, increment, set_ttl, delete_range, atomic]}
+        op: {type: string, enum: [put, append, delete, increment, set_ttl, delete_range, atomic]}
         result: {$ref: "#/components/schemas/Result"}

@@ -92,12 +92,18 @@ func (w *jsonWriter) writePageFields(scan *wire.Operation, pages ...*wire.Result
 	}
 }
 
-func (w *jsonWriter) writeItem(item *wire.Item) {
-	if utf8.Valid(item.SortKey) {
-		w.buffer = appendString(w.buffer, `{"sort_key":`, item.SortKey)
+// writeSortKey writes separator, and then a field that holds any sortKey without loss.
+func (w *jsonWriter) writeSortKey(separator string, sortKey []byte) {
+	w.writeText(separator)
+	if utf8.Valid(sortKey) {
+		w.buffer = appendString(w.buffer, `"sort_key":`, sortKey)
 	} else {
-		w.writeBase64(`{"sort_key_base64":`, item.SortKey)
+		w.writeBase64(`"sort_key_base64":`, sortKey)
 	}
+}
+
+func (w *jsonWriter) writeItem(item *wire.Item) {
+	w.writeSortKey("{", item.SortKey)
 	w.writeBase64(`,"value":`, item.Value)
 	w.writeVersion(item.Version)
 	w.writeExpiry(item.ExpiresAtMs)

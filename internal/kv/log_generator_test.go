@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -202,8 +203,19 @@ func (g *logGenerator) drawMutation(partitionKey string) *wire.Operation {
 	if operationType == wire.OpPut {
 		operation.Value = []byte(g.drawValue())
 	}
+	// Appends meet the rows, live or dead, that puts have created above them.
+	if operationType == wire.OpPut && wire.RuleAppend.IsActive(g.entryVersion) {
+		switch g.IntN(4) {
+		case 0:
+			operation.Type = wire.OpAppend
+		case 1:
+			sequence := chooseFrom(g, 1, (g.timeMs+1000)*nanosecondsPerMillisecond, math.MaxUint64)
+			operation.SortKey = wire.FormatSequenceKey(operation.SortKey, sequence)
+		}
+	}
 	if operationType == wire.OpSetTTL || operationType.StoresRow() && g.IntN(2) == 0 {
 		operation.Options = &wire.OperationOptions{TtlMs: chooseFrom[uint64](g, 1, 20, 200, 5000), IfPresent: g.IntN(4) == 0}
+		operation.Options.IfPresent = operation.Options.IfPresent && operation.Type != wire.OpAppend
 	}
 	return operation
 }

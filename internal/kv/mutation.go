@@ -92,7 +92,15 @@ func (b *Batch) applyAtomicBatch(target partition, operations []*wire.Operation)
 }
 
 func (b *Batch) applySingleMutation(target partition, operation *wire.Operation) (*wire.Result, error) {
+	if operation.Type == wire.OpAppend && wire.RuleAppend.IsActive(b.state.EntryVersion) {
+		return b.applyAppend(target, operation)
+	}
 	key := b.memory.keepAppended(target.appendRowKey(b.memory.encoded, operation.SortKey))
+	if operation.Type == wire.OpPut {
+		if err := b.observeCopiedRow(key, operation); err != nil {
+			return nil, err
+		}
+	}
 	switch kind := operation.Type; {
 	case kind == wire.OpPut || kind == wire.OpDelete || kind == wire.OpIncrement || kind == wire.OpSetTTL && wire.RuleSetTTL.IsActive(b.state.EntryVersion):
 		return b.applyRowMutation(key, operation)

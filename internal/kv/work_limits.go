@@ -133,7 +133,14 @@ func (r *record) measureWork() int {
 	if r == nil {
 		return 0
 	}
-	return len(r.result.GetValue()) + len(r.result.GetDetail().GetResults())*wire.StepWorkBytes
+	workBytes := len(r.result.GetValue())
+	for _, nested := range r.result.GetDetail().GetResults() {
+		workBytes += wire.StepWorkBytes
+		if wire.IsSequenceKey(nested.Value) {
+			workBytes += len(nested.Value)
+		}
+	}
+	return workBytes
 }
 
 // limitWriteResult returns result, or what the sender gets instead if the leader cannot hold it. The write has taken effect in any case.

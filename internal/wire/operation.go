@@ -71,17 +71,22 @@ func (x *Operation) IsWrite() bool {
 
 // isRowOperation reports whether the type is known, and is validated by its sort key, value and options.
 func (x *Operation) isRowOperation() bool {
-	return x.Type >= OpGet && x.Type <= OpResolve || x.Type == OpSetTTL
+	return x.Type >= OpGet && x.Type <= OpResolve || x.Type == OpSetTTL || x.Type == OpAppend
 }
 
 // StoresRow reports whether a successful operation of this type gives its key a new version.
 func (x OperationType) StoresRow() bool {
-	return x == OpPut || x == OpIncrement || x == OpSetTTL
+	return x == OpPut || x == OpIncrement || x == OpSetTTL || x == OpAppend
 }
 
 // HasSingleKey reports whether the operation touches only the key that it names.
 func (x *Operation) HasSingleKey() bool {
 	return x.Type == OpGet || x.Type == OpPut || x.Type == OpDelete || x.Type == OpIncrement || x.Type == OpSetTTL
+}
+
+// HasSingleRow reports whether the operation reads or writes one row, whose key need not be known in advance.
+func (x *Operation) HasSingleRow() bool {
+	return x.HasSingleKey() || x.Type == OpAppend
 }
 
 // PayloadBytes returns the size that counts toward MaxBatchBytes.

@@ -92,7 +92,7 @@ func (f *CommandFootprint) addOperation(encoded []byte) error {
 	case OpGet, OpScan, OpRedisRead, OpListKeys, OpLookup, OpResolve:
 	case OpPut, OpDelete, OpIncrement, OpSetTTL:
 		f.Hashes = append(f.Hashes, hashTouchedKey(hash, sortKey), hash+anyWriteOffset)
-	case OpDeleteRange, OpAtomicBatch, OpRedisWrite:
+	case OpDeleteRange, OpAtomicBatch, OpRedisWrite, OpAppend:
 		f.Hashes = append(f.Hashes, hash+rangeWriteOffset, hash+anyWriteOffset)
 	default:
 		f.TouchesAll = true

@@ -127,14 +127,17 @@ func validateFields(operation *Operation) *Result {
 	if !operation.isRowOperation() {
 		return NewFailure(CodeInvalidArgument, "operation type=%d is unknown", operation.Type)
 	}
+	if operation.Type == OpAppend && len(operation.SortKey) > MaxAppendPrefixBytes {
+		return checkSize("the prefix of an append", len(operation.SortKey), MaxAppendPrefixBytes)
+	}
 	if failure := checkSize("sort_key", len(operation.SortKey), MaxKeyBytes); failure != nil {
 		return failure
 	}
 	if failure := checkSize("value", len(operation.Value), MaxValueBytes); failure != nil {
 		return failure
 	}
-	if len(operation.Value) > 0 && operation.Type != OpPut {
-		return NewFailure(CodeInvalidArgument, "value is only valid for a put")
+	if len(operation.Value) > 0 && operation.Type != OpPut && operation.Type != OpAppend {
+		return NewFailure(CodeInvalidArgument, "value is only valid for a put or an append")
 	}
 	if operation.Type == OpSetTTL && operation.GetOptions().GetTtlMs() == 0 {
 		return NewFailure(CodeInvalidArgument, "ttl is missing")
@@ -152,7 +155,7 @@ func validateOptions(operationType OperationType, options *OperationOptions) *Re
 	case options.TtlMs > uint64(MaxTTL/time.Millisecond):
 		return NewFailure(CodeInvalidArgument, "ttl=%dms exceeds the limit of %s", options.TtlMs, MaxTTL)
 	case options.TtlMs != 0 && !storesValue:
-		return NewFailure(CodeInvalidArgument, "ttl=%dms is only valid for a put or an increment", options.TtlMs)
+		return NewFailure(CodeInvalidArgument, "ttl=%dms is only valid for a put, an append or an increment", options.TtlMs)
 	case options.InitialTtlMs > uint64(MaxTTL/time.Millisecond):
 		return NewFailure(CodeInvalidArgument, "initial_ttl=%dms exceeds the limit of %s", options.InitialTtlMs, MaxTTL)
 	case options.InitialTtlMs != 0 && (operationType != OpIncrement || options.TtlMs != 0):
@@ -161,7 +164,7 @@ func validateOptions(operationType OperationType, options *OperationOptions) *Re
 		return NewFailure(CodeInvalidArgument, "expires_at_ms=%d is only valid for a put, and below 2^63", options.ExpiresAtMs)
 	case options.IsHashExpiry && options.ExpiresAtMs == 0:
 		return NewFailure(CodeInvalidArgument, "is_hash_expiry is only valid with expires_at_ms")
-	case hasCondition && !storesValue && operationType != OpDelete:
+	case hasCondition && (operationType == OpAppend || !storesValue && operationType != OpDelete):
 		return NewFailure(CodeInvalidArgument, "a condition is only valid for a put, a delete or an increment")
 	case options.IfAbsent && (options.IfVersion != 0 || options.IfPresent):
 		return NewFailure(CodeInvalidArgument, "if_absent contradicts if_version=%d, if_present=%t", options.IfVersion, options.IfPresent)
@@ -191,9 +194,9 @@ func validateAtomicBatch(operations []*Operation) *Result {
 	}
 	for index, operation := range operations {
 		switch operation.Type {
-		case OpPut, OpDelete, OpIncrement, OpDeleteRange, OpSetTTL:
+		case OpPut, OpDelete, OpIncrement, OpDeleteRange, OpSetTTL, OpAppend:
 		default:
-			return NewFailure(CodeInvalidArgument, "operations[%d] of an atomic batch must be a put, delete, increment, range delete or TTL change", index)
+			return NewFailure(CodeInvalidArgument, "operations[%d] of an atomic batch must be a put, append, delete, increment, range delete or TTL change", index)
 		}
 		if len(operation.PartitionKey) > 0 || len(operation.RequestId) > 0 {
 			return NewFailure(CodeInvalidArgument, "operations[%d] of an atomic batch has its own partition_key or request_id", index)

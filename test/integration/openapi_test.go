@@ -69,6 +69,9 @@ func newAPIRequest(t *testing.T, method, url, body string, headers ...string) *h
 	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
 	requireNoError(t, err)
 	request.Header.Set("Content-Type", map[string]string{http.MethodPut: "application/octet-stream", http.MethodPost: "application/json"}[method])
+	if method == http.MethodPost && request.URL.Query().Has("prefix") {
+		request.Header.Set("Content-Type", "application/octet-stream")
+	}
 	for pair := range slices.Chunk(headers, 2) {
 		request.Header.Set(pair[0], pair[1])
 	}
@@ -104,6 +107,7 @@ var apiCalls = []apiCall{
 	{"POST", keyURL + "?increment=-5&ttl=1h30m", ""},
 	{"PATCH", keyURL + "?ttl=2h", ""},
 	{"GET", keyURL + "?", ""},
+	{"POST", "/v1/kv/default/p?prefix=log&ttl=1h", "text"},
 	{"POST", "/v1/batch?", batchPrefix + `[
 		{"op": "put", "partition_key": "p", "sort_key_base64": "/w==", "value": "", "ttl": "1h", "if_absent": true, "request_id": "put"},
 		{"op": "get", "partition_key_base64": "cA==", "sort_key": "s"}, {"op": "get", "partition_key": "p", "sort_key": "absent"},
@@ -112,6 +116,7 @@ var apiCalls = []apiCall{
 		{"op": "atomic", "partition_key": "q", "operations": [{"op": "set_ttl", "sort_key": "absent", "ttl": "1h"}]},
 		{"op": "atomic", "partition_key": "q", "request_id_base64": "YXRvbWlj", "operations": [
 			{"op": "increment", "sort_key": "n", "delta": 1, "initial_ttl": "1h"}, {"op": "set_ttl", "sort_key": "n", "ttl": "2h"},
+			{"op": "append", "prefix": "log", "value": ""}, {"op": "append", "prefix_base64": "/w==", "value": "", "ttl": "1h"},
 			{"op": "delete_range", "prefix": "n"}, {"op": "delete_range", "all": true}]}]}`},
 	{"GET", "/v1/kv/default/p?limit=1&reverse=true&prefix=", ""},
 	{"GET", "/v1/requests/default/atomic?partition_key=q", ""},
@@ -153,6 +158,7 @@ func (c *apiChecker) checkGateway(base string) {
 	check(200, "GET", "/v1/requests/default/unused", "")
 	check(410, "GET", "/v1/requests/default/"+expiredID+"?partition_key=p", "")
 	check(410, "POST", "/v1/requests/default/"+expiredID+"/resolve?partition_key=p", "")
+	check(412, "POST", "/v1/kv/default/p?prefix=", "sorts before the key 0xff")
 	check(409, "POST", "/v1/kv/default/p/%FF?increment=1", "")
 	check(409, "POST", keyURL+"?increment=-9223372036854775808", "")
 }
@@ -176,7 +182,7 @@ func (c *apiChecker) checkFailures() {
 		wire.CodeUnavailable: 503, wire.CodeNotLeader: 503, wire.CodeDeadlineExceeded: 504, wire.CodeOutcomeUnknown: 504}
 	for _, call := range apiCalls {
 		for code, status := range statuses {
-			if status == 504 && call.body != "" && call.method == http.MethodPost {
+			if status == 504 && strings.HasPrefix(call.path, "/v1/batch") {
 				status = 200 // A batch reports a timeout per operation.
 			}
 			c.checkExchange(status, newAPIRequest(c.t, call.method, base+call.path, call.body, "Kvgate-Tenant", code.String()))

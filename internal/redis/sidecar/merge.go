@@ -13,7 +13,7 @@ var shedRefusal = wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, "th
 
 // canMerge reports whether an HTTP request is one call on one key, with nothing that needs a frame of its own.
 func (u *Upstream) canMerge(request *wire.Request) bool {
-	return len(request.Operations) == 1 && request.Operations[0].HasSingleKey() && request.ActionId == 0 && request.Priority == 0 &&
+	return len(request.Operations) == 1 && request.Operations[0].HasSingleRow() && request.ActionId == 0 && request.Priority == 0 &&
 		request.TraceParent == "" && (request.Tenant == "" || request.Tenant == u.tenant)
 }
 

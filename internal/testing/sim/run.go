@@ -105,6 +105,8 @@ func runSchedule(t *testing.T, drawn *schedule, recorder *history.Recorder) Seed
 	var auditedCount int
 	auditor := cluster.NewClient("auditor")
 	clients.Go(func() { auditedCount = cluster.auditQuorumReads(ctx, auditor) })
+	appendAudit, appendWriter := NewAppendAudit(drawn.options.Seed), cluster.NewClient("appender")
+	clients.Go(func() { appendAudit.Run(ctx, appendWriter, auditor) })
 
 	faults.injectFaults(drawn.faults)
 	healedAt := time.Now()
@@ -120,8 +122,13 @@ func runSchedule(t *testing.T, drawn *schedule, recorder *history.Recorder) Seed
 
 	settleContext, cancelSettle := context.WithTimeout(t.Context(), settleTimeout)
 	defer cancelSettle()
-	if err := recorder.Settle(settleContext, cluster.NewClient("settler")); err != nil {
+	settler := cluster.NewClient("settler")
+	if err := recorder.Settle(settleContext, settler); err != nil {
 		t.Errorf("settle the history: %v", err)
+	}
+	appendCount, err := appendAudit.Verify(settleContext, settler)
+	if err != nil {
+		t.Errorf("verify the appends: %v", err)
 	}
 	faults.checkResumption(drawn)
 	cluster.CompareChecksums()
@@ -129,6 +136,7 @@ func runSchedule(t *testing.T, drawn *schedule, recorder *history.Recorder) Seed
 
 	result.Counts["acknowledged_writes"] = int(recorder.AcknowledgedWriteCount())
 	result.Counts["audited_reads"] = auditedCount
+	result.Counts["audited_appends"] = appendCount
 	for _, source := range []string{"leader", "follower", "cache"} {
 		result.Counts["quorum_reads_from_"+source] = drawn.readCounter.CountReads(source)
 	}

@@ -163,7 +163,7 @@ func (c *campaignTotals) checkCoverage(t *testing.T) {
 	t.Logf("%d runs passed, %d failed; recovery p50=%v p99=%v max=%v (seed=%d)", passedCount, c.failedCount,
 		c.recoveryDurations[passedCount/2], c.recoveryDurations[passedCount*99/100], c.slowestRecovery, c.slowestSeed)
 	t.Logf("totals: %v", c.counts)
-	expectedNames := []string{"checked_operations", "elections", "audited_reads"}
+	expectedNames := []string{"checked_operations", "elections", "audited_reads", "audited_appends"}
 	if passedCount >= minSeedsForCoverage**repeatFlag {
 		// About one seed in 300 refreshes a floor.
 		expectedNames = excludeNames(slices.AppendSeq(expectedNames, maps.Keys(eventLogTexts)), "floor_refreshes")
