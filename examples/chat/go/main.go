@@ -41,15 +41,26 @@ func main() {
 	handleAction("POST /users/{user}/messages", func(ctx context.Context, user string, body map[string]string) (any, error) {
 		return store.SendMessage(ctx, db, user, body["device"], body["text"])
 	})
+	handleAction("GET /users/{user}/messages", func(ctx context.Context, user string, query map[string]string) (any, error) {
+		return store.PollMessages(ctx, db, user, query["cursor"])
+	})
 	server := http.Server{Addr: "127.0.0.1:" + strconv.Itoa(*port), ReadTimeout: time.Minute}
 	log.Fatal(server.ListenAndServe())
+}
+
+// readFields returns the cursor of a GET request, or the JSON body of any other.
+func readFields(writer http.ResponseWriter, request *http.Request) (fields map[string]string, err error) {
+	if request.Method == http.MethodGet {
+		return map[string]string{"cursor": request.URL.Query().Get("cursor")}, nil
+	}
+	err = json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxBodyBytes)).Decode(&fields)
+	return fields, err
 }
 
 // handleAction runs each request for pattern as one kvgate action.
 func handleAction(pattern string, run func(ctx context.Context, user string, body map[string]string) (any, error)) {
 	http.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-		var body map[string]string
-		err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxBodyBytes)).Decode(&body)
+		body, err := readFields(writer, request)
 		switch _, hasEmptyName := body[""]; {
 		case !userPattern.MatchString(request.PathValue("user")):
 			http.NotFound(writer, request)
@@ -67,6 +78,8 @@ func handleAction(pattern string, run func(ctx context.Context, user string, bod
 		case errors.Is(err, store.ErrNotAdmitted):
 			writer.Header().Set("Retry-After", "1")
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		case errors.Is(err, store.ErrInvalidCursor):
+			http.Error(writer, err.Error(), http.StatusBadRequest)
 		case errors.Is(err, store.ErrRateLimited):
 			http.Error(writer, err.Error(), http.StatusTooManyRequests)
 		case err != nil:

@@ -2,6 +2,7 @@
 import { createHash } from "node:crypto";
 import { createServer } from "node:http";
 import { json } from "node:stream/consumers";
+import { URLSearchParams } from "node:url";
 import { parseArgs } from "node:util";
 
 import { Client, RefusedError, runAction, Stage } from "kvgate";
@@ -43,6 +44,20 @@ async function saveSettings(user, body) {
   stage.hset(`settings:${user}`, body);
   await runFirstStage(stage);
   return [200, {}];
+}
+
+/**
+ * Returns the next messages after the cursor, which is the number of messages that the device has.
+ * @type {Endpoint}
+ */
+async function pollMessages(user, { cursor = "" }) {
+  if (!/^\d{0,15}$/.test(cursor)) return [400, "expected the cursor of an earlier response, or none"];
+  const start = Number(cursor);
+  const stage = new Stage();
+  const page = stage.lrange(`{chat:${user}}:history`, start, start + HISTORY_LENGTH - 1);
+  await runFirstStage(stage);
+  const messages = page.getResult();
+  return [200, { messages, cursor: String(start + messages.length) }];
 }
 
 /**
@@ -93,23 +108,36 @@ async function computeAnswer(user, text) {
 const ENDPOINTS = new Map([
   ["PUT settings", saveSettings],
   ["POST messages", sendMessage],
+  ["GET messages", pollMessages],
 ]);
 
 /**
- * Runs request as one kvgate action.
+ * Validates request and runs its endpoint.
  * @param {import("node:http").IncomingMessage} request
  * @returns {ReturnType<Endpoint>}
  */
 async function handleRequest(request) {
-  const [, user, resource] = /^\/users\/([\w-]+)\/(\w+)$/.exec(request.url ?? "") ?? [];
+  const [, user, resource, query] = /^\/users\/([\w-]+)\/(\w+)(\?.*)?$/.exec(request.url ?? "") ?? [];
   const endpoint = ENDPOINTS.get(`${request.method} ${resource}`);
   if (!endpoint) return [404, "no such endpoint"];
+  if (request.method === "GET") return runEndpoint(endpoint, user, { cursor: new URLSearchParams(query).get("cursor") ?? "" });
   if (!(Number(request.headers["content-length"]) <= MAX_BODY_BYTES)) return [413, `expected a Content-Length of at most ${MAX_BODY_BYTES}`];
   const body = /** @type {Record<string, string>} */ (await json(request).catch(() => null));
   const values = body?.constructor === Object ? Object.values(body) : [];
   if (values.length === 0 || values.some((value) => typeof value !== "string") || "" in body) {
     return [400, "expected a JSON object of strings, with no empty name"];
   }
+  return runEndpoint(endpoint, user, body);
+}
+
+/**
+ * Runs endpoint as one kvgate action.
+ * @param {Endpoint} endpoint
+ * @param {string} user
+ * @param {Record<string, string>} body
+ * @returns {ReturnType<Endpoint>}
+ */
+function runEndpoint(endpoint, user, body) {
   const response = runAction({ timeoutMs: 1000 * Number(options.timeout) }, () => endpoint(user, body));
   return response.catch((error) => [error instanceof NotAdmittedError ? 503 : 502, String(error)]);
 }

@@ -2,6 +2,7 @@
 
 import argparse
 import hashlib
+import re
 from collections.abc import Awaitable, Callable
 
 import kvgate
@@ -34,6 +35,18 @@ async def save_settings(db: kvgate.AsyncClient, user: str, body: dict[str, str])
     stage.hset(f"settings:{user}", body)
     await run_first_stage(db, stage)
     return {}
+
+
+async def poll_messages(db: kvgate.AsyncClient, user: str, query: dict[str, str]) -> object:
+    """Return the next messages after the cursor, which is the number of messages that the device has."""
+    if not re.fullmatch(r"[0-9]{0,15}", query["cursor"]):
+        raise web.HTTPBadRequest(text="expected the cursor of an earlier response, or none")
+    start = int(query["cursor"] or 0)
+    stage = kvgate.Stage()
+    page = stage.lrange(f"{{chat:{user}}}:history", start, start + HISTORY_LENGTH - 1)
+    await run_first_stage(db, stage)
+    messages = [message.decode() for message in page.result()]
+    return {"messages": messages, "cursor": str(start + len(messages))}
 
 
 async def send_message(db: kvgate.AsyncClient, user: str, body: dict[str, str]) -> object:
@@ -82,7 +95,7 @@ def create_handler(db: kvgate.AsyncClient, timeout: float, endpoint: Endpoint) -
 
     async def handle_request(request: web.Request) -> web.Response:
         try:
-            body = await request.json()
+            body = {"cursor": request.query.get("cursor", "")} if request.method == "GET" else await request.json()
         except ValueError:
             body = None
         if not body or not isinstance(body, dict) or not all(name and isinstance(body[name], str) for name in body):
@@ -106,6 +119,7 @@ def main() -> None:
     application = web.Application(client_max_size=MAX_BODY_BYTES)
     application.router.add_put(f"{USER_PATH}/settings", create_handler(db, options.timeout, save_settings))
     application.router.add_post(f"{USER_PATH}/messages", create_handler(db, options.timeout, send_message))
+    application.router.add_get(f"{USER_PATH}/messages", create_handler(db, options.timeout, poll_messages))
     application.on_cleanup.append(lambda _: db.aclose())
     web.run_app(application, host="127.0.0.1", port=options.port, access_log=None)
 

@@ -7,10 +7,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
-
-	"github.com/google/uuid"
 
 	"github.com/kiwave/kvgate/client"
 )
@@ -22,6 +21,7 @@ const (
 	historyLength        = 20
 	maxMessagesPerMinute = 600
 	sessionTTL           = 30 * time.Minute
+	messagePrefix        = "message/"
 )
 
 var (
@@ -29,7 +29,11 @@ var (
 	ErrRateLimited = errors.New("too many messages in this minute")
 	// ErrNotAdmitted means that kvgate refused the action at its first stage.
 	ErrNotAdmitted = errors.New("the action was not admitted")
+	// ErrInvalidCursor means that no poll has returned the cursor.
+	ErrInvalidCursor = errors.New("expected the cursor of an earlier response, or none")
 )
+
+var cursorPattern = regexp.MustCompile(`^(` + messagePrefix + `.{1,100})?$`)
 
 // Turn is the response to a message.
 type Turn struct {
@@ -38,6 +42,32 @@ type Turn struct {
 	// History has the newest messages before this turn, oldest first.
 	History        []string `json:"history"`
 	PreviousDevice string   `json:"previous_device"`
+}
+
+// Poll is the response to a device that asks for new messages.
+type Poll struct {
+	Messages []string `json:"messages"`
+	// Cursor is where the device's next poll starts.
+	Cursor string `json:"cursor"`
+}
+
+// PollMessages returns the next messages after cursor, which is the sort key of the last one that the device has, or empty.
+func PollMessages(ctx context.Context, db *client.Client, user, cursor string) (Poll, error) {
+	if !cursorPattern.MatchString(cursor) {
+		return Poll{}, ErrInvalidCursor
+	}
+	poll := Poll{Messages: []string{}, Cursor: cursor}
+	for item, err := range db.Scan(ctx, "chat:"+user, client.ScanOptions{Prefix: messagePrefix, Start: cursor + "\x00", Limit: historyLength}) {
+		if err != nil {
+			return Poll{}, markRefusal(err)
+		}
+		poll.Messages = append(poll.Messages, string(item.Value))
+		poll.Cursor = item.SortKey
+		if len(poll.Messages) == historyLength {
+			break
+		}
+	}
+	return poll, nil
 }
 
 // SaveSettings writes all of settings or none.
@@ -64,7 +94,7 @@ func SendMessage(ctx context.Context, db *client.Client, user, device, text stri
 	var batch client.Batch
 	rate := batch.Increment(client.Key{Partition: "rate:" + user}, 1, client.WithInitialTTL(time.Minute))
 	previousDevice := batch.Get(session)
-	newest := client.ScanOptions{Prefix: "message/", Reverse: true, Limit: historyLength}
+	newest := client.ScanOptions{Prefix: messagePrefix, Reverse: true, Limit: historyLength}
 	history := batch.ScanPage("chat:"+user, newest)
 	results, err := runBatch(ctx, db, &batch)
 	if err != nil {
@@ -126,10 +156,8 @@ func computeAnswer(ctx context.Context, db *client.Client, user, text string) (s
 
 func appendTurn(ctx context.Context, db *client.Client, user string, messages ...string) (turnNumber int64, err error) {
 	var writes client.AtomicBatch
-	// A UUIDv7 sorts by time.
-	turnID := uuid.Must(uuid.NewV7())
-	for index, message := range messages {
-		writes.Put(fmt.Sprintf("message/%s/%d", turnID, index), []byte(message))
+	for _, message := range messages {
+		writes.Append(messagePrefix, []byte(message))
 	}
 	counter := writes.Increment("turns", 1)
 	results, err := db.Atomic(ctx, "chat:"+user, &writes)
