@@ -21,7 +21,8 @@ func newRandomOperation(random *rand.Rand, types ...wire.OperationType) *wire.Op
 	}
 	operation.Options = &wire.OperationOptions{}
 	for range 2 {
-		operation.Options.Operations = append(operation.Options.Operations, newRandomOperation(random, wire.OpPut, wire.OpAppend, wire.OpDeleteRange))
+		nested := newRandomOperation(random, wire.OpPut, wire.OpAppend, wire.OpDeleteRange)
+		operation.Options.Operations = append(operation.Options.Operations, nested)
 	}
 	return operation
 }

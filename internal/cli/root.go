@@ -78,7 +78,8 @@ func newRootCommand(stdout io.Writer) *cobra.Command {
 		root.AddCommand(commands...)
 	}
 	addGroup("Servers:", newDevCommand(), newStorageCommand(), newGatewayCommand(), newSidecarCommand())
-	addGroup("Data:", newGetCommand(), newPutCommand(), newAppendCommand(), newDeleteCommand(), newScanCommand(), newIncrementCommand(), newSetTTLCommand(), newLookupCommand())
+	addGroup("Data:", newGetCommand(), newPutCommand(), newAppendCommand(), newDeleteCommand(), newScanCommand(),
+		newIncrementCommand(), newSetTTLCommand(), newLookupCommand())
 	addGroup("Administration:", newInitCommand(), newStatusCommand(), newProbeCommand(), newDashboardCommand(), newNodeCommand(), newShardCommand(), newCredentialsCommand(), newTokenCommand(), newConfigCommand())
 	addGroup("Backup and bulk transfer:", newBackupCommand(), newRestoreCommand(), newImportCommand(), newImportRedisCommand(), newExportCommand())
 	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {

@@ -35,8 +35,10 @@ var (
 	partitionResource = resource{
 		get:    &endpoint{serve: (*exchange).serveScan, parameters: newParameterSet(parameterLimit, parameterPrefix, parameterStart, parameterEnd, parameterReverse, parameterCursor), acceptsRequestID: true},
 		delete: &endpoint{serve: (*exchange).serveDeleteRange, parameters: newParameterSet(parameterAll, parameterPrefix), acceptsRequestID: true},
-		post:   &endpoint{serve: (*exchange).serveAppend, parameters: newParameterSet(parameterPrefix, parameterTTL), acceptsRequestID: true},
-		allow:  "GET, HEAD, POST, DELETE",
+		post: &endpoint{
+			serve: (*exchange).serveAppend, parameters: newParameterSet(parameterPrefix, parameterTTL), acceptsRequestID: true,
+		},
+		allow: "GET, HEAD, POST, DELETE",
 	}
 	batchResource  = resource{post: &endpoint{serve: (*exchange).serveBatch}, allow: "POST"}
 	lookupResource = resource{

@@ -40,7 +40,8 @@ func (b *Batch) applyAppend(target partition, operation *wire.Operation) (*wire.
 		}
 		if bytes.Compare(sortKey, lastSortKey) <= 0 {
 			return wire.NewFailure(wire.CodeConditionFailed,
-				"an append to prefix=%q would sort before the existing sort_key=%q; delete that row or use another prefix", prefix, lastSortKey), nil
+				"an append to prefix=%q would sort before the existing sort_key=%q; delete that row or use another prefix",
+				prefix, lastSortKey), nil
 		}
 	}
 	put := &wire.Operation{Type: wire.OpPut, SortKey: sortKey, Value: operation.Value, Options: operation.Options}
@@ -56,7 +57,8 @@ func (b *Batch) applyAppend(target partition, operation *wire.Operation) (*wire.
 func (b *Batch) findLastSortKey(target partition, prefix, start []byte) ([]byte, error) {
 	lower := target.encodeRowKey(start)
 	sortKeyOffset := len(lower) - len(start)
-	keys := scanRange{lower: lower, upper: layout.GetPrefixEnd(lower[:sortKeyOffset+len(prefix)]), reverse: true, maxKeyCount: unlimitedKeyCount}
+	upper := layout.GetPrefixEnd(lower[:sortKeyOffset+len(prefix)])
+	keys := scanRange{lower: lower, upper: upper, reverse: true, maxKeyCount: unlimitedKeyCount}
 	b.meter.ChargeRead(len(lower))
 	scanner, err := b.view.startScan(b.shard, readStep{state: b.state, batch: b}, keys)
 	if err != nil {

@@ -12,8 +12,9 @@ import (
 
 const startTimeNs = startTimeMs * nanosecondsPerMillisecond
 
-func newAppend(partitionKey, prefix, value string) *wire.Operation {
-	operation := newPut(partitionKey, prefix, value)
+// newAppend returns an append to the prefix "m/".
+func newAppend(partitionKey, value string) *wire.Operation {
+	operation := newPut(partitionKey, "m/", value)
 	operation.Type = wire.OpAppend
 	return operation
 }
@@ -25,11 +26,12 @@ func formatMessageKey(sequence uint64) string {
 // requireAppendAfter appends to the prefix "m/" of the partition "p", and returns the new sort key.
 func (f *fixture) requireAppendAfter(lastSortKey string) string {
 	f.t.Helper()
-	result := f.apply(newAppend("p", "m/", "new"))[0]
+	result := f.apply(newAppend("p", "new"))[0]
 	requireCode(f.t, result, wire.CodeOK)
 	sortKey := string(result.Value)
 	stored := f.read(newOperation(wire.OpGet, "p", sortKey))
-	if sortKey <= lastSortKey || sortKey != formatMessageKey(result.Version) || string(stored.Value) != "new" || stored.Version != result.Version {
+	if sortKey <= lastSortKey || sortKey != formatMessageKey(result.Version) ||
+		string(stored.Value) != "new" || stored.Version != result.Version {
 		f.t.Fatalf("append returned %v and stored %v, expected a row after sort_key=%q", result, stored, lastSortKey)
 	}
 	return sortKey
@@ -42,7 +44,7 @@ func TestAppendFollowsDeletedAndExpiredRows(t *testing.T) {
 	f.apply(newOperation(wire.OpDeleteRange, "p", ""))
 	f.requireAppendAfter(sortKey)
 
-	expiring := f.apply(withOptions(newAppend("p", "m/", ""), &wire.OperationOptions{TtlMs: 1000}))[0]
+	expiring := f.apply(withOptions(newAppend("p", ""), &wire.OperationOptions{TtlMs: 1000}))[0]
 	if expiring.ExpiresAtMs != f.timeMs+1000 {
 		t.Fatalf("result=%v, expected it to expire in 1 s", expiring)
 	}
@@ -59,7 +61,8 @@ func TestAppendFollowsCopiedRowsAfterTheirDeletion(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newVersionedFixture(t, wire.EntryVersion5)
-			f.apply(newPut("other", "", ""), newPut("p", formatMessageKey(sequences.copied), "copied"), newOperation(wire.OpDeleteRange, "p", ""))
+			f.apply(newPut("other", "", ""), newPut("p", formatMessageKey(sequences.copied), "copied"))
+			f.apply(newOperation(wire.OpDeleteRange, "p", ""))
 			f.requireAppendAfter(formatMessageKey(sequences.lastSeen))
 		})
 	}
@@ -71,7 +74,7 @@ func TestAppendFollowsRowsFromBeforeItsEntryVersion(t *testing.T) {
 		if result := f.apply(newPut("p", sortKey, "copied"))[0]; result.Version != 1 {
 			t.Fatalf("a put of entry version 4 got version=%d, expected 1", result.Version)
 		}
-		requireCode(t, f.apply(newAppend("p", "m/", ""))[0], wire.CodeInvalidArgument)
+		requireCode(t, f.apply(newAppend("p", ""))[0], wire.CodeInvalidArgument)
 		_, err := f.commitCommand(&wire.Command{EntryVersion: wire.EntryVersion5, TimeMs: f.timeMs})
 		requireNoError(t, err)
 		f.requireAppendAfter(sortKey)
@@ -81,12 +84,12 @@ func TestAppendFollowsRowsFromBeforeItsEntryVersion(t *testing.T) {
 func TestAppendFailsBeforeARowThatItCannotFollow(t *testing.T) {
 	for _, sortKey := range []string{"m/é", "m/~z", formatMessageKey(math.MaxUint64), "m/~99999999999999999999"} {
 		f := newVersionedFixture(t, wire.EntryVersion5)
-		results := f.apply(withOptions(newPut("p", sortKey, ""), &wire.OperationOptions{TtlMs: 1000}), newAppend("p", "m/", ""))
+		results := f.apply(withOptions(newPut("p", sortKey, ""), &wire.OperationOptions{TtlMs: 1000}), newAppend("p", ""))
 		if requireCode(t, results[1], wire.CodeConditionFailed); !strings.Contains(results[1].Detail.Message, sortKey) {
 			t.Errorf("result=%v, expected it to name sort_key=%q", results[1], sortKey)
 		}
-		requireCode(t, f.apply(newAppend("p", "m/", ""))[0], wire.CodeConditionFailed)
-		if other := f.apply(newAppend("other", "m/", ""))[0]; other.Code != wire.CodeOK || other.Version > startTimeNs+2 {
+		requireCode(t, f.apply(newAppend("p", ""))[0], wire.CodeConditionFailed)
+		if other := f.apply(newAppend("other", ""))[0]; other.Code != wire.CodeOK || other.Version > startTimeNs+2 {
 			t.Errorf("sort_key=%q gave another partition result=%v, expected a version of at most the time", sortKey, other)
 		}
 		f.advanceTime(time.Second)
@@ -104,10 +107,11 @@ func TestEditOfAnAppendedRowSkipsNoVersions(t *testing.T) {
 func TestAtomicBatchAppendsAllOrNone(t *testing.T) {
 	f := newVersionedFixture(t, wire.EntryVersion5)
 	newBatch := func(last *wire.Operation) *wire.Operation {
-		operations := []*wire.Operation{newAppend("", "m/", "first"), newAppend("", "m/", "second"), last}
+		operations := []*wire.Operation{newAppend("", "first"), newAppend("", "second"), last}
 		return withOptions(newOperation(wire.OpAtomicBatch, "p", ""), &wire.OperationOptions{Operations: operations})
 	}
-	requireCode(t, f.apply(newBatch(withOptions(newPut("", "title", ""), &wire.OperationOptions{IfPresent: true})))[0], wire.CodeConditionFailed)
+	failingPut := withOptions(newPut("", "title", ""), &wire.OperationOptions{IfPresent: true})
+	requireCode(t, f.apply(newBatch(failingPut))[0], wire.CodeConditionFailed)
 	results := f.apply(newBatch(newPut("", "title", "")))[0].Detail.Results
 	items := f.read(newOperation(wire.OpScan, "p", "m/")).Detail.Items
 	if len(items) != 2 || string(items[0].Value) != "first" ||
@@ -119,7 +123,7 @@ func TestAtomicBatchAppendsAllOrNone(t *testing.T) {
 func TestRetryAndLookupOfAnAppendReturnItsSortKey(t *testing.T) {
 	for _, id := range []string{"opaque", newNativeID(startTimeMs, "p"), newTimedID(startTimeMs, 1)} {
 		f := newVersionedFixture(t, wire.EntryVersion5)
-		operation := withRequestID(newAppend("p", "m/", "text"), id)
+		operation := withRequestID(newAppend("p", "text"), id)
 		first := f.apply(operation)[0]
 		f.apply(newOperation(wire.OpDelete, "p", string(first.Value)))
 		f.advanceTime(23 * time.Hour)
@@ -147,7 +151,7 @@ func BenchmarkAppend(b *testing.B) {
 				b.ReportAllocs()
 				for b.Loop() {
 					partitionKey := formatPartitionKey(random.IntN(partitionCount))
-					operation := newAppend(partitionKey, "m/", value)
+					operation := newAppend(partitionKey, value)
 					if serial++; kind == "put" {
 						operation = newPut(partitionKey, "m/"+formatSortKey(serial), value)
 					}

@@ -14,10 +14,12 @@ func FuzzSequenceKey(f *testing.F) {
 	f.Add([]byte("~00000000000000000001"), uint64(1), uint64(1))
 	f.Fuzz(func(t *testing.T, prefix []byte, first, second uint64) {
 		firstKey, secondKey := FormatSequenceKey(prefix, first), FormatSequenceKey(prefix, second)
-		if parsed, ok := ParseSequenceKey(firstKey); !ok || parsed != first || bytes.Compare(firstKey, secondKey) != cmp.Compare(first, second) {
+		parsed, ok := ParseSequenceKey(firstKey)
+		if !ok || parsed != first || bytes.Compare(firstKey, secondKey) != cmp.Compare(first, second) {
 			t.Fatalf("sequences %d and %d have the sort keys %q and %q", first, second, firstKey, secondKey)
 		}
-		if parsed, ok := ParseSequenceKey(prefix); ok && !bytes.Equal(FormatSequenceKey(prefix[:len(prefix)-SequenceSuffixBytes], parsed), prefix) {
+		parsed, ok = ParseSequenceKey(prefix)
+		if ok && !bytes.Equal(FormatSequenceKey(prefix[:len(prefix)-SequenceSuffixBytes], parsed), prefix) {
 			t.Fatalf("sort_key=%q was parsed as sequence=%d", prefix, parsed)
 		}
 	})
@@ -37,7 +39,8 @@ func TestValidateAppend(t *testing.T) {
 		nested := &Operation{Type: OpAppend, SortKey: make([]byte, test.prefixBytes), Value: []byte("v"), Options: test.options}
 		single := nested.CloneVT()
 		single.PartitionKey = []byte("p")
-		atomicBatch := &Operation{Type: OpAtomicBatch, PartitionKey: []byte("p"), Options: &OperationOptions{Operations: []*Operation{nested}}}
+		atomicBatch := &Operation{Type: OpAtomicBatch, PartitionKey: []byte("p")}
+		atomicBatch.Options = &OperationOptions{Operations: []*Operation{nested}}
 		for _, operation := range []*Operation{single, atomicBatch} {
 			if failure := ValidateOperation(operation); failure.GetCode() != test.expected || !operation.AddsData() {
 				t.Errorf("%s: failure=%v, adds_data=%t, expected %v and true", name, failure, operation.AddsData(), test.expected)

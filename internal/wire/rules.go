@@ -59,5 +59,5 @@ const (
 // The rules of entry version 5.
 const (
 	RuleChecksummedState Rule = EntryVersion5 // A replica's checksum covers every replicated field of the ShardState.
-	RuleAppend           Rule = EntryVersion5 // OpAppend exists, and a put that creates a row with such a sort key raises the counter of versions.
+	RuleAppend           Rule = EntryVersion5 // OpAppend exists, and a put that creates such a sort key raises the counter of versions.
 )

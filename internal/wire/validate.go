@@ -196,7 +196,8 @@ func validateAtomicBatch(operations []*Operation) *Result {
 		switch operation.Type {
 		case OpPut, OpDelete, OpIncrement, OpDeleteRange, OpSetTTL, OpAppend:
 		default:
-			return NewFailure(CodeInvalidArgument, "operations[%d] of an atomic batch must be a put, append, delete, increment, range delete or TTL change", index)
+			return NewFailure(CodeInvalidArgument,
+				"operations[%d] of an atomic batch must be a put, append, delete, increment, range delete or TTL change", index)
 		}
 		if len(operation.PartitionKey) > 0 || len(operation.RequestId) > 0 {
 			return NewFailure(CodeInvalidArgument, "operations[%d] of an atomic batch has its own partition_key or request_id", index)

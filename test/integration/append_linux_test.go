@@ -60,7 +60,8 @@ func checkAppendRetries(t *testing.T, store *client.Client) {
 	item, err := store.Get(ctx, client.Key{Partition: "retries", Sort: sortKey})
 	requireNoError(t, err)
 	if retriedKey != sortKey || foundKey != sortKey || retriedVersion != version || item.Version != version {
-		t.Errorf("sort_key=%q and version=%d, but the retry returned %q and %d, and the lookup %q", sortKey, version, retriedKey, retriedVersion, foundKey)
+		t.Errorf("sort_key=%q and version=%d, but the retry returned %q and %d, and the lookup %q",
+			sortKey, version, retriedKey, retriedVersion, foundKey)
 	}
 	if _, _, err := store.Append(ctx, "retries", prefix+"p", nil); !errors.Is(err, client.ErrTooLarge) {
 		t.Errorf("a prefix of 1,004 bytes returned error=%v, expected ErrTooLarge", err)

@@ -117,7 +117,7 @@ func (a *AppendAudit) Verify(ctx context.Context, kv *client.Client) (acknowledg
 	}
 	for value, sortKey := range a.acknowledgedKeys {
 		if polled := a.polledKeys[value]; len(polled) == 0 || polled[0] != sortKey {
-			err = errors.Join(err, fmt.Errorf("the append of value=%q returned sort_key=%q, and the reader saw it at %q", value, sortKey, polled))
+			err = errors.Join(err, fmt.Errorf("value=%q got sort_key=%q, and the reader saw it at %q", value, sortKey, polled))
 		}
 	}
 	return len(a.acknowledgedKeys), err
