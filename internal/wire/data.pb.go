@@ -1139,6 +1139,11 @@ type Request struct {
 	Operations       []*Operation `protobuf:"bytes,9,rep,name=operations,proto3" json:"operations,omitempty"`
 	// The sender's cluster, once it knows it. A gateway or storage node of another cluster executes nothing.
 	ClusterId uint64 `protobuf:"fixed64,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Set by clients: the highest generation that a gateway has reported. A gateway with a lower one executes nothing.
+	MinGeneration uint64 `protobuf:"varint,110,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
+	// Set by the gateways of a secure cluster: the caller's Grant.CredentialID. A storage node that knows of its
+	// revocation executes nothing.
+	CredentialId uint64 `protobuf:"fixed64,111,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
 	// Set by a gateway that is short of memory for the tenant's responses: the size of the results that it
 	// can take. The reads that do not fit are refused, with required_bytes. 0 means no such limit.
 	ReservedResponseBytes uint32 `protobuf:"varint,30,opt,name=reserved_response_bytes,json=reservedResponseBytes,proto3" json:"reserved_response_bytes,omitempty"`
@@ -1288,6 +1293,20 @@ func (x *Request) GetOperations() []*Operation {
 func (x *Request) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *Request) GetMinGeneration() uint64 {
+	if x != nil {
+		return x.MinGeneration
+	}
+	return 0
+}
+
+func (x *Request) GetCredentialId() uint64 {
+	if x != nil {
+		return x.CredentialId
 	}
 	return 0
 }
@@ -1613,7 +1632,9 @@ type Load struct {
 	GatewayId uint64 `protobuf:"fixed64,20,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
 	UptimeUs  uint64 `protobuf:"varint,21,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
 	// From a gateway: its cluster, or 0 until it has reached one.
-	ClusterId     uint64 `protobuf:"fixed64,12,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId uint64 `protobuf:"fixed64,12,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// From a gateway, with cluster_id: the generation of its cluster state.
+	Generation    uint64 `protobuf:"varint,110,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1774,6 +1795,13 @@ func (x *Load) GetClusterId() uint64 {
 	return 0
 }
 
+func (x *Load) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // ShedReport has the levels that a storage node asks the gateways to apply; see package admission.
 type ShedReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1891,7 +1919,9 @@ func (x *ConcurrencyReport) GetConcurrency() float32 {
 }
 
 type ProbeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Request. A gateway with a lower generation reports an unavailable_ratio of 1.
+	MinGeneration uint64 `protobuf:"varint,110,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1924,6 +1954,13 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_data_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ProbeRequest) GetMinGeneration() uint64 {
+	if x != nil {
+		return x.MinGeneration
+	}
+	return 0
 }
 
 // ShardLeader says which node led a shard in a term. The highest term is the most recent.
@@ -1998,8 +2035,10 @@ func (x *ShardLeader) GetNodeId() uint64 {
 type WatchGatewaysRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The server answers when its digest differs from this one, or after max_wait_ms.
-	KnownDigest   uint64 `protobuf:"fixed64,1,opt,name=known_digest,json=knownDigest,proto3" json:"known_digest,omitempty"`
-	MaxWaitMs     uint32 `protobuf:"varint,2,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
+	KnownDigest uint64 `protobuf:"fixed64,1,opt,name=known_digest,json=knownDigest,proto3" json:"known_digest,omitempty"`
+	MaxWaitMs   uint32 `protobuf:"varint,2,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
+	// As in Request. A gateway with a lower generation fails the call.
+	MinGeneration uint64 `protobuf:"varint,110,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2048,6 +2087,13 @@ func (x *WatchGatewaysRequest) GetMaxWaitMs() uint32 {
 	return 0
 }
 
+func (x *WatchGatewaysRequest) GetMinGeneration() uint64 {
+	if x != nil {
+		return x.MinGeneration
+	}
+	return 0
+}
+
 type GatewayList struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Digest uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -2059,6 +2105,8 @@ type GatewayList struct {
 	TimeMs uint64 `protobuf:"varint,40,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// The server's cluster, or 0 until it has reached one.
 	ClusterId uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// From a gateway: the generation of its cluster state. Omitted if digest equals known_digest.
+	Generation uint64 `protobuf:"varint,110,opt,name=generation,proto3" json:"generation,omitempty"`
 	// From a gateway: addresses may lack healthy gateways, so a client only adds them to its list.
 	// Omitted if digest equals known_digest.
 	IsPartial bool `protobuf:"varint,4,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
@@ -2133,6 +2181,13 @@ func (x *GatewayList) GetTimeMs() uint64 {
 func (x *GatewayList) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *GatewayList) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
 	}
 	return 0
 }
@@ -2235,7 +2290,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x14\n" +
 	"\x05final\x18\x02 \x01(\bR\x05final\x12)\n" +
 	"\x06result\x18\x03 \x01(\v2\x11.kvgate.v1.ResultR\x06result\x12?\n" +
-	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\"\xee\x06\n" +
+	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\"\xba\a\n" +
 	"\aRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12!\n" +
 	"\fnamespace_id\x18\x02 \x01(\rR\vnamespaceId\x12\x1d\n" +
@@ -2257,7 +2312,9 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"operations\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\n" +
-	" \x01(\x06R\tclusterId\x126\n" +
+	" \x01(\x06R\tclusterId\x12%\n" +
+	"\x0emin_generation\x18n \x01(\x04R\rminGeneration\x12#\n" +
+	"\rcredential_id\x18o \x01(\x06R\fcredentialId\x126\n" +
 	"\x17reserved_response_bytes\x18\x1e \x01(\rR\x15reservedResponseBytes\x12K\n" +
 	"\x12concurrency_report\x18\x0f \x01(\v2\x1c.kvgate.v1.ConcurrencyReportR\x11concurrencyReport\x12!\n" +
 	"\ftrace_parent\x18\x14 \x01(\tR\vtraceParent\x123\n" +
@@ -2286,7 +2343,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x11.kvgate.v1.ResultR\aresults\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.kvgate.v1.ResultR\afailure\x12#\n" +
 	"\x04load\x18\x03 \x01(\v2\x0f.kvgate.v1.LoadR\x04load\x12<\n" +
-	"\rread_evidence\x182 \x03(\v2\x17.kvgate.v1.ReadEvidenceR\freadEvidence\"\xcb\x05\n" +
+	"\rread_evidence\x182 \x03(\v2\x17.kvgate.v1.ReadEvidenceR\freadEvidence\"\xeb\x05\n" +
 	"\x04Load\x12+\n" +
 	"\x11outstanding_calls\x18\x01 \x01(\rR\x10outstandingCalls\x12$\n" +
 	"\x0equeue_delay_us\x18\x02 \x01(\rR\fqueueDelayUs\x12\x1d\n" +
@@ -2310,7 +2367,10 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"gateway_id\x18\x14 \x01(\x06R\tgatewayId\x12\x1b\n" +
 	"\tuptime_us\x18\x15 \x01(\x04R\buptimeUs\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\f \x01(\x06R\tclusterId\"S\n" +
+	"cluster_id\x18\f \x01(\x06R\tclusterId\x12\x1e\n" +
+	"\n" +
+	"generation\x18n \x01(\x04R\n" +
+	"generation\"S\n" +
 	"\n" +
 	"ShedReport\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\x06R\x04keys\x12\x16\n" +
@@ -2319,24 +2379,29 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x11ConcurrencyReport\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\x06R\tgatewayId\x12 \n" +
-	"\vconcurrency\x18\x02 \x01(\x02R\vconcurrency\"\x0e\n" +
-	"\fProbeRequest\"\x8a\x01\n" +
+	"\vconcurrency\x18\x02 \x01(\x02R\vconcurrency\"5\n" +
+	"\fProbeRequest\x12%\n" +
+	"\x0emin_generation\x18n \x01(\x04R\rminGeneration\"\x8a\x01\n" +
 	"\vShardLeader\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x123\n" +
 	"\n" +
 	"hash_range\x18\x02 \x01(\v2\x14.kvgate.v1.HashRangeR\thashRange\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x17\n" +
-	"\anode_id\x18\x04 \x01(\x06R\x06nodeId\"Y\n" +
+	"\anode_id\x18\x04 \x01(\x06R\x06nodeId\"\x80\x01\n" +
 	"\x14WatchGatewaysRequest\x12!\n" +
 	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\x12\x1e\n" +
-	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\"\xa3\x02\n" +
+	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\x12%\n" +
+	"\x0emin_generation\x18n \x01(\x04R\rminGeneration\"\xc3\x02\n" +
 	"\vGatewayList\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12'\n" +
 	"\x0frevoked_serials\x18\x0f \x03(\tR\x0erevokedSerials\x12\x17\n" +
 	"\atime_ms\x18( \x01(\x04R\x06timeMs\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x1d\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x1e\n" +
+	"\n" +
+	"generation\x18n \x01(\x04R\n" +
+	"generation\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\x04 \x01(\bR\tisPartial\x12%\n" +
 	"\x0eis_unavailable\x18\x05 \x01(\bR\risUnavailable\x12\x14\n" +
