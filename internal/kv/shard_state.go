@@ -28,6 +28,8 @@ func copyState(state *wire.ShardState) *wire.ShardState {
 		CanonicalIdStartMs:     state.CanonicalIdStartMs,
 		IsCorrupt:              state.IsCorrupt,
 		PendingReconfiguration: state.PendingReconfiguration,
+		LastLegacyRecordHour:   state.LastLegacyRecordHour,
+		RowChecksumCursor:      state.RowChecksumCursor,
 	}
 }
 
