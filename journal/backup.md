@@ -50,6 +50,8 @@ The S3 library is linked into every gateway. Two runs each:
 
 ## Hiding a half-restored cluster
 
+This section describes the lock of entry versions 1 to 4. [Restores and drops of namespaces](namespace-life-cycle.md) replaced it.
+
 A flag in the configuration is not enough, because gateways serve from cached state. Loading under new namespace IDs and switching at the end
 leaves `default` writable in the meantime. So the lock is in each shard's replicated state, checked where ownership is checked.
 

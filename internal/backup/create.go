@@ -144,7 +144,7 @@ func (c *creation) checkLocation(ctx context.Context) (isStarted bool, err error
 	switch location := c.store.FormatPath(""); {
 	case startErr != nil || finishErr != nil:
 		return false, cmp.Or(startErr, finishErr)
-	case isFinished && !(isStarted && c.Worker.isSet()):
+	case isFinished && (!isStarted || !c.Worker.isSet()):
 		return false, fmt.Errorf("%w: %s already holds a finished backup; choose another location", ErrConflict, location)
 	case !isStarted && !objectstore.IsTemporaryName(existingName, headerName):
 		return false, fmt.Errorf("%w: %s is not empty: it has %q", ErrConflict, location, existingName)

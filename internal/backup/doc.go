@@ -1,4 +1,4 @@
-// Package backup copies a running cluster to an object store, verifies such a copy, and restores it.
+// Package backup copies a running cluster to an object store, verifies such a copy, restores it, and drops namespaces.
 // docs/backup.md specifies the format and the guarantees.
 //
 // Invariants:
@@ -6,6 +6,7 @@
 //   - An export outputs a partition only after it has read all of it from one snapshot.
 //   - A file is written after the files that it lists, and the manifest last.
 //   - No byte of a file is used before its checksum has been verified.
-//   - A restore locks every shard before it loads an entry, and unlocks none before all are loaded.
+//   - A restore loads only namespace IDs that it has reserved, and publishes their names once every shard has all entries.
+//   - Workers share only the store and the cluster, and each of their steps may be repeated.
 //   - Memory is proportional to the parallelism and the part count, not to the data.
 package backup

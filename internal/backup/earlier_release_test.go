@@ -70,7 +70,9 @@ func TestOtherClusterAtANodesAddressIsNeitherReadNorChanged(t *testing.T) {
 		cluster, nodes := connectFakeNodes(t)
 		// Each call takes the addresses in a random order.
 		for range 30 {
-			changeNamespaces := func(ctx context.Context) (*wire.ClusterConfig, error) { return cluster.changeNamespaces(ctx, &wire.NamespaceChange{}) }
+			changeNamespaces := func(ctx context.Context) (*wire.ClusterConfig, error) {
+				return cluster.changeNamespaces(ctx, &wire.NamespaceChange{})
+			}
 			for _, call := range []func(context.Context) (*wire.ClusterConfig, error){cluster.FetchConfig, changeNamespaces} {
 				nodes[1].clusterID.Store(1)
 				cluster.refreshRoutes(t.Context())

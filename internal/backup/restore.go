@@ -64,6 +64,8 @@ type restoration struct {
 	survey *shardSurvey
 	// isUnfinished is set while the restore may be reserved and not published.
 	isUnfinished bool
+	// wasPublished is set if the restore was published before this run, which then loads what trust-survivors has lost.
+	wasPublished bool
 
 	reservedMutex sync.Mutex
 	// reserved is the cluster's record of the restore, or nil before the reservation. While parts are loaded, reservedMutex guards it.
@@ -93,7 +95,7 @@ func (r *restoration) runPhases(ctx context.Context) (RestoreResult, error) {
 	if err != nil {
 		return RestoreResult{}, err
 	}
-	if r.reserved.GetIsPublished() && r.survey.isFinished(r.reserved.Id) {
+	if r.wasPublished && r.survey.isFinished(r.reserved.Id) {
 		return r.reportEarlierRestore(ctx)
 	}
 	if !r.SkipPrecheck {
@@ -133,10 +135,11 @@ func (r *restoration) checkCluster(ctx context.Context) (*wire.ClusterConfig, er
 		return nil, err
 	}
 	r.reserved = config.FindEqualRestore(r.requested)
-	r.isUnfinished = r.reserved != nil && !r.reserved.IsPublished
+	r.wasPublished = r.reserved.GetIsPublished()
+	r.isUnfinished = r.reserved != nil && !r.wasPublished
 	var mustBeEmpty *wire.NamespaceSet
 	switch r.requested.ReplacedNamespaces = r.findExistingNamespaces(config); {
-	case r.reserved.GetIsPublished():
+	case r.wasPublished:
 		// trust-survivors can have taken the restore from a shard.
 		mustBeEmpty = wire.CollectNamespaceIDs(r.reserved.ListNamespaces())
 	case r.requested.IsWholeCluster || r.requested.ReplacedNamespaces != nil:
@@ -280,7 +283,6 @@ func (r *restoration) loadParts(ctx context.Context) error {
 // finishRestore follows the last load of any process.
 func (r *restoration) finishRestore(ctx context.Context) (RestoreResult, error) {
 	r.progress.StartPhase("publish")
-	wasPublished := r.reserved.IsPublished
 	finish := &wire.NamespaceRestoreStep{RestoreId: r.reserved.Id, Action: &wire.NamespaceRestoreStep_Finish{Finish: true}}
 	if err := r.applyToShards(ctx, r.survey.shards, func(*wire.ShardState) *wire.NamespaceRestoreStep { return finish }); err != nil {
 		return RestoreResult{}, err
@@ -296,7 +298,7 @@ func (r *restoration) finishRestore(ctx context.Context) (RestoreResult, error) 
 	if err != nil {
 		return RestoreResult{}, fmt.Errorf("restore the tenants and limits: %w", err)
 	}
-	if config.FindRestore(r.reserved.Id).GetIsPublished() && !wasPublished {
+	if config.FindRestore(r.reserved.Id).GetIsPublished() && !r.wasPublished {
 		return r.reportEarlierRestore(ctx)
 	}
 	publication := &wire.NamespaceChange{Action: &wire.NamespaceChange_PublishRestoreId{PublishRestoreId: r.reserved.Id}}

@@ -93,12 +93,13 @@ func (c *Cluster) traversePrefix(ctx context.Context, t traversal, hashRange *wi
 			startRange(rest)
 		}
 		hashRange, opened.resumeHash = opened.HashRange, opened.HashRange.First
-		if opened.State.IsLockedByRestore() && !t.acceptsLocked {
+		switch {
+		case opened.State.IsLockedByRestore() && !t.acceptsLocked:
 			err = fmt.Errorf("%w: a restore into this cluster has not finished", ErrConflict)
-		} else if opened.State.EntryVersion > wire.MaxEntryVersion {
+		case opened.State.EntryVersion > wire.MaxEntryVersion:
 			err = fmt.Errorf("%w: the cluster has entry_version=%d, and this executable knows the rows of up to %d; upgrade it",
 				ErrConflict, opened.State.EntryVersion, wire.MaxEntryVersion)
-		} else {
+		default:
 			stopKeepAlive := opened.startKeepAlive(ctx)
 			err = t.visit(ctx, opened)
 			stopKeepAlive()

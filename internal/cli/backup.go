@@ -120,13 +120,14 @@ func classifyBackupError(err error, advice string) error {
 }
 
 func newCreateKeyCommand() *cobra.Command {
-	return &cobra.Command{
+	var output outputFlag
+	command := &cobra.Command{
 		Use:     "create-key FILE",
 		Short:   "Write a new key for --key-file",
 		Long:    "Write a new age key to FILE, with mode 0600. Keep a copy outside the cluster: without it a backup cannot be restored.",
 		Example: "  kvgate backup create-key backup.key",
 		Args:    expectArguments(1, 1),
-		RunE: func(_ *cobra.Command, arguments []string) error {
+		RunE: func(command *cobra.Command, arguments []string) error {
 			key, err := objectstore.GenerateKey()
 			if err != nil {
 				return err
@@ -137,10 +138,15 @@ func newCreateKeyCommand() *cobra.Command {
 			})
 			if errors.Is(err, fs.ErrExist) {
 				return exitError{fmt.Errorf("%s already exists", arguments[0]), exitConflict, "Nothing was changed. A backup may need that key."}
+			} else if err != nil {
+				return err
 			}
-			return err
+			text := fmt.Sprintf("The key is in %s. Keep a copy outside the cluster.", arguments[0])
+			return output.printResult(command.OutOrStdout(), map[string]string{"file": arguments[0]}, text)
 		},
 	}
+	output.registerOutput(command)
+	return command
 }
 
 func newVerifyCommand() *cobra.Command {

@@ -29,7 +29,7 @@ func TestReviseConfigKeepsAndAssignsIDs(t *testing.T) {
 
 func TestReviseConfigRejectsBadInput(t *testing.T) {
 	for expected, requested := range map[string]*wire.ClusterConfig{
-		"cannot be dropped":                      nil,
+		"kvgate namespace drop":                  nil,
 		`"default" is missing`:                   newNamespaceConfig("chat"),
 		`name="default" is listed twice`:         newNamespaceConfig("default", "default"),
 		`name="a/b" must match`:                  newNamespaceConfig("default", "a/b"),

@@ -58,6 +58,7 @@ func TestDeltaCoversEveryFieldOfState(t *testing.T) {
 	state.FirstEquivalentVersion, state.LastEquivalentVersion = 1, 2
 	state.Gateways = []*wire.KnownGateway{{Address: "gateway:1"}}
 	state.EntryVersion, state.InitialEntryVersion = wire.MaxEntryVersion, new(uint32(wire.EntryVersion1))
+	state.LastBackupUnixMs = 1
 	copied := NewDelta(nil, state).State.ProtoReflect()
 	for index := range copied.Descriptor().Fields().Len() {
 		if field := copied.Descriptor().Fields().Get(index); !copied.Has(field) {

@@ -61,5 +61,5 @@ const (
 	RuleChecksummedState Rule = EntryVersion5 // A replica's checksum covers every replicated field of the ShardState.
 
 	RuleNamespaceLifeCycle Rule = EntryVersion5 // A restore loads reserved namespaces while others serve, and a command can drop namespaces.
-	RuleAppend           Rule = EntryVersion5 // OpAppend exists, and a put that creates such a sort key raises the counter of versions.
+	RuleAppend             Rule = EntryVersion5 // OpAppend exists, and a put that creates such a sort key raises the counter of versions.
 )

@@ -57,13 +57,13 @@ type CommandFootprint struct {
 // Parse replaces f with the footprint of an encoded Command. It reuses Hashes and decodes no message.
 func (f *CommandFootprint) Parse(encoded []byte) {
 	*f = CommandFootprint{Hashes: f.Hashes[:0]}
-	command := fieldReader{data: encoded}
+	command, hasDrop := fieldReader{data: encoded}, false
 	for command.next() {
 		switch command.tag {
 		case tagCommandTimeMs:
 			f.TimeMs = command.varint
 		case tagCommandDrop:
-			f.TouchesAll = true
+			hasDrop = true
 		case tagCommandRequests:
 			request := fieldReader{data: command.getBytes()}
 			for request.next() {
@@ -74,7 +74,7 @@ func (f *CommandFootprint) Parse(encoded []byte) {
 			command.err = request.err
 		}
 	}
-	f.TouchesAll = f.TouchesAll || command.err != nil
+	f.TouchesAll = f.TouchesAll || hasDrop || command.err != nil
 }
 
 func (f *CommandFootprint) addOperation(encoded []byte) error {

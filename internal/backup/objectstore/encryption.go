@@ -120,7 +120,7 @@ func (s *encryptedStore) Get(ctx context.Context, name string, maxBytes int64) (
 	case len(encrypted) >= len(agePrefix) && !IsEncrypted(encrypted):
 		return nil, fmt.Errorf("%w: %s is not encrypted, so it needs no --key-file", ErrKey, s.FormatPath(name))
 	}
-	return nil, fmt.Errorf("%w: %.200v", ErrCorrupt, err)
+	return nil, fmt.Errorf("%w: %.200s", ErrCorrupt, err.Error())
 }
 
 func (s *encryptedStore) List(ctx context.Context, directory string) iter.Seq2[Object, error] {

@@ -13,6 +13,7 @@ import (
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/backup"
 	"github.com/kiwave/kvgate/internal/backup/objectstore"
+	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
 	"github.com/kiwave/kvgate/internal/security"
@@ -67,7 +68,19 @@ func (s *scenario) restoreFrom(store objectstore.Store, options backup.RestoreOp
 	s.requireNoError(err)
 	defer reader.Close()
 	_, err = backup.Restore(s.t.Context(), s.connectBackup(backup.Options{}), reader, options, &backup.Progress{})
+	if err == nil {
+		s.waitForGateways()
+	}
 	return err
+}
+
+// waitForGateways returns once the gateways have the current configuration, as the commands do.
+func (s *scenario) waitForGateways() {
+	s.t.Helper()
+	config, configErr := controller.FetchConfig(s.t.Context(), s.Pool, s.StorageAddresses())
+	status, statusErr := controller.FetchStatus(s.t.Context(), s.Pool, s.StorageAddresses())
+	s.requireNoError(errors.Join(configErr, statusErr))
+	controller.WaitForRevision(s.t.Context(), s.Pool, status.GatewayAddresses, config.Revision)
 }
 
 // interruptRestore leaves the restore started on every shard.

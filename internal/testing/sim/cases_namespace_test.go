@@ -30,6 +30,7 @@ func (s *scenario) applyNamespaces(names ...string) error {
 	for _, name := range names {
 		config.Namespaces = append(config.Namespaces, &wire.Namespace{Name: name})
 	}
+	defer s.waitForGateways()
 	return s.Administer(&wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_ApplyConfig{ApplyConfig: config}})
 }
 
@@ -37,6 +38,7 @@ func (s *scenario) dropNamespace(name string) {
 	s.t.Helper()
 	_, err := s.connectBackup(backup.Options{}).DropNamespace(s.t.Context(), name)
 	s.requireNoError(err)
+	s.waitForGateways()
 }
 
 func (s *scenario) requireNoNamespace(name string) {
@@ -114,6 +116,7 @@ func TestNamespaceRestoreSurvivesFaultsWhileOthersStayLinearizable(t *testing.T)
 			t.Fatal("the restore has ended before the faults")
 		}
 		s.requireNoError(<-outcome)
+		s.waitForGateways()
 		s.inNamespace("copy").verifyValues()
 		verify()
 		s.dropNamespace("copy")
@@ -251,6 +254,7 @@ func TestWorkersInAnyOrderMakeOneBackupAndOneRestore(t *testing.T) {
 				t.Fatalf("restore run %d has is_complete=%t", index, result.IsComplete)
 			}
 		}
+		s.waitForGateways()
 		s.inNamespace("copy").verifyValues()
 	})
 }

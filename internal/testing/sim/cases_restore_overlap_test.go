@@ -37,7 +37,7 @@ func TestOverlappingRestoreKeepsALaterConfiguration(t *testing.T) {
 		})
 		cluster, progress := s.connectBackup(backup.Options{}), &backup.Progress{}
 		ctx := hookedContext{t.Context(), func() {
-			if status := progress.GetStatus(); status.Phase == "restore" && status.Fraction > 0.999 {
+			if progress.GetStatus().Phase == "publish" {
 				finishAndConfigure()
 			}
 		}}
