@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/redis/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -115,34 +114,19 @@ func (s Sender) getOutageDuration() time.Duration {
 	return 0
 }
 
-// isSuccess also accepts the absence of a key that is read, the conflict of a conditional Redis program, and the resolve
+// isSuccess also accepts the absence of a key that is read, the failed condition of a write, and the resolve
 // of an ID that is too old to apply.
 func isSuccess(operation *wire.Operation, result *wire.Result) bool {
-	return result.Code == wire.CodeOK || result.Code == wire.CodeNotFound && !operation.IsWrite() || rediscmd.IsConflict(operation, result) ||
+	return result.Code == wire.CodeOK || result.Code == wire.CodeNotFound && !operation.IsWrite() || result.Code == wire.CodeConditionFailed ||
 		result.Code == wire.CodeRequestIDExpired && operation.Type == wire.OpResolve
 }
 
-// ProbeHashExpiry reports whether the cluster accepts a put with IsHashExpiry. It writes a reserved row that has expired.
-func (s Sender) ProbeHashExpiry(ctx context.Context, namespace string) (isAccepted bool, err error) {
-	put := newPendingOperation(wire.OpPut, "probe")
-	put.Options = &wire.OperationOptions{TtlMs: 1, ExpiresAtMs: 1, IsHashExpiry: true}
-	s.Executor = featureProbe{s.Executor}
-	err = s.sendUnsaved(ctx, namespace, []*wire.Operation{put})
-	if rejection, ok := errors.AsType[RejectionError](err); ok && rejection.Result.Code == wire.CodeInvalidArgument {
-		return false, nil
+// GetTimeMs returns the time of the SDK's request IDs, which is the cluster's if the local clock is wrong; see wire.ClusterClock.
+func (s Sender) GetTimeMs() uint64 {
+	if s.Pending == nil {
+		return uint64(time.Now().UnixMilli())
 	}
-	return err == nil, err
-}
-
-// A featureProbe makes an upgraded leader of a shard with an earlier entry version answer like one of an earlier release.
-type featureProbe struct{ Executor }
-
-func (p featureProbe) Execute(ctx context.Context, request *wire.Request) *wire.Response {
-	response := p.Executor.Execute(ctx, request)
-	if result := response.ResultAt(0); result.IsEntryVersionRefusal() {
-		return &wire.Response{Failure: wire.NewFailure(wire.CodeInvalidArgument, "%s", result.Detail.Message)}
-	}
-	return response
+	return wire.ParseRequestID([]byte(s.Pending.newRequestID(pendingPartitionKey))).TimeMs
 }
 
 // FindErrorReply returns the first error among the replies of a Redis transaction, or nil. Such a result has CodeOK,

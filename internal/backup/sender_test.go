@@ -56,18 +56,6 @@ func TestSenderOutlastsAnOverloadWhileTheImportAdvances(t *testing.T) {
 	}
 }
 
-func TestProbeHashExpiryDistinguishesAnUpgradeFromAnOutage(t *testing.T) {
-	for refusal, expectedErr := range map[*wire.Result]error{
-		wire.NewEntryVersionRefusal(time.Second, wire.EntryVersion4, wire.EntryVersion3): nil,
-		wire.NewRefusal(wire.CodeUnavailable, time.Second, "no leader"):                  ErrUnavailable,
-	} {
-		isAccepted, err := Sender{Executor: fixedExecutor{refusal}, RetryTimeout: -time.Second}.ProbeHashExpiry(t.Context(), "default")
-		if isAccepted || !errors.Is(err, expectedErr) {
-			t.Errorf("isAccepted=%t and error=%v after %v, expected false and %v", isAccepted, err, refusal, expectedErr)
-		}
-	}
-}
-
 // A scriptedExecutor answers with results in turn, and then succeeds. Each request adds to otherSuccessCount.
 type scriptedExecutor struct {
 	results           []*wire.Result

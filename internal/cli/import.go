@@ -27,7 +27,8 @@ func newImportCommand() *cobra.Command {
 		Long: "Write one row per line of FILE or stdin (- or no FILE), replacing any existing value:\n\n" +
 			`  {"partition_key": "user:42", "sort_key": "theme", "value_text": "dark", "ttl": "24h"}` + "\n" +
 			`  {"namespace": "chat", "partition_key_base64": "/w==", "sort_key": "", "value": "aGk=", "expires_at": "2030-01-02T15:04:05Z"}` + "\n\n" +
-			"It stops at the first invalid line. All lines before that line are then imported, and none after it.",
+			"It stops at the first invalid line. All lines before that line are then imported, and none after it.\n" +
+			"A line whose expires_at has passed is counted and changes nothing.",
 		Example: "  kvgate import rows.jsonl\n  gunzip < chat.jsonl.gz | kvgate import --into-namespace chat-copy",
 		Args:    expectArguments(0, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -36,6 +37,9 @@ func newImportCommand() *cobra.Command {
 			}
 			if command.Flags().Changed("into-namespace") && run.options.IntoNamespace == "" {
 				return newUsageError("--into-namespace is empty")
+			}
+			if run.options.IfAbsent && run.options.DeletesExpired {
+				return newUsageError("--if-absent and --delete-expired are both set, expected at most one")
 			}
 			name, input := "stdin", command.InOrStdin()
 			if len(arguments) == 1 && arguments[0] != "-" {
@@ -56,6 +60,8 @@ func newImportCommand() *cobra.Command {
 	command.Flags().StringVar(&run.options.IntoNamespace, "into-namespace", "", "write every line to this namespace, whatever it names")
 	command.Flags().Int64Var(&run.options.StartLine, "start-line", 1, "skip the lines before this `number`")
 	command.Flags().BoolVar(&run.skipsInvalid, "skip-invalid", false, "report each invalid line and import the others; the exit code is still 2")
+	command.Flags().BoolVar(&run.options.IfAbsent, "if-absent", false, "write only the rows and lists that do not exist")
+	command.Flags().BoolVar(&run.options.DeletesExpired, "delete-expired", false, "let a line that has expired delete its row or list")
 	return command
 }
 
@@ -79,7 +85,7 @@ func (r *importRun) importLines(ctx context.Context, command *cobra.Command, tar
 	if r.skipsInvalid {
 		options.ReportInvalid = func(invalid *jsonl.LineError) { fmt.Fprintf(command.ErrOrStderr(), "%s: %v\n", name, invalid) }
 	}
-	options.ReportInexact = func(message string) { fmt.Fprintf(command.ErrOrStderr(), "%s: %s\n", name, message) }
+	options.ReportIncomplete = func(message string) { fmt.Fprintf(command.ErrOrStderr(), "%s: %s\n", name, message) }
 	result, err := jsonl.Import(ctx, target.sender.Executor, input, options, &r.flags.progress)
 	if errors.Is(err, jsonl.ErrWrongStartLine) {
 		return exitError{fmt.Errorf("%s: %w", name, err), exitUsage, "Nothing was changed. Repeat the command from the first line."}
@@ -90,17 +96,33 @@ func (r *importRun) importLines(ctx context.Context, command *cobra.Command, tar
 			result.ImportedCount, result.NextLine, streamAdvice)}
 	}
 	if err != nil {
+		if options.IfAbsent {
+			streamAdvice += " With --if-absent, a repeat keeps any list that was written in part, so check the result with 'kvgate compare'."
+		}
 		return exitError{fmt.Errorf("%s: %w", name, err), exitOutcomeUnknown, fmt.Sprintf(
 			"The lines before line %d are imported, and later ones may be. Repeat the command with --start-line %[1]d.%s", result.NextLine, streamAdvice)}
 	}
-	if err := r.flags.printResult(command.OutOrStdout(), result, fmt.Sprintf("Imported %d rows.", result.ImportedCount)); err != nil {
+	if err := r.flags.printResult(command.OutOrStdout(), result, r.describeResult(result)); err != nil {
 		return err
 	}
 	if result.InvalidCount > 0 {
 		return exitError{fmt.Errorf("%s: skipped %d invalid lines", name, result.InvalidCount), exitUsage, ""}
 	}
-	if result.InexactCount > 0 {
-		return exitError{fmt.Errorf("%s: the cluster's release cannot store the expiry of %d hashes", name, result.InexactCount), exitUsage, ""}
+	if result.IncompleteCount > 0 {
+		return exitError{fmt.Errorf("%s: %d lists may be incomplete", name, result.IncompleteCount), exitUsage, ""}
 	}
 	return nil
+}
+
+func (r *importRun) describeResult(result jsonl.ImportResult) string {
+	text := fmt.Sprintf("Imported %d rows.", result.ImportedCount)
+	if result.ExistingCount > 0 {
+		text += fmt.Sprintf(" Skipped %d lines whose keys exist.", result.ExistingCount)
+	}
+	if result.ExpiredCount > 0 && r.options.DeletesExpired {
+		text += fmt.Sprintf(" Deleted the keys of %d expired lines.", result.ExpiredCount)
+	} else if result.ExpiredCount > 0 {
+		text += fmt.Sprintf(" Skipped %d expired lines.", result.ExpiredCount)
+	}
+	return text
 }

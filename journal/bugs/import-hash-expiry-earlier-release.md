@@ -12,3 +12,5 @@
 **Test.** `integration.TestImportIsExact`, the case of an earlier release.
 
 **Cost.** One write per import. For such a cluster, one more write and the key's bytes in memory for each expiring hash. The `import` of bddeed1 still rejects the field.
+
+**Removed since.** Every supported cluster has entry version 4, so the probe, the deferred `PEXPIREAT` and their tests are gone.

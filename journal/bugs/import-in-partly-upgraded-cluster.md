@@ -11,3 +11,5 @@
 **Test.** `TestProbeHashExpiryDistinguishesAnUpgradeFromAnOutage`.
 
 **Cost.** In such a cluster the probe can take one `--timeout`, during which the client library retries it.
+
+**Removed since.** Every supported cluster has entry version 4, so the probe, the deferred `PEXPIREAT` and their tests are gone.

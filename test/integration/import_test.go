@@ -49,7 +49,8 @@ func TestImportIsExact(t *testing.T) {
 		"refuses a start line of another stream":         testStartLineOfStream,
 		"keeps the expiry time of a list":                testListExpiry,
 		"keeps the expiry time of a hash":                testHashExpiry,
-		"sets a hash's expiry in an earlier release":     testHashExpiryOfEarlierRelease,
+		"deletes for an expired line only if asked":      testExpiredLines,
+		"keeps existing rows and lists with --if-absent": testImportIfAbsent,
 	} {
 		t.Run(name, func(t *testing.T) {
 			own := *cluster
@@ -132,4 +133,49 @@ func testHashExpiry(t *testing.T, c *transferCluster) {
 			t.Errorf("field=%s expires at %s, expected %s", sortKey, item.ExpiresAt, expected)
 		}
 	}
+}
+
+func formatString(key, value, fields string) string {
+	return fmt.Sprintf(`{"partition_key": %q, "sort_key": "", "value_text": %q%s}`+"\n", key, value, fields)
+}
+
+func (c *transferCluster) requireOutput(expected, input string, arguments ...string) {
+	c.t.Helper()
+	if output := c.runCommand(input, arguments...); !strings.Contains(output, expected) {
+		c.t.Fatalf("output=%q, expected %q", output, expected)
+	}
+}
+
+func testExpiredLines(_ *testing.T, c *transferCluster) {
+	const past = `, "expires_at": "2020-01-01T00:00:00Z"`
+	c.runRedisCommand("default", "set renewed 1")
+	c.runRedisCommand("default", "rpush renewed-list a b c")
+	input := formatString("renewed", "0", past) + formatString("live", "1", "") +
+		formatElement("renewed-list", 0, past) + formatElement("renewed-list", 1, "")
+	c.requireOutput("Imported 1 rows. Skipped 3 expired lines.", input, "import")
+	c.requireOutput("Imported 0 rows. Skipped 1 expired lines.", input, "import", "--start-line", "4")
+	c.requireRedisReply("get renewed", "$1\r\n1\r\n")
+	c.requireRedisReply("llen renewed-list", ":3\r\n")
+	c.requireOutput("Deleted the keys of 1 expired lines.", input, "import", "--start-line", "4", "--delete-expired")
+	c.requireRedisReply("exists renewed-list", ":0\r\n")
+	c.requireOutput("Deleted the keys of 3 expired lines.", input, "import", "--delete-expired")
+	c.requireRedisReply("exists renewed", ":0\r\n")
+}
+
+func testImportIfAbsent(_ *testing.T, c *transferCluster) {
+	const elementCount = 3000
+	c.runRedisCommand("default", "set newer 1")
+	c.runRedisCommand("default", "rpush {absent}:newer a")
+	var input strings.Builder
+	input.WriteString(formatString("newer", "0", "") + formatString("absent", "1", `, "ttl": "1h"`) + formatString("absent", "2", ""))
+	for index := range elementCount {
+		input.WriteString(formatElement("{absent}:newer", index, "") + formatElement("{absent}:list", index, ""))
+	}
+	c.requireOutput("Imported 3001 rows. Skipped 3002 lines whose keys exist.", input.String(), "import", "--if-absent")
+	c.requireOutput("Imported 0 rows. Skipped 6003 lines", input.String(), "import", "--if-absent")
+	c.startCommand(formatElement("{absent}:newer", 1, ""), "import", "--if-absent").requireExit(2, "1 lists may be incomplete")
+	c.requireRedisReply("get newer", "$1\r\n1\r\n")
+	c.requireRedisReply("get absent", "$1\r\n1\r\n")
+	c.requireRedisReply("llen {absent}:newer", ":1\r\n")
+	c.requireRedisReply("llen {absent}:list", ":3000\r\n")
 }

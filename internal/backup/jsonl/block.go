@@ -18,7 +18,10 @@ const (
 	maxLineBytes = 32 << 20
 )
 
-var byteOrderMark = []byte("\xef\xbb\xbf")
+var (
+	byteOrderMark = []byte("\xef\xbb\xbf")
+	listKeyPrefix = []byte(`"list_key`)
+)
 
 // block is a run of consecutive lines, without the blank ones.
 type block struct {
@@ -59,7 +62,8 @@ func (r *blockReader) readBlock() *block {
 	return b
 }
 
-// readLine adds the next line to b, unless it is blank or skipped.
+// readLine adds the next line to b, unless it is blank or skipped. It keeps the list elements before startLine, whose expiry
+// times later lines inherit.
 func (r *blockReader) readLine(b *block) error {
 	start, current := len(b.text), r.next
 	if current.number == r.startLine {
@@ -83,8 +87,10 @@ func (r *blockReader) readLine(b *block) error {
 	case r.isDone && r.next.number < r.startLine:
 		return fmt.Errorf("%w=%d: it has only %d lines", ErrWrongStartLine, r.startLine, r.next.number-1)
 	case r.isDone && current.number < r.startLine:
+		b.text = b.text[:start]
 		return r.stops.checkStart(r.next)
-	case current.number < r.startLine || !isTooLong && len(bytes.Trim(b.text[start:], " \t\r\n")) == 0:
+	case current.number < r.startLine && (isTooLong || !bytes.Contains(b.text[start:], listKeyPrefix)),
+		!isTooLong && len(bytes.Trim(b.text[start:], " \t\r\n")) == 0:
 		b.text = b.text[:start]
 	case isTooLong:
 		b.text, b.ends = b.text[:start], append(b.ends, start)

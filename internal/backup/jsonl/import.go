@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/bits"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,8 +36,12 @@ type ImportOptions struct {
 	CallTimeout, RetryTimeout time.Duration
 	// ReportInvalid, if set, is given each invalid line in order, and the import continues.
 	ReportInvalid func(*LineError)
-	// ReportInexact, if set, is given a message for each hash that ImportResult.InexactCount counts.
-	ReportInexact func(message string)
+	// IfAbsent writes only the rows and lists that do not exist.
+	IfAbsent bool
+	// DeletesExpired makes an expired line delete its row or list. Otherwise such a line changes nothing.
+	DeletesExpired bool
+	// ReportIncomplete, if set, is given a message for each list that ImportResult.IncompleteCount counts. Calls do not overlap.
+	ReportIncomplete func(message string)
 	// Pending is backup.Sender.Pending.
 	Pending *backup.PendingWrites
 	// Stops is set for an input that can differ each time, such as the output of an export. A failed import
@@ -57,8 +62,11 @@ type ImportResult struct {
 	// ImportedCount counts the lines before NextLine that were written.
 	ImportedCount int64 `json:"imported_count"`
 	InvalidCount  int64 `json:"invalid_count"`
-	// InexactCount counts the hashes whose rows have their expiry times, but whose own could not be set.
-	InexactCount int64 `json:"inexact_count,omitempty"`
+	// ExpiredCount counts the lines whose expiry time had passed, and ExistingCount those that IfAbsent has left out.
+	ExpiredCount  int64 `json:"expired_count"`
+	ExistingCount int64 `json:"existing_count"`
+	// IncompleteCount counts the lists of which IfAbsent may have left only the first elements.
+	IncompleteCount int64 `json:"incomplete_count,omitempty"`
 	// NextLine is the StartLine that continues the import. Every valid line before it has been written.
 	NextLine int64 `json:"-"`
 }
@@ -72,9 +80,8 @@ type importer struct {
 	lanes    []chan laneTask
 	// namespaceErrors has the result of checking each namespace. Only the dispatcher uses it.
 	namespaceErrors map[string]error
-	deferred        deferredExpiries
-	// dispatchedCount is the number of valid lines that the dispatcher has seen.
-	dispatchedCount int64
+	// reportMutex guards result.IncompleteCount and the calls of ReportIncomplete.
+	reportMutex sync.Mutex
 	// openBlocks are the dispatcher's blocks from whose start a failed import may have to continue, in input order.
 	openBlocks []*dispatchedBlock
 	result     ImportResult
@@ -88,8 +95,9 @@ type laneTask struct {
 }
 
 type dispatchedBlock struct {
-	lineCount int64
-	end       position
+	// lineCounts has the number of finished lines with each outcome.
+	lineCounts [outcomeCount]atomic.Int64
+	end        position
 	// firstIndexes has the index in each list's first line that has not expired. Repeating the block needs that many elements.
 	firstIndexes map[listName]uint64
 	// written is closed when pendingTaskCount reaches 0.
@@ -125,7 +133,7 @@ func Import(ctx context.Context, executor backup.Executor, input io.Reader, opti
 	for _, lane := range i.lanes {
 		close(lane)
 	}
-	err := cmp.Or(i.finishDeferredExpiries(ctx, group.Wait()), inputErr)
+	err := cmp.Or(group.Wait(), inputErr)
 	if err != nil && !errors.Is(err, ErrWrongStartLine) {
 		err = errors.Join(err, options.Stops.saveStop(i.stop))
 	}
@@ -173,12 +181,19 @@ func (i *importer) dispatchBlocks(ctx context.Context, blocks <-chan *block, dis
 func (i *importer) dispatchBlock(ctx context.Context, source *block, dispatched chan<- *dispatchedBlock) error {
 	target, linesByLane := i.openBlock(source.end)
 	stopErr := source.readErr
+	nowMs := i.sender.GetTimeMs()
 	for index := range source.lines {
 		current := &source.lines[index]
 		if err := i.resolveNamespace(ctx, current); err != nil {
 			return err
 		}
-		if current.err == nil && i.removesRequiredElement(current) {
+		if current.number < i.StartLine {
+			if current.err == nil && current.listKey != nil {
+				addToLane(linesByLane, current)
+			}
+			continue
+		}
+		if current.err == nil && i.removesRequiredElement(current, nowMs) {
 			target.end = current.position
 			if err := cmp.Or(i.sendBlock(ctx, target, linesByLane, dispatched), i.waitForOpenBlocks(ctx)); err != nil {
 				return err
@@ -186,15 +201,8 @@ func (i *importer) dispatchBlock(ctx context.Context, source *block, dispatched 
 			target, linesByLane = i.openBlock(source.end)
 		}
 		if current.err == nil {
-			target.recordFirstIndex(current)
-			if err := i.deferHashExpiry(ctx, current, i.dispatchedCount); err != nil {
-				return err
-			}
-			i.dispatchedCount++
-			// A lane has a contiguous range of hashes, so its batches go to few shards.
-			laneIndex, _ := bits.Mul64(wire.PartitionHash(current.put.PartitionKey), uint64(len(i.lanes)))
-			linesByLane[laneIndex] = append(linesByLane[laneIndex], current)
-			target.lineCount++
+			target.recordFirstIndex(current, nowMs)
+			addToLane(linesByLane, current)
 			continue
 		}
 		i.result.InvalidCount++
@@ -208,6 +216,12 @@ func (i *importer) dispatchBlock(ctx context.Context, source *block, dispatched 
 	return cmp.Or(i.sendBlock(ctx, target, linesByLane, dispatched), stopErr)
 }
 
+// addToLane gives each lane a contiguous range of hashes, so that its batches go to few shards.
+func addToLane(linesByLane [][]*line, current *line) {
+	laneIndex, _ := bits.Mul64(wire.PartitionHash(current.put.PartitionKey), uint64(len(linesByLane)))
+	linesByLane[laneIndex] = append(linesByLane[laneIndex], current)
+}
+
 func (i *importer) openBlock(end position) (target *dispatchedBlock, linesByLane [][]*line) {
 	for len(i.openBlocks) > 0 && i.openBlocks[0].pendingTaskCount.Load() == 0 {
 		i.openBlocks = slices.Delete(i.openBlocks, 0, 1)
@@ -217,8 +231,8 @@ func (i *importer) openBlock(end position) (target *dispatchedBlock, linesByLane
 	return target, make([][]*line, len(i.lanes))
 }
 
-func (b *dispatchedBlock) recordFirstIndex(current *line) {
-	if current.listKey == nil || current.element.isExpired() {
+func (b *dispatchedBlock) recordFirstIndex(current *line, nowMs uint64) {
+	if current.listKey == nil || current.isExpired(nowMs) {
 		return
 	}
 	name := current.getListName()
@@ -229,12 +243,12 @@ func (b *dispatchedBlock) recordFirstIndex(current *line) {
 
 // removesRequiredElement reports whether current leaves its list too short for a repeat of an open block.
 // Such a line is written only after all earlier ones, so that ImportResult.NextLine is never before it by then.
-func (i *importer) removesRequiredElement(current *line) bool {
+func (i *importer) removesRequiredElement(current *line, nowMs uint64) bool {
 	if current.listKey == nil {
 		return false
 	}
 	name, length := current.getListName(), current.element.index+1
-	if current.element.isExpired() {
+	if current.isExpired(nowMs) {
 		length = 0
 	}
 	return slices.ContainsFunc(i.openBlocks, func(open *dispatchedBlock) bool { return open.firstIndexes[name] > length })
@@ -271,7 +285,9 @@ func (i *importer) collectBlocks(ctx context.Context, dispatched <-chan *dispatc
 				return context.Cause(ctx)
 			}
 		}
-		i.result.ImportedCount += next.lineCount
+		i.result.ImportedCount += next.lineCounts[outcomeImported].Load()
+		i.result.ExpiredCount += next.lineCounts[outcomeExpired].Load()
+		i.result.ExistingCount += next.lineCounts[outcomeExisting].Load()
 		if next.end.number >= i.result.NextLine {
 			i.result.NextLine, i.stop = next.end.number, next.end
 		}
@@ -280,22 +296,25 @@ func (i *importer) collectBlocks(ctx context.Context, dispatched <-chan *dispatc
 }
 
 func (i *importer) runLane(ctx context.Context, lane <-chan laneTask) error {
-	expiries := listExpiries{}
+	lists := newListStates()
 	for first := range lane {
 		// The tasks that arrived during the previous batch share the next one.
-		lines, blocks := first.lines, []*dispatchedBlock{first.block}
+		tasks := []laneTask{first}
+		lines := first.lines
 		for range len(lane) {
 			next := <-lane
-			lines, blocks = append(lines, next.lines...), append(blocks, next.block)
+			tasks = append(tasks, next)
+			lines = append(lines, next.lines...)
 		}
-		if err := i.inheritExpiries(ctx, lines, expiries); err != nil {
+		selected, err := i.selectLines(ctx, lines, lists)
+		if err != nil {
 			return err
 		}
 		// A batch that fails in a later block may have finished the earlier ones.
-		unwrittenNumber, err := i.writeLines(ctx, lines)
-		for _, written := range blocks {
-			if written.end.number <= unwrittenNumber && written.pendingTaskCount.Add(-1) == 0 {
-				close(written.written)
+		unwrittenNumber, err := i.writeLines(ctx, selected, lists)
+		for _, task := range tasks {
+			if task.block.end.number <= unwrittenNumber {
+				i.finishTask(task)
 			}
 		}
 		if err != nil {
@@ -303,4 +322,15 @@ func (i *importer) runLane(ctx context.Context, lane <-chan laneTask) error {
 		}
 	}
 	return nil
+}
+
+func (i *importer) finishTask(task laneTask) {
+	for _, current := range task.lines {
+		if current.number >= i.StartLine {
+			task.block.lineCounts[current.outcome].Add(1)
+		}
+	}
+	if task.block.pendingTaskCount.Add(-1) == 0 {
+		close(task.block.written)
+	}
 }

@@ -78,7 +78,7 @@ func TestLineRoundTrip(t *testing.T) {
 		key := rapid.OneOf(rapid.SliceOf(rapid.Byte()), rapid.Map(rapid.String(), func(text string) []byte { return []byte(text) }))
 		row := &wire.BackupRow{
 			PartitionKey: append(key.Draw(t, "partition_key"), 'p'), SortKey: key.Draw(t, "sort_key"), Value: key.Draw(t, "value"),
-			Version: math.MaxUint64, ExpiresAtMs: rapid.Uint64Range(0, math.MaxInt64).Draw(t, "expires_at_ms"),
+			Version: math.MaxUint64, ExpiresAtMs: rapid.OneOf(rapid.Just(uint64(0)), rapid.Uint64Range(minExpiresAtMs, math.MaxInt64)).Draw(t, "expires_at_ms"),
 		}
 		text, parsed := appendLine(nil, "chat", row), &line{}
 		if err := parsed.parse(text); err != nil || bytes.Count(text, []byte("\n")) != 1 || parsed.namespace != "chat" ||
@@ -116,6 +116,22 @@ func TestInvalidLinesAreReportedByNumber(t *testing.T) {
 		if !strings.HasPrefix(fmt.Sprint(err), "line 3: ") || !strings.Contains(err.Error(), expected) ||
 			result != (ImportResult{ImportedCount: 1, InvalidCount: 1, NextLine: 3}) || len(store.values) != 1 || store.values["default/before"] == "" {
 			t.Errorf("%.80q: error=%v, result=%+v, values=%v; expected %q at line 3", text, err, result, store.values, expected)
+		}
+	}
+}
+
+func TestUnsetExpiryTimesAreInvalid(t *testing.T) {
+	for _, expiresAt := range []string{
+		"0001-01-01T00:00:00Z", "0000-01-01T00:00:00Z", "1601-01-01T00:00:00Z", "1899-12-30T00:00:00Z", "1969-12-31T16:00:00-08:00",
+		"1970-01-01T00:00:00Z", "1970-01-01T01:00:00Z", time.UnixMilli(time.Now().Unix()).Format(time.RFC3339),
+	} {
+		for _, key := range []string{`"partition_key": "p", "sort_key": ""`, `"list_key": "p", "list_index": 0`} {
+			store := newMemoryStore()
+			input := fmt.Sprintf(`{%s, "value": "", "expires_at": %q}`, key, expiresAt)
+			_, err := store.importInput(strings.NewReader(input), ImportOptions{DeletesExpired: true})
+			if !strings.Contains(fmt.Sprint(err), "before the year 2000") || len(store.values) > 0 {
+				t.Errorf("%s: error=%v, values=%v", input, err, store.values)
+			}
 		}
 	}
 }

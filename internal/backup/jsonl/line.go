@@ -1,8 +1,9 @@
-// Package jsonl exports rows as JSON Lines and imports them. docs/backup.md specifies the format.
+// Package jsonl exports rows as JSON Lines and imports them. docs/import.md specifies the format.
 //
 // Invariants:
 //   - Keys and values are bytes, and no conversion to or from JSON loses any.
 //   - Lines with the same key take effect in input order.
+//   - An expired line changes nothing, unless the caller asks for that.
 //   - An import writes no line that follows the invalid line at which it stops.
 package jsonl
 
@@ -27,6 +28,9 @@ const (
 	timeLayout = "2006-01-02T15:04:05.000Z07:00"
 	// maxExpiresAtMs is the end of the year 9999, where RFC 3339 ends. Redis commands can set later times.
 	maxExpiresAtMs = 253_402_300_799_999
+	// minExpiresAtMs is the start of the year 2000. Earlier times come from unset values, such as the years 1, 1601, 1900 and 1970,
+	// and from durations or seconds that were read as Unix milliseconds.
+	minExpiresAtMs = 946_684_800_000
 )
 
 // appendLine appends row and a newline.
@@ -89,6 +93,7 @@ type line struct {
 	listKey []byte
 	// element is valid with listKey.
 	element listElement
+	outcome outcome
 }
 
 var rejectUnknownFields = json.RejectUnknownMembers(true)
@@ -148,21 +153,19 @@ func (l *line) parseExpiry(fields *lineJSON) error {
 		if err != nil || ttl <= 0 || ttl > wire.MaxTTL {
 			return fmt.Errorf("ttl=%.100q, expected a positive duration with a unit, such as 30s, of at most 100 years", *fields.TTL)
 		}
-		l.setTTL(ttl)
+		l.put.Options = &wire.OperationOptions{TtlMs: uint64((ttl + time.Millisecond - 1) / time.Millisecond)}
 	case fields.ExpiresAt != nil:
 		expiresAt, err := time.Parse(time.RFC3339, *fields.ExpiresAt)
 		if err != nil {
 			return fmt.Errorf("expires_at=%.100q, expected an RFC 3339 time, such as 2030-01-02T15:04:05Z", *fields.ExpiresAt)
 		}
-		l.setTTL(time.Until(expiresAt))
-		l.put.Options.ExpiresAtMs, l.put.Options.IsHashExpiry = uint64(max(expiresAt.UnixMilli(), 1)), fields.IsHashExpiry
+		if expiresAt.UnixMilli() < minExpiresAtMs {
+			return fmt.Errorf("expires_at=%.100q is before the year 2000, as an unset time or one in the wrong unit is; "+
+				"omit the field or use null for no expiry", *fields.ExpiresAt)
+		}
+		l.put.Options = &wire.OperationOptions{ExpiresAtMs: uint64(expiresAt.UnixMilli()), IsHashExpiry: fields.IsHashExpiry}
 	}
 	return nil
-}
-
-// setTTL rounds up to at least 1 ms, so a line that has expired still replaces the key's value.
-func (l *line) setTTL(ttl time.Duration) {
-	l.put.Options = &wire.OperationOptions{TtlMs: uint64((min(max(ttl, 1), wire.MaxTTL) + time.Millisecond - 1) / time.Millisecond)}
 }
 
 // explainJSONError replaces the library's messages that name Go types.

@@ -1,16 +1,12 @@
 package jsonl
 
 import (
-	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -41,11 +37,6 @@ type listElement struct {
 	value []byte
 	// expiresAtMs is 0 if the line has no expiry time.
 	expiresAtMs uint64
-}
-
-// isExpired reports whether the element's line deletes its list, at any index.
-func (e listElement) isExpired() bool {
-	return e.expiresAtMs != 0 && e.expiresAtMs <= uint64(time.Now().UnixMilli())
 }
 
 // parseListElement makes l.put a Redis transaction.
@@ -87,75 +78,4 @@ func (e listElement) newTransaction(key []byte) *wire.Operation {
 	return rediscmd.NewWriteTransaction(key, append(commands, [][]byte{
 		[]byte(rediscmd.RestoreElementCommand), key, strconv.AppendUint(nil, e.index, 10), e.value, strconv.AppendUint(nil, e.expiresAtMs, 10),
 	})...)
-}
-
-// maxCachedExpiries bounds a lane's listExpiries, beyond the lines in progress.
-const maxCachedExpiries = 16 << 10
-
-type listName struct{ namespace, key string }
-
-// listExpiries has the expiry time, or 0, of the lists that a lane has written recently. Unlike the cluster, it
-// still has that of a list which expires during the import.
-type listExpiries map[listName]uint64
-
-func (l *line) getListName() listName { return listName{l.namespace, string(l.listKey)} }
-
-func (l *line) keepsListExpiry() bool { return l.element.index > 0 && l.element.expiresAtMs == 0 }
-
-// inheritExpiries gives each element after the first that has no expiry time that of its list, because
-// rediscmd.RestoreElementCommand replaces it. All earlier lines of the lane must be written.
-func (i *importer) inheritExpiries(ctx context.Context, lines []*line, expiries listExpiries) error {
-	if len(expiries) > maxCachedExpiries {
-		clear(expiries)
-	}
-	unknownKeys := map[string][][]byte{}
-	for _, current := range lines {
-		if current.listKey == nil {
-			continue
-		}
-		name := current.getListName()
-		if _, isKnown := expiries[name]; !isKnown {
-			if expiries[name] = 0; current.keepsListExpiry() {
-				unknownKeys[name.namespace] = append(unknownKeys[name.namespace], current.listKey)
-			}
-		}
-	}
-	for namespace, keys := range unknownKeys {
-		for batch := range slices.Chunk(keys, batchLineCount) {
-			if err := i.readExpiries(ctx, namespace, batch, expiries); err != nil {
-				return err
-			}
-		}
-	}
-	for _, current := range lines {
-		if current.listKey == nil {
-			continue
-		}
-		if name := current.getListName(); !current.keepsListExpiry() {
-			expiries[name] = current.element.expiresAtMs
-		} else if current.element.expiresAtMs = expiries[name]; current.element.expiresAtMs != 0 {
-			current.put = current.element.newTransaction(current.listKey)
-		}
-	}
-	return nil
-}
-
-func (i *importer) readExpiries(ctx context.Context, namespace string, keys [][]byte, expiries listExpiries) error {
-	reads := make([]*wire.Operation, len(keys))
-	for index, key := range keys {
-		program := rediscmd.AppendCommand(rediscmd.AppendProgramHeader(nil, 0), [][]byte{[]byte("pexpiretime"), key})
-		reads[index] = &wire.Operation{Type: wire.OpRedisRead, PartitionKey: rediscmd.GetPartitionKey(key), Value: program}
-	}
-	results, err := i.sender.SendOperations(ctx, namespace, reads)
-	if err != nil {
-		return fmt.Errorf("read the expiry times of lists: %w", err)
-	}
-	for index, result := range results {
-		timeMs, isInteger := rediscmd.ParseInteger(bytes.Trim(result.Value, ":\r\n"))
-		if !isInteger {
-			return fmt.Errorf("read the expiry time of list_key=%.100q: the reply is %.100q", keys[index], result.Value)
-		}
-		expiries[listName{namespace, string(keys[index])}] = uint64(max(timeMs, 0))
-	}
-	return nil
 }

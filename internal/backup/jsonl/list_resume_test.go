@@ -51,7 +51,7 @@ func TestExpiredLineRemovesEveryElementAndRequiresNone(t *testing.T) {
 		`{"list_key": "list", "list_index": %d, "value_text": "marker", "expires_at": "2001-01-01T00:00:00Z"}` + "\n"
 	importText := func(executor backup.Executor, text string, indexes ...any) (ImportResult, error) {
 		input := strings.NewReader(fmt.Sprintf(text, indexes...))
-		return Import(t.Context(), executor, input, ImportOptions{DefaultNamespace: "default", Parallelism: 1}, &backup.Progress{})
+		return Import(t.Context(), executor, input, ImportOptions{DefaultNamespace: "default", Parallelism: 1, DeletesExpired: true}, &backup.Progress{})
 	}
 	if result, err := importText(&markerExecutor{recordingExecutor{replies: ":0\r\n"}}, liveLine+expiredLine, 1, 2); err == nil || result.NextLine != 2 {
 		t.Errorf("error=%v and result=%+v, expected next_line=2", err, result)
@@ -62,14 +62,20 @@ func TestExpiredLineRemovesEveryElementAndRequiresNone(t *testing.T) {
 	}
 }
 
-// The test shows a known issue of the README, and fails once that is gone. See journal/bugs/import-start-line-inherits-expiry.md.
-func TestExpectedFailureNextLineIsInsideListThatInheritsExpiry(t *testing.T) {
-	const blockLineCount = 8192
-	input := formatLines(1, blockLineCount-1, 1) + `{"list_key": "list", "list_index": 0, "value_text": "element", "expires_at": "2001-01-01T00:00:00Z"}
-{"list_key": "list", "list_index": 1, "value_text": "marker"}`
-	executor := &markerExecutor{recordingExecutor{replies: ":0\r\n"}}
-	result, err := Import(t.Context(), executor, strings.NewReader(input), ImportOptions{DefaultNamespace: "default", Parallelism: 1}, &backup.Progress{})
-	if err == nil || result.NextLine != blockLineCount+1 {
-		t.Errorf("error=%v and result=%+v, expected the known advice of the line with index 1", err, result)
+func TestStartLineInheritsAnExpiredTime(t *testing.T) {
+	// The larger count evicts the first list from the cache of expiry times.
+	for _, otherCount := range []int64{0, 4 * maxCachedExpiries} {
+		var input strings.Builder
+		input.WriteString(`{"list_key": "list", "list_index": 0, "value_text": "element", "expires_at": "2001-01-01T00:00:00Z"}` + "\n")
+		for index := range otherCount {
+			fmt.Fprintf(&input, `{"list_key": "other-%d", "list_index": 0, "value_text": "element"}`+"\n", index)
+		}
+		input.WriteString(`{"list_key": "list", "list_index": 1, "value_text": "element"}` + "\n")
+		executor := &recordingExecutor{replies: ":-2\r\n"}
+		options := ImportOptions{DefaultNamespace: "default", Parallelism: 1, StartLine: otherCount + 2}
+		result, err := Import(t.Context(), executor, strings.NewReader(input.String()), options, &backup.Progress{})
+		if err != nil || result != (ImportResult{ExpiredCount: 1, NextLine: otherCount + 3}) || len(executor.batchSizes) > 0 {
+			t.Errorf("error=%v, result=%+v and batch_sizes=%v, expected one expired line and no write", err, result, executor.batchSizes)
+		}
 	}
 }

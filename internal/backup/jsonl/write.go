@@ -45,46 +45,88 @@ func (i *importer) resolveNamespace(ctx context.Context, current *line) error {
 	return nil
 }
 
-type rowKey struct {
+// A writeKey is shared by the lines that are one write in a batch.
+type writeKey struct {
 	partitionKey, sortKey string
-	// isList is set for the list elements of a partition, which share one transaction per batch.
-	isList bool
+	isList                bool
 }
 
-// writeLines sends only the last line of each key in a batch, so that a retry cannot reorder a key's lines.
-// It returns the number of the first line that may not be written, or math.MaxInt64.
-func (i *importer) writeLines(ctx context.Context, lines []*line) (unwrittenNumber int64, err error) {
+// getWriteKey gives the lists of a partition one transaction, unless each needs a condition of its own.
+func (i *importer) getWriteKey(current *line) writeKey {
+	if current.listKey != nil && i.IfAbsent {
+		return writeKey{string(current.put.PartitionKey), string(current.listKey), true}
+	}
+	return writeKey{string(current.put.PartitionKey), string(current.put.SortKey), current.listKey != nil}
+}
+
+// A batch has one write for each key, so that a retry cannot reorder a key's lines.
+type batch struct {
+	writes []*wire.Operation
+	// linesByWrite is parallel to writes.
+	linesByWrite [][]*line
+	// lineCount includes the lines that need no write.
+	lineCount, sizeBytes int
+}
+
+// buildBatch takes leading lines of one namespace.
+func (i *importer) buildBatch(lines []*line, lists *listStates) (b batch) {
+	maxCount := countIndependentLines(lines[:min(len(lines), batchLineCount)])
+	indexes := make(map[writeKey]int, maxCount)
+	for ; b.lineCount < maxCount && b.sizeBytes < batchBytes && lines[b.lineCount].namespace == lines[0].namespace; b.lineCount++ {
+		current := lines[b.lineCount]
+		if i.IfAbsent && i.skipsElement(current, lists) {
+			continue
+		}
+		b.sizeBytes += current.put.PayloadBytes()
+		key := i.getWriteKey(current)
+		index, isRepeated := indexes[key]
+		switch {
+		case !isRepeated:
+			indexes[key] = len(b.writes)
+			b.writes = append(b.writes, current.put)
+			b.linesByWrite = append(b.linesByWrite, []*line{current})
+			continue
+		case key.isList:
+			b.writes[index].Value = append(b.writes[index].Value, current.put.Value[wire.RedisProgramHeaderBytes:]...)
+		case i.IfAbsent:
+			current.outcome = outcomeExisting
+		default:
+			b.writes[index] = current.put
+		}
+		b.linesByWrite[index] = append(b.linesByWrite[index], current)
+	}
+	if i.IfAbsent {
+		for index, write := range b.writes {
+			b.writes[index] = requireAbsence(write, b.linesByWrite[index][0])
+		}
+	}
+	return b
+}
+
+// writeLines returns the number of the first line that may not be written, or math.MaxInt64.
+func (i *importer) writeLines(ctx context.Context, lines []*line, lists *listStates) (unwrittenNumber int64, err error) {
 	slices.SortStableFunc(lines, func(a, b *line) int { return cmp.Compare(a.namespace, b.namespace) })
+	unwrittenNumber = math.MaxInt64
 	for len(lines) > 0 {
-		puts := make([]*wire.Operation, 0, min(len(lines), batchLineCount))
-		indexes := make(map[rowKey]int, cap(puts))
-		count, sizeBytes, maxCount := 0, 0, countIndependentLines(lines[:min(len(lines), batchLineCount)])
-		for ; count < maxCount && sizeBytes < batchBytes && lines[count].namespace == lines[0].namespace; count++ {
-			current := lines[count]
-			sizeBytes += current.put.PayloadBytes()
-			key := getRowKey(current.put)
-			switch index, isRepeated := indexes[key]; {
-			case isRepeated && key.isList:
-				puts[index].Value = append(puts[index].Value, current.put.Value[wire.RedisProgramHeaderBytes:]...)
-			case isRepeated:
-				puts[index] = current.put
-			default:
-				indexes[key], puts = len(puts), append(puts, current.put)
+		next := i.buildBatch(lines, lists)
+		results, err := i.sendBatch(ctx, lines[0].namespace, next.writes)
+		lines = lines[next.lineCount:]
+		for index, result := range results {
+			if result == nil {
+				unwrittenNumber = min(unwrittenNumber, next.linesByWrite[index][0].number)
+			} else if result.Code == wire.CodeConditionFailed {
+				i.recordConflict(next.linesByWrite[index], lists)
 			}
 		}
-		if results, err := i.sendBatch(ctx, lines[0].namespace, puts); err != nil {
-			unwrittenNumber = math.MaxInt64
-			for index, current := range lines {
-				if index >= count || results[indexes[getRowKey(current.put)]] == nil {
-					unwrittenNumber = min(unwrittenNumber, current.number)
-				}
+		if err != nil {
+			for _, current := range lines {
+				unwrittenNumber = min(unwrittenNumber, current.number)
 			}
 			return unwrittenNumber, fmt.Errorf("write the batch from line %d: %w", unwrittenNumber, err)
 		}
-		i.progress.AddCounts(backup.Counts{RowCount: int64(count), StoredBytes: int64(sizeBytes)})
-		lines = lines[count:]
+		i.progress.AddCounts(backup.Counts{RowCount: int64(next.lineCount), StoredBytes: int64(next.sizeBytes)})
 	}
-	return math.MaxInt64, nil
+	return unwrittenNumber, nil
 }
 
 // countIndependentLines returns the number of leading lines in which no Redis key has both a list element and a row.
@@ -109,9 +151,12 @@ func countIndependentLines(lines []*line) int {
 
 // sendBatch is Sender.SendOperations, except that a transaction with an error reply fails too.
 func (i *importer) sendBatch(ctx context.Context, namespace string, puts []*wire.Operation) ([]*wire.Result, error) {
+	if len(puts) == 0 {
+		return nil, nil
+	}
 	results, err := i.sender.SendOperations(ctx, namespace, puts)
 	for index, result := range results {
-		if result == nil || !puts[index].IsRedis() {
+		if result == nil || result.Code != wire.CodeOK || !puts[index].IsRedis() {
 			continue
 		}
 		if replyErr := backup.FindErrorReply(result); replyErr != nil {
@@ -119,8 +164,4 @@ func (i *importer) sendBatch(ctx context.Context, namespace string, puts []*wire
 		}
 	}
 	return results, err
-}
-
-func getRowKey(put *wire.Operation) rowKey {
-	return rowKey{string(put.PartitionKey), string(put.SortKey), put.IsRedis()}
 }
