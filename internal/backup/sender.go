@@ -23,6 +23,8 @@ type Executor interface {
 type Sender struct {
 	Executor                  Executor
 	CallTimeout, RetryTimeout time.Duration
+	// AcceptsTooLarge makes CodeTooLarge a result instead of an error, for a caller that then reads in parts.
+	AcceptsTooLarge bool
 	// Pending is nil only if no later import needs protection from this one's delayed writes.
 	Pending *PendingWrites
 	// SuccessCount, unless nil, counts the successful operations of the whole import. An overload is endured while it grows,
@@ -65,7 +67,7 @@ func (s Sender) SendOperations(ctx context.Context, namespace string, operations
 				operations[index].RequestId, result = nil, wire.NewFailure(wire.CodeUnavailable, "%s", result.GetDetail().GetMessage())
 			}
 			switch {
-			case isSuccess(operations[index], result):
+			case s.isSuccess(operations[index], result):
 				results[index] = result
 				s.SuccessCount.Add(1)
 				s.OutageStartedAt.Store(nil)
@@ -116,9 +118,10 @@ func (s Sender) getOutageDuration() time.Duration {
 
 // isSuccess also accepts the absence of a key that is read, the failed condition of a write, and the resolve
 // of an ID that is too old to apply.
-func isSuccess(operation *wire.Operation, result *wire.Result) bool {
+func (s Sender) isSuccess(operation *wire.Operation, result *wire.Result) bool {
 	return result.Code == wire.CodeOK || result.Code == wire.CodeNotFound && !operation.IsWrite() || result.Code == wire.CodeConditionFailed ||
-		result.Code == wire.CodeRequestIDExpired && operation.Type == wire.OpResolve
+		result.Code == wire.CodeRequestIDExpired && operation.Type == wire.OpResolve ||
+		result.Code == wire.CodeTooLarge && s.AcceptsTooLarge
 }
 
 // GetTimeMs returns the time of the SDK's request IDs, which is the cluster's if the local clock is wrong; see wire.ClusterClock.
