@@ -41,15 +41,11 @@ func newImportCommand() *cobra.Command {
 			if run.options.IfAbsent && run.options.DeletesExpired {
 				return newUsageError("--if-absent and --delete-expired are both set, expected at most one")
 			}
-			name, input := "stdin", command.InOrStdin()
-			if len(arguments) == 1 && arguments[0] != "-" {
-				file, err := os.Open(arguments[0])
-				if err != nil {
-					return usageError{err}
-				}
-				defer file.Close()
-				name, input = arguments[0], file
+			name, input, err := openInput(command, arguments)
+			if err != nil {
+				return err
 			}
+			defer input.Close()
 			return run.flags.runImport(command, func(ctx context.Context, target importTarget) error {
 				return run.importLines(ctx, command, target, name, input)
 			})
@@ -63,6 +59,21 @@ func newImportCommand() *cobra.Command {
 	command.Flags().BoolVar(&run.options.IfAbsent, "if-absent", false, "write only the rows and lists that do not exist")
 	command.Flags().BoolVar(&run.options.DeletesExpired, "delete-expired", false, "let a line that has expired delete its row or list")
 	return command
+}
+
+// openInput returns the file that arguments name, or stdin.
+func openInput(command *cobra.Command, arguments []string) (name string, input io.ReadCloser, err error) {
+	if len(arguments) == 1 && arguments[0] != "-" {
+		file, err := os.Open(arguments[0])
+		if err != nil {
+			return "", nil, usageError{err}
+		}
+		return arguments[0], file, nil
+	}
+	if file, isFile := command.InOrStdin().(*os.File); isFile {
+		return "stdin", file, nil
+	}
+	return "stdin", io.NopCloser(command.InOrStdin()), nil
 }
 
 func isRegularFile(input io.Reader) bool {

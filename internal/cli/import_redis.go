@@ -46,11 +46,18 @@ func newImportRedisCommand() *cobra.Command {
 	}
 	run.flags.registerImport(command)
 	flags := command.Flags()
-	flags.StringVar(&run.options.Match, "match", "*", "copy only the keys that match this `pattern`, as in SCAN")
+	flags.BoolVar(&run.options.IfAbsent, "if-absent", false, "copy only the keys that do not exist, for a migration without downtime")
 	flags.StringVar(&run.options.CheckpointPath, "checkpoint", "import-redis.checkpoint", "`file` that records the progress until the import ends")
-	flags.StringVar(&run.sourceCAPath, "source-ca-file", "", "PEM `file` with the authorities of a rediss source (default the system's)")
-	flags.BoolVar(&run.options.Source.IsClusterNode, "cluster-node", false, "copy the keys of one primary of a Redis Cluster")
+	run.registerSource(command)
 	return command
+}
+
+// registerSource is for 'import-redis' and 'compare-redis'.
+func (r *redisImportRun) registerSource(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&r.options.Match, "match", "*", "use only the keys that match this `pattern`, as in SCAN")
+	flags.StringVar(&r.sourceCAPath, "source-ca-file", "", "PEM `file` with the authorities of a rediss source (default the system's)")
+	flags.BoolVar(&r.options.Source.IsClusterNode, "cluster-node", false, "use the keys of one primary of a Redis Cluster")
 }
 
 // parseSource never quotes text, which can contain a password.
@@ -83,12 +90,27 @@ func (r *redisImportRun) parseSource(text string) error {
 	return nil
 }
 
-func (r *redisImportRun) copyKeys(ctx context.Context, command *cobra.Command, target importTarget) error {
+func (r *redisImportRun) buildOptions(command *cobra.Command, target importTarget) redisimport.Options {
 	options := r.options
 	options.Namespace, options.ClusterID, options.Parallelism = r.flags.namespace, target.clusterID, r.flags.parallelism
 	options.Source.Timeout = r.flags.timeout
 	options.ReportNotice = func(message string) { fmt.Fprintln(command.ErrOrStderr(), message) }
-	result, err := redisimport.Import(ctx, target.sender, options, &r.flags.progress)
+	return options
+}
+
+func describeRedisImport(result redisimport.Result) string {
+	text := fmt.Sprintf("Copied %d keys.", result.CopiedCount)
+	if result.ExpiredCount > 0 {
+		text += fmt.Sprintf(" Skipped %d keys that have expired by the cluster's clock.", result.ExpiredCount)
+	}
+	if result.ExistingCount > 0 {
+		text += fmt.Sprintf(" Kept %d existing keys, which can differ from the source's; 'kvgate compare-redis' checks them.", result.ExistingCount)
+	}
+	return text
+}
+
+func (r *redisImportRun) copyKeys(ctx context.Context, command *cobra.Command, target importTarget) error {
+	result, err := redisimport.Import(ctx, target.sender, r.buildOptions(command, target), &r.flags.progress)
 	advice := fmt.Sprintf("%d keys are copied. Repeat the command to continue.", result.CopiedCount)
 	switch {
 	case errors.Is(err, redisimport.ErrClusterNode):
@@ -102,7 +124,7 @@ func (r *redisImportRun) copyKeys(ctx context.Context, command *cobra.Command, t
 	case err != nil:
 		return classifyTransferError(err, advice)
 	}
-	if err := r.flags.printResult(command.OutOrStdout(), result, fmt.Sprintf("Copied %d keys.", result.CopiedCount)); err != nil {
+	if err := r.flags.printResult(command.OutOrStdout(), result, describeRedisImport(result)); err != nil {
 		return err
 	}
 	var omissions []error
@@ -114,6 +136,9 @@ func (r *redisImportRun) copyKeys(ctx context.Context, command *cobra.Command, t
 	} else if result.MayHaveEvicted {
 		omissions = append(omissions, errors.New("the source has been full and may have evicted keys for the first connection, which the copy would lack; "+
 			"raise its maxmemory above its used_memory_peak"))
+	}
+	if result.OutdatedCount > 0 {
+		omissions = append(omissions, fmt.Errorf("%d keys have changed during their copy and still differ; run 'kvgate compare-redis --repair'", result.OutdatedCount))
 	}
 	if result.InexactCount > 0 {
 		omissions = append(omissions, fmt.Errorf("%d hashes have a field that expires later than on the source", result.InexactCount))

@@ -59,11 +59,15 @@ func TestImportRedis(t *testing.T) {
 	unprotected := []string{"--unsafe-disable-overload-protection"}
 	cluster := startCluster(t, localcluster.Options{StorageArgs: unprotected, GatewayArgs: unprotected})
 	for name, test := range map[string]func(*testing.T, importFixture){
-		"copies each type with its expiry time": testImportedTypes,
-		"names the keys that it skips":          testSkippedKeys,
-		"resumes after a failure":               testImportResumption,
-		"selects a database and a pattern":      testImportSelection,
-		"leaves no part of an interrupted key":  testInterruptedKey,
+		"copies each type with its expiry time":  testImportedTypes,
+		"names the keys that it skips":           testSkippedKeys,
+		"resumes after a failure":                testImportResumption,
+		"selects a database and a pattern":       testImportSelection,
+		"keeps keys whose sources have expired":  testExpiredSourceKeys,
+		"repairs what changes during its copy":   testWritesBetweenReadAndCopy,
+		"repairs a delete after an interruption": testDeleteDuringInterruptedCopy,
+		"compares and repairs both stores":       testComparison,
+		"leaves no part of an interrupted key":   testInterruptedKey,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newImportFixture(t, cluster)) })
 	}

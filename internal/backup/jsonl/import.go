@@ -128,7 +128,7 @@ func Import(ctx context.Context, executor backup.Executor, input io.Reader, opti
 	go readBlocks(groupCtx, newBlockReader(input, options), blocks)
 	group.Go(func() error { return i.collectBlocks(groupCtx, dispatched) })
 	// An error of the input does not cancel the group, so the lines before it are still written.
-	inputErr := i.dispatchBlocks(groupCtx, blocks, dispatched)
+	inputErr := visitBlocks(groupCtx, blocks, func(next *block) error { return i.dispatchBlock(groupCtx, next, dispatched) })
 	close(dispatched)
 	for _, lane := range i.lanes {
 		close(lane)
@@ -161,7 +161,8 @@ func readBlocks(ctx context.Context, reader *blockReader, blocks chan<- *block) 
 	close(blocks)
 }
 
-func (i *importer) dispatchBlocks(ctx context.Context, blocks <-chan *block, dispatched chan<- *dispatchedBlock) error {
+// visitBlocks passes each block to visit once it is parsed.
+func visitBlocks(ctx context.Context, blocks <-chan *block, visit func(*block) error) error {
 	for {
 		select {
 		case <-ctx.Done():
@@ -171,7 +172,7 @@ func (i *importer) dispatchBlocks(ctx context.Context, blocks <-chan *block, dis
 				return nil
 			}
 			<-next.parsed
-			if err := i.dispatchBlock(ctx, next, dispatched); err != nil {
+			if err := visit(next); err != nil {
 				return err
 			}
 		}

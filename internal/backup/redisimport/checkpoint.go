@@ -26,6 +26,7 @@ type job struct {
 	Match     string `json:"match"`
 	ClusterID uint64 `json:"cluster_id,string"`
 	Namespace string `json:"namespace"`
+	IfAbsent  bool   `json:"if_absent,omitempty"`
 }
 
 type checkpoint struct {
@@ -39,10 +40,14 @@ type checkpoint struct {
 	InitialEvictedCount *int64 `json:"initial_evicted_count"`
 	// UnfinishedKeys has the keys after Cursor of which the destination may have only the first parts.
 	UnfinishedKeys [][]byte `json:"unfinished_keys,omitempty"`
+	// With Options.IfAbsent, AbsentKeys has the keys after Cursor that are being copied, and OutdatedKeys those before it
+	// that the source has changed during their copy.
+	AbsentKeys   [][]byte `json:"absent_keys,omitempty"`
+	OutdatedKeys [][]byte `json:"outdated_keys,omitempty"`
 }
 
 func (i *importer) loadCheckpoint(runID string) error {
-	i.checkpoint = checkpoint{Job: job{i.Source.String(), strconv.Quote(i.Match), i.ClusterID, i.Namespace}, RunID: runID, Cursor: firstCursor}
+	i.checkpoint = checkpoint{Job: job{i.Source.String(), strconv.Quote(i.Match), i.ClusterID, i.Namespace, i.IfAbsent}, RunID: runID, Cursor: firstCursor}
 	content, err := os.ReadFile(i.CheckpointPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -53,7 +58,7 @@ func (i *importer) loadCheckpoint(runID string) error {
 	switch err := json.Unmarshal(content, &saved); {
 	case err != nil:
 		return fmt.Errorf("%s: %w: %w", i.CheckpointPath, ErrForeignCheckpoint, err)
-	case saved.Cursor == firstCursor && len(saved.UnfinishedKeys) == 0:
+	case saved.Cursor == firstCursor && len(saved.UnfinishedKeys)+len(saved.AbsentKeys)+len(saved.OutdatedKeys) == 0:
 		// That run failed on its first page, so there is no progress to protect. What it has evicted still counts.
 		if saved.Job == i.checkpoint.Job && runID != "" && saved.RunID == runID {
 			i.checkpoint = saved
@@ -62,6 +67,8 @@ func (i *importer) loadCheckpoint(runID string) error {
 		return fmt.Errorf("%s: %w: it has %+v, expected %+v", i.CheckpointPath, ErrForeignCheckpoint, saved.Job, i.checkpoint.Job)
 	case runID == "" || saved.RunID != runID:
 		i.checkpoint.UnfinishedKeys = saved.UnfinishedKeys
+		i.checkpoint.AbsentKeys = saved.AbsentKeys
+		i.checkpoint.OutdatedKeys = saved.OutdatedKeys
 		i.ReportNotice(fmt.Sprintf("starting again, because the source has run_id=%q and the checkpoint has %q", runID, saved.RunID))
 	default:
 		i.checkpoint = saved

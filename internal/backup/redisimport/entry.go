@@ -3,17 +3,26 @@ package redisimport
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kiwave/kvgate/internal/backup"
+	"github.com/kiwave/kvgate/internal/backup/compare"
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// errKeyRemoved means that a key expired or was deleted after the scan returned it.
-var errKeyRemoved = errors.New("the key no longer exists")
+var (
+	// errKeyRemoved means that a key expired or was deleted after the scan returned it.
+	errKeyRemoved = errors.New("the key no longer exists")
+	// errKeyExpired means that the source has a key whose expiry time the cluster's clock has passed.
+	errKeyExpired = errors.New("the key has expired")
+	// errConditionFailed means that entry.conditions did not hold, so nothing was written.
+	errConditionFailed = errors.New("the cluster's key has changed")
+)
 
 // A keyType has the commands that read and write one type of key.
 type keyType struct {
+	typeName                                 string
 	lengthCommand, readCommand, writeCommand string
 	readArguments                            []any
 	// argumentsPerRow is the number of arguments of writeCommand that make one row.
@@ -22,11 +31,11 @@ type keyType struct {
 }
 
 var (
-	stringType = &keyType{"STRLEN", "GET", "set", nil, 1, readStringPieces}
-	hashType   = &keyType{"HLEN", "HGETALL", "hset", nil, 2, readHashPieces}
-	listType   = &keyType{"LLEN", "LRANGE", "rpush", []any{0, -1}, 1, readListPieces}
+	stringType = &keyType{compare.StringType, "STRLEN", "GET", "set", nil, 1, readStringPieces}
+	hashType   = &keyType{compare.HashType, "HLEN", "HGETALL", "hset", nil, 2, readHashPieces}
+	listType   = &keyType{compare.ListType, "LLEN", "LRANGE", "rpush", []any{0, -1}, 1, readListPieces}
 	// keyTypes is indexed by the reply of TYPE.
-	keyTypes = map[string]*keyType{"string": stringType, "hash": hashType, "list": listType}
+	keyTypes = map[string]*keyType{compare.StringType: stringType, compare.HashType: hashType, compare.ListType: listType}
 )
 
 // An entry is a key of the source.
@@ -47,6 +56,8 @@ type entry struct {
 	hasChanged bool
 	// inexactField, unless nil, is copied without its own expiry time; see keepHashExpiry.
 	inexactField []byte
+	// conditions must hold for the first transaction that writes the key.
+	conditions []rediscmd.Condition
 	// isMultipart is set if the key is written in several transactions.
 	isMultipart bool
 	// err is why the key is not copied.
@@ -61,6 +72,16 @@ func (e *entry) hasFailed() bool { return e.err != nil }
 
 func (e *entry) resetContent() {
 	*e = entry{keyType: e.keyType, key: e.key, length: e.length, estimatedBytes: e.estimatedBytes, expiryCommand: e.expiryCommand}
+}
+
+// isExpired reports whether every row of the key has expired by nowMs.
+func (e *entry) isExpired(nowMs int64) bool {
+	for row := range slices.Chunk(e.content, e.argumentsPerRow) {
+		if timeMs := e.getFieldExpiryMs(string(row[0])); timeMs == 0 || timeMs > nowMs {
+			return false
+		}
+	}
+	return true
 }
 
 func (e *entry) describeSkip() string {

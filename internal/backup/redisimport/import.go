@@ -1,10 +1,12 @@
-// Package redisimport copies strings, hashes, lists and their expiry times from a running Redis or Valkey server.
+// Package redisimport copies strings, hashes, lists and their expiry times from a running Redis or Valkey server,
+// and compares the two stores.
 //
 // Invariants:
 //   - The source gets only reads, and each key is read with its expiry time at one moment.
 //   - The replies that the source holds fit its free memory, and keys that it evicts meanwhile are reported.
 //   - Keys are written by Redis commands, so they are stored as a sidecar would store them.
-//   - Copying a key replaces it, so any part of the work can be repeated.
+//   - Copying a key replaces it, or with IfAbsent keeps it, so any part of the work can be repeated.
+//   - With IfAbsent, the source is read again after each copy, and a copy that it has outdated is repaired.
 //   - A checkpoint is saved only after every key before its cursor is acknowledged or reported as skipped.
 //   - A key of several transactions is in the checkpoint before its first one, so a finished import leaves no partial key unreported.
 //   - One process uses a checkpoint at a time, and no part of a list extends the copy of another run.
@@ -23,6 +25,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kiwave/kvgate/internal/backup"
+	"github.com/kiwave/kvgate/internal/backup/compare"
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -40,6 +43,8 @@ type Options struct {
 	ClusterID      uint64
 	CheckpointPath string
 	Parallelism    int
+	// IfAbsent copies only the keys that the cluster lacks.
+	IfAbsent bool
 	// ReportNotice gets one message for each skipped or inexact key, and for a checkpoint that was found. Calls do not overlap.
 	ReportNotice func(message string)
 }
@@ -48,6 +53,11 @@ type Options struct {
 type Result struct {
 	CopiedCount  int64 `json:"copied_count"`
 	SkippedCount int64 `json:"skipped_count"`
+	// ExpiredCount counts the keys that have expired by the cluster's clock, and ExistingCount those that IfAbsent has left out.
+	ExpiredCount  int64 `json:"expired_count"`
+	ExistingCount int64 `json:"existing_count"`
+	// OutdatedCount is the number of keys that the source has changed during their copy with IfAbsent, and that could not be repaired.
+	OutdatedCount int64 `json:"outdated_count,omitempty"`
 	// EvictedCount is the number of keys, of any name or database, that the source has evicted since the scan began.
 	EvictedCount int64 `json:"evicted_count,omitempty"`
 	// MayHaveEvicted means that the source may have evicted keys for the first connection, before any count was read.
@@ -61,6 +71,7 @@ type importer struct {
 	sender   backup.Sender
 	progress *backup.Progress
 	reader   keyReader
+	checker  compare.Checker
 
 	// mutex guards the following fields while workers run.
 	mutex      sync.Mutex
@@ -99,6 +110,9 @@ func (i *importer) connectSource(ctx context.Context) (server serverDescription,
 	if server, err = first.describeServer(); err != nil {
 		return server, err
 	}
+	if server.isClusterNode && !i.Source.IsClusterNode {
+		return server, ErrClusterNode
+	}
 	i.reader.redial = func() (sourceConnection, error) { return i.Source.redialServer(ctx, server.runID) }
 	i.reader.budget = newMemoryBudget(server)
 	i.reader.connections = make(chan sourceConnection, i.reader.budget.limitConnections(i.Parallelism))
@@ -117,9 +131,6 @@ func (i *importer) copyDatabase(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if server.isClusterNode && !i.Source.IsClusterNode {
-		return ErrClusterNode
-	}
 	if err := i.loadCheckpoint(server.runID); err != nil {
 		return err
 	}
@@ -128,7 +139,12 @@ func (i *importer) copyDatabase(ctx context.Context) error {
 	}
 	i.progress.StartPhase("copying")
 	i.result = i.checkpoint.Result
-	if err := i.replaceUnfinishedKeys(ctx); err != nil {
+	resume, copyPage := i.replaceUnfinishedKeys, i.copyPage
+	if i.IfAbsent {
+		i.startRechecks()
+		resume, copyPage = i.resumeRechecks, i.copyAbsentKeys
+	}
+	if err := resume(ctx); err != nil {
 		return err
 	}
 	for {
@@ -137,32 +153,45 @@ func (i *importer) copyDatabase(ctx context.Context) error {
 		if err := i.saveCheckpoint(); err != nil {
 			return err
 		}
-		var keys []string
-		var cursor string
-		if err := i.reader.useConnection(ctx, 0, func(c sourceConnection) (err error) {
-			keys, cursor, err = c.scanKeys(i.checkpoint.Cursor, i.Match, keysPerWorker*i.Parallelism, i.reader.budget.replyBytes/scannedKeyBytes)
-			return err
-		}); err != nil {
+		keys, cursor, err := i.scanPage(ctx, i.checkpoint.Cursor)
+		if err != nil {
 			return err
 		}
-		if err := i.copyPage(ctx, keys); err != nil {
+		if err := copyPage(ctx, keys); err != nil {
 			return err
 		}
-		if err := i.reader.useConnection(ctx, 0, func(c sourceConnection) (err error) {
-			server, err = c.describeServer()
-			return err
-		}); err != nil {
+		if server, err = i.updateBudget(ctx); err != nil {
 			return err
 		}
-		i.reader.budget = newMemoryBudget(server)
 		i.result.EvictedCount = max(i.result.EvictedCount, server.evictedCount-*i.checkpoint.InitialEvictedCount)
 		if i.checkpoint.Cursor = cursor; cursor == firstCursor {
+			if err := i.finishRechecks(ctx); err != nil {
+				return err
+			}
 			return os.Remove(i.CheckpointPath)
 		}
 		if i.Match == "*" {
-			i.progress.SetFraction(min(float64(i.result.CopiedCount+i.result.SkippedCount)/float64(max(server.keyCount, 1)), 1))
+			i.progress.SetFraction(min(float64(i.result.CopiedCount+i.result.SkippedCount+i.result.ExistingCount)/float64(max(server.keyCount, 1)), 1))
 		}
 	}
+}
+
+func (i *importer) scanPage(ctx context.Context, cursor string) (keys []string, nextCursor string, err error) {
+	err = i.reader.useConnection(ctx, 0, func(c sourceConnection) (err error) {
+		keys, nextCursor, err = c.scanKeys(cursor, i.Match, keysPerWorker*i.Parallelism, i.reader.budget.replyBytes/scannedKeyBytes)
+		return err
+	})
+	return keys, nextCursor, err
+}
+
+// updateBudget follows the source's free memory. No read of keys may be in progress.
+func (i *importer) updateBudget(ctx context.Context) (server serverDescription, err error) {
+	err = i.reader.useConnection(ctx, 0, func(c sourceConnection) (err error) {
+		server, err = c.describeServer()
+		return err
+	})
+	i.reader.budget = newMemoryBudget(server)
+	return server, err
 }
 
 // replaceUnfinishedKeys deletes what an interrupted run may have copied in part, and copies those keys again.
@@ -230,6 +259,10 @@ func (i *importer) recordEntry(finished *entry) {
 			i.result.InexactCount++
 			i.ReportNotice(fmt.Sprintf("copied key=%.200q, but its first field=%.100q expires with the hash instead of earlier", finished.key, finished.inexactField))
 		}
+	case errors.Is(finished.err, errKeyExpired):
+		i.result.ExpiredCount++
+	case errors.Is(finished.err, errConditionFailed):
+		i.result.ExistingCount++
 	case !errors.Is(finished.err, errKeyRemoved):
 		i.result.SkippedCount++
 		i.ReportNotice(finished.describeSkip())

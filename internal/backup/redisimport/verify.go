@@ -25,11 +25,13 @@ var errCopyChanged = errors.New("another writer has changed its copy between two
 // verifyCopy sets errCopyChanged unless the cluster has exactly the content of e. No condition of a part can tell
 // whose parts precede it. The reads need not be of one moment: whichever run writes last reads a copy that is at rest.
 func (i *importer) verifyCopy(ctx context.Context, e *entry) error {
-	compare := i.compareHash
+	var isEqual bool
+	var err error
 	if e.keyType == listType {
-		compare = i.compareList
+		isEqual, err = i.compareList(ctx, e)
+	} else {
+		isEqual, err = i.compareHash(ctx, e, 0)
 	}
-	isEqual, err := compare(ctx, e)
 	if err != nil {
 		return fmt.Errorf("verify the copy of key=%.200q: %w", e.key, err)
 	}
@@ -50,7 +52,7 @@ func (e *entry) getFieldExpiryMs(field string) int64 {
 	return e.expiresAtMs
 }
 
-func (i *importer) compareHash(ctx context.Context, e *entry) (isEqual bool, err error) {
+func (i *importer) compareHash(ctx context.Context, e *entry, toleranceMs int64) (isEqual bool, err error) {
 	unseen := make(map[string][]byte, len(e.content)/2)
 	for pair := range slices.Chunk(e.content, 2) {
 		unseen[string(pair[0])] = pair[1]
@@ -67,8 +69,8 @@ func (i *importer) compareHash(ctx context.Context, e *entry) (isEqual bool, err
 		page := results[0].GetDetail()
 		for _, item := range page.GetItems() {
 			field := string(item.SortKey[len(scan.SortKey):])
-			// The first release returns no expiry times.
-			hasOtherExpiry := item.ExpiresAtMs != 0 && int64(item.ExpiresAtMs) != e.getFieldExpiryMs(field)
+			gapMs := int64(item.ExpiresAtMs) - e.getFieldExpiryMs(field)
+			hasOtherExpiry := max(gapMs, -gapMs) > toleranceMs
 			if value, isExpected := unseen[field]; !isExpected || hasOtherExpiry || !bytes.Equal(value, item.Value) {
 				return false, nil
 			}

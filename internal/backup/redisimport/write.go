@@ -24,6 +24,7 @@ const (
 type transaction struct {
 	entry     *entry
 	operation *wire.Operation
+	isFirst   bool
 }
 
 // getSizeBytes also keeps a request below wire.MaxBatchOperations.
@@ -31,29 +32,24 @@ func (t transaction) getSizeBytes() int {
 	return max(t.operation.PayloadBytes(), t.operation.CallCount()*rowOverheadBytes)
 }
 
-// writeEntries sends one transaction of each unfinished key per round, so the parts of a key apply in order.
-// If mayRepeat is set, a key whose copy another writer has changed stays unfinished, and is added to i.changedKeys.
-func (i *importer) writeEntries(ctx context.Context, entries []*entry, mayRepeat bool) error {
-	var rounds [][]transaction
-	var multipartKeys, finishedKeys [][]byte
-	for _, current := range selectReadable(entries) {
-		if current.err = current.validateContent(); current.hasFailed() {
-			continue
-		}
-		current.keepHashExpiry()
-		for index, operation := range encodeEntry(current) {
+// planRounds puts one transaction of each unfinished key in each round, so that the parts of a key apply in order.
+func planRounds(entries []*entry, keepsFields bool) (rounds [][]transaction) {
+	for _, current := range entries {
+		for index, operation := range encodeEntry(current, keepsFields) {
 			if index == len(rounds) {
 				rounds = append(rounds, nil)
 			}
-			rounds[index] = append(rounds[index], transaction{current, operation})
-			if index == 1 {
-				current.isMultipart, multipartKeys = true, append(multipartKeys, []byte(current.key))
+			if index == 0 && current.conditions != nil {
+				operation = rediscmd.AddConditions(operation, current.conditions...)
 			}
+			rounds[index] = append(rounds[index], transaction{current, operation, index == 0})
+			current.isMultipart = index > 0
 		}
 	}
-	if err := i.markKeys(multipartKeys, true); err != nil {
-		return err
-	}
+	return rounds
+}
+
+func (i *importer) sendRounds(ctx context.Context, rounds [][]transaction) error {
 	for _, round := range rounds {
 		for round = slices.DeleteFunc(round, func(t transaction) bool { return t.entry.hasFailed() }); len(round) > 0; {
 			if err := i.sendTransactions(ctx, takeLeading(&round, requestBytes, transaction.getSizeBytes)); err != nil {
@@ -61,6 +57,42 @@ func (i *importer) writeEntries(ctx context.Context, entries []*entry, mayRepeat
 			}
 		}
 	}
+	return nil
+}
+
+// prepareEntries fails the entries that must not be written, and returns the others.
+func (i *importer) prepareEntries(entries []*entry) []*entry {
+	nowMs := int64(i.sender.GetTimeMs())
+	for _, current := range selectReadable(entries) {
+		current.err = current.validateContent()
+		if !current.hasFailed() && current.isExpired(nowMs) {
+			current.err = errKeyExpired
+		}
+		current.keepHashExpiry()
+		if i.IfAbsent {
+			current.conditions = []rediscmd.Condition{newAbsenceCondition([]byte(current.key))}
+		}
+	}
+	return selectReadable(entries)
+}
+
+// writeEntries writes and counts entries. If mayRepeat is set, a key whose copy another writer has changed stays
+// unfinished, and is added to i.changedKeys.
+func (i *importer) writeEntries(ctx context.Context, entries []*entry, mayRepeat bool) error {
+	rounds := planRounds(i.prepareEntries(entries), i.IfAbsent)
+	var multipartKeys, finishedKeys [][]byte
+	for _, current := range entries {
+		if current.isMultipart {
+			multipartKeys = append(multipartKeys, []byte(current.key))
+		}
+	}
+	if err := i.markKeys(multipartKeys, true); err != nil {
+		return err
+	}
+	if err := i.sendRounds(ctx, rounds); err != nil {
+		return err
+	}
+	var finished []*entry
 	for _, current := range entries {
 		if current.isMultipart && !current.hasFailed() {
 			if err := i.verifyCopy(ctx, current); err != nil {
@@ -71,6 +103,14 @@ func (i *importer) writeEntries(ctx context.Context, entries []*entry, mayRepeat
 				continue
 			}
 		}
+		finished = append(finished, current)
+	}
+	if i.IfAbsent {
+		if err := i.findOutdatedCopies(ctx, finished); err != nil {
+			return err
+		}
+	}
+	for _, current := range finished {
 		if i.recordEntry(current); current.isMultipart {
 			finishedKeys = append(finishedKeys, []byte(current.key))
 		}
@@ -95,6 +135,8 @@ func (i *importer) sendTransactions(ctx context.Context, transactions []transact
 	}
 	for index, result := range results {
 		switch current, isConflict := transactions[index].entry, rediscmd.IsConflict(operations[index], result); {
+		case isConflict && transactions[index].isFirst:
+			current.err = errConditionFailed
 		case isConflict && current.expiresAtMs != 0 && current.expiresAtMs <= time.Now().UnixMilli():
 			current.err = errKeyRemoved
 		case isConflict:
@@ -109,8 +151,9 @@ func (i *importer) sendTransactions(ctx context.Context, transactions []transact
 }
 
 // encodeEntry returns the transactions that replace the key. Each one repeats the expiry time. Otherwise a key
-// that expires between two of them would be created again without one.
-func encodeEntry(e *entry) (operations []*wire.Operation) {
+// that expires between two of them would be created again without one. With keepsFields, the later parts of a hash leave
+// the fields that another writer has set since the first.
+func encodeEntry(e *entry, keepsFields bool) (operations []*wire.Operation) {
 	key := []byte(e.key)
 	var rows, expiringFields [][][]byte
 	for row := range slices.Chunk(e.content, e.argumentsPerRow) {
@@ -127,11 +170,14 @@ func encodeEntry(e *entry) (operations []*wire.Operation) {
 	}
 	for ; len(rows) > 0; commands = nil {
 		writtenCount := len(e.content) - len(rows)
-		write := [][]byte{[]byte(e.writeCommand), key}
-		for _, row := range takeLeading(&rows, transactionBytes, getRowBytes) {
-			write = append(write, row...)
+		part := takeLeading(&rows, transactionBytes, getRowBytes)
+		if keepsFields && e.keyType == hashType && len(operations) > 0 {
+			for _, row := range part {
+				commands = append(commands, append([][]byte{[]byte("hsetnx"), key}, row...))
+			}
+		} else {
+			commands = append(commands, append([][]byte{[]byte(e.writeCommand), key}, slices.Concat(part...)...))
 		}
-		commands = append(commands, write)
 		if e.expiresAtMs != 0 {
 			commands = append(commands, [][]byte{[]byte("pexpireat"), key, strconv.AppendInt(nil, e.expiresAtMs, 10), []byte("NX")})
 		}

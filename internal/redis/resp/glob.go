@@ -3,9 +3,9 @@ package resp
 // maxPatternBytes bounds a match, whose time is at most the product of the two lengths.
 const maxPatternBytes = 256
 
-// matchGlob matches bytes by Redis's rules: *, ?, [a-z], [^a] and \ to escape. path.Match differs
+// MatchGlob matches bytes by Redis's rules: *, ?, [a-z], [^a] and \ to escape. path.Match differs
 // from them in its handling of '/' and of invalid UTF-8. A range compares unsigned bytes, as Redis does where char is unsigned.
-func matchGlob(pattern, text []byte) bool {
+func MatchGlob(pattern, text []byte) bool {
 	// Only the last star ever needs to take more text.
 	var afterStar, textAtStar []byte
 	hasStar := false

@@ -7,7 +7,7 @@ func TestGlobRangeComparesUnsignedBytes(t *testing.T) {
 		pattern := []byte{'[', bounds[0], '-', bounds[1], ']'}
 		for value := range 256 {
 			expected := bounds[0] <= byte(value) && byte(value) <= bounds[1]
-			if isMatch := matchGlob(pattern, []byte{byte(value)}); isMatch != expected {
+			if isMatch := MatchGlob(pattern, []byte{byte(value)}); isMatch != expected {
 				t.Errorf("pattern=%q, byte=%#x: is_match=%t, expected %t", pattern, value, isMatch, expected)
 			}
 		}

@@ -145,7 +145,7 @@ func (s *session) encodeScanPage(key []byte, prefixBytes int, page *wire.ResultD
 		if len(field) == 0 {
 			return encodeError(rediscmd.MessageWrongType)
 		}
-		if !matchGlob(options.pattern, field) {
+		if !MatchGlob(options.pattern, field) {
 			continue
 		}
 		if elements = append(elements, string(field)); !options.omitsValues {
