@@ -119,8 +119,8 @@ func (s Sender) getOutageDuration() time.Duration {
 // isSuccess also accepts the absence of a key that is read, the failed condition of a write, and the resolve
 // of an ID that is too old to apply.
 func (s Sender) isSuccess(operation *wire.Operation, result *wire.Result) bool {
-	return result.Code == wire.CodeOK || result.Code == wire.CodeNotFound && !operation.IsWrite() || result.Code == wire.CodeConditionFailed ||
-		result.Code == wire.CodeRequestIDExpired && operation.Type == wire.OpResolve ||
+	return result.Code == wire.CodeOK || result.Code == wire.CodeNotFound && !operation.IsWrite() ||
+		result.Code == wire.CodeConditionFailed || result.Code == wire.CodeRequestIDExpired && operation.Type == wire.OpResolve ||
 		result.Code == wire.CodeTooLarge && s.AcceptsTooLarge
 }
 

@@ -72,7 +72,7 @@ func newCompareCommand() *cobra.Command {
 		Args:    expectArguments(0, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if (flags.options.Repairs || flags.options.DeletesExtra) && !areWritersStopped {
-				return newUsageError("--repair and --delete-extra undo every write that is newer than the file, so they need --writers-stopped")
+				return newUsageError("--repair and --delete-extra undo all writes since the file was made, so they need --writers-stopped")
 			}
 			if command.Flags().Changed("into-namespace") && intoNamespace == "" {
 				return newUsageError("--into-namespace is empty")
@@ -101,7 +101,8 @@ func newCompareCommand() *cobra.Command {
 
 func (f *compareFlags) runCompare(command *cobra.Command, run func(context.Context, importTarget) (compare.Result, error)) error {
 	if f.options.RecheckDelay < 0 || f.options.ExpiryTolerance < 0 {
-		return newUsageError("--recheck-delay=%s and --expiry-tolerance=%s must not be negative", f.options.RecheckDelay, f.options.ExpiryTolerance)
+		return newUsageError("--recheck-delay=%s and --expiry-tolerance=%s must not be negative",
+			f.options.RecheckDelay, f.options.ExpiryTolerance)
 	}
 	f.options.Parallelism = f.parallelism
 	f.options.ReportDifference = func(difference compare.Difference) error { return f.printDifference(command.OutOrStdout(), difference) }
@@ -117,7 +118,8 @@ func (f *compareFlags) runCompare(command *cobra.Command, run func(context.Conte
 		case err != nil:
 			return classifyTransferError(err, "The comparison is incomplete. Repeat the command.")
 		}
-		summary := fmt.Sprintf("Compared %d keys: %d differ, and %d were repaired.", result.ComparedCount, result.DifferenceCount, result.RepairedCount)
+		summary := fmt.Sprintf("Compared %d keys: %d differ, and %d were repaired.",
+			result.ComparedCount, result.DifferenceCount, result.RepairedCount)
 		if err := f.printResult(command.OutOrStdout(), result, summary); err != nil {
 			return err
 		}

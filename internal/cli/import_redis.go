@@ -104,7 +104,8 @@ func describeRedisImport(result redisimport.Result) string {
 		text += fmt.Sprintf(" Skipped %d keys that have expired by the cluster's clock.", result.ExpiredCount)
 	}
 	if result.ExistingCount > 0 {
-		text += fmt.Sprintf(" Kept %d existing keys, which can differ from the source's; 'kvgate compare-redis' checks them.", result.ExistingCount)
+		text += fmt.Sprintf(" Kept %d existing keys, which can differ from the source's; 'kvgate compare-redis' checks them.",
+			result.ExistingCount)
 	}
 	return text
 }
@@ -138,7 +139,8 @@ func (r *redisImportRun) copyKeys(ctx context.Context, command *cobra.Command, t
 			"raise its maxmemory above its used_memory_peak"))
 	}
 	if result.OutdatedCount > 0 {
-		omissions = append(omissions, fmt.Errorf("%d keys have changed during their copy and still differ; run 'kvgate compare-redis --repair'", result.OutdatedCount))
+		omissions = append(omissions, fmt.Errorf("%d keys have changed during their copy and still differ; run 'kvgate compare-redis --repair'",
+			result.OutdatedCount))
 	}
 	if result.InexactCount > 0 {
 		omissions = append(omissions, fmt.Errorf("%d hashes have a field that expires later than on the source", result.InexactCount))

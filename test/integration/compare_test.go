@@ -9,7 +9,8 @@ func TestCompareWithFile(t *testing.T) {
 	t.Parallel()
 	c := startTransferCluster(t, 3, 2)
 	const future, past = `, "expires_at": "2100-01-01T00:00:00Z"`, `, "expires_at": "2020-01-01T00:00:00Z"`
-	input := formatString("changed", "replaced by the next line", "") + formatString("changed", "1", "") + formatString("missing", "1", future) +
+	input := formatString("changed", "replaced by the next line", "") + formatString("changed", "1", "") +
+		formatString("missing", "1", future) +
 		formatString("ttl", "1", `, "ttl": "1h"`) + formatString("persisted", "1", future) + formatString("expired", "1", past) +
 		`{"partition_key": "user", "sort_key": "a", "value_text": ""}` + "\n" +
 		`{"partition_key": "{no}redis-key", "sort_key": "a", "value_text": ""}` + "\n" +
@@ -39,8 +40,10 @@ func TestCompareWithFile(t *testing.T) {
 	requireLines(compare(7),
 		`value namespace="default" partition_key="changed" sort_key=""`, `missing namespace="default" partition_key="missing" sort_key=""`,
 		`expiry namespace="default" partition_key="persisted" sort_key=""`, `expiry namespace="default" partition_key="ttl" sort_key=""`,
-		`extra namespace="default" partition_key="user" sort_key="b"`, `extra namespace="default" partition_key="{no}redis-key" sort_key="b"`,
-		`value namespace="default" key="list"`, `missing namespace="default" key="missing-list"`, `extra namespace="default" key="extra-list"`,
+		`extra namespace="default" partition_key="user" sort_key="b"`,
+		`extra namespace="default" partition_key="{no}redis-key" sort_key="b"`,
+		`value namespace="default" key="list"`, `missing namespace="default" key="missing-list"`,
+		`extra namespace="default" key="extra-list"`,
 		"11 differ, and 0 were repaired.")
 
 	compare(2, "--repair")

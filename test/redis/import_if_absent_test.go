@@ -48,13 +48,15 @@ func testWritesBetweenReadAndCopy(t *testing.T, f importFixture) {
 	f.destination.runCommand(t, "set", "race:existing", "new")
 	writeBoth := sync.OnceFunc(func() {
 		for _, command := range [][]string{
-			{"del", "race:deleted"}, {"set", "race:replaced", "new"}, {"hdel", "race:hash", "a"}, {"lpop", "race:list"}, {"hdel", "race:large", "7"},
+			{"del", "race:deleted"}, {"set", "race:replaced", "new"}, {"hdel", "race:hash", "a"},
+			{"lpop", "race:list"}, {"hdel", "race:large", "7"},
 		} {
 			f.writeSource(t, command)
 			f.destination.runCommand(t, command...)
 		}
 	})
-	result, err := f.importWithSender(t, backup.Sender{Executor: writeHook{f.dialGateway(t), func(execute func() *wire.Response) *wire.Response {
+	store := f.dialGateway(t)
+	result, err := f.importWithSender(t, backup.Sender{Executor: writeHook{store, func(execute func() *wire.Response) *wire.Response {
 		writeBoth()
 		return execute()
 	}}}, true)

@@ -136,8 +136,10 @@ func testComparison(t *testing.T, f importFixture) {
 		largeHash = append(largeHash, strconv.Itoa(index), value)
 		largeList = append(largeList, value)
 	}
-	f.writeSource(t, largeHash, largeList, []string{"mset", "diff:equal", "", "diff:missing", "1", "diff:\xff", "1", "diff:expiry", "1", "diff:type", "1"},
-		[]string{"hset", "diff:{tag}", "b", "1", "a", "2"}, []string{"rpush", "diff:list", "a", "b"}, []string{"expire", "diff:equal", "5000"})
+	f.writeSource(t, largeHash, largeList,
+		[]string{"mset", "diff:equal", "", "diff:missing", "1", "diff:\xff", "1", "diff:expiry", "1", "diff:type", "1"},
+		[]string{"hset", "diff:{tag}", "b", "1", "a", "2"}, []string{"rpush", "diff:list", "a", "b"},
+		[]string{"expire", "diff:equal", "5000"})
 	options := []string{"--match", "diff:*", "--recheck-delay", "10ms"}
 	f.requireImport(t, 0, "Copied 9 keys.", f.sourceAddress, "--match", "diff:*")
 	f.requireComparison(t, 0, "Compared 9 keys: 0 differ", options...)
@@ -146,7 +148,8 @@ func testComparison(t *testing.T, f importFixture) {
 	for _, change := range [][]string{
 		{"missing", "del", "diff:missing"}, {"value", "set", "diff:\xff", "2"}, {"expiry", "expire", "diff:expiry", "5000"},
 		{"value", "hdel", "diff:{tag}", "a"}, {"value", "lset", "diff:list", "1", "c"}, {"extra", "rpush", "diff:extra", "a"},
-		{"value", "hset", "diff:large-hash", "2999", ""}, {"value", "lset", "diff:large-list", "2999", ""}, {"value", "rpush", "diff:type", "1"},
+		{"value", "hset", "diff:large-hash", "2999", ""}, {"value", "lset", "diff:large-list", "2999", ""},
+		{"value", "rpush", "diff:type", "1"},
 	} {
 		if change[2] == "diff:type" {
 			f.destination.runCommand(t, "del", change[2])
@@ -163,7 +166,8 @@ func testComparison(t *testing.T, f importFixture) {
 	}
 	f.requireComparison(t, 7, "1 differ, and 8 were repaired", append(options, "--repair")...)
 	f.requireComparison(t, 0, `{"is_repaired":true,"key":"diff:extra","kind":"extra"`, append(options, "--delete-extra", "-o", "json")...)
-	f.requireEqualReplies(t, []string{"mget", "diff:missing", "diff:\xff", "diff:type"}, []string{"ttl", "diff:expiry"}, []string{"exists", "diff:extra"},
+	f.requireEqualReplies(t, []string{"mget", "diff:missing", "diff:\xff", "diff:type"}, []string{"ttl", "diff:expiry"},
+		[]string{"exists", "diff:extra"},
 		[]string{"hget", "diff:{tag}", "a"}, []string{"lrange", "diff:list", "0", "-1"},
 		[]string{"hget", "diff:large-hash", "2999"}, []string{"lindex", "diff:large-list", "2999"})
 	requireEqual(t, f.destination.runCommand(t, "get", "unmatched").Text, "1")

@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// DefaultRecheckDelay and DefaultExpiryTolerance are the defaults of the command line.
-	DefaultRecheckDelay    = time.Second
+	// DefaultRecheckDelay is far above the time between the two writes of a healthy application.
+	DefaultRecheckDelay = time.Second
+	// DefaultExpiryTolerance covers that time and the difference between synchronized clocks.
 	DefaultExpiryTolerance = 5 * time.Second
 
 	// maxSuspectCount is the number of unequal keys that share their rounds, and so the delays between those.

@@ -24,10 +24,12 @@ func TestCheckerDecidesByRepeatedChecks(t *testing.T) {
 		expected            []Difference
 		expectedRepairCount int
 	}{
-		"write in flight": {func(e time.Duration, _, _ int) (Kind, uint64) { return differUntil(e > 900*time.Millisecond, 0) }, true, nil, 0},
-		"busy equal key":  {func(_ time.Duration, c, _ int) (Kind, uint64) { return differUntil(c == 7, c) }, true, nil, 0},
-		"lasting":         {func(time.Duration, int, int) (Kind, uint64) { return Missing, 0 }, false, []Difference{{Kind: Missing}}, 0},
-		"extra is kept":   {func(time.Duration, int, int) (Kind, uint64) { return Extra, 0 }, true, []Difference{{Kind: Extra}}, 0},
+		"write in flight": {
+			func(e time.Duration, _, _ int) (Kind, uint64) { return differUntil(e > 900*time.Millisecond, 0) }, true, nil, 0,
+		},
+		"busy equal key": {func(_ time.Duration, c, _ int) (Kind, uint64) { return differUntil(c == 7, c) }, true, nil, 0},
+		"lasting":        {func(time.Duration, int, int) (Kind, uint64) { return Missing, 0 }, false, []Difference{{Kind: Missing}}, 0},
+		"extra is kept":  {func(time.Duration, int, int) (Kind, uint64) { return Extra, 0 }, true, []Difference{{Kind: Extra}}, 0},
 		"busy unequal key": {
 			func(_ time.Duration, c, _ int) (Kind, uint64) { return OtherValue, uint64(c) }, false, []Difference{{Kind: Changing}}, 0,
 		},
@@ -58,7 +60,8 @@ func TestCheckerDecidesByRepeatedChecks(t *testing.T) {
 			}
 			if checker.AddKeys(t.Context(), []Name{{}}) != nil || checker.FinishChecks(t.Context()) != nil ||
 				!slices.Equal(reported, test.expected) || repairCount != test.expectedRepairCount {
-				t.Errorf("%s: reported=%+v after %d repairs, expected %+v after %d", name, reported, repairCount, test.expected, test.expectedRepairCount)
+				t.Errorf("%s: reported=%+v after %d repairs, expected %+v after %d",
+					name, reported, repairCount, test.expected, test.expectedRepairCount)
 			}
 		})
 	}

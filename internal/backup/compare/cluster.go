@@ -150,7 +150,8 @@ func (n Namespace) ReadKeys(ctx context.Context, keys []string) ([]StoredKey, er
 		replies := result.replies
 		stored[index].Conditions = result.conditions
 		if typeName := string(replies[0].text); typeName != "none" {
-			stored[index].Value = Value{typeName, slices.Concat(replies[2].bulks, replies[3].bulks, replies[4].bulks), max(replies[1].integer, 0)}
+			content := slices.Concat(replies[2].bulks, replies[3].bulks, replies[4].bulks)
+			stored[index].Value = Value{typeName, content, max(replies[1].integer, 0)}
 		}
 	}
 	return stored, nil

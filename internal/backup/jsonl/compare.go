@@ -44,7 +44,9 @@ type comparer struct {
 
 // Compare checks the namespaces that input uses against what an import of it into empty ones would leave.
 // An invalid line is a *LineError, and ends it before the first check.
-func Compare(ctx context.Context, sender backup.Sender, input io.Reader, options CompareOptions, progress *backup.Progress) (_ compare.Result, err error) {
+func Compare(
+	ctx context.Context, sender backup.Sender, input io.Reader, options CompareOptions, progress *backup.Progress,
+) (_ compare.Result, err error) {
 	lines, err := openSortedLines()
 	if err != nil {
 		return compare.Result{}, err
@@ -121,7 +123,8 @@ func (c *comparer) compareNamespaces(ctx context.Context) error {
 		namespaces = []string{cmp.Or(c.importer.IntoNamespace, c.importer.DefaultNamespace)}
 	}
 	for _, namespace := range namespaces {
-		if err := c.getNamespace(namespace).VisitKeys(ctx, func(items []*wire.Item) error { return c.findExtraKeys(ctx, namespace, items) }); err != nil {
+		visit := func(items []*wire.Item) error { return c.findExtraKeys(ctx, namespace, items) }
+		if err := c.getNamespace(namespace).VisitKeys(ctx, visit); err != nil {
 			return err
 		}
 	}
@@ -160,7 +163,8 @@ func isUnlistedRow(partitionKey, sortKey []byte) bool {
 func (c *comparer) findUnlistedRows(ctx context.Context) error {
 	scans := map[string][]*wire.Operation{}
 	for _, partition := range c.unlisted {
-		scans[partition.Namespace] = append(scans[partition.Namespace], &wire.Operation{Type: wire.OpScan, PartitionKey: []byte(partition.Key)})
+		scan := &wire.Operation{Type: wire.OpScan, PartitionKey: []byte(partition.Key)}
+		scans[partition.Namespace] = append(scans[partition.Namespace], scan)
 	}
 	c.unlisted = nil
 	for namespace, operations := range scans {

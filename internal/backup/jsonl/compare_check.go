@@ -29,9 +29,11 @@ func (c *comparer) readExpectation(cursor lineCursor, suspect *compare.Suspect) 
 		switch {
 		case expiresAtMs != 0 && expiresAtMs <= c.startedAtMs:
 		case index > int64(len(e.value.Content)):
-			return fmt.Errorf("line %d: list_index=%d is past the end of the list, which has %d elements", number, index, len(e.value.Content))
+			return fmt.Errorf("line %d: list_index=%d is past the end of a list of %d elements", number, index, len(e.value.Content))
 		case suspect.IsRedisKey:
-			e.value = compare.Value{Type: compare.ListType, Content: append(e.value.Content[:index], put.Value), ExpiresAtMs: int64(expiresAtMs)}
+			e.value.Content = append(e.value.Content[:index], put.Value)
+			e.value.Type = compare.ListType
+			e.value.ExpiresAtMs = int64(expiresAtMs)
 		default:
 			e.value = compare.Value{Type: compare.StringType, Content: [][]byte{put.Value}, ExpiresAtMs: int64(expiresAtMs)}
 			e.options = put.Options
@@ -114,7 +116,7 @@ func (c *comparer) checkRows(ctx context.Context, namespace string, group []expe
 		if !c.recordCheck(e, actual, nowMs) {
 			continue
 		}
-		repair := &wire.Operation{Type: wire.OpDelete, PartitionKey: reads[index].PartitionKey, SortKey: reads[index].SortKey, Options: conditions}
+		repair := &wire.Operation{Type: wire.OpDelete, PartitionKey: []byte(e.Key), SortKey: []byte(e.SortKey), Options: conditions}
 		if e.value.Type != "" {
 			repair.Type = wire.OpPut
 			repair.Value = e.value.Content[0]

@@ -78,7 +78,8 @@ func TestLineRoundTrip(t *testing.T) {
 		key := rapid.OneOf(rapid.SliceOf(rapid.Byte()), rapid.Map(rapid.String(), func(text string) []byte { return []byte(text) }))
 		row := &wire.BackupRow{
 			PartitionKey: append(key.Draw(t, "partition_key"), 'p'), SortKey: key.Draw(t, "sort_key"), Value: key.Draw(t, "value"),
-			Version: math.MaxUint64, ExpiresAtMs: rapid.OneOf(rapid.Just(uint64(0)), rapid.Uint64Range(minExpiresAtMs, math.MaxInt64)).Draw(t, "expires_at_ms"),
+			Version:     math.MaxUint64,
+			ExpiresAtMs: rapid.OneOf(rapid.Just(uint64(0)), rapid.Uint64Range(minExpiresAtMs, math.MaxInt64)).Draw(t, "expires_at_ms"),
 		}
 		text, parsed := appendLine(nil, "chat", row), &line{}
 		if err := parsed.parse(text); err != nil || bytes.Count(text, []byte("\n")) != 1 || parsed.namespace != "chat" ||

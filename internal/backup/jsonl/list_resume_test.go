@@ -51,7 +51,8 @@ func TestExpiredLineRemovesEveryElementAndRequiresNone(t *testing.T) {
 		`{"list_key": "list", "list_index": %d, "value_text": "marker", "expires_at": "2001-01-01T00:00:00Z"}` + "\n"
 	importText := func(executor backup.Executor, text string, indexes ...any) (ImportResult, error) {
 		input := strings.NewReader(fmt.Sprintf(text, indexes...))
-		return Import(t.Context(), executor, input, ImportOptions{DefaultNamespace: "default", Parallelism: 1, DeletesExpired: true}, &backup.Progress{})
+		options := ImportOptions{DefaultNamespace: "default", Parallelism: 1, DeletesExpired: true}
+		return Import(t.Context(), executor, input, options, &backup.Progress{})
 	}
 	if result, err := importText(&markerExecutor{recordingExecutor{replies: ":0\r\n"}}, liveLine+expiredLine, 1, 2); err == nil || result.NextLine != 2 {
 		t.Errorf("error=%v and result=%+v, expected next_line=2", err, result)

@@ -47,7 +47,8 @@ type checkpoint struct {
 }
 
 func (i *importer) loadCheckpoint(runID string) error {
-	i.checkpoint = checkpoint{Job: job{i.Source.String(), strconv.Quote(i.Match), i.ClusterID, i.Namespace, i.IfAbsent}, RunID: runID, Cursor: firstCursor}
+	ownJob := job{i.Source.String(), strconv.Quote(i.Match), i.ClusterID, i.Namespace, i.IfAbsent}
+	i.checkpoint = checkpoint{Job: ownJob, RunID: runID, Cursor: firstCursor}
 	content, err := os.ReadFile(i.CheckpointPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -11,12 +11,14 @@ import (
 
 	"github.com/kiwave/kvgate/internal/backup"
 	"github.com/kiwave/kvgate/internal/backup/compare"
-	"github.com/kiwave/kvgate/internal/redis/resp"
+	"github.com/kiwave/kvgate/internal/redis/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // Compare checks every key that matches options.Match and exists in either store from start to end. It needs no checkpoint.
-func Compare(ctx context.Context, sender backup.Sender, options Options, checks compare.Options, progress *backup.Progress) (compare.Result, error) {
+func Compare(
+	ctx context.Context, sender backup.Sender, options Options, checks compare.Options, progress *backup.Progress,
+) (compare.Result, error) {
 	i := &importer{Options: options, sender: sender, progress: progress}
 	i.checker = compare.Checker{Options: checks, Check: i.checkKeys}
 	// Its end closes the connections.
@@ -59,7 +61,7 @@ func (i *importer) compareDatabase(ctx context.Context) error {
 	err := i.getDestination().VisitKeys(ctx, func(items []*wire.Item) error {
 		var keys []string
 		for _, item := range items {
-			if resp.MatchGlob([]byte(i.Match), item.SortKey) {
+			if rediscmd.MatchGlob([]byte(i.Match), item.SortKey) {
 				keys = append(keys, string(item.SortKey))
 			}
 		}
@@ -108,11 +110,14 @@ func (i *importer) selectAbsentFromSource(ctx context.Context, keys []string) (a
 	return absent, err
 }
 
+// A suspectMap has suspects by key.
+type suspectMap map[string]*compare.Suspect
+
 // checkKeys is a compare.CheckFunc. It reads the source before the cluster, and the unequal keys again after it. A repair uses
 // that second read, which has every write that the application has made to the source before one that the cluster has shown.
 func (i *importer) checkKeys(ctx context.Context, suspects []*compare.Suspect) error {
 	keys := make([]string, len(suspects))
-	suspectsByKey := make(map[string]*compare.Suspect, len(suspects))
+	suspectsByKey := make(suspectMap, len(suspects))
 	for index, suspect := range suspects {
 		keys[index] = suspect.Key
 		suspectsByKey[suspect.Key] = suspect
@@ -129,7 +134,7 @@ func (i *importer) checkKeys(ctx context.Context, suspects []*compare.Suspect) e
 }
 
 // readUnequalKeys returns what the cluster has for those of entries that are not equal, and records the check of the others.
-func (i *importer) readUnequalKeys(ctx context.Context, entries []*entry, suspects map[string]*compare.Suspect) (map[string]compare.StoredKey, error) {
+func (i *importer) readUnequalKeys(ctx context.Context, entries []*entry, suspects suspectMap) (map[string]compare.StoredKey, error) {
 	var keys []string
 	var readable []*entry
 	for _, current := range entries {
@@ -149,7 +154,8 @@ func (i *importer) readUnequalKeys(ctx context.Context, entries []*entry, suspec
 		kind, err := i.classifyEntry(ctx, current, stored[index].Value)
 		if err != nil {
 			return nil, err
-		} else if kind == compare.Equal {
+		}
+		if kind == compare.Equal {
 			suspects[current.key].RecordCheck(kind, 0)
 		} else {
 			unequal[current.key] = stored[index]
@@ -159,7 +165,7 @@ func (i *importer) readUnequalKeys(ctx context.Context, entries []*entry, suspec
 }
 
 // repairEntries records the check of entries, which were read after stored, and writes those that their suspects ask for.
-func (i *importer) repairEntries(ctx context.Context, entries []*entry, stored map[string]compare.StoredKey, suspects map[string]*compare.Suspect) error {
+func (i *importer) repairEntries(ctx context.Context, entries []*entry, stored map[string]compare.StoredKey, suspects suspectMap) error {
 	var repairs []*entry
 	for _, current := range entries {
 		actual := stored[current.key]

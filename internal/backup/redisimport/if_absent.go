@@ -20,7 +20,8 @@ func (i *importer) startRechecks() {
 		ReportDifference: func(difference compare.Difference) error {
 			if !difference.IsRepaired {
 				i.result.OutdatedCount++
-				i.ReportNotice(fmt.Sprintf("copied key=%.200q, but it has changed meanwhile and still differs: %s", difference.Key, difference.Kind))
+				i.ReportNotice(fmt.Sprintf("copied key=%.200q, but it has changed meanwhile and still differs: %s",
+					difference.Key, difference.Kind))
 			}
 			return nil
 		},
@@ -34,7 +35,8 @@ func (i *importer) resumeRechecks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := i.addRechecks(ctx, slices.Concat(deleted, decodeKeys(i.checkpoint.OutdatedKeys), decodeKeys(i.checkpoint.UnfinishedKeys))); err != nil {
+	keys := slices.Concat(deleted, decodeKeys(i.checkpoint.OutdatedKeys), decodeKeys(i.checkpoint.UnfinishedKeys))
+	if err := i.addRechecks(ctx, keys); err != nil {
 		return err
 	}
 	return i.finishRechecks(ctx)
@@ -140,7 +142,8 @@ func (i *importer) findOutdatedCopies(ctx context.Context, entries []*entry) err
 		for _, current := range latest {
 			copied := written[current.key]
 			copied.sortFields()
-			if current.prepareComparison() != compare.Equal || i.checker.Classify(current.getValue(), copied.getValue(), nowMs) != compare.Equal {
+			if current.prepareComparison() != compare.Equal ||
+				i.checker.Classify(current.getValue(), copied.getValue(), nowMs) != compare.Equal {
 				copied.err = nil
 				i.addChangedKey(current.key)
 			}

@@ -171,7 +171,8 @@ func (i *importer) copyDatabase(ctx context.Context) error {
 			return os.Remove(i.CheckpointPath)
 		}
 		if i.Match == "*" {
-			i.progress.SetFraction(min(float64(i.result.CopiedCount+i.result.SkippedCount+i.result.ExistingCount)/float64(max(server.keyCount, 1)), 1))
+			finishedCount := i.result.CopiedCount + i.result.SkippedCount + i.result.ExistingCount
+			i.progress.SetFraction(min(float64(finishedCount)/float64(max(server.keyCount, 1)), 1))
 		}
 	}
 }

@@ -66,8 +66,8 @@ func parseScanOptions(arguments [][]byte, extraKeyword string) (options scanOpti
 		case extraKeyword == "novalues" && rediscmd.IsKeyword(keyword, extraKeyword):
 			options.omitsValues = true
 		case rediscmd.IsKeyword(keyword, "match") && len(arguments) > 1:
-			if arguments = arguments[1:]; len(arguments[0]) > maxPatternBytes {
-				return options, "ERR the pattern exceeds the limit of " + strconv.Itoa(maxPatternBytes) + " bytes"
+			if arguments = arguments[1:]; len(arguments[0]) > rediscmd.MaxPatternBytes {
+				return options, "ERR the pattern exceeds the limit of " + strconv.Itoa(rediscmd.MaxPatternBytes) + " bytes"
 			}
 			options.pattern = arguments[0]
 		case rediscmd.IsKeyword(keyword, "count") && len(arguments) > 1:
@@ -145,7 +145,7 @@ func (s *session) encodeScanPage(key []byte, prefixBytes int, page *wire.ResultD
 		if len(field) == 0 {
 			return encodeError(rediscmd.MessageWrongType)
 		}
-		if !MatchGlob(options.pattern, field) {
+		if !rediscmd.MatchGlob(options.pattern, field) {
 			continue
 		}
 		if elements = append(elements, string(field)); !options.omitsValues {

@@ -26,7 +26,7 @@ func (s *session) runConfig(arguments [][]byte) {
 	var pairs []any
 	for _, parameter := range configParameters {
 		if slices.ContainsFunc(arguments[2:], func(pattern []byte) bool {
-			return len(pattern) <= maxPatternBytes && MatchGlob(foldName(pattern), []byte(parameter[0]))
+			return len(pattern) <= rediscmd.MaxPatternBytes && rediscmd.MatchGlob(foldName(pattern), []byte(parameter[0]))
 		}) {
 			pairs = append(pairs, parameter[0], parameter[1])
 		}

@@ -70,7 +70,7 @@ func (k *keyScan) readPage(limit int) []byte {
 		return encodeFailure(result)
 	}
 	for _, item := range result.GetDetail().GetItems() {
-		if k.keyCount++; (k.options.typeName == nil || bytes.EqualFold(k.options.typeName, item.Value)) && MatchGlob(k.options.pattern, item.SortKey) {
+		if k.keyCount++; (k.options.typeName == nil || bytes.EqualFold(k.options.typeName, item.Value)) && rediscmd.MatchGlob(k.options.pattern, item.SortKey) {
 			k.encodedKeys = rediscmd.AppendBulk(k.encodedKeys, item.SortKey)
 			k.matchCount++
 		}

@@ -1,4 +1,4 @@
-package resp
+package rediscmd
 
 import "testing"
 

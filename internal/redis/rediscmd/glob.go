@@ -1,7 +1,7 @@
-package resp
+package rediscmd
 
-// maxPatternBytes bounds a match, whose time is at most the product of the two lengths.
-const maxPatternBytes = 256
+// MaxPatternBytes bounds a match, whose time is at most the product of the two lengths.
+const MaxPatternBytes = 256
 
 // MatchGlob matches bytes by Redis's rules: *, ?, [a-z], [^a] and \ to escape. path.Match differs
 // from them in its handling of '/' and of invalid UTF-8. A range compares unsigned bytes, as Redis does where char is unsigned.
