@@ -5,12 +5,14 @@ ETCD_VERSION := v3.7.4
 GOLANGCI_LINT_VERSION := v2.15.0
 PROTOC_GEN_GO_VERSION := v1.36.12
 VTPROTOBUF_VERSION := v0.6.0
+# The commit of wire.OldestRelease.
+OLDEST_RELEASE := beb1449a
 MODULES := $(dir $(shell find . -name go.mod -not -path './.*'))
 GENERATORS := $(TOOLS)/buf $(TOOLS)/protoc-gen-go $(TOOLS)/protoc-gen-go-vtproto
 # Tests are compiled with the tags of a release.
 export GOFLAGS += -tags=$(shell cat scripts/build-tags)
 
-.PHONY: help build release image test-install deploy-tools lint-scripts test test-nocgo test-race test-mutations simulate lint lint-dashboard promtool generate check-generated dev bench peers seaweedfs redis-clients lint-redis-clients packages lint-packages known-issues lint-known-issues clean
+.PHONY: help build release image test-install deploy-tools lint-scripts test test-nocgo test-race test-upgrade test-mutations simulate lint lint-dashboard promtool generate check-generated dev bench peers seaweedfs redis-clients lint-redis-clients packages lint-packages known-issues lint-known-issues clean
 
 help: ## List the commands
 	@grep -E '^[a-z-]+:.*## ' $(MAKEFILE_LIST) | sed -E 's/:.*## /\t/' | expand -t 18
@@ -46,6 +48,14 @@ test-race: ## Run the short tests with the race detector
 	go test -race -c -o $(TOOLS)/sim.race.test ./internal/testing/sim
 	cd internal/testing/sim && $(TOOLS)/sim.race.test -test.list='^Test' | \
 		xargs -P $(PROCESSES) -I NAME $(TOOLS)/sim.race.test -test.short -test.cpu=1 -test.run='^NAME$$'
+
+test-upgrade: ## Upgrade a cluster of the previous release under load, and roll one back; needs the git history
+	@if git cat-file -e '$(OLDEST_RELEASE)^{commit}' 2>/dev/null; then \
+		$(MAKE) --no-print-directory $(TOOLS)/$(OLDEST_RELEASE)/kvgate && \
+		go test ./test/upgrade -count=1 -run='^TestRollingUpgrade$$' -upgrade.previous=$(TOOLS)/$(OLDEST_RELEASE)/kvgate; \
+	else \
+		echo 'The rolling upgrade test is skipped, because this checkout lacks commit $(OLDEST_RELEASE).'; \
+	fi
 
 SEEDS ?= 1000
 FIRST_SEED ?= 1
@@ -114,6 +124,10 @@ lint-known-issues: $(TOOLS)/python/bin/mypy ## Lint the scripts of test/knowniss
 
 clean: ## Remove build output and tools
 	rm -rf bin $(TOOLS) internal/dashboard/node_modules test/redis/clients/node_modules clients/node/node_modules examples/chat/node/node_modules
+
+$(TOOLS)/$(OLDEST_RELEASE)/kvgate:
+	set -e; source=$$(mktemp -d); trap 'rm -rf "$$source"' EXIT; git archive $(OLDEST_RELEASE) | tar --extract --directory "$$source"; \
+	VERSION= "$$source/scripts/build-executables" $(@D) ./cmd/kvgate
 
 $(TOOLS)/buf:
 	GOBIN=$(TOOLS) go install github.com/bufbuild/buf/cmd/buf@$(BUF_VERSION)
