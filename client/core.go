@@ -47,8 +47,8 @@ func startCore(ctx context.Context, config Config) (*core, error) {
 		if denial := transport.FindDenial(err); denial != nil {
 			return nil, newError(wire.NewFailure(denial.Code, "%s", denial.Message), nil, nil)
 		}
-		if errors.Is(err, seeds.ErrConflict) {
-			return nil, newError(wire.NewFailure(wire.CodeUnavailable, "Seeds=%q: %v", config.Seeds, err), nil, errors.Join(seeds.ErrConflict, ctx.Err()))
+		if errors.Is(err, seeds.ErrConflict) || errors.Is(err, wire.ErrUnsupportedRelease) {
+			return nil, newError(wire.NewFailure(wire.CodeUnavailable, "Seeds=%q: %v", config.Seeds, err), nil, errors.Join(err, ctx.Err()))
 		}
 		return nil, newError(wire.NewFailure(wire.CodeUnavailable, "no gateway in Seeds=%q answered: %v", config.Seeds, err), nil, ctx.Err())
 	}

@@ -96,7 +96,7 @@ func (d *discovery) fetchFirstList(ctx context.Context) error {
 		if source.close(); err != nil {
 			return 0, nil, err
 		}
-		return seeds.GetListVote(source.list), source, nil
+		return source.list.ClusterId, source, source.list.CheckRelease(address)
 	}
 	var lastErr error
 	d.openTimeout = minOpenTimeout

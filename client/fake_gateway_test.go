@@ -238,7 +238,7 @@ func (c *fakeCluster) watchListLocked(call *transport.Call) {
 func (c *fakeCluster) setList(addresses ...string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.list = &wire.GatewayList{Digest: c.list.Digest + 1, Addresses: addresses}
+	c.list = &wire.GatewayList{Digest: c.list.Digest + 1, ClusterId: 1, Addresses: addresses}
 	close(c.listChanged)
 	c.listChanged = make(chan struct{})
 }

@@ -87,7 +87,6 @@ func (e *execution) handleResponseLocked(now time.Time, answered *attempt, respo
 		if state.isDone {
 			continue
 		}
-		wire.ClipScanPage(state.operation, result)
 		if state.result = result; state.isSkippedForCaller() {
 			e.finishLocked(state, nil)
 			continue

@@ -86,15 +86,13 @@ func Open(memory Memory) (*File, error) {
 		unclaimed: map[replicaKey]*Slot{},
 	}
 	slotCount := w.header.slotCount.Load()
-	switch magic := w.header.magic.Load(); {
-	case magic != layoutMagic && magic != layout1Magic || slotCount > uint64(len(w.slots)) || memory.Reserve(headerBytes+int(slotCount)*slotBytes) != nil:
+	isUsable := w.header.magic.Load() == layoutMagic && slotCount <= uint64(len(w.slots))
+	if !isUsable || memory.Reserve(headerBytes+int(slotCount)*slotBytes) != nil {
 		w.header.magic.Store(0)
 		w.header.id.Store(max(rand.Uint64(), 1))
 		w.header.generation.Store(0)
 		w.header.slotCount.Store(0)
 		w.header.magic.Store(layoutMagic)
-	case magic == layout1Magic:
-		w.migrateLayout1(slotCount)
 	}
 	w.id, w.generation = w.header.id.Load(), w.header.generation.Add(1)
 	for index := range w.header.slotCount.Load() {

@@ -1,7 +1,6 @@
 package ackstate
 
 import (
-	"encoding/binary"
 	"testing"
 )
 
@@ -71,23 +70,4 @@ func TestUnknownLayoutGetsNewIdentity(t *testing.T) {
 	if second.id == first.id {
 		t.Errorf("id=%x was kept", second.id)
 	}
-}
-
-func TestRecordsOfLayout1SurviveTheUpgrade(t *testing.T) {
-	memory := NewHeapMemory(3)
-	for index, word := range []uint64{
-		0x6b76_7769_746e_0001, 77, 4, 3, // magic, id, generation, slot count
-		1, 5, 1, 4, 3, 2, 10, 0, 0, 0, 0, // shard, replica, current, two records
-		9, 0, 1, 4, 9, 9, 90, 0, 0, 0, 0, // a free slot
-		2, 6, 2, 3, 1, 1, 19, 4, 7, 6, 20,
-	} {
-		binary.NativeEndian.PutUint64(memory.GetBytes()[8*index:], word)
-	}
-	w := requireOpen(t, memory)
-	if id, generation := w.GetIdentity(); id != 77 || generation != 5 {
-		t.Errorf("id=%d, generation=%d, expected 77 and 5", id, generation)
-	}
-	requireRecord(t, w, 1, 5, Record{Generation: 4, Term: 3, LogTerm: 2, LogIndex: 10})
-	requireRecord(t, w, 2, 6, Record{Generation: 4, Term: 7, LogTerm: 6, LogIndex: 20})
-	requireRecord(t, w, 9, 1, Record{})
 }

@@ -214,7 +214,7 @@ func TestUnansweredWriteExitsWithItsRequestID(t *testing.T) {
 		case wire.Method_METHOD_PROBE:
 			call.Reply(&wire.Load{})
 		default:
-			call.Reply(&wire.GatewayList{Digest: 1, Addresses: []string{listener.Addr().String()}})
+			call.Reply(&wire.GatewayList{ClusterId: 1, Digest: 1, Addresses: []string{listener.Addr().String()}})
 		}
 	}, transport.ServerOptions{})
 	defer server.Close()

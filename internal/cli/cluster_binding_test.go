@@ -16,7 +16,7 @@ func TestConfigCommandsNameTheirCluster(t *testing.T) {
 	var requestCount atomic.Int64
 	server := transport.NewServer(func(call *transport.Call) {
 		if call.Method == wire.Method_METHOD_CLUSTER_STATUS {
-			call.Reply(&wire.ClusterStatus{ClusterId: 0xa, Nodes: []*wire.NodeStatus{{Live: true, Node: &wire.Node{Address: listener.Addr().String()}}}})
+			call.Reply(&wire.ClusterStatus{ClusterId: 0xa, ReporterName: "s0", Nodes: []*wire.NodeStatus{{Live: true, Node: &wire.Node{Address: listener.Addr().String()}}}})
 			return
 		} else if call.Method != wire.Method_METHOD_CLUSTER_ADMIN {
 			call.CloseConnection()

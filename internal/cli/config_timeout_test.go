@@ -20,7 +20,7 @@ func TestTimeoutBoundsAllOfConfigApply(t *testing.T) {
 		switch call.Method {
 		case wire.Method_METHOD_CLUSTER_STATUS:
 			time.AfterFunc(time.Until(selectsAt), func() {
-				call.Reply(&wire.ClusterStatus{ClusterId: 0xa, Nodes: []*wire.NodeStatus{{Live: true, Node: &wire.Node{Address: listener.Addr().String()}}}})
+				call.Reply(&wire.ClusterStatus{ClusterId: 0xa, ReporterName: "s0", Nodes: []*wire.NodeStatus{{Live: true, Node: &wire.Node{Address: listener.Addr().String()}}}})
 			})
 		case wire.Method_METHOD_CLUSTER_ADMIN:
 			time.AfterFunc(stepDuration+200*time.Millisecond, func() {

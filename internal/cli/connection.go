@@ -146,6 +146,10 @@ func (f *clientFlags) connectAdmin(ctx context.Context) (adminConnection, error)
 		pool.Close()
 		return adminConnection{}, newUnreachableError(err)
 	}
+	if err := status.CheckRelease(strings.Join(addresses, ",")); err != nil {
+		pool.Close()
+		return adminConnection{}, newUnreachableError(err)
+	}
 	return adminConnection{pool, addresses, status}, nil
 }
 
@@ -165,6 +169,9 @@ func (f *clientFlags) buildClientConfig() (config client.Config, err error) {
 }
 
 func newUnreachableError(cause error) error {
+	if errors.Is(cause, wire.ErrUnsupportedRelease) {
+		return exitError{cause, exitUnavailable, "Nothing was changed. Until then, use the kvgate command of the cluster's release."}
+	}
 	if errors.Is(cause, seeds.ErrConflict) {
 		return exitError{cause, exitUnavailable, "Nothing was changed. Set --address or KVGATE_ADDRESS to the addresses of one cluster."}
 	}

@@ -28,7 +28,7 @@ func startFakeMember(t *testing.T, clusterID uint64, delay time.Duration) *fakeM
 		time.Sleep(delay)
 		switch call.Method {
 		case wire.Method_METHOD_CLUSTER_STATUS:
-			call.Reply(&wire.ClusterStatus{ClusterId: clusterID, Nodes: []*wire.NodeStatus{{Live: true, Node: &wire.Node{Address: member.address}}}})
+			call.Reply(&wire.ClusterStatus{ClusterId: clusterID, ReporterName: "s0", Nodes: []*wire.NodeStatus{{Live: true, Node: &wire.Node{Address: member.address}}}})
 		case wire.Method_METHOD_WATCH_GATEWAYS:
 			call.Reply(&wire.GatewayList{ClusterId: clusterID, Digest: 1, Addresses: []string{member.address}})
 		case wire.Method_METHOD_PROBE:

@@ -26,7 +26,7 @@ func TestImportSeesTheOutageBeforeItsQuota(t *testing.T) {
 		case call.Method == wire.Method_METHOD_PROBE:
 			call.Reply(&wire.Load{})
 		default:
-			call.Reply(&wire.GatewayList{Digest: 1, Addresses: []string{listener.Addr().String()}})
+			call.Reply(&wire.GatewayList{ClusterId: 1, Digest: 1, Addresses: []string{listener.Addr().String()}})
 		}
 	}, transport.ServerOptions{})
 	defer server.Close()

@@ -39,6 +39,7 @@ func TestCommandsThatPermitAStop(t *testing.T) {
 		{&wire.ClusterStatus{MayBeOutdated: true}, exitDegraded, exitDegraded, "may be outdated"},
 	} {
 		test.status.ClusterId, test.status.Nodes = 1, []*wire.NodeStatus{{Node: drained}}
+		test.status.ReporterName = drained.Name
 		reported.Store(test.status)
 		requireResult(t, "status --check", test.checkCode, test.checkText)
 		requireResult(t, "status --wait 1ms", test.checkCode, test.checkText)

@@ -21,7 +21,7 @@ func TestDrainWaitsForTheNodeThatTheClusterDrains(t *testing.T) {
 	var reported atomic.Pointer[wire.NodeStatus]
 	server := transport.NewServer(func(call *transport.Call) {
 		if call.Method == wire.Method_METHOD_CLUSTER_STATUS {
-			call.Reply(&wire.ClusterStatus{ClusterId: 1, Nodes: []*wire.NodeStatus{reported.Load()}})
+			call.Reply(&wire.ClusterStatus{ClusterId: 1, ReporterName: "s0", Nodes: []*wire.NodeStatus{reported.Load()}})
 		} else {
 			call.Reply(&wire.AdminResponse{State: &wire.ClusterState{ClusterId: 1, Nodes: []*wire.Node{drained}}})
 		}

@@ -108,7 +108,7 @@ func (c *statusCall) waitForVote(ctx context.Context, pool *transport.Pool) (uin
 }
 
 func (c *statusCall) getVote() (uint64, *wire.ClusterStatus, error) {
-	return cmp.Or(c.status.GetClusterId(), seeds.UnnamedClusterID), c.status, c.err
+	return c.status.GetClusterId(), c.status, c.err
 }
 
 // fetchGatewayVote returns 0 after a failure. It has its own connection, which a server that rejects the call may close.
@@ -117,15 +117,10 @@ func fetchGatewayVote(ctx context.Context, network transport.Network, address st
 	defer cancel()
 	channel := transport.NewChannel(address, transport.ChannelOptions{Network: network})
 	defer channel.Close()
-	// A monitor's certificate permits only the probe, and earlier releases name their cluster only in the list.
-	load, list := &wire.Load{}, &wire.GatewayList{}
+	// A monitor's certificate permits only the probe.
+	load := &wire.Load{}
 	if channel.Call(ctx, wire.Method_METHOD_PROBE, &wire.ProbeRequest{}, load) != nil {
 		return 0
-	} else if load.ClusterId != 0 {
-		return load.ClusterId
 	}
-	if channel.Call(ctx, wire.Method_METHOD_WATCH_GATEWAYS, &wire.WatchGatewaysRequest{MaxWaitMs: 1}, list) != nil {
-		return 0
-	}
-	return seeds.GetListVote(list)
+	return load.ClusterId
 }

@@ -27,7 +27,7 @@ func serveOnLoopback(b *testing.B, handler transport.Handler) string {
 func BenchmarkForwardGets(b *testing.B) {
 	const callCount, nodeCount, shardCount = 100, 3, 32
 	results := slices.Repeat([]*wire.Result{{Value: make([]byte, 200), Version: 1}}, callCount)
-	state := &wire.ClusterState{Version: 1, Config: &wire.ClusterConfig{Namespaces: []*wire.Namespace{{Name: "default", Id: 1}}}}
+	state := &wire.ClusterState{Version: 1, EntryVersion: wire.MaxEntryVersion, Config: &wire.ClusterConfig{Namespaces: []*wire.Namespace{{Name: "default", Id: 1}}}}
 	for nodeID := range uint64(nodeCount) {
 		state.Nodes = append(state.Nodes, &wire.Node{Id: nodeID + 1, Address: serveOnLoopback(b, func(call *transport.Call) {
 			if call.Method == wire.Method_METHOD_EXECUTE {

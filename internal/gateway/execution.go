@@ -181,7 +181,6 @@ func (e *execution) settleLocked(index int, result *wire.Result) {
 }
 
 func (e *execution) setResultLocked(index int, result *wire.Result) {
-	wire.ClipScanPage(e.tasks[index].operation, result)
 	e.results[index] = result
 	e.pendingCount--
 	if e.tasks[index].isLeaderOnly {

@@ -81,7 +81,7 @@ func advanceTime(duration time.Duration) {
 func newFakeCluster(t *testing.T) *fakeCluster {
 	c := &fakeCluster{
 		t: t, network: simnet.New(1), changed: make(chan struct{}),
-		state: &wire.ClusterState{ClusterId: 1, Version: 1, Config: &wire.ClusterConfig{
+		state: &wire.ClusterState{ClusterId: 1, EntryVersion: wire.MaxEntryVersion, Version: 1, Config: &wire.ClusterConfig{
 			Namespaces: []*wire.Namespace{{Name: "default", Id: fakeNamespaceID}},
 		}},
 		leaders: map[uint64]*wire.ShardLeader{}, announced: map[uint64]*wire.ShardLeader{},

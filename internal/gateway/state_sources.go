@@ -65,6 +65,9 @@ func (g *Gateway) selectCluster() {
 		if err == nil && response.State == nil {
 			err = fmt.Errorf("storage node %s belongs to no cluster", address)
 		}
+		if err == nil {
+			err = g.checkSeedRelease(ctx, address, response.State)
+		}
 		return response.State.GetClusterId(), response.State, err
 	}
 	ctx, cancel := context.WithCancel(g.ctx)
@@ -72,7 +75,7 @@ func (g *Gateway) selectCluster() {
 	var loggedConflict string
 	g.repeatPoll(ctx, "cluster_state", func() error {
 		answers, err := selector.Select(ctx, g.config.Network, g.config.Seeds, querySeed)
-		if errors.Is(err, seeds.ErrConflict) && err.Error() != loggedConflict {
+		if (errors.Is(err, seeds.ErrConflict) || errors.Is(err, wire.ErrUnsupportedRelease)) && err.Error() != loggedConflict {
 			loggedConflict = err.Error()
 			g.config.Logger.Warn("the gateway joins no cluster; correct --seeds or the nodes at those addresses", "error", err)
 		}

@@ -53,7 +53,7 @@ func TestStateChangesArriveDespiteSilentNode(t *testing.T) {
 
 func TestStateOfAnotherClusterIsIgnored(t *testing.T) {
 	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
-		c.update(func() { c.state = &wire.ClusterState{ClusterId: 2, Version: 9} })
+		c.update(func() { c.state = &wire.ClusterState{ClusterId: 2, EntryVersion: wire.MaxEntryVersion, Version: 9} })
 		advanceTime(time.Minute)
 		c.callGateway(newPut(1, "a")).requireCodes(t, wire.CodeOK)
 	})

@@ -67,8 +67,6 @@ type Status struct {
 	PeakBlockedTime time.Duration
 	// SyncTime is how long an fsync takes at present; see syncTimer.
 	SyncTime time.Duration
-	// OmitsReads means that the node is of an earlier release, whose PeakBlockedTime does not cover reads.
-	OmitsReads bool
 	// roundTrips and jitters are the input of ComputeTypicalLink.
 	roundTrips, jitters medianPair
 	// NeedsFastHeartbeats means that a link has stalled. More round trips, on all links, show sooner whether that
@@ -188,10 +186,8 @@ func (m *Monitor) observeReads(sample Sample, isStarved bool, peers []Peer) (has
 		slowReadSample = 1
 	}
 	m.slowReadFraction = updateMean(m.slowReadFraction, slowReadSample, m.config.TickInterval, signalWindow)
-	// A read that hangs needs no comparison with a peer that omits its own.
-	isHung := m.readTime > outlierFactor*m.config.StallTimeout
 	return m.slowReadFraction >= minSlowReadFraction && holdsForMost(peers, func(peer Status) bool {
-		return (isHung || !peer.OmitsReads) && isOutlier(m.status.PeakBlockedTime, peer.PeakBlockedTime)
+		return isOutlier(m.status.PeakBlockedTime, peer.PeakBlockedTime)
 	})
 }
 

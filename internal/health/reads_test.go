@@ -36,13 +36,3 @@ func TestBlockedReadAloneIsNoStall(t *testing.T) {
 		t.Fatalf("after 1m status=%+v, expected a slow disk that is not stalled", f.status)
 	}
 }
-
-func TestPeersThatOmitReadsAreNoReferenceForSlowReads(t *testing.T) {
-	for readAge, expected := range map[time.Duration]Condition{300 * time.Millisecond: Healthy, 2 * time.Second: Healthy, time.Hour: SlowDisk} {
-		f := newMonitorFixture(t)
-		f.sample.ReadAge, f.peers[0].Status.OmitsReads, f.peers[1].Status.OmitsReads = readAge, true, true
-		if f.advanceBy(10 * time.Second); f.status.Condition != expected {
-			t.Errorf("read_age=%s: condition=%s, expected %s", readAge, f.status.Condition.Name(), expected.Name())
-		}
-	}
-}

@@ -207,7 +207,7 @@ func (b *Batch) applyRead(namespaceID uint32, operation *wire.Operation, budget 
 // Store.Flush. Commit waits during a write stall. The batch cannot be used again.
 func (b *Batch) Commit() error {
 	b.deleteTakenFragments()
-	sh, state, changesCursor := b.shard, b.state, b.changesCursor
+	sh, state := b.shard, b.state
 	b.memory.cacheUpdate.Start(sh.cache)
 	err := b.commitChanges()
 	if err == nil {
@@ -216,9 +216,6 @@ func (b *Batch) Commit() error {
 	}
 	b.view.pendingRows.release()
 	*b = Batch{}
-	if err == nil && changesCursor && sh.cursor == nil {
-		err = sh.store.finishPartialEntry(state)
-	}
 	if err != nil {
 		return fmt.Errorf("commit index=%d of shard_id=%d: %w", state.AppliedIndex, state.Shard.ShardId, err)
 	}
@@ -238,7 +235,7 @@ func (b *Batch) commitChanges() error {
 		return err
 	}
 	if getFormatVersion(b.state) != getFormatVersion(b.shard.State()) {
-		if err := b.shard.store.raiseFormatVersion(b.state); err != nil {
+		if err := b.shard.store.raiseFormatVersion(getFormatVersion(b.state)); err != nil {
 			return err
 		}
 	}

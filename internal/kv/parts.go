@@ -84,7 +84,7 @@ func (b *Batch) commitPartIfFull() error {
 	if err = b.view.closeIterator(err); err != nil {
 		return err
 	}
-	if err := shard.store.setPartialEntry(b.state.Shard.ShardId, true); err != nil {
+	if err := shard.store.raiseFormatVersion(formatVersion3); err != nil {
 		return err
 	}
 	shard.cursor = &entryCursor{index, kept.progress}

@@ -49,8 +49,8 @@ func TestOversizedEntryIsCommittedInPartsAcrossCrashes(t *testing.T) {
 			t.Fatalf("error=%v and state=%v, expected no snapshot and the previous index", err, f.shard.State())
 		}
 	}
+	requireNoError(t, f.store.Flush())
 	f = f.crash()
-	f.requireStoreFormat(formatVersion2)
 	requireReplies(t, f.read(newProgram(0, "get count")), "$2 40")
 	if keyCount, lastVersion := f.countStoredKeys(), f.shard.State().LastVersion; keyCount != requestCount+1 || lastVersion != 2*requestCount {
 		t.Fatalf("key_count=%d and last_version=%d, expected each write once, and no cursor or fragment", keyCount, lastVersion)
@@ -75,5 +75,7 @@ func TestSnapshotEndsPartialEntry(t *testing.T) {
 		t.Fatalf("error=%v, expected an interruption", err)
 	}
 	requireNoError(t, target.installChunks(source.shard.State(), source.readChunks(1<<10)))
-	target.requireStoreFormat(formatVersion2)
+	if shard := target.crash().shard; shard.cursor != nil || shard.State().AppliedIndex != source.shard.State().AppliedIndex {
+		t.Fatalf("cursor=%v and state=%v, expected the snapshot's state and no cursor", shard.cursor, shard.State())
+	}
 }

@@ -187,7 +187,7 @@ func (r *SnapshotReceiver) Install() (*Shard, error) {
 	if err := r.runStep(r.ingestTables); err != nil {
 		return nil, err
 	}
-	return r.store.newShard(r.state), r.store.setPartialEntry(r.state.Shard.ShardId, false)
+	return r.store.newShard(r.state), nil
 }
 
 func (r *SnapshotReceiver) ingestTables() error {

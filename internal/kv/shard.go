@@ -74,7 +74,7 @@ func (s *Store) CreateShards(states []*wire.ShardState) ([]*Shard, error) {
 			if err := writeMessage(batch, encodeStateKey(state.Shard.ShardId), state); err != nil {
 				return err
 			}
-			if err := s.raiseFormatVersion(state); err != nil {
+			if err := s.raiseFormatVersion(getFormatVersion(state)); err != nil {
 				return err
 			}
 			existing = append(existing, state)
@@ -104,9 +104,6 @@ func (s *Store) DestroyShard(shard *Shard, tombstone *wire.Tombstone) error {
 		}
 		return s.deleteShard(batch, shard)
 	})
-	if err == nil && shard != nil {
-		err = s.setPartialEntry(tombstone.ShardId, false)
-	}
 	if err != nil {
 		return fmt.Errorf("destroy replica_id=%d of shard_id=%d: %w", tombstone.ReplicaId, tombstone.ShardId, err)
 	}

@@ -83,7 +83,7 @@ func Open(directory string, options Options) (*Store, error) {
 		SavedReplicas:     SavedReplicaOptions{ParentDirectory: directory, ListNamespaces: func() []*wire.Namespace { return nil }},
 		rowCache:          cache.New(options.GetRowCacheBytes()),
 		ingestionSlot:     make(chan struct{}, 1),
-		format:            storeFormat{slot: make(chan struct{}, 1), partialShardIDs: map[uint64]struct{}{}},
+		format:            storeFormat{slot: make(chan struct{}, 1)},
 	}
 	if err := s.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("load store in directory=%q: %w", directory, err), s.Close())
@@ -117,9 +117,6 @@ func (s *Store) load() error {
 			return err
 		}
 		s.shards = append(s.shards, shard)
-	}
-	if err := s.initializeFormat(); err != nil {
-		return err
 	}
 	s.tombstones, err = loadMessages[wire.Tombstone](s.db, makeTableBounds(tableTombstone))
 	return err

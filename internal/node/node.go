@@ -40,8 +40,8 @@ type lifecycle struct {
 	// network carries the binary protocol, and plainNetwork is what lies under its TLS.
 	network, plainNetwork transport.Network
 	credentials           *security.Credentials
-	reloading             context.Context
-	stopReloading         context.CancelFunc
+	lifetime              context.Context
+	endLifetime           context.CancelFunc
 	logger                *slog.Logger
 	// statusPool carries the admin server's status requests.
 	statusPool   *transport.Pool
@@ -72,8 +72,8 @@ func (l *lifecycle) initialize(network *transport.Network, logger **slog.Logger,
 		l.logger.Warn("the limit on open files may lower the connection limits", "limit", limit, "recommended", fdlimit.FullLimit)
 	}
 	l.statusPool = transport.NewPool(transport.ChannelOptions{Network: l.network})
-	l.reloading, l.stopReloading = context.WithCancel(context.Background())
-	l.goroutines.Go(func() { l.credentials.Watch(l.reloading, l.logger) })
+	l.lifetime, l.endLifetime = context.WithCancel(context.Background())
+	l.goroutines.Go(func() { l.credentials.Watch(l.lifetime, l.logger) })
 }
 
 // Done is closed when the node has failed by itself. The caller must then call Close.
@@ -168,7 +168,7 @@ func (l *lifecycle) finish() {
 		_ = l.adminServer.Close()
 		l.dashboard.Close()
 	}
-	l.stopReloading()
+	l.endLifetime()
 	l.statusPool.Close()
 	l.goroutines.Wait()
 }

@@ -76,7 +76,7 @@ func StartSidecar(config SidecarConfig) (*Sidecar, error) {
 
 func (s *Sidecar) start(config SidecarConfig) error {
 	if s.passwords = config.Passwords; s.passwords != nil {
-		s.goroutines.Go(func() { config.Passwords.Watch(s.reloading, s.logger) })
+		s.goroutines.Go(func() { config.Passwords.Watch(s.lifetime, s.logger) })
 	}
 	gatherer := s.prepareMetrics(config.AdminAddress, &config.Registerer)
 	if err := s.startRedis(config); err != nil {

@@ -84,6 +84,7 @@ func StartStorage(config StorageConfig) (*Storage, error) {
 		return nil, err
 	}
 	s.goroutines.Go(s.superviseInstance)
+	s.goroutines.Go(func() { s.checkPeerReleases(s.lifetime) })
 	return s, nil
 }
 

@@ -3,7 +3,6 @@
 //
 // Invariants:
 //   - The selected cluster is named by more than half of the addresses that name any.
-//   - No cluster is selected against more addresses of a release that names none.
 //   - An address that fails keeps its last vote, so a fault resolves no conflict.
 //   - A silent address delays the selection by at most the grace period after the first answer. Until that
 //     answer, the addresses that have failed are asked again, and the sample grows.
@@ -15,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -23,7 +21,6 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/transport"
-	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
@@ -36,17 +33,13 @@ const (
 	sampleGrowthFactor = 4
 )
 
-// UnnamedClusterID is the result of a Query for a server that has reached a cluster, but whose release names none.
-// Such servers may belong to any cluster, as in a rolling upgrade, so they conflict with none.
-const UnnamedClusterID = math.MaxUint64
-
 // ErrConflict means that the addresses name several clusters, none of which has a majority.
 var ErrConflict = errors.New("the addresses belong to different clusters, and none has a majority")
 
 // Answer is the response of one address.
 type Answer[T any] struct {
 	Address string
-	// ClusterID is 0 if the server has reached no cluster, or if its release names none.
+	// ClusterID is 0 if the server has reached no cluster.
 	ClusterID uint64
 	Value     T
 }
@@ -67,8 +60,6 @@ type Selector[T any] struct {
 	ConfirmedGracePeriod time.Duration
 
 	votes map[string]uint64
-	// unnamedVotes has the addresses whose last answer was UnnamedClusterID.
-	unnamedVotes map[string]bool
 }
 
 // outcome is an answer, an error, or the IP addresses of a host name.
@@ -81,7 +72,7 @@ type outcome[T any] struct {
 }
 
 // Select asks addresses concurrently, and each IP address of a name that has several in network. It returns the
-// answers of the selected cluster in order of arrival or, if there are none or they are outvoted, those that name no cluster.
+// answers of the selected cluster in order of arrival or, if there are none, those that name no cluster.
 // Without an error there is at least one. Every query has ended when it returns.
 func (s *Selector[T]) Select(ctx context.Context, network transport.Network, addresses []string, query Query[T]) ([]Answer[T], error) {
 	var queries sync.WaitGroup
@@ -92,7 +83,7 @@ func (s *Selector[T]) Select(ctx context.Context, network transport.Network, add
 	defer close(returned)
 
 	if s.votes == nil {
-		s.votes, s.unnamedVotes = map[string]uint64{}, map[string]bool{}
+		s.votes = map[string]uint64{}
 	}
 	r := round[T]{Selector: s, isQueued: map[string]bool{}, hasOutcome: map[string]bool{}, err: errors.New("no address is known")}
 	r.enqueue(addresses)
@@ -178,10 +169,6 @@ func (r *round[T]) countOpenVotes() int {
 func (r *round[T]) record(ctx context.Context, result outcome[T]) {
 	r.pendingCount--
 	r.hasOutcome[result.Address] = true
-	isUnnamed := result.ClusterID == UnnamedClusterID
-	if isUnnamed {
-		result.ClusterID = 0
-	}
 	switch {
 	case len(result.resolved) > 1:
 		r.enqueue(result.resolved)
@@ -192,9 +179,6 @@ func (r *round[T]) record(ctx context.Context, result outcome[T]) {
 	case r.ClusterID != 0 && result.ClusterID != 0 && result.ClusterID != r.ClusterID:
 		r.recordFailure(ctx, fmt.Errorf("address=%s belongs to cluster_id=%016x, expected %016x", result.Address, result.ClusterID, r.ClusterID))
 	default:
-		if r.unnamedVotes[result.Address] = true; !isUnnamed {
-			delete(r.unnamedVotes, result.Address)
-		}
 		if r.votes[result.Address] = result.ClusterID; result.ClusterID == 0 {
 			delete(r.votes, result.Address)
 		}
@@ -240,17 +224,6 @@ func (r *round[T]) findLeader() (leaderID uint64, margin int) {
 	return leaderID, 2*voteCounts[leaderID] - len(r.votes)
 }
 
-// computeUnnamedLead returns the unnamed votes minus those of leaderID.
-func (r *round[T]) computeUnnamedLead(leaderID uint64) int {
-	lead := len(r.unnamedVotes)
-	for _, clusterID := range r.votes {
-		if clusterID == leaderID {
-			lead--
-		}
-	}
-	return lead
-}
-
 func (r *round[T]) listAnswers(clusterID uint64) []Answer[T] {
 	return slices.DeleteFunc(slices.Clone(r.answers), func(answer Answer[T]) bool { return answer.ClusterID != clusterID })
 }
@@ -259,22 +232,21 @@ func (r *round[T]) listAnswers(clusterID uint64) []Answer[T] {
 func (r *round[T]) isComplete() bool {
 	isOverdue := !r.graceDeadline.IsZero() && !time.Now().Before(r.graceDeadline)
 	leaderID, margin := r.findLeader()
-	unnamedLead, openCount := r.computeUnnamedLead(leaderID), r.countOpenVotes()
 	switch {
 	case r.pendingCount == 0, len(r.answers) == 0 && len(r.hasOutcome) == len(r.isQueued):
 		// Retries alone do not prolong a round.
 		return true
 	case r.ClusterID != 0:
 		return isOverdue || len(r.listAnswers(r.ClusterID)) > 0
-	case len(r.votes) == 0, unnamedLead > 0:
-		return isOverdue || len(r.listAnswers(0)) > 0 && unnamedLead > openCount
+	case len(r.votes) == 0:
+		return isOverdue
 	default:
-		return len(r.listAnswers(leaderID)) > 0 && (margin > openCount && unnamedLead+openCount <= 0 || margin > 0 && isOverdue)
+		return len(r.listAnswers(leaderID)) > 0 && (margin > r.countOpenVotes() || margin > 0 && isOverdue)
 	}
 }
 
 func (r *round[T]) finish() ([]Answer[T], error) {
-	if leaderID, margin := r.findLeader(); r.ClusterID == 0 && len(r.votes) > 0 && r.computeUnnamedLead(leaderID) <= 0 {
+	if leaderID, margin := r.findLeader(); r.ClusterID == 0 && len(r.votes) > 0 {
 		if margin <= 0 {
 			return nil, r.newConflictError()
 		}
@@ -286,14 +258,6 @@ func (r *round[T]) finish() ([]Answer[T], error) {
 		}
 	}
 	return nil, r.err
-}
-
-// GetListVote returns the result of a Query for a gateway that has sent its whole list.
-func GetListVote(list *wire.GatewayList) uint64 {
-	if list.ClusterId == 0 && len(list.Addresses) > 0 {
-		return UnnamedClusterID
-	}
-	return list.ClusterId
 }
 
 func (r *round[T]) newConflictError() error {

@@ -32,8 +32,6 @@ func querySpec(ctx context.Context, address string) (clusterID uint64, _ struct{
 	switch fields[0] {
 	case "refused":
 		err = errRefused
-	case "unnamed":
-		clusterID = UnnamedClusterID
 	case "denied":
 		err = errDenied
 	default:
@@ -72,9 +70,6 @@ func TestSelect(t *testing.T) {
 		"addresses of a name":        {addresses: "2/1ms 1/1h+1/2ms+1/3ms+1/4ms", expectedID: 1, expectedDuration: 4 * time.Millisecond},
 		"no cluster is no vote":      {addresses: "0/1ms 0/2ms 1/3ms", expectedID: 1, expectedDuration: 3 * time.Millisecond},
 		"no cluster named":           {addresses: "0/0s 1/1h", expectedID: 0, expectedDuration: time.Second},
-		"unnamed majority":           {addresses: "2/1ms unnamed/2ms unnamed/3ms unnamed/1h", expectedID: 0, expectedDuration: time.Second + time.Millisecond},
-		"fast named minority":        {addresses: "2/1ms 2/2ms unnamed/3ms unnamed/4ms unnamed/5ms", expectedID: 0, expectedDuration: 5 * time.Millisecond},
-		"half upgraded":              {addresses: "unnamed/1ms unnamed/2ms 1/3ms 1/4ms", expectedID: 1, expectedDuration: 4 * time.Millisecond},
 		"retries end with the round": {addresses: "refused/150ms/a refused/170ms/b 1/1h", expectedErr: context.DeadlineExceeded, expectedDuration: queryTimeout},
 		"denial is reported":         {addresses: "refused/1ms denied/2ms refused/3ms", expectedErr: errDenied, expectedDuration: 3 * time.Millisecond},
 		"cause precedes deadline":    {addresses: "refused/1ms 1/1h", timeout: time.Second, expectedErr: errRefused, expectedDuration: time.Second},

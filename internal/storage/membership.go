@@ -129,7 +129,6 @@ func (n *Node) adoptClusterState(state *wire.ClusterState, initialize func(*wire
 		n.scope.Fail(fmt.Errorf("%w: node_id=%016x is retired", ErrRejoin, n.id))
 		return &wire.AdminResponse{}
 	}
-	state = topology.RestoreDroppedFields(known, state)
 	// The cluster ID is durable before any replica exists, so a node never holds the replicas of
 	// one cluster while it is free to join another.
 	err := n.saveClusterState(state)

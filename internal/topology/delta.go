@@ -53,19 +53,6 @@ func replaceShards(state *wire.ClusterState, shards []*wire.ShardDescriptor) *wi
 	return replaced
 }
 
-// RestoreDroppedFields returns next with the fields of known, which may be nil, that release 8f21311 drops from a state that it forwards.
-func RestoreDroppedFields(known, next *wire.ClusterState) *wire.ClusterState {
-	if next.EntryVersion >= known.GetEntryVersion() {
-		return next
-	}
-	restored := replaceShards(next, next.Shards)
-	restored.EntryVersion = known.EntryVersion
-	if len(restored.Gateways) == 0 {
-		restored.Gateways = known.Gateways
-	}
-	return restored
-}
-
 // computeShardsDigest relies on a shard's config_index to identify its descriptor, which holds within a generation.
 func computeShardsDigest(shards []*wire.ShardDescriptor) uint64 {
 	encoded := make([]byte, 0, 16*len(shards))

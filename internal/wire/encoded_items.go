@@ -2,7 +2,6 @@ package wire
 
 import (
 	"iter"
-	"slices"
 	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -60,24 +59,6 @@ func (x *ResultDetail) IterateItems() iter.Seq[*Item] {
 				return
 			}
 		}
-	}
-}
-
-// deleteItems keeps the form of the page, and does not modify the memory of encoded items.
-func (x *ResultDetail) deleteItems(isDeleted func(*Item) bool) {
-	x.Items = slices.DeleteFunc(x.Items, isDeleted)
-	for item := range x.IterateItems() {
-		if !isDeleted(item) {
-			continue
-		}
-		var kept []byte
-		for item := range x.IterateItems() {
-			if !isDeleted(item) {
-				kept = AppendEncodedItem(kept, item)
-			}
-		}
-		x.SetEncodedItems(kept)
-		return
 	}
 }
 

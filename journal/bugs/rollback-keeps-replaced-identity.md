@@ -1,4 +1,4 @@
-# After a rollback, a disk that was replaced during the upgrade stays an active node (open)
+# After a rollback, a disk that was replaced during the upgrade stays an active node (obsolete)
 
 **Found by** a model-run test of the operator's tools.
 
@@ -12,6 +12,6 @@ admits the successor, which has already happened.
 shards whose nodes started once on an unmounted directory. `node remove` with the former ID restores the status and the guard, which was checked on bddeed1,
 and the rollback steps say so.
 
-**Test.** `TestExpectedFailureRollbackInheritsReplacedIdentity` shows the state that the earlier release inherits.
+**Outcome.** A rollback now goes to beb1449a, which retires the former identity. See [supported releases](../supported-releases.md).
 
 **Cost.** One command after such a rollback.

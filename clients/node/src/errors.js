@@ -44,8 +44,6 @@ const ERROR_TYPES = new Map([
   ["OVERLOADED", OverloadedError],
   ["UNAVAILABLE", UnavailableError],
 ]);
-/** The refusals of a sidecar of release bddeed1. Any other TRYAGAIN is the error of a script, which may have written. */
-const TRYAGAIN_REFUSAL_PATTERN = /^TRYAGAIN (not applied:|keys in several partitions) /;
 
 /**
  * Classifies an error reply, or a connection error that cannot have followed a write.
@@ -60,6 +58,5 @@ export function convertError(error, requestId = "") {
   }
   const code = error.message.split(" ", 1)[0];
   if (code === "OUTCOMEUNKNOWN") return new OutcomeUnknownError(error.message, requestId);
-  if (TRYAGAIN_REFUSAL_PATTERN.test(error.message)) return new UnavailableError(error.message);
   return new (ERROR_TYPES.get(code) ?? CommandError)(error.message);
 }

@@ -173,14 +173,6 @@ test("the sidecar's connection limit is a refusal", async (context) => {
   }
 });
 
-test("TRYAGAIN of an earlier sidecar is a refusal", async (context) => {
-  for (const writeReply of ["-TRYAGAIN not applied: the keys\r\n", "-TRYAGAIN keys in several partitions kept\r\n"]) {
-    const [stage, mock] = [new kvgate.Stage(), await startMock(context, writeReply)];
-    stage.incrby(randomUUID());
-    await assert.rejects(mock.client.run(stage), kvgate.UnavailableError);
-  }
-});
-
 test("a write that has failed without running is sent again", async (context) => {
   const stage = new kvgate.Stage();
   const count = stage.incrby(randomUUID());

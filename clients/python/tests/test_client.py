@@ -194,13 +194,6 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
             await self.run_stage(check)
             self.assertEqual(count.result(), b"2")
 
-    async def test_tryagain_of_an_earlier_sidecar_is_a_refusal(self):
-        for reply in (b"-TRYAGAIN not applied: the keys\r\n", b"-TRYAGAIN keys in several partitions kept\r\n"):
-            stage = kvgate.Stage()
-            stage.incrby(self.key)
-            with self.assertRaises(kvgate.UnavailableError):
-                await self.run_stage(stage, await self.start_mock(reply))
-
     async def test_unanswered_resolve_names_its_request_id(self):
         for reply in (None, b"-OUTCOMEUNKNOWN no quorum\r\n"):
             stage = kvgate.Stage()

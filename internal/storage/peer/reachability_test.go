@@ -3,8 +3,6 @@ package peer
 import (
 	"testing"
 	"time"
-
-	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // The control connection keeps working, as on a machine that has run out of source ports.
@@ -32,12 +30,4 @@ func TestFirstHeartbeatAfterPartitionReportsNoCut(t *testing.T) {
 			t.Error("a heartbeat after MinSilenceTimeout was not told of the cut")
 		}
 	})
-}
-
-func TestOnlyEarlierReleaseOmitsReads(t *testing.T) {
-	for entryVersion, expected := range map[uint32]bool{0: true, wire.EntryVersion3: true, wire.MaxEntryVersion: false} {
-		if omitsReads := decodeHealth(&wire.Heartbeat{MaxEntryVersion: entryVersion}).OmitsReads; omitsReads != expected {
-			t.Errorf("max_entry_version=%d: omits_reads=%t, expected %t", entryVersion, omitsReads, expected)
-		}
-	}
 }

@@ -51,18 +51,13 @@ func (s *State) GetCondition() health.Condition {
 
 // decodeHealth returns the sender's status.
 func decodeHealth(heartbeat *wire.Heartbeat) health.Status {
-	status := health.Status{
+	return health.Status{
 		Condition: heartbeat.Condition, IsStalled: heartbeat.DiskStalled, Space: decodeSpaceLevel(heartbeat),
 		HasWritePressure: heartbeat.WritePressure != "", HasBacklog: heartbeat.CompactionBacklog,
 		IsCongested: heartbeat.Congested, IsOverloaded: heartbeat.Overloaded, IsSaturated: heartbeat.Saturated,
 		SlowSyncPercent: heartbeat.SlowSyncPercent, PeakBlockedTime: time.Duration(heartbeat.PeakBlockedMs) * time.Millisecond,
-		SyncTime: time.Duration(heartbeat.SyncTimeMs) * time.Millisecond, OmitsReads: heartbeat.MaxEntryVersion < wire.EntryVersion4,
+		SyncTime: time.Duration(heartbeat.SyncTimeMs) * time.Millisecond,
 	}
-	if heartbeat.DiskSlow {
-		// An earlier release sends no condition.
-		status.Condition = max(status.Condition, health.Probation)
-	}
-	return status
 }
 
 func decodeSpaceLevel(heartbeat *wire.Heartbeat) health.SpaceLevel {

@@ -97,12 +97,6 @@ func assembleCommand(batch *kv.Batch, entry *raftpb.Entry, own *proposal) (*wire
 func (r *Replica) proposeFragments(current *Leadership) {
 	state := &r.proposals
 	for state.inFlightFragmentCount < maxInFlightFragments && (state.fragments.proposal != nil || len(state.queuedLarge) > 0) && r.canPropose() {
-		if state.fragments.proposal == nil && !wire.RuleFragments.IsActive(r.selectEntryVersion()) {
-			// A node from before fragments reports the same entry version, and would stop at one. The further
-			// proposal in flight keeps small writes from starving this one.
-			r.proposeWhole(current, &state.queuedLarge, maxInFlightProposals+1)
-			return
-		}
 		if state.fragments.proposal == nil {
 			if next := r.dequeueProposal(current, &state.queuedLarge); len(next.writes) > 0 && r.completeCommand(current, next) {
 				state.fragments = newFragmenter(next)

@@ -120,14 +120,14 @@ func (r *Replica) proposeQueued() {
 	if current.Descriptor.IsJoint() {
 		r.leaveJointConfiguration(current)
 	}
-	r.proposeWhole(current, &r.proposals.queued, maxInFlightProposals)
+	r.proposeWhole(current)
 	r.proposeFragments(current)
 }
 
-// proposeWhole proposes the writes of queue without fragments, until maxInFlightCount proposals are in flight.
-func (r *Replica) proposeWhole(current *Leadership, queue *[]*Write, maxInFlightCount int) {
-	for len(*queue) > 0 && len(r.proposals.inFlight) < maxInFlightCount && r.canPropose() {
-		if next := r.dequeueProposal(current, queue); len(next.writes) > 0 {
+// proposeWhole proposes the writes that need no fragments.
+func (r *Replica) proposeWhole(current *Leadership) {
+	for len(r.proposals.queued) > 0 && len(r.proposals.inFlight) < maxInFlightProposals && r.canPropose() {
+		if next := r.dequeueProposal(current, &r.proposals.queued); len(next.writes) > 0 {
 			r.propose(current, next)
 		}
 	}

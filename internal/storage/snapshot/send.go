@@ -53,8 +53,6 @@ func (t *Transfers) Send(follower Follower, takeSnapshot func() (*kv.Snapshot, e
 		return errors.New("the follower is unreachable")
 	}
 
-	// An earlier release needs each chunk in one message, although one row can exceed linkChunkBytes.
-	acceptsParts := remote.GetState().MaxEntryVersion >= wire.EntryVersion4
 	sentBytes, linkChunkBytes := uint64(0), firstChunkBytes
 	chunk := &wire.SnapshotChunk{
 		Envelope: t.config.Peers.BuildEnvelope(remote.ID), TransferId: rand.Uint64(), State: snapshot.State(), ToReplicaId: follower.ReplicaID,
@@ -71,22 +69,14 @@ func (t *Transfers) Send(follower Follower, takeSnapshot func() (*kv.Snapshot, e
 		}
 		wasCongested = isCongested
 		limiter := t.pacer.selectLimiter(isCongested)
-		chunkBytes := computeChunkBytes(limiter)
-		if !acceptsParts {
-			chunkBytes = min(chunkBytes, linkChunkBytes)
-		}
 		if len(unsent) == 0 {
-			unsent, err = snapshot.NextChunk(chunkBytes)
+			unsent, err = snapshot.NextChunk(computeChunkBytes(limiter))
 			if chunk.Last = errors.Is(err, io.EOF); err != nil && !chunk.Last {
 				t.HandleReadError(err)
 				return err
 			}
 		}
-		partBytes := len(unsent)
-		if acceptsParts {
-			partBytes = min(partBytes, linkChunkBytes)
-			chunkBytes = partBytes
-		}
+		partBytes := min(len(unsent), linkChunkBytes)
 		chunk.Data, unsent = unsent[:partBytes], unsent[partBytes:]
 		chunk.Continued = len(unsent) > 0
 		if err := WaitForBytes(t.config.Scope.Context(), limiter, partBytes); err != nil {
@@ -96,7 +86,7 @@ func (t *Transfers) Send(follower Follower, takeSnapshot func() (*kv.Snapshot, e
 		if err := t.sendChunk(channel, chunk); err != nil {
 			return err
 		}
-		linkChunkBytes = updateLinkChunkBytes(linkChunkBytes, chunkBytes, time.Since(sentAt))
+		linkChunkBytes = updateLinkChunkBytes(linkChunkBytes, partBytes, time.Since(sentAt))
 		sentBytes += uint64(partBytes)
 		follower.Progress.observeSentBytes(sentBytes)
 		t.config.SentBytes.Add(float64(partBytes))

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/testing/sim"
-	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // waitForCause returns once the status names expectedText as a cause of a shard's problem.
@@ -34,19 +33,5 @@ func TestStatusReportsPartitionBetweenFollowers(t *testing.T) {
 		s.waitForCause(time.Second, "cannot reach each other")
 		s.Network.Heal()
 		s.WaitHealthy(recoveryTimeout)
-	}, disableController)
-}
-
-// Release 8f21311 forwards a state without the fields that it does not know.
-func TestForwardedStateDoesNotLowerTheEntryVersion(t *testing.T) {
-	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
-		forwarded := s.Storage("s1").Node().ClusterState().CloneVT()
-		forwarded.Version, forwarded.EntryVersion = forwarded.Version+1, 0
-		if err := s.Call("s1", wire.Method_METHOD_PUSH_CLUSTER_STATE, forwarded, &wire.AdminResponse{}); err != nil {
-			t.Fatal(err)
-		}
-		if state := s.Storage("s1").Node().ClusterState(); state.Version != forwarded.Version || state.EntryVersion != wire.MaxEntryVersion {
-			t.Errorf("version=%d and entry_version=%d, expected %d and %d", state.Version, state.EntryVersion, forwarded.Version, wire.MaxEntryVersion)
-		}
 	}, disableController)
 }

@@ -51,8 +51,6 @@ _ERROR_TYPES: dict[str, type[KvgateError]] = {
     "UNAVAILABLE": UnavailableError,
     "TIMEOUT": DeadlineExceededError,
 }
-# The refusals of a sidecar of release bddeed1. Any other TRYAGAIN is the error of a script, which may have written.
-_TRYAGAIN_REFUSALS = ("TRYAGAIN not applied: ", "TRYAGAIN keys in several partitions ")
 
 
 def convert_error(error: Exception) -> KvgateError:
@@ -73,6 +71,4 @@ def convert_reply(error: Exception) -> KvgateError:
     message = f"{status_code} {error}" if status_code else str(error)
     if unknown := re.match(r"OUTCOMEUNKNOWN request_id=(.*?) index=", message):
         return OutcomeUnknownError(message, unknown[1])
-    if message.startswith(_TRYAGAIN_REFUSALS):
-        return UnavailableError(message)
     return _ERROR_TYPES.get(message.partition(" ")[0], CommandError)(message)
