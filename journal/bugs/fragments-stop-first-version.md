@@ -9,6 +9,6 @@
 **Fix.** Below entry version 2, a leader proposes a large request whole. Splits and Redis programs are newer than that commit too, and its heartbeats
 have no field that tells it from 8f21311. It was no release, so the docs name 8f21311 as the oldest for a rolling upgrade.
 
-**Test.** A test, which went with the [support of that release](../supported-releases.md),.
+**Test.** It went with the [support of that release](../supported-releases.md), and so did the fix.
 
 **Cost.** Until a cluster of 8f21311 switches its entry version, a large request delays the small ones behind it. Not measured.
