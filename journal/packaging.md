@@ -23,6 +23,10 @@ With readiness defined as "every shard is fully replicated", the disruption budg
 costs: one failed node makes every storage pod unready, each probe collects a report from every node, and readiness is up to 5 s old,
 so a failure in the 5 s before an eviction can be missed.
 
+Gateways have a Deployment per zone too. A single one gave them no `--zone`, so they counted as one zone and no client could prefer its own. Kubernetes copies a node's zone label
+to its pods only from 1.35, where that feature is beta (KEP-4742); on 1.30 to 1.34 the flag would be empty without any error. That label would also differ from the storage nodes' `kvgate/zone`.
+The cost is that a failed zone's gateways are not rescheduled elsewhere. The run below had the single Deployment.
+
 ## Check
 
 No container engine was available. The manifests were applied to a real kube-apiserver, controller manager and scheduler (1.34.3), in a

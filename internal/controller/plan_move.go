@@ -240,7 +240,7 @@ func (p *planner) lacksSpaceForReplica(node *nodePlan) bool {
 // chooseTarget returns the best eligible node to hold the shard together with others, or nil. It
 // prefers working links, then a low computePlacementCost, then successor, then few replicas and few new peers. It ignores the limits on
 // concurrent moves: waiting for the best node is better than enlarging the peer sets for good.
-// Only a repair may fill a disk, because isViable accepts a learner on a full disk for no other move.
+// It passes over a disk that the shard would fill, or that its repair would take past the repair limit.
 func (p *planner) chooseTarget(shard *shardPlan, others []*nodePlan, successor *nodePlan, isEligible func(*nodePlan) bool) *nodePlan {
 	// A new peer costs an eighth of a node's mean replica count, and a whole one past MaxPeerCount.
 	meanVoterCount := max(topology.ReplicationFactor*len(p.shards)/len(p.nodes), 1)
@@ -250,7 +250,8 @@ func (p *planner) chooseTarget(shard *shardPlan, others []*nodePlan, successor *
 		if !isEligible(node) || shard.descriptor.FindReplicaOnNode(node.Id) != nil {
 			continue
 		}
-		if shard.wouldFillDisk(node, 0) && len(shard.voters) >= topology.ReplicationFactor {
+		if isRepair := len(shard.voters) < topology.ReplicationFactor; isRepair && p.exceedsRepairLimit(shard, node, 0) ||
+			!isRepair && shard.wouldFillDisk(node, 0) {
 			continue
 		}
 		newPeerCount, exceedsLimit := p.countNewPeers(others, node)
@@ -287,6 +288,7 @@ func (p *planner) addLearner(shard *shardPlan, target *nodePlan, description str
 		return false
 	}
 	target.receivingCount++
+	target.incomingBytes += p.estimateSizeBytes(shard)
 	sender.sendingCount++
 	p.changeReplicas(shard, target.nodeView, &wire.ChangeReplicas{AddLearnerNodeId: target.Id}, description)
 	return true

@@ -224,7 +224,8 @@ func (p *planner) startRepair(shard *shardPlan) {
 		return
 	}
 	p.hasUrgentMoves = true
-	if p.addLearner(shard, target, "add a learner to replace a lost replica") {
+	// The repair waits for target's transfers. Its free space lacks a part of them already, so it may prove to have room.
+	if !p.exceedsRepairLimit(shard, target, target.incomingBytes) && p.addLearner(shard, target, "add a learner to replace a lost replica") {
 		p.addMember(shard, target)
 	}
 }

@@ -63,6 +63,8 @@ type nodePlan struct {
 	voterCount, peerCount, leaderCount int
 	// receivingCount and sendingCount are the learners that are catching up on and from this node.
 	receivingCount, sendingCount int
+	// storedBytes and incomingBytes are the sizes of the node's replicas that have their data, and of its other learners.
+	storedBytes, incomingBytes uint64
 	// isGaining and isMoveSource are true if a move in progress ends or starts here.
 	isGaining, isMoveSource bool
 	// newLeaderCount is the number of leadership transfers to this node in this round.
@@ -152,6 +154,7 @@ func newPlanner(view *clusterView, past *history, now time.Time) *planner {
 		p.maxShardSizeBytes = max(p.maxShardSizeBytes, sizeBytes)
 		p.inProgress = p.inProgress || shard.descriptor.IsJoint() && shard.isAvailable()
 	}
+	p.countReplicaBytes()
 	return p
 }
 

@@ -55,6 +55,9 @@ func (s *Service) collectStatus(state *wire.ClusterState) *wire.ClusterStatus {
 	status := summarizeStatus(view)
 	if status.Error == "" {
 		s.explainBlockedDrains(view, status)
+		if len(status.Problems) > 0 {
+			newPlanner(view, newHistory(s.config), time.Now()).explainBlockedRepairs(status)
+		}
 		status.ReporterName = s.config.NodeName
 		status.MayBeOutdated = !isStateCurrent || !slices.ContainsFunc(view.shards, func(shard *shardView) bool {
 			return shard.descriptor.ShardId == wire.MetadataShardID && shard.leader != nil

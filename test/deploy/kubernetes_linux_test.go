@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os/exec"
 	"path/filepath"
@@ -24,7 +25,8 @@ type workload struct {
 		Template    struct {
 			Metadata struct{ Labels map[string]string }
 			Spec     struct {
-				InitContainers []container `yaml:"initContainers"`
+				NodeSelector   map[string]string `yaml:"nodeSelector"`
+				InitContainers []container       `yaml:"initContainers"`
 				Containers     []container
 				Volumes        []struct {
 					Name   string
@@ -177,7 +179,7 @@ func (k *kubernetes) startReadyPod(directory string) *pod {
 	return started
 }
 
-func TestKubernetesManifestsFormAClusterAndGateRestarts(t *testing.T) {
+func newKubernetes(t *testing.T) *kubernetes {
 	if _, err := exec.LookPath("kubectl"); err != nil {
 		t.Skip("kubectl is not on PATH; `make deploy-tools` installs it")
 	}
@@ -185,6 +187,33 @@ func TestKubernetesManifestsFormAClusterAndGateRestarts(t *testing.T) {
 	for _, role := range []string{"storage", "gateway", "admin", "monitor"} {
 		k.directoryBySecret["kvgate-"+role] = filepath.Join(k.secrets, role)
 	}
+	return k
+}
+
+// mapZones returns the --zone of each workload in directory, by the Kubernetes zone of its nodes.
+func (k *kubernetes) mapZones(directory string) map[string]string {
+	zones := map[string]string{}
+	for _, object := range k.renderWorkloads(directory) {
+		created := k.createPod(object)
+		for _, argument := range created.Args {
+			if zone, isZone := strings.CutPrefix(argument, "--zone="); isZone {
+				zones[object.Spec.Template.Spec.NodeSelector["topology.kubernetes.io/zone"]] = strings.Join(created.expandLine([]string{zone}), "")
+			}
+		}
+	}
+	return zones
+}
+
+func TestKubernetesGatewaysHaveTheZonesOfTheStorageNodes(t *testing.T) {
+	k := newKubernetes(t)
+	storageZones, gatewayZones := k.mapZones("storage"), k.mapZones("gateway")
+	if len(storageZones) != 3 || !maps.Equal(gatewayZones, storageZones) {
+		t.Errorf("gateway_zones=%v, expected the three storage_zones=%v", gatewayZones, storageZones)
+	}
+}
+
+func TestKubernetesManifestsFormAClusterAndGateRestarts(t *testing.T) {
+	k := newKubernetes(t)
 	var storagePods []*pod
 	for _, statefulSet := range k.renderWorkloads("storage") {
 		storagePods = append(storagePods, k.createPod(statefulSet))

@@ -1,4 +1,4 @@
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
-resources: [deployment.yaml, service.yaml, disruption-budget.yaml]
+resources: [service.yaml, disruption-budget.yaml, zone-a, zone-b, zone-c]
 components: [../common]

@@ -1,10 +1,11 @@
+# One zone's gateways. Before Kubernetes 1.35 a pod cannot read its node's zone, so each zone has a Deployment.
 apiVersion: apps/v1
 kind: Deployment
 metadata:
   name: kvgate-gateway
   labels: {app.kubernetes.io/name: kvgate, app.kubernetes.io/component: gateway}
 spec:
-  replicas: 3
+  replicas: 1
   minReadySeconds: 5
   strategy:
     rollingUpdate: {maxSurge: 25%, maxUnavailable: 0}
@@ -25,17 +26,12 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       # The preStop delay, 15 s to drain and 10 s to close.
       terminationGracePeriodSeconds: 35
-      topologySpreadConstraints:
-        - maxSkew: 1
-          topologyKey: topology.kubernetes.io/zone
-          whenUnsatisfiable: ScheduleAnyway
-          labelSelector:
-            matchLabels: {app.kubernetes.io/name: kvgate, app.kubernetes.io/component: gateway}
       containers:
         - name: gateway
           image: kvgate
           args:
             - gateway
+            - --zone=$(ZONE)
             - --listen=:7406
             - --advertise=[$(POD_IP)]:7406
             - --admin-listen=:7407
@@ -45,6 +41,7 @@ spec:
             - --log-format=json
           env:
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+            - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['kvgate/zone']"}}}
           ports:
             - {name: protocol, containerPort: 7406}
             - {name: admin, containerPort: 7407}
