@@ -130,12 +130,6 @@ func (p *recoveryPlanner) planTrust(shard *shardView, earlier []shardRecovery) e
 	if len(recipients) == 0 {
 		return nil
 	}
-	// The shard needs entry version 4, which is the cluster's from then on.
-	for _, node := range p.view.nodes {
-		if err := checkRelease(node); err != nil && (!node.needsUpgrade || shard.descriptor.FindReplicaOnNode(node.Id) != nil) {
-			return err
-		}
-	}
 	for _, learner := range shard.learners {
 		// It may have committed entries that the survivors lack.
 		if err := checkLive([]*nodeView{learner.node}); err != nil {
@@ -156,7 +150,7 @@ func (p *recoveryPlanner) planTrust(shard *shardView, earlier []shardRecovery) e
 func (p *recoveryPlanner) planForce(shard *shardView) error {
 	survivor := shard.findBestSurvivor()
 	// A node that does not report may hold a newer descriptor, under which the shard has a quorum.
-	if err := cmp.Or(checkLive(p.view.nodes), checkRelease(survivor.node)); err != nil {
+	if err := checkLive(p.view.nodes); err != nil {
 		return err
 	}
 	target := p.chooseTarget(survivor.node)
@@ -191,14 +185,6 @@ func checkLive(nodes []*nodeView) error {
 		if node.isMissing() {
 			return newRequestError(wire.CodeConditionFailed, "node %q is down too; start it, or name it as lost", node.Name)
 		}
-	}
-	return nil
-}
-
-// checkRelease refuses a live node that would ignore the generation.
-func checkRelease(node *nodeView) error {
-	if node.isLive() && node.report.MaxEntryVersion < wire.EntryVersion4 {
-		return newRequestError(wire.CodeConditionFailed, "node %q runs an earlier release, with which the lost nodes' terms and versions would be reused; upgrade it first", node.Name)
 	}
 	return nil
 }

@@ -429,26 +429,6 @@ func TestLostNodeThatSurvivorsDoNotKnowQuarantinesItsData(t *testing.T) {
 	})
 }
 
-// The shards switch to entry version 4, so the spare s3 could take none of their replicas.
-func TestTrustSurvivorsAsksForUpgradeOfSpareNode(t *testing.T) {
-	isUpgraded := false
-	runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
-		s.addReadyStorage()
-		isUpgraded = true
-		s.CutPower("s0", "s1", "s2")
-		s.Restart("s0", "s1")
-		time.Sleep(3 * time.Second)
-		s.requireTrustError(`node "s3" runs an earlier release`, "s2")
-		s.Restart("s3")
-		s.requireRecovery("s2")
-		s.putVersioned(versionedKey)
-	}, disableController, func(_ string, config *node.StorageConfig) {
-		if !isUpgraded {
-			config.MaxEntryVersion = wire.EntryVersion3
-		}
-	})
-}
-
 // startSecondGroup restarts s1 and s2 after the command, cut off from the survivors. They had demoted s0, so they serve without it.
 func (s *scenario) startSecondGroup() (value int64) {
 	s.t.Helper()
