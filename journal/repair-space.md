@@ -23,6 +23,8 @@ All 2,208 promote their old replica when the zone returns. In the simulation (`T
 - 80% was the first proposal. The sizing guide lets tables take 1.25 of 1.5 TB, or 83%, so at 80% such a cluster could not repair one lost node. `TestLostNodeIsRepairedWithinTheLimit` has 1.2 TB a node.
 - Never repairing across zones was rejected: a cluster with the space would stay at two copies for no reason.
 - The metadata shard is exempt. It does not grow with the data, and every other repair needs it.
+- A node's first replica is exempt too. The first version had no such case, and a simulation failed: after most rows of a shard were deleted, its estimate still exceeded a replaced disk
+  that could hold the rest, so the repair never started. Each copy corrects its shard's estimate, so the error matters only where one shard is about as large as the disk.
 
 **Costs.** A replaced disk in a cluster that is over 85% full does not get all its shards back until the operator adds space; the status says so. The shards that were repaired
 drop their replica in the lost zone, and are copied back when it returns. Drains and rebalancing keep their own margin of 1.5 reserves.

@@ -12,9 +12,12 @@ import (
 // takes writes, and a full disk stops those of all its shards. See journal/repair-space.md.
 const maxRepairedDiskPercent = 85
 
-// estimateSizeBytes counts a shard that has not been measured as the largest.
+// estimateSizeBytes counts a data shard that has not been measured as the largest, and the metadata shard as empty.
 func (p *planner) estimateSizeBytes(shard *shardPlan) uint64 {
-	if sizeBytes, isKnown := shard.getSizeBytes(); isKnown || shard.descriptor.ShardId == wire.MetadataShardID {
+	if shard.descriptor.ShardId == wire.MetadataShardID {
+		return 0
+	}
+	if sizeBytes, isKnown := shard.getSizeBytes(); isKnown {
 		return sizeBytes
 	}
 	return p.maxShardSizeBytes
@@ -39,9 +42,10 @@ func (p *planner) countReplicaBytes() {
 
 // exceedsRepairLimit reports whether the node's replicas, with shard and incomingBytes, would take more than maxRepairedDiskPercent
 // of its usable space. That is the size of those it has plus its free space above the reserve, so other files on the disk do not count.
-// The metadata shard has no limit, because it does not grow with the data and every other repair needs it.
+// The metadata shard has no limit, because it does not grow with the data and every other repair needs it. Neither has a node's first
+// replica: it can stop no other shard's writes, and its estimate includes deleted rows that the copy omits.
 func (p *planner) exceedsRepairLimit(shard *shardPlan, node *nodePlan, incomingBytes uint64) bool {
-	if !node.hasKnownSpace() || shard.descriptor.ShardId == wire.MetadataShardID {
+	if !node.hasKnownSpace() || shard.descriptor.ShardId == wire.MetadataShardID || node.storedBytes+incomingBytes == 0 {
 		return false
 	}
 	usableBytes := node.storedBytes + node.report.DiskFreeBytes - min(node.report.DiskReserveBytes, node.report.DiskFreeBytes)

@@ -101,7 +101,7 @@ func TestMovesPreferSpaceToAZone(t *testing.T) {
 	}
 }
 
-func TestNoMoveFillsTheSoleSpare(t *testing.T) {
+func TestOnlyARepairFillsTheSoleSpare(t *testing.T) {
 	m, source, smallSpare, shard := newClusterWithSmallSpare(t)
 	m.setFreeBytes(m.state.Nodes[4], testReserveBytes/2)
 	source.State = wire.NodeState_NODE_STATE_DRAINING
@@ -109,10 +109,7 @@ func TestNoMoveFillsTheSoleSpare(t *testing.T) {
 	requireEqual(t, "the drain uses the small spare", shard.descriptor.FindReplicaOnNode(smallSpare.Id) != nil, false)
 	m.stopNode(source, false)
 	m.runFor(time.Minute)
-	requireEqual(t, "the repair uses the small spare", shard.descriptor.FindReplicaOnNode(smallSpare.Id) != nil, false)
-	m.setFreeBytes(smallSpare, 100<<30)
-	m.runFor(time.Minute)
-	requireEqual(t, "the repair uses the enlarged spare", shard.descriptor.FindReplicaOnNode(smallSpare.Id).IsVoter(), true)
+	requireEqual(t, "the repair uses the small spare", shard.descriptor.FindReplicaOnNode(smallSpare.Id).IsVoter(), true)
 }
 
 // The spare in the source's zone has the margin for one large shard and all small ones, but not for two large ones.
