@@ -46,6 +46,10 @@ The first test of this ran a writer against a real cluster, and passed with the 
 rarely fit between the reads of one frame. The present test applies the writes between the reads itself. It fails without
 the second read, and without the removal count.
 
+Keyv and Django's cache send their batches as `MULTI`, and Keyv hides the `CROSSSLOT`. Letting `split` cover transactions would have taken atomicity from the
+users of `split` who rely on it, so `split-transactions` is a third mode. A `WATCH` or a request ID shows that the client does need atomicity, and is never split.
+A failed partition gives its error to its own commands. One `PARTIAL` for the whole `EXEC` would have hidden which of them applied.
+
 ## Order in a pipeline
 
 This is about one partition; [order across partitions](redis-ordering.md) came later.

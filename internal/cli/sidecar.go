@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,7 +29,7 @@ type sidecarFlags struct {
 }
 
 func newSidecarCommand() *cobra.Command {
-	flags := sidecarFlags{crossPartition: newChoice("atomic", "split"), ordering: newChoice("connection", "partition")}
+	flags := sidecarFlags{crossPartition: newChoice(resp.CrossPartitionModeNames...), ordering: newChoice("connection", "partition")}
 	command := &cobra.Command{
 		Use:   "sidecar --seeds ADDRESSES",
 		Short: "Serve the Redis protocol and the HTTP API on top of the SDK",
@@ -63,7 +64,8 @@ func (f *sidecarFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.files.CAFile, "ca-file", "", "PEM `file` of a secure cluster's authority (default: the one in --credentials)")
 	flags.StringVar(&f.files.TokenFile, "token-file", "", "`file` with the tenant token that the sidecar presents to gateways")
 	flags.StringVar(&f.passwordFile, "password-file", "", "`file` of passwords, one per line, of which Redis and HTTP clients must present one")
-	flags.Var(f.crossPartition, "cross-partition", "atomic refuses MSET and DEL across partitions; split runs them, MGET and EXISTS partition by partition")
+	flags.Var(f.crossPartition, "cross-partition", "atomic refuses MSET, DEL and MULTI across partitions; "+
+		"split runs MSET, DEL, MGET and EXISTS partition by partition; split-transactions also MULTI, unless it has a WATCH")
 	flags.Var(f.ordering, "ordering", "connection applies a pipeline's commands in order, as Redis does; partition runs different partitions concurrently")
 	flags.DurationVar(&config.Redis.Timeout, "timeout", resp.DefaultTimeout, "limit of one Redis command, retries included")
 	flags.StringVar(&f.clientTimeout, "client-timeout", "auto",
@@ -104,7 +106,8 @@ func (f *sidecarFlags) validate() error {
 	}
 	config.Redis.ClientTimeout = clientTimeout
 	config.AdminAddress, config.Credentials = f.adminListen, f.credentials
-	config.Redis.SplitsAcrossPartitions, config.Redis.Version = f.crossPartition.value == "split", describeVersion()
+	config.Redis.CrossPartitionMode = resp.CrossPartitionMode(slices.Index(resp.CrossPartitionModeNames, f.crossPartition.value))
+	config.Redis.Version = describeVersion()
 	config.Redis.OrdersByPartition = f.ordering.value == "partition"
 	return f.loadSecrets()
 }

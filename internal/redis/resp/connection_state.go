@@ -39,7 +39,7 @@ var refusedStateMessages = map[stateSet]string{
 	stateClientTimeout:  "ERR an earlier KVGATE.CLIENTTIMEOUT of this connection was refused; send it with a number of milliseconds",
 	stateMulti:          "ERR an earlier MULTI of this connection was refused, so this command would run outside its transaction; send DISCARD",
 	stateOther:          "ERR an earlier RESET or unknown KVGATE command of this connection was refused; send RESET",
-	stateCrossPartition: "ERR an earlier KVGATE.CROSSPARTITION of this connection was refused; send it with ATOMIC or SPLIT",
+	stateCrossPartition: "ERR an earlier KVGATE.CROSSPARTITION of this connection was refused; send it with ATOMIC, SPLIT or SPLIT-TRANSACTIONS",
 }
 
 var errRepliesExpectedOff = errors.New("the client expects commands without replies")

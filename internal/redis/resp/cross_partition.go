@@ -33,12 +33,14 @@ var (
 	// snapshotRefusal is not Redis Cluster's TRYAGAIN, after which go-redis sends the whole pipeline again.
 	snapshotRefusal = wire.NewRefusal(wire.CodeUnavailable, admission.RetryAfter,
 		"keys in several partitions kept changing during repeated reads, so there is no atomic reply; give them one hash tag, or read them with separate commands")
+	droppedPartReply = encodeError("RESULTEXPIRED the command has run, but the replies of its transaction exceed %d bytes or the free memory",
+		maxCollectedBytes)
 	splitMemoryRefusal = wire.NewRefusal(wire.CodeOverloaded, quota.RetryAfter, "the sidecar's memory for commands across partitions is in use")
 )
 
 // A splitCommand is a command with keys in several partitions, as one command per partition.
 type splitCommand struct {
-	command *rediscmd.Command
+	isWrite bool
 	parts   []call
 	// partIndexes has the index in parts of each key.
 	partIndexes []int
@@ -60,50 +62,64 @@ func (r *partResult) isUnchangedSince(earlier *partResult) bool {
 		r.valueFingerprint != 0 && r.valueFingerprint == earlier.valueFingerprint && bytes.Equal(r.reply, earlier.reply)
 }
 
+// A CrossPartitionMode says which commands may run partition by partition, and so not atomically.
+type CrossPartitionMode int
+
+const (
+	// CrossPartitionAtomic splits nothing.
+	CrossPartitionAtomic CrossPartitionMode = iota
+	// CrossPartitionSplit splits MGET, MSET, DEL and EXISTS, as proxies for Redis do.
+	CrossPartitionSplit
+	// CrossPartitionSplitTransactions also splits EXEC, unless it has a WATCH or a request ID.
+	CrossPartitionSplitTransactions
+)
+
+// CrossPartitionModeNames is indexed by CrossPartitionMode.
+var CrossPartitionModeNames = []string{"atomic", "split", "split-transactions"}
+
 func (s *session) runCrossPartition(arguments [][]byte) {
-	isSplit := rediscmd.IsKeyword(arguments[1], "split")
-	if !isSplit && !rediscmd.IsKeyword(arguments[1], "atomic") {
-		s.replyError("ERR mode=%.64q is unknown, expected ATOMIC or SPLIT", arguments[1])
+	mode := slices.IndexFunc(CrossPartitionModeNames, func(name string) bool { return bytes.EqualFold(arguments[1], []byte(name)) })
+	if mode < 0 {
+		s.replyError("ERR mode=%.64q is unknown, expected ATOMIC, SPLIT or SPLIT-TRANSACTIONS", arguments[1])
 		return
 	}
-	s.settings.splitsAcrossPartitions = isSplit
+	s.settings.crossPartitionMode = CrossPartitionMode(mode)
 	s.confirmState(stateCrossPartition)
 }
 
 func (s *session) runAcrossPartitions(command *rediscmd.Command, arguments [][]byte) {
-	switch isSplit := s.settings.splitsAcrossPartitions; {
-	case command.KeyStep == rediscmd.TwoKeys:
-		s.replyError(messageCrossPartition)
-	case (len(arguments)-1)%command.KeyStep != 0:
+	switch {
+	case command.KeyStep != rediscmd.TwoKeys && (len(arguments)-1)%command.KeyStep != 0:
 		s.reply(rediscmd.AppendError(nil, rediscmd.DescribeWrongArity(command.Name)))
-	case command.Name == "msetnx":
+	case !isSplittable(command, arguments):
 		s.replyError(messageCrossPartition)
-	case isSplit:
-		s.runSplit(command, arguments, 0, s.runParts)
+	case s.settings.crossPartitionMode != CrossPartitionAtomic:
+		s.runSplit(len(arguments), func() *splitCommand { return splitByPartition(command, arguments, 0) }, s.runParts)
 	case command.IsWrite():
 		s.replyError("%s, or accept a non-atomic write with kvgate sidecar --cross-partition=split", messageCrossPartition)
 	default:
-		s.runSplit(command, arguments, wire.RedisFingerprint, s.readSnapshot)
+		s.runSplit(len(arguments), func() *splitCommand { return splitByPartition(command, arguments, wire.RedisFingerprint) }, s.readSnapshot)
 	}
 }
 
-func (s *session) runSplit(command *rediscmd.Command, arguments [][]byte, flags wire.RedisFlags, run func(*splitCommand) []byte) {
+// runSplit calls buildParts once there is memory for argumentCount arguments, and replies with the result of run.
+func (s *session) runSplit(argumentCount int, buildParts func() *splitCommand, run func(*splitCommand) []byte) {
 	s.flushPending()
-	if len(arguments) > unchargedArgumentCount {
+	if argumentCount > unchargedArgumentCount {
 		if refusal := s.pipeline.prepareToWait(); refusal != nil {
 			s.refuseCommand(refusal)
 			return
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), s.pipeline.shedder.limitTimeout(s.server.options.Timeout))
 		defer cancel()
-		sizeBytes := int64(len(arguments) * splitArgumentBytes)
+		sizeBytes := int64(argumentCount * splitArgumentBytes)
 		if s.server.splitMemory.Acquire(ctx, sizeBytes) != nil {
 			s.refuseCommand(splitMemoryRefusal)
 			return
 		}
 		defer s.server.splitMemory.Release(sizeBytes)
 	}
-	split := splitByPartition(command, arguments, flags)
+	split := buildParts()
 	if !s.pipeline.admit(split.parts[0].partitionKey, 0) {
 		s.server.stats.countFailure(wire.CodeOverloaded, 1)
 		s.reply(shedReply)
@@ -127,7 +143,7 @@ func (s *session) spreadRefusal(parts []call) {
 }
 
 func splitByPartition(command *rediscmd.Command, arguments [][]byte, flags wire.RedisFlags) *splitCommand {
-	split := &splitCommand{command: command}
+	split := &splitCommand{isWrite: command.IsWrite()}
 	indexesByPartition := make(map[string]int, len(arguments))
 	var partArguments [][][]byte
 	for argumentIndex, key := range command.IterateKeys(arguments) {
@@ -157,10 +173,15 @@ func (s *session) collectParts(split *splitCommand) (results []partResult, failu
 	collectedBytes := 0
 	err := s.pipeline.execute(slices.Clone(split.parts), false, func(finished *call) error {
 		results = append(results, partResult{reply: bytes.Clone(finished.reply), fingerprint: finished.fingerprint, valueFingerprint: finished.valueFingerprint})
+		isError := finished.reply[0] == rediscmd.TypeError
 		switch collectedBytes += len(finished.reply); {
-		case split.command.IsWrite():
+		case split.isWrite:
+			// Every part runs. Only a transaction's can return much.
+			if !isError && len(finished.reply) > splitArgumentBytes && (collectedBytes > maxCollectedBytes || !split.charge.TryAdd(len(finished.reply))) {
+				results[len(results)-1].reply = droppedPartReply
+			}
 			return nil
-		case finished.reply[0] == rediscmd.TypeError:
+		case isError:
 			failure = finished.reply
 		case collectedBytes > maxCollectedBytes:
 			failure = encodeError("ERR the reply exceeds the limit of %d bytes; ask for fewer keys", maxCollectedBytes)
@@ -179,12 +200,18 @@ func (s *session) collectParts(split *splitCommand) (results []partResult, failu
 	return results, failure
 }
 
-// runParts runs the parts independently. After a failed write, the error says that others may have applied.
+// runParts runs the parts independently.
 func (s *session) runParts(split *splitCommand) []byte {
 	results, failure := s.collectParts(split)
 	if failure != nil {
 		return failure
 	}
+	return split.mergeRepliesOrErrors(results)
+}
+
+// mergeRepliesOrErrors is mergeReplies, except that after a failed part, the error says that others may have applied.
+func (c *splitCommand) mergeRepliesOrErrors(results []partResult) []byte {
+	var failure []byte
 	failedCount := 0
 	for _, result := range results {
 		if result.reply[0] == rediscmd.TypeError {
@@ -195,7 +222,7 @@ func (s *session) runParts(split *splitCommand) []byte {
 		return encodeError("PARTIAL the command failed in %d of %d partitions and applied in the others; last error: %s",
 			failedCount, len(results), parseToken(failure).content)
 	}
-	return split.mergeReplies(results)
+	return c.mergeReplies(results)
 }
 
 // readSnapshot repeats a read until its results provably held at one moment. That is so if no part

@@ -196,6 +196,10 @@ func (s *session) dispatchData(command *rediscmd.Command, arguments [][]byte, re
 	switch {
 	case partitionKey != nil && !s.checkStates(keyCommandStates):
 	case s.transaction != nil:
+		if !isSinglePartition && !isSplittable(command, arguments) {
+			s.reject(messageCrossPartition)
+			return
+		}
 		s.queueCommand(command.GetFlags(arguments), arguments, partitionKey, isSinglePartition)
 	case !isSinglePartition && requestID != nil:
 		s.replyError("%s; a request ID covers one partition", messageCrossPartition)

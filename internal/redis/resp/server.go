@@ -48,10 +48,10 @@ type Options struct {
 	ClientTimeout time.Duration
 	// CheckPassword is nil if clients need not authenticate.
 	CheckPassword func(password []byte) bool
-	// SplitsAcrossPartitions lets MGET, MSET, DEL and EXISTS run partition by partition, as proxies for
-	// Redis do. That serves applications that write across partitions and halves the reads of an MGET,
-	// but such a command is not atomic, so it is off unless the user asks for it. See journal/redis.md.
-	SplitsAcrossPartitions bool
+	// CrossPartitionMode other than the default serves applications that write across partitions, such as Keyv and
+	// Django's cache, and halves the reads of an MGET. A split command or transaction is not atomic, so select it
+	// only for applications that do not rely on that. See journal/redis.md.
+	CrossPartitionMode CrossPartitionMode
 	// OrdersByPartition runs a connection's pipelined commands on different partitions concurrently, as
 	// proxies for Redis do. A pipeline then takes one round trip instead of one per write, but another
 	// client can see a later write without an earlier one, so it is off unless the user asks for it.

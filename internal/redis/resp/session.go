@@ -79,8 +79,8 @@ type settings struct {
 	// resemblesGoRedis is set by a HELLO in lower case, which go-redis 9 sends even if it does not name itself.
 	resemblesGoRedis bool
 	// declaredTimeout has the meaning of Options.ClientTimeout.
-	declaredTimeout        time.Duration
-	splitsAcrossPartitions bool
+	declaredTimeout    time.Duration
+	crossPartitionMode CrossPartitionMode
 	// ordersByPartition is pipeline.ordersByPartition for an action that does not set it, and outside actions.
 	ordersByPartition bool
 }
@@ -111,7 +111,7 @@ func (s *session) newResponseCharge() quota.Charge {
 }
 
 func (s *session) resetSettings() {
-	s.settings = settings{protocolVersion: 2, splitsAcrossPartitions: s.server.options.SplitsAcrossPartitions}
+	s.settings = settings{protocolVersion: 2, crossPartitionMode: s.server.options.CrossPartitionMode}
 	s.settings.declaredTimeout = s.server.options.ClientTimeout
 	s.updateClientTimeout()
 	s.setAuthenticated(s.server.options.CheckPassword == nil)

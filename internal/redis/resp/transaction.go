@@ -21,6 +21,8 @@ type transaction struct {
 	argumentCount int
 	scriptBytes   int
 	charge        quota.Charge
+	// isSplit is set if the commands have keys in several partitions.
+	isSplit bool
 	// isDoomed is set once a command has been rejected. EXEC then runs nothing.
 	isDoomed bool
 }
@@ -40,8 +42,18 @@ func (s *session) queueCommand(flags wire.RedisFlags, arguments [][]byte, partit
 		open.partitionKey = bytes.Clone(partitionKey)
 	}
 	if !isSinglePartition || partitionKey != nil && !bytes.Equal(partitionKey, open.partitionKey) {
-		s.reject(messageCrossPartition + ", or use a pipeline without MULTI")
-		return
+		switch {
+		case !s.checkStates(stateCrossPartition):
+			return
+		case s.watched.conditions != nil:
+			s.reject(messageCrossPartition + "; a transaction with WATCH is never split")
+			return
+		case s.settings.crossPartitionMode != CrossPartitionSplitTransactions:
+			s.reject(messageCrossPartition + ", use a pipeline without MULTI, " +
+				"or accept a non-atomic transaction with kvgate sidecar --cross-partition=split-transactions")
+			return
+		}
+		open.isSplit = true
 	}
 	if open.isDoomed {
 		s.reply(queuedReply)
@@ -94,6 +106,10 @@ func (s *session) executeTransaction(requestID []byte) {
 		s.replyError("EXECABORT Transaction discarded because of previous errors.")
 	case ended == nil:
 		s.replyError("ERR EXEC without MULTI")
+	case ended.isSplit && requestID != nil:
+		s.replyError("EXECABORT Transaction discarded because of: %s; a request ID covers one partition", messageCrossPartition)
+	case ended.isSplit:
+		s.runSplitTransaction(ended)
 	case ended.scripts != nil:
 		s.addJob(ended.partitionKey, &scriptJob{commands: ended.commands, scripts: ended.scripts, isTransaction: true, watches: watches, requestID: requestID})
 	case watches != nil:

@@ -3,11 +3,13 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
 
+import KeyvRedis from "@keyv/redis";
 import { RedisStore as SessionStore } from "connect-redis";
 import express from "express";
 import { rateLimit } from "express-rate-limit";
 import session from "express-session";
 import Redis from "ioredis";
+import Keyv from "keyv";
 import { RedisStore as RateLimitStore } from "rate-limit-redis";
 import { RateLimiterRedis } from "rate-limiter-flexible";
 import { createClient } from "redis";
@@ -80,4 +82,23 @@ test("connect-redis", async (context) => {
   await store.touch(stored.id, stored);
   await store.destroy(stored.id);
   assert.equal(await (await fetch(url, { headers })).json(), 1);
+});
+
+test("Keyv with split transactions", async (context) => {
+  const store = new KeyvRedis(process.env.REDIS_URL);
+  const cache = new Keyv({ store, namespace: "keyv" });
+  context.after(() => cache.disconnect());
+  const errors = [];
+  cache.on("error", (error) => errors.push(error));
+  await (await store.getClient()).sendCommand(["KVGATE.CROSSPARTITION", "SPLIT-TRANSACTIONS"]);
+
+  await cache.set("a", { count: 1 });
+  await cache.setMany([{ key: "b", value: 2, ttl: 1_000_000 }, { key: "c", value: 3 }]);
+  assert.deepEqual(await cache.getMany(["a", "b", "c", "d"]), [{ count: 1 }, 2, 3, undefined]);
+  assert.equal(await cache.deleteMany(["a", "b"]), true);
+  assert.deepEqual(await cache.hasMany(["a", "b", "c"]), [false, false, true]);
+  await cache.set("d", 4);
+  await cache.clear();
+  assert.deepEqual(await cache.hasMany(["c", "d"]), [false, false]);
+  assert.deepEqual(errors, []);
 });

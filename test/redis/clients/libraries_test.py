@@ -81,6 +81,16 @@ class LibraryTest(unittest.TestCase):
         self.assertRaisesRegex(redis.RedisError, "different partitions", cache.delete_many, ["a", "b"])
         self.assertRaisesRegex(redis.RedisError, "does not support", cache.clear)
 
+    def test_django_cache_with_split_transactions(self) -> None:
+        cache = RedisCache(REDIS_URL, {"KEY_PREFIX": self.key})
+        # The pool has one connection, which the cache then reuses.
+        cache._cache.get_client(write=True).execute_command("KVGATE.CROSSPARTITION", "SPLIT-TRANSACTIONS")
+        values = {"a": 1, "b": 2}
+        cache.set_many(values)
+        self.assertEqual(cache.get_many(values), values)
+        cache.delete_many(values)
+        self.assertEqual(cache.get_many(values), {})
+
 
 if __name__ == "__main__":
     unittest.main()
