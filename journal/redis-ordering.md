@@ -84,3 +84,23 @@ Starting from the previous pipeline's lookahead, with a factor of 3, gave 2.8 op
 "resp: start from the previous pipeline's lookahead" has that, and "resp: remove the carried lookahead, which saved operations but no CPU" removes it.
 
 Ordered writes are as slow as before, 6 times slower than unordered ones, for the reason above. One takes about 1.05 ms with 4 connections, which is the latency of a single SDK put.
+
+## The wait on a shared connection
+
+ioredis, node-redis and Lettuce put all callers of a process on one connection. At four times the rate of sequential writes for 15 s, p99 was 21 to 34 s with no
+refusal: `--timeout` bounded a round trip, and the sidecar's own limit counts waiting connections, of which there was one.
+
+The wait must be bounded for such callers, but a bulk load of any length must complete, and both are a socket full of commands.
+
+| Rule | Why not |
+| --- | --- |
+| Refuse whatever has waited for `--timeout` | Fails every long bulk load |
+| Exempt a backlog that starts with a large read | One burst of callers, or one large value, starts like that too |
+| Use the kernel's timestamps or the socket's queue length | Both stop at the socket's buffer, which an overload fills within the limit |
+| **Receive ahead, and refuse only while input keeps arriving** | Chosen |
+
+The first three were rejected on paper. Once an input is 20 ms old, the session empties the socket every 20 ms into at most 16 MiB, which gives each part an arrival time. A bulk load
+has then arrived at once, or has filled that memory. A program that generates one slowly keeps arriving too, but its blocks end inside commands, whereas a library writes whole ones.
+A generator that is slower than about 10 MB/s, flushes each command and still outruns the cluster cannot be told from callers. It must declare `KVGATE.CLIENTTIMEOUT 0`.
+
+The refusal covers the whole backlog, because no command may overtake a refused write. The connection then starts again with an empty queue, so the cluster stays busy.

@@ -34,3 +34,26 @@ func (c *arrivalClock) recordAnswer(now time.Time, hasUnreadInput func() bool) {
 		c.unreadSince = time.Time{}
 	}
 }
+
+// inputTiming is what a session knows about the wait of its input.
+type inputTiming struct {
+	arrivals arrivalClock
+	backlog  backlogMonitor
+	// queuedAt is when the current input itself arrived. pipeline.arrivedAt can be earlier: it is that of a long pipeline's start.
+	queuedAt time.Time
+	// sampledAt is the time of the backlog's latest sample.
+	sampledAt time.Time
+}
+
+// recordArrival precedes the commands of an input.
+func (s *session) recordArrival() {
+	now := time.Now()
+	s.queuedAt = s.input.queuedAt
+	if s.arrivals.unreadSince.IsZero() {
+		s.queuedAt = now
+		s.backlog = backlogMonitor{}
+	}
+	isBehind := s.reader.wasFilled || s.reader.recentBytes >= minSplitBytes && s.input.hasUnreadData()
+	s.pipeline.arrivedAt = s.arrivals.recordRead(now, isBehind)
+	s.pipeline.silentSince = now
+}

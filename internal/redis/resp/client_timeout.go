@@ -65,6 +65,11 @@ func (s *settings) findClientTimeout() clientTimeout {
 	}
 }
 
+// mayBeShared is false if the client has declared how long it waits, or its library gives each caller a connection.
+func (s *settings) mayBeShared() bool {
+	return s.declaredTimeout == 0 && !strings.HasPrefix(s.libraryName, "redis-py") && !strings.HasPrefix(s.libraryName, "go-redis")
+}
+
 // computeDeadlines returns when the last round trip may start and must end, for commands that arrived at arrivedAt on a
 // connection that has sent no reply since silentSince. t must not be zero.
 func (t clientTimeout) computeDeadlines(arrivedAt, silentSince time.Time) (startBy, endBy time.Time) {

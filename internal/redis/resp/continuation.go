@@ -99,7 +99,7 @@ func (s *session) finishInput() bool {
 
 // readContinuation reports whether the reader has received more of the current pipeline.
 func (s *session) readContinuation() bool {
-	if s.reader.hasPartialCommand() || s.input.hasSocketData() {
+	if s.reader.hasPartialCommand() || s.input.hasUnreadData() {
 		return s.readWithin(lingerTimeout) == nil
 	}
 	startedAt := time.Now()
@@ -138,7 +138,7 @@ func (s *session) refuseRestOfPipeline() {
 			return
 		default:
 			// Unread input or replies that the socket has not taken are signs of one long pipeline, which gets all its replies.
-			isCaughtUp := !s.reader.hasPartialCommand() && !s.input.hasSocketData() && s.writer.backlogBytes.Load() == 0
+			isCaughtUp := !s.reader.hasPartialCommand() && !s.input.hasUnreadData() && s.writer.backlogBytes.Load() == 0
 			if !s.readContinuation() {
 				return
 			}

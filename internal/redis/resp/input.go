@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"cmp"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -35,8 +36,17 @@ type input struct {
 	mutex       sync.Mutex
 	hasDeadline bool
 	// chunks is what readAhead has received and Read has not returned.
-	chunks [][]byte
+	chunks []inputChunk
 	charge quota.Charge
+	// receivedAt is when connection was last read. Later input arrives after it, unless that read left some.
+	receivedAt time.Time
+	// queuedAt is the earliest time at which the data of the latest Read can have arrived, if it was waiting.
+	queuedAt time.Time
+}
+
+type inputChunk struct {
+	data      []byte
+	arrivedAt time.Time
 }
 
 func (i *input) Read(buffer []byte) (int, error) {
@@ -50,13 +60,19 @@ func (i *input) Read(buffer []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	if len(i.chunks) == 0 {
+		i.queuedAt = i.receivedAt
 		return i.receiveLocked(buffer)
 	}
-	size := copy(buffer, i.chunks[0])
-	i.charge.Add(-size)
-	if i.chunks[0] = i.chunks[0][size:]; len(i.chunks[0]) == 0 {
-		i.chunks[0], i.chunks = nil, i.chunks[1:]
-		i.charge.Add(-chunkOverheadBytes)
+	i.queuedAt = i.chunks[0].arrivedAt
+	size := 0
+	for len(i.chunks) > 0 && size < len(buffer) {
+		copiedBytes := copy(buffer[size:], i.chunks[0].data)
+		size += copiedBytes
+		i.charge.Add(-copiedBytes)
+		if i.chunks[0].data = i.chunks[0].data[copiedBytes:]; len(i.chunks[0].data) == 0 {
+			i.chunks[0], i.chunks = inputChunk{}, i.chunks[1:]
+			i.charge.Add(-chunkOverheadBytes)
+		}
 	}
 	return size, nil
 }
@@ -64,6 +80,7 @@ func (i *input) Read(buffer []byte) (int, error) {
 func (i *input) receiveLocked(buffer []byte) (int, error) {
 	size, err := i.connection.Read(buffer)
 	if size > 0 {
+		i.receivedAt = time.Now()
 		i.writer.recordActivity()
 	}
 	return size, err
@@ -77,29 +94,34 @@ func (i *input) setDeadlineLocked(deadline time.Time) error {
 	return i.connection.SetReadDeadline(deadline)
 }
 
-// readAhead keeps what the socket has for later calls of Read. It returns false if there is no memory for that.
-func (i *input) readAhead() bool {
+// readAhead keeps what the socket has for later calls of Read, as far as maxBytes and the free memory allow.
+func (i *input) readAhead(maxBytes int) (sample inputSample) {
 	if !i.allowsReadAhead.Load() || !i.mutex.TryLock() {
-		return true
+		return sample
 	}
 	defer i.mutex.Unlock()
 	for buffer := []byte(nil); i.hasSocketData(); {
-		if i.charge.Pool.IsHeavy(nil, i.charge.Peer) || !i.charge.TryAdd(readAheadChunkBytes+chunkOverheadBytes) {
-			return false
+		if i.charge.Size() >= maxBytes || i.charge.Pool.IsHeavy(nil, i.charge.Peer) || !i.charge.TryAdd(readAheadChunkBytes+chunkOverheadBytes) {
+			sample.isTruncated = true
+			return sample
 		}
 		if buffer == nil {
 			buffer = make([]byte, readAheadChunkBytes)
 		}
 		// After an error, Read meets the end of the connection.
 		_ = i.setDeadlineLocked(time.Now().Add(memoryPollInterval))
+		arrivedAt := cmp.Or(sample.arrivedAt, i.receivedAt)
 		size, _ := i.receiveLocked(buffer)
 		if i.charge.Add(size - readAheadChunkBytes); size == 0 {
 			i.charge.Add(-chunkOverheadBytes)
 			break
 		}
-		i.chunks = append(i.chunks, bytes.Clone(buffer[:size]))
+		sample.arrivedAt, sample.isPartial = arrivedAt, buffer[size-1] != '\n'
+		i.chunks = append(i.chunks, inputChunk{bytes.Clone(buffer[:size]), arrivedAt})
 	}
-	return true
+	// The socket is empty, so later input arrives after this time.
+	i.receivedAt = time.Now()
+	return sample
 }
 
 // hasUnreadData reports whether Read would return data without waiting.

@@ -81,6 +81,8 @@ type pipeline struct {
 	shedder shedder
 	// sendReplies sends the replies that have been emitted, and reports whether there were any that it could send.
 	sendReplies func() bool
+	// checkBacklog, unless nil, returns a refusal if the current input has waited too long.
+	checkBacklog func() *wire.Result
 	// silentSince is when the current input or segment started, or sendReplies last sent something.
 	silentSince time.Time
 	// arrivedAt is when the current input arrived, from which clientTimeout counts.
@@ -147,13 +149,16 @@ func (p *pipeline) emitFinishedCalls(calls []call, emit func(*call) error) (coun
 }
 
 // prepareToWait precedes each round trip, and any other wait of a command. It sends the replies that are due. If the
-// connection is closing or the client is about to time out, it refuses the rest of the pipeline and returns that
+// connection is closing or its commands have waited too long, it refuses the rest of the pipeline and returns that
 // refusal, which the command must answer with.
 func (p *pipeline) prepareToWait() *wire.Result {
 	if time.Since(p.silentSince) >= p.server.options.Timeout/sendIntervalDivisor && p.sendReplies() {
 		p.silentSince = time.Now()
 	}
 	refusal := p.applyClientTimeout()
+	if refusal == nil && p.checkBacklog != nil {
+		refusal = p.checkBacklog()
+	}
 	if p.server.isDrainOver.Load() || p.shedder.isPasswordRemoved() || p.writer.getError() != nil {
 		refusal = closingRefusal
 	}

@@ -53,7 +53,7 @@ type session struct {
 	latestSegment *segment
 	sequences     sequenceTable
 	continuation  continuation
-	arrivals      arrivalClock
+	inputTiming
 	// emitReply is bound once, since a method value per batch would allocate.
 	emitReply func(*call) error
 	// err ends the session once the current command is handled.
@@ -95,6 +95,7 @@ func newSession(server *Server, connection net.Conn) *session {
 	s.writer.immediate, _ = connection.(immediateWriter)
 	s.writer.socket, _ = unwrapTLS(connection).(activityRecorder)
 	s.pipeline = pipeline{server: server, shedder: newShedder(server, connection), sendReplies: s.trySendOutput, writer: &s.writer, heldCharge: s.newResponseCharge()}
+	s.pipeline.checkBacklog = s.checkBacklog
 	s.pipeline.refusals = newRefusalView(&s.continuation.latestInputNumber)
 	s.pipeline.unresolved = &unresolvedSet{memory: &unresolvedMemory{serverBytes: &server.unresolvedBytes}}
 	s.emitReply = func(finished *call) error { return s.appendOutput(finished.reply) }
@@ -152,9 +153,7 @@ func (s *session) serve() error {
 func (s *session) answerInput() error {
 	s.acquireWorkspace()
 	defer s.releaseWorkspace()
-	s.pipeline.silentSince = time.Now()
-	isBehind := s.reader.wasFilled || s.reader.recentBytes >= minSplitBytes && s.input.hasUnreadData()
-	s.pipeline.arrivedAt = s.arrivals.recordRead(s.pipeline.silentSince, isBehind)
+	s.recordArrival()
 	parseErr := s.handleInput()
 	s.protectIfAuthenticated()
 	s.submitPending()

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"errors"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -115,7 +116,8 @@ func (w *writer) waitForCapacity() error {
 		return nil
 	}
 	for !w.hasCapacity() {
-		if stalledFor := w.getStallDuration(); stalledFor >= readAheadDelay && !w.input.readAhead() && stalledFor >= deadlockDelay {
+		stalledFor := w.getStallDuration()
+		if stalledFor >= readAheadDelay && w.input.readAhead(math.MaxInt).isTruncated && stalledFor >= deadlockDelay {
 			return errClientNotReading
 		}
 		time.Sleep(memoryPollInterval)

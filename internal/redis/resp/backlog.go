@@ -1,0 +1,73 @@
+package resp
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/quota"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	// A command may wait for maxWaitPercent of Options.Timeout behind those of other callers.
+	maxWaitPercent = 75
+	// maxSampledBytes bounds the input that a session receives ahead to learn its arrival times. A sender
+	// that gets this far ahead is limited by flow control alone, as in a bulk load.
+	maxSampledBytes = 16 << 20
+	// minSampleCount arrivals tell a stream of callers from a pipeline that a few other commands follow.
+	minSampleCount = 8
+)
+
+// A backlogMonitor tells why a connection has unexecuted input. One long pipeline must complete however long it takes.
+// Independent callers that share the connection keep arriving whatever the wait, so their commands must be refused.
+// The zero value has seen no input. See journal/redis-ordering.md.
+type backlogMonitor struct {
+	// sampleCount counts the samples that found new input, and partialCount those of them that ended inside a line.
+	sampleCount, partialCount int
+	// latestArrivalAt is the earliest time at which the input of the latest of them can have arrived.
+	latestArrivalAt time.Time
+	isBulkLoad      bool
+}
+
+// An inputSample describes the input that one call of input.readAhead has received.
+type inputSample struct {
+	// arrivedAt is zero if there was none.
+	arrivedAt time.Time
+	// isPartial is set if it ends inside a line, and isTruncated if more remains in the socket.
+	isPartial, isTruncated bool
+}
+
+func (m *backlogMonitor) addSample(sample inputSample) {
+	if !sample.arrivedAt.IsZero() {
+		m.sampleCount++
+		m.latestArrivalAt = sample.arrivedAt
+	}
+	if sample.isPartial {
+		m.partialCount++
+	}
+	// A shared connection sends whole commands, and a program that generates a bulk load sends blocks of a fixed size.
+	m.isBulkLoad = m.isBulkLoad || sample.isTruncated || m.sampleCount >= minSampleCount && 2*m.partialCount > m.sampleCount
+}
+
+// isOverdue reports whether commands that arrived at queuedAt must be refused at now.
+func (m *backlogMonitor) isOverdue(now, queuedAt time.Time, maxWait time.Duration) bool {
+	return !m.isBulkLoad && now.Sub(queuedAt) > maxWait && m.sampleCount >= minSampleCount && m.latestArrivalAt.Sub(queuedAt) > maxWait/2
+}
+
+// checkBacklog is pipeline.checkBacklog.
+func (s *session) checkBacklog() *wire.Result {
+	now := time.Now()
+	if s.backlog.isBulkLoad || now.Sub(s.queuedAt) < arrivalPrecision || !s.settings.mayBeShared() {
+		return nil
+	}
+	if now.Sub(s.sampledAt) >= arrivalPrecision {
+		s.sampledAt = now
+		s.backlog.addSample(s.input.readAhead(maxSampledBytes))
+	}
+	maxWait := s.server.options.Timeout / 100 * maxWaitPercent
+	if !s.backlog.isOverdue(now, s.queuedAt, maxWait) {
+		return nil
+	}
+	return wire.NewRefusal(wire.CodeOverloaded, quota.RetryAfter,
+		fmt.Sprintf("the commands of this connection have waited for more than %s, because they arrive faster than they can run in order", maxWait))
+}
