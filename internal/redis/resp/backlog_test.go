@@ -60,7 +60,8 @@ func TestSharedConnectionIsRefusedWhileItsCallersKeepArriving(t *testing.T) {
 		sentCounts <- sentCount
 	}()
 	replyCount := 1
-	for ; !strings.HasPrefix(c.expectLines("")[0], "-OVERLOADED"); replyCount++ {
+	for !strings.HasPrefix(c.expectLines("")[0], "-OVERLOADED") {
+		replyCount++
 	}
 	isRefused.Store(true)
 	c.expectLines(make([]string, <-sentCounts-replyCount)...)

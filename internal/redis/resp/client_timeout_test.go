@@ -110,3 +110,8 @@ func TestInvalidClientTimeoutFailsLaterCommands(t *testing.T) {
 	c := newFixture(t, Options{}).dial()
 	c.exchange("KVGATE.CLIENTTIMEOUT 5s;INCR a;KVGATE.CLIENTTIMEOUT 5000;INCR a", `-ERR timeout="5s"`, "-ERR an earlier KVGATE.CLIENTTIMEOUT", "+OK", ":1")
 }
+
+func TestScriptRunsWithinClientTimeoutFarBelowTimeout(t *testing.T) {
+	c := newFixture(t, Options{Timeout: time.Minute, ClientTimeout: 10 * time.Second}).dial()
+	c.exchange(incrementScript+"k", ":1")
+}

@@ -35,6 +35,7 @@ type scriptJob struct {
 
 	// These fields belong to the scheduler from submitJob until done is closed.
 	shedder  shedder
+	timeout  time.Duration
 	deadline time.Time
 	charge   quota.Charge
 	done     chan struct{}

@@ -23,7 +23,8 @@ type scriptScheduler struct {
 func (s *scriptScheduler) submitJob(partitionKey string, job *scriptJob) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	job.done, job.deadline = make(chan struct{}), time.Now().Add(job.shedder.limitTimeout(job.shedder.server.options.Timeout))
+	job.timeout = job.shedder.limitTimeout(job.shedder.server.options.Timeout)
+	job.done, job.deadline = make(chan struct{}), time.Now().Add(job.timeout)
 	if deadline := job.shedder.scope.deadline; !deadline.IsZero() && deadline.Before(job.deadline) {
 		job.deadline = deadline
 	}
@@ -69,7 +70,7 @@ func (s *scriptScheduler) takeBatch(partitionKey string, unfinished []*scriptJob
 
 // isNearDeadline reports whether a commit that starts at now would risk an unknown outcome.
 func (j *scriptJob) isNearDeadline(now time.Time) bool {
-	return j.deadline.Sub(now) < j.shedder.server.options.Timeout/4
+	return j.deadline.Sub(now) < j.timeout/4
 }
 
 // canShareCommit reports whether other can run with the automatic request ID, the deadline and the admission of j.
