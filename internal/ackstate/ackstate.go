@@ -87,7 +87,7 @@ func Open(memory Memory) (*File, error) {
 	}
 	slotCount := w.header.slotCount.Load()
 	isUsable := w.header.magic.Load() == layoutMagic && slotCount <= uint64(len(w.slots))
-	if !isUsable || memory.Reserve(headerBytes+int(slotCount)*slotBytes) != nil {
+	if !isUsable || memory.Reserve(ComputeMemoryBytes(int(slotCount))) != nil {
 		w.header.magic.Store(0)
 		w.header.id.Store(max(rand.Uint64(), 1))
 		w.header.generation.Store(0)
@@ -103,6 +103,11 @@ func Open(memory Memory) (*File, error) {
 		}
 	}
 	return w, nil
+}
+
+// ComputeMemoryBytes returns the size of a Memory for slotCount replicas.
+func ComputeMemoryBytes(slotCount int) int {
+	return headerBytes + slotCount*slotBytes
 }
 
 // GetIdentity returns the random ID of the memory and the number of processes that have opened it, or zeros.
@@ -139,7 +144,7 @@ func (w *File) ClaimSlot(shardID, replicaID uint64) (*Slot, Record) {
 
 func (w *File) addSlotLocked() bool {
 	index := int(w.header.slotCount.Load())
-	if index == len(w.slots) || w.memory.Reserve(headerBytes+(index+1)*slotBytes) != nil {
+	if index == len(w.slots) || w.memory.Reserve(ComputeMemoryBytes(index+1)) != nil {
 		return false
 	}
 	w.slots[index].replicaID.Store(0)

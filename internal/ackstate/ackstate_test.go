@@ -2,6 +2,8 @@ package ackstate
 
 import (
 	"testing"
+
+	"github.com/kiwave/kvgate/internal/testing/heapmemory"
 )
 
 func requireOpen(t *testing.T, memory Memory) *File {
@@ -23,7 +25,7 @@ func requireRecord(t *testing.T, w *File, shardID, replicaID uint64, expected Re
 }
 
 func TestNextProcessReadsLastCompleteRecord(t *testing.T) {
-	memory := NewHeapMemory(1)
+	memory := make(heapmemory.Memory, ComputeMemoryBytes(1))
 	first := requireOpen(t, memory)
 	slot := requireRecord(t, first, 0, 1, Record{})
 	for index := range uint64(3) {
@@ -41,7 +43,7 @@ func TestNextProcessReadsLastCompleteRecord(t *testing.T) {
 }
 
 func TestReusedSlotHasNoRecord(t *testing.T) {
-	memory := NewHeapMemory(2)
+	memory := make(heapmemory.Memory, ComputeMemoryBytes(2))
 	w := requireOpen(t, memory)
 	released, unclaimed := requireRecord(t, w, 1, 1, Record{}), requireRecord(t, w, 2, 1, Record{})
 	released.Store(Record{1, 1, 1, 1, 5, 6})
@@ -61,7 +63,7 @@ func TestReusedSlotHasNoRecord(t *testing.T) {
 }
 
 func TestUnknownLayoutGetsNewIdentity(t *testing.T) {
-	memory := NewHeapMemory(1)
+	memory := make(heapmemory.Memory, ComputeMemoryBytes(1))
 	first := requireOpen(t, memory)
 	requireRecord(t, first, 1, 1, Record{}).Store(Record{1, 1, 1, 1, 5, 6})
 	memory[0]++

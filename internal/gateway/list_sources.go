@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/contexttime"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -58,7 +59,7 @@ func (g *Gateway) watchListSource(index int) {
 	g.repeatPoll(g.ctx, "gateways", func() error {
 		members := g.view.Load().membership
 		if members.version == 0 {
-			sleepContext(g.ctx, minPollBackoff)
+			contexttime.Sleep(g.ctx, minPollBackoff)
 			return nil
 		}
 		node, isNew := g.directory.sources.selectNode(index, members)
@@ -82,7 +83,7 @@ func (g *Gateway) watchListSource(index int) {
 			g.directory.sources.recordPoll(index, response, err)
 		}
 		if g.refreshDirectory(); isChanged {
-			sleepContext(g.ctx, addJitter(time.Duration(1+len(response.Addresses))*listIntervalPerGateway))
+			contexttime.Sleep(g.ctx, addJitter(time.Duration(1+len(response.Addresses))*listIntervalPerGateway))
 		}
 		return err
 	})

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/contexttime"
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -80,7 +81,7 @@ func (g *Gateway) repeatPolicyCheck() {
 				node.channel.Reset()
 			}
 		}
-		sleepContext(g.announcement, addJitter(policyRetryInterval))
+		contexttime.Sleep(g.announcement, addJitter(policyRetryInterval))
 	}
 }
 

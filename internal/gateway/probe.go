@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/contexttime"
 	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -97,7 +98,7 @@ func (g *Gateway) runProber() {
 		case <-g.prober.tickDue:
 		}
 		// The jitter keeps the probes from locking to the period of a CPU quota.
-		sleepContext(g.ctx, addJitter(health.ProbeInterval))
+		contexttime.Sleep(g.ctx, addJitter(health.ProbeInterval))
 		members, age := g.view.Load().membership, g.getAge(time.Now())
 		samples = members.sampleNodes(age, samples[:0])
 

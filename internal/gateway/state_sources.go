@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/contexttime"
 	"github.com/kiwave/kvgate/internal/seeds"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -92,7 +93,7 @@ func (g *Gateway) selectCluster() {
 // to another, while every node that does not fail has an old state, which lacks that change.
 func (g *Gateway) watchFailingNodes() {
 	for g.ctx.Err() == nil {
-		sleepContext(g.ctx, addJitter(singleSourceWait))
+		contexttime.Sleep(g.ctx, addJitter(singleSourceWait))
 		var polls sync.WaitGroup
 		for _, node := range g.view.Load().nodes {
 			if node.isFailing() {

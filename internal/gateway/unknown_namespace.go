@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/contexttime"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -62,7 +63,7 @@ func (g *Gateway) ConfirmConfig() bool {
 	if g.view.Load().version == 0 {
 		return false
 	}
-	sleepContext(g.ctx, configCheckInterval-now.Sub(g.startedAt)%configCheckInterval)
+	contexttime.Sleep(g.ctx, configCheckInterval-now.Sub(g.startedAt)%configCheckInterval)
 	check := g.waitForStateCheck(now, now.Add(stateCheckTimeout))
 	return check.hasMajority && check.revision <= g.view.Load().settings.revision
 }

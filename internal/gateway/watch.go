@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/contexttime"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -37,15 +38,8 @@ func (g *Gateway) repeatPoll(ctx context.Context, name string, poll func() error
 		if failureCount == 0 {
 			g.config.Logger.Info("watch failed; serving from cached state", "watch", name, "error", err)
 		}
-		sleepContext(ctx, addJitter(computeBackoff(failureCount, minPollBackoff, maxPollBackoff)))
+		contexttime.Sleep(ctx, addJitter(computeBackoff(failureCount, minPollBackoff, maxPollBackoff)))
 		failureCount++
-	}
-}
-
-func sleepContext(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/contexttime"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -38,7 +39,7 @@ func (t *Target) startSlowReaders(ctx context.Context) error {
 	}
 	for range t.config.SlowReaders {
 		t.goroutines.Go(func() {
-			for isActive := true; isActive; isActive = sleepContext(ctx, slowReadInterval) {
+			for isActive := true; isActive; isActive = contexttime.Sleep(ctx, slowReadInterval) {
 				t.readSlowly(ctx)
 			}
 		})
@@ -62,7 +63,7 @@ func (t *Target) readSlowly(ctx context.Context) {
 	for index := 0; index < slowReaderRequestCount && err == nil; index++ {
 		err = request.Write(conn)
 	}
-	for buffer := make([]byte, slowReadBytes); err == nil && sleepContext(ctx, slowReadInterval); {
+	for buffer := make([]byte, slowReadBytes); err == nil && contexttime.Sleep(ctx, slowReadInterval); {
 		_, err = conn.Read(buffer)
 	}
 }

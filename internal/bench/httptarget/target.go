@@ -17,6 +17,7 @@ import (
 
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/bench/target"
+	"github.com/kiwave/kvgate/internal/contexttime"
 	"github.com/kiwave/kvgate/internal/security"
 )
 
@@ -120,7 +121,7 @@ func (t *Target) dialGateway(ctx context.Context) (net.Conn, error) {
 
 // reconnectPeriodically empties every pool at the same instant, as the restart of a load balancer does.
 func (t *Target) reconnectPeriodically(ctx context.Context) {
-	for sleepContext(ctx, t.config.ReconnectPeriod) {
+	for contexttime.Sleep(ctx, t.config.ReconnectPeriod) {
 		t.closeIdleConnections()
 	}
 }
@@ -128,16 +129,6 @@ func (t *Target) reconnectPeriodically(ctx context.Context) {
 func (t *Target) closeIdleConnections() {
 	for _, instance := range t.clients {
 		instance.transport.CloseIdleConnections()
-	}
-}
-
-// sleepContext returns false if ctx ends first.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/contexttime"
 )
 
 const (
@@ -147,7 +149,7 @@ func waitForTransmission(ctx context.Context, getImpairment func() Impairment) I
 			}
 			wait, timeout = timeout, 2*timeout
 		}
-		if !sleepContext(ctx, wait) {
+		if !contexttime.Sleep(ctx, wait) {
 			return impairment
 		}
 	}
@@ -156,19 +158,8 @@ func waitForTransmission(ctx context.Context, getImpairment func() Impairment) I
 // writeDelayed drains chunks even after a failure, so that their sender never blocks.
 func writeDelayed(ctx context.Context, destination net.Conn, chunks <-chan delayedChunk) {
 	for chunk := range chunks {
-		if sleepContext(ctx, time.Until(chunk.dueAt)) {
+		if contexttime.Sleep(ctx, time.Until(chunk.dueAt)) {
 			_, _ = destination.Write(chunk.data) // The opposite direction detects a failed connection.
 		}
 	}
-}
-
-// sleepContext returns false if ctx ends first.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	if duration > 0 {
-		select {
-		case <-time.After(duration):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }

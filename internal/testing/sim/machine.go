@@ -11,6 +11,7 @@ import (
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/storage"
 	"github.com/kiwave/kvgate/internal/testing/faultfs"
+	"github.com/kiwave/kvgate/internal/testing/heapmemory"
 )
 
 var errKilled = errors.New("the simulated process was killed")
@@ -22,7 +23,7 @@ type machine struct {
 	disk        *DiskImage
 	clockOffset atomic.Int64
 	// witnesses has the memory of the current boot, by node ID.
-	witnesses map[uint64]ackstate.HeapMemory
+	witnesses map[uint64]heapmemory.Memory
 	// movedAddress is empty until MoveStorage.
 	movedAddress string
 	// syncHook, if set, runs at the start of each sync.
