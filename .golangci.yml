@@ -68,6 +68,7 @@ linters:
             - github.com/kiwave/kvgate/internal/admission
             - github.com/kiwave/kvgate/internal/balancer
             - github.com/kiwave/kvgate/internal/batchorder
+            - github.com/kiwave/kvgate/internal/contexttime
             - github.com/kiwave/kvgate/internal/quota
             - github.com/kiwave/kvgate/internal/health
             - github.com/kiwave/kvgate/internal/schedulerdelay

@@ -35,4 +35,5 @@ With a real cluster of bddeed1, a new storage node exited within 0.1 s and its d
 `make test-upgrade` builds beb1449a from the git history and replaces its processes one at a time, alternately with SIGTERM and SIGKILL: storage nodes first,
 storage nodes last, and with a rollback before the entry version rises. Each worker owns its keys and retries a write with one request ID until it has an
 outcome, so every result has one correct value and no history checker is needed. Workers also resend old writes throughout, which finds a request record
-that one release wrote and the other cannot match. The three scenarios take 25 s together on four cores.
+that one release wrote and the other cannot match. The three scenarios take 25 s together on four cores. With a planted bug that ignores
+request records from entry version 5 on, both upgrades failed at a counter, and the rollback passed.

@@ -169,7 +169,7 @@ func (w *worker) runStep(ctx context.Context) error {
 		requestID = fmt.Sprintf("%08x-%04x-7000-8000-%012x", time.Now().UnixMilli()>>16, 0, len(w.writes))
 	}
 	write := w.planWrite(key, requestID)
-	write.description += fmt.Sprintf(" of key=%v with request_id=%s", key, requestID)
+	write.description += fmt.Sprintf(" in partition_key=%s with request_id=%s", key.Partition, requestID)
 	w.writes = append(w.writes, write)
 	return write.checkResult(ctx)
 }
@@ -200,7 +200,7 @@ func (w *worker) planWrite(key client.Key, requestID string) call {
 		rows[key.Sort] = requestID
 	}
 	value := rows[key.Sort]
-	return call{"put", "", func(ctx context.Context) (string, error) { return "", w.rows.putRow(ctx, key, value, requestID) }}
+	return call{"put of " + key.Sort, "", func(ctx context.Context) (string, error) { return "", w.rows.putRow(ctx, key, value, requestID) }}
 }
 
 func (c redisClient) newCall(expected string, arguments ...any) call {
