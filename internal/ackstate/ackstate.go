@@ -86,15 +86,13 @@ func Open(memory Memory) (*File, error) {
 		unclaimed: map[replicaKey]*Slot{},
 	}
 	slotCount := w.header.slotCount.Load()
-	switch magic := w.header.magic.Load(); {
-	case magic != layoutMagic && magic != layout1Magic || slotCount > uint64(len(w.slots)) || memory.Reserve(headerBytes+int(slotCount)*slotBytes) != nil:
+	isUsable := w.header.magic.Load() == layoutMagic && slotCount <= uint64(len(w.slots))
+	if !isUsable || memory.Reserve(ComputeMemoryBytes(int(slotCount))) != nil {
 		w.header.magic.Store(0)
 		w.header.id.Store(max(rand.Uint64(), 1))
 		w.header.generation.Store(0)
 		w.header.slotCount.Store(0)
 		w.header.magic.Store(layoutMagic)
-	case magic == layout1Magic:
-		w.migrateLayout1(slotCount)
 	}
 	w.id, w.generation = w.header.id.Load(), w.header.generation.Add(1)
 	for index := range w.header.slotCount.Load() {
@@ -105,6 +103,11 @@ func Open(memory Memory) (*File, error) {
 		}
 	}
 	return w, nil
+}
+
+// ComputeMemoryBytes returns the size of a Memory for slotCount replicas.
+func ComputeMemoryBytes(slotCount int) int {
+	return headerBytes + slotCount*slotBytes
 }
 
 // GetIdentity returns the random ID of the memory and the number of processes that have opened it, or zeros.
@@ -141,7 +144,7 @@ func (w *File) ClaimSlot(shardID, replicaID uint64) (*Slot, Record) {
 
 func (w *File) addSlotLocked() bool {
 	index := int(w.header.slotCount.Load())
-	if index == len(w.slots) || w.memory.Reserve(headerBytes+(index+1)*slotBytes) != nil {
+	if index == len(w.slots) || w.memory.Reserve(ComputeMemoryBytes(index+1)) != nil {
 		return false
 	}
 	w.slots[index].replicaID.Store(0)

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/contexttime"
 	"github.com/kiwave/kvgate/internal/seeds"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -65,6 +66,9 @@ func (g *Gateway) selectCluster() {
 		if err == nil && response.State == nil {
 			err = fmt.Errorf("storage node %s belongs to no cluster", address)
 		}
+		if err == nil {
+			err = g.checkSeedRelease(ctx, address, response.State)
+		}
 		return response.State.GetClusterId(), response.State, err
 	}
 	ctx, cancel := context.WithCancel(g.ctx)
@@ -72,7 +76,7 @@ func (g *Gateway) selectCluster() {
 	var loggedConflict string
 	g.repeatPoll(ctx, "cluster_state", func() error {
 		answers, err := selector.Select(ctx, g.config.Network, g.config.Seeds, querySeed)
-		if errors.Is(err, seeds.ErrConflict) && err.Error() != loggedConflict {
+		if (errors.Is(err, seeds.ErrConflict) || errors.Is(err, wire.ErrUnsupportedRelease)) && err.Error() != loggedConflict {
 			loggedConflict = err.Error()
 			g.config.Logger.Warn("the gateway joins no cluster; correct --seeds or the nodes at those addresses", "error", err)
 		}
@@ -89,7 +93,7 @@ func (g *Gateway) selectCluster() {
 // to another, while every node that does not fail has an old state, which lacks that change.
 func (g *Gateway) watchFailingNodes() {
 	for g.ctx.Err() == nil {
-		sleepContext(g.ctx, addJitter(singleSourceWait))
+		contexttime.Sleep(g.ctx, addJitter(singleSourceWait))
 		var polls sync.WaitGroup
 		for _, node := range g.view.Load().nodes {
 			if node.isFailing() {
