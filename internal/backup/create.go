@@ -57,7 +57,9 @@ type fileBuffers struct {
 }
 
 // Create writes a backup of cluster to store, which must be empty unless the options continue a backup.
-func Create(ctx context.Context, cluster *Cluster, store objectstore.Store, options CreateOptions, progress *Progress) (*CreateResult, error) {
+func Create(
+	ctx context.Context, cluster *Cluster, store objectstore.Store, options CreateOptions, progress *Progress,
+) (*CreateResult, error) {
 	if err := cluster.checkReadable(); err != nil {
 		return nil, err
 	}
@@ -95,7 +97,8 @@ func (c *creation) newTakeoverError() error {
 
 // claimStore writes the header, or adopts the one that another process has written.
 func (c *creation) claimStore(ctx context.Context) error {
-	proposed := header{Identity: Identity{BackupID: Hex(max(rand.Uint64(), 1)), ClusterID: Hex(c.cluster.ID()), StartedAt: time.Now().UTC()}}
+	proposed := header{Identity: Identity{BackupID: Hex(max(rand.Uint64(), 1)), ClusterID: Hex(c.cluster.ID()),
+		StartedAt: time.Now().UTC()}}
 	config, err := c.cluster.FetchConfig(ctx)
 	if err != nil {
 		return fmt.Errorf("read the configuration: %w", err)
@@ -117,7 +120,8 @@ func (c *creation) claimStore(ctx context.Context) error {
 	case c.header.BackupID != proposed.BackupID && !c.Resume && !c.Worker.isSet():
 		return fmt.Errorf("%w: %s holds an unfinished backup; continue it with --resume, or choose another location", ErrConflict, location)
 	case c.header.ClusterID != proposed.ClusterID:
-		return fmt.Errorf("%w: %s is a backup of cluster_id=%s, but this is cluster_id=%s", ErrConflict, location, c.header.ClusterID, proposed.ClusterID)
+		return fmt.Errorf("%w: %s is a backup of cluster_id=%s, but this is cluster_id=%s", ErrConflict, location, c.header.ClusterID,
+			proposed.ClusterID)
 	case c.header.Namespace != c.Namespace:
 		return fmt.Errorf("%w: %s is a backup with --namespace=%q, not %q", ErrConflict, location, c.header.Namespace, c.Namespace)
 	}

@@ -37,7 +37,8 @@ func (c *Cluster) DropNamespace(ctx context.Context, name string) (DropResult, e
 	if namespace == nil {
 		return DropResult{}, fmt.Errorf("namespace=%.128q: %w", name, ErrNamespaceNotFound)
 	}
-	config, err = c.changeNamespaces(ctx, &wire.NamespaceChange{Action: &wire.NamespaceChange_DropNamespaceId{DropNamespaceId: namespace.Id}})
+	config, err = c.changeNamespaces(ctx,
+		&wire.NamespaceChange{Action: &wire.NamespaceChange_DropNamespaceId{DropNamespaceId: namespace.Id}})
 	if err != nil {
 		return DropResult{}, err
 	}

@@ -98,7 +98,9 @@ func groupEntries(entries []routedEntry) (groups [][]routedEntry) {
 
 // loadEntries sends one step to each shard that entries, in hash order, belong to, and returns
 // the log entries that applied the steps.
-func (r *restoration) loadEntries(ctx context.Context, restoreID uint32, entries []routedEntry) (positions []*wire.LoadPosition, err error) {
+func (r *restoration) loadEntries(
+	ctx context.Context, restoreID uint32, entries []routedEntry,
+) (positions []*wire.LoadPosition, err error) {
 	lastHash := slices.MaxFunc(entries, func(a, b routedEntry) int { return cmp.Compare(a.lastHash, b.lastHash) }).lastHash
 	for len(entries) > 0 {
 		hashRange := &wire.HashRange{First: entries[0].firstHash, Last: lastHash}
@@ -162,7 +164,9 @@ func (r *restoration) applyToShards(
 // applyToRange applies step to each shard that overlaps hashRange.
 func (r *restoration) applyToRange(ctx context.Context, hashRange *wire.HashRange, step *wire.NamespaceRestoreStep) error {
 	for hashRange != nil {
-		last, _, err := r.applyToPrefix(ctx, step.RestoreId, hashRange, func(uint64) (*wire.NamespaceRestoreStep, error) { return step, nil })
+		last, _, err := r.applyToPrefix(ctx, step.RestoreId, hashRange, func(uint64) (*wire.NamespaceRestoreStep, error) {
+			return step, nil
+		})
 		if err != nil {
 			return err
 		}
@@ -197,7 +201,9 @@ func (r *restoration) applyToPrefix(
 	return last, resultValue, nil
 }
 
-func (c *Cluster) sendRestoreStep(ctx context.Context, address string, hashRange *wire.HashRange, step *wire.RestoreStep) (*wire.Result, error) {
+func (c *Cluster) sendRestoreStep(
+	ctx context.Context, address string, hashRange *wire.HashRange, step *wire.RestoreStep,
+) (*wire.Result, error) {
 	value, err := step.MarshalVT()
 	if err == nil {
 		err = c.limiter.WaitN(ctx, min(len(value), maxMessageBytes))

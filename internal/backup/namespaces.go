@@ -50,7 +50,9 @@ func (f *namespaceFilter) deleteExcluded(entries *wire.BackupEntries) (deletedCo
 func (f *namespaceFilter) restrictConfig(current *wire.ClusterConfig, name string) (*wire.ClusterConfig, error) {
 	config := current.CloneVT()
 	config.Restores = nil
-	config.Namespaces = slices.DeleteFunc(config.Namespaces, func(namespace *wire.Namespace) bool { return !f.Included.Contains(namespace.Id) })
+	config.Namespaces = slices.DeleteFunc(config.Namespaces, func(namespace *wire.Namespace) bool {
+		return !f.Included.Contains(namespace.Id)
+	})
 	switch remaining := wire.CollectNamespaceIDs(config.Namespaces); {
 	case remaining.Covers(f.Included):
 		config.DroppedNamespaces = nil
@@ -63,7 +65,9 @@ func (f *namespaceFilter) restrictConfig(current *wire.ClusterConfig, name strin
 	// A restore can add only tokens whose namespaces exist.
 	if access := config.Access; access != nil {
 		access.Tokens = slices.DeleteFunc(access.Tokens, func(token *wire.Token) bool {
-			token.Namespaces = slices.DeleteFunc(token.Namespaces, func(granted string) bool { return config.FindNamespace(granted) == nil })
+			token.Namespaces = slices.DeleteFunc(token.Namespaces, func(granted string) bool {
+				return config.FindNamespace(granted) == nil
+			})
 			return len(token.Namespaces) == 0
 		})
 	}

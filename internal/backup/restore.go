@@ -118,7 +118,8 @@ func (r *restoration) runPhases(ctx context.Context) (RestoreResult, error) {
 	case len(pending) > 0 && loadErr != nil:
 		return RestoreResult{}, loadErr
 	case len(pending) > 0:
-		return RestoreResult{}, fmt.Errorf("%w: the shard of hash=%s has lost entries that the restore had loaded", ErrConflict, pending[0].First)
+		return RestoreResult{}, fmt.Errorf("%w: the shard of hash=%s has lost entries that the restore had loaded", ErrConflict,
+			pending[0].First)
 	case len(r.listPendingParts(Worker{})) > 0:
 		return RestoreResult{}, nil
 	}
@@ -167,14 +168,16 @@ func (r *restoration) checkShards() error {
 	for _, shard := range r.survey.shards {
 		switch state := shard.State; {
 		case !wire.RuleNamespaceLifeCycle.IsActive(state.EntryVersion):
-			return fmt.Errorf("%w: shard_id=%d has entry_version=%d; upgrade every storage node first, or use the executable of their release",
+			return fmt.Errorf("%w: shard_id=%d has entry_version=%d; upgrade every storage node first, or use the executable "+
+				"of their release",
 				ErrConflict, state.Shard.ShardId, state.EntryVersion)
 		case state.Restore.GetLocked() && state.Restore.BackupId != r.requested.BackupId && !r.DiscardUnfinished:
 			return newUnfinishedRestoreError(state.Restore.BackupId)
 		}
 	}
 	// The watermark belongs to the whole shard, so raising it would expire the request IDs of other namespaces early.
-	if watermark := time.UnixMilli(int64(watermarkMs)); !r.requested.IsWholeCluster && r.survey.getTime().Sub(watermark) < wire.RequestIDRetention {
+	watermark := time.UnixMilli(int64(watermarkMs))
+	if !r.requested.IsWholeCluster && r.survey.getTime().Sub(watermark) < wire.RequestIDRetention {
 		return fmt.Errorf("%w: the backup's clock had passed %s, which is in this cluster's future; check both clocks",
 			ErrConflict, watermark.Add(wire.RequestIDRetention).UTC().Format(time.RFC3339))
 	}
@@ -185,7 +188,8 @@ func (r *restoration) checkShards() error {
 // written to another shard since, so no run could ever finish them.
 func (r *restoration) refuseNonEmptyCluster(ctx context.Context, config *wire.ClusterConfig) error {
 	row := r.survey.foundRow
-	refusal := fmt.Errorf("%w: the cluster is not empty: it has partition_key=%.100q, sort_key=%.100q", ErrConflict, row.PartitionKey, row.SortKey)
+	refusal := fmt.Errorf("%w: the cluster is not empty: it has partition_key=%.100q, sort_key=%.100q", ErrConflict, row.PartitionKey,
+		row.SortKey)
 	if !r.requested.IsWholeCluster {
 		refusal = fmt.Errorf("%w: namespace=%q already exists", ErrConflict, r.requested.Namespaces[0].Namespace.Name)
 	}
@@ -199,7 +203,8 @@ func (r *restoration) refuseNonEmptyCluster(ctx context.Context, config *wire.Cl
 	}
 	for _, restore := range unfinished {
 		if r.survey.hasLoads(restore.Id) {
-			refusal = fmt.Errorf("%w; the restore of backup_id=%016x has loaded data, which 'kvgate namespace drop' deletes", refusal, restore.BackupId)
+			refusal = fmt.Errorf("%w; the restore of backup_id=%016x has loaded data, which 'kvgate namespace drop' deletes", refusal,
+				restore.BackupId)
 			continue
 		}
 		if err := r.cluster.discardRestore(ctx, restore); err != nil {
@@ -322,7 +327,8 @@ func (r *restoration) reportEarlierRestore(ctx context.Context) (RestoreResult, 
 	addsTokens := r.RestoreTokens && r.hasMissingToken(config)
 	if !r.Worker.isSet() {
 		if !addsTokens {
-			return RestoreResult{}, fmt.Errorf("%w: backup_id=%s has already been restored into this cluster; to repeat that, drop the namespaces first",
+			return RestoreResult{}, fmt.Errorf("%w: backup_id=%s has already been restored into this cluster; to repeat that, "+
+				"drop the namespaces first",
 				ErrConflict, r.source.manifest.BackupID)
 		}
 		survey, err := r.cluster.surveyShards(ctx, 0, wire.CollectNamespaceIDs(config.Namespaces), r.progress)
@@ -330,8 +336,8 @@ func (r *restoration) reportEarlierRestore(ctx context.Context) (RestoreResult, 
 			return RestoreResult{}, err
 		}
 		if survey.foundRow == nil && r.source.Summary().RowCount > 0 {
-			return RestoreResult{}, fmt.Errorf("%w: backup_id=%s has already been restored into this cluster, and its rows have been deleted or "+
-				"have expired; to repeat the restore, drop the namespaces first", ErrConflict, r.source.manifest.BackupID)
+			return RestoreResult{}, fmt.Errorf("%w: backup_id=%s has already been restored into this cluster, and its rows "+
+				"have been deleted or have expired; to repeat the restore, drop the namespaces first", ErrConflict, r.source.manifest.BackupID)
 		}
 	}
 	if addsTokens {

@@ -19,18 +19,21 @@ func (r *restoration) buildRequest() (*wire.NamespaceRestore, error) {
 	var names []string
 	for _, namespace := range config.Namespaces {
 		if names = append(names, namespace.Name); name == "" || namespace.Name == name {
-			requested.Namespaces = append(requested.Namespaces, &wire.RestoredNamespace{SourceId: namespace.Id, Namespace: namespace.CloneVT()})
+			requested.Namespaces = append(requested.Namespaces,
+				&wire.RestoredNamespace{SourceId: namespace.Id, Namespace: namespace.CloneVT()})
 		}
 	}
 	switch {
 	case requested.IsWholeCluster:
 		return requested, nil
 	case name == "" && len(names) != 1:
-		return nil, fmt.Errorf("%w: --into-namespace needs --namespace to select one of the backup's namespaces=%.500q", ErrInvalidOptions, names)
+		return nil, fmt.Errorf("%w: --into-namespace needs --namespace to select one of the backup's namespaces=%.500q",
+			ErrInvalidOptions, names)
 	case len(requested.Namespaces) == 0:
 		return nil, fmt.Errorf("%w: the backup has no namespace=%.128q, only %.500q", ErrInvalidOptions, name, names)
 	case r.RestoreTokens:
-		return nil, fmt.Errorf("%w: --restore-tokens applies only to a whole cluster; use 'kvgate token create' after the restore", ErrInvalidOptions)
+		return nil, fmt.Errorf("%w: --restore-tokens applies only to a whole cluster; use 'kvgate token create' after the restore",
+			ErrInvalidOptions)
 	}
 	restored := requested.Namespaces[0].Namespace
 	restored.Name = cmp.Or(r.IntoNamespace, restored.Name)
@@ -54,7 +57,8 @@ func (r *restoration) findExistingNamespaces(config *wire.ClusterConfig) *wire.N
 // listConflictingRestores returns the other restores that have reserved a requested name.
 func (r *restoration) listConflictingRestores(config *wire.ClusterConfig) (others []*wire.NamespaceRestore) {
 	for _, requested := range r.requested.ListNamespaces() {
-		if other := config.FindUnpublishedRestore(requested.Name); other != nil && other.Id != r.reserved.GetId() && !slices.Contains(others, other) {
+		if other := config.FindUnpublishedRestore(requested.Name); other != nil && other.Id != r.reserved.GetId() &&
+			!slices.Contains(others, other) {
 			others = append(others, other)
 		}
 	}
@@ -67,7 +71,8 @@ func (r *restoration) reserveNamespaces(ctx context.Context) error {
 	if requested.Id = r.reserved.GetId(); requested.IsWholeCluster {
 		lost := r.source.ListLostNamespaces()
 		for _, id := range slices.Sorted(maps.Keys(lost)) {
-			requested.Namespaces = append(requested.Namespaces, &wire.RestoredNamespace{SourceId: id, Namespace: &wire.Namespace{Name: lost[id]}})
+			requested.Namespaces = append(requested.Namespaces,
+				&wire.RestoredNamespace{SourceId: id, Namespace: &wire.Namespace{Name: lost[id]}})
 		}
 	}
 	config, err := r.cluster.changeNamespaces(ctx, &wire.NamespaceChange{Action: &wire.NamespaceChange_Reserve{Reserve: requested}})

@@ -13,7 +13,8 @@ func TestOnlyPartsThatEveryShardHasLoadedAreSkipped(t *testing.T) {
 	parts := []*part{{First: 1, Last: 10}, {First: 11, Last: 20}, {First: 21, Last: 30}, {First: 31, Last: 40}}
 	newShard := func(first, last uint64, restoreID uint32, loaded ...*wire.HashRange) *wire.OpenRangeResponse {
 		namespaces := &wire.ShardNamespaces{Restores: []*wire.ShardRestore{{RestoreId: restoreID, LoadedRanges: loaded}}}
-		return &wire.OpenRangeResponse{HashRange: &wire.HashRange{First: first, Last: last}, State: &wire.ShardState{Namespaces: namespaces}}
+		return &wire.OpenRangeResponse{HashRange: &wire.HashRange{First: first, Last: last},
+			State: &wire.ShardState{Namespaces: namespaces}}
 	}
 	survey := &shardSurvey{shards: []*wire.OpenRangeResponse{
 		newShard(1, 15, 7, &wire.HashRange{First: 11, Last: 15}),

@@ -3,6 +3,8 @@ package backup
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -18,27 +20,25 @@ type RowSink interface {
 }
 
 // VisitRows commits every row that has not expired, once, to one of several concurrent sinks. All rows of a
-// partition are from one snapshot, which is at least as recent as the call. It fails if a namespace is dropped meanwhile.
-func (c *Cluster) VisitRows(ctx context.Context, progress *Progress, newSink func() RowSink) error {
+// partition are from one snapshot, which is at least as recent as the call. names has the namespaces that the sinks
+// need, by ID; they can also get rows of others. It fails if one of names is dropped meanwhile.
+func (c *Cluster) VisitRows(ctx context.Context, names map[uint32]string, progress *Progress, newSink func() RowSink) error {
 	if err := c.checkReadable(); err != nil {
-		return err
-	}
-	before, err := c.FetchConfig(ctx)
-	if err != nil {
 		return err
 	}
 	readable, _ := c.excludeAbandonedShards([]*wire.HashRange{newFullRange()})
 	visit := func(ctx context.Context, source *snapshot) error {
-		for _, namespace := range before.Namespaces {
-			if source.State.Namespaces.GetDropped().Contains(namespace.Id) {
-				return fmt.Errorf("%w: namespace=%q was dropped after the start of the command", ErrConflict, namespace.Name)
+		for id, name := range names {
+			if source.State.Namespaces.GetDropped().Contains(id) {
+				return fmt.Errorf("%w: namespace=%q was dropped after the start of the command", ErrConflict, name)
 			}
 		}
 		sink := newSink()
 		defer sink.Close()
 		return source.copyRows(ctx, sink, progress)
 	}
-	return c.traverseRanges(ctx, readable, traversal{targetBytes: partBytes, rowsOnly: true, visit: visit})
+	namespaces := wire.NewNamespaceSet(slices.Collect(maps.Keys(names))...)
+	return c.traverseRanges(ctx, readable, traversal{targetBytes: partBytes, rowsOnly: true, namespaces: namespaces, visit: visit})
 }
 
 // copyRows leaves the last partition of each read uncommitted, because the next read may continue it.

@@ -25,7 +25,9 @@ type shardSurvey struct {
 
 // surveyShards also looks for a row of mustBeEmpty in the shards that have not started the restore with restoreID. It
 // changes nothing, so a restore that is aimed at a cluster in use does not interrupt it.
-func (c *Cluster) surveyShards(ctx context.Context, restoreID uint32, mustBeEmpty *wire.NamespaceSet, progress *Progress) (*shardSurvey, error) {
+func (c *Cluster) surveyShards(
+	ctx context.Context, restoreID uint32, mustBeEmpty *wire.NamespaceSet, progress *Progress,
+) (*shardSurvey, error) {
 	progress.StartPhase("check the cluster")
 	var mutex sync.Mutex
 	survey := &shardSurvey{}

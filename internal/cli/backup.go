@@ -88,7 +88,8 @@ func newBackupCommand() *cobra.Command {
 				result, err := backup.Create(ctx, cluster, store, options, &flags.progress)
 				switch {
 				case errors.Is(err, backup.ErrNotRecorded):
-					return exitError{err, exitDegraded, "Only the metric of the last backup is outdated. The command with --worker 1/1 records it."}
+					return exitError{err, exitDegraded,
+						"Only the metric of the last backup is outdated. The command with --worker 1/1 records it."}
 				case err != nil:
 					return classifyBackupError(err, "The backup is incomplete. Repeat the command with --resume to continue it.")
 				}
@@ -137,7 +138,8 @@ func newCreateKeyCommand() *cobra.Command {
 				return err
 			})
 			if errors.Is(err, fs.ErrExist) {
-				return exitError{fmt.Errorf("%s already exists", arguments[0]), exitConflict, "Nothing was changed. A backup may need that key."}
+				return exitError{fmt.Errorf("%s already exists", arguments[0]), exitConflict,
+					"Nothing was changed. A backup may need that key."}
 			} else if err != nil {
 				return err
 			}

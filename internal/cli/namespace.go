@@ -57,7 +57,8 @@ func newNamespaceListCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) error {
-				config, err := controller.FetchClusterConfig(ctx, pool, findStorageAddresses(ctx, pool, addresses), flags.selector.ClusterID)
+				config, err := controller.FetchClusterConfig(ctx, pool, findStorageAddresses(ctx, pool, addresses),
+					flags.selector.ClusterID)
 				if err != nil {
 					return newUnreachableError(err)
 				}
@@ -79,7 +80,8 @@ func newNamespaceDropCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drop NAME --yes",
 		Short: "Delete a namespace with all its data, or an unfinished restore into it",
-		Long: "Delete a namespace with its rows, lists and request records, and remove it from every token. Only a backup brings it back.\n" +
+		Long: "Delete a namespace with its rows, lists and request records, and remove it from every token. Only a backup " +
+			"brings it back.\n" +
 			"The command returns once no gateway can serve the namespace. The storage nodes then free its disk space in the background.\n" +
 			"If an unfinished restore has reserved NAME, the command discards that restore instead.",
 		Example: "  kvgate namespace drop chat-old --yes",

@@ -51,7 +51,8 @@ func newRestoreCommand() *cobra.Command {
 				reportLostNamespaces(command, source)
 				outcome := "is restored"
 				if !result.IsComplete {
-					outcome = fmt.Sprintf("is loaded in the share of worker %s, and is not restored until the others finish", options.Worker)
+					outcome = fmt.Sprintf("is loaded in the share of worker %s, and is not restored until the others finish",
+						options.Worker)
 				} else if result.Namespace != "" {
 					outcome = fmt.Sprintf("has been restored into namespace %s. The whole backup has", result.Namespace)
 				}
@@ -62,19 +63,22 @@ func newRestoreCommand() *cobra.Command {
 	flags.registerStorageTransfer(command)
 	location.register(command)
 	flags.registerNamespaceFilter(command, "restore only this namespace of the backup")
-	command.Flags().StringVar(&options.IntoNamespace, "into-namespace", "", "new `name` of the restored namespace (default its name in the backup)")
+	command.Flags().StringVar(&options.IntoNamespace, "into-namespace", "",
+		"new `name` of the restored namespace (default its name in the backup)")
 	command.Flags().BoolVar(&options.SkipPrecheck, "skip-precheck", false, "verify each file only when it is loaded, not also before the cluster is changed")
 	command.Flags().BoolVar(&options.KeepConfig, "keep-config", false, "keep the cluster's tenants and limits, and only add the backup's namespaces")
 	command.Flags().BoolVar(&options.RestoreTokens, "restore-tokens", false, "accept the backup's tenant tokens, including any that were revoked after it")
-	command.Flags().BoolVar(&options.DiscardUnfinished, "discard-unfinished", false, "delete the data of another unfinished restore into these namespaces")
+	command.Flags().BoolVar(&options.DiscardUnfinished, "discard-unfinished", false,
+		"delete the data of another unfinished restore into these namespaces")
 	return command
 }
 
 func classifyRestoreError(err error, result backup.RestoreResult) error {
 	switch {
 	case errors.Is(err, backup.ErrUnfinished) && result.Namespace != "":
-		return classifyTransferError(err, fmt.Sprintf("Repeat the command to continue the restore, or discard it with 'kvgate namespace drop %s --yes'.",
-			result.Namespace))
+		return classifyTransferError(err,
+			fmt.Sprintf("Repeat the command to continue the restore, or discard it with 'kvgate namespace drop %s --yes'.",
+				result.Namespace))
 	case errors.Is(err, backup.ErrUnfinished):
 		return classifyTransferError(err, "The cluster refuses clients until the restore has finished. Repeat the command to continue it.")
 	case errors.Is(err, backup.ErrTokensMissing):

@@ -9,7 +9,8 @@ import (
 func changeNamespaces(state *wire.ClusterState, change *wire.NamespaceChange) error {
 	if !wire.RuleNamespaceLifeCycle.IsActive(state.EntryVersion) {
 		return newRequestError(wire.CodeConditionFailed,
-			"the cluster has entry_version=%d, which can neither restore nor drop a namespace; upgrade every storage node first", state.EntryVersion)
+			"the cluster has entry_version=%d, which can neither restore nor drop a namespace; upgrade every "+
+				"storage node first", state.EntryVersion)
 	}
 	revised, err := topology.ChangeNamespaces(state.Config, change)
 	if err != nil {

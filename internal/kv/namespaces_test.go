@@ -22,7 +22,8 @@ func (f *fixture) applyIn(namespaceID uint32, operations ...*wire.Operation) []*
 }
 
 func (f *fixture) dropNamespace(id uint32) {
-	_, err := f.commitCommand(&wire.Command{TimeMs: f.timeMs, EntryVersion: wire.MaxEntryVersion, DroppedNamespaces: wire.NewNamespaceSet(id)})
+	_, err := f.commitCommand(&wire.Command{TimeMs: f.timeMs, EntryVersion: wire.MaxEntryVersion,
+		DroppedNamespaces: wire.NewNamespaceSet(id)})
 	requireNoError(f.t, err)
 }
 
@@ -137,11 +138,13 @@ func TestRestoreWritesOnlyItsNamespaceAndOnlyUntilItFinishes(t *testing.T) {
 		t.Fatalf("keys=%q are dead before their header is loaded", keys)
 	}
 	f.requireNamespaceStep(wire.CodeOK, header)
-	f.requireNamespaceStep(wire.CodeConditionFailed, f.newNamespaceLoad([]*wire.BackupRow{{NamespaceId: otherNamespaceID, PartitionKey: []byte("p"), Version: 1}}))
+	f.requireNamespaceStep(wire.CodeConditionFailed,
+		f.newNamespaceLoad([]*wire.BackupRow{{NamespaceId: otherNamespaceID, PartitionKey: []byte("p"), Version: 1}}))
 	requireCode(t, f.applyIn(otherNamespaceID, newPut("p", "", ""))[0], wire.CodeOK)
 	requireCode(t, f.read(newOperation(wire.OpGet, "p", "")), wire.CodeUnavailable)
 	f.requireNamespaceStep(wire.CodeConditionFailed, finish)
-	f.requireNamespaceStep(wire.CodeOK, &wire.NamespaceRestoreStep{Action: &wire.NamespaceRestoreStep_MarkLoaded{MarkLoaded: &wire.RestoreMark{}}})
+	f.requireNamespaceStep(wire.CodeOK,
+		&wire.NamespaceRestoreStep{Action: &wire.NamespaceRestoreStep_MarkLoaded{MarkLoaded: &wire.RestoreMark{}}})
 	f.requireNamespaceStep(wire.CodeOK, finish)
 
 	// Delayed copies of the steps change nothing.

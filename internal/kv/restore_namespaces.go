@@ -15,7 +15,8 @@ func (b *Batch) applyNamespaceStep(step *wire.NamespaceRestoreStep, hashRange *w
 	case current.GetIsFinished() && (step.GetStart() != nil || step.GetFinish()):
 		return &wire.Result{}, nil
 	case current.GetIsFinished():
-		return wire.NewFailure(wire.CodeConditionFailed, "shard_id=%d has finished restore_id=%d", b.state.Shard.ShardId, step.RestoreId), nil
+		return wire.NewFailure(wire.CodeConditionFailed, "shard_id=%d has finished restore_id=%d", b.state.Shard.ShardId,
+			step.RestoreId), nil
 	case step.GetStart() != nil:
 		return b.startRestore(step.RestoreId, current, step.GetStart())
 	case current == nil:
@@ -26,7 +27,8 @@ func (b *Batch) applyNamespaceStep(step *wire.NamespaceRestoreStep, hashRange *w
 	switch action := step.Action.(type) {
 	case *wire.NamespaceRestoreStep_Load:
 		var err error
-		if result, err = b.loadNamespaceEntries(action.Load, current.LoadedNamespaces, hashRange); err != nil || result.Code != wire.CodeOK {
+		result, err = b.loadNamespaceEntries(action.Load, current.LoadedNamespaces, hashRange)
+		if err != nil || result.Code != wire.CodeOK {
 			return result, err
 		}
 		if next.LastLoads, result.Value, err = b.recordLoad(next.LastLoads); err != nil {
@@ -60,9 +62,11 @@ func (b *Batch) startRestore(restoreID uint32, current *wire.ShardRestore, start
 	}
 	switch locked := state.Restore; {
 	case start.ExpectedLastVersion != nil && state.LastVersion > *start.ExpectedLastVersion:
-		return wire.NewFailure(wire.CodeConditionFailed, "a client has written to shard_id=%d since it was found empty", state.Shard.ShardId), nil
+		return wire.NewFailure(wire.CodeConditionFailed, "a client has written to shard_id=%d since it was found empty",
+			state.Shard.ShardId), nil
 	case locked.GetLocked() && locked.BackupId != start.DiscardedBackupId:
-		return wire.NewFailure(wire.CodeConditionFailed, "shard_id=%d is locked for backup_id=%016x", state.Shard.ShardId, locked.BackupId), nil
+		return wire.NewFailure(wire.CodeConditionFailed, "shard_id=%d is locked for backup_id=%016x", state.Shard.ShardId,
+			locked.BackupId), nil
 	case locked.GetLocked():
 		if err := b.discardEntries(); err != nil {
 			return nil, err
@@ -71,7 +75,8 @@ func (b *Batch) startRestore(restoreID uint32, current *wire.ShardRestore, start
 	}
 	// A script may have read a namespace that is loaded again after trust-survivors.
 	b.shard.restoreStepCount.Add(1)
-	b.setRestore(&wire.ShardRestore{RestoreId: restoreID, LoadedNamespaces: start.LoadedNamespaces, ReplacedNamespaces: start.ReplacedNamespaces})
+	b.setRestore(&wire.ShardRestore{RestoreId: restoreID, LoadedNamespaces: start.LoadedNamespaces,
+		ReplacedNamespaces: start.ReplacedNamespaces})
 	state.LastVersion = max(state.LastVersion, start.MinLastVersion)
 	state.RequestWatermarkMs = max(state.RequestWatermarkMs, start.MinRequestWatermarkMs)
 	return &wire.Result{}, nil
@@ -86,7 +91,8 @@ func (b *Batch) loadNamespaceEntries(encoded []byte, namespaces *wire.NamespaceS
 	isWritable := func(id uint32) bool { return namespaces.Contains(id) && !b.state.Namespaces.Dropped.Contains(id) }
 	if slices.ContainsFunc(entries.Rows, func(row *wire.BackupRow) bool { return !isWritable(row.NamespaceId) }) ||
 		slices.ContainsFunc(entries.Records, func(record *wire.BackupRecord) bool { return !isWritable(record.NamespaceId) }) {
-		return wire.NewFailure(wire.CodeConditionFailed, "shard_id=%d does not restore the namespace of an entry", b.state.Shard.ShardId), nil
+		return wire.NewFailure(wire.CodeConditionFailed, "shard_id=%d does not restore the namespace of an entry",
+			b.state.Shard.ShardId), nil
 	}
 	return b.loadEntries(entries, hashRange)
 }

@@ -151,7 +151,8 @@ func (c *Credentials) revalidateConnections() {
 	current, rotationCount := c.material.Load(), max(minRotationCount, len(c.connections)/rotationStepCount+1)
 	for conn, remote := range c.connections {
 		// A connection keeps its grant, which must not outlive the drop of one of its namespaces.
-		if grant, failure := c.checkPeer(remote, now); failure != nil || grant != nil && !slices.Equal(grant.Namespaces, remote.grant.Namespaces) {
+		grant, failure := c.checkPeer(remote, now)
+		if failure != nil || grant != nil && !slices.Equal(grant.Namespaces, remote.grant.Namespaces) {
 			invalid = append(invalid, conn)
 		} else if len(outdated) < rotationCount && !remote.isRotating && !current.isOwnConfig(conn.Config()) {
 			remote.isRotating, outdated = true, append(outdated, conn)

@@ -105,7 +105,8 @@ func ReviseConfig(current, requested *wire.ClusterConfig) (*wire.ClusterConfig, 
 	}
 	for _, namespace := range current.Namespaces {
 		if byName[namespace.Name] == nil {
-			return nil, newConfigError([]string{"namespaces"}, "namespace %q is missing; list it, or delete it with 'kvgate namespace drop'", namespace.Name)
+			return nil, newConfigError([]string{"namespaces"},
+				"namespace %q is missing; list it, or delete it with 'kvgate namespace drop'", namespace.Name)
 		}
 		byName[namespace.Name].Id = namespace.Id
 	}

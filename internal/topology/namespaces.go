@@ -36,7 +36,8 @@ func ChangeNamespaces(current *wire.ClusterConfig, change *wire.NamespaceChange)
 }
 
 func newUnfinishedRestoreError(name string, restore *wire.NamespaceRestore) error {
-	return fmt.Errorf("the restore of backup_id=%016x into namespace=%q has not finished; finish it, or discard it with 'kvgate namespace drop'",
+	return fmt.Errorf("the restore of backup_id=%016x into namespace=%q has not finished; finish it, or discard it "+
+		"with 'kvgate namespace drop'",
 		restore.BackupId, name)
 }
 
@@ -59,7 +60,8 @@ func reserveNamespaces(config *wire.ClusterConfig, requested *wire.NamespaceRest
 	}
 	isNew := len(restore.Namespaces) == 0
 	for _, added := range requested.CloneVT().Namespaces {
-		if slices.ContainsFunc(restore.Namespaces, func(reserved *wire.RestoredNamespace) bool { return reserved.SourceId == added.SourceId }) {
+		if slices.ContainsFunc(restore.Namespaces,
+			func(reserved *wire.RestoredNamespace) bool { return reserved.SourceId == added.SourceId }) {
 			continue
 		}
 		name := added.Namespace.GetName()

@@ -84,7 +84,8 @@ func TestEncryptedWorkersOutlastOutagesOfEveryS3Operation(t *testing.T) {
 	ctx := newTestContext(t)
 	s3, cluster := startSeaweedFS(ctx, t), startTransferCluster(t, 3, 4)
 	faults, endpoint := startFaultyS3(t, s3.EndpointURL())
-	cluster.environment = []string{"AWS_ENDPOINT_URL=" + endpoint, "AWS_ACCESS_KEY_ID=" + s3AccessKey, "AWS_SECRET_ACCESS_KEY=" + s3SecretKey}
+	cluster.environment = []string{"AWS_ENDPOINT_URL=" + endpoint, "AWS_ACCESS_KEY_ID=" + s3AccessKey,
+		"AWS_SECRET_ACCESS_KEY=" + s3SecretKey}
 	const location = "s3://" + s3Bucket + "/faults"
 	keyPath := filepath.Join(t.TempDir(), "key")
 	cluster.runCommand("", "backup", "create-key", keyPath)
@@ -92,7 +93,8 @@ func TestEncryptedWorkersOutlastOutagesOfEveryS3Operation(t *testing.T) {
 	runWorkers := func(workers []string, arguments ...string) {
 		var commands []*runningCommand
 		for _, worker := range workers {
-			commands = append(commands, cluster.startCommand("", append(slices.Clone(arguments), "--key-file="+keyPath, "--worker="+worker)...))
+			commands = append(commands,
+				cluster.startCommand("", append(slices.Clone(arguments), "--key-file="+keyPath, "--worker="+worker)...))
 		}
 		for _, command := range commands {
 			command.requireExit(0, "")

@@ -27,7 +27,7 @@ func Export(ctx context.Context, cluster *backup.Cluster, namespace string, outp
 	}
 	progress.StartPhase("export")
 	var outputMutex sync.Mutex
-	return cluster.VisitRows(ctx, progress, func() backup.RowSink {
+	return cluster.VisitRows(ctx, names, progress, func() backup.RowSink {
 		return &lineSink{namespaceNames: names, output: output, outputMutex: &outputMutex, progress: progress}
 	})
 }

@@ -136,7 +136,8 @@ func (s *bucketStore) List(ctx context.Context, directory string) iter.Seq2[Obje
 				}
 				restartTimeout()
 				// Consoles represent a directory as an empty object whose key ends with a slash.
-				if !strings.HasSuffix(info.Key, "/") && !yield(Object{Name: strings.TrimPrefix(info.Key, s.prefix), SizeBytes: info.Size}, nil) {
+				if !strings.HasSuffix(info.Key, "/") &&
+					!yield(Object{Name: strings.TrimPrefix(info.Key, s.prefix), SizeBytes: info.Size}, nil) {
 					return nil
 				}
 				options.StartAfter = info.Key

@@ -170,7 +170,8 @@ func TestRestoreThatFillsTheDisksCanBeDiscarded(t *testing.T) {
 }
 
 func TestBackupHasTheFormatOfTheClustersEntryVersion(t *testing.T) {
-	for entryVersion, expected := range map[uint32]int{wire.EntryVersion1: 1, wire.EntryVersion3: 3, wire.EntryVersion4: 3, wire.EntryVersion5: 4} {
+	for entryVersion, expected := range map[uint32]int{wire.EntryVersion1: 1, wire.EntryVersion3: 3, wire.EntryVersion4: 3,
+		wire.EntryVersion5: 4} {
 		t.Run(fmt.Sprint("entry_version=", entryVersion), func(t *testing.T) {
 			runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
 				store := s.writeBackup(backup.Options{})
@@ -184,7 +185,8 @@ func TestBackupHasTheFormatOfTheClustersEntryVersion(t *testing.T) {
 						}
 					}
 					s.requireNoError(store.Delete(t.Context(), "manifest.json"))
-					_, err := backup.Create(t.Context(), s.connectBackup(backup.Options{}), store, backup.CreateOptions{Resume: true}, &backup.Progress{})
+					_, err := backup.Create(t.Context(), s.connectBackup(backup.Options{}), store, backup.CreateOptions{Resume: true},
+						&backup.Progress{})
 					s.requireNoError(err)
 				}
 			}, func(_ string, config *node.StorageConfig) { config.MaxEntryVersion = entryVersion })
@@ -316,7 +318,8 @@ func TestRestoreDiscardsTheLockOfAnEarlierRelease(t *testing.T) {
 			value, err := step.MarshalVT()
 			s.requireNoError(err)
 			options := &wire.OperationOptions{HashRange: &wire.HashRange{First: 1, Last: math.MaxUint64}}
-			if result, err := s.Execute(s.FindLeader(1), &wire.Operation{Type: wire.OpRestore, Value: value, Options: options}); err != nil || result.Code != wire.CodeOK {
+			if result, err := s.Execute(s.FindLeader(1),
+				&wire.Operation{Type: wire.OpRestore, Value: value, Options: options}); err != nil || result.Code != wire.CodeOK {
 				t.Fatalf("result=%v, error=%v", result, err)
 			}
 		}

@@ -187,7 +187,8 @@ func TestRepairKeepsOnlyCorrectReplicaWhileItIsDown(t *testing.T) {
 		s.requireNoError(err)
 		cluster, err := backup.Connect(t.Context(), s.Pool, s.StorageAddresses(), backup.Options{RetryTimeout: 5 * time.Second})
 		s.requireNoError(err)
-		if _, err := backup.Create(t.Context(), cluster, store, backup.CreateOptions{}, &backup.Progress{}); err == nil || !strings.Contains(err.Error(), "corrupt data") {
+		if _, err := backup.Create(t.Context(), cluster, store, backup.CreateOptions{}, &backup.Progress{}); err == nil ||
+			!strings.Contains(err.Error(), "corrupt data") {
 			t.Errorf("a backup returned error=%v, expected one that names the corrupt leader", err)
 		}
 		s.Restart("s0")

@@ -92,7 +92,8 @@ func TestNamespaceRestoreSurvivesFaultsWhileOthersStayLinearizable(t *testing.T)
 		restoreFor := func(timeout time.Duration) error {
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()
-			_, err := backup.Restore(ctx, s.connectBackup(backup.Options{MaxBytesPerSecond: 4 * valueBytes}), reader, copyOptions, &backup.Progress{})
+			_, err := backup.Restore(ctx, s.connectBackup(backup.Options{MaxBytesPerSecond: 4 * valueBytes}), reader, copyOptions,
+				&backup.Progress{})
 			return err
 		}
 		if err := restoreFor(5 * time.Second); !errors.Is(err, backup.ErrUnfinished) {
@@ -137,7 +138,8 @@ func TestDroppedNamespaceServesNothingAndItsNameStartsEmpty(t *testing.T) {
 		// A gateway with an outdated configuration sends these.
 		for key := range s.acknowledged {
 			for _, operationType := range []wire.OperationType{wire.OpGet, wire.OpPut} {
-				result, err := s.Execute(s.FindLeader(s.FindShard(key.Partition)), &wire.Operation{Type: operationType, PartitionKey: []byte(key.Partition)})
+				result, err := s.Execute(s.FindLeader(s.FindShard(key.Partition)),
+					&wire.Operation{Type: operationType, PartitionKey: []byte(key.Partition)})
 				if err != nil || result.Code != wire.CodeUnavailable {
 					t.Fatalf("type=%v: result=%v and error=%v, expected a refusal", operationType, result, err)
 				}
@@ -195,7 +197,8 @@ func TestCopiesHaveNoPartOfANamespaceThatIsPublishedOrDroppedMeanwhile(t *testin
 			s.dropNamespace("dropped")
 		})
 		options := backup.Options{Parallelism: 1}
-		_, err = backup.Create(t.Context(), s.connectBackup(options), writeHookedStore{store, change}, backup.CreateOptions{}, &backup.Progress{})
+		_, err = backup.Create(t.Context(), s.connectBackup(options), writeHookedStore{store, change}, backup.CreateOptions{},
+			&backup.Progress{})
 		s.requireNoError(err)
 
 		s.dropNamespace("default")
@@ -220,7 +223,8 @@ func (w hookedWriter) Write(content []byte) (int, error) {
 
 // exportWhile calls change at the first output of an export.
 func (s *scenario) exportWhile(change func()) error {
-	return jsonl.Export(s.t.Context(), s.connectBackup(backup.Options{Parallelism: 1}), "", hookedWriter(sync.OnceFunc(change)), &backup.Progress{})
+	return jsonl.Export(s.t.Context(), s.connectBackup(backup.Options{Parallelism: 1}), "", hookedWriter(sync.OnceFunc(change)),
+		&backup.Progress{})
 }
 
 func TestWorkersInAnyOrderMakeOneBackupAndOneRestore(t *testing.T) {
@@ -231,7 +235,8 @@ func TestWorkersInAnyOrderMakeOneBackupAndOneRestore(t *testing.T) {
 		// Worker 3 is a duplicate before the end, and worker 1 after it.
 		numbers, firstComplete := []int{3, 1, 3, 2, 1}, 3
 		for index, number := range numbers {
-			if _, err := backup.Open(t.Context(), store); index == firstComplete && !strings.Contains(fmt.Sprint(err), "not finished: [2]") {
+			if _, err := backup.Open(t.Context(), store); index == firstComplete &&
+				!strings.Contains(fmt.Sprint(err), "not finished: [2]") {
 				t.Fatalf("error=%v, expected the missing worker", err)
 			}
 			options := backup.CreateOptions{Worker: backup.Worker{Number: number, Count: 3}}

@@ -38,7 +38,8 @@ func TestBackupKeepsItsSnapshotDuringSlowUpload(t *testing.T) {
 		s.putValues(40, 512<<10, 100*time.Millisecond)
 		store, err := objectstore.Open(t.TempDir(), "")
 		s.requireNoError(err)
-		_, err = backup.Create(t.Context(), s.connectBackup(backup.Options{Parallelism: 1}), &slowStore{Store: store, t: t, maxUploadCount: 2}, backup.CreateOptions{}, &backup.Progress{})
+		_, err = backup.Create(t.Context(), s.connectBackup(backup.Options{Parallelism: 1}),
+			&slowStore{Store: store, t: t, maxUploadCount: 2}, backup.CreateOptions{}, &backup.Progress{})
 		s.requireNoError(err)
 	}, useLargeEntries)
 }
