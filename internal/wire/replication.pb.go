@@ -117,8 +117,13 @@ type ShardState struct {
 	IsCorrupt bool `protobuf:"varint,50,opt,name=is_corrupt,json=isCorrupt,proto3" json:"is_corrupt,omitempty"`
 	// Present while a forced reconfiguration has applied part of the log. The node finishes it before it starts.
 	PendingReconfiguration *ForceReconfiguration `protobuf:"bytes,51,opt,name=pending_reconfiguration,json=pendingReconfiguration,proto3" json:"pending_reconfiguration,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Bit n is set once a Redis hash has had a header in a namespace whose ID is n modulo 64. Other namespaces need no lookup.
+	HashHeaderNamespaces uint64 `protobuf:"fixed64,130,opt,name=hash_header_namespaces,json=hashHeaderNamespaces,proto3" json:"hash_header_namespaces,omitempty"`
+	// The same for the rows of watches, all of which have expired at watch_end_ms.
+	WatchNamespaces uint64 `protobuf:"fixed64,131,opt,name=watch_namespaces,json=watchNamespaces,proto3" json:"watch_namespaces,omitempty"`
+	WatchEndMs      uint64 `protobuf:"varint,132,opt,name=watch_end_ms,json=watchEndMs,proto3" json:"watch_end_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -247,6 +252,27 @@ func (x *ShardState) GetPendingReconfiguration() *ForceReconfiguration {
 		return x.PendingReconfiguration
 	}
 	return nil
+}
+
+func (x *ShardState) GetHashHeaderNamespaces() uint64 {
+	if x != nil {
+		return x.HashHeaderNamespaces
+	}
+	return 0
+}
+
+func (x *ShardState) GetWatchNamespaces() uint64 {
+	if x != nil {
+		return x.WatchNamespaces
+	}
+	return 0
+}
+
+func (x *ShardState) GetWatchEndMs() uint64 {
+	if x != nil {
+		return x.WatchEndMs
+	}
+	return 0
 }
 
 // Watch is a Redis key that has not been written since a WATCH.
@@ -1840,7 +1866,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12<\n" +
-	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\x87\x05\n" +
+	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\x8d\x06\n" +
 	"\n" +
 	"ShardState\x120\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -1857,7 +1883,11 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\awatches\x18\x0e \x03(\v2\x10.kvgate.v1.WatchR\awatches\x12\x1d\n" +
 	"\n" +
 	"is_corrupt\x182 \x01(\bR\tisCorrupt\x12X\n" +
-	"\x17pending_reconfiguration\x183 \x01(\v2\x1f.kvgate.v1.ForceReconfigurationR\x16pendingReconfiguration\"\x85\x01\n" +
+	"\x17pending_reconfiguration\x183 \x01(\v2\x1f.kvgate.v1.ForceReconfigurationR\x16pendingReconfiguration\x125\n" +
+	"\x16hash_header_namespaces\x18\x82\x01 \x01(\x06R\x14hashHeaderNamespaces\x12*\n" +
+	"\x10watch_namespaces\x18\x83\x01 \x01(\x06R\x0fwatchNamespaces\x12!\n" +
+	"\fwatch_end_ms\x18\x84\x01 \x01(\x04R\n" +
+	"watchEndMs\"\x85\x01\n" +
 	"\x05Watch\x12\x1f\n" +
 	"\vprefix_hash\x18\x01 \x01(\x06R\n" +
 	"prefixHash\x12!\n" +

@@ -57,6 +57,9 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.Restore = m.Restore.CloneVT()
 	r.IsCorrupt = m.IsCorrupt
 	r.PendingReconfiguration = m.PendingReconfiguration.CloneVT()
+	r.HashHeaderNamespaces = m.HashHeaderNamespaces
+	r.WatchNamespaces = m.WatchNamespaces
+	r.WatchEndMs = m.WatchEndMs
 	if rhs := m.RecordMigrationCursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -631,6 +634,15 @@ func (this *ShardState) EqualVT(that *ShardState) bool {
 		return false
 	}
 	if !this.PendingReconfiguration.EqualVT(that.PendingReconfiguration) {
+		return false
+	}
+	if this.HashHeaderNamespaces != that.HashHeaderNamespaces {
+		return false
+	}
+	if this.WatchNamespaces != that.WatchNamespaces {
+		return false
+	}
+	if this.WatchEndMs != that.WatchEndMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1460,6 +1472,29 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WatchEndMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WatchEndMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.WatchNamespaces != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WatchNamespaces))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x99
+	}
+	if m.HashHeaderNamespaces != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HashHeaderNamespaces))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x91
 	}
 	if m.PendingReconfiguration != nil {
 		size, err := m.PendingReconfiguration.MarshalToSizedBufferVT(dAtA[:i])
@@ -3120,6 +3155,15 @@ func (m *ShardState) SizeVT() (n int) {
 		l = m.PendingReconfiguration.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HashHeaderNamespaces != 0 {
+		n += 10
+	}
+	if m.WatchNamespaces != 0 {
+		n += 10
+	}
+	if m.WatchEndMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WatchEndMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4177,6 +4221,45 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HashHeaderNamespaces", wireType)
+			}
+			m.HashHeaderNamespaces = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HashHeaderNamespaces = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 131:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchNamespaces", wireType)
+			}
+			m.WatchNamespaces = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WatchNamespaces = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 132:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchEndMs", wireType)
+			}
+			m.WatchEndMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WatchEndMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8291,6 +8374,45 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HashHeaderNamespaces", wireType)
+			}
+			m.HashHeaderNamespaces = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HashHeaderNamespaces = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 131:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchNamespaces", wireType)
+			}
+			m.WatchNamespaces = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WatchNamespaces = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 132:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchEndMs", wireType)
+			}
+			m.WatchEndMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WatchEndMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
